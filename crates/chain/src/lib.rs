@@ -1,0 +1,1 @@
+//! Signed anchors and fences, and the rule that orders them.

@@ -1,0 +1,1 @@
+//! Boot, the commit pipeline, the reply gate and the tenant API.

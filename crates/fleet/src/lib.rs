@@ -1,0 +1,1 @@
+//! A fleet's layout: its fleet file, bundles and local processes.

@@ -1,0 +1,1 @@
+//! A hostile host for real processes, and the history checker.

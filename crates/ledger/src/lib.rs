@@ -1,0 +1,1 @@
+//! The replicated write-once store and its client.

@@ -1,0 +1,45 @@
+//! The disk. Every call may block, so async code makes it inside [`crate::Machine::blocking`].
+//!
+//! An honest disk keeps a file's bytes once [`File::sync`] has returned, and a folder's entries once
+//! [`Disk::sync_dir`] has. Until then a power cut may drop, tear or reorder them.
+
+use std::{io, path::Path, sync::Arc};
+
+/// How to open a file. Both ways give reading and writing, and neither truncates.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Open {
+    Existing,
+    OrCreate,
+}
+
+/// The size of a filesystem.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Space {
+    pub free_bytes: u64,
+    pub total_bytes: u64,
+}
+
+pub trait Disk: Send + Sync + 'static {
+    fn open(&self, path: &Path, how: Open) -> io::Result<Arc<dyn File>>;
+    /// The length of the regular file that `path` names now.
+    fn size(&self, path: &Path) -> io::Result<u64>;
+    /// The names in a folder, sorted.
+    fn list(&self, dir: &Path) -> io::Result<Vec<String>>;
+    /// Creates a folder and its missing parents, and syncs none of them.
+    fn create_dir(&self, dir: &Path) -> io::Result<()>;
+    fn sync_dir(&self, dir: &Path) -> io::Result<()>;
+    fn rename(&self, from: &Path, to: &Path) -> io::Result<()>;
+    fn remove(&self, path: &Path) -> io::Result<()>;
+    /// Removes an empty folder.
+    fn remove_dir(&self, dir: &Path) -> io::Result<()>;
+    fn space(&self, dir: &Path) -> io::Result<Space>;
+}
+
+pub trait File: Send + Sync + 'static {
+    /// Fills `buffer`, or fails with `UnexpectedEof`.
+    fn read_at(&self, buffer: &mut [u8], offset: u64) -> io::Result<()>;
+    fn write_at(&self, bytes: &[u8], offset: u64) -> io::Result<()>;
+    fn size(&self) -> io::Result<u64>;
+    fn truncate(&self, size: u64) -> io::Result<()>;
+    fn sync(&self) -> io::Result<()>;
+}

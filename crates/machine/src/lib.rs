@@ -1,0 +1,83 @@
+//! The disk, network, clock and randomness that a node runs on.
+//!
+//! Product code reaches the outside only through a [`Machine`] and `tokio::time`, so the simulator runs
+//! the same code over its own disk and network, and a seed replays exactly.
+
+mod disk;
+mod net;
+mod os;
+pub mod planted;
+
+use std::{sync::Arc, time::Duration};
+
+pub use disk::{Disk, File, Open, Space};
+use futures::future::BoxFuture;
+pub use net::{Io, Listener, Net, Stream};
+pub use os::Os;
+use tokio::{sync::oneshot, time::Instant};
+
+/// Threads, clocks and randomness.
+pub trait System: Send + Sync + 'static {
+    /// Runs `job` where it may block.
+    fn spawn_blocking(&self, job: Box<dyn FnOnce() + Send>);
+    /// Fills `bytes` with secret-grade randomness.
+    fn fill_random(&self, bytes: &mut [u8]);
+    /// Time since the Unix epoch. It can jump either way, so it never decides safety.
+    fn wall_time(&self) -> Duration;
+    /// Sleeps without rounding up to tokio's millisecond tick.
+    fn sleep_exact(&self, until: Instant) -> BoxFuture<'static, ()>;
+}
+
+/// Everything outside the process. Cheap to clone.
+#[derive(Clone)]
+pub struct Machine {
+    pub disk: Arc<dyn Disk>,
+    pub net: Arc<dyn Net>,
+    pub system: Arc<dyn System>,
+}
+
+impl Machine {
+    /// The real machine.
+    pub fn os() -> Self {
+        Self { disk: Arc::new(Os), net: Arc::new(Os), system: Arc::new(Os) }
+    }
+
+    /// Starts `job` where it may block, and returns its result. The job runs even if the future is dropped.
+    pub fn blocking<T, F>(&self, job: F) -> impl Future<Output = T> + Send + use<T, F>
+    where
+        T: Send + 'static,
+        F: FnOnce() -> T + Send + 'static,
+    {
+        let (done, result) = oneshot::channel();
+        self.system.spawn_blocking(Box::new(move || drop(done.send(job()))));
+        async move {
+            match result.await {
+                Ok(value) => value,
+                // The runtime is shutting down, or the job panicked and has said so.
+                Err(_) => std::future::pending().await,
+            }
+        }
+    }
+
+    /// `N` fresh random bytes.
+    pub fn random<const N: usize>(&self) -> [u8; N] {
+        let mut bytes = [0; N];
+        self.system.fill_random(&mut bytes);
+        bytes
+    }
+
+    /// A random duration between half of `around` and one and a half times it, to spread retries out.
+    pub fn jitter(&self, around: Duration) -> Duration {
+        around.mul_f64(0.5 + f64::from(u16::from_le_bytes(self.random())) / 65536.0)
+    }
+
+    /// See [`System::wall_time`].
+    pub fn wall_time(&self) -> Duration {
+        self.system.wall_time()
+    }
+
+    /// See [`System::sleep_exact`].
+    pub fn sleep_exact(&self, until: Instant) -> BoxFuture<'static, ()> {
+        self.system.sleep_exact(until)
+    }
+}

@@ -1,0 +1,22 @@
+//! The network: byte streams between `host:port` addresses.
+
+use std::io;
+
+use futures::future::BoxFuture;
+use tokio::io::{AsyncRead, AsyncWrite};
+
+pub trait Io: AsyncRead + AsyncWrite + Send + Unpin + 'static {}
+impl<T: AsyncRead + AsyncWrite + Send + Unpin + 'static> Io for T {}
+
+pub type Stream = Box<dyn Io>;
+
+pub trait Net: Send + Sync + 'static {
+    fn listen<'a>(&'a self, address: &'a str) -> BoxFuture<'a, io::Result<Box<dyn Listener>>>;
+    fn connect<'a>(&'a self, address: &'a str) -> BoxFuture<'a, io::Result<Stream>>;
+}
+
+pub trait Listener: Send + Sync + 'static {
+    fn accept(&self) -> BoxFuture<'_, io::Result<Stream>>;
+    /// The address that was bound, with its real port.
+    fn address(&self) -> String;
+}

@@ -1,0 +1,1 @@
+//! One tenant's encrypted copy-on-write store.

@@ -1,0 +1,1 @@
+//! Framed, mutually authenticated TLS links.
