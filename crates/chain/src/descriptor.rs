@@ -1,0 +1,55 @@
+//! What a fence says about its tenant. It lives in the ledger, so a rewound disk revives none of it.
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use crate::{BootId, Digest, HostName, PublicKey, RunId, TenantName};
+
+/// The enclave process that serves a tenant.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Owner {
+    pub host: HostName,
+    /// Where other nodes reach it.
+    pub address: String,
+    pub run: RunId,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Descriptor {
+    pub name: TenantName,
+    pub sealed_key: Bytes,
+    pub sealed_secret: Bytes,
+    pub public_key: PublicKey,
+    pub quota_bytes: u64,
+    pub owner: Owner,
+    pub mirrors: Vec<HostName>,
+    /// Hosts that keep their copies until the owner and the mirrors are all whole.
+    pub former: Vec<HostName>,
+}
+
+impl Descriptor {
+    /// Every host that keeps a copy: the owner, the mirrors, then the former holders.
+    pub fn holders(&self) -> impl Iterator<Item = &HostName> {
+        [&self.owner.host].into_iter().chain(&self.mirrors).chain(&self.former)
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum FenceKind {
+    /// The first record of a chain.
+    Create,
+    /// A boot, a takeover or a change to the descriptor.
+    Boot,
+    /// The last record of a chain.
+    Tombstone,
+    /// The one fence that may name another version than the head's.
+    Restore { authorisation: Digest },
+}
+
+/// The part of a record that starts a generation.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Fence {
+    pub kind: FenceKind,
+    pub boot_id: BootId,
+    pub descriptor: Descriptor,
+}

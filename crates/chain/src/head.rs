@@ -1,0 +1,199 @@
+//! The end of a chain, and the rule for what may follow it.
+//!
+//! A record follows a head only if it takes the next slot and names the head's hash. An anchor must carry the
+//! head's generation. A fence must carry the next generation and the head's version, so a successor always
+//! starts from everything that its predecessor could have acknowledged.
+
+use keelbox_machine::planted::{self, Bug};
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    BootId, Descriptor, Digest, Fence, FenceKind, Generation, Invalid, Record, SigningKey, Slot, TenantId,
+    Version,
+    record::{Body, Kind},
+};
+
+/// Why a record cannot be appended.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize, thiserror::Error)]
+pub enum Rejection {
+    #[error("the tenant has no chain")]
+    NoChain,
+    #[error("the name belongs to another tenant")]
+    NameTaken,
+    #[error("the tenant is deleted")]
+    Deleted,
+    #[error("the slot is taken")]
+    SlotTaken,
+    #[error("the slot is past the next one")]
+    SlotAhead,
+    #[error("the record does not name the head's hash")]
+    WrongPrevious,
+    #[error("the record has the wrong generation")]
+    WrongGeneration,
+    #[error("the fence does not carry the head's version")]
+    WrongVersion,
+    #[error("the record is of another tenant, or changes the tenant's name or key")]
+    WrongTenant,
+    #[error("only slot 0 creates a tenant")]
+    MisplacedCreation,
+    #[error("the fence is not signed by the tenant's key")]
+    BadSignature,
+    #[error("the generation is barred from further anchors")]
+    Barred,
+}
+
+/// A chain's newest fence and its last record, which may be that fence.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[serde(try_from = "Unchecked")]
+pub struct Head {
+    pub fence: Record,
+    pub last: Record,
+}
+
+#[derive(Deserialize)]
+struct Unchecked {
+    fence: Record,
+    last: Record,
+}
+
+impl TryFrom<Unchecked> for Head {
+    type Error = Invalid;
+    fn try_from(Unchecked { fence, last }: Unchecked) -> Result<Self, Invalid> {
+        let head = Self { fence, last };
+        head.check_related().map(|()| head)
+    }
+}
+
+impl Head {
+    /// The head of a new chain, if `record` is a creation. Its signature is not checked.
+    pub fn start(record: Record) -> Result<Self, Rejection> {
+        if record.fence().is_none_or(|fence| fence.kind != FenceKind::Create) {
+            return Err(Rejection::NoChain);
+        }
+        let place = (record.slot(), record.generation().number, record.previous(), record.version());
+        if place != (Slot(0), 1, Digest::ZERO, Version::EMPTY) {
+            return Err(Rejection::MisplacedCreation);
+        }
+        Ok(Self { fence: record.clone(), last: record })
+    }
+
+    pub fn tenant(&self) -> TenantId {
+        self.last.tenant()
+    }
+
+    pub fn generation(&self) -> Generation {
+        self.fence.generation()
+    }
+
+    pub fn slot(&self) -> Slot {
+        self.last.slot()
+    }
+
+    pub fn version(&self) -> Version {
+        self.last.version()
+    }
+
+    pub fn descriptor(&self) -> &Descriptor {
+        &self.newest_fence().descriptor
+    }
+
+    pub fn is_deleted(&self) -> bool {
+        self.newest_fence().kind == FenceKind::Tombstone
+    }
+
+    fn newest_fence(&self) -> &Fence {
+        self.fence.fence().expect("a head's fence is a fence")
+    }
+
+    fn check_related(&self) -> Result<(), Invalid> {
+        let related = self.fence.fence().is_some()
+            && self.last.tenant() == self.fence.tenant()
+            && self.last.generation() == self.fence.generation();
+        if related { Ok(()) } else { Err(Invalid::Unrelated) }
+    }
+
+    /// Checks that both records belong together and are signed by the descriptor's public key.
+    pub fn verify(&self) -> Result<(), Invalid> {
+        self.check_related()?;
+        let key = &self.descriptor().public_key;
+        self.fence.verify(key)?;
+        if self.last == self.fence { Ok(()) } else { self.last.verify(key) }
+    }
+
+    /// The anchor that names `version` in the next slot.
+    pub fn anchor(&self, version: Version, key: &SigningKey) -> Record {
+        let Generation { number, fence } = self.generation();
+        self.next(number, version, Kind::Anchor { fence }, key)
+    }
+
+    /// The fence that starts the next generation at this head's version.
+    pub fn next_fence(
+        &self,
+        kind: FenceKind,
+        descriptor: Descriptor,
+        boot_id: BootId,
+        key: &SigningKey,
+    ) -> Record {
+        self.fence_at(self.version(), Fence { kind, boot_id, descriptor }, key)
+    }
+
+    /// The fence that starts the next generation at `target`, giving up what came after it.
+    pub fn restore(
+        &self,
+        target: Version,
+        authorisation: Digest,
+        descriptor: Descriptor,
+        boot_id: BootId,
+        key: &SigningKey,
+    ) -> Record {
+        self.fence_at(target, Fence { kind: FenceKind::Restore { authorisation }, boot_id, descriptor }, key)
+    }
+
+    fn fence_at(&self, version: Version, fence: Fence, key: &SigningKey) -> Record {
+        self.next(self.generation().number.saturating_add(1), version, Kind::Fence(Box::new(fence)), key)
+    }
+
+    fn next(&self, generation: u64, version: Version, kind: Kind, key: &SigningKey) -> Record {
+        let (tenant, slot, previous) = (self.tenant(), self.slot().next(), self.last.hash());
+        Record::sign(Body { tenant, slot, generation, previous, version, kind }, key)
+    }
+
+    /// Whether `record` may follow this head. Its signature is not checked. An admitted fence names the chain's
+    /// public key, so checking a fence against its own descriptor beforehand is enough.
+    pub fn admits(&self, record: &Record) -> Result<(), Rejection> {
+        require(record.tenant() == self.tenant(), Rejection::WrongTenant)?;
+        require(!self.is_deleted(), Rejection::Deleted)?;
+        let Some(fence) = record.fence() else {
+            self.precedes(record)?;
+            return require(record.generation() == self.generation(), Rejection::WrongGeneration);
+        };
+        if !planted::is_on(Bug::FenceIgnoresHead) {
+            self.precedes(record)?;
+            let restores = matches!(fence.kind, FenceKind::Restore { .. });
+            require(restores || record.version() == self.version(), Rejection::WrongVersion)?;
+        }
+        let next = self.generation().number.checked_add(1);
+        require(Some(record.generation().number) == next, Rejection::WrongGeneration)?;
+        require(fence.kind != FenceKind::Create, Rejection::MisplacedCreation)?;
+        let (old, new) = (self.descriptor(), &fence.descriptor);
+        require(new.name == old.name && new.public_key == old.public_key, Rejection::WrongTenant)
+    }
+
+    fn precedes(&self, record: &Record) -> Result<(), Rejection> {
+        require(record.slot() > self.slot(), Rejection::SlotTaken)?;
+        require(record.slot() == self.slot().next(), Rejection::SlotAhead)?;
+        require(record.previous() == self.last.hash(), Rejection::WrongPrevious)
+    }
+
+    /// Moves to `record`, which this head [admits](Self::admits).
+    pub fn advance(&mut self, record: Record) {
+        if record.fence().is_some() {
+            self.fence = record.clone();
+        }
+        self.last = record;
+    }
+}
+
+fn require(holds: bool, otherwise: Rejection) -> Result<(), Rejection> {
+    if holds { Ok(()) } else { Err(otherwise) }
+}

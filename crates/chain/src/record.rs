@@ -1,0 +1,181 @@
+//! One record of a chain: a format byte, a postcard body and an Ed25519 signature over both.
+
+use std::{fmt, hash::Hash, sync::Arc};
+
+use bytes::Bytes;
+use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
+
+use crate::{
+    BootId, Descriptor, Digest, Fence, FenceKind, Generation, PublicKey, SigningKey, Slot, TenantId, Version,
+    key::SIGNATURE_BYTES,
+};
+
+const FORMAT: u8 = 1;
+pub const MAX_RECORD_BYTES: usize = 16 << 10;
+/// Room for any anchor, so that signing one allocates once.
+const ANCHOR_BYTES: usize = 224;
+
+/// Why bytes are not a record, or two records are not a head.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Invalid {
+    #[error("the record has format {0}, which this release does not know")]
+    Format(u8),
+    #[error("the record is malformed")]
+    Malformed,
+    #[error("the record is not signed by its tenant's key")]
+    Signature,
+    #[error("the head does not belong to its fence")]
+    Unrelated,
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Body {
+    pub tenant: TenantId,
+    pub slot: Slot,
+    pub generation: u64,
+    pub previous: Digest,
+    pub version: Version,
+    pub kind: Kind,
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) enum Kind {
+    Anchor { fence: Digest },
+    Fence(Box<Fence>),
+}
+
+/// An anchor or a fence, with the exact bytes that were signed. Cheap to clone.
+#[derive(Clone)]
+pub struct Record(Arc<Parsed>);
+
+struct Parsed {
+    bytes: Bytes,
+    hash: Digest,
+    body: Body,
+}
+
+impl Record {
+    /// The fence in slot 0, which creates a tenant.
+    pub fn create(tenant: TenantId, descriptor: Descriptor, boot_id: BootId, key: &SigningKey) -> Self {
+        let kind = Kind::Fence(Box::new(Fence { kind: FenceKind::Create, boot_id, descriptor }));
+        let (previous, version) = (Digest::ZERO, Version::EMPTY);
+        Self::sign(Body { tenant, slot: Slot(0), generation: 1, previous, version, kind }, key)
+    }
+
+    pub(crate) fn sign(body: Body, key: &SigningKey) -> Self {
+        let mut bytes = Vec::with_capacity(ANCHOR_BYTES);
+        bytes.push(FORMAT);
+        let mut bytes = postcard::to_extend(&body, bytes).expect("a body serialises");
+        let signature = key.sign(&bytes);
+        bytes.extend_from_slice(signature.as_ref());
+        Self::new(bytes.into(), body)
+    }
+
+    fn new(bytes: Bytes, body: Body) -> Self {
+        Self(Arc::new(Parsed { hash: Digest::of(&bytes), bytes, body }))
+    }
+
+    /// Parses a record without checking its signature.
+    pub fn parse(bytes: Bytes) -> Result<Self, Invalid> {
+        if !(SIGNATURE_BYTES + 1..=MAX_RECORD_BYTES).contains(&bytes.len()) {
+            return Err(Invalid::Malformed);
+        }
+        if bytes[0] != FORMAT {
+            return Err(Invalid::Format(bytes[0]));
+        }
+        match postcard::take_from_bytes(&bytes[1..bytes.len() - SIGNATURE_BYTES]) {
+            Ok((body, [])) => Ok(Self::new(bytes, body)),
+            _ => Err(Invalid::Malformed),
+        }
+    }
+
+    pub fn verify(&self, key: &PublicKey) -> Result<(), Invalid> {
+        let (message, signature) = self.0.bytes.split_at(self.0.bytes.len() - SIGNATURE_BYTES);
+        if key.signed(message, signature) { Ok(()) } else { Err(Invalid::Signature) }
+    }
+
+    pub fn bytes(&self) -> &Bytes {
+        &self.0.bytes
+    }
+
+    /// The hash of all its bytes, signature included.
+    pub fn hash(&self) -> Digest {
+        self.0.hash
+    }
+
+    pub fn tenant(&self) -> TenantId {
+        self.0.body.tenant
+    }
+
+    pub fn slot(&self) -> Slot {
+        self.0.body.slot
+    }
+
+    /// The generation that an anchor belongs to, or that a fence starts.
+    pub fn generation(&self) -> Generation {
+        let fence = match self.0.body.kind {
+            Kind::Anchor { fence } => fence,
+            Kind::Fence(_) => self.0.hash,
+        };
+        Generation { number: self.0.body.generation, fence }
+    }
+
+    /// The hash of the record in the slot before.
+    pub fn previous(&self) -> Digest {
+        self.0.body.previous
+    }
+
+    pub fn version(&self) -> Version {
+        self.0.body.version
+    }
+
+    /// `None` for an anchor.
+    pub fn fence(&self) -> Option<&Fence> {
+        match &self.0.body.kind {
+            Kind::Anchor { .. } => None,
+            Kind::Fence(fence) => Some(fence),
+        }
+    }
+}
+
+impl PartialEq for Record {
+    fn eq(&self, other: &Self) -> bool {
+        self.hash() == other.hash()
+    }
+}
+
+impl Eq for Record {}
+
+impl Hash for Record {
+    fn hash<H: std::hash::Hasher>(&self, state: &mut H) {
+        self.0.hash.hash(state);
+    }
+}
+
+impl fmt::Debug for Record {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        let Body { tenant, slot, generation, version, .. } = &self.0.body;
+        match self.fence() {
+            Some(fence) => write!(f, "{:?} fence by {}", fence.kind, fence.descriptor.owner.host)?,
+            None => write!(f, "anchor")?,
+        }
+        write!(f, " of {tenant:?} in slot {slot}: g{generation} v{} {:?}", version.number, self.0.hash)
+    }
+}
+
+impl Serialize for Record {
+    fn serialize<S: Serializer>(&self, to: S) -> Result<S::Ok, S::Error> {
+        if to.is_human_readable() { hex::serialize(self.bytes(), to) } else { self.bytes().serialize(to) }
+    }
+}
+
+impl<'de> Deserialize<'de> for Record {
+    fn deserialize<D: Deserializer<'de>>(from: D) -> Result<Self, D::Error> {
+        let bytes = if from.is_human_readable() {
+            hex::deserialize::<_, Vec<u8>>(from)?.into()
+        } else {
+            Bytes::deserialize(from)?
+        };
+        Self::parse(bytes).map_err(de::Error::custom)
+    }
+}
