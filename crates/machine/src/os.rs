@@ -59,7 +59,10 @@ async fn timer(until: Instant) -> io::Result<()> {
     let it_value = Timespec::try_from(wait).map_err(io::Error::other)?;
     let once = Itimerspec { it_interval: Timespec::default(), it_value };
     rustix::time::timerfd_settime(&timer, TimerfdTimerFlags::empty(), &once)?;
-    AsyncFd::with_interest(timer, Interest::READABLE)?.readable().await.map(drop)
+    // SAFETY: an `OwnedFd` stays open, and the same descriptor, until it is dropped.
+    #[allow(unsafe_code)]
+    let timer = unsafe { AsyncFd::register_with_interest(timer, Interest::READABLE) }?;
+    timer.readable().await.map(drop)
 }
 
 impl Disk for Os {
