@@ -1,0 +1,36 @@
+//! What a request can be told, named by what the caller does next.
+
+use serde::{Deserialize, Serialize};
+
+/// Why a request failed. A write that failed took no effect, unless the error is [`Error::Unknown`].
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+pub enum Error {
+    /// No copy matches the newest anchor. It ends by itself when the right bytes are back.
+    #[error("{0}")]
+    Refused(String),
+    /// Another generation owns the tenant. Connect again.
+    #[error("{0}")]
+    Fenced(String),
+    /// Booting, healing, overloaded, out of disk, or the ledger is out of reach.
+    #[error("{0}")]
+    TryAgain(String),
+    /// The write may or may not have taken effect. Read to find out.
+    #[error("{0}")]
+    Unknown(String),
+    /// Delete something, or have the quota raised.
+    #[error("the tenant's quota is used up; reads and deletes still work")]
+    Quota,
+    #[error("wrong secret")]
+    WrongSecret,
+    #[error("no such tenant")]
+    NoSuchTenant,
+    /// The request is past a stated limit.
+    #[error("{0}")]
+    TooLarge(String),
+}
+
+impl Error {
+    pub(crate) fn try_again(cause: impl ToString) -> Self {
+        Self::TryAgain(cause.to_string())
+    }
+}

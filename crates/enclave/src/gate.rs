@@ -1,0 +1,221 @@
+//! The reply gate of one generation of one tenant: a plain state machine, with no I/O.
+//!
+//! It guarantees that a reply leaves only when
+//!
+//! - the version that the request saw is anchored, and
+//! - a ledger operation begun after the request arrived has confirmed that this generation owns the chain,
+//!
+//! and that a write is called "not applied" only if its anchor was never sent and never will be, or is
+//! proved to have lost its slot.
+
+use keelbox_machine::planted::{self, Bug};
+
+/// A ledger operation of this generation, an anchor or a head check, numbered in the order begun.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct Operation(u64);
+
+/// A request's place at the gate.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub struct Ticket {
+    version: u64,
+    /// The first operation that can confirm it. A write has none: its own anchor is sent after it.
+    confirmed_by: Option<Operation>,
+}
+
+/// Proof that a reply may leave. Only the gate makes one.
+#[derive(Debug, PartialEq, Eq)]
+pub struct Cleared(());
+
+#[derive(Debug, PartialEq, Eq)]
+pub enum Outcome {
+    Open(Cleared),
+    AwaitVersion(u64),
+    AwaitConfirmation(Operation),
+    /// The request had no effect and never will.
+    NotApplied,
+    /// The write's anchor was sent, and its fate cannot be learned.
+    Unknown,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub struct Gate {
+    published: u64,
+    /// The newest version whose anchor may hold a slot, now or later.
+    sent: u64,
+    begun: Operation,
+    confirmed: Operation,
+    check_wanted: bool,
+    phase: Phase,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+enum Phase {
+    Live,
+    /// Nothing more is sent, but verdicts are still awaited.
+    Closed,
+    Abandoned,
+}
+
+impl Gate {
+    /// The gate of a generation whose fence names `version`.
+    pub fn new(version: u64) -> Self {
+        let none = Operation::default();
+        Self {
+            published: version,
+            sent: version,
+            begun: none,
+            confirmed: none,
+            check_wanted: false,
+            phase: Phase::Live,
+        }
+    }
+
+    /// Admits a request that has been applied, and saw (or wrote into) version `saw`.
+    pub fn admit(&mut self, saw: u64, wrote: bool) -> Ticket {
+        if wrote || planted::is_on(Bug::ReadSkipsFence) {
+            return Ticket { version: saw, confirmed_by: None };
+        }
+        // If the version's anchor is still to be sent, that anchor will do as the confirmation.
+        self.check_wanted |= saw <= self.sent;
+        Ticket { version: saw, confirmed_by: Some(Operation(self.begun.0 + 1)) }
+    }
+
+    /// Permission to send `version`'s anchor for the first time. `None` once closed.
+    pub fn begin_anchor(&mut self, version: u64) -> Option<Operation> {
+        let operation = self.begin()?;
+        assert!(version > self.sent, "anchors are sent in order");
+        self.sent = version;
+        if planted::is_on(Bug::AckBeforePublication) {
+            self.published = version;
+        }
+        Some(operation)
+    }
+
+    /// Asks for a head check, if a reply is waiting for one.
+    pub fn begin_check(&mut self) -> Option<Operation> {
+        if self.check_wanted { self.begin() } else { None }
+    }
+
+    fn begin(&mut self) -> Option<Operation> {
+        (self.phase == Phase::Live).then(|| {
+            self.check_wanted = false;
+            self.begun.0 += 1;
+            self.begun
+        })
+    }
+
+    /// The anchor of `version`, first sent as `operation`, holds its slot.
+    pub fn anchored(&mut self, operation: Operation, version: u64) {
+        let version = if planted::is_on(Bug::ReplyByWrongAnchor) { self.sent } else { version };
+        self.published = self.published.max(version);
+        self.confirmed(operation);
+    }
+
+    /// The head check `operation` found this generation's fence to be the newest.
+    pub fn confirmed(&mut self, operation: Operation) {
+        self.confirmed = self.confirmed.max(operation);
+    }
+
+    /// Another record holds the slot of `version`'s anchor, or an earlier slot of ours.
+    pub fn lost(&mut self, version: u64) {
+        self.close();
+        self.sent = self.sent.min(version - 1);
+    }
+
+    /// Stops sending. Anchors already sent still get their verdicts.
+    pub fn close(&mut self) {
+        if self.phase == Phase::Live {
+            self.phase = Phase::Closed;
+        }
+    }
+
+    /// Stops waiting for verdicts too.
+    pub fn abandon(&mut self) {
+        self.phase = Phase::Abandoned;
+    }
+
+    pub fn is_live(&self) -> bool {
+        self.phase == Phase::Live
+    }
+
+    pub fn wants_check(&self) -> bool {
+        self.check_wanted
+    }
+
+    /// The newest anchored version, and the newest operation that confirmed ownership.
+    pub fn progress(&self) -> (u64, Operation) {
+        (self.published, self.confirmed)
+    }
+
+    pub fn outcome(&self, ticket: Ticket) -> Outcome {
+        let unconfirmed = ticket.confirmed_by.filter(|&operation| self.confirmed < operation);
+        let waiting = match unconfirmed {
+            _ if self.published < ticket.version => Outcome::AwaitVersion(ticket.version),
+            Some(operation) => Outcome::AwaitConfirmation(operation),
+            None => return Outcome::Open(Cleared(())),
+        };
+        let may_land = ticket.confirmed_by.is_none() && ticket.version <= self.sent;
+        match self.phase {
+            Phase::Live => waiting,
+            Phase::Closed if may_land => waiting,
+            Phase::Abandoned if may_land => Outcome::Unknown,
+            Phase::Closed | Phase::Abandoned => Outcome::NotApplied,
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const OPEN: Outcome = Outcome::Open(Cleared(()));
+
+    #[test]
+    fn a_write_waits_for_its_own_anchor() {
+        let mut gate = Gate::new(4);
+        let earlier = gate.begin_anchor(5).unwrap();
+        let write = gate.admit(6, true);
+        let own = gate.begin_anchor(6).unwrap();
+        gate.anchored(earlier, 5);
+        assert_eq!(gate.outcome(write), Outcome::AwaitVersion(6));
+        gate.anchored(own, 6);
+        assert_eq!(gate.outcome(write), OPEN);
+    }
+
+    #[test]
+    fn an_operation_begun_before_a_read_does_not_confirm_it() {
+        let mut gate = Gate::new(4);
+        let anchor = gate.begin_anchor(5).unwrap();
+        let read = gate.admit(5, false);
+        gate.anchored(anchor, 5);
+        assert!(matches!(gate.outcome(read), Outcome::AwaitConfirmation(_)));
+        let check = gate.begin_check().unwrap();
+        let later_read = gate.admit(5, false);
+        gate.confirmed(check);
+        assert_eq!(gate.outcome(read), OPEN);
+        assert!(matches!(gate.outcome(later_read), Outcome::AwaitConfirmation(_)));
+    }
+
+    #[test]
+    fn a_read_of_an_unsent_version_rides_on_its_anchor() {
+        let mut gate = Gate::new(4);
+        let read = gate.admit(5, false);
+        assert_eq!(gate.begin_check(), None);
+        let anchor = gate.begin_anchor(5).unwrap();
+        gate.anchored(anchor, 5);
+        assert_eq!(gate.outcome(read), OPEN);
+    }
+
+    #[test]
+    fn only_proof_makes_a_sent_write_not_applied() {
+        let mut gate = Gate::new(0);
+        let writes = [1, 2, 3].map(|version| gate.admit(version, true));
+        gate.begin_anchor(1).unwrap();
+        gate.begin_anchor(2).unwrap();
+        gate.lost(2);
+        assert_eq!(gate.begin_anchor(3), None);
+        gate.abandon();
+        let outcomes = writes.map(|write| gate.outcome(write));
+        assert_eq!(outcomes, [Outcome::Unknown, Outcome::NotApplied, Outcome::NotApplied]);
+    }
+}

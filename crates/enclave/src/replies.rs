@@ -1,0 +1,131 @@
+//! Replies waiting at the gate.
+
+use std::{
+    collections::BTreeMap,
+    pin::Pin,
+    sync::Arc,
+    task::{Context, Poll, Waker},
+};
+
+use parking_lot::Mutex;
+
+use crate::{
+    Error,
+    gate::{Cleared, Gate, Operation, Outcome, Ticket},
+};
+
+/// A generation's gate, and the tasks to wake when it moves.
+pub(crate) struct Replies(Mutex<Waiting>);
+
+struct Waiting {
+    gate: Gate,
+    /// Why the gate closed. The first cause stands.
+    cause: Option<Error>,
+    for_version: BTreeMap<u64, Vec<Waker>>,
+    for_confirmation: BTreeMap<Operation, Vec<Waker>>,
+}
+
+impl Replies {
+    pub fn new(version: u64) -> Self {
+        let (for_version, for_confirmation) = Default::default();
+        Self(Mutex::new(Waiting { gate: Gate::new(version), cause: None, for_version, for_confirmation }))
+    }
+
+    /// Uses the gate in a way that releases nobody.
+    pub fn with<T>(&self, step: impl FnOnce(&mut Gate) -> T) -> T {
+        step(&mut self.0.lock().gate)
+    }
+
+    /// Moves the gate, and wakes the replies that it has decided.
+    pub fn advance(&self, step: impl FnOnce(&mut Gate)) {
+        let mut woken = Vec::new();
+        {
+            let waiting = &mut *self.0.lock();
+            step(&mut waiting.gate);
+            let (version, operation) = waiting.gate.progress();
+            let live = waiting.gate.is_live();
+            take_until(&mut waiting.for_version, live.then_some(version), &mut woken);
+            take_until(&mut waiting.for_confirmation, live.then_some(operation), &mut woken);
+        }
+        woken.into_iter().flatten().for_each(Waker::wake);
+    }
+
+    pub fn close(&self, cause: Error) {
+        self.0.lock().cause.get_or_insert(cause);
+        self.advance(Gate::close);
+    }
+
+    pub fn cause(&self) -> Option<Error> {
+        self.0.lock().cause.clone()
+    }
+
+    fn poll(&self, ticket: Ticket, waker: &Waker) -> Poll<Result<Cleared, Error>> {
+        let mut waiting = self.0.lock();
+        let cause = |waiting: &Waiting| waiting.cause.clone().expect("a gate closes with a cause");
+        let wakers = match waiting.gate.outcome(ticket) {
+            Outcome::Open(cleared) => return Poll::Ready(Ok(cleared)),
+            Outcome::NotApplied => return Poll::Ready(Err(cause(&waiting))),
+            Outcome::Unknown => {
+                let text = format!("the write may or may not have taken effect: {}", cause(&waiting));
+                return Poll::Ready(Err(Error::Unknown(text)));
+            }
+            Outcome::AwaitVersion(version) => waiting.for_version.entry(version).or_default(),
+            Outcome::AwaitConfirmation(operation) => waiting.for_confirmation.entry(operation).or_default(),
+        };
+        if !wakers.last().is_some_and(|last| last.will_wake(waker)) {
+            wakers.push(waker.clone());
+        }
+        Poll::Pending
+    }
+}
+
+/// Takes the wakers up to and including `last`, or all of them.
+fn take_until<K: Ord + Copy>(from: &mut BTreeMap<K, Vec<Waker>>, last: Option<K>, into: &mut Vec<Vec<Waker>>) {
+    while let Some(first) = from.first_entry().filter(|first| last.is_none_or(|last| *first.key() <= last)) {
+        into.push(first.remove());
+    }
+}
+
+/// A reply that is not yet allowed out. Awaiting it is the only way to its value.
+///
+/// Dropping it does not undo the request.
+#[must_use = "a write is acknowledged only when this resolves to `Ok`"]
+pub struct Pending<T>(Option<Held<T>>);
+
+enum Held<T> {
+    AtGate { replies: Arc<Replies>, ticket: Ticket, reply: Result<T, Error> },
+    /// A failure that says nothing about the tenant's data.
+    Failed(Error),
+}
+
+impl<T> Pending<T> {
+    pub(crate) fn at_gate(replies: Arc<Replies>, ticket: Ticket, reply: Result<T, Error>) -> Self {
+        Self(Some(Held::AtGate { replies, ticket, reply }))
+    }
+
+    pub(crate) fn failed(error: Error) -> Self {
+        Self(Some(Held::Failed(error)))
+    }
+
+    fn release(&mut self, _proof: Cleared) -> Result<T, Error> {
+        match self.0.take() {
+            Some(Held::AtGate { reply, .. }) => reply,
+            _ => unreachable!("only a reply at the gate is cleared"),
+        }
+    }
+}
+
+impl<T> Unpin for Pending<T> {}
+
+impl<T> Future for Pending<T> {
+    type Output = Result<T, Error>;
+
+    fn poll(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<Self::Output> {
+        match self.0.as_ref().expect("a reply is not polled after it is ready") {
+            Held::Failed(error) => Poll::Ready(Err(error.clone())),
+            Held::AtGate { replies, ticket, .. } => {
+                replies.poll(*ticket, context.waker()).map(|cleared| self.release(cleared?))
+            }
+        }
+    }
+}
