@@ -1,1 +1,33 @@
 //! Keys, sealing and certificates.
+//!
+//! An [`Authority`] gives each node an [`Identity`] inside a [`Bundle`], which a [`Sealer`] encrypts so that
+//! the node's host can neither read nor change it. Enclaves also hold the [`FleetKey`], which seals each
+//! tenant's [`TenantKey`] and [`Secret`] into its fences.
+
+mod authority;
+mod bundle;
+mod envelope;
+mod identity;
+mod keys;
+mod layout;
+mod sealer;
+
+pub use authority::Authority;
+pub use bundle::Bundle;
+pub use identity::{Identity, Peer, Role, ServerCertificate};
+pub use keys::{FleetKey, Secret, TenantKey};
+pub use layout::{LedgerLayout, ReplicaAddress};
+pub use sealer::{PlatformKey, Sealer};
+
+/// Why sealed bytes or a certificate cannot be used.
+#[derive(Debug, thiserror::Error)]
+pub enum Error {
+    #[error("it was sealed under another key, or has been changed")]
+    NotAuthentic,
+    #[error("it has format version {0}, which is newer than this program or not a sealed value at all")]
+    UnknownVersion(u8),
+    #[error("it is not {0}")]
+    Malformed(&'static str),
+    #[error("cannot issue the certificate: {0}")]
+    Certificate(#[from] rcgen::Error),
+}

@@ -1,0 +1,138 @@
+//! The keys from which a fleet's certificates and bundles are issued.
+//!
+//! Certificates never expire: the host sets the enclave's clock, so a date would protect nothing, and would
+//! let a wrong clock stop the fleet.
+
+use std::sync::Arc;
+
+use aws_lc_rs::signature::Ed25519KeyPair;
+use keelbox_machine::Machine;
+use rcgen::{
+    BasicConstraints, CertificateParams, DnType, ExtendedKeyUsagePurpose, IsCa, Issuer, KeyPair,
+    KeyUsagePurpose, PKCS_ECDSA_P256_SHA256, SanType,
+};
+use rustls::{ClientConfig, RootCertStore, pki_types::CertificateDer};
+use serde::{Deserialize, Serialize};
+
+use crate::{Bundle, Error, FleetKey, Identity, LedgerLayout, Peer, Role, ServerCertificate};
+
+/// A fleet's root of trust. Whoever holds it can make an enclave, and so read every tenant.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Authority {
+    links: Root,
+    /// Apart from `links`, so that a certificate for any DNS name can never pass as a node's.
+    clients: Root,
+    fleet_key: FleetKey,
+}
+
+impl Authority {
+    pub fn generate(machine: &Machine) -> Self {
+        let fleet = hex::encode(machine.random::<4>());
+        Self {
+            links: Root::new(format!("Keelbox links {fleet}"), &ed25519_key(machine)),
+            clients: Root::new(format!("Keelbox fleet {fleet}"), &p256_key()),
+            fleet_key: FleetKey::generate(machine),
+        }
+    }
+
+    /// Issues a fresh key and certificate.
+    ///
+    /// # Panics
+    /// If the peer's name is not ASCII.
+    pub fn identity(&self, machine: &Machine, peer: Peer) -> Identity {
+        let key = ed25519_key(machine);
+        let mut params = CertificateParams::new([peer.dns_name()]).expect("a peer's DNS name is valid");
+        params.subject_alt_names.push(SanType::URI(peer.uri().try_into().expect("names are ASCII")));
+        params.extended_key_usages.push(ExtendedKeyUsagePurpose::ClientAuth);
+        let certificate =
+            self.links.sign(params, &peer.to_string(), &key).expect("the authority's key signs");
+        Identity { peer, ca: self.links.certificate.clone(), certificate, key: key.serialize_der() }
+    }
+
+    /// Issues the certificate that clients see, for these DNS names and IP addresses.
+    pub fn server_certificate(&self, names: &[String]) -> Result<ServerCertificate, Error> {
+        let key = p256_key();
+        let certificate = self.clients.sign(CertificateParams::new(names)?, "Keelbox node", &key)?;
+        Ok(ServerCertificate { certificate, key: key.serialize_der() })
+    }
+
+    /// Issues a node's whole bundle. Clients may reach the node under any of `server_names`.
+    pub fn bundle(
+        &self,
+        machine: &Machine,
+        peer: Peer,
+        ledger: &LedgerLayout,
+        copies: usize,
+        server_names: &[String],
+    ) -> Result<Bundle, Error> {
+        Ok(Bundle {
+            fleet_key: (peer.role == Role::Enclave).then(|| self.fleet_key.clone()),
+            identity: self.identity(machine, peer),
+            ledger: ledger.clone(),
+            copies,
+            server: self.server_certificate(server_names)?,
+        })
+    }
+
+    pub fn fleet_key(&self) -> &FleetKey {
+        &self.fleet_key
+    }
+
+    /// The text of `ca.pem`, which clients trust.
+    pub fn ca_pem(&self) -> String {
+        let lines = pem::EncodeConfig::new().set_line_ending(pem::LineEnding::LF);
+        pem::encode_config(&pem::Pem::new("CERTIFICATE", self.clients.certificate.clone()), lines)
+    }
+
+    /// The TLS settings of a stock client of this fleet.
+    pub fn client_tls_config(&self) -> Arc<ClientConfig> {
+        let mut roots = RootCertStore::empty();
+        roots.add_parsable_certificates([CertificateDer::from(self.clients.certificate.as_slice())]);
+        let provider = Arc::new(rustls::crypto::aws_lc_rs::default_provider());
+        let builder = ClientConfig::builder_with_provider(provider).with_safe_default_protocol_versions();
+        Arc::new(builder.expect("the defaults agree").with_root_certificates(roots).with_no_client_auth())
+    }
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+struct Root {
+    name: String,
+    certificate: Vec<u8>,
+    key: Vec<u8>,
+}
+
+impl Root {
+    fn new(name: String, key: &KeyPair) -> Self {
+        let certificate = Self::params(&name).self_signed(key).expect("a fresh key signs").der().to_vec();
+        Self { name, certificate, key: key.serialize_der() }
+    }
+
+    fn params(name: &str) -> CertificateParams {
+        let mut params = CertificateParams::default();
+        params.distinguished_name.push(DnType::CommonName, name);
+        params.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));
+        params.key_usages = vec![KeyUsagePurpose::KeyCertSign, KeyUsagePurpose::CrlSign];
+        params
+    }
+
+    fn sign(&self, mut params: CertificateParams, subject: &str, key: &KeyPair) -> Result<Vec<u8>, Error> {
+        params.distinguished_name.push(DnType::CommonName, subject);
+        params.is_ca = IsCa::ExplicitNoCa;
+        params.key_usages = vec![KeyUsagePurpose::DigitalSignature];
+        params.extended_key_usages.push(ExtendedKeyUsagePurpose::ServerAuth);
+        // Python's strict verification, its default since 3.13, insists on this.
+        params.use_authority_key_identifier_extension = true;
+        let issuer = Issuer::new(Self::params(&self.name), KeyPair::try_from(self.key.as_slice())?);
+        Ok(params.signed_by(key, &issuer)?.der().to_vec())
+    }
+}
+
+/// From the machine's randomness, so that a simulated fleet's links have the same keys on every replay.
+fn ed25519_key(machine: &Machine) -> KeyPair {
+    let pair = Ed25519KeyPair::from_seed_unchecked(&machine.random::<32>()).expect("any seed is a key");
+    KeyPair::try_from(pair.to_pkcs8v1().expect("a key can be encoded").as_ref()).expect("it was just encoded")
+}
+
+fn p256_key() -> KeyPair {
+    KeyPair::generate_for(&PKCS_ECDSA_P256_SHA256).expect("the system has randomness")
+}

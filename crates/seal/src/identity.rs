@@ -1,0 +1,141 @@
+//! Who a node is, and the certificates that prove it.
+
+use std::{fmt, sync::Arc};
+
+use rustls::{
+    RootCertStore, ServerConfig,
+    pki_types::{CertificateDer, PrivateKeyDer, PrivatePkcs8KeyDer, ServerName},
+};
+use serde::{Deserialize, Serialize};
+
+use crate::Error;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub enum Role {
+    Enclave,
+    Ledger,
+    Administrator,
+    /// May read the chain of the tenant that it is named after, and nothing else.
+    Auditor,
+}
+
+impl Role {
+    const ALL: [Self; 4] = [Self::Enclave, Self::Ledger, Self::Administrator, Self::Auditor];
+
+    pub fn as_str(self) -> &'static str {
+        match self {
+            Self::Enclave => "enclave",
+            Self::Ledger => "ledger",
+            Self::Administrator => "administrator",
+            Self::Auditor => "auditor",
+        }
+    }
+}
+
+impl fmt::Display for Role {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str(self.as_str())
+    }
+}
+
+/// The other end of a link, as its certificate names it.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Peer {
+    pub role: Role,
+    pub name: String,
+}
+
+const URI_SCHEME: &str = "keelbox://";
+
+impl Peer {
+    pub fn new(role: Role, name: impl Into<String>) -> Self {
+        Self { role, name: name.into() }
+    }
+
+    /// The name that TLS must verify when dialling this peer.
+    pub fn server_name(&self) -> ServerName<'static> {
+        self.dns_name().try_into().expect("hex digits and a role make a DNS name")
+    }
+
+    /// Reads the role and name from a certificate **that TLS has already verified**.
+    pub fn from_certificate(certificate: &CertificateDer<'_>) -> Result<Self, Error> {
+        let parse = |uri: &str| {
+            let (role, name) = uri.strip_prefix(URI_SCHEME)?.split_once('/')?;
+            Some(Self::new(Role::ALL.into_iter().find(|known| known.as_str() == role)?, name))
+        };
+        let certificate = webpki::EndEntityCert::try_from(certificate).ok();
+        let peer = certificate.and_then(|certificate| certificate.valid_uri_names().find_map(parse));
+        peer.ok_or(Error::Malformed("a node's certificate"))
+    }
+
+    /// DNS ignores case and allows few characters, so it gets a hash of the name.
+    pub(crate) fn dns_name(&self) -> String {
+        format!("{}.{}.keelbox", &blake3::hash(self.name.as_bytes()).to_hex()[..48], self.role)
+    }
+
+    pub(crate) fn uri(&self) -> String {
+        format!("{URI_SCHEME}{}/{}", self.role, self.name)
+    }
+}
+
+impl fmt::Display for Peer {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{} {}", self.role, self.name)
+    }
+}
+
+/// What a node needs for mutually authenticated links. Certificates are DER, and the key is PKCS #8.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Identity {
+    pub peer: Peer,
+    /// The fleet's authority for links, which is not the one that clients trust.
+    pub ca: Vec<u8>,
+    pub certificate: Vec<u8>,
+    pub key: Vec<u8>,
+}
+
+impl Identity {
+    pub fn roots(&self) -> RootCertStore {
+        let mut roots = RootCertStore::empty();
+        roots.add_parsable_certificates([CertificateDer::from(self.ca.as_slice())]);
+        roots
+    }
+
+    pub fn chain(&self) -> Vec<CertificateDer<'static>> {
+        vec![self.certificate.clone().into()]
+    }
+
+    pub fn private_key(&self) -> PrivateKeyDer<'static> {
+        PrivatePkcs8KeyDer::from(self.key.clone()).into()
+    }
+}
+
+impl fmt::Debug for Identity {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "Identity({})", self.peer)
+    }
+}
+
+/// What a node shows to stock clients: a P-256 certificate, which every TLS library accepts.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct ServerCertificate {
+    pub certificate: Vec<u8>,
+    pub key: Vec<u8>,
+}
+
+impl ServerCertificate {
+    pub fn tls_config(&self) -> Result<Arc<ServerConfig>, rustls::Error> {
+        let key = PrivatePkcs8KeyDer::from(self.key.clone()).into();
+        let provider = Arc::new(rustls::crypto::aws_lc_rs::default_provider());
+        let builder = ServerConfig::builder_with_provider(provider).with_safe_default_protocol_versions()?;
+        Ok(Arc::new(
+            builder.with_no_client_auth().with_single_cert(vec![self.certificate.clone().into()], key)?,
+        ))
+    }
+}
+
+impl fmt::Debug for ServerCertificate {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str("ServerCertificate(..)")
+    }
+}

@@ -1,0 +1,121 @@
+//! A tenant's key and secret, and the fleet key that seals them. None of them prints its value.
+
+use std::fmt;
+
+use aws_lc_rs::constant_time;
+use bytes::Bytes;
+use keelbox_chain::{SegmentId, SigningKey, TenantId};
+use keelbox_machine::Machine;
+use serde::{Deserialize, Serialize};
+
+use crate::{Error, envelope};
+
+/// The root of a tenant's signing and encryption keys. It never leaves an enclave unsealed.
+#[derive(Clone)]
+pub struct TenantKey([u8; 32]);
+
+impl TenantKey {
+    pub fn generate(machine: &Machine) -> Self {
+        Self(machine.random())
+    }
+
+    /// A known key, for tests and golden files.
+    pub fn from_bytes(bytes: [u8; 32]) -> Self {
+        Self(bytes)
+    }
+
+    /// The key that signs the tenant's chain.
+    pub fn signing_key(&self) -> SigningKey {
+        SigningKey::from_seed(&self.derive("keelbox signing key v1", &[]))
+    }
+
+    /// The key that encrypts one segment, and no other.
+    pub fn segment_key(&self, segment: &SegmentId) -> [u8; 32] {
+        let id = [&segment.generation.to_le_bytes()[..], &segment.random].concat();
+        self.derive("keelbox segment key v1", &id)
+    }
+
+    /// A key for another use. `context` is a constant that names the use.
+    pub fn derive(&self, context: &'static str, input: &[u8]) -> [u8; 32] {
+        blake3::Hasher::new_derive_key(context).update(&self.0).update(input).finalize().into()
+    }
+}
+
+/// The password of a tenant's clients.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Secret(String);
+
+impl Secret {
+    pub fn generate(machine: &Machine) -> Self {
+        Self(hex::encode(machine.random::<20>()))
+    }
+
+    pub fn as_str(&self) -> &str {
+        &self.0
+    }
+
+    /// Takes the same time wherever `offered` differs.
+    pub fn matches(&self, offered: &[u8]) -> bool {
+        constant_time::verify_slices_are_equal(self.0.as_bytes(), offered).is_ok()
+    }
+
+    /// A tag on `message` that only a holder of this secret can make.
+    pub fn authorise(&self, message: &[u8]) -> [u8; 32] {
+        let key = blake3::derive_key("keelbox authorisation v1", self.0.as_bytes());
+        blake3::keyed_hash(&key, message).into()
+    }
+
+    /// Whether `tag` is this secret's tag on `message`, in constant time.
+    pub fn has_authorised(&self, message: &[u8], tag: &[u8; 32]) -> bool {
+        constant_time::verify_slices_are_equal(&self.authorise(message), tag).is_ok()
+    }
+}
+
+impl From<String> for Secret {
+    fn from(text: String) -> Self {
+        Self(text)
+    }
+}
+
+/// Shared by all enclaves of a fleet, so that any of them can take over any tenant.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct FleetKey([u8; 32]);
+
+fn purpose(kind: &str, tenant: TenantId) -> Vec<u8> {
+    [kind.as_bytes(), &tenant.0].concat()
+}
+
+impl FleetKey {
+    pub fn generate(machine: &Machine) -> Self {
+        Self(machine.random())
+    }
+
+    pub fn seal_key(&self, machine: &Machine, tenant: TenantId, key: &TenantKey) -> Bytes {
+        envelope::seal(machine, &self.0, &purpose("key", tenant), &key.0).into()
+    }
+
+    pub fn unseal_key(&self, tenant: TenantId, sealed: &[u8]) -> Result<TenantKey, Error> {
+        let plain = envelope::unseal(&self.0, &purpose("key", tenant), sealed)?;
+        plain.try_into().map(TenantKey).map_err(|_| Error::Malformed("a tenant's key"))
+    }
+
+    pub fn seal_secret(&self, machine: &Machine, tenant: TenantId, secret: &Secret) -> Bytes {
+        envelope::seal(machine, &self.0, &purpose("secret", tenant), secret.0.as_bytes()).into()
+    }
+
+    pub fn unseal_secret(&self, tenant: TenantId, sealed: &[u8]) -> Result<Secret, Error> {
+        let plain = envelope::unseal(&self.0, &purpose("secret", tenant), sealed)?;
+        String::from_utf8(plain).map(Secret).map_err(|_| Error::Malformed("a tenant's secret"))
+    }
+}
+
+macro_rules! debug_without_value {
+    ($($name:ident),*) => {$(
+        impl fmt::Debug for $name {
+            fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+                f.write_str(concat!(stringify!($name), "(..)"))
+            }
+        }
+    )*};
+}
+debug_without_value!(TenantKey, Secret, FleetKey);
