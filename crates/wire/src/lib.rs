@@ -1,1 +1,16 @@
 //! Framed, mutually authenticated TLS links.
+//!
+//! A [`Node`] dials and serves named services. Both ends prove a role and a name with a certificate of the
+//! fleet's authority, so an address is only a hint: a host that redirects a connection can make it fail,
+//! but cannot make another node answer it. A [`Link`] carries bounded frames in order, [`rpc`] pairs
+//! requests with replies on one, and [`accept_clients`] is the door of the ports that clients use.
+
+mod accept;
+mod link;
+mod node;
+pub mod rpc;
+mod tls;
+
+pub use accept::{Admission, Limits, accept_clients};
+pub use link::{Link, MAX_FRAME_BYTES, Receiver, Sender};
+pub use node::{Node, Services};

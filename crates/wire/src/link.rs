@@ -1,0 +1,171 @@
+//! Frames on a stream: a little-endian `u32` length, then that many bytes of postcard.
+
+use std::{io, marker::PhantomData};
+
+use bytes::{Buf, BytesMut};
+use keelbox_machine::Stream;
+use serde::{Serialize, de::DeserializeOwned};
+use tokio::io::{AsyncReadExt, AsyncWriteExt, ReadHalf, WriteHalf};
+
+/// The largest message.
+pub const MAX_FRAME_BYTES: usize = 64 << 20;
+const HEADER_BYTES: usize = 4;
+/// The least and the most room made for one read. A frame's buffer grows only as its bytes arrive.
+const READ_BYTES: (usize, usize) = (16 << 10, 4 << 20);
+/// A send buffer that a burst has grown past this is given back.
+const KEPT_BUFFER_BYTES: usize = 4 << 20;
+
+/// A connection to one service of an authenticated peer.
+pub struct Link {
+    stream: Stream,
+}
+
+impl Link {
+    /// Frames on `stream`, which the caller has authenticated.
+    pub fn new(stream: Stream) -> Self {
+        Self { stream }
+    }
+
+    /// The two directions, each with its type of message. The connection closes when both are dropped.
+    pub fn split<Out: Serialize, In: DeserializeOwned>(self) -> (Sender<Out>, Receiver<In>) {
+        let (reader, writer) = tokio::io::split(self.stream);
+        (
+            Sender { writer, buffer: Vec::new(), written: 0, message: PhantomData },
+            Receiver { reader, buffer: BytesMut::new(), message: PhantomData },
+        )
+    }
+
+    /// The bare byte stream, for a relay. Writes to it must be flushed.
+    pub fn into_stream(self) -> Stream {
+        self.stream
+    }
+}
+
+/// The sending half of a [`Link`].
+pub struct Sender<T> {
+    writer: WriteHalf<Stream>,
+    buffer: Vec<u8>,
+    written: usize,
+    message: PhantomData<fn(&T)>,
+}
+
+impl<T: Serialize> Sender<T> {
+    /// Adds a message to those that the next [`flush`](Self::flush) sends. One that is too large is
+    /// refused, and leaves the link usable.
+    pub fn feed(&mut self, message: &T) -> io::Result<()> {
+        encode(message, &mut self.buffer)
+    }
+
+    /// The bytes fed and not yet written.
+    pub fn buffered_bytes(&self) -> usize {
+        self.buffer.len() - self.written
+    }
+
+    /// Sends all that was fed. If it is cancelled, the next call carries on.
+    pub async fn flush(&mut self) -> io::Result<()> {
+        while self.written < self.buffer.len() {
+            match self.writer.write(&self.buffer[self.written..]).await? {
+                0 => return Err(io::ErrorKind::WriteZero.into()),
+                written => self.written += written,
+            }
+        }
+        self.written = 0;
+        self.buffer.clear();
+        self.buffer.shrink_to(KEPT_BUFFER_BYTES);
+        self.writer.flush().await
+    }
+
+    /// Feeds one message and flushes.
+    pub async fn send(&mut self, message: &T) -> io::Result<()> {
+        self.feed(message)?;
+        self.flush().await
+    }
+}
+
+/// The receiving half of a [`Link`].
+pub struct Receiver<T> {
+    reader: ReadHalf<Stream>,
+    buffer: BytesMut,
+    message: PhantomData<fn() -> T>,
+}
+
+impl<T: DeserializeOwned> Receiver<T> {
+    /// The next message. A closed link is `UnexpectedEof`. Cancelling loses nothing.
+    pub async fn recv(&mut self) -> io::Result<T> {
+        loop {
+            if let Some(message) = self.try_recv()? {
+                return Ok(message);
+            }
+            let missing = self.frame_bytes()?.map_or(0, |frame| frame - self.buffer.len());
+            self.buffer.reserve(missing.clamp(READ_BYTES.0, READ_BYTES.1));
+            if self.reader.read_buf(&mut self.buffer).await? == 0 {
+                return Err(io::Error::new(io::ErrorKind::UnexpectedEof, "the peer closed the link"));
+            }
+        }
+    }
+
+    /// The next message, if it has been read already.
+    pub fn try_recv(&mut self) -> io::Result<Option<T>> {
+        let Some(frame) = self.frame_bytes()?.filter(|&frame| frame <= self.buffer.len()) else {
+            return Ok(None);
+        };
+        let message = decode(&self.buffer[HEADER_BYTES..frame])?;
+        self.buffer.advance(frame);
+        Ok(Some(message))
+    }
+
+    /// The size of the next frame with its header, once the header is in.
+    fn frame_bytes(&self) -> io::Result<Option<usize>> {
+        let Some(header) = self.buffer.first_chunk() else { return Ok(None) };
+        Ok(Some(HEADER_BYTES + within(u32::from_le_bytes(*header) as usize, MAX_FRAME_BYTES)?))
+    }
+}
+
+/// Sends one frame of a greeting.
+pub(crate) async fn write_one(stream: &mut Stream, message: &impl Serialize) -> io::Result<()> {
+    let mut buffer = Vec::new();
+    encode(message, &mut buffer)?;
+    stream.write_all(&buffer).await?;
+    stream.flush().await
+}
+
+/// Reads one frame of a greeting, and not a byte more, so that the stream can be handed on.
+pub(crate) async fn read_one<T: DeserializeOwned>(stream: &mut Stream, max_bytes: usize) -> io::Result<T> {
+    let mut body = vec![0; within(stream.read_u32_le().await? as usize, max_bytes)?];
+    stream.read_exact(&mut body).await?;
+    decode(&body)
+}
+
+fn encode(message: &impl Serialize, buffer: &mut Vec<u8>) -> io::Result<()> {
+    let start = buffer.len();
+    buffer.extend_from_slice(&[0; HEADER_BYTES]);
+    let encoded = postcard::to_io(message, &mut *buffer).map(drop).map_err(invalid);
+    match encoded.and_then(|()| within(buffer.len() - start - HEADER_BYTES, MAX_FRAME_BYTES)) {
+        Ok(bytes) => {
+            buffer[start..][..HEADER_BYTES].copy_from_slice(&(bytes as u32).to_le_bytes());
+            Ok(())
+        }
+        Err(error) => {
+            buffer.truncate(start);
+            Err(error)
+        }
+    }
+}
+
+fn decode<T: DeserializeOwned>(body: &[u8]) -> io::Result<T> {
+    match postcard::take_from_bytes(body).map_err(invalid)? {
+        (message, []) => Ok(message),
+        _ => Err(invalid("a frame has bytes after its message")),
+    }
+}
+
+fn within(bytes: usize, limit: usize) -> io::Result<usize> {
+    if bytes > limit {
+        return Err(invalid(format!("a frame of {bytes} bytes is over the limit of {limit}")));
+    }
+    Ok(bytes)
+}
+
+fn invalid(cause: impl ToString) -> io::Error {
+    io::Error::new(io::ErrorKind::InvalidData, cause.to_string())
+}

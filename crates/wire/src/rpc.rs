@@ -1,0 +1,195 @@
+//! Requests and replies, many at once, on one link.
+//!
+//! A request is sent at most once. A server that is working on one says so every second, so a client can
+//! tell a slow answer from a dead connection, and dials again only for the second.
+
+use std::{collections::BTreeMap, io, sync::Arc, time::Duration};
+
+use keelbox_seal::Peer;
+use parking_lot::Mutex;
+use serde::{Serialize, de::DeserializeOwned};
+use tokio::{
+    sync::{mpsc, oneshot},
+    task::JoinSet,
+    time::{Instant, sleep, timeout_at},
+};
+
+use crate::{Link, Node};
+
+/// Requests that a server works on at once for one link. It reads no more until one is answered.
+const MAX_REQUESTS_IN_PROGRESS: usize = 4096;
+/// The most that is gathered into one write.
+const FLUSH_BYTES: usize = 256 << 10;
+const HEARTBEAT: Duration = Duration::from_secs(1);
+/// Heartbeats that a client with unanswered requests misses before it gives the connection up.
+const MISSED_HEARTBEATS: u32 = 4;
+
+/// A request's number and its reply, or `None` as a heartbeat.
+type Answer<Resp> = Option<(u64, Resp)>;
+
+/// Why a call has no reply.
+#[derive(Clone, Debug, thiserror::Error)]
+pub enum Error {
+    /// The request was never sent.
+    #[error("{0}")]
+    NotSent(Arc<io::Error>),
+    /// The request may have taken effect.
+    #[error("the link broke before the reply came")]
+    Lost,
+    /// The request may have taken effect.
+    #[error("no reply came in time")]
+    TimedOut,
+}
+
+type Reply<Resp> = oneshot::Sender<Result<Resp, Error>>;
+type Calls<Req, Resp> = mpsc::UnboundedReceiver<(Req, Reply<Resp>)>;
+
+/// Calls one service of one peer. It dials at the first call, and again at the first after a failure.
+/// Clones share the link, which closes when they and their calls are all gone.
+pub struct Client<Req, Resp> {
+    calls: mpsc::UnboundedSender<(Req, Reply<Resp>)>,
+}
+
+impl<Req, Resp> Clone for Client<Req, Resp> {
+    fn clone(&self) -> Self {
+        Self { calls: self.calls.clone() }
+    }
+}
+
+impl<Req, Resp> Client<Req, Resp>
+where
+    Req: Serialize + Send + 'static,
+    Resp: DeserializeOwned + Send + 'static,
+{
+    /// Needs a tokio runtime.
+    pub fn new(node: &Node, address: &str, peer: &Peer, service: &str) -> Self {
+        let (calls, mut queue) = mpsc::unbounded_channel();
+        let (node, address, peer, service) =
+            (node.clone(), address.to_owned(), peer.clone(), service.to_owned());
+        tokio::spawn(async move {
+            while let Some(first) = queue.recv().await {
+                match node.connect(&address, &peer, &service).await {
+                    Ok(link) => {
+                        if let Err(error) = converse(link, first, &mut queue).await {
+                            tracing::debug!(%error, ?peer, service, "a link broke");
+                        }
+                    }
+                    Err(error) => {
+                        let error = Error::NotSent(Arc::new(error));
+                        let waiting = std::iter::from_fn(|| queue.try_recv().ok());
+                        for (_, reply) in std::iter::once(first).chain(waiting) {
+                            drop(reply.send(Err(error.clone())));
+                        }
+                    }
+                }
+            }
+        });
+        Self { calls }
+    }
+
+    /// Queues `request` now, so calls reach the server in the order that they were made, and waits up to
+    /// `deadline` for the reply. A call that is dropped before it was sent is not sent.
+    pub fn call(
+        &self,
+        request: Req,
+        deadline: Duration,
+    ) -> impl Future<Output = Result<Resp, Error>> + Send + use<Req, Resp> {
+        let (reply, replied) = oneshot::channel();
+        let (until, calls) = (Instant::now() + deadline, self.calls.clone());
+        drop(calls.send((request, reply)));
+        async move {
+            let _keeps_the_link_open = calls;
+            timeout_at(until, replied).await.map_err(|_| Error::TimedOut)?.map_err(|_| Error::Lost)?
+        }
+    }
+}
+
+/// Runs one connection until it fails or the client is gone.
+async fn converse<Req: Serialize, Resp: DeserializeOwned>(
+    link: Link,
+    first: (Req, Reply<Resp>),
+    queue: &mut Calls<Req, Resp>,
+) -> io::Result<()> {
+    let (mut sender, mut receiver) = link.split::<(u64, Req), Answer<Resp>>();
+    let unanswered = Mutex::new(BTreeMap::<u64, Reply<Resp>>::new());
+    let missed = Mutex::new(0);
+    let send = async {
+        let (mut next, mut number) = (Some(first), 0);
+        while let Some((request, reply)) = next {
+            number += 1;
+            if !reply.is_closed() {
+                match sender.feed(&(number, request)) {
+                    Ok(()) => drop(unanswered.lock().insert(number, reply)),
+                    Err(error) => drop(reply.send(Err(Error::NotSent(Arc::new(error))))),
+                }
+            }
+            next = if sender.buffered_bytes() < FLUSH_BYTES { queue.try_recv().ok() } else { None };
+            if next.is_none() {
+                sender.flush().await?;
+                next = queue.recv().await;
+            }
+        }
+        Ok(())
+    };
+    let receive = async {
+        loop {
+            let answer = receiver.recv().await?;
+            *missed.lock() = 0;
+            if let Some((number, response)) = answer
+                && let Some(reply) = unanswered.lock().remove(&number)
+            {
+                drop(reply.send(Ok(response)));
+            }
+        }
+    };
+    let watch = async {
+        while *missed.lock() < MISSED_HEARTBEATS {
+            sleep(HEARTBEAT).await;
+            *missed.lock() += u32::from(!unanswered.lock().is_empty());
+        }
+        Err(io::ErrorKind::TimedOut.into())
+    };
+    tokio::select! {
+        biased;
+        ended = receive => ended,
+        ended = send => ended,
+        ended = watch => ended,
+    }
+}
+
+/// Answers requests until the link closes. `handler` is called in the order of the requests, and the
+/// futures that it returns run at once, each in a task. They are dropped when the link closes, so a
+/// handler spawns any work that must finish.
+pub async fn serve<Req, Resp, F>(link: Link, mut handler: impl FnMut(Req) -> F)
+where
+    Req: DeserializeOwned,
+    Resp: Serialize + Send + 'static,
+    F: Future<Output = Resp> + Send + 'static,
+{
+    let (mut sender, mut receiver) = link.split::<Answer<Resp>, (u64, Req)>();
+    let mut working = JoinSet::new();
+    let mut heartbeat = tokio::time::interval_at(Instant::now() + HEARTBEAT, HEARTBEAT);
+    heartbeat.set_missed_tick_behavior(tokio::time::MissedTickBehavior::Delay);
+    let serving = async {
+        loop {
+            tokio::select! {
+                biased;
+                Some(done) = working.join_next() => {
+                    sender.feed(&Some(done?))?;
+                    while sender.buffered_bytes() < FLUSH_BYTES && let Some(done) = working.try_join_next() {
+                        sender.feed(&Some(done?))?;
+                    }
+                    sender.flush().await?;
+                }
+                _ = heartbeat.tick(), if !working.is_empty() => sender.send(&None).await?,
+                request = receiver.recv(), if working.len() < MAX_REQUESTS_IN_PROGRESS => {
+                    let (number, request) = request?;
+                    let response = handler(request);
+                    working.spawn(async move { (number, response.await) });
+                }
+            }
+        }
+    };
+    let ended: io::Result<()> = serving.await;
+    tracing::debug!(?ended, "a link closed");
+}

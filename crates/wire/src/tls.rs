@@ -1,0 +1,43 @@
+//! The TLS settings of links between nodes.
+
+use std::{sync::Arc, time::Duration};
+
+use keelbox_seal::{Identity, Peer};
+use rustls::{
+    ClientConfig, CommonState, Error, ServerConfig, client::Resumption, pki_types::UnixTime,
+    server::WebPkiClientVerifier, time_provider::TimeProvider, version::TLS13,
+};
+
+/// The host sets the clock, so a certificate's dates would prove nothing, and a clock that jumped would
+/// cut every link. Certificates are checked as of the start of 2040.
+#[derive(Debug)]
+struct FixedDate;
+
+impl TimeProvider for FixedDate {
+    fn current_time(&self) -> Option<UnixTime> {
+        Some(UnixTime::since_unix_epoch(Duration::from_secs(2_208_988_800)))
+    }
+}
+
+/// TLS 1.3 with a certificate at both ends, and a full handshake every time.
+pub(crate) fn mutual(identity: &Identity) -> Result<(ClientConfig, ServerConfig), Error> {
+    let provider = Arc::new(rustls::crypto::aws_lc_rs::default_provider());
+    let roots = Arc::new(identity.roots());
+    let mut client = ClientConfig::builder_with_details(provider.clone(), Arc::new(FixedDate))
+        .with_protocol_versions(&[&TLS13])?
+        .with_root_certificates(roots.clone())
+        .with_client_auth_cert(identity.chain(), identity.private_key())?;
+    client.resumption = Resumption::disabled();
+    let verifier = WebPkiClientVerifier::builder_with_provider(roots, provider.clone()).build();
+    let mut server = ServerConfig::builder_with_details(provider, Arc::new(FixedDate))
+        .with_protocol_versions(&[&TLS13])?
+        .with_client_cert_verifier(verifier.map_err(|error| Error::General(error.to_string()))?)
+        .with_single_cert(identity.chain(), identity.private_key())?;
+    server.send_tls13_tickets = 0;
+    Ok((client, server))
+}
+
+/// Who is at the other end of a finished handshake.
+pub(crate) fn peer_of(connection: &CommonState) -> Option<Peer> {
+    Peer::from_certificate(connection.peer_certificates()?.first()?).ok()
+}

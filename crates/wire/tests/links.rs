@@ -1,0 +1,190 @@
+//! Links, calls and the accept loop, over loopback.
+
+use std::{collections::BTreeMap, io::ErrorKind, sync::Arc, time::Duration};
+
+use bytes::Bytes;
+use keelbox_machine::{Machine, Stream};
+use keelbox_seal::{Authority, Peer, Role};
+use keelbox_wire::{Limits, Link, MAX_FRAME_BYTES, Node, Services, accept_clients, rpc};
+use tokio::{
+    io::{AsyncReadExt, AsyncWriteExt},
+    sync::Barrier,
+};
+use tokio_rustls::TlsConnector;
+
+const PATIENCE: Duration = Duration::from_secs(30);
+
+fn node(authority: &Authority, role: Role, name: &str, via: BTreeMap<String, String>) -> Node {
+    let machine = Machine::os();
+    Node::new(machine.clone(), &authority.identity(&machine, Peer::new(role, name)), via).unwrap()
+}
+
+/// A ledger named `server` that serves `services`, and an enclave named `client`.
+struct Pair {
+    authority: Authority,
+    client: Node,
+    server: Peer,
+    address: String,
+}
+
+async fn pair(services: Services) -> Pair {
+    let authority = Authority::generate(&Machine::os());
+    let server = node(&authority, Role::Ledger, "server", BTreeMap::new());
+    let listener = server.machine().net.listen("127.0.0.1:0").await.unwrap();
+    let address = listener.address();
+    tokio::spawn(server.serve(listener, services));
+    let client = node(&authority, Role::Enclave, "client", BTreeMap::new());
+    Pair { authority, client, server: server.peer().clone(), address }
+}
+
+fn who_am_i() -> Services {
+    let mut services = Services::new();
+    services.add("who", &[Role::Enclave], |peer, link| async move {
+        let mut stream = link.into_stream();
+        stream.write_all(peer.to_string().as_bytes()).await.unwrap();
+        stream.shutdown().await.unwrap();
+    });
+    services
+}
+
+#[tokio::test]
+async fn certificates_decide_who_talks_and_addresses_do_not() {
+    let Pair { authority, client, server, address } = pair(who_am_i()).await;
+    let refusal =
+        async |node: &Node, peer: &Peer, service| node.connect(&address, peer, service).await.err().unwrap();
+
+    refusal(&client, &Peer::new(Role::Ledger, "other"), "who").await;
+    refusal(&client, &Peer::new(Role::Enclave, "server"), "who").await;
+    let foreign = node(&Authority::generate(&Machine::os()), Role::Enclave, "client", BTreeMap::new());
+    refusal(&foreign, &server, "who").await;
+    assert_eq!(refusal(&client, &server, "nothing").await.kind(), ErrorKind::PermissionDenied);
+    let auditor = node(&authority, Role::Auditor, "client", BTreeMap::new());
+    assert!(refusal(&auditor, &server, "who").await.to_string().contains("the role auditor may not use it"));
+
+    let redirected = node(&authority, Role::Enclave, "far", [("server".to_owned(), address.clone())].into());
+    let mut heard = String::new();
+    let link = redirected.connect("not dialled", &server, "who").await.unwrap();
+    link.into_stream().read_to_string(&mut heard).await.unwrap();
+    assert_eq!(heard, "enclave far");
+}
+
+#[tokio::test]
+async fn a_client_without_a_certificate_of_the_fleet_is_not_served() {
+    let Pair { authority, server, address, .. } = pair(who_am_i()).await;
+    let machine = Machine::os();
+    let mut forged = Authority::generate(&machine).identity(&machine, Peer::new(Role::Enclave, "client"));
+    forged.ca = authority.identity(&machine, server.clone()).ca;
+    let forger = Node::new(machine, &forged, BTreeMap::new()).unwrap();
+    assert!(forger.connect(&address, &server, "who").await.is_err());
+}
+
+#[tokio::test]
+async fn frames_of_every_size_arrive_in_order_through_a_narrow_pipe() {
+    let (near, far) = tokio::io::duplex(1000);
+    let (mut sender, _) = Link::new(Box::new(near)).split::<Bytes, ()>();
+    let (_, mut receiver) = Link::new(Box::new(far)).split::<(), Bytes>();
+    let messages = [0, 1, 999, 5 << 20, 3].map(|len| Bytes::from(vec![len as u8; len]));
+    let expected = messages.clone();
+    tokio::spawn(async move {
+        for message in &messages {
+            sender.feed(message).unwrap();
+        }
+        assert!(sender.feed(&vec![0; MAX_FRAME_BYTES].into()).is_err());
+        sender.flush().await.unwrap();
+    });
+    for message in expected {
+        assert_eq!(receiver.recv().await.unwrap(), message);
+    }
+    assert_eq!(receiver.recv().await.unwrap_err().kind(), ErrorKind::UnexpectedEof);
+}
+
+#[tokio::test]
+async fn oversized_and_padded_frames_are_errors() {
+    for bytes in [&[0xff; 4][..], &[2, 0, 0, 0, 7, 7]] {
+        let (mut near, far) = tokio::io::duplex(64);
+        near.write_all(bytes).await.unwrap();
+        let (_, mut receiver) = Link::new(Box::new(far)).split::<(), u8>();
+        assert_eq!(receiver.recv().await.unwrap_err().kind(), ErrorKind::InvalidData);
+    }
+}
+
+#[tokio::test]
+async fn calls_arrive_in_order_and_run_at_once() {
+    const CALLS: u64 = 500;
+    let mut services = Services::new();
+    services.add("count", &[Role::Enclave], |_, link| {
+        let (mut seen, all_in) = (0_u64, Arc::new(Barrier::new(CALLS as usize)));
+        rpc::serve(link, move |request: u64| {
+            seen += 1;
+            let all_in = all_in.clone();
+            async move {
+                all_in.wait().await;
+                (request, seen)
+            }
+        })
+    });
+    let Pair { client, server, address, .. } = pair(services).await;
+    let client = rpc::Client::<u64, (u64, u64)>::new(&client, &address, &server, "count");
+    let calls: Vec<_> = (1..=CALLS).map(|number| (number, client.call(number, PATIENCE))).collect();
+    for (number, call) in calls.into_iter().rev() {
+        assert_eq!(call.await.unwrap(), (number, number));
+    }
+}
+
+#[tokio::test]
+async fn a_client_says_whether_a_call_was_sent_and_dials_again() {
+    let mut services = Services::new();
+    services.add("fragile", &[Role::Enclave], |_, link| async move {
+        let (mut sender, mut receiver) = link.split::<Option<(u64, ())>, (u64, String)>();
+        while let Ok((number, request)) = receiver.recv().await {
+            match request.as_str() {
+                "close" => return,
+                "hang" => std::future::pending().await,
+                _ => sender.send(&Some((number, ()))).await.unwrap(),
+            }
+        }
+    });
+    let Pair { client: node, server, address, .. } = pair(services).await;
+    let client = rpc::Client::<String, ()>::new(&node, &address, &server, "fragile");
+    for fault in ["close", "hang"] {
+        assert!(matches!(client.call(fault.into(), PATIENCE).await, Err(rpc::Error::Lost)));
+        client.call("answer".into(), PATIENCE).await.unwrap();
+    }
+    assert!(matches!(client.call("hang".into(), Duration::ZERO).await, Err(rpc::Error::TimedOut)));
+    let refused = rpc::Client::<String, ()>::new(&node, &address, &server, "absent");
+    assert!(matches!(refused.call("answer".into(), PATIENCE).await, Err(rpc::Error::NotSent(_))));
+}
+
+#[tokio::test]
+async fn the_oldest_stranger_makes_room_and_a_known_client_stays() {
+    let machine = Machine::os();
+    let authority = Authority::generate(&machine);
+    let tls = authority.server_certificate(&["localhost".into()]).unwrap().tls_config().unwrap();
+    let listener = machine.net.listen("127.0.0.1:0").await.unwrap();
+    let address = listener.address();
+    let limits = Limits { unauthenticated_connections: 2, ..Limits::default() };
+    tokio::spawn(accept_clients(listener, tls, limits, |mut stream, admission| async move {
+        while let Ok(byte) = stream.read_u8().await {
+            if byte == b'A' {
+                admission.authenticated();
+            }
+            stream.write_u8(byte).await.unwrap();
+            stream.flush().await.unwrap();
+        }
+    }));
+    let echoes = async |stream: &mut Stream, byte| {
+        stream.write_u8(byte).await.is_ok() && stream.flush().await.is_ok() && stream.read_u8().await.is_ok()
+    };
+    let mut clients = Vec::new();
+    for greeting in *b"A---" {
+        let socket = machine.net.connect(&address).await.unwrap();
+        let connector = TlsConnector::from(authority.client_tls_config());
+        let mut client: Stream =
+            Box::new(connector.connect("localhost".try_into().unwrap(), socket).await.unwrap());
+        assert!(echoes(&mut client, greeting).await);
+        clients.push(client);
+    }
+    for (client, stays) in clients.iter_mut().zip([true, false, true, true]) {
+        assert_eq!(echoes(client, b'-').await, stays);
+    }
+}
