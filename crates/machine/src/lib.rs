@@ -4,6 +4,7 @@
 //! the same code over its own disk and network, and a seed replays exactly.
 
 mod disk;
+pub mod memory;
 mod net;
 mod os;
 pub mod planted;
