@@ -1,0 +1,106 @@
+//! Holds acknowledgements against receipts, and receipts against the ledger's chain.
+
+use crate::{History, Operation, Outcome, Promise, Published, Receipt, Report, Tenant};
+use std::collections::{BTreeMap, HashMap};
+
+pub(crate) fn check(history: &History, by_tenant: &BTreeMap<Tenant, Vec<&Operation>>, report: &mut Report) {
+    if !history.ledger_round_trip.is_zero() {
+        for operation in history.operations.iter().filter(|operation| operation.outcome == Outcome::Done) {
+            report.count(Promise::Anchored, 1);
+            if operation.returned - operation.invoked < history.ledger_round_trip {
+                let what = "a request succeeded sooner than the ledger can answer".into();
+                report.offend(&[Promise::Anchored], operation.tenant, what, &[operation]);
+            }
+        }
+    }
+    for (&tenant, chain) in &history.chains {
+        check_links(tenant, chain, report);
+    }
+    let mut receipts = BTreeMap::<Tenant, Vec<&Receipt>>::new();
+    for receipt in &history.receipts {
+        receipts.entry(receipt.tenant).or_default().push(receipt);
+    }
+    for (tenant, receipts) in receipts {
+        if let Some(chain) = history.chains.get(&tenant) {
+            receipts.iter().for_each(|receipt| check_published(receipt, chain, report));
+        }
+        check_coverage(by_tenant.get(&tenant).map_or(&[], Vec::as_slice), receipts, report);
+    }
+}
+
+fn describe(record: &Published) -> String {
+    format!("slot {} (generation {}, version {})", record.slot, record.generation, record.version)
+}
+
+fn check_links(tenant: Tenant, chain: &[Published], report: &mut Report) {
+    for (before, record) in chain.iter().zip(chain.iter().skip(1)) {
+        report.count(Promise::OneGeneration, 1);
+        let sound = match record.slot == before.slot + 1 {
+            true if record.previous != before.hash => false,
+            true if record.is_fence => {
+                record.generation == before.generation + 1
+                    && (record.is_restore || record.version == before.version)
+            }
+            true => record.generation == before.generation && record.version > before.version,
+            false => record.slot > before.slot && record.generation >= before.generation,
+        };
+        if !sound {
+            let what = format!("the ledger holds {} after {}", describe(record), describe(before));
+            report.offend(&[Promise::OneGeneration], tenant, what, &[]);
+        }
+    }
+}
+
+fn check_published(receipt: &Receipt, chain: &[Published], report: &mut Report) {
+    let found = match chain.binary_search_by_key(&receipt.record.slot, |record| record.slot) {
+        Ok(index) if chain[index] == receipt.record => return report.count(Promise::Anchored, 1),
+        Ok(index) => format!("holds another record there, {}", describe(&chain[index])),
+        Err(index) if index == chain.len() => "never reached that slot".into(),
+        Err(_expired) => return,
+    };
+    let what = format!(
+        "at {:.6} s connection {} got a receipt for {}, but the ledger {found}",
+        receipt.returned.as_secs_f64(),
+        receipt.connection,
+        describe(&receipt.record),
+    );
+    report.offend(&[Promise::Anchored, Promise::OneGeneration], receipt.tenant, what, &[]);
+}
+
+/// A write is newer than every record that anyone held before it was sent. So the next receipt on its
+/// connection must name a later slot, and no older generation.
+fn check_coverage(operations: &[&Operation], mut receipts: Vec<&Receipt>, report: &mut Report) {
+    receipts.sort_by_key(|receipt| receipt.invoked);
+    let mut of_connection = HashMap::<u64, Vec<&Receipt>>::new();
+    for &receipt in &receipts {
+        of_connection.entry(receipt.connection).or_default().push(receipt);
+    }
+    receipts.sort_by_key(|receipt| receipt.returned);
+    let mut earlier = receipts.into_iter().peekable();
+    let mut newest: Option<&Published> = None;
+    for &write in operations.iter().filter(|operation| operation.is_acknowledged_write()) {
+        while let Some(receipt) = earlier.next_if(|receipt| receipt.returned < write.invoked) {
+            newest = newest
+                .into_iter()
+                .chain([&receipt.record])
+                .max_by_key(|record| (record.generation, record.slot));
+        }
+        let Some(own) = of_connection.get(&write.connection) else { continue };
+        let next = own.get(own.partition_point(|receipt| receipt.invoked <= write.invoked));
+        let (Some(Receipt { record: cover, .. }), Some(newest)) = (next, newest) else { continue };
+        report.count(Promise::OneGeneration, 1);
+        report.count(Promise::Anchored, 1);
+        // Deleting what is already absent need not make a version.
+        let stores = write.steps.iter().any(|step| matches!(step, crate::Step::Write(_, Some(_))));
+        let promise = if cover.generation < newest.generation {
+            Promise::OneGeneration
+        } else if stores && cover.slot <= newest.slot {
+            Promise::Anchored
+        } else {
+            continue;
+        };
+        let what =
+            format!("a write sent after {} was acknowledged under {}", describe(newest), describe(cover));
+        report.offend(&[promise], write.tenant, what, &[write]);
+    }
+}
