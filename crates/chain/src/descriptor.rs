@@ -25,6 +25,16 @@ pub struct Descriptor {
     pub mirrors: Vec<HostName>,
     /// Hosts that keep their copies until the owner and the mirrors are all whole.
     pub former: Vec<HostName>,
+    pub placement: Placement,
+}
+
+/// Where a tenant belongs, when that is not simply wherever it is.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Placement {
+    /// The host that lost the tenant in a failover, and gets it back once it is well again.
+    pub home: Option<HostName>,
+    /// An operator chose its host, so it is never moved just to even out load.
+    pub pinned: bool,
 }
 
 impl Descriptor {

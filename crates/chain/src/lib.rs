@@ -11,7 +11,7 @@ mod key;
 mod name;
 mod record;
 
-pub use descriptor::{Descriptor, Fence, FenceKind, Owner};
+pub use descriptor::{Descriptor, Fence, FenceKind, Owner, Placement};
 pub use head::{Head, Rejection};
 pub use id::{BootId, Digest, Generation, RunId, SegmentId, Slot, TenantId, Version};
 pub use key::{PublicKey, SigningKey};
