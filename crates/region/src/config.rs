@@ -1,0 +1,91 @@
+//! Sizes and limits.
+
+/// The longest key. Records stop at 1 KiB; the rest is room for a file's bucket and suffix.
+pub const MAX_KEY_BYTES: usize = 2048;
+/// The longest value, staged or put.
+pub const MAX_VALUE_BYTES: usize = 1 << 20;
+/// No [`crate::Chunk`] is longer than this.
+pub const MAX_CHUNK_BYTES: usize = 2 * MAX_VALUE_BYTES + 1024;
+
+const KIB: u64 = 1 << 10;
+const MIB: u64 = 1 << 20;
+
+/// Every size that an enclave's regions work with. None is part of the format.
+#[derive(Clone, Debug)]
+pub struct Config {
+    /// The one cache of tree nodes and values.
+    pub cache_bytes: u64,
+    /// Descriptors kept open for reading.
+    pub open_files: usize,
+    /// Memory for all tenants' commits that no checkpoint has folded yet.
+    pub unfolded_bytes: u64,
+    /// With less free space than this, or than a sixteenth of a small disk, only deletes and cleaning write.
+    pub reserve_bytes: u64,
+    /// A file of this size is given up when something else has filled the disk.
+    pub ballast_bytes: u64,
+    /// Segments are closed at a sixteenth of the region's size, but no sooner than this.
+    pub min_segment_bytes: u64,
+    /// Segments are closed at this size at the latest.
+    pub max_segment_bytes: u64,
+    /// The size of a full tree node.
+    pub node_bytes: usize,
+    /// Records and file data up to this size live in the tree's leaves. Larger ones stay where they were written.
+    pub inline_bytes: usize,
+    /// Commits are folded once they add up to this. A busy tenant waits longer, to fold more at once.
+    pub checkpoint_bytes: u64,
+    /// The work of one [`crate::Chore::step`].
+    pub step_bytes: u64,
+    /// Staged and background bytes are synced in pieces of this size.
+    pub sync_bytes: u64,
+    /// Dead bytes that a region in use may keep on top of its share.
+    pub slack_bytes: u64,
+    /// The same for an idle region.
+    pub idle_slack_bytes: u64,
+    /// The most that one transaction may write, or have read from disk for it.
+    pub transaction_bytes: u64,
+}
+
+impl Default for Config {
+    fn default() -> Self {
+        Self {
+            cache_bytes: 256 * MIB,
+            open_files: 512,
+            unfolded_bytes: 256 * MIB,
+            reserve_bytes: 256 * MIB,
+            ballast_bytes: 8 * MIB,
+            min_segment_bytes: 4 * MIB,
+            max_segment_bytes: 64 * MIB,
+            node_bytes: 4096,
+            inline_bytes: 64,
+            checkpoint_bytes: 512 * KIB,
+            step_bytes: MIB,
+            sync_bytes: 4 * MIB,
+            slack_bytes: MIB,
+            idle_slack_bytes: 24 * KIB,
+            transaction_bytes: 128 * MIB,
+        }
+    }
+}
+
+impl Config {
+    /// Sizes at which a few dozen writes cause cache misses, new segments, checkpoints and cleaning.
+    pub fn tiny() -> Self {
+        Self {
+            cache_bytes: 8 * KIB,
+            open_files: 4,
+            unfolded_bytes: 256 * KIB,
+            reserve_bytes: 64 * KIB,
+            ballast_bytes: 32 * KIB,
+            min_segment_bytes: 2 * KIB,
+            max_segment_bytes: 16 * KIB,
+            node_bytes: 256,
+            inline_bytes: 16,
+            checkpoint_bytes: KIB,
+            step_bytes: KIB,
+            sync_bytes: 4 * KIB,
+            slack_bytes: 2 * KIB,
+            idle_slack_bytes: KIB,
+            ..Self::default()
+        }
+    }
+}
