@@ -1,1 +1,123 @@
 //! An open-loop load generator that checks every answer.
+//!
+//! Requests fall due on a schedule that does not depend on the answers, and each wait is counted from the
+//! time the request was due. A stall therefore shows in every request that it delays, not just in the first.
+
+// The generator runs on the real clock, outside the simulator.
+#![allow(clippy::disallowed_methods)]
+
+mod args;
+mod arrivals;
+mod link;
+mod measure;
+mod oracle;
+mod phases;
+mod plan;
+mod protocol;
+mod report;
+mod target;
+mod value;
+mod worker;
+
+use std::{
+    io::Write,
+    process::ExitCode,
+    sync::{Arc, OnceLock, mpsc},
+    thread,
+    time::{Duration, Instant, SystemTime},
+};
+
+use anyhow::{Context, Result};
+pub use args::Args;
+use keelbox_fleet::Cluster;
+use measure::Measurements;
+use report::Report;
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use target::Host;
+use tokio::{sync::Barrier, task::LocalSet};
+use tokio_rustls::TlsConnector;
+
+/// Runs the benchmark and prints its report. Fails if an answer was wrong or a key could not be read back.
+pub fn run(args: Args) -> Result<ExitCode> {
+    let measurements = if args.merge.is_empty() {
+        let (cluster, _fleet) = target::find_or_start(&args)?;
+        measure(&args, &cluster)?
+    } else {
+        let add =
+            |sum: Measurements, path: &std::path::PathBuf| anyhow::Ok(sum.add(Measurements::load(path)?));
+        args.merge.iter().try_fold(Measurements::default(), add)?
+    };
+    let saved = args.save.as_ref().map_or(Ok(()), |path| measurements.save(path));
+    let report = Report::new(measurements, args.timeline);
+    let text = if args.json { serde_json::to_string(&report)? + "\n" } else { report.to_string() };
+    std::io::stdout().write_all(text.as_bytes())?;
+    saved.map(|()| if report.passed() { ExitCode::SUCCESS } else { ExitCode::FAILURE })
+}
+
+/// What the generator's threads share.
+struct Run {
+    args: Args,
+    hosts: Vec<Host>,
+    tls: TlsConnector,
+    key_prefix: String,
+    first_tick: oracle::Tick,
+    ready: Barrier,
+    /// When the warm-up begins, on the steady clock and in Unix time.
+    start: OnceLock<(Instant, Duration)>,
+}
+
+impl Run {
+    /// Waits until every thread is ready, and returns the start that they all use.
+    async fn start(&self) -> Result<Instant> {
+        self.ready.wait().await;
+        let (now, unix_now) = (Instant::now(), unix_time());
+        let unix_start = self.args.start_at.map_or(unix_now, Duration::from_secs);
+        let wait = unix_start.checked_sub(unix_now).with_context(|| {
+            format!(
+                "this shard was ready only {:.1?} after --start-at; choose a later time",
+                unix_now - unix_start
+            )
+        })?;
+        let announce = || {
+            let (warmup, duration) = (self.args.warmup, self.args.duration);
+            eprintln!("measuring for {duration:?} from Unix time {:.3}", (unix_start + warmup).as_secs_f64());
+            (now + wait, unix_start)
+        };
+        Ok(self.start.get_or_init(announce).0)
+    }
+}
+
+fn unix_time() -> Duration {
+    SystemTime::now().duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default()
+}
+
+fn measure(args: &Args, cluster: &Cluster) -> Result<Measurements> {
+    let files = getrlimit(Resource::Nofile);
+    setrlimit(Resource::Nofile, Rlimit { current: files.maximum, ..files })?;
+    let plans = plan::threads(args, cluster)?;
+    let key_space = args.key_space.clone().unwrap_or_else(|| format!("{:08x}", rand::random::<u32>()));
+    let run = Arc::new(Run {
+        args: args.clone(),
+        hosts: target::hosts(cluster)?,
+        tls: target::tls(cluster)?,
+        key_prefix: format!("bench:{key_space}:"),
+        first_tick: unix_time().as_nanos() as u64,
+        ready: Barrier::new(plans.len()),
+        start: OnceLock::new(),
+    });
+    let seed = args.seed.unwrap_or_else(rand::random);
+    let (finished, results) = mpsc::channel();
+    for plan in plans {
+        let (run, finished) = (run.clone(), finished.clone());
+        let seed = seed ^ ((plan.tenants[0].index as u64) << 32);
+        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+        let generate =
+            move || drop(finished.send(LocalSet::new().block_on(&runtime, phases::run(run, plan, seed))));
+        thread::Builder::new().name("bench".into()).spawn(generate)?;
+    }
+    drop(finished);
+    let sum =
+        results.iter().try_fold(Measurements::default(), |sum, result| result.map(|part| sum.add(part)))?;
+    let started_at = run.start.get().map_or(0.0, |(_, unix)| (*unix + args.warmup).as_secs_f64());
+    Ok(Measurements { started_at, seconds: args.duration.as_secs_f64(), ..sum })
+}
