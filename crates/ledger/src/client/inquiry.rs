@@ -1,0 +1,172 @@
+//! The calls that any replica can answer: locked history, and each replica's own status.
+
+use std::{collections::VecDeque, sync::Arc, time::Duration};
+
+use futures::{Stream, future::join_all, stream};
+use keelbox_chain::{Head, Record, Rejection};
+use keelbox_machine::Machine;
+use tokio::time::{Instant, sleep};
+
+use super::Client;
+use crate::{
+    GroupStatus, ReplicaState, Verdict,
+    directory::{Caller, Directory},
+    protocol::{Cursor, Finding, INQUIRY_SERVICE, Inquiry, Tier},
+};
+
+const STATUS_DEADLINE: Duration = Duration::from_secs(1);
+/// The first and the longest wait for one replica's reading of its history.
+const HISTORY_DEADLINE: (Duration, Duration) = (Duration::from_secs(1), Duration::from_secs(60));
+const RETRY: Duration = Duration::from_millis(50);
+
+/// Why a reading of history stopped.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum HistoryError {
+    #[error("the ledger does not show this chain to these credentials")]
+    Forbidden,
+    #[error("records expired while they were being read; read the chain again")]
+    Expired,
+    #[error("a file of locked history is missing or damaged on every replica")]
+    Missing,
+}
+
+pub(super) struct Inquirer {
+    machine: Machine,
+    directory: Arc<Directory>,
+    added_rtt: Duration,
+    caller: Caller<Inquiry, Finding>,
+    /// The member that answered last, so that a dead one is waited for only once.
+    favourite: parking_lot::Mutex<usize>,
+}
+
+impl Inquirer {
+    pub fn new(machine: Machine, directory: Arc<Directory>, added_rtt: Duration) -> Self {
+        // The first member of a group is its usual leader, which has the least time to spare.
+        Self { machine, directory, added_rtt, caller: Caller::new(INQUIRY_SERVICE), favourite: 1.into() }
+    }
+
+    async fn ask(&self, replica: &str, inquiry: Inquiry, deadline: Duration) -> Option<Finding> {
+        self.machine.sleep_exact(Instant::now() + self.added_rtt / 2).await;
+        let finding = self.caller.call(&self.directory, replica, inquiry, deadline).await.ok()?;
+        self.machine.sleep_exact(Instant::now() + self.added_rtt / 2).await;
+        Some(finding)
+    }
+
+    /// Asks the members in turn until one knows. `Missing` means that every member said so.
+    async fn ask_any(&self, group: usize, inquiry: Inquiry) -> Finding {
+        let members = self.directory.members(group);
+        let mut deadline = HISTORY_DEADLINE.0;
+        loop {
+            let (first, mut lacking) = (*self.favourite.lock(), 0);
+            for member in (first..).take(members.len()).map(|member| member % members.len()) {
+                match self.ask(&members[member], inquiry.clone(), deadline).await {
+                    None | Some(Finding::NotYet) => {}
+                    Some(Finding::Missing) => lacking += 1,
+                    Some(finding) => {
+                        *self.favourite.lock() = member;
+                        return finding;
+                    }
+                }
+            }
+            if lacking == members.len() {
+                return Finding::Missing;
+            }
+            deadline = (deadline * 2).min(HISTORY_DEADLINE.1);
+            sleep(self.machine.jitter(RETRY)).await;
+        }
+    }
+}
+
+/// A reading of one tier of one chain.
+struct Reading {
+    tier: Tier,
+    records: VecDeque<Record>,
+    cursor: Option<Cursor>,
+    ended: bool,
+}
+
+impl Client {
+    /// Every group's leader and replicas. It waits about a second at most, and needs no quorum.
+    pub async fn status(&self) -> Vec<GroupStatus> {
+        join_all((0..self.groups()).map(|group| self.group_status(group))).await
+    }
+
+    async fn group_status(&self, group: usize) -> GroupStatus {
+        let ask = async |name: &String| match self
+            .0
+            .inquirer
+            .ask(name, Inquiry::Status { group }, STATUS_DEADLINE)
+            .await
+        {
+            Some(Finding::Status(status)) => (name.clone(), Some(status)),
+            _ => (name.clone(), None),
+        };
+        let mut asking = Vec::new();
+        for name in &self.0.layout.groups[group] {
+            asking.push(ask(name));
+        }
+        let replicas = join_all(asking).await;
+        let answered = replicas.iter().filter_map(|(name, status)| Some((name, status.as_ref()?)));
+        let leaders = answered.filter(|(_, status)| status.state == ReplicaState::Leader);
+        let leader = leaders.max_by_key(|(_, status)| status.term).map(|(name, _)| name.clone());
+        GroupStatus { group, leader, replicas }
+    }
+
+    /// The retained records of `head`'s chain, in pages, in the order of their slots and ending with
+    /// `head.last`. Anchors expire before fences do, and each kind oldest first. `head`'s own two records are
+    /// always there. Nothing is verified.
+    pub fn history(
+        &self,
+        head: &Head,
+    ) -> impl Stream<Item = Result<Vec<Record>, HistoryError>> + Send + use<> {
+        let reading = |tier| Reading { tier, records: VecDeque::new(), cursor: None, ended: false };
+        let start = (self.clone(), head.clone(), Tier::BOTH.map(reading));
+        stream::try_unfold(start, |(client, head, mut readings)| async move {
+            for reading in &mut readings {
+                while reading.records.is_empty() && !reading.ended {
+                    client.read_on(&head, reading).await?;
+                }
+            }
+            let page = merge(&mut readings);
+            Ok((!page.is_empty()).then_some((page, (client, head, readings))))
+        })
+    }
+
+    async fn read_on(&self, head: &Head, reading: &mut Reading) -> Result<(), HistoryError> {
+        let (group, tenant, tier) = (self.group_of(&head.descriptor().name), head.tenant(), reading.tier);
+        let inquiry = Inquiry::History { group, tenant, tier, cursor: reading.cursor, until: head.slot() };
+        let (records, next) = match self.0.inquirer.ask_any(group, inquiry).await {
+            Finding::History { records, next } => (records, next),
+            Finding::Forbidden => return Err(HistoryError::Forbidden),
+            Finding::Expired => return Err(HistoryError::Expired),
+            _ => return Err(HistoryError::Missing),
+        };
+        // The tier's newest record comes from the head, since its copy in the history may have expired.
+        let newest = [&head.last, &head.fence].into_iter().find(|record| Tier::of(record) == tier);
+        reading.records.extend(records.into_iter().filter(|record| Some(record) != newest));
+        (reading.cursor, reading.ended) = (next, next.is_none());
+        reading.records.extend(newest.filter(|_| reading.ended).cloned());
+        Ok(())
+    }
+
+    /// The verdict on a record whose slot was taken long ago.
+    pub(super) async fn look_up(&self, group: usize, record: Record, head: Head) -> Verdict {
+        let inquiry = Inquiry::Holder { group, tenant: record.tenant(), slot: record.slot() };
+        match self.0.inquirer.ask_any(group, inquiry).await {
+            Finding::Holder(holder) if holder == record => Verdict::Published,
+            Finding::Holder(_) => Verdict::Rejected { head: Some(head), why: Rejection::SlotTaken },
+            _ => Verdict::Unknown { head },
+        }
+    }
+}
+
+/// Takes records in the order of their slots, for as long as no unread page could hold an earlier one.
+fn merge(readings: &mut [Reading]) -> Vec<Record> {
+    let mut page = Vec::new();
+    while readings.iter().all(|reading| reading.ended || !reading.records.is_empty()) {
+        let holding = readings.iter_mut().filter(|reading| !reading.records.is_empty());
+        let Some(earliest) = holding.min_by_key(|reading| reading.records[0].slot()) else { break };
+        page.extend(earliest.records.pop_front());
+    }
+    page
+}

@@ -1,0 +1,236 @@
+//! One process's way into the ledger.
+//!
+//! Every call is queued when it is made, and retried until it is answered or its future is dropped, so
+//! callers add their own time-outs. All the calls to one group share its messages.
+
+mod inquiry;
+mod lane;
+mod link;
+mod outbox;
+
+use std::{sync::Arc, time::Duration};
+
+pub use inquiry::HistoryError;
+use keelbox_chain::{Generation, Head, HostName, Owner, Record, RunId, TenantId, TenantName};
+use keelbox_machine::Machine;
+use keelbox_seal::LedgerLayout;
+use keelbox_wire::Node;
+use tokio::time::Instant;
+
+use self::{inquiry::Inquirer, lane::Lane};
+use crate::{
+    Forbidden, HostInfo, Verdict,
+    protocol::{Answer, MAX_PAGE_HEADS, Op, Read, Write},
+};
+
+/// The group that knows which hosts are draining.
+const HOSTS_GROUP: usize = 0;
+
+#[derive(Clone, Debug, Default)]
+pub struct ClientConfig {
+    /// Delays every message by half of this, each way.
+    pub added_rtt: Duration,
+    /// An enclave says here who it is, and every group then hears from it several times a second.
+    pub presence: Option<Owner>,
+}
+
+/// Cheap to clone. Its links close when the last clone, and the last future of one, is dropped.
+#[derive(Clone)]
+pub struct Client(Arc<Inner>);
+
+struct Inner {
+    layout: LedgerLayout,
+    lanes: Vec<Lane>,
+    inquirer: Inquirer,
+}
+
+impl Client {
+    /// Starts dialling every replica. Needs a tokio runtime.
+    pub fn start(machine: Machine, node: Node, layout: LedgerLayout, config: ClientConfig) -> Self {
+        let directory = Arc::new(crate::directory::Directory::new(node, &layout));
+        let lane = |group| Lane::start(&machine, &directory, group, &config);
+        let lanes = (0..layout.groups.len()).map(lane).collect();
+        Self(Arc::new(Inner { layout, lanes, inquirer: Inquirer::new(machine, directory, config.added_rtt) }))
+    }
+
+    pub fn layout(&self) -> &LedgerLayout {
+        &self.0.layout
+    }
+
+    /// The number of groups.
+    pub fn groups(&self) -> usize {
+        self.0.lanes.len()
+    }
+
+    pub fn group_of(&self, name: &TenantName) -> usize {
+        self.0.layout.group_of(name)
+    }
+
+    /// Appends `record` to its chain. Records reach the ledger in the order of the calls, so a caller may
+    /// send an anchor while the one before it is still under way.
+    pub fn append(&self, group: usize, record: Record) -> impl Future<Output = Verdict> + Send + use<> {
+        let answer = self.0.lanes[group].submit(Op::Write(Write::Append(record.clone())));
+        let client = self.clone();
+        async move {
+            match answer.await {
+                Answer::Verdict(verdict) => verdict,
+                Answer::Behind(head) => Box::pin(client.look_up(group, record, head)).await,
+                Answer::Forbidden => Verdict::Forbidden,
+                other => unanswered(other).await,
+            }
+        }
+    }
+
+    /// Whether `generation` is the tenant's newest, by a linearizable check that is sent after this call.
+    pub fn confirm(
+        &self,
+        group: usize,
+        tenant: TenantId,
+        generation: Generation,
+    ) -> impl Future<Output = bool> + Send + use<> {
+        self.read(group, Read::Confirm(tenant, generation), |answer| match answer {
+            Answer::Flag(newest) => Ok(newest),
+            other => Err(other),
+        })
+    }
+
+    /// The head of the newest chain with this name, which may end in a tombstone. Linearizable.
+    pub fn head(&self, name: &TenantName) -> impl Future<Output = Option<Head>> + Send + use<> {
+        self.read(self.group_of(name), Read::Head(name.clone()), |answer| match answer {
+            Answer::Head(head) => Ok(head),
+            other => Err(other),
+        })
+    }
+
+    /// [`head`](Self::head) for an auditor, which may read only the tenant that it is named after.
+    pub async fn checked_head(&self, name: &TenantName) -> Result<Option<Head>, Forbidden> {
+        self.head_or_forbidden(self.group_of(name), Op::Read(Read::Head(name.clone()))).await
+    }
+
+    /// The heads in `group` that name `host` as owner, mirror or former holder, tombstones included, in the
+    /// order of their names. Each is linearizable.
+    pub async fn heads_of(&self, group: usize, host: &HostName) -> Vec<Head> {
+        self.heads(group, Some(host), None, usize::MAX).await
+    }
+
+    /// The first `limit` heads in `group` whose names come after `after`, tombstones included.
+    pub async fn list(&self, group: usize, after: Option<&TenantName>, limit: usize) -> Vec<Head> {
+        self.heads(group, None, after.cloned(), limit).await
+    }
+
+    async fn heads(
+        &self,
+        group: usize,
+        host: Option<&HostName>,
+        mut after: Option<TenantName>,
+        most: usize,
+    ) -> Vec<Head> {
+        let mut heads = Vec::new();
+        while heads.len() < most {
+            let limit = (most - heads.len()).min(MAX_PAGE_HEADS);
+            let read = Read::Heads { host: host.cloned(), after, limit };
+            let page = self.read(group, read, |answer| match answer {
+                Answer::Heads(page) => Ok(page),
+                other => Err(other),
+            });
+            let page = page.await;
+            let last_page = page.len() < limit;
+            after = page.last().map(|head| head.descriptor().name.clone());
+            heads.extend(page);
+            if last_page {
+                break;
+            }
+        }
+        heads
+    }
+
+    /// Rejects the further anchors of `generation`, if it is still the newest, and returns the head. That
+    /// generation cannot move the head with an anchor again, so a fence from outside finds its gap.
+    pub async fn bar(
+        &self,
+        group: usize,
+        tenant: TenantId,
+        generation: Generation,
+    ) -> Result<Option<Head>, Forbidden> {
+        self.head_or_forbidden(group, Op::Write(Write::Bar(tenant, generation))).await
+    }
+
+    async fn head_or_forbidden(&self, group: usize, op: Op) -> Result<Option<Head>, Forbidden> {
+        match self.0.lanes[group].submit(op).await {
+            Answer::Head(head) => Ok(head),
+            Answer::Forbidden => Err(Forbidden),
+            other => unanswered(other).await,
+        }
+    }
+
+    /// For how long the group's leader has been listening without hearing from each run. A new leader starts
+    /// at zero, and time during which it was stalled or had no quorum does not count.
+    pub fn silence(
+        &self,
+        group: usize,
+        runs: &[RunId],
+    ) -> impl Future<Output = Vec<Duration>> + Send + use<> {
+        self.read(group, Read::RunSilence(runs.to_vec()), silence_in)
+    }
+
+    /// As [`silence`](Self::silence), for any run of each host.
+    pub fn host_silence(
+        &self,
+        group: usize,
+        hosts: &[HostName],
+    ) -> impl Future<Output = Vec<Duration>> + Send + use<> {
+        self.read(group, Read::HostSilence(hosts.to_vec()), silence_in)
+    }
+
+    /// The hosts that the first group's present leader has heard from, in the order of their names. Just
+    /// after an election some live hosts may be missing.
+    pub fn hosts(&self) -> impl Future<Output = Vec<HostInfo>> + Send + use<> {
+        self.read(HOSTS_GROUP, Read::Hosts, |answer| match answer {
+            Answer::Hosts(hosts) => Ok(hosts),
+            other => Err(other),
+        })
+    }
+
+    /// Durably marks a host as one that should give its tenants away, or clears the mark.
+    pub async fn set_draining(&self, host: &HostName, draining: bool) -> Result<(), Forbidden> {
+        match self.0.lanes[HOSTS_GROUP].submit(Op::Write(Write::SetDraining(host.clone(), draining))).await {
+            Answer::Flag(_) => Ok(()),
+            Answer::Forbidden => Err(Forbidden),
+            other => unanswered(other).await,
+        }
+    }
+
+    /// When a leader of `group` with a quorum last answered this client, or else when the client started.
+    pub fn last_heard(&self, group: usize) -> Instant {
+        self.0.lanes[group].last_heard()
+    }
+
+    fn read<T: Send, F: FnOnce(Answer) -> Result<T, Answer> + Send>(
+        &self,
+        group: usize,
+        read: Read,
+        expected: F,
+    ) -> impl Future<Output = T> + Send + use<T, F> {
+        let (answer, client) = (self.0.lanes[group].submit(Op::Read(read)), self.clone());
+        async move {
+            let _keeps_the_links_open = client;
+            match expected(answer.await) {
+                Ok(value) => value,
+                Err(other) => unanswered(other).await,
+            }
+        }
+    }
+}
+
+fn silence_in(answer: Answer) -> Result<Vec<Duration>, Answer> {
+    match answer {
+        Answer::Silence(silence) => Ok(silence),
+        other => Err(other),
+    }
+}
+
+/// An auditor has made a call that only the fleet may make. Any value would be a lie, so none comes.
+async fn unanswered<T>(answer: Answer) -> T {
+    tracing::error!(?answer, "the ledger does not answer this call");
+    std::future::pending().await
+}

@@ -1,0 +1,239 @@
+//! What clients and replicas say to each other.
+//!
+//! A client keeps a link to every replica of every group. Each replica tells it, in a [`Notice`], whether it
+//! leads, and the client sends its [`Batch`]es to the one that leads in the highest term. A leader answers a
+//! link's batches in order, and answers none once its term has ended.
+
+use std::time::Duration;
+
+use keelbox_chain::{
+    Generation, Head, HostName, Owner, Record, Rejection, RunId, Slot, TenantId, TenantName,
+};
+use serde::{Deserialize, Serialize};
+
+/// The service that carries batches.
+pub(crate) const BATCH_SERVICE: &str = "ledger";
+/// The service that answers an [`Inquiry`].
+pub(crate) const INQUIRY_SERVICE: &str = "ledger-inquiry";
+
+/// The most operations in one batch.
+pub(crate) const MAX_BATCH_OPS: usize = 1024;
+/// The most heads in one answer. A batch asks for at most one such page.
+pub(crate) const MAX_PAGE_HEADS: usize = 1024;
+/// How often a replica repeats its notice, so that a client can tell a dead link from a quiet one.
+pub(crate) const NOTICE_INTERVAL: Duration = Duration::from_millis(500);
+
+/// What became of a record.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Verdict {
+    /// This very record holds its slot, now or since an earlier send.
+    Published,
+    /// The record does not hold its slot. It never will if `head` has reached that slot or left its
+    /// generation behind, or if `why` is `Barred` or `Deleted`. `head` is that of the record's chain, or for
+    /// `NameTaken` that of the tenant that has the name.
+    Rejected { head: Option<Head>, why: Rejection },
+    /// The ledger is out of disk, and did not take this anchor. That says nothing of later sends.
+    Full,
+    /// The record's slot is taken, but its holder has expired or is lost, so it may have been this record.
+    Unknown { head: Head },
+    /// Only an enclave may append.
+    Forbidden,
+}
+
+/// The role in this client's certificate does not allow the call.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+#[error("the ledger does not allow this with these credentials")]
+pub struct Forbidden;
+
+/// A host that the present leader has heard from.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct HostInfo {
+    /// Of the host's runs, the one that was heard last.
+    pub owner: Owner,
+    pub silence: Duration,
+    pub draining: bool,
+}
+
+/// One group, as its replicas describe themselves.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct GroupStatus {
+    pub group: usize,
+    pub leader: Option<String>,
+    /// Each member's name, and its status if it answered.
+    pub replicas: Vec<(String, Option<ReplicaStatus>)>,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum ReplicaState {
+    /// It is reading its disk, or waiting to hear from all of its peers.
+    #[default]
+    Starting,
+    /// Its log is behind what its peers had when it started, so it counts as lost.
+    CatchingUp,
+    Follower,
+    Leader,
+}
+
+/// One replica's part in one group.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ReplicaStatus {
+    pub state: ReplicaState,
+    pub term: u64,
+    /// The index of the newest log entry that it has applied.
+    pub applied: u64,
+    pub chains: u64,
+    /// The size of the locked history.
+    pub history_bytes: u64,
+    /// Files of locked history that it has yet to write or fetch.
+    pub missing_volumes: u64,
+    pub disk_free_bytes: u64,
+    /// Whether its disk is down to the reserve.
+    pub full: bool,
+}
+
+/// One leadership. A later one compares greater.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) struct Term {
+    pub number: u64,
+    /// The leader's position among the group's members.
+    pub member: u8,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) enum ToReplica {
+    /// The first message of a link.
+    Open {
+        group: usize,
+        presence: Option<Owner>,
+    },
+    Batch(Batch),
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct Batch {
+    pub id: u64,
+    pub term: Term,
+    pub ops: Vec<Op>,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) enum ToClient {
+    Notice(Notice),
+    /// One answer for each of the batch's operations, and the gap that the leader wants between batches.
+    Reply {
+        id: u64,
+        answers: Vec<Answer>,
+        pace: Duration,
+    },
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Notice {
+    pub leading: Option<Term>,
+    /// For each member, the address that it has advertised, if any.
+    pub addresses: Vec<Option<String>>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum Op {
+    Write(Write),
+    Read(Read),
+}
+
+/// An operation that goes through the log.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) enum Write {
+    Append(Record),
+    Bar(TenantId, Generation),
+    SetDraining(HostName, bool),
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum Read {
+    Confirm(TenantId, Generation),
+    Head(TenantName),
+    /// A page of heads in the order of their names: all, or those that `host` keeps a copy of.
+    Heads {
+        host: Option<HostName>,
+        after: Option<TenantName>,
+        limit: usize,
+    },
+    RunSilence(Vec<RunId>),
+    HostSilence(Vec<HostName>),
+    Hosts,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) enum Answer {
+    Verdict(Verdict),
+    /// The record's slot is taken, and only the history on disk knows by which record.
+    Behind(Head),
+    Flag(bool),
+    Head(Option<Head>),
+    Heads(Vec<Head>),
+    Silence(Vec<Duration>),
+    Hosts(Vec<HostInfo>),
+    Forbidden,
+}
+
+/// The two kinds of locked history, each with its own retention.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) enum Tier {
+    Anchors,
+    Fences,
+}
+
+impl Tier {
+    pub const BOTH: [Self; 2] = [Self::Anchors, Self::Fences];
+
+    pub fn of(record: &Record) -> Self {
+        if record.fence().is_some() { Self::Fences } else { Self::Anchors }
+    }
+}
+
+/// A question that any replica can answer, since what it asks about never changes or is about that replica.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum Inquiry {
+    Status {
+        group: usize,
+    },
+    /// A chain's retained records of one tier, up to slot `until`, from `cursor` or else the oldest.
+    History {
+        group: usize,
+        tenant: TenantId,
+        tier: Tier,
+        cursor: Option<Cursor>,
+        until: Slot,
+    },
+    /// The record that holds a slot which is known to be taken.
+    Holder {
+        group: usize,
+        tenant: TenantId,
+        slot: Slot,
+    },
+}
+
+/// Where a reading of history goes on.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Cursor {
+    pub volume: u64,
+    pub slot: Slot,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) enum Finding {
+    Status(ReplicaStatus),
+    History {
+        records: Vec<Record>,
+        next: Option<Cursor>,
+    },
+    Holder(Record),
+    /// Retention has ended for what was asked.
+    Expired,
+    /// This replica is starting or behind. Ask again.
+    NotYet,
+    /// This replica lacks a file that the answer needs. Ask another.
+    Missing,
+    Forbidden,
+}
