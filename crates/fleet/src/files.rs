@@ -1,8 +1,15 @@
 //! Reading and writing the operator's files.
 
-use std::{fs, io::Write, path::Path};
+use std::{
+    fmt::Display,
+    fs,
+    io::{Read, Write},
+    ops::Range,
+    path::Path,
+};
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, anyhow, ensure};
+use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
 /// Replaces `path` in one durable step, with a file that only its owner can read.
 pub fn write(path: &Path, bytes: &[u8]) -> Result<()> {
@@ -21,4 +28,78 @@ pub fn write(path: &Path, bytes: &[u8]) -> Result<()> {
 
 pub fn read(path: &Path) -> Result<Vec<u8>> {
     fs::read(path).with_context(|| format!("cannot read {}", path.display()))
+}
+
+/// The largest configuration file. A fleet of 10,000 hosts needs about a tenth of it.
+const MAX_CONFIG_BYTES: u64 = 16 << 20;
+
+/// A TOML file's text, kept so that errors can name a line.
+pub(crate) struct Source<'a> {
+    path: &'a Path,
+    text: String,
+}
+
+impl<'a> Source<'a> {
+    pub fn read(path: &'a Path) -> Result<Self> {
+        let mut bytes = Vec::new();
+        fs::File::open(path)
+            .and_then(|file| file.take(MAX_CONFIG_BYTES + 1).read_to_end(&mut bytes))
+            .with_context(|| format!("cannot read {}", path.display()))?;
+        ensure!(bytes.len() as u64 <= MAX_CONFIG_BYTES, "{} is larger than 16 MiB", path.display());
+        let text = String::from_utf8(bytes).map_err(|error| {
+            let line = line_of(error.as_bytes(), error.utf8_error().valid_up_to());
+            anyhow!("{}:{line}: this is not UTF-8 text; save the file as UTF-8", path.display())
+        })?;
+        Ok(Self { path, text })
+    }
+
+    pub fn parse<T: DeserializeOwned>(&self) -> Result<T> {
+        toml::from_str(&self.text)
+            .map_err(|error| self.error(error.span().unwrap_or_default(), error.message().trim_end()))
+    }
+
+    pub fn error(&self, span: Range<usize>, cause: impl Display) -> anyhow::Error {
+        anyhow!("{}:{}: {cause}", self.path.display(), line_of(self.text.as_bytes(), span.start))
+    }
+}
+
+fn line_of(text: &[u8], offset: usize) -> usize {
+    1 + text.iter().take(offset).filter(|&&byte| byte == b'\n').count()
+}
+
+/// Writes a TOML file under a comment that says what it is.
+pub(crate) fn write_toml(path: &Path, comment: &str, value: &impl Serialize) -> Result<()> {
+    write(path, format!("# {comment}\n{}", toml::to_string(value)?).as_bytes())
+}
+
+/// The `version` of each TOML file that Keelbox writes.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(try_from = "u32", into = "u32")]
+pub(crate) struct Version1;
+
+impl TryFrom<u32> for Version1 {
+    type Error = String;
+    fn try_from(version: u32) -> Result<Self, String> {
+        if version == 1 { Ok(Self) } else { Err(format!("this program reads version 1, not {version}")) }
+    }
+}
+
+impl From<Version1> for u32 {
+    fn from(_: Version1) -> u32 {
+        1
+    }
+}
+
+/// Keys and certificates, as one hex string in a TOML file.
+pub(crate) mod packed {
+    use serde::{Deserializer, Serialize, Serializer, de, ser};
+
+    pub fn serialize<S: Serializer>(value: &impl Serialize, to: S) -> Result<S::Ok, S::Error> {
+        hex::serialize(postcard::to_stdvec(value).map_err(ser::Error::custom)?, to)
+    }
+
+    pub fn deserialize<'de, D: Deserializer<'de>, T: de::DeserializeOwned>(from: D) -> Result<T, D::Error> {
+        let value = hex::deserialize(from).ok().and_then(|bytes: Vec<u8>| postcard::from_bytes(&bytes).ok());
+        value.ok_or_else(|| de::Error::custom("this key is damaged; copy the file again from its source"))
+    }
 }

@@ -1,9 +1,20 @@
 //! A fleet's layout: its fleet file, bundles and local processes.
 #![allow(clippy::disallowed_methods)]
 
+mod access;
 mod cluster;
 pub mod files;
+mod folder;
 mod guard;
+mod local;
+mod plan;
+mod ports;
+mod unit;
 
+pub use access::{Access, Audited};
 pub use cluster::{Cluster, Process, Tenant, port};
+pub use folder::{FleetFolder, NodeFiles};
 pub use guard::{DevFleet, DevOptions, LIFELINE};
+pub use local::{LocalFleet, Shape, lock};
+pub use plan::{Kind, Node, Plan};
+pub use ports::Ports;

@@ -1,0 +1,68 @@
+//! `admin.toml`, and the file of the same shape with which a tenant audits its chain.
+
+use std::path::{Path, PathBuf};
+
+use anyhow::Result;
+use keelbox_chain::{PublicKey, TenantName};
+use keelbox_seal::{Identity, LedgerLayout};
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    Node,
+    files::{self, Source, Version1},
+};
+
+/// How a command reaches a fleet, and as whom.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Access {
+    pub(crate) version: Version1,
+    #[serde(with = "files::packed")]
+    pub credential: Identity,
+    /// Only in a tenant's file.
+    pub audits: Option<Audited>,
+    #[serde(deserialize_with = "usable_layout")]
+    pub ledger: LedgerLayout,
+    #[serde(default, rename = "replica", skip_serializing_if = "Vec::is_empty")]
+    pub replicas: Vec<Node>,
+    #[serde(default, rename = "host", skip_serializing_if = "Vec::is_empty")]
+    pub hosts: Vec<Node>,
+    /// Where it was read from. `ca.pem` lies beside it.
+    #[serde(skip)]
+    pub path: PathBuf,
+}
+
+/// The tenant that an auditor's file is for. The key pins it, so a new tenant of the same name fails the audit.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Audited {
+    pub tenant: TenantName,
+    pub public_key: PublicKey,
+}
+
+impl Access {
+    /// An error names the file, the line and the cause.
+    pub fn read(path: &Path) -> Result<Self> {
+        Ok(Self { path: std::path::absolute(path)?, ..Source::read(path)?.parse()? })
+    }
+
+    pub fn write(&self, path: &Path) -> Result<()> {
+        let comment = format!("Holds the private key of Keelbox {}. Keep it private.", self.credential.peer);
+        files::write_toml(path, &comment, self)
+    }
+
+    pub fn folder(&self) -> &Path {
+        self.path.parent().unwrap_or(Path::new(""))
+    }
+}
+
+fn usable_layout<'de, D: serde::Deserializer<'de>>(from: D) -> Result<LedgerLayout, D::Error> {
+    let layout = LedgerLayout::deserialize(from)?;
+    if layout.groups.is_empty() || layout.groups.iter().any(Vec::is_empty) {
+        return Err(serde::de::Error::custom("the ledger needs groups, and each group needs replicas"));
+    }
+    match layout.groups.iter().flatten().find(|name| layout.address_of(name).is_none()) {
+        Some(name) => Err(serde::de::Error::custom(format!("the ledger's replica {name:?} has no address"))),
+        None => Ok(layout),
+    }
+}

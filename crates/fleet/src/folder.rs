@@ -1,0 +1,195 @@
+//! The folder that `keelbox init` and `keelbox dev` fill with a fleet's keys and bundles.
+//!
+//! ```text
+//! authority.toml   the root of trust, and the plan that was last applied
+//! admin.toml       the administrator's credential, and where the nodes are
+//! ca.pem           what clients trust
+//! nodes/NAME/      bundle, platform.key and a systemd unit
+//! ```
+
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result, ensure};
+use keelbox_chain::HostName;
+use keelbox_machine::Machine;
+use keelbox_seal::{Authority, Bundle, Peer, PlatformKey, Role};
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    Access, Audited, Kind, Node, Plan,
+    files::{self, Source, Version1},
+    port, unit,
+};
+
+pub struct FleetFolder(PathBuf);
+
+#[derive(Serialize, Deserialize)]
+struct Root {
+    version: Version1,
+    #[serde(with = "files::packed")]
+    authority: Authority,
+    plan: Plan,
+    /// False while some bundles may still be those of another plan.
+    applied: bool,
+}
+
+impl FleetFolder {
+    pub fn new(path: &Path) -> Result<Self> {
+        Ok(Self(std::path::absolute(path)?))
+    }
+
+    pub fn path(&self) -> &Path {
+        &self.0
+    }
+
+    pub fn ca(&self) -> PathBuf {
+        self.0.join("ca.pem")
+    }
+
+    pub fn admin_config(&self) -> PathBuf {
+        self.0.join("admin.toml")
+    }
+
+    pub fn node(&self, name: &HostName) -> NodeFiles {
+        NodeFiles::inside(&self.0.join("nodes").join(name.as_str()))
+    }
+
+    fn root_file(&self) -> PathBuf {
+        self.0.join("authority.toml")
+    }
+
+    fn root(&self) -> Result<Option<Root>> {
+        let path = self.root_file();
+        if path.try_exists()? {
+            return Source::read(&path)?.parse().map(Some);
+        }
+        // New keys would replace the only bundles that can open the tenants' data.
+        ensure!(
+            !self.0.join("nodes").exists(),
+            "{} is missing, but its folder holds a fleet's bundles; put it back, or use another folder",
+            path.display()
+        );
+        Ok(None)
+    }
+
+    fn save(&self, root: &Root) -> Result<()> {
+        files::write_toml(
+            &self.root_file(),
+            "Whoever has this file can read every tenant. Keep it offline.",
+            root,
+        )
+    }
+
+    /// The plan that this folder was last given, or `None` if it holds no fleet yet.
+    pub fn plan(&self) -> Result<Option<Plan>> {
+        Ok(self.root()?.map(|root| root.plan))
+    }
+
+    /// Creates the fleet's keys, or keeps those that exist, and writes what `plan` changes.
+    /// Returns the nodes that have new files.
+    pub fn apply(&self, plan: &Plan) -> Result<Vec<HostName>> {
+        let machine = Machine::os();
+        let layout = plan.layout();
+        let (authority, before) = match self.root()? {
+            Some(Root { authority, plan: before, applied, .. }) => {
+                ensure!(
+                    before.layout().groups == layout.groups,
+                    "the replicas' names, ledger_groups and ledger_group_size of the fleet in {} cannot \
+                     change; to replace or move a replica, keep its name",
+                    self.0.display()
+                );
+                (authority, applied.then_some(before))
+            }
+            None => (Authority::generate(&machine), None),
+        };
+        let mut root = Root { version: Version1, authority, plan: plan.clone(), applied: false };
+        self.save(&root)?;
+        let common = |plan: &Plan| (plan.layout(), plan.copies, plan.client_names.clone());
+        let before = before.filter(|before| common(before) == common(plan));
+        let mut changed = Vec::new();
+        for (kind, node) in plan.nodes() {
+            let unchanged = before.iter().flat_map(Plan::nodes).any(|old| old == (kind, node));
+            if !unchanged || self.node(&node.name).open().is_err() {
+                self.issue(&machine, &root, kind, node)?;
+                changed.push(node.name.clone());
+            }
+        }
+        files::write(&self.ca(), root.authority.ca_pem().as_bytes())?;
+        let access = Self::access(&root, Peer::new(Role::Administrator, "admin"));
+        Access { replicas: plan.replicas.clone(), hosts: plan.hosts.clone(), ..access }
+            .write(&self.admin_config())?;
+        root.applied = true;
+        self.save(&root)?;
+        Ok(changed)
+    }
+
+    fn issue(&self, machine: &Machine, root: &Root, kind: Kind, node: &Node) -> Result<()> {
+        let Root { authority, plan, .. } = root;
+        let paths = self.node(&node.name);
+        if !paths.platform_key.exists() {
+            files::write(&paths.platform_key, PlatformKey::generate(machine).to_file_text().as_bytes())?;
+        }
+        let names = [std::slice::from_ref(&node.address), &plan.client_names].concat();
+        let peer = Peer::new(kind.role(), node.name.as_str());
+        let bundle = authority.bundle(machine, peer, &plan.layout(), plan.copies, &names)?;
+        files::write(&paths.bundle, &bundle.seal(machine, &paths.key()?))?;
+        let unit_file = paths.bundle.with_file_name(format!("keelbox-{}.service", node.name));
+        files::write(&unit_file, unit::text(kind, node).as_bytes())
+    }
+
+    fn access(root: &Root, peer: Peer) -> Access {
+        Access {
+            version: Version1,
+            credential: root.authority.identity(&Machine::os(), peer),
+            audits: None,
+            ledger: root.plan.layout(),
+            replicas: Vec::new(),
+            hosts: Vec::new(),
+            path: PathBuf::new(),
+        }
+    }
+
+    /// Issues a credential that can read one tenant's chain from the ledger, and do nothing else.
+    pub fn auditor(&self, audits: Audited) -> Result<Access> {
+        let root = self.root()?.with_context(|| format!("{} is missing", self.root_file().display()))?;
+        let access = Self::access(&root, Peer::new(Role::Auditor, audits.tenant.as_str()));
+        Ok(Access { audits: Some(audits), ..access })
+    }
+}
+
+/// The two files that a node starts from. Both lie outside its disk.
+pub struct NodeFiles {
+    pub bundle: PathBuf,
+    pub platform_key: PathBuf,
+}
+
+impl NodeFiles {
+    pub(crate) fn inside(folder: &Path) -> Self {
+        Self { bundle: folder.join("bundle"), platform_key: folder.join("platform.key") }
+    }
+
+    fn key(&self) -> Result<PlatformKey> {
+        let key = String::from_utf8_lossy(&files::read(&self.platform_key)?).parse();
+        key.with_context(|| format!("cannot use {}", self.platform_key.display()))
+    }
+
+    pub fn open(&self) -> Result<Bundle> {
+        Bundle::unseal(&files::read(&self.bundle)?, &self.key()?).with_context(|| {
+            format!("cannot unseal {} with {}", self.bundle.display(), self.platform_key.display())
+        })
+    }
+
+    /// The arguments of `keelbox` that run `node` from these files.
+    pub fn arguments(&self, kind: Kind, node: &Node) -> Vec<String> {
+        let mut arguments = vec![kind.role().to_string()];
+        let paths = [("bundle", &self.bundle), ("platform-key", &self.platform_key), ("disk", &node.disk)];
+        arguments
+            .extend(paths.iter().flat_map(|(flag, path)| [format!("--{flag}"), path.display().to_string()]));
+        arguments.extend(node.ports.keys().flat_map(|port| [format!("--{port}"), node.bound(port)]));
+        // Left out when it says nothing new, so that a clone with other ports advertises its own.
+        if kind == Kind::Host && node.advertised(port::PEERS) != node.bound(port::PEERS) {
+            arguments.extend(["--advertise".to_owned(), node.advertised(port::PEERS)]);
+        }
+        arguments
+    }
+}

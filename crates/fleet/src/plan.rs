@@ -1,0 +1,239 @@
+//! The fleet file: which nodes there are, and where.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    net::IpAddr,
+    num::NonZeroU16,
+    ops::Range,
+    path::{Path, PathBuf},
+};
+
+use anyhow::Result;
+use keelbox_chain::HostName;
+use keelbox_seal::{LedgerLayout, ReplicaAddress, Role};
+use rustls::pki_types::ServerName;
+use serde::{Deserialize, Serialize};
+use toml::Spanned;
+
+use crate::{
+    Process,
+    files::{Source, Version1},
+    port,
+};
+
+pub(crate) const DEFAULT_COPIES: usize = 3;
+const DEFAULT_GROUPS: usize = 4;
+const DEFAULT_GROUP_SIZE: usize = 3;
+const MAX_GROUPS: usize = 256;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Kind {
+    Replica,
+    Host,
+}
+
+impl Kind {
+    pub fn default_ports(self) -> &'static [(&'static str, u16)] {
+        match self {
+            Self::Replica => &[(port::PEERS, 7400), (port::METRICS, 7401)],
+            Self::Host => {
+                &[(port::RECORDS, 6379), (port::FILES, 9000), (port::PEERS, 7500), (port::METRICS, 7501)]
+            }
+        }
+    }
+
+    /// Its name is also the subcommand that runs such a node.
+    pub fn role(self) -> Role {
+        match self {
+            Self::Replica => Role::Ledger,
+            Self::Host => Role::Enclave,
+        }
+    }
+}
+
+/// A checked fleet file, with its defaults filled in.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Plan {
+    pub copies: usize,
+    /// Further names under which clients reach any host, such as a balancer's.
+    pub client_names: Vec<String>,
+    pub ledger_groups: usize,
+    pub ledger_group_size: usize,
+    #[serde(rename = "replica")]
+    pub replicas: Vec<Node>,
+    #[serde(rename = "host")]
+    pub hosts: Vec<Node>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Node {
+    pub name: HostName,
+    /// The DNS name or IP address at which others reach it.
+    pub address: String,
+    /// The local address that it listens on.
+    pub listen: IpAddr,
+    pub disk: PathBuf,
+    pub ports: BTreeMap<String, u16>,
+}
+
+impl Node {
+    /// Where others reach one of its [`port`]s.
+    pub fn advertised(&self, port: &str) -> String {
+        join(&self.address, self.ports.get(port).copied().unwrap_or_default())
+    }
+
+    /// Where it binds one of its [`port`]s.
+    pub fn bound(&self, port: &str) -> String {
+        join(&self.listen.to_string(), self.ports[port])
+    }
+
+    /// Its entry in `cluster.json`, without a running process.
+    pub fn process(&self) -> Process {
+        let listen = self.ports.keys().map(|port| (port.clone(), self.advertised(port))).collect();
+        Process { name: self.name.to_string(), disk: self.disk.clone(), listen, ..Process::default() }
+    }
+}
+
+fn join(host: &str, port: u16) -> String {
+    if host.contains(':') { format!("[{host}]:{port}") } else { format!("{host}:{port}") }
+}
+
+impl Plan {
+    /// Reads a fleet file. An error names the file, the line and the cause.
+    pub fn read(path: &Path) -> Result<Self> {
+        let source = Source::read(path)?;
+        source.parse::<Written>()?.check().map_err(|(span, cause)| source.error(span, cause))
+    }
+
+    pub fn nodes(&self) -> impl Iterator<Item = (Kind, &Node)> {
+        let replicas = self.replicas.iter().map(|node| (Kind::Replica, node));
+        replicas.chain(self.hosts.iter().map(|node| (Kind::Host, node)))
+    }
+
+    /// Groups follow the replicas' names, so reordering the file changes nothing.
+    pub fn layout(&self) -> LedgerLayout {
+        let address = |node: &Node| ReplicaAddress {
+            name: node.name.to_string(),
+            address: node.advertised(port::PEERS),
+        };
+        let mut replicas: Vec<_> = self.replicas.iter().map(address).collect();
+        replicas.sort_by(|a, b| a.name.cmp(&b.name));
+        LedgerLayout::spread(replicas, self.ledger_groups, self.ledger_group_size)
+    }
+}
+
+type Checked<T> = Result<T, (Range<usize>, String)>;
+
+/// The file as the operator wrote it.
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct Written {
+    #[serde(default, rename = "version")]
+    _version: Version1,
+    copies: Option<Spanned<usize>>,
+    #[serde(default)]
+    client_names: Vec<Spanned<String>>,
+    ledger_groups: Option<Spanned<usize>>,
+    ledger_group_size: Option<Spanned<usize>>,
+    replica: Vec<WrittenNode>,
+    host: Vec<WrittenNode>,
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct WrittenNode {
+    name: Spanned<HostName>,
+    address: Spanned<String>,
+    listen: Option<IpAddr>,
+    disk: Option<Spanned<PathBuf>>,
+    #[serde(default)]
+    ports: BTreeMap<Spanned<String>, NonZeroU16>,
+}
+
+impl Written {
+    fn check(self) -> Checked<Plan> {
+        let mut taken = BTreeSet::new();
+        let mut nodes = |written: Vec<WrittenNode>, kind, table| {
+            if written.is_empty() {
+                return Err((0..0, format!("a fleet needs at least one [[{table}]]")));
+            }
+            written.into_iter().map(|node| node.check(kind, &mut taken)).collect::<Checked<Vec<_>>>()
+        };
+        let replicas = nodes(self.replica, Kind::Replica, "replica")?;
+        let hosts = nodes(self.host, Kind::Host, "host")?;
+        let size = count(self.ledger_group_size, "ledger_group_size", DEFAULT_GROUP_SIZE, replicas.len())?;
+        let groups_span = self.ledger_groups.as_ref().map(Spanned::span).unwrap_or_default();
+        let least_groups = replicas.len() + 1 - size;
+        let default_groups = DEFAULT_GROUPS.max(replicas.len());
+        let groups = count(self.ledger_groups, "ledger_groups", default_groups, MAX_GROUPS)?;
+        if groups < least_groups {
+            return Err((
+                groups_span,
+                format!("with under {least_groups} groups, a replica would be in none"),
+            ));
+        }
+        Ok(Plan {
+            copies: count(self.copies, "copies", DEFAULT_COPIES, hosts.len())?,
+            client_names: self.client_names.into_iter().map(server_name).collect::<Checked<_>>()?,
+            ledger_groups: groups,
+            ledger_group_size: size,
+            replicas,
+            hosts,
+        })
+    }
+}
+
+fn count(written: Option<Spanned<usize>>, key: &str, default: usize, most: usize) -> Checked<usize> {
+    match written {
+        None => Ok(default.min(most)),
+        Some(number) if (1..=most).contains(number.get_ref()) => Ok(number.into_inner()),
+        Some(number) => Err((number.span(), format!("in this fleet, {key} must be from 1 to {most}"))),
+    }
+}
+
+fn server_name(name: Spanned<String>) -> Checked<String> {
+    let trimmed = name.get_ref().trim();
+    match ServerName::try_from(trimmed) {
+        Ok(_) => Ok(trimmed.to_owned()),
+        Err(_) => {
+            Err((name.span(), format!("{trimmed:?} is not a DNS name or IP address (ports go in `ports`)")))
+        }
+    }
+}
+
+impl WrittenNode {
+    /// `taken` holds the names, ports and disks of the nodes before this one.
+    fn check(self, kind: Kind, taken: &mut BTreeSet<String>) -> Checked<Node> {
+        let (span, name) = (self.name.span(), self.name.into_inner());
+        let address = server_name(self.address)?;
+        let mut ports: BTreeMap<_, _> =
+            kind.default_ports().iter().map(|&(name, number)| (name.to_owned(), number)).collect();
+        for (port, number) in self.ports {
+            let Some(default) = ports.get_mut(port.get_ref()) else {
+                let known = ports.into_keys().collect::<Vec<_>>().join(", ");
+                return Err((
+                    port.span(),
+                    format!("unknown port {:?}; this node has {known}", port.get_ref()),
+                ));
+            };
+            *default = number.get();
+        }
+        let disk = match self.disk {
+            Some(disk) if disk.get_ref().is_relative() => {
+                return Err((disk.span(), "disk must be an absolute path".into()));
+            }
+            Some(disk) => disk.into_inner(),
+            None => Path::new("/var/lib/keelbox").join(name.as_str()),
+        };
+        let everywhere = if address.contains(':') { IpAddr::from([0u16; 8]) } else { IpAddr::from([0u8; 4]) };
+        let node = Node { name, address, listen: self.listen.unwrap_or(everywhere), disk, ports };
+        let own = [format!("the name {}", node.name), format!("{} on {}", node.disk.display(), node.address)];
+        for claim in own.into_iter().chain(node.ports.keys().map(|port| node.advertised(port))) {
+            if let Some(claim) = taken.replace(claim) {
+                return Err((span, format!("{claim} is used twice")));
+            }
+        }
+        Ok(node)
+    }
+}
