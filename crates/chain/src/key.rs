@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use aws_lc_rs::signature::{ED25519, Ed25519KeyPair, KeyPair, Signature, UnparsedPublicKey};
 
-use crate::id::byte_id;
+use crate::{Digest, id::byte_id};
 
 pub(crate) const SIGNATURE_BYTES: usize = 64;
 
@@ -13,13 +13,21 @@ byte_id!(
     PublicKey, 32
 );
 
+/// Starts a signed backup digest. No record has this first byte, so neither can pass as the other.
+const BACKUP_PREFIX: &[u8] = b"\0keelbox backup v1";
+
 impl PublicKey {
+    /// Whether `signature` came from [`SigningKey::sign_backup`].
+    pub fn signed_backup(&self, digest: Digest, signature: &[u8]) -> bool {
+        self.signed(&[BACKUP_PREFIX, &digest.0].concat(), signature)
+    }
+
     pub(crate) fn signed(&self, message: &[u8], signature: &[u8]) -> bool {
         UnparsedPublicKey::new(&ED25519, self.0).verify(message, signature).is_ok()
     }
 }
 
-/// Signs records and nothing else. Cheap to clone.
+/// Signs records and backups, and nothing else. Cheap to clone.
 #[derive(Clone)]
 pub struct SigningKey(Arc<Ed25519KeyPair>);
 
@@ -30,6 +38,11 @@ impl SigningKey {
 
     pub fn public_key(&self) -> PublicKey {
         PublicKey(self.0.public_key().as_ref().try_into().expect("an Ed25519 public key is 32 bytes"))
+    }
+
+    /// Vouches for the digest of a backup, so that it can be checked without any secret.
+    pub fn sign_backup(&self, digest: Digest) -> Vec<u8> {
+        self.sign(&[BACKUP_PREFIX, &digest.0].concat()).as_ref().to_vec()
     }
 
     pub(crate) fn sign(&self, message: &[u8]) -> Signature {
