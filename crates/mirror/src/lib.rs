@@ -1,1 +1,127 @@
-//! Copies of a region on other hosts.
+//! Copies of each region on other hosts, and healing from them.
+//!
+//! Replication is by state. A byte of a segment has one legal value forever, so an owner only has to know
+//! which bytes each mirror has synced: a mirror is whole for a version when it has all that the version needs.
+//! Live commits and catching up are then the same thing, and no message needs to arrive, or arrive once.
+//!
+//! [`Mirrors`] is one host's part in this: it [ships](Mirrors::ship) the tenants that the host owns,
+//! [holds](Mirrors::hold) copies for others, and [heals](Mirrors::heal) a folder from whoever has the bytes.
+//! `docs/mirrors.md` has the protocol.
+
+mod directory;
+mod heal;
+mod hold;
+mod host;
+mod metrics;
+mod pace;
+mod protocol;
+mod ship;
+
+use std::sync::Arc;
+
+pub use heal::HealError;
+pub use hold::Held;
+use keelbox_chain::{Head, HostName, Owner, TenantId};
+use keelbox_ledger::Client;
+use keelbox_machine::Machine;
+use keelbox_region::{Extent, Folder, Mismatch, Store};
+use keelbox_seal::{FleetKey, Role};
+use keelbox_wire::{Node, Services};
+use prometheus_client::registry::Registry;
+pub use ship::{Progress, Shipper, Tally};
+
+use crate::{heal::Healer, hold::Holder, host::Host, ship::Shipping};
+
+/// One host's mirroring. Cheap to clone.
+#[derive(Clone)]
+pub struct Mirrors {
+    host: Arc<Host>,
+    healer: Arc<Healer>,
+    holder: Arc<Holder>,
+    shipping: Arc<Shipping>,
+}
+
+impl Mirrors {
+    /// Starts the background work, which runs until [`stop`](Self::stop). Needs a tokio runtime.
+    pub fn new(
+        machine: Machine,
+        node: Node,
+        ledger: Client,
+        store: Store,
+        keys: FleetKey,
+        me: Owner,
+        registry: &mut Registry,
+    ) -> Self {
+        let host = Host::start(machine, node, ledger, store, keys, me, registry);
+        let healer = Healer::new(&host);
+        Self { holder: Holder::start(&host, &healer), shipping: Shipping::start(&host, &healer), healer, host }
+    }
+
+    /// Adds the services that other enclaves ship to and heal from.
+    pub fn register(&self, services: &mut Services) {
+        let holder = self.holder.clone();
+        services.add(protocol::LIVE, &[Role::Enclave], move |_, link| {
+            holder.host.until_stopped(holder.clone().serve_live(link))
+        });
+        let holder = self.holder.clone();
+        services.add(protocol::BULK, &[Role::Enclave], move |_, link| {
+            holder.host.until_stopped(holder.clone().serve_bulk(link))
+        });
+    }
+
+    /// Takes note of a head that the ledger gave. If it names this host, the host keeps a copy. If it is a
+    /// tombstone or no longer names this host, the copy is removed. An older head than one already seen
+    /// changes nothing.
+    pub fn hold(&self, head: &Head) {
+        self.holder.learn(head);
+    }
+
+    /// Removes what is left of a tenant that the ledger shows to be deleted, as its name has been reused.
+    pub fn discard(&self, tenant: TenantId) {
+        self.holder.discard(tenant);
+    }
+
+    /// The copies that this host keeps and is not shipping itself.
+    pub fn held(&self) -> Vec<Held> {
+        let mut held = self.holder.held();
+        held.retain(|held| !self.shipping.ships(held.head.tenant()));
+        held
+    }
+
+    /// The tenants that this host ships: the head that each started from, and how its copies stand.
+    pub fn shipped(&self) -> Vec<(Head, Progress)> {
+        self.shipping.shipped()
+    }
+
+    /// Starts shipping a generation whose fence is `head`. `needs` is what the head's version needs.
+    pub fn ship(&self, head: &Head, folder: Folder, needs: Vec<Extent>) -> Shipper {
+        self.holder.learn(head);
+        self.shipping.ship(head, folder, &needs)
+    }
+
+    /// Fetches what `mismatch` wants from the other holders, checks it, puts it and syncs it. What was
+    /// fetched before a failure stays.
+    pub async fn heal(&self, head: &Head, folder: &Folder, mismatch: &Mismatch) -> Result<(), HealError> {
+        self.healer.heal(head, folder, mismatch).await
+    }
+
+    /// The tenants whose healing has lately been [`HealError::Large`], each with a host that has the bytes.
+    pub fn better_elsewhere(&self) -> Vec<(Head, HostName)> {
+        self.healer.better_elsewhere()
+    }
+
+    /// Where `host` was last known to listen, if the ledger or a head has said.
+    pub async fn address_of(&self, host: &HostName) -> Option<String> {
+        self.host.directory.address(host).await
+    }
+
+    /// A host did not answer at its address, so look the addresses up again.
+    pub fn doubt_addresses(&self) {
+        self.host.directory.doubt();
+    }
+
+    /// Ends the background work and closes every link.
+    pub fn stop(&self) {
+        self.host.stop();
+    }
+}

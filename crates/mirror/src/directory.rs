@@ -1,0 +1,100 @@
+//! Where other hosts listen.
+//!
+//! The ledger knows, from their heartbeats. It is asked only when an address is unknown or has failed, and
+//! the last answer stands while it is out of reach. A wrong address can only fail: certificates decide.
+
+use std::{collections::BTreeMap, io, time::Duration};
+
+use keelbox_chain::{HostName, Owner};
+use keelbox_ledger::Client;
+use keelbox_seal::{Peer, Role};
+use keelbox_wire::{Link, Node, rpc};
+use parking_lot::Mutex;
+use tokio::{
+    sync::{Notify, watch},
+    time::{sleep, timeout},
+};
+
+use crate::protocol::{BULK, LIVE, Request, Response};
+
+/// The pause between two look-ups: it starts short, and grows while they bring no news.
+const LOOK_UP_GAP: (Duration, Duration) = (Duration::from_millis(100), Duration::from_secs(1));
+/// How long a caller waits for the address of a host that is not known yet.
+const UNKNOWN_HOST_WAIT: Duration = Duration::from_millis(250);
+
+pub(crate) type BulkClient = rpc::Client<Request, Response>;
+
+pub(crate) struct Directory {
+    node: Node,
+    addresses: watch::Sender<BTreeMap<HostName, String>>,
+    doubted: Notify,
+    bulk: Mutex<BTreeMap<HostName, (String, BulkClient)>>,
+}
+
+impl Directory {
+    pub fn new(node: Node) -> Self {
+        Self { node, addresses: watch::Sender::default(), doubted: Notify::new(), bulk: Mutex::default() }
+    }
+
+    /// Looks the hosts up once, and again after each doubt.
+    pub async fn follow(&self, ledger: &Client) {
+        let mut gap = LOOK_UP_GAP.0;
+        loop {
+            let hosts = ledger.hosts().await;
+            let news = self.addresses.send_if_modified(|addresses| {
+                let before = addresses.clone();
+                addresses.extend(hosts.into_iter().map(|info| (info.owner.host, info.owner.address)));
+                *addresses != before
+            });
+            gap = if news { LOOK_UP_GAP.0 } else { (gap * 2).min(LOOK_UP_GAP.1) };
+            sleep(gap).await;
+            self.doubted.notified().await;
+        }
+    }
+
+    /// Takes an address from a fence, if the ledger has given none.
+    pub fn hint(&self, owner: &Owner) {
+        self.addresses.send_if_modified(|addresses| {
+            !addresses.contains_key(&owner.host) && addresses.insert(owner.host.clone(), owner.address.clone()).is_none()
+        });
+    }
+
+    pub fn doubt(&self) {
+        self.doubted.notify_one();
+    }
+
+    pub async fn address(&self, host: &HostName) -> Option<String> {
+        let mut addresses = self.addresses.subscribe();
+        if !addresses.borrow().contains_key(host) {
+            self.doubt();
+            let known = addresses.wait_for(|addresses| addresses.contains_key(host));
+            timeout(UNKNOWN_HOST_WAIT, known).await.ok()?.ok()?;
+        }
+        addresses.borrow().get(host).cloned()
+    }
+
+    /// Opens a live link to `host`, with a bulk client for the same address.
+    pub async fn connect(&self, host: &HostName) -> io::Result<(Link, BulkClient)> {
+        let address = self.address(host).await.ok_or_else(|| io::Error::other("its address is not known"))?;
+        let link = self.node.connect(&address, &enclave(host), LIVE).await.inspect_err(|_| self.doubt())?;
+        Ok((link, rpc::Client::new(&self.node, &address, &enclave(host), BULK)))
+    }
+
+    /// Makes one call on the bulk link to `host`.
+    pub async fn call(&self, host: &HostName, request: Request, deadline: Duration) -> Option<Response> {
+        let address = self.address(host).await?;
+        let call = {
+            let mut clients = self.bulk.lock();
+            if clients.get(host).is_none_or(|(dialled, _)| *dialled != address) {
+                let client = rpc::Client::new(&self.node, &address, &enclave(host), BULK);
+                clients.insert(host.clone(), (address, client));
+            }
+            clients[host].1.call(request, deadline)
+        };
+        call.await.inspect_err(|_| self.doubt()).ok()
+    }
+}
+
+fn enclave(host: &HostName) -> Peer {
+    Peer::new(Role::Enclave, host.as_str())
+}

@@ -1,0 +1,181 @@
+//! Repairing a folder from whichever other copies have the right bytes.
+//!
+//! A folder authenticates each chunk before it writes it, so no source is trusted, and each piece may come
+//! from a different one. Healing keeps no state on disk: after a crash, the folder simply wants less.
+
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
+
+use futures::{StreamExt, TryStreamExt, stream, stream::FuturesUnordered};
+use keelbox_chain::{Head, HostName, TenantId};
+use keelbox_region::{Chunk, Error, Folder, Mismatch, Want};
+use parking_lot::Mutex;
+use tokio::{
+    sync::Semaphore,
+    time::{Instant, sleep},
+};
+
+use crate::{
+    host::Host,
+    protocol::{PIECE_BYTES, Request, Response},
+};
+
+/// An owner that lacks more than this hands the tenant to a mirror, which is quicker than fetching it all.
+const LARGE_BYTES: u64 = 8 << 20;
+/// How long a mirror gets to take over, before the owner fetches everything after all.
+const HANDOVER_PATIENCE: Duration = Duration::from_secs(5);
+/// Healing that has not been retried for this long is forgotten.
+const FORGET_AFTER: Duration = Duration::from_secs(30);
+const READ_DEADLINE: Duration = Duration::from_secs(3);
+/// How long one source has before the next is asked too, so that a hung host costs little.
+const HEDGE: Duration = Duration::from_millis(100);
+/// Segments that one tenant fetches at once, and pieces that the whole host does.
+const SEGMENTS_AT_ONCE: usize = 4;
+const PIECES_AT_ONCE: usize = 64;
+
+/// Why a folder was not healed.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum HealError {
+    /// Every other holder answered, and none has the bytes.
+    #[error("no other copy has the missing bytes")]
+    NobodyHasIt,
+    /// A holder that may have the bytes did not answer, or this disk would not take them.
+    #[error("a copy that may have the missing bytes is out of reach")]
+    Unreachable,
+    /// A mirror has the bytes, and should take the tenant over. If none does, a later call fetches them.
+    #[error("too much is missing here, so a mirror is taking over")]
+    Large,
+}
+
+/// A tenant that a mirror would serve sooner.
+struct Large {
+    head: Head,
+    source: HostName,
+    since: Instant,
+    last_asked: Instant,
+}
+
+pub(crate) struct Healer {
+    host: Arc<Host>,
+    pieces: Semaphore,
+    large: Mutex<BTreeMap<TenantId, Large>>,
+    /// The source that last gave bytes, which is asked first.
+    answered: Mutex<BTreeMap<HostName, Instant>>,
+}
+
+impl Healer {
+    pub fn new(host: &Arc<Host>) -> Arc<Self> {
+        let (large, answered) = Default::default();
+        Arc::new(Self { host: host.clone(), pieces: Semaphore::new(PIECES_AT_ONCE), large, answered })
+    }
+
+    pub async fn heal(&self, head: &Head, folder: &Folder, mismatch: &Mismatch) -> Result<(), HealError> {
+        if mismatch.wanted_bytes() > LARGE_BYTES && self.awaits_handover(head, &mismatch.wants[0]).await? {
+            return Err(HealError::Large);
+        }
+        self.fetch(head, folder, &mismatch.wants, false).await?;
+        self.large.lock().remove(&head.tenant());
+        Ok(())
+    }
+
+    /// Heals at the pace of background work, for bytes that no request is waiting for.
+    pub async fn repair(&self, head: &Head, folder: &Folder, wants: &[Want]) -> Result<(), HealError> {
+        self.fetch(head, folder, wants, true).await
+    }
+
+    pub fn better_elsewhere(&self) -> Vec<(Head, HostName)> {
+        let mut large = self.large.lock();
+        large.retain(|_, large| large.last_asked.elapsed() < FORGET_AFTER);
+        let waiting = large.values().filter(|large| large.since.elapsed() < HANDOVER_PATIENCE);
+        waiting.map(|large| (large.head.clone(), large.source.clone())).collect()
+    }
+
+    async fn awaits_handover(&self, head: &Head, want: &Want) -> Result<bool, HealError> {
+        let now = Instant::now();
+        if let Some(large) = self.large.lock().get_mut(&head.tenant())
+            && large.head.generation() == head.generation()
+        {
+            large.last_asked = now;
+            return Ok(now < large.since + HANDOVER_PATIENCE);
+        }
+        let (source, _) = self.read(head, Want { end: want.offset + 1, ..*want }, &[]).await?;
+        self.large.lock().insert(head.tenant(), Large { head: head.clone(), source, since: now, last_asked: now });
+        Ok(true)
+    }
+
+    async fn fetch(&self, head: &Head, folder: &Folder, wants: &[Want], paced: bool) -> Result<(), HealError> {
+        let fetches: Vec<_> = wants.iter().map(|&want| self.fetch_one(head, folder, want, paced)).collect();
+        let fetched = stream::iter(fetches).buffer_unordered(SEGMENTS_AT_ONCE).try_collect::<()>().await;
+        self.sync(folder).await?;
+        fetched
+    }
+
+    async fn fetch_one(&self, head: &Head, folder: &Folder, mut want: Want, paced: bool) -> Result<(), HealError> {
+        let mut liars = Vec::new();
+        while want.offset < want.end {
+            if paced {
+                self.host.background.take((want.end - want.offset).min(PIECE_BYTES)).await;
+            }
+            let _piece = self.pieces.acquire().await;
+            let (source, chunk) = self.read(head, want, &liars).await?;
+            let (end, target) = (chunk.end(), folder.clone());
+            match self.host.machine.blocking(move || target.put(&chunk)).await {
+                Ok(()) => {
+                    self.host.metrics.healed_bytes.inc_by(end - want.offset);
+                    want.offset = end;
+                }
+                Err(Error::Forged) => liars.push(source),
+                Err(error) => return Err(cannot_store(&error)),
+            }
+            // A little at a time, so that no sync of a neighbour waits behind much.
+            if want.offset < want.end {
+                self.sync(folder).await?;
+            }
+        }
+        Ok(())
+    }
+
+    async fn sync(&self, folder: &Folder) -> Result<(), HealError> {
+        let folder = folder.clone();
+        self.host.machine.blocking(move || folder.sync()).await.map_err(|error| cannot_store(&error))
+    }
+
+    /// The first piece of `want`, from the first holder to answer with it.
+    async fn read(&self, head: &Head, want: Want, except: &[HostName]) -> Result<(HostName, Chunk), HealError> {
+        let others = head.descriptor().holders().filter(|&host| *host != self.host.me.host && !except.contains(host));
+        let mut unasked: Vec<_> = others.collect();
+        {
+            let answered = self.answered.lock();
+            unasked.sort_by_key(|&host| answered.get(host).copied());
+        }
+        let Want { segment, offset, end } = want;
+        let ask = |source| async move {
+            let max_bytes = (end - offset).min(PIECE_BYTES);
+            let request = Request::Read { head: head.clone(), segment, offset, max_bytes };
+            (source, self.host.directory.call(source, request, READ_DEADLINE).await)
+        };
+        let (mut asked, mut verdict) = (FuturesUnordered::new(), HealError::NobodyHasIt);
+        loop {
+            asked.extend(unasked.pop().map(ask));
+            tokio::select! {
+                biased;
+                answer = asked.next() => match answer {
+                    Some((source, Some(Response::Chunk(chunk))))
+                        if (chunk.segment, chunk.offset) == (segment, offset) && !chunk.bytes.is_empty() =>
+                    {
+                        self.answered.lock().insert(source.clone(), Instant::now());
+                        return Ok((source.clone(), chunk));
+                    }
+                    Some((_, Some(Response::Absent))) => {}
+                    Some(_) => verdict = HealError::Unreachable,
+                    None => return Err(verdict),
+                },
+                () = sleep(HEDGE), if !unasked.is_empty() => {}
+            }
+        }
+    }
+}
+
+fn cannot_store(error: &Error) -> HealError {
+    tracing::warn!(%error, "cannot store healed bytes");
+    HealError::Unreachable
+}

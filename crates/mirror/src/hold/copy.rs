@@ -1,0 +1,230 @@
+//! One tenant's copy on this host, and the queue of disk work on it.
+//!
+//! The jobs of a copy run in order, and the copies run side by side, so a slow folder holds up no other. All the
+//! commits that arrive during one sync share the next. A copy has at most one claim. Any fault ends the claim,
+//! and the owner then compares afresh.
+
+use std::{
+    collections::{BTreeMap, VecDeque},
+    sync::Arc,
+};
+
+use keelbox_chain::{Head, SegmentId};
+use keelbox_region::{Chunk, Error, Extent, Folder};
+use parking_lot::Mutex;
+use tokio::time::Instant;
+
+use super::{Held, serve::Line};
+use crate::{
+    host::Host,
+    protocol::{Notice, Span, Ticket, span},
+};
+
+pub(crate) struct Copy {
+    host: Arc<Host>,
+    pub(super) folder: Folder,
+    state: Mutex<State>,
+}
+
+struct State {
+    head: Head,
+    /// False once a head has shown that this host is to keep nothing.
+    wanted: bool,
+    claim: Option<Claim>,
+    last_claimed: Instant,
+    was_claimed: bool,
+    /// How far each segment should reach, by what the owner has been told.
+    lengths: BTreeMap<SegmentId, u64>,
+    jobs: VecDeque<Job>,
+    working: bool,
+}
+
+/// An owner's attachment.
+#[derive(Clone)]
+pub(super) struct Claim {
+    pub ticket: Ticket,
+    pub line: Arc<Line>,
+}
+
+pub(super) enum Job {
+    Compare { claim: Claim, generation: u64, keep: Vec<Extent> },
+    Put(Claim, Vec<Chunk>),
+    Remove(Vec<SegmentId>),
+    Destroy,
+}
+
+impl State {
+    fn end_claim(&mut self, why: &str) {
+        if let Some(Claim { ticket, line }) = self.claim.take() {
+            self.last_claimed = self.last_claimed.max(line.last_heard());
+            line.tell(Notice::Detached(ticket, why.to_owned()));
+        }
+    }
+
+    fn is_claimed_by(&self, ticket: Ticket) -> bool {
+        self.claim.as_ref().is_some_and(|claim| claim.ticket == ticket)
+    }
+}
+
+impl Copy {
+    pub(super) fn new(host: &Arc<Host>, head: &Head, folder: Folder) -> Arc<Self> {
+        let state = State {
+            head: head.clone(),
+            wanted: true,
+            claim: None,
+            last_claimed: Instant::now(),
+            was_claimed: false,
+            lengths: BTreeMap::new(),
+            jobs: VecDeque::new(),
+            working: false,
+        };
+        Arc::new(Self { host: host.clone(), folder, state: Mutex::new(state) })
+    }
+
+    pub(super) fn learn(self: &Arc<Self>, head: &Head) {
+        let mut state = self.state.lock();
+        let (known, seen) = (state.head.generation().number, head.generation().number);
+        if seen < known {
+            return;
+        }
+        if seen > known {
+            state.end_claim("a newer generation owns the tenant");
+            (state.head, state.last_claimed, state.wanted) = (head.clone(), Instant::now(), true);
+        }
+        drop(state);
+        if head.is_deleted() || !head.descriptor().holders().any(|holder| *holder == self.host.me.host) {
+            self.discard();
+        }
+    }
+
+    pub(super) fn discard(self: &Arc<Self>) {
+        let mut state = self.state.lock();
+        if std::mem::take(&mut state.wanted) {
+            state.end_claim("this host keeps no copy of the tenant");
+            state.jobs.push_back(Job::Destroy);
+            drop(state);
+            self.work();
+        }
+    }
+
+    pub(super) fn is_gone(&self) -> bool {
+        let state = self.state.lock();
+        !state.wanted && !state.working && state.jobs.is_empty()
+    }
+
+    pub(super) fn held(&self) -> Option<Held> {
+        let state = self.state.lock();
+        let heard = state.claim.as_ref().map_or(state.last_claimed, |claim| claim.line.last_heard());
+        state.wanted.then(|| Held { head: state.head.clone(), unclaimed: heard.elapsed(), was_claimed: state.was_claimed })
+    }
+
+    /// The head and what the folder should hold, while another host counts on this copy.
+    pub(super) fn promised(&self) -> Option<(Head, Vec<Extent>)> {
+        let state = self.state.lock();
+        state.claim.as_ref()?;
+        Some((state.head.clone(), state.lengths.iter().map(|(&segment, &len)| Extent { segment, len }).collect()))
+    }
+
+    /// Gives the copy to the generation of `head`, unless a newer one is known.
+    pub(super) fn attach(&self, head: &Head, claim: Claim, keep: Vec<Extent>) -> bool {
+        let mut state = self.state.lock();
+        if !state.wanted || state.head.generation() != head.generation() {
+            return false;
+        }
+        state.end_claim("the owner has attached again");
+        (state.claim, state.was_claimed) = (Some(claim.clone()), true);
+        state.jobs.push_back(Job::Compare { claim, generation: head.generation().number, keep });
+        true
+    }
+
+    pub(super) fn detach(&self, ticket: Ticket, why: &str) {
+        let mut state = self.state.lock();
+        if state.is_claimed_by(ticket) {
+            state.end_claim(why);
+        }
+    }
+
+    /// The disk has failed or changed, so nothing that the owner was told can be relied on.
+    pub(super) fn fault(&self, error: &Error) {
+        self.host.metrics.faults.inc();
+        let mut state = self.state.lock();
+        tracing::debug!(tenant = %state.head.descriptor().name, %error, "a copy has a fault");
+        state.end_claim(&error.to_string());
+    }
+
+    /// Queues a job of the claim `ticket`, if it still stands.
+    pub(super) fn queue(&self, ticket: Ticket, job: impl FnOnce(&Claim) -> Job) {
+        let state = &mut *self.state.lock();
+        let Some(claim) = state.claim.as_ref().filter(|claim| claim.ticket == ticket) else { return };
+        match (job(claim), state.jobs.back_mut()) {
+            (Job::Put(_, chunks), Some(Job::Put(earlier, batch))) if earlier.ticket == ticket => batch.extend(chunks),
+            (job, _) => state.jobs.push_back(job),
+        }
+    }
+
+    /// Sees that the queued jobs get done.
+    pub(super) fn work(self: &Arc<Self>) {
+        let mut state = self.state.lock();
+        if state.jobs.is_empty() || std::mem::replace(&mut state.working, true) {
+            return;
+        }
+        drop(state);
+        let copy = self.clone();
+        self.host.machine.system.spawn_blocking(Box::new(move || {
+            while let Some(job) = copy.next_job() {
+                if let Err(error) = copy.run(job) {
+                    copy.fault(&error);
+                }
+            }
+        }));
+    }
+
+    fn next_job(&self) -> Option<Job> {
+        let mut state = self.state.lock();
+        state.working = !state.jobs.is_empty();
+        state.jobs.pop_front()
+    }
+
+    fn run(&self, job: Job) -> Result<(), Error> {
+        match job {
+            Job::Compare { claim, generation, keep } => {
+                self.folder.remove_strays(generation, &keep)?;
+                let holdings = self.folder.holdings()?;
+                self.state.lock().lengths = holdings.iter().map(|extent| (extent.segment, extent.len)).collect();
+                claim.line.tell(Notice::Attached(claim.ticket, holdings));
+            }
+            Job::Put(claim, chunks) => {
+                let spans = self.store(&chunks)?;
+                self.host.metrics.syncs.inc();
+                claim.line.tell(Notice::Synced(claim.ticket, spans));
+            }
+            Job::Remove(segments) => {
+                self.state.lock().lengths.retain(|segment, _| !segments.contains(segment));
+                self.folder.remove(&segments)?;
+            }
+            Job::Destroy => {
+                self.state.lock().lengths.clear();
+                self.folder.destroy()?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Blocking. Puts and syncs chunks, and returns where they lie.
+    pub(super) fn store(&self, chunks: &[Chunk]) -> Result<Vec<Span>, Error> {
+        chunks.iter().try_for_each(|chunk| self.folder.put(chunk))?;
+        self.folder.sync()?;
+        let mut spans: Vec<Span> = Vec::new();
+        for (segment, range) in chunks.iter().map(span) {
+            match spans.last_mut() {
+                Some((last, before)) if *last == segment && before.end == range.start => before.end = range.end,
+                _ => spans.push((segment, range)),
+            }
+        }
+        let lengths = &mut self.state.lock().lengths;
+        for (segment, range) in &spans {
+            lengths.entry(*segment).and_modify(|len| *len = range.end.max(*len)).or_insert(range.end);
+        }
+        Ok(spans)
+    }
+}

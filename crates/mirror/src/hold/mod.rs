@@ -1,0 +1,70 @@
+//! The mirror's side: the copies that this host keeps.
+
+mod copy;
+mod scrub;
+mod serve;
+
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
+
+use keelbox_chain::{Head, TenantId};
+use parking_lot::Mutex;
+
+use self::copy::Copy;
+use crate::{heal::Healer, host::Host, protocol::Ticket};
+
+/// A copy that this host keeps.
+#[derive(Clone, Debug)]
+pub struct Held {
+    /// The newest head seen. The chain has usually moved on from it.
+    pub head: Head,
+    /// How long ago an owner last claimed the tenant here, or this host learned of the generation.
+    pub unclaimed: Duration,
+    /// Whether an owner has claimed it at all since this process started.
+    pub was_claimed: bool,
+}
+
+pub(crate) struct Holder {
+    pub host: Arc<Host>,
+    copies: Mutex<BTreeMap<TenantId, Arc<Copy>>>,
+    /// The attachments of all live links, for the bulk links to find.
+    tickets: Mutex<BTreeMap<Ticket, Arc<Copy>>>,
+}
+
+impl Holder {
+    pub fn start(host: &Arc<Host>, healer: &Arc<Healer>) -> Arc<Self> {
+        let holder = Arc::new(Self { host: host.clone(), copies: Mutex::default(), tickets: Mutex::default() });
+        host.spawn(holder.clone().scrub(healer.clone()));
+        host.spawn(holder.clone().check_presence());
+        holder
+    }
+
+    /// Returns the tenant's copy, unless the head's key is not this fleet's.
+    pub fn learn(&self, head: &Head) -> Option<Arc<Copy>> {
+        self.host.directory.hint(&head.descriptor().owner);
+        let mut copies = self.copies.lock();
+        let copy = match copies.get(&head.tenant()) {
+            Some(copy) => copy.clone(),
+            None => Copy::new(&self.host, head, self.host.folder(head)?),
+        };
+        // Under the lock of the table, so that a copy is not dropped from it just as it is wanted again.
+        copy.learn(head);
+        copies.insert(head.tenant(), copy.clone());
+        Some(copy)
+    }
+
+    pub fn discard(&self, tenant: TenantId) {
+        self.copies.lock().get(&tenant).inspect(|copy| copy.discard());
+    }
+
+    pub fn held(&self) -> Vec<Held> {
+        self.copies.lock().values().filter_map(|copy| copy.held()).collect()
+    }
+
+    /// The copies that are kept. Those that have been removed are forgotten on the way.
+    fn kept(&self) -> Vec<Arc<Copy>> {
+        let mut copies = self.copies.lock();
+        copies.retain(|_, copy| !copy.is_gone());
+        self.host.metrics.held_copies.set(copies.len() as i64);
+        copies.values().cloned().collect()
+    }
+}

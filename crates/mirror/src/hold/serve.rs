@@ -1,0 +1,156 @@
+//! The mirror's end of the live and bulk links.
+
+use std::{collections::BTreeMap, io, sync::Arc, time::Duration};
+
+use keelbox_region::Error;
+use keelbox_wire::{Link, Receiver, rpc};
+use parking_lot::Mutex;
+use tokio::{
+    sync::mpsc,
+    time::{Instant, sleep_until},
+};
+
+use super::{
+    Holder,
+    copy::{Claim, Copy, Job},
+};
+use crate::protocol::{Notice, Order, PIECE_BYTES, Request, Response, Ticket};
+
+/// How long a live link may carry nothing, not even a ping, before it is closed.
+const SILENCE: Duration = Duration::from_secs(10);
+/// The most notices in one write.
+const NOTICES_AT_ONCE: usize = 1024;
+
+/// The way back to one owner.
+pub(super) struct Line {
+    notices: mpsc::UnboundedSender<Notice>,
+    last_heard: Mutex<Instant>,
+}
+
+impl Line {
+    pub fn tell(&self, notice: Notice) {
+        drop(self.notices.send(notice));
+    }
+
+    pub fn last_heard(&self) -> Instant {
+        *self.last_heard.lock()
+    }
+}
+
+/// The attachments made on one live link, which end with it.
+struct Session {
+    holder: Arc<Holder>,
+    line: Arc<Line>,
+    copies: BTreeMap<Ticket, Arc<Copy>>,
+}
+
+impl Session {
+    async fn listen(&mut self, mut receiver: Receiver<Order>) -> io::Result<()> {
+        let mut touched = Vec::new();
+        loop {
+            let mut next = Some(receiver.recv().await?);
+            *self.line.last_heard.lock() = Instant::now();
+            // All that has arrived is queued before any work starts, so that it shares a sync.
+            while let Some(order) = next {
+                touched.extend(self.obey(order));
+                next = receiver.try_recv().unwrap_or_default();
+            }
+            touched.drain(..).for_each(|copy: Arc<Copy>| copy.work());
+        }
+    }
+
+    /// Returns the copy that has been given work.
+    fn obey(&mut self, order: Order) -> Option<Arc<Copy>> {
+        match order {
+            Order::Attach { ticket, head, keep } => {
+                let claim = Claim { ticket, line: self.line.clone() };
+                let Some(copy) = self.holder.learn(&head).filter(|copy| copy.attach(&head, claim, keep)) else {
+                    self.line.tell(Notice::Detached(ticket, "it knows of a newer generation".to_owned()));
+                    return None;
+                };
+                self.holder.tickets.lock().insert(ticket, copy.clone());
+                self.copies.insert(ticket, copy.clone());
+                Some(copy)
+            }
+            Order::Put(ticket, chunk) => self.queue(ticket, |claim| Job::Put(claim.clone(), vec![chunk])),
+            Order::Remove(ticket, segments) => self.queue(ticket, |_| Job::Remove(segments)),
+            Order::Detach(ticket) => {
+                self.holder.tickets.lock().remove(&ticket);
+                self.copies.remove(&ticket)?.detach(ticket, "the owner has let go");
+                None
+            }
+            Order::Ping => {
+                self.line.tell(Notice::Pong);
+                None
+            }
+        }
+    }
+
+    fn queue(&self, ticket: Ticket, job: impl FnOnce(&Claim) -> Job) -> Option<Arc<Copy>> {
+        self.copies.get(&ticket).inspect(|copy| copy.queue(ticket, job)).cloned()
+    }
+}
+
+impl Drop for Session {
+    fn drop(&mut self) {
+        while let Some(&ticket) = self.copies.keys().next() {
+            self.obey(Order::Detach(ticket));
+        }
+    }
+}
+
+impl Holder {
+    pub async fn serve_live(self: Arc<Self>, link: Link) {
+        let (mut sender, receiver) = link.split::<Notice, Order>();
+        let (notices, mut outbox) = mpsc::unbounded_channel();
+        let line = Arc::new(Line { notices, last_heard: Mutex::new(Instant::now()) });
+        let mut session = Session { holder: self, line: line.clone(), copies: BTreeMap::new() };
+        let answer = async {
+            let mut batch = Vec::new();
+            while outbox.recv_many(&mut batch, NOTICES_AT_ONCE).await > 0 {
+                batch.drain(..).try_for_each(|notice| sender.feed(&notice))?;
+                sender.flush().await?;
+            }
+            Ok(())
+        };
+        let silence = async {
+            while line.last_heard().elapsed() < SILENCE {
+                sleep_until(line.last_heard() + SILENCE).await;
+            }
+            Err(io::ErrorKind::TimedOut.into())
+        };
+        let ended = tokio::select! {
+            biased;
+            ended = session.listen(receiver) => ended,
+            ended = answer => ended,
+            ended = silence => ended,
+        };
+        tracing::debug!(?ended, "the link from an owner closed");
+    }
+
+    pub async fn serve_bulk(self: Arc<Self>, link: Link) {
+        rpc::serve(link, |request| {
+            let holder = self.clone();
+            self.host.machine.blocking(move || holder.answer(request))
+        })
+        .await;
+    }
+
+    /// Blocking.
+    fn answer(&self, request: Request) -> Response {
+        match request {
+            Request::Put(ticket, chunks) => {
+                let Some(copy) = self.tickets.lock().get(&ticket).cloned() else { return Response::Failed };
+                copy.store(&chunks).inspect_err(|error| copy.fault(error)).map_or(Response::Failed, |_| Response::Synced)
+            }
+            Request::Read { head, segment, offset, max_bytes } => {
+                let Some(folder) = self.host.folder(&head) else { return Response::Absent };
+                match folder.read(segment, offset, max_bytes.min(PIECE_BYTES) as usize) {
+                    Ok(chunk) => Response::Chunk(chunk),
+                    Err(Error::Mismatch(_)) => Response::Absent,
+                    Err(_) => Response::Failed,
+                }
+            }
+        }
+    }
+}

@@ -1,0 +1,74 @@
+//! What shipping, holding and healing share.
+
+use std::sync::Arc;
+
+use futures::FutureExt;
+use keelbox_chain::{Head, Owner};
+use keelbox_ledger::Client;
+use keelbox_machine::Machine;
+use keelbox_region::{Folder, Store};
+use keelbox_seal::FleetKey;
+use keelbox_wire::Node;
+use prometheus_client::registry::Registry;
+use tokio_util::sync::CancellationToken;
+
+use crate::{directory::Directory, metrics::Metrics, pace::Pace};
+
+/// The rate at which a host sends copies that no write is waiting for, and at which it repairs its own.
+const BACKGROUND_BYTES_PER_SECOND: u64 = 250 << 20;
+
+pub(crate) struct Host {
+    pub machine: Machine,
+    pub me: Owner,
+    pub store: Store,
+    pub directory: Directory,
+    pub metrics: Metrics,
+    pub background: Pace,
+    keys: FleetKey,
+    stopped: CancellationToken,
+}
+
+impl Host {
+    pub fn start(
+        machine: Machine,
+        node: Node,
+        ledger: Client,
+        store: Store,
+        keys: FleetKey,
+        me: Owner,
+        registry: &mut Registry,
+    ) -> Arc<Self> {
+        let host = Arc::new(Self {
+            machine,
+            me,
+            store,
+            directory: Directory::new(node),
+            metrics: Metrics::register(registry),
+            background: Pace::new(BACKGROUND_BYTES_PER_SECOND),
+            keys,
+            stopped: CancellationToken::new(),
+        });
+        let shared = host.clone();
+        host.spawn(async move { shared.directory.follow(&ledger).await });
+        host
+    }
+
+    /// The folder of the tenant that `head` is of, unless its key is not this fleet's.
+    pub fn folder(&self, head: &Head) -> Option<Folder> {
+        let descriptor = head.descriptor();
+        let key = self.keys.unseal_key(head.tenant(), &descriptor.sealed_key).ok()?;
+        Some(self.store.folder(&descriptor.name, head.tenant(), &key))
+    }
+
+    pub fn until_stopped<F: Future<Output = ()>>(&self, work: F) -> impl Future<Output = ()> + use<F> {
+        self.stopped.clone().run_until_cancelled_owned(work).map(drop)
+    }
+
+    pub fn spawn(&self, work: impl Future<Output = ()> + Send + 'static) {
+        tokio::spawn(self.until_stopped(work));
+    }
+
+    pub fn stop(&self) {
+        self.stopped.cancel();
+    }
+}

@@ -1,0 +1,71 @@
+//! The messages between an owner and its mirrors.
+//!
+//! One live link to each mirror carries the commits of all the tenants that the two hosts share. Large bytes
+//! go by calls on a second link, so that they never queue ahead of a commit.
+
+use std::ops::Range;
+
+use keelbox_chain::{Head, SegmentId};
+use keelbox_region::{Chunk, Extent};
+use serde::{Deserialize, Serialize};
+
+pub(crate) const LIVE: &str = "mirror-live";
+pub(crate) const BULK: &str = "mirror-bulk";
+
+/// The most that one call reads, unless a single frame is larger.
+pub(crate) const PIECE_BYTES: u64 = 1 << 20;
+
+/// Names one attachment of one generation to one mirror process. It is random, and ends with the live link.
+/// What a mirror says under a ticket counts only while that ticket lasts.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) struct Ticket(pub [u8; 12]);
+
+/// Where a chunk lies.
+pub(crate) type Span = (SegmentId, Range<u64>);
+
+pub(crate) fn span(chunk: &Chunk) -> Span {
+    (chunk.segment, chunk.offset..chunk.end())
+}
+
+/// From the owner, on the live link.
+#[derive(Serialize, Deserialize)]
+pub(crate) enum Order {
+    /// Claims the tenant and asks what the mirror has. Segments of older generations may go, except `keep`.
+    Attach { ticket: Ticket, head: Head, keep: Vec<Extent> },
+    Put(Ticket, Chunk),
+    /// A published version has left these segments behind.
+    Remove(Ticket, Vec<SegmentId>),
+    /// The generation has ended, and claims the tenant no longer.
+    Detach(Ticket),
+    Ping,
+}
+
+/// From the mirror, on the live link.
+#[derive(Serialize, Deserialize)]
+pub(crate) enum Notice {
+    /// The synced, gap-free prefixes that the mirror has.
+    Attached(Ticket, Vec<Extent>),
+    Synced(Ticket, Vec<Span>),
+    /// The mirror takes back all that it said under this ticket.
+    Detached(Ticket, String),
+    Pong,
+}
+
+/// A call on the bulk link.
+#[derive(Serialize, Deserialize)]
+pub(crate) enum Request {
+    /// Puts and syncs chunks.
+    Put(Ticket, Vec<Chunk>),
+    /// Reads from any copy that the host has.
+    Read { head: Head, segment: SegmentId, offset: u64, max_bytes: u64 },
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) enum Response {
+    Synced,
+    Chunk(Chunk),
+    /// The host does not have authentic bytes for that place.
+    Absent,
+    /// The host could not do it just now.
+    Failed,
+}

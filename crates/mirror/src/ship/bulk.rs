@@ -1,0 +1,144 @@
+//! Bytes that go by the bulk link: staged values, checkpoints, and what a mirror lacks.
+//!
+//! Only the fastest mirror holds a writer back. A slower one is skipped, and then has a gap like any other,
+//! which is filled from the owner's disk.
+
+use std::{sync::Arc, time::Duration};
+
+use futures::{FutureExt, future::select_all};
+use keelbox_region::{Chunk, Extent, Want};
+use tokio::{sync::OwnedSemaphorePermit, time::sleep};
+
+use super::{
+    peer::URGENT_BYTES,
+    shipment::{Shipment, State, attachments},
+};
+use crate::protocol::{PIECE_BYTES, Request, Response, Span, Ticket, span};
+
+const PUT_DEADLINE: Duration = Duration::from_secs(30);
+/// A gap this small is filled at once, ahead of refills.
+const SMALL_GAP_BYTES: u64 = 128 << 10;
+/// The first and the longest pause after a gap could not be read. A commit is shipped before it is written, so
+/// a first failure is ordinary.
+const REREAD: (Duration, Duration) = (Duration::from_millis(1), Duration::from_secs(1));
+
+impl Shipment {
+    pub(super) async fn bulk(self: &Arc<Self>, chunks: Vec<Chunk>) {
+        if self.peers.is_empty() || chunks.is_empty() {
+            return;
+        }
+        let bytes: usize = chunks.iter().map(|chunk| chunk.bytes.len()).sum();
+        let cost = bytes.min(URGENT_BYTES as usize) as u32;
+        let mut reserved = self.room_on_a_whole_mirror(cost).await;
+        let state = &mut *self.state.lock();
+        let mut rooms = Vec::new();
+        for (index, attachment) in attachments(&mut state.mirrors) {
+            let room = reserved.take_if(|(first, _)| *first == index).map(|(_, room)| room);
+            let room = room.or_else(|| self.peers[index].urgent_room.clone().try_acquire_many_owned(cost).ok());
+            rooms.extend(room.map(|room| (attachment.ticket, room)));
+        }
+        for (ticket, room) in rooms {
+            self.host.metrics.shipped_bytes.inc_by(bytes as u64);
+            self.send(state, ticket, chunks.clone(), room);
+        }
+        chunks.iter().for_each(|chunk| state.tally.stage(Extent { segment: chunk.segment, len: chunk.end() }));
+    }
+
+    async fn room_on_a_whole_mirror(&self, bytes: u32) -> Option<(usize, OwnedSemaphorePermit)> {
+        let waits: Vec<_> = {
+            let state = self.state.lock();
+            let whole = (0..self.peers.len()).filter(|&index| state.mirrors[index].is_current());
+            let room = |index: usize| self.peers[index].urgent_room.clone().acquire_many_owned(bytes);
+            whole.map(|index| room(index).map(move |room| Some((index, room.ok()?))).boxed()).collect()
+        };
+        if waits.is_empty() { None } else { select_all(waits).await.0 }
+    }
+
+    pub(super) async fn settle(self: &Arc<Self>) {
+        let staged = {
+            let state = &mut *self.state.lock();
+            self.fill_gaps(state);
+            state.tally.staged()
+        };
+        loop {
+            let changed = self.changed.notified();
+            {
+                let state = self.state.lock();
+                let mut whole = (0..self.peers.len()).filter(|&index| state.mirrors[index].is_current());
+                if !state.has_current() || whole.any(|index| state.tally.has(index, &staged)) {
+                    return;
+                }
+            }
+            changed.await;
+        }
+    }
+
+    /// Starts catching up each mirror that lacks bytes which are not on their way.
+    pub(super) fn fill_gaps(self: &Arc<Self>, state: &mut State) {
+        for (index, attachment) in attachments(&mut state.mirrors) {
+            if attachment.compared && !attachment.catching_up && state.tally.gap(index).is_some() {
+                attachment.catching_up = true;
+                self.host.spawn(self.clone().catch_up(index, attachment.ticket));
+            }
+        }
+    }
+
+    /// The next gap under `ticket` and whether any other mirror is whole. With none, catching up ends.
+    fn next_gap(&self, ticket: Ticket) -> Option<(Span, bool)> {
+        let state = &mut *self.state.lock();
+        let (index, _) = state.find(ticket)?;
+        let gap = state.tally.gap(index);
+        state.find(ticket)?.1.catching_up = gap.is_some();
+        // A whole mirror has a gap only if it was skipped, and the next commit may then be waiting for it.
+        Some((gap?, state.has_current() && !state.mirrors[index].is_current()))
+    }
+
+    async fn catch_up(self: Arc<Self>, index: usize, ticket: Ticket) {
+        let (peer, mut pause) = (&self.peers[index], REREAD.0);
+        while let Some(((segment, gap), another_is_whole)) = self.next_gap(ticket) {
+            let bytes = (gap.end - gap.start).min(PIECE_BYTES);
+            let is_refill = another_is_whole && bytes > SMALL_GAP_BYTES;
+            let room = if is_refill { &peer.refill_room } else { &peer.urgent_room };
+            let Ok(room) = room.clone().acquire_many_owned(bytes as u32).await else { return };
+            if is_refill {
+                self.host.background.take(bytes).await;
+            }
+            let folder = self.folder.clone();
+            match self.host.machine.blocking(move || folder.read(segment, gap.start, bytes as usize)).await {
+                Ok(chunk) => {
+                    self.host.metrics.caught_up_bytes.inc_by(chunk.bytes.len() as u64);
+                    self.send(&mut self.state.lock(), ticket, vec![chunk], room);
+                    pause = REREAD.0;
+                }
+                Err(error) => {
+                    drop(room);
+                    sleep(pause).await;
+                    pause = (pause * 2).min(REREAD.1);
+                    if pause == REREAD.1 && !self.state.lock().tally.is_released(segment) {
+                        let tenant = &self.head.descriptor().name;
+                        let want = Want { segment, offset: gap.start, end: gap.start + bytes };
+                        let repaired = self.healer.repair(&self.head, &self.folder, &[want]).await;
+                        tracing::debug!(%tenant, %error, ?repaired, "cannot read what a mirror lacks");
+                    }
+                }
+            }
+        }
+    }
+
+    /// Sends chunks by the bulk link, and keeps `room` until they are synced.
+    fn send(self: &Arc<Self>, state: &mut State, ticket: Ticket, chunks: Vec<Chunk>, room: OwnedSemaphorePermit) {
+        let Some((index, attachment)) = state.find(ticket) else { return };
+        let spans: Vec<_> = chunks.iter().map(span).collect();
+        let call = attachment.bulk.call(Request::Put(ticket, chunks), PUT_DEADLINE);
+        spans.iter().cloned().for_each(|(segment, range)| state.tally.sent(index, segment, range));
+        let shipment = self.clone();
+        self.host.spawn(async move {
+            match call.await {
+                Ok(Response::Synced) => shipment.synced(ticket, &spans),
+                Ok(_) => shipment.dismissed(ticket, "it could not store a chunk"),
+                Err(error) => shipment.dismissed(ticket, &error.to_string()),
+            }
+            drop(room);
+        });
+    }
+}

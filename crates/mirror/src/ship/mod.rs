@@ -1,0 +1,146 @@
+//! The owner's side: sending each generation's bytes to its mirrors.
+
+mod bulk;
+mod peer;
+mod shipment;
+mod tally;
+
+use std::{
+    collections::BTreeMap,
+    sync::{Arc, Weak},
+    time::Duration,
+};
+
+use keelbox_chain::{Head, HostName, SegmentId, TenantId};
+use keelbox_region::{Chunk, Extent, Folder};
+use parking_lot::Mutex;
+pub use tally::Tally;
+use tokio::{sync::watch, time::sleep};
+
+use self::{peer::Peer, shipment::Shipment};
+use crate::{heal::Healer, host::Host};
+
+/// How often shipments look for something to retry.
+const TICK: Duration = Duration::from_millis(250);
+
+/// How a tenant's copies stand.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Progress {
+    /// The newest commit that is on a whole mirror, and so may be anchored.
+    pub durable: u64,
+    /// False once no mirror has been whole for a second. New writes should then be turned away.
+    pub writable: bool,
+    /// The other hosts that have a whole copy and are keeping up.
+    pub whole: Vec<HostName>,
+    /// The other holders that are not taking bytes at all.
+    pub absent: Vec<HostName>,
+}
+
+/// Ships one generation of one tenant. Dropping the last clone [closes](Self::close) it.
+#[derive(Clone)]
+pub struct Shipper(Arc<Open>);
+
+struct Open(Arc<Shipment>);
+
+impl Drop for Open {
+    fn drop(&mut self) {
+        self.0.close();
+    }
+}
+
+impl Shipper {
+    /// Sends a sealed commit, and never waits. Commits come in order, each with what it newly needs. A mirror
+    /// that cannot take it now is sent the bytes from disk later.
+    pub fn commit(&self, number: u64, chunks: &[Chunk], needs: &[Extent]) {
+        self.0.0.commit(number, chunks, needs);
+    }
+
+    /// Sends bytes that are in the folder and that a later commit will need. Waits while the fastest mirror
+    /// is too far behind.
+    pub async fn bulk(&self, chunks: Vec<Chunk>) {
+        self.0.0.bulk(chunks).await;
+    }
+
+    /// Waits until the bulk bytes so far are on a mirror, so that the commit that needs them holds no later
+    /// one up. Returns at once if there is no whole mirror.
+    pub async fn settle(&self) {
+        self.0.0.settle().await;
+    }
+
+    /// Has the mirrors remove segments that no published or later version needs.
+    pub fn release(&self, segments: &[SegmentId]) {
+        self.0.0.release(segments);
+    }
+
+    pub fn progress(&self) -> watch::Receiver<Progress> {
+        self.0.0.progress.subscribe()
+    }
+
+    /// Ends the generation's claim on the tenant. Commits that were already sent still reach the mirrors.
+    pub fn close(&self) {
+        self.0.0.close();
+    }
+}
+
+/// All of one host's shipments, and its links to their mirrors.
+pub(crate) struct Shipping {
+    host: Arc<Host>,
+    healer: Arc<Healer>,
+    shipments: Mutex<BTreeMap<TenantId, Weak<Shipment>>>,
+    peers: Mutex<BTreeMap<HostName, Arc<Peer>>>,
+}
+
+impl Shipping {
+    pub fn start(host: &Arc<Host>, healer: &Arc<Healer>) -> Arc<Self> {
+        let (shipments, peers) = Default::default();
+        let shipping = Arc::new(Self { host: host.clone(), healer: healer.clone(), shipments, peers });
+        let ticking = shipping.clone();
+        host.spawn(async move {
+            loop {
+                sleep(TICK).await;
+                ticking.tick();
+            }
+        });
+        shipping
+    }
+
+    pub fn ship(self: &Arc<Self>, head: &Head, folder: Folder, needs: &[Extent]) -> Shipper {
+        let others = head.descriptor().holders().filter(|holder| **holder != self.host.me.host);
+        let mut peers = self.peers.lock();
+        let peer = |name: &HostName| peers.entry(name.clone()).or_insert_with(|| Peer::start(self, name)).used();
+        let shipment = Shipment::new(&self.host, &self.healer, head, folder, needs, others.map(peer).collect());
+        drop(peers);
+        self.shipments.lock().insert(head.tenant(), Arc::downgrade(&shipment));
+        shipment.tend();
+        Shipper(Arc::new(Open(shipment)))
+    }
+
+    pub fn ships(&self, tenant: TenantId) -> bool {
+        let shipment = self.shipments.lock().get(&tenant).and_then(Weak::upgrade);
+        shipment.is_some_and(|shipment| shipment.is_open())
+    }
+
+    pub fn shipped(&self) -> Vec<(Head, Progress)> {
+        self.open().iter().map(|shipment| (shipment.head.clone(), shipment.progress.borrow().clone())).collect()
+    }
+
+    fn open(&self) -> Vec<Arc<Shipment>> {
+        let mut shipments = Vec::new();
+        self.shipments.lock().retain(|_, weak| weak.upgrade().map(|shipment| shipments.push(shipment)).is_some());
+        shipments.retain(|shipment| shipment.is_open());
+        shipments
+    }
+
+    fn tick(&self) {
+        let (mut missing, mut unwritable) = (0, 0);
+        for shipment in self.open() {
+            shipment.tend();
+            let (progress, mirrors) = (shipment.progress.borrow(), &shipment.head.descriptor().mirrors);
+            missing += mirrors.iter().filter(|mirror| !progress.whole.contains(mirror)).count() as i64;
+            unwritable += i64::from(!progress.writable);
+        }
+        self.host.metrics.missing_copies.set(missing);
+        self.host.metrics.unwritable_tenants.set(unwritable);
+        self.peers.lock().retain(|_, peer| !peer.retire_if_idle());
+    }
+}

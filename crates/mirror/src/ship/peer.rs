@@ -1,0 +1,255 @@
+//! The live link to one mirror host, which all the tenants that it mirrors for this host share.
+//!
+//! Whatever is queued while one write is under way goes out in the next, so a busy link makes one system
+//! call for many commits and an idle one sends at once.
+
+use std::{
+    collections::BTreeMap,
+    io,
+    sync::{
+        Arc, Weak,
+        atomic::{AtomicU32, Ordering::Relaxed},
+    },
+    time::Duration,
+};
+
+use keelbox_chain::{Head, HostName};
+use keelbox_region::{Chunk, Extent};
+use keelbox_wire::Link;
+use parking_lot::Mutex;
+use tokio::{
+    sync::{Notify, Semaphore},
+    time::{Instant, sleep},
+};
+use tokio_util::sync::CancellationToken;
+
+use super::{Shipping, shipment::Shipment};
+use crate::{
+    directory::BulkClient,
+    protocol::{Notice, Order, Ticket},
+};
+
+const PING: Duration = Duration::from_millis(250);
+/// Pings that go unanswered before the link is given up.
+const MISSED_PINGS: u32 = 8;
+/// The first and the longest pause before dialling again.
+const REDIAL: (Duration, Duration) = (Duration::from_millis(20), Duration::from_millis(200));
+/// How long a link that no tenant uses is kept.
+const IDLE: Duration = Duration::from_secs(30);
+/// Commits that a mirror has yet to sync, for one tenant and for all. It is sent later ones from disk.
+const UNSYNCED_TENANT_BYTES: u64 = 16 << 20;
+const UNSYNCED_LINK_BYTES: u64 = 64 << 20;
+/// Bulk bytes under way that a write waits for, and those that none does.
+pub(super) const URGENT_BYTES: u32 = 16 << 20;
+const REFILL_BYTES: usize = 4 << 20;
+
+pub(super) struct Peer {
+    pub name: HostName,
+    pub urgent_room: Arc<Semaphore>,
+    pub refill_room: Arc<Semaphore>,
+    state: Mutex<State>,
+    queued: Notify,
+    retired: CancellationToken,
+}
+
+struct State {
+    connection: Option<Connection>,
+    users: usize,
+    last_used: Instant,
+}
+
+struct Connection {
+    bulk: BulkClient,
+    outbox: Vec<Order>,
+    tickets: BTreeMap<Ticket, Attachment>,
+    unsynced_bytes: u64,
+}
+
+struct Attachment {
+    shipment: Weak<Shipment>,
+    unsynced_bytes: u64,
+}
+
+/// A shipment's hold on a peer, which keeps the link up.
+pub(super) struct Used(Arc<Peer>);
+
+impl std::ops::Deref for Used {
+    type Target = Peer;
+    fn deref(&self) -> &Peer {
+        &self.0
+    }
+}
+
+impl Drop for Used {
+    fn drop(&mut self) {
+        let mut state = self.0.state.lock();
+        (state.users, state.last_used) = (state.users - 1, Instant::now());
+    }
+}
+
+impl Peer {
+    pub fn start(shipping: &Arc<Shipping>, name: &HostName) -> Arc<Self> {
+        let peer = Arc::new(Self {
+            name: name.clone(),
+            urgent_room: Arc::new(Semaphore::new(URGENT_BYTES as usize)),
+            refill_room: Arc::new(Semaphore::new(REFILL_BYTES)),
+            state: Mutex::new(State { connection: None, users: 0, last_used: Instant::now() }),
+            queued: Notify::new(),
+            retired: CancellationToken::new(),
+        });
+        let (running, shipping_for_task) = (peer.clone(), shipping.clone());
+        shipping.host.spawn(async move {
+            running.retired.run_until_cancelled(running.keep_connected(&shipping_for_task)).await;
+        });
+        peer
+    }
+
+    pub fn used(self: &Arc<Self>) -> Used {
+        self.state.lock().users += 1;
+        Used(self.clone())
+    }
+
+    pub fn retire_if_idle(&self) -> bool {
+        let state = self.state.lock();
+        if state.users == 0 && state.last_used.elapsed() > IDLE {
+            self.retired.cancel();
+        }
+        self.retired.is_cancelled()
+    }
+
+    pub fn is_connected(&self) -> bool {
+        self.state.lock().connection.is_some()
+    }
+
+    /// Asks for an attachment, if the link is up. The client reaches the same mirror process.
+    pub fn attach(&self, ticket: Ticket, shipment: Weak<Shipment>, head: Head, keep: Vec<Extent>) -> Option<BulkClient> {
+        self.enqueue(|connection| {
+            connection.tickets.insert(ticket, Attachment { shipment, unsynced_bytes: 0 });
+            connection.outbox.push(Order::Attach { ticket, head, keep });
+            Some(connection.bulk.clone())
+        })
+    }
+
+    /// Queues a commit's chunks, unless the mirror is too far behind.
+    pub fn put(&self, ticket: Ticket, chunks: &[Chunk], bytes: u64) -> bool {
+        let queued = self.enqueue(|connection| {
+            let unsynced = &mut connection.tickets.get_mut(&ticket)?.unsynced_bytes;
+            let crowded = *unsynced > UNSYNCED_TENANT_BYTES || connection.unsynced_bytes > UNSYNCED_LINK_BYTES;
+            if crowded && *unsynced > 0 {
+                return None;
+            }
+            *unsynced += bytes;
+            connection.unsynced_bytes += bytes;
+            connection.outbox.extend(chunks.iter().map(|chunk| Order::Put(ticket, chunk.clone())));
+            Some(())
+        });
+        queued.is_some()
+    }
+
+    pub fn send(&self, order: Order) {
+        self.enqueue(|connection| {
+            connection.outbox.push(order);
+            Some(())
+        });
+    }
+
+    pub fn detach(&self, ticket: Ticket) {
+        self.enqueue(|connection| {
+            connection.unsynced_bytes -= connection.tickets.remove(&ticket)?.unsynced_bytes;
+            connection.outbox.push(Order::Detach(ticket));
+            Some(())
+        });
+    }
+
+    fn enqueue<T>(&self, add: impl FnOnce(&mut Connection) -> Option<T>) -> Option<T> {
+        let added = add(self.state.lock().connection.as_mut()?)?;
+        self.queued.notify_one();
+        Some(added)
+    }
+
+    async fn keep_connected(&self, shipping: &Shipping) {
+        let mut pause = REDIAL.0;
+        loop {
+            match shipping.host.directory.connect(&self.name).await {
+                Ok((link, bulk)) => {
+                    let (outbox, tickets) = Default::default();
+                    self.state.lock().connection = Some(Connection { bulk, outbox, tickets, unsynced_bytes: 0 });
+                    shipping.open().iter().for_each(Shipment::tend);
+                    let Err(error) = self.converse(link).await;
+                    tracing::warn!(mirror = %self.name, %error, "the link to a mirror broke");
+                    let broken = self.state.lock().connection.take().expect("only this task clears it");
+                    for (ticket, attachment) in broken.tickets {
+                        attachment.shipment.upgrade().inspect(|shipment| shipment.detached(ticket, Duration::ZERO));
+                    }
+                    pause = REDIAL.0;
+                }
+                Err(error) => tracing::debug!(mirror = %self.name, %error, "cannot reach a mirror"),
+            }
+            sleep(shipping.host.machine.jitter(pause)).await;
+            pause = (pause * 2).min(REDIAL.1);
+        }
+    }
+
+    async fn converse(&self, link: Link) -> io::Result<std::convert::Infallible> {
+        let (mut sender, mut receiver) = link.split::<Order, Notice>();
+        let missed = AtomicU32::new(0);
+        let send = async {
+            let mut batch = Vec::new();
+            loop {
+                if let Some(connection) = &mut self.state.lock().connection {
+                    std::mem::swap(&mut connection.outbox, &mut batch);
+                }
+                batch.drain(..).try_for_each(|order| sender.feed(&order))?;
+                sender.flush().await?;
+                self.queued.notified().await;
+            }
+        };
+        let receive = async {
+            loop {
+                let notice = receiver.recv().await?;
+                missed.store(0, Relaxed);
+                self.hear(notice);
+            }
+        };
+        let ping = async {
+            while missed.fetch_add(1, Relaxed) < MISSED_PINGS {
+                self.send(Order::Ping);
+                sleep(PING).await;
+            }
+            Err(io::Error::new(io::ErrorKind::TimedOut, "it has stopped answering"))
+        };
+        tokio::select! {
+            biased;
+            ended = receive => ended,
+            ended = send => ended,
+            ended = ping => ended,
+        }
+    }
+
+    fn hear(&self, notice: Notice) {
+        match notice {
+            Notice::Attached(ticket, holdings) => {
+                self.shipment(ticket, 0).inspect(|shipment| shipment.attached(ticket, &holdings));
+            }
+            Notice::Synced(ticket, spans) => {
+                let bytes = spans.iter().map(|(_, range)| range.end.saturating_sub(range.start)).sum();
+                self.shipment(ticket, bytes).inspect(|shipment| shipment.synced(ticket, &spans));
+            }
+            Notice::Detached(ticket, why) => {
+                self.shipment(ticket, 0).inspect(|shipment| shipment.dismissed(ticket, &why));
+            }
+            Notice::Pong => {}
+        }
+    }
+
+    /// The shipment that `ticket` is of, for which `synced_bytes` more have been synced.
+    fn shipment(&self, ticket: Ticket, synced_bytes: u64) -> Option<Arc<Shipment>> {
+        let mut state = self.state.lock();
+        let connection = state.connection.as_mut()?;
+        let attachment = connection.tickets.get_mut(&ticket)?;
+        let synced_bytes = synced_bytes.min(attachment.unsynced_bytes);
+        attachment.unsynced_bytes -= synced_bytes;
+        connection.unsynced_bytes -= synced_bytes;
+        attachment.shipment.upgrade()
+    }
+}

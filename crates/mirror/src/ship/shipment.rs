@@ -1,0 +1,255 @@
+//! One generation of one tenant, and its attachment to each mirror.
+//!
+//! This is the shell around the [`Tally`]: it turns the generation's commits into orders, the mirrors' notices
+//! into entries in the tally, and the tally into [`Progress`].
+
+use std::{sync::Arc, time::Duration};
+
+use keelbox_chain::{Head, SegmentId};
+use keelbox_region::{Chunk, Extent, Folder};
+use parking_lot::Mutex;
+use tokio::{
+    sync::{Notify, watch},
+    time::Instant,
+};
+
+use super::{Progress, Tally, peer::Used};
+use crate::{
+    directory::BulkClient,
+    heal::Healer,
+    host::Host,
+    protocol::{Order, Span, Ticket, span},
+};
+
+/// How long writes are still taken, and wait, with no whole mirror. It covers a boot or a new link.
+const WRITABLE_GRACE: Duration = Duration::from_secs(1);
+/// The pause before asking again a mirror that gave an attachment up.
+const REATTACH: Duration = Duration::from_millis(500);
+
+pub(super) struct Shipment {
+    pub host: Arc<Host>,
+    pub healer: Arc<Healer>,
+    pub head: Head,
+    pub folder: Folder,
+    pub peers: Vec<Used>,
+    pub state: Mutex<State>,
+    pub progress: watch::Sender<Progress>,
+    /// Wakes those who wait for bulk bytes to be synced.
+    pub changed: Notify,
+}
+
+pub(super) struct State {
+    pub tally: Tally,
+    /// One for each peer.
+    pub mirrors: Vec<Mirror>,
+    open: bool,
+    /// When a mirror was last whole, or else when the generation began.
+    last_whole: Instant,
+}
+
+pub(super) struct Mirror {
+    pub attachment: Option<Attachment>,
+    retry_at: Instant,
+    /// The last attachment was given up by the mirror, which has been logged.
+    dismissed: bool,
+}
+
+pub(super) struct Attachment {
+    pub ticket: Ticket,
+    pub bulk: BulkClient,
+    /// The mirror has said what it holds.
+    pub compared: bool,
+    /// It has been whole, and has been sent every commit since.
+    pub current: bool,
+    pub catching_up: bool,
+}
+
+impl State {
+    /// The number of the mirror that `ticket` is for, while the ticket lasts.
+    pub fn find(&mut self, ticket: Ticket) -> Option<(usize, &mut Attachment)> {
+        attachments(&mut self.mirrors).find(|(_, attachment)| attachment.ticket == ticket)
+    }
+
+    pub fn has_current(&self) -> bool {
+        self.mirrors.iter().any(Mirror::is_current)
+    }
+}
+
+impl Mirror {
+    fn is_compared(&self) -> bool {
+        self.attachment.as_ref().is_some_and(|attachment| attachment.compared)
+    }
+
+    pub fn is_current(&self) -> bool {
+        self.attachment.as_ref().is_some_and(|attachment| attachment.current)
+    }
+}
+
+pub(super) fn attachments(mirrors: &mut [Mirror]) -> impl Iterator<Item = (usize, &mut Attachment)> {
+    mirrors.iter_mut().enumerate().filter_map(|(index, mirror)| Some((index, mirror.attachment.as_mut()?)))
+}
+
+impl Shipment {
+    pub fn new(
+        host: &Arc<Host>,
+        healer: &Arc<Healer>,
+        head: &Head,
+        folder: Folder,
+        needs: &[Extent],
+        peers: Vec<Used>,
+    ) -> Arc<Self> {
+        let (now, durable) = (Instant::now(), head.version().number);
+        let tally = Tally::new(durable, needs, peers.len(), !head.descriptor().mirrors.is_empty());
+        let mirrors = peers.iter().map(|_| Mirror { attachment: None, retry_at: now, dismissed: false }).collect();
+        Arc::new(Self {
+            host: host.clone(),
+            healer: healer.clone(),
+            head: head.clone(),
+            folder,
+            peers,
+            state: Mutex::new(State { tally, mirrors, open: true, last_whole: now }),
+            progress: watch::Sender::new(Progress { durable, writable: true, ..Progress::default() }),
+            changed: Notify::new(),
+        })
+    }
+
+    pub fn is_open(&self) -> bool {
+        self.state.lock().open
+    }
+
+    pub fn commit(self: &Arc<Self>, number: u64, chunks: &[Chunk], needs: &[Extent]) {
+        let bytes = chunks.iter().map(|chunk| chunk.bytes.len() as u64).sum();
+        let state = &mut *self.state.lock();
+        state.tally.commit(number, needs);
+        let mut skipped = false;
+        for (index, attachment) in attachments(&mut state.mirrors) {
+            if self.peers[index].put(attachment.ticket, chunks, bytes) {
+                chunks.iter().map(span).for_each(|(segment, range)| state.tally.sent(index, segment, range));
+                self.host.metrics.shipped_bytes.inc_by(bytes);
+            } else {
+                skipped |= std::mem::take(&mut attachment.current);
+            }
+        }
+        self.fill_gaps(state);
+        self.publish(state, skipped);
+    }
+
+    pub fn release(&self, segments: &[SegmentId]) {
+        if segments.is_empty() {
+            return;
+        }
+        let state = &mut *self.state.lock();
+        segments.iter().for_each(|&segment| state.tally.release(segment));
+        for (index, attachment) in attachments(&mut state.mirrors) {
+            self.peers[index].send(Order::Remove(attachment.ticket, segments.to_vec()));
+        }
+        self.publish(state, false);
+    }
+
+    pub fn close(&self) {
+        let state = &mut *self.state.lock();
+        state.open = false;
+        (0..self.peers.len()).for_each(|index| self.end_attachment(state, index));
+        self.publish(state, true);
+    }
+
+    /// Attaches to mirrors that can be reached again, and retries what has stalled.
+    pub fn tend(self: &Arc<Self>) {
+        let (state, now) = (&mut *self.state.lock(), Instant::now());
+        for (mirror, peer) in state.mirrors.iter_mut().zip(&self.peers) {
+            if state.open && mirror.attachment.is_none() && mirror.retry_at <= now && peer.is_connected() {
+                let ticket = Ticket(self.host.machine.random());
+                let bulk = peer.attach(ticket, Arc::downgrade(self), self.head.clone(), state.tally.needs());
+                let attach = |bulk| Attachment { ticket, bulk, compared: false, current: false, catching_up: false };
+                mirror.attachment = bulk.map(attach);
+            }
+        }
+        self.fill_gaps(state);
+        self.publish(state, true);
+    }
+
+    pub fn attached(self: &Arc<Self>, ticket: Ticket, holdings: &[Extent]) {
+        let state = &mut *self.state.lock();
+        let Some((index, attachment)) = state.find(ticket) else { return };
+        attachment.compared = true;
+        state.tally.synced(index, holdings.iter().map(|extent| (extent.segment, 0..extent.len)));
+        let held = holdings.iter().map(|extent| extent.segment);
+        let released_meanwhile: Vec<_> = held.filter(|&segment| state.tally.is_released(segment)).collect();
+        if !released_meanwhile.is_empty() {
+            self.peers[index].send(Order::Remove(ticket, released_meanwhile));
+        }
+        self.fill_gaps(state);
+        self.publish(state, true);
+    }
+
+    pub fn synced(&self, ticket: Ticket, spans: &[Span]) {
+        let state = &mut *self.state.lock();
+        let Some((index, _)) = state.find(ticket) else { return };
+        state.mirrors[index].dismissed = false;
+        state.tally.synced(index, spans.iter().cloned());
+        // Bulk bytes can pass the order to remove their segment, and bring it back.
+        let late = spans.iter().map(|span| span.0).filter(|&segment| state.tally.is_released(segment));
+        late.for_each(|segment| self.peers[index].send(Order::Remove(ticket, vec![segment])));
+        self.publish(state, false);
+    }
+
+    /// The mirror has given the attachment up.
+    pub fn dismissed(&self, ticket: Ticket, why: &str) {
+        let mut state = self.state.lock();
+        if let Some((index, _)) = state.find(ticket)
+            && !std::mem::replace(&mut state.mirrors[index].dismissed, true)
+        {
+            let (tenant, mirror) = (&self.head.descriptor().name, &self.peers[index].name);
+            tracing::info!(%tenant, %mirror, why, "a mirror has stopped counting");
+        }
+        drop(state);
+        self.detached(ticket, REATTACH);
+    }
+
+    /// Nothing said under `ticket` counts any longer.
+    pub fn detached(&self, ticket: Ticket, retry_after: Duration) {
+        let state = &mut *self.state.lock();
+        let Some((index, _)) = state.find(ticket) else { return };
+        self.end_attachment(state, index);
+        state.mirrors[index].retry_at = Instant::now() + retry_after;
+        self.publish(state, true);
+    }
+
+    fn end_attachment(&self, state: &mut State, index: usize) {
+        if let Some(attachment) = state.mirrors[index].attachment.take() {
+            self.peers[index].detach(attachment.ticket);
+            state.tally.forget(index);
+        }
+    }
+
+    /// Brings [`Progress`] up to date. Unless `review` is set or a mirror has become whole, only the durable
+    /// commit can have changed.
+    fn publish(&self, state: &mut State, mut review: bool) {
+        for (index, attachment) in attachments(&mut state.mirrors) {
+            if !attachment.current && attachment.compared && state.tally.is_whole(index) {
+                (attachment.current, review) = (true, true);
+            }
+        }
+        let durable = state.tally.durable();
+        if review {
+            let now = Instant::now();
+            if state.has_current() || self.head.descriptor().mirrors.is_empty() {
+                state.last_whole = now;
+            }
+            let those = |pick: fn(&Mirror) -> bool| {
+                let picked = state.mirrors.iter().zip(&self.peers).filter(|(mirror, _)| pick(mirror));
+                picked.map(|(_, peer)| peer.name.clone()).collect()
+            };
+            let new = Progress {
+                durable,
+                writable: now < state.last_whole + WRITABLE_GRACE,
+                whole: those(Mirror::is_current),
+                absent: those(|mirror| !mirror.is_current() && (mirror.dismissed || !mirror.is_compared())),
+            };
+            self.progress.send_if_modified(|old| *old != new && { *old = new; true });
+        } else {
+            self.progress.send_if_modified(|old| std::mem::replace(&mut old.durable, durable) != durable);
+        }
+        self.changed.notify_waiters();
+    }
+}
