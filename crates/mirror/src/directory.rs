@@ -55,7 +55,8 @@ impl Directory {
     /// Takes an address from a fence, if the ledger has given none.
     pub fn hint(&self, owner: &Owner) {
         self.addresses.send_if_modified(|addresses| {
-            !addresses.contains_key(&owner.host) && addresses.insert(owner.host.clone(), owner.address.clone()).is_none()
+            !addresses.contains_key(&owner.host)
+                && addresses.insert(owner.host.clone(), owner.address.clone()).is_none()
         });
     }
 

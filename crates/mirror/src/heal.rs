@@ -98,18 +98,32 @@ impl Healer {
             return Ok(now < large.since + HANDOVER_PATIENCE);
         }
         let (source, _) = self.read(head, Want { end: want.offset + 1, ..*want }, &[]).await?;
-        self.large.lock().insert(head.tenant(), Large { head: head.clone(), source, since: now, last_asked: now });
+        self.large
+            .lock()
+            .insert(head.tenant(), Large { head: head.clone(), source, since: now, last_asked: now });
         Ok(true)
     }
 
-    async fn fetch(&self, head: &Head, folder: &Folder, wants: &[Want], paced: bool) -> Result<(), HealError> {
+    async fn fetch(
+        &self,
+        head: &Head,
+        folder: &Folder,
+        wants: &[Want],
+        paced: bool,
+    ) -> Result<(), HealError> {
         let fetches: Vec<_> = wants.iter().map(|&want| self.fetch_one(head, folder, want, paced)).collect();
         let fetched = stream::iter(fetches).buffer_unordered(SEGMENTS_AT_ONCE).try_collect::<()>().await;
         self.sync(folder).await?;
         fetched
     }
 
-    async fn fetch_one(&self, head: &Head, folder: &Folder, mut want: Want, paced: bool) -> Result<(), HealError> {
+    async fn fetch_one(
+        &self,
+        head: &Head,
+        folder: &Folder,
+        mut want: Want,
+        paced: bool,
+    ) -> Result<(), HealError> {
         let mut liars = Vec::new();
         while want.offset < want.end {
             if paced {
@@ -140,8 +154,14 @@ impl Healer {
     }
 
     /// The first piece of `want`, from the first holder to answer with it.
-    async fn read(&self, head: &Head, want: Want, except: &[HostName]) -> Result<(HostName, Chunk), HealError> {
-        let others = head.descriptor().holders().filter(|&host| *host != self.host.me.host && !except.contains(host));
+    async fn read(
+        &self,
+        head: &Head,
+        want: Want,
+        except: &[HostName],
+    ) -> Result<(HostName, Chunk), HealError> {
+        let others =
+            head.descriptor().holders().filter(|&host| *host != self.host.me.host && !except.contains(host));
         let mut unasked: Vec<_> = others.collect();
         {
             let answered = self.answered.lock();

@@ -54,7 +54,12 @@ impl Mirrors {
     ) -> Self {
         let host = Host::start(machine, node, ledger, store, keys, me, registry);
         let healer = Healer::new(&host);
-        Self { holder: Holder::start(&host, &healer), shipping: Shipping::start(&host, &healer), healer, host }
+        Self {
+            holder: Holder::start(&host, &healer),
+            shipping: Shipping::start(&host, &healer),
+            healer,
+            host,
+        }
     }
 
     /// Adds the services that other enclaves ship to and heal from.

@@ -23,7 +23,11 @@ impl Metrics {
         let (metrics, registry) = (Self::default(), registry.sub_registry_with_prefix("mirror"));
         for (name, help, counter) in [
             ("shipped_bytes", "Bytes sent to mirrors as they were written", &metrics.shipped_bytes),
-            ("caught_up_bytes", "Bytes read back from disk for mirrors that lacked them", &metrics.caught_up_bytes),
+            (
+                "caught_up_bytes",
+                "Bytes read back from disk for mirrors that lacked them",
+                &metrics.caught_up_bytes,
+            ),
             ("healed_bytes", "Bytes fetched from other hosts to repair this one", &metrics.healed_bytes),
             ("syncs", "Syncs of commits held for other hosts", &metrics.syncs),
             ("scrubbed_bytes", "Bytes of held copies that the scrub has checked", &metrics.scrubbed_bytes),

@@ -20,7 +20,8 @@ impl Pace {
 
     /// Waits for the turn of `bytes`.
     pub async fn take(&self, bytes: u64) {
-        let (now, cost) = (Instant::now(), Duration::from_secs_f64(bytes as f64 / self.bytes_per_second as f64));
+        let (now, cost) =
+            (Instant::now(), Duration::from_secs_f64(bytes as f64 / self.bytes_per_second as f64));
         let turn = {
             let mut free_at = self.free_at.lock();
             let turn = now.checked_sub(BURST).unwrap_or(now).max(*free_at);

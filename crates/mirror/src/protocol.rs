@@ -31,7 +31,11 @@ pub(crate) fn span(chunk: &Chunk) -> Span {
 #[derive(Serialize, Deserialize)]
 pub(crate) enum Order {
     /// Claims the tenant and asks what the mirror has. Segments of older generations may go, except `keep`.
-    Attach { ticket: Ticket, head: Head, keep: Vec<Extent> },
+    Attach {
+        ticket: Ticket,
+        head: Head,
+        keep: Vec<Extent>,
+    },
     Put(Ticket, Chunk),
     /// A published version has left these segments behind.
     Remove(Ticket, Vec<SegmentId>),

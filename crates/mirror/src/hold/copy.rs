@@ -115,14 +115,21 @@ impl Copy {
     pub(super) fn held(&self) -> Option<Held> {
         let state = self.state.lock();
         let heard = state.claim.as_ref().map_or(state.last_claimed, |claim| claim.line.last_heard());
-        state.wanted.then(|| Held { head: state.head.clone(), unclaimed: heard.elapsed(), was_claimed: state.was_claimed })
+        state.wanted.then(|| Held {
+            head: state.head.clone(),
+            unclaimed: heard.elapsed(),
+            was_claimed: state.was_claimed,
+        })
     }
 
     /// The head and what the folder should hold, while another host counts on this copy.
     pub(super) fn promised(&self) -> Option<(Head, Vec<Extent>)> {
         let state = self.state.lock();
         state.claim.as_ref()?;
-        Some((state.head.clone(), state.lengths.iter().map(|(&segment, &len)| Extent { segment, len }).collect()))
+        Some((
+            state.head.clone(),
+            state.lengths.iter().map(|(&segment, &len)| Extent { segment, len }).collect(),
+        ))
     }
 
     /// Gives the copy to the generation of `head`, unless a newer one is known.
@@ -157,7 +164,9 @@ impl Copy {
         let state = &mut *self.state.lock();
         let Some(claim) = state.claim.as_ref().filter(|claim| claim.ticket == ticket) else { return };
         match (job(claim), state.jobs.back_mut()) {
-            (Job::Put(_, chunks), Some(Job::Put(earlier, batch))) if earlier.ticket == ticket => batch.extend(chunks),
+            (Job::Put(_, chunks), Some(Job::Put(earlier, batch))) if earlier.ticket == ticket => {
+                batch.extend(chunks)
+            }
             (job, _) => state.jobs.push_back(job),
         }
     }
@@ -190,7 +199,8 @@ impl Copy {
             Job::Compare { claim, generation, keep } => {
                 self.folder.remove_strays(generation, &keep)?;
                 let holdings = self.folder.holdings()?;
-                self.state.lock().lengths = holdings.iter().map(|extent| (extent.segment, extent.len)).collect();
+                self.state.lock().lengths =
+                    holdings.iter().map(|extent| (extent.segment, extent.len)).collect();
                 claim.line.tell(Notice::Attached(claim.ticket, holdings));
             }
             Job::Put(claim, chunks) => {
@@ -217,7 +227,9 @@ impl Copy {
         let mut spans: Vec<Span> = Vec::new();
         for (segment, range) in chunks.iter().map(span) {
             match spans.last_mut() {
-                Some((last, before)) if *last == segment && before.end == range.start => before.end = range.end,
+                Some((last, before)) if *last == segment && before.end == range.start => {
+                    before.end = range.end
+                }
                 _ => spans.push((segment, range)),
             }
         }

@@ -32,7 +32,8 @@ pub(crate) struct Holder {
 
 impl Holder {
     pub fn start(host: &Arc<Host>, healer: &Arc<Healer>) -> Arc<Self> {
-        let holder = Arc::new(Self { host: host.clone(), copies: Mutex::default(), tickets: Mutex::default() });
+        let holder =
+            Arc::new(Self { host: host.clone(), copies: Mutex::default(), tickets: Mutex::default() });
         host.spawn(holder.clone().scrub(healer.clone()));
         host.spawn(holder.clone().check_presence());
         holder

@@ -55,7 +55,8 @@ impl Holder {
         while allowance > 0 {
             let folder = copy.folder.clone();
             let step;
-            (step, cursor) = self.host.machine.blocking(move || (folder.scrub(&mut cursor, STEP_BYTES), cursor)).await;
+            (step, cursor) =
+                self.host.machine.blocking(move || (folder.scrub(&mut cursor, STEP_BYTES), cursor)).await;
             let (bytes, done) = match step {
                 Ok(step) => (step.bytes, step.done),
                 Err(error) => {
@@ -78,7 +79,7 @@ impl Holder {
 impl Copy {
     /// Blocking.
     fn check_presence(&self) {
-        let check = || self.promised().map_or(Ok(()), |(_, extents)| self.folder.check_presence(&extents));
+        let check = || self.promised().map_or(Ok(()), |_| self.folder.holdings().map(drop));
         // The first look can race with the removal of a segment.
         if let Err(error) = check().or_else(|_| check()) {
             self.fault(&error);

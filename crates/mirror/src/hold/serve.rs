@@ -64,7 +64,8 @@ impl Session {
         match order {
             Order::Attach { ticket, head, keep } => {
                 let claim = Claim { ticket, line: self.line.clone() };
-                let Some(copy) = self.holder.learn(&head).filter(|copy| copy.attach(&head, claim, keep)) else {
+                let Some(copy) = self.holder.learn(&head).filter(|copy| copy.attach(&head, claim, keep))
+                else {
                     self.line.tell(Notice::Detached(ticket, "it knows of a newer generation".to_owned()));
                     return None;
                 };
@@ -141,7 +142,9 @@ impl Holder {
         match request {
             Request::Put(ticket, chunks) => {
                 let Some(copy) = self.tickets.lock().get(&ticket).cloned() else { return Response::Failed };
-                copy.store(&chunks).inspect_err(|error| copy.fault(error)).map_or(Response::Failed, |_| Response::Synced)
+                copy.store(&chunks)
+                    .inspect_err(|error| copy.fault(error))
+                    .map_or(Response::Failed, |_| Response::Synced)
             }
             Request::Read { head, segment, offset, max_bytes } => {
                 let Some(folder) = self.host.folder(&head) else { return Response::Absent };

@@ -34,14 +34,17 @@ impl Shipment {
         let mut rooms = Vec::new();
         for (index, attachment) in attachments(&mut state.mirrors) {
             let room = reserved.take_if(|(first, _)| *first == index).map(|(_, room)| room);
-            let room = room.or_else(|| self.peers[index].urgent_room.clone().try_acquire_many_owned(cost).ok());
+            let room =
+                room.or_else(|| self.peers[index].urgent_room.clone().try_acquire_many_owned(cost).ok());
             rooms.extend(room.map(|room| (attachment.ticket, room)));
         }
         for (ticket, room) in rooms {
             self.host.metrics.shipped_bytes.inc_by(bytes as u64);
             self.send(state, ticket, chunks.clone(), room);
         }
-        chunks.iter().for_each(|chunk| state.tally.stage(Extent { segment: chunk.segment, len: chunk.end() }));
+        chunks
+            .iter()
+            .for_each(|chunk| state.tally.stage(Extent { segment: chunk.segment, len: chunk.end() }));
     }
 
     async fn room_on_a_whole_mirror(&self, bytes: u32) -> Option<(usize, OwnedSemaphorePermit)> {
@@ -126,7 +129,13 @@ impl Shipment {
     }
 
     /// Sends chunks by the bulk link, and keeps `room` until they are synced.
-    fn send(self: &Arc<Self>, state: &mut State, ticket: Ticket, chunks: Vec<Chunk>, room: OwnedSemaphorePermit) {
+    fn send(
+        self: &Arc<Self>,
+        state: &mut State,
+        ticket: Ticket,
+        chunks: Vec<Chunk>,
+        room: OwnedSemaphorePermit,
+    ) {
         let Some((index, attachment)) = state.find(ticket) else { return };
         let spans: Vec<_> = chunks.iter().map(span).collect();
         let call = attachment.bulk.call(Request::Put(ticket, chunks), PUT_DEADLINE);

@@ -107,8 +107,10 @@ impl Shipping {
     pub fn ship(self: &Arc<Self>, head: &Head, folder: Folder, needs: &[Extent]) -> Shipper {
         let others = head.descriptor().holders().filter(|holder| **holder != self.host.me.host);
         let mut peers = self.peers.lock();
-        let peer = |name: &HostName| peers.entry(name.clone()).or_insert_with(|| Peer::start(self, name)).used();
-        let shipment = Shipment::new(&self.host, &self.healer, head, folder, needs, others.map(peer).collect());
+        let peer =
+            |name: &HostName| peers.entry(name.clone()).or_insert_with(|| Peer::start(self, name)).used();
+        let shipment =
+            Shipment::new(&self.host, &self.healer, head, folder, needs, others.map(peer).collect());
         drop(peers);
         self.shipments.lock().insert(head.tenant(), Arc::downgrade(&shipment));
         shipment.tend();
@@ -121,12 +123,17 @@ impl Shipping {
     }
 
     pub fn shipped(&self) -> Vec<(Head, Progress)> {
-        self.open().iter().map(|shipment| (shipment.head.clone(), shipment.progress.borrow().clone())).collect()
+        self.open()
+            .iter()
+            .map(|shipment| (shipment.head.clone(), shipment.progress.borrow().clone()))
+            .collect()
     }
 
     fn open(&self) -> Vec<Arc<Shipment>> {
         let mut shipments = Vec::new();
-        self.shipments.lock().retain(|_, weak| weak.upgrade().map(|shipment| shipments.push(shipment)).is_some());
+        self.shipments
+            .lock()
+            .retain(|_, weak| weak.upgrade().map(|shipment| shipments.push(shipment)).is_some());
         shipments.retain(|shipment| shipment.is_open());
         shipments
     }

@@ -122,7 +122,13 @@ impl Peer {
     }
 
     /// Asks for an attachment, if the link is up. The client reaches the same mirror process.
-    pub fn attach(&self, ticket: Ticket, shipment: Weak<Shipment>, head: Head, keep: Vec<Extent>) -> Option<BulkClient> {
+    pub fn attach(
+        &self,
+        ticket: Ticket,
+        shipment: Weak<Shipment>,
+        head: Head,
+        keep: Vec<Extent>,
+    ) -> Option<BulkClient> {
         self.enqueue(|connection| {
             connection.tickets.insert(ticket, Attachment { shipment, unsynced_bytes: 0 });
             connection.outbox.push(Order::Attach { ticket, head, keep });
@@ -134,7 +140,8 @@ impl Peer {
     pub fn put(&self, ticket: Ticket, chunks: &[Chunk], bytes: u64) -> bool {
         let queued = self.enqueue(|connection| {
             let unsynced = &mut connection.tickets.get_mut(&ticket)?.unsynced_bytes;
-            let crowded = *unsynced > UNSYNCED_TENANT_BYTES || connection.unsynced_bytes > UNSYNCED_LINK_BYTES;
+            let crowded =
+                *unsynced > UNSYNCED_TENANT_BYTES || connection.unsynced_bytes > UNSYNCED_LINK_BYTES;
             if crowded && *unsynced > 0 {
                 return None;
             }
@@ -173,13 +180,17 @@ impl Peer {
             match shipping.host.directory.connect(&self.name).await {
                 Ok((link, bulk)) => {
                     let (outbox, tickets) = Default::default();
-                    self.state.lock().connection = Some(Connection { bulk, outbox, tickets, unsynced_bytes: 0 });
+                    self.state.lock().connection =
+                        Some(Connection { bulk, outbox, tickets, unsynced_bytes: 0 });
                     shipping.open().iter().for_each(Shipment::tend);
                     let Err(error) = self.converse(link).await;
                     tracing::warn!(mirror = %self.name, %error, "the link to a mirror broke");
                     let broken = self.state.lock().connection.take().expect("only this task clears it");
                     for (ticket, attachment) in broken.tickets {
-                        attachment.shipment.upgrade().inspect(|shipment| shipment.detached(ticket, Duration::ZERO));
+                        attachment
+                            .shipment
+                            .upgrade()
+                            .inspect(|shipment| shipment.detached(ticket, Duration::ZERO));
                     }
                     pause = REDIAL.0;
                 }

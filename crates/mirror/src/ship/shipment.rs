@@ -100,7 +100,8 @@ impl Shipment {
     ) -> Arc<Self> {
         let (now, durable) = (Instant::now(), head.version().number);
         let tally = Tally::new(durable, needs, peers.len(), !head.descriptor().mirrors.is_empty());
-        let mirrors = peers.iter().map(|_| Mirror { attachment: None, retry_at: now, dismissed: false }).collect();
+        let mirrors =
+            peers.iter().map(|_| Mirror { attachment: None, retry_at: now, dismissed: false }).collect();
         Arc::new(Self {
             host: host.clone(),
             healer: healer.clone(),
@@ -160,7 +161,8 @@ impl Shipment {
             if state.open && mirror.attachment.is_none() && mirror.retry_at <= now && peer.is_connected() {
                 let ticket = Ticket(self.host.machine.random());
                 let bulk = peer.attach(ticket, Arc::downgrade(self), self.head.clone(), state.tally.needs());
-                let attach = |bulk| Attachment { ticket, bulk, compared: false, current: false, catching_up: false };
+                let attach =
+                    |bulk| Attachment { ticket, bulk, compared: false, current: false, catching_up: false };
                 mirror.attachment = bulk.map(attach);
             }
         }
@@ -246,7 +248,12 @@ impl Shipment {
                 whole: those(Mirror::is_current),
                 absent: those(|mirror| !mirror.is_current() && (mirror.dismissed || !mirror.is_compared())),
             };
-            self.progress.send_if_modified(|old| *old != new && { *old = new; true });
+            self.progress.send_if_modified(|old| {
+                *old != new && {
+                    *old = new;
+                    true
+                }
+            });
         } else {
             self.progress.send_if_modified(|old| std::mem::replace(&mut old.durable, durable) != durable);
         }

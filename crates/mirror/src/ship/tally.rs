@@ -21,7 +21,7 @@ fn grow(prefixes: &mut Prefixes, Extent { segment, len }: Extent) {
     *longest = len.max(*longest);
 }
 
-#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
 struct Ranges(BTreeMap<SegmentId, RangeSet<u64>>);
 
 impl Ranges {
@@ -44,7 +44,7 @@ impl Ranges {
     }
 }
 
-#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
 struct Mirror {
     /// Synced, or on its way.
     sent: Ranges,
@@ -54,7 +54,7 @@ struct Mirror {
 }
 
 /// One generation's account of its mirrors, which it numbers from 0.
-#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Tally {
     durable: u64,
     /// What the commits up to `durable` need.
@@ -119,7 +119,9 @@ impl Tally {
     /// Whether `mirror` has synced all of `extents` that can still be needed.
     pub fn has(&self, mirror: usize, extents: &[Extent]) -> bool {
         let synced = &self.mirrors[mirror].synced;
-        extents.iter().all(|extent| synced.covers(extent.segment, extent.len) || self.is_released(extent.segment))
+        extents
+            .iter()
+            .all(|extent| synced.covers(extent.segment, extent.len) || self.is_released(extent.segment))
     }
 
     /// These bytes are on their way to `mirror`, so they are no longer a [gap](Self::gap).
@@ -165,9 +167,12 @@ impl Tally {
     /// The first bytes that `mirror` needs and has not been sent.
     pub fn gap(&self, mirror: usize) -> Option<(SegmentId, Range<u64>)> {
         let Mirror { sent, behind, .. } = &self.mirrors[mirror];
-        let pending = self.pending.iter().flat_map(|(_, needs)| needs).map(|extent| (&extent.segment, &extent.len));
+        let pending =
+            self.pending.iter().flat_map(|(_, needs)| needs).map(|extent| (&extent.segment, &extent.len));
         let mut wanted = behind.iter().chain(pending).chain(&self.staged);
-        wanted.find_map(|(&segment, &len)| Some((segment, sent.gap(segment, len).filter(|_| !self.is_released(segment))?)))
+        wanted.find_map(|(&segment, &len)| {
+            Some((segment, sent.gap(segment, len).filter(|_| !self.is_released(segment))?))
+        })
     }
 
     fn advance(&mut self) {
@@ -178,9 +183,13 @@ impl Tally {
             }
             let (number, needs) = self.pending.pop_front().expect("it was just seen");
             self.durable = number;
-            for extent in needs.into_iter().filter(|extent| extent.len > 0 && !self.released.contains(&extent.segment)) {
+            for extent in
+                needs.into_iter().filter(|extent| extent.len > 0 && !self.released.contains(&extent.segment))
+            {
                 grow(&mut self.settled, extent);
-                for mirror in self.mirrors.iter_mut().filter(|mirror| !mirror.synced.covers(extent.segment, extent.len)) {
+                for mirror in
+                    self.mirrors.iter_mut().filter(|mirror| !mirror.synced.covers(extent.segment, extent.len))
+                {
                     grow(&mut mirror.behind, extent);
                 }
             }
