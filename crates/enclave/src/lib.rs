@@ -1,1 +1,46 @@
-//! Boot, the commit pipeline, the reply gate and the tenant API.
+//! The enclave: it boots its tenants, commits and anchors their writes, and gates every reply.
+//!
+//! Code that runs inside the enclave links this crate, and reaches a tenant through a [`Session`]. The Redis
+//! and S3 front ends are two such users.
+//!
+//! ```no_run
+//! use keelbox_enclave::{Enclave, Error, Space};
+//!
+//! async fn greet(enclave: &Enclave) -> Result<(), Error> {
+//!     let session = enclave.tenant(&"t00000".parse().unwrap()).await?.session().await?;
+//!     // This returns once the write is on disk and its anchor is in the ledger.
+//!     session.transact(|txn| txn.put(Space::Records, b"greeting", "hello".into())).await?;
+//!     let greeting = session.transact(|txn| txn.get(Space::Records, b"greeting")).await?;
+//!     assert_eq!(greeting.as_deref(), Some(&b"hello"[..]));
+//!     Ok(())
+//! }
+//! ```
+
+mod boot;
+mod chores;
+mod config;
+mod control;
+mod error;
+pub mod gate;
+mod host;
+mod life;
+mod metrics;
+mod pipeline;
+mod relay;
+mod replies;
+mod report;
+mod scrub;
+mod serving;
+mod session;
+mod tenant;
+
+pub use config::{Config, Limits};
+pub use control::{Pinned, Released};
+pub use error::Error;
+pub use host::Enclave;
+pub use keelbox_region::{Blob, Error as TxnError, Space, Txn, Watch};
+pub use relay::{Protocol, Route};
+pub use replies::Pending;
+pub use report::{Report, Served, State};
+pub use session::Session;
+pub use tenant::Tenant;

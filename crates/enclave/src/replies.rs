@@ -107,6 +107,15 @@ impl<T> Pending<T> {
         Self(Some(Held::Failed(error)))
     }
 
+    /// The value, before the gate has cleared it. It may be stale or never come true, so it must not reach a
+    /// client: it is only for deciding whether some costly work is worth beginning.
+    pub fn peek_unconfirmed(&self) -> Option<&T> {
+        match &self.0 {
+            Some(Held::AtGate { reply, .. }) => reply.as_ref().ok(),
+            _ => None,
+        }
+    }
+
     fn release(&mut self, _proof: Cleared) -> Result<T, Error> {
         match self.0.take() {
             Some(Held::AtGate { reply, .. }) => reply,

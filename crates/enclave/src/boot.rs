@@ -1,0 +1,172 @@
+//! Starting a generation: open exactly the anchored version, healing it if need be, and only then fence.
+
+use std::{sync::Arc, time::Duration};
+
+use keelbox_chain::{Head, Record};
+use keelbox_ledger::Verdict;
+use keelbox_mirror::HealError;
+use keelbox_region::{Error as RegionError, Folder, Mismatch, Opened};
+use keelbox_seal::TenantKey;
+use parking_lot::{Mutex, RwLock};
+use tokio::{sync::Notify, time::{Instant, timeout}};
+use tokio_util::sync::CancellationToken;
+
+use crate::{
+    Error,
+    chores::in_turn,
+    replies::Replies,
+    serving::{Access, Serving},
+    tenant::{Entry, Standing},
+};
+
+/// A region that takes longer than this to open gives its place in the queue to the next.
+const BOOT_TURN: Duration = Duration::from_secs(1);
+/// Each round of healing fetches what one look at the region found wanting.
+const MAX_HEALING_ROUNDS: usize = 256;
+
+/// Why a generation did not start.
+pub(crate) enum Setback {
+    /// No copy has the anchored version.
+    Refused(Mismatch),
+    /// A copy that did not answer may have it.
+    Unhealed(Mismatch, HealError),
+    /// The fence lost its slot.
+    Overtaken(Head),
+    Failed(Error),
+}
+
+impl Setback {
+    pub fn error(&self) -> Error {
+        match self {
+            Self::Refused(mismatch) => Error::Refused(mismatch.to_string()),
+            Self::Unhealed(mismatch, why) => Error::TryAgain(format!("healing: {why}; {mismatch}")),
+            Self::Overtaken(_) => Error::try_again("another enclave is extending the chain"),
+            Self::Failed(error) => error.clone(),
+        }
+    }
+}
+
+/// One try at a generation.
+pub(crate) struct Boot<'a> {
+    entry: &'a Entry,
+    pub key: TenantKey,
+    pub folder: Folder,
+}
+
+impl<'a> Boot<'a> {
+    pub fn new(entry: &'a Entry, head: &Head) -> Result<Self, Setback> {
+        let key = entry.host.keys.unseal_key(head.tenant(), &head.descriptor().sealed_key).map_err(unsealable)?;
+        let folder = entry.host.store.folder(&entry.name, head.tenant(), &key);
+        Ok(Self { entry, key, folder })
+    }
+
+    /// Opens the version that `head` names. With `fully`, it reads every live block too.
+    pub async fn verify(&self, head: &Head, fully: bool) -> Result<Opened, Setback> {
+        let mut healed = None;
+        let mut rounds = 0;
+        loop {
+            let mismatch = match self.open(head, fully).await {
+                Ok(opened) => return Ok(opened),
+                Err(RegionError::Mismatch(mismatch)) => mismatch,
+                Err(error) => return Err(Setback::Failed(Error::TryAgain(format!("the disk failed: {error}")))),
+            };
+            rounds += 1;
+            if rounds > MAX_HEALING_ROUNDS || healed.as_ref() == Some(&mismatch) {
+                return Err(Setback::Failed(Error::TryAgain(format!("healing does not take: {mismatch}"))));
+            }
+            let mut healing = std::pin::pin!(self.entry.host.mirrors.heal(head, &self.folder, &mismatch));
+            // Clients wait out a short repair, as they do a boot.
+            let outcome = match timeout(BOOT_TURN, &mut healing).await {
+                Ok(outcome) => outcome,
+                Err(_) => {
+                    let (why, mismatch) = (mismatch.to_string(), mismatch.clone());
+                    self.entry.standing.send_replace(Standing::Healing { why, mismatch });
+                    healing.await
+                }
+            };
+            match outcome {
+                Ok(()) => healed = Some(mismatch.clone()),
+                Err(HealError::NobodyHasIt) => return Err(Setback::Refused(mismatch.clone())),
+                Err(why) => return Err(Setback::Unhealed(mismatch.clone(), why)),
+            }
+        }
+    }
+
+    async fn open(&self, head: &Head, fully: bool) -> Result<Opened, RegionError> {
+        let host = &self.entry.host;
+        let turn = tokio::select! {
+            biased;
+            turn = host.boots.acquire() => turn.ok(),
+            () = self.entry.wanted.notified() => None,
+        };
+        let (folder, version) = (self.folder.clone(), head.version());
+        let inherited = !head.descriptor().mirrors.is_empty() && head.descriptor().owner.host != host.me.host;
+        let opening = host.machine.blocking(move || {
+            // As a mirror, this host may have taken the version's bytes without syncing them yet.
+            if inherited {
+                folder.holdings()?;
+            }
+            let opened = folder.open(&version)?;
+            if fully {
+                opened.verify_all()?;
+            }
+            Ok(opened)
+        });
+        in_turn(turn, BOOT_TURN, opening).await
+    }
+
+    /// Appends a fence. It waits for the verdict however long that takes, since the fence may land at any time.
+    pub async fn fence(&self, fence: &Record) -> Result<(), Setback> {
+        let host = &self.entry.host;
+        match host.ledger.append(host.layout.group_of(&self.entry.name), fence.clone()).await {
+            Verdict::Published => {
+                host.metrics.fences.inc();
+                Ok(())
+            }
+            Verdict::Rejected { head: Some(head), .. } | Verdict::Unknown { head } => Err(Setback::Overtaken(head)),
+            Verdict::Rejected { head: None, why } => Err(Setback::Failed(Error::try_again(why))),
+            Verdict::Forbidden => Err(Setback::Failed(Error::try_again("the ledger forbids this enclave"))),
+            Verdict::Full => Err(Setback::Failed(Error::try_again("the ledger's disk is full"))),
+        }
+    }
+
+    /// Begins the generation of `head`, whose fence is ours. Sessions of `access` carry on if they may.
+    pub fn begin(self, head: Head, opened: Opened, access: Option<&Arc<Access>>) -> Result<Serving, Setback> {
+        let host = &self.entry.host;
+        let (tenant, generation, descriptor) = (head.tenant(), head.generation(), head.descriptor());
+        let secret = host.keys.unseal_secret(tenant, &descriptor.sealed_secret).map_err(unsealable)?;
+        let access = access
+            .filter(|access| access.tenant == tenant && access.secret.matches(secret.as_str().as_bytes()))
+            .cloned()
+            .unwrap_or_else(|| Arc::new(Access { tenant, secret, closed: CancellationToken::new() }));
+        let first_needs = opened.needs();
+        let shipper = host.mirrors.ship(&head, self.folder.clone(), first_needs.clone());
+        let group = host.layout.group_of(&self.entry.name);
+        Ok(Serving {
+            host: host.clone(),
+            group,
+            tenant,
+            generation,
+            access,
+            region: opened.begin(generation.number, descriptor.quota_bytes),
+            folder: self.folder,
+            mirrored: shipper.progress(),
+            shipper,
+            replies: Arc::new(Replies::new(head.version().number)),
+            head: Mutex::new(head),
+            admitting: RwLock::new(true),
+            work: Notify::new(),
+            published: Notify::new(),
+            retired: CancellationToken::new(),
+            began: Instant::now(),
+first_needs,
+overloaded: false.into(),
+            ledger_full_until: host.ledger_full_until(group),
+            marks: Mutex::default(),
+        })
+    }
+}
+
+fn unsealable(error: keelbox_seal::Error) -> Setback {
+    Setback::Failed(Error::Refused(format!("the tenant's sealed keys do not open: {error}")))
+}

@@ -1,0 +1,93 @@
+//! A generation's background work: checkpoints, cleaning, and removing what anchors have left behind.
+
+use std::{sync::Arc, time::Duration};
+
+use keelbox_region::{Chore, Error as RegionError};
+use tokio::time::{sleep, timeout};
+
+use crate::{Error, serving::Serving};
+
+/// A step that takes longer than this gives its turn to other tenants.
+const STEP_TURN: Duration = Duration::from_millis(500);
+/// The pause after a chore that found the disk full.
+const FULL_DISK_PAUSE: Duration = Duration::from_secs(1);
+/// The least time between two looks at a busy region.
+const LOOK_GAP: Duration = Duration::from_millis(5);
+
+pub(crate) async fn run(serving: Arc<Serving>) {
+    let host = &serving.host;
+    let mut strays = true;
+    loop {
+        let idle = timeout(host.machine.jitter(host.limits.idle), serving.published.notified()).await.is_err();
+        remove_dead(&serving).await;
+        // Not at once, so that a fleet's boot does not share the disks with this.
+        if strays && (idle || serving.began.elapsed() > host.limits.idle) {
+            strays = false;
+            remove_strays(&serving).await;
+        }
+        // Without a mirror, the commit that ends a chore could not be anchored, and reads would wait for it.
+        if serving.can_publish()
+            && let Some(chore) = serving.region.chore(idle)
+        {
+            match perform(&serving, chore).await {
+                Ok(()) => serving.work.notify_one(),
+                Err(RegionError::DiskFull) => sleep(FULL_DISK_PAUSE).await,
+                Err(RegionError::Io(error)) => serving.fail(Error::TryAgain(format!("the disk failed: {error}"))),
+                Err(error) => drop(serving.recover(error).await),
+            }
+        }
+        serving.gauge_load();
+        sleep(LOOK_GAP).await;
+    }
+}
+
+async fn perform(serving: &Arc<Serving>, mut chore: Chore) -> Result<(), RegionError> {
+    let host = &serving.host;
+    loop {
+        let turn = host.chores.acquire().await;
+        let step;
+        (step, chore) = in_turn(turn, STEP_TURN, host.machine.blocking(move || (chore.step(), chore))).await;
+        let step = step?;
+        serving.shipper.bulk(step.chunks).await;
+        if step.done {
+            break;
+        }
+        remove_dead(serving).await;
+    }
+    // Otherwise the next commit, with its waiting clients, would queue behind these bytes.
+    serving.shipper.settle().await;
+    serving.region.finish(chore);
+    Ok(())
+}
+
+/// Awaits `job`, holding `turn` for no longer than `limit`, so that a hung region delays only itself.
+pub(crate) async fn in_turn<T>(turn: impl Send, limit: Duration, job: impl Future<Output = T>) -> T {
+    let mut job = std::pin::pin!(job);
+    if let Ok(done) = timeout(limit, &mut job).await {
+        return done;
+    }
+    drop(turn);
+    job.await
+}
+
+async fn remove_dead(serving: &Arc<Serving>) {
+    let published = serving.head.lock().version().number;
+    let dead = serving.region.published(published);
+    if !dead.is_empty() {
+        serving.shipper.release(&dead);
+        remove(serving, move |serving| serving.folder.remove(&dead)).await;
+    }
+}
+
+/// Removes what older generations left and this one's first version does not need.
+async fn remove_strays(serving: &Arc<Serving>) {
+    remove(serving, |serving| serving.folder.remove_strays(serving.generation.number, &serving.first_needs)).await;
+}
+
+async fn remove(serving: &Arc<Serving>, job: impl FnOnce(&Serving) -> Result<(), RegionError> + Send + 'static) {
+    let owned = serving.clone();
+    // What cannot be removed now is a stray to the next generation.
+    if let Err(error) = serving.host.machine.blocking(move || job(&owned)).await {
+        tracing::warn!(tenant = %serving.head.lock().descriptor().name, %error, "cannot remove a segment");
+    }
+}

@@ -1,0 +1,86 @@
+//! What an enclave is started with.
+
+use std::{collections::BTreeMap, path::PathBuf, time::Duration};
+
+use keelbox_seal::Bundle;
+
+pub struct Config {
+    /// The unsealed identity, ledger layout and fleet key.
+    pub bundle: Bundle,
+    /// The host's folder.
+    pub disk: PathBuf,
+    /// The address to listen on for other nodes.
+    pub peers: String,
+    /// The address at which other nodes reach that port, if it is not the same.
+    pub advertise: Option<String>,
+    /// Maps a peer's name or address to the address that is really dialled.
+    pub via: BTreeMap<String, String>,
+    /// A delay added to every round trip to the ledger, for trials.
+    pub ledger_rtt: Duration,
+    /// Reads every live block before serving a tenant.
+    pub verify_full: bool,
+    pub region: keelbox_region::Config,
+    pub limits: Limits,
+}
+
+impl Config {
+    /// The defaults for everything that has one.
+    pub fn new(bundle: Bundle, disk: PathBuf, peers: String) -> Self {
+        Self {
+            bundle,
+            disk,
+            peers,
+            advertise: None,
+            via: BTreeMap::new(),
+            ledger_rtt: Duration::ZERO,
+            verify_full: false,
+            region: keelbox_region::Config::default(),
+            limits: Limits::default(),
+        }
+    }
+}
+
+/// Sizes and time-outs. None of them decides safety.
+#[derive(Clone, Debug)]
+pub struct Limits {
+    /// Sessions, and so authenticated connections, of one tenant.
+    pub sessions_per_tenant: usize,
+    /// Blocking reads and uploads of one tenant, so that a hung region holds few threads.
+    pub disk_jobs_per_tenant: usize,
+    /// Bytes of one tenant that may wait for the disk before its writes are held back.
+    pub unwritten_bytes_per_tenant: u64,
+    /// Tenants that verify their regions at once. One with a waiting client does not queue.
+    pub boots_at_once: usize,
+    /// Steps of checkpoints and cleaning that run at once on the host.
+    pub chores_at_once: usize,
+    /// How long into a boot requests wait for it, rather than being told to try again.
+    pub boot_wait: Duration,
+    /// How long writes wait for a mirror or a checkpoint, rather than being told to try again.
+    pub hold_wait: Duration,
+    /// How long a sync, a mirror or the ledger may take before the generation is given up.
+    pub stall: Duration,
+    /// How long a tenant is quiet before its commits are folded into the tree.
+    pub idle: Duration,
+    /// How often a served region is checked for files that were removed or replaced.
+    pub presence_interval: Duration,
+    /// How long the scrub takes over a whole region, at most.
+    pub scrub_period: Duration,
+}
+
+impl Default for Limits {
+    fn default() -> Self {
+        Self {
+            sessions_per_tenant: 4096,
+            disk_jobs_per_tenant: 16,
+            unwritten_bytes_per_tenant: 16 << 20,
+            boots_at_once: 32,
+            chores_at_once: 3,
+            boot_wait: Duration::from_secs(3),
+            hold_wait: Duration::from_secs(2),
+            stall: Duration::from_secs(5),
+            idle: Duration::from_secs(10),
+            presence_interval: Duration::from_secs(10),
+            scrub_period: Duration::from_secs(45 * 60),
+        }
+    }
+}

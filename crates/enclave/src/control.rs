@@ -1,0 +1,115 @@
+//! Orders that change who serves a tenant, or its descriptor. Each takes effect through a fence.
+//!
+//! An order goes on when its future is dropped, and waits for the ledger however long that takes. After an
+//! error or a time-out, the head says what happened.
+
+use keelbox_chain::{Descriptor, FenceKind, Head, HostName, Record, TenantId, TenantName};
+use keelbox_region::{Folder, Hold};
+use keelbox_seal::{Secret, TenantKey};
+use tokio::sync::oneshot;
+
+use crate::{
+    Enclave, Error,
+    life::{Answer, Order},
+};
+
+/// A drained tenant, waiting for another host to take it. Dropping this resumes it, if it is still ours.
+pub struct Released {
+    /// The end of the chain, which no anchor of this enclave will move.
+    pub head: Head,
+    outcome: oneshot::Sender<Head>,
+}
+
+impl Released {
+    /// The new owner has fenced, so clients can be sent to it at once.
+    pub fn taken(self, head: Head) {
+        let _ = self.outcome.send(head);
+    }
+}
+
+/// An anchored version. Its generation keeps its segments while this lives; a later one may not.
+pub struct Pinned {
+    pub head: Head,
+    pub folder: Folder,
+    _hold: Hold,
+}
+
+impl Enclave {
+    /// Creates a tenant that this host owns, and serves it. Its key is made here and never leaves unsealed.
+    pub async fn create(
+        &self,
+        name: &TenantName,
+        secret: &Secret,
+        quota_bytes: u64,
+        mirrors: Vec<HostName>,
+    ) -> Result<Head, Error> {
+        let (machine, keys) = (&self.host.machine, &self.host.keys);
+        let (id, key) = (TenantId(machine.random()), TenantKey::generate(machine));
+        let signing = key.signing_key();
+        let descriptor = Descriptor {
+            name: name.clone(),
+            sealed_key: keys.seal_key(machine, id, &key),
+            sealed_secret: keys.seal_secret(machine, id, secret),
+            public_key: signing.public_key(),
+            quota_bytes,
+            owner: self.host.me.clone(),
+            mirrors,
+            former: Vec::new(),
+placement: Default::default(),
+        };
+        self.publish(name, Record::create(id, descriptor, machine.random(), &signing)).await
+    }
+
+    /// Appends exactly this fence, which names this enclave, once its version opens whole; then serves it.
+    pub async fn publish(&self, name: &TenantName, fence: Record) -> Result<Head, Error> {
+        self.ask(name, |answer| Order::Publish { fence, answer }).await
+    }
+
+    /// As the owner: drains, fences with the descriptor as `edit` leaves it, and serves on, unless `kind` is a
+    /// tombstone. `edit` may run several times, and stops the change by failing.
+    pub async fn amend(
+        &self,
+        name: &TenantName,
+        kind: FenceKind,
+        edit: impl Fn(&Head, &mut Descriptor) -> Result<(), Error> + Send + Sync + 'static,
+    ) -> Result<Head, Error> {
+        self.ask(name, |answer| Order::Fence { kind, claim: false, edit: Box::new(edit), answer }).await
+    }
+
+    /// Takes a tenant from whoever owns it: verifies, heals if need be, fences and serves. `edit` sees each
+    /// head before it is fenced, and a descriptor that already names this enclave; it stops the claim by failing.
+    pub async fn claim(
+        &self,
+        name: &TenantName,
+        edit: impl Fn(&Head, &mut Descriptor) -> Result<(), Error> + Send + Sync + 'static,
+    ) -> Result<Head, Error> {
+        let kind = FenceKind::Boot;
+        self.ask(name, |answer| Order::Fence { kind, claim: true, edit: Box::new(edit), answer }).await
+    }
+
+    /// As the owner: drains, so that another host's fence finds a gap in the chain.
+    pub async fn release(&self, name: &TenantName) -> Result<Released, Error> {
+        let (tell, outcome) = oneshot::channel();
+        let head = self.ask(name, |answer| Order::Release { answer, outcome }).await?;
+        Ok(Released { head, outcome: tell })
+    }
+
+    /// Holds on to a version that has every write acknowledged before this call.
+    pub async fn pin(&self, name: &TenantName) -> Result<Pinned, Error> {
+        let tenant = self.tenant(name).await?;
+        let serving = tenant.serving().await?;
+        let confirmed = tenant.session().await?.receipt().await?;
+        if confirmed.generation() != serving.generation {
+            return Err(Error::try_again("the tenant has just booted again"));
+        }
+        // The hold is taken under the lock, so that the head cannot move on from the version first.
+        let head = serving.head.lock();
+        Ok(Pinned { head: head.clone(), folder: serving.folder.clone(), _hold: serving.region.hold() })
+    }
+
+    async fn ask(&self, name: &TenantName, order: impl FnOnce(Answer) -> Order) -> Result<Head, Error> {
+        let (answer, answered) = oneshot::channel();
+        self.host.entry(name).order(order(answer));
+        answered.await.unwrap_or_else(|_| Err(Error::try_again("the enclave is shutting down")))
+    }
+}

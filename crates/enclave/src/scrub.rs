@@ -1,0 +1,56 @@
+//! Finding damage before a client does: a quick look for missing files, and a paced read of every byte.
+
+use std::sync::Arc;
+
+use keelbox_region::{Error as RegionError, ScrubCursor};
+use tokio::time::{Instant, sleep};
+
+use crate::{Error, serving::Serving};
+
+const STEP_BYTES: u64 = 1 << 20;
+
+pub(crate) async fn run(serving: Arc<Serving>) {
+    tokio::join!(check_presence(&serving), scrub(&serving));
+}
+
+async fn check_presence(serving: &Arc<Serving>) {
+    let host = &serving.host;
+    loop {
+        sleep(host.machine.jitter(host.limits.presence_interval)).await;
+        let region = serving.region.clone();
+        // Open files may no longer be the ones in the folder, so only a new generation is sure of its bytes.
+        if let Err(error) = host.machine.blocking(move || region.check_presence()).await {
+            serving.fail(Error::TryAgain(format!("the region changed under the enclave: {error}")));
+        }
+    }
+}
+
+async fn scrub(serving: &Arc<Serving>) {
+    let host = &serving.host;
+    let (period, mut cursor) = (host.limits.scrub_period, ScrubCursor::default());
+    let longest_gap = host.limits.presence_interval;
+    sleep(host.machine.jitter(longest_gap * 2)).await;
+    let mut pass_began = Instant::now();
+    loop {
+        let (region, began) = (serving.region.clone(), Instant::now());
+        let scrubbed;
+        (scrubbed, cursor) = host.machine.blocking(move || (region.scrub(&mut cursor, STEP_BYTES), cursor)).await;
+        let gap = match scrubbed {
+            Ok(scrubbed) if scrubbed.done => {
+                sleep(period.saturating_sub(pass_began.elapsed())).await;
+                pass_began = Instant::now();
+                continue;
+            }
+            Ok(scrubbed) => {
+                let share = scrubbed.bytes as f64 / serving.region.stats().disk_bytes.max(1) as f64;
+                period.mul_f64(share.min(1.0)).min(longest_gap)
+            }
+            Err(error @ RegionError::Mismatch(_)) => match serving.recover(error).await {
+                Ok(()) => longest_gap / 100,
+                Err(_) => longest_gap,
+            },
+            Err(_) => longest_gap,
+        };
+        sleep(gap.saturating_sub(began.elapsed())).await;
+    }
+}

@@ -1,0 +1,173 @@
+//! One generation of one tenant, from its fence until it is drained or lost.
+
+use std::sync::{Arc, atomic::{AtomicBool, Ordering::Relaxed}};
+
+use keelbox_chain::{Generation, Head, TenantId};
+use keelbox_mirror::{HealError, Progress, Shipper};
+use keelbox_region::{Error as RegionError, Extent, Folder, Mismatch, Region};
+use keelbox_seal::Secret;
+use parking_lot::{Mutex, RwLock};
+use tokio::{
+    sync::{Notify, watch},
+    time::Instant,
+};
+use tokio_util::sync::CancellationToken;
+
+use crate::{Error, host::Host, replies::Replies};
+
+/// A commit that grows by this many transactions has its size looked at again.
+const WRITES_PER_LOAD_CHECK: u32 = 32;
+
+/// What sessions are bound to. It lasts through reboots, until the secret changes or the tenant leaves.
+pub(crate) struct Access {
+    pub tenant: TenantId,
+    pub secret: Secret,
+    pub closed: CancellationToken,
+}
+
+pub(crate) struct Serving {
+    pub host: Arc<Host>,
+    pub group: usize,
+    pub tenant: TenantId,
+    pub generation: Generation,
+    pub access: Arc<Access>,
+    pub region: Region,
+    pub folder: Folder,
+    pub shipper: Shipper,
+    pub mirrored: watch::Receiver<Progress>,
+    pub replies: Arc<Replies>,
+    /// The newest record of this generation that is known to be published.
+    pub head: Mutex<Head>,
+    /// A request holds this from before it is applied until it has its ticket, so a drain misses none.
+    pub admitting: RwLock<bool>,
+    /// Wakes the pipeline.
+    pub work: Notify,
+    /// Wakes the chores.
+    pub published: Notify,
+    /// Cancelled when the generation takes no more requests.
+    pub retired: CancellationToken,
+    pub began: Instant,
+    /// What the fence's version needs. Anything else of an older generation is a stray.
+    pub first_needs: Vec<Extent>,
+    pub overloaded: AtomicBool,
+    pub ledger_full_until: Option<Instant>,
+    pub marks: Mutex<Marks>,
+}
+
+#[derive(Default)]
+pub(crate) struct Marks {
+    /// The newest commit that has been written to, its transactions so far, and when the first was applied.
+    pub open: Option<(u64, u32, Instant)>,
+    /// When the oldest write that awaits its anchor was applied.
+    pub oldest_pending: Option<Instant>,
+    /// Since when writes have been held back without a break.
+    pub held_since: Option<Instant>,
+    /// A live block is bad, so the next boot must read them all.
+    pub damaged: bool,
+}
+
+impl Serving {
+    /// Takes no more requests. The pipeline ends once those taken have their replies.
+    pub fn drain(&self) {
+        *self.admitting.write() = false;
+        self.retired.cancel();
+        self.work.notify_one();
+    }
+
+    /// Ends the generation: whatever has not been sent to the ledger never will be.
+    pub fn fail(&self, cause: Error) {
+        self.replies.close(cause);
+        self.drain();
+    }
+
+    /// Notes a write into commit `number`, and says whether the pipeline should look at it now.
+    pub fn note_write(&self, number: u64) -> bool {
+        let mut marks = self.marks.lock();
+        marks.held_since = None;
+        match &mut marks.open {
+            Some((open, writes, _)) if *open >= number => {
+                *writes += 1;
+                *writes % WRITES_PER_LOAD_CHECK == 0
+            }
+            open => {
+                *open = Some((number, 1, Instant::now()));
+                true
+            }
+        }
+    }
+
+    /// Decides whether writes are held back for the disk or a checkpoint.
+    pub fn gauge_load(&self) {
+        let stats = self.region.stats();
+        let behind = stats.unwritten_bytes > self.host.limits.unwritten_bytes_per_tenant;
+        self.overloaded.store(stats.hold_writers || behind, Relaxed);
+    }
+
+    pub fn can_publish(&self) -> bool {
+        self.obstacle_outside().is_none()
+    }
+
+    /// Why writes must wait, if they must.
+    pub fn obstacle(&self) -> Option<&'static str> {
+        let overloaded = "overloaded: writes are arriving faster than the disk takes them";
+        self.obstacle_outside().or(self.overloaded.load(Relaxed).then_some(overloaded))
+    }
+
+    fn obstacle_outside(&self) -> Option<&'static str> {
+        if !self.mirrored.borrow().writable {
+            Some("too few copies: no mirror holds the whole version")
+        } else if self.ledger_full_until.is_some_and(|until| Instant::now() < until) {
+            Some("the ledger's disk is full")
+        } else {
+            None
+        }
+    }
+
+    /// Deals with a failed read of the region. `Ok` means that it is healed, and can be read again.
+    pub async fn recover(&self, error: RegionError) -> Result<(), Error> {
+        let mismatch = match error {
+            RegionError::Mismatch(mismatch) => mismatch,
+            other => return Err(plain(other)),
+        };
+        // A successor on the same disk removes segments that this generation still names.
+        let ours = self.host.ledger.confirm(self.group, self.tenant, self.generation);
+        match tokio::time::timeout(self.host.limits.stall, ours).await {
+            Ok(true) => {}
+            Ok(false) => return Err(self.failed(self.fenced())),
+            Err(_) => return Err(crate::host::ledger_out_of_reach()),
+        }
+        let head = self.head.lock().clone();
+        match self.host.mirrors.heal(&head, &self.folder, &mismatch).await {
+            Ok(()) => Ok(()),
+            Err(why) => Err(self.unhealed(&mismatch, why)),
+        }
+    }
+
+    /// Leaves the damage to the next boot, which keeps trying to heal it.
+    fn unhealed(&self, mismatch: &Mismatch, why: HealError) -> Error {
+        self.marks.lock().damaged = true;
+        self.failed(match why {
+            HealError::NobodyHasIt => Error::Refused(mismatch.to_string()),
+            _ => Error::TryAgain(format!("healing: {mismatch}")),
+        })
+    }
+
+    pub fn failed(&self, cause: Error) -> Error {
+        self.fail(cause.clone());
+        cause
+    }
+
+    pub fn fenced(&self) -> Error {
+        Error::Fenced(format!("generation {} no longer owns the tenant", self.generation.number))
+    }
+}
+
+/// A region's error as a client is told it.
+pub(crate) fn plain(error: RegionError) -> Error {
+    match error {
+        RegionError::Quota { .. } => Error::Quota,
+        RegionError::TooLarge { .. } => Error::TooLarge(error.to_string()),
+        RegionError::Mismatch(mismatch) => Error::Refused(mismatch.to_string()),
+        other => Error::try_again(other),
+    }
+}

@@ -1,0 +1,252 @@
+//! The tenant API: transactions whose results wait at the gate.
+
+use std::{sync::Arc, time::Duration};
+
+use bytes::Bytes;
+use keelbox_chain::{Head, TenantName};
+use keelbox_machine::Machine;
+use keelbox_region::{Blob, Error as RegionError, Pins, Txn};
+use keelbox_seal::Secret;
+use tokio::{
+    sync::OwnedSemaphorePermit,
+    time::{Instant, sleep, timeout},
+};
+
+use crate::{
+    Error, Pending, Tenant,
+    serving::{Access, Serving, plain},
+    tenant::Standing,
+};
+
+/// How often a write that is held back looks again.
+const HOLD_POLL: Duration = Duration::from_millis(2);
+/// A transaction is tried again after each trip to the disk, which other writes or healing can outdate.
+const MAX_DISK_TRIPS: usize = 64;
+
+/// A client's way into one tenant. Cheap to clone.
+///
+/// It survives the tenant's reboots, and ends when the secret changes or the tenant leaves this enclave.
+#[derive(Clone)]
+pub struct Session {
+    tenant: Tenant,
+    access: Arc<Access>,
+    _seat: Arc<OwnedSemaphorePermit>,
+}
+
+enum Attempt<T> {
+    Applied(Pending<T>),
+    /// The generation is draining.
+    Retired,
+    Held(&'static str),
+    NeedsDisk,
+}
+
+impl Session {
+    pub(crate) fn new(tenant: Tenant, access: Arc<Access>, seat: OwnedSemaphorePermit) -> Self {
+        Self { tenant, access, _seat: Arc::new(seat) }
+    }
+
+    pub fn name(&self) -> &TenantName {
+        self.tenant.name()
+    }
+
+    pub fn tenant(&self) -> &Tenant {
+        &self.tenant
+    }
+
+    pub fn machine(&self) -> &Machine {
+        &self.tenant.0.host.machine
+    }
+
+    /// The secret that this session stands for. A verdict based on it needs [`confirm`](Self::confirm), or
+    /// any other request that succeeds.
+    pub fn secret(&self) -> &Secret {
+        &self.access.secret
+    }
+
+    /// Resolves when the session has ended. Replies that are [`Pending`] still arrive.
+    pub async fn closed(&self) {
+        self.access.closed.cancelled().await;
+    }
+
+    pub fn is_closed(&self) -> bool {
+        self.access.closed.is_cancelled()
+    }
+
+    /// Runs a transaction, and returns its result once all that it wrote and saw is anchored.
+    ///
+    /// `body` takes effect whole or not at all. It may run several times, on stale data too, and only the
+    /// last run counts, so it should do nothing but use `txn`, and must pass on the errors that it gets.
+    pub async fn transact<T, F>(&self, body: F) -> Result<T, Error>
+    where
+        F: Fn(&mut Txn) -> Result<T, RegionError> + Send + Sync + 'static,
+    {
+        self.submit(body).await.await
+    }
+
+    /// The first half of [`transact`](Self::transact), for pipelining. When it returns, the transaction has
+    /// taken its place in the tenant's order, and the next one can be submitted.
+    pub async fn submit<T, F>(&self, body: F) -> Pending<T>
+    where
+        F: Fn(&mut Txn) -> Result<T, RegionError> + Send + Sync + 'static,
+    {
+        if let Standing::Serving(serving) = &*self.tenant.0.standing.borrow()
+            && Arc::ptr_eq(&serving.access, &self.access)
+            && let Attempt::Applied(pending) = attempt(serving, &Pins::default(), &body)
+        {
+            return pending;
+        }
+        // Boxed, so that the common case above stays a small future.
+        Box::pin(self.submit_slowly(Arc::new(body))).await.unwrap_or_else(Pending::failed)
+    }
+
+    async fn submit_slowly<T, F>(&self, body: Arc<F>) -> Result<Pending<T>, Error>
+    where
+        F: Fn(&mut Txn) -> Result<T, RegionError> + Send + Sync + 'static,
+    {
+        let mut pins = Pins::default();
+        let mut trips = 0;
+        let mut generation = None;
+        loop {
+            let serving = self.serving().await?;
+            if generation.replace(serving.generation) != Some(serving.generation) {
+                pins = Pins::default();
+            }
+            match attempt(&serving, &pins, &*body) {
+                Attempt::Applied(pending) => return Ok(pending),
+                Attempt::Retired => sleep(HOLD_POLL).await,
+                Attempt::Held(why) => {
+                    serving.gauge_load();
+                    let since = *serving.marks.lock().held_since.get_or_insert_with(Instant::now);
+                    if since.elapsed() > serving.host.limits.hold_wait {
+                        return Err(Error::try_again(why));
+                    }
+                    sleep(HOLD_POLL).await;
+                }
+                Attempt::NeedsDisk if trips == MAX_DISK_TRIPS => {
+                    return Err(Error::try_again("the transaction's data keeps changing while it is read"));
+                }
+                Attempt::NeedsDisk => {
+                    trips += 1;
+                    let body = body.clone();
+                    let warm = move |serving: &Serving| (serving.region.warm(&*body, &mut pins), pins);
+                    let warmed;
+                    (warmed, pins) = self.on_disk(&serving, warm).await?;
+                    // A quota is for the real run to report, through the gate.
+                    if let Err(error) = warmed
+                        && !matches!(error, RegionError::Quota { .. })
+                    {
+                        serving.recover(error).await?;
+                    }
+                }
+            }
+        }
+    }
+
+    /// Succeeds once the ledger has confirmed that this session still stands.
+    pub async fn confirm(&self) -> Result<(), Error> {
+        self.transact(|_| Ok(())).await
+    }
+
+    /// The signed fence and record that cover every write submitted before this call.
+    pub async fn receipt(&self) -> Result<Head, Error> {
+        self.confirm().await?;
+        Ok(self.serving().await?.head.lock().clone())
+    }
+
+    /// Writes a value of up to 1 MiB ahead of the transaction that will name it. If none does, or the
+    /// tenant boots again first, the space is reclaimed.
+    pub async fn stage(&self, bytes: Bytes) -> Result<Blob, Error> {
+        let serving = self.serving().await?;
+        let staged = self.on_disk(&serving, move |serving| serving.region.stage(bytes)).await?;
+        let (blob, chunks) = staged.map_err(|error| match error {
+            RegionError::Io(_) => serving.failed(Error::TryAgain(format!("the disk failed: {error}"))),
+            other => plain(other),
+        })?;
+        match serving.retired.run_until_cancelled(serving.shipper.bulk(chunks)).await {
+            Some(()) => Ok(blob),
+            None => Err(rebooted()),
+        }
+    }
+
+    /// The bytes of a value that a transaction returned, healed from a mirror if need be.
+    pub async fn read(&self, blob: &Blob) -> Result<Bytes, Error> {
+        if let Some(bytes) = blob.cached() {
+            return Ok(bytes);
+        }
+        for _ in 0..MAX_DISK_TRIPS {
+            let serving = self.serving().await?;
+            let copy = blob.clone();
+            match self.on_disk(&serving, move |_| copy.read()).await? {
+                Ok(bytes) => return Ok(bytes),
+                // A later generation may have cleaned it away, which is no fault of the disk.
+                Err(_) if !serving.region.owns(blob) => return Err(rebooted()),
+                Err(error) => serving.recover(error).await?,
+            }
+        }
+        Err(Error::try_again("healing: the disk keeps returning bad bytes"))
+    }
+
+    async fn serving(&self) -> Result<Arc<Serving>, Error> {
+        let serving = self.tenant.serving().await?;
+        if Arc::ptr_eq(&serving.access, &self.access) {
+            Ok(serving)
+        } else {
+            Err(Error::Fenced("the session has ended: connect again".into()))
+        }
+    }
+
+    /// Runs a blocking job within the tenant's share of the threads.
+    async fn on_disk<T: Send + 'static>(
+        &self,
+        serving: &Arc<Serving>,
+        job: impl FnOnce(&Serving) -> T + Send + 'static,
+    ) -> Result<T, Error> {
+        let done = async {
+            let share = self.tenant.0.disk_jobs.clone().acquire_owned().await;
+            let serving = serving.clone();
+            self.machine().blocking(move || (job(&serving), drop(share)).0).await
+        };
+        // Longer than a commit may stall, as a large transaction reads many blocks.
+        let limit = serving.host.limits.stall * 4;
+        timeout(limit, done).await.map_err(|_| Error::try_again("the disk is not answering"))
+    }
+}
+
+fn rebooted() -> Error {
+    Error::try_again("the tenant booted again during the transfer")
+}
+
+/// Applies a transaction from memory alone, and gives it a place at the gate.
+fn attempt<T>(serving: &Serving, pins: &Pins, body: &impl Fn(&mut Txn) -> Result<T, RegionError>) -> Attempt<T> {
+    let admitting = serving.admitting.read();
+    if !*admitting {
+        return Attempt::Retired;
+    }
+    let obstacle = serving.obstacle();
+    let applied = serving.region.transact(pins, &|txn: &mut Txn| {
+        let value = body(txn)?;
+        Ok(match obstacle.filter(|_| txn.wrote()) {
+            Some(why) => {
+                txn.rollback();
+                Err(why)
+            }
+            None => Ok(value),
+        })
+    });
+    let (reply, saw, wrote) = match applied {
+        Ok(applied) => match applied.value {
+            Ok(value) => (Ok(value), applied.saw, applied.wrote),
+            Err(why) => return Attempt::Held(why),
+        },
+        Err(RegionError::Cold) => return Attempt::NeedsDisk,
+        // It depends on the tenant's state, so it waits like any other answer.
+        Err(RegionError::Quota { saw }) => (Err(Error::Quota), saw, false),
+        Err(other) => return Attempt::Applied(Pending::failed(plain(other))),
+    };
+    let (ticket, wants_check) = serving.replies.with(|gate| (gate.admit(saw, wrote), gate.wants_check()));
+    if if wrote { serving.note_write(saw) } else { wants_check } {
+        serving.work.notify_one();
+    }
+    Attempt::Applied(Pending::at_gate(serving.replies.clone(), ticket, reply))
+}
