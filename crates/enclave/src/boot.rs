@@ -1,14 +1,17 @@
 //! Starting a generation: open exactly the anchored version, healing it if need be, and only then fence.
 
-use std::{sync::Arc, time::Duration};
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use keelbox_chain::{Head, Record};
 use keelbox_ledger::Verdict;
 use keelbox_mirror::HealError;
-use keelbox_region::{Error as RegionError, Folder, Mismatch, Opened};
+use keelbox_region::{Error as RegionError, Extent, Folder, Mismatch, MismatchKind, Opened, Want};
 use keelbox_seal::TenantKey;
 use parking_lot::{Mutex, RwLock};
-use tokio::{sync::Notify, time::{Instant, timeout}};
+use tokio::{
+    sync::Notify,
+    time::{Instant, timeout},
+};
 use tokio_util::sync::CancellationToken;
 
 use crate::{
@@ -55,7 +58,8 @@ pub(crate) struct Boot<'a> {
 
 impl<'a> Boot<'a> {
     pub fn new(entry: &'a Entry, head: &Head) -> Result<Self, Setback> {
-        let key = entry.host.keys.unseal_key(head.tenant(), &head.descriptor().sealed_key).map_err(unsealable)?;
+        let key =
+            entry.host.keys.unseal_key(head.tenant(), &head.descriptor().sealed_key).map_err(unsealable)?;
         let folder = entry.host.store.folder(&entry.name, head.tenant(), &key);
         Ok(Self { entry, key, folder })
     }
@@ -65,10 +69,12 @@ impl<'a> Boot<'a> {
         let mut healed = None;
         let mut rounds = 0;
         loop {
-            let mismatch = match self.open(head, fully).await {
+            let mismatch = match self.open(head, fully, healed.is_some()).await {
                 Ok(opened) => return Ok(opened),
                 Err(RegionError::Mismatch(mismatch)) => mismatch,
-                Err(error) => return Err(Setback::Failed(Error::TryAgain(format!("the disk failed: {error}")))),
+                Err(error) => {
+                    return Err(Setback::Failed(Error::TryAgain(format!("the disk failed: {error}"))));
+                }
             };
             rounds += 1;
             if rounds > MAX_HEALING_ROUNDS || healed.as_ref() == Some(&mismatch) {
@@ -92,7 +98,7 @@ impl<'a> Boot<'a> {
         }
     }
 
-    async fn open(&self, head: &Head, fully: bool) -> Result<Opened, RegionError> {
+    async fn open(&self, head: &Head, fully: bool, healed: bool) -> Result<Opened, RegionError> {
         let host = &self.entry.host;
         let turn = tokio::select! {
             biased;
@@ -100,13 +106,12 @@ impl<'a> Boot<'a> {
             () = self.entry.wanted.notified() => None,
         };
         let (folder, version) = (self.folder.clone(), head.version());
-        let inherited = !head.descriptor().mirrors.is_empty() && head.descriptor().owner.host != host.me.host;
+        let copied = healed || head.descriptor().owner.host != host.me.host;
         let opening = host.machine.blocking(move || {
-            // As a mirror, this host may have taken the version's bytes without syncing them yet.
-            if inherited {
-                folder.holdings()?;
-            }
             let opened = folder.open(&version)?;
+            if copied {
+                require_synced(&folder, &opened.needs(), version.number)?;
+            }
             if fully {
                 opened.verify_all()?;
             }
@@ -123,7 +128,9 @@ impl<'a> Boot<'a> {
                 host.metrics.fences.inc();
                 Ok(())
             }
-            Verdict::Rejected { head: Some(head), .. } | Verdict::Unknown { head } => Err(Setback::Overtaken(head)),
+            Verdict::Rejected { head: Some(head), .. } | Verdict::Unknown { head } => {
+                Err(Setback::Overtaken(head))
+            }
             Verdict::Rejected { head: None, why } => Err(Setback::Failed(Error::try_again(why))),
             Verdict::Forbidden => Err(Setback::Failed(Error::try_again("the ledger forbids this enclave"))),
             Verdict::Full => Err(Setback::Failed(Error::try_again("the ledger's disk is full"))),
@@ -159,12 +166,26 @@ impl<'a> Boot<'a> {
             published: Notify::new(),
             retired: CancellationToken::new(),
             began: Instant::now(),
-first_needs,
-overloaded: false.into(),
+            first_needs,
+            overloaded: false.into(),
             ledger_full_until: host.ledger_full_until(group),
             marks: Mutex::default(),
         })
     }
+}
+
+/// Bytes that came from another host may have gaps, or be unsynced, whatever the files' lengths say.
+fn require_synced(folder: &Folder, needs: &[Extent], version: u64) -> Result<(), RegionError> {
+    let held: BTreeMap<_, _> = folder.holdings()?.into_iter().map(|held| (held.segment, held.len)).collect();
+    let want = |need: &Extent| {
+        let offset = held.get(&need.segment).copied().unwrap_or(0);
+        (offset < need.len).then_some(Want { segment: need.segment, offset, end: need.len })
+    };
+    let wants: Vec<_> = needs.iter().filter_map(want).collect();
+    if wants.is_empty() {
+        return Ok(());
+    }
+    Err(Mismatch { kind: MismatchKind::Damaged, expected: Some(version), found: None, wants }.into())
 }
 
 fn unsealable(error: keelbox_seal::Error) -> Setback {

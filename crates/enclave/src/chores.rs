@@ -18,7 +18,8 @@ pub(crate) async fn run(serving: Arc<Serving>) {
     let host = &serving.host;
     let mut strays = true;
     loop {
-        let idle = timeout(host.machine.jitter(host.limits.idle), serving.published.notified()).await.is_err();
+        let idle =
+            timeout(host.machine.jitter(host.limits.idle), serving.published.notified()).await.is_err();
         remove_dead(&serving).await;
         // Not at once, so that a fleet's boot does not share the disks with this.
         if strays && (idle || serving.began.elapsed() > host.limits.idle) {
@@ -32,7 +33,9 @@ pub(crate) async fn run(serving: Arc<Serving>) {
             match perform(&serving, chore).await {
                 Ok(()) => serving.work.notify_one(),
                 Err(RegionError::DiskFull) => sleep(FULL_DISK_PAUSE).await,
-                Err(RegionError::Io(error)) => serving.fail(Error::TryAgain(format!("the disk failed: {error}"))),
+                Err(RegionError::Io(error)) => {
+                    serving.fail(Error::TryAgain(format!("the disk failed: {error}")))
+                }
                 Err(error) => drop(serving.recover(error).await),
             }
         }
@@ -81,10 +84,14 @@ async fn remove_dead(serving: &Arc<Serving>) {
 
 /// Removes what older generations left and this one's first version does not need.
 async fn remove_strays(serving: &Arc<Serving>) {
-    remove(serving, |serving| serving.folder.remove_strays(serving.generation.number, &serving.first_needs)).await;
+    remove(serving, |serving| serving.folder.remove_strays(serving.generation.number, &serving.first_needs))
+        .await;
 }
 
-async fn remove(serving: &Arc<Serving>, job: impl FnOnce(&Serving) -> Result<(), RegionError> + Send + 'static) {
+async fn remove(
+    serving: &Arc<Serving>,
+    job: impl FnOnce(&Serving) -> Result<(), RegionError> + Send + 'static,
+) {
     let owned = serving.clone();
     // What cannot be removed now is a stray to the next generation.
     if let Err(error) = serving.host.machine.blocking(move || job(&owned)).await {

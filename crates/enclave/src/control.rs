@@ -55,7 +55,7 @@ impl Enclave {
             owner: self.host.me.clone(),
             mirrors,
             former: Vec::new(),
-placement: Default::default(),
+            placement: Default::default(),
         };
         self.publish(name, Record::create(id, descriptor, machine.random(), &signing)).await
     }

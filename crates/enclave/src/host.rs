@@ -147,6 +147,7 @@ impl Enclave {
         let stopped = futures::future::join_all(tenants.iter().map(Tenant::stopped));
         // A boot that is waiting for the ledger has nobody to answer.
         let _ = timeout(self.host.limits.stall + Duration::from_secs(1), stopped).await;
+        self.host.mirrors.stop();
     }
 }
 
@@ -171,13 +172,11 @@ impl Host {
     async fn sweep(self: Arc<Self>, group: usize) {
         for round in 0.. {
             for head in self.ledger.heads_of(group, &self.me.host).await {
+                self.mirrors.hold(&head);
                 let descriptor = head.descriptor();
                 if descriptor.owner.host == self.me.host && !head.is_deleted() {
                     self.entry(&descriptor.name).adopt(head.clone());
-                    continue;
-                }
-                self.mirrors.hold(&head);
-                if let Some(tenant) = self.known(&descriptor.name) {
+                } else if let Some(tenant) = self.known(&descriptor.name) {
                     tenant.order(Order::Notice(head.clone()));
                 }
             }

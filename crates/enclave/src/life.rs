@@ -138,10 +138,12 @@ impl Life {
     /// Waits for the generation's last replies. Returns its last record, if it is certain which that is.
     async fn retire(&mut self, running: &mut Running) -> Option<Head> {
         let serving = &running.serving;
-        let why = serving.replies.cause().map_or("starting the next generation".into(), |why| why.to_string());
+        let why =
+            serving.replies.cause().map_or("starting the next generation".into(), |why| why.to_string());
         self.entry.standing.send_replace(self.entry.booting(why));
         serving.drain();
         let drained = (&mut running.pipeline).await.expect("the pipeline does not panic");
+        serving.shipper.close();
         self.damaged |= serving.marks.lock().damaged;
         if running.began.elapsed() >= SOUND_GENERATION {
             self.backoff = FIRST_BACKOFF;
@@ -174,7 +176,9 @@ impl Life {
             Err(Setback::Refused(_)) if !self.is_refused() && !self.still_the_head(&head).await => {
                 self.retry(Duration::ZERO)
             }
-            Err(setback) => self.set_back(setback, if self.damaged { began.elapsed() * 2 } else { Duration::ZERO }),
+            Err(setback) => {
+                self.set_back(setback, if self.damaged { began.elapsed() * 2 } else { Duration::ZERO })
+            }
         }
     }
 
@@ -182,7 +186,9 @@ impl Life {
     async fn obey(&mut self, order: Order, head: Option<Head>) -> Next {
         let (answer, result) = match order {
             Order::Notice(head) => return self.notice(head),
-            Order::Fence { kind, claim, edit, answer } => (answer, self.fence(head, kind, claim, &edit).await),
+            Order::Fence { kind, claim, edit, answer } => {
+                (answer, self.fence(head, kind, claim, &edit).await)
+            }
             Order::Publish { fence, answer } => (answer, self.publish(fence).await),
             Order::Release { answer, outcome } => {
                 let head = self.head(head).await.and_then(|head| self.owned(head));
@@ -190,7 +196,8 @@ impl Life {
                 return Next::Boot(outcome.await.ok());
             }
         };
-        let (reply, next) = result.map_or_else(|error| (Err(error), Next::Boot(None)), |(head, next)| (Ok(head), next));
+        let (reply, next) =
+            result.map_or_else(|error| (Err(error), Next::Boot(None)), |(head, next)| (Ok(head), next));
         let _ = answer.send(reply);
         next
     }
@@ -272,7 +279,8 @@ impl Life {
         if !self.access.as_ref().is_some_and(|access| Arc::ptr_eq(access, &serving.access)) {
             self.close_sessions();
         }
-        (self.access, self.served, self.damaged) = (Some(serving.access.clone()), Some(serving.tenant), false);
+        (self.access, self.served, self.damaged) =
+            (Some(serving.access.clone()), Some(serving.tenant), false);
         let pipeline = tokio::spawn(Pipeline::new(serving.clone(), key).run());
         tokio::spawn(serving.retired.clone().run_until_cancelled_owned(crate::chores::run(serving.clone())));
         tokio::spawn(serving.retired.clone().run_until_cancelled_owned(crate::scrub::run(serving.clone())));

@@ -80,7 +80,8 @@ impl fmt::Debug for Census {
 impl Collector for Census {
     fn encode(&self, mut encoder: DescriptorEncoder) -> fmt::Result {
         let reports = Enclave { host: self.0.clone() }.report();
-        let mut tenants = encoder.encode_descriptor("tenants", "Tenants by state.", None, MetricType::Gauge)?;
+        let mut tenants =
+            encoder.encode_descriptor("tenants", "Tenants by state.", None, MetricType::Gauge)?;
         for state in State::ALL {
             let count = reports.iter().filter(|report| report.state == state).count();
             ConstGauge::new(count as f64).encode(tenants.encode_family(&[("state", state.as_str())])?)?;
@@ -88,11 +89,16 @@ impl Collector for Census {
 
         let served = || reports.iter().filter_map(|report| report.served.as_ref());
         let sum = |of: fn(&Served) -> u64| served().map(of).sum::<u64>() as f64;
-        let missing = sum(|it| it.head.descriptor().mirrors.len().saturating_sub(it.whole_mirrors.len()) as u64);
+        let missing =
+            sum(|it| it.head.descriptor().mirrors.len().saturating_sub(it.whole_mirrors.len()) as u64);
         let oldest = served().filter_map(|it| it.oldest_pending).max().unwrap_or_default();
         let store = self.0.store.stats();
         let gauges = [
-            ("oldest_pending_write_seconds", "The age of the oldest unacknowledged write.", oldest.as_secs_f64()),
+            (
+                "oldest_pending_write_seconds",
+                "The age of the oldest unacknowledged write.",
+                oldest.as_secs_f64(),
+            ),
             ("missing_copies", "Mirrors of served tenants that are not whole.", missing),
             ("cleaning_debt_bytes", "Dead bytes that cleaning owes.", sum(|it| it.stats.debt_bytes)),
             ("live_bytes", "Live bytes of served tenants.", sum(|it| it.stats.live_bytes)),
@@ -102,7 +108,12 @@ impl Collector for Census {
             ("disk_free_bytes", "Free space on the host's disk.", store.free_bytes as f64),
         ];
         for (name, help, value) in gauges {
-            ConstGauge::new(value).encode(encoder.encode_descriptor(name, help, None, MetricType::Gauge)?)?;
+            ConstGauge::new(value).encode(encoder.encode_descriptor(
+                name,
+                help,
+                None,
+                MetricType::Gauge,
+            )?)?;
         }
         Ok(())
     }

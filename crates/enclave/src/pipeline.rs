@@ -149,7 +149,8 @@ impl Pipeline {
     fn send_anchors(&mut self, mirrored: u64) {
         let serving = &self.serving;
         while let Some(commit) = self.unmirrored.pop_front_if(|commit| commit.version.number <= mirrored) {
-            let Some(operation) = serving.replies.with(|gate| gate.begin_anchor(commit.version.number)) else {
+            let Some(operation) = serving.replies.with(|gate| gate.begin_anchor(commit.version.number))
+            else {
                 return;
             };
             let record = self.tip.anchor(commit.version, &self.key);

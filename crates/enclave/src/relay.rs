@@ -81,7 +81,8 @@ impl Enclave {
             Place::At(owner) => owner,
         };
         let peer = Peer::new(Role::Enclave, owner.host.as_str());
-        let dialled = timeout(DIAL_LIMIT, self.host.node.connect(&owner.address, &peer, protocol.service())).await;
+        let dialled =
+            timeout(DIAL_LIMIT, self.host.node.connect(&owner.address, &peer, protocol.service())).await;
         let link = dialled.unwrap_or_else(|late| Err(late.into())).map_err(|error| {
             Error::TryAgain(format!("the tenant's owner, {}, is out of reach: {error}", owner.host))
         })?;
@@ -102,7 +103,9 @@ impl Enclave {
         if let Some(tenant) = host.known(name) {
             // The end of a boot may be that the tenant has moved.
             let waited = tenant.serving().await;
-            if waited.is_ok() || !matches!(*tenant.0.standing.borrow(), Standing::Elsewhere | Standing::Fenced(_)) {
+            if waited.is_ok()
+                || !matches!(*tenant.0.standing.borrow(), Standing::Elsewhere | Standing::Fenced(_))
+            {
                 return Ok(Place::Here(tenant));
             }
         }
@@ -184,14 +187,22 @@ impl Tunnel {
 }
 
 impl AsyncRead for Tunnel {
-    fn poll_read(mut self: Pin<&mut Self>, context: &mut Context<'_>, into: &mut ReadBuf<'_>) -> Poll<io::Result<()>> {
+    fn poll_read(
+        mut self: Pin<&mut Self>,
+        context: &mut Context<'_>,
+        into: &mut ReadBuf<'_>,
+    ) -> Poll<io::Result<()>> {
         let poll = Pin::new(&mut self.stream).poll_read(context, into);
         self.unless_cut(context, poll)
     }
 }
 
 impl AsyncWrite for Tunnel {
-    fn poll_write(mut self: Pin<&mut Self>, context: &mut Context<'_>, bytes: &[u8]) -> Poll<io::Result<usize>> {
+    fn poll_write(
+        mut self: Pin<&mut Self>,
+        context: &mut Context<'_>,
+        bytes: &[u8],
+    ) -> Poll<io::Result<usize>> {
         let poll = Pin::new(&mut self.stream).poll_write(context, bytes);
         self.unless_cut(context, poll)
     }

@@ -80,7 +80,11 @@ impl Replies {
 }
 
 /// Takes the wakers up to and including `last`, or all of them.
-fn take_until<K: Ord + Copy>(from: &mut BTreeMap<K, Vec<Waker>>, last: Option<K>, into: &mut Vec<Vec<Waker>>) {
+fn take_until<K: Ord + Copy>(
+    from: &mut BTreeMap<K, Vec<Waker>>,
+    last: Option<K>,
+    into: &mut Vec<Vec<Waker>>,
+) {
     while let Some(first) = from.first_entry().filter(|first| last.is_none_or(|last| *first.key() <= last)) {
         into.push(first.remove());
     }
@@ -93,7 +97,11 @@ fn take_until<K: Ord + Copy>(from: &mut BTreeMap<K, Vec<Waker>>, last: Option<K>
 pub struct Pending<T>(Option<Held<T>>);
 
 enum Held<T> {
-    AtGate { replies: Arc<Replies>, ticket: Ticket, reply: Result<T, Error> },
+    AtGate {
+        replies: Arc<Replies>,
+        ticket: Ticket,
+        reply: Result<T, Error>,
+    },
     /// A failure that says nothing about the tenant's data.
     Failed(Error),
 }

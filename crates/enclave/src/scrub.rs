@@ -34,7 +34,8 @@ async fn scrub(serving: &Arc<Serving>) {
     loop {
         let (region, began) = (serving.region.clone(), Instant::now());
         let scrubbed;
-        (scrubbed, cursor) = host.machine.blocking(move || (region.scrub(&mut cursor, STEP_BYTES), cursor)).await;
+        (scrubbed, cursor) =
+            host.machine.blocking(move || (region.scrub(&mut cursor, STEP_BYTES), cursor)).await;
         let gap = match scrubbed {
             Ok(scrubbed) if scrubbed.done => {
                 sleep(period.saturating_sub(pass_began.elapsed())).await;

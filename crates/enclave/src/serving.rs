@@ -1,6 +1,9 @@
 //! One generation of one tenant, from its fence until it is drained or lost.
 
-use std::sync::{Arc, atomic::{AtomicBool, Ordering::Relaxed}};
+use std::sync::{
+    Arc,
+    atomic::{AtomicBool, Ordering::Relaxed},
+};
 
 use keelbox_chain::{Generation, Head, TenantId};
 use keelbox_mirror::{HealError, Progress, Shipper};
@@ -129,18 +132,15 @@ impl Serving {
             RegionError::Mismatch(mismatch) => mismatch,
             other => return Err(plain(other)),
         };
-        // A successor on the same disk removes segments that this generation still names.
-        let ours = self.host.ledger.confirm(self.group, self.tenant, self.generation);
-        match tokio::time::timeout(self.host.limits.stall, ours).await {
-            Ok(true) => {}
-            Ok(false) => return Err(self.failed(self.fenced())),
-            Err(_) => return Err(crate::host::ledger_out_of_reach()),
-        }
         let head = self.head.lock().clone();
-        match self.host.mirrors.heal(&head, &self.folder, &mismatch).await {
-            Ok(()) => Ok(()),
-            Err(why) => Err(self.unhealed(&mismatch, why)),
-        }
+        let Err(why) = self.host.mirrors.heal(&head, &self.folder, &mismatch).await else { return Ok(()) };
+        // A successor removes segments that this generation still names, from the mirrors and a shared disk.
+        let ours = self.host.ledger.confirm(self.group, self.tenant, self.generation);
+        Err(match tokio::time::timeout(self.host.limits.stall, ours).await {
+            Ok(true) => self.unhealed(&mismatch, why),
+            Ok(false) => self.failed(self.fenced()),
+            Err(_) => crate::host::ledger_out_of_reach(),
+        })
     }
 
     /// Leaves the damage to the next boot, which keeps trying to heal it.

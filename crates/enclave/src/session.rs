@@ -218,7 +218,11 @@ fn rebooted() -> Error {
 }
 
 /// Applies a transaction from memory alone, and gives it a place at the gate.
-fn attempt<T>(serving: &Serving, pins: &Pins, body: &impl Fn(&mut Txn) -> Result<T, RegionError>) -> Attempt<T> {
+fn attempt<T>(
+    serving: &Serving,
+    pins: &Pins,
+    body: &impl Fn(&mut Txn) -> Result<T, RegionError>,
+) -> Attempt<T> {
     let admitting = serving.admitting.read();
     if !*admitting {
         return Attempt::Retired;

@@ -34,11 +34,20 @@ pub(crate) struct Entry {
 #[derive(Clone)]
 pub(crate) enum Standing {
     /// Between generations. Requests wait until `patience` runs out.
-    Booting { patience: Instant, why: String },
+    Booting {
+        patience: Instant,
+        why: String,
+    },
     /// The disk lacks the anchored version, and another copy may have it.
-    Healing { why: String, mismatch: Mismatch },
+    Healing {
+        why: String,
+        mismatch: Mismatch,
+    },
     Serving(Arc<Serving>),
-    Refused { why: String, mismatch: Option<Mismatch> },
+    Refused {
+        why: String,
+        mismatch: Option<Mismatch>,
+    },
     /// A clone of this host owns the tenant.
     Fenced(String),
     /// Another host owns the tenant, or it is deleted.
@@ -95,7 +104,9 @@ impl Tenant {
         loop {
             let (patience, error) = match &*self.0.standing.borrow() {
                 Standing::Serving(serving) => return Ok(serving.clone()),
-                Standing::Booting { patience, why } => (*patience, Error::TryAgain(format!("booting: {why}"))),
+                Standing::Booting { patience, why } => {
+                    (*patience, Error::TryAgain(format!("booting: {why}")))
+                }
                 Standing::Healing { why, .. } => return Err(Error::TryAgain(format!("healing: {why}"))),
                 Standing::Refused { why, .. } => return Err(Error::Refused(why.clone())),
                 Standing::Fenced(why) => return Err(Error::Fenced(why.clone())),
