@@ -1,0 +1,101 @@
+//! Runs a pipeline's commands many to a transaction, so that they share one turn at the tenant's lock, one place
+//! at the gate and one wake-up.
+
+use std::{ops::Range, sync::Arc};
+
+use keelbox_enclave::{Session, Txn, TxnError};
+
+use crate::{
+    budget::{FREE_BYTES, ReplyRoom},
+    channel::{Channel, Entry, Writers},
+    records::Command,
+    reply::Reply,
+};
+
+const MAX_COMMANDS: usize = Writers::BITS as usize;
+const MAX_REQUEST_BYTES: usize = 256 << 10;
+
+/// Commands that have been parsed and have not run, each with its size.
+#[derive(Default)]
+pub struct Batch {
+    commands: Arc<Vec<(Command, usize)>>,
+    /// How many have run.
+    done: usize,
+    bytes: usize,
+    /// They failed together, so each gets its own verdict: a read is not refused for a neighbour's quota.
+    runs_singly: bool,
+}
+
+impl Batch {
+    pub fn is_empty(&self) -> bool {
+        self.done == self.commands.len()
+    }
+
+    /// It must run before it takes another command.
+    pub fn is_full(&self) -> bool {
+        self.commands.len() == MAX_COMMANDS
+            || self.bytes >= MAX_REQUEST_BYTES
+            || self.done > 0
+            || self.runs_singly
+            || matches!(self.commands.last(), Some((Command::Exec(..), _)))
+    }
+
+    pub fn held_bytes(&self) -> usize {
+        self.bytes
+    }
+
+    pub fn push(&mut self, command: Command, bytes: usize) {
+        self.unshared().push((command, bytes));
+        self.bytes += bytes;
+    }
+
+    fn unshared(&mut self) -> &mut Vec<(Command, usize)> {
+        // A read of the disk that timed out may still hold the previous batch, which has run by now.
+        if Arc::strong_count(&self.commands) > 1 {
+            self.commands = Arc::default();
+        }
+        Arc::get_mut(&mut self.commands).expect("it has just been made unique")
+    }
+
+    /// Runs the next commands as one transaction, and queues their replies.
+    pub async fn step(&mut self, session: &Session, room: ReplyRoom, channel: &mut Channel) {
+        let range = self.done..if self.runs_singly { self.done + 1 } else { self.commands.len() };
+        let body = transaction(self.commands.clone(), range.clone(), room);
+        let replies = channel.sending_during(session.submit(body)).await;
+        let (commands, reply_bytes) = match replies.peek_unconfirmed() {
+            Some(replies) => (replies.len(), replies.iter().map(Reply::bytes).sum()),
+            None if range.len() == 1 => (1, 0),
+            None => return self.runs_singly = true,
+        };
+        let ran = &self.commands[self.done..][..commands];
+        let writers = ran.iter().rfold(0, |writers, (command, _)| writers << 1 | Writers::from(command.may_write()));
+        let request_bytes: usize = ran.iter().map(|(_, bytes)| bytes).sum();
+        channel.push(Entry::AtGate { replies, commands, writers }, request_bytes + reply_bytes);
+        self.done += commands;
+        self.bytes -= request_bytes;
+        if self.is_empty() {
+            self.unshared().clear();
+            (self.done, self.runs_singly) = (0, false);
+        }
+    }
+}
+
+/// It stops early once its replies are large, so that the connection can check its backlog.
+fn transaction(
+    commands: Arc<Vec<(Command, usize)>>,
+    range: Range<usize>,
+    room: ReplyRoom,
+) -> impl Fn(&mut Txn) -> Result<Vec<Reply>, TxnError> + Send + Sync + 'static {
+    move |txn| {
+        let (mut replies, mut bytes) = (Vec::with_capacity(range.len()), 0);
+        for (command, _) in &commands[range.clone()] {
+            let reply = command.run(txn, &mut { room })?;
+            bytes += reply.bytes();
+            replies.push(reply);
+            if bytes >= FREE_BYTES {
+                break;
+            }
+        }
+        Ok(replies)
+    }
+}

@@ -1,0 +1,61 @@
+//! Binds a connection to its tenant, or hands it to the tenant's owner.
+
+use bytes::Bytes;
+use keelbox_enclave::Session;
+
+use super::{Bound, Connection, End, Origin};
+use crate::{login::{self, Admitted, Login}, reply::Reply};
+
+impl Connection {
+    pub(super) async fn log_in(&mut self, name: &str, words: &[Bytes]) {
+        self.run_batch().await;
+        self.channel.settle().await;
+        match self.try_log_in(name == "hello", words).await {
+            Ok(Some(reply)) | Err(reply) => self.channel.reply(reply),
+            Ok(None) => {}
+        }
+    }
+
+    /// `None` if the tenant's owner gives the reply.
+    async fn try_log_in(&mut self, is_hello: bool, words: &[Bytes]) -> Result<Option<Reply>, Reply> {
+        let login = if is_hello { Login::hello(&words[1..]) } else { Login::auth(&words[1..]) }?;
+        if let Some((name, secret)) = &login.credentials {
+            if let Some(Bound { session, .. }) = &self.bound
+                && session.name().as_str() != name
+            {
+                let error = format!("ERR this connection is bound to {}: open another for another tenant", session.name());
+                return Err(Reply::error(error));
+            }
+            let may_relay = self.bound.is_none() && matches!(self.origin, Origin::Client(_));
+            let admitted = login::admit(&self.server.enclave, name, secret, may_relay.then_some(words)).await?;
+            if let Origin::Client(admission) = &self.origin {
+                admission.authenticated();
+            }
+            match admitted {
+                Admitted::Here(session) => self.bind(session),
+                Admitted::Relayed(tunnel) => {
+                    self.end = Some(End::Relay(tunnel));
+                    return Ok(None);
+                }
+            }
+        }
+        if self.bound.is_none() {
+            return Err(Reply::error(
+                "NOAUTH HELLO must be called with the client already authenticated, otherwise the HELLO <proto> \
+                 AUTH <user> <pass> option can be used to authenticate the client and select the RESP protocol \
+                 version at the same time",
+            ));
+        }
+        self.channel.dialect = login.dialect.unwrap_or(self.channel.dialect);
+        self.client.name = login.client_name.unwrap_or(self.client.name.take());
+        Ok(Some(if is_hello { self.client.greeting(self.channel.dialect) } else { Reply::OK }))
+    }
+
+    fn bind(&mut self, session: Session) {
+        let (shared, budget) = self.server.tenants.join(&session);
+        self.channel.tenant = Some(shared.clone());
+        let watched = session.clone();
+        let closed = Box::pin(async move { watched.closed().await });
+        self.bound = Some(Bound { session, shared, budget, closed });
+    }
+}
