@@ -42,16 +42,19 @@ impl Client {
                 self.name = client_name(name)?;
                 Reply::OK
             }
-            ("client", [verb, field, _]) if is(verb, "setinfo") && (is(field, "lib-name") || is(field, "lib-ver")) => {
+            ("client", [verb, field, _])
+                if is(verb, "setinfo") && (is(field, "lib-name") || is(field, "lib-ver")) =>
+            {
                 Reply::OK
             }
             ("config", [verb, patterns @ ..]) if is(verb, "get") => config(patterns)?,
             ("command", []) => Reply::Array(COMMANDS.iter().map(describe).collect()),
             ("command", [verb]) if is(verb, "count") => Reply::count(COMMANDS.len()),
             ("command", [verb, names @ ..]) if is(verb, "docs") => docs(names),
-            ("client" | "config" | "command", [verb, ..]) => {
-                Reply::error(format_args!("ERR unknown subcommand '{}' of '{name}', or wrong arguments for it", quote(verb)))
-            }
+            ("client" | "config" | "command", [verb, ..]) => Reply::error(format_args!(
+                "ERR unknown subcommand '{}' of '{name}', or wrong arguments for it",
+                quote(verb)
+            )),
             _ => wrong_arity(name),
         })
     }
@@ -72,7 +75,9 @@ impl Client {
 /// An empty name removes the name.
 pub fn client_name(name: &Bytes) -> Result<Option<Bytes>, Reply> {
     if name.len() > MAX_KEY_BYTES {
-        return Err(Reply::error(format_args!("ERR a client name is over its limit of {MAX_KEY_BYTES} bytes")));
+        return Err(Reply::error(format_args!(
+            "ERR a client name is over its limit of {MAX_KEY_BYTES} bytes"
+        )));
     }
     if !name.iter().all(u8::is_ascii_graphic) {
         return Err(Reply::error("ERR Client names cannot contain spaces, newlines or special characters."));
@@ -94,9 +99,13 @@ fn info(wanted: &[Bytes]) -> Reply {
         ("Replication", "role:master"),
         ("Cluster", "cluster_enabled:0"),
     ];
-    let is_wanted = |name| wanted.iter().any(|word| [name, "all", "default", "everything"].iter().any(|name| is(word, name)));
+    let is_wanted = |name| {
+        wanted.iter().any(|word| [name, "all", "default", "everything"].iter().any(|name| is(word, name)))
+    };
     let chosen = sections.iter().filter(|(name, _)| wanted.is_empty() || is_wanted(name));
-    Reply::Text(chosen.map(|(name, lines)| format!("# {name}\r\n{lines}\r\n")).collect::<Vec<_>>().join("\r\n"))
+    Reply::Text(
+        chosen.map(|(name, lines)| format!("# {name}\r\n{lines}\r\n")).collect::<Vec<_>>().join("\r\n"),
+    )
 }
 
 fn config(patterns: &[Bytes]) -> Result<Reply, Reply> {
@@ -118,7 +127,9 @@ fn describe(spec: &Spec) -> Reply {
     };
     let head = [Reply::string(spec.name), Reply::Integer(spec.arity.into()), Reply::Array(Vec::new())];
     let unused_lists = std::iter::repeat_n(Reply::Array(Vec::new()), 4);
-    Reply::Array(head.into_iter().chain([first, last, step].map(Reply::Integer)).chain(unused_lists).collect())
+    Reply::Array(
+        head.into_iter().chain([first, last, step].map(Reply::Integer)).chain(unused_lists).collect(),
+    )
 }
 
 fn docs(names: &[Bytes]) -> Reply {
@@ -127,5 +138,7 @@ fn docs(names: &[Bytes]) -> Reply {
         let fields = vec![("summary", Reply::string(spec.summary)), ("group", Reply::string("keelbox"))];
         (spec.name, Reply::Map(fields))
     };
-    Reply::Map(COMMANDS.iter().filter(|spec| names.is_empty() || named.contains(&spec.name)).map(entry).collect())
+    Reply::Map(
+        COMMANDS.iter().filter(|spec| names.is_empty() || named.contains(&spec.name)).map(entry).collect(),
+    )
 }

@@ -68,7 +68,8 @@ impl Batch {
             None => return self.runs_singly = true,
         };
         let ran = &self.commands[self.done..][..commands];
-        let writers = ran.iter().rfold(0, |writers, (command, _)| writers << 1 | Writers::from(command.may_write()));
+        let writers =
+            ran.iter().rfold(0, |writers, (command, _)| writers << 1 | Writers::from(command.may_write()));
         let request_bytes: usize = ran.iter().map(|(_, bytes)| bytes).sum();
         channel.push(Entry::AtGate { replies, commands, writers }, request_bytes + reply_bytes);
         self.done += commands;

@@ -77,7 +77,9 @@ impl ReplyRoom {
         self.taken += part.bytes();
         match self.limit {
             limit if self.taken <= limit => Ok(part),
-            MAX_REPLY_BYTES => Err(Reply::error(format_args!("ERR the reply is over its limit of {MAX_REPLY_BYTES} bytes"))),
+            MAX_REPLY_BYTES => {
+                Err(Reply::error(format_args!("ERR the reply is over its limit of {MAX_REPLY_BYTES} bytes")))
+            }
             _ => Err(overloaded()),
         }
     }
@@ -90,7 +92,8 @@ mod tests {
     #[test]
     fn greedy_tenants_leave_a_reserve_for_the_others() {
         let host = Usage::default();
-        let [mut first, mut second, mut modest] = [(); 3].map(|()| Budget::new(Usage::default(), host.clone()));
+        let [mut first, mut second, mut modest] =
+            [(); 3].map(|()| Budget::new(Usage::default(), host.clone()));
         first.hold(TENANT_BYTES);
         second.hold(TENANT_BYTES);
         modest.hold(2 << 20);

@@ -37,7 +37,11 @@ pub type Writers = u128;
 pub enum Entry {
     Ready(Reply),
     /// The replies to `commands` commands that ran as one transaction.
-    AtGate { replies: Pending<Vec<Reply>>, commands: usize, writers: Writers },
+    AtGate {
+        replies: Pending<Vec<Reply>>,
+        commands: usize,
+        writers: Writers,
+    },
 }
 
 pub struct Channel {

@@ -45,7 +45,7 @@ struct Bound {
     shared: Arc<Shared>,
     budget: Budget,
     /// Resolves when the session ends.
-    closed: Pin<Box<dyn Future<Output = ()> + Send>>,
+    closed: Pin<Box<dyn Future<Output = ()> + Send + Sync>>,
 }
 
 enum End {
@@ -107,7 +107,7 @@ impl Connection {
                 Ok(Some(Request::Words(words))) => self.request(words).await,
                 Ok(Some(Request::TooLarge(excess))) => self.too_large(excess, limits).await,
                 Ok(None) => self.receive().await,
-                Err(error) => self.last_words(Reply::error(format_args!("ERR Protocol error: {error}"))).await,
+                Err(error) => self.last_words(Reply::error(format!("ERR Protocol error: {error}"))).await,
             }
             requests += 1;
             if requests.is_multiple_of(REQUESTS_PER_TURN) && !self.channel.input.is_empty() {
@@ -166,7 +166,8 @@ impl Connection {
         let is_open = poll_fn(|context| {
             self.channel.send(context);
             self.charge();
-            let is_closed = self.bound.as_mut().is_some_and(|bound| bound.closed.as_mut().poll(context).is_ready());
+            let is_closed =
+                self.bound.as_mut().is_some_and(|bound| bound.closed.as_mut().poll(context).is_ready());
             if is_closed || self.channel.is_broken || self.channel.is_input_ended {
                 return Poll::Ready(false);
             }
@@ -211,13 +212,14 @@ impl Connection {
             Excess::RequestBytes => ("the request", limits.request_bytes, "bytes"),
         };
         if self.bound.is_none() {
-            let error = format!("ERR Protocol error: before AUTH, {what} is over its limit of {limit} {unit}");
+            let error =
+                format!("ERR Protocol error: before AUTH, {what} is over its limit of {limit} {unit}");
             return self.last_words(Reply::error(error)).await;
         }
         if excess == Excess::RequestBytes && limit < Limits::AFTER_AUTH.request_bytes {
             self.refuse(budget::overloaded()).await;
         } else {
-            self.refuse(Reply::error(format_args!("ERR {what} is over its limit of {limit} {unit}"))).await;
+            self.refuse(Reply::error(format!("ERR {what} is over its limit of {limit} {unit}"))).await;
         }
     }
 }

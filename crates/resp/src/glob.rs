@@ -58,8 +58,17 @@ mod tests {
 
     #[test]
     fn patterns_match_whole_texts() {
-        let yes = [("*", ""), ("a*c", "abcbc"), ("*b*", "ab"), ("[c-a]?", "bz"), ("[^a]", "b"), ("\\*", "*"), ("[\\]]", "]")];
-        let no = [("", "a"), ("a*c", "abcb"), ("?", ""), ("[^a]", "a"), ("\\*", "a"), ("*ab", "a"), ("[]", "a")];
+        let yes = [
+            ("*", ""),
+            ("a*c", "abcbc"),
+            ("*b*", "ab"),
+            ("[c-a]?", "bz"),
+            ("[^a]", "b"),
+            ("\\*", "*"),
+            ("[\\]]", "]"),
+        ];
+        let no =
+            [("", "a"), ("a*c", "abcb"), ("?", ""), ("[^a]", "a"), ("\\*", "a"), ("*ab", "a"), ("[]", "a")];
         assert!(yes.iter().all(|(pattern, text)| matches(pattern.as_bytes(), text.as_bytes())));
         assert!(!no.iter().any(|(pattern, text)| matches(pattern.as_bytes(), text.as_bytes())));
     }

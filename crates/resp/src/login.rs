@@ -35,8 +35,12 @@ pub struct Login {
 impl Login {
     pub fn auth(arguments: &[Bytes]) -> Result<Self, Reply> {
         match arguments {
-            [name, secret] => Ok(Self { credentials: Some((name.clone(), secret.clone())), ..Self::default() }),
-            [_] => Err(Reply::error("WRONGPASS give the tenant's name as the user name: AUTH <tenant> <secret>")),
+            [name, secret] => {
+                Ok(Self { credentials: Some((name.clone(), secret.clone())), ..Self::default() })
+            }
+            [_] => {
+                Err(Reply::error("WRONGPASS give the tenant's name as the user name: AUTH <tenant> <secret>"))
+            }
             _ => Err(syntax_error()),
         }
     }
@@ -62,7 +66,10 @@ impl Login {
                     rest
                 }
                 [option, ..] => {
-                    return Err(Reply::error(format_args!("ERR Syntax error in HELLO option '{}'", quote(option))));
+                    return Err(Reply::error(format_args!(
+                        "ERR Syntax error in HELLO option '{}'",
+                        quote(option)
+                    )));
                 }
             };
         }
@@ -83,7 +90,12 @@ pub struct Tunnel {
 
 /// Checks the credentials, here or at the owner. `request` is the whole command that carried them, or `None` if
 /// this connection must not be relayed.
-pub async fn admit(enclave: &Enclave, name: &[u8], secret: &[u8], request: Option<&[Bytes]>) -> Result<Admitted, Reply> {
+pub async fn admit(
+    enclave: &Enclave,
+    name: &[u8],
+    secret: &[u8],
+    request: Option<&[Bytes]>,
+) -> Result<Admitted, Reply> {
     let failure = |error| Reply::failure(&error, false);
     let name: Option<TenantName> = str::from_utf8(name).ok().and_then(|name| name.parse().ok());
     let name = name.ok_or(Error::NoSuchTenant).map_err(failure)?;
@@ -93,8 +105,13 @@ pub async fn admit(enclave: &Enclave, name: &[u8], secret: &[u8], request: Optio
             Route::Local(tenant) => tenant,
             Route::Relay(owner) => {
                 let answer = timeout(OWNER_ANSWER_LIMIT, Tunnel::open(owner, request)).await;
-                let lost = |error| Err(Reply::error(format_args!("TRYAGAIN the tenant's owner did not answer: {error}")));
-                return answer.unwrap_or_else(|late| Err(late.into())).unwrap_or_else(lost).map(Admitted::Relayed);
+                let lost = |error| {
+                    Err(Reply::error(format_args!("TRYAGAIN the tenant's owner did not answer: {error}")))
+                };
+                return answer
+                    .unwrap_or_else(|late| Err(late.into()))
+                    .unwrap_or_else(lost)
+                    .map(Admitted::Relayed);
             }
         },
     };
@@ -112,7 +129,9 @@ impl Tunnel {
         let mut heard = Vec::new();
         while heard.len() < MAX_OWNER_ERROR_BYTES && owner.read_buf(&mut heard).await? > 0 {
             match &heard[..] {
-                [b'-', error @ .., b'\r', b'\n'] => return Ok(Err(Reply::error(String::from_utf8_lossy(error)))),
+                [b'-', error @ .., b'\r', b'\n'] => {
+                    return Ok(Err(Reply::error(String::from_utf8_lossy(error))));
+                }
                 [b'-', ..] => {}
                 _ => return Ok(Ok(Self { owner, heard })),
             }

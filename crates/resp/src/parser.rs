@@ -115,7 +115,9 @@ impl Parser {
                 let Some(line) = self.line(input, limits)? else { break };
                 match inline::split(line).ok_or(ProtocolError::Quotes)? {
                     words if words.is_empty() => {}
-                    words if words.len() > limits.arguments => return Ok(Some(Request::TooLarge(Excess::Arguments))),
+                    words if words.len() > limits.arguments => {
+                        return Ok(Some(Request::TooLarge(Excess::Arguments)));
+                    }
                     words => return Ok(Some(Request::Words(words))),
                 }
             }

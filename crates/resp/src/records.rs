@@ -18,7 +18,12 @@ pub enum Command {
     Get(Bytes),
     GetMany(Vec<Bytes>),
     GetAndDelete(Bytes),
-    Set { key: Bytes, value: Bytes, condition: Condition, answer: Answer },
+    Set {
+        key: Bytes,
+        value: Bytes,
+        condition: Condition,
+        answer: Answer,
+    },
     /// Keys and values in turn.
     SetMany(Vec<Bytes>),
     Delete(Vec<Bytes>),
@@ -131,7 +136,9 @@ impl Command {
     fn attempt(&self, txn: &mut Txn, room: &mut ReplyRoom) -> Result<Reply, Stop> {
         Ok(match self {
             Self::Get(key) => get(txn, key, room)?,
-            Self::GetMany(keys) => Reply::Array(keys.iter().map(|key| get(txn, key, room)).collect::<Result<_, _>>()?),
+            Self::GetMany(keys) => {
+                Reply::Array(keys.iter().map(|key| get(txn, key, room)).collect::<Result<_, _>>()?)
+            }
             Self::GetAndDelete(key) => {
                 let old = get(txn, key, room)?;
                 txn.delete(Records, key)?;
@@ -165,7 +172,9 @@ impl Command {
                 let old = txn.get(Records, key)?.unwrap_or_default();
                 let length = old.len() + tail.len();
                 if length > MAX_VALUE_BYTES {
-                    Err(Reply::error(format_args!("ERR the value would be over its limit of {MAX_VALUE_BYTES} bytes")))?;
+                    Err(Reply::error(format_args!(
+                        "ERR the value would be over its limit of {MAX_VALUE_BYTES} bytes"
+                    )))?;
                 }
                 txn.put(Records, key, [&old[..], tail].concat().into())?;
                 Reply::count(length)

@@ -10,8 +10,8 @@ use std::{
 };
 
 use bytes::Bytes;
-use keelbox_machine::Machine;
 use keelbox_enclave::{Space, Txn, TxnError as Error};
+use keelbox_machine::Machine;
 use parking_lot::Mutex;
 
 use crate::{
@@ -53,7 +53,10 @@ impl Scan {
         for option in arguments[1..].chunks(2) {
             match option {
                 [name, count] if is(name, "count") => {
-                    keys = usize::try_from(number(count)?).ok().filter(|keys| *keys > 0).ok_or_else(syntax_error)?;
+                    keys = usize::try_from(number(count)?)
+                        .ok()
+                        .filter(|keys| *keys > 0)
+                        .ok_or_else(syntax_error)?;
                 }
                 [name, text] if is(name, "match") => pattern = Some(text),
                 [name, kind] if is(name, "type") => {
@@ -67,10 +70,14 @@ impl Scan {
         }
         let text = pattern.map_or(&[][..], |pattern| pattern);
         if text.len() > 2 * MAX_KEY_BYTES {
-            return Err(Reply::error(format_args!("ERR a pattern is over its limit of {} bytes", 2 * MAX_KEY_BYTES)));
+            return Err(Reply::error(format_args!(
+                "ERR a pattern is over its limit of {} bytes",
+                2 * MAX_KEY_BYTES
+            )));
         }
         let prefix = glob::prefix(text);
-        let keys = keys.min(MAX_PAGE_KEYS).min(MAX_PATTERN_BYTES_PER_PAGE / (text.len() - prefix.len()).max(1));
+        let keys =
+            keys.min(MAX_PAGE_KEYS).min(MAX_PATTERN_BYTES_PER_PAGE / (text.len() - prefix.len()).max(1));
         let from = if cursor == 0 { Bytes::new() } else { cursors.find(cursor)? };
         Ok(Self {
             from: from.max(Bytes::copy_from_slice(prefix)),
@@ -82,7 +89,8 @@ impl Scan {
     pub fn run(&self, txn: &mut Txn) -> Result<Page, Error> {
         let prefix = self.pattern.as_deref().map_or(&[][..], glob::prefix);
         let entries = txn.scan(Space::Records, &self.from, self.keys + 1)?.into_iter();
-        let mut keys: Vec<_> = entries.map(|(key, _)| key).take_while(|key| key.starts_with(prefix)).collect();
+        let mut keys: Vec<_> =
+            entries.map(|(key, _)| key).take_while(|key| key.starts_with(prefix)).collect();
         let next = if keys.len() > self.keys { keys.pop().filter(|_| self.keys > 0) } else { None };
         Ok(Page { keys, pattern: self.pattern.clone(), next })
     }
@@ -135,7 +143,9 @@ impl Cursors {
 
     fn find(&self, cursor: u64) -> Result<Bytes, Reply> {
         let table = &mut *self.table.lock();
-        let gone = || Reply::error("ERR invalid cursor: it has expired, or the tenant has moved; start again from 0");
+        let gone = || {
+            Reply::error("ERR invalid cursor: it has expired, or the tenant has moved; start again from 0")
+        };
         let (key, place) = table.keys.get_mut(&cursor).ok_or_else(gone)?;
         let key = key.clone();
         table.used.extend(place.take().and_then(|place| table.fresh.remove(&place)));

@@ -107,5 +107,8 @@ fn unknown(words: &[Bytes]) -> Reply {
         let Some(room @ 1..) = 128_usize.checked_sub(arguments.len()) else { break };
         arguments += &format!("'{}' ", quote(&word[..word.len().min(room)]));
     }
-    Reply::error(format_args!("ERR unknown command '{}', with args beginning with: {arguments}", quote(&words[0])))
+    Reply::error(format_args!(
+        "ERR unknown command '{}', with args beginning with: {arguments}",
+        quote(&words[0])
+    ))
 }

@@ -1,10 +1,6 @@
 //! What the connections of one tenant share, and those of one host.
 
-use std::{
-    collections::BTreeMap,
-    sync::Arc,
-    time::Duration,
-};
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use keelbox_enclave::Session;
 use keelbox_machine::Machine;
@@ -35,8 +31,10 @@ type Identity = (keelbox_chain::TenantName, keelbox_chain::Digest);
 
 impl Tenants {
     pub fn join(&self, session: &Session) -> (Arc<Shared>, Budget) {
-        let identity = (session.name().clone(), keelbox_chain::Digest::of(session.secret().as_str().as_bytes()));
-        let new = || Shared { cursors: Cursors::new(Machine::clone(session.machine())), usage: Usage::default() };
+        let identity =
+            (session.name().clone(), keelbox_chain::Digest::of(session.secret().as_str().as_bytes()));
+        let new =
+            || Shared { cursors: Cursors::new(Machine::clone(session.machine())), usage: Usage::default() };
         let mut all = self.shared.lock();
         let (shared, was_used) = all.entry(identity).or_insert_with(|| (Arc::new(new()), true));
         *was_used = true;
@@ -46,7 +44,9 @@ impl Tenants {
     pub async fn forget_idle_ones(&self) {
         loop {
             tokio::time::sleep(SWEEP_PERIOD).await;
-            self.shared.lock().retain(|_, (shared, was_used)| std::mem::replace(was_used, Arc::strong_count(shared) > 1));
+            self.shared
+                .lock()
+                .retain(|_, (shared, was_used)| std::mem::replace(was_used, Arc::strong_count(shared) > 1));
         }
     }
 }

@@ -4,7 +4,10 @@ use bytes::Bytes;
 use keelbox_enclave::Session;
 
 use super::{Bound, Connection, End, Origin};
-use crate::{login::{self, Admitted, Login}, reply::Reply};
+use crate::{
+    login::{self, Admitted, Login},
+    reply::Reply,
+};
 
 impl Connection {
     pub(super) async fn log_in(&mut self, name: &str, words: &[Bytes]) {
@@ -23,11 +26,15 @@ impl Connection {
             if let Some(Bound { session, .. }) = &self.bound
                 && session.name().as_str() != name
             {
-                let error = format!("ERR this connection is bound to {}: open another for another tenant", session.name());
+                let error = format!(
+                    "ERR this connection is bound to {}: open another for another tenant",
+                    session.name()
+                );
                 return Err(Reply::error(error));
             }
             let may_relay = self.bound.is_none() && matches!(self.origin, Origin::Client(_));
-            let admitted = login::admit(&self.server.enclave, name, secret, may_relay.then_some(words)).await?;
+            let admitted =
+                login::admit(&self.server.enclave, name, secret, may_relay.then_some(words)).await?;
             if let Origin::Client(admission) = &self.origin {
                 admission.authenticated();
             }

@@ -4,13 +4,20 @@ use bytes::Bytes;
 use keelbox_enclave::{Space, Txn};
 
 use super::{Bound, Connection};
-use crate::{budget::{self, FREE_BYTES}, multi::Multi, parser::ARGUMENT_OVERHEAD_BYTES, records::Command, reply::Reply, table};
+use crate::{
+    budget::{self, FREE_BYTES},
+    multi::Multi,
+    parser::ARGUMENT_OVERHEAD_BYTES,
+    records::Command,
+    reply::Reply,
+    table,
+};
 
 impl Connection {
     pub(super) async fn request(&mut self, mut words: Vec<Bytes>) {
         let name = match table::find(&words) {
             Ok(spec) => spec.name,
-            Err(error) if self.multi.is_open() && table::is(&words[0], "exec") => {
+            Err(_) if self.multi.is_open() && table::is(&words[0], "exec") => {
                 self.multi = Multi::default();
                 return self.reply(Reply::error("EXECABORT Transaction discarded because of: wrong number of arguments for 'exec' command")).await;
             }
@@ -28,7 +35,8 @@ impl Connection {
         let Some(bound) = &self.bound else {
             return self.reply(Reply::error("NOAUTH Authentication required.")).await;
         };
-        let (count, bytes) = (words.len(), words.iter().map(|word| word.len() + ARGUMENT_OVERHEAD_BYTES).sum());
+        let (count, bytes) =
+            (words.len(), words.iter().map(|word| word.len() + ARGUMENT_OVERHEAD_BYTES).sum());
         let reply = match (name, self.multi.is_open()) {
             ("multi", _) => {
                 self.multi.begin();
@@ -45,14 +53,18 @@ impl Connection {
                 self.multi = Multi::default();
                 Reply::OK
             }
-            ("exec" | "discard", false) => Reply::error(format_args!("ERR {} without MULTI", name.to_uppercase())),
+            ("exec" | "discard", false) => {
+                Reply::error(format_args!("ERR {} without MULTI", name.to_uppercase()))
+            }
             ("watch", _) => Box::pin(self.watch(words.split_off(1), bytes)).await,
             ("keelbox.receipt", _) => Box::pin(self.receipt()).await,
             (_, is_queued) => {
                 let command = match Command::parse(name, &mut words, &bound.shared.cursors) {
                     Ok(Some(command)) => command,
                     Ok(None) if name == "unwatch" => Command::Answered(Reply::OK),
-                    Ok(None) => Command::Answered(self.client.answer(name, &words[1..]).unwrap_or_else(|error| error)),
+                    Ok(None) => {
+                        Command::Answered(self.client.answer(name, &words[1..]).unwrap_or_else(|error| error))
+                    }
                     Err(error) => Command::Answered(error),
                 };
                 match command {
@@ -85,7 +97,9 @@ impl Connection {
         self.run_batch().await;
         let failure = match (self.keep(keys.len(), bytes), &self.bound) {
             (Ok(()), Some(Bound { session, .. })) => {
-                let watch = move |txn: &mut Txn| Ok(keys.iter().map(|key| txn.watch(Space::Records, key)).collect::<Vec<_>>());
+                let watch = move |txn: &mut Txn| {
+                    Ok(keys.iter().map(|key| txn.watch(Space::Records, key)).collect::<Vec<_>>())
+                };
                 let watches = self.channel.sending_during(session.submit(watch)).await;
                 if let Some(watches) = watches.peek_unconfirmed() {
                     self.multi.watch(watches);

@@ -31,7 +31,9 @@ fn quoted<'a>(quote: u8, mut text: &'a [u8], word: &mut Vec<u8>) -> Option<&'a [
     loop {
         let mut byte = [0];
         (byte[0], text) = match (quote, text) {
-            (b'"', [b'\\', b'x', high, low, rest @ ..]) if hex::decode_to_slice([*high, *low], &mut byte).is_ok() => {
+            (b'"', [b'\\', b'x', high, low, rest @ ..])
+                if hex::decode_to_slice([*high, *low], &mut byte).is_ok() =>
+            {
                 (byte[0], rest)
             }
             (b'"', [b'\\', escaped, rest @ ..]) => (unescape(*escaped), rest),
