@@ -21,6 +21,7 @@ mod chores;
 mod config;
 mod control;
 mod error;
+pub mod files;
 pub mod gate;
 mod host;
 mod life;

@@ -1,0 +1,128 @@
+//! Handles on a file's bytes that outlive the transaction that made them.
+
+use std::ops::Range;
+
+use bytes::Bytes;
+use keelbox_region::Blob;
+
+use super::extents::EXTENT_BYTES;
+
+/// The bytes of one extent.
+#[derive(Clone)]
+pub(super) enum Source {
+    Stored(Blob),
+    Memory(Bytes),
+}
+
+/// A run of a file's bytes.
+#[derive(Clone)]
+pub(super) struct Extent {
+    pub range: Range<u64>,
+    pub source: Source,
+}
+
+/// The extents of a file, or of part of one. Each layer is in order and has no overlaps. Patches hide what
+/// the base has at their place, and a place that neither covers holds zeros.
+#[derive(Clone, Default)]
+pub(super) struct Layers {
+    pub base: Vec<Extent>,
+    pub patches: Vec<Extent>,
+}
+
+/// All the bytes of a file, present or future. It holds them by reference, and keeps them from being cleaned.
+///
+/// Stored bytes can be named only while the tenant has not booted since; otherwise the transaction fails.
+#[derive(Clone, Default)]
+pub struct Content {
+    pub(super) len: u64,
+    pub(super) layers: Layers,
+}
+
+impl Content {
+    pub fn len(&self) -> u64 {
+        self.len
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.len == 0
+    }
+
+    /// Adds `other` at the end, without copying its bytes.
+    pub fn append(&mut self, other: Content) {
+        let by = self.len;
+        let shift =
+            |extent: Extent| Extent { range: extent.range.start + by..extent.range.end + by, ..extent };
+        self.layers.base.extend(other.layers.base.into_iter().map(shift));
+        self.layers.patches.extend(other.layers.patches.into_iter().map(shift));
+        self.len += other.len;
+    }
+
+    pub(super) fn push(&mut self, len: usize, source: Source) {
+        let range = self.len..self.len + len as u64;
+        self.len = range.end;
+        self.layers.base.push(Extent { range, source });
+    }
+}
+
+/// Bytes that travel in the commit itself. More than a few MiB should go through a [`super::Writer`].
+impl From<Bytes> for Content {
+    fn from(mut bytes: Bytes) -> Self {
+        let mut content = Self::default();
+        while !bytes.is_empty() {
+            let piece = bytes.split_to(bytes.len().min(EXTENT_BYTES));
+            content.push(piece.len(), Source::Memory(piece));
+        }
+        content
+    }
+}
+
+/// A range of a file as one transaction saw it, for [`super::Files::reader`].
+pub struct View {
+    pub(super) range: Range<u64>,
+    pub(super) layers: Layers,
+}
+
+impl View {
+    /// Splits off the view's first extent or hole, with the patches over it.
+    pub(super) fn next_window(&mut self) -> Option<View> {
+        let start = self.range.start;
+        if self.range.is_empty() {
+            return None;
+        }
+        let next = self.layers.base.get(self.layers.base.partition_point(|extent| extent.range.end <= start));
+        let end = match next {
+            Some(extent) if extent.range.start <= start => extent.range.end,
+            Some(extent) => extent.range.start.min(start + EXTENT_BYTES as u64),
+            None => start + EXTENT_BYTES as u64,
+        };
+        let range = start..end.min(self.range.end);
+        self.range.start = range.end;
+        let layers = Layers {
+            base: overlapping(&self.layers.base, &range),
+            patches: overlapping(&self.layers.patches, &range),
+        };
+        Some(View { range, layers })
+    }
+}
+
+fn overlapping(layer: &[Extent], range: &Range<u64>) -> Vec<Extent> {
+    let first = layer.partition_point(|extent| extent.range.end <= range.start);
+    layer[first..].iter().take_while(|extent| extent.range.start < range.end).cloned().collect()
+}
+
+/// The bytes of `range`, from pieces that overlap it, each with its offset. Later pieces hide earlier ones.
+pub(super) fn compose(range: Range<u64>, pieces: &[(u64, Bytes)]) -> Bytes {
+    let len = (range.end - range.start) as usize;
+    let clip = |(offset, bytes): &(u64, Bytes)| {
+        let (start, end) = (range.start.max(*offset), range.end.min(offset + bytes.len() as u64));
+        ((start - range.start) as usize, bytes.slice((start - offset) as usize..(end - offset) as usize))
+    };
+    if let Some((_, whole)) = pieces.last().map(clip).filter(|(_, bytes)| bytes.len() == len) {
+        return whole;
+    }
+    let mut composed = vec![0; len];
+    for (at, bytes) in pieces.iter().map(clip) {
+        composed[at..at + bytes.len()].copy_from_slice(&bytes);
+    }
+    composed.into()
+}

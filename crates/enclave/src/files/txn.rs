@@ -1,0 +1,209 @@
+//! Transactions over files and records.
+
+use std::{ops::Range, time::Duration};
+
+use bytes::Bytes;
+use keelbox_region::{Space, Txn};
+
+use super::{
+    Content, Entry, FileError, Labels, MAX_ACCESS_BYTES, MAX_FILE_BYTES, MAX_LABEL_BYTES, MAX_NAME_BYTES,
+    Metadata, View, at_most, extents::Extents,
+};
+
+/// Holds the newest file id. Ids start at 1, so no extent has this key.
+const NEWEST_ID: [u8; 8] = [0; 8];
+
+/// Changes to a tenant's files and records that take effect together or not at all.
+pub struct FileTxn<'a, 'txn> {
+    txn: &'a mut Txn<'txn>,
+    now: Duration,
+}
+
+impl<'a, 'txn> FileTxn<'a, 'txn> {
+    /// Runs `work` inside a transaction of the record API, stamping changed files with the time `now`.
+    ///
+    /// The inner error is a verdict on the tenant's state, such as a missing file: the whole transaction is
+    /// rolled back, and the verdict goes through the reply gate like any value.
+    pub fn run<T>(
+        txn: &'a mut Txn<'txn>,
+        now: Duration,
+        work: impl FnOnce(&mut FileTxn) -> Result<T, FileError>,
+    ) -> Result<Result<T, FileError>, keelbox_region::Error> {
+        let mut files = Self { txn, now };
+        match work(&mut files) {
+            Ok(value) => Ok(Ok(value)),
+            Err(FileError::Region(error)) => Err(error),
+            Err(error) => {
+                files.txn.rollback();
+                Ok(Err(error))
+            }
+        }
+    }
+
+    /// The underlying transaction, for all that records and quotas offer. Only `Space::Records` is yours.
+    pub fn records(&mut self) -> &mut Txn<'txn> {
+        self.txn
+    }
+
+    pub fn record(&mut self, key: &[u8]) -> Result<Option<Bytes>, FileError> {
+        Ok(self.txn.get(Space::Records, key)?)
+    }
+
+    pub fn put_record(&mut self, key: &[u8], value: Bytes) -> Result<(), FileError> {
+        Ok(self.txn.put(Space::Records, key, value)?)
+    }
+
+    /// The file's metadata, if there is such a file.
+    pub fn metadata(&mut self, name: &[u8]) -> Result<Option<Metadata>, FileError> {
+        if name.is_empty() || name.len() > MAX_NAME_BYTES {
+            return Err(FileError::BadName);
+        }
+        self.txn.get(Space::Files, name)?.map(|bytes| Metadata::decode(&bytes)).transpose()
+    }
+
+    /// Creates a file, or replaces all of its content and labels.
+    pub fn put(&mut self, name: &[u8], content: &Content, labels: Labels) -> Result<Metadata, FileError> {
+        at_most(content.len, MAX_FILE_BYTES, "a file")?;
+        let (id, revision) = match self.metadata(name)? {
+            Some(old) => {
+                self.extents(old.id).clear(&(0..old.len))?;
+                (old.id, old.revision + 1)
+            }
+            None => (self.fresh_id()?, 0),
+        };
+        self.extents(id).fill(&content.layers)?;
+        self.store(name, Metadata { id, revision, len: content.len, modified: self.now, labels })
+    }
+
+    /// The file's content by reference. Putting it under another name copies the file without reading it.
+    pub fn content(&mut self, name: &[u8]) -> Result<Content, FileError> {
+        let view = self.view(name, 0..u64::MAX)?;
+        Ok(Content { len: view.range.end, layers: view.layers })
+    }
+
+    /// The part of `range` that lies in the file, to be streamed after the transaction.
+    pub fn view(&mut self, name: &[u8], range: Range<u64>) -> Result<View, FileError> {
+        let file = self.existing(name)?;
+        let range = clip(range, file.len);
+        Ok(View { layers: self.extents(file.id).layers(&range)?, range })
+    }
+
+    /// Reads `len` bytes, or fewer if the file ends first.
+    pub fn read_at(&mut self, name: &[u8], offset: u64, len: usize) -> Result<Bytes, FileError> {
+        let file = self.existing(name)?;
+        let range = clip(offset..offset.saturating_add(len as u64), file.len);
+        at_most(range.end - range.start, MAX_ACCESS_BYTES as u64, "a read inside a transaction")?;
+        self.extents(file.id).read(range)
+    }
+
+    /// Writes into a file that exists. A gap before `offset` reads as zeros, and takes no space.
+    pub fn write_at(&mut self, name: &[u8], offset: u64, data: &Bytes) -> Result<Metadata, FileError> {
+        at_most(data.len() as u64, MAX_ACCESS_BYTES as u64, "a write inside a transaction")?;
+        let end = offset.saturating_add(data.len() as u64);
+        at_most(end, MAX_FILE_BYTES, "a file")?;
+        let file = self.existing(name)?;
+        if data.is_empty() {
+            return Ok(file);
+        }
+        let len = file.len.max(end);
+        self.extents(file.id).write(offset, data, len)?;
+        self.edited(name, file, len)
+    }
+
+    /// Cuts the file to `len` bytes, or extends it with zeros.
+    pub fn truncate(&mut self, name: &[u8], len: u64) -> Result<Metadata, FileError> {
+        at_most(len, MAX_FILE_BYTES, "a file")?;
+        let file = self.existing(name)?;
+        if len == file.len {
+            return Ok(file);
+        }
+        self.extents(file.id).clear(&(len..file.len))?;
+        self.edited(name, file, len)
+    }
+
+    /// Replaces the file's labels, and nothing else.
+    pub fn set_labels(&mut self, name: &[u8], labels: Labels) -> Result<Metadata, FileError> {
+        let file = self.existing(name)?;
+        self.store(name, Metadata { labels, ..file })
+    }
+
+    /// Gives a file a new name, in place of any file that has it. The cost does not depend on its size.
+    pub fn rename(&mut self, from: &[u8], to: &[u8]) -> Result<(), FileError> {
+        let file = self.existing(from)?;
+        if from != to {
+            self.remove(to)?;
+            self.txn.delete(Space::Files, from)?;
+            self.store(to, file)?;
+        }
+        Ok(())
+    }
+
+    /// Removes a file, and says whether there was one.
+    pub fn remove(&mut self, name: &[u8]) -> Result<bool, FileError> {
+        let Some(file) = self.metadata(name)? else { return Ok(false) };
+        self.extents(file.id).clear(&(0..file.len))?;
+        Ok(self.txn.delete(Space::Files, name)?)
+    }
+
+    /// Up to `limit` files whose names start with `prefix` and are not below `from`, in byte order.
+    ///
+    /// For the next page, pass the last name with a zero byte added as `from`.
+    pub fn list(&mut self, prefix: &[u8], from: &[u8], limit: usize) -> Result<Vec<Entry>, FileError> {
+        let (mut entries, mut from) = (Vec::new(), from.max(prefix).to_vec());
+        // A scan cannot stop where the prefix ends, so it starts short, and grows.
+        let mut batch = 16;
+        while entries.len() < limit {
+            batch = batch.min(limit - entries.len());
+            let found = self.txn.scan(Space::Files, &from, batch)?;
+            let before = entries.len();
+            for (name, blob) in found.into_iter().take_while(|(name, _)| name.starts_with(prefix)) {
+                entries.push(Entry { name, metadata: Metadata::decode(&self.txn.read(&blob)?)? });
+            }
+            match entries.last() {
+                Some(last) if entries.len() - before == batch => from = [&last.name[..], &[0]].concat(),
+                _ => break,
+            }
+            batch = (batch * 4).min(1024);
+        }
+        Ok(entries)
+    }
+
+    fn existing(&mut self, name: &[u8]) -> Result<Metadata, FileError> {
+        self.metadata(name)?.ok_or(FileError::NotFound)
+    }
+
+    fn edited(&mut self, name: &[u8], file: Metadata, len: u64) -> Result<Metadata, FileError> {
+        let labels = Labels { summary: Bytes::new(), ..file.labels };
+        self.store(
+            name,
+            Metadata { id: file.id, revision: file.revision + 1, len, modified: self.now, labels },
+        )
+    }
+
+    fn store(&mut self, name: &[u8], file: Metadata) -> Result<Metadata, FileError> {
+        let label_bytes = file.labels.attributes.len() + file.labels.summary.len();
+        at_most(label_bytes as u64, MAX_LABEL_BYTES as u64, "the size of a file's labels")?;
+        self.txn.put(Space::Files, name, file.encode())?;
+        Ok(file)
+    }
+
+    fn fresh_id(&mut self) -> Result<u64, FileError> {
+        let id = match self.txn.get(Space::Extents, &NEWEST_ID)? {
+            Some(newest) => {
+                u64::from_be_bytes(newest[..].try_into().map_err(|_| FileError::UnknownFormat)?) + 1
+            }
+            None => 1,
+        };
+        self.txn.put(Space::Extents, &NEWEST_ID, Bytes::copy_from_slice(&id.to_be_bytes()))?;
+        Ok(id)
+    }
+
+    fn extents(&mut self, file: u64) -> Extents<'_, 'txn> {
+        Extents { txn: self.txn, file }
+    }
+}
+
+fn clip(range: Range<u64>, len: u64) -> Range<u64> {
+    let end = range.end.min(len);
+    range.start.min(end)..end
+}

@@ -1,0 +1,257 @@
+//! The file API of a running enclave, against a model and at its limits.
+
+#[path = "../examples/support/mod.rs"]
+mod support;
+
+use std::{collections::BTreeMap, ops::Range, path::Path};
+
+use bytes::Bytes;
+use futures::TryStreamExt;
+use keelbox_enclave::{
+    Space,
+    files::{Content, FileError, Files, Labels, MAX_FILE_BYTES, MAX_NAME_BYTES, Reader},
+};
+use rand::{Rng, RngCore, SeedableRng, rngs::SmallRng, seq::IndexedRandom};
+use tempfile::TempDir;
+
+const MIB: usize = 1 << 20;
+const NAMES: [&[u8]; 5] = [b"a", b"a/b", b"a\0", b"b", b"\xff\xff"];
+
+struct Setup {
+    files: Files,
+    _fleet: support::Fleet,
+    folder: TempDir,
+}
+
+async fn setup() -> Setup {
+    let folder = tempfile::tempdir().unwrap();
+    let fleet = support::start(folder.path()).await.unwrap();
+    Setup { files: fleet.session.files(), _fleet: fleet, folder }
+}
+
+fn noise(rng: &mut SmallRng, len: usize) -> Bytes {
+    let mut bytes = vec![0; len];
+    rng.fill_bytes(&mut bytes);
+    bytes.into()
+}
+
+/// Up to 3 MiB: near a size at which the layout changes, or of any order of magnitude.
+fn size(rng: &mut SmallRng) -> usize {
+    if rng.random_bool(0.3) {
+        [1, 16 << 10, 64 << 10, 256 << 10, MIB, 2 * MIB].choose(rng).unwrap() + rng.random_range(0..3) - 1
+    } else {
+        rng.random_range(0.0..21.5_f64).exp2() as usize
+    }
+}
+
+async fn stream(files: &Files, rng: &mut SmallRng, mut data: Bytes) -> Content {
+    let mut writer = files.writer().with_extent_bytes(*[MIB, MIB, 100_000].choose(rng).unwrap());
+    while !data.is_empty() {
+        writer.write(data.split_to(size(rng).min(data.len()))).await.unwrap();
+    }
+    writer.finish().await.unwrap()
+}
+
+async fn drain(reader: Reader) -> Vec<u8> {
+    reader.try_collect::<Vec<_>>().await.unwrap().concat()
+}
+
+async fn used_bytes(files: &Files) -> u64 {
+    files.transact(|txn| Ok(txn.records().used_bytes()?)).await.unwrap()
+}
+
+fn clip(file: &[u8], range: Range<usize>) -> &[u8] {
+    &file[range.start.min(file.len())..range.end.min(file.len())]
+}
+
+fn write_into(file: &mut Vec<u8>, offset: usize, data: &[u8]) {
+    if !data.is_empty() {
+        file.resize(file.len().max(offset + data.len()), 0);
+        file[offset..offset + data.len()].copy_from_slice(data);
+    }
+}
+
+async fn random_step(files: &Files, model: &mut BTreeMap<&'static [u8], Vec<u8>>, rng: &mut SmallRng) {
+    let (name, other) = (*NAMES.choose(rng).unwrap(), *NAMES.choose(rng).unwrap());
+    let (offset, len) = (size(rng), size(rng));
+    let Some(file) = model.get_mut(name).filter(|_| rng.random_bool(0.95)) else {
+        let data = noise(rng, len);
+        files.put(name, stream(files, rng, data.clone()).await).await.unwrap();
+        model.insert(name, data.into());
+        return;
+    };
+    match rng.random_range(0..20) {
+        0..6 => {
+            let data = noise(rng, len);
+            write_into(file, offset, &data);
+            assert_eq!(files.write_at(name, offset as u64, data).await.unwrap().len, file.len() as u64);
+        }
+        6..8 => {
+            // Enough small writes close together to make their window fold.
+            let longest = *[40, 6000].choose(rng).unwrap();
+            let mut write = || {
+                let len = rng.random_range(1..longest);
+                (offset + rng.random_range(0..MIB), noise(rng, len))
+            };
+            let writes: Vec<_> = (0..400).map(|_| write()).collect();
+            writes.iter().for_each(|(offset, data)| write_into(file, *offset, data));
+            let apply = move |txn: &mut keelbox_enclave::files::FileTxn| {
+                writes
+                    .iter()
+                    .try_for_each(|(offset, data)| txn.write_at(name, *offset as u64, data).map(drop))
+            };
+            files.transact(apply).await.unwrap();
+        }
+        8..10 => {
+            file.resize(len, 0);
+            files.truncate(name, len as u64).await.unwrap();
+        }
+        10..13 => assert!(
+            files.read_at(name, offset as u64, len).await.unwrap() == clip(file, offset..offset + len)
+        ),
+        13..16 => {
+            let (_, reader) = files.open(name, offset as u64..(offset + len) as u64).await.unwrap();
+            assert!(drain(reader).await == clip(file, offset..offset + len));
+        }
+        16 => {
+            let file = model.remove(name).unwrap();
+            model.insert(other, file);
+            files.rename(name, other).await.unwrap();
+        }
+        17 => {
+            let joined = if file.len() < 2 * MIB { file.repeat(2) } else { file.clone() };
+            let is_doubled = joined.len() > file.len();
+            model.insert(other, joined);
+            let copy = move |txn: &mut keelbox_enclave::files::FileTxn| {
+                let mut content = txn.content(name)?;
+                if is_doubled {
+                    content.append(content.clone());
+                }
+                txn.put(other, &content, Labels::default())
+            };
+            files.transact(copy).await.unwrap();
+        }
+        18 => assert_eq!(files.remove(other).await.unwrap(), model.remove(other).is_some()),
+        _ => {
+            let limit = rng.random_range(0..4);
+            let listed = files.list(&name[..1], other, limit).await.unwrap();
+            let listed: Vec<_> =
+                listed.iter().map(|entry| (&entry.name[..], entry.metadata.len as usize)).collect();
+            let expected = model.range(other..).filter(|(found, _)| found[0] == name[0]).take(limit);
+            assert_eq!(listed, expected.map(|(name, file)| (*name, file.len())).collect::<Vec<_>>());
+        }
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn random_operations_agree_with_a_model_and_leak_nothing() {
+    let Setup { files, .. } = &setup().await;
+    let seeds = std::env::var("KEELBOX_FILE_SEEDS").map_or(4, |seeds| seeds.parse().unwrap());
+    files.put(b"first", Content::default()).await.unwrap();
+    files.remove(b"first").await.unwrap();
+    let empty_bytes = used_bytes(files).await;
+    for seed in 0..seeds {
+        println!("seed {seed}");
+        let (rng, mut model) = (&mut SmallRng::seed_from_u64(seed), BTreeMap::new());
+        for _ in 0..250 {
+            random_step(files, &mut model, rng).await;
+        }
+        for (name, file) in model {
+            assert!(drain(files.open(name, 0..u64::MAX).await.unwrap().1).await == file);
+            assert!(files.remove(name).await.unwrap());
+        }
+        assert_eq!(used_bytes(files).await, empty_bytes);
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_failed_transaction_changes_neither_files_nor_records() {
+    let Setup { files, .. } = &setup().await;
+    let outcome = files.transact(|txn| {
+        txn.put(b"file", &Bytes::from("data").into(), Labels::default())?;
+        txn.put_record(b"record", "value".into())?;
+        txn.rename(b"absent", b"file")
+    });
+    assert!(matches!(outcome.await, Err(FileError::NotFound)));
+    assert_eq!(files.metadata(b"file").await.unwrap(), None);
+    assert_eq!(files.transact(|txn| txn.record(b"record")).await.unwrap(), None);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_reader_keeps_its_version_while_the_file_is_replaced_many_times() {
+    let Setup { files, .. } = &setup().await;
+    let rng = &mut SmallRng::seed_from_u64(1);
+    let first = noise(rng, 12 * MIB);
+    files.put(b"file", stream(files, rng, first.clone()).await).await.unwrap();
+    let (_, reader) = files.open(b"file", 0..u64::MAX).await.unwrap();
+    for _ in 0..6 {
+        let data = noise(rng, 12 * MIB);
+        files.put(b"file", stream(files, rng, data).await).await.unwrap();
+    }
+    assert!(drain(reader).await == first);
+}
+
+fn bytes_under(path: &Path) -> u64 {
+    match path.read_dir() {
+        Ok(entries) => entries.map(|entry| bytes_under(&entry.unwrap().path())).sum(),
+        Err(_) => path.metadata().map_or(0, |file| file.len()),
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_small_write_into_a_large_file_is_a_small_commit() {
+    let Setup { files, folder, .. } = &setup().await;
+    let rng = &mut SmallRng::seed_from_u64(1);
+    let mut writer = files.writer();
+    writer.write(noise(rng, 16 * MIB)).await.unwrap();
+    files.put(b"disk image", writer.finish().await.unwrap()).await.unwrap();
+    let tenants = folder.path().join("host/tenants");
+    let before = bytes_under(&tenants);
+    files.write_at(b"disk image", 5 * MIB as u64 + 7, noise(rng, 100)).await.unwrap();
+    assert!(before >= 16 * MIB as u64 && bytes_under(&tenants) < before + (16 << 10));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn many_appends_leave_few_extents() {
+    let Setup { files, .. } = &setup().await;
+    files.put(b"log", Content::default()).await.unwrap();
+    let extents = files.transact(|txn| {
+        (0..5000).try_for_each(|line| txn.write_at(b"log", line * 10, &"0123456789".into()).map(drop))?;
+        Ok(txn.records().count(Space::Extents)?)
+    });
+    assert!(extents.await.unwrap() < 300);
+    assert_eq!(files.read_at(b"log", 0, MIB).await.unwrap(), "0123456789".repeat(5000));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_write_clears_the_summary_and_a_rename_keeps_the_id() {
+    let Setup { files, .. } = &setup().await;
+    let labels = Labels { attributes: "kept".into(), summary: "of the content".into() };
+    let first = files.transact(move |txn| txn.put(b"a", &Content::default(), labels.clone())).await.unwrap();
+    files.rename(b"a", b"b").await.unwrap();
+    let written = files.write_at(b"b", 0, "x".into()).await.unwrap();
+    assert_eq!(written.labels, Labels { attributes: "kept".into(), summary: Bytes::new() });
+    assert_eq!((written.id, written.revision), (first.id, first.revision + 1));
+    files.remove(b"b").await.unwrap();
+    assert_ne!(files.put(b"b", Content::default()).await.unwrap().id, first.id);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn limits_are_refused_and_holes_take_no_space() {
+    let Setup { files, .. } = &setup().await;
+    for name in [Vec::new(), vec![b'x'; MAX_NAME_BYTES + 1]] {
+        assert!(matches!(files.put(&name, Content::default()).await, Err(FileError::BadName)));
+    }
+    files.put(b"sparse", Content::default()).await.unwrap();
+    files.write_at(b"sparse", MAX_FILE_BYTES - 1, "x".into()).await.unwrap();
+    assert_eq!(files.read_at(b"sparse", MAX_FILE_BYTES - 3, 10).await.unwrap(), "\0\0x");
+    assert!(used_bytes(files).await < 1000);
+    for offset in [MAX_FILE_BYTES, u64::MAX] {
+        assert!(matches!(
+            files.write_at(b"sparse", offset, "x".into()).await,
+            Err(FileError::TooLarge { .. })
+        ));
+    }
+    assert!(matches!(files.read_at(b"sparse", 0, usize::MAX).await, Err(FileError::TooLarge { .. })));
+    assert!(matches!(files.write_at(b"absent", 0, "x".into()).await, Err(FileError::NotFound)));
+}
