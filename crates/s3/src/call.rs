@@ -1,0 +1,102 @@
+//! One request's way to its tenant.
+
+use std::sync::{
+    Arc,
+    atomic::{AtomicBool, Ordering},
+};
+
+use bytes::Bytes;
+use hyper::HeaderMap;
+use keelbox_enclave::{
+    Error, Session,
+    files::{FileError, FileTxn},
+};
+use parking_lot::Mutex;
+
+use crate::{
+    checksum::{Claims, Hashers},
+    error::{Failure, Result},
+    transfers::{Permit, Transfers},
+};
+
+pub struct Call {
+    /// The signature is checked against this session's secret, and the session ends when that is replaced.
+    pub session: Session,
+    /// The body of a request that `s3s` parses, which it does without checking its checksums.
+    pub document: Arc<Mutex<Vec<Bytes>>>,
+    transfers: Arc<Transfers>,
+    has_passed_gate: AtomicBool,
+}
+
+impl Call {
+    pub fn new(session: Session, transfers: Arc<Transfers>) -> Self {
+        Self { session, transfers, document: Arc::default(), has_passed_gate: AtomicBool::new(false) }
+    }
+
+    /// Runs one transaction, and waits for the reply gate whether it succeeds or not.
+    pub async fn transact<T: Send + 'static>(
+        &self,
+        work: impl Fn(&mut FileTxn) -> Result<T> + Send + Sync + 'static,
+    ) -> Result<T> {
+        let verdict = self.session.files().transact(move |txn| settle(txn, &work)).await;
+        self.has_passed_gate.store(true, Ordering::Relaxed);
+        verdict?
+    }
+
+    /// Looks at the tenant's files without waiting for the ledger, to prepare for a transaction that checks
+    /// again. What it finds must not reach the client, so a failure does wait for the gate.
+    pub async fn glance<T: Clone + Send + 'static>(
+        &self,
+        work: impl Fn(&mut FileTxn) -> Result<T> + Send + Sync + 'static,
+    ) -> Result<T> {
+        let now = self.session.machine().wall_time();
+        let pending = self.session.submit(move |txn| FileTxn::run(txn, now, |txn| settle(txn, &work))).await;
+        match pending.peek_unconfirmed() {
+            Some(Ok(Ok(found))) => Ok(found.clone()),
+            _ => {
+                let verdict = pending.await;
+                self.has_passed_gate.store(true, Ordering::Relaxed);
+                verdict??
+            }
+        }
+    }
+
+    /// Takes an answer that no transaction gave, such as a verdict on a signature, through the reply gate.
+    pub async fn pass_gate(&self) -> std::result::Result<(), Error> {
+        if self.has_passed_gate.load(Ordering::Relaxed) {
+            return Ok(());
+        }
+        self.session.confirm().await
+    }
+
+    pub async fn admit_transfer(&self, len: u64) -> Result<Permit> {
+        self.transfers.admit(self.session.name(), len).await
+    }
+
+    /// Checks the XML document in the request's body against what `claims` finds in `headers`.
+    pub fn verify_document(
+        &self,
+        headers: &HeaderMap,
+        claims: fn(&HeaderMap) -> Result<Claims>,
+    ) -> Result<()> {
+        let claims = claims(headers)?;
+        let mut hashers = Hashers::new(claims.algorithm);
+        self.document.lock().drain(..).for_each(|piece| hashers.update(&piece));
+        claims.verify(&hashers.finish(), None)
+    }
+}
+
+/// Makes a refusal by the rules of S3 the result of a transaction that changes nothing.
+fn settle<T>(
+    txn: &mut FileTxn,
+    work: &impl Fn(&mut FileTxn) -> Result<T>,
+) -> std::result::Result<Result<T>, FileError> {
+    match work(txn) {
+        Err(Failure::Files(error)) => Err(error),
+        Err(refusal) => {
+            txn.records().rollback();
+            Ok(Err(refusal))
+        }
+        done => Ok(done),
+    }
+}

@@ -1,0 +1,265 @@
+//! The checksums that clients send with a body, and ask for with an object.
+
+use base64::{Engine, prelude::BASE64_STANDARD};
+use crc_fast::CrcAlgorithm;
+use hyper::HeaderMap;
+use s3s::{
+    TrailingHeaders,
+    crypto::{self, Checksum as _},
+    dto::{ChecksumAlgorithm, ChecksumType},
+};
+use serde::{Deserialize, Serialize};
+
+use crate::error::{Result, header, header_value, refuse};
+
+/// Stored with objects: add variants only at the end.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Algorithm {
+    Crc32,
+    Crc32c,
+    Crc64Nvme,
+    Sha1,
+    Sha256,
+}
+
+impl Algorithm {
+    pub const ALL: [Self; 5] = [Self::Crc32, Self::Crc32c, Self::Crc64Nvme, Self::Sha1, Self::Sha256];
+
+    pub fn header(self) -> &'static str {
+        match self {
+            Self::Crc32 => "x-amz-checksum-crc32",
+            Self::Crc32c => "x-amz-checksum-crc32c",
+            Self::Crc64Nvme => "x-amz-checksum-crc64nvme",
+            Self::Sha1 => "x-amz-checksum-sha1",
+            Self::Sha256 => "x-amz-checksum-sha256",
+        }
+    }
+
+    pub fn name(self) -> ChecksumAlgorithm {
+        self.header()["x-amz-checksum-".len()..].to_uppercase().into()
+    }
+
+    /// The algorithm that the header `name` asks for, by its own name or by that of its header.
+    pub fn asked_in(headers: &HeaderMap, name: &str) -> Result<Option<Self>> {
+        let Some(asked) = header(headers, name)? else { return Ok(None) };
+        let is_asked = |known: &Self| {
+            asked.eq_ignore_ascii_case(known.header()) || asked.eq_ignore_ascii_case(known.name().as_str())
+        };
+        match Self::ALL.into_iter().find(is_asked) {
+            Some(algorithm) => Ok(Some(algorithm)),
+            None => refuse!(NotImplemented, "the checksum {asked} is not supported"),
+        }
+    }
+
+    pub fn crc(self) -> Option<CrcAlgorithm> {
+        match self {
+            Self::Crc32 => Some(CrcAlgorithm::Crc32IsoHdlc),
+            Self::Crc32c => Some(CrcAlgorithm::Crc32Iscsi),
+            Self::Crc64Nvme => Some(CrcAlgorithm::Crc64Nvme),
+            Self::Sha1 | Self::Sha256 => None,
+        }
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Checksum {
+    pub algorithm: Algorithm,
+    pub value: Vec<u8>,
+    /// Present if this is a checksum of that many parts' checksums, and not of the bytes.
+    pub parts: Option<usize>,
+}
+
+impl Checksum {
+    /// The checksum of `parts`' checksums.
+    pub fn composite(algorithm: Algorithm, parts: &[(Checksum, u64)]) -> Self {
+        let mut hasher = Hasher::new(algorithm);
+        parts.iter().for_each(|(part, _)| hasher.update(&part.value));
+        Self { parts: Some(parts.len()), ..hasher.finish() }
+    }
+
+    /// The checksum of all the bytes, from each part's checksum and length. Only a CRC allows it.
+    pub fn combined(algorithm: Algorithm, parts: &[(Checksum, u64)]) -> Option<Self> {
+        let crc = algorithm.crc()?;
+        let number =
+            |part: &Checksum| part.value.iter().fold(0, |number, byte| number << 8 | u64::from(*byte));
+        let ((first, _), rest) = parts.split_first()?;
+        let whole = rest.iter().fold(number(first), |whole, (part, len)| {
+            crc_fast::checksum_combine(crc, whole, number(part), *len)
+        });
+        Some(Self { algorithm, value: whole.to_be_bytes()[8 - first.value.len()..].to_vec(), parts: None })
+    }
+
+    pub fn text(&self) -> String {
+        let value = BASE64_STANDARD.encode(&self.value);
+        self.parts.map_or_else(|| value.clone(), |parts| format!("{value}-{parts}"))
+    }
+
+    pub fn kind(&self) -> ChecksumType {
+        kind(self.parts.is_none())
+    }
+
+    pub fn verify(&self, claimed: &str) -> Result<()> {
+        if claimed != self.text() && claimed != BASE64_STANDARD.encode(&self.value) {
+            refuse!(BadDigest, "the data does not match its {}", self.algorithm.header());
+        }
+        Ok(())
+    }
+
+    pub fn add_to(&self, headers: &mut HeaderMap) {
+        headers.insert(self.algorithm.header(), header_value(&self.text()));
+        headers.insert("x-amz-checksum-type", header_value(self.kind().as_str()));
+    }
+}
+
+pub fn kind(is_of_whole: bool) -> ChecksumType {
+    ChecksumType::from_static(if is_of_whole { ChecksumType::FULL_OBJECT } else { ChecksumType::COMPOSITE })
+}
+
+/// The field of an `s3s` structure that holds one algorithm's checksum.
+macro_rules! checksum_field {
+    ($holder:expr, $algorithm:expr) => {
+        match $algorithm {
+            $crate::checksum::Algorithm::Crc32 => &mut $holder.checksum_crc32,
+            $crate::checksum::Algorithm::Crc32c => &mut $holder.checksum_crc32c,
+            $crate::checksum::Algorithm::Crc64Nvme => &mut $holder.checksum_crc64nvme,
+            $crate::checksum::Algorithm::Sha1 => &mut $holder.checksum_sha1,
+            $crate::checksum::Algorithm::Sha256 => &mut $holder.checksum_sha256,
+        }
+    };
+}
+pub(crate) use checksum_field;
+
+/// An `s3s` structure, with an optional checksum put in its field.
+macro_rules! with_checksum {
+    ($holder:expr, $checksum:expr) => {{
+        let mut holder = $holder;
+        if let Some(checksum) = &$checksum {
+            *$crate::checksum::checksum_field!(holder, checksum.algorithm) = Some(checksum.text());
+        }
+        holder
+    }};
+}
+pub(crate) use with_checksum;
+
+enum Hasher {
+    Crc(Algorithm, Box<crc_fast::Digest>),
+    Sha1(crypto::Sha1),
+    Sha256(crypto::Sha256),
+}
+
+impl Hasher {
+    fn new(algorithm: Algorithm) -> Self {
+        match algorithm.crc() {
+            Some(crc) => Self::Crc(algorithm, Box::new(crc_fast::Digest::new(crc))),
+            None if algorithm == Algorithm::Sha1 => Self::Sha1(crypto::Sha1::new()),
+            None => Self::Sha256(crypto::Sha256::new()),
+        }
+    }
+
+    fn update(&mut self, data: &[u8]) {
+        match self {
+            Self::Crc(_, state) => state.update(data),
+            Self::Sha1(state) => state.update(data),
+            Self::Sha256(state) => state.update(data),
+        }
+    }
+
+    fn finish(self) -> Checksum {
+        let (algorithm, value) = match self {
+            Self::Crc(algorithm, state) => {
+                let unused_bytes = if algorithm == Algorithm::Crc64Nvme { 0 } else { 4 };
+                (algorithm, state.finalize().to_be_bytes()[unused_bytes..].to_vec())
+            }
+            Self::Sha1(state) => (Algorithm::Sha1, state.finalize().to_vec()),
+            Self::Sha256(state) => (Algorithm::Sha256, state.finalize().to_vec()),
+        };
+        Checksum { algorithm, value, parts: None }
+    }
+}
+
+/// Computes a body's MD5, which is its ETag, and one more checksum if it is asked for.
+pub struct Hashers(crypto::Md5, Option<Hasher>);
+
+pub struct Digests {
+    pub md5: [u8; 16],
+    pub checksum: Option<Checksum>,
+}
+
+impl Hashers {
+    pub fn new(algorithm: Option<Algorithm>) -> Self {
+        Self(crypto::Md5::new(), algorithm.map(Hasher::new))
+    }
+
+    pub fn update(&mut self, data: &[u8]) {
+        self.0.update(data);
+        self.1.iter_mut().for_each(|hasher| hasher.update(data));
+    }
+
+    pub fn finish(self) -> Digests {
+        Digests { md5: self.0.finalize(), checksum: self.1.map(Hasher::finish) }
+    }
+}
+
+/// What a request says about the checksums of its body.
+#[derive(Default)]
+pub struct Claims {
+    pub algorithm: Option<Algorithm>,
+    md5: Option<Vec<u8>>,
+    value: Option<String>,
+    is_in_trailer: bool,
+}
+
+impl Claims {
+    pub fn md5_only(headers: &HeaderMap) -> Result<Self> {
+        let md5 = match header(headers, "content-md5")?.map(|text| BASE64_STANDARD.decode(text)) {
+            None => None,
+            Some(Ok(md5)) if md5.len() == 16 => Some(md5),
+            Some(_) => refuse!(InvalidDigest, "Content-MD5 must be 16 bytes in base64"),
+        };
+        Ok(Self { md5, ..Self::default() })
+    }
+
+    pub fn of(headers: &HeaderMap) -> Result<Self> {
+        let mut claims = Self::md5_only(headers)?;
+        claims.is_in_trailer = headers.contains_key("x-amz-trailer");
+        for name in ["x-amz-trailer", "x-amz-sdk-checksum-algorithm", "x-amz-checksum-algorithm"] {
+            claims.require(Algorithm::asked_in(headers, name)?)?;
+        }
+        for algorithm in Algorithm::ALL {
+            if let Some(value) = header(headers, algorithm.header())? {
+                claims.require(Some(algorithm))?;
+                claims.value = Some(value.into());
+            }
+        }
+        Ok(claims)
+    }
+
+    /// Has `algorithm` computed, unless the request has already named another.
+    pub fn require(&mut self, algorithm: Option<Algorithm>) -> Result<()> {
+        if let (Some(one), Some(other)) = (self.algorithm, algorithm)
+            && one != other
+        {
+            refuse!(InvalidRequest, "{} and {} cannot be used together", one.header(), other.header());
+        }
+        self.algorithm = self.algorithm.or(algorithm);
+        Ok(())
+    }
+
+    pub fn verify(&self, digests: &Digests, trailers: Option<&TrailingHeaders>) -> Result<()> {
+        if self.md5.as_ref().is_some_and(|md5| *md5 != digests.md5) {
+            refuse!(BadDigest, "the data does not match its Content-MD5");
+        }
+        let trailers = trailers.and_then(TrailingHeaders::take).unwrap_or_default();
+        if trailers.len() != usize::from(self.is_in_trailer) {
+            refuse!(
+                InvalidRequest,
+                "the body must end with the trailer that x-amz-trailer names, and no other"
+            );
+        }
+        let Some(checksum) = &digests.checksum else { return Ok(()) };
+        if self.is_in_trailer {
+            checksum.verify(header(&trailers, checksum.algorithm.header())?.unwrap_or_default())?;
+        }
+        self.value.as_deref().map_or(Ok(()), |value| checksum.verify(value))
+    }
+}

@@ -1,0 +1,82 @@
+//! `If-Match` and its kin. They are checked inside the transaction that acts on them, so races cannot pass.
+
+use hyper::HeaderMap;
+use s3s::dto::{Timestamp, TimestampFormat};
+use time::OffsetDateTime;
+
+use crate::{
+    error::{Result, header, refuse},
+    object::Object,
+};
+
+#[derive(Clone, Default)]
+pub struct Conditions {
+    if_match: Option<String>,
+    if_none_match: Option<String>,
+    modified_since: Option<OffsetDateTime>,
+    unmodified_since: Option<OffsetDateTime>,
+}
+
+impl Conditions {
+    /// The conditions on the object that the request names.
+    pub fn of(headers: &HeaderMap) -> Result<Self> {
+        Self::with_prefix(headers, "")
+    }
+
+    pub fn of_copy_source(headers: &HeaderMap) -> Result<Self> {
+        Self::with_prefix(headers, "x-amz-copy-source-")
+    }
+
+    pub fn matching(if_match: Option<String>) -> Self {
+        Self { if_match, ..Self::default() }
+    }
+
+    fn with_prefix(headers: &HeaderMap, prefix: &str) -> Result<Self> {
+        let text = |name: &str| header(headers, &[prefix, name].concat());
+        let date = |name| -> Result<_> {
+            match text(name)?.map(|text| Timestamp::parse(TimestampFormat::HttpDate, text)) {
+                Some(Err(_)) => refuse!(InvalidArgument, "{prefix}{name} must be an HTTP date"),
+                date => Ok(date.and_then(|date| date.ok()).map(OffsetDateTime::from)),
+            }
+        };
+        Ok(Self {
+            if_match: text("if-match")?.map(String::from),
+            if_none_match: text("if-none-match")?.map(String::from),
+            modified_since: date("if-modified-since")?,
+            unmodified_since: date("if-unmodified-since")?,
+        })
+    }
+
+    /// For a read. Returns whether the client lacks this version; if not, the answer is "not modified".
+    pub fn wants(&self, object: &Object) -> Result<bool> {
+        let modified = OffsetDateTime::from(object.modified());
+        let is_expected = match &self.if_match {
+            Some(tags) => names(tags, object),
+            None => self.unmodified_since.is_none_or(|since| modified <= since),
+        };
+        if !is_expected {
+            refuse!(PreconditionFailed, "the object has changed");
+        }
+        Ok(match &self.if_none_match {
+            Some(tags) => !names(&tags.replace("W/", ""), object),
+            None => self.modified_since.is_none_or(|since| modified > since),
+        })
+    }
+
+    /// For a write, a deletion or the source of a copy.
+    pub fn require(&self, object: Option<&Object>) -> Result<()> {
+        match object {
+            Some(object) if !self.wants(object)? => {
+                refuse!(PreconditionFailed, "the object is already there")
+            }
+            None if self.if_match.is_some() => refuse!(NoSuchKey, "no such key"),
+            _ => Ok(()),
+        }
+    }
+}
+
+/// Whether a list of entity tags, quoted or not, includes the object's.
+pub fn names(tags: &str, object: &Object) -> bool {
+    let etag = object.etag();
+    tags.split(',').map(str::trim).any(|tag| tag == "*" || tag.trim_matches('"') == etag.value())
+}

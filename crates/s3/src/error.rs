@@ -1,0 +1,103 @@
+//! Failures, as S3 clients are told of them.
+
+use hyper::{
+    HeaderMap, StatusCode,
+    header::{CONTENT_TYPE, HeaderValue},
+};
+use keelbox_enclave::{Error, files::FileError};
+use percent_encoding::{CONTROLS, utf8_percent_encode};
+use s3s::{S3Error, S3ErrorCode, s3_error};
+
+/// Repeats the cause of a 503, since the answer to `HEAD` has no body.
+const CAUSE_HEADER: &str = "x-keelbox-error";
+
+/// Why an operation failed: on the way to the tenant's files, or by the rules of S3.
+#[derive(Debug, thiserror::Error)]
+pub enum Failure {
+    #[error(transparent)]
+    Files(#[from] FileError),
+    #[error(transparent)]
+    S3(#[from] S3Error),
+}
+
+pub type Result<T> = std::result::Result<T, Failure>;
+
+/// Returns an S3 error, given as to `s3_error!`.
+macro_rules! refuse {
+    ($($error:tt)*) => {
+        return Err(s3s::s3_error!($($error)*).into())
+    };
+}
+pub(crate) use refuse;
+
+impl From<Error> for Failure {
+    fn from(error: Error) -> Self {
+        Self::Files(error.into())
+    }
+}
+
+impl From<Failure> for S3Error {
+    fn from(failure: Failure) -> Self {
+        match failure {
+            Failure::S3(error) => error,
+            Failure::Files(FileError::Tenant(error)) => of_tenant(error),
+            Failure::Files(FileError::NotFound) => s3_error!(NoSuchKey, "no such key"),
+            Failure::Files(error @ FileError::BadName) => s3_error!(KeyTooLongError, "{error}"),
+            Failure::Files(error @ FileError::TooLarge { .. }) => s3_error!(EntityTooLarge, "{error}"),
+            Failure::Files(error @ FileError::Interrupted) => unavailable("TRYAGAIN", &error.to_string()),
+            Failure::Files(error) => s3_error!(InternalError, "{error}"),
+        }
+    }
+}
+
+pub fn of_tenant(error: Error) -> S3Error {
+    let cause = error.to_string();
+    match error {
+        Error::Refused(_) => unavailable("REFUSED", &cause),
+        Error::Fenced(_) => unavailable("FENCED", &cause),
+        Error::TryAgain(_) => unavailable("TRYAGAIN", &cause),
+        Error::Unknown(_) => unavailable("UNKNOWN", &cause),
+        Error::WrongSecret => s3_error!(SignatureDoesNotMatch, "{cause}"),
+        Error::NoSuchTenant => s3_error!(InvalidAccessKeyId, "the access key must be the name of a tenant"),
+        Error::TooLarge(_) => s3_error!(EntityTooLarge, "{cause}"),
+        // Not a 5xx, which clients would retry in vain.
+        Error::Quota => custom("QuotaExceeded", StatusCode::FORBIDDEN, cause),
+    }
+}
+
+/// A 503. `word` says whether a write may have taken effect, as in the record protocol.
+pub fn unavailable(word: &str, cause: &str) -> S3Error {
+    let message = format!("{word} {cause}");
+    let mut error = S3Error::with_message(S3ErrorCode::ServiceUnavailable, message.clone());
+    set_header(&mut error, CAUSE_HEADER, &message);
+    error
+}
+
+pub fn custom(code: &'static str, status: StatusCode, message: String) -> S3Error {
+    let mut error = S3Error::with_message(S3ErrorCode::Custom(code.into()), message);
+    error.set_status_code(status);
+    error
+}
+
+pub fn set_header(error: &mut S3Error, name: &'static str, value: &str) {
+    // `s3s` sends these headers in place of its own.
+    let mut headers = HeaderMap::new();
+    headers.insert(CONTENT_TYPE, HeaderValue::from_static("application/xml"));
+    headers.insert(name, header_value(value));
+    error.set_headers(headers);
+}
+
+/// Any text as a header's value, with all but printable ASCII escaped.
+pub fn header_value(text: &str) -> HeaderValue {
+    HeaderValue::try_from(utf8_percent_encode(text, CONTROLS).to_string()).expect("it is printable ASCII")
+}
+
+/// A header's value, if it is there. One that is repeated or is not text is refused, never skipped.
+pub fn header<'a>(headers: &'a HeaderMap, name: &str) -> Result<Option<&'a str>> {
+    let mut values = headers.get_all(name).iter();
+    match (values.next().map(|value| str::from_utf8(value.as_bytes())), values.next()) {
+        (None, _) => Ok(None),
+        (Some(Ok(value)), None) => Ok(Some(value)),
+        _ => refuse!(InvalidArgument, "the header {name} must be UTF-8, and appear once"),
+    }
+}

@@ -1,0 +1,102 @@
+//! A request's body, which may not stall for ever, and is read to its end even if it is not wanted.
+
+use std::{
+    io,
+    pin::Pin,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering},
+    },
+    task::{Context, Poll, ready},
+    time::Duration,
+};
+
+use bytes::Bytes;
+use http_body_util::BodyExt;
+use hyper::body::{Body, Frame, Incoming, SizeHint};
+use tokio::time::{Instant, Sleep, sleep, timeout};
+
+use crate::SILENCE;
+
+/// How long an unwanted body is read and discarded. Closing on a client that is still sending would reset the
+/// connection, and it would never see why it was refused.
+const DRAIN: Duration = Duration::from_secs(10);
+
+/// Tells whether a body has been read from, which is when its client is told to continue.
+#[derive(Clone, Default)]
+pub struct Progress(Arc<AtomicBool>);
+
+impl Progress {
+    pub fn was_asked_for(&self) -> bool {
+        self.0.load(Ordering::Relaxed)
+    }
+}
+
+pub struct RequestBody {
+    /// `None` once it has ended.
+    unread: Option<Incoming>,
+    expects_continue: bool,
+    progress: Progress,
+    deadline: Option<Pin<Box<Sleep>>>,
+    is_waiting: bool,
+}
+
+impl RequestBody {
+    pub fn new(body: Incoming, expects_continue: bool) -> Self {
+        let unread = Some(body).filter(|body| !body.is_end_stream());
+        Self { unread, expects_continue, progress: Progress::default(), deadline: None, is_waiting: false }
+    }
+
+    pub fn progress(&self) -> Progress {
+        self.progress.clone()
+    }
+
+    fn poll_silence(&mut self, context: &mut Context<'_>) -> Poll<()> {
+        let deadline = self.deadline.get_or_insert_with(|| Box::pin(sleep(SILENCE)));
+        if !std::mem::replace(&mut self.is_waiting, true) {
+            deadline.as_mut().reset(Instant::now() + SILENCE);
+        }
+        deadline.as_mut().poll(context)
+    }
+}
+
+impl Body for RequestBody {
+    type Data = Bytes;
+    type Error = io::Error;
+
+    fn poll_frame(self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<Option<io::Result<Frame<Bytes>>>> {
+        let this = self.get_mut();
+        let Some(unread) = &mut this.unread else { return Poll::Ready(None) };
+        this.progress.0.store(true, Ordering::Relaxed);
+        let frame = match Pin::new(unread).poll_frame(context) {
+            Poll::Ready(frame) => frame.map(|frame| frame.map_err(io::Error::other)),
+            Poll::Pending => {
+                ready!(this.poll_silence(context));
+                Some(Err(io::Error::new(io::ErrorKind::TimedOut, "the client stopped sending")))
+            }
+        };
+        this.is_waiting = false;
+        if !matches!(frame, Some(Ok(_))) {
+            this.unread = None;
+        }
+        Poll::Ready(frame)
+    }
+
+    fn is_end_stream(&self) -> bool {
+        self.unread.as_ref().is_none_or(Incoming::is_end_stream)
+    }
+
+    fn size_hint(&self) -> SizeHint {
+        self.unread.as_ref().map_or_else(|| SizeHint::with_exact(0), Incoming::size_hint)
+    }
+}
+
+impl Drop for RequestBody {
+    fn drop(&mut self) {
+        let is_being_sent = !self.expects_continue || self.progress.was_asked_for();
+        if let Some(mut unread) = self.unread.take().filter(|unread| is_being_sent && !unread.is_end_stream())
+        {
+            tokio::spawn(timeout(DRAIN, async move { while let Some(Ok(_)) = unread.frame().await {} }));
+        }
+    }
+}

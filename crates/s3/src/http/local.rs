@@ -1,0 +1,112 @@
+//! Answers a request for a tenant that this host owns.
+
+use std::sync::Arc;
+
+use futures::TryStreamExt;
+use http_body_util::{BodyExt, StreamBody};
+use hyper::{Method, Request, Response, StatusCode, body::Frame};
+use keelbox_enclave::Tenant;
+use keelbox_wire::Admission;
+use s3s::{
+    Body, S3Error, S3Result,
+    access::{S3Access, S3AccessContext},
+    auth::{S3Auth, SecretKey},
+    config::{S3Config, StaticConfigProvider},
+    s3_error,
+    service::S3ServiceBuilder,
+};
+use tracing::{Dispatch, instrument::WithSubscriber, subscriber::NoSubscriber};
+
+use super::{body::RequestBody, chunks};
+use crate::{call::Call, error::of_tenant, ops::Operations, screen, transfers::Transfers};
+
+/// Enough for 1,000 keys to delete, each escaped throughout.
+const MAX_DOCUMENT_BYTES: usize = 8 << 20;
+
+pub struct Local {
+    config: Arc<StaticConfigProvider>,
+    transfers: Arc<Transfers>,
+    /// `s3s` logs keys and headers, and the host reads the log.
+    silence: Dispatch,
+}
+
+impl Local {
+    pub fn new() -> Self {
+        let mut config = S3Config::default();
+        config.xml_max_body_size = MAX_DOCUMENT_BYTES;
+        let config = Arc::new(StaticConfigProvider::new(Arc::new(config)));
+        Self { config, transfers: Arc::default(), silence: Dispatch::new(NoSubscriber::new()) }
+    }
+
+    pub async fn answer(
+        &self,
+        tenant: &Tenant,
+        request: Request<RequestBody>,
+        admission: &Admission,
+    ) -> Result<Response<Body>, S3Error> {
+        let session = tenant.session().await.map_err(of_tenant)?;
+        let call = Arc::new(Call::new(session, self.transfers.clone()));
+        let mut service = S3ServiceBuilder::new(Operations(call.clone()));
+        service.set_config(self.config.clone());
+        service.set_auth(Guard(call.clone(), admission.clone()));
+        service.set_access(Guard(call.clone(), admission.clone()));
+        let service = service.build();
+        let response = service.call(prepare(request, &call)).with_subscriber(self.silence.clone()).await;
+        let response = response.map_err(|_| s3_error!(InternalError, "the response could not be written"))?;
+        if response.status() != StatusCode::SERVICE_UNAVAILABLE {
+            call.pass_gate().await.map_err(of_tenant)?;
+        }
+        Ok(response)
+    }
+}
+
+fn prepare(request: Request<RequestBody>, call: &Call) -> Request<Body> {
+    let payload = request.headers().get("x-amz-content-sha256");
+    let is_chunked = payload.is_some_and(|payload| payload.as_bytes().starts_with(b"STREAMING-"));
+    let names_an_object = request.uri().path()[1.min(request.uri().path().len())..]
+        .split_once('/')
+        .is_some_and(|(_, key)| !key.is_empty());
+    let is_document =
+        request.method() == Method::POST || (request.method() == Method::PUT && !names_an_object);
+    let document = call.document.clone();
+    request.map(|body| {
+        if is_document {
+            let mut room_bytes = MAX_DOCUMENT_BYTES;
+            Body::http_body(body.map_frame(move |frame| {
+                if let Some(piece) = frame.data_ref().filter(|piece| piece.len() <= room_bytes) {
+                    room_bytes -= piece.len();
+                    document.lock().push(piece.clone());
+                }
+                frame
+            }))
+        } else if is_chunked {
+            Body::http_body(StreamBody::new(chunks::bounded(body.into_data_stream()).map_ok(Frame::data)))
+        } else {
+            Body::http_body(body)
+        }
+    })
+}
+
+struct Guard(Arc<Call>, Admission);
+
+#[async_trait::async_trait]
+impl S3Auth for Guard {
+    async fn get_secret_key(&self, access_key: &str) -> S3Result<SecretKey> {
+        if access_key != self.0.session.name().as_str() {
+            return Err(s3_error!(AccessDenied, "the request has more than one access key"));
+        }
+        Ok(self.0.session.secret().as_str().into())
+    }
+}
+
+#[async_trait::async_trait]
+impl S3Access for Guard {
+    async fn check(&self, request: &mut S3AccessContext<'_>) -> S3Result<()> {
+        if request.credentials().is_none() {
+            return Err(s3_error!(AccessDenied, "requests must be signed"));
+        }
+        self.1.authenticated();
+        let now = self.0.session.machine().wall_time();
+        Ok(screen::check(request.s3_op().name(), request.uri(), request.headers(), now)?)
+    }
+}

@@ -1,0 +1,41 @@
+//! Where S3's things lie among a tenant's files.
+//!
+//! An object is the file `bucket/key`. All else is under `.s3/`, which no bucket can be called.
+
+pub const BUCKETS: &str = ".s3/buckets/";
+pub const UPLOADS: &str = ".s3/uploads/";
+/// The length of an upload's id.
+pub const UPLOAD_ID_BYTES: usize = 32;
+
+pub fn object(bucket: &str, key: &str) -> Vec<u8> {
+    format!("{bucket}/{key}").into()
+}
+
+/// An empty file that says the bucket exists.
+pub fn bucket(bucket: &str) -> Vec<u8> {
+    format!("{BUCKETS}{bucket}").into()
+}
+
+/// The prefix of a bucket's unfinished multipart uploads.
+pub fn uploads(bucket: &str) -> Vec<u8> {
+    format!("{UPLOADS}{bucket}/").into()
+}
+
+/// An empty file for an unfinished multipart upload. The zero byte sorts uploads by key, then by id.
+pub fn upload(bucket: &str, key: &str, id: &str) -> Vec<u8> {
+    format!("{UPLOADS}{bucket}/{key}\0{id}").into()
+}
+
+/// The id at the end of an upload's name.
+pub fn id_of_upload(name: &[u8]) -> String {
+    String::from_utf8_lossy(&name[name.len().saturating_sub(UPLOAD_ID_BYTES)..]).into()
+}
+
+/// The prefix of an upload's parts.
+pub fn parts(id: &str) -> Vec<u8> {
+    format!(".s3/parts/{id}/").into()
+}
+
+pub fn part(id: &str, number: i32) -> Vec<u8> {
+    [parts(id), format!("{number:05}").into()].concat()
+}
