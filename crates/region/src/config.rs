@@ -1,5 +1,7 @@
 //! Sizes and limits.
 
+use std::time::Duration;
+
 /// The longest key. Records stop at 1 KiB; the rest is room for a file's bucket and suffix.
 pub const MAX_KEY_BYTES: usize = 2048;
 /// The longest value, staged or put.
@@ -41,6 +43,11 @@ pub struct Config {
     pub slack_bytes: u64,
     /// The same for an idle region.
     pub idle_slack_bytes: u64,
+    /// A busy region may also keep what it wrote in about this time, which makes cleaning much cheaper.
+    /// Zero makes every decision independent of the clock.
+    pub busy_window: Duration,
+    /// A region this small is read whole when it is opened.
+    pub verify_at_open_bytes: u64,
     /// The most that one transaction may write, or have read from disk for it.
     pub transaction_bytes: u64,
 }
@@ -53,7 +60,7 @@ impl Default for Config {
             unfolded_bytes: 256 * MIB,
             reserve_bytes: 256 * MIB,
             ballast_bytes: 8 * MIB,
-            min_segment_bytes: 4 * MIB,
+            min_segment_bytes: 2 * MIB,
             max_segment_bytes: 64 * MIB,
             node_bytes: 4096,
             inline_bytes: 64,
@@ -61,7 +68,9 @@ impl Default for Config {
             step_bytes: MIB,
             sync_bytes: 4 * MIB,
             slack_bytes: MIB,
-            idle_slack_bytes: 24 * KIB,
+            idle_slack_bytes: 16 * KIB,
+            busy_window: Duration::from_secs(5),
+            verify_at_open_bytes: 256 * KIB,
             transaction_bytes: 128 * MIB,
         }
     }
@@ -85,6 +94,8 @@ impl Config {
             sync_bytes: 4 * KIB,
             slack_bytes: 2 * KIB,
             idle_slack_bytes: KIB,
+            busy_window: Duration::ZERO,
+            verify_at_open_bytes: KIB,
             ..Self::default()
         }
     }

@@ -1,0 +1,273 @@
+//! Which prefix of each segment is synced, gap-free and authentic.
+//!
+//! A prefix grows only by bytes that this process authenticated and then synced. A note on disk, under a MAC,
+//! carries the prefixes across restarts, so that only what came after it has to be read again. The note may
+//! lag, but it must never claim too much: it is rewritten before anything goes into a file that has shrunk.
+
+use std::{collections::BTreeMap, io, mem, ops::Range, sync::Arc};
+
+use keelbox_chain::SegmentId;
+use keelbox_machine::{File, Open};
+use tokio::time::Instant;
+
+use super::{Chunk, Extent, Folder, names, read_exact};
+use crate::{Error, store::unless_absent};
+
+const NOTE_VERSION: u8 = 1;
+const MAX_NOTE_BYTES: u64 = 4 << 20;
+
+#[derive(Default)]
+pub struct Holdings {
+    prefixes: BTreeMap<SegmentId, Prefix>,
+    unsynced: BTreeMap<SegmentId, Unsynced>,
+    /// What the note on disk may say. `None` until it has been read.
+    noted: Option<BTreeMap<SegmentId, u64>>,
+    unnoted_bytes: u64,
+    noted_at: Option<Instant>,
+    /// The folder has been compared with `prefixes`.
+    listed: bool,
+    /// Reported by every sync until the caller starts over, since it may have lost anybody's bytes.
+    failure: Option<Error>,
+}
+
+#[derive(Default)]
+struct Prefix {
+    len: u64,
+    /// Synced ranges beyond a gap, by their start.
+    ahead: BTreeMap<u64, u64>,
+}
+
+struct Unsynced {
+    file: Arc<dyn File>,
+    ranges: Vec<Range<u64>>,
+}
+
+impl Holdings {
+    fn len(&self, segment: SegmentId) -> u64 {
+        self.prefixes.get(&segment).map_or(0, |prefix| prefix.len)
+    }
+
+    /// The shortest that the file can be, if nobody has tampered with it.
+    fn claimed(&self, segment: SegmentId) -> u64 {
+        let ahead = self.prefixes.get(&segment).and_then(|prefix| prefix.ahead.values().max());
+        let noted = self.noted.as_ref().and_then(|noted| noted.get(&segment));
+        self.len(segment).max(ahead.max(noted).copied().unwrap_or(0))
+    }
+
+    fn add(&mut self, segment: SegmentId, range: Range<u64>) {
+        let prefix = self.prefixes.entry(segment).or_default();
+        let before = prefix.len;
+        let start = match prefix.ahead.range(..=range.start).next_back() {
+            Some((&start, &end)) if end >= range.start => start,
+            _ => range.start,
+        };
+        let end = prefix.ahead.entry(start).or_default();
+        *end = range.end.max(*end);
+        while let Some(next) = prefix.ahead.first_entry().filter(|next| *next.key() <= prefix.len) {
+            prefix.len = prefix.len.max(next.remove());
+        }
+        self.unnoted_bytes += prefix.len - before;
+    }
+
+    pub fn forget(&mut self, segment: SegmentId) {
+        self.prefixes.remove(&segment);
+        self.unsynced.remove(&segment);
+    }
+
+    fn extents(&self) -> Vec<Extent> {
+        let extents = self.prefixes.iter().map(|(&segment, prefix)| Extent { segment, len: prefix.len });
+        extents.filter(|extent| extent.len > 0).collect()
+    }
+}
+
+impl Folder {
+    /// Makes durable all that was put before this call, directory entries too. After a failure it keeps
+    /// failing until [`Folder::holdings`] or [`Folder::open`] has said what is really there.
+    pub fn sync(&self) -> Result<(), Error> {
+        let syncing = self.0.syncing.lock();
+        let (unsynced, has_new_names) = {
+            let mut holdings = self.0.holdings.lock();
+            holdings.failure.clone().map_or(Ok(()), Err)?;
+            let has_new_names = holdings.unsynced.keys().any(|&segment| holdings.len(segment) == 0);
+            (mem::take(&mut holdings.unsynced), has_new_names)
+        };
+        let mut result = unsynced.iter().try_for_each(|(&segment, put)| self.sync_file(segment, &*put.file));
+        if has_new_names {
+            result = result.and_then(|()| self.sync_names());
+        }
+        let mut holdings = self.0.holdings.lock();
+        if let Err(error) = result {
+            return Err(holdings.failure.insert(error.into()).clone());
+        }
+        for (segment, put) in unsynced {
+            put.ranges.into_iter().for_each(|range| holdings.add(segment, range));
+        }
+        drop((holdings, syncing));
+        self.note_if_due();
+        Ok(())
+    }
+
+    /// The synced, gap-free, authentic prefix of each segment that is here now. It reads only what was
+    /// written since the last note, and syncs that.
+    pub fn holdings(&self) -> Result<Vec<Extent>, Error> {
+        self.load_note()?;
+        self.start_over();
+        let mut segments: Vec<_> = self.0.holdings.lock().prefixes.keys().copied().collect();
+        segments.extend(self.segments()?);
+        segments.sort_unstable();
+        segments.dedup();
+        let mut found = Vec::new();
+        for segment in segments {
+            let size = self.distrust_if_shorter(segment, || {
+                Ok(unless_absent(self.store().disk().size(&self.path(segment)))?.unwrap_or(0))
+            })?;
+            let start = self.0.holdings.lock().len(segment);
+            if size <= start || self.store().unsound.lock().contains(&segment) {
+                continue;
+            }
+            let Some(file) = self.existing(segment)? else { continue };
+            let end = self.authentic_until(segment, start, size)?;
+            if end > start {
+                self.sync_file(segment, &*file)?;
+                found.push((segment, start..end));
+            }
+        }
+        if found.iter().any(|(_, range)| range.start == 0) {
+            self.sync_names()?;
+        }
+        let mut holdings = self.0.holdings.lock();
+        found.into_iter().for_each(|(segment, range)| holdings.add(segment, range));
+        holdings.listed = true;
+        let extents = holdings.extents();
+        drop(holdings);
+        self.note_if_due();
+        Ok(extents)
+    }
+
+    /// The holdings as last seen, so that a scrub notices what has gone since.
+    pub(crate) fn believed_holdings(&self) -> Result<Vec<Extent>, Error> {
+        let believed = Some(self.0.holdings.lock()).filter(|holdings| holdings.listed).map(|h| h.extents());
+        believed.map_or_else(|| self.holdings(), Ok)
+    }
+
+    pub(crate) fn start_over(&self) {
+        self.0.holdings.lock().failure = None;
+    }
+
+    pub(super) fn write(&self, chunk: &Chunk) -> io::Result<()> {
+        self.load_note()?;
+        let open = self.0.holdings.lock().unsynced.get(&chunk.segment).map(|put| put.file.clone());
+        let file = open.map_or_else(|| self.create(chunk.segment), Ok)?;
+        self.distrust_if_shorter(chunk.segment, || file.size())?;
+        file.write_at(&chunk.bytes, chunk.offset)?;
+        let mut holdings = self.0.holdings.lock();
+        let put = holdings.unsynced.entry(chunk.segment).or_insert(Unsynced { file, ranges: Vec::new() });
+        put.ranges.push(chunk.offset..chunk.end());
+        Ok(())
+    }
+
+    /// The owner has written and synced this prefix itself.
+    pub(crate) fn add_own(&self, segment: SegmentId, len: u64) {
+        self.0.holdings.lock().add(segment, 0..len);
+    }
+
+    /// Returns the file's size, and forgets the segment if that is less than was claimed.
+    fn distrust_if_shorter(
+        &self,
+        segment: SegmentId,
+        size: impl FnOnce() -> io::Result<u64>,
+    ) -> io::Result<u64> {
+        // In this order, so that a write and a sync in between cannot look like shrinking.
+        let claimed = self.0.holdings.lock().claimed(segment);
+        let size = size()?;
+        if size < claimed {
+            self.distrust(segment, 0)?;
+        }
+        Ok(size)
+    }
+
+    /// Shortens a segment's prefix to the frame that starts at `offset`. False if it was no longer than that.
+    pub(crate) fn distrust(&self, segment: SegmentId, offset: u64) -> io::Result<bool> {
+        self.load_note()?;
+        let mut holdings = self.0.holdings.lock();
+        let len = holdings.prefixes.remove(&segment).map_or(0, |prefix| prefix.len);
+        if len.min(offset) > 0 {
+            holdings.prefixes.insert(segment, Prefix { len: len.min(offset), ahead: BTreeMap::new() });
+        }
+        let overclaimed = holdings.claimed(segment) > offset;
+        drop(holdings);
+        if overclaimed {
+            self.write_note()?;
+        }
+        Ok(len > offset)
+    }
+
+    /// A missed note costs only a longer read after a restart.
+    pub(crate) fn note_if_due(&self) {
+        let config = &self.store().config;
+        let holdings = self.0.holdings.lock();
+        let rested = || holdings.noted_at.is_none_or(|at| at.elapsed() >= config.busy_window / 5);
+        let is_due = holdings.unnoted_bytes >= config.max_segment_bytes
+            || holdings.unnoted_bytes >= config.checkpoint_bytes && rested();
+        drop(holdings);
+        if is_due && !self.0.noting.is_locked() {
+            let _ = self.load_note().and_then(|()| self.write_note());
+        }
+    }
+
+    fn mac(&self, body: &[u8]) -> blake3::Hash {
+        blake3::keyed_hash(&self.0.key.derive("keelbox holdings note v1", &[]), body)
+    }
+
+    fn write_note(&self) -> io::Result<()> {
+        let _noting = self.0.noting.lock();
+        let extents = {
+            let mut holdings = self.0.holdings.lock();
+            (holdings.unnoted_bytes, holdings.noted_at) = (0, Some(Instant::now()));
+            let extents = holdings.extents();
+            // If the write fails, either note may be there.
+            for extent in &extents {
+                let len = holdings.noted.get_or_insert_default().entry(extent.segment).or_default();
+                *len = extent.len.max(*len);
+            }
+            extents
+        };
+        let body = postcard::to_stdvec(&(NOTE_VERSION, &extents)).map_err(io::Error::other)?;
+        let note = postcard::to_stdvec(&(self.mac(&body).as_bytes(), body)).map_err(io::Error::other)?;
+        let path = self.0.dir.join(names::note(self.0.id));
+        if let Some(file) = unless_absent(self.store().disk().open(&path, Open::OrCreate))? {
+            file.write_at(&note, 0)?;
+            file.sync()?;
+        }
+        self.0.holdings.lock().noted =
+            Some(extents.iter().map(|extent| (extent.segment, extent.len)).collect());
+        Ok(())
+    }
+
+    fn load_note(&self) -> io::Result<()> {
+        if self.0.holdings.lock().noted.is_some() {
+            return Ok(());
+        }
+        let path = self.0.dir.join(names::note(self.0.id));
+        let note = match unless_absent(self.store().disk().open(&path, Open::Existing))? {
+            Some(file) => read_exact(&*file, 0, file.size()?.min(MAX_NOTE_BYTES) as usize)?,
+            None => None,
+        };
+        let extents = note.and_then(|note| self.parse_note(&note)).unwrap_or_default();
+        let mut holdings = self.0.holdings.lock();
+        if holdings.noted.is_none() {
+            let unnoted_bytes = holdings.unnoted_bytes;
+            extents.iter().for_each(|extent| holdings.add(extent.segment, 0..extent.len));
+            holdings.unnoted_bytes = unnoted_bytes;
+            holdings.noted = Some(extents.iter().map(|extent| (extent.segment, extent.len)).collect());
+        }
+        Ok(())
+    }
+
+    fn parse_note(&self, note: &[u8]) -> Option<Vec<Extent>> {
+        let (mac, body): ([u8; 32], &[u8]) = postcard::from_bytes(note).ok()?;
+        let (version, extents): (u8, _) =
+            postcard::from_bytes(Some(body).filter(|_| self.mac(body) == mac)?).ok()?;
+        (version == NOTE_VERSION).then_some(extents)
+    }
+}

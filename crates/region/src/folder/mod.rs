@@ -1,0 +1,275 @@
+//! One tenant's files, as bytes: what mirroring and healing work with.
+//!
+//! Only authentic frames are written, each at its own offset, and no file is ever truncated or replaced. So
+//! any number of processes can share a folder without harming each other.
+
+mod holdings;
+pub mod names;
+
+use std::{
+    io,
+    path::PathBuf,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
+};
+
+use bytes::Bytes;
+use keelbox_chain::{SegmentId, TenantId, TenantName};
+use keelbox_machine::{File, Open};
+use keelbox_seal::TenantKey;
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+
+use self::holdings::Holdings;
+use crate::{
+    Error, MAX_CHUNK_BYTES, Mismatch, MismatchKind, Store, Want,
+    format::frame::{self, Cipher, HEADER_BYTES, MAX_FRAME_BYTES},
+    store::{self, unless_absent},
+};
+
+/// Whole frames of a segment, at their offset.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Chunk {
+    pub segment: SegmentId,
+    pub offset: u64,
+    pub bytes: Bytes,
+}
+
+impl Chunk {
+    pub fn end(&self) -> u64 {
+        self.offset.saturating_add(self.bytes.len() as u64)
+    }
+}
+
+/// The first `len` bytes of a segment.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Extent {
+    pub segment: SegmentId,
+    pub len: u64,
+}
+
+/// One tenant's files, on its owner or a mirror. Cheap to clone. Every call is blocking.
+#[derive(Clone)]
+pub struct Folder(pub(crate) Arc<Shared>);
+
+pub(crate) struct Shared {
+    store: Arc<store::Shared>,
+    name: TenantName,
+    id: TenantId,
+    key: TenantKey,
+    dir: PathBuf,
+    /// The folder's own entry is known to be durable.
+    rooted: AtomicBool,
+    holdings: Mutex<Holdings>,
+    /// Held through a whole sync, so that a second caller waits for the bytes that the first one took.
+    syncing: Mutex<()>,
+    /// Held while the note is written, so that an older one never lands on a newer.
+    noting: Mutex<()>,
+    /// A mirror is sent commit after commit for the same segment.
+    last_cipher: Mutex<Option<(SegmentId, Arc<Cipher>)>>,
+}
+
+impl Drop for Shared {
+    fn drop(&mut self) {
+        let (mut folders, key) = (self.store.folders.lock(), (self.name.clone(), self.id));
+        if folders.get(&key).is_some_and(|folder| folder.strong_count() == 0) {
+            folders.remove(&key);
+        }
+    }
+}
+
+impl Folder {
+    pub(crate) fn new(store: Arc<store::Shared>, name: &TenantName, id: TenantId, key: &TenantKey) -> Self {
+        Self(Arc::new(Shared {
+            dir: store.dir(name),
+            store,
+            name: name.clone(),
+            id,
+            key: key.clone(),
+            rooted: AtomicBool::new(false),
+            holdings: Mutex::default(),
+            syncing: Mutex::default(),
+            noting: Mutex::default(),
+            last_cipher: Mutex::default(),
+        }))
+    }
+
+    /// Authenticates the chunk, or fails with `Error::Forged`, and then writes it at its offset.
+    pub fn put(&self, chunk: &Chunk) -> Result<(), Error> {
+        let len = chunk.bytes.len();
+        if !(1..=MAX_CHUNK_BYTES).contains(&len)
+            || self.cipher(chunk.segment).authentic_len(chunk.offset, &chunk.bytes) != len
+        {
+            return Err(Error::Forged);
+        }
+        let headroom = &self.store().headroom;
+        headroom.claim(len as u64)?;
+        self.write(chunk).map_err(|error| headroom.explain(error))
+    }
+
+    /// Authentic frames from `offset`: at least one, and more while they fit in `max_bytes`. A `Mismatch` if
+    /// there is none.
+    pub fn read(&self, segment: SegmentId, offset: u64, max_bytes: usize) -> Result<Chunk, Error> {
+        let mismatch =
+            |kind| Mismatch::new(kind, segment, offset, offset.saturating_add(max_bytes.max(1) as u64));
+        let file = self.existing(segment)?.ok_or_else(|| mismatch(MismatchKind::Missing))?;
+        let available = usize::try_from(file.size()?.saturating_sub(offset)).unwrap_or(usize::MAX);
+        let read = |len: usize| {
+            let bytes = if len <= available { read_exact(&*file, offset, len)? } else { None };
+            bytes.ok_or_else(|| Error::from(mismatch(MismatchKind::Rewound)))
+        };
+        let mut bytes = read(max_bytes.min(MAX_FRAME_BYTES).min(available).max(HEADER_BYTES))?;
+        let (_, first) = frame::header(&bytes).ok_or_else(|| mismatch(MismatchKind::Damaged))?;
+        if first > bytes.len() {
+            bytes = read(first)?;
+        }
+        bytes.truncate(self.cipher(segment).authentic_len(offset, &bytes));
+        if bytes.is_empty() {
+            return Err(mismatch(MismatchKind::Damaged).into());
+        }
+        Ok(Chunk { segment, offset, bytes: bytes.into() })
+    }
+
+    /// Checks that each extent's path names a file that is long enough. Unless one does not, it reads nothing.
+    pub fn check_presence(&self, extents: &[Extent]) -> Result<(), Error> {
+        self.sizes(extents).map(drop)
+    }
+
+    pub fn remove(&self, segments: &[SegmentId]) -> Result<(), Error> {
+        for &segment in segments {
+            self.0.holdings.lock().forget(segment);
+            self.store().remove(&self.path(segment))?;
+            self.store().unsound.lock().remove(&segment);
+        }
+        if self.store().headroom.is_full() {
+            self.store().headroom.refresh();
+        }
+        Ok(())
+    }
+
+    /// Removes this tenant's segments of generations before `before_generation`, except `keep`.
+    pub fn remove_strays(&self, before_generation: u64, keep: &[Extent]) -> Result<(), Error> {
+        let keep: std::collections::BTreeSet<_> = keep.iter().map(|extent| extent.segment).collect();
+        let mut strays = self.segments()?;
+        strays.retain(|segment| segment.generation < before_generation && !keep.contains(segment));
+        self.remove(&strays)
+    }
+
+    /// Removes every file that carries this tenant's id.
+    pub fn destroy(&self) -> Result<(), Error> {
+        *self.0.holdings.lock() = Holdings::default();
+        Store(self.0.store.clone()).destroy(&self.0.name, self.0.id)
+    }
+
+    pub(crate) fn store(&self) -> &Arc<store::Shared> {
+        &self.0.store
+    }
+
+    pub(crate) fn new_cipher(&self, segment: SegmentId) -> Cipher {
+        Cipher::new(&self.0.key.segment_key(&segment))
+    }
+
+    pub(crate) fn cipher(&self, segment: SegmentId) -> Arc<Cipher> {
+        match &mut *self.0.last_cipher.lock() {
+            Some((last, cipher)) if *last == segment => cipher.clone(),
+            last => last.insert((segment, Arc::new(self.new_cipher(segment)))).1.clone(),
+        }
+    }
+
+    fn path(&self, segment: SegmentId) -> PathBuf {
+        self.0.dir.join(names::segment(self.0.id, segment))
+    }
+
+    pub(crate) fn segments(&self) -> io::Result<Vec<SegmentId>> {
+        let files = self.store().list(&self.0.dir)?;
+        Ok(files.iter().filter_map(|file| names::parse_segment(self.0.id, file)).collect())
+    }
+
+    pub(crate) fn existing(&self, segment: SegmentId) -> io::Result<Option<Arc<dyn File>>> {
+        unless_absent(self.store().disk().open(&self.path(segment), Open::Existing))
+    }
+
+    pub(crate) fn create(&self, segment: SegmentId) -> io::Result<Arc<dyn File>> {
+        let (disk, path) = (self.store().disk(), self.path(segment));
+        if let Some(file) = unless_absent(disk.open(&path, Open::OrCreate))? {
+            return Ok(file);
+        }
+        disk.create_dir(&self.0.dir)?;
+        self.0.rooted.store(false, Relaxed);
+        disk.open(&path, Open::OrCreate)
+    }
+
+    /// An anchored version lies here, so whoever made the folder has synced its entry.
+    pub(crate) fn assume_rooted(&self) {
+        self.0.rooted.store(true, Relaxed);
+    }
+
+    /// Makes the names of the files created so far durable.
+    pub(crate) fn sync_names(&self) -> io::Result<()> {
+        self.store().disk().sync_dir(&self.0.dir)?;
+        if !self.0.rooted.load(Relaxed) {
+            self.store().sync_parents()?;
+            self.0.rooted.store(true, Relaxed);
+        }
+        Ok(())
+    }
+
+    pub(crate) fn sync_file(&self, segment: SegmentId, file: &dyn File) -> io::Result<()> {
+        file.sync().inspect_err(|_| self.store().unsound.lock().extend([segment]))
+    }
+
+    /// The length of each extent's file, if all are long enough.
+    pub(crate) fn sizes(&self, extents: &[Extent]) -> Result<Vec<u64>, Error> {
+        let (mut sizes, mut wants, mut kind) = (Vec::new(), Vec::new(), MismatchKind::Rewound);
+        for &Extent { segment, len } in extents {
+            match unless_absent(self.store().disk().size(&self.path(segment)))? {
+                Some(size) if size >= len => sizes.push(size),
+                Some(_) => {
+                    wants.push(Want { segment, offset: self.authentic_until(segment, 0, len)?, end: len })
+                }
+                None => {
+                    kind = MismatchKind::Missing;
+                    wants.push(Want { segment, offset: 0, end: len });
+                }
+            }
+        }
+        // A file may have been healed since its length was read.
+        wants.retain(|want| want.offset < want.end);
+        if wants.is_empty() && sizes.len() < extents.len() {
+            return Ok(extents.iter().map(|extent| extent.len).collect());
+        }
+        if wants.is_empty() {
+            Ok(sizes)
+        } else {
+            Err(Mismatch { kind, expected: None, found: None, wants }.into())
+        }
+    }
+
+    /// Reads from the frame at `offset` towards `end`, and says where the authentic frames stop.
+    pub(crate) fn authentic_until(
+        &self,
+        segment: SegmentId,
+        mut offset: u64,
+        end: u64,
+    ) -> Result<u64, Error> {
+        while offset < end {
+            match self.read(segment, offset, usize::try_from(end - offset).unwrap_or(usize::MAX)) {
+                Ok(chunk) => offset = chunk.end(),
+                Err(Error::Mismatch(_)) => break,
+                Err(error) => return Err(error),
+            }
+        }
+        Ok(offset)
+    }
+}
+
+/// `None` if the file ends first. The caller bounds `len`.
+pub(crate) fn read_exact(file: &dyn File, offset: u64, len: usize) -> io::Result<Option<Vec<u8>>> {
+    let mut bytes = vec![0; len];
+    match file.read_at(&mut bytes, offset) {
+        Err(error) if error.kind() == io::ErrorKind::UnexpectedEof => Ok(None),
+        result => result.map(|()| Some(bytes)),
+    }
+}

@@ -1,0 +1,26 @@
+//! File names. Each starts with the tenant's id, so a reused tenant name never confuses two tenants' files.
+
+use keelbox_chain::{SegmentId, TenantId};
+
+pub fn segment(tenant: TenantId, segment: SegmentId) -> String {
+    format!("{}-{}-{}.seg", hex::encode(tenant.0), segment.generation, hex::encode(segment.random))
+}
+
+pub fn note(tenant: TenantId) -> String {
+    format!("{}-held", hex::encode(tenant.0))
+}
+
+pub fn owner(file: &str) -> Option<TenantId> {
+    sixteen_bytes(file.split_once('-')?.0).map(TenantId)
+}
+
+/// The inverse of [`segment`].
+pub fn parse_segment(tenant: TenantId, file: &str) -> Option<SegmentId> {
+    let (generation, random) = file.strip_suffix(".seg")?.split_once('-')?.1.split_once('-')?;
+    let id = SegmentId { generation: generation.parse().ok()?, random: sixteen_bytes(random)? };
+    (segment(tenant, id) == file).then_some(id)
+}
+
+fn sixteen_bytes(text: &str) -> Option<[u8; 16]> {
+    hex::FromHex::from_hex(text).ok()
+}

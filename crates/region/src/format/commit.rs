@@ -1,0 +1,123 @@
+//! Commits: a header, then a run of entries.
+
+use bytes::Bytes;
+use keelbox_chain::{Digest, SegmentId, Version};
+use serde::{Deserialize, Serialize};
+
+use super::{
+    entry::{self, Totals},
+    frame::Place,
+};
+
+/// A longer commit is cut into pieces of this size, and its own frame holds the last.
+pub const PIECE_BYTES: usize = 256 << 10;
+
+#[derive(Serialize, Deserialize)]
+pub struct Header {
+    pub number: u64,
+    /// The table's number for the segment that holds this commit.
+    pub segment: u32,
+    pub previous: Previous,
+    /// The other segments that this commit's entries point into.
+    pub links: Vec<Link>,
+    pub checkpoint: Option<Checkpoint>,
+}
+
+impl Header {
+    /// The number of the commit that starts with `bytes`.
+    pub fn number(bytes: &[u8]) -> Option<u64> {
+        postcard::from_bytes(bytes).ok()
+    }
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct Previous {
+    /// `None` for the same segment.
+    segment: Option<SegmentId>,
+    offset: u64,
+    len: u32,
+    digest: Digest,
+}
+
+impl Previous {
+    pub fn new(previous: &Version, current: SegmentId) -> Self {
+        let &Version { segment, offset, len, digest, .. } = previous;
+        Self { segment: (segment != current).then_some(segment), offset, len, digest }
+    }
+
+    pub fn version(&self, current: &Version) -> Version {
+        let &Self { segment, offset, len, digest } = self;
+        Version {
+            number: current.number - 1,
+            segment: segment.unwrap_or(current.segment),
+            offset,
+            len,
+            digest,
+        }
+    }
+}
+
+/// A prefix of a segment, and the number by which pointers name the segment.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub struct Link {
+    pub number: u32,
+    pub id: SegmentId,
+    pub len: u64,
+}
+
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub struct Checkpoint {
+    pub tree: Summary,
+    pub segments: Vec<Listed>,
+}
+
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+pub struct Summary {
+    pub root: Option<Place>,
+    /// The newest commit that the tree includes.
+    pub folded: u64,
+    pub totals: Totals,
+    /// The size of the tree's own nodes.
+    pub node_bytes: u64,
+}
+
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub struct Listed {
+    pub link: Link,
+    /// Bytes of frames that the tree points at, counted once for each pointer.
+    pub live_bytes: u64,
+}
+
+pub struct Commit {
+    pub header: Header,
+    pub run: Bytes,
+}
+
+impl Commit {
+    pub fn encode(header: &Header, run: &[u8]) -> Vec<u8> {
+        let mut bytes =
+            postcard::to_extend(header, Vec::with_capacity(run.len() + 64)).expect("a header can be encoded");
+        bytes.extend_from_slice(run);
+        bytes
+    }
+
+    pub fn parse(bytes: Bytes) -> Option<Self> {
+        let (header, run) = postcard::take_from_bytes::<Header>(&bytes).ok()?;
+        let in_order =
+            header.checkpoint.as_ref().map_or(0, |checkpoint| checkpoint.tree.folded) < header.number;
+        (in_order && entry::is_valid(run)).then(|| Self { header, run: bytes.slice_ref(run) })
+    }
+}
+
+/// The body of a commit's own frame: pointers to the earlier pieces, then the last piece.
+pub fn encode_ending(pieces: &[Place], last: &[u8]) -> Vec<u8> {
+    let mut body =
+        postcard::to_extend(pieces, Vec::with_capacity(last.len() + 1)).expect("places can be encoded");
+    body.extend_from_slice(last);
+    body
+}
+
+pub fn parse_ending(body: &Bytes) -> Option<(Vec<Place>, Bytes)> {
+    let (pieces, last) = postcard::take_from_bytes(body).ok()?;
+    Some((pieces, body.slice_ref(last)))
+}

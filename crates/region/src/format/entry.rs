@@ -1,0 +1,184 @@
+//! Entries: a key with a value, a pointer or a deletion. Commits, leaves and branches are all runs of them,
+//! so a checkpoint moves them without decoding.
+
+use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
+
+use super::frame::Place;
+use crate::{MAX_KEY_BYTES, MAX_VALUE_BYTES};
+
+const HEADER_BYTES: usize = 4;
+const POINTER_BYTES: usize = 28;
+const DELETED: u16 = 0xffff;
+const POINTER: u16 = 0xfffe;
+/// The format has room for this many spaces.
+const SPACES: usize = 8;
+pub const MAX_INLINE_BYTES: usize = 1024;
+
+/// Separate ordered maps. Values of up to 1 KiB stay in the leaves, except in `Records` and `Extents`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub enum Space {
+    Records = 0,
+    Files = 1,
+    Extents = 2,
+    Buckets = 3,
+    Uploads = 4,
+    System = 5,
+}
+
+impl Space {
+    pub const ALL: [Self; 6] =
+        [Self::Records, Self::Files, Self::Extents, Self::Buckets, Self::Uploads, Self::System];
+
+    pub(crate) fn key(self, key: &[u8]) -> Key {
+        let mut whole = Key::with_capacity(key.len() + 1);
+        whole.push(self as u8);
+        whole.extend_from_slice(key);
+        whole
+    }
+}
+
+/// A space's byte, then the caller's key. All spaces share one tree.
+pub type Key = SmallVec<[u8; 32]>;
+
+/// Whether the key's space holds metadata, which listings read with the key.
+pub fn is_metadata(key: &[u8]) -> bool {
+    key[0] != Space::Records as u8 && key[0] != Space::Extents as u8
+}
+
+#[derive(Clone, Copy)]
+pub enum Payload<'a> {
+    Deleted,
+    Inline(&'a [u8]),
+    Pointer(Place),
+}
+
+pub fn push(out: &mut Vec<u8>, key: &[u8], payload: Payload<'_>) {
+    let tag = match payload {
+        Payload::Deleted => DELETED,
+        Payload::Pointer(_) => POINTER,
+        Payload::Inline(value) => value.len() as u16,
+    };
+    out.extend_from_slice(&(key.len() as u16).to_le_bytes());
+    out.extend_from_slice(&tag.to_le_bytes());
+    out.extend_from_slice(key);
+    match payload {
+        Payload::Deleted => {}
+        Payload::Inline(value) => out.extend_from_slice(value),
+        Payload::Pointer(place) => {
+            for word in [place.segment, place.offset, place.len] {
+                out.extend_from_slice(&word.to_le_bytes());
+            }
+            out.extend_from_slice(&place.digest);
+        }
+    }
+}
+
+#[derive(Clone, Copy)]
+pub struct Entry<'a> {
+    pub raw: &'a [u8],
+    pub key: &'a [u8],
+    tag: u16,
+}
+
+impl<'a> Entry<'a> {
+    fn parse(bytes: &'a [u8]) -> Option<Self> {
+        let &[a, b, c, d] = bytes.first_chunk()?;
+        let key_end = HEADER_BYTES + usize::from(u16::from_le_bytes([a, b]));
+        let tag = u16::from_le_bytes([c, d]);
+        let payload_bytes = match tag {
+            DELETED => 0,
+            POINTER => POINTER_BYTES,
+            inline => usize::from(inline),
+        };
+        let raw = bytes.get(..key_end + payload_bytes)?;
+        Some(Self { raw, key: &raw[HEADER_BYTES..key_end], tag })
+    }
+
+    /// The entry that starts at `at` in a run that [`is_valid`].
+    pub fn at(run: &'a [u8], at: u32) -> Self {
+        Self::parse(&run[at as usize..]).expect("the run was checked")
+    }
+
+    pub fn payload(&self) -> Payload<'a> {
+        let bytes = &self.raw[HEADER_BYTES + self.key.len()..];
+        let word = |at: usize| u32::from_le_bytes(bytes[at..at + 4].try_into().expect("four bytes"));
+        match self.tag {
+            DELETED => Payload::Deleted,
+            POINTER => {
+                let digest = bytes[12..].try_into().expect("the rest is the digest");
+                Payload::Pointer(Place { segment: word(0), offset: word(4), len: word(8), digest })
+            }
+            _ => Payload::Inline(bytes),
+        }
+    }
+
+    pub fn pointer(&self) -> Option<Place> {
+        match self.payload() {
+            Payload::Pointer(place) => Some(place),
+            _ => None,
+        }
+    }
+
+    /// The value's length, or `None` for a deletion.
+    pub fn size(&self) -> Size {
+        match self.payload() {
+            Payload::Deleted => None,
+            Payload::Inline(value) => Some(value.len() as u32),
+            Payload::Pointer(place) => Some(place.len),
+        }
+    }
+}
+
+/// The entries of a run, each with its position.
+pub fn entries(run: &[u8]) -> impl Iterator<Item = (u32, Entry<'_>)> {
+    let mut next = 0;
+    std::iter::from_fn(move || {
+        let at = next;
+        let entry = Entry::parse(&run[at..])?;
+        next += entry.raw.len();
+        Some((at as u32, entry))
+    })
+}
+
+impl Entry<'_> {
+    pub fn is_valid(&self) -> bool {
+        self.key.first().is_some_and(|&space| usize::from(space) < SPACES)
+            && self.key.len() <= MAX_KEY_BYTES + 1
+            && match self.tag {
+                DELETED => true,
+                POINTER => self.size() <= Some(MAX_VALUE_BYTES as u32),
+                inline => usize::from(inline) <= MAX_INLINE_BYTES,
+            }
+    }
+}
+
+pub fn is_valid(run: &[u8]) -> bool {
+    let valid = entries(run).take_while(|(_, entry)| entry.is_valid());
+    valid.map(|(_, entry)| entry.raw.len()).sum::<usize>() == run.len()
+}
+
+/// The length of a key's value, or `None` if the key is absent.
+pub type Size = Option<u32>;
+
+/// Keys in each space, and the bytes of all keys and values; or a change in those.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Totals {
+    pub counts: [i64; SPACES],
+    pub bytes: i64,
+}
+
+impl Totals {
+    pub fn replace(&mut self, key: &[u8], old: Size, new: Size) {
+        let bytes = |size: Size| size.map_or(0, |size| key.len() as i64 - 1 + i64::from(size));
+        self.counts[usize::from(key[0])] += i64::from(new.is_some()) - i64::from(old.is_some());
+        self.bytes += bytes(new) - bytes(old);
+    }
+}
+
+impl std::ops::AddAssign for Totals {
+    fn add_assign(&mut self, other: Self) {
+        self.counts.iter_mut().zip(other.counts).for_each(|(count, more)| *count += more);
+        self.bytes += other.bytes;
+    }
+}

@@ -1,0 +1,6 @@
+//! The bytes on disk. No I/O: parsers return `None` for anything they do not understand.
+
+pub mod commit;
+pub mod entry;
+pub mod frame;
+pub mod node;

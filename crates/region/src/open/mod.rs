@@ -1,0 +1,182 @@
+//! Opening exactly one version.
+//!
+//! It reads the version's commit, the commits back to the newest tree, and that tree's root, and checks that
+//! every listed segment is there and long enough. Whatever lies past the version is ignored.
+
+mod diagnose;
+mod log;
+
+use std::{collections::BTreeMap, sync::Arc};
+
+use bytes::Bytes;
+use keelbox_chain::Version;
+use keelbox_machine::planted::{self, Bug};
+use parking_lot::Mutex;
+
+use self::log::LogReader;
+use crate::{
+    Error, Extent, Folder, Pins, Region, Space,
+    format::{
+        commit::{Checkpoint, Commit, Link, Summary},
+        entry::{Entry, Payload},
+    },
+    region::{self, state::State, table::Table, tail::Tail},
+    segment::Segment,
+    tree::Tree,
+};
+
+/// A version that a folder was found to hold.
+pub struct Opened {
+    folder: Folder,
+    version: Version,
+    tree: Summary,
+    table: Table,
+    tail: Tail,
+}
+
+impl Folder {
+    /// Blocking. Opens exactly `version`, in bounded work, and changes nothing.
+    pub fn open(&self, version: &Version) -> Result<Opened, Error> {
+        self.start_over();
+        let newest =
+            planted::is_on(Bug::RollTailForward).then(|| self.newest_commit().ok().flatten()).flatten();
+        let version = newest.filter(|newest| newest.number > version.number).unwrap_or(*version);
+        let opened = Opened::read(self, version).and_then(|opened| {
+            if opened.table.disk_bytes() <= self.store().config.verify_at_open_bytes {
+                opened.verify_all()?;
+            }
+            Ok(opened)
+        });
+        opened.map_err(|error| self.diagnose(&version, error))
+    }
+}
+
+impl Opened {
+    fn empty(folder: &Folder, version: Version) -> Self {
+        let tree = Summary { folded: version.number, ..Summary::default() };
+        let tail = Tail::new(folder.store().hasher.clone());
+        Self { folder: folder.clone(), version, tree, table: Table::default(), tail }
+    }
+
+    pub(crate) fn read(folder: &Folder, version: Version) -> Result<Self, Error> {
+        let (mut reader, mut at) = (LogReader::new(folder), version);
+        let (mut checkpoint, mut runs) = (None::<Checkpoint>, Vec::new());
+        // Each segment's longest link and newest user.
+        let mut uses = BTreeMap::<u32, (Link, u64)>::new();
+        let mut note_use = |link: Link, user: u64| {
+            let (longest, newest) = uses.entry(link.number).or_insert((link, user));
+            (longest.len, *newest) = (longest.len.max(link.len), user.max(*newest));
+        };
+        while at.number > checkpoint.as_ref().map_or(0, |checkpoint| checkpoint.tree.folded) {
+            let Commit { header, run } = reader.commit(&at)?;
+            let own = Link { number: header.segment, id: at.segment, len: at.offset + u64::from(at.len) };
+            header.links.into_iter().chain([own]).for_each(|link| note_use(link, at.number));
+            checkpoint = checkpoint.or(header.checkpoint);
+            runs.push(Bytes::copy_from_slice(&run));
+            at = header.previous.version(&at);
+        }
+        let Checkpoint { tree, segments } = checkpoint.unwrap_or_default();
+        segments.iter().for_each(|listed| note_use(listed.link, 0));
+
+        let mut opened = Self { tree, ..Self::empty(folder, version) };
+        let extents: Vec<_> =
+            uses.values().map(|(link, _)| Extent { segment: link.id, len: link.len }).collect();
+        for (((link, user), extent), size) in uses.values().zip(&extents).zip(folder.sizes(&extents)?) {
+            let trailing_bytes = (size - link.len).min(u32::MAX.into());
+            opened.table.list(&Segment::new(folder, link.number, *extent, trailing_bytes), link.len, *user);
+        }
+        for listed in segments {
+            opened.table.rows.entry(listed.link.number).and_modify(|row| row.live_bytes = listed.live_bytes);
+        }
+        if let Some(root) = &tree.root {
+            opened.table.segments.get(root)?.read_node(root)?;
+        }
+        runs.into_iter().rev().for_each(|run| opened.tail.push(run, std::iter::repeat(None)));
+        Ok(opened)
+    }
+
+    pub fn needs(&self) -> Vec<Extent> {
+        self.table.needs()
+    }
+
+    /// Blocking. Reads every needed segment through. Damage is an error only if it is in a live block.
+    pub fn verify_all(&self) -> Result<(), Error> {
+        for row in self.table.rows.values() {
+            if self.folder.authentic_until(row.segment.id, 0, row.len)? < row.len {
+                self.verify_live(row.segment.number).map_err(|error| self.widen(error))?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Blocking. Checks every node, and every live value in one segment.
+    pub(crate) fn verify_live(&self, segment: u32) -> Result<(), Error> {
+        self.for_each_live(|entry| match entry.pointer() {
+            Some(place) if place.segment == segment => {
+                self.table.segments.get(&place)?.read(&place).map(drop)
+            }
+            _ => Ok(()),
+        })
+    }
+
+    /// Asks for the rest of a damaged segment too.
+    pub(crate) fn widen(&self, error: Error) -> Error {
+        self.folder.widen(error, &self.needs())
+    }
+
+    fn for_each_live(&self, mut visit: impl FnMut(Entry<'_>) -> Result<(), Error>) -> Result<(), Error> {
+        let tree = Tree { root: self.tree.root, segments: self.table.segments.clone() };
+        tree.walk(&mut |entry| if self.tail.get(entry.key).is_none() { visit(entry) } else { Ok(()) })?;
+        self.tail.newest_entries().filter(|entry| entry.size().is_some()).try_for_each(visit)
+    }
+
+    /// Blocking. For a restore: copies the contents, durably, into fresh segments of `generation` in `target`.
+    /// The new version's number is above `after`.
+    pub fn copy_into(&self, target: &Folder, generation: u64, after: u64) -> Result<Version, Error> {
+        let copy =
+            Self::empty(target, Version { number: after, ..Version::EMPTY }).begin(generation, u64::MAX);
+        // An empty checkpoint, so that nobody looks for commits before the first.
+        copy.0.state.lock().checkpoint = Some(Vec::new());
+        self.for_each_live(|entry| {
+            let value = match entry.payload() {
+                Payload::Pointer(place) => self.table.segments.get(&place)?.read(&place)?,
+                Payload::Inline(value) => Bytes::copy_from_slice(value),
+                Payload::Deleted => return Ok(()),
+            };
+            let space = Space::ALL.into_iter().find(|&space| space as u8 == entry.key[0]);
+            let space = space.ok_or_else(|| Error::Io("the region was written by a later release".into()))?;
+            let put = |txn: &mut crate::Txn<'_>| txn.put(space, &entry.key[1..], value.clone());
+            // A put looks at the tree only when the disk is full.
+            copy.transact(&Pins::default(), &put)
+                .map_err(|it| if it == Error::Cold { Error::DiskFull } else { it })?;
+            if copy.0.state.lock().open.bytes >= copy.config().sync_bytes {
+                settle(&copy, false)
+            } else {
+                Ok(())
+            }
+        })?;
+        settle(&copy, true)?;
+        Ok(copy.0.state.lock().persisted)
+    }
+
+    /// No I/O: segments are created by the first write. Call it only after this generation's fence.
+    pub fn begin(self, generation: u64, quota_bytes: u64) -> Region {
+        let Self { folder, version, tree, table, tail } = self;
+        if !table.rows.is_empty() {
+            folder.assume_rooted();
+        }
+        let state = Mutex::new(State::new(folder.store().clone(), version, tree, table, tail));
+        Region(Arc::new(region::Shared { folder, generation, quota_bytes, state }))
+    }
+}
+
+/// Persists, and runs the chores that are due, in a region that no anchor names yet.
+fn settle(region: &Region, idle: bool) -> Result<(), Error> {
+    loop {
+        region.persist(region.seal().as_slice())?;
+        region.folder().remove(&region.published(u64::MAX))?;
+        let Some(mut chore) = region.chore(idle) else { return Ok(()) };
+        while !chore.step()?.done {}
+        region.finish(chore);
+    }
+}

@@ -1,0 +1,174 @@
+//! One generation's store.
+
+pub mod changes;
+mod commit;
+pub mod state;
+pub mod table;
+pub mod tail;
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use keelbox_chain::SegmentId;
+use keelbox_machine::planted::{self, Bug};
+use parking_lot::Mutex;
+
+pub use self::commit::Sealed;
+use self::state::State;
+use crate::{
+    Blob, Chunk, Config, Error, Extent, Folder, MAX_VALUE_BYTES,
+    blob::Location,
+    chore::policy,
+    format::frame::{Kind, OVERHEAD_BYTES},
+    segment::{Appender, Segment},
+};
+
+/// A tenant's data, as one generation reads and writes it. Cheap to clone.
+///
+/// Its one lock is never held across I/O, so the calls that are not marked blocking suit async code.
+#[derive(Clone)]
+pub struct Region(pub(crate) Arc<Shared>);
+
+pub(crate) struct Shared {
+    pub folder: Folder,
+    pub generation: u64,
+    pub quota_bytes: u64,
+    pub state: Mutex<State>,
+}
+
+/// Keeps segments on disk until it is dropped.
+pub struct Hold {
+    _segments: Vec<Arc<Segment>>,
+}
+
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Stats {
+    /// Keys plus values: an upper bound until the next checkpoint.
+    pub used_bytes: u64,
+    /// What the tree takes on disk, with its values.
+    pub live_bytes: u64,
+    pub disk_bytes: u64,
+    pub segments: usize,
+    /// Bytes of commits that no checkpoint has folded.
+    pub unfolded_bytes: u64,
+    /// Dead bytes beyond what the region may keep.
+    pub debt_bytes: u64,
+    /// Bytes applied but not yet persisted.
+    pub unwritten_bytes: u64,
+    /// See [`Region::holds_writers`].
+    pub hold_writers: bool,
+}
+
+impl Region {
+    pub fn folder(&self) -> &Folder {
+        &self.0.folder
+    }
+
+    pub(crate) fn config(&self) -> &Config {
+        &self.0.folder.store().config
+    }
+
+    pub(crate) fn new_appender(&self, state: &mut State) -> Appender {
+        state.table.create(&self.0.folder, self.0.generation)
+    }
+
+    /// Blocking. Writes a value ahead of the transaction that will name it, and returns the chunks to mirror.
+    /// Threads that stage at the same time write to separate segments. The space of a blob that is dropped
+    /// unnamed is given back.
+    pub fn stage(&self, value: Bytes) -> Result<(Blob, Vec<Chunk>), Error> {
+        check_value_len(value.len())?;
+        let headroom = &self.0.folder.store().headroom;
+        headroom.expect(value.len() as u64);
+        if headroom.is_full() {
+            return Err(Error::DiskFull);
+        }
+        let mut appender = {
+            let mut state = self.0.state.lock();
+            state.failure.clone().map_or(Ok(()), Err)?;
+            // Staged bytes count toward the quota only once they are named, so they need a limit of their own.
+            if state.table.unlinked_bytes()
+                > self.0.quota_bytes.saturating_add(self.config().max_segment_bytes)
+            {
+                return Err(Error::Quota { saw: state.visible() });
+            }
+            let idle = std::iter::from_fn(|| state.stagers.pop()).find_map(Appender::if_open);
+            idle.unwrap_or_else(|| self.new_appender(&mut state))
+        };
+        appender.expect(value.len() + OVERHEAD_BYTES);
+        let place = appender.append(Kind::Value, &value);
+        let chunks = appender.flush(self.config().sync_bytes)?;
+        let blob = Blob(Location::Disk(appender.segment.clone(), place));
+        self.0.state.lock().stagers.extend(appender.if_open());
+        self.0.folder.note_if_due();
+        Ok((blob, chunks))
+    }
+
+    /// Whether a transaction of this region may link the blob.
+    pub fn owns(&self, blob: &Blob) -> bool {
+        match &blob.0 {
+            Location::Memory(_) => true,
+            Location::Disk(segment, _) => self.0.state.lock().table.owns(segment),
+        }
+    }
+
+    /// The segments that may be removed, here and on the mirrors, now that version `number` is anchored. Each is
+    /// returned once. One that a reader still holds comes later, so ask again now and then.
+    pub fn published(&self, number: u64) -> Vec<SegmentId> {
+        let number = if planted::is_on(Bug::DeleteBeforePublication) { u64::MAX } else { number };
+        let state = &mut *self.0.state.lock();
+        state.stagers.retain(|stager| !stager.segment.is_closed() && !state.table.is_abandoned(stager));
+        state.log.take_if(|log| log.segment.is_closed());
+        state.upkeep.drop_closed_appenders();
+        state.table.release(number)
+    }
+
+    /// Keeps every segment of the newest published version, and of the later ones so far.
+    pub fn hold(&self) -> Hold {
+        Hold { _segments: self.0.state.lock().table.all().cloned().collect() }
+    }
+
+    /// What the newest sealed version needs, and what a finished chore has added since.
+    pub fn needs(&self) -> Vec<Extent> {
+        self.0.state.lock().table.needs()
+    }
+
+    /// Blocking. Checks that the path of every needed segment names a file that is long enough.
+    pub fn check_presence(&self) -> Result<(), Error> {
+        let (_kept, extents) = {
+            let state = self.0.state.lock();
+            (state.table.segments.clone(), state.table.written_needs())
+        };
+        self.0.folder.check_presence(&extents)
+    }
+
+    /// Whether [`Region::seal`] has something to close.
+    pub fn is_dirty(&self) -> bool {
+        self.0.state.lock().is_dirty()
+    }
+
+    /// Checkpoints are behind, so writers should wait until a chore has finished. Cheaper than [`Region::stats`].
+    pub fn holds_writers(&self) -> bool {
+        policy::holds_writers(&self.0.state.lock())
+    }
+
+    pub fn stats(&self) -> Stats {
+        let state = self.0.state.lock();
+        Stats {
+            used_bytes: state.totals_bound().bytes as u64,
+            live_bytes: state.table.live_bytes(),
+            disk_bytes: state.table.disk_bytes(),
+            segments: state.table.rows.len(),
+            unfolded_bytes: state.tails().map(|tail| tail.disk_bytes).sum(),
+            debt_bytes: policy::debt_bytes(&state),
+            unwritten_bytes: state.unwritten_bytes(),
+            hold_writers: policy::holds_writers(&state),
+        }
+    }
+}
+
+pub fn check_value_len(len: usize) -> Result<(), Error> {
+    if len > MAX_VALUE_BYTES {
+        return Err(Error::TooLarge { what: "a value", limit_bytes: MAX_VALUE_BYTES as u64 });
+    }
+    Ok(())
+}

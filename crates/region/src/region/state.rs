@@ -1,0 +1,170 @@
+//! All that a region keeps under its lock.
+//!
+//! A key's value is the first one found, going down these layers:
+//!
+//! ```text
+//! open        applied, not sealed
+//! unwritten   sealed, not persisted; newest first
+//! tail        persisted
+//! folding     the tail as it was when the running checkpoint began
+//! tree
+//! ```
+//!
+//! Entries only ever move down, and no move changes what lies below a layer as a whole. So what a layer has
+//! learned about the values that it replaced stays true.
+
+use std::{
+    collections::VecDeque,
+    sync::{Arc, atomic::Ordering::Relaxed},
+};
+
+use keelbox_chain::Version;
+
+use super::{changes::Changes, table::Table, tail::Tail};
+use crate::{
+    Blob, Error, Extent,
+    chore::Upkeep,
+    format::{commit::Summary, entry::Totals},
+    segment::Appender,
+    store,
+    tree::Tree,
+    txn::Watches,
+};
+
+pub struct State {
+    pub store: Arc<store::Shared>,
+    pub open: Changes,
+    /// Oldest first.
+    pub unwritten: VecDeque<Arc<Changes>>,
+    pub tail: Tail,
+    /// With the number of its newest commit.
+    pub folding: Option<(Tail, u64)>,
+    pub tree: Summary,
+    pub table: Table,
+    /// The number of the newest commit that has been closed.
+    pub sealed: u64,
+    /// The newest commit that has been encoded. While one is being sealed, this is the one before.
+    pub head: Version,
+    pub persisted: Version,
+    /// The tree has changed, and the next commit must say so. These are the prefixes that it newly needs.
+    pub checkpoint: Option<Vec<Extent>>,
+    pub log: Option<Appender>,
+    /// One for each thread that has staged at the same time, and is not doing so now.
+    pub stagers: Vec<Appender>,
+    pub upkeep: Upkeep,
+    pub watches: Watches,
+    /// For this many more commits, writes look up what they replace, so that exact totals can catch up.
+    pub exact_commits: u32,
+    /// Since the last checkpoint began, something was read from the tail, or from the tree. Then what is
+    /// written there next is worth caching.
+    pub tail_was_read: bool,
+    pub tree_was_read: bool,
+    /// A commit could not be made durable.
+    pub failure: Option<Error>,
+    /// This region's part of the store's `unfolded_bytes`.
+    charged_bytes: u64,
+}
+
+pub enum Lookup {
+    Found(Option<Blob>),
+    InTree(Tree),
+}
+
+impl State {
+    pub fn new(store: Arc<store::Shared>, version: Version, tree: Summary, table: Table, tail: Tail) -> Self {
+        store.regions.fetch_add(1, Relaxed);
+        let mut state = Self {
+            store,
+            open: Changes::default(),
+            unwritten: VecDeque::new(),
+            tail,
+            folding: None,
+            tree,
+            table,
+            sealed: version.number,
+            head: version,
+            persisted: version,
+            checkpoint: None,
+            log: None,
+            stagers: Vec::new(),
+            upkeep: Upkeep::new(),
+            watches: Watches::default(),
+            exact_commits: 0,
+            tail_was_read: false,
+            tree_was_read: false,
+            failure: None,
+            charged_bytes: 0,
+        };
+        state.charge();
+        state
+    }
+
+    /// The number of the newest version that a transaction can see.
+    pub fn visible(&self) -> u64 {
+        self.sealed + u64::from(!self.open.map.is_empty())
+    }
+
+    pub fn is_dirty(&self) -> bool {
+        !self.open.map.is_empty() || self.checkpoint.is_some()
+    }
+
+    pub fn snapshot(&self) -> Tree {
+        Tree { root: self.tree.root, segments: self.table.segments.clone() }
+    }
+
+    /// The commits that are only in memory, newest first.
+    pub fn changes(&self) -> impl Iterator<Item = &Changes> {
+        std::iter::once(&self.open).chain(self.unwritten.iter().rev().map(|changes| &**changes))
+    }
+
+    /// Newest first.
+    pub fn tails(&self) -> impl Iterator<Item = &Tail> {
+        std::iter::once(&self.tail).chain(self.folding.as_ref().map(|(tail, _)| tail))
+    }
+
+    pub fn tails_mut(&mut self) -> impl Iterator<Item = &mut Tail> {
+        std::iter::once(&mut self.tail).chain(self.folding.as_mut().map(|(tail, _)| tail))
+    }
+
+    /// Looks for `key` below the first `skip` of [`State::changes`].
+    pub fn lookup(&mut self, key: &[u8], skip: usize) -> Result<Lookup, Error> {
+        if let Some(change) = self.changes().skip(skip).find_map(|changes| changes.map.get(key)) {
+            return Ok(Lookup::Found(change.value.clone()));
+        }
+        if let Some((run, entry)) = self.tails().find_map(|tail| tail.get(key)) {
+            return self.table.segments.blob(run, entry).map(Lookup::Found);
+        }
+        self.tree_was_read = true;
+        Ok(Lookup::InTree(self.snapshot()))
+    }
+
+    /// The totals as if every blind write had made a new key: never too low.
+    pub fn totals_bound(&self) -> Totals {
+        let mut totals = self.tree.totals;
+        self.changes().for_each(|changes| totals += changes.growth);
+        self.tails().for_each(|tail| totals += tail.growth);
+        totals
+    }
+
+    pub fn unwritten_bytes(&self) -> u64 {
+        self.changes().map(|changes| changes.bytes).sum()
+    }
+
+    pub fn unfolded_memory_bytes(&self) -> u64 {
+        self.tails().map(|tail| tail.memory_bytes).sum()
+    }
+
+    /// Brings the host-wide count of unfolded memory up to date.
+    pub fn charge(&mut self) {
+        let bytes = self.unfolded_memory_bytes();
+        self.store.unfolded_bytes.fetch_add(bytes.wrapping_sub(self.charged_bytes), Relaxed);
+        self.charged_bytes = bytes;
+    }
+}
+
+impl Drop for State {
+    fn drop(&mut self) {
+        self.store.unfolded_bytes.fetch_sub(self.charged_bytes, Relaxed);
+        self.store.regions.fetch_sub(1, Relaxed);
+    }
+}

@@ -1,0 +1,184 @@
+//! Commits that are on disk but not yet in the tree.
+//!
+//! Their entries are kept as they were written, under a hash index, so a write costs one insertion. Key order
+//! and exact totals cost more, and are worked out only when somebody asks.
+
+use std::{
+    collections::{BTreeSet, VecDeque},
+    ops::Bound,
+};
+
+use bytes::Bytes;
+use hashbrown::{HashTable, hash_table};
+
+use crate::{
+    Error,
+    format::entry::{self, Entry, Size, Totals},
+    tree::{Rows, Segments},
+};
+
+/// The index, the queue of blind writes and the allocator's share, for each entry and each commit.
+const ENTRY_OVERHEAD_BYTES: u64 = 32;
+const COMMIT_OVERHEAD_BYTES: u64 = 128;
+
+/// Where an entry is in a list of runs.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Position {
+    pub run: u32,
+    pub at: u32,
+}
+
+impl Position {
+    pub fn entry(self, runs: &[Bytes]) -> Entry<'_> {
+        Entry::at(&runs[self.run as usize], self.at)
+    }
+}
+
+struct Slot {
+    /// Kept so that growing the index touches no key.
+    hash: u32,
+    newest: Position,
+}
+
+pub struct Tail {
+    /// One for each commit that has entries, oldest first.
+    pub runs: Vec<Bytes>,
+    hasher: ahash::RandomState,
+    index: HashTable<Slot>,
+    /// Keys whose earlier value nobody has looked up.
+    blind: VecDeque<Position>,
+    order: BTreeSet<Bytes>,
+    /// The first entry that `order` has not seen.
+    unordered: Position,
+    unordered_entries: usize,
+    /// The change in the totals, as if every blind write had made a new key.
+    pub growth: Totals,
+    /// The size of the values that are known to have been replaced.
+    pub freed_bytes: u64,
+    /// What the commits wrote or linked.
+    pub disk_bytes: u64,
+    pub memory_bytes: u64,
+}
+
+impl Tail {
+    pub fn new(hasher: ahash::RandomState) -> Self {
+        Self {
+            runs: Vec::new(),
+            hasher,
+            index: HashTable::new(),
+            blind: VecDeque::new(),
+            order: BTreeSet::new(),
+            unordered: Position { run: 0, at: 0 },
+            unordered_entries: 0,
+            growth: Totals::default(),
+            freed_bytes: 0,
+            disk_bytes: 0,
+            memory_bytes: 0,
+        }
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.runs.is_empty()
+    }
+
+    /// Adds the next commit. `replaced` has an item for each of its entries, `None` for a blind write.
+    pub fn push(&mut self, run: Bytes, replaced: impl Iterator<Item = Option<Size>>) {
+        if run.is_empty() {
+            return;
+        }
+        self.disk_bytes += run.len() as u64 + COMMIT_OVERHEAD_BYTES;
+        self.memory_bytes += run.len() as u64 + COMMIT_OVERHEAD_BYTES;
+        let number = self.runs.len() as u32;
+        self.runs.push(run);
+        let runs = &self.runs;
+        for ((at, entry), replaced) in entry::entries(&runs[number as usize]).zip(replaced) {
+            let (hash, newest) = (self.hasher.hash_one(entry.key) as u32, Position { run: number, at });
+            let is_same = |slot: &Slot| slot.hash == hash && slot.newest.entry(runs).key == entry.key;
+            let replaced = match self.index.entry(widen(hash), is_same, |slot| widen(slot.hash)) {
+                hash_table::Entry::Occupied(mut slot) => {
+                    std::mem::replace(&mut slot.get_mut().newest, newest).entry(runs).size()
+                }
+                hash_table::Entry::Vacant(slot) => {
+                    slot.insert(Slot { hash, newest });
+                    self.blind.extend(replaced.is_none().then_some(newest));
+                    replaced.flatten()
+                }
+            };
+            self.growth.replace(entry.key, replaced, entry.size());
+            self.freed_bytes += u64::from(replaced.unwrap_or(0));
+            self.disk_bytes += entry.pointer().map_or(0, |place| place.frame_bytes());
+            self.memory_bytes += ENTRY_OVERHEAD_BYTES;
+            self.unordered_entries += 1;
+        }
+    }
+
+    /// The newest entry for `key`, and the run that it is in.
+    pub fn get(&self, key: &[u8]) -> Option<(&Bytes, Entry<'_>)> {
+        let hash = self.hasher.hash_one(key) as u32;
+        let is_same = |slot: &Slot| slot.hash == hash && slot.newest.entry(&self.runs).key == key;
+        let newest = self.index.find(widen(hash), is_same)?.newest;
+        Some((&self.runs[newest.run as usize], newest.entry(&self.runs)))
+    }
+
+    /// The newest entry of each key, in the order in which they were written.
+    pub fn newest_entries(&self) -> impl Iterator<Item = Entry<'_>> {
+        let all = self.runs.iter().flat_map(|run| entry::entries(run)).map(|(_, entry)| entry);
+        all.filter(|entry| self.get(entry.key).is_some_and(|(_, newest)| std::ptr::eq(newest.raw, entry.raw)))
+    }
+
+    pub fn blind_keys(&self) -> impl ExactSizeIterator<Item = &[u8]> {
+        self.blind.iter().map(|position| position.entry(&self.runs).key)
+    }
+
+    /// Looks up what the next `limit` blind writes replaced. What it has learned stays, even after an error.
+    pub fn settle(
+        &mut self,
+        limit: usize,
+        mut below: impl FnMut(&[u8]) -> Result<Size, Error>,
+    ) -> Result<(), Error> {
+        for _ in 0..limit.min(self.blind.len()) {
+            let key = self.blind[0].entry(&self.runs).key;
+            let replaced = below(key)?;
+            self.growth.replace(key, replaced, None);
+            self.freed_bytes += u64::from(replaced.unwrap_or(0));
+            self.blind.pop_front();
+        }
+        Ok(())
+    }
+
+    pub fn unordered_entries(&self) -> usize {
+        self.unordered_entries
+    }
+
+    /// Puts the keys of up to `limit` more entries in order.
+    pub fn order(&mut self, limit: usize) {
+        for _ in 0..limit.min(self.unordered_entries) {
+            let (Position { run, at }, entry) = (self.unordered, self.unordered.entry(&self.runs));
+            let (bytes, at) = (&self.runs[run as usize], at + entry.raw.len() as u32);
+            if self.order.insert(bytes.slice_ref(entry.key)) {
+                self.memory_bytes += 3 * size_of::<Bytes>() as u64 / 2;
+            }
+            self.unordered = if at as usize == bytes.len() {
+                Position { run: run + 1, at: 0 }
+            } else {
+                Position { run, at }
+            };
+            self.unordered_entries -= 1;
+        }
+    }
+
+    /// Up to `limit` rows at or after `from`, in the same space, among the keys that are in order.
+    pub fn scan(&self, segments: &Segments, from: &[u8], limit: usize) -> Result<Rows, Error> {
+        let keys = self.order.range::<[u8], _>((Bound::Included(from), Bound::Unbounded));
+        let row = |key: &Bytes| {
+            let (run, entry) = self.get(key).expect("every ordered key is indexed");
+            Ok((key.clone(), segments.blob(run, entry)?))
+        };
+        keys.take_while(|key| key[0] == from[0]).take(limit).map(row).collect()
+    }
+}
+
+/// The table takes its bucket from the low bits and its tag from the high ones.
+fn widen(hash: u32) -> u64 {
+    u64::from(hash) << 32 | u64::from(hash)
+}

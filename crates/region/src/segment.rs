@@ -1,0 +1,284 @@
+//! A segment as a region uses it: verified reads, and appends by the generation that created it.
+
+use std::sync::{
+    Arc, OnceLock,
+    atomic::{AtomicBool, AtomicU64, Ordering::SeqCst},
+};
+
+use bytes::Bytes;
+use keelbox_chain::{Digest, SegmentId, Version};
+use keelbox_machine::File;
+use parking_lot::Mutex;
+
+use crate::{
+    Chunk, Error, Extent, Folder, MAX_VALUE_BYTES, Mismatch, MismatchKind,
+    folder::read_exact,
+    format::{
+        frame::{self, BodyDigest, Cipher, Kind, MAX_FRAME_BYTES, Place},
+        node::Node,
+    },
+    store::cache::{Block, BlockId, Cache, MAX_CACHED_BYTES},
+};
+
+/// While anybody but the region's table holds one of these, its file stays.
+pub struct Segment {
+    pub number: u32,
+    pub id: SegmentId,
+    serial: u64,
+    folder: Folder,
+    cipher: OnceLock<Cipher>,
+    /// The gap-free prefix that is in the file.
+    written: AtomicU64,
+    synced: AtomicU64,
+    /// Bytes that an earlier generation left after the prefix.
+    pub trailing_bytes: u64,
+    closed: AtomicBool,
+    /// Held through a sync, because only one of two concurrent syncs may be told of a failure.
+    sync_failure: Mutex<Option<Error>>,
+}
+
+impl Segment {
+    pub fn fresh(folder: &Folder, number: u32, generation: u64) -> Arc<Self> {
+        let id = SegmentId { generation, random: folder.store().machine.random() };
+        Self::new(folder, number, Extent { segment: id, len: 0 }, 0)
+    }
+
+    /// A segment of which `extent` is durable. Only an empty one may be appended to.
+    pub fn new(folder: &Folder, number: u32, extent: Extent, trailing_bytes: u64) -> Arc<Self> {
+        Arc::new(Self {
+            number,
+            id: extent.segment,
+            serial: folder.store().cache.next_serial(),
+            folder: folder.clone(),
+            cipher: OnceLock::new(),
+            written: AtomicU64::new(extent.len),
+            synced: AtomicU64::new(extent.len),
+            trailing_bytes,
+            closed: AtomicBool::new(extent.len > 0),
+            sync_failure: Mutex::new(None),
+        })
+    }
+
+    pub fn written(&self) -> u64 {
+        self.written.load(SeqCst)
+    }
+
+    pub fn unsynced_bytes(&self) -> u64 {
+        self.written().saturating_sub(self.synced.load(SeqCst))
+    }
+
+    pub fn disk_bytes(&self) -> u64 {
+        self.written() + self.trailing_bytes
+    }
+
+    /// Asks its appender to move on to a new segment.
+    pub fn close(&self) {
+        self.closed.store(true, SeqCst);
+    }
+
+    pub fn is_closed(&self) -> bool {
+        self.closed.load(SeqCst)
+    }
+
+    fn cipher(&self) -> &Cipher {
+        self.cipher.get_or_init(|| self.folder.new_cipher(self.id))
+    }
+
+    fn cache(&self) -> &Cache {
+        &self.folder.store().cache
+    }
+
+    pub fn block_id(&self, place: &Place) -> BlockId {
+        (self.serial, place.offset)
+    }
+
+    pub fn cached(&self, place: &Place) -> Option<Block> {
+        self.cache().blocks.get(&self.block_id(place))
+    }
+
+    pub fn remember(&self, place: &Place, block: Block) {
+        if place.len as usize <= MAX_CACHED_BYTES {
+            self.cache().blocks.insert(self.block_id(place), block);
+        }
+    }
+
+    pub fn damaged(&self, place: &Place) -> Error {
+        Mismatch::new(MismatchKind::Damaged, self.id, place.offset.into(), place.end()).into()
+    }
+
+    /// Blocking. The body that `place` points at, from the disk.
+    pub fn read(&self, place: &Place) -> Result<Bytes, Error> {
+        if let Some(file) = self.cache().files.get(&self.serial)
+            && let Ok(Some(body)) = self.read_from(&*file, place)
+        {
+            return Ok(body);
+        }
+        // The path may name another file by now, such as one that healing made.
+        if let Some(file) = self.folder.existing(self.id)? {
+            self.cache().files.insert(self.serial, file.clone());
+            if let Some(body) = self.read_from(&*file, place)? {
+                return Ok(body);
+            }
+        }
+        self.folder.check_presence(&[Extent { segment: self.id, len: self.written() }])?;
+        Err(self.damaged(place))
+    }
+
+    fn read_from(&self, file: &dyn File, place: &Place) -> Result<Option<Bytes>, Error> {
+        let len = (place.frame_bytes() as usize).min(MAX_FRAME_BYTES);
+        let frame = read_exact(file, place.offset.into(), len)?;
+        let body = frame.and_then(|frame| self.cipher().open(place.offset.into(), frame));
+        Ok(body.filter(|body| frame::digest(body) == place.digest))
+    }
+
+    /// Blocking.
+    pub fn read_node(&self, place: &Place) -> Result<Arc<Node>, Error> {
+        Node::parse(self.read(place)?).map(Arc::new).ok_or_else(|| self.damaged(place))
+    }
+
+    /// Blocking. Appends chunks, and syncs if more than `max_unsynced_bytes` would be left unsynced.
+    ///
+    /// The file is opened by its path every time, so a host that swaps or shortens it is noticed at the next
+    /// write, before that write is acknowledged.
+    pub fn write<'a>(
+        &self,
+        chunks: impl IntoIterator<Item = &'a Chunk>,
+        max_unsynced_bytes: u64,
+    ) -> Result<(), Error> {
+        let headroom = &self.folder.store().headroom;
+        let file = self.open_for_writing()?;
+        for chunk in chunks {
+            assert_eq!((chunk.segment, chunk.offset), (self.id, self.written()), "appends leave no gap");
+            file.write_at(&chunk.bytes, chunk.offset).map_err(|error| headroom.explain(error))?;
+            self.written.store(chunk.end(), SeqCst);
+        }
+        if self.unsynced_bytes() > max_unsynced_bytes { self.sync(&*file) } else { Ok(()) }
+    }
+
+    /// Blocking. Makes the first `len` bytes durable.
+    pub fn sync_prefix(&self, len: u64) -> Result<(), Error> {
+        assert!(len <= self.written(), "only written bytes are linked");
+        if self.synced.load(SeqCst) >= len { Ok(()) } else { self.sync(&*self.open_for_writing()?) }
+    }
+
+    fn open_for_writing(&self) -> Result<Arc<dyn File>, Error> {
+        let len = self.written();
+        if len == 0 {
+            return self.folder.create(self.id).map_err(|error| self.folder.store().headroom.explain(error));
+        }
+        match self.folder.existing(self.id)? {
+            Some(file) if file.size()? >= len => Ok(file),
+            _ => {
+                self.folder.check_presence(&[Extent { segment: self.id, len }])?;
+                Err(Error::Io("a segment was replaced while it was being written".into()))
+            }
+        }
+    }
+
+    fn sync(&self, file: &dyn File) -> Result<(), Error> {
+        let mut failure = self.sync_failure.lock();
+        failure.clone().map_or(Ok(()), Err)?;
+        let (synced, written) = (self.synced.load(SeqCst), self.written());
+        if synced < written {
+            let result = self.folder.sync_file(self.id, file);
+            let result = result.and_then(|()| if synced == 0 { self.folder.sync_names() } else { Ok(()) });
+            result.map_err(|error| failure.insert(error.into()).clone())?;
+            self.synced.store(written, SeqCst);
+            self.folder.add_own(self.id, written);
+        }
+        Ok(())
+    }
+}
+
+impl Drop for Segment {
+    fn drop(&mut self) {
+        // An open descriptor would keep a removed file's space.
+        self.cache().files.remove(&self.serial);
+    }
+}
+
+/// The sole right to choose a segment's next bytes. It is not `Clone`, so no offset is used twice.
+pub struct Appender {
+    pub segment: Arc<Segment>,
+    limit_bytes: u64,
+    /// Where `buffer` starts.
+    offset: u64,
+    buffer: Vec<u8>,
+    chunks: Vec<Chunk>,
+}
+
+impl Appender {
+    pub fn new(segment: Arc<Segment>, limit_bytes: u64) -> Self {
+        Self { segment, limit_bytes, offset: 0, buffer: Vec::new(), chunks: Vec::new() }
+    }
+
+    pub fn end(&self) -> u64 {
+        self.offset + self.buffer.len() as u64
+    }
+
+    /// Itself, unless it is time for a new segment.
+    pub fn if_open(self) -> Option<Self> {
+        (self.end() < self.limit_bytes && !self.segment.is_closed()).then_some(self)
+    }
+
+    /// Makes room for about `bytes` more.
+    pub fn expect(&mut self, bytes: usize) {
+        self.buffer.reserve(bytes.min(MAX_VALUE_BYTES + (64 << 10)));
+    }
+
+    pub fn append(&mut self, kind: Kind, body: &[u8]) -> Place {
+        self.append_known(kind, body, frame::digest(body))
+    }
+
+    pub fn append_known(&mut self, kind: Kind, body: &[u8], digest: BodyDigest) -> Place {
+        if self.buffer.len() >= MAX_VALUE_BYTES {
+            self.cut();
+        }
+        let offset = u32::try_from(self.end()).expect("segments and commits are limited in size");
+        self.segment.cipher().seal(kind, offset.into(), body, &mut self.buffer);
+        Place { segment: self.segment.number, offset, len: body.len() as u32, digest }
+    }
+
+    /// The version's digest is of the ciphertext, since the ledger and auditors see it.
+    pub fn append_commit(&mut self, number: u64, body: &[u8]) -> Version {
+        let place = self.append_known(Kind::Commit, body, BodyDigest::default());
+        let frame = &self.buffer[(u64::from(place.offset) - self.offset) as usize..];
+        let (offset, len) = (place.offset.into(), frame.len() as u32);
+        Version { number, segment: self.segment.id, offset, len, digest: Digest::of(frame) }
+    }
+
+    fn cut(&mut self) {
+        let offset = self.offset;
+        self.offset = self.end();
+        self.chunks.push(Chunk {
+            segment: self.segment.id,
+            offset,
+            bytes: std::mem::take(&mut self.buffer).into(),
+        });
+    }
+
+    /// What was appended since the last call.
+    pub fn take(&mut self) -> Vec<Chunk> {
+        if !self.buffer.is_empty() {
+            self.cut();
+        }
+        std::mem::take(&mut self.chunks)
+    }
+
+    /// Blocking. Writes what was appended since the last call, and syncs it if enough has gathered or the
+    /// segment is full. After a failure the appender must be dropped.
+    pub fn flush(&mut self, max_unsynced_bytes: u64) -> Result<Vec<Chunk>, Error> {
+        let chunks = self.take();
+        let max_unsynced_bytes = if self.end() >= self.limit_bytes { 0 } else { max_unsynced_bytes };
+        if !chunks.is_empty() {
+            self.segment.write(&chunks, max_unsynced_bytes)?;
+        }
+        Ok(chunks)
+    }
+}
+
+impl Drop for Appender {
+    fn drop(&mut self) {
+        self.segment.close();
+    }
+}

@@ -1,0 +1,109 @@
+//! Keeps room on the disk for deletes and cleaning.
+//!
+//! Tenants' own writes stop at the reserve. If something else takes the rest, the ballast file is removed,
+//! and its space lets deletes and cleaning go on.
+
+use std::{
+    io,
+    path::{Path, PathBuf},
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering::Relaxed},
+    },
+};
+
+use keelbox_machine::{Disk, Open};
+
+use crate::{Config, Error};
+
+pub struct Headroom {
+    disk: Arc<dyn Disk>,
+    dir: PathBuf,
+    max_reserve_bytes: u64,
+    max_ballast_bytes: u64,
+    total_bytes: AtomicU64,
+    free_bytes: AtomicU64,
+    /// Written since the last look.
+    unseen_bytes: AtomicU64,
+}
+
+impl Headroom {
+    pub fn new(disk: Arc<dyn Disk>, dir: &Path, config: &Config) -> Self {
+        Self {
+            disk,
+            dir: dir.into(),
+            max_reserve_bytes: config.reserve_bytes,
+            max_ballast_bytes: config.ballast_bytes,
+            total_bytes: AtomicU64::new(u64::MAX),
+            free_bytes: AtomicU64::new(i64::MAX as u64),
+            unseen_bytes: AtomicU64::new(0),
+        }
+    }
+
+    fn reserve_bytes(&self) -> u64 {
+        self.max_reserve_bytes.min(self.total_bytes.load(Relaxed) / 16)
+    }
+
+    fn ballast_bytes(&self) -> u64 {
+        self.max_ballast_bytes.min(self.total_bytes.load(Relaxed) / 32)
+    }
+
+    pub fn free_bytes(&self) -> u64 {
+        self.free_bytes.load(Relaxed)
+    }
+
+    pub fn is_full(&self) -> bool {
+        self.free_bytes() < self.reserve_bytes()
+    }
+
+    /// What cleaning and mirroring may use. The rest is for the commits that delete.
+    pub fn spare_bytes(&self) -> u64 {
+        self.free_bytes().saturating_sub(self.ballast_bytes() / 4)
+    }
+
+    /// Blocking.
+    pub fn refresh(&self) {
+        self.look();
+        if self.free_bytes() < self.ballast_bytes() && self.disk.remove(&self.dir.join("ballast")).is_ok() {
+            self.look();
+        }
+    }
+
+    fn look(&self) {
+        self.unseen_bytes.store(0, Relaxed);
+        if let Ok(space) = self.disk.space(&self.dir) {
+            self.total_bytes.store(space.total_bytes, Relaxed);
+            self.free_bytes.store(space.free_bytes, Relaxed);
+        }
+    }
+
+    /// Blocking. A failure only means that there is no ballast until the next try.
+    pub fn lay_ballast(&self) {
+        let (path, bytes) = (self.dir.join("ballast"), self.ballast_bytes());
+        if self.free_bytes() >= self.reserve_bytes() + bytes && self.disk.size(&path).unwrap_or(0) < bytes {
+            let _ = self.disk.open(&path, Open::OrCreate).and_then(|file| file.allocate(bytes));
+        }
+    }
+
+    /// Blocking. Call before writing `bytes`.
+    pub fn expect(&self, bytes: u64) {
+        if self.unseen_bytes.fetch_add(bytes, Relaxed) + bytes >= self.ballast_bytes() / 8 || self.is_full() {
+            self.refresh();
+        }
+    }
+
+    /// Blocking. Call before writing `bytes` that may dip into the reserve, but not use it up.
+    pub fn claim(&self, bytes: u64) -> Result<(), Error> {
+        self.expect(bytes);
+        if bytes > self.spare_bytes() { Err(Error::DiskFull) } else { Ok(()) }
+    }
+
+    /// Blocking. The error for a failed write.
+    pub fn explain(&self, error: io::Error) -> Error {
+        if matches!(error.kind(), io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded) {
+            self.refresh();
+            return Error::DiskFull;
+        }
+        error.into()
+    }
+}

@@ -1,0 +1,177 @@
+//! What all of an enclave's regions share.
+
+pub mod cache;
+mod headroom;
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    io,
+    path::{Path, PathBuf},
+    sync::{
+        Arc, Weak,
+        atomic::{AtomicBool, AtomicU64, Ordering::Relaxed},
+    },
+};
+
+use keelbox_chain::{SegmentId, TenantId, TenantName};
+use keelbox_machine::{Disk, Machine};
+use keelbox_seal::TenantKey;
+use parking_lot::Mutex;
+
+use self::{cache::Cache, headroom::Headroom};
+use crate::{
+    Config, Error, Folder,
+    folder::{self, names},
+};
+
+/// One cache, one set of open files, one memory budget and one reserve of disk space. Cheap to clone.
+#[derive(Clone)]
+pub struct Store(pub(crate) Arc<Shared>);
+
+pub(crate) struct Shared {
+    pub machine: Machine,
+    pub config: Config,
+    pub tenants_dir: PathBuf,
+    pub cache: Cache,
+    pub headroom: Headroom,
+    /// Secretly keyed, so that no tenant can choose keys that collide.
+    pub hasher: ahash::RandomState,
+    pub unfolded_bytes: AtomicU64,
+    pub regions: AtomicU64,
+    pub folders: Mutex<BTreeMap<(TenantName, TenantId), Weak<folder::Shared>>>,
+    /// Segments whose sync has failed. What can be read from them may not be durable, and another sync would
+    /// not say so.
+    pub unsound: Mutex<BTreeSet<SegmentId>>,
+    ancestors_synced: AtomicBool,
+}
+
+#[derive(Clone, Copy, Debug, Default)]
+pub struct StoreStats {
+    pub cache_bytes: u64,
+    /// Memory held by commits that no checkpoint has folded.
+    pub unfolded_bytes: u64,
+    pub open_files: usize,
+    pub free_bytes: u64,
+    /// Only deletes and cleaning may write.
+    pub is_full: bool,
+}
+
+impl Store {
+    /// No I/O.
+    pub fn new(machine: Machine, disk: &Path, config: Config) -> Self {
+        let [a, b, c, d] = std::array::from_fn(|_| u64::from_le_bytes(machine.random()));
+        Self(Arc::new(Shared {
+            tenants_dir: disk.join("tenants"),
+            cache: Cache::new(&config),
+            headroom: Headroom::new(machine.disk.clone(), disk, &config),
+            hasher: ahash::RandomState::with_seeds(a, b, c, d),
+            unfolded_bytes: AtomicU64::new(0),
+            regions: AtomicU64::new(0),
+            folders: Mutex::default(),
+            unsound: Mutex::default(),
+            ancestors_synced: AtomicBool::new(false),
+            machine,
+            config,
+        }))
+    }
+
+    /// `<disk>/tenants/<name>/`. No I/O. Handles on the same tenant share their state.
+    pub fn folder(&self, name: &TenantName, id: TenantId, key: &TenantKey) -> Folder {
+        let mut folders = self.0.folders.lock();
+        let slot = folders.entry((name.clone(), id)).or_default();
+        let folder = slot.upgrade().map_or_else(|| Folder::new(self.0.clone(), name, id, key), Folder);
+        *slot = Arc::downgrade(&folder.0);
+        folder
+    }
+
+    /// Blocking. The names that have a folder.
+    pub fn tenants(&self) -> Result<Vec<TenantName>, Error> {
+        Ok(self.0.list(&self.0.tenants_dir)?.iter().filter_map(|name| name.parse().ok()).collect())
+    }
+
+    /// Blocking. The tenants, past and present, that have files in a name's folder.
+    pub fn ids(&self, name: &TenantName) -> Result<Vec<TenantId>, Error> {
+        let mut ids: Vec<_> =
+            self.0.list(&self.0.dir(name))?.iter().filter_map(|file| names::owner(file)).collect();
+        ids.dedup();
+        Ok(ids)
+    }
+
+    /// Blocking. Removes every file that carries the id of a deleted tenant, and then its folder if that is empty.
+    pub fn destroy(&self, name: &TenantName, id: TenantId) -> Result<(), Error> {
+        let dir = self.0.dir(name);
+        for file in self.0.list(&dir)?.iter().filter(|file| names::owner(file) == Some(id)) {
+            self.0.remove(&dir.join(file))?;
+        }
+        // This fails, rightly, if a new tenant of the same name has written here.
+        let _ = self.0.disk().remove_dir(&dir);
+        Ok(())
+    }
+
+    /// Blocking. Looks at the free space, and lays down or gives up the ballast. Call it at start and about
+    /// once a second.
+    pub fn check_space(&self) {
+        self.0.headroom.refresh();
+        self.0.headroom.lay_ballast();
+    }
+
+    pub fn stats(&self) -> StoreStats {
+        StoreStats {
+            cache_bytes: self.0.cache.bytes(),
+            unfolded_bytes: self.0.unfolded_bytes.load(Relaxed),
+            open_files: self.0.cache.files.len(),
+            free_bytes: self.0.headroom.free_bytes(),
+            is_full: self.0.headroom.is_full(),
+        }
+    }
+}
+
+impl Shared {
+    pub fn disk(&self) -> &dyn Disk {
+        &*self.machine.disk
+    }
+
+    pub fn dir(&self, name: &TenantName) -> PathBuf {
+        self.tenants_dir.join(name.as_str())
+    }
+
+    pub fn list(&self, dir: &Path) -> io::Result<Vec<String>> {
+        Ok(unless_absent(self.disk().list(dir))?.unwrap_or_default())
+    }
+
+    pub fn remove(&self, path: &Path) -> io::Result<()> {
+        unless_absent(self.disk().remove(path)).map(drop)
+    }
+
+    /// Makes the way to the tenants' folders durable.
+    pub fn sync_parents(&self) -> io::Result<()> {
+        let mut dirs = self.tenants_dir.ancestors().filter(|dir| !dir.as_os_str().is_empty());
+        for dir in dirs.by_ref().take(2) {
+            self.disk().sync_dir(dir)?;
+        }
+        if !self.ancestors_synced.load(Relaxed) {
+            for dir in dirs {
+                match self.disk().sync_dir(dir) {
+                    // We cannot have created anything in a folder like that.
+                    Err(error)
+                        if matches!(
+                            error.kind(),
+                            io::ErrorKind::PermissionDenied | io::ErrorKind::InvalidInput
+                        ) => {}
+                    result => result?,
+                }
+            }
+            self.ancestors_synced.store(true, Relaxed);
+        }
+        Ok(())
+    }
+}
+
+pub fn unless_absent<T>(result: io::Result<T>) -> io::Result<Option<T>> {
+    match result {
+        Err(error) if matches!(error.kind(), io::ErrorKind::NotFound | io::ErrorKind::NotADirectory) => {
+            Ok(None)
+        }
+        result => result.map(Some),
+    }
+}

@@ -1,0 +1,187 @@
+//! Reading the B+tree, and the values that it points at.
+
+use std::{collections::BTreeMap, sync::Arc};
+
+use bytes::Bytes;
+
+use crate::{
+    Blob, Error,
+    blob::Location,
+    format::{
+        entry::{Entry, Payload},
+        frame::Place,
+        node::Node,
+    },
+    segment::Segment,
+    store::cache::{Block, BlockId},
+};
+
+/// What [`crate::Region::warm`] read for a transaction, safe from eviction until this is dropped.
+#[derive(Default)]
+pub struct Pins {
+    blocks: BTreeMap<BlockId, Block>,
+    pub(crate) bytes: u64,
+}
+
+/// Where blocks may come from.
+pub enum Source<'a> {
+    /// The cache and the pins. A miss is `Error::Cold`.
+    Memory(&'a Pins),
+    /// The disk too. Every block that is used gets pinned.
+    Disk { pins: &'a mut Pins, limit_bytes: u64 },
+}
+
+impl Source<'_> {
+    fn block(
+        &mut self,
+        segment: &Segment,
+        place: &Place,
+        read: impl FnOnce() -> Result<Block, Error>,
+    ) -> Result<Block, Error> {
+        let id = segment.block_id(place);
+        match self {
+            Self::Memory(pins) => {
+                pins.blocks.get(&id).cloned().or_else(|| segment.cached(place)).ok_or(Error::Cold)
+            }
+            Self::Disk { pins, limit_bytes } => {
+                if let Some(block) = pins.blocks.get(&id) {
+                    return Ok(block.clone());
+                }
+                if pins.bytes > *limit_bytes {
+                    return Err(Error::TooLarge {
+                        what: "what a transaction reads",
+                        limit_bytes: *limit_bytes,
+                    });
+                }
+                let block = match segment.cached(place) {
+                    Some(block) => block,
+                    None => read().inspect(|block| segment.remember(place, block.clone()))?,
+                };
+                pins.bytes += block.memory_bytes();
+                pins.blocks.insert(id, block.clone());
+                Ok(block)
+            }
+        }
+    }
+
+    fn node(&mut self, segment: &Segment, place: &Place) -> Result<Arc<Node>, Error> {
+        match self.block(segment, place, || segment.read_node(place).map(Block::Node))? {
+            Block::Node(node) => Ok(node),
+            Block::Value(_) => Err(segment.damaged(place)),
+        }
+    }
+
+    pub fn value(&mut self, blob: &Blob) -> Result<Bytes, Error> {
+        match &blob.0 {
+            Location::Memory(value) => Ok(value.clone()),
+            Location::Disk(segment, place) => {
+                match self.block(segment, place, || segment.read(place).map(Block::Value))? {
+                    Block::Value(value) => Ok(value),
+                    Block::Node(_) => Err(segment.damaged(place)),
+                }
+            }
+        }
+    }
+}
+
+/// The segments that pointers may name, by number. A clone keeps them all on disk.
+#[derive(Clone, Default)]
+pub struct Segments(Arc<BTreeMap<u32, Arc<Segment>>>);
+
+impl Segments {
+    pub fn get(&self, place: &Place) -> Result<&Arc<Segment>, Error> {
+        self.0
+            .get(&place.segment)
+            .ok_or_else(|| Error::Io("a pointer names a segment that is not listed".into()))
+    }
+
+    pub fn insert(&mut self, segment: &Arc<Segment>) {
+        if !self.0.contains_key(&segment.number) {
+            Arc::make_mut(&mut self.0).insert(segment.number, segment.clone());
+        }
+    }
+
+    pub fn remove(&mut self, number: u32) {
+        Arc::make_mut(&mut self.0).remove(&number);
+    }
+
+    /// The value of an entry of `run`, or `None` for a deletion.
+    pub fn blob(&self, run: &Bytes, entry: Entry<'_>) -> Result<Option<Blob>, Error> {
+        Ok(match entry.payload() {
+            Payload::Deleted => None,
+            Payload::Inline(value) => Some(run.slice_ref(value).into()),
+            Payload::Pointer(place) => Some(Blob(Location::Disk(self.get(&place)?.clone(), place))),
+        })
+    }
+}
+
+/// Keys in order, each with its value or `None` for a deletion.
+pub type Rows = Vec<(Bytes, Option<Blob>)>;
+
+/// One checkpoint's tree. It never changes.
+#[derive(Clone)]
+pub struct Tree {
+    pub root: Option<Place>,
+    pub segments: Segments,
+}
+
+impl Tree {
+    pub fn get(&self, source: &mut Source<'_>, key: &[u8]) -> Result<Option<Blob>, Error> {
+        let Some(mut place) = self.root else { return Ok(None) };
+        loop {
+            let node = source.node(self.segments.get(&place)?, &place)?;
+            if node.level == 0 {
+                return node
+                    .search(key)
+                    .map_or(Ok(None), |index| self.segments.blob(&node.run, node.entry(index)));
+            }
+            place = node.child(node.route(key));
+        }
+    }
+
+    /// Up to `limit` rows at or after `from`, in the same space.
+    pub fn scan(&self, source: &mut Source<'_>, from: &[u8], limit: usize) -> Result<Rows, Error> {
+        let mut rows = Vec::new();
+        if let Some(root) = self.root {
+            self.scan_below(source, root, from, limit, &mut rows)?;
+        }
+        Ok(rows)
+    }
+
+    fn scan_below(
+        &self,
+        source: &mut Source<'_>,
+        place: Place,
+        from: &[u8],
+        limit: usize,
+        rows: &mut Rows,
+    ) -> Result<(), Error> {
+        let node = source.node(self.segments.get(&place)?, &place)?;
+        let first =
+            if node.level == 0 { node.search(from).unwrap_or_else(|after| after) } else { node.route(from) };
+        for index in first..node.len() {
+            let entry = node.entry(index);
+            if rows.len() == limit || entry.key[0] > from[0] {
+                break;
+            } else if node.level == 0 {
+                rows.push((node.run.slice_ref(entry.key), self.segments.blob(&node.run, entry)?));
+            } else {
+                self.scan_below(source, node.child(index), from, limit, rows)?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Blocking. Calls `visit` with every leaf entry, reading each node from the disk.
+    pub fn walk(&self, visit: &mut impl FnMut(Entry<'_>) -> Result<(), Error>) -> Result<(), Error> {
+        let mut places = Vec::from_iter(self.root);
+        while let Some(place) = places.pop() {
+            let node = self.segments.get(&place)?.read_node(&place)?;
+            match node.level {
+                0 => (0..node.len()).try_for_each(|index| visit(node.entry(index)))?,
+                _ => places.extend((0..node.len()).rev().map(|index| node.child(index))),
+            }
+        }
+        Ok(())
+    }
+}

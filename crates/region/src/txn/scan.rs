@@ -1,0 +1,74 @@
+//! Reading keys in order, through all the layers.
+
+use bytes::Bytes;
+
+use super::{Access, Txn};
+use crate::{Blob, Error, Space, format::entry::Key, region::state::State, tree::Rows};
+
+/// Entries put in order in one hold of the lock: by a transaction, and by a dry run.
+const LOCKED_ENTRIES: usize = 8192;
+const DRY_ENTRIES: usize = 512;
+/// The most rows that are taken from each layer at once.
+const ROUND_ROWS: usize = 4096;
+
+impl Txn<'_> {
+    /// Up to `limit` entries with keys at or after `from`, in order. Fewer only at the end of the space.
+    pub fn scan(&mut self, space: Space, from: &[u8], limit: usize) -> Result<Vec<(Bytes, Blob)>, Error> {
+        self.order_tails()?;
+        let (mut found, mut from, mut round_rows) = (Vec::new(), space.key(from), limit);
+        while found.len() < limit {
+            round_rows = round_rows.min(ROUND_ROWS);
+            let layers = self.layers(&from, round_rows)?;
+            // Past the last row of a layer that was cut short, that layer might hide or add something.
+            let cut_short = layers.iter().filter(|rows| rows.len() == round_rows);
+            let horizon = cut_short.filter_map(|rows| rows.last()).map(|(key, _)| key).min().cloned();
+            let mut rows: Rows = layers.into_iter().flatten().collect();
+            // The sort is stable, so the newest layer's row comes first, and stays.
+            rows.sort_by(|a, b| a.0.cmp(&b.0));
+            rows.dedup_by(|later, first| later.0 == first.0);
+            let rows =
+                rows.into_iter().take_while(|(key, _)| horizon.as_ref().is_none_or(|horizon| key <= horizon));
+            let rows = rows.filter_map(|(key, value)| Some((key.slice(1..), value?)));
+            found.extend(rows.take(limit - found.len()));
+            let Some(horizon) = horizon else { break };
+            from = Key::from_slice(&horizon);
+            from.push(0);
+            round_rows *= 2;
+        }
+        Ok(found)
+    }
+
+    /// The first rows of each layer, newest layer first.
+    fn layers(&mut self, from: &[u8], limit: usize) -> Result<Vec<Rows>, Error> {
+        let mut layers = vec![self.writes.scan(from, limit)];
+        let tree = self.access.with(|state| {
+            layers.extend(state.changes().map(|changes| changes.scan(from, limit)));
+            // A commit may have reached the tail since a dry run put it in order.
+            state.tails_mut().for_each(|tail| tail.order(LOCKED_ENTRIES));
+            for tail in state.tails() {
+                layers.push(tail.scan(&state.table.segments, from, limit)?);
+            }
+            state.tree_was_read = true;
+            Ok::<_, Error>(state.snapshot())
+        })?;
+        layers.push(tree.scan(&mut self.source, from, limit)?);
+        Ok(layers)
+    }
+
+    /// Leaves little enough out of order for [`Txn::layers`] to finish the job.
+    fn order_tails(&mut self) -> Result<(), Error> {
+        let unordered = |state: &State| state.tails().map(|tail| tail.unordered_entries()).sum::<usize>();
+        match &self.access {
+            Access::Locked(state) if unordered(state) > LOCKED_ENTRIES => Err(Error::Cold),
+            Access::Locked(_) => Ok(()),
+            Access::Dry(state) => loop {
+                let mut state = state.lock();
+                state.tails_mut().for_each(|tail| tail.order(DRY_ENTRIES));
+                if unordered(&state) == 0 {
+                    return Ok(());
+                }
+                parking_lot::MutexGuard::unlock_fair(state);
+            },
+        }
+    }
+}

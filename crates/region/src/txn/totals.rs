@@ -1,0 +1,129 @@
+//! Counts and the quota.
+//!
+//! A blind write does not know what it replaced, so the running totals are an upper bound. That is enough to
+//! admit a write far from the quota. Exact totals are worked out when they matter, and the work is kept.
+
+use super::{Access, Txn};
+use crate::{
+    Error, Pins, Space,
+    format::entry::{Key, Totals},
+    region::{changes, state::State},
+    tree::Source,
+};
+
+/// Lookups in one hold of the lock: by a transaction, and by a dry run.
+const LOCKED_LOOKUPS: usize = 4096;
+const DRY_LOOKUPS: usize = 256;
+/// How long writes keep looking up what they replace, after somebody wanted exact totals.
+const EXACT_COMMITS: u32 = 16;
+
+impl Txn<'_> {
+    /// How many keys a space has.
+    pub fn count(&mut self, space: Space) -> Result<u64, Error> {
+        Ok(self.totals()?.counts[space as usize] as u64)
+    }
+
+    /// Keys plus values, in all spaces: what the quota limits.
+    pub fn used_bytes(&mut self) -> Result<u64, Error> {
+        Ok(self.totals()?.bytes as u64)
+    }
+
+    /// Decides whether the writes may be applied.
+    pub(super) fn admit(&mut self) -> Result<(), Error> {
+        if !self.wrote() {
+            return Ok(());
+        }
+        let quota_bytes = i64::try_from(self.quota_bytes()).unwrap_or(i64::MAX);
+        let is_full = self.region.folder().store().headroom.is_full();
+        let (bound, is_exact) =
+            self.access.with(|state| (state.totals_bound().bytes, state.exact_commits > 0));
+        if is_full || is_exact || bound + self.writes.growth.bytes > quota_bytes {
+            self.settle_writes()?;
+        }
+        let growth = self.writes.growth.bytes;
+        // Even an overwrite takes room until the cleaner has been.
+        if is_full && (growth > 0 || self.writes.map.values().all(|change| change.value.is_some())) {
+            return Err(Error::DiskFull);
+        }
+        if growth > 0 && bound + growth > quota_bytes && self.totals()?.bytes > quota_bytes {
+            return Err(Error::Quota { saw: self.access.with(|state| state.visible()) });
+        }
+        Ok(())
+    }
+
+    fn settle_writes(&mut self) -> Result<(), Error> {
+        for key in self.writes.blind_keys().cloned().collect::<Vec<_>>() {
+            let replaced = self.size_below(&key, 0)?;
+            self.writes.settle(&key, replaced);
+        }
+        Ok(())
+    }
+
+    fn totals(&mut self) -> Result<Totals, Error> {
+        self.settle_writes()?;
+        self.settle_tails()?;
+        let (mut totals, blind) = self.access.with(|state| {
+            let layers = state.changes().enumerate();
+            let blind = layers.flat_map(|(layer, it)| it.blind_keys().map(move |key| (layer, key.clone())));
+            (state.totals_bound(), blind.collect::<Vec<_>>())
+        });
+        totals += self.writes.growth;
+        for (layer, key) in blind {
+            let replaced = self.size_below(&key, layer + 1)?;
+            totals.replace(&key, replaced, None);
+            if let (0, Access::Locked(state)) = (layer, &mut self.access) {
+                state.open.settle(&key, replaced);
+            }
+        }
+        // A dry run's torn view can add up to anything.
+        totals.counts.iter_mut().chain([&mut totals.bytes]).for_each(|total| *total = 0.max(*total));
+        Ok(totals)
+    }
+
+    fn settle_tails(&mut self) -> Result<(), Error> {
+        let state = match &mut self.access {
+            Access::Locked(state) => {
+                state.exact_commits = EXACT_COMMITS;
+                if state.tails().map(|tail| tail.blind_keys().len()).sum::<usize>() > LOCKED_LOOKUPS {
+                    return Err(Error::Cold);
+                }
+                return settle(state, &mut self.source, LOCKED_LOOKUPS);
+            }
+            Access::Dry(state) => state,
+        };
+        loop {
+            let (tree, keys) = {
+                let mut state = state.lock();
+                state.exact_commits = EXACT_COMMITS;
+                let keys = state.tails().flat_map(|tail| tail.blind_keys().take(DRY_LOOKUPS));
+                (state.snapshot(), keys.map(Key::from_slice).collect::<Vec<_>>())
+            };
+            if keys.is_empty() {
+                return Ok(());
+            }
+            let mut pins = Pins::default();
+            for key in &keys {
+                tree.get(&mut Source::Disk { pins: &mut pins, limit_bytes: u64::MAX }, key)?;
+            }
+            match settle(&mut state.lock(), &mut Source::Memory(&pins), DRY_LOOKUPS) {
+                // A checkpoint has changed the tree meanwhile.
+                Ok(()) | Err(Error::Cold) => {}
+                Err(error) => return Err(error),
+            }
+        }
+    }
+}
+
+/// Looks up what the next `limit` blind writes of each tail replaced.
+fn settle(state: &mut State, source: &mut Source<'_>, limit: usize) -> Result<(), Error> {
+    let tree = state.snapshot();
+    let mut in_tree = |key: &[u8]| Ok(changes::size(&tree.get(source, key)?));
+    let mut folding = state.folding.as_mut().map(|(tail, _)| tail);
+    if let Some(folding) = &mut folding {
+        folding.settle(limit, &mut in_tree)?;
+    }
+    state.tail.settle(limit, |key| match folding.as_ref().and_then(|folding| folding.get(key)) {
+        Some((_, entry)) => Ok(entry.size()),
+        None => in_tree(key),
+    })
+}

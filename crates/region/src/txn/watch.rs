@@ -1,0 +1,56 @@
+//! Noticing that a key has been written.
+
+use std::{
+    collections::BTreeMap,
+    sync::{
+        Arc, Weak,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
+};
+
+use super::Txn;
+use crate::{Space, format::entry::Key, region};
+
+#[derive(Clone, Debug)]
+pub struct Watch {
+    region: Weak<region::Shared>,
+    written: Arc<AtomicBool>,
+}
+
+#[derive(Default)]
+pub struct Watches {
+    flags: BTreeMap<Key, Weak<AtomicBool>>,
+    /// Watches that were dropped are swept out when there are more than this.
+    sweep_at: usize,
+}
+
+impl Watches {
+    fn flag(&mut self, key: Key) -> Arc<AtomicBool> {
+        if self.flags.len() > self.sweep_at {
+            self.flags.retain(|_, flag| flag.strong_count() > 0);
+            self.sweep_at = 2 * self.flags.len() + 8;
+        }
+        let slot = self.flags.entry(key).or_default();
+        let flag = slot.upgrade().unwrap_or_default();
+        *slot = Arc::downgrade(&flag);
+        flag
+    }
+
+    pub fn touch(&mut self, key: &[u8]) {
+        if let Some(flag) = self.flags.remove(key).and_then(|flag| flag.upgrade()) {
+            flag.store(true, Relaxed);
+        }
+    }
+}
+
+impl Txn<'_> {
+    pub fn watch(&mut self, space: Space, key: &[u8]) -> Watch {
+        let written = self.access.with(|state| state.watches.flag(space.key(key)));
+        Watch { region: Arc::downgrade(&self.region.0), written }
+    }
+
+    /// Whether an applied transaction has written the key since the watch began, or the tenant has booted.
+    pub fn changed(&self, watch: &Watch) -> bool {
+        watch.region.as_ptr() != Arc::as_ptr(&self.region.0) || watch.written.load(Relaxed)
+    }
+}

@@ -1,0 +1,162 @@
+//! A tenant on an in-memory disk.
+
+use std::{
+    collections::BTreeMap,
+    path::{Path, PathBuf},
+};
+
+use bytes::Bytes;
+use keelbox_chain::{TenantId, Version};
+use keelbox_machine::memory::MemoryDisk;
+use keelbox_region::{Applied, Chunk, Config, Error, Folder, Pins, Region, Space, Store, Txn};
+use keelbox_seal::TenantKey;
+use rand::{Rng, rngs::SmallRng};
+
+pub const DISK: &str = "/disk";
+pub const TENANT: TenantId = TenantId([7; 16]);
+
+pub type Contents = BTreeMap<(Space, Vec<u8>), Bytes>;
+
+pub fn store(disk: &MemoryDisk, config: &Config) -> Store {
+    Store::new(disk.machine(), Path::new(DISK), config.clone())
+}
+
+pub fn folder(store: &Store) -> Folder {
+    store.folder(&"alice".parse().unwrap(), TENANT, &TenantKey::from_bytes([9; 32]))
+}
+
+pub fn segment_files(disk: &MemoryDisk) -> Vec<PathBuf> {
+    let mut files = disk.files(Path::new(DISK));
+    files.retain(|path| path.extension().is_some_and(|it| it == "seg"));
+    files
+}
+
+pub fn random_bytes(rng: &mut SmallRng, len: usize) -> Bytes {
+    let mut bytes = vec![0; len];
+    rng.fill(&mut bytes[..]);
+    bytes.into()
+}
+
+pub fn transact<T>(
+    region: &Region,
+    body: impl Fn(&mut Txn<'_>) -> Result<T, Error>,
+) -> Result<Applied<T>, Error> {
+    let mut pins = Pins::default();
+    match region.transact(&pins, &body) {
+        // With nobody else at work, one dry run must be enough.
+        Err(Error::Cold) => region.warm(&body, &mut pins).and_then(|()| region.transact(&pins, &body)),
+        result => result,
+    }
+}
+
+/// Everything in the region, after checking its counts against that.
+pub fn contents(region: &Region) -> Result<Contents, Error> {
+    let mut contents = Contents::new();
+    for space in Space::ALL {
+        let (rows, count) =
+            transact(region, |txn| Ok((txn.scan(space, b"", usize::MAX)?, txn.count(space)?)))?.value;
+        assert_eq!(rows.len() as u64, count);
+        for (key, blob) in rows {
+            contents.insert((space, key.to_vec()), blob.read()?);
+        }
+    }
+    assert_eq!(transact(region, |txn| txn.used_bytes())?.value, used_bytes(&contents));
+    Ok(contents)
+}
+
+pub fn used_bytes(contents: &Contents) -> u64 {
+    contents.iter().map(|((_, key), value)| (key.len() + value.len()) as u64).sum()
+}
+
+/// What a fresh process finds in a version.
+pub fn read_back(disk: &MemoryDisk, config: &Config, version: &Version) -> Result<Contents, Error> {
+    contents(&folder(&store(disk, config)).open(version)?.begin(u64::MAX, u64::MAX))
+}
+
+/// An owner whose every commit is anchored as soon as it is persisted.
+pub struct Rig {
+    pub disk: MemoryDisk,
+    pub config: Config,
+    pub store: Store,
+    pub region: Region,
+    pub anchored: Version,
+    pub generation: u64,
+    pub expected: Contents,
+    /// All that a mirror would have been sent.
+    pub shipped: Vec<Chunk>,
+}
+
+impl Rig {
+    pub fn new(config: Config) -> Self {
+        let disk = MemoryDisk::new(1);
+        let store = store(&disk, &config);
+        let region = folder(&store).open(&Version::EMPTY).unwrap().begin(1, u64::MAX);
+        Self {
+            disk,
+            config,
+            store,
+            region,
+            anchored: Version::EMPTY,
+            generation: 1,
+            expected: Contents::new(),
+            shipped: Vec::new(),
+        }
+    }
+
+    pub fn reboot(&mut self, quota_bytes: u64) {
+        self.store = store(&self.disk, &self.config);
+        self.generation += 1;
+        self.region = folder(&self.store).open(&self.anchored).unwrap().begin(self.generation, quota_bytes);
+        self.region.folder().remove_strays(self.generation, &self.region.needs()).unwrap();
+    }
+
+    pub fn try_put(&mut self, key: &str, value: Bytes) -> Result<(), Error> {
+        transact(&self.region, |txn| txn.put(Space::Records, key.as_bytes(), value.clone()))?;
+        self.expected.insert((Space::Records, key.into()), value);
+        Ok(())
+    }
+
+    pub fn put(&mut self, key: &str, value: Bytes) {
+        self.try_put(key, value).unwrap();
+    }
+
+    pub fn delete(&mut self, key: &str) {
+        let was_there =
+            transact(&self.region, |txn| txn.delete(Space::Records, key.as_bytes())).unwrap().value;
+        assert_eq!(was_there, self.expected.remove(&(Space::Records, key.into())).is_some());
+    }
+
+    pub fn commit(&mut self) {
+        if let Some(sealed) = self.region.seal() {
+            self.region.persist(std::slice::from_ref(&sealed)).unwrap();
+            self.anchored = sealed.version;
+            self.shipped.extend(sealed.chunks);
+        }
+        self.region.folder().remove(&self.region.published(self.anchored.number)).unwrap();
+    }
+
+    /// Commits, and runs chores until none is due.
+    pub fn settle(&mut self, idle: bool) {
+        for _ in 0..50 {
+            self.commit();
+            let Some(mut chore) = self.region.chore(idle) else { return self.commit() };
+            loop {
+                let step = chore.step().unwrap();
+                self.shipped.extend(step.chunks);
+                if step.done {
+                    break;
+                }
+            }
+            self.region.finish(chore);
+        }
+        panic!("the chores never end");
+    }
+
+    pub fn assert_intact(&self) {
+        assert!(contents(&self.region).unwrap() == self.expected, "the running region differs");
+        assert!(
+            read_back(&self.disk, &self.config, &self.anchored).unwrap() == self.expected,
+            "the disk differs"
+        );
+    }
+}
