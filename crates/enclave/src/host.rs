@@ -114,6 +114,7 @@ impl Enclave {
         let mut services = Services::new();
         host.mirrors.register(&mut services);
         crate::relay::register(&enclave, &mut services);
+        crate::admin::register(&enclave, &config.disk, &mut services);
         tokio::spawn(host.node.serve(listener, services));
         for group in 0..groups {
             tokio::spawn(host.clone().sweep(group));
@@ -172,18 +173,23 @@ impl Host {
     async fn sweep(self: Arc<Self>, group: usize) {
         for round in 0.. {
             for head in self.ledger.heads_of(group, &self.me.host).await {
-                self.mirrors.hold(&head);
-                let descriptor = head.descriptor();
-                if descriptor.owner.host == self.me.host && !head.is_deleted() {
-                    self.entry(&descriptor.name).adopt(head.clone());
-                } else if let Some(tenant) = self.known(&descriptor.name) {
-                    tenant.order(Order::Notice(head.clone()));
-                }
+                self.take_up(head);
             }
             if round == 0 {
                 self.unread_groups.send_modify(|unread| *unread -= 1);
             }
             sleep(self.machine.jitter(if round == 0 { FIRST_SWEEP_GAP } else { SWEEP_GAP })).await;
+        }
+    }
+
+    /// Boots, keeps or removes this host's copy of a tenant, as `head` says.
+    pub fn take_up(self: &Arc<Self>, head: Head) {
+        self.mirrors.hold(&head);
+        let descriptor = head.descriptor();
+        if descriptor.owner.host == self.me.host && !head.is_deleted() {
+            self.entry(&descriptor.name).adopt(head.clone());
+        } else if let Some(tenant) = self.known(&descriptor.name) {
+            tenant.order(Order::Notice(head.clone()));
         }
     }
 

@@ -16,6 +16,7 @@
 //! }
 //! ```
 
+pub mod admin;
 mod boot;
 mod chores;
 mod config;

@@ -60,6 +60,18 @@ impl Enclave {
         self.tenants().iter().filter_map(Tenant::report).collect()
     }
 
+    /// Why a balancer should send this host no clients, if there is a reason. One tenant's trouble is none.
+    pub fn health(&self) -> Result<(), &'static str> {
+        let ledger = &self.host.ledger;
+        let is_silent = |group| ledger.last_heard(group).elapsed() > self.host.limits.stall;
+        match () {
+            () if self.host.stopping.is_cancelled() => Err("draining"),
+            () if (0..ledger.groups()).all(is_silent) => Err("the ledger is out of reach"),
+            () if !self.knows_its_tenants() => Err("booting"),
+            () => Ok(()),
+        }
+    }
+
     pub fn report_of(&self, name: &TenantName) -> Option<Report> {
         self.host.known(name)?.report()
     }

@@ -5,25 +5,54 @@ use std::{
     fs,
     io::{Read, Write},
     ops::Range,
-    path::Path,
+    path::{Path, PathBuf},
 };
 
 use anyhow::{Context, Result, anyhow, ensure};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
+use tempfile::NamedTempFile;
 
-/// Replaces `path` in one durable step, with a file that only its owner can read.
+/// A file that only its owner can read, and that takes the place of `path` in one durable step or not at all.
+pub struct Replacement {
+    path: PathBuf,
+    file: NamedTempFile,
+}
+
+impl Replacement {
+    pub fn begin(path: &Path) -> Result<Self> {
+        let begin = || -> Result<Self> {
+            let path = std::path::absolute(path)?;
+            let folder = path.parent().filter(|_| !path.is_dir()).context("it is a folder")?;
+            fs::create_dir_all(folder)?;
+            Ok(Self { file: NamedTempFile::with_prefix_in(".keelbox-partial-", folder)?, path })
+        };
+        begin().with_context(|| cannot_write(path))
+    }
+
+    pub fn file(&self) -> &fs::File {
+        self.file.as_file()
+    }
+
+    pub fn finish(self) -> Result<()> {
+        let Self { path, file } = self;
+        let finish = || -> Result<()> {
+            file.as_file().sync_data()?;
+            file.persist(&path)?;
+            Ok(fs::File::open(path.parent().unwrap_or(&path))?.sync_all()?)
+        };
+        finish().with_context(|| cannot_write(&path))
+    }
+}
+
+fn cannot_write(path: &Path) -> String {
+    format!("cannot write {}", path.display())
+}
+
+/// Writes a whole [`Replacement`].
 pub fn write(path: &Path, bytes: &[u8]) -> Result<()> {
-    let replace = || -> Result<()> {
-        let path = std::path::absolute(path)?;
-        let folder = path.parent().context("it is not a file's path")?;
-        fs::create_dir_all(folder)?;
-        let mut file = tempfile::NamedTempFile::new_in(folder)?;
-        file.write_all(bytes)?;
-        file.as_file().sync_data()?;
-        file.persist(&path)?;
-        Ok(fs::File::open(folder)?.sync_all()?)
-    };
-    replace().with_context(|| format!("cannot write {}", path.display()))
+    let replacement = Replacement::begin(path)?;
+    replacement.file().write_all(bytes).with_context(|| cannot_write(path))?;
+    replacement.finish()
 }
 
 pub fn read(path: &Path) -> Result<Vec<u8>> {

@@ -68,13 +68,13 @@ impl LocalFleet {
 
     /// Gives each replica of a new fleet to `format`. Once a replica may have run, this does nothing, so
     /// emptied disks are never taken for a new ledger.
-    pub async fn format_once(&self, format: impl AsyncFn(&Node) -> Result<()>) -> Result<()> {
+    pub fn format_once(&self, format: impl Fn(&Node) -> Result<()>) -> Result<()> {
         let marker = unformatted(&self.folder);
         if marker.exists() {
             for replica in &self.plan.replicas {
                 // An earlier attempt may have been cut short.
                 fs::remove_dir_all(&replica.disk)?;
-                format(replica).await?;
+                format(replica)?;
             }
             fs::remove_file(marker)?;
             File::open(self.folder.path())?.sync_all()?;

@@ -1,0 +1,152 @@
+//! Taking a backup, and reading one back.
+//!
+//! A backup file is [`MAGIC`], then the enclave's [`Piece`]s in the frames of a link. It holds only ciphertext
+//! and signed records, and the tenant's key signs its digest, so anybody can check it and nobody can read it.
+
+use std::io::ErrorKind;
+
+use anyhow::{Context, Result, anyhow, bail, ensure};
+use keelbox_chain::{Head, TenantName};
+use keelbox_enclave::{
+    Error,
+    admin::{BACKUP_SERVICE, Piece, Tally},
+};
+use keelbox_machine::Stream;
+use keelbox_region::Chunk;
+use keelbox_wire::{Link, Receiver};
+use tokio::{
+    io::{AsyncReadExt, AsyncWriteExt},
+    time::timeout,
+};
+
+use crate::{Admin, Place};
+
+const MAGIC: &[u8; 17] = b"keelbox backup 1\n";
+
+/// Checks a backup's pieces as they go by.
+struct Check {
+    head: Head,
+    bytes: u64,
+    tally: Tally,
+}
+
+impl Check {
+    fn start(first: &Piece) -> Result<Self> {
+        let Piece::Start { head, bytes } = first else { bail!("its header is missing") };
+        head.verify().context("its header is not authentic")?;
+        Ok(Self { head: head.clone(), bytes: *bytes, tally: Tally::new(head, *bytes) })
+    }
+
+    /// The piece's chunk, or `None` for an end that vouches for all the pieces before it.
+    fn take<'a>(&mut self, piece: &'a Piece) -> Result<Option<&'a Chunk>> {
+        match piece {
+            Piece::Start { .. } => bail!("it has a second header"),
+            Piece::Chunk(chunk) => {
+                self.tally.add(chunk);
+                Ok(Some(chunk))
+            }
+            Piece::End { signature } => {
+                let signed = self.head.descriptor().public_key.signed_backup(self.tally.digest(), signature);
+                ensure!(signed, "its bytes are not the ones that the tenant's enclave signed");
+                Ok(None)
+            }
+        }
+    }
+}
+
+/// A backup file that is being read. Nothing in it is vouched for until [`next`](Self::next) gives `None`.
+pub struct Backup {
+    pieces: Receiver<Piece>,
+    check: Check,
+}
+
+impl Backup {
+    pub async fn open(mut file: Stream) -> Result<Self> {
+        let mut magic = [0; MAGIC.len()];
+        let is_backup = file.read_exact(&mut magic).await.is_ok() && magic == *MAGIC;
+        ensure!(is_backup, "it is not a Keelbox backup, or is of a newer format");
+        let (_, mut pieces) = Link::new(file).split::<(), Piece>();
+        Ok(Self { check: Check::start(&read(&mut pieces).await?)?, pieces })
+    }
+
+    /// The head of the tenant's chain when the backup was taken.
+    pub fn head(&self) -> &Head {
+        &self.check.head
+    }
+
+    /// The size of all its chunks.
+    pub fn bytes(&self) -> u64 {
+        self.check.bytes
+    }
+
+    pub async fn next(&mut self) -> Result<Option<Chunk>> {
+        Ok(self.check.take(&read(&mut self.pieces).await?)?.cloned())
+    }
+
+    /// Reads the rest, and calls `progress` with each chunk's size.
+    pub async fn verify(&mut self, progress: impl Fn(u64)) -> Result<()> {
+        while let Some(chunk) = self.next().await? {
+            progress(chunk.bytes.len() as u64);
+        }
+        Ok(())
+    }
+}
+
+async fn read(pieces: &mut Receiver<Piece>) -> Result<Piece> {
+    pieces.recv().await.map_err(|error| match error.kind() {
+        ErrorKind::UnexpectedEof => anyhow!("it is cut short"),
+        ErrorKind::InvalidData => anyhow!("it is damaged: {error}"),
+        _ => error.into(),
+    })
+}
+
+impl Admin {
+    /// Writes a version that holds every write acknowledged before this call to `file`, and returns its head.
+    /// `progress` is told the bytes so far and in all.
+    pub async fn back_up(
+        &self,
+        name: &TenantName,
+        mut file: Stream,
+        progress: impl Fn(u64, u64),
+    ) -> Result<Head> {
+        let deadline = self.deadline();
+        let (mut piece, mut pieces) = loop {
+            let owner = Place::from(&self.head(name).await?.descriptor().owner);
+            match self.begin_backup(name, &owner).await {
+                Ok(begun) => break begun,
+                Err(error) if matches!(error.downcast_ref(), Some(Error::Refused(_))) => {
+                    return Err(error.context("the tenant is refused, so there is no version to back up"));
+                }
+                Err(setback) => deadline.retry_after(setback).await?,
+            }
+        };
+        let mut check = Check::start(&piece)?;
+        file.write_all(MAGIC).await?;
+        let (mut file, _) = Link::new(file).split::<Piece, ()>();
+        let mut done = 0;
+        loop {
+            file.send(&piece).await.context("cannot write the backup")?;
+            if matches!(piece, Piece::End { .. }) {
+                return Ok(check.head);
+            }
+            piece = self.receive(&mut pieces).await.context("the backup broke off; run the command again")?;
+            done += check.take(&piece)?.map_or(0, |chunk| chunk.bytes.len() as u64);
+            progress(done, check.bytes);
+        }
+    }
+
+    async fn begin_backup(
+        &self,
+        name: &TenantName,
+        owner: &Place,
+    ) -> Result<(Piece, Receiver<Result<Piece, Error>>)> {
+        let (mut request, mut pieces) =
+            self.node.connect(&owner.address, &owner.peer(), BACKUP_SERVICE).await?.split();
+        request.send(name).await?;
+        Ok((self.receive(&mut pieces).await?, pieces))
+    }
+
+    async fn receive(&self, pieces: &mut Receiver<Result<Piece, Error>>) -> Result<Piece> {
+        Ok(timeout(self.patience, pieces.recv()).await.context("the host has gone silent")???)
+    }
+}

@@ -1,0 +1,240 @@
+//! What an administrator or an auditor does to a running fleet.
+//!
+//! Each operation has a goal that can be read from the ledger. It looks at the head, asks an enclave for the
+//! next step, and looks again, until the goal holds or its patience ends. So it succeeds only once its change
+//! is anchored, and it can be repeated after any crash.
+
+pub mod audit;
+pub mod backup;
+pub mod diagnosis;
+mod restore;
+pub mod survey;
+mod tenants;
+
+use std::{collections::BTreeMap, time::Duration};
+
+use anyhow::{Context, Result, anyhow, bail};
+use futures::{StreamExt, TryStreamExt, future::try_join_all};
+use keelbox_chain::{Head, HostName, Owner, Record, TenantName};
+use keelbox_enclave::{
+    Error,
+    admin::{HostReport, ORDERS_SERVICE, Order, Outcome},
+};
+use keelbox_ledger::ClientConfig;
+use keelbox_machine::Machine;
+use keelbox_seal::{Identity, LedgerLayout, Peer, Role};
+use keelbox_wire::{Node, rpc};
+use parking_lot::Mutex;
+pub use restore::Restored;
+pub use tenants::{Credentials, DEFAULT_QUOTA_BYTES};
+use tokio::time::{Instant, sleep, timeout};
+
+use crate::audit::{Audit, Findings, Signed};
+
+/// How long a host gets for a question that needs neither its disk nor the ledger.
+const QUESTION: Duration = Duration::from_secs(2);
+/// How long a host gets for an order, which may wait for a tenant to drain.
+const ORDER: Duration = Duration::from_secs(10);
+const RETRY: Duration = Duration::from_millis(100);
+const PAGE_HEADS: usize = 1024;
+/// Signatures are checked in jobs of this many records, this many jobs at once.
+const SIGNATURE_JOBS: (usize, usize) = (256, 32);
+
+/// A host, and the address at which to try it.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Place {
+    pub host: HostName,
+    pub address: String,
+}
+
+impl From<&Owner> for Place {
+    fn from(owner: &Owner) -> Self {
+        Self { host: owner.host.clone(), address: owner.address.clone() }
+    }
+}
+
+impl Place {
+    fn peer(&self) -> Peer {
+        Peer::new(Role::Enclave, self.host.as_str())
+    }
+}
+
+/// One connection to a fleet. With an auditor's identity, only [`audit`](Self::audit) works.
+pub struct Admin {
+    machine: Machine,
+    node: Node,
+    ledger: keelbox_ledger::Client,
+    /// The hosts of the fleet file, which are known even without the ledger.
+    known: Vec<Place>,
+    patience: Duration,
+    links: Mutex<BTreeMap<Place, OrderLink>>,
+}
+
+type OrderLink = rpc::Client<Order, Result<Outcome, Error>>;
+
+/// Why a host did not carry out an order.
+#[derive(Debug, thiserror::Error)]
+enum Failure {
+    #[error("{0} does not answer: {1}")]
+    Silent(HostName, rpc::Error),
+    #[error("{0} says: {1}")]
+    Declined(HostName, Error),
+}
+
+/// The end of an operation's patience.
+struct Deadline {
+    machine: Machine,
+    at: Instant,
+}
+
+impl Deadline {
+    /// Pauses before another try, or gives up with `setback` as the cause.
+    async fn retry_after(&self, setback: impl std::fmt::Display) -> Result<()> {
+        if Instant::now() >= self.at {
+            bail!("gave up waiting ({setback}); it is safe to run the command again");
+        }
+        sleep(self.machine.jitter(RETRY)).await;
+        Ok(())
+    }
+}
+
+impl Admin {
+    /// Needs a tokio runtime. An operation that makes no headway for `patience` fails.
+    pub fn connect(
+        machine: Machine,
+        identity: &Identity,
+        layout: LedgerLayout,
+        known: Vec<Place>,
+        patience: Duration,
+    ) -> Result<Self> {
+        let node =
+            Node::new(machine.clone(), identity, BTreeMap::new()).context("the credential is damaged")?;
+        let ledger =
+            keelbox_ledger::Client::start(machine.clone(), node.clone(), layout, ClientConfig::default());
+        Ok(Self { machine, node, ledger, known, patience, links: Mutex::default() })
+    }
+
+    fn deadline(&self) -> Deadline {
+        Deadline { machine: self.machine.clone(), at: Instant::now() + self.patience }
+    }
+
+    async fn of_ledger<T>(&self, call: impl Future<Output = T>) -> Result<T> {
+        timeout(self.patience, call).await.map_err(|_| ledger_out_of_reach())
+    }
+
+    /// The newest head of this name, which may be a tombstone.
+    async fn any_head(&self, name: &TenantName) -> Result<Option<Head>> {
+        let head = self.of_ledger(self.ledger.checked_head(name)).await??;
+        head.iter()
+            .try_for_each(Head::verify)
+            .with_context(|| format!("the head of {name} is not authentic"))?;
+        Ok(head)
+    }
+
+    /// The head of a tenant that exists.
+    pub async fn head(&self, name: &TenantName) -> Result<Head> {
+        match self.any_head(name).await? {
+            Some(head) if head.is_deleted() => bail!("the tenant {name} has been deleted"),
+            head => head.ok_or_else(|| no_such_tenant(name)),
+        }
+    }
+
+    /// Every head, tombstones included, in the order of their names.
+    pub async fn heads(&self) -> Result<Vec<Head>> {
+        let groups = (0..self.ledger.groups()).map(|group| self.heads_in(group, self.patience));
+        let mut heads = try_join_all(groups).await?.concat();
+        heads.sort_by(|a, b| a.descriptor().name.cmp(&b.descriptor().name));
+        Ok(heads)
+    }
+
+    async fn heads_in(&self, group: usize, page_deadline: Duration) -> Result<Vec<Head>> {
+        let mut heads: Vec<Head> = Vec::new();
+        loop {
+            let page = self.ledger.list(group, heads.last().map(|head| &head.descriptor().name), PAGE_HEADS);
+            let page = timeout(page_deadline, page).await.map_err(|_| ledger_out_of_reach())?;
+            let is_last = page.len() < PAGE_HEADS;
+            heads.extend(page);
+            if is_last {
+                return Ok(heads);
+            }
+        }
+    }
+
+    async fn order(&self, place: &Place, order: Order, deadline: Duration) -> Result<Outcome, Failure> {
+        let dial = || rpc::Client::new(&self.node, &place.address, &place.peer(), ORDERS_SERVICE);
+        let call = self.links.lock().entry(place.clone()).or_insert_with(dial).call(order, deadline);
+        let reply = call.await.map_err(|error| Failure::Silent(place.host.clone(), error))?;
+        reply.map_err(|error| Failure::Declined(place.host.clone(), error))
+    }
+
+    async fn report(&self, place: &Place) -> Result<HostReport> {
+        match self.order(place, Order::Report, QUESTION).await? {
+            Outcome::Report(report) => Ok(report),
+            _ => Err(odd_reply(place)),
+        }
+    }
+
+    /// Where a host was last heard from, or else where the fleet file has it.
+    async fn place_of(&self, host: &HostName) -> Result<Place> {
+        let heard = self.of_ledger(self.ledger.hosts()).await?;
+        let places = heard.iter().map(|info| Place::from(&info.owner));
+        let place = places.chain(self.known.iter().cloned()).find(|place| place.host == *host);
+        place.with_context(|| format!("there is no host named {host}"))
+    }
+
+    /// The hosts that the ledger has just heard from, in a random rotation. Draining ones are left out, unless
+    /// all are draining.
+    async fn live_hosts(&self) -> Result<Vec<Place>> {
+        let mut hosts = self.of_ledger(self.ledger.hosts()).await?;
+        hosts.retain(|info| info.silence < QUESTION);
+        if hosts.iter().any(|info| !info.draining) {
+            hosts.retain(|info| !info.draining);
+        }
+        let start = usize::from(u16::from_le_bytes(self.machine.random())) % hosts.len().max(1);
+        hosts.rotate_left(start);
+        Ok(hosts.iter().map(|info| Place::from(&info.owner)).collect())
+    }
+
+    /// Gives an order that any enclave can carry out to one of them.
+    async fn order_any(&self, order: Order) -> Result<Outcome> {
+        let hosts = self.live_hosts().await?;
+        Ok(self.order(hosts.first().context("no host is running")?, order, ORDER).await?)
+    }
+
+    /// Reads the tenant's retained chain straight from the ledger, and checks it and the receipt.
+    /// `progress` is told how many records have been checked.
+    pub async fn audit(
+        &self,
+        name: &TenantName,
+        receipt: Option<Record>,
+        progress: impl Fn(u64),
+    ) -> Result<Findings> {
+        let head = self.any_head(name).await?.ok_or_else(|| no_such_tenant(name))?;
+        let key = head.descriptor().public_key;
+        let records = self.ledger.history(&head).map_ok(|page| futures::stream::iter(page).map(anyhow::Ok));
+        let jobs =
+            records.try_flatten().try_chunks(SIGNATURE_JOBS.0).map_err(|error| error.1).map_ok(|records| {
+                let checked = self.machine.blocking(move || Signed::check(records, &key));
+                async move { Ok(checked.await?) }
+            });
+        let mut signed = std::pin::pin!(jobs.try_buffered(SIGNATURE_JOBS.1));
+        let mut audit = Audit::new(head, receipt)?;
+        while let Some(records) = self.of_ledger(signed.try_next()).await?? {
+            audit.take(records)?;
+            progress(audit.records_seen());
+        }
+        Ok(audit.finish()?)
+    }
+}
+
+fn ledger_out_of_reach() -> anyhow::Error {
+    anyhow!("the ledger does not answer; `keelbox status` shows which replicas are up")
+}
+
+fn no_such_tenant(name: &TenantName) -> anyhow::Error {
+    anyhow!("there is no tenant named {name}")
+}
+
+fn odd_reply(place: &Place) -> anyhow::Error {
+    anyhow!("{} gave a reply of the wrong kind", place.host)
+}

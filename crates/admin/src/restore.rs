@@ -1,0 +1,93 @@
+//! The administrator's side of a restore. The enclave checks the tenant's authorisation.
+
+use anyhow::{Context, Result, bail, ensure};
+use futures::TryStreamExt;
+use keelbox_chain::{Digest, FenceKind, Head, HostName, Record, Slot};
+use keelbox_enclave::{
+    Error,
+    admin::{RESTORE_SERVICE, RestoreOrder, RestoreRequest},
+};
+use tokio::time::timeout;
+
+use crate::{Admin, backup::Backup};
+
+/// The slowest that an enclave is expected to copy a backup into fresh segments.
+const SLOWEST_COPY_BYTES_PER_SECOND: u64 = 2 << 20;
+
+/// The fence of a restore.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Restored {
+    pub slot: Slot,
+    /// An earlier call did it, and this one changed nothing.
+    pub earlier: bool,
+}
+
+impl Admin {
+    /// What the tenant must authorise for a restore of `backup` now.
+    pub async fn restore_request(&self, backup: &Head) -> Result<RestoreRequest> {
+        Ok(RestoreRequest::new(&self.head_to_restore(backup).await?, backup))
+    }
+
+    async fn head_to_restore(&self, backup: &Head) -> Result<Head> {
+        let name = &backup.descriptor().name;
+        let head = self.head(name).await?;
+        ensure!(
+            head.tenant() == backup.tenant(),
+            "the backup is of another tenant that was also named {name}"
+        );
+        Ok(head)
+    }
+
+    /// Restores `backup`, on `host` or else the owner. `progress` is told the size of each chunk that is sent.
+    pub async fn restore(
+        &self,
+        mut backup: Backup,
+        authorisation: Digest,
+        host: Option<&HostName>,
+        progress: impl Fn(u64),
+    ) -> Result<Restored> {
+        let head = self.head_to_restore(backup.head()).await?;
+        if let Some(slot) = self.restored_by(&head, authorisation).await? {
+            return Ok(Restored { slot, earlier: true });
+        }
+        let place = self.place_of(host.unwrap_or(&head.descriptor().owner.host)).await?;
+        let link = self.node.connect(&place.address, &place.peer(), RESTORE_SERVICE).await;
+        let link =
+            link.with_context(|| format!("{} does not answer; name another host with --on", place.host))?;
+        let (mut orders, mut replies) = link.split::<RestoreOrder, Result<(), Error>>();
+        let mut reply = async |within| match timeout(within, replies.recv()).await {
+            Ok(Ok(Err(Error::WrongSecret))) => bail!(
+                "the authorisation is not valid: it was made with another secret or for another backup, or \
+                 the tenant's chain has moved on since; nothing has changed"
+            ),
+            Ok(Ok(outcome)) => outcome.with_context(|| format!("{} did not restore the tenant", place.host)),
+            _ => bail!("{} has gone silent; it is safe to run the command again", place.host),
+        };
+        orders.send(&RestoreOrder::Begin { backup: backup.head().clone(), authorisation }).await?;
+        reply(self.patience).await?;
+        loop {
+            let chunk = backup.next().await.context("cannot use the backup")?;
+            let size = chunk.as_ref().map(|chunk| chunk.bytes.len() as u64);
+            let order = chunk.map_or(RestoreOrder::Commit, RestoreOrder::Chunk);
+            // If the host has hung up, its reply says why.
+            let sent = matches!(timeout(self.patience, orders.send(&order)).await, Ok(Ok(())));
+            let Some(size) = size.filter(|_| sent) else { break };
+            progress(size);
+        }
+        let copying = std::time::Duration::from_secs(backup.bytes() / SLOWEST_COPY_BYTES_PER_SECOND);
+        reply(self.patience + copying).await?;
+        Ok(Restored { slot: head.slot().next(), earlier: false })
+    }
+
+    async fn restored_by(&self, head: &Head, authorisation: Digest) -> Result<Option<Slot>> {
+        let wanted = FenceKind::Restore { authorisation };
+        let is_wanted = |record: &&Record| record.fence().is_some_and(|fence| fence.kind == wanted);
+        let mut history = std::pin::pin!(self.ledger.history(head));
+        while let Some(page) = self.of_ledger(history.try_next()).await?? {
+            if let Some(fence) = page.iter().find(is_wanted) {
+                return Ok(Some(fence.slot()));
+            }
+        }
+        Ok(None)
+    }
+}

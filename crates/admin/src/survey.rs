@@ -1,0 +1,219 @@
+//! The state of the whole fleet: the ledger says who owns each tenant, and the hosts say how it is doing.
+//!
+//! Either may be out of reach, and what the other knows is still shown. The ledger is read first, so a host
+//! that reports an older generation than the ledger did has been fenced, whether or not it knows.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use futures::future::join_all;
+use keelbox_chain::{Head, HostName, Owner, TenantName};
+use keelbox_enclave::admin::{HostReport, TenantReport};
+use keelbox_ledger::{GroupStatus, HostInfo};
+use serde::Serialize;
+use tokio::time::timeout;
+
+use crate::{Admin, Place, QUESTION};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
+#[serde(into = "&'static str")]
+pub enum State {
+    Serving,
+    Booting,
+    Healing,
+    Refused,
+    Fenced,
+    Unreachable,
+}
+
+impl From<State> for &'static str {
+    fn from(state: State) -> Self {
+        match state {
+            State::Serving => "serving",
+            State::Booting => "booting",
+            State::Healing => "healing",
+            State::Refused => "refused",
+            State::Fenced => "fenced",
+            State::Unreachable => "unreachable",
+        }
+    }
+}
+
+impl std::fmt::Display for State {
+    fn fmt(&self, f: &mut std::fmt::Formatter) -> std::fmt::Result {
+        f.pad((*self).into())
+    }
+}
+
+impl From<keelbox_enclave::State> for State {
+    fn from(state: keelbox_enclave::State) -> Self {
+        use keelbox_enclave::State as Own;
+        match state {
+            Own::Serving => Self::Serving,
+            Own::Booting => Self::Booting,
+            Own::Healing => Self::Healing,
+            Own::Refused => Self::Refused,
+            Own::Fenced => Self::Fenced,
+        }
+    }
+}
+
+#[derive(Clone, Debug, Serialize)]
+pub struct TenantStatus {
+    pub name: TenantName,
+    pub host: HostName,
+    pub state: State,
+    /// 0 if neither the ledger nor a serving host has said.
+    pub generation: u64,
+    pub anchor: u64,
+    /// The copies that a serving owner knows to be whole and current, its own included.
+    pub copies: usize,
+    pub wanted_copies: usize,
+    /// Empty when all is well.
+    pub reason: String,
+}
+
+#[derive(Clone, Debug, Serialize)]
+pub struct HostStatus {
+    pub name: HostName,
+    pub reachable: bool,
+    pub draining: bool,
+    pub tenants: usize,
+}
+
+#[derive(Clone, Debug, Serialize)]
+pub struct Survey {
+    /// False if some ledger group did not answer, so that tenants of silent hosts may be missing.
+    pub complete: bool,
+    pub ledger: Vec<GroupStatus>,
+    pub hosts: Vec<HostStatus>,
+    pub tenants: Vec<TenantStatus>,
+}
+
+/// What one enclave says of one tenant.
+pub(crate) type Claim<'a> = (&'a Owner, &'a TenantReport);
+
+impl Admin {
+    pub async fn survey(&self) -> Survey {
+        let groups = join_all((0..self.ledger.groups()).map(|group| self.heads_in(group, QUESTION)));
+        let (ledger, groups, heard) =
+            tokio::join!(self.ledger.status(), groups, timeout(QUESTION, self.ledger.hosts()));
+        let (groups, heard): (Vec<_>, _) =
+            (groups.into_iter().map(Result::ok).collect(), heard.unwrap_or_default());
+        let heads = || groups.iter().flatten().flatten();
+        let reports = self.reports(heads(), &heard, |_| true).await;
+
+        let mut claims = BTreeMap::<_, Vec<Claim>>::new();
+        for report in &reports {
+            report.tenants.iter().for_each(|it| claims.entry(&it.name).or_default().push((&report.me, it)));
+        }
+        let answered: BTreeSet<_> = reports.iter().map(|report| &report.me.host).collect();
+        let mut tenants = Vec::new();
+        for head in heads() {
+            let claims = claims.remove(&head.descriptor().name).unwrap_or_default();
+            if !head.is_deleted() {
+                tenants.push(judge(head, &claims, answered.contains(&head.descriptor().owner.host)).0);
+            }
+        }
+        // What is left is of groups that did not answer, or was created a moment ago.
+        let unconfirmed = |(name, claims): (&TenantName, Vec<Claim>)| {
+            let mut status = status_of(*claims.iter().max_by_key(|(_, it)| generation_of(it))?);
+            if groups[self.ledger.group_of(name)].is_none() && status.reason.is_empty() {
+                status.reason = "unconfirmed: its ledger group does not answer".into();
+            }
+            Some(status)
+        };
+        tenants.extend(claims.into_iter().filter_map(unconfirmed));
+        tenants.sort_by(|a, b| a.name.cmp(&b.name));
+
+        let mut owned = BTreeMap::<&HostName, usize>::new();
+        for host in self.known.iter().map(|place| &place.host).chain(answered.iter().copied()) {
+            owned.insert(host, 0);
+        }
+        tenants.iter().for_each(|tenant| *owned.entry(&tenant.host).or_default() += 1);
+        let host = |(name, tenants): (&HostName, usize)| HostStatus {
+            name: name.clone(),
+            reachable: answered.contains(name),
+            draining: heard.iter().any(|info| info.draining && info.owner.host == *name),
+            tenants,
+        };
+        let hosts = owned.into_iter().map(host).collect();
+        Survey { complete: groups.iter().all(Option::is_some), ledger, hosts, tenants }
+    }
+
+    /// The reports of the `wanted` hosts, from every address that any source has for them.
+    pub(crate) async fn reports(
+        &self,
+        heads: impl Iterator<Item = &Head>,
+        heard: &[HostInfo],
+        wanted: impl Fn(&HostName) -> bool,
+    ) -> Vec<HostReport> {
+        let owners: BTreeSet<_> = heads.map(|head| &head.descriptor().owner).collect();
+        let places = owners.into_iter().chain(heard.iter().map(|info| &info.owner)).map(Place::from);
+        let places: BTreeSet<_> = places.chain(self.known.iter().cloned()).collect();
+        let asked = places.iter().filter(|place| wanted(&place.host)).map(|place| self.report(place));
+        join_all(asked).await.into_iter().flatten().collect()
+    }
+}
+
+fn generation_of(report: &TenantReport) -> Option<u64> {
+    report.served.as_ref().map(|served| served.generation)
+}
+
+fn status_of((owner, report): Claim) -> TenantStatus {
+    let served = report.served.as_ref();
+    TenantStatus {
+        name: report.name.clone(),
+        host: owner.host.clone(),
+        state: report.state.into(),
+        generation: generation_of(report).unwrap_or(0),
+        anchor: served.map_or(0, |served| served.slot.0),
+        copies: served.map_or(0, |served| 1 + served.whole_mirrors.len()),
+        wanted_copies: served.map_or(0, |served| 1 + served.mirrors),
+        reason: report.reason.clone().unwrap_or_default(),
+    }
+}
+
+/// A tenant's status, and the claim that it rests on.
+pub(crate) fn judge<'a>(
+    head: &Head,
+    claims: &[Claim<'a>],
+    owner_answered: bool,
+) -> (TenantStatus, Option<&'a TenantReport>) {
+    let (descriptor, generation) = (head.descriptor(), head.generation().number);
+    let owner = &descriptor.owner;
+    let is_current = |(_, report): &&Claim| {
+        report.served.as_ref().is_some_and(|it| it.tenant == head.tenant() && it.generation >= generation)
+    };
+    if let Some(&claim) = claims.iter().filter(is_current).max_by_key(|(_, report)| generation_of(report)) {
+        let status = status_of(claim);
+        return (TenantStatus { anchor: status.anchor.max(head.slot().0), ..status }, Some(claim.1));
+    }
+    // Of a host and its clones, the one that the fence names speaks first, then one that is still trying.
+    let of_owner = claims.iter().filter(|(claimant, _)| claimant.host == owner.host);
+    let rank =
+        |(claimant, report): &&Claim| (claimant.run != owner.run, report.served.is_some(), report.state);
+    let report = of_owner.min_by_key(rank).map(|&(_, report)| report);
+    let (state, reason) = match report {
+        Some(TenantReport { served: None, state, reason, .. }) => ((*state).into(), reason.clone()),
+        Some(_) => {
+            let address = &owner.address;
+            (
+                State::Fenced,
+                Some(format!("generation {generation} owns the tenant, and is not serving at {address}")),
+            )
+        }
+        None if owner_answered => (State::Booting, Some("its host has yet to take it up".into())),
+        None => (State::Unreachable, Some(format!("{} does not answer at {}", owner.host, owner.address))),
+    };
+    let status = TenantStatus {
+        name: descriptor.name.clone(),
+        host: owner.host.clone(),
+        state,
+        generation,
+        anchor: head.slot().0,
+        copies: 0,
+        wanted_copies: 1 + descriptor.mirrors.len(),
+        reason: reason.unwrap_or_default(),
+    };
+    (status, report)
+}

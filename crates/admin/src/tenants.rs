@@ -1,0 +1,199 @@
+//! A tenant's life: creation, new secrets, quotas and deletion.
+
+use anyhow::{Context, Result, ensure};
+use futures::{StreamExt, TryStreamExt, future::join_all, stream};
+use keelbox_chain::{Head, HostName, TenantName, Version};
+use keelbox_enclave::{
+    State,
+    admin::{Change, Order, Outcome},
+};
+use keelbox_seal::Secret;
+use serde::Serialize;
+
+use crate::{Admin, Failure, ORDER, PAGE_HEADS, Place, QUESTION, no_such_tenant};
+
+pub const DEFAULT_QUOTA_BYTES: u64 = 16 << 30;
+/// A new tenant goes to the emptiest of this many hosts.
+const CANDIDATE_HOSTS: usize = 16;
+/// Creations under way at once. They share the ledger's messages.
+const CREATIONS_AT_ONCE: usize = 2048;
+
+/// What a tenant's clients need.
+#[derive(Clone, Debug, Serialize)]
+pub struct Credentials {
+    pub name: TenantName,
+    pub secret: Secret,
+    pub host: HostName,
+}
+
+impl Credentials {
+    fn new(head: &Head, secret: Secret) -> Self {
+        Self { name: head.descriptor().name.clone(), secret, host: head.descriptor().owner.host.clone() }
+    }
+}
+
+impl Admin {
+    /// Creates a tenant, on `host` or a lightly loaded one, and returns once it is served.
+    ///
+    /// A tenant of this name that has never been written to is taken for an earlier try of this very call, and
+    /// returned. Any other is an error, so that a mistyped name does not hand out somebody's secret.
+    pub async fn create(
+        &self,
+        name: &TenantName,
+        quota_bytes: u64,
+        host: Option<&HostName>,
+    ) -> Result<Credentials> {
+        let place = match host {
+            Some(host) => Some(self.place_of(host).await?),
+            None => None,
+        };
+        self.create_at(name, quota_bytes, place.as_ref()).await
+    }
+
+    async fn create_at(
+        &self,
+        name: &TenantName,
+        quota_bytes: u64,
+        place: Option<&Place>,
+    ) -> Result<Credentials> {
+        let (deadline, secret) = (self.deadline(), Secret::generate(&self.machine));
+        loop {
+            let attempt = match self.any_head(name).await?.filter(|head| !head.is_deleted()) {
+                Some(head) => {
+                    ensure!(
+                        head.version() == Version::EMPTY,
+                        "the tenant {name} already exists, and is in use"
+                    );
+                    self.once_served(head).await
+                }
+                None => self.ask_to_create(name, &secret, quota_bytes, place).await,
+            };
+            match attempt {
+                Ok(credentials) => return Ok(credentials),
+                Err(setback) => deadline.retry_after(setback).await?,
+            }
+        }
+    }
+
+    async fn ask_to_create(
+        &self,
+        name: &TenantName,
+        secret: &Secret,
+        quota_bytes: u64,
+        place: Option<&Place>,
+    ) -> Result<Credentials> {
+        let place = match place {
+            Some(place) => place.clone(),
+            None => self.emptiest_host().await?,
+        };
+        self.order(&place, Order::Create { name: name.clone(), secret: secret.clone(), quota_bytes }, ORDER)
+            .await?;
+        Ok(Credentials { name: name.clone(), secret: secret.clone(), host: place.host })
+    }
+
+    async fn once_served(&self, head: Head) -> Result<Credentials> {
+        let descriptor = head.descriptor();
+        let report = self.report(&Place::from(&descriptor.owner)).await?;
+        let served = report.tenants.iter().any(|it| it.name == descriptor.name && it.state == State::Serving);
+        ensure!(served, "{} is not serving the tenant yet", descriptor.owner.host);
+        Ok(self.credentials(&[head]).await?.remove(0))
+    }
+
+    async fn emptiest_host(&self) -> Result<Place> {
+        let hosts = self.live_hosts().await?;
+        let load = async |place: Place| Some((self.report(&place).await.ok()?.tenants.len(), place));
+        let loads = join_all(hosts.into_iter().take(CANDIDATE_HOSTS).map(load)).await;
+        Ok(loads.into_iter().flatten().min_by_key(|(load, _)| *load).context("no host is running")?.1)
+    }
+
+    /// Creates tenants, each on its host, and calls `progress` after each.
+    pub async fn create_many(
+        &self,
+        tenants: &[(TenantName, Place)],
+        quota_bytes: u64,
+        progress: impl Fn(),
+    ) -> Result<Vec<Credentials>> {
+        let create = async |(name, place): &(TenantName, Place)| {
+            let created = self.create_at(name, quota_bytes, Some(place)).await;
+            progress();
+            created.with_context(|| format!("cannot create {name}"))
+        };
+        stream::iter(tenants).map(create).buffer_unordered(CREATIONS_AT_ONCE).try_collect().await
+    }
+
+    /// The secrets that these heads' fences seal.
+    pub async fn credentials(&self, heads: &[Head]) -> Result<Vec<Credentials>> {
+        let mut all = Vec::new();
+        for page in heads.chunks(PAGE_HEADS) {
+            let deadline = self.deadline();
+            let secrets = loop {
+                match self.order_any(Order::Secrets(page.to_vec())).await {
+                    Ok(Outcome::Secrets(secrets)) if secrets.len() == page.len() => break secrets,
+                    Ok(_) => anyhow::bail!("a host gave a reply of the wrong kind"),
+                    Err(setback) => deadline.retry_after(setback).await?,
+                }
+            };
+            all.extend(page.iter().zip(secrets).map(|(head, secret)| Credentials::new(head, secret)));
+        }
+        Ok(all)
+    }
+
+    /// Replaces the tenant's secret, which closes the connections that were made with the old one.
+    pub async fn rotate_secret(&self, name: &TenantName) -> Result<Credentials> {
+        let head = self.head(name).await?;
+        let old = head.descriptor().sealed_secret.clone();
+        let head = self.amend(head, Change::NewSecret, |head| head.descriptor().sealed_secret != old).await?;
+        Ok(self.credentials(&[head]).await?.remove(0))
+    }
+
+    pub async fn set_quota(&self, name: &TenantName, bytes: u64) -> Result<()> {
+        let done = |head: &Head| head.descriptor().quota_bytes == bytes;
+        self.amend(self.head(name).await?, Change::Quota { bytes }, done).await.map(drop)
+    }
+
+    /// Publishes the tombstone, and tells each holder to remove its copy. Returns the holders that could not
+    /// be told, which remove theirs when they are back.
+    pub async fn delete(&self, name: &TenantName) -> Result<Vec<HostName>> {
+        let head = self.any_head(name).await?.ok_or_else(|| no_such_tenant(name))?;
+        let tombstone = self.amend(head, Change::Delete, Head::is_deleted).await?;
+        let tell = async |host: &HostName| {
+            let told = async { anyhow::Ok(self.notify(&self.place_of(host).await?, name).await?) };
+            told.await.is_err().then(|| host.clone())
+        };
+        Ok(join_all(tombstone.descriptor().holders().map(tell)).await.into_iter().flatten().collect())
+    }
+
+    async fn notify(&self, place: &Place, name: &TenantName) -> Result<(), Failure> {
+        self.order(place, Order::Notice(name.clone()), QUESTION).await.map(drop)
+    }
+
+    /// Has `change` fenced, by the owner if it will and else from outside, until the head is `done`.
+    async fn amend(&self, mut head: Head, change: Change, done: impl Fn(&Head) -> bool) -> Result<Head> {
+        let (deadline, name, tenant) = (self.deadline(), head.descriptor().name.clone(), head.tenant());
+        let mut from_outside = false;
+        while !done(&head) {
+            ensure!(!head.is_deleted(), "the tenant {name} has been deleted");
+            let (generation, owner) = (head.generation(), Place::from(&head.descriptor().owner));
+            let order = Order::Amend { name: name.clone(), generation, change: change.clone(), from_outside };
+            let outcome = if from_outside {
+                let outcome = self.order_any(order).await;
+                // An idle owner would not learn of the fence until its next request.
+                let _ = self.notify(&owner, &name).await;
+                outcome
+            } else {
+                self.order(&owner, order, ORDER).await.map_err(Into::into)
+            };
+            let next = self.any_head(&name).await?.filter(|next| next.tenant() == tenant);
+            head =
+                next.with_context(|| format!("the tenant {name} has been deleted, and its name reused"))?;
+            if !done(&head) {
+                // A newer generation shows an owner at work, which gets the next try.
+                from_outside = head.generation() == generation;
+                deadline
+                    .retry_after(outcome.err().map_or("the head has moved".into(), |e| e.to_string()))
+                    .await?;
+            }
+        }
+        Ok(head)
+    }
+}

@@ -1,0 +1,136 @@
+//! The audit against chains that are whole, partly expired, and wrong.
+
+use keelbox_admin::audit::{Audit, Broken, Findings, Signed, Slots, Standing};
+use keelbox_chain::{
+    Descriptor, Digest, FenceKind, Head, Owner, Record, SigningKey, Slot, TenantId, Version,
+};
+
+#[derive(Clone)]
+struct Chain {
+    key: SigningKey,
+    head: Head,
+    records: Vec<Record>,
+}
+
+impl Chain {
+    /// One record for each letter after the creation: `a`nchor, `f`ence, `r`estore or `t`ombstone.
+    fn new(seed: u8, steps: &str) -> Self {
+        let key = SigningKey::from_seed(&[seed; 32]);
+        let descriptor = Descriptor {
+            name: "acme".parse().unwrap(),
+            sealed_key: Default::default(),
+            sealed_secret: Default::default(),
+            public_key: key.public_key(),
+            quota_bytes: 1,
+            owner: Owner { host: "host-0".parse().unwrap(), address: String::new(), run: Default::default() },
+            mirrors: Vec::new(),
+            former: Vec::new(),
+            placement: Default::default(),
+        };
+        let first = Record::create(TenantId([1; 16]), descriptor, [0; 16], &key);
+        Self { key, head: Head::start(first.clone()).unwrap(), records: vec![first] }.then(0, steps)
+    }
+
+    /// Two chains that go on with different `branch` numbers fork.
+    fn then(mut self, branch: u8, steps: &str) -> Self {
+        for step in steps.chars() {
+            let Self { key, head, .. } = &self;
+            let number = head.version().number + 1;
+            let next = Version { number, digest: Digest([branch; 32]), ..Version::EMPTY };
+            let (descriptor, boot_id) = (head.descriptor().clone(), [branch; 16]);
+            let record = match step {
+                'a' => head.anchor(next, key),
+                'f' => head.next_fence(FenceKind::Boot, descriptor, boot_id, key),
+                'r' => head.restore(next, Digest::ZERO, descriptor, boot_id, key),
+                _ => head.next_fence(FenceKind::Tombstone, descriptor, boot_id, key),
+            };
+            self.head.advance(record.clone());
+            self.records.push(record);
+        }
+        self
+    }
+
+    fn expire_anchors_before(mut self, slot: u64) -> Self {
+        self.records.retain(|record| record.fence().is_some() || record.slot().0 >= slot);
+        self
+    }
+
+    fn audit(&self, receipt: Option<&Record>) -> Result<Findings, Broken> {
+        let mut audit = Audit::new(self.head.clone(), receipt.cloned())?;
+        audit.take(Signed::check(self.records.clone(), &self.key.public_key())?)?;
+        audit.finish()
+    }
+
+    fn standing(&self, receipt: &Record) -> Standing {
+        self.audit(Some(receipt)).unwrap().receipt.unwrap()
+    }
+}
+
+fn slots(first: u64, last: u64) -> Slots {
+    Slots { first: Slot(first), last: Slot(last) }
+}
+
+#[test]
+fn a_whole_chain_descends_from_each_of_its_records() {
+    let chain = Chain::new(1, "aafaaffa");
+    let findings = chain.audit(None).unwrap();
+    assert_eq!((findings.fences, findings.anchors, findings.expired), (4, 5, vec![]));
+    assert!(chain.records.iter().all(|receipt| chain.standing(receipt) == Standing::Descends));
+}
+
+#[test]
+fn expiry_leaves_exactly_the_older_receipts_unprovable() {
+    let whole = Chain::new(1, "aaafaaaa");
+    let chain = whole.clone().expire_anchors_before(7);
+    assert_eq!(chain.audit(None).unwrap().expired, [slots(1, 3), slots(5, 6)]);
+    let unprovable =
+        |first, last| Standing::Unprovable { expired: slots(first, last), generation_confirmed: true };
+    assert_eq!(chain.standing(&whole.records[1]), unprovable(2, 3));
+    assert_eq!(chain.standing(&whole.records[3]), unprovable(5, 6));
+    assert_eq!(chain.standing(&whole.records[5]), unprovable(6, 6));
+    assert_eq!(chain.standing(&whole.records[6]), Standing::Descends, "slot 7 names its hash");
+}
+
+#[test]
+fn a_chain_of_which_only_the_head_is_left_still_audits() {
+    let whole = Chain::new(1, "afaa");
+    let chain = Chain { records: Vec::new(), ..whole.clone() };
+    assert_eq!(chain.audit(None).unwrap().expired, [slots(0, 1), slots(3, 3)]);
+    let expected = Standing::Unprovable { expired: slots(3, 3), generation_confirmed: false };
+    assert_eq!(chain.standing(&whole.records[1]), expected);
+}
+
+#[test]
+fn a_receipt_from_a_fork_or_a_lost_tail_is_contradicted() {
+    let trunk = Chain::new(1, "aa");
+    for (kept, lost, expired_before) in
+        [("aaa", "a", 0), ("", "a", 0), ("faaaa", "fa", 7), ("faaaa", "aa", 7), ("aaaaa", "fa", 7)]
+    {
+        let chain = trunk.clone().then(1, kept).expire_anchors_before(expired_before);
+        let standing = chain.standing(&trunk.clone().then(2, lost).head.last);
+        assert!(matches!(standing, Standing::Contradicted { .. }), "{kept} against {lost}: {standing:?}");
+    }
+    assert_eq!(trunk.standing(&Chain::new(2, "a").head.last), Standing::Foreign);
+}
+
+#[test]
+fn a_restore_or_a_deletion_shows_in_the_verdict() {
+    let chain = Chain::new(1, "aara");
+    assert_eq!(chain.standing(&chain.records[2]), Standing::GivenUp { slot: Slot(3), by: "a restore" });
+    assert_eq!(chain.standing(&chain.records[4]), Standing::Descends);
+    let deleted = chain.clone().then(0, "t");
+    assert!(matches!(deleted.standing(&chain.records[4]), Standing::GivenUp { slot: Slot(5), .. }));
+}
+
+#[test]
+fn any_record_that_is_swapped_repeated_or_forged_breaks_the_audit() {
+    let chain = Chain::new(1, "aafaa");
+    let (fork, forged) = (Chain::new(1, "").then(2, "aafaa"), Chain::new(2, "aafaa"));
+    for slot in 1..chain.records.len() {
+        for wrong in [&fork.records[slot], &forged.records[slot], &chain.records[slot - 1]] {
+            let mut changed = chain.clone();
+            changed.records[slot] = wrong.clone();
+            assert!(changed.audit(None).is_err(), "slot {slot} held {wrong:?}");
+        }
+    }
+}

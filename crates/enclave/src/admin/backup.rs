@@ -1,0 +1,65 @@
+//! Sending one anchored version, as the ciphertext that lies on disk, while the tenant carries on.
+
+use std::time::Duration;
+
+use keelbox_chain::TenantName;
+use keelbox_region::{Error as RegionError, Extent};
+use keelbox_wire::{Link, Sender};
+use tokio::time::timeout;
+
+use super::{Piece, Tally, link_failed, unsealable};
+use crate::{Enclave, Error};
+
+const CHUNK_BYTES: u64 = 1 << 20;
+/// A backup keeps the cleaner from freeing space, so a reader that stalls for this long is given up.
+const STALLED_READER: Duration = Duration::from_secs(60);
+
+type Pieces = Sender<Result<Piece, Error>>;
+
+pub(super) async fn serve(enclave: Enclave, link: Link) {
+    let (mut pieces, mut requests) = link.split::<Result<Piece, Error>, TenantName>();
+    let Ok(name) = requests.recv().await else { return };
+    if let Err(error) = send_all(&enclave, &name, &mut pieces).await {
+        tracing::warn!(tenant = %name, %error, "a backup failed");
+        let _ = timeout(STALLED_READER, pieces.send(&Err(error))).await;
+    }
+}
+
+async fn send_all(enclave: &Enclave, name: &TenantName, pieces: &mut Pieces) -> Result<(), Error> {
+    let (machine, pinned) = (enclave.machine(), enclave.pin(name).await?);
+    let head = pinned.head.clone();
+    let key =
+        enclave.host.keys.unseal_key(head.tenant(), &head.descriptor().sealed_key).map_err(unsealable)?;
+    // Every frame is authenticated as it is read, and a position has one legal value, so the prefixes that an
+    // opened version needs are that version.
+    let (folder, version) = (pinned.folder.clone(), head.version());
+    let needs = machine.blocking(move || Ok(folder.open(&version)?.needs())).await.map_err(unreadable)?;
+    let bytes = needs.iter().map(|extent| extent.len).sum();
+    let mut tally = Tally::new(&head, bytes);
+    send(pieces, Piece::Start { head, bytes }).await?;
+    for Extent { segment, len } in needs {
+        let mut offset = 0;
+        while offset < len {
+            let (folder, most) = (pinned.folder.clone(), (len - offset).min(CHUNK_BYTES) as usize);
+            let read = machine.blocking(move || {
+                let chunk = folder.read(segment, offset, most)?;
+                tally.add(&chunk);
+                Ok((chunk, tally))
+            });
+            let chunk;
+            (chunk, tally) = read.await.map_err(unreadable)?;
+            offset = chunk.end();
+            send(pieces, Piece::Chunk(chunk)).await?;
+        }
+    }
+    send(pieces, Piece::End { signature: key.signing_key().sign_backup(tally.digest()) }).await
+}
+
+async fn send(pieces: &mut Pieces, piece: Piece) -> Result<(), Error> {
+    let sent = timeout(STALLED_READER, pieces.send(&Ok(piece))).await;
+    sent.unwrap_or_else(|stalled| Err(stalled.into())).map_err(link_failed)
+}
+
+fn unreadable(error: RegionError) -> Error {
+    Error::TryAgain(format!("the owner's copy cannot be read just now: {error}"))
+}

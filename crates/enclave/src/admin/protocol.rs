@@ -1,0 +1,187 @@
+//! What the administrator and an enclave say to each other.
+
+use keelbox_chain::{Digest, Generation, Head, HostName, Owner, Slot, TenantId, TenantName, Version};
+use keelbox_region::{Chunk, Mismatch};
+use keelbox_seal::Secret;
+use serde::{Deserialize, Serialize};
+
+use crate::{Report, State};
+
+/// Answers each [`Order`] with a `Result` of an [`Outcome`].
+pub const ORDERS_SERVICE: &str = "admin";
+/// Takes a tenant's name, and sends a `Result` of each [`Piece`].
+pub const BACKUP_SERVICE: &str = "admin-backup";
+/// Takes a [`RestoreOrder`] and then the backup's chunks, and answers each of the two with a `Result`.
+pub const RESTORE_SERVICE: &str = "admin-restore";
+
+const RESTORE_PREFIX: &[u8] = b"restore 1";
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Order {
+    Report,
+    Create {
+        name: TenantName,
+        secret: Secret,
+        quota_bytes: u64,
+    },
+    /// The secrets that these heads' fences seal.
+    Secrets(Vec<Head>),
+    /// Fences with `change`, if `generation` is still the newest. With `from_outside` any enclave does it,
+    /// after barring an owner that would not.
+    Amend {
+        name: TenantName,
+        generation: Generation,
+        change: Change,
+        from_outside: bool,
+    },
+    /// Reads the tenant's head now, and boots, keeps or removes this host's copy as it says.
+    Notice(TenantName),
+    /// Whether this host's copy holds the head's version.
+    Inspect(Head),
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Change {
+    NewSecret,
+    Quota { bytes: u64 },
+    Delete,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Outcome {
+    Done,
+    Report(HostReport),
+    Secrets(Vec<Secret>),
+    Copy(CopyState),
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct HostReport {
+    pub me: Owner,
+    /// False until the ledger has said which tenants this host owns.
+    pub knows_its_tenants: bool,
+    pub tenants: Vec<TenantReport>,
+}
+
+/// A [`Report`], cut down so that a whole fleet's are quick to gather.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct TenantReport {
+    pub name: TenantName,
+    pub state: State,
+    pub reason: Option<String>,
+    pub mismatch: Option<Mismatch>,
+    pub served: Option<ServedReport>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ServedReport {
+    pub tenant: TenantId,
+    pub generation: u64,
+    pub slot: Slot,
+    pub mirrors: usize,
+    pub whole_mirrors: Vec<HostName>,
+    pub used_bytes: u64,
+    pub disk_bytes: u64,
+}
+
+impl From<Report> for TenantReport {
+    fn from(Report { name, state, reason, mismatch, served }: Report) -> Self {
+        let served = served.map(|served| ServedReport {
+            tenant: served.head.tenant(),
+            generation: served.head.generation().number,
+            slot: served.head.slot(),
+            mirrors: served.head.descriptor().mirrors.len(),
+            whole_mirrors: served.whole_mirrors,
+            used_bytes: served.stats.used_bytes,
+            disk_bytes: served.stats.disk_bytes,
+        });
+        Self { name, state, reason, mismatch, served }
+    }
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum CopyState {
+    Whole,
+    Differs(Mismatch),
+    Unreadable(String),
+}
+
+/// A backup is one `Start`, the segments' bytes as they lie on disk, and one `End`.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Piece {
+    /// The head names the version, and its fence holds the tenant's sealed key.
+    Start {
+        head: Head,
+        bytes: u64,
+    },
+    Chunk(Chunk),
+    /// The tenant's key's signature on the [`Tally`] of all that came before.
+    End {
+        signature: Vec<u8>,
+    },
+}
+
+/// The running digest of a backup.
+pub struct Tally(blake3::Hasher);
+
+impl Tally {
+    pub fn new(head: &Head, bytes: u64) -> Self {
+        let mut hasher = blake3::Hasher::new();
+        hasher.update(&head.fence.hash().0).update(&head.last.hash().0).update(&bytes.to_le_bytes());
+        Self(hasher)
+    }
+
+    pub fn add(&mut self, chunk: &Chunk) {
+        for number in [chunk.segment.generation, chunk.offset, chunk.end()] {
+            self.0.update(&number.to_le_bytes());
+        }
+        self.0.update(&chunk.segment.random).update(&chunk.bytes);
+    }
+
+    pub fn digest(&self) -> Digest {
+        Digest(self.0.finalize().into())
+    }
+}
+
+/// What a tenant authorises: giving up this very head for this very version. The restore itself moves the
+/// head, so an authorisation works once.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RestoreRequest {
+    pub name: TenantName,
+    pub tenant: TenantId,
+    pub head: Digest,
+    pub head_slot: Slot,
+    pub head_version: u64,
+    pub target_slot: Slot,
+    pub target: Version,
+}
+
+impl RestoreRequest {
+    pub fn new(head: &Head, backup: &Head) -> Self {
+        Self {
+            name: head.descriptor().name.clone(),
+            tenant: head.tenant(),
+            head: head.last.hash(),
+            head_slot: head.slot(),
+            head_version: head.version().number,
+            target_slot: backup.slot(),
+            target: backup.version(),
+        }
+    }
+
+    /// The bytes that the tenant's secret authorises.
+    pub fn message(&self) -> Vec<u8> {
+        postcard::to_extend(self, RESTORE_PREFIX.to_vec()).expect("a request can be encoded")
+    }
+
+    pub fn from_message(message: &[u8]) -> Option<Self> {
+        postcard::from_bytes(message.strip_prefix(RESTORE_PREFIX)?).ok()
+    }
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum RestoreOrder {
+    Begin { backup: Head, authorisation: Digest },
+    Chunk(Chunk),
+    Commit,
+}

@@ -1,0 +1,139 @@
+//! The deliberate restore: the one way in which a chain gives up acknowledged writes.
+//!
+//! The backup is unpacked beside the tenant's folder, opened against its signed version, and copied into fresh
+//! segments. Only then is the fence sent, on top of the very head that the tenant authorised. Until it lands
+//! nothing has changed, and once it has, that head is gone, so the authorisation cannot be used again.
+
+use std::{
+    io,
+    path::{Path, PathBuf},
+    sync::Arc,
+    time::Duration,
+};
+
+use keelbox_chain::{Descriptor, Digest, Head, Owner};
+use keelbox_machine::Disk;
+use keelbox_region::{Error as RegionError, Store};
+use keelbox_wire::{Link, Receiver, Sender};
+use tokio::{sync::Mutex, time::timeout};
+
+use super::{RestoreOrder, RestoreRequest, link_failed, unsealable};
+use crate::{Enclave, Error, host::checked};
+
+const STALLED_SENDER: Duration = Duration::from_secs(60);
+const SCRATCH_CACHE_BYTES: u64 = 16 << 20;
+
+pub(super) struct Restorer {
+    enclave: Enclave,
+    /// Where backups are unpacked, one at a time.
+    scratch: Arc<Mutex<PathBuf>>,
+}
+
+impl Restorer {
+    pub fn new(enclave: Enclave, disk: &Path) -> Self {
+        let scratch = Arc::new(Mutex::new(disk.join("restoring")));
+        // A crash may have left a backup there.
+        let (leftovers, os) =
+            (scratch.clone().try_lock_owned().expect("it is new"), enclave.machine().disk.clone());
+        drop(enclave.machine().blocking(move || clear(&*os, &leftovers)));
+        Self { enclave, scratch }
+    }
+
+    pub async fn serve(self: Arc<Self>, link: Link) {
+        let (mut replies, mut orders) = link.split();
+        let scratch = self.scratch.clone().lock_owned().await;
+        let outcome = self.restore(&scratch, &mut replies, &mut orders).await;
+        let disk = self.enclave.machine().disk.clone();
+        let _ = self.enclave.machine().blocking(move || clear(&*disk, &scratch)).await;
+        let _ = replies.send(&outcome).await;
+    }
+
+    async fn restore(
+        &self,
+        scratch: &Path,
+        replies: &mut Sender<Result<(), Error>>,
+        orders: &mut Receiver<RestoreOrder>,
+    ) -> Result<(), Error> {
+        let host = &self.enclave.host;
+        let RestoreOrder::Begin { backup, authorisation } = next(orders).await? else {
+            return Err(Error::Refused("a restore starts with its authorisation".into()));
+        };
+        let name = backup.descriptor().name.clone();
+        let head = host.head(&name).await?;
+        self.authorised(&head, &checked(backup.clone())?, authorisation)?;
+        replies.send(&Ok(())).await.map_err(link_failed)?;
+
+        let key = host.keys.unseal_key(head.tenant(), &head.descriptor().sealed_key).map_err(unsealable)?;
+        let config = keelbox_region::Config { cache_bytes: SCRATCH_CACHE_BYTES, ..Default::default() };
+        let unpacked = Store::new(host.machine.clone(), scratch, config).folder(&name, head.tenant(), &key);
+        while let RestoreOrder::Chunk(chunk) = next(orders).await? {
+            let unpacked = unpacked.clone();
+            host.machine.blocking(move || unpacked.put(&chunk)).await.map_err(unusable)?;
+        }
+        let folder = host.store.folder(&name, head.tenant(), &key);
+        let (generation, after) = (head.generation().number + 1, head.version().number);
+        let copy = move || unpacked.open(&backup.version())?.copy_into(&folder, generation, after);
+        let version = host.machine.blocking(copy).await.map_err(unusable)?;
+        let descriptor = owned_by(head.descriptor(), &host.me);
+        let fence =
+            head.restore(version, authorisation, descriptor, host.machine.random(), &key.signing_key());
+        self.enclave.publish(&name, fence).await?;
+        tracing::warn!(tenant = %name, generation, gave_up_version = after, "restored from a backup");
+        Ok(())
+    }
+
+    fn authorised(&self, head: &Head, backup: &Head, authorisation: Digest) -> Result<(), Error> {
+        if head.is_deleted() {
+            return Err(Error::NoSuchTenant);
+        }
+        if backup.tenant() != head.tenant() || backup.descriptor().public_key != head.descriptor().public_key
+        {
+            return Err(Error::Refused("the backup is of another tenant with the same name".into()));
+        }
+        let secret = self.enclave.host.keys.unseal_secret(head.tenant(), &head.descriptor().sealed_secret);
+        let message = RestoreRequest::new(head, backup).message();
+        if secret.map_err(unsealable)?.has_authorised(&message, &authorisation.0) {
+            Ok(())
+        } else {
+            Err(Error::WrongSecret)
+        }
+    }
+}
+
+async fn next(orders: &mut Receiver<RestoreOrder>) -> Result<RestoreOrder, Error> {
+    timeout(STALLED_SENDER, orders.recv())
+        .await
+        .unwrap_or_else(|stalled| Err(stalled.into()))
+        .map_err(link_failed)
+}
+
+/// The descriptor with `me` as owner. A mirror that takes over swaps places with the old owner.
+fn owned_by(descriptor: &Descriptor, me: &Owner) -> Descriptor {
+    let mut next = Descriptor { owner: me.clone(), ..descriptor.clone() };
+    let old = descriptor.owner.host.clone();
+    next.former.retain(|host| *host != me.host);
+    match next.mirrors.iter_mut().find(|host| **host == me.host) {
+        Some(place) => *place = old,
+        None if old != me.host => next.former.push(old),
+        None => {}
+    }
+    next
+}
+
+/// Removes a file, or a folder with all that it holds.
+fn clear(disk: &dyn Disk, path: &Path) -> io::Result<()> {
+    // Removing comes first, so that a link is never followed.
+    disk.remove(path).or_else(|_| {
+        disk.list(path)?.iter().try_for_each(|name| clear(disk, &path.join(name)))?;
+        disk.remove_dir(path)
+    })
+}
+
+fn unusable(error: RegionError) -> Error {
+    match error {
+        RegionError::Mismatch(_) | RegionError::Forged => {
+            Error::Refused(format!("the backup is not whole: {error}"))
+        }
+        _ => Error::try_again(error),
+    }
+}

@@ -1,0 +1,95 @@
+//! The `keelbox` command: flags in, library calls, text out.
+#![allow(clippy::disallowed_methods)]
+
+mod dev;
+mod init;
+mod node;
+mod operate;
+mod output;
+mod process;
+
+use std::{io::Write, process::ExitCode};
+
+use anyhow::Result;
+use clap::{CommandFactory, Parser, Subcommand};
+
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
+/// Storage for enclaves on hostile hosts: an acknowledged write never silently disappears.
+#[derive(Parser)]
+#[command(name = "keelbox", version, max_term_width = 110)]
+#[command(after_help = "\
+Examples:
+  keelbox demo
+  keelbox dev --dir /tmp/fleet --ledger-rtt 30ms
+  keelbox --config /tmp/fleet/admin.toml status
+  keelbox --config /tmp/fleet/admin.toml tenant create acme
+
+`keelbox help COMMAND` has examples for each command.")]
+struct Cli {
+    #[command(flatten)]
+    fleet: operate::Fleet,
+    #[command(subcommand)]
+    command: Command,
+}
+
+#[derive(Subcommand)]
+enum Command {
+    /// Start a whole fleet on this machine
+    Dev(dev::Args),
+    /// Put a fleet under load, check every answer, and report the waits
+    Bench(Box<keelbox_bench::Args>),
+    #[command(flatten)]
+    Operate(operate::Command),
+    /// Make the keys and bundles of a fleet of several machines
+    Init(init::Args),
+    /// Run one host's enclave
+    Enclave(node::enclave::Args),
+    /// Run one replica of the ledger
+    Ledger(node::ledger::Args),
+    /// Prepare a replica's disk for a new ledger; never for a replacement
+    #[command(after_help = "\
+Example:
+  keelbox format-ledger --bundle ledger-0/bundle --platform-key ledger-0/platform.key --disk /var/lib/keelbox/ledger-0
+
+Run it once on each replica of a new fleet. A replica that lost its disk starts on an empty one instead.")]
+    FormatLedger(node::Files),
+    /// Print completions for a shell
+    #[command(after_help = "\
+Examples:
+  keelbox completions bash > ~/.local/share/bash-completion/completions/keelbox
+  keelbox completions fish > ~/.config/fish/completions/keelbox.fish")]
+    Completions { shell: clap_complete::Shell },
+}
+
+fn main() -> ExitCode {
+    process::raise_open_file_limit();
+    run(Cli::parse()).unwrap_or_else(|error| {
+        let _ = writeln!(std::io::stderr(), "error: {error:#}");
+        ExitCode::FAILURE
+    })
+}
+
+fn run(cli: Cli) -> Result<ExitCode> {
+    match cli.command {
+        Command::Bench(args) => return keelbox_bench::run(*args),
+        Command::Operate(command) => return operate::run(&cli.fleet, command),
+        Command::Dev(args) => dev::run(&args)?,
+        Command::Init(args) => init::run(args)?,
+        Command::Enclave(args) => node::enclave::run(args)?,
+        Command::Ledger(args) => node::ledger::run(args)?,
+        Command::FormatLedger(files) => node::ledger::format(&files)?,
+        Command::Completions { shell } => {
+            let mut script = Vec::new();
+            clap_complete::generate(shell, &mut Cli::command(), "keelbox", &mut script);
+            output::say!("{}", String::from_utf8(script)?);
+        }
+    }
+    Ok(ExitCode::SUCCESS)
+}
+
+#[test]
+fn the_flags_agree_with_each_other() {
+    Cli::command().debug_assert();
+}

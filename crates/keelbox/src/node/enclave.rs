@@ -1,0 +1,96 @@
+//! `keelbox enclave`.
+
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use keelbox_enclave::{Config, Enclave};
+use keelbox_machine::Machine;
+use keelbox_seal::Role;
+
+use super::{Common, listen_if_given, monitor, registry};
+use crate::{operate::parse_size, process};
+
+/// How long the last replies get to reach their sockets.
+const LAST_REPLIES: Duration = Duration::from_millis(100);
+
+#[derive(Clone, Copy, PartialEq, clap::ValueEnum)]
+pub enum Verify {
+    /// Check each tenant's root at boot, and every other block when it is read or scrubbed
+    Root,
+    /// Read and check every live block before serving
+    Full,
+}
+
+#[derive(clap::Args)]
+#[command(after_help = "\
+Example:
+  keelbox enclave --bundle /etc/keelbox/host-0/bundle --platform-key /etc/keelbox/host-0/platform.key \\
+    --disk /var/lib/keelbox/host-0 --records 0.0.0.0:6379 --files 0.0.0.0:9000 \\
+    --peers 0.0.0.0:7500 --advertise host-0.example.com:7500 --metrics 0.0.0.0:7501
+
+SIGTERM drains: requests under way are answered, and then the process ends.")]
+pub struct Args {
+    #[command(flatten)]
+    common: Common,
+    /// Where to serve the Redis protocol
+    #[arg(long, value_name = "ADDRESS")]
+    records: Option<String>,
+    /// Where to serve the S3 API
+    #[arg(long = "files", value_name = "ADDRESS")]
+    s3: Option<String>,
+    /// Where other nodes reach --peers [default: the same address]
+    #[arg(long, value_name = "ADDRESS")]
+    advertise: Option<String>,
+    /// How much of each region to read at boot
+    #[arg(long, value_enum, default_value = "root")]
+    verify: Verify,
+    /// The size of the block cache that all tenants share [default: 256MiB]
+    #[arg(long, value_name = "SIZE", value_parser = parse_size)]
+    cache: Option<u64>,
+    /// For trials: add this much to every round trip to the ledger
+    #[arg(long, value_name = "TIME", value_parser = humantime::parse_duration)]
+    ledger_rtt: Option<Duration>,
+}
+
+pub fn run(args: Args) -> Result<()> {
+    args.common.run(serve(&args))
+}
+
+async fn serve(args: &Args) -> Result<()> {
+    let stop = process::stop_requested()?;
+    let Common { files, peers, metrics, .. } = &args.common;
+    let is_wildcard =
+        peers.parse::<std::net::SocketAddr>().is_ok_and(|address| address.ip().is_unspecified());
+    ensure!(
+        !is_wildcard || args.advertise.is_some(),
+        "other nodes cannot dial {peers}; add --advertise ADDRESS"
+    );
+    let bundle = files.unseal(Role::Enclave)?;
+    std::fs::create_dir_all(&files.disk)
+        .with_context(|| format!("cannot create {}", files.disk.display()))?;
+    let (mut registry, tls) = (registry(&bundle), bundle.server.tls_config()?);
+    // Every port is bound before any tenant is fenced, so a second start by mistake evicts nobody.
+    let records = listen_if_given("--records", &args.records).await?;
+    let s3 = listen_if_given("--files", &args.s3).await?;
+    let metrics = listen_if_given("--metrics", metrics).await?;
+    let mut config = Config::new(bundle, files.disk.clone(), peers.clone());
+    (config.advertise, config.via) = (args.advertise.clone(), args.common.via());
+    config.verify_full = args.verify == Verify::Full;
+    config.ledger_rtt = args.ledger_rtt.unwrap_or_default();
+    config.region.cache_bytes = args.cache.unwrap_or(config.region.cache_bytes);
+    let enclave = Enclave::start(Machine::os(), config, &mut registry).await?;
+    if let Some(listener) = records {
+        tokio::spawn(keelbox_resp::serve(enclave.clone(), listener, tls.clone()));
+    }
+    if let Some(listener) = s3 {
+        tokio::spawn(keelbox_s3::serve(enclave.clone(), listener, tls.clone()));
+    }
+    let watched = enclave.clone();
+    tokio::spawn(monitor::serve(metrics, tls, registry, move || watched.health().map_err(Into::into)));
+    tracing::info!(host = %enclave.me().host, run = %enclave.me().run, peers, "the enclave has started");
+    stop.await;
+    tracing::info!("draining");
+    enclave.drain().await;
+    tokio::time::sleep(LAST_REPLIES).await;
+    Ok(())
+}

@@ -1,0 +1,77 @@
+//! `keelbox ledger` and `keelbox format-ledger`.
+
+use std::{sync::Arc, time::Duration};
+
+use anyhow::{Context, Result};
+use keelbox_ledger::{Replica, ReplicaConfig, ReplicaState, ReplicaStatus};
+use keelbox_machine::Machine;
+use keelbox_seal::Role;
+
+use super::{Common, Files, listen_if_given, monitor, registry};
+use crate::process;
+
+#[derive(clap::Args)]
+#[command(after_help = "\
+Example:
+  keelbox ledger --bundle /etc/keelbox/ledger-0/bundle --platform-key /etc/keelbox/ledger-0/platform.key \\
+    --disk /var/lib/keelbox/ledger-0 --peers 0.0.0.0:7400 --metrics 0.0.0.0:7401
+
+On an empty disk it joins as a replacement, and fetches everything from its peers.")]
+pub struct Args {
+    #[command(flatten)]
+    common: Common,
+    /// Where others reach this replica, if it has moved from the address in the fleet file
+    #[arg(long, value_name = "ADDRESS")]
+    advertise: Option<String>,
+    /// How long anchors stay locked; a running ledger can only lengthen it [default: 1h]
+    #[arg(long, value_name = "TIME", value_parser = humantime::parse_duration)]
+    anchor_retention: Option<Duration>,
+    /// How long fences stay locked; a running ledger can only lengthen it [default: 366d]
+    #[arg(long, value_name = "TIME", value_parser = humantime::parse_duration)]
+    fence_retention: Option<Duration>,
+}
+
+pub fn run(args: Args) -> Result<()> {
+    args.common.run(serve(&args))
+}
+
+async fn serve(args: &Args) -> Result<()> {
+    let stop = process::stop_requested()?;
+    let Common { files, peers, metrics, .. } = &args.common;
+    let bundle = files.unseal(Role::Ledger)?;
+    let _lock = keelbox_fleet::lock(&files.disk, "another ledger replica")?;
+    let (mut registry, tls) = (registry(&bundle), bundle.server.tls_config()?);
+    let metrics = listen_if_given("--metrics", metrics).await?;
+    let mut config = ReplicaConfig::new(bundle, &files.disk, peers);
+    (config.advertise, config.via) = (args.advertise.clone(), args.common.via());
+    config.retention.anchors = args.anchor_retention.unwrap_or(config.retention.anchors);
+    config.retention.fences = args.fence_retention.unwrap_or(config.retention.fences);
+    let replica = Replica::start(Machine::os(), config, &mut registry).await;
+    let replica = Arc::new(replica.with_context(|| format!("cannot start the replica on {peers}"))?);
+    let watched = Arc::downgrade(&replica);
+    let health = move || health(&watched.upgrade().ok_or("stopping")?.status());
+    tokio::spawn(monitor::serve(metrics, tls, registry, health));
+    tracing::info!(peers, "the replica has started");
+    tokio::select! {
+        cause = replica.failed() => return Err(cause).context("the replica cannot go on"),
+        () = stop => tracing::info!("stopping"),
+    }
+    if let Some(replica) = Arc::into_inner(replica) {
+        replica.stop().await;
+    }
+    Ok(())
+}
+
+fn health(groups: &[(usize, ReplicaStatus)]) -> Result<(), String> {
+    groups.iter().try_for_each(|(group, status)| match status.state {
+        ReplicaState::Starting => Err(format!("group {group} is waiting to hear from all its replicas")),
+        ReplicaState::CatchingUp => Err(format!("group {group} is catching up")),
+        _ if status.full => Err("the disk is full".to_owned()),
+        ReplicaState::Follower | ReplicaState::Leader => Ok(()),
+    })
+}
+
+pub fn format(files: &Files) -> Result<()> {
+    Replica::format(&Machine::os(), &files.unseal(Role::Ledger)?, &files.disk)
+        .with_context(|| format!("cannot format {}", files.disk.display()))
+}

@@ -1,0 +1,55 @@
+//! `/metrics` and `/health`, over TLS like every other port.
+
+use std::{convert::Infallible, sync::Arc, time::Duration};
+
+use bytes::Bytes;
+use http_body_util::Full;
+use hyper::{Request, Response, StatusCode, body::Incoming, header::CONTENT_TYPE, server::conn::http1};
+use hyper_util::rt::{TokioIo, TokioTimer};
+use keelbox_machine::Listener;
+use prometheus_client::{encoding::text::encode, registry::Registry};
+use rustls::ServerConfig;
+
+const OPEN_METRICS: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
+const MAX_REQUEST_BYTES: usize = 16 << 10;
+const IDLE_LIMIT: Duration = Duration::from_secs(90);
+
+/// `health` says why the node should get no clients, if there is a reason.
+pub async fn serve(
+    listener: Option<Box<dyn Listener>>,
+    tls: Arc<ServerConfig>,
+    registry: Registry,
+    health: impl Fn() -> Result<(), String> + Send + Sync + 'static,
+) {
+    let Some(listener) = listener else { return };
+    let answer = Arc::new(move |request: Request<Incoming>| {
+        let (status, kind, body) = match request.uri().path() {
+            "/metrics" => {
+                let mut text = String::new();
+                encode(&mut text, &registry).expect("writing to a string cannot fail");
+                (StatusCode::OK, OPEN_METRICS, text)
+            }
+            "/health" => match health() {
+                Ok(()) => (StatusCode::OK, "text/plain", "ok\n".to_owned()),
+                Err(reason) => (StatusCode::SERVICE_UNAVAILABLE, "text/plain", reason + "\n"),
+            },
+            _ => (StatusCode::NOT_FOUND, "text/plain", "try /metrics or /health\n".to_owned()),
+        };
+        let response = Response::builder().status(status).header(CONTENT_TYPE, kind);
+        response.body(Full::new(Bytes::from(body))).expect("the headers are constants")
+    });
+    // Nobody logs in here, so every connection counts against the cap on strangers.
+    keelbox_wire::accept_clients(listener, tls, keelbox_wire::Limits::default(), move |stream, admission| {
+        let answer = answer.clone();
+        async move {
+            let service = hyper::service::service_fn(|request| {
+                std::future::ready(Ok::<_, Infallible>(answer(request)))
+            });
+            let mut http = http1::Builder::new();
+            http.timer(TokioTimer::new()).header_read_timeout(IDLE_LIMIT).max_buf_size(MAX_REQUEST_BYTES);
+            let _ = http.serve_connection(TokioIo::new(stream), service).await;
+            drop(admission);
+        }
+    })
+    .await;
+}

@@ -1,0 +1,109 @@
+//! `keelbox audit`.
+
+use std::process::ExitCode;
+
+use anyhow::{Context, Result, ensure};
+use keelbox_admin::audit::{Findings, Slots, Standing};
+use keelbox_chain::{PublicKey, Record, TenantName};
+
+use super::Fleet;
+use crate::output::{self, Progress, progress, say};
+
+/// The chain is sound, and expiry has left the receipt neither proved nor contradicted.
+const UNPROVABLE: u8 = 3;
+const SHOWN_GAPS: usize = 8;
+
+#[derive(clap::Args)]
+#[command(after_help = "\
+Examples:
+  keelbox --config admin.toml audit acme
+  keelbox --config acme-auditor.toml audit acme --receipt \"$(valkey-cli ... KEELBOX.RECEIPT)\"
+
+Exit status: 0 if all that was asked is proved, 3 if expiry has left the receipt unprovable, and else 1.")]
+pub struct Args {
+    name: TenantName,
+    /// A reply of KEELBOX.RECEIPT, to look for in the chain
+    #[arg(long, value_name = "HEX", value_parser = parse_receipt)]
+    receipt: Option<Record>,
+    /// The key that must have signed the chain [default: the one in an auditor's file]
+    #[arg(long, value_name = "HEX")]
+    public_key: Option<PublicKey>,
+    /// Print JSON
+    #[arg(long)]
+    json: bool,
+}
+
+fn parse_receipt(text: &str) -> Result<Record> {
+    // On a terminal, valkey-cli shows the reply in quotes.
+    let bytes = hex::decode(text.trim().trim_matches('"')).context("a receipt is a run of hex digits")?;
+    Ok(Record::parse(bytes.into())?)
+}
+
+pub async fn run(fleet: &Fleet, args: Args) -> Result<ExitCode> {
+    let access = fleet.access()?;
+    if let Some(audits) = &access.audits {
+        ensure!(audits.tenant == args.name, "{} can audit only {}", access.path.display(), audits.tenant);
+    }
+    let (admin, bar) =
+        (super::connect(&access, fleet.timeout)?, progress("reading the chain", Progress::Time));
+    let findings =
+        admin.audit(&args.name, args.receipt, |seen| bar.set_message(format!("{seen} records verified")));
+    let findings = findings.await?;
+    drop(bar);
+    if let Some(expected) = args.public_key.or(access.audits.map(|audits| audits.public_key)) {
+        let (name, found) = (&args.name, findings.public_key);
+        ensure!(
+            found == expected,
+            "the chain named {name} is signed by {found}, not by {expected}: it is another tenant's"
+        );
+    }
+    match args.json {
+        true => output::json(&findings)?,
+        false => describe(&findings),
+    }
+    Ok(match findings.receipt {
+        None | Some(Standing::Descends) => ExitCode::SUCCESS,
+        Some(Standing::Unprovable { .. }) => UNPROVABLE.into(),
+        Some(Standing::GivenUp { .. } | Standing::Contradicted { .. } | Standing::Foreign) => {
+            ExitCode::FAILURE
+        }
+    })
+}
+
+fn slots(Slots { first, last }: &Slots) -> String {
+    if first == last { first.to_string() } else { format!("{first} to {last}") }
+}
+
+fn describe(findings: &Findings) {
+    let Findings { name, fences, anchors, generation, anchor, public_key, expired, .. } = findings;
+    say!("The chain of {name} is sound, up to slot {anchor} in generation {generation}.");
+    say!("Fences verified: {fences}. Anchors verified: {anchors}. Public key: {public_key}");
+    if !expired.is_empty() {
+        let shown: Vec<_> = expired.iter().take(SHOWN_GAPS).map(slots).collect();
+        let more = if expired.len() > SHOWN_GAPS { ", and more that --json lists" } else { "" };
+        say!("Expired, and so not checked: slots {}{more}.", shown.join(", "));
+    }
+    findings.restores.iter().for_each(|slot| say!("Slot {slot} is a restore from a backup."));
+    if findings.deleted {
+        say!("Slot {anchor} deleted the tenant.");
+    }
+    match &findings.receipt {
+        None => {}
+        Some(Standing::Descends) => say!("The chain descends from the receipt, link by link."),
+        Some(Standing::Unprovable { expired, generation_confirmed }) => say!(
+            "UNPROVABLE: nothing contradicts the receipt, but slots {} between it and the head have expired. {}",
+            slots(expired),
+            match generation_confirmed {
+                true => "The generation that signed it did own the chain at its slot.",
+                false => "So has the fence of the generation that signed it.",
+            }
+        ),
+        Some(Standing::GivenUp { slot, by }) => {
+            say!("GIVEN UP: {by} in slot {slot} came after the receipt, so its writes may be gone.");
+        }
+        Some(Standing::Contradicted { cause }) => {
+            say!("CONTRADICTED: the receipt is authentic, but {cause}.")
+        }
+        Some(Standing::Foreign) => say!("FOREIGN: this tenant's key did not sign the receipt."),
+    }
+}

@@ -1,0 +1,56 @@
+//! Numbered tenants by the thousand, for `keelbox dev` and `keelbox tenant create-many`.
+
+use std::collections::BTreeSet;
+
+use anyhow::{Result, ensure};
+use keelbox_admin::Admin;
+use keelbox_chain::{Head, TenantName};
+use keelbox_fleet::{Access, Tenant};
+
+use crate::output::{Progress, progress};
+
+const MAX_TENANTS: usize = 1_000_000;
+
+/// What happens to a name whose tenant was deleted.
+#[derive(PartialEq)]
+pub enum Deleted {
+    Stay,
+    AreCreatedAgain,
+}
+
+/// Creates those of `count` numbered tenants that do not exist, dealing them out over the hosts in turn.
+/// Returns all their names.
+pub async fn create_missing(
+    admin: &Admin,
+    access: &Access,
+    prefix: &str,
+    count: usize,
+    quota_bytes: u64,
+    deleted: Deleted,
+) -> Result<BTreeSet<TenantName>> {
+    ensure!(count <= MAX_TENANTS, "at most {MAX_TENANTS} tenants can be created at once");
+    ensure!(!access.hosts.is_empty(), "{} lists no host", access.path.display());
+    let names = (0..count)
+        .map(|index| format!("{prefix}{index:05}").parse())
+        .collect::<Result<Vec<TenantName>, _>>()?;
+    let heads = admin.heads().await?;
+    let kept = heads.iter().filter(|head| deleted == Deleted::Stay || !head.is_deleted());
+    let existing: BTreeSet<_> = kept.map(|head| &head.descriptor().name).collect();
+    let dealt = names.iter().cloned().zip(access.hosts.iter().map(super::place_of).cycle());
+    let missing: Vec<_> = dealt.filter(|(name, _)| !existing.contains(name)).collect();
+    let bar = progress("creating tenants", Progress::Items(missing.len()));
+    admin.create_many(&missing, quota_bytes, || bar.inc(1)).await?;
+    Ok(names.into_iter().collect())
+}
+
+/// The entries of `cluster.json` for the `wanted` tenants, with their present secrets and owners.
+pub async fn entries(admin: &Admin, wanted: impl Fn(&TenantName) -> bool) -> Result<Vec<Tenant>> {
+    let mut heads = admin.heads().await?;
+    heads.retain(|head: &Head| !head.is_deleted() && wanted(&head.descriptor().name));
+    let entries = admin.credentials(&heads).await?.into_iter().map(|it| Tenant {
+        name: it.name.to_string(),
+        secret: it.secret.as_str().to_owned(),
+        host: it.host.to_string(),
+    });
+    Ok(entries.collect())
+}

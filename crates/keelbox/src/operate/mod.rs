@@ -1,0 +1,87 @@
+//! The commands that act on a running fleet.
+
+mod audit;
+mod backup;
+pub mod bulk;
+mod status;
+mod tenant;
+
+use std::{path::PathBuf, process::ExitCode, time::Duration};
+
+use anyhow::{Context, Result, anyhow, ensure};
+use keelbox_admin::{Admin, Place};
+use keelbox_fleet::{Access, Node, port};
+use keelbox_machine::Machine;
+use keelbox_seal::Role;
+
+use crate::process;
+
+#[derive(clap::Args)]
+pub struct Fleet {
+    /// The fleet's admin.toml, or for `audit` a tenant's auditor file
+    #[arg(long, value_name = "FILE", env = "KEELBOX_CONFIG", global = true)]
+    config: Option<PathBuf>,
+    /// How long an operator's command may make no headway before it gives up
+    #[arg(long, value_name = "TIME", default_value = "30s", value_parser = humantime::parse_duration)]
+    timeout: Duration,
+}
+
+impl Fleet {
+    fn access(&self) -> Result<Access> {
+        Access::read(self.config.as_ref().context("name the fleet: keelbox --config DIR/admin.toml COMMAND")?)
+    }
+
+    fn as_administrator(&self) -> Result<(Admin, Access)> {
+        let access = self.access()?;
+        let is_administrator = access.credential.peer.role == Role::Administrator;
+        ensure!(is_administrator, "{} only allows `keelbox audit`", access.path.display());
+        Ok((connect(&access, self.timeout)?, access))
+    }
+}
+
+pub fn connect(access: &Access, patience: Duration) -> Result<Admin> {
+    let known = access.hosts.iter().map(place_of).collect();
+    Admin::connect(Machine::os(), &access.credential, access.ledger.clone(), known, patience)
+}
+
+fn place_of(host: &Node) -> Place {
+    Place { host: host.name.clone(), address: host.advertised(port::PEERS) }
+}
+
+pub fn parse_size(text: &str) -> Result<u64> {
+    let size =
+        text.trim().parse::<bytesize::ByteSize>().ok().map(|size| size.0).filter(|&bytes| bytes < 1 << 63);
+    size.ok_or_else(|| anyhow!("expected a size under 8 EiB, such as 64MiB, 1.5GB or 4096"))
+}
+
+fn size(bytes: u64) -> String {
+    bytesize::ByteSize(bytes).display().iec().to_string()
+}
+
+#[derive(clap::Subcommand)]
+pub enum Command {
+    /// Show the ledger, the hosts and every tenant's state
+    Status(status::Args),
+    /// Create, inspect, change, move, back up and delete tenants
+    #[command(subcommand)]
+    Tenant(tenant::Command),
+    /// Verify a tenant's chain, and whether it still holds a receipt
+    Audit(audit::Args),
+    /// Check a backup file, with no fleet and no secret
+    VerifyBackup(backup::Verify),
+    /// As a tenant, read a restore request and consent to it
+    AuthoriseRestore(backup::Authorise),
+}
+
+pub fn run(fleet: &Fleet, command: Command) -> Result<ExitCode> {
+    process::block_on(process::cores().min(8), async {
+        match command {
+            Command::Audit(args) => return audit::run(fleet, args).await,
+            Command::Tenant(command) => return tenant::run(fleet, command).await,
+            Command::Status(args) => status::run(&fleet.as_administrator()?.0, &args).await?,
+            Command::VerifyBackup(args) => backup::verify(&args).await?,
+            Command::AuthoriseRestore(args) => backup::authorise(&args)?,
+        }
+        Ok(ExitCode::SUCCESS)
+    })
+}

@@ -1,0 +1,118 @@
+//! `keelbox status`.
+
+use std::collections::BTreeMap;
+
+use anyhow::Result;
+use keelbox_admin::{
+    Admin,
+    survey::{State, Survey, TenantStatus},
+};
+use keelbox_ledger::{GroupStatus, ReplicaState};
+
+use crate::output::{self, say};
+
+/// Without `--all`, the table is cut here.
+const SHOWN_TENANTS: usize = 40;
+
+#[derive(clap::Args)]
+#[command(after_help = "\
+Examples:
+  keelbox --config admin.toml status
+  keelbox --config admin.toml status --json | jq '.tenants[] | select(.state != \"serving\")'
+
+It works during boot and without the ledger, and exits 0 whatever it finds.")]
+pub struct Args {
+    /// Print one JSON object, with every tenant
+    #[arg(long)]
+    json: bool,
+    /// List every tenant, not only the first 40 with those in trouble on top
+    #[arg(long)]
+    all: bool,
+}
+
+pub async fn run(admin: &Admin, args: &Args) -> Result<()> {
+    let mut survey = admin.survey().await;
+    if args.json {
+        return output::json(&survey);
+    }
+    say!("{}", summary(&survey));
+    survey.tenants.sort_by_key(|tenant| (tenant.state == State::Serving, !lacks_copies(tenant)));
+    let shown = survey.tenants.len().min(if args.all { usize::MAX } else { SHOWN_TENANTS });
+    if shown > 0 {
+        say!("\n{}", table(&survey.tenants[..shown]));
+    }
+    if shown < survey.tenants.len() {
+        say!("... and {} more; --all lists them", survey.tenants.len() - shown);
+    }
+    if let Some(tenant) = survey.tenants.first().filter(|tenant| tenant.state != State::Serving) {
+        say!("\n`keelbox tenant show {}` says what to do next.", tenant.name);
+    }
+    Ok(())
+}
+
+fn lacks_copies(tenant: &TenantStatus) -> bool {
+    tenant.state == State::Serving && tenant.copies < tenant.wanted_copies
+}
+
+pub fn table(tenants: &[TenantStatus]) -> String {
+    let row = |tenant: &TenantStatus| {
+        let TenantStatus { name, host, state, generation, anchor, copies, wanted_copies, reason } = tenant;
+        let copies = format!("{copies}/{wanted_copies}");
+        let cells: [&dyn ToString; 7] = [name, host, state, generation, anchor, &copies, reason];
+        cells.map(ToString::to_string)
+    };
+    output::table(
+        ["TENANT", "HOST", "STATE", "GENERATION", "ANCHOR", "COPIES", "REASON"],
+        tenants.iter().map(row),
+    )
+}
+
+pub fn summary(survey: &Survey) -> String {
+    let mut states = BTreeMap::from([(State::Serving, 0)]);
+    survey.tenants.iter().for_each(|tenant| *states.entry(tenant.state).or_default() += 1);
+    let mut tenants: Vec<_> = states.iter().map(|(state, count)| format!("{count} {state}")).collect();
+    if let short @ 1.. = survey.tenants.iter().filter(|tenant| lacks_copies(tenant)).count() {
+        tenants.push(format!("{short} short of a copy"));
+    }
+    if !survey.complete {
+        tenants.push("by the hosts' own word, since the ledger does not answer".to_owned());
+    }
+
+    let names = |label: &str, names: Vec<&str>| match names.len() {
+        0 => String::new(),
+        1..=8 => format!("; {label}: {}", names.join(", ")),
+        count => format!("; {label}: {} and {} more", names[..8].join(", "), count - 8),
+    };
+    let hosts = || survey.hosts.iter();
+    let down: Vec<_> = hosts().filter(|host| !host.reachable).map(|host| host.name.as_str()).collect();
+    let draining =
+        names("draining", hosts().filter(|host| host.draining).map(|host| host.name.as_str()).collect());
+    let hosts =
+        format!("{} of {} up{}{draining}", hosts().len() - down.len(), hosts().len(), names("down", down));
+
+    let groups = &survey.ledger;
+    let led = groups.iter().filter(|group| group.leader.is_some()).count();
+    let troubles: String =
+        replica_troubles(groups).into_iter().map(|(label, who)| names(label, who)).collect();
+    let ledger = format!("{led} of {} groups have a leader{troubles}", groups.len());
+    format!("Tenants  {}\nHosts    {hosts}\nLedger   {ledger}", tenants.join(", "))
+}
+
+fn replica_troubles(groups: &[GroupStatus]) -> BTreeMap<&'static str, Vec<&str>> {
+    let mut troubles = BTreeMap::<_, Vec<_>>::new();
+    for (name, status) in groups.iter().flat_map(|group| &group.replicas) {
+        let trouble = match status {
+            None => "down",
+            Some(status) if status.state == ReplicaState::Starting => "waiting for all their peers",
+            Some(status) if status.state == ReplicaState::CatchingUp => "catching up",
+            Some(status) if status.full => "disk full",
+            Some(status) if status.missing_volumes > 1 => "refilling history",
+            Some(_) => continue,
+        };
+        let replicas = troubles.entry(trouble).or_default();
+        if !replicas.contains(&name.as_str()) {
+            replicas.push(name.as_str());
+        }
+    }
+    troubles
+}

@@ -1,0 +1,231 @@
+//! `keelbox tenant`.
+
+use std::{path::PathBuf, process::ExitCode};
+
+use anyhow::{Result, ensure};
+use keelbox_admin::{
+    Admin, Credentials, DEFAULT_QUOTA_BYTES,
+    diagnosis::{Diagnosis, Holder},
+};
+use keelbox_chain::{HostName, TenantName};
+use keelbox_fleet::{Access, Audited, Cluster, FleetFolder, Node};
+
+use super::{Fleet, backup, bulk, parse_size, size, status};
+use crate::output::{self, Progress, progress, say};
+
+#[derive(clap::Subcommand)]
+#[command(after_help = "\
+Examples:
+  keelbox --config admin.toml tenant create acme --quota 4GiB
+  keelbox --config admin.toml tenant show acme
+  keelbox --config admin.toml tenant move acme --to host-2
+
+Each exits 0 only once its change is anchored, and is safe to run again.")]
+pub enum Command {
+    /// Create a tenant, and print its secret once it is served
+    #[command(after_help = "Example:\n  keelbox --config admin.toml tenant create acme --quota 4GiB --json")]
+    Create {
+        name: TenantName,
+        /// The most that its keys and values may add up to [default: 16GiB]
+        #[arg(long, value_name = "SIZE", value_parser = parse_size)]
+        quota: Option<u64>,
+        /// The host that will own it [default: a lightly loaded one]
+        #[arg(long)]
+        host: Option<HostName>,
+        #[command(flatten)]
+        format: Format,
+    },
+    /// Create numbered tenants, and write a cluster file with their secrets for `keelbox bench`
+    #[command(
+        after_help = "Example:\n  keelbox --config admin.toml tenant create-many 40000 --out load/cluster.json"
+    )]
+    CreateMany {
+        /// How many there should be; those that exist are kept
+        count: usize,
+        /// The file to write; ca.pem is put beside it, and both can be copied to other machines
+        #[arg(long, value_name = "FILE")]
+        out: PathBuf,
+        /// What comes before the five digits of each name
+        #[arg(long, default_value = "t")]
+        prefix: String,
+        /// Each one's quota [default: 16GiB]
+        #[arg(long, value_name = "SIZE", value_parser = parse_size)]
+        quota: Option<u64>,
+    },
+    /// List the tenants
+    #[command(after_help = "Example:\n  keelbox --config admin.toml tenant list --host host-0")]
+    List {
+        /// Only those that this host owns
+        #[arg(long)]
+        host: Option<HostName>,
+        #[command(flatten)]
+        format: Format,
+    },
+    /// Show a tenant's state, what each copy holds, and what to do next
+    #[command(after_help = "Example:\n  keelbox --config admin.toml tenant show acme")]
+    Show {
+        name: TenantName,
+        #[command(flatten)]
+        format: Format,
+    },
+    /// Give a tenant a new secret, and close the connections of the old one
+    #[command(after_help = "Example:\n  keelbox --config admin.toml tenant rotate-secret acme --json")]
+    RotateSecret {
+        name: TenantName,
+        #[command(flatten)]
+        format: Format,
+    },
+    /// Change a tenant's quota; over it, reads and deletes still work
+    #[command(after_help = "Example:\n  keelbox --config admin.toml tenant set-quota acme 64MiB")]
+    SetQuota {
+        name: TenantName,
+        #[arg(value_parser = parse_size)]
+        size: u64,
+    },
+    /// Delete a tenant and every copy of its data, for good
+    #[command(after_help = "Example:\n  keelbox --config admin.toml tenant delete acme --yes")]
+    Delete {
+        name: TenantName,
+        /// Confirm; not even a backup brings a deleted tenant back
+        #[arg(long)]
+        yes: bool,
+    },
+    /// Write an encrypted backup while the tenant carries on
+    Backup(backup::Take),
+    /// Go back to a backup, with the tenant's consent
+    Restore(backup::Restore),
+    /// Write the file with which a tenant audits its own chain; needs authority.toml beside --config
+    #[command(after_help = "\
+Example:
+  keelbox --config admin.toml tenant auditor acme --out acme-auditor.toml
+  keelbox --config acme-auditor.toml audit acme")]
+    Auditor {
+        name: TenantName,
+        #[arg(long, value_name = "FILE")]
+        out: PathBuf,
+    },
+}
+
+#[derive(clap::Args)]
+pub struct Format {
+    /// Print JSON
+    #[arg(long)]
+    pub json: bool,
+}
+
+pub async fn run(fleet: &Fleet, command: Command) -> Result<ExitCode> {
+    let (admin, access) = fleet.as_administrator()?;
+    match command {
+        Command::Create { name, quota, host, format } => {
+            let creation = admin.create(&name, quota.unwrap_or(DEFAULT_QUOTA_BYTES), host.as_ref());
+            hand_over(&waiting(format!("creating {name}"), creation).await?, &format)?;
+        }
+        Command::CreateMany { count, out, prefix, quota } => {
+            create_many(&admin, &access, &prefix, count, quota.unwrap_or(DEFAULT_QUOTA_BYTES), out).await?;
+        }
+        Command::List { host, format } => {
+            let mut survey = admin.survey().await;
+            ensure!(
+                survey.complete,
+                "the ledger does not answer; `keelbox status` shows what the hosts know"
+            );
+            survey.tenants.retain(|tenant| host.as_ref().is_none_or(|host| tenant.host == *host));
+            match format.json {
+                true => output::json(&survey.tenants)?,
+                false => say!("{}", status::table(&survey.tenants)),
+            }
+        }
+        Command::Show { name, format } => match admin.diagnose(&name).await? {
+            diagnosis if format.json => output::json(&diagnosis)?,
+            diagnosis => show(&diagnosis),
+        },
+        Command::RotateSecret { name, format } => {
+            hand_over(&waiting("anchoring a new secret", admin.rotate_secret(&name)).await?, &format)?;
+        }
+        Command::SetQuota { name, size: bytes } => {
+            waiting("anchoring the quota", admin.set_quota(&name, bytes)).await?;
+            say!("The quota of {name} is {}.", size(bytes));
+        }
+        Command::Delete { name, yes } => {
+            ensure!(yes, "this deletes {name} and all its data for good; add --yes to do it");
+            let untold = waiting(format!("deleting {name}"), admin.delete(&name)).await?;
+            say!("Deleted {name}.");
+            untold
+                .iter()
+                .for_each(|host| say!("{host} does not answer, and removes its copy when it is back."));
+        }
+        Command::Backup(args) => backup::take(&admin, &args).await?,
+        Command::Restore(args) => return backup::restore(&admin, &args).await,
+        Command::Auditor { name, out } => {
+            let public_key = admin.head(&name).await?.descriptor().public_key;
+            FleetFolder::new(access.folder())?.auditor(Audited { tenant: name, public_key })?.write(&out)?;
+            say!("Wrote {}. It can read this tenant's chain, and nothing else.", out.display());
+        }
+    }
+    Ok(ExitCode::SUCCESS)
+}
+
+pub async fn waiting<T>(doing: impl Into<String>, work: impl Future<Output = T>) -> T {
+    let _bar = progress(doing, Progress::Time);
+    work.await
+}
+
+fn hand_over(credentials: &Credentials, format: &Format) -> Result<()> {
+    if format.json {
+        return output::json(credentials);
+    }
+    say!(
+        "name    {}\nsecret  {}\nhost    {}",
+        credentials.name,
+        credentials.secret.as_str(),
+        credentials.host
+    );
+    Ok(())
+}
+
+async fn create_many(
+    admin: &Admin,
+    access: &Access,
+    prefix: &str,
+    count: usize,
+    quota: u64,
+    out: PathBuf,
+) -> Result<()> {
+    let ca = keelbox_fleet::files::read(&access.folder().join("ca.pem"))?;
+    let names =
+        bulk::create_missing(admin, access, prefix, count, quota, bulk::Deleted::AreCreatedAgain).await?;
+    let cluster = Cluster {
+        ca: "ca.pem".into(),
+        admin_config: access.path.clone(),
+        ledger: access.replicas.iter().map(Node::process).collect(),
+        hosts: access.hosts.iter().map(Node::process).collect(),
+        tenants: bulk::entries(admin, |name| names.contains(name)).await?,
+    };
+    keelbox_fleet::files::write(&out.with_file_name(&cluster.ca), &ca)?;
+    cluster.write(&out)?;
+    say!("Wrote {}, with the secrets of {} tenants.", out.display(), cluster.tenants.len());
+    Ok(())
+}
+
+fn show(diagnosis: &Diagnosis) {
+    let Diagnosis { status, id, public_key, version, holders, advice, .. } = diagnosis;
+    let known = |bytes: Option<u64>| bytes.map_or("unknown".to_owned(), size);
+    say!("{} is {} on {}. {}", status.name, status.state, status.host, status.reason);
+    say!("\nchain       generation {}, slot {}, version {version}", status.generation, status.anchor);
+    say!("id          {id}\npublic key  {public_key}");
+    say!("quota       {}\nused        {}", size(diagnosis.quota_bytes), known(diagnosis.used_bytes));
+    say!("on disk     {}\n", known(diagnosis.disk_bytes));
+    let row = |copy: &Holder| {
+        let found = copy.found_version.map_or("-".to_owned(), |version| version.to_string());
+        let cells: [&dyn ToString; 6] =
+            [&copy.host, &copy.role, &copy.state, &copy.expected_version, &found, &copy.detail];
+        cells.map(ToString::to_string)
+    };
+    say!(
+        "{}",
+        output::table(["COPY", "ROLE", "STATE", "EXPECTED", "FOUND", "DETAIL"], holders.iter().map(row))
+    );
+    if !advice.is_empty() {
+        say!("\nNext: {advice}");
+    }
+}

@@ -1,0 +1,55 @@
+//! Results go to standard output, and progress to standard error.
+
+use std::{io::Write, time::Duration};
+
+use anyhow::Result;
+use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
+use serde::Serialize;
+
+/// Like `println!`, but a reader that has gone away, such as `head`, is no cause for a panic.
+macro_rules! say {
+    ($($argument:tt)*) => {{
+        use std::io::Write as _;
+        let _ = writeln!(std::io::stdout(), $($argument)*);
+    }};
+}
+pub(crate) use say;
+
+/// Fails if the result could not be delivered, since it may hold a secret that is shown only once.
+pub fn json(value: &impl Serialize) -> Result<()> {
+    Ok(writeln!(std::io::stdout(), "{}", serde_json::to_string(value)?)?)
+}
+
+/// Rows in columns as wide as their widest cell. The last column is not padded.
+pub fn table<const N: usize>(header: [&str; N], rows: impl IntoIterator<Item = [String; N]>) -> String {
+    let rows: Vec<_> = [header.map(str::to_owned)].into_iter().chain(rows).collect();
+    let widths: [usize; N] =
+        std::array::from_fn(|column| rows.iter().map(|row| row[column].len()).max().unwrap_or(0));
+    let line = |row: &[String; N]| {
+        let cells = row.iter().zip(widths).map(|(cell, width)| format!("{cell:width$}  "));
+        cells.collect::<String>().trim_end().to_owned()
+    };
+    rows.iter().map(line).collect::<Vec<_>>().join("\n")
+}
+
+/// What a progress bar counts.
+pub enum Progress {
+    Items(usize),
+    Bytes(u64),
+    /// Nothing: it shows that the command is waiting.
+    Time,
+}
+
+/// A bar that shows only on a terminal, and clears itself when dropped.
+pub fn progress(doing: impl Into<String>, counts: Progress) -> ProgressBar {
+    let (total, template) = match counts {
+        Progress::Items(total) => (total as u64, "{msg} {bar:30} {human_pos}/{human_len} {elapsed}"),
+        Progress::Bytes(total) => (total, "{msg} {bar:30} {bytes}/{total_bytes} {bytes_per_sec}"),
+        Progress::Time => (0, "{spinner} {msg} {elapsed}"),
+    };
+    let style = ProgressStyle::with_template(template).expect("the templates are valid");
+    let bar = ProgressBar::new(total).with_style(style).with_finish(ProgressFinish::AndClear);
+    bar.set_message(doing.into());
+    bar.enable_steady_tick(Duration::from_millis(120));
+    bar
+}

@@ -1,0 +1,58 @@
+//! What every subcommand needs from its process: descriptors, a runtime, and a way to be stopped.
+
+use std::{io, num::NonZeroUsize, os::fd::AsFd, thread};
+
+use anyhow::Result;
+use keelbox_fleet::LIFELINE;
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use tokio::{
+    io::AsyncReadExt,
+    net::unix::pipe,
+    signal::unix::{SignalKind, signal},
+};
+
+/// Disk calls that may be under way for each worker thread. Such threads start only when needed.
+const BLOCKING_THREADS_PER_WORKER: usize = 64;
+const MAX_BLOCKING_THREADS: usize = 512;
+
+/// The usual limit of 1,024 is less than one host's connections.
+pub fn raise_open_file_limit() {
+    let limit = getrlimit(Resource::Nofile);
+    let _ = setrlimit(Resource::Nofile, Rlimit { current: limit.maximum, ..limit });
+}
+
+pub fn cores() -> usize {
+    thread::available_parallelism().map_or(1, NonZeroUsize::get)
+}
+
+pub fn block_on<T>(threads: usize, task: impl Future<Output = Result<T>>) -> Result<T> {
+    let runtime = tokio::runtime::Builder::new_multi_thread()
+        .worker_threads(threads)
+        .max_blocking_threads((threads * BLOCKING_THREADS_PER_WORKER).min(MAX_BLOCKING_THREADS))
+        .enable_all()
+        .build()?;
+    let result = runtime.block_on(task);
+    // A hung disk must not keep the process from ending.
+    runtime.shutdown_background();
+    result
+}
+
+/// Starts listening now, and resolves on SIGINT, SIGTERM or the end of the [`LIFELINE`].
+pub fn stop_requested() -> io::Result<impl Future<Output = ()>> {
+    let (mut interrupt, mut terminate) = (signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?);
+    let stdin = std::env::var_os(LIFELINE).and_then(|_| io::stdin().as_fd().try_clone_to_owned().ok());
+    let lifeline = stdin.and_then(|stdin| pipe::Receiver::from_owned_fd(stdin).ok());
+    let parent_gone = async {
+        match lifeline {
+            Some(mut pipe) => while pipe.read_u8().await.is_ok() {},
+            None => std::future::pending().await,
+        }
+    };
+    Ok(async move {
+        tokio::select! {
+            _ = interrupt.recv() => {}
+            _ = terminate.recv() => {}
+            () = parent_gone => {}
+        }
+    })
+}
