@@ -1,0 +1,191 @@
+//! One enclave of the chain model.
+
+use std::collections::VecDeque;
+
+use keelbox_chain::{Head, Record, Version};
+use crate::gate::{Gate, Operation, Outcome, Ticket};
+use keelbox_machine::planted::Bug;
+
+use super::{Chain, Disk, Flaw, State, Step, needs_of, writes_of};
+use crate::{Set, members, spend, within};
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub(super) enum Enclave {
+    Starting,
+    Verifying(Head),
+    /// Has sent this fence, and opened this version.
+    Fencing(Head, Version),
+    Serving(Box<Serving>),
+    Gone,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+enum Request {
+    Write(Set),
+    Read { saw: Set, must_see: Set },
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub(super) struct Serving {
+    gate: Gate,
+    /// Our chain, with the anchors that are still on their way.
+    tip: Head,
+    published: Version,
+    newest: Version,
+    /// Writes in the open commit.
+    open: Set,
+    /// An upload's segment, which the next commit names.
+    staged: Set,
+    unsent: VecDeque<Version>,
+    anchors: VecDeque<(Operation, Record)>,
+    /// A head check, and the ledger's answer once it has looked.
+    check: Option<(Operation, Option<bool>)>,
+    waiting: Vec<(Ticket, Request)>,
+}
+
+impl Serving {
+    pub const STEPS: [Step; 12] = [
+        Step::Write,
+        Step::Read,
+        Step::Upload,
+        Step::Seal,
+        Step::Clean,
+        Step::SyncAndAnchor,
+        Step::LearnAnchor,
+        Step::SendCheck,
+        Step::LedgerChecks,
+        Step::LearnCheck,
+        Step::Delete,
+        Step::GiveUp,
+    ];
+
+    pub fn new(tip: Head, opened: Version) -> Self {
+        let (unsent, anchors, waiting) = Default::default();
+        let gate = Gate::new(opened.number);
+        Self { gate, tip, published: opened, newest: opened, open: 0, staged: 0, unsent, anchors, check: None, waiting }
+    }
+
+    /// Takes a step, if it is possible, and then sends every reply that the gate has decided.
+    pub fn step(mut self: Box<Self>, model: &Chain, state: &mut State, step: Step) -> Option<Enclave> {
+        match step {
+            Step::LearnAnchor => self.learn_anchor(model, state)?,
+            Step::Delete => self.delete(model, &mut state.disk),
+            Step::GiveUp => self.gate.abandon(),
+            _ if self.gate.is_live() => self.work(model, state, step)?,
+            _ => return None,
+        }
+        let clients = &mut state.clients;
+        self.waiting.retain(|(ticket, request)| {
+            match (self.gate.outcome(*ticket), request) {
+                (Outcome::AwaitVersion(_) | Outcome::AwaitConfirmation(_), _) => return true,
+                (Outcome::Open(_), Request::Write(write)) => clients.acknowledged |= write,
+                (Outcome::NotApplied, Request::Write(write)) => clients.denied |= write,
+                (Outcome::Open(_), Request::Read { saw, must_see }) => {
+                    clients.read |= saw;
+                    clients.read_stale |= !within(*must_see, *saw);
+                }
+                (Outcome::NotApplied | Outcome::Unknown, _) => {}
+            }
+            false
+        });
+        Some(if step == Step::GiveUp { Enclave::Gone } else { Enclave::Serving(self) })
+    }
+
+    fn work(&mut self, model: &Chain, state: &mut State, step: Step) -> Option<()> {
+        match step {
+            Step::Write => {
+                let write = 1 << spend(&mut state.left.writes)?;
+                self.open |= write;
+                self.waiting.push((self.gate.admit(self.newest.number + 1, true), Request::Write(write)));
+            }
+            Step::Read => {
+                spend(&mut state.left.reads)?;
+                let version = self.newest.number + u64::from(self.open != 0);
+                let must_see = state.clients.acknowledged | state.clients.read;
+                let rides = model.has(Flaw::AnyAnchorConfirms) && !self.anchors.is_empty();
+                let read = Request::Read { saw: writes_of(self.newest) | self.open, must_see };
+                self.waiting.push((self.gate.admit(version, rides), read));
+            }
+            Step::Upload => {
+                spend(&mut state.left.uploads)?;
+                self.staged |= self.new_segment(&mut state.disk);
+            }
+            Step::Seal if self.open != 0 => self.seal(&mut state.disk, needs_of(self.newest)),
+            Step::Clean if needs_of(self.newest) != 0 => {
+                spend(&mut state.left.cleanings)?;
+                self.seal(&mut state.disk, 0);
+            }
+            Step::SyncAndAnchor => {
+                let version = self.unsent.pop_front()?;
+                if !model.has(Flaw::Planted(Bug::AnchorBeforeSync)) {
+                    state.disk.synced |= needs_of(version) & state.disk.present;
+                }
+                let anchor = self.tip.anchor(version, &model.key);
+                self.anchors.push_back((self.gate.begin_anchor(version.number)?, anchor.clone()));
+                state.in_flight.push(anchor.clone());
+                self.tip.advance(anchor);
+            }
+            Step::SendCheck if self.check.is_none() => self.check = Some((self.gate.begin_check()?, None)),
+            Step::LedgerChecks => {
+                self.check.as_mut()?.1.get_or_insert(model.is_newest(&self.tip, &state.head));
+            }
+            Step::LearnCheck => match self.check.take()? {
+                (operation, Some(true)) => self.gate.confirmed(operation),
+                (_, Some(false)) => self.gate.close(),
+                (_, None) => return None,
+            },
+            _ => return None,
+        }
+        Some(())
+    }
+
+    fn new_segment(&self, disk: &mut Disk) -> Set {
+        let segment = 1 << disk.creators.len();
+        disk.creators.push(self.tip.generation().number);
+        disk.present |= segment;
+        segment
+    }
+
+    /// Closes the open commit, as a version that still needs the segments in `kept`.
+    fn seal(&mut self, disk: &mut Disk, kept: Set) {
+        let needs = kept | std::mem::take(&mut self.staged) | self.new_segment(disk);
+        let writes = writes_of(self.newest) | std::mem::take(&mut self.open);
+        let number = self.newest.number + 1;
+        self.newest = Version { number, offset: needs.into(), len: writes.into(), ..Version::EMPTY };
+        self.unsent.push_back(self.newest);
+        disk.tail = Some(self.newest);
+    }
+
+    fn learn_anchor(&mut self, model: &Chain, state: &State) -> Option<()> {
+        let (operation, anchor) = self.anchors.pop_front()?;
+        if state.in_flight.contains(&anchor) {
+            return None;
+        }
+        let forgotten = model.has(Flaw::RejectedResendIsNotApplied) && state.head.generation() != anchor.generation();
+        if state.history.contains(&anchor.hash()) && !forgotten {
+            self.gate.anchored(operation, anchor.version().number);
+            self.published = anchor.version();
+        } else {
+            self.gate.lost(anchor.version().number);
+        }
+        Some(())
+    }
+
+    /// Removes all that this generation may: its own segments and older ones that nothing needs.
+    fn delete(&self, model: &Chain, disk: &mut Disk) {
+        let mut kept = needs_of(self.newest);
+        if !model.has(Flaw::Planted(Bug::DeleteBeforePublication)) {
+            let later = self.anchors.iter().map(|(_, anchor)| anchor.version()).chain(self.unsent.clone());
+            kept = later.fold(kept | needs_of(self.published), |kept, version| kept | needs_of(version));
+        }
+        if !model.has(Flaw::UploadsAreUnprotected) {
+            kept |= self.staged;
+        }
+        for segment in members(disk.present & !kept) {
+            if disk.creators[segment] <= self.tip.generation().number {
+                disk.present &= !(1 << segment);
+            }
+        }
+        disk.synced &= disk.present;
+    }
+}

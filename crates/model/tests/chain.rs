@@ -1,0 +1,51 @@
+//! The chain, boot, the reply gate and deletion are sound, and each flaw is found.
+
+use keelbox_machine::planted::Bug;
+use keelbox_model::{
+    chain::{Budget, Chain, Flaw},
+    search,
+};
+
+const SMALL: Budget = Budget { clones: 1, writes: 2, reads: 1, cleanings: 1, uploads: 0 };
+const TWO_CLONES: Budget = Budget { clones: 2, writes: 1, reads: 1, cleanings: 0, uploads: 0 };
+const UPLOAD: Budget = Budget { clones: 1, writes: 2, reads: 0, cleanings: 1, uploads: 1 };
+
+const LOST: &str = "an acknowledged write is in the head";
+const STALE: &str = "no read is stale";
+const UNSYNCED: &str = "the head's version is synced";
+const REVIVED: &str = "a write called not applied is never in the head";
+
+#[test]
+fn the_design_is_sound() {
+    for budget in [SMALL, TWO_CLONES, UPLOAD] {
+        search(Chain::new(budget, None), 2).assert_sound();
+    }
+}
+
+#[test]
+fn planted_bugs_are_found() {
+    let writes_only = Budget { reads: 0, ..SMALL };
+    for (bug, budget, broken) in [
+        (Bug::AckBeforePublication, writes_only, LOST),
+        (Bug::AnchorBeforeSync, writes_only, UNSYNCED),
+        (Bug::ReplyByWrongAnchor, writes_only, LOST),
+        (Bug::ReadSkipsFence, SMALL, STALE),
+        (Bug::FenceIgnoresHead, writes_only, LOST),
+        (Bug::DeleteBeforePublication, writes_only, UNSYNCED),
+        (Bug::RollTailForward, Budget { cleanings: 0, ..writes_only }, REVIVED),
+    ] {
+        search(Chain::new(budget, Some(Flaw::Planted(bug))), 1).assert_breaks(broken);
+    }
+}
+
+#[test]
+fn first_guesses_are_refuted() {
+    for (flaw, budget, broken) in [
+        (Flaw::GenerationIsANumber, TWO_CLONES, UNSYNCED),
+        (Flaw::AnyAnchorConfirms, SMALL, STALE),
+        (Flaw::RejectedResendIsNotApplied, Budget { cleanings: 0, ..SMALL }, REVIVED),
+        (Flaw::UploadsAreUnprotected, UPLOAD, UNSYNCED),
+    ] {
+        search(Chain::new(budget, Some(flaw)), 1).assert_breaks(broken);
+    }
+}
