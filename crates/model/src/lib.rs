@@ -4,8 +4,6 @@
 //! sound design has no counterexample, and that each flaw has one.
 
 pub mod chain;
-#[path = "../../enclave/src/gate.rs"]
-pub mod gate;
 pub mod mirrors;
 
 use std::{fmt::Debug, hash::Hash};
@@ -45,13 +43,18 @@ where
     M::Action: Debug + Clone + PartialEq,
 {
     let properties = model.properties();
-    let checker = model.checker().threads(threads).finish_when(HasDiscoveries::AnyFailures).spawn_bfs().join();
-    let mut search = Search { states: checker.unique_state_count(), counterexample: None, unreached: Vec::new() };
+    let checker =
+        model.checker().threads(threads).finish_when(HasDiscoveries::AnyFailures).spawn_bfs().join();
+    let mut search =
+        Search { states: checker.unique_state_count(), counterexample: None, unreached: Vec::new() };
     for property in properties {
         match (property.expectation, checker.discovery(property.name)) {
             (Expectation::Sometimes, None) => search.unreached.push(property.name),
             (Expectation::Always, Some(path)) => {
-                let sound = path.into_vec().into_iter().take_while(|(state, _)| (property.condition)(checker.model(), state));
+                let sound = path
+                    .into_vec()
+                    .into_iter()
+                    .take_while(|(state, _)| (property.condition)(checker.model(), state));
                 let steps: Vec<_> = sound.filter_map(|(_, step)| Some(format!("{:?}", step?))).collect();
                 if search.counterexample.as_ref().is_none_or(|(_, other)| steps.len() < other.len()) {
                     search.counterexample = Some((property.name, steps));

@@ -169,7 +169,9 @@ impl Mirrors {
                 let host = &mut state.hosts[mirror];
                 self.enlist(host);
                 host.reported = host.present;
- if !self.has(Flaw::WholeByLength) { host.synced = host.present; }
+                if !self.has(Flaw::WholeByLength) {
+                    host.synced = host.present;
+                }
             }
             Action::Anchor => {
                 let version = state.unanchored.take()?;
@@ -229,16 +231,19 @@ impl Mirrors {
             }
             Action::Refuse => {
                 let (host, head) = state.claim.take()?;
-                let nobody_has_it = !within(head.version, state.pool(head.holders() | 1 << host, |host| host.present));
+                let nobody_has_it =
+                    !within(head.version, state.pool(head.holders() | 1 << host, |host| host.present));
                 state.refused |= nobody_has_it && (head == state.head || self.has(Flaw::RefuseOnStaleHead));
             }
             Action::TakeOver => self.take_over(state)?,
             // The first step reads the head, and the second acts on it.
             Action::DropCopy(index) => match &mut state.hosts[index] {
-                host @ Host { unwanted: true, .. } => *host = Host { reported: host.reported, ..Host::default() },
+                host @ Host { unwanted: true, .. } => {
+                    *host = Host { reported: host.reported, ..Host::default() }
+                }
                 host => {
                     let claims = state.claim.is_some_and(|(claimant, _)| claimant == index);
-require(state.head.holders() & 1 << index == 0 && !claims && host.present != 0)?;
+                    require(state.head.holders() & 1 << index == 0 && !claims && host.present != 0)?;
                     host.unwanted = true;
                 }
             },
@@ -266,9 +271,20 @@ impl Model for Mirrors {
     fn init_states(&self) -> Vec<State> {
         let head = Head { generation: 1, version: 1, owner: 0, mirrors: (2 << self.mirrors) - 2, former: 0 };
         let mut hosts = [Host::default(); MAX_HOSTS];
-        members(head.current()).for_each(|host| hosts[host] = Host { present: 1, synced: 1, ..Host::default() });
+        members(head.current())
+            .for_each(|host| hosts[host] = Host { present: 1, synced: 1, ..Host::default() });
         let (unanchored, claim, released, repairing, refused) = Default::default();
-        vec![State { left: self.budget, head, hosts, serving: true, unanchored, claim, released, repairing, refused }]
+        vec![State {
+            left: self.budget,
+            head,
+            hosts,
+            serving: true,
+            unanchored,
+            claim,
+            released,
+            repairing,
+            refused,
+        }]
     }
 
     fn actions(&self, state: &State, actions: &mut Vec<Action>) {
@@ -280,7 +296,8 @@ impl Model for Mirrors {
         }
         for to in members(state.head.mirrors) {
             actions.push(SyncAndReport(to));
-            actions.extend(members(state.hosts[state.head.owner].present).map(|segment| Ship { to, segment }));
+            actions
+                .extend(members(state.hosts[state.head.owner].present).map(|segment| Ship { to, segment }));
             let spare = (0..self.hosts).filter(|host| state.head.current() & 1 << host == 0);
             actions.extend(spare.map(|new| ReplaceMirror { old: to, new }));
         }
@@ -289,7 +306,9 @@ impl Model for Mirrors {
     fn next_state(&self, state: &State, action: Action) -> Option<State> {
         let mut state = state.clone();
         self.step(&mut state, action)?;
-        state.repairing &= !state.all_whole(state.head.current(), |host| host.synced);
+        // A copy that is about to be dropped repairs nothing, until an owner has linked to it again.
+        state.repairing &=
+            !state.all_whole(state.head.current(), |host| if host.unwanted { 0 } else { host.synced });
         Some(state)
     }
 

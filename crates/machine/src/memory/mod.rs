@@ -128,6 +128,11 @@ impl MemoryDisk {
         state.stops_at = Some(state.counts.steps + steps);
     }
 
+    /// Undoes [`stop_after`](Self::stop_after) and loses nothing, as when only the process died at that step.
+    pub fn carry_on(&self) {
+        self.0.lock().stops_at = None;
+    }
+
     pub fn has_stopped(&self) -> bool {
         self.0.lock().has_stopped()
     }

@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 
 use keelbox_chain::{Head, Record, Version};
-use crate::gate::{Gate, Operation, Outcome, Ticket};
+use keelbox_enclave::gate::{Gate, Operation, Outcome, Ticket};
 use keelbox_machine::planted::Bug;
 
 use super::{Chain, Disk, Flaw, State, Step, needs_of, writes_of};
@@ -62,7 +62,18 @@ impl Serving {
     pub fn new(tip: Head, opened: Version) -> Self {
         let (unsent, anchors, waiting) = Default::default();
         let gate = Gate::new(opened.number);
-        Self { gate, tip, published: opened, newest: opened, open: 0, staged: 0, unsent, anchors, check: None, waiting }
+        Self {
+            gate,
+            tip,
+            published: opened,
+            newest: opened,
+            open: 0,
+            staged: 0,
+            unsent,
+            anchors,
+            check: None,
+            waiting,
+        }
     }
 
     /// Takes a step, if it is possible, and then sends every reply that the gate has decided.
@@ -161,7 +172,8 @@ impl Serving {
         if state.in_flight.contains(&anchor) {
             return None;
         }
-        let forgotten = model.has(Flaw::RejectedResendIsNotApplied) && state.head.generation() != anchor.generation();
+        let forgotten =
+            model.has(Flaw::RejectedResendIsNotApplied) && state.head.generation() != anchor.generation();
         if state.history.contains(&anchor.hash()) && !forgotten {
             self.gate.anchored(operation, anchor.version().number);
             self.published = anchor.version();

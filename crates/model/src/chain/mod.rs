@@ -8,7 +8,9 @@
 mod enclave;
 
 use enclave::{Enclave, Serving};
-use keelbox_chain::{Descriptor, Digest, FenceKind, Head, Owner, Record, RunId, SigningKey, TenantId, Version};
+use keelbox_chain::{
+    Descriptor, Digest, FenceKind, Head, Owner, Record, RunId, SigningKey, TenantId, Version,
+};
 use keelbox_machine::planted::Bug;
 use stateright::{Model, Property};
 
@@ -137,7 +139,8 @@ impl Chain {
                 }
                 let tail = state.disk.tail.filter(|_| self.has(Flaw::Planted(Bug::RollTailForward)));
                 let opened = tail.unwrap_or(head.version());
-                let fence = head.next_fence(FenceKind::Boot, head.descriptor().clone(), [me as u8; 16], &self.key);
+                let fence =
+                    head.next_fence(FenceKind::Boot, head.descriptor().clone(), [me as u8; 16], &self.key);
                 state.in_flight.push(fence.clone());
                 Enclave::Fencing(Head { fence: fence.clone(), last: fence }, opened)
             }
@@ -166,17 +169,29 @@ impl Model for Chain {
             sealed_secret: Default::default(),
             public_key: self.key.public_key(),
             quota_bytes: 0,
-            owner: Owner { host: "h".parse().expect("a valid name"), address: String::new(), run: RunId::default() },
+            owner: Owner {
+                host: "h".parse().expect("a valid name"),
+                address: String::new(),
+                run: RunId::default(),
+            },
             mirrors: Vec::new(),
             former: Vec::new(),
-placement: Default::default(),
+            placement: Default::default(),
         };
         let head = Head::start(Record::create(TenantId::default(), descriptor, [0; 16], &self.key));
         let head = head.expect("a creation starts a chain");
         let mut enclaves = vec![Enclave::Serving(Box::new(Serving::new(head.clone(), Version::EMPTY)))];
         enclaves.resize(1 + usize::from(self.budget.clones), Enclave::Starting);
         let (in_flight, disk, clients) = Default::default();
-        vec![State { left: self.budget, history: vec![head.last.hash()], head, in_flight, disk, enclaves, clients }]
+        vec![State {
+            left: self.budget,
+            history: vec![head.last.hash()],
+            head,
+            in_flight,
+            disk,
+            enclaves,
+            clients,
+        }]
     }
 
     fn actions(&self, state: &State, actions: &mut Vec<Action>) {
@@ -240,7 +255,9 @@ placement: Default::default(),
             Property::sometimes("a successor holds an acknowledged write", |_, state: &State| {
                 state.head.generation().number > 1 && state.clients.acknowledged != 0
             }),
-            Property::sometimes("a write is called not applied", |_, state: &State| state.clients.denied != 0),
+            Property::sometimes("a write is called not applied", |_, state: &State| {
+                state.clients.denied != 0
+            }),
         ]
     }
 }
