@@ -73,6 +73,7 @@ impl<'a> Boot<'a> {
                 Ok(opened) => return Ok(opened),
                 Err(RegionError::Mismatch(mismatch)) => mismatch,
                 Err(error) => {
+                    self.entry.host.placer.note_disk_fault(&self.entry.name);
                     return Err(Setback::Failed(Error::TryAgain(format!("the disk failed: {error}"))));
                 }
             };

@@ -17,7 +17,7 @@ use tokio::{
 };
 use tokio_util::sync::CancellationToken;
 
-use crate::{Config, Error, Limits, Tenant, life::Order, metrics::Metrics, relay::Relays};
+use crate::{Config, Error, Limits, Tenant, life::Order, metrics::Metrics, placement::Placer, relay::Relays};
 
 /// A dead predecessor's last fence can land after the first read of the heads, so they are soon read again.
 const FIRST_SWEEP_GAP: Duration = Duration::from_secs(8);
@@ -47,6 +47,7 @@ pub(crate) struct Host {
     pub verify_full: bool,
     pub metrics: Metrics,
     pub relays: Relays,
+    pub placer: Placer,
     pub boots: Semaphore,
     pub chores: Semaphore,
     /// Cancelled when the process begins to shut down.
@@ -90,6 +91,7 @@ impl Enclave {
         let host = Arc::new(Host {
             metrics: Metrics::register(registry),
             relays: Relays::default(),
+            placer: Placer::new(groups),
             boots: Semaphore::new(limits.boots_at_once),
             chores: Semaphore::new(limits.chores_at_once),
             stopping: CancellationToken::new(),
@@ -114,6 +116,7 @@ impl Enclave {
         let mut services = Services::new();
         host.mirrors.register(&mut services);
         crate::relay::register(&enclave, &mut services);
+        crate::placement::start(&enclave, &mut services);
         crate::admin::register(&enclave, &config.disk, &mut services);
         tokio::spawn(host.node.serve(listener, services));
         for group in 0..groups {

@@ -28,6 +28,7 @@ mod host;
 mod life;
 mod metrics;
 mod pipeline;
+pub mod placement;
 mod relay;
 mod replies;
 mod report;

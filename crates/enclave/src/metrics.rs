@@ -27,6 +27,7 @@ const STAGES: [(&str, &str); 4] = [
 pub(crate) struct Metrics {
     pub fences: Counter,
     pub refusals: Counter,
+    pub takeovers: Counter,
     stages: [Histogram; 4],
     commit_bytes: Histogram,
     commit_writes: Histogram,
@@ -37,11 +38,13 @@ impl Metrics {
         let metrics = Self {
             fences: Counter::default(),
             refusals: Counter::default(),
+            takeovers: Counter::default(),
             stages: STAGES.map(|_| Histogram::new(exponential_buckets(0.000_125, 2.0, 16))),
             commit_bytes: Histogram::new(exponential_buckets(256.0, 4.0, 10)),
             commit_writes: Histogram::new(exponential_buckets(1.0, 2.0, 14)),
         };
         registry.register("fences", "Fences that this enclave has published", metrics.fences.clone());
+        registry.register("takeovers", "Tenants taken from another owner", metrics.takeovers.clone());
         registry.register("refusals", "Times that a tenant has become refused", metrics.refusals.clone());
         for ((stage, span), histogram) in STAGES.iter().zip(&metrics.stages) {
             registry.register(format!("wait_{stage}_seconds"), format!("The wait {span}"), histogram.clone());

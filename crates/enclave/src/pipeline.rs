@@ -103,6 +103,9 @@ impl Pipeline {
                 () = &mut alarm, if oldest.is_some() => match oldest {
                     Some((since, _)) if since.elapsed() < stall => alarm.as_mut().reset(since + stall),
                     _ => {
+                        if self.syncing.is_some() && self.sync_began.elapsed() >= stall {
+                            self.note_disk_fault();
+                        }
                         serving.fail(oldest.map_or_else(ledger_out_of_reach, |(_, why)| Error::try_again(why)));
                         break;
                     }
@@ -142,8 +145,15 @@ impl Pipeline {
         match synced {
             Ok(commit) => self.unmirrored.extend(commit),
             // After a failed sync nobody knows what the disk holds, so it is never tried again in place.
-            Err(error) => self.serving.fail(Error::TryAgain(format!("the disk failed: {error}"))),
+            Err(error) => {
+                self.note_disk_fault();
+                self.serving.fail(Error::TryAgain(format!("the disk failed: {error}")));
+            }
         }
+    }
+
+    fn note_disk_fault(&self) {
+        self.serving.host.placer.note_disk_fault(&self.tip.descriptor().name);
     }
 
     fn send_anchors(&mut self, mirrored: u64) {

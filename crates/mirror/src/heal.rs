@@ -49,7 +49,6 @@ pub enum HealError {
 /// A tenant that a mirror would serve sooner.
 struct Large {
     head: Head,
-    source: HostName,
     since: Instant,
     last_asked: Instant,
 }
@@ -58,7 +57,7 @@ pub(crate) struct Healer {
     host: Arc<Host>,
     pieces: Semaphore,
     large: Mutex<BTreeMap<TenantId, Large>>,
-    /// The source that last gave bytes, which is asked first.
+    /// When each source last gave bytes. The latest is asked first.
     answered: Mutex<BTreeMap<HostName, Instant>>,
 }
 
@@ -82,11 +81,11 @@ impl Healer {
         self.fetch(head, folder, wants, true).await
     }
 
-    pub fn better_elsewhere(&self) -> Vec<(Head, HostName)> {
+    pub fn better_elsewhere(&self) -> Vec<Head> {
         let mut large = self.large.lock();
         large.retain(|_, large| large.last_asked.elapsed() < FORGET_AFTER);
         let waiting = large.values().filter(|large| large.since.elapsed() < HANDOVER_PATIENCE);
-        waiting.map(|large| (large.head.clone(), large.source.clone())).collect()
+        waiting.map(|large| large.head.clone()).collect()
     }
 
     async fn awaits_handover(&self, head: &Head, want: &Want) -> Result<bool, HealError> {
@@ -97,10 +96,8 @@ impl Healer {
             large.last_asked = now;
             return Ok(now < large.since + HANDOVER_PATIENCE);
         }
-        let (source, _) = self.read(head, Want { end: want.offset + 1, ..*want }, &[]).await?;
-        self.large
-            .lock()
-            .insert(head.tenant(), Large { head: head.clone(), source, since: now, last_asked: now });
+        self.read(head, Want { end: want.offset + 1, ..*want }, &[]).await?;
+        self.large.lock().insert(head.tenant(), Large { head: head.clone(), since: now, last_asked: now });
         Ok(true)
     }
 

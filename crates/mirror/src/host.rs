@@ -9,6 +9,7 @@ use keelbox_machine::Machine;
 use keelbox_region::{Folder, Store};
 use keelbox_seal::FleetKey;
 use keelbox_wire::Node;
+use parking_lot::Mutex;
 use prometheus_client::registry::Registry;
 use tokio_util::sync::CancellationToken;
 
@@ -24,6 +25,8 @@ pub(crate) struct Host {
     pub directory: Directory,
     pub metrics: Metrics,
     pub background: Pace,
+    /// Heads that have superseded generations of this host, until the enclave takes them.
+    pub successors: Mutex<Vec<Head>>,
     keys: FleetKey,
     stopped: CancellationToken,
 }
@@ -45,6 +48,7 @@ impl Host {
             directory: Directory::new(node),
             metrics: Metrics::register(registry),
             background: Pace::new(BACKGROUND_BYTES_PER_SECOND),
+            successors: Mutex::default(),
             keys,
             stopped: CancellationToken::new(),
         });

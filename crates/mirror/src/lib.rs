@@ -15,13 +15,14 @@ mod host;
 mod metrics;
 mod pace;
 mod protocol;
+mod ranges;
 mod ship;
 
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 
 pub use heal::HealError;
 pub use hold::Held;
-use keelbox_chain::{Head, HostName, Owner, TenantId};
+use keelbox_chain::{Head, HostName, Owner, TenantId, TenantName};
 use keelbox_ledger::Client;
 use keelbox_machine::Machine;
 use keelbox_region::{Extent, Folder, Mismatch, Store};
@@ -86,11 +87,26 @@ impl Mirrors {
         self.holder.discard(tenant);
     }
 
-    /// The copies that this host keeps and is not shipping itself.
-    pub fn held(&self) -> Vec<Held> {
-        let mut held = self.holder.held();
+    /// The copies that this host keeps, does not ship, and has heard no owner claim for `at_least`.
+    pub fn unclaimed(&self, at_least: Duration) -> Vec<Held> {
+        let mut held = self.holder.unclaimed(at_least);
         held.retain(|held| !self.shipping.ships(held.head.tenant()));
         held
+    }
+
+    /// This host's copy of the tenant with this name. A reused name may briefly have two.
+    pub fn held(&self, name: &TenantName) -> Vec<Held> {
+        self.holder.named(name)
+    }
+
+    /// How many tenants this host ships, and how many copies it keeps, those included.
+    pub fn counts(&self) -> (usize, usize) {
+        (self.shipping.count(), self.holder.count())
+    }
+
+    /// Heads that mirrors have shown since the last call, each newer than a generation that this host ships.
+    pub fn successors(&self) -> Vec<Head> {
+        std::mem::take(&mut self.host.successors.lock())
     }
 
     /// The tenants that this host ships: the head that each started from, and how its copies stand.
@@ -110,8 +126,8 @@ impl Mirrors {
         self.healer.heal(head, folder, mismatch).await
     }
 
-    /// The tenants whose healing has lately been [`HealError::Large`], each with a host that has the bytes.
-    pub fn better_elsewhere(&self) -> Vec<(Head, HostName)> {
+    /// The tenants whose healing has lately been [`HealError::Large`].
+    pub fn better_elsewhere(&self) -> Vec<Head> {
         self.healer.better_elsewhere()
     }
 

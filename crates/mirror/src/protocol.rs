@@ -52,6 +52,8 @@ pub(crate) enum Notice {
     Synced(Ticket, Vec<Span>),
     /// The mirror takes back all that it said under this ticket.
     Detached(Ticket, String),
+    /// As `Detached`, because the mirror has seen this newer head.
+    Superseded(Ticket, Head),
     Pong,
 }
 

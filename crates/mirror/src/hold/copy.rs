@@ -4,12 +4,9 @@
 //! commits that arrive during one sync share the next. A copy has at most one claim. Any fault ends the claim,
 //! and the owner then compares afresh.
 
-use std::{
-    collections::{BTreeMap, VecDeque},
-    sync::Arc,
-};
+use std::{collections::VecDeque, sync::Arc, time::Duration};
 
-use keelbox_chain::{Head, SegmentId};
+use keelbox_chain::{Head, SegmentId, TenantName};
 use keelbox_region::{Chunk, Error, Extent, Folder};
 use parking_lot::Mutex;
 use tokio::time::Instant;
@@ -18,10 +15,12 @@ use super::{Held, serve::Line};
 use crate::{
     host::Host,
     protocol::{Notice, Span, Ticket, span},
+    ranges::Ranges,
 };
 
 pub(crate) struct Copy {
     host: Arc<Host>,
+    pub(super) name: TenantName,
     pub(super) folder: Folder,
     state: Mutex<State>,
 }
@@ -33,8 +32,8 @@ struct State {
     claim: Option<Claim>,
     last_claimed: Instant,
     was_claimed: bool,
-    /// How far each segment should reach, by what the owner has been told.
-    lengths: BTreeMap<SegmentId, u64>,
+    /// The bytes that the owner has been told are synced.
+    promised: Ranges,
     jobs: VecDeque<Job>,
     working: bool,
 }
@@ -74,11 +73,16 @@ impl Copy {
             claim: None,
             last_claimed: Instant::now(),
             was_claimed: false,
-            lengths: BTreeMap::new(),
+            promised: Ranges::default(),
             jobs: VecDeque::new(),
             working: false,
         };
-        Arc::new(Self { host: host.clone(), folder, state: Mutex::new(state) })
+        Arc::new(Self {
+            host: host.clone(),
+            name: head.descriptor().name.clone(),
+            folder,
+            state: Mutex::new(state),
+        })
     }
 
     pub(super) fn learn(self: &Arc<Self>, head: &Head) {
@@ -88,7 +92,9 @@ impl Copy {
             return;
         }
         if seen > known {
-            state.end_claim("a newer generation owns the tenant");
+            if let Some(Claim { ticket, line }) = state.claim.take() {
+                line.tell(Notice::Superseded(ticket, head.clone()));
+            }
             (state.head, state.last_claimed, state.wanted) = (head.clone(), Instant::now(), true);
         }
         drop(state);
@@ -112,30 +118,27 @@ impl Copy {
         !state.wanted && !state.working && state.jobs.is_empty()
     }
 
-    pub(super) fn held(&self) -> Option<Held> {
+    /// The copy, if it is kept and has been unclaimed for `at_least`.
+    pub(super) fn held(&self, now: Instant, at_least: Duration) -> Option<Held> {
         let state = self.state.lock();
-        let heard = state.claim.as_ref().map_or(state.last_claimed, |claim| claim.line.last_heard());
-        state.wanted.then(|| Held {
-            head: state.head.clone(),
-            unclaimed: heard.elapsed(),
-            was_claimed: state.was_claimed,
-        })
+        let unclaimed =
+            now - state.claim.as_ref().map_or(state.last_claimed, |claim| claim.line.last_heard());
+        let held = || Held { head: state.head.clone(), unclaimed, was_claimed: state.was_claimed };
+        (state.wanted && unclaimed >= at_least).then(held)
     }
 
     /// The head and what the folder should hold, while another host counts on this copy.
     pub(super) fn promised(&self) -> Option<(Head, Vec<Extent>)> {
         let state = self.state.lock();
         state.claim.as_ref()?;
-        Some((
-            state.head.clone(),
-            state.lengths.iter().map(|(&segment, &len)| Extent { segment, len }).collect(),
-        ))
+        Some((state.head.clone(), state.promised.prefixes()))
     }
 
     /// Gives the copy to the generation of `head`, unless a newer one is known.
     pub(super) fn attach(&self, head: &Head, claim: Claim, keep: Vec<Extent>) -> bool {
         let mut state = self.state.lock();
         if !state.wanted || state.head.generation() != head.generation() {
+            claim.line.tell(Notice::Superseded(claim.ticket, state.head.clone()));
             return false;
         }
         state.end_claim("the owner has attached again");
@@ -154,9 +157,8 @@ impl Copy {
     /// The disk has failed or changed, so nothing that the owner was told can be relied on.
     pub(super) fn fault(&self, error: &Error) {
         self.host.metrics.faults.inc();
-        let mut state = self.state.lock();
-        tracing::debug!(tenant = %state.head.descriptor().name, %error, "a copy has a fault");
-        state.end_claim(&error.to_string());
+        tracing::debug!(tenant = %self.name, %error, "a copy has a fault");
+        self.state.lock().end_claim(&error.to_string());
     }
 
     /// Queues a job of the claim `ticket`, if it still stands.
@@ -199,8 +201,9 @@ impl Copy {
             Job::Compare { claim, generation, keep } => {
                 self.folder.remove_strays(generation, &keep)?;
                 let holdings = self.folder.holdings()?;
-                self.state.lock().lengths =
-                    holdings.iter().map(|extent| (extent.segment, extent.len)).collect();
+                let mut promised = Ranges::default();
+                holdings.iter().for_each(|extent| promised.add(extent.segment, 0..extent.len));
+                self.state.lock().promised = promised;
                 claim.line.tell(Notice::Attached(claim.ticket, holdings));
             }
             Job::Put(claim, chunks) => {
@@ -209,11 +212,11 @@ impl Copy {
                 claim.line.tell(Notice::Synced(claim.ticket, spans));
             }
             Job::Remove(segments) => {
-                self.state.lock().lengths.retain(|segment, _| !segments.contains(segment));
+                segments.iter().for_each(|&segment| self.state.lock().promised.remove(segment));
                 self.folder.remove(&segments)?;
             }
             Job::Destroy => {
-                self.state.lock().lengths.clear();
+                self.state.lock().promised = Ranges::default();
                 self.folder.destroy()?;
             }
         }
@@ -233,9 +236,13 @@ impl Copy {
                 _ => spans.push((segment, range)),
             }
         }
-        let lengths = &mut self.state.lock().lengths;
+        let promised = &mut self.state.lock().promised;
         for (segment, range) in &spans {
-            lengths.entry(*segment).and_modify(|len| *len = range.end.max(*len)).or_insert(range.end);
+            promised.add(*segment, range.clone());
+            // A file that was rewound and then written to is long enough again, with a hole in it.
+            if !self.folder.holds(promised.prefix(*segment)) {
+                return Err(Error::Io("bytes that were synced have gone".to_owned()));
+            }
         }
         Ok(spans)
     }

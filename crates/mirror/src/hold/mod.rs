@@ -6,8 +6,9 @@ mod serve;
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
-use keelbox_chain::{Head, TenantId};
+use keelbox_chain::{Head, TenantId, TenantName};
 use parking_lot::Mutex;
+use tokio::time::Instant;
 
 use self::copy::Copy;
 use crate::{heal::Healer, host::Host, protocol::Ticket};
@@ -57,8 +58,22 @@ impl Holder {
         self.copies.lock().get(&tenant).inspect(|copy| copy.discard());
     }
 
-    pub fn held(&self) -> Vec<Held> {
-        self.copies.lock().values().filter_map(|copy| copy.held()).collect()
+    pub fn unclaimed(&self, at_least: Duration) -> Vec<Held> {
+        let now = Instant::now();
+        self.copies.lock().values().filter_map(|copy| copy.held(now, at_least)).collect()
+    }
+
+    pub fn named(&self, name: &TenantName) -> Vec<Held> {
+        let (now, copies) = (Instant::now(), self.copies.lock());
+        copies
+            .values()
+            .filter(|copy| copy.name == *name)
+            .filter_map(|copy| copy.held(now, Duration::ZERO))
+            .collect()
+    }
+
+    pub fn count(&self) -> usize {
+        self.kept().len()
     }
 
     /// The copies that are kept. Those that have been removed are forgotten on the way.

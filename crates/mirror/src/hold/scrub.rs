@@ -79,7 +79,7 @@ impl Holder {
 impl Copy {
     /// Blocking.
     fn check_presence(&self) {
-        let check = || self.promised().map_or(Ok(()), |_| self.folder.holdings().map(drop));
+        let check = || self.promised().map_or(Ok(()), |(_, extents)| self.folder.check_presence(&extents));
         // The first look can race with the removal of a segment.
         if let Err(error) = check().or_else(|_| check()) {
             self.fault(&error);

@@ -64,11 +64,7 @@ impl Session {
         match order {
             Order::Attach { ticket, head, keep } => {
                 let claim = Claim { ticket, line: self.line.clone() };
-                let Some(copy) = self.holder.learn(&head).filter(|copy| copy.attach(&head, claim, keep))
-                else {
-                    self.line.tell(Notice::Detached(ticket, "it knows of a newer generation".to_owned()));
-                    return None;
-                };
+                let copy = self.holder.learn(&head).filter(|copy| copy.attach(&head, claim, keep))?;
                 self.holder.tickets.lock().insert(ticket, copy.clone());
                 self.copies.insert(ticket, copy.clone());
                 Some(copy)

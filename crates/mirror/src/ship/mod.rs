@@ -32,8 +32,15 @@ pub struct Progress {
     pub writable: bool,
     /// The other hosts that have a whole copy and are keeping up.
     pub whole: Vec<HostName>,
-    /// The other holders that are not taking bytes at all.
-    pub absent: Vec<HostName>,
+    /// Those that are being sent what they lack.
+    pub catching_up: Vec<HostName>,
+}
+
+impl Progress {
+    /// Whether `holder` is taking no bytes at all.
+    pub fn is_absent(&self, holder: &HostName) -> bool {
+        !self.whole.contains(holder) && !self.catching_up.contains(holder)
+    }
 }
 
 /// Ships one generation of one tenant. Dropping the last clone [closes](Self::close) it.
@@ -120,6 +127,10 @@ impl Shipping {
     pub fn ships(&self, tenant: TenantId) -> bool {
         let shipment = self.shipments.lock().get(&tenant).and_then(Weak::upgrade);
         shipment.is_some_and(|shipment| shipment.is_open())
+    }
+
+    pub fn count(&self) -> usize {
+        self.open().len()
     }
 
     pub fn shipped(&self) -> Vec<(Head, Progress)> {

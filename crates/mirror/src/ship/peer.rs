@@ -249,6 +249,9 @@ impl Peer {
             Notice::Detached(ticket, why) => {
                 self.shipment(ticket, 0).inspect(|shipment| shipment.dismissed(ticket, &why));
             }
+            Notice::Superseded(ticket, head) => {
+                self.shipment(ticket, 0).inspect(|shipment| shipment.superseded(ticket, head));
+            }
             Notice::Pong => {}
         }
     }

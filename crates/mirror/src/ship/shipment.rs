@@ -208,6 +208,12 @@ impl Shipment {
         self.detached(ticket, REATTACH);
     }
 
+    /// A mirror has seen a newer generation. An idle owner has no other way to learn that soon.
+    pub fn superseded(&self, ticket: Ticket, head: Head) {
+        self.host.successors.lock().push(head);
+        self.detached(ticket, REATTACH);
+    }
+
     /// Nothing said under `ticket` counts any longer.
     pub fn detached(&self, ticket: Ticket, retry_after: Duration) {
         let state = &mut *self.state.lock();
@@ -246,7 +252,9 @@ impl Shipment {
                 durable,
                 writable: now < state.last_whole + WRITABLE_GRACE,
                 whole: those(Mirror::is_current),
-                absent: those(|mirror| !mirror.is_current() && (mirror.dismissed || !mirror.is_compared())),
+                catching_up: those(|mirror| {
+                    !mirror.is_current() && mirror.is_compared() && !mirror.dismissed
+                }),
             };
             self.progress.send_if_modified(|old| {
                 *old != new && {

@@ -11,7 +11,8 @@ use std::{
 
 use keelbox_chain::SegmentId;
 use keelbox_region::Extent;
-use rangemap::RangeSet;
+
+use crate::ranges::Ranges;
 
 /// A length for each segment.
 type Prefixes = BTreeMap<SegmentId, u64>;
@@ -19,29 +20,6 @@ type Prefixes = BTreeMap<SegmentId, u64>;
 fn grow(prefixes: &mut Prefixes, Extent { segment, len }: Extent) {
     let longest = prefixes.entry(segment).or_default();
     *longest = len.max(*longest);
-}
-
-#[derive(Clone, Debug, Default, PartialEq, Eq)]
-struct Ranges(BTreeMap<SegmentId, RangeSet<u64>>);
-
-impl Ranges {
-    fn add(&mut self, segment: SegmentId, range: Range<u64>) {
-        if !range.is_empty() {
-            self.0.entry(segment).or_default().insert(range);
-        }
-    }
-
-    /// The first bytes that are missing from a prefix.
-    fn gap(&self, segment: SegmentId, len: u64) -> Option<Range<u64>> {
-        match self.0.get(&segment) {
-            Some(ranges) => ranges.gaps(&(0..len)).next(),
-            None => (len > 0).then_some(0..len),
-        }
-    }
-
-    fn covers(&self, segment: SegmentId, len: u64) -> bool {
-        self.gap(segment, len).is_none()
-    }
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -157,8 +135,8 @@ impl Tally {
         self.settled.remove(&segment);
         self.staged.remove(&segment);
         for Mirror { sent, synced, behind } in &mut self.mirrors {
-            sent.0.remove(&segment);
-            synced.0.remove(&segment);
+            sent.remove(segment);
+            synced.remove(segment);
             behind.remove(&segment);
         }
         self.advance();

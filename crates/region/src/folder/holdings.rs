@@ -144,6 +144,11 @@ impl Folder {
         Ok(extents)
     }
 
+    /// Whether the holdings, as last seen, cover `extent`. No I/O. A put that finds its file rewound shortens them.
+    pub fn holds(&self, extent: Extent) -> bool {
+        self.0.holdings.lock().len(extent.segment) >= extent.len
+    }
+
     /// The holdings as last seen, so that a scrub notices what has gone since.
     pub(crate) fn believed_holdings(&self) -> Result<Vec<Extent>, Error> {
         let believed = Some(self.0.holdings.lock()).filter(|holdings| holdings.listed).map(|h| h.extents());

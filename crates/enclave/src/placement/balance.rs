@@ -1,0 +1,96 @@
+//! Filling a host that holds far less than its neighbours, as a new one does.
+//!
+//! Load is compared by copies held, which failovers and moves among a tenant's holders do not change, so those
+//! never set it off. Each host gives one thing away at a time, and the margins are wide, so the fleet comes to rest.
+
+use std::{collections::BTreeMap, time::Duration};
+
+use keelbox_chain::{Descriptor, HostName, Placement};
+use tokio::time::sleep;
+
+use super::{
+    calls::Status,
+    choose::{peers, replace_mirror},
+    upkeep::SETTLED,
+};
+use crate::Enclave;
+
+/// The pause between looks at the peers, and between two steps while there is something to do.
+const LOOK_EVERY: Duration = Duration::from_secs(5);
+const STEP_EVERY: Duration = Duration::from_millis(100);
+
+#[derive(Debug, PartialEq, Eq)]
+enum Step {
+    /// Hand the tenant to the light host.
+    Owner,
+    /// Make the light host a mirror in the place of this one.
+    Mirror(HostName),
+}
+
+/// What `light` should get of a tenant of the host whose status is `mine`.
+fn step(
+    descriptor: &Descriptor,
+    mine: &Status,
+    light: &HostName,
+    statuses: &BTreeMap<HostName, Status>,
+) -> Option<Step> {
+    let theirs = &statuses[light];
+    if !descriptor.former.is_empty() || descriptor.placement.home.is_some() {
+        return None;
+    }
+    if !descriptor.placement.pinned && theirs.owned + 2 <= mine.owned && theirs.held * 4 < mine.held * 3 {
+        return Some(Step::Owner);
+    }
+    let heavy = |mirror: &&HostName| {
+        statuses.get(*mirror).is_some_and(|it| it.held >= (2 * theirs.held).max(theirs.held + 8))
+    };
+    let replaced = descriptor.mirrors.iter().find(heavy).filter(|_| !descriptor.mirrors.contains(light));
+    replaced.cloned().map(Step::Mirror)
+}
+
+impl Enclave {
+    pub(super) async fn even_out(self) {
+        loop {
+            let pause = if self.take_one_step().await.is_some() { STEP_EVERY } else { LOOK_EVERY };
+            sleep(self.host.machine.jitter(pause)).await;
+        }
+    }
+
+    /// `None` means that there was nothing to do, or that it failed.
+    async fn take_one_step(&self) -> Option<()> {
+        let host = &self.host;
+        let (mine, shipped) = (self.status(), host.mirrors.shipped());
+        // Tenants that are away from home will change the counts when they go back.
+        let going_home = |home: &HostName| host.placer.eligible().contains(home);
+        let expecting =
+            shipped.iter().filter_map(|(head, _)| head.descriptor().placement.home.as_ref()).any(going_home);
+        if mine.well_for < SETTLED || shipped.is_empty() || expecting {
+            return None;
+        }
+        let statuses = self.statuses(peers(&host.me.host, &host.placer.eligible(), host.copies)).await;
+        let settled = statuses.iter().filter(|(_, status)| status.willing && status.well_for >= SETTLED);
+        let (light, _) = settled.min_by_key(|(_, status)| status.held)?;
+        let (head, step, busy) = shipped.iter().find_map(|(head, progress)| {
+            let descriptor = head.descriptor();
+            let sound = descriptor.mirrors.iter().all(|mirror| progress.whole.contains(mirror));
+            Some((
+                head,
+                step(descriptor, &mine, light, &statuses).filter(|_| sound)?,
+                self.busy(&descriptor.name)?,
+            ))
+        })?;
+        match step {
+            Step::Owner => {
+                self.hand_over(&busy, light, Placement::default(), Some(mine.owned - 1)).await.ok().map(drop)
+            }
+            Step::Mirror(old) => {
+                let light = light.clone();
+                self.amend_holders(&busy, head, move |descriptor| {
+                    replace_mirror(descriptor, Some(&old), &light)
+                })
+                .await;
+                Some(())
+            }
+        }
+    }
+}

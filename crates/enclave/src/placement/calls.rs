@@ -1,0 +1,128 @@
+//! What hosts ask of one another about placement.
+
+use std::{collections::BTreeMap, time::Duration};
+
+use keelbox_chain::{Generation, Head, HostName, Placement, RunId, TenantName};
+use keelbox_seal::{Peer, Role};
+use keelbox_wire::rpc;
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+
+use crate::{Enclave, Error};
+
+pub(super) const SERVICE: &str = "placement";
+const STATUS_DEADLINE: Duration = Duration::from_millis(500);
+
+#[derive(Serialize, Deserialize)]
+pub(super) enum Request {
+    Status,
+    /// To a holder: take this tenant.
+    Adopt(Offer),
+    /// To an owner: an operator wants the tenant on that host.
+    HandOver(TenantName, HostName),
+}
+
+#[derive(Serialize, Deserialize)]
+pub(super) enum Response {
+    Status(Status),
+    Fenced(Result<Head, Error>),
+}
+
+/// A tenant for another holder to take.
+#[derive(Clone, Serialize, Deserialize)]
+pub(super) struct Offer {
+    pub name: TenantName,
+    /// The offer stands only while this generation is the newest.
+    pub generation: Generation,
+    /// The process that gives the tenant up, or `None` if it is taken on an operator's order.
+    pub from: Option<RunId>,
+    /// Whether the generation may still be sending anchors, and has to be barred.
+    pub bar: bool,
+    pub placement: Placement,
+    /// The taker declines if it already owns this many tenants.
+    pub limit: Option<usize>,
+}
+
+/// How a host is doing.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(super) struct Status {
+    /// It is not draining, stopping or out of disk, and knows which tenants are its own.
+    pub willing: bool,
+    /// For how long it has been willing, and had no trouble with its disk or the ledger.
+    pub well_for: Duration,
+    /// For how long it has heard each ledger group without a break.
+    pub hearing: Vec<Duration>,
+    pub owned: usize,
+    /// Copies, those of its own tenants included.
+    pub held: usize,
+}
+
+type Client = rpc::Client<Request, Response>;
+
+#[derive(Default)]
+pub(super) struct Callers(Mutex<BTreeMap<HostName, (String, Client)>>);
+
+impl Enclave {
+    pub(super) async fn answer(self, request: Request) -> Response {
+        match request {
+            Request::Status => Response::Status(self.status()),
+            Request::Adopt(offer) => Response::Fenced(self.adopt(offer).await),
+            Request::HandOver(name, to) => Response::Fenced(self.hand_over_by_order(&name, &to).await),
+        }
+    }
+
+    pub(super) async fn status_of(&self, host: &HostName) -> Option<Status> {
+        match self.call(host, None, Request::Status, STATUS_DEADLINE).await? {
+            Response::Status(status) => Some(status),
+            Response::Fenced(_) => None,
+        }
+    }
+
+    /// The statuses of those `hosts` that answer.
+    pub(super) async fn statuses(
+        &self,
+        hosts: impl IntoIterator<Item = HostName>,
+    ) -> BTreeMap<HostName, Status> {
+        let asks =
+            hosts.into_iter().map(async |host| self.status_of(&host).await.map(|status| (host, status)));
+        futures::future::join_all(asks).await.into_iter().flatten().collect()
+    }
+
+    /// Makes a request that ends in a fence. `None` means that the host did not answer.
+    pub(super) async fn ask_for_fence(
+        &self,
+        host: &HostName,
+        address: Option<&str>,
+        request: Request,
+        deadline: Duration,
+    ) -> Option<Result<Head, Error>> {
+        match self.call(host, address, request, deadline).await? {
+            Response::Fenced(outcome) => Some(outcome),
+            Response::Status(_) => None,
+        }
+    }
+
+    pub(super) async fn call(
+        &self,
+        host: &HostName,
+        address: Option<&str>,
+        request: Request,
+        deadline: Duration,
+    ) -> Option<Response> {
+        let mirrors = &self.host.mirrors;
+        let address = match address {
+            Some(address) => address.to_owned(),
+            None => mirrors.address_of(host).await?,
+        };
+        let call = {
+            let mut clients = self.host.placer.callers.0.lock();
+            if clients.get(host).is_none_or(|(dialled, _)| *dialled != address) {
+                let client =
+                    Client::new(&self.host.node, &address, &Peer::new(Role::Enclave, host.as_str()), SERVICE);
+                clients.insert(host.clone(), (address, client));
+            }
+            clients[host].1.call(request, deadline)
+        };
+        call.await.inspect_err(|_| mirrors.doubt_addresses()).ok()
+    }
+}

@@ -1,0 +1,184 @@
+//! Giving a tenant to another host on purpose.
+//!
+//! The target first becomes a holder and catches up, while the tenant is served. Only then does the owner drain,
+//! and the target fence. If the target does not, the owner carries on. Each step is a fence or is safe to
+//! repeat, so a move that was interrupted is simply asked for again.
+
+use std::time::Duration;
+
+use keelbox_chain::{FenceKind, Head, HostName, Placement, TenantName};
+use tokio::time::{Instant, sleep};
+
+use super::{
+    Busy,
+    calls::{Offer, Request},
+};
+use crate::{Enclave, Error, host::ledger_out_of_reach};
+
+/// How long a drained tenant waits for its taker.
+pub(super) const ADOPT_DEADLINE: Duration = Duration::from_secs(2);
+/// A move is given up when its target takes no bytes, or the tenant is not served, for this long.
+const STALL: Duration = Duration::from_secs(5);
+const POLL: Duration = Duration::from_millis(20);
+/// An owner that does not answer within this is barred.
+const OWNER_DEADLINE: Duration = Duration::from_secs(2);
+/// Copying may take any time. The link itself notices an owner that dies or hangs.
+const MOVE_DEADLINE: Duration = Duration::from_secs(24 * 3600);
+const MOVE_TRIES: usize = 6;
+/// An offer from another process than the owner's is taken only after the owner has been silent for this long.
+const UNCLAIMED: Duration = Duration::from_millis(500);
+
+const BY_ORDER: Placement = Placement { home: None, pinned: true };
+
+impl Enclave {
+    /// Moves a tenant to this host on an operator's order, and keeps it from being moved to even out load.
+    /// Returns once this host's fence is in. It is safe to repeat.
+    pub async fn move_here(&self, name: &TenantName) -> Result<Head, Error> {
+        let mut setback = Error::try_again("the tenant keeps changing hands");
+        for _ in 0..MOVE_TRIES {
+            let head = self.host.head(name).await?;
+            let (descriptor, me) = (head.descriptor(), &self.host.me.host);
+            if head.is_deleted() {
+                return Err(Error::NoSuchTenant);
+            }
+            if descriptor.owner.host == *me && descriptor.placement == BY_ORDER {
+                return Ok(head);
+            }
+            match self.ask_owner_for(&head).await {
+                Ok(head) if head.descriptor().owner.host == *me => return Ok(head),
+                Ok(_) => continue,
+                Err(error @ (Error::TryAgain(_) | Error::Fenced(_))) => setback = error,
+                Err(error) => return Err(error),
+            }
+            sleep(self.host.machine.jitter(OWNER_DEADLINE / 8)).await;
+        }
+        Err(setback)
+    }
+
+    /// Has the owner hand the tenant to this host, or else has it barred and replaced by some holder.
+    async fn ask_owner_for(&self, head: &Head) -> Result<Head, Error> {
+        let (descriptor, me) = (head.descriptor(), &self.host.me.host);
+        let (name, owner) = (&descriptor.name, &descriptor.owner);
+        if owner.host == *me {
+            return self.hand_over_by_order(name, me).await;
+        }
+        let address = Some(owner.address.as_str());
+        if self.call(&owner.host, address, Request::Status, OWNER_DEADLINE).await.is_some() {
+            let request = Request::HandOver(name.clone(), me.clone());
+            if let Some(outcome) = self.ask_for_fence(&owner.host, address, request, MOVE_DEADLINE).await {
+                return outcome;
+            }
+        }
+        let generation = head.generation();
+        let offer =
+            Offer { name: name.clone(), generation, from: None, bar: true, placement: BY_ORDER, limit: None };
+        if descriptor.holders().any(|holder| holder == me) {
+            return self.adopt(offer).await;
+        }
+        for holder in descriptor.holders().skip(1) {
+            let request = Request::Adopt(offer.clone());
+            if let Some(Ok(head)) = self.ask_for_fence(holder, None, request, ADOPT_DEADLINE).await {
+                return Ok(head);
+            }
+        }
+        Err(Error::TryAgain(format!(
+            "{} does not answer, and no other holder can take the tenant",
+            owner.host
+        )))
+    }
+
+    pub(super) async fn hand_over_by_order(&self, name: &TenantName, to: &HostName) -> Result<Head, Error> {
+        if *to == self.host.me.host {
+            let pin = |_: &Head, descriptor: &mut keelbox_chain::Descriptor| {
+                descriptor.placement = BY_ORDER;
+                Ok(())
+            };
+            return self.amend(name, FenceKind::Boot, pin).await;
+        }
+        loop {
+            match self.busy(name) {
+                Some(busy) => return self.hand_over(&busy, to, BY_ORDER, None).await,
+                None => sleep(POLL).await,
+            }
+        }
+    }
+
+    /// Gives a tenant that this enclave serves to `to`, which declines if it already owns `limit` tenants.
+    pub(super) async fn hand_over(
+        &self,
+        Busy { name, .. }: &Busy,
+        to: &HostName,
+        placement: Placement,
+        limit: Option<usize>,
+    ) -> Result<Head, Error> {
+        let head = self.tenant(name).await?.serving().await?.head.lock().clone();
+        if !self.status_of(to).await.is_some_and(|status| status.willing) {
+            return Err(Error::TryAgain(format!("{to} is draining, starting, out of disk or out of reach")));
+        }
+        if !head.descriptor().holders().any(|holder| holder == to) {
+            let to = to.clone();
+            let amended = self.amend(name, FenceKind::Boot, move |_, descriptor| {
+                descriptor.former.retain(|holder| *holder != to);
+                descriptor.former.push(to.clone());
+                Ok(())
+            });
+            amended.await?;
+        }
+        self.until_whole(name, to).await?;
+        let released = self.release(name).await?;
+        let (generation, from) = (released.head.generation(), Some(self.host.me.run));
+        let offer = Offer { name: name.clone(), generation, from, bar: false, placement, limit };
+        let taken = self.ask_for_fence(to, None, Request::Adopt(offer), ADOPT_DEADLINE).await;
+        let head =
+            taken.unwrap_or_else(|| Err(Error::TryAgain(format!("{to} did not take the tenant in time"))))?;
+        released.taken(head.clone());
+        tracing::info!(tenant = %name, %to, "handed over");
+        Ok(head)
+    }
+
+    async fn until_whole(&self, name: &TenantName, holder: &HostName) -> Result<(), Error> {
+        let mut moving = Instant::now();
+        while moving.elapsed() < STALL {
+            let progress = self.tenant(name).await?.serving().await?.mirrored.borrow().clone();
+            if progress.whole.contains(holder) {
+                return Ok(());
+            }
+            if progress.catching_up.contains(holder) {
+                moving = Instant::now();
+            }
+            sleep(POLL).await;
+        }
+        Err(Error::TryAgain(format!("{holder} is not taking the tenant's bytes")))
+    }
+
+    /// Takes a tenant that this host holds and that is on offer.
+    pub(super) async fn adopt(&self, offer: Offer) -> Result<Head, Error> {
+        let host = &self.host;
+        let _busy = self.busy(&offer.name).ok_or_else(|| Error::try_again("it is being taken already"))?;
+        let status = self.status();
+        if offer.limit.is_some_and(|limit| status.owned + host.placer.busy.lock().len() > limit) {
+            return Err(Error::try_again("it owns enough tenants"));
+        }
+        let head = host
+            .mirrors
+            .held(&offer.name)
+            .into_iter()
+            .find(|held| held.head.generation() == offer.generation);
+        let held = head.ok_or_else(|| Error::try_again("it holds no copy for that generation"))?;
+        // A stale clone must not give away a tenant that its twin serves.
+        if offer.from.is_some_and(|run| run != held.head.descriptor().owner.run) && held.unclaimed < UNCLAIMED
+        {
+            return Err(Error::try_again("the tenant's owner still claims it"));
+        }
+        if offer.bar {
+            let bar =
+                host.ledger.bar(host.layout.group_of(&offer.name), held.head.tenant(), offer.generation);
+            tokio::time::timeout(ADOPT_DEADLINE, bar)
+                .await
+                .ok()
+                .and_then(Result::ok)
+                .ok_or_else(ledger_out_of_reach)?;
+        }
+        self.take_over(&held.head, offer.placement).await
+    }
+}

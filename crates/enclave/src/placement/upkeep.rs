@@ -1,0 +1,221 @@
+//! What an owner does for the tenants that it serves: it keeps their copies complete, gives them away when it is
+//! draining or full, and gives back those that it took in a failover.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+    time::Duration,
+};
+
+use keelbox_chain::{Descriptor, FenceKind, Head, HostName, TenantName};
+use keelbox_mirror::Progress;
+use tokio::{
+    sync::Semaphore,
+    time::{Instant, sleep},
+};
+
+use super::{
+    Busy,
+    calls::Status,
+    choose::{preferred, replace_mirror},
+    failover::placement_after_loss,
+};
+use crate::{Enclave, Error};
+
+const TICK: Duration = Duration::from_millis(500);
+/// A mirror that has been away for this long is replaced.
+const REBUILD_AFTER: Duration = Duration::from_secs(20);
+/// The same, when no mirror is left and writes are being turned away.
+const URGENT_REBUILD_AFTER: Duration = Duration::from_secs(4);
+/// How long a host must have been well before it is given tenants that could stay where they are.
+pub(super) const SETTLED: Duration = Duration::from_secs(10);
+/// Handovers that one host runs at once, and the amendments that it starts in one tick.
+const HANDOVERS_AT_ONCE: usize = 16;
+const AMENDMENTS_PER_TICK: usize = 32;
+
+/// What the owner knows when it looks at one tenant.
+struct Outlook<'a> {
+    descriptor: &'a Descriptor,
+    progress: &'a Progress,
+    copies: usize,
+    /// The owner is draining or out of disk.
+    leaving: bool,
+    is_draining: &'a dyn Fn(&HostName) -> bool,
+    /// For how long a holder has taken no bytes.
+    absence: &'a dyn Fn(&HostName) -> Duration,
+}
+
+/// What a tenant needs, if some host is fit for it.
+#[derive(Clone, Debug, PartialEq, Eq)]
+enum Need {
+    AnyOtherOwner,
+    Home(HostName),
+    /// One more mirror, perhaps in the place of another.
+    Mirror(Option<HostName>),
+    DropFormer,
+}
+
+/// The tenant's needs, the most pressing first.
+fn needs(outlook: &Outlook) -> Vec<Need> {
+    let Outlook { descriptor, progress, .. } = outlook;
+    let patience = if progress.writable { REBUILD_AFTER } else { URGENT_REBUILD_AFTER };
+    let lost = descriptor.mirrors.iter().find(|&mirror| (outlook.absence)(mirror) >= patience);
+    let unwanted = lost.or_else(|| descriptor.mirrors.iter().find(|&mirror| (outlook.is_draining)(mirror)));
+    let whole = descriptor.mirrors.iter().all(|mirror| progress.whole.contains(mirror));
+    let needs = [
+        outlook.leaving.then_some(Need::AnyOtherOwner),
+        (descriptor.mirrors.len() + 1 < outlook.copies).then_some(Need::Mirror(None)),
+        unwanted.map(|mirror| Need::Mirror(Some(mirror.clone()))),
+        descriptor.placement.home.clone().map(Need::Home),
+        (whole && !descriptor.former.is_empty()).then_some(Need::DropFormer),
+    ];
+    needs.into_iter().flatten().collect()
+}
+
+/// One round of upkeep: who is fit, and how much more may be started.
+struct Round<'a> {
+    peers: Vec<HostName>,
+    statuses: BTreeMap<HostName, Status>,
+    handovers: &'a Arc<Semaphore>,
+    amendments: usize,
+}
+
+impl Round<'_> {
+    fn is_willing(&self, host: &HostName) -> bool {
+        self.statuses.get(host).is_some_and(|status| status.willing)
+    }
+}
+
+impl Enclave {
+    pub(super) async fn keep_up(self) {
+        let (host, handovers) = (&self.host, Arc::new(Semaphore::new(HANDOVERS_AT_ONCE)));
+        let mut absent_since = BTreeMap::<(TenantName, HostName), Instant>::new();
+        loop {
+            sleep(host.machine.jitter(TICK)).await;
+            let (now, before) = (Instant::now(), std::mem::take(&mut absent_since));
+            let leaving = host.placer.is_draining(&host.me.host) || host.store.stats().is_full;
+            let mut wanting = Vec::new();
+            for (head, progress) in host.mirrors.shipped() {
+                let descriptor = head.descriptor();
+                let key = |holder: &HostName| (descriptor.name.clone(), holder.clone());
+                for holder in descriptor.mirrors.iter().filter(|&holder| progress.is_absent(holder)) {
+                    absent_since.insert(key(holder), before.get(&key(holder)).copied().unwrap_or(now));
+                }
+                let needs = needs(&Outlook {
+                    descriptor,
+                    progress: &progress,
+                    copies: host.copies,
+                    leaving,
+                    is_draining: &|holder| host.placer.is_draining(holder),
+                    absence: &|holder| {
+                        absent_since.get(&key(holder)).map_or(Duration::ZERO, |&since| now - since)
+                    },
+                });
+                if !needs.is_empty() {
+                    wanting.push((head, progress, needs));
+                }
+            }
+            if wanting.is_empty() {
+                continue;
+            }
+            let peers = super::choose::peers(&host.me.host, &host.placer.eligible(), host.copies);
+            let descriptors = wanting.iter().map(|(head, ..)| head.descriptor());
+            let named = descriptors.flat_map(|it| it.mirrors.iter().chain(&it.placement.home));
+            let statuses = self.statuses(named.chain(&peers).cloned().collect::<BTreeSet<_>>()).await;
+            let mut round = Round { peers, statuses, handovers: &handovers, amendments: 0 };
+            for (head, progress, needs) in wanting {
+                needs.into_iter().find_map(|need| self.meet(&mut round, &head, &progress, need));
+            }
+        }
+    }
+
+    /// Starts meeting a need. `None` means that no host is fit for it.
+    fn meet(&self, round: &mut Round, head: &Head, progress: &Progress, need: Need) -> Option<()> {
+        let descriptor = head.descriptor();
+        let mut spares = preferred(&self.host.me.host, &descriptor.name, &round.peers, self.host.copies);
+        spares.retain(|peer| round.is_willing(peer) && !descriptor.mirrors.contains(peer));
+        // A former holder already has most of the bytes.
+        spares.sort_by_key(|spare| !progress.whole.contains(spare));
+        match need {
+            Need::AnyOtherOwner => {
+                let mirrors = descriptor
+                    .mirrors
+                    .iter()
+                    .filter(|&mirror| round.is_willing(mirror) && !progress.is_absent(mirror));
+                let to = mirrors.chain(&spares).next()?.clone();
+                self.start_handover(round, descriptor, to, placement_after_loss(descriptor));
+            }
+            Need::Home(home) => {
+                round.statuses.get(&home).filter(|status| status.willing && status.well_for >= SETTLED)?;
+                self.start_handover(round, descriptor, home, descriptor.placement.clone());
+            }
+            Need::Mirror(old) => {
+                let new = spares.into_iter().next()?;
+                self.start_amendment(round, head, move |descriptor| {
+                    replace_mirror(descriptor, old.as_ref(), &new)
+                });
+            }
+            Need::DropFormer => self.start_amendment(round, head, |descriptor| descriptor.former.clear()),
+        }
+        Some(())
+    }
+
+    fn start_handover(
+        &self,
+        round: &Round,
+        descriptor: &Descriptor,
+        to: HostName,
+        placement: keelbox_chain::Placement,
+    ) {
+        let Some(busy) = self.busy(&descriptor.name) else { return };
+        let (enclave, handovers) = (self.clone(), round.handovers.clone());
+        let Ok(turn) = handovers.try_acquire_owned() else { return };
+        self.background(async move {
+            if let Err(error) = enclave.hand_over(&busy, &to, placement, None).await {
+                tracing::info!(tenant = %busy.name, %to, %error, "could not hand over");
+                // Each try pauses the tenant, so the next one waits.
+                drop(turn);
+                sleep(SETTLED / 2).await;
+            }
+        });
+    }
+
+    fn start_amendment(
+        &self,
+        round: &mut Round,
+        head: &Head,
+        edit: impl Fn(&mut Descriptor) + Send + Sync + 'static,
+    ) {
+        if round.amendments < AMENDMENTS_PER_TICK
+            && let Some(busy) = self.busy(&head.descriptor().name)
+        {
+            round.amendments += 1;
+            let (enclave, head) = (self.clone(), head.clone());
+            self.background(async move { enclave.amend_holders(&busy, &head, edit).await });
+        }
+    }
+
+    /// Changes who holds a tenant, unless a fence has come since `seen`, which the decision was based on.
+    pub(super) async fn amend_holders(
+        &self,
+        busy: &Busy,
+        seen: &Head,
+        edit: impl Fn(&mut Descriptor) + Send + Sync + 'static,
+    ) {
+        let generation = seen.generation();
+        let amended = self.amend(&busy.name, FenceKind::Boot, move |head, descriptor| {
+            if head.generation() != generation {
+                return Err(Error::try_again("the tenant has booted since"));
+            }
+            edit(descriptor);
+            Ok(())
+        });
+        match amended.await {
+            Ok(head) => {
+                let Descriptor { mirrors, former, .. } = head.descriptor();
+                tracing::info!(tenant = %busy.name, ?mirrors, ?former, "changed the holders");
+            }
+            Err(error) => tracing::debug!(tenant = %busy.name, %error, "could not change the holders"),
+        }
+    }
+}
