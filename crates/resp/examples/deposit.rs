@@ -1,0 +1,53 @@
+//! Adds to a balance exactly once, however often the request is repeated: `deposit ID AMOUNT`
+
+use std::{env, fs, thread, time::Duration};
+
+use anyhow::{Context, Result};
+use redis::{
+    Client, Commands, Connection, IntoConnectionInfo, RedisConnectionInfo, RedisError, TlsCertificates,
+};
+
+fn client() -> Result<Client> {
+    let address = format!("rediss://{}:{}", env::var("KEELBOX_HOST")?, env::var("KEELBOX_PORT")?);
+    let login = RedisConnectionInfo::default()
+        .set_username(env::var("KEELBOX_TENANT")?)
+        .set_password(env::var("KEELBOX_SECRET")?);
+    let tls = TlsCertificates { client_tls: None, root_cert: Some(fs::read(env::var("KEELBOX_CA")?)?) };
+    Ok(Client::build_with_tls(address.into_connection_info()?.set_redis_settings(login), tls)?)
+}
+
+/// The record holds the balance, then the ids of the last 100 deposits.
+fn deposit(connection: &mut Connection, id: &str, amount: i64) -> Result<i64> {
+    loop {
+        let old: Option<String> = connection.get("account")?;
+        let mut words = old.as_deref().unwrap_or("0").split(' ');
+        let balance: i64 = words.next().unwrap_or_default().parse()?;
+        if words.clone().any(|seen| seen == id) {
+            return Ok(balance);
+        }
+        let new = words.take(99).fold(format!("{} {id}", balance + amount), |new, seen| new + " " + seen);
+        let condition = old.as_deref().map_or(vec!["NX"], |old| vec!["IFEQ", old]);
+        if redis::cmd("SET").arg("account").arg(new).arg(condition).query::<bool>(connection)? {
+            return Ok(balance + amount);
+        }
+    }
+}
+
+fn is_passing(error: &RedisError) -> bool {
+    error.is_io_error() || matches!(error.code(), Some("TRYAGAIN" | "FENCED" | "UNKNOWN"))
+}
+
+fn main() -> Result<()> {
+    let argument = |index| env::args().nth(index).context("usage: deposit ID AMOUNT");
+    let (client, id, amount) = (client()?, argument(1)?, argument(2)?.parse()?);
+    let attempt = || deposit(&mut client.get_connection()?, &id, amount);
+    for _ in 0..30 {
+        match attempt() {
+            Err(error) if error.downcast_ref().is_some_and(is_passing) => {
+                thread::sleep(Duration::from_millis(500))
+            }
+            outcome => return outcome.map(|balance| println!("{balance}")),
+        }
+    }
+    anyhow::bail!("the tenant is out of reach: run this again with the same id")
+}

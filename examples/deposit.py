@@ -1,0 +1,47 @@
+"""Adds to a balance exactly once, however often the request is repeated: deposit.py ID AMOUNT"""
+
+import os
+import sys
+import time
+from typing import Any
+
+import redis
+
+client: Any = redis.Redis(
+    host=os.environ["KEELBOX_HOST"],
+    port=int(os.environ["KEELBOX_PORT"]),
+    username=os.environ["KEELBOX_TENANT"],
+    password=os.environ["KEELBOX_SECRET"],
+    ssl=True,
+    ssl_ca_certs=os.environ["KEELBOX_CA"],
+    decode_responses=True,
+)
+
+
+def deposit(deposit_id: str, amount: int) -> int:
+    """The record holds the balance, then the ids of the last 100 deposits."""
+    while True:
+        old = client.get("account")
+        balance, *ids = (old or "0").split()
+        if deposit_id in ids:
+            return int(balance)
+        new = " ".join([str(int(balance) + amount), deposit_id, *ids[:99]])
+        if client.set("account", new, ifeq=old, nx=old is None):
+            return int(balance) + amount
+
+
+def is_passing(error: redis.RedisError) -> bool:
+    lost = isinstance(error, redis.ConnectionError | redis.TimeoutError | redis.exceptions.TryAgainError)
+    denied = isinstance(error, redis.AuthenticationError)
+    return (lost and not denied) or str(error).startswith(("TRYAGAIN", "FENCED", "UNKNOWN"))
+
+
+for attempts_left in reversed(range(30)):
+    try:
+        print(deposit(sys.argv[1], int(sys.argv[2])))
+        break
+    except redis.RedisError as error:
+        if not (attempts_left and is_passing(error)):
+            raise
+        client.connection_pool.disconnect()
+        time.sleep(0.5)

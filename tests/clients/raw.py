@@ -1,0 +1,57 @@
+"""A client that sends any bytes, and keeps each reply exactly as it came."""
+
+import socket
+import ssl
+from typing import Self
+
+from fleet import Fleet, Tenant
+
+Word = bytes | str | int
+
+
+def encode(*words: Word) -> bytes:
+    strings = [word if isinstance(word, bytes) else str(word).encode() for word in words]
+    return b"*%d\r\n" % len(strings) + b"".join(b"$%d\r\n%s\r\n" % (len(s), s) for s in strings)
+
+
+class Raw:
+    def __init__(self, connection: socket.socket) -> None:
+        self.socket = connection
+        self.socket.settimeout(60)
+        self._input = connection.makefile("rb")
+
+    @classmethod
+    def stranger(cls, fleet: Fleet, tenant: Tenant, relayed: bool = False) -> Self:
+        """A TLS connection that has not logged in."""
+        plain = socket.create_connection(("127.0.0.1", fleet.port(tenant, relayed=relayed)))
+        plain.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+        context = ssl.create_default_context(cafile=fleet.ca)
+        return cls(context.wrap_socket(plain, server_hostname="localhost"))
+
+    @classmethod
+    def logged_in(cls, fleet: Fleet, tenant: Tenant, relayed: bool = False) -> Self:
+        client = cls.stranger(fleet, tenant, relayed)
+        assert client.call("AUTH", tenant.name, tenant.secret) == b"+OK\r\n"
+        return client
+
+    def send(self, data: bytes) -> None:
+        self.socket.sendall(data)
+
+    def reply(self) -> bytes:
+        """The next reply, or nothing once the server has closed the connection."""
+        line = self._input.readline()
+        kind = line[:1]
+        if kind in (b"$", b"=") and int(line[1:]) >= 0:
+            return line + self._input.read(int(line[1:]) + 2)
+        if kind in (b"*", b"%"):
+            items = int(line[1:]) * (2 if kind == b"%" else 1)
+            return line + b"".join(self.reply() for _ in range(items))
+        return line
+
+    def call(self, *words: Word) -> bytes:
+        self.send(encode(*words))
+        return self.reply()
+
+    def pipeline(self, *commands: tuple[Word, ...]) -> list[bytes]:
+        self.send(b"".join(encode(*command) for command in commands))
+        return [self.reply() for _ in commands]

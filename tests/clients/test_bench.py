@@ -1,0 +1,47 @@
+"""The load generator's flags and reports, and that it notices lost data. No test here judges speed."""
+
+import json
+import subprocess
+from pathlib import Path
+from typing import Any
+
+from fleet import KEELBOX, Fleet
+
+SHORT = "--duration 1s --warmup 0s --rate 200 --timeout 60s"
+
+
+def bench(flags: str, *paths: str | Path) -> tuple[int, Any]:
+    done = subprocess.run([KEELBOX, "bench", "--json", *flags.split(), *paths], stdout=subprocess.PIPE)
+    return done.returncode, json.loads(done.stdout)
+
+
+def test_it_starts_a_fleet_and_nothing_beats_the_round_trip() -> None:
+    status, report = bench(
+        f"{SHORT} --tenants 7 --ledger-rtt 30ms --reads 0.5 --deletes 0.1 --bulk 1MB --seed 1"
+    )
+    assert (status, report["wrong"], report["failed"]) == (0, 0, 0)
+    assert min(report["writes"]["min_ms"], report["reads"]["min_ms"]) >= 30
+    assert 400 < report["writes"]["count"] < 800 and report["bulk"]["writes"]["count"] > 0
+    assert len(report["hosts"]) == 3 and report["read_back"]["keys"] > 0
+
+
+def test_shards_add_up(fleet: Fleet, tmp_path: Path) -> None:
+    files = [tmp_path / "0", tmp_path / "1"]
+    flags = f"{SHORT} --relay --connections 3 --reads 0.3 --shard"
+    parts = [bench(f"{flags} {i}/2 --save", files[i], "--cluster", fleet.cluster_file)[1] for i in (0, 1)]
+    status, total = bench("--merge", *files)
+    assert (status, len(total["hosts"]), len(parts[0]["hosts"])) == (0, 3, 2)
+    assert total["writes"]["count"] == sum(part["writes"]["count"] for part in parts)
+    assert total["reads"]["max_ms"] == max(part["reads"]["max_ms"] for part in parts)
+
+
+def test_a_missing_or_changed_value_fails_the_run(fleet: Fleet) -> None:
+    flags = "--duration 0s --warmup 0s --timeout 60s --key-space kept --first-tenants 1"
+    assert bench(f"{flags} --preload 1MB --cluster", fleet.cluster_file)[0] == 0
+    assert bench(f"{flags} --preloaded 1MB --cluster", fleet.cluster_file)[0] == 0
+    client = fleet.redis(fleet.tenants[0])
+    keys = list(client.scan_iter("bench:kept:*", count=1000))
+    client.delete(keys[0])
+    client.append(keys[1], "!")
+    status, report = bench(f"{flags} --preloaded 1MB --cluster", fleet.cluster_file)
+    assert (status, report["wrong"], report["read_back"]["keys"]) == (1, 2, len(keys))

@@ -1,0 +1,86 @@
+"""Runs the tenant's guide: its examples, and what it says about silent retries."""
+
+import contextlib
+import os
+import re
+import select
+import socket
+import socketserver
+import subprocess
+import sys
+import threading
+from collections.abc import Iterator
+from typing import Any
+
+import pytest
+import redis
+from fleet import KEELBOX, ROOT, Fleet, Tenant
+from redis.backoff import NoBackoff
+from redis.retry import Retry
+
+SOURCES = {
+    "python": "examples/deposit.py",
+    "js": "examples/deposit.js",
+    "rust": "crates/resp/examples/deposit.rs",
+}
+COMMANDS = {
+    "python": [sys.executable, SOURCES["python"]],
+    "js": ["node", SOURCES["js"]],
+    # `cargo test` and `cargo build --examples` make it.
+    "rust": [str(KEELBOX.parent / "examples/deposit")],
+}
+
+
+@pytest.fixture
+def lossy_port(fleet: Fleet, tenant: Tenant) -> Iterator[int]:
+    """A proxy that loses the reply to the tenant's first write, and closes that connection."""
+    direct, lost = fleet.redis(tenant), threading.Event()
+
+    class Proxy(socketserver.BaseRequestHandler):
+        def handle(self) -> None:
+            with (
+                socket.create_connection(("127.0.0.1", fleet.port(tenant))) as server,
+                contextlib.suppress(OSError),
+            ):
+                other = {server: self.request, self.request: server}
+                while data := (source := select.select(list(other), [], [])[0][0]).recv(1 << 16):
+                    if source is server and not lost.is_set() and direct.dbsize():
+                        return lost.set()
+                    other[source].sendall(data)
+
+    proxy = socketserver.ThreadingTCPServer(("127.0.0.1", 0), Proxy)
+    proxy.daemon_threads = True
+    threading.Thread(target=proxy.serve_forever, args=[0.01]).start()
+    yield proxy.server_address[1]
+    proxy.shutdown()
+    proxy.server_close()
+    assert lost.is_set()
+
+
+@pytest.mark.parametrize("language", COMMANDS)
+def test_a_deposit_counts_once(fleet: Fleet, tenant: Tenant, lossy_port: int, language: str) -> None:
+    settings = {"HOST": "127.0.0.1", "PORT": lossy_port, "TENANT": tenant.name, "SECRET": tenant.secret}
+    env = os.environ | {f"KEELBOX_{name}": str(value) for name, value in settings.items()}
+    env |= {"KEELBOX_CA": fleet.ca, "NODE_PATH": str(ROOT / ".tools/node_modules")}
+    for deposit, balance in [("first 5", 5), ("second 2", 7), ("first 5", 7)]:
+        assert (
+            int(subprocess.check_output(COMMANDS[language] + deposit.split(), env=env, cwd=ROOT)) == balance
+        )
+
+
+@pytest.mark.parametrize(("options", "times"), [({}, b"2"), ({"retry": Retry(NoBackoff(), 0)}, b"1")])
+def test_redis_py_resends_unless_told_not_to(
+    fleet: Fleet, tenant: Tenant, lossy_port: int, options: dict[str, Any], times: bytes
+) -> None:
+    client = fleet.redis(tenant, **options)
+    client.connection_pool.connection_kwargs["port"] = lossy_port
+    with contextlib.suppress(redis.ConnectionError):
+        client.incr("n")
+    assert fleet.redis(tenant).get("n") == times
+
+
+def test_the_guide_quotes_the_examples() -> None:
+    blocks = re.findall(r"```(python|js|rust)\n(.*?)```", (ROOT / "docs/tenants.md").read_text(), re.DOTALL)
+    assert {language for language, _ in blocks} == set(SOURCES)
+    for language, block in blocks:
+        assert block in (ROOT / SOURCES[language]).read_text()
