@@ -37,6 +37,9 @@ class Raw:
     def send(self, data: bytes) -> None:
         self.socket.sendall(data)
 
+    def read(self, length: int) -> bytes:
+        return self._input.read(length)
+
     def reply(self) -> bytes:
         """The next reply, or nothing once the server has closed the connection."""
         line = self._input.readline()
