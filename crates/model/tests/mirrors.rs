@@ -19,6 +19,7 @@ const THREE_COPIES: Mirrors = Mirrors {
 };
 
 const LOST: &str = "the holders have synced the head's version";
+const REFUSED: &str = "nobody is refused";
 
 #[test]
 fn the_design_is_sound() {
@@ -31,9 +32,9 @@ fn first_guesses_are_refuted() {
     for (flaw, model, broken) in [
         (Flaw::WholeByLength, THREE_COPIES, LOST),
         (Flaw::TakeoverSkipsSync, MOVES, LOST),
-        (Flaw::NoFormerHolders, MOVES, LOST),
+        (Flaw::NoFormerHolders, MOVES, REFUSED),
         (Flaw::DropOnStaleHead, MOVES, LOST),
-        (Flaw::RefuseOnStaleHead, MOVES, "nobody is refused"),
+        (Flaw::RefuseOnStaleHead, MOVES, REFUSED),
     ] {
         search(Mirrors { flaw: Some(flaw), ..model }, 1).assert_breaks(broken);
     }
