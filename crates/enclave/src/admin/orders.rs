@@ -28,7 +28,7 @@ pub(super) async fn obey(enclave: Enclave, order: Order) -> Result<Outcome, Erro
         }
         Order::Inspect(head) => return inspect(host, head).await.map(Outcome::Copy),
         Order::Create { name, secret, quota_bytes } => {
-            enclave.create(&name, &secret, quota_bytes, Vec::new()).await?;
+            enclave.create(&name, &secret, quota_bytes, enclave.pick_mirrors(&name).await?).await?;
         }
         Order::Amend { name, generation, change, from_outside } => {
             tracing::info!(tenant = %name, ?change, from_outside, "the administrator changes a tenant");
