@@ -21,9 +21,10 @@ pub struct Config {
     pub open_files: usize,
     /// Memory for all tenants' commits that no checkpoint has folded yet.
     pub unfolded_bytes: u64,
-    /// With less free space than this, or than a sixteenth of a small disk, only deletes and cleaning write.
+    /// With less free space than this (a sixteenth of a small disk) plus room for a chore, only deletes and
+    /// cleaning write.
     pub reserve_bytes: u64,
-    /// A file of this size is given up when something else has filled the disk.
+    /// A file of this size, plus room for a chore, is given up when something else has filled the disk.
     pub ballast_bytes: u64,
     /// Segments are closed at a sixteenth of the region's size, but no sooner than this.
     pub min_segment_bytes: u64,

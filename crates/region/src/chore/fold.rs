@@ -50,6 +50,9 @@ pub struct Fold {
 impl Fold {
     pub fn new(state: &State, runs: Vec<Bytes>, folded: u64, output: Output) -> Self {
         let doomed = state.table.rows.iter().filter(|(_, row)| row.doomed);
+        let config = &state.store.config;
+        // Each step leaves a dead path from the root behind, which a full disk has little room for.
+        let least_step_bytes = if state.store.headroom.is_full() { 64 * config.node_bytes as u64 } else { 0 };
         Self {
             tree: Summary { folded, ..state.tree },
             output,
@@ -60,8 +63,8 @@ impl Fold {
             segments: state.table.segments.clone(),
             runs: runs.into(),
             pending: None,
-            node_bytes: state.store.config.node_bytes,
-            step_bytes: state.store.config.step_bytes,
+            node_bytes: config.node_bytes,
+            step_bytes: config.step_bytes.max(least_step_bytes),
             cursor: Key::new(),
             spent_bytes: 0,
             stopped: None,

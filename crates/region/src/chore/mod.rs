@@ -9,7 +9,7 @@ mod output;
 pub mod policy;
 mod sorted;
 
-use std::mem;
+use std::{mem, sync::atomic::Ordering::Relaxed};
 
 pub use self::policy::Upkeep;
 use self::{fold::Fold, output::Output};
@@ -42,6 +42,7 @@ impl Region {
         });
         let (runs, folded) = (tail.runs.clone(), *folded);
         state.tail_was_read = false;
+        state.store.running_chores.fetch_add(1, Relaxed);
         let output = Output::new(self.clone(), state);
         Some(Chore {
             region: self.clone(),
@@ -89,8 +90,9 @@ impl Chore {
 
 impl Drop for Chore {
     fn drop(&mut self) {
+        self.region.folder().store().running_chores.fetch_sub(1, Relaxed);
         if !self.finished {
-            self.region.0.state.lock().upkeep.record_abandonment(self.region.config());
+            policy::abandon(&mut self.region.0.state.lock());
         }
     }
 }

@@ -80,10 +80,6 @@ impl Upkeep {
         (self.is_running, self.wants_review) = (false, true);
     }
 
-    pub fn record_abandonment(&mut self, config: &Config) {
-        (self.is_running, self.not_before) = (false, Some(Instant::now() + config.busy_window / 5));
-    }
-
     pub fn condemn(&mut self, segment: u32) {
         self.condemned.push(segment);
     }
@@ -93,6 +89,24 @@ impl Upkeep {
             slot.take_if(|appender| appender.segment.is_closed());
         }
     }
+}
+
+/// The chore may have run out of room, so the next one only folds, which may well free some.
+pub fn abandon(state: &mut State) {
+    state.table.rows.values_mut().for_each(|row| row.doomed = false);
+    let upkeep = &mut state.upkeep;
+    (upkeep.is_running, upkeep.sweep) = (false, None);
+    upkeep.not_before = Some(Instant::now() + state.store.config.busy_window / 5);
+}
+
+/// What a chore writes if it changes every leaf.
+fn rewrite_bytes(state: &State) -> u64 {
+    (state.tree.node_bytes + state.tails().map(|tail| tail.entry_bytes).sum::<u64>()) * 9 / 8
+}
+
+/// The free space that lets a chore rewrite the tree and empty a segment.
+pub fn room_bytes(state: &State) -> u64 {
+    rewrite_bytes(state) + (state.tree.totals.bytes as u64 / 16).min(state.store.config.max_segment_bytes)
 }
 
 /// Whether a chore should begin now. If so, the segments to clean have been doomed.
@@ -107,15 +121,22 @@ pub fn plan(state: &mut State, idle: bool) -> bool {
     {
         return false;
     }
+    let is_full = state.store.headroom.is_full();
+    // There may be room for only one.
+    if is_full && state.store.running_chores.load(Relaxed) > 0 {
+        return false;
+    }
     let is_due = upkeep.sweep.is_some() || state.folding.is_some() || must_fold(state, idle);
-    let is_tight = idle || state.store.headroom.is_full();
+    let is_tight = idle || is_full;
     if !(is_due || is_tight || upkeep.wants_review || !upkeep.condemned.is_empty()) {
         return false;
     }
     state.upkeep.wants_review = false;
     let mut victims = std::mem::take(&mut state.upkeep.condemned);
     let is_wanted = !victims.is_empty();
-    let may_clean = state.upkeep.sweep.is_none() && state.upkeep.fruitless_rounds < FRUITLESS_ROUNDS;
+    let may_clean = state.upkeep.sweep.is_none()
+        && state.folding.is_none()
+        && state.upkeep.fruitless_rounds < FRUITLESS_ROUNDS;
     if may_clean {
         victims.extend(choose_victims(state, is_tight));
     }
@@ -199,7 +220,8 @@ fn allowance(state: &State, is_tight: bool) -> (u64, u64) {
         config.slack_bytes + state.upkeep.recent_bytes(config)
     };
     if state.store.headroom.is_full() {
-        return (live / 16 + slack, live / 32);
+        let begin = (live / 16).min(state.store.headroom.spare_bytes() / 4);
+        return (begin + slack, begin / 2);
     }
     // Short records take so much more room than their own bytes that twice those is out of reach.
     let begin = (used * 9 / 5).saturating_sub(live).max(live / 4) + slack;
@@ -232,10 +254,12 @@ fn choose_victims(state: &State, is_tight: bool) -> Vec<u32> {
     let mut dead: u64 = rows.iter().map(|row| row.dead_bytes()).sum();
     let (is_wasteful, is_scattered) = (dead > begin, is_scattered(state));
     rows.sort_by_key(|row| u128::from(row.live_bytes) * 1024 / u128::from(row.segment.disk_bytes().max(1)));
-    let mut room = state.store.headroom.spare_bytes() / 2;
+    let spare_bytes = state.store.headroom.spare_bytes();
+    let mut room = spare_bytes.saturating_sub(rewrite_bytes(state)).max(spare_bytes / 8);
     let mut victims = Vec::new();
     for row in rows {
-        let is_wanted = is_wasteful && dead > end || is_scattered && is_small(state, row);
+        let is_worth_it = row.dead_bytes() > row.live_bytes / 8;
+        let is_wanted = is_wasteful && dead > end && is_worth_it || is_scattered && is_small(state, row);
         if is_wanted && row.live_bytes <= room {
             (room, dead) = (room - row.live_bytes, dead - row.dead_bytes());
             victims.push(row.segment.number);

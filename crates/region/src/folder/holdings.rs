@@ -241,8 +241,12 @@ impl Folder {
         let note = postcard::to_stdvec(&(self.mac(&body).as_bytes(), body)).map_err(io::Error::other)?;
         let path = self.0.dir.join(names::note(self.0.id));
         if let Some(file) = unless_absent(self.store().disk().open(&path, Open::OrCreate))? {
+            let is_new = file.size()? == 0;
             file.write_at(&note, 0)?;
             file.sync()?;
+            if is_new {
+                self.sync_names()?;
+            }
         }
         self.0.holdings.lock().noted =
             Some(extents.iter().map(|extent| (extent.segment, extent.len)).collect());

@@ -23,7 +23,7 @@ use keelbox_chain::Version;
 use super::{changes::Changes, table::Table, tail::Tail};
 use crate::{
     Blob, Error, Extent,
-    chore::Upkeep,
+    chore::{Upkeep, policy},
     format::{commit::Summary, entry::Totals},
     segment::Appender,
     store,
@@ -154,8 +154,9 @@ impl State {
         self.tails().map(|tail| tail.memory_bytes).sum()
     }
 
-    /// Brings the host-wide count of unfolded memory up to date.
+    /// Tells the store what this region takes of its memory, and may take of its disk.
     pub fn charge(&mut self) {
+        self.store.headroom.keep_room_for(policy::room_bytes(self));
         let bytes = self.unfolded_memory_bytes();
         self.store.unfolded_bytes.fetch_add(bytes.wrapping_sub(self.charged_bytes), Relaxed);
         self.charged_bytes = bytes;

@@ -55,6 +55,7 @@ pub struct Tail {
     pub growth: Totals,
     /// The size of the values that are known to have been replaced.
     pub freed_bytes: u64,
+    pub entry_bytes: u64,
     /// What the commits wrote or linked.
     pub disk_bytes: u64,
     pub memory_bytes: u64,
@@ -72,6 +73,7 @@ impl Tail {
             unordered_entries: 0,
             growth: Totals::default(),
             freed_bytes: 0,
+            entry_bytes: 0,
             disk_bytes: 0,
             memory_bytes: 0,
         }
@@ -86,6 +88,7 @@ impl Tail {
         if run.is_empty() {
             return;
         }
+        self.entry_bytes += run.len() as u64;
         self.disk_bytes += run.len() as u64 + COMMIT_OVERHEAD_BYTES;
         self.memory_bytes += run.len() as u64 + COMMIT_OVERHEAD_BYTES;
         let number = self.runs.len() as u32;

@@ -1,7 +1,8 @@
 //! Keeps room on the disk for deletes and cleaning.
 //!
 //! Tenants' own writes stop at the reserve. If something else takes the rest, the ballast file is removed,
-//! and its space lets deletes and cleaning go on.
+//! and its space lets deletes and cleaning go on. A chore frees nothing until it has finished, and may rewrite
+//! a whole tree first, so both grow with the largest tree on the host.
 
 use std::{
     io,
@@ -21,6 +22,8 @@ pub struct Headroom {
     dir: PathBuf,
     max_reserve_bytes: u64,
     max_ballast_bytes: u64,
+    /// The most that any region has needed for one chore.
+    chore_bytes: AtomicU64,
     total_bytes: AtomicU64,
     free_bytes: AtomicU64,
     /// Written since the last look.
@@ -34,18 +37,33 @@ impl Headroom {
             dir: dir.into(),
             max_reserve_bytes: config.reserve_bytes,
             max_ballast_bytes: config.ballast_bytes,
+            chore_bytes: AtomicU64::new(0),
             total_bytes: AtomicU64::new(u64::MAX),
             free_bytes: AtomicU64::new(i64::MAX as u64),
             unseen_bytes: AtomicU64::new(0),
         }
     }
 
+    pub fn keep_room_for(&self, chore_bytes: u64) {
+        if chore_bytes > self.chore_bytes.load(Relaxed) {
+            self.chore_bytes.fetch_max(chore_bytes, Relaxed);
+        }
+    }
+
+    fn chore_bytes(&self) -> u64 {
+        self.chore_bytes.load(Relaxed).min(self.total_bytes.load(Relaxed) / 4)
+    }
+
     fn reserve_bytes(&self) -> u64 {
-        self.max_reserve_bytes.min(self.total_bytes.load(Relaxed) / 16)
+        self.max_reserve_bytes.min(self.total_bytes.load(Relaxed) / 16) + self.chore_bytes()
+    }
+
+    fn least_ballast_bytes(&self) -> u64 {
+        self.max_ballast_bytes.min(self.total_bytes.load(Relaxed) / 32)
     }
 
     fn ballast_bytes(&self) -> u64 {
-        self.max_ballast_bytes.min(self.total_bytes.load(Relaxed) / 32)
+        self.least_ballast_bytes() + self.chore_bytes()
     }
 
     pub fn free_bytes(&self) -> u64 {
@@ -58,7 +76,7 @@ impl Headroom {
 
     /// What cleaning and mirroring may use. The rest is for the commits that delete.
     pub fn spare_bytes(&self) -> u64 {
-        self.free_bytes().saturating_sub(self.ballast_bytes() / 4)
+        self.free_bytes().saturating_sub(self.least_ballast_bytes() / 4)
     }
 
     /// Blocking.
@@ -80,14 +98,17 @@ impl Headroom {
     /// Blocking. A failure only means that there is no ballast until the next try.
     pub fn lay_ballast(&self) {
         let (path, bytes) = (self.dir.join("ballast"), self.ballast_bytes());
-        if self.free_bytes() >= self.reserve_bytes() + bytes && self.disk.size(&path).unwrap_or(0) < bytes {
+        let lacking = bytes.saturating_sub(self.disk.size(&path).unwrap_or(0));
+        if lacking > 0 && self.free_bytes() >= self.reserve_bytes() + lacking {
             let _ = self.disk.open(&path, Open::OrCreate).and_then(|file| file.allocate(bytes));
         }
     }
 
     /// Blocking. Call before writing `bytes`.
     pub fn expect(&self, bytes: u64) {
-        if self.unseen_bytes.fetch_add(bytes, Relaxed) + bytes >= self.ballast_bytes() / 8 || self.is_full() {
+        if self.unseen_bytes.fetch_add(bytes, Relaxed) + bytes >= self.least_ballast_bytes() / 8
+            || self.is_full()
+        {
             self.refresh();
         }
     }

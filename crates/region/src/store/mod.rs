@@ -38,6 +38,7 @@ pub(crate) struct Shared {
     pub hasher: ahash::RandomState,
     pub unfolded_bytes: AtomicU64,
     pub regions: AtomicU64,
+    pub running_chores: AtomicU64,
     pub folders: Mutex<BTreeMap<(TenantName, TenantId), Weak<folder::Shared>>>,
     /// Segments whose sync has failed. What can be read from them may not be durable, and another sync would
     /// not say so.
@@ -67,6 +68,7 @@ impl Store {
             hasher: ahash::RandomState::with_seeds(a, b, c, d),
             unfolded_bytes: AtomicU64::new(0),
             regions: AtomicU64::new(0),
+            running_chores: AtomicU64::new(0),
             folders: Mutex::default(),
             unsound: Mutex::default(),
             ancestors_synced: AtomicBool::new(false),

@@ -1,4 +1,9 @@
 //! The region through its public interface, on a disk that can lose power and be tampered with.
 
+mod damage;
+mod golden;
+mod mirroring;
 mod model;
 mod rig;
+mod space;
+mod transactions;

@@ -1,0 +1,193 @@
+//! What one transaction can do, and what it sees of others.
+
+use std::{
+    sync::atomic::{AtomicBool, Ordering::Relaxed},
+    thread,
+};
+
+use bytes::Bytes;
+use keelbox_region::{
+    Config, Error, MAX_CHUNK_BYTES, MAX_KEY_BYTES, MAX_VALUE_BYTES, Pins, Region, Space, Txn,
+};
+
+use crate::rig::{self, Rig, transact};
+
+#[test]
+fn a_failed_transaction_leaves_nothing() {
+    let rig = Rig::new(Config::default());
+    for (key, value) in [(MAX_KEY_BYTES + 1, 0), (0, MAX_VALUE_BYTES + 1)] {
+        let result = transact(&rig.region, |txn| {
+            txn.put(Space::Records, b"first", "value".into())?;
+            txn.put(Space::Records, &vec![0; key], vec![0; value].into())
+        });
+        assert!(matches!(result, Err(Error::TooLarge { .. })));
+    }
+    assert!(!rig.region.is_dirty());
+}
+
+#[test]
+fn the_longest_keys_and_values_fit() {
+    let mut rig = Rig::new(Config::default());
+    for key in 0..300 {
+        rig.put(
+            &format!("{key:0>MAX_KEY_BYTES$}"),
+            vec![1; if key < 5 { MAX_VALUE_BYTES - key } else { key }].into(),
+        );
+    }
+    rig.commit();
+    rig.assert_intact();
+    rig.settle(true);
+    rig.assert_intact();
+    assert!(rig.shipped.iter().all(|chunk| chunk.bytes.len() <= MAX_CHUNK_BYTES));
+}
+
+#[test]
+fn one_transaction_links_or_deletes_a_huge_file() {
+    let mut rig = Rig::new(Config::default());
+    let (blob, _) = rig.region.stage(vec![1; 100].into()).unwrap();
+    let keys = || (0..130_000u64).map(u64::to_be_bytes);
+    transact(&rig.region, |txn| keys().try_for_each(|key| txn.put_blob(Space::Extents, &key, blob.clone())))
+        .unwrap();
+    rig.commit();
+    rig.reboot(u64::MAX);
+    assert_eq!(
+        transact(&rig.region, |txn| Ok(txn.scan(Space::Extents, b"", usize::MAX)?.len())).unwrap().value,
+        130_000
+    );
+    assert_eq!(transact(&rig.region, |txn| txn.used_bytes()).unwrap().value, 130_000 * 108);
+    rig.settle(false);
+    rig.reboot(u64::MAX);
+    transact(&rig.region, |txn| keys().try_for_each(|key| txn.delete(Space::Extents, &key).map(drop)))
+        .unwrap();
+    rig.settle(true);
+    rig.assert_intact();
+}
+
+#[test]
+fn a_blind_put_needs_no_disk_and_a_read_says_when_it_does() {
+    let mut rig = Rig::new(Config::tiny());
+    (0..100).for_each(|key| rig.put(&format!("key {key}"), vec![1; 100].into()));
+    rig.settle(true);
+    rig.reboot(1 << 20);
+    let (pins, before) = (Pins::default(), rig.disk.counts());
+    let put = rig.region.transact(&pins, &|txn| txn.put(Space::Records, b"key 1", "new".into())).unwrap();
+    assert_eq!((put.saw, put.wrote), (rig.anchored.number + 1, true));
+    assert!(matches!(rig.region.transact(&pins, &|txn| txn.get(Space::Records, b"key 2")), Err(Error::Cold)));
+    assert_eq!(rig.disk.counts(), before);
+}
+
+#[test]
+fn over_the_quota_a_tenant_can_still_shrink() {
+    let mut rig = Rig::new(Config::tiny());
+    rig.put("a", vec![1; 999].into());
+    rig.put("b", vec![1; 999].into());
+    rig.commit();
+    rig.reboot(1000);
+    assert_eq!(rig.try_put("c", Bytes::new()), Err(Error::Quota { saw: rig.anchored.number }));
+    rig.put("a", vec![2; 499].into());
+    rig.delete("b");
+    rig.put("c", vec![3; 499].into());
+    assert_eq!(rig.try_put("c", vec![3; 500].into()), Err(Error::Quota { saw: rig.anchored.number + 1 }));
+}
+
+#[test]
+fn a_watch_sees_writes_to_its_key_and_reboots() {
+    let mut rig = Rig::new(Config::tiny());
+    let watch = |rig: &Rig| transact(&rig.region, |txn| Ok(txn.watch(Space::Records, b"key"))).unwrap().value;
+    let changed = |rig: &Rig, watch| transact(&rig.region, |txn| Ok(txn.changed(watch))).unwrap().value;
+    let first = watch(&rig);
+    rig.put("other", vec![1; 2000].into());
+    rig.delete("key");
+    transact(&rig.region, |txn| txn.put(Space::Records, b"key", Bytes::new()).map(|()| txn.rollback()))
+        .unwrap();
+    rig.settle(true);
+    assert!(!changed(&rig, &first));
+    rig.put("key", Bytes::new());
+    rig.delete("key");
+    let second = watch(&rig);
+    assert!(changed(&rig, &first) && !changed(&rig, &second));
+    rig.reboot(u64::MAX);
+    assert!(changed(&rig, &second));
+}
+
+#[test]
+fn a_blob_from_before_a_reboot_cannot_be_named() {
+    let mut rig = Rig::new(Config::tiny());
+    let (blob, _) = rig.region.stage(vec![1; 100].into()).unwrap();
+    rig.reboot(u64::MAX);
+    let _same_number = rig.region.stage(vec![2; 100].into()).unwrap();
+    assert!(!rig.region.owns(&blob));
+    let result = transact(&rig.region, |txn| txn.put_blob(Space::Extents, b"key", blob.clone()));
+    assert!(matches!(result, Err(Error::ForeignBlob)));
+}
+
+fn retrying<T>(region: &Region, body: impl Fn(&mut Txn<'_>) -> Result<T, Error>) -> T {
+    let mut pins = Pins::default();
+    loop {
+        match region.transact(&pins, &body) {
+            Err(Error::Cold) => region.warm(&body, &mut pins).unwrap(),
+            result => return result.unwrap().value,
+        }
+    }
+}
+
+/// Writers move tokens between keys, and readers count them, while other threads commit, clean and scrub.
+#[test]
+fn threads_see_whole_transactions_while_everything_else_runs() {
+    const TOKENS: u32 = 60;
+    let mut rig = Rig::new(Config::tiny());
+    (0..TOKENS).for_each(|token| rig.put(&format!("{token:02} 0"), vec![token as u8; 80].into()));
+    rig.commit();
+    let (region, done) = (&rig.region, AtomicBool::new(false));
+    let until_done = |work: &mut dyn FnMut()| {
+        while !done.load(Relaxed) {
+            work();
+            thread::yield_now();
+        }
+    };
+    let move_token = |round: u32| {
+        let (token, prefix) = (round % TOKENS, format!("{:02} ", round % TOKENS));
+        let (staged, _) = region.stage(vec![token as u8; 80].into()).unwrap();
+        retrying(region, |txn| {
+            let Some((key, blob)) = txn.scan(Space::Records, prefix.as_bytes(), 1)?.pop() else {
+                return Ok(());
+            };
+            txn.delete(Space::Records, &key)?;
+            let blob = [blob, staged.clone(), Bytes::from(vec![token as u8; 80]).into()]
+                [round as usize % 7 % 3]
+                .clone();
+            txn.put_blob(Space::Records, format!("{prefix}{round}").as_bytes(), blob)
+        });
+    };
+    let count_tokens = || {
+        let (rows, count) =
+            retrying(region, |txn| Ok((txn.scan(Space::Records, b"", 1000)?, txn.count(Space::Records)?)));
+        assert_eq!((rows.len(), count), (TOKENS as usize, TOKENS.into()));
+        rows.iter().zip(0..).for_each(|((_, blob), token)| assert_eq!(blob.read().unwrap(), vec![token; 80]));
+    };
+    let mut version = rig.anchored;
+    let mut commit = || {
+        let Some(sealed) = region.seal() else { return };
+        region.persist(std::slice::from_ref(&sealed)).unwrap();
+        version = sealed.version;
+        region.folder().remove(&region.published(version.number)).unwrap();
+    };
+    let mut chore = || {
+        let Some(mut chore) = region.chore(false) else { return };
+        while !chore.step().unwrap().done {}
+        region.finish(chore);
+    };
+    thread::scope(|scope| {
+        scope.spawn(|| until_done(&mut commit));
+        scope.spawn(|| until_done(&mut chore));
+        scope.spawn(|| until_done(&mut { count_tokens }));
+        scope.spawn(|| until_done(&mut || _ = region.scrub(&mut Default::default(), 1 << 20).unwrap()));
+        let writers =
+            [0, 1, 2].map(|writer| scope.spawn(move || (0..4000).for_each(|it| move_token(3 * it + writer))));
+        let results = writers.map(|writer| writer.join());
+        done.store(true, Relaxed);
+        assert!(results.iter().all(Result::is_ok));
+    });
+    commit();
+    assert!(rig::read_back(&rig.disk, &rig.config, &version).unwrap() == rig::contents(region).unwrap());
+}
