@@ -7,8 +7,15 @@
 mod client;
 mod directory;
 mod protocol;
+mod raft;
+mod recovery;
 mod replica;
+mod state;
+mod store;
+mod writer;
 
 pub use client::{Client, ClientConfig, HistoryError};
 pub use protocol::{Forbidden, GroupStatus, HostInfo, ReplicaState, ReplicaStatus, Verdict};
+pub use recovery::{Recovery, Report};
 pub use replica::{Replica, ReplicaConfig, Retention};
+pub use writer::Writer;

@@ -85,7 +85,7 @@ pub struct ReplicaStatus {
     pub chains: u64,
     /// The size of the locked history.
     pub history_bytes: u64,
-    /// Files of locked history that it has yet to write or fetch.
+    /// Files of locked history that it has yet to fetch from its peers.
     pub missing_volumes: u64,
     pub disk_free_bytes: u64,
     /// Whether its disk is down to the reserve.
@@ -206,11 +206,13 @@ pub(crate) enum Inquiry {
         cursor: Option<Cursor>,
         until: Slot,
     },
-    /// The record that holds a slot which is known to be taken.
+    /// The record that holds a slot which is known to be taken, or a fence which shows that it is not of
+    /// `generation`.
     Holder {
         group: usize,
         tenant: TenantId,
         slot: Slot,
+        generation: Generation,
     },
 }
 

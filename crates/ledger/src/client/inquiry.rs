@@ -151,7 +151,8 @@ impl Client {
 
     /// The verdict on a record whose slot was taken long ago.
     pub(super) async fn look_up(&self, group: usize, record: Record, head: Head) -> Verdict {
-        let inquiry = Inquiry::Holder { group, tenant: record.tenant(), slot: record.slot() };
+        let (tenant, slot, generation) = (record.tenant(), record.slot(), record.generation());
+        let inquiry = Inquiry::Holder { group, tenant, slot, generation };
         match self.0.inquirer.ask_any(group, inquiry).await {
             Finding::Holder(holder) if holder == record => Verdict::Published,
             Finding::Holder(_) => Verdict::Rejected { head: Some(head), why: Rejection::SlotTaken },

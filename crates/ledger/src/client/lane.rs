@@ -21,7 +21,7 @@ use crate::{
     protocol::{Answer, Batch, Op, Term, ToClient},
 };
 
-/// An enclave with nothing to send sends an empty batch, one or two of these after its last.
+/// How often an enclave with nothing to send sends an empty batch.
 const HEARTBEAT: Duration = Duration::from_millis(100);
 /// Unanswered batches past which a heartbeat would tell a leader nothing new.
 const MAX_HEARTBEATS_UNDER_WAY: usize = 64;

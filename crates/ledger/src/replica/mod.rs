@@ -1,45 +1,163 @@
-//! One process of the ledger.
+//! One process of the ledger: a replica of each group that names it.
 
 mod config;
+mod election;
+mod front;
+mod group;
+mod inquiries;
+mod librarian;
+mod life;
+mod metrics;
+mod network;
+mod office;
+mod peers;
+mod presence;
+mod steward;
 
-use std::{io, path::Path};
+use std::{collections::BTreeMap, io, path::Path, sync::Arc};
 
 pub use config::{ReplicaConfig, Retention};
+use futures::future::join_all;
 use keelbox_machine::Machine;
-use keelbox_seal::Bundle;
+use keelbox_seal::{Bundle, Role};
+use keelbox_wire::{Node, Services};
 use prometheus_client::registry::Registry;
+use tokio::sync::{Semaphore, mpsc};
+use tokio_util::{
+    sync::{CancellationToken, DropGuard},
+    task::TaskTracker,
+};
 
-/// A running replica of each group that names this bundle. Dropping it stops them.
-pub struct Replica {}
+use self::{group::Group, metrics::Metrics};
+use crate::{
+    ReplicaStatus,
+    directory::Directory,
+    protocol::{BATCH_SERVICE, INQUIRY_SERVICE},
+    store::Store,
+};
+
+/// Threads that check the fences of booting hosts, and as many again for hosts that are serving.
+const VERIFYING_THREADS: usize = 4;
+/// Threads that read history for audits.
+const READING_THREADS: usize = 2;
+
+/// What a process's groups share.
+struct Process {
+    machine: Machine,
+    config: ReplicaConfig,
+    directory: Directory,
+    /// Turns at checking fences. Hosts that are serving have their own, so a storm of boots does not delay them.
+    booting: Semaphore,
+    serving: Semaphore,
+    reading: Semaphore,
+    stopping: CancellationToken,
+}
+
+type Groups = Arc<BTreeMap<usize, Arc<Group>>>;
+
+/// A running replica of each group that names its bundle. Dropping it stops them.
+pub struct Replica {
+    groups: Groups,
+    failures: tokio::sync::Mutex<mpsc::UnboundedReceiver<io::Error>>,
+    tasks: TaskTracker,
+    running: DropGuard,
+}
 
 impl Replica {
     /// Prepares `disk` for a new ledger: do it once for each replica, before the first start. A replacement
     /// starts on an empty disk instead. Blocks. Fails with `AlreadyExists` if the disk holds a ledger.
-    pub fn format(_machine: &Machine, _bundle: &Bundle, _disk: &Path) -> io::Result<()> {
-        todo!()
+    pub fn format(machine: &Machine, bundle: &Bundle, disk: &Path) -> io::Result<()> {
+        let folder = |(number, _)| group::folder(machine, bundle, disk, number);
+        memberships(bundle)?.into_iter().map(folder).try_for_each(|folder| Store::format(&folder))
     }
 
     /// Returns once it is listening. Its groups join their peers in the background.
-    pub async fn start(
-        _machine: Machine,
-        _config: ReplicaConfig,
-        _registry: &mut Registry,
-    ) -> io::Result<Self> {
-        todo!()
+    pub async fn start(machine: Machine, config: ReplicaConfig, registry: &mut Registry) -> io::Result<Self> {
+        let memberships = memberships(&config.bundle)?;
+        let node = Node::new(machine.clone(), &config.bundle.identity, config.via.clone())?;
+        let listener = machine.net.listen(&config.listen).await.map_err(|error| {
+            io::Error::new(error.kind(), format!("cannot listen on {}: {error}", config.listen))
+        })?;
+        let process = Arc::new(Process {
+            machine,
+            directory: Directory::new(node.clone(), &config.bundle.ledger),
+            config,
+            booting: Semaphore::new(VERIFYING_THREADS),
+            serving: Semaphore::new(VERIFYING_THREADS),
+            reading: Semaphore::new(READING_THREADS),
+            stopping: CancellationToken::new(),
+        });
+        let metrics = Metrics::register(registry);
+        let group =
+            |(number, me)| (number, Arc::new(Group::new(process.clone(), number, me, metrics.of(number))));
+        let groups: Groups = Arc::new(memberships.into_iter().map(group).collect());
+
+        let (tasks, (failed, failures)) = (TaskTracker::new(), mpsc::unbounded_channel());
+        for group in groups.values().cloned() {
+            let failed = failed.clone();
+            tasks.spawn(async move { group.run().await.map_err(|error| failed.send(error)) });
+        }
+        let serving = node.serve(listener, services(&groups, &process.stopping));
+        tasks.spawn(process.stopping.clone().run_until_cancelled_owned(serving));
+        tasks.close();
+        Ok(Self { groups, failures: failures.into(), tasks, running: process.stopping.clone().drop_guard() })
     }
 
     /// The status of each of its groups.
-    pub fn status(&self) -> Vec<(usize, crate::ReplicaStatus)> {
-        todo!()
+    pub fn status(&self) -> Vec<(usize, ReplicaStatus)> {
+        self.groups.iter().map(|(&number, group)| (number, group.status())).collect()
     }
 
-    /// Returns only if the replica cannot go on, with the cause.
+    /// Returns only if a group cannot go on without an operator, with the cause.
     pub async fn failed(&self) -> io::Error {
-        todo!()
+        match self.failures.lock().await.recv().await {
+            Some(error) => error,
+            None => std::future::pending().await,
+        }
     }
 
     /// Hands its leaderships over, and stops.
     pub async fn stop(self) {
-        todo!()
+        let lives: Vec<_> = self.groups.values().filter_map(|group| group.life()).collect();
+        join_all(lives.iter().map(|life| steward::resign(life))).await;
+        drop(self.running);
+        self.tasks.wait().await;
     }
+}
+
+/// The groups that name this bundle, and its position in each.
+fn memberships(bundle: &Bundle) -> io::Result<Vec<(usize, usize)>> {
+    let me = &bundle.identity.peer;
+    let position = |(number, members): (usize, &Vec<String>)| {
+        Some((number, members.iter().position(|name| *name == me.name)?))
+    };
+    let memberships: Vec<_> = bundle.ledger.groups.iter().enumerate().filter_map(position).collect();
+    if me.role != Role::Ledger || memberships.is_empty() {
+        let cause = format!("the bundle is for the {} {}, which no ledger group names", me.role, me.name);
+        return Err(io::Error::new(io::ErrorKind::InvalidInput, cause));
+    }
+    Ok(memberships)
+}
+
+fn services(groups: &Groups, stopping: &CancellationToken) -> Services {
+    const CLIENTS: &[Role] = &[Role::Enclave, Role::Administrator, Role::Auditor];
+    let mut services = Services::new();
+    macro_rules! serve {
+        ($name:expr, $roles:expr, $handler:path) => {
+            let (groups, stopping) = (groups.clone(), stopping.clone());
+            services.add($name, $roles, move |peer, link| {
+                let serving = stopping.clone().run_until_cancelled_owned($handler(groups.clone(), peer, link));
+                async move {
+                    if let Some(Err(error)) = serving.await {
+                        tracing::debug!(%error, service = $name, "a link closed");
+                    }
+                }
+            });
+        };
+    }
+    serve!(BATCH_SERVICE, CLIENTS, front::serve);
+    serve!(INQUIRY_SERVICE, CLIENTS, inquiries::serve);
+    serve!(peers::CALL_SERVICE, &[Role::Ledger], peers::serve_calls);
+    serve!(peers::STREAM_SERVICE, &[Role::Ledger], peers::serve_stream);
+    services
 }

@@ -1,0 +1,91 @@
+//! The types that openraft runs on, and their forms on disk, which do not depend on openraft.
+
+use std::{collections::BTreeSet, fmt};
+
+use bytes::Bytes;
+use openraft::{EmptyNode, Membership, StoredMembership, alias, impls};
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    protocol::{Answer, Term},
+    store::StateMachine,
+};
+
+openraft::declare_raft_types!(
+    pub(crate) Types:
+        D = Encoded,
+        R = Vec<Answer>,
+        NodeId = u8,
+        Node = EmptyNode,
+        Responder<T> = impls::OneshotResponder<Self, T>,
+);
+
+pub(crate) type Raft = openraft::Raft<Types, StateMachine>;
+pub(crate) type Entry = alias::EntryOf<Types>;
+pub(crate) type LogId = alias::LogIdOf<Types>;
+pub(crate) type Vote = alias::VoteOf<Types>;
+pub(crate) type Snapshot = alias::SnapshotOf<Types, Bytes>;
+type LeaderId = alias::LeaderIdOf<Types>;
+
+/// A [`Command`](crate::state::Command), encoded once for the log and every follower.
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct Encoded(pub Bytes);
+
+impl fmt::Display for Encoded {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        write!(f, "{} bytes", self.0.len())
+    }
+}
+
+impl fmt::Debug for Encoded {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        fmt::Display::fmt(self, f)
+    }
+}
+
+/// A log id, ordered as openraft orders them.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) struct Position {
+    pub term: Term,
+    pub index: u64,
+}
+
+impl From<LeaderId> for Term {
+    fn from(leader: LeaderId) -> Self {
+        Self { number: leader.term, member: leader.node_id }
+    }
+}
+
+impl From<Term> for LeaderId {
+    fn from(term: Term) -> Self {
+        Self { term: term.number, node_id: term.member }
+    }
+}
+
+impl From<LogId> for Position {
+    fn from(id: LogId) -> Self {
+        Self { term: id.leader_id.into(), index: id.index }
+    }
+}
+
+impl From<Position> for LogId {
+    fn from(position: Position) -> Self {
+        Self::new(position.term.into(), position.index)
+    }
+}
+
+/// A group's members never change. They take effect at index 0, which only formatting creates, so a replica
+/// that has applied nothing belongs to no group and cannot campaign.
+pub(crate) fn membership(applied: Option<Position>, members: usize) -> alias::StoredMembershipOf<Types> {
+    if applied.is_none() {
+        return StoredMembership::default();
+    }
+    let voters: BTreeSet<_> = (0..members as u8).collect();
+    StoredMembership::new(Some(Position::default().into()), Membership::new_with_defaults(vec![voters], []))
+}
+
+pub(crate) fn snapshot(applied: Position, members: usize, bytes: Bytes) -> Snapshot {
+    let last_membership = membership(Some(applied), members);
+    let meta = openraft::SnapshotMeta { last_log_id: Some(applied.into()), last_membership };
+    Snapshot { meta, snapshot: bytes }
+}

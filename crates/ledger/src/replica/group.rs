@@ -1,0 +1,127 @@
+//! This process's place in one group, across the failures of its disk.
+
+use std::{
+    io,
+    path::Path,
+    sync::{Arc, atomic::Ordering::Relaxed},
+    time::Duration,
+};
+
+use keelbox_chain::Digest;
+use keelbox_machine::Machine;
+use keelbox_seal::Bundle;
+use tokio::{
+    sync::watch,
+    time::{Instant, sleep},
+};
+
+use super::{Process, life::Life, metrics::GroupMetrics};
+use crate::{
+    ReplicaState, ReplicaStatus,
+    protocol::Tier,
+    store::{Folder, Store},
+};
+
+/// The first and the longest pause before a group that has failed starts again.
+const RESTART: (Duration, Duration) = (Duration::from_millis(50), Duration::from_secs(2));
+
+pub(super) struct Group {
+    pub process: Arc<Process>,
+    pub number: usize,
+    /// This replica's position among the members.
+    pub me: usize,
+    pub metrics: GroupMetrics,
+    /// `None` while the disk is being read.
+    pub life: watch::Sender<Option<Arc<Life>>>,
+}
+
+pub(super) fn folder(machine: &Machine, bundle: &Bundle, disk: &Path, number: usize) -> Folder {
+    let identity = (&bundle.identity.ca, bundle.ledger.groups.len(), number, &bundle.ledger.groups[number]);
+    let identity = Digest::of(&postcard::to_stdvec(&identity).expect("names serialise"));
+    Folder::new(machine.clone(), disk.join(format!("group-{number}")), identity)
+}
+
+impl Group {
+    pub fn new(process: Arc<Process>, number: usize, me: usize, metrics: GroupMetrics) -> Self {
+        Self { process, number, me, metrics, life: watch::Sender::new(None) }
+    }
+
+    pub fn members(&self) -> &[String] {
+        self.process.directory.members(self.number)
+    }
+
+    /// The positions of the other members.
+    pub fn peers(&self) -> impl Iterator<Item = usize> + use<> {
+        let me = self.me;
+        (0..self.members().len()).filter(move |&member| member != me)
+    }
+
+    pub fn life(&self) -> Option<Arc<Life>> {
+        self.life.borrow().clone()
+    }
+
+    /// Runs until the process stops. A failed write is never retried in place: the group starts again from
+    /// its disk, and distrusts it as at any start. Returns an error only for a disk that it must not touch.
+    pub async fn run(self: Arc<Self>) -> io::Result<()> {
+        let Process { machine, config, stopping, .. } = &*self.process;
+        let mut pause = RESTART.0;
+        loop {
+            let (folder, began) =
+                (folder(machine, &config.bundle, &config.disk, self.number), Instant::now());
+            let ended = stopping.run_until_cancelled(self.live(folder.clone())).await;
+            if let Some(life) = self.life.send_replace(None) {
+                life.end().await;
+            }
+            folder.close().await;
+            self.metrics.show(&self.status());
+            match ended {
+                None => return Ok(()),
+                Some(error) if error.kind() == io::ErrorKind::Unsupported => return Err(error),
+                Some(error) => tracing::warn!(group = self.number, %error, "the group starts again"),
+            }
+            self.metrics.restarts.inc();
+            pause = if began.elapsed() > 2 * RESTART.1 { RESTART.0 } else { (pause * 2).min(RESTART.1) };
+            stopping.run_until_cancelled(sleep(machine.jitter(pause))).await;
+        }
+    }
+
+    async fn live(self: &Arc<Self>, folder: Folder) -> io::Error {
+        let (members, volume_bytes) = (self.members().len(), self.process.config.volume_bytes);
+        let (opened, syncs) = (folder.clone(), self.metrics.sync_seconds.clone());
+        match folder.blocking(move || Store::open(opened, members, volume_bytes, syncs)).await {
+            Ok(store) => {
+                let life = Life::new(self.clone(), store);
+                self.life.send_replace(Some(life.clone()));
+                life.run().await.err().unwrap_or_else(|| io::Error::other("Raft has stopped"))
+            }
+            Err(error) => error,
+        }
+    }
+
+    pub fn status(&self) -> ReplicaStatus {
+        let Some(life) = self.life() else { return ReplicaStatus::default() };
+        let state = match life.raft.get() {
+            None => ReplicaState::Starting,
+            Some(_) if life.office.borrow().is_some() => ReplicaState::Leader,
+            Some(_) if life.is_lost() => ReplicaState::CatchingUp,
+            Some(_) => ReplicaState::Follower,
+        };
+        let (applied, chains, shelves) = {
+            let state = life.store.state.lock();
+            let shelf = |tier| (tier, state.shelf(tier).retained(), state.shelf(tier).bytes());
+            (state.stored.applied.unwrap_or_default().index, state.chains() as u64, Tier::BOTH.map(shelf))
+        };
+        let missing =
+            shelves.iter().map(|(tier, retained, _)| life.store.archive.missing(*tier, retained.clone()));
+        ReplicaStatus {
+            state,
+            term: life.store.log.report().vote.number,
+            applied,
+            chains,
+            history_bytes: shelves.iter().map(|(_, _, bytes)| bytes).sum(),
+            missing_volumes: missing.map(|numbers| numbers.len() as u64).sum(),
+            disk_free_bytes: life.free_bytes.load(Relaxed),
+            full: life.full.load(Relaxed),
+        }
+    }
+}

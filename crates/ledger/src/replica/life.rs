@@ -1,0 +1,197 @@
+//! One start of one group's replica, from the reading of its disk until it stops or fails.
+
+use std::{
+    io,
+    sync::{
+        Arc, OnceLock,
+        atomic::{AtomicBool, AtomicU64, Ordering::Relaxed},
+    },
+    time::Duration,
+};
+
+use futures::future::join_all;
+use openraft::{Config, SnapshotPolicy};
+use parking_lot::Mutex;
+use tokio::{
+    sync::watch,
+    time::{Instant, sleep},
+};
+use tokio_util::{sync::CancellationToken, task::AbortOnDropHandle};
+
+use super::{
+    election::{HEARTBEAT, LOYALTY},
+    group::Group,
+    librarian,
+    network::Network,
+    office::{self, Office},
+    peers::{self, Health, Reply, Request, StartId},
+    steward,
+};
+use crate::{
+    Recovery,
+    directory::Caller,
+    protocol::{Term, Tier},
+    raft::{Position, Raft},
+    store::{StateMachine, Store},
+};
+
+/// The pause before a peer that has not answered is asked again.
+const ASK_AGAIN: Duration = Duration::from_millis(25);
+/// How often a replica says whom it is waiting for.
+const COMPLAINT_INTERVAL: Duration = Duration::from_secs(5);
+
+pub(super) struct Life {
+    pub group: Arc<Group>,
+    /// Tells this start from every other of the same replica.
+    pub start: StartId,
+    pub store: Arc<Store>,
+    pub recovery: Mutex<Recovery<Term, Option<Position>>>,
+    /// Empty until every peer has answered and the highest vote is durable.
+    pub raft: OnceLock<Raft>,
+    /// `Some` while this replica leads.
+    pub office: watch::Sender<Option<Arc<Office>>>,
+    /// What is known of each member.
+    pub peers: Mutex<Vec<PeerView>>,
+    pub calls: peers::Calls,
+    /// A leader has been heard since the steward last looked.
+    pub heard: AtomicBool,
+    /// A link from the leader has closed since the steward last looked.
+    pub hung_up: AtomicBool,
+    pub free_bytes: AtomicU64,
+    pub full: AtomicBool,
+    /// Cancelled when this start is over, or a peer has seen a later start of this replica.
+    pub ended: CancellationToken,
+}
+
+#[derive(Clone, Default)]
+pub(super) struct PeerView {
+    /// The only start of that replica that this one talks to.
+    pub start: Option<StartId>,
+    /// Its answer to the last poll.
+    pub health: Option<Health>,
+}
+
+impl Life {
+    pub fn new(group: Arc<Group>, store: Arc<Store>) -> Arc<Self> {
+        let (start, members) = (u128::from_le_bytes(group.process.machine.random()), group.members().len());
+        Arc::new(Self {
+            start,
+            recovery: Mutex::new(Recovery::start(group.me, members, start, store.log.report())),
+            raft: OnceLock::new(),
+            office: watch::Sender::new(None),
+            peers: Mutex::new(vec![PeerView::default(); members]),
+            calls: Caller::new(peers::CALL_SERVICE),
+            heard: false.into(),
+            hung_up: false.into(),
+            free_bytes: 0.into(),
+            full: false.into(),
+            ended: CancellationToken::new(),
+            group,
+            store,
+        })
+    }
+
+    pub async fn run(self: &Arc<Self>) -> io::Result<()> {
+        let superseded =
+            || io::Error::other("a peer has seen a later start of this replica; is it running twice?");
+        self.ended.run_until_cancelled(self.recover_and_serve()).await.unwrap_or_else(|| Err(superseded()))
+    }
+
+    async fn recover_and_serve(self: &Arc<Self>) -> io::Result<()> {
+        steward::measure_disk(self).await?;
+        let vote = self.ask_peers(self.start).await;
+        self.store.log.adopt(vote).await?;
+        let (state_machine, chores) = StateMachine::new(self.store.clone());
+        let (network, log) = (Network(self.clone()), self.store.log.clone());
+        let raft = Raft::new(self.group.me as u8, raft_config(), network, log, state_machine).await;
+        let raft = raft.map_err(io::Error::other)?;
+        let raft = self.raft.get_or_init(|| raft);
+        tracing::info!(group = self.group.number, lost = self.is_lost(), "every peer has answered");
+        // The office is busy, so it has a task to itself.
+        let office = AbortOnDropHandle::new(tokio::spawn(office::hold(self.clone(), raft.clone())));
+        tokio::select! {
+            biased;
+            ended = self.store.do_chores(chores, raft) => ended,
+            ended = steward::run(self, raft) => ended,
+            ended = librarian::run(self) => ended,
+            ended = office => ended?,
+        }
+    }
+
+    /// Runs the open round of [`Recovery`] to its end, however long that takes.
+    pub async fn ask_peers(&self, nonce: u128) -> Term {
+        let waiting_for = self.recovery.lock().waiting_for().to_vec();
+        join_all(waiting_for.into_iter().map(|peer| self.ask_peer(peer, nonce))).await;
+        self.recovery.lock().conclude().expect("every peer has answered")
+    }
+
+    async fn ask_peer(&self, peer: usize, nonce: u128) {
+        let mut complained = Instant::now();
+        loop {
+            let cause = match self.call(&self.calls, peer, Request::Probe { nonce }).await {
+                Ok(Reply::Report { nonce, report, first_retained }) => {
+                    self.recovery.lock().answered(peer, nonce, report);
+                    // A replica whose disk is too full to follow the log can still drop what has expired.
+                    let store = self.store.clone();
+                    let expire = move |tier: Tier| store.archive.expire(tier, first_retained[tier as usize]);
+                    drop(
+                        self.store.folder.blocking(move || Tier::BOTH.into_iter().try_for_each(expire)).await,
+                    );
+                    return;
+                }
+                Ok(_) => peers::unexpected(),
+                Err(error) => error,
+            };
+            if complained.elapsed() >= COMPLAINT_INTERVAL {
+                let (group, peer) = (self.group.number, &self.group.members()[peer]);
+                tracing::warn!(group, peer, %cause, "waiting for a peer: start it, or an empty replacement");
+                complained = Instant::now();
+            }
+            sleep(self.group.process.machine.jitter(ASK_AGAIN)).await;
+        }
+    }
+
+    pub fn is_lost(&self) -> bool {
+        let durable = self.store.log.durable();
+        durable.is_none() || self.recovery.lock().is_lost(durable)
+    }
+
+    /// Whether a majority of the replicas that answer could not be made of those with room.
+    pub fn group_is_full(&self) -> bool {
+        let peers = self.peers.lock();
+        let healths = || peers.iter().filter_map(|peer| peer.health);
+        let full = healths().filter(|health| health.full).count() + usize::from(self.full.load(Relaxed));
+        full > 0 && healths().count() + 1 - full <= peers.len() / 2
+    }
+
+    pub async fn end(&self) {
+        self.ended.cancel();
+        self.office.send_replace(None);
+        if let Some(raft) = self.raft.get() {
+            drop(raft.shutdown().await);
+        }
+    }
+}
+
+fn raft_config() -> Arc<Config> {
+    let config = Config {
+        heartbeat_interval: HEARTBEAT.as_millis() as u64,
+        // The steward starts elections. openraft takes from these only how long it stays loyal to a leader.
+        enable_elect: false,
+        election_timeout_min: LOYALTY.as_millis() as u64 - 1,
+        election_timeout_max: LOYALTY.as_millis() as u64,
+        enable_pre_vote: Some(true),
+        // Any start may be on an old disk.
+        allow_log_reversion: Some(true),
+        enable_leader_restore: Some(false),
+        // The state machine decides when to take a snapshot, and how much of the log to keep.
+        snapshot_policy: SnapshotPolicy::Never,
+        max_in_snapshot_log_to_keep: u64::MAX,
+        install_snapshot_timeout: 600_000,
+        max_payload_entries: 4096,
+        backoff: Some("10ms 20ms ...100ms".into()),
+        broadcast_submitted_on_append: Some(true),
+        ..Config::default()
+    };
+    Arc::new(config.validate().expect("the settings are valid"))
+}

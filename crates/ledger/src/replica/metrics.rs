@@ -1,0 +1,110 @@
+//! What a replica exports, for each of its groups.
+
+use std::time::Duration;
+
+use prometheus_client::{
+    metrics::{
+        counter::Counter,
+        family::Family,
+        gauge::Gauge,
+        histogram::{Histogram, exponential_buckets},
+    },
+    registry::Registry,
+};
+
+use crate::{
+    ReplicaState, ReplicaStatus, Verdict,
+    protocol::{Answer, Write},
+};
+
+type Labels = [(&'static str, usize); 1];
+type Histograms = Family<Labels, Histogram, fn() -> Histogram>;
+
+fn seconds() -> Histograms {
+    Family::new_with_constructor(|| Histogram::new(exponential_buckets(0.000_125, 2.0, 15)))
+}
+
+fn sizes() -> Histograms {
+    Family::new_with_constructor(|| Histogram::new(exponential_buckets(1.0, 4.0, 7)))
+}
+
+macro_rules! metrics {
+    ($($name:ident: $one:ty, $family:ty = $new:expr, $help:literal;)*) => {
+        pub(super) struct Metrics {
+            $($name: $family,)*
+        }
+
+        pub(super) struct GroupMetrics {
+            $(pub $name: $one,)*
+        }
+
+        impl Metrics {
+            pub fn register(registry: &mut Registry) -> Self {
+                let metrics = Self { $($name: $new,)* };
+                let registry = registry.sub_registry_with_prefix("ledger");
+                $(registry.register(stringify!($name), $help, metrics.$name.clone());)*
+                metrics
+            }
+
+            pub fn of(&self, group: usize) -> GroupMetrics {
+                GroupMetrics { $($name: self.$name.get_or_create(&[("group", group)]).clone(),)* }
+            }
+        }
+    };
+}
+
+type Gauges = Family<Labels, Gauge>;
+type Counters = Family<Labels, Counter>;
+
+metrics! {
+    leading: Gauge, Gauges = Family::default(), "1 if this replica leads the group";
+    voting: Gauge, Gauges = Family::default(), "0 while this replica is starting or catching up";
+    term: Gauge, Gauges = Family::default(), "The Raft term, which rises with each election";
+    applied_index: Gauge, Gauges = Family::default(), "The newest log entry that is applied";
+    chains: Gauge, Gauges = Family::default(), "Chains, those of deleted tenants included";
+    history_bytes: Gauge, Gauges = Family::default(), "The size of the locked history";
+    missing_volumes: Gauge, Gauges = Family::default(), "Files of history that have yet to be fetched";
+    disk_free_bytes: Gauge, Gauges = Family::default(), "Free space on the disk";
+    disk_full: Gauge, Gauges = Family::default(), "1 if the disk is down to its reserve";
+    restarts: Counter, Counters = Family::default(), "Times that the group failed here and started again";
+    anchors: Counter, Counters = Family::default(), "Anchors that this leader answered as published";
+    fences: Counter, Counters = Family::default(), "Fences that this leader answered as published";
+    rejected_records: Counter, Counters = Family::default(), "Records that this leader's log rejected";
+    refused_when_full: Counter, Counters = Family::default(), "Anchors that were turned away for lack of disk";
+    batches: Counter, Counters = Family::default(), "Messages from clients that this leader answered";
+    entry_writes: Histogram, Histograms = sizes(), "Writes in one log entry";
+    round_seconds: Histogram, Histograms = seconds(), "The time to commit an entry or confirm a read";
+    sync_seconds: Histogram, Histograms = seconds(), "The time to write and sync the log";
+}
+
+impl GroupMetrics {
+    pub fn show(&self, status: &ReplicaStatus) {
+        self.leading.set((status.state == ReplicaState::Leader).into());
+        self.voting.set(matches!(status.state, ReplicaState::Leader | ReplicaState::Follower).into());
+        self.term.set(status.term as i64);
+        self.applied_index.set(status.applied as i64);
+        self.chains.set(status.chains as i64);
+        self.history_bytes.set(status.history_bytes as i64);
+        self.missing_volumes.set(status.missing_volumes as i64);
+        self.disk_free_bytes.set(status.disk_free_bytes as i64);
+        self.disk_full.set(status.full.into());
+    }
+
+    /// Counts a round that has ended.
+    pub fn count(&self, writes: &[Write], answers: &[Answer], batches: usize, took: Duration) {
+        self.batches.inc_by(batches as u64);
+        self.round_seconds.observe(took.as_secs_f64());
+        if !writes.is_empty() {
+            self.entry_writes.observe(writes.len() as f64);
+        }
+        for (write, answer) in writes.iter().zip(answers) {
+            let (Write::Append(record), Answer::Verdict(verdict)) = (write, answer) else { continue };
+            match verdict {
+                Verdict::Published if record.fence().is_some() => self.fences.inc(),
+                Verdict::Published => self.anchors.inc(),
+                Verdict::Full => self.refused_when_full.inc(),
+                _ => self.rejected_records.inc(),
+            };
+        }
+    }
+}

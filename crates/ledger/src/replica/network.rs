@@ -1,0 +1,189 @@
+//! How openraft reaches the other replicas.
+//!
+//! Entries stream on a link of their own without waiting for acknowledgements. Heartbeats and votes take
+//! another, so they never queue behind entries.
+
+use std::{io, sync::Arc, time::Duration};
+
+use bytes::Bytes;
+use futures::{
+    FutureExt, Stream, StreamExt,
+    future::BoxFuture,
+    stream::{self, BoxStream},
+};
+use keelbox_wire::{Receiver, Sender};
+use openraft::{
+    EmptyNode, RaftNetworkFactory, RaftNetworkV2,
+    errors::{RPCError, ReplicationClosed, StreamingError, Unreachable},
+    network::{RPCOption, stream_append_sequential},
+    raft::{
+        AppendEntriesRequest, AppendResult, SnapshotResponse, TransferLeaderRequest, TransferLeaderResponse,
+        VoteRequest, VoteResponse,
+    },
+};
+use tokio::{sync::mpsc, time::timeout};
+
+use super::{
+    life::Life,
+    peers::{
+        Acknowledgement, Reply, Request, STREAM_PATIENCE, STREAM_SERVICE, StartId, Streamed, unexpected,
+    },
+};
+use crate::raft::{Snapshot, Types, Vote};
+
+const SNAPSHOT_PIECE_BYTES: usize = 1 << 20;
+/// The time that a follower has to make a snapshot durable.
+const INSTALL_DEADLINE: Duration = Duration::from_secs(30);
+
+type Rpc<T> = Result<T, RPCError<Types>>;
+type Results<'s> = BoxStream<'s, Rpc<AppendResult<Types>>>;
+
+pub(super) struct Network(pub Arc<Life>);
+
+pub(super) struct Connection {
+    life: Arc<Life>,
+    peer: usize,
+    for_heartbeats: bool,
+}
+
+impl RaftNetworkFactory<Types> for Network {
+    type Network = Connection;
+
+    async fn new_client(&mut self, target: u8, _: &EmptyNode) -> Connection {
+        Connection { life: self.0.clone(), peer: target.into(), for_heartbeats: false }
+    }
+
+    async fn new_heartbeat_client(&mut self, target: u8, _: &EmptyNode) -> Connection {
+        Connection { life: self.0.clone(), peer: target.into(), for_heartbeats: true }
+    }
+}
+
+fn unreachable(error: io::Error) -> RPCError<Types> {
+    RPCError::Unreachable(Unreachable::new(&error))
+}
+
+impl Connection {
+    async fn call(&self, request: Request) -> Rpc<Reply> {
+        self.life.call(&self.life.calls, self.peer, request).await.map_err(unreachable)
+    }
+
+    async fn ask_for_vote(&self, request: Request) -> Rpc<VoteResponse<Types>> {
+        let Reply::Voted(response) = self.call(request).await? else { return Err(unreachable(unexpected())) };
+        Ok(response)
+    }
+
+    async fn open(&self) -> io::Result<(StartId, Sender<Streamed>, Receiver<Acknowledgement>)> {
+        let group = &self.life.group;
+        let link = group.process.directory.connect(&group.members()[self.peer], STREAM_SERVICE).await?;
+        let (mut sender, mut receiver) = link.split();
+        sender.send(&Streamed::Open(self.life.envelope(()))).await?;
+        let Acknowledgement::Opened(outcome) = timeout(STREAM_PATIENCE, receiver.recv()).await?? else {
+            return Err(unexpected());
+        };
+        Ok((self.life.accept(self.peer, outcome)?.0, sender, receiver))
+    }
+
+    async fn replicate<S>(&self, mut requests: S) -> io::Result<Results<'_>>
+    where
+        S: Stream<Item = AppendEntriesRequest<Types>> + Send + Unpin + 'static,
+    {
+        let (start, mut sender, receiver) = self.open().await?;
+        // One item for each request that awaits its acknowledgement. A failure to send shows up as a lack of it.
+        let (sent, unanswered) = mpsc::unbounded_channel();
+        let send = async move {
+            while let Some(request) = requests.next().await {
+                if sent.send(()).is_err() || sender.send(&Streamed::Append(request)).await.is_err() {
+                    break;
+                }
+            }
+        };
+        let results =
+            stream::try_unfold((unanswered, receiver), move |(mut unanswered, mut receiver)| async move {
+                if unanswered.recv().await.is_none() {
+                    return Ok(None);
+                }
+                match timeout(STREAM_PATIENCE, receiver.recv()).await?? {
+                    Acknowledgement::Appended(result) if self.life.knows(self.peer, start) => {
+                        Ok(Some((result.result(), (unanswered, receiver))))
+                    }
+                    _ => Err(unexpected()),
+                }
+            });
+        let sending = send.into_stream().filter_map(|()| std::future::ready(None));
+        Ok(stream::select(sending, results.map(|result| result.map_err(unreachable))).boxed())
+    }
+
+    async fn send_snapshot(&self, vote: Vote, snapshot: Snapshot) -> io::Result<Vote> {
+        let applied = snapshot.meta.last_log_id.ok_or_else(unexpected)?.into();
+        let (start, mut sender, mut receiver) = self.open().await?;
+        for piece in snapshot.snapshot.chunks(SNAPSHOT_PIECE_BYTES) {
+            let piece = Streamed::SnapshotPiece(snapshot.snapshot.slice_ref(piece));
+            timeout(STREAM_PATIENCE, sender.send(&piece)).await??;
+        }
+        timeout(STREAM_PATIENCE, sender.send(&Streamed::SnapshotEnd(vote, applied))).await??;
+        match timeout(INSTALL_DEADLINE, receiver.recv()).await?? {
+            Acknowledgement::Installed(vote) if self.life.knows(self.peer, start) => Ok(vote),
+            _ => Err(unexpected()),
+        }
+    }
+}
+
+impl RaftNetworkV2<Types> for Connection {
+    type SnapshotData = Bytes;
+
+    async fn append_entries(
+        &mut self,
+        request: AppendEntriesRequest<Types>,
+        _: RPCOption,
+    ) -> Rpc<AppendResult<Types>> {
+        match self.call(Request::Heartbeat(request)).await? {
+            Reply::Appended(result) => Ok(result.result()),
+            _ => Err(unreachable(unexpected())),
+        }
+    }
+
+    fn stream_append<'s, S>(&'s mut self, requests: S, option: RPCOption) -> BoxFuture<'s, Rpc<Results<'s>>>
+    where
+        S: Stream<Item = AppendEntriesRequest<Types>> + Send + Unpin + 'static,
+    {
+        if self.for_heartbeats {
+            return stream_append_sequential(self, requests, option);
+        }
+        async move { self.replicate(requests).await.map_err(unreachable) }.boxed()
+    }
+
+    async fn vote(&mut self, request: VoteRequest<Types>, _: RPCOption) -> Rpc<VoteResponse<Types>> {
+        self.ask_for_vote(Request::Vote(request)).await
+    }
+
+    async fn pre_vote(&mut self, request: VoteRequest<Types>, _: RPCOption) -> Rpc<VoteResponse<Types>> {
+        self.ask_for_vote(Request::PreVote(request)).await
+    }
+
+    async fn transfer_leader(
+        &mut self,
+        request: TransferLeaderRequest<Types>,
+        _: RPCOption,
+    ) -> Rpc<TransferLeaderResponse<Types>> {
+        match self.call(Request::Transfer(request)).await? {
+            Reply::Transferred(response) => Ok(response),
+            _ => Err(unreachable(unexpected())),
+        }
+    }
+
+    async fn full_snapshot(
+        &mut self,
+        vote: Vote,
+        snapshot: Snapshot,
+        cancel: impl Future<Output = ReplicationClosed> + Send + 'static,
+        _: RPCOption,
+    ) -> Result<SnapshotResponse<Types>, StreamingError<Types>> {
+        tokio::select! {
+            biased;
+            closed = cancel => Err(closed.into()),
+            sent = self.send_snapshot(vote, snapshot) => {
+                sent.map(SnapshotResponse::new).map_err(|error| Unreachable::new(&error).into())
+            }
+        }
+    }
+}

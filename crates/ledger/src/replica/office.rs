@@ -1,0 +1,208 @@
+//! What a leader does during one term: it turns many clients' batches into few log entries.
+//!
+//! Batches gather into rounds. A round with writes is one entry, and a round without is one ReadIndex. Either
+//! proves that this replica still led after the round's batches had arrived, so their reads may be answered
+//! from the state once the round is over. Rounds end in order, and when one fails it is tried again with all
+//! those behind it, so no record is judged ahead of one that its client sent earlier.
+
+use std::{collections::VecDeque, io, mem, sync::Arc, time::Duration};
+
+use futures::{FutureExt, StreamExt, future::BoxFuture, stream::FuturesOrdered};
+use openraft::{
+    LinearizerOption, ReadPolicy, ServerState, async_runtime::WatchReceiver, impls::OneshotResponder,
+};
+use parking_lot::Mutex;
+use tokio::{
+    sync::{mpsc, oneshot},
+    time::{Instant, MissedTickBehavior, sleep},
+};
+
+use super::{life::Life, presence::Presence};
+use crate::{
+    protocol::{Answer, Term, Write},
+    raft::{Encoded, Raft},
+    state::{Command, MAX_TIME_STEP},
+};
+
+/// Rounds under way at once. More batches wait, and so make the next round larger.
+const MAX_ROUNDS: usize = 3;
+/// A round closes once it has this many writes.
+const ROUND_WRITES: usize = 2048;
+const TICK: Duration = Duration::from_millis(50);
+/// An idle leader writes an empty entry this often, to move the ledger's time.
+const IDLE_ENTRY: Duration = MAX_TIME_STEP.checked_div(2).unwrap();
+const QUORUM_DEADLINE: Duration = Duration::from_secs(1);
+const RETRY: Duration = Duration::from_millis(5);
+
+pub(super) struct Office {
+    pub term: Term,
+    pub presence: Mutex<Presence>,
+    submissions: mpsc::UnboundedSender<Submission>,
+}
+
+struct Submission {
+    writes: Vec<Write>,
+    done: oneshot::Sender<Vec<Answer>>,
+}
+
+impl Office {
+    /// Gives the answers to `writes` once reads may be answered too, or nothing if the term ends first.
+    pub fn submit(&self, writes: Vec<Write>) -> oneshot::Receiver<Vec<Answer>> {
+        let (done, answers) = oneshot::channel();
+        drop(self.submissions.send(Submission { writes, done }));
+        answers
+    }
+}
+
+/// Opens an office for each term that this replica leads.
+pub(super) async fn hold(life: Arc<Life>, raft: Raft) -> io::Result<()> {
+    let mut metrics = raft.server_metrics();
+    loop {
+        let term = term_led(&metrics.borrow_watched());
+        let changed = async {
+            while term_led(&metrics.borrow_watched()) == term {
+                metrics.changed().await.map_err(io::Error::other)?;
+            }
+            io::Result::Ok(())
+        };
+        let Some(term) = term else {
+            changed.await?;
+            continue;
+        };
+        tracing::info!(group = life.group.number, term = term.number, "leading");
+        let (submissions, queue) = mpsc::unbounded_channel();
+        let office = Arc::new(Office { term, presence: Mutex::default(), submissions });
+        life.office.send_replace(Some(office.clone()));
+        let clerk = Clerk { life: &life, raft: &raft, office: &office, stamped: Instant::now() };
+        tokio::select! {
+            biased;
+            changed = changed => changed?,
+            ended = clerk.run(queue) => ended?,
+        }
+        life.office.send_replace(None);
+    }
+}
+
+fn term_led(metrics: &openraft::metrics::RaftServerMetrics<crate::raft::Types>) -> Option<Term> {
+    (metrics.state == ServerState::Leader).then(|| metrics.vote.leader_id.into())
+}
+
+struct Round {
+    writes: Vec<Write>,
+    /// Each submission's number of writes, and where its answers go.
+    waiting: Vec<(usize, oneshot::Sender<Vec<Answer>>)>,
+    began: Instant,
+}
+
+impl Round {
+    fn new() -> Self {
+        Self { writes: Vec::new(), waiting: Vec::new(), began: Instant::now() }
+    }
+
+    fn add(&mut self, Submission { writes, done }: Submission) {
+        self.waiting.push((writes.len(), done));
+        self.writes.extend(writes);
+    }
+}
+
+/// A round's answers, or `None` if it has to be tried again.
+type Attempt = BoxFuture<'static, Option<Vec<Answer>>>;
+
+struct Clerk<'a> {
+    life: &'a Life,
+    raft: &'a Raft,
+    office: &'a Office,
+    /// When the last entry was made.
+    stamped: Instant,
+}
+
+impl Clerk<'_> {
+    async fn run(mut self, mut queue: mpsc::UnboundedReceiver<Submission>) -> io::Result<()> {
+        let (mut rounds, mut attempts) = (VecDeque::new(), FuturesOrdered::<Attempt>::new());
+        let mut ticks = tokio::time::interval(TICK);
+        ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
+        self.await_quorum().await;
+        loop {
+            let mut round = Round::new();
+            tokio::select! {
+                biased;
+                _ = ticks.tick() => {
+                    // While a round is stuck, so are the hosts' heartbeats, and their silence means nothing.
+                    let stuck = rounds.front().is_some_and(|oldest: &Round| oldest.began.elapsed() > TICK);
+                    self.office.presence.lock().tick(if stuck { Duration::ZERO } else { TICK });
+                    if self.stamped.elapsed() < IDLE_ENTRY || rounds.len() >= MAX_ROUNDS {
+                        continue;
+                    }
+                }
+                Some(answers) = attempts.next() => {
+                    match answers {
+                        Some(answers) => self.finish(rounds.pop_front().expect("an attempt has a round"), answers),
+                        None => {
+                            attempts.clear();
+                            self.await_quorum().await;
+                            for round in &mut rounds {
+                                attempts.push_back(self.attempt(round).await?);
+                            }
+                        }
+                    }
+                    continue;
+                }
+                Some(first) = queue.recv(), if rounds.len() < MAX_ROUNDS => {
+                    round.add(first);
+                    while round.writes.len() < ROUND_WRITES && let Ok(next) = queue.try_recv() {
+                        round.add(next);
+                    }
+                }
+            }
+            round.began = Instant::now();
+            attempts.push_back(self.attempt(&mut round).await?);
+            rounds.push_back(round);
+        }
+    }
+
+    /// openraft turns writes away unless a quorum has answered lately, as it may not have under load.
+    async fn await_quorum(&self) {
+        while self.read_index().await.is_none() {
+            sleep(RETRY).await;
+        }
+    }
+
+    fn read_index(&self) -> Attempt {
+        let (raft, how) = (self.raft.clone(), LinearizerOption::from(ReadPolicy::ReadIndex));
+        async move {
+            raft.ensure_linearizable(how.with_wait_timeout(QUORUM_DEADLINE)).await.ok().map(|_| Vec::new())
+        }
+        .boxed()
+    }
+
+    async fn attempt(&mut self, round: &mut Round) -> io::Result<Attempt> {
+        if round.writes.is_empty() && self.stamped.elapsed() < IDLE_ENTRY {
+            return Ok(self.read_index());
+        }
+        let (config, now) = (&self.life.group.process.config, Instant::now());
+        let command = Command {
+            elapsed: now - mem::replace(&mut self.stamped, now),
+            retention: config.retention,
+            volume_bytes: config.volume_bytes,
+            full: self.life.group_is_full(),
+            writes: mem::take(&mut round.writes),
+        };
+        let size = postcard::experimental::serialized_size(&command).map_err(io::Error::other)?;
+        let encoded = postcard::to_io(&command, Vec::with_capacity(size)).map_err(io::Error::other)?;
+        round.writes = command.writes;
+        let (responder, response) = OneshotResponder::new_pair();
+        self.raft
+            .client_write_ff(Encoded(encoded.into()), Some(responder))
+            .await
+            .map_err(io::Error::other)?;
+        Ok(async move { Some(response.await.ok()?.ok()?.data) }.boxed())
+    }
+
+    fn finish(&self, round: Round, answers: Vec<Answer>) {
+        self.life.group.metrics.count(&round.writes, &answers, round.waiting.len(), round.began.elapsed());
+        let mut answers = answers.into_iter();
+        for (writes, done) in round.waiting {
+            drop(done.send(answers.by_ref().take(writes).collect()));
+        }
+    }
+}

@@ -1,0 +1,232 @@
+//! The state that a group replicates. No I/O, and no clock but the one in the commands.
+//!
+//! A record is appended only if its chain's head admits it, nothing replaces it, and it leaves the history
+//! only when its retention has run out on the ledger's time. Heads never leave.
+
+mod chain;
+mod shelf;
+#[cfg(test)]
+mod tests;
+
+use std::{
+    collections::{BTreeMap, BTreeSet, HashMap},
+    mem,
+    ops::Bound,
+    time::Duration,
+};
+
+pub(crate) use chain::Chain;
+use keelbox_chain::{Head, HostName, Record, Rejection, TenantId, TenantName};
+use serde::{Deserialize, Serialize};
+pub(crate) use shelf::Shelf;
+
+use crate::{
+    Retention, Verdict,
+    protocol::{Answer, Tier, Write},
+    raft::Position,
+};
+
+/// The most that one command moves the ledger's time, whatever the leader's clock did.
+pub(crate) const MAX_TIME_STEP: Duration = Duration::from_secs(1);
+/// Volumes of fences are this many times smaller, since every snapshot carries the open one.
+const FENCE_VOLUME_DIVISOR: u64 = 8;
+
+/// One log entry: many clients' writes, and all that the leader knows and its followers need.
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct Command {
+    /// The time since this leader's last command, on its monotonic clock. The ledger's time is the sum of
+    /// these, so it stands still between leaders, and never runs ahead.
+    pub elapsed: Duration,
+    pub retention: Retention,
+    pub volume_bytes: u64,
+    /// Anchors are turned away.
+    pub full: bool,
+    pub writes: Vec<Write>,
+}
+
+/// Names a volume of locked history.
+pub(crate) type VolumeId = (Tier, u64);
+/// A volume's records, chain by chain, in no order of chains.
+pub(crate) type Runs = Vec<Vec<Record>>;
+
+/// What a snapshot holds.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Stored {
+    pub applied: Option<Position>,
+    time: Duration,
+    shelves: [Shelf; 2],
+    draining: BTreeSet<HostName>,
+    /// In the order of their creation.
+    chains: Vec<Chain>,
+}
+
+impl Stored {
+    /// The state of a new group.
+    pub fn formatted() -> Self {
+        Self { applied: Some(Position::default()), ..Self::default() }
+    }
+}
+
+#[derive(Default)]
+pub(crate) struct State {
+    pub stored: Stored,
+    by_id: HashMap<TenantId, usize>,
+    /// Each name's newest chain.
+    by_name: BTreeMap<TenantName, usize>,
+    /// The names whose heads list each host.
+    by_host: BTreeMap<HostName, BTreeSet<TenantName>>,
+}
+
+impl From<Stored> for State {
+    fn from(stored: Stored) -> Self {
+        let mut state = Self { stored, ..Self::default() };
+        (0..state.stored.chains.len()).for_each(|place| state.index(place));
+        state
+    }
+}
+
+impl State {
+    pub fn chain(&self, tenant: TenantId) -> Option<&Chain> {
+        self.by_id.get(&tenant).map(|&place| &self.stored.chains[place])
+    }
+
+    pub fn chains(&self) -> usize {
+        self.stored.chains.len()
+    }
+
+    pub fn head(&self, name: &TenantName) -> Option<&Head> {
+        self.by_name.get(name).map(|&place| &self.stored.chains[place].head)
+    }
+
+    pub fn heads(&self, host: Option<&HostName>, after: Option<&TenantName>, limit: usize) -> Vec<Head> {
+        let range = (after.map_or(Bound::Unbounded, Bound::Excluded), Bound::Unbounded);
+        let Some(host) = host else {
+            let places = self.by_name.range::<TenantName, _>(range).take(limit);
+            return places.map(|(_, &place)| self.stored.chains[place].head.clone()).collect();
+        };
+        let names = self.by_host.get(host).into_iter().flat_map(|names| names.range::<TenantName, _>(range));
+        names.take(limit).filter_map(|name| self.head(name).cloned()).collect()
+    }
+
+    pub fn is_draining(&self, host: &HostName) -> bool {
+        self.stored.draining.contains(host)
+    }
+
+    pub fn shelf(&self, tier: Tier) -> &Shelf {
+        &self.stored.shelves[tier as usize]
+    }
+
+    /// Returns an answer for each write, and the volumes that have closed.
+    pub fn apply(&mut self, command: &Command) -> (Vec<Answer>, Vec<(VolumeId, Runs)>) {
+        self.stored.time += command.elapsed.min(MAX_TIME_STEP);
+        let mut answers: Vec<_> =
+            command.writes.iter().map(|write| self.write(write, command.full)).collect();
+        vouch_for_predecessors(&command.writes, &mut answers);
+        let Command { retention, volume_bytes, .. } = *command;
+        let anchors = self.age(Tier::Anchors, retention.anchors, volume_bytes);
+        let fences = self.age(Tier::Fences, retention.fences, volume_bytes / FENCE_VOLUME_DIVISOR);
+        (answers, anchors.into_iter().chain(fences).collect())
+    }
+
+    fn age(&mut self, tier: Tier, retention: Duration, volume_bytes: u64) -> Option<(VolumeId, Runs)> {
+        let number = self.stored.shelves[tier as usize].age(self.stored.time, retention, volume_bytes)?;
+        let runs = self.stored.chains.iter_mut().map(|chain| mem::take(&mut chain.open[tier as usize]));
+        Some(((tier, number), runs.filter(|run| !run.is_empty()).collect()))
+    }
+
+    fn write(&mut self, write: &Write, full: bool) -> Answer {
+        match write {
+            Write::Append(record) => {
+                self.append(record, full).err().unwrap_or(Answer::Verdict(Verdict::Published))
+            }
+            Write::Bar(tenant, generation) => Answer::Head(self.by_id.get(tenant).map(|&place| {
+                let chain = &mut self.stored.chains[place];
+                chain.barred |= chain.head.generation() == *generation;
+                chain.head.clone()
+            })),
+            Write::SetDraining(host, true) => Answer::Flag(self.stored.draining.insert(host.clone())),
+            Write::SetDraining(host, false) => Answer::Flag(self.stored.draining.remove(host)),
+        }
+    }
+
+    fn append(&mut self, record: &Record, full: bool) -> Result<(), Answer> {
+        let place = match self.by_id.get(&record.tenant()) {
+            Some(&place) => self.extend(place, record, full).map(|()| place)?,
+            None => self.create(record)?,
+        };
+        let tier = Tier::of(record) as usize;
+        self.stored.chains[place].open[tier].push(record.clone());
+        self.stored.shelves[tier].add(self.stored.time, record.bytes().len());
+        Ok(())
+    }
+
+    fn extend(&mut self, place: usize, record: &Record, full: bool) -> Result<(), Answer> {
+        let chain = &mut self.stored.chains[place];
+        chain.admits(record, full)?;
+        if record.fence().is_none() {
+            chain.head.advance(record.clone());
+            return Ok(());
+        }
+        let old = chain.head.clone();
+        chain.head.advance(record.clone());
+        chain.barred = false;
+        if !old.descriptor().holders().eq(chain.head.descriptor().holders()) {
+            self.unlist(&old);
+            self.list(place);
+        }
+        Ok(())
+    }
+
+    fn create(&mut self, record: &Record) -> Result<usize, Answer> {
+        let rejected = |head, why| Answer::Verdict(Verdict::Rejected { head, why });
+        let head = Head::start(record.clone()).map_err(|why| rejected(None, why))?;
+        if let Some(living) = self.head(&head.descriptor().name).filter(|other| !other.is_deleted()) {
+            return Err(rejected(Some(living.clone()), Rejection::NameTaken));
+        }
+        let place = self.stored.chains.len();
+        self.stored.chains.push(Chain::new(head));
+        self.index(place);
+        Ok(place)
+    }
+
+    /// Indexes a chain that is newer than all those that are indexed.
+    fn index(&mut self, place: usize) {
+        let head = &self.stored.chains[place].head;
+        self.by_id.insert(head.tenant(), place);
+        if let Some(earlier) = self.by_name.insert(head.descriptor().name.clone(), place) {
+            self.unlist(&self.stored.chains[earlier].head.clone());
+        }
+        self.list(place);
+    }
+
+    fn list(&mut self, place: usize) {
+        let descriptor = self.stored.chains[place].head.descriptor();
+        for host in descriptor.holders() {
+            self.by_host.entry(host.clone()).or_default().insert(descriptor.name.clone());
+        }
+    }
+
+    fn unlist(&mut self, head: &Head) {
+        for host in head.descriptor().holders() {
+            if let Some(names) = self.by_host.get_mut(host) {
+                names.remove(&head.descriptor().name);
+            }
+        }
+    }
+}
+
+/// A published record proves that the one it names is published too. A client resends all of a chain's
+/// unanswered records together, so this settles nearly every old one without the disk, even after expiry.
+fn vouch_for_predecessors(writes: &[Write], answers: &mut [Answer]) {
+    let Some(first) = answers.iter().position(|answer| matches!(answer, Answer::Behind(_))) else { return };
+    let mut named = BTreeSet::new();
+    for (write, answer) in writes[first..].iter().zip(&mut answers[first..]).rev() {
+        let Write::Append(record) = write else { continue };
+        if named.contains(&record.hash()) && matches!(answer, Answer::Behind(_)) {
+            *answer = Answer::Verdict(Verdict::Published);
+        }
+        if *answer == Answer::Verdict(Verdict::Published) {
+            named.insert(record.previous());
+        }
+    }
+}

@@ -1,0 +1,329 @@
+//! The Raft log and vote, as openraft sees them.
+//!
+//! The entries since about the last snapshot are all in memory. Changes take effect there at once and reach
+//! the disk in order, and one sync covers all that arrived during the sync before it.
+
+use std::{
+    collections::VecDeque,
+    fmt::Debug,
+    io, mem,
+    ops::{Bound, RangeBounds},
+    sync::Arc,
+};
+
+use openraft::{
+    EntryPayload, LogState, RaftLogReader,
+    storage::{IOFlushed, RaftLogStorage},
+};
+use parking_lot::Mutex;
+use prometheus_client::metrics::histogram::Histogram;
+use tokio::{sync::oneshot, time::Instant};
+
+use super::{
+    Folder,
+    segments::{Change, Frame, Segments},
+};
+use crate::{
+    Report,
+    protocol::Term,
+    raft::{Encoded, Entry, LogId, Position, Types, Vote},
+};
+
+/// The most that one message to a follower carries, beyond its first entry.
+const MAX_REPLICATED_BYTES: usize = 1 << 20;
+
+type Synced = Box<dyn FnOnce(io::Result<()>) + Send>;
+
+/// Cheap to clone.
+#[derive(Clone)]
+pub(crate) struct Log(Arc<Shared>);
+
+struct Shared {
+    folder: Folder,
+    memory: Mutex<Memory>,
+    syncs: Histogram,
+}
+
+#[derive(Default)]
+struct Memory {
+    vote: Term,
+    elected: bool,
+    /// The entry before the first.
+    purged: Option<Position>,
+    entries: VecDeque<Entry>,
+    /// The last entry that is synced.
+    durable: Option<Position>,
+    unsynced: Vec<Change>,
+    waiting: Vec<Synced>,
+    /// A snapshot covers the log up to here.
+    released: u64,
+    /// Files that a snapshot has made needless, oldest first.
+    needless: Vec<String>,
+    /// `None` while a job is writing to them, and for good after a failure.
+    segments: Option<Segments>,
+    failure: Option<(io::ErrorKind, String)>,
+}
+
+impl Memory {
+    fn last(&self) -> Option<Position> {
+        self.entries.back().map(|entry| entry.log_id.into()).or(self.purged)
+    }
+
+    /// How many of the entries come before `index`.
+    fn before(&self, index: u64) -> usize {
+        let first = self.entries.front().map_or(0, |entry| entry.log_id.index);
+        index.saturating_sub(first).min(self.entries.len() as u64) as usize
+    }
+
+    fn apply(&mut self, change: &Change) {
+        match change {
+            Change::Truncate(index) => self.entries.truncate(self.before(*index)),
+            Change::Append(at, command) => {
+                // Entries that do not follow on were written after a snapshot had replaced the log.
+                if self.entries.back().is_some_and(|last| last.log_id.index + 1 != at.index) {
+                    self.entries.clear();
+                }
+                let payload =
+                    command.clone().map_or(EntryPayload::Blank, |bytes| EntryPayload::Normal(Encoded(bytes)));
+                self.entries.push_back(Entry { log_id: (*at).into(), payload });
+            }
+        }
+    }
+
+    /// Whether the entries go on from a snapshot at `base`.
+    fn continues(&self, base: Option<Position>) -> bool {
+        let (Some(base), Some(first)) = (base, self.entries.front()) else { return self.entries.is_empty() };
+        let mut positions =
+            self.entries.range(self.before(base.index)..).map(|entry| Position::from(entry.log_id));
+        if first.log_id.index > base.index {
+            first.log_id.index == base.index + 1 && Position::from(first.log_id) > base
+        } else {
+            positions.next() == Some(base)
+        }
+    }
+
+    fn purge(&mut self, through: Position) -> Vec<Entry> {
+        self.purged = self.purged.max(Some(through));
+        self.entries.drain(..self.before(through.index + 1)).collect()
+    }
+
+    fn frame(&mut self) -> Frame {
+        Frame { vote: self.vote, elected: self.elected, changes: mem::take(&mut self.unsynced) }
+    }
+}
+
+impl Log {
+    /// Reads the log that follows a snapshot at `base`. Blocks.
+    pub(super) fn open(
+        folder: &Folder,
+        names: &[String],
+        base: Option<Position>,
+        alone: bool,
+        segment_bytes: u64,
+        syncs: Histogram,
+    ) -> io::Result<Self> {
+        let mut memory = Memory::default();
+        let mut segments = Segments::open(folder, names, alone, segment_bytes, |frame| {
+            (memory.vote, memory.elected) = (frame.vote, frame.elected);
+            frame.changes.iter().for_each(|change| memory.apply(change));
+        })?;
+        let last_known = memory.last().max(base).unwrap_or_default();
+        if last_known.term > memory.vote {
+            (memory.vote, memory.elected) = (last_known.term, false);
+        }
+        if !memory.continues(base) {
+            if alone && Some(last_known) > base {
+                let cause =
+                    format!("the snapshot in {folder} is old or damaged, and its group has no other replica");
+                return Err(io::Error::new(io::ErrorKind::Unsupported, cause));
+            }
+            memory.entries.clear();
+            memory.unsynced.push(Change::Truncate(0));
+            segments.append(&memory.frame())?;
+        }
+        if let Some(base) = base {
+            memory.purge(base);
+        }
+        (memory.durable, memory.segments) = (memory.last(), Some(segments));
+        Ok(Self(Arc::new(Shared { folder: folder.clone(), memory: Mutex::new(memory), syncs })))
+    }
+
+    /// What this replica tells a peer that is starting. It counts what is not synced yet, since a leader
+    /// sends entries before it has synced them.
+    pub fn report(&self) -> Report<Term, Option<Position>> {
+        let memory = self.0.memory.lock();
+        Report { vote: memory.vote, last_log: memory.last() }
+    }
+
+    pub fn durable(&self) -> Option<Position> {
+        let memory = self.0.memory.lock();
+        memory.durable.max(memory.purged)
+    }
+
+    /// Durably raises the vote to `vote`, as one whose holder is not known to have won.
+    pub async fn adopt(&self, vote: Term) -> io::Result<()> {
+        self.change_and_sync(|memory| {
+            if vote > memory.vote {
+                (memory.vote, memory.elected) = (vote, false);
+            }
+        })
+        .await
+    }
+
+    /// Removes the files that a durable snapshot at `index` has made needless.
+    pub(super) async fn release(&self, index: u64) -> io::Result<()> {
+        self.change_and_sync(|memory| memory.released = index).await?;
+        let (folder, needless) = (self.0.folder.clone(), mem::take(&mut self.0.memory.lock().needless));
+        // One at a time, so that a power cut leaves no gap among the files.
+        let remove =
+            move || needless.iter().try_for_each(|name| folder.remove(name).and_then(|()| folder.sync()));
+        self.0.folder.blocking(remove).await
+    }
+
+    async fn change_and_sync(&self, change: impl FnOnce(&mut Memory)) -> io::Result<()> {
+        let (done, synced) = oneshot::channel();
+        self.change(change, Box::new(|result| drop(done.send(result))));
+        synced.await.map_err(io::Error::other)?
+    }
+
+    fn change(&self, change: impl FnOnce(&mut Memory), synced: Synced) {
+        let mut memory = self.0.memory.lock();
+        if let Some((kind, cause)) = memory.failure.clone() {
+            drop(memory);
+            return synced(Err(io::Error::new(kind, cause)));
+        }
+        change(&mut memory);
+        memory.waiting.push(synced);
+        if let Some(segments) = memory.segments.take() {
+            drop(memory);
+            let shared = self.0.clone();
+            drop(self.0.folder.blocking(move || shared.write(segments)));
+        }
+    }
+}
+
+impl Shared {
+    /// Writes and syncs until nobody is waiting.
+    fn write(&self, mut segments: Segments) -> io::Result<()> {
+        loop {
+            let mut memory = self.memory.lock();
+            if memory.waiting.is_empty() {
+                memory.segments = Some(segments);
+                return Ok(());
+            }
+            let (frame, last, released) = (memory.frame(), memory.last(), memory.released);
+            let mut waiting = mem::take(&mut memory.waiting);
+            drop(memory);
+            let began = Instant::now();
+            let written = segments.append(&frame);
+            self.syncs.observe(began.elapsed().as_secs_f64());
+            let mut memory = self.memory.lock();
+            if let Err(error) = written {
+                let cause = format!("cannot write the log in {}: {error}", self.folder);
+                memory.failure = Some((error.kind(), cause.clone()));
+                waiting.append(&mut memory.waiting);
+                drop(memory);
+                waiting
+                    .into_iter()
+                    .for_each(|synced| synced(Err(io::Error::new(error.kind(), cause.clone()))));
+                return Err(error);
+            }
+            memory.durable = last;
+            memory.needless.extend(segments.release(released));
+            drop(memory);
+            waiting.into_iter().for_each(|synced| synced(Ok(())));
+        }
+    }
+}
+
+impl Memory {
+    fn record(&mut self, change: Change) {
+        self.apply(&change);
+        self.unsynced.push(change);
+    }
+}
+
+fn command_of(entry: &Entry) -> Option<&Encoded> {
+    match &entry.payload {
+        EntryPayload::Blank => None,
+        EntryPayload::Normal(command) => Some(command),
+        EntryPayload::Membership(_) => unreachable!("a group's members never change"),
+    }
+}
+
+impl RaftLogReader<Types> for Log {
+    async fn try_get_log_entries<R>(&mut self, range: R) -> io::Result<Vec<Entry>>
+    where
+        R: RangeBounds<u64> + Clone + Debug + Send,
+    {
+        let start = match range.start_bound() {
+            Bound::Included(&index) => index,
+            Bound::Excluded(&index) => index + 1,
+            Bound::Unbounded => 0,
+        };
+        let memory = self.0.memory.lock();
+        let from_start = memory.entries.range(memory.before(start)..);
+        Ok(from_start.take_while(|entry| range.contains(&entry.log_id.index)).cloned().collect())
+    }
+
+    async fn limited_get_log_entries(&mut self, start: u64, end: u64) -> io::Result<Vec<Entry>> {
+        let mut entries = self.try_get_log_entries(start..end).await?;
+        let mut bytes = 0;
+        entries.retain(|entry| {
+            let fits = bytes < MAX_REPLICATED_BYTES;
+            bytes += command_of(entry).map_or(0, |command| command.0.len());
+            fits
+        });
+        Ok(entries)
+    }
+
+    async fn read_vote(&mut self) -> io::Result<Option<Vote>> {
+        let memory = self.0.memory.lock();
+        Ok(Some(Vote { leader_id: memory.vote.into(), committed: memory.elected }))
+    }
+}
+
+impl RaftLogStorage<Types> for Log {
+    type LogReader = Self;
+
+    async fn get_log_state(&mut self) -> io::Result<LogState<Types>> {
+        let memory = self.0.memory.lock();
+        Ok(LogState {
+            last_purged_log_id: memory.purged.map(Into::into),
+            last_log_id: memory.last().map(Into::into),
+        })
+    }
+
+    async fn get_log_reader(&mut self) -> Self {
+        self.clone()
+    }
+
+    async fn save_vote(&mut self, vote: &Vote) -> io::Result<()> {
+        self.change_and_sync(|memory| (memory.vote, memory.elected) = (vote.leader_id.into(), vote.committed))
+            .await
+    }
+
+    async fn append<I>(&mut self, entries: I, callback: IOFlushed<Types>) -> io::Result<()>
+    where
+        I: IntoIterator<Item = Entry> + Send,
+    {
+        let change =
+            |entry: Entry| Change::Append(entry.log_id.into(), command_of(&entry).map(|it| it.0.clone()));
+        let append = |memory: &mut Memory| entries.into_iter().for_each(|entry| memory.record(change(entry)));
+        self.change(append, Box::new(|result| callback.io_completed(result)));
+        Ok(())
+    }
+
+    async fn truncate_after(&mut self, last: Option<LogId>) -> io::Result<()> {
+        self.change_and_sync(|memory| memory.record(Change::Truncate(last.map_or(0, |last| last.index + 1))))
+            .await
+    }
+
+    /// Only forgets: the files go when [`release`](Self::release) knows that the snapshot is durable.
+    async fn purge(&mut self, through: LogId) -> io::Result<()> {
+        let purged = self.0.memory.lock().purge(through.into());
+        // Freeing tens of megabytes would hold up Raft's one task.
+        drop(self.0.folder.blocking(move || Ok(purged.into_iter().count())));
+        Ok(())
+    }
+}

@@ -1,0 +1,69 @@
+//! One group's files on one replica: the log, the snapshot and the volumes of locked history.
+//!
+//! Whatever is missing or damaged is treated as never written. That makes the disk an old one, which a replica
+//! expects at every start. Only files of another ledger or a later release are refused.
+
+mod archive;
+mod folder;
+mod log;
+mod segments;
+mod snapshot;
+mod state_machine;
+#[cfg(test)]
+mod tests;
+mod volume;
+
+use std::{io, sync::Arc};
+
+pub(crate) use archive::{Archive, FETCH_BYTES};
+pub(crate) use folder::Folder;
+pub(crate) use log::Log;
+use parking_lot::Mutex;
+use prometheus_client::metrics::histogram::Histogram;
+pub(crate) use state_machine::StateMachine;
+
+use self::snapshot::Saved;
+use crate::state::{State, Stored};
+
+/// Segments of the log are this many times smaller than volumes.
+const SEGMENT_DIVISOR: u64 = 4;
+
+pub(crate) struct Store {
+    pub folder: Folder,
+    pub log: Log,
+    pub archive: Archive,
+    pub state: Mutex<State>,
+    /// The snapshot on disk.
+    saved: Mutex<Option<Saved>>,
+    members: usize,
+    volume_bytes: u64,
+}
+
+impl Store {
+    /// Makes an empty folder that of a new group.
+    pub fn format(folder: &Folder) -> io::Result<()> {
+        if !folder.prepare()?.is_empty() {
+            return Err(io::Error::new(
+                io::ErrorKind::AlreadyExists,
+                format!("{folder} already holds a ledger"),
+            ));
+        }
+        Saved::of(&Stored::formatted()).write(folder)
+    }
+
+    /// Reads the folder, and leaves all that it found durable. Blocks.
+    pub fn open(
+        folder: Folder,
+        members: usize,
+        volume_bytes: u64,
+        syncs: Histogram,
+    ) -> io::Result<Arc<Self>> {
+        let names = folder.prepare()?;
+        let (saved, stored) = Saved::read(&folder)?.unzip();
+        let base = saved.as_ref().map(|saved| saved.applied);
+        let log = Log::open(&folder, &names, base, members == 1, volume_bytes / SEGMENT_DIVISOR, syncs)?;
+        let archive = Archive::open(folder.clone(), &names);
+        let (state, saved) = (Mutex::new(stored.unwrap_or_default().into()), Mutex::new(saved));
+        Ok(Arc::new(Self { folder, log, archive, state, saved, members, volume_bytes }))
+    }
+}

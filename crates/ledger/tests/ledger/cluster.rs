@@ -1,0 +1,236 @@
+//! A ledger in one process, whose replicas a test can kill, cut off and tamper with.
+
+use std::{collections::BTreeMap, path::Path, sync::Arc, time::Duration};
+
+use futures::{TryStreamExt, future::join_all};
+use keelbox_chain::{Head, Record};
+use keelbox_ledger::{
+    Client, ClientConfig, Replica, ReplicaConfig, ReplicaState, ReplicaStatus, Verdict, Writer,
+};
+use keelbox_machine::{
+    Machine,
+    memory::{Loss, MemoryDisk},
+};
+use keelbox_seal::{Authority, LedgerLayout, Peer, ReplicaAddress, Role};
+use keelbox_wire::Node;
+use prometheus_client::registry::Registry;
+use tokio::time::{sleep, timeout};
+
+use crate::net::{Network, Plug, Threads};
+
+pub const DISK: &str = "/disk";
+/// On the paused clock, far longer than anything that works takes.
+pub const PATIENCE: Duration = Duration::from_secs(30);
+
+pub struct Cluster {
+    pub net: Network,
+    pub layout: LedgerLayout,
+    pub members: Vec<Member>,
+    pub client: Client,
+    authority: Authority,
+}
+
+pub struct Member {
+    pub name: String,
+    pub disk: MemoryDisk,
+    pub threads: Threads,
+    pub config: ReplicaConfig,
+    pub running: Option<Running>,
+}
+
+pub struct Running {
+    pub replica: Replica,
+    pub registry: Registry,
+    plug: Plug,
+}
+
+pub fn seconds(seconds: u64) -> Duration {
+    Duration::from_secs(seconds)
+}
+
+pub fn millis(millis: u64) -> Duration {
+    Duration::from_millis(millis)
+}
+
+pub async fn soon<T>(future: impl Future<Output = T>) -> T {
+    timeout(PATIENCE, future).await.expect("the ledger answers")
+}
+
+pub async fn never<T: std::fmt::Debug>(future: impl Future<Output = T>) {
+    timeout(seconds(10), future).await.expect_err("the ledger must not answer");
+}
+
+pub async fn until(mut holds: impl FnMut() -> bool) {
+    soon(async {
+        while !holds() {
+            sleep(millis(10)).await;
+        }
+    })
+    .await;
+}
+
+impl Cluster {
+    /// Three replicas of one group, with small files.
+    pub async fn new() -> Self {
+        Self::with(3, 1, |_| ()).await
+    }
+
+    pub async fn with(replicas: usize, groups: usize, edit: impl Fn(&mut ReplicaConfig)) -> Self {
+        drop(
+            tracing_subscriber::fmt()
+                .with_env_filter(tracing_subscriber::EnvFilter::from_default_env())
+                .with_test_writer()
+                .try_init(),
+        );
+        let (machine, net) = (Machine::os(), Network::default());
+        let place =
+            |number| ReplicaAddress { name: format!("ledger-{number}"), address: format!("at-{number}:1") };
+        let layout = LedgerLayout::spread((0..replicas).map(place).collect(), groups, replicas);
+        let authority = Authority::generate(&machine);
+        let member = |(seed, place): (u64, &ReplicaAddress)| {
+            let peer = Peer::new(Role::Ledger, &place.name);
+            let bundle = authority.bundle(&machine, peer, &layout, 1, &["localhost".to_owned()]).unwrap();
+            let disk = MemoryDisk::new(seed);
+            Replica::format(&disk.machine(), &bundle, Path::new(DISK)).unwrap();
+            let mut config =
+                ReplicaConfig { volume_bytes: 32 << 10, ..ReplicaConfig::new(bundle, DISK, &place.address) };
+            edit(&mut config);
+            Member { name: place.name.clone(), disk, threads: Threads::default(), config, running: None }
+        };
+        let members = (0..).zip(&layout.replicas).map(member).collect();
+        let client =
+            connect(&net, &authority, &layout, Peer::new(Role::Enclave, "host"), ClientConfig::default());
+        let mut cluster = Self { net, layout, members, client, authority };
+        cluster.start_all().await;
+        cluster.settled().await;
+        cluster
+    }
+
+    pub fn connect(&self, role: Role, name: &str, config: ClientConfig) -> Client {
+        connect(&self.net, &self.authority, &self.layout, Peer::new(role, name), config)
+    }
+
+    pub async fn start(&mut self, member: usize) {
+        let member = &mut self.members[member];
+        let (plug, mut registry) = (self.net.plug(&member.name), Registry::default());
+        let (net, system) = (Arc::new(plug.clone()), Arc::new(member.threads.clone()));
+        let machine = Machine { net, system, ..member.disk.machine() };
+        let replica = Replica::start(machine, member.config.clone(), &mut registry).await.unwrap();
+        member.running = Some(Running { replica, registry, plug });
+    }
+
+    /// Starts the replicas that are down.
+    pub async fn start_all(&mut self) {
+        for member in 0..self.members.len() {
+            if self.members[member].running.is_none() {
+                self.start(member).await;
+            }
+        }
+    }
+
+    /// Kills a replica, and loses some or all of what it had not synced.
+    pub fn cut_power(&mut self, member: usize, loss: Loss) {
+        let member = &mut self.members[member];
+        member.disk = member.disk.copy_after_power_cut(loss);
+        member.running.take().expect("it is running").plug.kill();
+    }
+
+    pub fn kill(&mut self, member: usize) {
+        self.cut_power(member, Loss::Random);
+    }
+
+    pub fn wipe(&mut self, member: usize) {
+        self.kill(member);
+        self.members[member].disk = MemoryDisk::new(0);
+    }
+
+    pub fn cut(&self, a: usize, b: usize) {
+        self.net.cut(&self.members[a].name, &self.members[b].name);
+    }
+
+    /// Cuts a replica off from the others, and leaves it its clients.
+    pub fn isolate(&self, member: usize) {
+        (0..self.members.len()).for_each(|other| self.cut(member, other));
+    }
+
+    pub fn status(&self, member: usize, group: usize) -> ReplicaStatus {
+        let running = self.members[member].running.as_ref();
+        running.map(|running| running.replica.status()[group].1.clone()).unwrap_or_default()
+    }
+
+    pub fn leader(&self, group: usize) -> Option<usize> {
+        let leaders = (0..self.members.len())
+            .filter(|&member| self.status(member, group).state == ReplicaState::Leader);
+        leaders.max_by_key(|&member| self.status(member, group).term)
+    }
+
+    /// The first group's leader, then two of its followers.
+    pub fn roles(&self) -> [usize; 3] {
+        let leader = self.leader(0).expect("there is a leader");
+        [0, 1, 2].map(|step| (leader + step) % self.members.len())
+    }
+
+    /// Waits until each group has a leader, and every replica that is up votes and has all of its history.
+    pub async fn settled(&self) {
+        let group_is_settled = |group| {
+            let Some(leader) = self.leader(group).map(|leader| self.status(leader, group)) else {
+                return false;
+            };
+            let up = (0..self.members.len()).filter(|&member| self.members[member].running.is_some());
+            up.map(|member| self.status(member, group)).all(|status| {
+                matches!(status.state, ReplicaState::Leader | ReplicaState::Follower)
+                    && (status.applied, status.missing_volumes) == (leader.applied, 0)
+            })
+        };
+        until(|| (0..self.layout.groups.len()).all(group_is_settled)).await;
+    }
+
+    pub async fn create(&self, name: &str) -> Writer {
+        let writer =
+            Writer::create(&Machine::os(), name.parse().unwrap(), "host".parse().unwrap(), Vec::new());
+        self.publish(&writer, [writer.head.fence.clone()]).await;
+        writer
+    }
+
+    /// Sends the records all at once, and returns their verdicts.
+    pub async fn send(&self, writer: &Writer, records: impl IntoIterator<Item = Record>) -> Vec<Verdict> {
+        let group = self.client.group_of(writer.name());
+        soon(join_all(records.into_iter().map(|record| self.client.append(group, record)))).await
+    }
+
+    pub async fn publish(&self, writer: &Writer, records: impl IntoIterator<Item = Record>) {
+        for verdict in self.send(writer, records).await {
+            assert_eq!(verdict, Verdict::Published);
+        }
+    }
+
+    /// Publishes `count` anchors, twenty to an entry.
+    pub async fn write(&self, writer: &mut Writer, count: usize) -> Vec<Record> {
+        let anchors: Vec<_> = (0..count).map(|_| writer.anchor()).collect();
+        for some in anchors.chunks(20) {
+            self.publish(writer, some.to_vec()).await;
+        }
+        anchors
+    }
+
+    pub async fn head(&self, writer: &Writer) -> Head {
+        soon(self.client.head(writer.name())).await.expect("the tenant has a chain")
+    }
+
+    pub async fn history(&self, writer: &Writer) -> Vec<Record> {
+        soon(self.client.history(&self.head(writer).await).try_concat()).await.unwrap()
+    }
+}
+
+fn connect(
+    net: &Network,
+    authority: &Authority,
+    layout: &LedgerLayout,
+    peer: Peer,
+    config: ClientConfig,
+) -> Client {
+    let (net, system) = (Arc::new(net.plug(&peer.name)), Arc::new(Threads::default()));
+    let machine = Machine { net, system, ..Machine::os() };
+    let node = Node::new(machine.clone(), &authority.identity(&machine, peer), BTreeMap::new()).unwrap();
+    Client::start(machine, node, layout.clone(), config)
+}

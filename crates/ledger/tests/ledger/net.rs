@@ -1,0 +1,154 @@
+//! A network and a system in memory, on tokio's paused clock, so that no test waits or depends on real time.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    io,
+    sync::Arc,
+    time::Duration,
+};
+
+use futures::{FutureExt, future::BoxFuture};
+use keelbox_machine::{Listener, Net, Os, Stream, System};
+use parking_lot::Mutex;
+use tokio::{
+    io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, duplex, split},
+    sync::{mpsc, watch},
+    time::{Instant, sleep, sleep_until},
+};
+use tokio_util::sync::CancellationToken;
+
+const PIPE_BYTES: usize = 256 << 10;
+
+type Pair = (String, String);
+
+#[derive(Clone, Default)]
+pub struct Network {
+    /// By address: the listener's node, its power, and its backlog.
+    listeners: Arc<Mutex<BTreeMap<String, (Plug, mpsc::UnboundedSender<Stream>)>>>,
+    /// Bytes from the first node to the second are held up.
+    held: watch::Sender<BTreeSet<Pair>>,
+}
+
+/// One process's connection to the network.
+#[derive(Clone)]
+pub struct Plug {
+    network: Network,
+    node: String,
+    killed: CancellationToken,
+}
+
+impl Network {
+    pub fn plug(&self, node: &str) -> Plug {
+        Plug { network: self.clone(), node: node.to_owned(), killed: CancellationToken::new() }
+    }
+
+    pub fn hold(&self, from: &str, to: &str) {
+        self.held.send_modify(|held| held.extend([(from.to_owned(), to.to_owned())]));
+    }
+
+    pub fn cut(&self, a: &str, b: &str) {
+        self.hold(a, b);
+        self.hold(b, a);
+    }
+
+    pub fn heal(&self) {
+        self.held.send_replace(BTreeSet::new());
+    }
+
+    async fn pump(self, pair: Pair, mut from: impl AsyncRead + Unpin, mut to: impl AsyncWrite + Unpin) {
+        let (mut held, mut buffer) = (self.held.subscribe(), vec![0; PIPE_BYTES]);
+        loop {
+            let read = from.read(&mut buffer).await.unwrap_or(0);
+            drop(held.wait_for(|held| !held.contains(&pair)).await);
+            if read == 0 || to.write_all(&buffer[..read]).await.is_err() {
+                return;
+            }
+        }
+    }
+}
+
+impl Plug {
+    /// Closes the process's connections, and lets it make no more.
+    pub fn kill(&self) {
+        self.killed.cancel();
+    }
+}
+
+impl Net for Plug {
+    fn listen<'a>(&'a self, address: &'a str) -> BoxFuture<'a, io::Result<Box<dyn Listener>>> {
+        let (arrivals, backlog) = mpsc::unbounded_channel();
+        self.network.listeners.lock().insert(address.to_owned(), (self.clone(), arrivals));
+        let listener = Port { address: address.to_owned(), backlog: backlog.into() };
+        async { Ok(Box::new(listener) as Box<dyn Listener>) }.boxed()
+    }
+
+    fn connect<'a>(&'a self, address: &'a str) -> BoxFuture<'a, io::Result<Stream>> {
+        let connect = || {
+            let (far, arrivals) = self.network.listeners.lock().get(address).cloned()?;
+            (!self.killed.is_cancelled() && !far.killed.is_cancelled()).then_some(())?;
+            let ((ours, near_end), (theirs, far_end)) = (duplex(PIPE_BYTES), duplex(PIPE_BYTES));
+            arrivals.send(Box::new(theirs)).ok()?;
+            let ((near_out, near_in), (far_out, far_in), near) =
+                (split(near_end), split(far_end), self.clone());
+            let forth = self.network.clone().pump((near.node.clone(), far.node.clone()), near_out, far_in);
+            let back = self.network.clone().pump((far.node.clone(), near.node.clone()), far_out, near_in);
+            tokio::spawn(async move {
+                tokio::select! {
+                    () = near.killed.cancelled() => {}
+                    () = far.killed.cancelled() => {}
+                    () = forth => {}
+                    () = back => {}
+                }
+            });
+            Some(Box::new(ours) as Stream)
+        };
+        std::future::ready(connect().ok_or(io::ErrorKind::ConnectionRefused.into())).boxed()
+    }
+}
+
+struct Port {
+    address: String,
+    backlog: tokio::sync::Mutex<mpsc::UnboundedReceiver<Stream>>,
+}
+
+impl Listener for Port {
+    fn accept(&self) -> BoxFuture<'_, io::Result<Stream>> {
+        async { self.backlog.lock().await.recv().await.ok_or(io::ErrorKind::NotConnected.into()) }.boxed()
+    }
+
+    fn address(&self) -> String {
+        self.address.clone()
+    }
+}
+
+/// Runs each blocking job on the runtime's thread, after `delay`. Its wall clock is useless on purpose.
+#[derive(Clone, Default)]
+pub struct Threads {
+    pub delay: Arc<Mutex<Duration>>,
+}
+
+impl System for Threads {
+    fn spawn_blocking(&self, job: Box<dyn FnOnce() + Send>) {
+        let delay = *self.delay.lock();
+        tokio::spawn(async move {
+            if !delay.is_zero() {
+                sleep(delay).await;
+            }
+            job();
+        });
+    }
+
+    fn fill_random(&self, bytes: &mut [u8]) {
+        Os.fill_random(bytes);
+    }
+
+    fn wall_time(&self) -> Duration {
+        let mut seconds = [0; 4];
+        self.fill_random(&mut seconds);
+        Duration::from_secs(u32::from_le_bytes(seconds).into())
+    }
+
+    fn sleep_exact(&self, until: Instant) -> BoxFuture<'static, ()> {
+        sleep_until(until).boxed()
+    }
+}
