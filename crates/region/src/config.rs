@@ -47,6 +47,8 @@ pub struct Config {
     /// A busy region may also keep what it wrote in about this time, which makes cleaning much cheaper.
     /// Zero makes every decision independent of the clock.
     pub busy_window: Duration,
+    /// The most that being busy adds to the tail, and to the dead bytes.
+    pub busy_bytes: u64,
     /// A region this small is read whole when it is opened.
     pub verify_at_open_bytes: u64,
     /// The most that one transaction may write, or have read from disk for it.
@@ -71,6 +73,7 @@ impl Default for Config {
             slack_bytes: MIB,
             idle_slack_bytes: 16 * KIB,
             busy_window: Duration::from_secs(5),
+            busy_bytes: 256 * MIB,
             verify_at_open_bytes: 256 * KIB,
             transaction_bytes: 128 * MIB,
         }

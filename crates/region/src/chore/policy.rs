@@ -62,7 +62,9 @@ impl Upkeep {
         if config.busy_window.is_zero() {
             return 0;
         }
-        (self.recent_bytes * (-self.recent_at.elapsed().div_duration_f64(config.busy_window)).exp()) as u64
+        let faded =
+            self.recent_bytes * (-self.recent_at.elapsed().div_duration_f64(config.busy_window)).exp();
+        (faded as u64).min(config.busy_bytes)
     }
 
     /// `bytes` is 0 for a commit that holds only a checkpoint.
@@ -168,20 +170,16 @@ fn must_fold(state: &State, idle: bool) -> bool {
         return false;
     }
     let recent = state.upkeep.recent_bytes(config);
-    let limit = (TAIL_PER_TREE * state.tree.node_bytes).clamp(recent / 5, 2 * recent);
+    let limit = (TAIL_PER_TREE * state.tree.node_bytes).clamp(recent / 5, recent);
     let slack = if state.store.headroom.is_full() { config.idle_slack_bytes } else { config.slack_bytes };
     let is_old = |since: Instant| !config.busy_window.is_zero() && since.elapsed() > 12 * config.busy_window;
     let is_stale = idle || state.upkeep.unfolded_since.is_some_and(is_old);
-    tail.disk_bytes >= limit.clamp(config.checkpoint_bytes, max_tail_bytes(config))
+    tail.disk_bytes >= limit.max(config.checkpoint_bytes)
         || tail.freed_bytes >= slack + recent + state.tree.totals.bytes as u64 / 16
         || tail.memory_bytes >= config.unfolded_bytes / 4
         || has_more_than_its_share(state, tail.memory_bytes, config.unfolded_bytes / 2)
         // However short the tail, a blind write in it may have replaced something large.
         || is_stale && state.table.disk_bytes() > config.idle_slack_bytes
-}
-
-fn max_tail_bytes(config: &Config) -> u64 {
-    (2 * config.unfolded_bytes).max(config.checkpoint_bytes)
 }
 
 /// Whether the host's tails take more memory than `limit_bytes`, and `own_bytes` is at least the average.
@@ -195,7 +193,7 @@ pub fn holds_writers(state: &State) -> bool {
     let (config, tail) = (&state.store.config, &state.tail);
     state.upkeep.is_running
         && (tail.memory_bytes >= config.unfolded_bytes * 3 / 8
-            || tail.disk_bytes >= 2 * max_tail_bytes(config)
+            || tail.disk_bytes >= 4 * config.busy_bytes
             || has_more_than_its_share(state, state.unfolded_memory_bytes(), config.unfolded_bytes))
 }
 
