@@ -122,6 +122,7 @@ impl Shipment {
                         let want = Want { segment, offset: gap.start, end: gap.start + bytes };
                         let repaired = self.healer.repair(&self.head, &self.folder, &[want]).await;
                         tracing::debug!(%tenant, %error, ?repaired, "cannot read what a mirror lacks");
+                        self.state.lock().unreadable = repaired.err().map(|_| segment);
                     }
                 }
             }

@@ -79,6 +79,12 @@ impl Shipper {
         self.0.0.release(segments);
     }
 
+    /// A segment whose bad bytes have kept a mirror from becoming whole since the last call. If they are dead,
+    /// cleaning the segment away lets the mirror finish.
+    pub fn take_unreadable(&self) -> Option<SegmentId> {
+        self.0.0.state.lock().unreadable.take()
+    }
+
     pub fn progress(&self) -> watch::Receiver<Progress> {
         self.0.0.progress.subscribe()
     }

@@ -42,6 +42,8 @@ pub(super) struct State {
     pub tally: Tally,
     /// One for each peer.
     pub mirrors: Vec<Mirror>,
+    /// A segment that a mirror lacks and that no host can read.
+    pub unreadable: Option<SegmentId>,
     open: bool,
     /// When a mirror was last whole, or else when the generation began.
     last_whole: Instant,
@@ -108,7 +110,7 @@ impl Shipment {
             head: head.clone(),
             folder,
             peers,
-            state: Mutex::new(State { tally, mirrors, open: true, last_whole: now }),
+            state: Mutex::new(State { tally, mirrors, unreadable: None, open: true, last_whole: now }),
             progress: watch::Sender::new(Progress { durable, writable: true, ..Progress::default() }),
             changed: Notify::new(),
         })
@@ -233,8 +235,15 @@ impl Shipment {
     /// Brings [`Progress`] up to date. Unless `review` is set or a mirror has become whole, only the durable
     /// commit can have changed.
     fn publish(&self, state: &mut State, mut review: bool) {
-        for (index, attachment) in attachments(&mut state.mirrors) {
-            if !attachment.current && attachment.compared && state.tally.is_whole(index) {
+        for (index, Mirror { attachment, dismissed, .. }) in state.mirrors.iter_mut().enumerate() {
+            // A mirror that failed on a commit is not whole again merely by holding the ones before it.
+            let proved = !*dismissed || state.tally.is_settled();
+            if let Some(attachment) = attachment
+                && !attachment.current
+                && attachment.compared
+                && proved
+                && state.tally.is_whole(index)
+            {
                 (attachment.current, review) = (true, true);
             }
         }

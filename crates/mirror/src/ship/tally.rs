@@ -62,6 +62,11 @@ impl Tally {
         self.durable
     }
 
+    /// Whether every commit is durable.
+    pub fn is_settled(&self) -> bool {
+        self.pending.is_empty()
+    }
+
     /// Whether `mirror` has all that the durable commits need.
     pub fn is_whole(&self, mirror: usize) -> bool {
         self.mirrors[mirror].behind.is_empty()

@@ -1,0 +1,218 @@
+//! Shipping, catching up and healing between three hosts.
+
+mod support;
+
+use std::{path::Path, time::Duration};
+
+use keelbox_chain::FenceKind;
+use keelbox_machine::memory::{Faults, Snapshot};
+use keelbox_mirror::HealError;
+use keelbox_region::Config;
+use support::{DISK, Fleet, Writer, name};
+use tokio::time::sleep;
+
+const A_WHILE: Duration = Duration::from_secs(15);
+
+/// A tenant of a few dozen segments, whole on all three hosts.
+async fn filled() -> (Fleet, Writer) {
+    let mut fleet = Fleet::start(Config::tiny()).await;
+    let writer = fleet.begin();
+    for key in 0..200 {
+        fleet.write(&writer, key, 200).await;
+    }
+    sleep(Duration::from_secs(1)).await;
+    assert!((0..3).all(|host| fleet.survives_on(host)));
+    (fleet, writer)
+}
+
+fn wipe(fleet: &Fleet, host: usize) {
+    fleet.disks[host].rewind(&Snapshot::default(), &Path::new(DISK).join("tenants"));
+}
+
+#[tokio::test(start_paused = true)]
+async fn every_durable_commit_survives_a_power_cut_on_a_mirror_and_dead_segments_go() {
+    let mut fleet = Fleet::start(Config::tiny()).await;
+    let writer = fleet.begin();
+    for round in 0..300 {
+        fleet.write(&writer, round % 7, 150).await;
+        assert!(fleet.survives_on(1) || fleet.survives_on(2), "round {round}");
+    }
+    sleep(A_WHILE).await;
+    assert!(fleet.segments(0).len() < 20);
+    assert_eq!([fleet.segments(1), fleet.segments(2)], [fleet.segments(0), fleet.segments(0)]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn one_mirror_is_enough_and_with_none_nothing_is_durable() {
+    let (mut fleet, writer) = filled().await;
+    fleet.cut_power(1).await;
+    fleet.write(&writer, 0, 10).await;
+    assert!(fleet.survives_on(2));
+
+    fleet.cut_power(2).await;
+    writer.put(1, 10);
+    let version = writer.commit().unwrap();
+    sleep(A_WHILE).await;
+    let progress = writer.shipper.progress().borrow().clone();
+    assert!(progress.durable < version.number && !progress.writable && progress.whole.is_empty());
+
+    fleet.boot(1).await;
+    writer.until(|progress| progress.durable == version.number && progress.writable).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_returning_mirror_is_sent_only_what_it_missed_and_drops_what_was_released() {
+    let (mut fleet, writer) = filled().await;
+    fleet.cut_power(1).await;
+    let (before, shipped) = (fleet.segments(1), fleet.host(0).counter("shipped_bytes"));
+    for round in 0..400 {
+        fleet.write(&writer, round % 100, 200).await;
+    }
+    let missed = fleet.host(0).counter("shipped_bytes") - shipped;
+    let caught_up = fleet.host(0).counter("caught_up_bytes");
+    fleet.boot(1).await;
+    sleep(A_WHILE).await;
+    assert!(fleet.survives_on(1));
+    assert_eq!(fleet.segments(1), fleet.segments(0));
+    assert!(before.iter().any(|segment| !fleet.segments(1).contains(segment)));
+    assert!(fleet.host(0).counter("caught_up_bytes") - caught_up <= missed);
+
+    let caught_up = fleet.host(0).counter("caught_up_bytes");
+    fleet.cut_power(1).await;
+    fleet.boot(1).await;
+    sleep(A_WHILE).await;
+    assert_eq!(fleet.host(0).counter("caught_up_bytes"), caught_up);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_mirror_with_the_right_lengths_and_a_hole_is_not_whole() {
+    let (mut fleet, writer) = filled().await;
+    fleet.cut_power(1).await;
+    fleet.cut_power(2).await;
+    for file in fleet.disks[1].files(&Path::new(DISK).join("tenants")) {
+        fleet.disks[1].tamper(&file, |bytes| bytes.iter_mut().take(64).for_each(|byte| *byte = 0)).unwrap();
+    }
+    fleet.boot(1).await;
+    fleet.write(&writer, 0, 10).await;
+    assert!(fleet.survives_on(1));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_mirror_notices_its_disk_being_emptied_rewound_or_damaged_while_it_runs() {
+    let (mut fleet, writer) = filled().await;
+    wipe(&fleet, 1);
+    sleep(A_WHILE).await;
+    assert!(fleet.survives_on(1));
+
+    // The next commit makes the rewound file long enough again.
+    fleet.cut_power(2).await;
+    for round in 0..20 {
+        let earlier = fleet.disks[1].snapshot();
+        fleet.write(&writer, round, 10).await;
+        fleet.disks[1].rewind(&earlier, Path::new(DISK));
+        fleet.write(&writer, round, 10).await;
+        sleep(A_WHILE).await;
+        assert!(fleet.survives_on(1), "round {round}");
+    }
+
+    for segment in fleet.segments(1).iter().step_by(3) {
+        fleet.disks[1].tamper(segment, |bytes| bytes[40] ^= 1).unwrap();
+    }
+    assert!(!fleet.survives_on(1));
+    sleep(10 * A_WHILE).await;
+    assert!(fleet.survives_on(1));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_mirror_whose_sync_failed_counts_only_after_the_bytes_are_written_again() {
+    let (mut fleet, writer) = filled().await;
+    fleet.cut_power(2).await;
+    fleet.disks[1].set_faults(Faults { sync: 1.0, ..Faults::default() });
+    writer.put(0, 10);
+    let version = writer.commit().unwrap();
+    sleep(A_WHILE).await;
+    let progress = writer.shipper.progress().borrow().clone();
+    assert!(progress.durable < version.number && !progress.writable);
+    fleet.disks[1].set_faults(Faults::default());
+    fleet.write(&writer, 1, 10).await;
+    assert!(fleet.survives_on(1));
+}
+
+#[tokio::test(start_paused = true)]
+async fn healing_takes_each_piece_from_whoever_has_it() {
+    let (fleet, writer) = filled().await;
+    drop(writer);
+    sleep(Duration::from_secs(1)).await;
+    wipe(&fleet, 0);
+    for (number, segment) in fleet.segments(1).iter().enumerate() {
+        fleet.disks[1 + number % 2].tamper(segment, |bytes| bytes[40] ^= 1).unwrap();
+    }
+    assert!(!(0..3).any(|host| fleet.survives_on(host)));
+    fleet.heal(0).await.unwrap();
+    assert!(fleet.survives_on(0));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_rewound_owner_fetches_only_what_it_lost() {
+    let (mut fleet, writer) = filled().await;
+    let (earlier, shipped) = (fleet.disks[0].snapshot(), fleet.host(0).counter("shipped_bytes"));
+    for key in 200..210 {
+        fleet.write(&writer, key, 200).await;
+    }
+    sleep(Duration::from_secs(1)).await;
+    let lost = (fleet.host(0).counter("shipped_bytes") - shipped) / 2;
+    drop(writer);
+    fleet.cut_power(0).await;
+    fleet.disks[0].rewind(&earlier, Path::new(DISK));
+    fleet.boot(0).await;
+    fleet.heal(0).await.unwrap();
+    assert!(fleet.survives_on(0));
+    assert!((1..=lost).contains(&fleet.host(0).counter("healed_bytes")));
+}
+
+#[tokio::test(start_paused = true)]
+async fn nobody_has_it_only_when_every_holder_has_said_so() {
+    let (mut fleet, writer) = filled().await;
+    drop(writer);
+    fleet.cut_power(2).await;
+    (0..3).for_each(|host| wipe(&fleet, host));
+    assert_eq!(fleet.heal(0).await, Err(HealError::Unreachable));
+    fleet.boot(2).await;
+    assert_eq!(fleet.heal(0).await, Err(HealError::NobodyHasIt));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_large_loss_is_left_to_a_mirror_and_fetched_if_none_takes_over() {
+    let mut fleet = Fleet::start(Config::default()).await;
+    let writer = fleet.begin();
+    for key in 0..24 {
+        fleet.write(&writer, key, 1 << 20).await;
+    }
+    drop(writer);
+    wipe(&fleet, 0);
+    assert_eq!(fleet.heal(0).await, Err(HealError::Large));
+    assert_eq!(fleet.host(0).mirrors.better_elsewhere(), [fleet.head.clone()]);
+    sleep(A_WHILE).await;
+    fleet.heal(0).await.unwrap();
+    assert!(fleet.survives_on(0));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_copy_goes_only_for_a_newer_head_that_does_not_want_it() {
+    let (mut fleet, writer) = filled().await;
+    drop(writer);
+    fleet.fence(FenceKind::Boot, |descriptor| descriptor.mirrors = vec![name(2)]);
+    let without = fleet.head.clone();
+    fleet.fence(FenceKind::Boot, |descriptor| descriptor.former = vec![name(1)]);
+    let writer = fleet.begin();
+    writer.until(|progress| progress.whole.len() == 2).await;
+    fleet.host(1).mirrors.hold(&without);
+    sleep(Duration::from_millis(1)).await;
+    assert!(fleet.survives_on(1));
+
+    fleet.fence(FenceKind::Tombstone, |_| ());
+    (0..3).for_each(|host| fleet.host(host).mirrors.hold(&fleet.head));
+    sleep(A_WHILE).await;
+    assert!(fleet.disks.iter().all(|disk| disk.files(&Path::new(DISK).join("tenants")).is_empty()));
+    assert!(fleet.host(0).mirrors.successors().contains(&fleet.head));
+}
