@@ -101,6 +101,20 @@ impl Report {
         }
     }
 
+    /// Adds the counts and violations of another report.
+    pub fn merge(&mut self, other: Report) {
+        self.violations.extend(other.violations);
+        other.checked.into_iter().for_each(|(promise, checks)| self.count(promise, checks));
+        other
+            .broken
+            .into_iter()
+            .for_each(|(promise, count)| *self.broken.entry(promise).or_default() += count);
+        self.operations += other.operations;
+        self.acknowledged_writes += other.acknowledged_writes;
+        self.unknown += other.unknown;
+        self.without_effect += other.without_effect;
+    }
+
     pub(crate) fn offend(&mut self, promises: &[Promise], tenant: Tenant, what: String, by: &[&Operation]) {
         let operations = by.iter().copied().cloned().collect();
         self.add(Violation { promises: promises.to_vec(), tenant: Some(tenant), what, operations });

@@ -36,10 +36,15 @@ struct Cli {
 
 #[derive(Subcommand)]
 enum Command {
+    /// Watch a fleet survive a crash, a rewind and a fork, in under a minute
+    #[command(after_help = "Example:\n  keelbox demo")]
+    Demo,
     /// Start a whole fleet on this machine
     Dev(dev::Args),
     /// Put a fleet under load, check every answer, and report the waits
     Bench(Box<keelbox_bench::Args>),
+    /// Attack a fleet under load as a hostile host would, and check every promise
+    Hostile(keelbox_hostile::Args),
     #[command(flatten)]
     Operate(operate::Command),
     /// Make the keys and bundles of a fleet of several machines
@@ -74,6 +79,8 @@ fn main() -> ExitCode {
 fn run(cli: Cli) -> Result<ExitCode> {
     match cli.command {
         Command::Bench(args) => return keelbox_bench::run(*args),
+        Command::Hostile(args) => return keelbox_hostile::run(args),
+        Command::Demo => keelbox_hostile::demo::run()?,
         Command::Operate(command) => return operate::run(&cli.fleet, command),
         Command::Dev(args) => dev::run(&args)?,
         Command::Init(args) => init::run(args)?,

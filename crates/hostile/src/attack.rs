@@ -1,0 +1,110 @@
+//! Rounds of faults, each against a fresh fleet.
+
+use crate::faults::{Fault, Stage};
+use crate::host::processes::{Fleet, Node};
+use crate::load::{Load, read_back};
+use crate::operator::Operator;
+use crate::recorder::Recorder;
+use crate::wait::PATIENCE;
+use crate::{Args, summary};
+use anyhow::{Context, Result};
+use clap::ValueEnum;
+use keelbox_fleet::DevOptions;
+use keelbox_history::{Expect, Promise, Report};
+use rand::{Rng, SeedableRng, rngs::StdRng, seq::SliceRandom};
+use std::path::Path;
+use std::sync::Arc;
+use std::time::Duration;
+
+/// A longer run is cut into rounds, so that disks stay small enough to snapshot at once.
+const MAX_ROUND: Duration = Duration::from_secs(180);
+const DEFAULT_TENANTS: usize = 12;
+const DEFAULT_LEDGER_RTT: Duration = Duration::from_millis(30);
+
+pub async fn run(args: &Args) -> Result<bool> {
+    let first_seed = args.seed.unwrap_or_else(|| rand::random::<u32>().into());
+    let rounds = (args.duration.div_duration_f64(MAX_ROUND).ceil() as u32).max(args.copies.len() as u32);
+    let (duration, mut total) = (args.duration / rounds, Report::default());
+    for (round, &copies) in (0..rounds).zip(args.copies.iter().cycle()) {
+        let seed = first_seed.wrapping_add(round.into());
+        let only: Vec<String> = args.only.iter().map(|fault| format!(" --only {}", fault.name())).collect();
+        let again = format!(
+            "keelbox hostile --seed {seed} --copies {copies} --duration {}s{}",
+            duration.as_secs(),
+            only.concat()
+        );
+        println!("round {} of {rounds}: {again}", round + 1);
+        let parent = args.dir.clone().unwrap_or_else(std::env::temp_dir);
+        let dir = tempfile::Builder::new().prefix("keelbox-hostile-").tempdir_in(&parent);
+        let dir = dir.with_context(|| format!("cannot create a folder in {}", parent.display()))?;
+        let report = play_round(args, dir.path(), seed, copies.into(), duration).await;
+        if report.as_ref().is_ok_and(Report::passed) {
+            total.merge(report?);
+        } else {
+            let kept = format!(
+                "The disks and logs are in {}. To play the same faults again: {again}",
+                dir.keep().display()
+            );
+            total.merge(report.context(kept.clone())?);
+            println!("{total}FAILED with seed {seed}. {kept}");
+            return Ok(false);
+        }
+    }
+    println!("{total}passed: 0 violations in {rounds} rounds, from seed {first_seed}");
+    Ok(true)
+}
+
+async fn play_round(args: &Args, dir: &Path, seed: u64, copies: usize, duration: Duration) -> Result<Report> {
+    let ledger_rtt = args.ledger_rtt.unwrap_or(DEFAULT_LEDGER_RTT);
+    let options = DevOptions {
+        // One more than the copies, so that there is somewhere to rebuild.
+        hosts: Some(3.max(copies + 1)),
+        tenants: Some(args.tenants.map_or(DEFAULT_TENANTS, usize::from)),
+        copies: Some(copies),
+        ledger_rtt,
+        ..DevOptions::default()
+    };
+    let fleet = Fleet::start(&dir.join("fleet"), options).await?;
+    let recorder = Arc::new(Recorder::new(&fleet.cluster, &fleet.cluster.tenants, ledger_rtt)?);
+    let (operator, load) =
+        (Operator::new(&fleet.cluster.admin_config)?, Load::start(&recorder, args.rate.get(), seed));
+    let stage =
+        Stage { fleet, operator, recorder, load, copies, scratch: dir.into(), notes: Default::default() };
+    stage.say(format!("the time is {}", humantime::format_rfc3339_millis(std::time::SystemTime::now())));
+
+    let (mut rng, mut deck) = (StdRng::seed_from_u64(seed), Vec::new());
+    let mut whole = stage.settle("after the first start").await;
+    while whole && stage.recorder.now() < duration {
+        if deck.is_empty() {
+            deck = if args.only.is_empty() { Fault::value_variants().to_vec() } else { args.only.clone() };
+            deck.shuffle(&mut rng);
+        }
+        whole = deck.pop().expect("just filled").play(&stage, rng.random()).await?;
+    }
+
+    let Stage { fleet, operator, recorder, load, notes, .. } = stage;
+    let most_in_flight = load.stop().await;
+    if whole {
+        // What is read back then comes from the disks, and not from an enclave's memory.
+        fleet.nodes().for_each(Node::kill);
+        fleet.nodes().try_for_each(Node::start)?;
+    }
+    let from = recorder.now();
+    read_back(&recorder, if whole { PATIENCE } else { PATIENCE / 10 }).await;
+    recorder.expect(&recorder.tenants(), from, Expect::NotRefused, "in the final read-back");
+    if whole {
+        operator.read_chains(&recorder).await;
+        for account in &recorder.accounts {
+            recorder.require(Promise::Anchored, operator.run(&["audit", &account.name]).await);
+        }
+    }
+    drop(fleet);
+
+    let notes = notes.into_inner();
+    let played: Vec<String> =
+        notes.played.iter().map(|(fault, times)| format!("{} {times}", fault.name())).collect();
+    println!("{} faults: {}", notes.played.values().sum::<u32>(), played.join(", "));
+    notes.skipped.iter().for_each(|skipped| println!("skipped: {skipped}"));
+    summary::print(&recorder, most_in_flight);
+    Ok(recorder.check())
+}

@@ -1,0 +1,74 @@
+//! Ledger replicas that fail, one at a time or all at once.
+
+use super::{hosts, links, stage::Episode};
+use crate::host::disk::{self, Tampering};
+use anyhow::Result;
+use rand::{Rng, SeedableRng, rngs::StdRng};
+
+/// The other two must carry on.
+pub async fn outage(episode: &mut Episode<'_>) -> Result<()> {
+    let (fleet, replica, style) =
+        (&episode.stage.fleet, episode.any_replica(), episode.rng.random_range(0..4));
+    let (how, links) = match style {
+        0 => ("killed", Vec::new()),
+        1 => ("paused", Vec::new()),
+        2 => ("cut off from every node", links::between([replica], fleet.nodes())),
+        _ => ("cut off from its peers only", links::between([replica], &fleet.replicas)),
+    };
+    episode.strike(format!("{} is {how}", replica.name())).await;
+    match style {
+        0 => replica.kill(),
+        1 => replica.pause(),
+        _ => fleet.network.change(&links, |rule| rule.hold = true),
+    }
+    episode.spare_all_but(&[]).await;
+    episode.wait(0..1500).await;
+    fleet.network.mend(&links, episode.rng.random());
+    replica.resume();
+    if style == 0 { replica.start() } else { Ok(()) }
+}
+
+/// A replica comes back with an old, damaged or empty disk. Often another has fallen behind just before, so
+/// that the two could form a majority that lacks acknowledged anchors.
+pub async fn lose_disk(episode: &mut Episode<'_>) -> Result<()> {
+    let (stage, replica, style) = (episode.stage, episode.any_replica(), episode.rng.random_range(0..4));
+    let (fleet, snapshot) = (&stage.fleet, stage.snapshot_folder()?);
+    if style == 0 {
+        replica.pause();
+        disk::copy(replica.disk(), snapshot.path(), disk::whole())?;
+        replica.resume();
+    }
+    let mut others: Vec<_> = fleet.replicas.iter().filter(|other| other.place != replica.place).collect();
+    others.rotate_left(episode.rng.random_range(0..2));
+    let (behind, ahead, tempted) = (others[0], others[1], episode.rng.random());
+    let lagging = if tempted { links::between([behind], &fleet.replicas) } else { Vec::new() };
+    fleet.network.change(&lagging, |rule| rule.hold = true);
+    episode.wait(300..1500).await;
+
+    let how = ["rewound", "wiped", "given flipped bits", "left with a truncated file"][style];
+    let setting = format!(", with {} behind and {} paused", behind.name(), ahead.name());
+    episode.strike(format!("{} is {how}{}", replica.name(), if tempted { &setting } else { "" })).await;
+    if tempted {
+        ahead.pause();
+    }
+    replica.kill();
+    let (rng, mut tampering) =
+        (&mut StdRng::from_rng(&mut episode.rng), Tampering::begin(replica.disk(), &stage.scratch)?);
+    let files = disk::files(replica.disk(), disk::whole());
+    match style {
+        0 => tampering.rewind(disk::whole(), snapshot.path(), 1.0, rng)?,
+        1 => tampering.remove(disk::whole())?,
+        2 => tampering.flip_bits(disk::whole(), 5, rng)?,
+        _ => tampering.truncate(&files[rng.random_range(0..files.len())], rng)?,
+    }
+    replica.start()?;
+    fleet.network.mend(&lagging, true);
+    episode.wait(500..2500).await;
+    ahead.resume();
+    Ok(())
+}
+
+pub async fn restart_all(episode: &mut Episode<'_>) -> Result<()> {
+    episode.strike("every replica").await;
+    hosts::restart(episode, episode.stage.fleet.replicas.iter().collect()).await
+}

@@ -1,0 +1,162 @@
+//! A local fleet whose processes are ours to kill, pause and clone, and whose links all pass our proxies.
+
+use super::network::Network;
+use anyhow::{Context, Result};
+use keelbox_fleet::{Cluster, DevFleet, DevOptions, LIFELINE, Ports, Process, port};
+use parking_lot::Mutex;
+use rustix::process::{Pid, Signal, kill_process, test_kill_process};
+use std::fs;
+use std::path::{Path, PathBuf};
+use std::process::{Child, Command, ExitStatus, Stdio};
+use std::time::Duration;
+
+/// Few, so that several runs can share a machine.
+const THREADS_PER_NODE: &str = "2";
+/// A signal takes a moment to stop every thread.
+const STOP_DELAY: Duration = Duration::from_millis(10);
+
+/// One enclave or ledger replica. It is killed when dropped.
+pub struct Node {
+    pub process: Process,
+    /// Its end of the links in the [`Network`].
+    pub place: usize,
+    child: Mutex<Option<Child>>,
+}
+
+impl Node {
+    pub fn name(&self) -> &str {
+        &self.process.name
+    }
+
+    pub fn disk(&self) -> &Path {
+        &self.process.disk
+    }
+
+    /// Kills it first, if it runs.
+    pub fn start(&self) -> Result<()> {
+        self.kill();
+        let Process { argv, log, .. } = &self.process;
+        let log = fs::File::options().create(true).append(true).open(log)?;
+        let mut command = Command::new(&argv[0]);
+        command.args(&argv[1..]).env(LIFELINE, "1").stdin(Stdio::piped()).stdout(Stdio::null()).stderr(log);
+        *self.child.lock() = Some(command.spawn().with_context(|| format!("cannot start {}", self.name()))?);
+        Ok(())
+    }
+
+    /// `kill -9`, and waits until it is gone.
+    pub fn kill(&self) {
+        if let Some(mut child) = self.child.lock().take() {
+            let _ = child.kill();
+            let _ = child.wait();
+        }
+    }
+
+    pub fn pause(&self) {
+        self.signal(Signal::STOP);
+        std::thread::sleep(STOP_DELAY);
+    }
+
+    pub fn resume(&self) {
+        self.signal(Signal::CONT);
+    }
+
+    pub fn signal(&self, signal: Signal) {
+        // Until it is reaped, the id cannot belong to another process.
+        if let Some(child) = self.child.lock().as_ref() {
+            let _ = kill_process(Pid::from_child(child), signal);
+        }
+    }
+
+    /// How it ended, if it has done so without being killed. Says so only once.
+    pub fn ended(&self) -> Option<ExitStatus> {
+        let mut child = self.child.lock();
+        let status = child.as_mut()?.try_wait().ok()??;
+        *child = None;
+        Some(status)
+    }
+
+    pub fn last_words(&self) -> String {
+        let log = fs::read_to_string(&self.process.log).unwrap_or_default();
+        let lines: Vec<_> = log.lines().collect();
+        lines[lines.len().saturating_sub(3)..].join("\n")
+    }
+}
+
+impl Drop for Node {
+    fn drop(&mut self) {
+        self.kill();
+    }
+}
+
+pub struct Fleet {
+    pub hosts: Vec<Node>,
+    pub replicas: Vec<Node>,
+    pub network: Network,
+    pub cluster: Cluster,
+    spare_ports: Mutex<Ports>,
+    /// Keeps the fleet's ports reserved.
+    _dev: DevFleet,
+}
+
+pub fn keelbox() -> Result<PathBuf> {
+    std::env::current_exe().context("cannot find the keelbox command")
+}
+
+impl Fleet {
+    /// Has `keelbox dev` create the fleet, then replaces its processes with our own.
+    pub async fn start(dir: &Path, options: DevOptions) -> Result<Self> {
+        let more = vec!["--threads".into(), THREADS_PER_NODE.into()];
+        let dev = DevFleet::start(&keelbox()?, dir, &DevOptions { more, ..options })?;
+        let cluster = dev.cluster.clone();
+        let processes = || cluster.hosts.iter().chain(&cluster.ledger);
+        for process in processes() {
+            let pid = Pid::from_raw(process.pid.cast_signed()).context("a process has no id")?;
+            kill_process(pid, Signal::KILL).with_context(|| format!("{} is not running", process.name))?;
+            while test_kill_process(pid).is_ok() {
+                tokio::time::sleep(STOP_DELAY).await;
+            }
+        }
+        let addresses: Vec<String> = processes().map(|process| process.address(port::PEERS).into()).collect();
+        let network = Network::between(&addresses).await?;
+        let mut hosts = Vec::new();
+        for (place, process) in processes().enumerate() {
+            let mut process = process.clone();
+            for (to, address) in addresses.iter().enumerate().filter(|&(to, _)| to != place) {
+                process.argv.extend(["--via".into(), format!("{address}={}", network.proxy(place, to))]);
+            }
+            hosts.push(Node { process, place, child: Mutex::new(None) });
+        }
+        hosts.iter().try_for_each(Node::start)?;
+        let replicas = hosts.split_off(cluster.hosts.len());
+        Ok(Self { hosts, replicas, network, cluster, spare_ports: Ports::new()?.into(), _dev: dev })
+    }
+
+    pub fn nodes(&self) -> impl Iterator<Item = &Node> {
+        self.hosts.iter().chain(&self.replicas)
+    }
+
+    pub fn host(&self, name: &str) -> Result<&Node> {
+        self.hosts
+            .iter()
+            .find(|host| host.name() == name)
+            .with_context(|| format!("no host is named {name:?}"))
+    }
+
+    /// Starts a second enclave from the same sealed bundle, on other ports.
+    pub fn clone_host(&self, original: &Node, disk: &Path) -> Result<Node> {
+        let mut process = original.process.clone();
+        let mut replace = |old: &str, new: &str| {
+            process.argv.iter_mut().filter(|word| *word == old).for_each(|word| *word = new.into());
+        };
+        replace(&original.disk().display().to_string(), &disk.display().to_string());
+        for address in process.listen.values_mut() {
+            let new = format!("127.0.0.1:{}", self.spare_ports.lock().take()?);
+            replace(address, &new);
+            *address = new;
+        }
+        (process.disk, process.log) = (disk.into(), process.log.with_extension("clone.log"));
+        let clone = Node { process, place: original.place, child: Mutex::new(None) };
+        clone.start()?;
+        Ok(clone)
+    }
+}
