@@ -7,6 +7,7 @@
 pub mod audit;
 pub mod backup;
 pub mod diagnosis;
+mod hosts;
 mod restore;
 pub mod survey;
 mod tenants;
@@ -15,6 +16,7 @@ use std::{collections::BTreeMap, time::Duration};
 
 use anyhow::{Context, Result, anyhow, bail};
 use futures::{StreamExt, TryStreamExt, future::try_join_all};
+pub use hosts::Remaining;
 use keelbox_chain::{Head, HostName, Owner, Record, TenantName};
 use keelbox_enclave::{
     Error,

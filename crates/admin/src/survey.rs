@@ -93,6 +93,11 @@ pub struct Survey {
 pub(crate) type Claim<'a> = (&'a Owner, &'a TenantReport);
 
 impl Admin {
+    /// Needs no quorum.
+    pub async fn ledger_status(&self) -> Vec<GroupStatus> {
+        self.ledger.status().await
+    }
+
     pub async fn survey(&self) -> Survey {
         let groups = join_all((0..self.ledger.groups()).map(|group| self.heads_in(group, QUESTION)));
         let (ledger, groups, heard) =

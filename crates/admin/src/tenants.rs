@@ -1,5 +1,7 @@
 //! A tenant's life: creation, new secrets, quotas and deletion.
 
+use std::collections::BTreeSet;
+
 use anyhow::{Context, Result, ensure};
 use futures::{StreamExt, TryStreamExt, future::join_all, stream};
 use keelbox_chain::{Head, HostName, TenantName, Version};
@@ -113,6 +115,16 @@ impl Admin {
         quota_bytes: u64,
         progress: impl Fn(),
     ) -> Result<Vec<Credentials>> {
+        // Mirrors are picked among the hosts that the ledger has heard from.
+        let deadline = self.deadline();
+        loop {
+            let heard = self.of_ledger(self.ledger.hosts()).await?;
+            let heard: BTreeSet<_> = heard.iter().map(|info| &info.owner.host).collect();
+            match tenants.iter().find(|(_, place)| !heard.contains(&place.host)) {
+                Some((_, place)) => deadline.retry_after(format!("{} is not running", place.host)).await?,
+                None => break,
+            }
+        }
         let create = async |(name, place): &(TenantName, Place)| {
             let created = self.create_at(name, quota_bytes, Some(place)).await;
             progress();

@@ -3,9 +3,14 @@
 use std::{
     collections::BTreeMap,
     path::{Path, PathBuf},
+    sync::Arc,
 };
 
 use anyhow::{Context, Result};
+use rustls::{
+    ClientConfig,
+    pki_types::{CertificateDer, pem::PemObject},
+};
 use serde::{Deserialize, Serialize};
 
 use crate::files;
@@ -87,4 +92,11 @@ impl Process {
     pub fn region(&self, tenant: &str) -> PathBuf {
         self.disk.join("tenants").join(tenant)
     }
+}
+
+/// The TLS settings of a client that trusts the `ca.pem` at this path, and nothing else.
+pub fn client_tls(ca: &Path) -> Result<Arc<ClientConfig>> {
+    let certificate =
+        CertificateDer::from_pem_file(ca).with_context(|| format!("cannot read {}", ca.display()))?;
+    Ok(keelbox_seal::client_tls_config(certificate))
 }

@@ -12,7 +12,7 @@ mod ports;
 mod unit;
 
 pub use access::{Access, Audited};
-pub use cluster::{Cluster, Process, Tenant, port};
+pub use cluster::{Cluster, Process, Tenant, client_tls, port};
 pub use folder::{FleetFolder, NodeFiles};
 pub use guard::{DevFleet, DevOptions, LIFELINE};
 pub use local::{LocalFleet, Shape, lock};

@@ -86,12 +86,17 @@ impl Authority {
 
     /// The TLS settings of a stock client of this fleet.
     pub fn client_tls_config(&self) -> Arc<ClientConfig> {
-        let mut roots = RootCertStore::empty();
-        roots.add_parsable_certificates([CertificateDer::from(self.clients.certificate.as_slice())]);
-        let provider = Arc::new(rustls::crypto::aws_lc_rs::default_provider());
-        let builder = ClientConfig::builder_with_provider(provider).with_safe_default_protocol_versions();
-        Arc::new(builder.expect("the defaults agree").with_root_certificates(roots).with_no_client_auth())
+        client_tls_config(self.clients.certificate.as_slice().into())
     }
+}
+
+/// The TLS settings of a client that trusts `ca`, and nothing else.
+pub fn client_tls_config(ca: CertificateDer<'_>) -> Arc<ClientConfig> {
+    let mut roots = RootCertStore::empty();
+    roots.add_parsable_certificates([ca]);
+    let provider = Arc::new(rustls::crypto::aws_lc_rs::default_provider());
+    let builder = ClientConfig::builder_with_provider(provider).with_safe_default_protocol_versions();
+    Arc::new(builder.expect("the defaults agree").with_root_certificates(roots).with_no_client_auth())
 }
 
 #[derive(Clone, Serialize, Deserialize)]

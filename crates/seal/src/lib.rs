@@ -12,7 +12,7 @@ mod keys;
 mod layout;
 mod sealer;
 
-pub use authority::Authority;
+pub use authority::{Authority, client_tls_config};
 pub use bundle::Bundle;
 pub use identity::{Identity, Peer, Role, ServerCertificate};
 pub use keys::{FleetKey, Secret, TenantKey};

@@ -41,6 +41,7 @@ pub(super) async fn obey(enclave: Enclave, order: Order) -> Result<Outcome, Erro
                 enclave.amend(&name, kind, edit).await?;
             }
         }
+        Order::MoveHere(name) => drop(enclave.move_here(&name).await?),
         Order::Notice(name) => host.take_up(host.head(&name).await?),
     }
     Ok(Outcome::Done)

@@ -38,6 +38,8 @@ pub enum Order {
     Notice(TenantName),
     /// Whether this host's copy holds the head's version.
     Inspect(Head),
+    /// Takes the tenant over from its owner. The reply comes once it is served here.
+    MoveHere(TenantName),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -67,14 +67,16 @@ pub struct Args {
 
 pub fn run(args: &Args) -> Result<()> {
     let count = |flag: Option<NonZeroUsize>| flag.map(NonZeroUsize::get);
-    anyhow::ensure!(count(args.copies).is_none_or(|copies| copies == 1), "--copies accepts only 1");
     let shape = Shape {
         hosts: count(args.hosts),
         tenants: args.tenants,
-        copies: Some(1),
+        copies: count(args.copies),
         ledger_replicas: count(args.ledger_replicas),
         ledger_groups: count(args.ledger_groups),
     };
+    // Until mirrors have been tried, a new fleet gets them only when asked.
+    let is_new = !args.dir.join("authority.toml").exists();
+    let shape = Shape { copies: shape.copies.or(is_new.then_some(1)), ..shape };
     let fleet = LocalFleet::prepare(&args.dir, shape)?;
     fleet.format_once(|replica| {
         let files = fleet.folder.node(&replica.name);

@@ -3,8 +3,10 @@
 mod audit;
 mod backup;
 pub mod bulk;
+mod host;
 mod status;
 mod tenant;
+mod top;
 
 use std::{path::PathBuf, process::ExitCode, time::Duration};
 
@@ -62,9 +64,14 @@ fn size(bytes: u64) -> String {
 pub enum Command {
     /// Show the ledger, the hosts and every tenant's state
     Status(status::Args),
+    /// Watch every host's load and waits, live
+    Top(top::Args),
     /// Create, inspect, change, move, back up and delete tenants
     #[command(subcommand)]
     Tenant(tenant::Command),
+    /// Drain a host, or bring it back
+    #[command(subcommand)]
+    Host(host::Command),
     /// Verify a tenant's chain, and whether it still holds a receipt
     Audit(audit::Args),
     /// Check a backup file, with no fleet and no secret
@@ -79,6 +86,11 @@ pub fn run(fleet: &Fleet, command: Command) -> Result<ExitCode> {
             Command::Audit(args) => return audit::run(fleet, args).await,
             Command::Tenant(command) => return tenant::run(fleet, command).await,
             Command::Status(args) => status::run(&fleet.as_administrator()?.0, &args).await?,
+            Command::Top(args) => {
+                let (admin, access) = fleet.as_administrator()?;
+                top::run(&admin, &access, &args).await?;
+            }
+            Command::Host(command) => host::run(&fleet.as_administrator()?.0, command).await?,
             Command::VerifyBackup(args) => backup::verify(&args).await?,
             Command::AuthoriseRestore(args) => backup::authorise(&args)?,
         }

@@ -13,6 +13,7 @@ use crate::output::{self, say};
 
 /// Without `--all`, the table is cut here.
 const SHOWN_TENANTS: usize = 40;
+const SHOWN_NODES: usize = 8;
 
 #[derive(clap::Args)]
 #[command(after_help = "\
@@ -67,7 +68,7 @@ pub fn table(tenants: &[TenantStatus]) -> String {
     )
 }
 
-pub fn summary(survey: &Survey) -> String {
+fn summary(survey: &Survey) -> String {
     let mut states = BTreeMap::from([(State::Serving, 0)]);
     survey.tenants.iter().for_each(|tenant| *states.entry(tenant.state).or_default() += 1);
     let mut tenants: Vec<_> = states.iter().map(|(state, count)| format!("{count} {state}")).collect();
@@ -78,11 +79,6 @@ pub fn summary(survey: &Survey) -> String {
         tenants.push("by the hosts' own word, since the ledger does not answer".to_owned());
     }
 
-    let names = |label: &str, names: Vec<&str>| match names.len() {
-        0 => String::new(),
-        1..=8 => format!("; {label}: {}", names.join(", ")),
-        count => format!("; {label}: {} and {} more", names[..8].join(", "), count - 8),
-    };
     let hosts = || survey.hosts.iter();
     let down: Vec<_> = hosts().filter(|host| !host.reachable).map(|host| host.name.as_str()).collect();
     let draining =
@@ -90,12 +86,22 @@ pub fn summary(survey: &Survey) -> String {
     let hosts =
         format!("{} of {} up{}{draining}", hosts().len() - down.len(), hosts().len(), names("down", down));
 
-    let groups = &survey.ledger;
+    format!("Tenants  {}\nHosts    {hosts}\nLedger   {}", tenants.join(", "), ledger_summary(&survey.ledger))
+}
+
+fn names(label: &str, names: Vec<&str>) -> String {
+    match names.len() {
+        0 => String::new(),
+        1..=SHOWN_NODES => format!("; {label}: {}", names.join(", ")),
+        count => format!("; {label}: {} and {} more", names[..SHOWN_NODES].join(", "), count - SHOWN_NODES),
+    }
+}
+
+pub fn ledger_summary(groups: &[GroupStatus]) -> String {
     let led = groups.iter().filter(|group| group.leader.is_some()).count();
     let troubles: String =
         replica_troubles(groups).into_iter().map(|(label, who)| names(label, who)).collect();
-    let ledger = format!("{led} of {} groups have a leader{troubles}", groups.len());
-    format!("Tenants  {}\nHosts    {hosts}\nLedger   {ledger}", tenants.join(", "))
+    format!("{led} of {} groups have a leader{troubles}", groups.len())
 }
 
 fn replica_troubles(groups: &[GroupStatus]) -> BTreeMap<&'static str, Vec<&str>> {

@@ -82,6 +82,13 @@ pub enum Command {
         #[arg(value_parser = parse_size)]
         size: u64,
     },
+    /// Move a tenant to another host, while it is served
+    #[command(after_help = "Example:\n  keelbox --config admin.toml tenant move acme --to host-2")]
+    Move {
+        name: TenantName,
+        #[arg(long, value_name = "HOST")]
+        to: HostName,
+    },
     /// Delete a tenant and every copy of its data, for good
     #[command(after_help = "Example:\n  keelbox --config admin.toml tenant delete acme --yes")]
     Delete {
@@ -145,6 +152,10 @@ pub async fn run(fleet: &Fleet, command: Command) -> Result<ExitCode> {
         Command::SetQuota { name, size: bytes } => {
             waiting("anchoring the quota", admin.set_quota(&name, bytes)).await?;
             say!("The quota of {name} is {}.", size(bytes));
+        }
+        Command::Move { name, to } => {
+            waiting(format!("moving {name} to {to}"), admin.move_tenant(&name, &to)).await?;
+            say!("{name} is served by {to}.");
         }
         Command::Delete { name, yes } => {
             ensure!(yes, "this deletes {name} and all its data for good; add --yes to do it");

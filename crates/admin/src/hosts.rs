@@ -1,0 +1,120 @@
+//! Moving tenants between hosts. The enclaves do the work; this asks for it and watches the ledger.
+
+use anyhow::{Result, bail, ensure};
+use futures::future::join_all;
+use keelbox_chain::{Head, HostName, TenantName};
+use keelbox_enclave::{Error, admin::Order};
+use tokio::time::{Duration, Instant, sleep};
+
+use crate::{Admin, Failure, QUESTION};
+
+/// A move copies a whole region, so only a silent host or ledger ends the wait for it.
+const MOVE: Duration = Duration::from_secs(24 * 3600);
+/// One large tenant can take this many times the usual patience to leave a draining host.
+const DRAIN_PATIENCE: u32 = 10;
+const DRAIN_POLL: Duration = Duration::from_millis(250);
+
+/// What a draining host still has.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Remaining {
+    pub owned: usize,
+    /// Copies of other hosts' tenants that are on their way elsewhere.
+    pub leaving: usize,
+    /// Copies that stay, since the fleet has no other host to put them on.
+    pub staying: usize,
+}
+
+impl Admin {
+    /// Makes `host` the tenant's owner. The tenant is served while its region is copied.
+    pub async fn move_tenant(&self, name: &TenantName, host: &HostName) -> Result<()> {
+        self.head(name).await?;
+        let mut deadline = self.deadline();
+        loop {
+            let heard = self.of_ledger(self.ledger.hosts()).await?;
+            let is_draining = heard.iter().any(|info| info.draining && info.owner.host == *host);
+            ensure!(!is_draining, "{host} is drained; `keelbox host resume {host}` ends that");
+            let (place, asked) = (self.place_of(host).await?, Instant::now());
+            let moved = tokio::select! {
+                moved = self.order(&place, Order::MoveHere(name.clone()), MOVE) => moved,
+                gone = self.watch_head(name) => return gone,
+            };
+            match moved {
+                Ok(_) => return Ok(()),
+                Err(refusal @ Failure::Declined(_, Error::Refused(_))) => {
+                    bail!("cannot move {name}: {refusal}")
+                }
+                Err(setback) => {
+                    // A long try has been copying, and the next one carries on from there.
+                    if asked.elapsed() > self.patience {
+                        deadline = self.deadline();
+                    }
+                    deadline.retry_after(setback).await?;
+                }
+            }
+        }
+    }
+
+    /// Fails when the tenant or the ledger is gone, and else never returns.
+    async fn watch_head(&self, name: &TenantName) -> Result<()> {
+        loop {
+            sleep(QUESTION).await;
+            self.head(name).await?;
+        }
+    }
+
+    /// Marks a host as draining, and returns once it has given away all that it can.
+    pub async fn drain(&self, host: &HostName, progress: impl Fn(Remaining)) -> Result<Remaining> {
+        self.place_of(host).await?;
+        let deadline = self.deadline();
+        while self.other_hosts(host).await? == 0 {
+            deadline.retry_after("no other host is running that could take its tenants").await?;
+        }
+        self.of_ledger(self.ledger.set_draining(host, true)).await??;
+        let (mut before, mut since) = (None, Instant::now());
+        loop {
+            let remaining = self.remaining(host).await?;
+            progress(remaining);
+            if remaining.owned + remaining.leaving == 0 {
+                return Ok(remaining);
+            }
+            if before.replace(remaining) != Some(remaining) {
+                since = Instant::now();
+            }
+            let Remaining { owned, leaving, .. } = remaining;
+            ensure!(
+                since.elapsed() < self.patience * DRAIN_PATIENCE,
+                "{host} still owns {owned} tenants and keeps {leaving} other copies; the drain carries on, \
+                 and `keelbox tenant list --host {host}` shows what holds it up"
+            );
+            sleep(DRAIN_POLL).await;
+        }
+    }
+
+    /// Ends a drain, so that the host takes tenants again.
+    pub async fn resume(&self, host: &HostName) -> Result<()> {
+        self.place_of(host).await?;
+        Ok(self.of_ledger(self.ledger.set_draining(host, false)).await??)
+    }
+
+    async fn other_hosts(&self, host: &HostName) -> Result<usize> {
+        let heard = self.of_ledger(self.ledger.hosts()).await?;
+        Ok(heard.iter().filter(|it| it.silence < QUESTION && !it.draining && it.owner.host != *host).count())
+    }
+
+    async fn remaining(&self, host: &HostName) -> Result<Remaining> {
+        let others = self.other_hosts(host).await?;
+        let groups = (0..self.ledger.groups()).map(|group| self.ledger.heads_of(group, host));
+        let heads = self.of_ledger(join_all(groups)).await?;
+        let mut remaining = Remaining::default();
+        for descriptor in heads.iter().flatten().filter(|head| !head.is_deleted()).map(Head::descriptor) {
+            *match () {
+                () if descriptor.owner.host == *host => &mut remaining.owned,
+                () if descriptor.mirrors.contains(host) && others <= descriptor.mirrors.len() => {
+                    &mut remaining.staying
+                }
+                () => &mut remaining.leaving,
+            } += 1;
+        }
+        Ok(remaining)
+    }
+}

@@ -1,0 +1,44 @@
+//! `keelbox host`.
+
+use anyhow::Result;
+use keelbox_admin::{Admin, Remaining};
+use keelbox_chain::HostName;
+
+use crate::output::{Progress, progress, say};
+
+#[derive(clap::Subcommand)]
+pub enum Command {
+    /// Move every tenant and copy off a host, under load; it takes none until it is resumed
+    #[command(after_help = "Example:\n  keelbox --config admin.toml host drain host-2")]
+    Drain { name: HostName },
+    /// Let a drained host take tenants again
+    #[command(after_help = "Example:\n  keelbox --config admin.toml host resume host-2")]
+    Resume { name: HostName },
+}
+
+pub async fn run(admin: &Admin, command: Command) -> Result<()> {
+    match command {
+        Command::Drain { name } => {
+            let bar = progress(format!("draining {name}"), Progress::Time);
+            let show = |Remaining { owned, leaving, .. }| {
+                bar.set_message(format!(
+                    "{name} still owns {owned} tenants, and keeps {leaving} other copies"
+                ));
+            };
+            let staying = admin.drain(&name, show).await?.staying;
+            drop(bar);
+            match staying {
+                0 => say!("{name} is drained, and can be stopped."),
+                _ => say!(
+                    "{name} owns no tenant. It still mirrors {staying}, since the fleet has no other host for \
+                     those copies; while it is stopped, they have one copy fewer."
+                ),
+            }
+        }
+        Command::Resume { name } => {
+            admin.resume(&name).await?;
+            say!("{name} takes tenants again.");
+        }
+    }
+    Ok(())
+}

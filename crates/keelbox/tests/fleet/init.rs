@@ -1,0 +1,108 @@
+//! A fleet that is set up from a fleet file, as on separate machines.
+
+use std::{fs, path::Path};
+
+use keelbox_fleet::{Cluster, Ports};
+use redis::Commands;
+
+use crate::harness::{KEELBOX, Ran, Started, eventually, keelbox, login};
+
+const SMALLEST: &str = "\
+[[replica]]
+name = \"ledger-0\"
+address = \"10.0.0.1\"
+
+[[host]]
+name = \"host-0\"
+address = \"host-0.example.com\"
+";
+
+#[test]
+fn a_mistake_in_a_file_is_named_with_its_line() {
+    let dir = tempfile::tempdir().unwrap();
+    let check = |text: &[u8], line: &str| {
+        fs::write(dir.path().join("f.toml"), text).unwrap();
+        Ran::of(&mut keelbox(dir.path(), line))
+    };
+    let init = |text: &str| check(text.as_bytes(), "init f.toml --check");
+    let clean = init(SMALLEST).json();
+    assert_eq!((&clean["copies"], &clean["host"][0]["ports"]["records"]), (&1.into(), &6379.into()));
+    assert_eq!(init(&format!("\u{feff}{}", SMALLEST.replace('\n', "\r\n"))).json(), clean);
+    for (text, cause) in [
+        (format!("copies = 2\n{SMALLEST}"), "f.toml:1: in this fleet, copies must be from 1 to 1"),
+        (format!("{SMALLEST}adress = 1"), "f.toml:8: unknown field `adress`"),
+        (format!("{SMALLEST}ports.redis = 1"), "f.toml:8: unknown port \"redis\""),
+        (format!("{SMALLEST}ports.files = 6379"), "f.toml:6: host-0.example.com:6379 is used twice"),
+        (format!("{SMALLEST}disk = \"data\""), "f.toml:8: disk must be an absolute path"),
+        (SMALLEST.replace("\"host-0\"", "\"ledger-0\""), "f.toml:6: the name ledger-0 is used twice"),
+        (SMALLEST.replace("\"host-0\"", "\"../x\""), "f.toml:6: a host name is"),
+        (
+            SMALLEST.replace(".0.1", ".0.1:7400"),
+            "f.toml:3: \"10.0.0.1:7400\" is not a DNS name or IP address",
+        ),
+    ] {
+        init(&text).fails_with(cause);
+    }
+    check(b"\n# caf\xe9\n", "init f.toml --check").fails_with("f.toml:2: this is not UTF-8");
+    check(b"version = 1\ncredential = \"00\"\n", "--config f.toml status")
+        .fails_with("f.toml:2: this key is damaged");
+}
+
+/// Runs the `ExecStart` line of a node's unit, with its files where `init` left them.
+fn start(dir: &Path, name: &str) -> Started {
+    let unit = fs::read_to_string(dir.join(format!("out/nodes/{name}/keelbox-{name}.service"))).unwrap();
+    let line = unit.lines().find_map(|line| line.strip_prefix("ExecStart=")).unwrap();
+    let line = line.replace("/usr/local/bin/keelbox", KEELBOX);
+    let line = line.replace("/etc/keelbox", &dir.join("out/nodes").display().to_string());
+    Started::new(&line.split(' ').map(String::from).collect::<Vec<_>>())
+}
+
+#[test]
+fn a_fleet_from_a_file_serves_takes_a_new_host_and_replaces_a_replica() {
+    let (dir, mut ports) = (tempfile::tempdir().unwrap(), Ports::new().unwrap());
+    let (dir, mut text) = (dir.path(), "copies = 1\nledger_groups = 2\n".to_owned());
+    let run = |line: &str| Ran::of(keelbox(dir, line).env("KEELBOX_CONFIG", "out/admin.toml"));
+    let mut add = |table: &str, name: &str, names_of_ports: &[&str]| {
+        text += &format!("[[{table}]]\nname = '{name}'\naddress = 'localhost'\nlisten = '127.0.0.1'\n");
+        text += &format!("disk = '{}'\n", dir.join(name).display());
+        names_of_ports.iter().for_each(|port| text += &format!("ports.{port} = {}\n", ports.take().unwrap()));
+        fs::write(dir.join("fleet.toml"), &text).unwrap();
+    };
+    let host_ports = ["peers", "metrics", "records", "files"];
+    ["a", "b", "c"].iter().for_each(|name| add("replica", name, &host_ports[..2]));
+    add("host", "first", &host_ports);
+    run("init fleet.toml --out out").ok();
+    let files =
+        |name| format!("--bundle out/nodes/{name}/bundle --platform-key out/nodes/{name}/platform.key");
+    for name in ["a", "b", "c"] {
+        run(&format!("format-ledger {} --disk {name}", files(name))).ok();
+    }
+    run(&format!("format-ledger {} --disk a", files("a"))).fails_with("cannot format a");
+    run(&format!("enclave {} --disk x --peers 127.0.0.1:0", files("a")))
+        .fails_with("run it with `keelbox ledger`");
+    let mut nodes: Vec<_> = ["a", "b", "c", "first"].iter().map(|name| start(dir, name)).collect();
+    run("tenant create-many 2 --out load/cluster.json").ok();
+
+    add("host", "second", &host_ports);
+    assert!(run("init fleet.toml --out out").ok().starts_with("wrote out/nodes/second\n\n"));
+    nodes.push(start(dir, "second"));
+    run("tenant create-many 4 --out load/cluster.json").ok();
+    let cluster = Cluster::read(&dir.join("load/cluster.json")).unwrap();
+    let tenant = cluster.tenant("t00003").unwrap();
+    assert_eq!(tenant.host, "second");
+    let mut client = login(&cluster, "first", &tenant.name, &tenant.secret).unwrap();
+    let () = client.set("k", "v").unwrap();
+
+    drop(nodes.remove(0));
+    fs::remove_dir_all(dir.join("a")).unwrap();
+    nodes.push(start(dir, "a"));
+    eventually("the replacement has caught up", || {
+        run("status").ok().contains("2 groups have a leader\n").then_some(())
+    });
+    drop(nodes.remove(0));
+    eventually("the tenant reads again", || client.get::<_, String>("k").ok().filter(|value| value == "v"));
+    run("audit t00003").ok();
+
+    add("replica", "d", &host_ports[..2]);
+    run("init fleet.toml --out out").fails_with("cannot change");
+}

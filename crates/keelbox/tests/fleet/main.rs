@@ -1,0 +1,9 @@
+//! The command, tested from the outside: real processes, real sockets and a stock Redis client.
+#![allow(clippy::disallowed_methods)]
+
+mod backup;
+mod dev;
+mod harness;
+mod init;
+mod monitoring;
+mod tenants;

@@ -1,0 +1,103 @@
+//! A tenant's life, and its audit.
+
+use std::fs;
+
+use redis::Commands;
+
+use crate::harness::{Fleet, Ran, eventually, keelbox, login, verdict};
+
+fn text(value: &serde_json::Value) -> String {
+    value.as_str().unwrap().to_owned()
+}
+
+#[test]
+fn no_rewind_undoes_a_new_secret_a_quota_or_a_deletion() {
+    let mut fleet = Fleet::start(2, 2, 1);
+    let created = fleet.run("tenant create acme --json").json();
+    assert_eq!(fleet.run("tenant create acme --json").json(), created, "a repeat gives the same tenant");
+    let (host, first) = (text(&created["host"]), text(&created["secret"]));
+    let mut old_client = login(&fleet.cluster, &host, "acme", &first).unwrap();
+    let () = old_client.set("k", vec![1u8; 4096]).unwrap();
+    let () = fleet.client("t00000").set("k", "v").unwrap();
+    fleet.run("tenant create acme").fails_with("already exists");
+    let before = [fleet.snapshot(&host, "acme"), fleet.snapshot("host-0", "t00000")];
+
+    let second = text(&fleet.run("tenant rotate-secret acme --json").json()["secret"]);
+    assert_ne!(verdict(old_client.get::<_, Vec<u8>>("k")), "");
+    fleet.run("tenant delete t00000").fails_with("--yes");
+    for _ in 0..2 {
+        fleet.run("tenant set-quota acme 1KiB").ok();
+        fleet.run("tenant delete t00000 --yes").ok();
+    }
+    eventually("the copy is freed", || (!fleet.node("host-0").region("t00000").exists()).then_some(()));
+    let deleted_secret = fleet.secret("t00000").to_owned();
+
+    fleet.kill_all();
+    before.iter().for_each(|snapshot| snapshot.put_back());
+    fleet.rerun();
+    let names: Vec<_> = fleet.cluster.tenants.iter().map(|tenant| tenant.name.as_str()).collect();
+    assert_eq!((names, fleet.secret("acme")), (vec!["acme", "t00001"], second.as_str()));
+    assert_eq!(verdict(login(&fleet.cluster, &host, "acme", &first)), "WRONGPASS");
+    assert_eq!(verdict(login(&fleet.cluster, "host-0", "t00000", &deleted_secret)), "WRONGPASS");
+    let mut client = fleet.client("acme");
+    assert_eq!(verdict(client.set::<_, _, ()>("more", "x")), "OOM");
+    assert_eq!((client.strlen("k"), client.del("k")), (Ok(4096), Ok(1)));
+
+    let reborn = text(&fleet.run("tenant create t00000 --host host-0 --json").json()["secret"]);
+    assert_eq!(login(&fleet.cluster, "host-0", "t00000", &reborn).unwrap().get("k"), Ok(None::<String>));
+}
+
+#[test]
+fn a_tenant_whose_host_is_down_can_still_be_changed_or_deleted() {
+    let mut fleet = Fleet::start(2, 4, 1);
+    for tenant in ["t00000", "t00002"] {
+        let () = fleet.client(tenant).set("k", "v").unwrap();
+    }
+    fleet.kill("host-0");
+    let secret = text(&fleet.run("tenant rotate-secret t00000 --json").json()["secret"]);
+    assert!(fleet.run("tenant delete t00002 --yes").ok().contains("host-0 does not answer"));
+    fleet.restart("host-0");
+    let mut client =
+        eventually("the new secret works", || login(&fleet.cluster, "host-0", "t00000", &secret).ok());
+    assert_eq!(client.get("k"), Ok("v".to_owned()));
+    eventually("the copy is freed", || (!fleet.node("host-0").region("t00002").exists()).then_some(()));
+    for line in ["tenant show nobody", "tenant delete nobody --yes", "audit nobody"] {
+        fleet.run(line).fails_with("there is no tenant named nobody");
+    }
+    fleet.run("tenant set-quota t00002 1GiB").fails_with("has been deleted");
+    fleet.run("tenant create acme --host nowhere").fails_with("there is no host named nowhere");
+}
+
+#[test]
+fn a_tenant_audits_its_receipt_without_the_administrator() {
+    let mut fleet = Fleet::start(1, 2, 1);
+    let receipt_of = |tenant| {
+        let mut client = fleet.client(tenant);
+        let () = client.set("k", "v").unwrap();
+        redis::cmd("KEELBOX.RECEIPT").query::<String>(&mut client).unwrap()
+    };
+    let (receipt, foreign) = (receipt_of("t00000"), receipt_of("t00001"));
+    receipt_of("t00000");
+    fleet.run("tenant set-quota t00000 1GiB").ok();
+    let home = tempfile::tempdir().unwrap();
+    fleet.run(&format!("tenant auditor t00000 --out {}/mine.toml", home.path().display())).ok();
+    let tenant = |line: &str| Ran::of(&mut keelbox(home.path(), &format!("--config mine.toml {line}")));
+
+    let findings = tenant(&format!("audit t00000 --json --receipt {receipt}")).exits(0).json();
+    assert_eq!(findings["receipt"]["verdict"], "descends");
+    assert_eq!((&findings["fences"], &findings["expired"]), (&2.into(), &serde_json::json!([])));
+    assert!(tenant(&format!("audit t00000 --receipt {foreign}")).exits(1).stdout.contains("FOREIGN"));
+    tenant("status").fails_with("only allows `keelbox audit`");
+    // The ledger enforces the limit, whatever the file claims.
+    let file = home.path().join("mine.toml");
+    fs::write(home.path().join("edited.toml"), fs::read_to_string(file).unwrap().replace("t00000", "t00001"))
+        .unwrap();
+    Ran::of(&mut keelbox(home.path(), "--config edited.toml audit t00001")).fails_with("does not allow");
+
+    fleet.run("tenant delete t00000 --yes").ok();
+    assert!(tenant(&format!("audit t00000 --receipt {receipt}")).exits(1).stdout.contains("GIVEN UP"));
+    fleet.run("tenant create t00000").ok();
+    fleet.kill("host-0");
+    fleet.run("audit t00000").ok();
+    tenant("audit t00000").fails_with("it is another tenant's");
+}

@@ -1,0 +1,95 @@
+# Example Prometheus alert rules. They expect a job named "keelbox" that scrapes every node's metrics port:
+#
+#   - job_name: keelbox
+#     scheme: https
+#     tls_config: { ca_file: ca.pem }
+#     static_configs: [{ targets: ["host-0.example.com:7501", "ledger-0.example.com:7401"] }]
+#
+# Each alert's "runbook" names a section of operators.md.
+groups:
+  - name: keelbox
+    rules:
+      - alert: KeelboxTenantRefused
+        expr: keelbox_tenants{state="refused"} > 0
+        for: 30s
+        labels: { severity: page }
+        annotations:
+          summary: "{{ $value }} tenants on {{ $labels.instance }} have no copy of their anchored version"
+          runbook: A tenant is refused
+      - alert: KeelboxTenantNotServed
+        expr: sum by (instance) (keelbox_tenants{state=~"booting|healing|fenced"}) > 0
+        for: 2m
+        labels: { severity: page }
+        annotations:
+          summary: "{{ $value }} tenants on {{ $labels.instance }} are not served"
+          runbook: A tenant is booting, healing or fenced
+      - alert: KeelboxWritesStall
+        expr: keelbox_oldest_pending_write_seconds > 1
+        for: 30s
+        labels: { severity: page }
+        annotations:
+          summary: "A write on {{ $labels.instance }} has waited {{ $value }} s"
+          runbook: Writes are slow
+      - alert: KeelboxLedgerSlow
+        expr: histogram_quantile(0.99, rate(keelbox_wait_publish_seconds_bucket[5m])) > 0.1
+        for: 10m
+        labels: { severity: ticket }
+        annotations:
+          summary: "Anchors from {{ $labels.instance }} take over 100 ms"
+          runbook: Writes are slow
+      - alert: KeelboxTenantsKeepBooting
+        expr: rate(keelbox_fences_total[5m]) > 1
+        for: 15m
+        labels: { severity: ticket }
+        annotations:
+          summary: "{{ $labels.instance }} keeps starting new generations"
+          runbook: A tenant is booting, healing or fenced
+      - alert: KeelboxCopiesMissing
+        expr: keelbox_missing_copies > 0
+        for: 30m
+        labels: { severity: ticket }
+        annotations:
+          summary: "Tenants of {{ $labels.instance }} lack {{ $value }} copies"
+          runbook: A host is down, or has lost its disk
+      - alert: KeelboxNodeDown
+        expr: up{job="keelbox"} == 0
+        for: 2m
+        labels: { severity: ticket }
+        annotations:
+          summary: "{{ $labels.instance }} does not answer"
+          runbook: A host is down, or has lost its disk
+      - alert: KeelboxHostDiskFilling
+        expr: predict_linear(keelbox_disk_free_bytes[1h], 4 * 3600) < 2^30
+        for: 10m
+        labels: { severity: page }
+        annotations:
+          summary: "The disk of {{ $labels.instance }} will be full within four hours"
+          runbook: A disk is filling
+      - alert: KeelboxCleaningBehind
+        expr: keelbox_cleaning_debt_bytes > keelbox_live_bytes + 2^30
+        for: 30m
+        labels: { severity: ticket }
+        annotations:
+          summary: "Cleaning on {{ $labels.instance }} is not keeping up"
+          runbook: A disk is filling
+      - alert: KeelboxLedgerGroupHasNoLeader
+        expr: sum by (group) (keelbox_ledger_leading) == 0
+        for: 15s
+        labels: { severity: page }
+        annotations:
+          summary: "Ledger group {{ $labels.group }} has no leader, so its tenants are unavailable"
+          runbook: A ledger replica is down
+      - alert: KeelboxLedgerReplicaLost
+        expr: sum by (group) (keelbox_ledger_voting) < 3
+        for: 1m
+        labels: { severity: page }
+        annotations:
+          summary: "Ledger group {{ $labels.group }} cannot lose or restart another replica"
+          runbook: A ledger replica is down
+      - alert: KeelboxLedgerDiskFilling
+        expr: predict_linear(keelbox_ledger_disk_free_bytes[1h], 4 * 3600) < 2^31 or keelbox_ledger_disk_full == 1
+        for: 5m
+        labels: { severity: page }
+        annotations:
+          summary: "The ledger disk of {{ $labels.instance }} is full, or will be within four hours"
+          runbook: A disk is filling
