@@ -132,9 +132,6 @@ impl Pipeline {
     }
 
     fn start_sync(&mut self) {
-        if !self.anchors.is_empty() || !self.unmirrored.is_empty() {
-            return;
-        }
         if self.syncing.is_some() || !self.serving.region.is_dirty() {
             return;
         }
