@@ -25,6 +25,7 @@ const BASE_WRITE_BYTES: usize = 256 << 10;
 const PATCH_BYTES: usize = 16 << 10;
 /// A window is folded once it has this many patches, or patches over half of it.
 const FOLD_PATCHES: usize = 256;
+const MAX_SCAN_EXTENTS: usize = 256;
 
 #[derive(Clone, Copy)]
 enum Layer {
@@ -36,6 +37,7 @@ enum Layer {
 pub(super) struct Extents<'a, 'txn> {
     pub txn: &'a mut Txn<'txn>,
     pub file: u64,
+    pub may_have_patches: bool,
 }
 
 impl Extents<'_, '_> {
@@ -138,9 +140,22 @@ impl Extents<'_, '_> {
     /// The extents of one layer that overlap `range`, in order.
     fn find(&mut self, layer: Layer, range: &Range<u64>) -> Result<Vec<Extent>, FileError> {
         let mut found = Vec::new();
-        // Most files have one extent, so the first scan is short, and the later ones grow.
-        let (mut after, mut batch) = (range.start, 1);
+        if range.is_empty() || (matches!(layer, Layer::Patches) && !self.may_have_patches) {
+            return Ok(found);
+        }
+        // Most files are one extent, and a lookup is much cheaper than a scan.
+        if let Some(blob) = self.txn.blob(Space::Extents, &self.key(layer, range.end))?
+            && let Some(start) =
+                range.end.checked_sub(blob.len() as u64).filter(|start| *start <= range.start)
+        {
+            return Ok(vec![Extent { range: start..range.end, source: Source::Stored(blob) }]);
+        }
+        let (mut after, mut least) = (range.start, 1);
         while after < range.end {
+            // A scan that runs past the file walks over its neighbours, deleted ones too. So ask for no more
+            // than the fewest extents that could cover the rest, unless they keep turning out small.
+            let fewest = (range.end - after).div_ceil(EXTENT_BYTES as u64) as usize;
+            let batch = fewest.max(least / 4).min(MAX_SCAN_EXTENTS);
             let from = self.key(layer, after + 1);
             let entries = self.txn.scan(Space::Extents, &from, batch)?;
             let is_last = entries.len() < batch;
@@ -156,7 +171,7 @@ impl Extents<'_, '_> {
             if is_last {
                 break;
             }
-            batch = (batch * 4).min(1024);
+            least = least.saturating_mul(2);
         }
         Ok(found)
     }

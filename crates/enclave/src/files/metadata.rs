@@ -19,6 +19,8 @@ pub struct Metadata {
     /// When the content last changed, since the Unix epoch. The host sets this clock.
     pub modified: Duration,
     pub labels: Labels,
+    /// Most files are never written in place, and need not be searched for patches.
+    pub(super) may_have_patches: bool,
 }
 
 /// Bytes that an application keeps beside a file. Keelbox does not look inside them.

@@ -66,13 +66,15 @@ impl<'a, 'txn> FileTxn<'a, 'txn> {
         at_most(content.len, MAX_FILE_BYTES, "a file")?;
         let (id, revision) = match self.metadata(name)? {
             Some(old) => {
-                self.extents(old.id).clear(&(0..old.len))?;
+                self.extents(&old).clear(&(0..old.len))?;
                 (old.id, old.revision + 1)
             }
             None => (self.fresh_id()?, 0),
         };
-        self.extents(id).fill(&content.layers)?;
-        self.store(name, Metadata { id, revision, len: content.len, modified: self.now, labels })
+        let may_have_patches = !content.layers.patches.is_empty();
+        let file = Metadata { id, revision, len: content.len, modified: self.now, labels, may_have_patches };
+        self.extents(&file).fill(&content.layers)?;
+        self.store(name, file)
     }
 
     /// The file's content by reference. Putting it under another name copies the file without reading it.
@@ -85,7 +87,7 @@ impl<'a, 'txn> FileTxn<'a, 'txn> {
     pub fn view(&mut self, name: &[u8], range: Range<u64>) -> Result<View, FileError> {
         let file = self.existing(name)?;
         let range = clip(range, file.len);
-        Ok(View { layers: self.extents(file.id).layers(&range)?, range })
+        Ok(View { layers: self.extents(&file).layers(&range)?, range })
     }
 
     /// Reads `len` bytes, or fewer if the file ends first.
@@ -93,7 +95,7 @@ impl<'a, 'txn> FileTxn<'a, 'txn> {
         let file = self.existing(name)?;
         let range = clip(offset..offset.saturating_add(len as u64), file.len);
         at_most(range.end - range.start, MAX_ACCESS_BYTES as u64, "a read inside a transaction")?;
-        self.extents(file.id).read(range)
+        self.extents(&file).read(range)
     }
 
     /// Writes into a file that exists. A gap before `offset` reads as zeros, and takes no space.
@@ -105,8 +107,8 @@ impl<'a, 'txn> FileTxn<'a, 'txn> {
         if data.is_empty() {
             return Ok(file);
         }
-        let len = file.len.max(end);
-        self.extents(file.id).write(offset, data, len)?;
+        let (len, file) = (file.len.max(end), Metadata { may_have_patches: true, ..file });
+        self.extents(&file).write(offset, data, len)?;
         self.edited(name, file, len)
     }
 
@@ -117,7 +119,7 @@ impl<'a, 'txn> FileTxn<'a, 'txn> {
         if len == file.len {
             return Ok(file);
         }
-        self.extents(file.id).clear(&(len..file.len))?;
+        self.extents(&file).clear(&(len..file.len))?;
         self.edited(name, file, len)
     }
 
@@ -141,7 +143,7 @@ impl<'a, 'txn> FileTxn<'a, 'txn> {
     /// Removes a file, and says whether there was one.
     pub fn remove(&mut self, name: &[u8]) -> Result<bool, FileError> {
         let Some(file) = self.metadata(name)? else { return Ok(false) };
-        self.extents(file.id).clear(&(0..file.len))?;
+        self.extents(&file).clear(&(0..file.len))?;
         Ok(self.txn.delete(Space::Files, name)?)
     }
 
@@ -174,10 +176,7 @@ impl<'a, 'txn> FileTxn<'a, 'txn> {
 
     fn edited(&mut self, name: &[u8], file: Metadata, len: u64) -> Result<Metadata, FileError> {
         let labels = Labels { summary: Bytes::new(), ..file.labels };
-        self.store(
-            name,
-            Metadata { id: file.id, revision: file.revision + 1, len, modified: self.now, labels },
-        )
+        self.store(name, Metadata { revision: file.revision + 1, len, modified: self.now, labels, ..file })
     }
 
     fn store(&mut self, name: &[u8], file: Metadata) -> Result<Metadata, FileError> {
@@ -198,8 +197,8 @@ impl<'a, 'txn> FileTxn<'a, 'txn> {
         Ok(id)
     }
 
-    fn extents(&mut self, file: u64) -> Extents<'_, 'txn> {
-        Extents { txn: self.txn, file }
+    fn extents(&mut self, file: &Metadata) -> Extents<'_, 'txn> {
+        Extents { txn: self.txn, file: file.id, may_have_patches: file.may_have_patches }
     }
 }
 
