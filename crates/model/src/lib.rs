@@ -5,6 +5,7 @@
 
 pub mod chain;
 pub mod mirrors;
+pub mod replicas;
 
 use std::{fmt::Debug, hash::Hash};
 

@@ -6,6 +6,7 @@ use keelbox_model::{
     Search,
     chain::{self, Chain},
     mirrors::{self, Mirrors},
+    replicas::{self, Replicas},
     search,
 };
 
@@ -26,6 +27,10 @@ fn main() -> ExitCode {
         let budget = mirrors::Budget { commits, fences, power_cuts, lost_disks };
         let model = Mirrors { hosts, mirrors, budget, flaw: None };
         report(format!("{hosts} hosts, {mirrors} mirrors, {budget:?}"), search(model, threads));
+    }
+    for (campaigns, entries, restarts) in [(2, 2, 2), (1, 2, 3)] {
+        let budget = replicas::Budget { campaigns, entries, restarts };
+        report(format!("replicas {budget:?}"), search(Replicas { budget, flaw: None }, threads));
     }
     if sound { ExitCode::SUCCESS } else { ExitCode::FAILURE }
 }
