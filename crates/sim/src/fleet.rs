@@ -1,0 +1,349 @@
+//! A Keelbox fleet in a [`World`].
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    path::Path,
+    sync::Arc,
+    time::Duration,
+};
+
+use futures::future::try_join_all;
+use keelbox_admin::{Admin, Place};
+use keelbox_chain::{Head, HostName, TenantName};
+use keelbox_enclave::{Enclave, Error};
+use keelbox_ledger::{Replica, ReplicaConfig};
+use keelbox_machine::{Disk, memory::MemoryDisk};
+use keelbox_seal::{Authority, Bundle, LedgerLayout, Peer, ReplicaAddress, Role};
+use prometheus_client::registry::Registry;
+use rand::Rng;
+use tokio::sync::mpsc;
+
+use crate::{
+    Request, Shape,
+    clients::{Client, perform},
+    log::Log,
+    world::{Millis, Site, Task, World},
+};
+
+/// Where every node keeps its files.
+pub const DISK: &str = "/disk";
+/// Anything that must happen is given this long. It is far more than any time-out or back-off.
+pub const PATIENCE: Millis = 90_000;
+const QUOTA_BYTES: u64 = 1 << 30;
+
+type Job = Box<dyn FnOnce(&Enclave) + Send>;
+
+struct Node {
+    bundle: Bundle,
+    is_copy: bool,
+    /// The process ends when this task does.
+    main: Option<Task<()>>,
+    jobs: Option<mpsc::UnboundedSender<Job>>,
+}
+
+pub struct Fleet {
+    pub world: World,
+    pub shape: Shape,
+    pub replicas: Vec<Site>,
+    pub hosts: Vec<Site>,
+    /// Each clone, and the host that it copies.
+    pub clones: BTreeMap<Site, Site>,
+    pub names: Vec<TenantName>,
+    /// Tenants whose only copy was attacked. They may be refused until it is mended.
+    pub exposed: BTreeSet<TenantName>,
+    /// Those among them whose bytes may be gone for good.
+    pub forfeit: BTreeSet<TenantName>,
+    pub(crate) log: Log,
+    pub(crate) authority: Authority,
+    pub(crate) is_loaded: bool,
+    nodes: BTreeMap<Site, Node>,
+    office: Site,
+    admin: Arc<Admin>,
+}
+
+fn address(name: &str) -> String {
+    format!("{name}:1")
+}
+
+impl Fleet {
+    /// Starts the ledger and the hosts, and creates tenant `n` on host `n`, wrapping round.
+    pub fn start(seed: u64, shape: Shape) -> Self {
+        let mut world = World::new(seed);
+        let office = world.add_site("admin", None);
+        let machine = world.boot(office);
+        let mut add = |role: &str, count| -> Vec<Site> {
+            (0..count).map(|index| world.add_site(&format!("{role}-{index}"), None)).collect()
+        };
+        let (replicas, hosts) = (add("ledger", shape.replicas), add("host", shape.hosts));
+        let named = |site: &Site| (world.name(*site).to_owned(), address(world.name(*site)));
+        let members = replicas.iter().map(named).map(|(name, address)| ReplicaAddress { name, address });
+        let layout = LedgerLayout::spread(members.collect(), shape.groups, shape.replicas);
+        let places: Vec<_> =
+            hosts.iter().map(named).map(|(name, address)| Place { host: parse(&name), address }).collect();
+
+        let authority = Authority::generate(&machine);
+        let mut nodes = BTreeMap::new();
+        for &site in replicas.iter().chain(&hosts) {
+            let role = if hosts.contains(&site) { Role::Enclave } else { Role::Ledger };
+            let bundle =
+                authority.bundle(&machine, Peer::new(role, world.name(site)), &layout, shape.copies, &[]);
+            nodes.insert(
+                site,
+                Node { bundle: bundle.expect("a bundle"), is_copy: false, main: None, jobs: None },
+            );
+            let disk = world.disk(site);
+            disk.create_dir(Path::new(DISK))
+                .and_then(|()| disk.sync_dir(Path::new("/")))
+                .expect("a new disk works");
+            if role == Role::Ledger {
+                Replica::format(&disk.machine(), &nodes[&site].bundle, Path::new(DISK))
+                    .expect("a new disk formats");
+            }
+        }
+        let identity = authority.identity(&machine, Peer::new(Role::Administrator, "admin"));
+        let known = places.clone();
+        let admin = world.spawn(office, async move {
+            Admin::connect(machine, &identity, layout, known, Duration::from_secs(20))
+                .expect("the identity is whole")
+        });
+        world.tick();
+        let mut fleet = Self {
+            admin: Arc::new(admin.result().expect("connecting does not wait")),
+            log: Log::new(world.clock.clone()),
+            names: (0..shape.tenants).map(|index| parse(&format!("t{index}"))).collect(),
+            clones: BTreeMap::new(),
+            exposed: BTreeSet::new(),
+            forfeit: BTreeSet::new(),
+            is_loaded: false,
+            world,
+            shape,
+            replicas,
+            hosts,
+            authority,
+            nodes,
+            office,
+        };
+        fleet.start_all();
+        let tenants: Vec<_> = fleet.names.iter().cloned().zip(places.into_iter().cycle()).collect();
+        let created = fleet.administer(async move |admin| {
+            try_join_all(
+                tenants.iter().map(|(name, place)| admin.create(name, QUOTA_BYTES, Some(&place.host))),
+            )
+            .await
+        });
+        fleet.wait(created).expect("the administrator lives").expect("a healthy fleet creates tenants");
+        fleet
+    }
+
+    /// The replicas, the hosts and the clones.
+    pub fn sites(&self) -> Vec<Site> {
+        self.nodes.keys().copied().collect()
+    }
+
+    pub fn host_name(&self, site: Site) -> HostName {
+        parse(&self.nodes[&site].bundle.identity.peer.name)
+    }
+
+    /// Starts every node that is down.
+    pub fn start_all(&mut self) {
+        for site in self.sites() {
+            if !self.world.is_up(site) {
+                self.restart(site);
+            }
+        }
+    }
+
+    /// Starts a node, killing it first if it is up.
+    pub fn restart(&mut self, site: Site) {
+        let machine = self.world.boot(site);
+        let (bundle, listen) = (self.nodes[&site].bundle.clone(), address(self.world.name(site)));
+        let (jobs, mut inbox) = mpsc::unbounded_channel::<Job>();
+        let main = if self.replicas.contains(&site) {
+            let Shape { retention, volume_bytes, .. } = self.shape;
+            let config = ReplicaConfig {
+                retention,
+                volume_bytes,
+                reserve_bytes: 64 << 10,
+                ..ReplicaConfig::new(bundle, DISK, listen)
+            };
+            self.world.spawn(site, async move {
+                let error = match Replica::start(machine, config, &mut Registry::default()).await {
+                    Ok(replica) => replica.failed().await,
+                    Err(error) => error,
+                };
+                tracing::warn!(%error, "the replica exits");
+            })
+        } else {
+            let Shape { region, limits, .. } = self.shape.clone();
+            let config = keelbox_enclave::Config {
+                region,
+                limits,
+                ..keelbox_enclave::Config::new(bundle, DISK.into(), listen)
+            };
+            self.world.spawn(site, async move {
+                match Enclave::start(machine, config, &mut Registry::default()).await {
+                    Ok(enclave) => {
+                        while let Some(job) = inbox.recv().await {
+                            job(&enclave);
+                        }
+                        enclave.drain().await;
+                    }
+                    Err(error) => tracing::warn!(%error, "the enclave exits"),
+                }
+            })
+        };
+        let node = self.nodes.get_mut(&site).expect("the site is a node's");
+        (node.main, node.jobs) = (Some(main), Some(jobs));
+        if self.is_loaded && !self.replicas.contains(&site) {
+            self.load(site);
+        }
+    }
+
+    /// Has an enclave answer what is under way, and exit.
+    pub fn drain(&mut self, site: Site) {
+        self.nodes.get_mut(&site).expect("the site is a node's").jobs = None;
+    }
+
+    /// Starts a second enclave with a host's identity, on this disk or else on the host's own.
+    pub fn start_clone(&mut self, host: Site, disk: Option<MemoryDisk>) -> Site {
+        let (name, is_copy) = (format!("clone-{}", self.world.sites().count()), disk.is_some());
+        let site =
+            if is_copy { self.world.add_site(&name, disk) } else { self.world.add_site_beside(&name, host) };
+        self.nodes
+            .insert(site, Node { bundle: self.nodes[&host].bundle.clone(), is_copy, main: None, jobs: None });
+        self.clones.insert(site, host);
+        self.restart(site);
+        site
+    }
+
+    /// Kills a clone for good.
+    pub fn end_clone(&mut self, clone: Site) {
+        self.world.kill(clone);
+        self.nodes.remove(&clone);
+    }
+
+    /// Gives every enclave, and every later one, clients that make random requests.
+    pub fn start_load(&mut self) {
+        self.is_loaded = true;
+        for site in self.sites() {
+            if self.world.is_up(site) && !self.replicas.contains(&site) {
+                self.load(site);
+            }
+        }
+    }
+
+    fn load(&mut self, site: Site) {
+        for tenant in 0..self.names.len() {
+            for _ in 0..self.shape.clients {
+                let (seed, think) = (self.world.rng.random(), self.shape.think);
+                self.as_client(site, tenant, move |client| client.load(seed, think));
+            }
+        }
+    }
+
+    /// Runs `work` inside the enclave at `site`, once that has started.
+    pub fn in_enclave<T, F>(
+        &mut self,
+        site: Site,
+        work: impl FnOnce(Enclave) -> F + Send + 'static,
+    ) -> Task<Option<T>>
+    where
+        T: Send + 'static,
+        F: Future<Output = T> + Send,
+    {
+        let (give, given) = tokio::sync::oneshot::channel();
+        if let Some(jobs) = &self.nodes[&site].jobs {
+            let _ = jobs.send(Box::new(move |enclave| drop(give.send(enclave.clone()))));
+        }
+        self.world.spawn(site, async move { Some(work(given.await.ok()?).await) })
+    }
+
+    fn as_client<T, F>(
+        &mut self,
+        site: Site,
+        tenant: usize,
+        work: impl FnOnce(Client) -> F + Send + 'static,
+    ) -> Task<Option<T>>
+    where
+        T: Send + 'static,
+        F: Future<Output = T> + Send,
+    {
+        let (name, log) = (self.names[tenant].clone(), self.log.clone());
+        let may_be_refused = self.nodes[&site].is_copy && self.shape.copies == 1;
+        self.in_enclave(site, move |enclave| work(Client { enclave, name, log, may_be_refused }))
+    }
+
+    /// Sends one request to the enclave at `site`, and does not wait.
+    pub fn send(&mut self, site: Site, tenant: usize, request: Request) -> Task<Option<Result<(), Error>>> {
+        self.as_client(site, tenant, move |client| perform(client, request))
+    }
+
+    /// Sends one request, and waits for its answer.
+    pub fn ask(&mut self, site: Site, tenant: usize, request: Request) -> Result<(), Error> {
+        let sent = self.send(site, tenant, request);
+        self.answer(sent)
+    }
+
+    pub fn answer(&mut self, sent: Task<Option<Result<(), Error>>>) -> Result<(), Error> {
+        self.wait(sent).flatten().unwrap_or_else(|| Err(Error::Unknown("no answer".into())))
+    }
+
+    /// Runs `work` as the administrator, whose machine never fails.
+    pub fn administer<T, F>(&mut self, work: impl FnOnce(Arc<Admin>) -> F) -> Task<T>
+    where
+        T: Send + 'static,
+        F: Future<Output = T> + Send + 'static,
+    {
+        self.world.spawn(self.office, work(self.admin.clone()))
+    }
+
+    /// The head of a tenant that exists, straight from the ledger.
+    pub fn head(&mut self, tenant: usize) -> Result<Head, Error> {
+        let name = self.names[tenant].clone();
+        let heads = self.administer(async move |admin| admin.heads().await);
+        let heads = self
+            .wait(heads)
+            .and_then(Result::ok)
+            .ok_or(Error::TryAgain("the ledger does not answer".into()))?;
+        heads
+            .into_iter()
+            .find(|head| head.descriptor().name == name && !head.is_deleted())
+            .ok_or(Error::NoSuchTenant)
+    }
+
+    /// Moves the world on by a millisecond. A process that has exited or whose disk has stopped is killed.
+    pub fn tick(&mut self) {
+        self.world.tick();
+        for (&site, node) in &mut self.nodes {
+            if node.main.take_if(|main| main.has_ended() || self.world.disk(site).has_stopped()).is_some() {
+                self.world.kill(site);
+            }
+        }
+    }
+
+    pub fn run_for(&mut self, millis: Millis) {
+        (0..millis).for_each(|_| self.tick());
+    }
+
+    /// Runs until `holds`, and says whether that happened within [`PATIENCE`].
+    pub fn run_until(&mut self, mut holds: impl FnMut(&mut Self) -> bool) -> bool {
+        let deadline = self.world.now() + PATIENCE;
+        while !holds(self) {
+            if self.world.now() >= deadline {
+                return false;
+            }
+            self.tick();
+        }
+        true
+    }
+
+    /// The task's result, unless its process dies or it outlasts [`PATIENCE`].
+    pub fn wait<T>(&mut self, task: Task<T>) -> Option<T> {
+        self.run_until(|_| task.has_ended());
+        task.result()
+    }
+}
+
+fn parse<T: std::str::FromStr>(name: &str) -> T {
+    name.parse().unwrap_or_else(|_| panic!("{name} is a valid name"))
+}

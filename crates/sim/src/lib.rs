@@ -1,0 +1,48 @@
+//! Deterministic simulation of a whole fleet: the production enclaves, regions, mirrors, ledger replicas and
+//! administrator, with their real TLS links, over a simulated disk, network and clock.
+//!
+//! One seed decides the fleet's shape, the workload, the faults and every delay, so a failure replays exactly.
+//! [`run`] plays a seed. A test that needs one particular story scripts a [`Fleet`] instead.
+
+mod clients;
+mod faults;
+mod fleet;
+mod log;
+mod recovery;
+mod shape;
+mod tamper;
+mod values;
+pub mod world;
+
+use std::{collections::BTreeMap, panic};
+
+pub use clients::{Request, perform};
+pub use fleet::Fleet;
+use keelbox_history::Report;
+pub use shape::Shape;
+
+/// What happened under one seed.
+pub struct Run {
+    /// The checker's verdict on what clients sent and got back.
+    pub report: Report,
+    /// How often each fault was injected, and other things worth counting.
+    pub counts: BTreeMap<String, u64>,
+    /// The faults, in order.
+    pub story: Vec<String>,
+    /// A hash of every packet's time and size and of every operation. A replay gives the same one.
+    pub fingerprint: u64,
+}
+
+/// Plays one seed: load and faults, then repair, and then the checks. A panic anywhere is an `Err`.
+pub fn run(seed: u64) -> Result<Run, String> {
+    panic::catch_unwind(|| {
+        let mut fleet = Fleet::start(seed, Shape::draw(seed));
+        fleet.start_load();
+        faults::inject(&mut fleet);
+        fleet.finish()
+    })
+    .map_err(|panic| match panic.downcast::<String>() {
+        Ok(message) => *message,
+        Err(other) => other.downcast_ref::<&str>().copied().unwrap_or("a panic").to_owned(),
+    })
+}

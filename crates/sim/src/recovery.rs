@@ -1,0 +1,123 @@
+//! The end of every run: with the faults gone, each tenant must come back, with all that it acknowledged.
+
+use std::{
+    hash::{DefaultHasher, Hash, Hasher},
+    time::Duration,
+};
+
+use keelbox_enclave::Error;
+use keelbox_history::{Expect, Expectation, History, Promise, check};
+use keelbox_machine::memory::Loss;
+use rand::Rng;
+
+use crate::{
+    Fleet, Request, Run,
+    clients::{FILES, RECORDS},
+    world::Millis,
+};
+
+const RETRY_MILLIS: Millis = 100;
+/// A packet takes at least a millisecond.
+const LEAST_ROUND_TRIP: Duration = Duration::from_millis(2);
+
+impl Fleet {
+    /// Starts whatever is down, checks that every tenant is served, reads everything back, and gives the verdict.
+    pub fn finish(mut self) -> Run {
+        self.world.net.mend_all();
+        self.start_all();
+        let is_back = self.serve_everyone(&[Request::Put(0)]);
+        if is_back && self.world.rng.random() {
+            self.log.lock().tell("the last blackout".into());
+            self.sites().into_iter().for_each(|site| self.world.cut_power(site, Loss::All));
+            self.is_loaded = false;
+        }
+        let reads = (0..RECORDS).map(Request::Get).chain((0..FILES).map(|file| Request::Download(file, 0)));
+        if is_back && self.serve_everyone(&reads.collect::<Vec<_>>()) {
+            self.audit();
+        }
+        self.verdict()
+    }
+
+    /// Has every tenant that exists answer all of `requests`, at whichever host owns it.
+    fn serve_everyone(&mut self, requests: &[Request]) -> bool {
+        (0..self.names.len()).all(|tenant| {
+            let name = self.names[tenant].clone();
+            let mut last = Ok(());
+            let is_served = self.forfeit.contains(&name)
+                || self.run_until(|fleet| {
+                    fleet.start_all();
+                    last = fleet.ask_owner(tenant, requests);
+                    fleet.run_for(if last.is_ok() { 0 } else { RETRY_MILLIS });
+                    matches!(last, Ok(()) | Err(Error::NoSuchTenant))
+                });
+            if !is_served {
+                self.log.lock().violate(Promise::Live, format!("{name} is still not served: {last:?}"));
+            }
+            is_served
+        })
+    }
+
+    /// Sends `requests` together to the host that the ledger names.
+    pub fn ask_owner(&mut self, tenant: usize, requests: &[Request]) -> Result<(), Error> {
+        let head = self.head(tenant)?;
+        let owner = self.hosts.iter().find(|site| self.host_name(**site) == head.descriptor().owner.host);
+        let owner = *owner.expect("the owner is a host");
+        if !self.world.is_up(owner) {
+            return Err(Error::TryAgain("the owner is down".into()));
+        }
+        let sent: Vec<_> = requests.iter().map(|request| self.send(owner, tenant, *request)).collect();
+        sent.into_iter().map(|sent| self.answer(sent)).collect::<Vec<_>>().into_iter().collect()
+    }
+
+    /// Has the administrator verify one chain, from the ledger's history.
+    fn audit(&mut self) {
+        let name = self.names[self.world.rng.random_range(0..self.names.len())].clone();
+        let mut last = None;
+        let passed = self.run_until(|fleet| {
+            let name = name.clone();
+            let audit = fleet.administer(async move |admin| admin.audit(&name, None, |_| ()).await);
+            last = fleet.wait(audit).map(|findings| findings.map(drop).map_err(|error| format!("{error:#}")));
+            // Under load, records may expire while they are read.
+            last.as_ref()
+                .is_some_and(|last| !last.as_ref().is_err_and(|error| error.contains("expired while")))
+        });
+        if !passed || last != Some(Ok(())) {
+            self.log.lock().violate(Promise::Anchored, format!("the audit of {name} failed: {last:?}"));
+        }
+    }
+
+    fn verdict(self) -> Run {
+        let mut log = self.log.lock();
+        let until = log.now();
+        let spared = (0..).zip(&log.tenants).filter(|(_, (name, _))| !self.exposed.contains(name));
+        let expectations = spared.map(|(tenant, _)| Expectation {
+            tenant,
+            from: Duration::ZERO,
+            until,
+            expect: Expect::NotRefused,
+            cause: "a good copy always existed".into(),
+        });
+        let history = History {
+            expectations: expectations.collect(),
+            operations: std::mem::take(&mut log.operations),
+            ledger_round_trip: LEAST_ROUND_TRIP,
+            ..History::default()
+        };
+        let mut report = check(&history);
+        log.violations.drain(..).for_each(|violation| report.add(violation));
+
+        let mut fingerprint = DefaultHasher::new();
+        self.world.net.fingerprint().hash(&mut fingerprint);
+        history
+            .operations
+            .iter()
+            .for_each(|operation| (operation.invoked, operation.returned).hash(&mut fingerprint));
+        log.count("operations", report.operations);
+        log.count("acknowledged writes", report.acknowledged_writes);
+        log.count("unknown outcomes", report.unknown);
+        log.count("simulated milliseconds", self.world.now());
+        log.count("disk steps", self.world.sites().map(|site| self.world.disk(site).counts().steps).sum());
+        let (counts, story) = (std::mem::take(&mut log.counts), std::mem::take(&mut log.story));
+        Run { report, counts, story, fingerprint: fingerprint.finish() }
+    }
+}

@@ -1,0 +1,73 @@
+//! The size and settings of a simulated fleet.
+
+use std::time::Duration;
+
+use keelbox_ledger::Retention;
+use rand::{Rng, SeedableRng, rngs::SmallRng, seq::IndexedRandom};
+
+use crate::world::Millis;
+
+#[derive(Clone, Debug)]
+pub struct Shape {
+    pub hosts: usize,
+    pub copies: usize,
+    pub tenants: usize,
+    pub replicas: usize,
+    pub groups: usize,
+    /// Clients of each tenant, on each enclave.
+    pub clients: usize,
+    /// The longest that a client waits between two requests.
+    pub think: Millis,
+    pub retention: Retention,
+    /// Small volumes make the ledger take snapshots, and send them to replicas that are behind.
+    pub volume_bytes: u64,
+    pub region: keelbox_region::Config,
+    pub limits: keelbox_enclave::Limits,
+}
+
+impl Default for Shape {
+    /// Three hosts with a tenant each, and no mirrors.
+    fn default() -> Self {
+        let limits = keelbox_enclave::Limits {
+            idle: Duration::from_millis(400),
+            presence_interval: Duration::from_secs(1),
+            scrub_period: Duration::from_secs(5),
+            ..Default::default()
+        };
+        Self {
+            hosts: 3,
+            copies: 1,
+            tenants: 3,
+            replicas: 3,
+            groups: 1,
+            clients: 3,
+            think: 60,
+            retention: Retention::default(),
+            volume_bytes: 16 << 10,
+            region: keelbox_region::Config::tiny(),
+            limits,
+        }
+    }
+}
+
+impl Shape {
+    pub fn draw(seed: u64) -> Self {
+        let rng = &mut SmallRng::seed_from_u64(!seed);
+        let mut shape = Self::default();
+        (shape.hosts, shape.copies) =
+            pick(rng, &[(1, 1), (2, 1), (2, 2), (3, 2), (3, 3), (3, 3), (4, 3), (4, 3)]);
+        (shape.replicas, shape.groups) = pick(rng, &[(1, 1), (3, 1), (3, 1), (3, 1), (3, 1), (3, 2), (5, 1)]);
+        shape.tenants = rng.random_range(1..=3);
+        (shape.clients, shape.think) = pick(rng, &[(1, 600), (2, 100), (3, 150), (6, 200)]);
+        shape.retention.anchors = Duration::from_secs(pick(rng, &[1, 3600]));
+        shape.volume_bytes = pick(rng, &[4 << 10, 16 << 10, 1 << 20]);
+        shape.limits.stall = Duration::from_millis(pick(rng, &[700, 5000]));
+        shape.limits.scrub_period = Duration::from_secs(pick(rng, &[3, 20]));
+        shape.region.cache_bytes = pick(rng, &[2 << 10, 8 << 10, 1 << 20]);
+        shape
+    }
+}
+
+pub(crate) fn pick<T: Copy>(rng: &mut SmallRng, choices: &[T]) -> T {
+    *choices.choose(rng).expect("there is a choice")
+}

@@ -1,0 +1,215 @@
+//! Machines, processes and time, all on one thread and all from one seed. It knows nothing of Keelbox.
+
+mod net;
+mod process;
+
+use std::{
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering::Relaxed},
+    },
+    time::Duration,
+};
+
+use futures::FutureExt;
+use keelbox_machine::{
+    Machine,
+    memory::{Loss, MemoryDisk},
+};
+pub use net::Network;
+use process::Process;
+use rand::{Rng, SeedableRng, rngs::SmallRng};
+use tokio::task::JoinHandle;
+
+/// The world moves a millisecond at a time.
+pub type Millis = u64;
+
+/// The true wall time at which every world begins.
+const EPOCH: Duration = Duration::from_secs(1_800_000_000);
+
+/// A place on the network, where at most one process runs.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Site(usize);
+
+/// The true time, which no process can read.
+#[derive(Clone, Default)]
+pub struct Clock(Arc<AtomicU64>);
+
+impl Clock {
+    pub fn now(&self) -> Millis {
+        self.0.load(Relaxed)
+    }
+}
+
+struct Place {
+    name: String,
+    /// The site whose disk and power it uses: itself, unless it is a clone on a shared disk.
+    machine: Site,
+    disk: MemoryDisk,
+    process: Option<Process>,
+}
+
+pub struct World {
+    pub rng: SmallRng,
+    pub clock: Clock,
+    pub net: Network,
+    places: Vec<Place>,
+}
+
+impl World {
+    pub fn new(seed: u64) -> Self {
+        let mut rng = SmallRng::seed_from_u64(seed);
+        Self { net: Network::new(rng.random()), rng, clock: Clock::default(), places: Vec::new() }
+    }
+
+    pub fn now(&self) -> Millis {
+        self.clock.now()
+    }
+
+    /// A new machine with this disk, or an empty one.
+    pub fn add_site(&mut self, name: &str, disk: Option<MemoryDisk>) -> Site {
+        let site = self.net.add_site(name);
+        let disk = disk.unwrap_or_else(|| MemoryDisk::new(self.rng.random()));
+        self.places.push(Place { name: name.to_owned(), machine: site, disk, process: None });
+        site
+    }
+
+    /// Another address on the machine of `beside`.
+    pub fn add_site_beside(&mut self, name: &str, beside: Site) -> Site {
+        let site = self.add_site(name, Some(self.disk(beside).clone()));
+        self.places[site.0].machine = self.places[beside.0].machine;
+        site
+    }
+
+    pub fn sites(&self) -> impl Iterator<Item = Site> + use<> {
+        (0..self.places.len()).map(Site)
+    }
+
+    pub fn name(&self, site: Site) -> &str {
+        &self.places[site.0].name
+    }
+
+    pub fn disk(&self, site: Site) -> &MemoryDisk {
+        &self.places[site.0].disk
+    }
+
+    pub fn is_up(&self, site: Site) -> bool {
+        self.places[site.0].process.is_some()
+    }
+
+    /// Starts a process with no tasks, in place of any that runs there, and returns its view of the world.
+    pub fn boot(&mut self, site: Site) -> Machine {
+        self.kill(site);
+        self.net.set_dark(site, false);
+        let now = self.now();
+        let process = Process::new(self.rng.random(), now, EPOCH + Duration::from_millis(now));
+        let place = &mut self.places[site.0];
+        let (disk, system) = (Arc::new(place.disk.clone()), process.kernel.clone());
+        place.process = Some(process);
+        Machine { disk, net: self.net.socket(site), system }
+    }
+
+    /// Runs `task` in the process at `site`, which must be up.
+    pub fn spawn<T: Send + 'static>(
+        &mut self,
+        site: Site,
+        task: impl Future<Output = T> + Send + 'static,
+    ) -> Task<T> {
+        let process = self.places[site.0].process.as_mut().expect("the process is up");
+        process.has_work = true;
+        Task(process.runtime.spawn(task))
+    }
+
+    /// Ends a process between two of its steps. What it wrote stays in the page cache.
+    pub fn kill(&mut self, site: Site) {
+        let place = &mut self.places[site.0];
+        if let Some(process) = place.process.take() {
+            // A killed process runs no destructors, so those of its tasks must not reach the disk.
+            place.disk.stop_after(0);
+            drop(process);
+            place.disk.carry_on();
+        }
+    }
+
+    /// Kills every process on the machine without a word to its peers, and drops unsynced writes.
+    pub fn cut_power(&mut self, site: Site, loss: Loss) {
+        for other in self.sites() {
+            if self.places[other.0].machine == self.places[site.0].machine {
+                self.net.set_dark(other, true);
+                self.kill(other);
+            }
+        }
+        self.disk(site).power_cut(loss);
+    }
+
+    fn with_process(&mut self, site: Site, act: impl FnOnce(&mut Process, Millis)) {
+        let now = self.now();
+        if let Some(process) = &mut self.places[site.0].process {
+            act(process, now);
+        }
+    }
+
+    pub fn pause(&mut self, site: Site) {
+        self.with_process(site, |process, _| process.is_paused = true);
+    }
+
+    /// Ends a pause. A stopped process then sees the time that has passed, and a frozen machine does not.
+    pub fn resume(&mut self, site: Site, notices: bool) {
+        self.with_process(site, |process, now| {
+            if std::mem::take(&mut process.is_paused) {
+                process.leap(now, if notices { process.idle_for(now) } else { 0 });
+            }
+        });
+    }
+
+    /// Moves a process's monotonic clock forward, so that its time-outs fire early.
+    pub fn jump_clock(&mut self, site: Site, jump: Millis) {
+        self.with_process(site, |process, now| {
+            if !process.is_paused {
+                process.leap(now, jump);
+            }
+        });
+    }
+
+    /// Sets a process's wall clock this far from the truth.
+    pub fn skew_wall_clock(&mut self, site: Site, seconds: i64) {
+        self.with_process(site, |process, now| {
+            process.set_wall_time(Duration::from_secs(
+                (EPOCH.as_secs() + now / 1000).saturating_add_signed(seconds),
+            ));
+        });
+    }
+
+    /// Makes a process's blocking jobs wait up to this long.
+    pub fn set_disk_delay(&mut self, site: Site, most: Millis) {
+        self.with_process(site, |process, _| process.kernel.job_millis.store(most, Relaxed));
+    }
+
+    pub fn tick(&mut self) {
+        let now = self.clock.0.fetch_add(1, Relaxed) + 1;
+        let places = &mut self.places;
+        self.net.deliver(now, |site| {
+            places[site.0].process.iter_mut().for_each(|process| process.has_work = true)
+        });
+        for Place { name, process, .. } in places {
+            if let Some(process) = process.as_mut().filter(|process| process.is_due(now)) {
+                let _span = tracing::error_span!("at", ms = now, site = %name).entered();
+                process.run(now);
+            }
+        }
+    }
+}
+
+/// A task in some process, as the world sees it.
+pub struct Task<T>(JoinHandle<T>);
+
+impl<T> Task<T> {
+    pub fn has_ended(&self) -> bool {
+        self.0.is_finished()
+    }
+
+    /// Its result, unless it is still running or its process died.
+    pub fn result(self) -> Option<T> {
+        self.0.now_or_never()?.ok()
+    }
+}

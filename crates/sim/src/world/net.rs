@@ -1,0 +1,319 @@
+//! The network: TCP as a process sees it.
+//!
+//! Bytes arrive in order, late or not at all. A cut link holds them until it is mended, as retransmission
+//! would. A machine without power says nothing, and resets its old connections once it is back.
+
+use std::{
+    collections::{BTreeMap, BTreeSet, VecDeque},
+    hash::{DefaultHasher, Hash, Hasher},
+    io::{self, ErrorKind},
+    pin::Pin,
+    sync::Arc,
+    task::{Context, Poll, Waker},
+};
+
+use bytes::{Buf, BytesMut};
+use futures::{FutureExt, future::BoxFuture};
+use keelbox_machine::{Listener, Net, Stream};
+use parking_lot::Mutex;
+use rand::{Rng, SeedableRng, rngs::SmallRng};
+use tokio::{
+    io::{AsyncRead, AsyncWrite, ReadBuf},
+    sync::mpsc,
+};
+
+use super::{Millis, Site};
+
+/// What a sender may have under way before its writes wait.
+const WINDOW_BYTES: usize = 32 << 10;
+/// The share of packets that take far longer than the rest.
+const STRAGGLERS: f64 = 0.002;
+const STRAGGLER_MILLIS: Millis = 120;
+
+enum Packet {
+    Open(String),
+    Data(Vec<u8>),
+    Close,
+    Reset,
+}
+
+/// One direction of a connection. Pipes are numbered in pairs, so `id ^ 1` is the way back.
+#[derive(Default)]
+struct Pipe {
+    from: Site,
+    to: Site,
+    in_flight: VecDeque<(Millis, Packet)>,
+    arrived: BytesMut,
+    unread_bytes: usize,
+    closed: bool,
+    reset: bool,
+    reader_is_gone: bool,
+    reader: Option<Waker>,
+    writer: Option<Waker>,
+}
+
+#[derive(Clone)]
+pub struct Network(Arc<Mutex<Wires>>);
+
+struct Wires {
+    now: Millis,
+    rng: SmallRng,
+    max_latency: Millis,
+    pipes: Vec<Pipe>,
+    busy: BTreeSet<usize>,
+    sites: BTreeMap<String, Site>,
+    listeners: BTreeMap<String, mpsc::UnboundedSender<usize>>,
+    cut: BTreeSet<(Site, Site)>,
+    dark: BTreeSet<Site>,
+    trace: DefaultHasher,
+}
+
+impl Wires {
+    fn send(&mut self, id: usize, packet: Packet) {
+        let most = if self.rng.random_bool(STRAGGLERS) { STRAGGLER_MILLIS } else { self.max_latency };
+        let due = self.now + self.rng.random_range(1..=most);
+        (self.now, id, if let Packet::Data(bytes) = &packet { bytes.len() } else { 0 }).hash(&mut self.trace);
+        self.pipes[id].in_flight.push_back((due, packet));
+        self.busy.insert(id);
+    }
+
+    fn arrive(&mut self, id: usize, packet: Packet) {
+        let pipe = &mut self.pipes[id];
+        match packet {
+            Packet::Open(address) => {
+                if self.listeners.get(&address).is_none_or(|listener| listener.send(id).is_err()) {
+                    pipe.reader_is_gone = true;
+                    self.send(id ^ 1, Packet::Reset);
+                }
+            }
+            Packet::Data(_) if pipe.reader_is_gone => self.send(id ^ 1, Packet::Reset),
+            Packet::Data(bytes) => pipe.arrived.extend_from_slice(&bytes),
+            Packet::Close => pipe.closed = true,
+            Packet::Reset => {
+                pipe.reset = true;
+                self.pipes[id ^ 1].writer.take().into_iter().for_each(Waker::wake);
+            }
+        }
+        self.pipes[id].reader.take().into_iter().for_each(Waker::wake);
+    }
+
+    /// The end that reads pipe `id` has gone.
+    fn hang_up(&mut self, id: usize) {
+        let pipe = &mut self.pipes[id];
+        (pipe.reader_is_gone, pipe.reader, pipe.arrived) = (true, None, BytesMut::new());
+        let (site, unread) = (pipe.to, pipe.unread_bytes > 0);
+        self.pipes[id ^ 1].writer = None;
+        if self.dark.contains(&site) {
+            self.pipes[id ^ 1].in_flight.clear();
+        } else {
+            self.send(id ^ 1, if unread { Packet::Reset } else { Packet::Close });
+        }
+    }
+}
+
+impl Network {
+    pub(super) fn new(seed: u64) -> Self {
+        let mut rng = SmallRng::seed_from_u64(seed);
+        let max_latency = [1, 3, 8][rng.random_range(0..3)];
+        let (pipes, busy, sites, listeners, cut, dark, trace) = Default::default();
+        Self(Arc::new(Mutex::new(Wires {
+            now: 0,
+            rng,
+            max_latency,
+            pipes,
+            busy,
+            sites,
+            listeners,
+            cut,
+            dark,
+            trace,
+        })))
+    }
+
+    /// The site that is reached at `name:port`.
+    pub(super) fn add_site(&self, name: &str) -> Site {
+        let sites = &mut self.0.lock().sites;
+        let site = Site(sites.len());
+        assert!(sites.insert(name.to_owned(), site).is_none(), "{name} exists");
+        site
+    }
+
+    pub(super) fn socket(&self, site: Site) -> Arc<dyn Net> {
+        Arc::new(Socket { network: self.clone(), site })
+    }
+
+    /// Delivers what is due, and tells `wake` where.
+    pub(super) fn deliver(&self, now: Millis, mut wake: impl FnMut(Site)) {
+        let wires = &mut *self.0.lock();
+        wires.now = now;
+        for id in std::mem::take(&mut wires.busy) {
+            let Pipe { from, to, .. } = wires.pipes[id];
+            if !wires.cut.contains(&(from, to)) && !wires.dark.contains(&to) {
+                while let Some((_, packet)) = wires.pipes[id].in_flight.pop_front_if(|(due, _)| *due <= now) {
+                    wires.arrive(id, packet);
+                    wake(to);
+                }
+            }
+            if !wires.pipes[id].in_flight.is_empty() {
+                wires.busy.insert(id);
+            }
+        }
+    }
+
+    pub(super) fn set_dark(&self, site: Site, is_dark: bool) {
+        let dark = &mut self.0.lock().dark;
+        if is_dark {
+            dark.insert(site)
+        } else {
+            dark.remove(&site)
+        };
+    }
+
+    /// Holds back what `from` sends to `to`.
+    pub fn cut(&self, from: Site, to: Site) {
+        self.0.lock().cut.insert((from, to));
+    }
+
+    pub fn mend(&self, from: Site, to: Site) {
+        self.0.lock().cut.remove(&(from, to));
+    }
+
+    pub fn mend_all(&self) {
+        self.0.lock().cut.clear();
+    }
+
+    /// Breaks every connection of `site`, and loses the bytes under way.
+    pub fn reset(&self, site: Site) {
+        let wires = &mut *self.0.lock();
+        for id in 0..wires.pipes.len() {
+            let pipe = &mut wires.pipes[id];
+            if (pipe.from == site || pipe.to == site) && !pipe.reader_is_gone {
+                pipe.in_flight.clear();
+                wires.send(id, Packet::Reset);
+            }
+        }
+    }
+
+    /// A hash of the time, connection and size of every packet so far.
+    pub fn fingerprint(&self) -> u64 {
+        self.0.lock().trace.finish()
+    }
+}
+
+struct Socket {
+    network: Network,
+    site: Site,
+}
+
+impl Net for Socket {
+    fn listen<'a>(&'a self, address: &'a str) -> BoxFuture<'a, io::Result<Box<dyn Listener>>> {
+        let (arrive, backlog) = mpsc::unbounded_channel();
+        self.network.0.lock().listeners.insert(address.to_owned(), arrive);
+        let port =
+            Port { network: self.network.clone(), address: address.to_owned(), backlog: backlog.into() };
+        async move { Ok(Box::new(port) as Box<dyn Listener>) }.boxed()
+    }
+
+    fn connect<'a>(&'a self, address: &'a str) -> BoxFuture<'a, io::Result<Stream>> {
+        async move {
+            let wires = &mut *self.network.0.lock();
+            let name = address.split_once(':').map_or(address, |(name, _)| name);
+            let (from, to) = (self.site, *wires.sites.get(name).ok_or(ErrorKind::NotFound)?);
+            let id = wires.pipes.len();
+            wires.pipes.extend([(from, to), (to, from)].map(|(from, to)| Pipe {
+                from,
+                to,
+                ..Pipe::default()
+            }));
+            wires.send(id, Packet::Open(address.to_owned()));
+            Ok(Box::new(End { network: self.network.clone(), reads: id ^ 1 }) as Stream)
+        }
+        .boxed()
+    }
+}
+
+struct Port {
+    network: Network,
+    address: String,
+    backlog: tokio::sync::Mutex<mpsc::UnboundedReceiver<usize>>,
+}
+
+impl Listener for Port {
+    fn accept(&self) -> BoxFuture<'_, io::Result<Stream>> {
+        async move {
+            let reads = self.backlog.lock().await.recv().await.ok_or(ErrorKind::AddrInUse)?;
+            Ok(Box::new(End { network: self.network.clone(), reads }) as Stream)
+        }
+        .boxed()
+    }
+
+    fn address(&self) -> String {
+        self.address.clone()
+    }
+}
+
+impl Drop for Port {
+    fn drop(&mut self) {
+        while let Ok(id) = self.backlog.get_mut().try_recv() {
+            self.network.0.lock().hang_up(id);
+        }
+    }
+}
+
+/// One end of a connection.
+struct End {
+    network: Network,
+    reads: usize,
+}
+
+impl Drop for End {
+    fn drop(&mut self) {
+        self.network.0.lock().hang_up(self.reads);
+    }
+}
+
+impl AsyncRead for End {
+    fn poll_read(self: Pin<&mut Self>, context: &mut Context, buffer: &mut ReadBuf) -> Poll<io::Result<()>> {
+        let pipe = &mut self.network.0.lock().pipes[self.reads];
+        if pipe.arrived.is_empty() && pipe.reset {
+            return Poll::Ready(Err(ErrorKind::ConnectionReset.into()));
+        }
+        if pipe.arrived.is_empty() && !pipe.closed {
+            pipe.reader = Some(context.waker().clone());
+            return Poll::Pending;
+        }
+        let len = pipe.arrived.len().min(buffer.remaining());
+        buffer.put_slice(&pipe.arrived[..len]);
+        pipe.arrived.advance(len);
+        pipe.unread_bytes -= len;
+        pipe.writer.take().into_iter().for_each(Waker::wake);
+        Poll::Ready(Ok(()))
+    }
+}
+
+impl AsyncWrite for End {
+    fn poll_write(self: Pin<&mut Self>, context: &mut Context, bytes: &[u8]) -> Poll<io::Result<usize>> {
+        let wires = &mut *self.network.0.lock();
+        if wires.pipes[self.reads].reset {
+            return Poll::Ready(Err(ErrorKind::BrokenPipe.into()));
+        }
+        let pipe = &mut wires.pipes[self.reads ^ 1];
+        let len = bytes.len().min(WINDOW_BYTES - pipe.unread_bytes);
+        if len == 0 && !bytes.is_empty() {
+            pipe.writer = Some(context.waker().clone());
+            return Poll::Pending;
+        }
+        pipe.unread_bytes += len;
+        wires.send(self.reads ^ 1, Packet::Data(bytes[..len].to_vec()));
+        Poll::Ready(Ok(len))
+    }
+
+    fn poll_flush(self: Pin<&mut Self>, _: &mut Context) -> Poll<io::Result<()>> {
+        Poll::Ready(Ok(()))
+    }
+
+    fn poll_shutdown(self: Pin<&mut Self>, _: &mut Context) -> Poll<io::Result<()>> {
+        self.network.0.lock().send(self.reads ^ 1, Packet::Close);
+        Poll::Ready(Ok(()))
+    }
+}

@@ -1,0 +1,128 @@
+//! One process: a tokio runtime of its own, with a clock that moves only when the world moves it.
+
+use std::{
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering::Relaxed},
+    },
+    time::Duration,
+};
+
+use futures::{FutureExt, future::BoxFuture};
+use keelbox_machine::System;
+use parking_lot::Mutex;
+use rand::{Rng, RngCore, SeedableRng, rngs::SmallRng};
+use tokio::{
+    runtime::{Builder, RngSeed, Runtime, UnhandledPanic},
+    time::{Instant, sleep, sleep_until},
+};
+
+use super::Millis;
+
+/// An idle process runs this often. Its timers fire that much late, as on a busy machine.
+const IDLE_MILLIS: Millis = 10;
+/// More polls than this in one turn mean that a task is spinning.
+const MAX_POLLS_PER_TURN: u64 = 200_000;
+/// The share of blocking jobs that wait far longer than the rest.
+const SLOW_JOBS: f64 = 0.005;
+const SLOW_JOB_MILLIS: Millis = 150;
+
+pub(super) struct Process {
+    pub runtime: Runtime,
+    pub kernel: Arc<Kernel>,
+    pub is_paused: bool,
+    pub has_work: bool,
+    polls: Arc<AtomicU64>,
+    /// The world's time and its own when it last ran.
+    ran_at: (Millis, Instant),
+}
+
+/// What a process gets from its operating system.
+pub struct Kernel {
+    rng: Mutex<SmallRng>,
+    /// A wall time, and the instant at which it was right.
+    wall: Mutex<(Duration, Instant)>,
+    /// The longest that a blocking job usually waits for its thread and its disk.
+    pub job_millis: AtomicU64,
+}
+
+impl Process {
+    pub fn new(seed: u64, now: Millis, wall: Duration) -> Self {
+        let polls = Arc::new(AtomicU64::new(0));
+        let counter = polls.clone();
+        let runtime = Builder::new_current_thread()
+            .enable_time()
+            .start_paused(true)
+            .rng_seed(RngSeed::from_bytes(&seed.to_le_bytes()))
+            .unhandled_panic(UnhandledPanic::ShutdownRuntime)
+            .on_before_task_poll(move |task| {
+                let spins = counter.fetch_add(1, Relaxed) == MAX_POLLS_PER_TURN;
+                assert!(!spins, "the task spawned at {} spins", task.spawned_at());
+            })
+            .build()
+            .expect("a runtime without I/O starts");
+        let start = runtime.block_on(async { Instant::now() });
+        let mut rng = SmallRng::seed_from_u64(seed);
+        let job_millis = [0, 1, 4][rng.random_range(0..3)].into();
+        let kernel = Arc::new(Kernel { rng: rng.into(), wall: (wall, start).into(), job_millis });
+        Self { runtime, kernel, is_paused: false, has_work: true, polls, ran_at: (now, start) }
+    }
+
+    pub fn is_due(&self, now: Millis) -> bool {
+        !self.is_paused && (self.has_work || now - self.ran_at.0 >= IDLE_MILLIS)
+    }
+
+    /// Runs until its clock has caught up with the world's.
+    pub fn run(&mut self, now: Millis) {
+        let until = self.ran_at.1 + Duration::from_millis(now - self.ran_at.0);
+        self.runtime.block_on(async { sleep_until(until).await });
+        self.ran_at = (now, until);
+        self.has_work = self.polls.swap(0, Relaxed) > 0;
+    }
+
+    /// Moves its monotonic clock on by `jump` at once, however long ago it last ran.
+    pub fn leap(&mut self, now: Millis, jump: Millis) {
+        let until = self.runtime.block_on(async {
+            tokio::time::advance(Duration::from_millis(jump)).await;
+            Instant::now()
+        });
+        (self.ran_at, self.has_work) = ((now, until), true);
+    }
+
+    pub fn idle_for(&self, now: Millis) -> Millis {
+        now - self.ran_at.0
+    }
+
+    pub fn set_wall_time(&self, wall: Duration) {
+        *self.kernel.wall.lock() = (wall, self.ran_at.1);
+    }
+}
+
+impl System for Kernel {
+    fn spawn_blocking(&self, job: Box<dyn FnOnce() + Send>) {
+        let mut rng = self.rng.lock();
+        let usual = self.job_millis.load(Relaxed);
+        let most = if rng.random_bool(SLOW_JOBS) { usual.max(SLOW_JOB_MILLIS) } else { usual };
+        let wait = Duration::from_millis(rng.random_range(0..=most));
+        drop(rng);
+        tokio::spawn(async move {
+            if !wait.is_zero() {
+                sleep(wait).await;
+            }
+            job();
+        });
+    }
+
+    fn fill_random(&self, bytes: &mut [u8]) {
+        self.rng.lock().fill_bytes(bytes);
+    }
+
+    fn wall_time(&self) -> Duration {
+        let (wall, at) = *self.wall.lock();
+        wall + at.elapsed()
+    }
+
+    fn sleep_exact(&self, until: Instant) -> BoxFuture<'static, ()> {
+        sleep_until(until).boxed()
+    }
+}
