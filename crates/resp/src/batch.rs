@@ -89,7 +89,15 @@ fn transaction(
 ) -> impl Fn(&mut Txn) -> Result<Vec<Reply>, TxnError> + Send + Sync + 'static {
     move |txn| {
         let (mut replies, mut bytes) = (Vec::with_capacity(range.len()), 0);
-        for (command, _) in &commands[range.clone()] {
+        let mut spare_bytes = Some(txn.spare_bytes());
+        for (command, request_bytes) in &commands[range.clone()] {
+            // The quota judges a transaction as a whole, so a write that might not fit must be alone in one.
+            if command.may_write() {
+                spare_bytes = spare_bytes.and_then(|spare| spare.checked_sub(*request_bytes as u64));
+            }
+            if spare_bytes.is_none() && !replies.is_empty() {
+                break;
+            }
             let reply = command.run(txn, &mut { room })?;
             bytes += reply.bytes();
             replies.push(reply);

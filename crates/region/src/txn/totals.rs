@@ -28,6 +28,15 @@ impl Txn<'_> {
         Ok(self.totals()?.bytes as u64)
     }
 
+    /// Keys and values of at least this size can be added without meeting the quota or a full disk. Needs no disk.
+    pub fn spare_bytes(&mut self) -> u64 {
+        if self.region.folder().store().headroom.is_full() {
+            return 0;
+        }
+        let bound = self.access.with(|state| state.totals_bound().bytes) + self.writes.growth.bytes;
+        self.quota_bytes().saturating_sub(bound.max(0) as u64)
+    }
+
     /// Decides whether the writes may be applied.
     pub(super) fn admit(&mut self) -> Result<(), Error> {
         if !self.wrote() {

@@ -17,7 +17,7 @@ impl Connection {
     pub(super) async fn request(&mut self, mut words: Vec<Bytes>) {
         let name = match table::find(&words) {
             Ok(spec) => spec.name,
-            Err(_) if self.multi.is_open() && table::is(&words[0], "exec") => {
+            Err(_) if table::is(&words[0], "exec") => {
                 self.multi = Multi::default();
                 return self.reply(Reply::error("EXECABORT Transaction discarded because of: wrong number of arguments for 'exec' command")).await;
             }
