@@ -9,6 +9,7 @@ mod dispatch;
 use std::{future::poll_fn, pin::Pin, sync::Arc, task::Poll};
 
 use bytes::Buf;
+use futures::{StreamExt, stream::FuturesUnordered};
 use keelbox_enclave::Session;
 use keelbox_machine::Stream;
 use keelbox_wire::Admission;
@@ -44,8 +45,9 @@ struct Bound {
     session: Session,
     shared: Arc<Shared>,
     budget: Budget,
-    /// Resolves when the session ends.
-    closed: Pin<Box<dyn Future<Output = ()> + Send + Sync>>,
+    /// One future, which resolves when the session ends. Polling it takes a lock that all the tenant's
+    /// connections share, and this container polls it only when it has been woken.
+    closed: FuturesUnordered<Pin<Box<dyn Future<Output = ()> + Send + Sync>>>,
 }
 
 enum End {
@@ -167,7 +169,7 @@ impl Connection {
             self.channel.send(context);
             self.charge();
             let is_closed =
-                self.bound.as_mut().is_some_and(|bound| bound.closed.as_mut().poll(context).is_ready());
+                self.bound.as_mut().is_some_and(|bound| bound.closed.poll_next_unpin(context).is_ready());
             if is_closed || self.channel.is_broken || self.channel.is_input_ended {
                 return Poll::Ready(false);
             }

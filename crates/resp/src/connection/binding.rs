@@ -62,7 +62,7 @@ impl Connection {
         let (shared, budget) = self.server.tenants.join(&session);
         self.channel.tenant = Some(shared.clone());
         let watched = session.clone();
-        let closed = Box::pin(async move { watched.closed().await });
+        let closed = [Box::pin(async move { watched.closed().await }) as _].into_iter().collect();
         self.bound = Some(Bound { session, shared, budget, closed });
     }
 }
