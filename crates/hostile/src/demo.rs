@@ -31,7 +31,13 @@ async fn tell(scratch: &Path) -> Result<()> {
     let start = Instant::now();
     println!("Starting 3 enclaves and a ledger of 3 replicas, 30 ms away. Each is a real process.");
     let ledger_rtt = Duration::from_millis(30);
-    let options = DevOptions { hosts: Some(COPIES), tenants: Some(2), ledger_rtt, ..DevOptions::default() };
+    let options = DevOptions {
+        hosts: Some(COPIES),
+        copies: Some(COPIES),
+        tenants: Some(2),
+        ledger_rtt,
+        ..DevOptions::default()
+    };
     let fleet = Fleet::start(&scratch.join("fleet"), options).await?;
     let (operator, dialler) =
         (Operator::new(&fleet.cluster.admin_config)?, Dialler::trusting(&fleet.cluster.ca)?);
