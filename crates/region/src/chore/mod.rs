@@ -4,8 +4,6 @@
 //! meets in a doomed segment. So cleaning never reads a dead block, and needs no pointers back from values to
 //! keys. The result takes effect as an ordinary commit.
 
-#[cfg(test)]
-mod buffered;
 mod fold;
 mod output;
 pub mod policy;
