@@ -4,7 +4,7 @@ use std::{fmt, sync::Arc};
 
 use bytes::Bytes;
 
-use crate::{Error, format::frame::Place, segment::Segment, store::cache::Block};
+use crate::{Error, Pins, format::frame::Place, segment::Segment, tree::Source};
 
 /// A cheap handle on one value. It keeps the value's segment on disk, whatever happens to the key.
 #[derive(Clone)]
@@ -28,26 +28,14 @@ impl Blob {
         self.len() == 0
     }
 
-    /// The value, if that takes no I/O.
+    /// The value, if that takes no waiting for the disk.
     pub fn cached(&self) -> Option<Bytes> {
-        match &self.0 {
-            Location::Memory(value) => Some(value.clone()),
-            Location::Disk(segment, place) => match segment.cached(place)? {
-                Block::Value(value) => Some(value),
-                Block::Node(_) => None,
-            },
-        }
+        Source::memory(&Pins::default()).value(self).ok()
     }
 
     /// Blocking. Values above 64 KiB pass the cache by.
     pub fn read(&self) -> Result<Bytes, Error> {
-        match (self.cached(), &self.0) {
-            (Some(value), _) => Ok(value),
-            (None, Location::Memory(value)) => Ok(value.clone()),
-            (None, Location::Disk(segment, place)) => {
-                segment.read(place).inspect(|value| segment.remember(place, Block::Value(value.clone())))
-            }
-        }
+        Source::Disk { pins: &mut Pins::default(), limit_bytes: u64::MAX }.value(self)
     }
 }
 

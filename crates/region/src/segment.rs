@@ -20,6 +20,8 @@ use crate::{
     store::cache::{Block, BlockId, Cache, MAX_CACHED_BYTES},
 };
 
+const MAX_QUICK_BYTES: u32 = 8 << 10;
+
 /// While anybody but the region's table holds one of these, its file stays.
 pub struct Segment {
     pub number: u32,
@@ -126,9 +128,18 @@ impl Segment {
 
     fn read_from(&self, file: &dyn File, place: &Place) -> Result<Option<Bytes>, Error> {
         let len = (place.frame_bytes() as usize).min(MAX_FRAME_BYTES);
-        let frame = read_exact(file, place.offset.into(), len)?;
-        let body = frame.and_then(|frame| self.cipher().open(place.offset.into(), frame));
-        Ok(body.filter(|body| frame::digest(body) == place.digest))
+        Ok(read_exact(file, place.offset.into(), len)?.and_then(|frame| self.verify(place, frame)))
+    }
+
+    /// A short body, if the system has it in memory. That takes less time than handing it to another thread.
+    pub fn read_without_waiting(&self, place: &Place) -> Option<Bytes> {
+        let file = (place.len <= MAX_QUICK_BYTES).then(|| self.cache().files.get(&self.serial))??;
+        let mut frame = vec![0; place.frame_bytes() as usize];
+        file.read_without_waiting(&mut frame, place.offset.into()).then(|| self.verify(place, frame))?
+    }
+
+    fn verify(&self, place: &Place, frame: Vec<u8>) -> Option<Bytes> {
+        self.cipher().open(place.offset.into(), frame).filter(|body| frame::digest(body) == place.digest)
     }
 
     /// Blocking.

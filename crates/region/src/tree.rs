@@ -23,49 +23,66 @@ pub struct Pins {
     pub(crate) bytes: u64,
 }
 
+/// Blocks that one transaction may take from the system's memory while it holds the region's lock.
+const QUICK_READS: u32 = 64;
+
 /// Where blocks may come from.
 pub enum Source<'a> {
-    /// The cache and the pins. A miss is `Error::Cold`.
-    Memory(&'a Pins),
+    /// Whatever takes no waiting. A miss is `Error::Cold`.
+    Memory { pins: &'a Pins, quick_reads: u32 },
     /// The disk too. Every block that is used gets pinned.
     Disk { pins: &'a mut Pins, limit_bytes: u64 },
 }
 
-impl Source<'_> {
+impl<'a> Source<'a> {
+    pub fn memory(pins: &'a Pins) -> Self {
+        Self::Memory { pins, quick_reads: QUICK_READS }
+    }
+
     fn block(
         &mut self,
         segment: &Segment,
         place: &Place,
-        read: impl FnOnce() -> Result<Block, Error>,
+        parse: fn(Bytes) -> Option<Block>,
     ) -> Result<Block, Error> {
         let id = segment.block_id(place);
+        let pinned = match self {
+            Self::Memory { pins, .. } => pins.blocks.get(&id),
+            Self::Disk { pins, .. } => pins.blocks.get(&id),
+        };
+        if let Some(block) = pinned {
+            return Ok(block.clone());
+        }
+        let block = match segment.cached(place) {
+            Some(block) => block,
+            None => {
+                let block = parse(self.read(segment, place)?).ok_or_else(|| segment.damaged(place))?;
+                segment.remember(place, block.clone());
+                block
+            }
+        };
+        if let Self::Disk { pins, limit_bytes } = self {
+            pins.bytes += block.memory_bytes();
+            pins.blocks.insert(id, block.clone());
+            if pins.bytes > *limit_bytes {
+                return Err(Error::TooLarge { what: "what a transaction reads", limit_bytes: *limit_bytes });
+            }
+        }
+        Ok(block)
+    }
+
+    fn read(&mut self, segment: &Segment, place: &Place) -> Result<Bytes, Error> {
         match self {
-            Self::Memory(pins) => {
-                pins.blocks.get(&id).cloned().or_else(|| segment.cached(place)).ok_or(Error::Cold)
+            Self::Memory { quick_reads, .. } => {
+                *quick_reads = quick_reads.checked_sub(1).ok_or(Error::Cold)?;
+                segment.read_without_waiting(place).ok_or(Error::Cold)
             }
-            Self::Disk { pins, limit_bytes } => {
-                if let Some(block) = pins.blocks.get(&id) {
-                    return Ok(block.clone());
-                }
-                if pins.bytes > *limit_bytes {
-                    return Err(Error::TooLarge {
-                        what: "what a transaction reads",
-                        limit_bytes: *limit_bytes,
-                    });
-                }
-                let block = match segment.cached(place) {
-                    Some(block) => block,
-                    None => read().inspect(|block| segment.remember(place, block.clone()))?,
-                };
-                pins.bytes += block.memory_bytes();
-                pins.blocks.insert(id, block.clone());
-                Ok(block)
-            }
+            Self::Disk { .. } => segment.read(place),
         }
     }
 
     fn node(&mut self, segment: &Segment, place: &Place) -> Result<Arc<Node>, Error> {
-        match self.block(segment, place, || segment.read_node(place).map(Block::Node))? {
+        match self.block(segment, place, |body| Node::parse(body).map(|node| Block::Node(Arc::new(node))))? {
             Block::Node(node) => Ok(node),
             Block::Value(_) => Err(segment.damaged(place)),
         }
@@ -75,7 +92,7 @@ impl Source<'_> {
         match &blob.0 {
             Location::Memory(value) => Ok(value.clone()),
             Location::Disk(segment, place) => {
-                match self.block(segment, place, || segment.read(place).map(Block::Value))? {
+                match self.block(segment, place, |body| Some(Block::Value(body)))? {
                     Block::Value(value) => Ok(value),
                     Block::Node(_) => Err(segment.damaged(place)),
                 }

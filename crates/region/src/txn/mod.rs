@@ -56,14 +56,15 @@ impl Access<'_> {
 }
 
 impl Region {
-    /// Runs `body` and applies its writes to the open commit, unless there is an error. It does no I/O: after
+    /// Runs `body` and applies its writes to the open commit, unless there is an error. It never waits for the
+    /// disk: after
     /// `Error::Cold`, call [`Region::warm`] and try again with the same pins.
     pub fn transact<T, F>(&self, pins: &Pins, body: &F) -> Result<Applied<T>, Error>
     where
         F: Fn(&mut Txn<'_>) -> Result<T, Error> + ?Sized,
     {
         let state = &mut *self.0.state.lock();
-        let mut txn = Txn::new(self, Access::Locked(state), Source::Memory(pins));
+        let mut txn = Txn::new(self, Access::Locked(state), Source::memory(pins));
         let value = body(&mut txn)?;
         txn.admit()?;
         let writes = txn.writes.map;

@@ -114,7 +114,7 @@ impl Txn<'_> {
             for key in &keys {
                 tree.get(&mut Source::Disk { pins: &mut pins, limit_bytes: u64::MAX }, key)?;
             }
-            match settle(&mut state.lock(), &mut Source::Memory(&pins), DRY_LOOKUPS) {
+            match settle(&mut state.lock(), &mut Source::memory(&pins), DRY_LOOKUPS) {
                 // A checkpoint has changed the tree meanwhile.
                 Ok(()) | Err(Error::Cold) => {}
                 Err(error) => return Err(error),
