@@ -19,16 +19,16 @@ use parking_lot::Mutex;
 use tokio::{
     io::{AsyncRead, AsyncWrite, ReadBuf},
     sync::mpsc,
-    time::{sleep, timeout},
+    time::{Instant, sleep, timeout_at},
 };
 use tokio_util::sync::{CancellationToken, WaitForCancellationFutureOwned};
 
 use crate::{Enclave, Error, Tenant, host::Host, tenant::Standing};
 
 /// A hung owner must not hold a client for longer than its successor takes to appear.
-const DIAL_LIMIT: Duration = Duration::from_millis(1000);
+const DIAL_LIMIT: Duration = Duration::from_millis(2500);
 const SILENT_OWNER: Duration = Duration::from_millis(2000);
-const WATCH_INTERVAL: Duration = Duration::from_millis(250);
+const WATCH_INTERVAL: Duration = Duration::from_millis(150);
 /// Tunnels that wait for a front end to take them.
 const ARRIVAL_QUEUE_TUNNELS: usize = 1024;
 
@@ -76,16 +76,25 @@ impl Enclave {
 
     /// The way to any tenant of the fleet.
     pub async fn route(&self, name: &TenantName, protocol: Protocol) -> Result<Route, Error> {
-        let owner = match self.find(name).await? {
-            Place::Here(tenant) => return Ok(Route::Local(tenant)),
-            Place::At(owner) => owner,
+        let deadline = Instant::now() + DIAL_LIMIT;
+        let (owner, link) = loop {
+            let owner = match self.find(name).await? {
+                Place::Here(tenant) => return Ok(Route::Local(tenant)),
+                Place::At(owner) => owner,
+            };
+            let peer = Peer::new(Role::Enclave, owner.host.as_str());
+            let dial =
+                timeout_at(deadline, self.host.node.connect(&owner.address, &peer, protocol.service()));
+            let dialled = tokio::select! {
+                biased;
+                dialled = dial => dialled.unwrap_or_else(|late| Err(late.into())),
+                () = self.owner_replaced(name, &owner) => continue,
+            };
+            let link = dialled.map_err(|error| {
+                Error::TryAgain(format!("the tenant's owner, {}, is out of reach: {error}", owner.host))
+            })?;
+            break (owner, link);
         };
-        let peer = Peer::new(Role::Enclave, owner.host.as_str());
-        let dialled =
-            timeout(DIAL_LIMIT, self.host.node.connect(&owner.address, &peer, protocol.service())).await;
-        let link = dialled.unwrap_or_else(|late| Err(late.into())).map_err(|error| {
-            Error::TryAgain(format!("the tenant's owner, {}, is out of reach: {error}", owner.host))
-        })?;
         let cutter = self.host.relays.cutter(owner.run);
         let cut = Box::pin(CancellationToken::clone(&cutter).cancelled_owned());
         Ok(Route::Relay(Box::new(Tunnel { stream: link.into_stream(), cut, _cutter: cutter })))
@@ -96,6 +105,16 @@ impl Enclave {
         let (arrive, arrivals) = mpsc::channel(ARRIVAL_QUEUE_TUNNELS);
         self.host.relays.arrivals.lock().insert(protocol, arrive);
         arrivals
+    }
+
+    /// Returns once a fence names another owner, which ends the wait for one that hangs.
+    async fn owner_replaced(&self, name: &TenantName, owner: &Owner) {
+        loop {
+            sleep(WATCH_INTERVAL).await;
+            if self.host.ledger.head(name).await.is_some_and(|head| head.descriptor().owner != *owner) {
+                return;
+            }
+        }
     }
 
     async fn find(&self, name: &TenantName) -> Result<Place, Error> {
