@@ -1,7 +1,6 @@
 //! The mirror's side: the copies that this host keeps.
 
 mod copy;
-mod journal;
 mod scrub;
 mod serve;
 
@@ -27,7 +26,6 @@ pub struct Held {
 
 pub(crate) struct Holder {
     pub host: Arc<Host>,
-    journal: Arc<journal::Journal>,
     copies: Mutex<BTreeMap<TenantId, Arc<Copy>>>,
     /// The attachments of all live links, for the bulk links to find.
     tickets: Mutex<BTreeMap<Ticket, Arc<Copy>>>,
@@ -35,12 +33,8 @@ pub(crate) struct Holder {
 
 impl Holder {
     pub fn start(host: &Arc<Host>, healer: &Arc<Healer>) -> Arc<Self> {
-        let holder = Arc::new(Self {
-            host: host.clone(),
-            journal: Arc::default(),
-            copies: Mutex::default(),
-            tickets: Mutex::default(),
-        });
+        let holder =
+            Arc::new(Self { host: host.clone(), copies: Mutex::default(), tickets: Mutex::default() });
         host.spawn(holder.clone().scrub(healer.clone()));
         host.spawn(holder.clone().check_presence());
         holder

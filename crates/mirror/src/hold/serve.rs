@@ -56,7 +56,6 @@ impl Session {
                 next = receiver.try_recv().unwrap_or_default();
             }
             touched.drain(..).for_each(|copy: Arc<Copy>| copy.work());
-            self.holder.journal.work(&self.holder.host);
         }
     }
 
@@ -70,14 +69,7 @@ impl Session {
                 self.copies.insert(ticket, copy.clone());
                 Some(copy)
             }
-            Order::Put(ticket, chunk) => {
-                self.holder.journal.push(
-                    self.copies.get(&ticket)?.clone(),
-                    Claim { ticket, line: self.line.clone() },
-                    chunk,
-                );
-                None
-            }
+            Order::Put(ticket, chunk) => self.queue(ticket, |claim| Job::Put(claim.clone(), vec![chunk])),
             Order::Remove(ticket, segments) => self.queue(ticket, |_| Job::Remove(segments)),
             Order::Detach(ticket) => {
                 self.holder.tickets.lock().remove(&ticket);

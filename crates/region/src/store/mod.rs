@@ -91,11 +91,6 @@ impl Store {
         Ok(self.0.list(&self.0.tenants_dir)?.iter().filter_map(|name| name.parse().ok()).collect())
     }
 
-    /// The host's folder.
-    pub fn disk_dir(&self) -> &Path {
-        self.0.tenants_dir.parent().expect("it was joined to the host's folder")
-    }
-
     /// Blocking. The tenants, past and present, that have files in a name's folder.
     pub fn ids(&self, name: &TenantName) -> Result<Vec<TenantId>, Error> {
         let mut ids: Vec<_> =
