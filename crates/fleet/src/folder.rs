@@ -7,7 +7,10 @@
 //! nodes/NAME/      bundle, platform.key and a systemd unit
 //! ```
 
-use std::path::{Path, PathBuf};
+use std::{
+    path::{Path, PathBuf},
+    thread,
+};
 
 use anyhow::{Context, Result, ensure};
 use keelbox_chain::HostName;
@@ -20,6 +23,9 @@ use crate::{
     files::{self, Source, Version1},
     port, unit,
 };
+
+/// Each node's files take six syncs, which a disk does much faster side by side.
+const ISSUING_THREADS: usize = 16;
 
 pub struct FleetFolder(PathBuf);
 
@@ -106,21 +112,26 @@ impl FleetFolder {
         self.save(&root)?;
         let common = |plan: &Plan| (plan.layout(), plan.copies, plan.client_names.clone());
         let before = before.filter(|before| common(before) == common(plan));
-        let mut changed = Vec::new();
-        for (kind, node) in plan.nodes() {
-            let unchanged = before.iter().flat_map(Plan::nodes).any(|old| old == (kind, node));
-            if !unchanged || self.node(&node.name).open().is_err() {
-                self.issue(&machine, &root, kind, node)?;
-                changed.push(node.name.clone());
-            }
-        }
+        let is_current = |&(kind, node): &(Kind, &Node)| {
+            before.iter().flat_map(Plan::nodes).any(|old| old == (kind, node))
+                && self.node(&node.name).open().is_ok()
+        };
+        let changed: Vec<_> = plan.nodes().filter(|node| !is_current(node)).collect();
+        thread::scope(|scope| {
+            let issue = |share: &[_]| {
+                share.iter().try_for_each(|&(kind, node)| self.issue(&machine, &root, kind, node))
+            };
+            let shares = changed.chunks(changed.len().div_ceil(ISSUING_THREADS).max(1));
+            let threads: Vec<_> = shares.map(|share| scope.spawn(move || issue(share))).collect();
+            threads.into_iter().try_for_each(|thread| thread.join().expect("issuing does not panic"))
+        })?;
         files::write(&self.ca(), root.authority.ca_pem().as_bytes())?;
         let access = Self::access(&root, Peer::new(Role::Administrator, "admin"));
         Access { replicas: plan.replicas.clone(), hosts: plan.hosts.clone(), ..access }
             .write(&self.admin_config())?;
         root.applied = true;
         self.save(&root)?;
-        Ok(changed)
+        Ok(changed.iter().map(|(_, node)| node.name.clone()).collect())
     }
 
     fn issue(&self, machine: &Machine, root: &Root, kind: Kind, node: &Node) -> Result<()> {

@@ -74,9 +74,6 @@ pub fn run(args: &Args) -> Result<()> {
         ledger_replicas: count(args.ledger_replicas),
         ledger_groups: count(args.ledger_groups),
     };
-    // Until mirrors have been tried, a new fleet gets them only when asked.
-    let is_new = !args.dir.join("authority.toml").exists();
-    let shape = Shape { copies: shape.copies.or(is_new.then_some(1)), ..shape };
     let fleet = LocalFleet::prepare(&args.dir, shape)?;
     fleet.format_once(|replica| {
         let files = fleet.folder.node(&replica.name);
