@@ -22,9 +22,9 @@ const TICK: Duration = Duration::from_millis(100);
 /// A group that has not answered for this long is not being heard.
 const UNHEARD: Duration = Duration::from_millis(600);
 /// The ticks without a group after which its tenants are offered. Ticks, so that a paused process has not counted.
-const DEAF_TICKS: u32 = 10;
+const DEAF_TICKS: u32 = 25;
 /// How long a mirror must have heard the ledger, to be offered a deaf owner's tenant.
-const HEARING: Duration = Duration::from_secs(2);
+const HEARING: Duration = Duration::from_secs(3);
 /// A tenant is offered when its disk has failed this often, or has failed and it stays unserved for this long.
 const DISK_FAULTS: u32 = 3;
 const DISK_PATIENCE: Duration = Duration::from_secs(1);
@@ -87,10 +87,14 @@ impl Health {
 /// A tenant that another host should take.
 struct Trouble {
     head: Head,
-    /// Whether the trouble is only that much is missing here.
-    lacks_bytes: bool,
-    /// The tenant's ledger group, if the trouble is that it cannot be heard.
-    deaf_to: Option<usize>,
+    cause: Cause,
+}
+
+#[derive(Clone, Copy, Debug)]
+enum Cause {
+    FailingDisk,
+    MuchIsMissing,
+    DeafToGroup(usize),
 }
 
 impl Enclave {
@@ -138,18 +142,16 @@ impl Enclave {
         });
         let failing = failing.flat_map(|(name, ..)| host.mirrors.held(name));
         let mut troubles: Vec<_> =
-            failing.map(|held| Trouble { head: held.head, lacks_bytes: false, deaf_to: None }).collect();
+            failing.map(|held| Trouble { head: held.head, cause: Cause::FailingDisk }).collect();
         for head in host.mirrors.better_elsewhere() {
-            troubles.push(Trouble { head, lacks_bytes: true, deaf_to: None });
+            troubles.push(Trouble { head, cause: Cause::MuchIsMissing });
         }
         if !deaf.is_empty() {
             for held in self.tenants().iter().flat_map(|tenant| host.mirrors.held(tenant.name())) {
                 let group = host.layout.group_of(&held.head.descriptor().name);
-                troubles.extend(deaf.get(&group).map(|_| Trouble {
-                    head: held.head,
-                    lacks_bytes: false,
-                    deaf_to: Some(group),
-                }));
+                troubles.extend(
+                    deaf.get(&group).map(|_| Trouble { head: held.head, cause: Cause::DeafToGroup(group) }),
+                );
             }
         }
         troubles.retain(|trouble| trouble.head.descriptor().owner.host == host.me.host);
@@ -165,10 +167,11 @@ impl Enclave {
     async fn offer(&self, trouble: &Trouble, statuses: &BTreeMap<HostName, Status>) {
         let (descriptor, generation) = (trouble.head.descriptor(), trouble.head.generation());
         let Some(_busy) = self.busy(&descriptor.name) else { return };
-        let fit = |status: &Status| match trouble.deaf_to {
-            Some(group) => status.hearing.get(group).is_some_and(|&hearing| hearing >= HEARING),
+        let fit = |status: &Status| match trouble.cause {
+            Cause::DeafToGroup(group) => status.hearing.get(group).is_some_and(|&hearing| hearing >= HEARING),
             // A host whose own disk is failing would only hand the tenant back.
-            None => status.willing && (trouble.lacks_bytes || status.well_for >= FAULT_MEMORY),
+            Cause::FailingDisk => status.willing && status.well_for >= FAULT_MEMORY,
+            Cause::MuchIsMissing => status.willing,
         };
         let holders = descriptor.holders().skip(1);
         for holder in holders.filter(|&holder| statuses.get(holder).is_some_and(fit)) {
@@ -177,7 +180,7 @@ impl Enclave {
                 (placement_after_loss(descriptor), descriptor.owner.run == self.host.me.run);
             let request = Request::Adopt(Offer { name, generation, from, bar, placement, limit: None });
             if let Some(Ok(head)) = self.ask_for_fence(holder, None, request, ADOPT_DEADLINE).await {
-                tracing::warn!(tenant = %descriptor.name, to = %holder, "handed over a tenant that cannot be served here");
+                tracing::warn!(tenant = %descriptor.name, to = %holder, cause = ?trouble.cause, "handed over a tenant that cannot be served here");
                 return self.host.take_up(head);
             }
         }

@@ -28,6 +28,8 @@ use crate::{Enclave, Error, host::ledger_out_of_reach};
 
 /// How often the ledger is asked which hosts there are, and which are draining.
 const HOSTS_EVERY: Duration = Duration::from_secs(2);
+/// The list is read again for a new tenant if it is older than this.
+const HOSTS_FRESH: Duration = Duration::from_millis(100);
 /// A host that the ledger has not heard for this long is given no new copies.
 const ALIVE: Duration = Duration::from_secs(3);
 /// How long creating a tenant waits for enough hosts to make themselves known.
@@ -38,6 +40,7 @@ pub(crate) struct Placer {
     started: Instant,
     health: Mutex<Health>,
     hosts: Mutex<Vec<HostInfo>>,
+    hosts_read_at: tokio::sync::Mutex<Option<Instant>>,
     callers: Callers,
     /// Tenants that a task is moving, claiming or amending.
     busy: Mutex<BTreeSet<TenantName>>,
@@ -46,7 +49,14 @@ pub(crate) struct Placer {
 impl Placer {
     pub fn new(groups: usize) -> Self {
         let (started, health) = (Instant::now(), Mutex::new(Health::new(groups)));
-        Self { started, health, hosts: Mutex::default(), callers: Callers::default(), busy: Mutex::default() }
+        Self {
+            started,
+            health,
+            hosts: Mutex::default(),
+            hosts_read_at: None.into(),
+            callers: Callers::default(),
+            busy: Mutex::default(),
+        }
     }
 
     /// A write, sync or open of this tenant's folder has failed or hung.
@@ -98,12 +108,12 @@ impl Enclave {
     /// The mirrors for a new tenant of this host. It fails rather than choose too few.
     pub async fn pick_mirrors(&self, name: &TenantName) -> Result<Vec<HostName>, Error> {
         let (host, deadline) = (&self.host, Instant::now() + PICK_WAIT);
+        if host.copies <= 1 {
+            return Ok(Vec::new());
+        }
         loop {
-            let mut mirrors = choose_mirrors(&host.me.host, name, &host.placer.eligible(), host.copies);
-            if mirrors.len() + 1 < host.copies {
-                timeout(PICK_WAIT, self.read_hosts()).await.map_err(|_| ledger_out_of_reach())?;
-                mirrors = choose_mirrors(&host.me.host, name, &host.placer.eligible(), host.copies);
-            }
+            timeout(PICK_WAIT, self.read_hosts()).await.map_err(|_| ledger_out_of_reach())?;
+            let mirrors = choose_mirrors(&host.me.host, name, &host.placer.eligible(), host.copies);
             // With one mirror a write has its full promise, and the rest are added when hosts appear.
             let late = Instant::now() >= deadline;
             match mirrors.len() + 1 {
@@ -121,9 +131,14 @@ impl Enclave {
         }
     }
 
+    /// Brings the list of hosts up to date. Callers that come together share one read.
     async fn read_hosts(&self) {
-        let hosts = self.host.ledger.hosts().await;
-        *self.host.placer.hosts.lock() = hosts;
+        let placer = &self.host.placer;
+        let mut read_at = placer.hosts_read_at.lock().await;
+        if read_at.is_none_or(|at| at.elapsed() > HOSTS_FRESH) {
+            let hosts = self.host.ledger.hosts().await;
+            (*placer.hosts.lock(), *read_at) = (hosts, Some(Instant::now()));
+        }
     }
 
     fn busy(&self, name: &TenantName) -> Option<Busy> {
