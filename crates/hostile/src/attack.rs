@@ -56,15 +56,25 @@ pub async fn run(args: &Args) -> Result<bool> {
 
 async fn play_round(args: &Args, dir: &Path, seed: u64, copies: usize, duration: Duration) -> Result<Report> {
     let ledger_rtt = args.ledger_rtt.unwrap_or(DEFAULT_LEDGER_RTT);
+    let mut rng = StdRng::seed_from_u64(seed);
+    let (groups, verify, cache) = (rng.random_range(1..=2), rng.random_ratio(1, 4), rng.random_ratio(2, 3));
+    // A small cache makes reads meet the disk, and so the damage.
+    let host_flags: Vec<String> = [("--verify=full", verify), ("--cache=1MiB", cache)]
+        .into_iter()
+        .filter(|(_, chosen)| *chosen)
+        .map(|(flag, _)| flag.into())
+        .collect();
+    println!("{groups} ledger groups; enclave flags {host_flags:?}");
     let options = DevOptions {
+        more: vec![format!("--ledger-groups={groups}")],
         // One more than the copies, so that there is somewhere to rebuild.
         hosts: Some(3.max(copies + 1)),
         tenants: Some(args.tenants.map_or(DEFAULT_TENANTS, usize::from)),
         copies: Some(copies),
         ledger_rtt,
-        ..DevOptions::default()
+        ledger_replicas: None,
     };
-    let fleet = Fleet::start(&dir.join("fleet"), options).await?;
+    let fleet = Fleet::start(&dir.join("fleet"), options, &host_flags).await?;
     let recorder = Arc::new(Recorder::new(&fleet.cluster, &fleet.cluster.tenants, ledger_rtt)?);
     let (operator, load) =
         (Operator::new(&fleet.cluster.admin_config)?, Load::start(&recorder, args.rate.get(), seed));
@@ -72,14 +82,16 @@ async fn play_round(args: &Args, dir: &Path, seed: u64, copies: usize, duration:
         Stage { fleet, operator, recorder, load, copies, scratch: dir.into(), notes: Default::default() };
     stage.say(format!("the time is {}", humantime::format_rfc3339_millis(std::time::SystemTime::now())));
 
-    let (mut rng, mut deck) = (StdRng::seed_from_u64(seed), Vec::new());
+    let mut deck = Vec::new();
     let mut whole = stage.settle("after the first start").await;
     while whole && stage.recorder.now() < duration {
         if deck.is_empty() {
             deck = if args.only.is_empty() { Fault::value_variants().to_vec() } else { args.only.clone() };
+            deck.retain(|fault| fault.applies(copies));
             deck.shuffle(&mut rng);
         }
-        whole = deck.pop().expect("just filled").play(&stage, rng.random()).await?;
+        let Some(fault) = deck.pop() else { break };
+        whole = fault.play(&stage, rng.random()).await?;
     }
 
     let Stage { fleet, operator, recorder, load, notes, .. } = stage;

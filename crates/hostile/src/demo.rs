@@ -38,7 +38,7 @@ async fn tell(scratch: &Path) -> Result<()> {
         ledger_rtt,
         ..DevOptions::default()
     };
-    let fleet = Fleet::start(&scratch.join("fleet"), options).await?;
+    let fleet = Fleet::start(&scratch.join("fleet"), options, &[]).await?;
     let (operator, dialler) =
         (Operator::new(&fleet.cluster.admin_config)?, Dialler::trusting(&fleet.cluster.ca)?);
     let (tenant, neighbour) = (fleet.cluster.tenants[0].clone(), fleet.cluster.tenants[1].clone());

@@ -19,6 +19,8 @@ pub struct Account {
     pub secret: Mutex<String>,
     /// While the secret is being replaced, a login may be told that it is wrong.
     pub rotating: AtomicBool,
+    /// While set, its clients send nothing, so that faults also meet idle tenants.
+    pub asleep: AtomicBool,
     /// How many keys that are written only once have been handed out.
     pub fresh_keys: AtomicU64,
     pub has_bucket: AtomicBool,
@@ -72,6 +74,7 @@ impl Recorder {
             name: tenant.name.clone(),
             secret: tenant.secret.clone().into(),
             rotating: false.into(),
+            asleep: false.into(),
             fresh_keys: 0.into(),
             has_bucket: false.into(),
             latest: Mutex::default(),

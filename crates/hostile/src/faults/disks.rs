@@ -101,6 +101,7 @@ async fn lose_every_copy(episode: &mut Episode<'_>, tenant: Tenant) -> Result<Ve
     for host in hosts {
         disk::copy(host.disk(), &snapshots.path().join(host.name()), &part)?;
     }
+    account.asleep.store(false, std::sync::atomic::Ordering::Relaxed);
     // A write sent after the snapshots is acknowledged, so none of them has the anchored version.
     stage.served(&[tenant], Expect::Served, "before any fault").await;
     episode.strike(&account.name).await;

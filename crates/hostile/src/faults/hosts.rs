@@ -1,7 +1,7 @@
 //! Enclaves that die, hang and restart. None of this may refuse anyone.
 
 use super::stage::Episode;
-use crate::host::processes::Node;
+use crate::host::{disk, processes::Node};
 use crate::wait::{PATIENCE, persist};
 use anyhow::{Context, Result};
 use keelbox_history::Promise;
@@ -13,6 +13,17 @@ pub async fn kill(episode: &mut Episode<'_>) -> Result<()> {
     episode.strike(host.name()).await;
     host.kill();
     episode.outlast(host).await;
+    host.start()
+}
+
+/// The copies of a host that stays dead are rebuilt elsewhere.
+pub async fn lose(episode: &mut Episode<'_>) -> Result<()> {
+    let (stage, host) = (episode.stage, episode.any_host());
+    episode.strike(format!("{}, with its disk", host.name())).await;
+    host.kill();
+    disk::empty(host.disk())?;
+    let rebuilt = persist(2 * PATIENCE, async || stage.operator.all_whole(stage.copies).await).await;
+    stage.recorder.require(Promise::Live, rebuilt.context("a dead host's copies were not rebuilt"));
     host.start()
 }
 
@@ -28,7 +39,7 @@ pub async fn pause(episode: &mut Episode<'_>) -> Result<()> {
     Ok(())
 }
 
-pub async fn drain(episode: &mut Episode<'_>) -> Result<()> {
+pub async fn terminate(episode: &mut Episode<'_>) -> Result<()> {
     let host = episode.any_host();
     episode.strike(format!("SIGTERM to {}", host.name())).await;
     host.signal(Signal::TERM);

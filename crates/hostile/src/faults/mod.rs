@@ -19,12 +19,14 @@ use clap::ValueEnum;
 use keelbox_history::{Expect, Promise};
 use rand::{Rng, SeedableRng, rngs::StdRng, seq::IndexedRandom};
 use stage::Episode;
+use tokio::time::sleep;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, ValueEnum)]
 pub enum Fault {
     Kill,
     Pause,
-    Drain,
+    Terminate,
+    LoseHost,
     KillDuringBoot,
     RestartEverything,
     Rewind,
@@ -45,6 +47,7 @@ pub enum Fault {
     ReplicaDiskLoss,
     RestartLedger,
     Move,
+    DrainHost,
     RotateSecret,
     DeleteTenant,
     Restore,
@@ -55,26 +58,40 @@ impl Fault {
         self.to_possible_value().expect("none is hidden").get_name().into()
     }
 
-    /// Whether a fault of the ledger may run at the same time without making its checks unfair.
-    fn bears_company(self) -> bool {
+    /// With one copy, a lost host's tenants are lost too.
+    pub fn applies(self, copies: usize) -> bool {
+        copies > 1 || self != Fault::LoseHost
+    }
+
+    /// A fault to run at the same time. None of these loses an enclave's disk, so all promises still hold.
+    fn company(self, copies: usize, rng: &mut StdRng) -> Option<Fault> {
         use Fault::*;
-        matches!(
-            self,
-            Kill | Pause
-                | KillDuringBoot
-                | Rewind
-                | EmptyDisk
-                | CloneOnCopiedDisk
-                | CloneOnSameDisk
-                | CutOffHost
-        )
+        let processes =
+            matches!(self, Kill | Pause | KillDuringBoot | CloneOnCopiedDisk | CloneOnSameDisk | CutOffHost);
+        let data = matches!(self, Rewind | Damage | EmptyDisk | Move | RotateSecret);
+        let others = [
+            ReplicaOutage,
+            ReplicaDiskLoss,
+            RestartLedger,
+            Kill,
+            Pause,
+            CutOffHost,
+            CutLinks,
+            DelayLinks,
+            ReplayTraffic,
+            Move,
+        ];
+        // With one copy, undoing a fault needs the tenant to stay where it is.
+        let other = others.choose(rng).copied().filter(|&other| copies > 1 || other != Move);
+        other.filter(|&other| (processes || data) && other != self && rng.random_ratio(2, 3))
     }
 
     async fn inject(self, episode: &mut Episode<'_>) -> Result<()> {
         match self {
             Fault::Kill => hosts::kill(episode).await,
             Fault::Pause => hosts::pause(episode).await,
-            Fault::Drain => hosts::drain(episode).await,
+            Fault::Terminate => hosts::terminate(episode).await,
+            Fault::LoseHost => hosts::lose(episode).await,
             Fault::KillDuringBoot => hosts::kill_during_boot(episode).await,
             Fault::RestartEverything => hosts::restart_everything(episode).await,
             Fault::Rewind | Fault::Damage | Fault::EmptyDisk | Fault::SwapRegions => {
@@ -94,6 +111,7 @@ impl Fault {
             Fault::ReplicaDiskLoss => ledger::lose_disk(episode).await,
             Fault::RestartLedger => ledger::restart_all(episode).await,
             Fault::Move => tenants::relocate(episode).await,
+            Fault::DrainHost => tenants::drain_host(episode).await,
             Fault::RotateSecret => tenants::rotate_secret(episode).await,
             Fault::DeleteTenant => tenants::delete(episode).await,
             Fault::Restore => tenants::restore(episode).await,
@@ -104,20 +122,26 @@ impl Fault {
     pub async fn play(self, stage: &Stage, seed: u64) -> Result<bool> {
         let rng = &mut StdRng::seed_from_u64(seed);
         let start = stage.recorder.now();
-        let company =
-            [Fault::ReplicaOutage, Fault::ReplicaDiskLoss, Fault::RestartLedger].choose(rng).copied();
-        let company = company.filter(|_| self.bears_company() && rng.random_ratio(1, 3));
-        let delay = millis(rng, 0..1500);
-        let (mut main, mut side) =
-            (Episode::new(stage, self, rng), company.map(|fault| Episode::new(stage, fault, rng)));
-        let accompany = async {
-            let Some(side) = &mut side else { return Ok(()) };
-            // The other fault may be keeping some tenants from being served.
-            side.demands_service = false;
-            tokio::time::sleep(delay).await;
-            side.fault.inject(side).await
+        stage.let_some_doze(rng);
+        let (company, delay, company_leads) =
+            (self.company(stage.copies, rng), millis(rng, 0..1500), rng.random::<bool>());
+        let mut main = Episode { accompanied: company.is_some(), ..Episode::new(stage, self, rng) };
+        let lead = async {
+            sleep(delay * u32::from(main.accompanied && company_leads)).await;
+            self.inject(&mut main).await
         };
-        tokio::try_join!(self.inject(&mut main), accompany)?;
+        let accompany = async {
+            let Some(fault) = company else { return Ok(()) };
+            sleep(delay * u32::from(!company_leads)).await;
+            fault
+                .inject(&mut Episode {
+                    demands_service: false,
+                    accompanied: true,
+                    ..Episode::new(stage, fault, rng)
+                })
+                .await
+        };
+        tokio::try_join!(lead, accompany)?;
 
         let cause = format!("after {}", self.name());
         let whole = stage.settle(&cause).await;

@@ -14,7 +14,7 @@ use rand::{Rng, SeedableRng, rngs::StdRng, seq::IndexedRandom};
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::path::PathBuf;
-use std::sync::Arc;
+use std::sync::{Arc, atomic::Ordering::Relaxed};
 
 pub struct Stage {
     pub fleet: Fleet,
@@ -42,9 +42,10 @@ impl Stage {
         println!("{:8.3} s  {text}", self.recorder.now().as_secs_f64());
     }
 
-    /// Waits until each of the tenants has had a write acknowledged that was sent from now on.
+    /// Waits until each of the tenants that is awake has had a write acknowledged that was sent from now on.
     pub async fn served(&self, tenants: &[Tenant], expect: Expect, cause: &str) -> bool {
-        let from = self.recorder.now();
+        let (from, mut tenants) = (self.recorder.now(), tenants.to_vec());
+        tenants.retain(|&tenant| !self.recorder.account(tenant).asleep.load(Relaxed));
         let all = persist(PATIENCE, async || {
             for account in tenants.iter().map(|&tenant| self.recorder.account(tenant)) {
                 let latest = account.latest.lock();
@@ -58,7 +59,7 @@ impl Stage {
             Ok(())
         });
         let all = all.await.inspect_err(|error| self.say(format!("{cause}, {error}")));
-        self.recorder.expect(tenants, from, expect, cause);
+        self.recorder.expect(&tenants, from, expect, cause);
         all.is_ok()
     }
 
@@ -87,6 +88,13 @@ impl Stage {
             self.say(format!("  all served in {served:.1?}, whole in {:.1?}", self.recorder.now() - start));
         }
         whole
+    }
+
+    /// Every third tenant now and then falls asleep for several episodes.
+    pub fn let_some_doze(&self, rng: &mut impl Rng) {
+        for account in self.recorder.accounts.iter().skip(2).step_by(3) {
+            account.asleep.fetch_xor(rng.random_ratio(1, 8), Relaxed);
+        }
     }
 
     pub fn owner(&self, tenant: Tenant) -> Result<&Node> {
@@ -118,12 +126,22 @@ pub struct Episode<'a> {
     pub rng: StdRng,
     /// The tenants that, for a while, have no good copy where a client may ask.
     pub may_be_refused: Vec<Tenant>,
+    /// False for a fault that accompanies another, which may be keeping some tenants from being served.
     pub demands_service: bool,
+    /// Whether another fault runs at the same time.
+    pub accompanied: bool,
 }
 
 impl<'a> Episode<'a> {
     pub fn new(stage: &'a Stage, fault: Fault, seeds: &mut StdRng) -> Self {
-        Self { stage, fault, rng: StdRng::from_rng(seeds), may_be_refused: Vec::new(), demands_service: true }
+        Self {
+            stage,
+            fault,
+            rng: StdRng::from_rng(seeds),
+            may_be_refused: Vec::new(),
+            demands_service: true,
+            accompanied: false,
+        }
     }
 
     /// Says what is about to happen, and lets it meet thousands of writes in flight.
@@ -166,7 +184,7 @@ impl<'a> Episode<'a> {
     /// Keeps a host out of service: briefly, or with mirrors until its tenants have failed over.
     pub async fn outlast(&mut self, host: &Node) {
         let (stage, start, victims) = (self.stage, self.stage.recorder.now(), self.stage.owned_by(host));
-        if self.rng.random_ratio(1, 3) {
+        if self.rng.random_ratio(1, 3) || !self.demands_service {
             return self.wait(0..2500).await;
         }
         self.spare_all_but(&victims).await;

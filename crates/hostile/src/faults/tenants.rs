@@ -27,7 +27,7 @@ async fn order(episode: &mut Episode<'_>, arguments: &[&str], victim: &Node) -> 
     };
     let (mut printed, restarted) = tokio::join!(stage.operator.run(arguments), interfere);
     restarted?;
-    if crash && printed.is_err() {
+    if (crash || episode.accompanied) && printed.is_err() {
         printed = persist(PATIENCE, async || stage.operator.run(arguments).await).await;
     }
     Ok(stage.recorder.require(Promise::Interface, printed))
@@ -55,6 +55,21 @@ pub async fn relocate(episode: &mut Episode<'_>) -> Result<()> {
     let victim = if episode.rng.random() { to } else { stage.owner(tenant)? };
     order(episode, &["tenant", "move", &stage.recorder.account(tenant).name, "--to", to.name()], victim)
         .await?;
+    Ok(())
+}
+
+pub async fn drain_host(episode: &mut Episode<'_>) -> Result<()> {
+    let (stage, host, victim) = (episode.stage, episode.any_host(), episode.any_host());
+    if order(episode, &["host", "drain", host.name()], victim).await?.is_some() {
+        // What has been drained is safe to throw away.
+        host.kill();
+        disk::empty(host.disk())?;
+        stage.settle("without a drained host").await;
+        host.start()?;
+    }
+    let resumed =
+        persist(PATIENCE, async || stage.operator.run(&["host", "resume", host.name()]).await).await;
+    stage.recorder.require(Promise::Interface, resumed);
     Ok(())
 }
 

@@ -11,7 +11,7 @@ use std::process::{Child, Command, ExitStatus, Stdio};
 use std::time::Duration;
 
 /// Few, so that several runs can share a machine.
-const THREADS_PER_NODE: &str = "2";
+const THREADS_PER_NODE: usize = 2;
 /// A signal takes a moment to stop every thread.
 const STOP_DELAY: Duration = Duration::from_millis(10);
 
@@ -104,9 +104,9 @@ pub fn keelbox() -> Result<PathBuf> {
 
 impl Fleet {
     /// Has `keelbox dev` create the fleet, then replaces its processes with our own.
-    pub async fn start(dir: &Path, options: DevOptions) -> Result<Self> {
-        let more = vec!["--threads".into(), THREADS_PER_NODE.into()];
-        let dev = DevFleet::start(&keelbox()?, dir, &DevOptions { more, ..options })?;
+    pub async fn start(dir: &Path, mut options: DevOptions, host_flags: &[String]) -> Result<Self> {
+        options.more.push(format!("--threads={THREADS_PER_NODE}"));
+        let dev = DevFleet::start(&keelbox()?, dir, &options)?;
         let cluster = dev.cluster.clone();
         let processes = || cluster.hosts.iter().chain(&cluster.ledger);
         for process in processes() {
@@ -121,6 +121,9 @@ impl Fleet {
         let mut hosts = Vec::new();
         for (place, process) in processes().enumerate() {
             let mut process = process.clone();
+            if place < cluster.hosts.len() {
+                process.argv.extend_from_slice(host_flags);
+            }
             for (to, address) in addresses.iter().enumerate().filter(|&(to, _)| to != place) {
                 process.argv.extend(["--via".into(), format!("{address}={}", network.proxy(place, to))]);
             }

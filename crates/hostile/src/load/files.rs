@@ -21,7 +21,7 @@ pub(super) struct Session<'a> {
 }
 
 pub(super) async fn client(workload: Arc<Workload>, tenant: Tenant, mut rng: StdRng) {
-    while !workload.stop.is_cancelled() {
+    while workload.goes_on(tenant).await {
         sleep(millis(&mut rng, 20..150)).await;
         let Some(mut session) = Session::open(&workload.recorder, tenant, &mut rng).await else { continue };
         for _ in 0..REQUESTS_PER_CONNECTION {

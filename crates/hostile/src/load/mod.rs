@@ -8,9 +8,10 @@ mod request;
 pub use read_back::read_back;
 
 use crate::recorder::Recorder;
+use keelbox_history::Tenant;
 use rand::{Rng, SeedableRng, rngs::StdRng};
 use std::sync::Arc;
-use std::sync::atomic::AtomicU64;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 use tokio::sync::Notify;
 use tokio::task::JoinSet;
@@ -20,6 +21,7 @@ const RECORD_CONNECTIONS_PER_TENANT: usize = 6;
 const FILE_CONNECTIONS_PER_TENANT: usize = 2;
 /// Files are large, so only the first few tenants keep any.
 const TENANTS_WITH_FILES: u32 = 4;
+const DOZE: Duration = Duration::from_millis(50);
 
 /// What the clients share.
 struct Workload {
@@ -30,6 +32,16 @@ struct Workload {
     surge: Notify,
     writes_in_flight: AtomicU64,
     most_writes_in_flight: AtomicU64,
+}
+
+impl Workload {
+    /// Waits while the tenant is asleep. Gives false once the load is to stop.
+    async fn goes_on(&self, tenant: Tenant) -> bool {
+        while self.recorder.account(tenant).asleep.load(Relaxed) && !self.stop.is_cancelled() {
+            tokio::time::sleep(DOZE).await;
+        }
+        !self.stop.is_cancelled()
+    }
 }
 
 pub struct Load {
@@ -70,7 +82,7 @@ impl Load {
     pub async fn stop(self) -> u64 {
         self.workload.stop.cancel();
         self.clients.join_all().await;
-        self.workload.most_writes_in_flight.load(std::sync::atomic::Ordering::Relaxed)
+        self.workload.most_writes_in_flight.load(Relaxed)
     }
 }
 

@@ -38,7 +38,7 @@ struct Sent {
 
 pub(super) async fn client(workload: Arc<Workload>, tenant: Tenant, mut rng: StdRng) {
     let known = Mutex::default();
-    while !workload.stop.is_cancelled() {
+    while workload.goes_on(tenant).await {
         match Session::open(&workload.recorder, tenant, &mut rng).await {
             Some((session, connection)) => session.run(connection, &workload, &known, &mut rng).await,
             None => sleep(millis(&mut rng, 20..150)).await,
@@ -101,7 +101,9 @@ impl<'a> Session<'a> {
                     () = workload.surge.notified() => SURGE_REQUESTS,
                     () = leave.cancelled() => 0,
                 };
-                last = burst == 0 || Instant::now() > end;
+                last = burst == 0
+                    || Instant::now() > end
+                    || self.recorder.account(self.tenant).asleep.load(Relaxed);
                 let receipt = last || rng.random_ratio(1, BURSTS_PER_RECEIPT);
                 for index in 0..burst + u32::from(receipt) {
                     if queue.capacity() == 0 {
