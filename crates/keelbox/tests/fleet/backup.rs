@@ -9,7 +9,7 @@ use crate::harness::{Fleet, Ran, eventually, keelbox, login, verdict};
 const RESTORE: &str = "tenant restore t00000 --from b";
 
 /// The operator asks, and a holder of `secret` consents.
-fn authorise(fleet: &Fleet, secret: &str) -> String {
+pub fn authorise(fleet: &Fleet, secret: &str) -> String {
     let asked = fleet.run(&format!("{RESTORE} --json")).exits(3).json();
     let line = format!("authorise-restore {}", asked["request"].as_str().unwrap());
     let consent = Ran::of(keelbox(fleet.dir(), &line).env("KEELBOX_SECRET", secret));

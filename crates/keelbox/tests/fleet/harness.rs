@@ -207,6 +207,12 @@ pub struct Snapshot {
 }
 
 impl Snapshot {
+    /// Makes `put_back` write to another folder.
+    pub fn move_to(&mut self, folder: &Path) {
+        self.files.iter_mut().for_each(|(_, path)| *path = folder.join(path.file_name().unwrap()));
+        self.folder = folder.to_owned();
+    }
+
     pub fn put_back(&self) {
         let _ = fs::remove_dir_all(&self.folder);
         fs::create_dir_all(&self.folder).unwrap();

@@ -4,6 +4,7 @@
 mod backup;
 mod dev;
 mod harness;
+mod hosts;
 mod init;
 mod monitoring;
 mod tenants;
