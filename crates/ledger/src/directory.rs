@@ -50,6 +50,15 @@ impl Directory {
         });
     }
 
+    /// Takes in what another node knows as [`advertised`](Self::advertised).
+    pub fn learn_all(&self, group: usize, addresses: &[Option<String>]) {
+        for (name, address) in self.members(group).iter().zip(addresses) {
+            if let Some(address) = address {
+                self.learn(name, address);
+            }
+        }
+    }
+
     pub fn advertised(&self, group: usize) -> Vec<Option<String>> {
         let advertised = |name: &String| self.with_place(name, |place| place.advertised.clone());
         self.members(group).iter().map(advertised).collect()

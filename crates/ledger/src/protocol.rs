@@ -2,7 +2,7 @@
 //!
 //! A client keeps a link to every replica of every group. Each replica tells it, in a [`Notice`], whether it
 //! leads, and the client sends its [`Batch`]es to the one that leads in the highest term. A leader answers a
-//! link's batches in order, and answers none once its term has ended.
+//! link's batches in order, and answers none once its [`Tenure`] has ended.
 
 use std::time::Duration;
 
@@ -100,6 +100,13 @@ pub(crate) struct Term {
     pub member: u8,
 }
 
+/// An unbroken stretch of one term, during which its leader had a quorum. A later one compares greater.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) struct Tenure {
+    pub term: Term,
+    pub stretch: u64,
+}
+
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) enum ToReplica {
     /// The first message of a link.
@@ -113,7 +120,7 @@ pub(crate) enum ToReplica {
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) struct Batch {
     pub id: u64,
-    pub term: Term,
+    pub tenure: Tenure,
     pub ops: Vec<Op>,
 }
 
@@ -130,7 +137,7 @@ pub(crate) enum ToClient {
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Notice {
-    pub leading: Option<Term>,
+    pub leading: Option<Tenure>,
     /// For each member, the address that it has advertised, if any.
     pub addresses: Vec<Option<String>>,
 }

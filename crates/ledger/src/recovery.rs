@@ -70,10 +70,12 @@ impl<V: Ord + Copy, L: Ord + Copy> Recovery<V, L> {
 
     /// Ends the open round if every peer has answered, sets the floor, and returns the highest vote. After the
     /// first round the replica makes that vote durable, and only then starts Raft, as a follower. Later rounds
-    /// only move the floor, since the replica has forgotten nothing since the first.
+    /// only lower the floor, since the replica has forgotten nothing since the first.
     pub fn conclude(&mut self) -> Option<V> {
         let round = self.asking.take_if(|round| round.waiting_for.is_empty())?;
-        self.floor = Some(round.highest.last_log);
+        // Either floor covers all that was forgotten, and a higher one could only block an election.
+        self.floor =
+            Some(self.floor.map_or(round.highest.last_log, |floor| floor.min(round.highest.last_log)));
         Some(round.highest.vote)
     }
 
@@ -127,5 +129,8 @@ mod tests {
         assert!(recovery.conclude().is_none() && recovery.is_lost(4));
         recovery.answered(2, 2, report(1, 3));
         assert!(recovery.conclude().is_some() && !recovery.is_lost(4));
+        recovery.ask(3, report(1, 4));
+        (1..3).for_each(|peer| recovery.answered(peer, 3, report(1, 9)));
+        assert!(recovery.conclude().is_some() && !recovery.is_lost(4), "and it never rises");
     }
 }

@@ -18,7 +18,7 @@ use super::{
 };
 use crate::{
     directory::Directory,
-    protocol::{Answer, Batch, Op, Term, ToClient},
+    protocol::{Answer, Batch, Op, Tenure, ToClient},
 };
 
 /// How often an enclave with nothing to send sends an empty batch.
@@ -77,7 +77,7 @@ impl Lane {
 #[derive(Default)]
 struct Member {
     link: Option<Outgoing>,
-    leading: Option<Term>,
+    leading: Option<Tenure>,
 }
 
 struct Driver {
@@ -85,7 +85,7 @@ struct Driver {
     outbox: Outbox,
     members: Vec<Member>,
     /// Whom the batches under way were sent to.
-    leader: Option<Term>,
+    leader: Option<Tenure>,
     pace: Duration,
     last_sent: Instant,
     last_heard: Arc<Mutex<Instant>>,
@@ -142,13 +142,13 @@ impl Driver {
     }
 
     fn send(&mut self) {
-        let term = self.leader.expect("there is a leader");
-        let link = self.members[usize::from(term.member)].link.as_ref().expect("a leader has a link");
+        let tenure = self.leader.expect("there is a leader");
+        let link = self.members[usize::from(tenure.term.member)].link.as_ref().expect("a leader has a link");
         let (id, ops) = self.outbox.next_batch();
         let now = Instant::now();
         // A heartbeat does not make the link busy.
         self.last_sent = if ops.is_empty() { now - self.pace } else { now };
-        drop(link.send((now, Batch { id, term, ops })));
+        drop(link.send((now, Batch { id, tenure, ops })));
     }
 
     fn handle(&mut self, member: usize, event: Event) {
@@ -162,7 +162,7 @@ impl Driver {
             }
             Event::Message(ToClient::Notice(notice)) => {
                 self.members[member].leading =
-                    notice.leading.filter(|term| usize::from(term.member) == member);
+                    notice.leading.filter(|tenure| usize::from(tenure.term.member) == member);
             }
             Event::Opened(link) => self.members[member].link = Some(link),
             Event::Closed => self.members[member] = Member::default(),

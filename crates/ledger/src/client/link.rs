@@ -114,7 +114,9 @@ impl Keeper {
         let deliver = async {
             while let Some((sent, message)) = travelling.recv().await {
                 self.travel(sent).await;
-                self.learn_addresses(&message);
+                if let ToClient::Notice(notice) = &message {
+                    self.directory.learn_all(self.group, &notice.addresses);
+                }
                 self.report(Event::Message(message));
             }
             Ok(())
@@ -124,15 +126,6 @@ impl Keeper {
             ended = send => ended,
             ended = receive => ended,
             ended = deliver => ended,
-        }
-    }
-
-    fn learn_addresses(&self, message: &ToClient) {
-        let ToClient::Notice(notice) = message else { return };
-        for (name, address) in self.directory.members(self.group).iter().zip(&notice.addresses) {
-            if let Some(address) = address {
-                self.directory.learn(name, address);
-            }
         }
     }
 }

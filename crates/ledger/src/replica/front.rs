@@ -80,14 +80,15 @@ impl Front<'_> {
     ) -> io::Result<()> {
         let (mut visits, mut serving) = (Visits::default(), false);
         loop {
-            let ToReplica::Batch(Batch { id, term, ops }) = receiver.recv().await? else {
+            let ToReplica::Batch(Batch { id, tenure, ops }) = receiver.recv().await? else {
                 return Err(io::Error::other("a client opened its link twice"));
             };
             if ops.len() > MAX_BATCH_OPS {
                 return Err(io::Error::other(format!("a batch has more than {MAX_BATCH_OPS} operations")));
             }
-            // The client will hear that the term is over, and send the batch again.
-            let Some(office) = self.life.office.borrow().clone().filter(|office| office.term == term) else {
+            // The client will hear that the tenure is over, and send the batch again.
+            let Some(office) = self.life.office.borrow().clone().filter(|office| office.tenure == tenure)
+            else {
                 continue;
             };
             let pace = office.presence.lock().hear(self.owner.as_ref(), !ops.is_empty(), &mut visits);
@@ -169,7 +170,7 @@ impl Front<'_> {
                 _ = offices.changed() => true,
             };
             if noticed {
-                let leading = offices.borrow_and_update().as_ref().map(|office| office.term);
+                let leading = offices.borrow_and_update().as_ref().map(|office| office.tenure);
                 let addresses = self.life.group.process.directory.advertised(self.life.group.number);
                 sender.feed(&ToClient::Notice(Notice { leading, addresses }))?;
             }
@@ -185,7 +186,7 @@ impl Front<'_> {
     ) -> ToClient {
         loop {
             let Some(pending) = oldest else {
-                *oldest = queue.recv().await;
+                *oldest = Some(queue.recv().await.expect("the link's two halves end together"));
                 continue;
             };
             let written = (&mut pending.written).await;

@@ -31,7 +31,7 @@ pub(super) struct Group {
     /// This replica's position among the members.
     pub me: usize,
     pub metrics: GroupMetrics,
-    /// `None` while the disk is being read.
+    /// `None` while the disk is being read. One that has failed stays until then, to answer starting peers.
     pub life: watch::Sender<Option<Arc<Life>>>,
 }
 
@@ -69,15 +69,19 @@ impl Group {
             let (folder, began) =
                 (folder(machine, &config.bundle, &config.disk, self.number), Instant::now());
             let ended = stopping.run_until_cancelled(self.live(folder.clone())).await;
-            if let Some(life) = self.life.send_replace(None) {
+            if let Some(life) = self.life() {
                 life.end().await;
             }
             folder.close().await;
             self.metrics.show(&self.status());
             match ended {
-                None => return Ok(()),
-                Some(error) if error.kind() == io::ErrorKind::Unsupported => return Err(error),
-                Some(error) => tracing::warn!(group = self.number, %error, "the group starts again"),
+                Some(error) if error.kind() != io::ErrorKind::Unsupported => {
+                    tracing::warn!(group = self.number, %error, "the group starts again")
+                }
+                ended => {
+                    self.life.send_replace(None);
+                    return ended.map_or(Ok(()), Err);
+                }
             }
             self.metrics.restarts.inc();
             pause = if began.elapsed() > 2 * RESTART.1 { RESTART.0 } else { (pause * 2).min(RESTART.1) };
@@ -87,6 +91,7 @@ impl Group {
 
     async fn live(self: &Arc<Self>, folder: Folder) -> io::Error {
         let (members, volume_bytes) = (self.members().len(), self.process.config.volume_bytes);
+        self.life.send_replace(None);
         let (opened, syncs) = (folder.clone(), self.metrics.sync_seconds.clone());
         match folder.blocking(move || Store::open(opened, members, volume_bytes, syncs)).await {
             Ok(store) => {
@@ -100,7 +105,7 @@ impl Group {
 
     pub fn status(&self) -> ReplicaStatus {
         let Some(life) = self.life() else { return ReplicaStatus::default() };
-        let state = match life.raft.get() {
+        let state = match life.running().ok() {
             None => ReplicaState::Starting,
             Some(_) if life.office.borrow().is_some() => ReplicaState::Leader,
             Some(_) if life.is_lost() => ReplicaState::CatchingUp,

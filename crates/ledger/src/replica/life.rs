@@ -40,6 +40,9 @@ const ASK_AGAIN: Duration = Duration::from_millis(25);
 /// How often a replica says whom it is waiting for.
 const COMPLAINT_INTERVAL: Duration = Duration::from_secs(5);
 
+/// A sync that has taken this long counts as hung.
+const HUNG_DISK: Duration = Duration::from_secs(1);
+
 pub(super) struct Life {
     pub group: Arc<Group>,
     /// Tells this start from every other of the same replica.
@@ -129,7 +132,8 @@ impl Life {
         let mut complained = Instant::now();
         loop {
             let cause = match self.call(&self.calls, peer, Request::Probe { nonce }).await {
-                Ok(Reply::Report { nonce, report, first_retained }) => {
+                Ok(Reply::Report { nonce, report, first_retained, addresses }) => {
+                    self.group.process.directory.learn_all(self.group.number, &addresses);
                     self.recovery.lock().answered(peer, nonce, report);
                     // A replica whose disk is too full to follow the log can still drop what has expired.
                     let store = self.store.clone();
@@ -156,7 +160,12 @@ impl Life {
         durable.is_none() || self.recovery.lock().is_lost(durable)
     }
 
-    /// Whether a majority of the replicas that answer could not be made of those with room.
+    /// Whether it could lead well.
+    pub fn is_fit(&self) -> bool {
+        !self.is_lost() && !self.full.load(Relaxed) && self.store.log.stalled_for() < HUNG_DISK
+    }
+
+    /// Whether some disk is full, and the replicas that answer and have room are no majority.
     pub fn group_is_full(&self) -> bool {
         let peers = self.peers.lock();
         let healths = || peers.iter().filter_map(|peer| peer.health);

@@ -14,12 +14,12 @@ use openraft::{
 use parking_lot::Mutex;
 use tokio::{
     sync::{mpsc, oneshot},
-    time::{Instant, MissedTickBehavior, sleep},
+    time::{Instant, MissedTickBehavior, sleep, timeout},
 };
 
 use super::{life::Life, presence::Presence};
 use crate::{
-    protocol::{Answer, Term, Write},
+    protocol::{Answer, Tenure, Term, Write},
     raft::{Encoded, Raft},
     state::{Command, MAX_TIME_STEP},
 };
@@ -32,10 +32,12 @@ const TICK: Duration = Duration::from_millis(50);
 /// An idle leader writes an empty entry this often, to move the ledger's time.
 const IDLE_ENTRY: Duration = MAX_TIME_STEP.checked_div(2).unwrap();
 const QUORUM_DEADLINE: Duration = Duration::from_secs(1);
+/// A round that has taken this long may never end.
+const STUCK: Duration = Duration::from_millis(300);
 const RETRY: Duration = Duration::from_millis(5);
 
 pub(super) struct Office {
-    pub term: Term,
+    pub tenure: Tenure,
     pub presence: Mutex<Presence>,
     submissions: mpsc::UnboundedSender<Submission>,
 }
@@ -46,7 +48,7 @@ struct Submission {
 }
 
 impl Office {
-    /// Gives the answers to `writes` once reads may be answered too, or nothing if the term ends first.
+    /// Gives the answers to `writes` once reads may be answered too, or nothing if the tenure ends first.
     pub fn submit(&self, writes: Vec<Write>) -> oneshot::Receiver<Vec<Answer>> {
         let (done, answers) = oneshot::channel();
         drop(self.submissions.send(Submission { writes, done }));
@@ -69,18 +71,41 @@ pub(super) async fn hold(life: Arc<Life>, raft: Raft) -> io::Result<()> {
             changed.await?;
             continue;
         };
-        tracing::info!(group = life.group.number, term = term.number, "leading");
-        let (submissions, queue) = mpsc::unbounded_channel();
-        let office = Arc::new(Office { term, presence: Mutex::default(), submissions });
-        life.office.send_replace(Some(office.clone()));
-        let clerk = Clerk { life: &life, raft: &raft, office: &office, stamped: Instant::now() };
         tokio::select! {
             biased;
             changed = changed => changed?,
-            ended = clerk.run(queue) => ended?,
+            ended = lead(&life, &raft, term) => ended?,
         }
         life.office.send_replace(None);
     }
+}
+
+/// Keeps an office open whenever there is a quorum. Without one, clients keep their calls to themselves.
+async fn lead(life: &Life, raft: &Raft, term: Term) -> io::Result<()> {
+    for stretch in 0.. {
+        await_quorum(raft).await;
+        tracing::info!(group = life.group.number, term = term.number, "leading");
+        let (submissions, queue) = mpsc::unbounded_channel();
+        let office =
+            Arc::new(Office { tenure: Tenure { term, stretch }, presence: Mutex::default(), submissions });
+        life.office.send_replace(Some(office.clone()));
+        Clerk { life, raft, office: &office, stamped: Instant::now() }.run(queue).await?;
+        tracing::warn!(group = life.group.number, term = term.number, "the leader has no quorum");
+        life.office.send_replace(None);
+    }
+    Ok(())
+}
+
+async fn await_quorum(raft: &Raft) {
+    while read_index(raft).await.is_none() {
+        sleep(RETRY).await;
+    }
+}
+
+fn read_index(raft: &Raft) -> Attempt {
+    let (raft, how) =
+        (raft.clone(), LinearizerOption::from(ReadPolicy::ReadIndex).with_wait_timeout(QUORUM_DEADLINE));
+    async move { raft.ensure_linearizable(how).await.ok().map(|_| Vec::new()) }.boxed()
 }
 
 fn term_led(metrics: &openraft::metrics::RaftServerMetrics<crate::raft::Types>) -> Option<Term> {
@@ -117,35 +142,42 @@ struct Clerk<'a> {
 }
 
 impl Clerk<'_> {
+    /// Returns when the quorum is lost.
     async fn run(mut self, mut queue: mpsc::UnboundedReceiver<Submission>) -> io::Result<()> {
         let (mut rounds, mut attempts) = (VecDeque::new(), FuturesOrdered::<Attempt>::new());
         let mut ticks = tokio::time::interval(TICK);
         ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
-        self.await_quorum().await;
         loop {
             let mut round = Round::new();
             tokio::select! {
                 biased;
-                _ = ticks.tick() => {
-                    // While a round is stuck, so are the hosts' heartbeats, and their silence means nothing.
-                    let stuck = rounds.front().is_some_and(|oldest: &Round| oldest.began.elapsed() > TICK);
-                    self.office.presence.lock().tick(if stuck { Duration::ZERO } else { TICK });
-                    if self.stamped.elapsed() < IDLE_ENTRY || rounds.len() >= MAX_ROUNDS {
-                        continue;
-                    }
-                }
                 Some(answers) = attempts.next() => {
                     match answers {
                         Some(answers) => self.finish(rounds.pop_front().expect("an attempt has a round"), answers),
                         None => {
                             attempts.clear();
-                            self.await_quorum().await;
+                            // openraft turns writes away unless a quorum has answered lately, as it may not have
+                            // under load.
+                            if !self.has_quorum().await {
+                                return Ok(());
+                            }
                             for round in &mut rounds {
                                 attempts.push_back(self.attempt(round).await?);
                             }
                         }
                     }
                     continue;
+                }
+                _ = ticks.tick() => {
+                    // While a round is stuck, so are the hosts' heartbeats, and their silence means nothing.
+                    let stuck = rounds.front().is_some_and(|oldest: &Round| oldest.began.elapsed() > STUCK);
+                    if stuck && !self.has_quorum().await {
+                        return Ok(());
+                    }
+                    self.office.presence.lock().tick(if stuck { Duration::ZERO } else { TICK });
+                    if self.stamped.elapsed() < IDLE_ENTRY || rounds.len() >= MAX_ROUNDS {
+                        continue;
+                    }
                 }
                 Some(first) = queue.recv(), if rounds.len() < MAX_ROUNDS => {
                     round.add(first);
@@ -160,24 +192,13 @@ impl Clerk<'_> {
         }
     }
 
-    /// openraft turns writes away unless a quorum has answered lately, as it may not have under load.
-    async fn await_quorum(&self) {
-        while self.read_index().await.is_none() {
-            sleep(RETRY).await;
-        }
-    }
-
-    fn read_index(&self) -> Attempt {
-        let (raft, how) = (self.raft.clone(), LinearizerOption::from(ReadPolicy::ReadIndex));
-        async move {
-            raft.ensure_linearizable(how.with_wait_timeout(QUORUM_DEADLINE)).await.ok().map(|_| Vec::new())
-        }
-        .boxed()
+    async fn has_quorum(&self) -> bool {
+        timeout(QUORUM_DEADLINE, await_quorum(self.raft)).await.is_ok()
     }
 
     async fn attempt(&mut self, round: &mut Round) -> io::Result<Attempt> {
         if round.writes.is_empty() && self.stamped.elapsed() < IDLE_ENTRY {
-            return Ok(self.read_index());
+            return Ok(read_index(self.raft));
         }
         let (config, now) = (&self.life.group.process.config, Instant::now());
         let command = Command {

@@ -12,6 +12,7 @@ use std::{
 
 use bytes::Bytes;
 use futures::{StreamExt, stream};
+use keelbox_machine::planted::{self, Bug};
 use keelbox_seal::Peer;
 use keelbox_wire::{Link, Receiver, Sender, rpc};
 use openraft::raft::{
@@ -82,7 +83,12 @@ pub(super) enum Request {
 
 #[derive(Serialize, Deserialize)]
 pub(super) enum Reply {
-    Report { nonce: u128, report: Report<Term, Option<Position>>, first_retained: [u64; 2] },
+    Report {
+        nonce: u128,
+        report: Report<Term, Option<Position>>,
+        first_retained: [u64; 2],
+        addresses: Vec<Option<String>>,
+    },
     Health(Health),
     Piece(Bytes),
     Appended(Appended),
@@ -92,7 +98,8 @@ pub(super) enum Reply {
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub(super) struct Health {
-    pub lost: bool,
+    /// It could lead.
+    pub fit: bool,
     pub full: bool,
     pub applied: u64,
 }
@@ -158,6 +165,7 @@ impl Life {
     /// Whether `start` is the start of `peer` that this replica talks to.
     pub fn knows(&self, peer: usize, start: StartId) -> bool {
         *self.peers.lock()[peer].start.get_or_insert(start) == start
+            || planted::is_on(Bug::ReplicaTrustsItsDisk)
     }
 
     /// Unwraps a peer's answer.
@@ -181,8 +189,8 @@ impl Life {
         answer.map(|(_, reply)| reply)
     }
 
-    fn running(&self) -> Result<&Raft, Refusal> {
-        self.raft.get().ok_or(Refusal::Starting)
+    pub fn running(&self) -> Result<&Raft, Refusal> {
+        self.raft.get().filter(|_| !self.ended.is_cancelled()).ok_or(Refusal::Starting)
     }
 
     fn note(&self, result: &AppendResult<Types>) {
@@ -201,12 +209,13 @@ impl Life {
             Request::Probe { nonce } => {
                 let first_retained =
                     Tier::BOTH.map(|tier| self.store.state.lock().shelf(tier).retained().start);
-                Reply::Report { nonce, report: self.store.log.report(), first_retained }
+                let addresses = self.group.process.directory.advertised(self.group.number);
+                Reply::Report { nonce, report: self.store.log.report(), first_retained, addresses }
             }
             Request::Poll => {
                 self.running()?;
                 let applied = self.store.state.lock().stored.applied.unwrap_or_default().index;
-                Reply::Health(Health { lost: self.is_lost(), full: self.full.load(Relaxed), applied })
+                Reply::Health(Health { fit: self.is_fit(), full: self.full.load(Relaxed), applied })
             }
             Request::Fetch { volume, offset } => {
                 let store = self.store.clone();
@@ -264,8 +273,10 @@ pub(super) async fn serve_calls(groups: Groups, from: Peer, link: Link) -> io::R
         let new = matches!(envelope.body, Request::Probe { nonce } if nonce == envelope.start);
         let admitted = admit(&groups, &from, &envelope, new);
         async move {
-            let (life, _) = admitted?;
-            Outcome::Ok((life.start, life.answer(envelope.body).await?))
+            let (life, peer) = admitted?;
+            let reply = life.answer(envelope.body).await?;
+            // What this replica has told a later start may not include what it has just done for this one.
+            if life.knows(peer, envelope.start) { Ok((life.start, reply)) } else { Err(Refusal::Superseded) }
         }
     })
     .await;
@@ -307,15 +318,18 @@ async fn follow(
     first: AppendEntriesRequest<Types>,
     mut sender: Sender<Acknowledgement>,
     receiver: Receiver<Streamed>,
-    current: impl Fn() -> bool + Send + 'static,
+    current: impl Fn() -> bool + Clone + Send + Sync + 'static,
 ) -> io::Result<()> {
     let rest = stream::unfold(receiver, |mut receiver| async {
         let Ok(Streamed::Append(request)) = next(&mut receiver).await else { return None };
         Some((request, receiver))
     });
-    let requests = stream::iter([first]).chain(rest).take_while(move |_| std::future::ready(current()));
+    let welcome = current.clone();
+    let requests = stream::iter([first]).chain(rest).take_while(move |_| std::future::ready(welcome()));
     let mut results = std::pin::pin!(raft.stream_append(requests).ready_chunks(64));
-    while let Some(ready) = results.next().await {
+    while let Some(ready) = results.next().await
+        && current()
+    {
         for result in ready {
             let result = result.map_err(io::Error::other)?;
             life.note(&result);
@@ -342,5 +356,5 @@ async fn install(
     let (Streamed::SnapshotEnd(vote, applied), true) = (message, current()) else { return Err(unexpected()) };
     let snapshot = raft::snapshot(applied, life.group.members().len(), bytes.into());
     let response = raft.install_full_snapshot(vote, snapshot).await.map_err(io::Error::other)?;
-    sender.send(&Acknowledgement::Installed(response.vote)).await
+    if current() { sender.send(&Acknowledgement::Installed(response.vote)).await } else { Ok(()) }
 }

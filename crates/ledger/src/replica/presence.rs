@@ -1,4 +1,4 @@
-//! Whom a leader has heard from during its term. No I/O.
+//! Whom a leader has heard from during its tenure. No I/O.
 //!
 //! Its clock runs only while the leader is really listening, so a stall or an election makes no host look
 //! silent. Silence only suggests a takeover: the fence decides it.
@@ -11,7 +11,7 @@ use keelbox_chain::{HostName, Owner, RunId};
 /// It holds a group to about 200,000 messages a second.
 const PACE_PER_LINK: Duration = Duration::from_micros(5);
 const PACE: (Duration, Duration) = (Duration::from_micros(200), Duration::from_millis(10));
-/// A run that has been silent for this long is forgotten, and then counts as silent for the whole term.
+/// A run that has been silent for this long is forgotten, and then counts as silent for the whole tenure.
 const FORGET_AFTER: Duration = Duration::from_secs(3600);
 
 #[derive(Default)]

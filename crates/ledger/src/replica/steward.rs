@@ -17,7 +17,7 @@ use super::{
 use crate::raft::Raft;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(200);
-/// For how long a member must have been fit before it is handed the lead, and the least time between tries.
+/// For how long a member must have been fit before a leader that is fit too hands it the lead.
 const FIT_FOR: Duration = Duration::from_secs(3);
 const RESIGN_DEADLINE: Duration = Duration::from_secs(1);
 
@@ -35,8 +35,15 @@ pub(super) async fn run(life: &Life, raft: &Raft) -> io::Result<()> {
         join_all(life.group.peers().map(|peer| poll(life, peer))).await;
         std::future::pending().await
     };
+    let measuring = async {
+        loop {
+            sleep(POLL_INTERVAL).await;
+            measure_disk(life).await?;
+        }
+    };
     tokio::select! {
         biased;
+        ended = measuring => ended,
         ended = campaign(life, raft, &ask_again) => ended,
         ended = keep_house(life, raft) => ended,
         () = asking => Ok(()),
@@ -109,14 +116,14 @@ async fn keep_house(life: &Life, raft: &Raft) -> io::Result<()> {
     // A peer's answer is up to one poll old, so it is held against what was applied two rounds ago.
     let mut applied = [0; 3];
     loop {
-        measure_disk(life).await?;
         let status = life.group.status();
         life.group.metrics.show(&status);
         applied = [applied[1], applied[2], status.applied];
-        let heir = better_leader(life, applied[0]);
+        let (heir, wait) =
+            (better_leader(life, applied[0]), if life.is_fit() { FIT_FOR } else { Duration::ZERO });
         if heir != candidate {
             (candidate, since) = (heir, Instant::now());
-        } else if let Some(heir) = heir.filter(|_| since.elapsed() >= FIT_FOR) {
+        } else if let Some(heir) = heir.filter(|_| since.elapsed() >= wait) {
             tracing::info!(
                 group = life.group.number,
                 heir = life.group.members()[heir],
@@ -133,10 +140,7 @@ async fn keep_house(life: &Life, raft: &Raft) -> io::Result<()> {
 fn fit(life: &Life) -> Vec<(usize, u64)> {
     let peers = life.peers.lock();
     let healths = peers.iter().enumerate().filter_map(|(peer, view)| Some((peer, view.health?)));
-    healths
-        .filter(|(_, health)| !health.lost && !health.full)
-        .map(|(peer, health)| (peer, health.applied))
-        .collect()
+    healths.filter(|(_, health)| health.fit).map(|(peer, health)| (peer, health.applied)).collect()
 }
 
 /// Who should lead instead of this leader. With one group there is nothing to spread.
@@ -144,7 +148,7 @@ fn better_leader(life: &Life, applied: u64) -> Option<usize> {
     life.office.borrow().as_ref()?;
     let spreading = life.group.process.config.bundle.ledger.groups.len() > 1;
     let mut current = fit(life).into_iter().filter(|&(_, theirs)| theirs >= applied).map(|(peer, _)| peer);
-    current.find(|&peer| life.full.load(Relaxed) || spreading && peer == favourite(life))
+    current.find(|&peer| !life.is_fit() || spreading && peer == favourite(life))
 }
 
 /// Hands the lead to the fittest peer, if this replica has it.

@@ -1,1 +1,118 @@
+use keelbox_chain::FenceKind;
+use keelbox_machine::Machine;
 
+use super::*;
+use crate::Writer;
+
+const PUBLISHED: Answer = Answer::Verdict(Verdict::Published);
+
+fn command(records: impl IntoIterator<Item = Record>) -> Command {
+    Command {
+        elapsed: Duration::ZERO,
+        retention: Retention { anchors: Duration::from_secs(80), fences: Duration::from_secs(800) },
+        volume_bytes: 1 << 20,
+        full: false,
+        writes: records.into_iter().map(Write::Append).collect(),
+    }
+}
+
+fn append(state: &mut State, records: impl IntoIterator<Item = Record>) -> Vec<Answer> {
+    state.apply(&command(records)).0
+}
+
+fn why(answer: &Answer) -> Option<Rejection> {
+    if let Answer::Verdict(Verdict::Rejected { why, .. }) = answer { Some(*why) } else { None }
+}
+
+fn writer(name: &str, host: &str) -> Writer {
+    Writer::create(&Machine::os(), name.parse().unwrap(), host.parse().unwrap(), Vec::new())
+}
+
+fn created(state: &mut State, name: &str, host: &str) -> Writer {
+    let writer = writer(name, host);
+    assert_eq!(append(state, [writer.head.fence.clone()]), [PUBLISHED]);
+    writer
+}
+
+fn pass(state: &mut State, seconds: u32, retention: Retention) {
+    for _ in 0..seconds {
+        state.apply(&Command { elapsed: Duration::from_secs(1), retention, ..command([]) });
+    }
+}
+
+#[test]
+fn only_a_creation_starts_a_chain_and_a_name_has_one_living_tenant() {
+    let mut state = State::default();
+    let mut stranger = writer("a", "h");
+    let answers = append(&mut state, [stranger.anchor(), stranger.boot()]);
+    assert!(answers.iter().all(|answer| why(answer) == Some(Rejection::NoChain)));
+    let (mut first, second) = (created(&mut state, "a", "h"), writer("a", "h"));
+    let (creation, mut sleeper) = (first.head.fence.clone(), first.clone());
+    assert_eq!(why(&append(&mut state, [second.head.fence.clone()])[0]), Some(Rejection::NameTaken));
+    let records = [first.fence(FenceKind::Tombstone, |_| ()), second.head.fence.clone(), creation];
+    assert_eq!(append(&mut state, records), [PUBLISHED; 3]);
+    assert_eq!(why(&append(&mut state, [sleeper.anchor()])[0]), Some(Rejection::Deleted));
+    assert_eq!(state.heads(None, None, 9), [second.head]);
+}
+
+#[test]
+fn the_hosts_index_follows_fences_and_survives_a_snapshot() {
+    let mut state = State::default();
+    let [mut a, mut b, c] = ["a", "b", "c"].map(|name| created(&mut state, name, "old"));
+    let (old, new): (HostName, HostName) = ("old".parse().unwrap(), "new".parse().unwrap());
+    append(&mut state, [a.fence(FenceKind::Boot, |descriptor| descriptor.owner.host = new.clone())]);
+    append(&mut state, [b.fence(FenceKind::Tombstone, |_| ())]);
+    let b = created(&mut state, "b", "new");
+    for state in [&State::from(state.stored.clone()), &state] {
+        assert_eq!(state.heads(Some(&old), None, 9), std::slice::from_ref(&c.head));
+        assert_eq!(state.heads(Some(&new), None, 9), [a.head.clone(), b.head.clone()]);
+        assert_eq!(state.heads(Some(&new), Some(a.name()), 9), std::slice::from_ref(&b.head));
+        assert_eq!(state.heads(None, None, 1), std::slice::from_ref(&a.head));
+    }
+}
+
+#[test]
+fn a_resent_run_vouches_for_itself_without_the_disk() {
+    let mut state = State::default();
+    let mut writer = created(&mut state, "a", "h");
+    let fork = writer.clone().anchor();
+    let anchors: Vec<_> = (0..9).map(|_| writer.anchor()).collect();
+    state.apply(&Command { volume_bytes: 1, ..command(anchors.iter().cloned().chain([writer.boot()])) });
+    let answers = append(&mut state, [fork].into_iter().chain(anchors));
+    assert_eq!(answers[0], Answer::Behind(writer.head));
+    assert_eq!(answers[1..], [PUBLISHED; 9]);
+}
+
+#[test]
+fn a_full_ledger_takes_fences_and_still_knows_its_own_anchors() {
+    let mut state = State::default();
+    let mut writer = created(&mut state, "a", "h");
+    let published = writer.anchor();
+    append(&mut state, [published.clone()]);
+    let mut ahead = writer.clone();
+    let records = [published, ahead.anchor(), ahead.anchor(), writer.boot()];
+    let full = Answer::Verdict(Verdict::Full);
+    assert_eq!(
+        state.apply(&Command { full: true, ..command(records) }).0,
+        [PUBLISHED, full.clone(), full, PUBLISHED]
+    );
+}
+
+#[test]
+fn retention_only_lengthens_and_no_jump_of_a_clock_cuts_it_short() {
+    let mut state = State::default();
+    let mut writer = created(&mut state, "a", "h");
+    state.apply(&Command { volume_bytes: 1, ..command([writer.anchor()]) });
+    let retained = |state: &State| Tier::BOTH.map(|tier| state.shelf(tier).retained().count());
+    state.apply(&Command { elapsed: Duration::from_secs(1 << 40), ..command([]) });
+    let short = Retention { anchors: Duration::ZERO, fences: Duration::ZERO };
+    pass(&mut state, 79, short);
+    assert_eq!(retained(&state), [1, 1]);
+    pass(&mut state, 20, Retention { anchors: Duration::from_secs(100), ..short });
+    assert_eq!(retained(&state), [1, 1]);
+    pass(&mut state, 2, short);
+    assert_eq!(retained(&state), [0, 1]);
+    pass(&mut state, 700, short);
+    assert_eq!(retained(&state), [0, 0]);
+    assert_eq!(state.head(writer.name()), Some(&writer.head));
+}

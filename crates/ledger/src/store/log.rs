@@ -9,6 +9,7 @@ use std::{
     io, mem,
     ops::{Bound, RangeBounds},
     sync::Arc,
+    time::Duration,
 };
 
 use openraft::{
@@ -55,6 +56,8 @@ struct Memory {
     durable: Option<Position>,
     unsynced: Vec<Change>,
     waiting: Vec<Synced>,
+    /// When the write that is under way was asked for.
+    writing_since: Option<Instant>,
     /// A snapshot covers the log up to here.
     released: u64,
     /// Files that a snapshot has made needless, oldest first.
@@ -88,6 +91,11 @@ impl Memory {
                 self.entries.push_back(Entry { log_id: (*at).into(), payload });
             }
         }
+    }
+
+    fn record(&mut self, change: Change) {
+        self.apply(&change);
+        self.unsynced.push(change);
     }
 
     /// Whether the entries go on from a snapshot at `base`.
@@ -160,6 +168,11 @@ impl Log {
         memory.durable.max(memory.purged)
     }
 
+    /// For how long one write has been holding the log up.
+    pub fn stalled_for(&self) -> Duration {
+        self.0.memory.lock().writing_since.map_or(Duration::ZERO, |since| since.elapsed())
+    }
+
     /// Durably raises the vote to `vote`, as one whose holder is not known to have won.
     pub async fn adopt(&self, vote: Term) -> io::Result<()> {
         self.change_and_sync(|memory| {
@@ -195,6 +208,7 @@ impl Log {
         change(&mut memory);
         memory.waiting.push(synced);
         if let Some(segments) = memory.segments.take() {
+            memory.writing_since = Some(Instant::now());
             drop(memory);
             let shared = self.0.clone();
             drop(self.0.folder.blocking(move || shared.write(segments)));
@@ -208,7 +222,7 @@ impl Shared {
         loop {
             let mut memory = self.memory.lock();
             if memory.waiting.is_empty() {
-                memory.segments = Some(segments);
+                (memory.segments, memory.writing_since) = (Some(segments), None);
                 return Ok(());
             }
             let (frame, last, released) = (memory.frame(), memory.last(), memory.released);
@@ -228,18 +242,11 @@ impl Shared {
                     .for_each(|synced| synced(Err(io::Error::new(error.kind(), cause.clone()))));
                 return Err(error);
             }
-            memory.durable = last;
+            (memory.durable, memory.writing_since) = (last, Some(Instant::now()));
             memory.needless.extend(segments.release(released));
             drop(memory);
             waiting.into_iter().for_each(|synced| synced(Ok(())));
         }
-    }
-}
-
-impl Memory {
-    fn record(&mut self, change: Change) {
-        self.apply(&change);
-        self.unsynced.push(change);
     }
 }
 

@@ -1,9 +1,14 @@
 //! A ledger in one process, whose replicas a test can kill, cut off and tamper with.
 
-use std::{collections::BTreeMap, path::Path, sync::Arc, time::Duration};
+use std::{
+    collections::BTreeMap,
+    path::{Path, PathBuf},
+    sync::Arc,
+    time::Duration,
+};
 
 use futures::{TryStreamExt, future::join_all};
-use keelbox_chain::{Head, Record};
+use keelbox_chain::{Head, Record, Rejection};
 use keelbox_ledger::{
     Client, ClientConfig, Replica, ReplicaConfig, ReplicaState, ReplicaStatus, Verdict, Writer,
 };
@@ -67,6 +72,10 @@ pub async fn until(mut holds: impl FnMut() -> bool) {
         }
     })
     .await;
+}
+
+pub fn rejected(winner: &Writer, why: Rejection) -> Verdict {
+    Verdict::Rejected { head: Some(winner.head.clone()), why }
 }
 
 impl Cluster {
@@ -142,6 +151,32 @@ impl Cluster {
     pub fn wipe(&mut self, member: usize) {
         self.kill(member);
         self.members[member].disk = MemoryDisk::new(0);
+    }
+
+    pub fn files(&self, member: usize, kind: &str) -> Vec<PathBuf> {
+        let mut files = self.members[member].disk.files(Path::new(DISK));
+        files.retain(|path| path.file_name().unwrap().to_string_lossy().starts_with(kind));
+        files
+    }
+
+    /// Flips a bit in the middle of each file of one kind.
+    pub fn damage(&self, member: usize, kind: &str) {
+        for path in self.files(member, kind) {
+            let flip = |bytes: &mut Vec<u8>| {
+                let middle = bytes.len() / 2;
+                bytes.iter_mut().skip(middle).take(1).for_each(|byte| *byte ^= 1);
+            };
+            self.members[member].disk.tamper(&path, flip).unwrap();
+        }
+    }
+
+    /// One of the first group's metrics, as a scraper sees it.
+    pub fn metric(&self, member: usize, name: &str) -> f64 {
+        let mut text = String::new();
+        let registry = &self.members[member].running.as_ref().unwrap().registry;
+        prometheus_client::encoding::text::encode(&mut text, registry).unwrap();
+        let prefix = format!("ledger_{name}{{group=\"0\"}} ");
+        text.lines().find_map(|line| line.strip_prefix(&prefix)).expect("it is exported").parse().unwrap()
     }
 
     pub fn cut(&self, a: usize, b: usize) {

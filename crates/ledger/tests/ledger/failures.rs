@@ -1,13 +1,17 @@
-//! Replicas that crash, are cut off, or come back on an old, damaged or empty disk.
+//! Replicas that crash, hang, are cut off or have a failing disk. Times are on the paused clock.
 
-use keelbox_machine::memory::Loss;
+use futures::future::join_all;
+use keelbox_ledger::{ReplicaState, Verdict};
+use keelbox_machine::memory::{Faults, Loss};
+use tokio::time::{Instant, sleep};
 
-use crate::cluster::Cluster;
+use crate::cluster::{Cluster, millis, never, seconds, soon, until};
 
 #[tokio::test(start_paused = true)]
 async fn what_was_published_survives_a_power_cut_to_every_replica() {
     for replicas in [1, 3, 5] {
         let mut cluster = Cluster::with(replicas, 1, |_| ()).await;
+        cluster.members.iter().for_each(|member| *member.threads.delay.lock() = millis(3));
         let mut writer = cluster.create("a").await;
         let mut chain = vec![writer.head.fence.clone()];
         for count in [1, 7, 500] {
@@ -20,16 +24,122 @@ async fn what_was_published_survives_a_power_cut_to_every_replica() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn each_replica_in_turn_is_replaced_by_an_empty_one() {
+async fn a_leader_that_dies_or_hangs_stalls_writes_briefly_and_fails_none() {
+    for (hangs, longest) in [(false, millis(250)), (true, millis(420))] {
+        let mut cluster = Cluster::new().await;
+        let (mut writer, [leader, ..]) = (cluster.create("a").await, cluster.roles());
+        *cluster.members[leader].threads.delay.lock() = millis(2);
+        let mut sent = Vec::new();
+        for step in 0..600 {
+            let (began, verdict) = (Instant::now(), cluster.client.append(0, writer.anchor()));
+            sent.push(tokio::spawn(async move { (verdict.await, began.elapsed()) }));
+            if step == 50 && hangs {
+                cluster.isolate(leader);
+                cluster.net.cut("host", &cluster.members[leader].name);
+            } else if step == 50 {
+                cluster.kill(leader);
+            }
+            sleep(millis(1)).await;
+        }
+        for (verdict, waited) in soon(join_all(sent)).await.into_iter().map(Result::unwrap) {
+            assert!(verdict == Verdict::Published && waited <= longest, "{verdict:?} after {waited:?}");
+        }
+        assert_eq!(cluster.head(&writer).await, writer.head);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn slow_disks_a_stray_follower_and_short_stalls_cause_no_election() {
+    let cluster = Cluster::new().await;
+    let (mut writer, [leader, follower, _]) = (cluster.create("a").await, cluster.roles());
+    let term = cluster.status(leader, 0).term;
+    cluster.cut(leader, follower);
+    sleep(seconds(3)).await;
+    cluster.net.heal();
+    cluster.settled().await;
+    // Longer than openraft lets a leader write without hearing from a quorum.
+    cluster.isolate(leader);
+    let mut sent = Vec::new();
+    for _ in 0..25 {
+        sent.push(cluster.client.append(0, writer.anchor()));
+        sleep(millis(10)).await;
+    }
+    cluster.net.heal();
+    assert!(soon(join_all(sent)).await.iter().all(|verdict| *verdict == Verdict::Published));
+    cluster.members.iter().for_each(|member| *member.threads.delay.lock() = millis(700));
+    cluster.write(&mut writer, 100).await;
+    assert_eq!((cluster.leader(0), cluster.status(follower, 0).term), (Some(leader), term));
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_election_ends_even_if_every_sync_outlasts_its_time_outs() {
     let mut cluster = Cluster::new().await;
-    let mut writer = cluster.create("a").await;
-    let mut chain = vec![writer.head.fence.clone()];
-    for member in 0..3 {
-        chain.extend(cluster.write(&mut writer, 700).await);
-        cluster.wipe(member);
-        chain.extend(cluster.write(&mut writer, 50).await);
-        cluster.start(member).await;
+    let (mut writer, [leader, ..]) = (cluster.create("a").await, cluster.roles());
+    cluster.members.iter().for_each(|member| *member.threads.delay.lock() = millis(500));
+    cluster.kill(leader);
+    cluster.write(&mut writer, 1).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_leader_whose_disk_hangs_or_fails_does_not_stop_the_group() {
+    for hangs in [false, true] {
+        let cluster = Cluster::new().await;
+        let (mut writer, [leader, ..]) = (cluster.create("a").await, cluster.roles());
+        let member = &cluster.members[leader];
+        if hangs {
+            *member.threads.delay.lock() = seconds(100);
+        } else {
+            member.disk.set_faults(Faults { sync: 1.0, ..Faults::default() });
+        }
+        cluster.write(&mut writer, 2000).await;
+        *member.threads.delay.lock() = seconds(0);
+        member.disk.set_faults(Faults::default());
+        sleep(seconds(100)).await;
+        cluster.settled().await;
+        assert_eq!(cluster.history(&writer).await.len(), 2001);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_restarted_replica_waits_for_a_dead_one_or_its_empty_replacement() {
+    let mut cluster = Cluster::new().await;
+    let (writer, [_, second, third]) = (cluster.create("a").await, cluster.roles());
+    cluster.wipe(third);
+    cluster.kill(second);
+    cluster.start(second).await;
+    never(cluster.client.head(writer.name())).await;
+    assert_eq!(cluster.status(second, 0).state, ReplicaState::Starting);
+    cluster.start(third).await;
+    assert_eq!(cluster.head(&writer).await, writer.head);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_full_ledger_turns_anchors_away_takes_fences_and_recovers_by_expiry() {
+    let mut cluster = Cluster::with(3, 1, |config| config.retention.anchors = seconds(60)).await;
+    let (mut writer, [leader, second, third]) = (cluster.create("a").await, cluster.roles());
+    cluster.write(&mut writer, 3000).await;
+    let fill = |cluster: &Cluster, member: usize| {
+        let disk = &cluster.members[member].disk;
+        disk.set_capacity(Some(disk.used_bytes() * 5 / 4));
+    };
+    // One full disk costs nothing but that replica's lead.
+    fill(&cluster, leader);
+    until(|| cluster.leader(0).is_some_and(|new| new != leader)).await;
+    cluster.write(&mut writer, 1).await;
+    [second, third].into_iter().for_each(|member| fill(&cluster, member));
+    sleep(seconds(1)).await;
+    for _ in 0..2 {
+        let fence = writer.boot();
+        assert_eq!(
+            cluster.send(&writer, [fence, writer.clone().anchor()]).await,
+            [Verdict::Published, Verdict::Full]
+        );
+        (0..3).for_each(|member| cluster.kill(member));
+        (0..3).for_each(|member| fill(&cluster, member));
+        cluster.start_all().await;
         cluster.settled().await;
     }
-    assert_eq!(cluster.history(&writer).await, chain);
+    assert_eq!(cluster.history(&writer).await.len(), 3004);
+    sleep(seconds(70)).await;
+    cluster.write(&mut writer, 1).await;
 }

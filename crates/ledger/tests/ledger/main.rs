@@ -1,5 +1,10 @@
 //! The ledger through its public interface: real replicas and clients, on a network and disks in memory.
 
+mod chains;
 mod cluster;
 mod failures;
+mod history;
 mod net;
+mod old_disks;
+mod operation;
+mod storm;

@@ -17,14 +17,15 @@ use tokio::{
 };
 use tokio_util::sync::CancellationToken;
 
-const PIPE_BYTES: usize = 256 << 10;
+const PIPE_BYTES: usize = 64 << 10;
 
+type Listening = (Plug, mpsc::UnboundedSender<Stream>);
 type Pair = (String, String);
 
 #[derive(Clone, Default)]
 pub struct Network {
-    /// By address: the listener's node, its power, and its backlog.
-    listeners: Arc<Mutex<BTreeMap<String, (Plug, mpsc::UnboundedSender<Stream>)>>>,
+    /// By address.
+    listeners: Arc<Mutex<BTreeMap<String, Listening>>>,
     /// Bytes from the first node to the second are held up.
     held: watch::Sender<BTreeSet<Pair>>,
 }
@@ -49,6 +50,14 @@ impl Network {
     pub fn cut(&self, a: &str, b: &str) {
         self.hold(a, b);
         self.hold(b, a);
+    }
+
+    pub fn mend(&self, a: &str, b: &str) {
+        self.held.send_modify(|held| {
+            held.retain(|(from, to)| {
+                (from, to) != (&a.into(), &b.into()) && (from, to) != (&b.into(), &a.into())
+            })
+        });
     }
 
     pub fn heal(&self) {

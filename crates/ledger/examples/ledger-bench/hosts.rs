@@ -1,0 +1,126 @@
+//! Stand-ins for enclaves: each has its own links, and signs real records for its own tenants.
+
+use std::time::Duration;
+
+use anyhow::{Result, ensure};
+use futures::{StreamExt, future::join_all, stream::FuturesUnordered};
+use hdrhistogram::Histogram;
+use keelbox_chain::{Head, HostName, Owner, Record, RunId};
+use keelbox_ledger::{Client, ClientConfig, Verdict, Writer};
+use keelbox_machine::Machine;
+use keelbox_seal::Role;
+use keelbox_wire::Node;
+use tokio::time::Instant;
+
+use crate::{Args, replicas::Replicas};
+
+pub struct Host {
+    name: HostName,
+    node: Node,
+    config: ClientConfig,
+    client: Client,
+    /// Each tenant's group and writer.
+    tenants: Vec<(usize, Writer)>,
+}
+
+/// For each group, the waits in microseconds, counted from when each anchor was due.
+pub struct Tally {
+    pub waits: Vec<Histogram<u64>>,
+}
+
+impl Tally {
+    pub fn new(groups: usize) -> Self {
+        Self { waits: vec![Histogram::new(3).expect("three digits are allowed"); groups] }
+    }
+
+    pub fn add(&mut self, other: &Self) -> Result<()> {
+        Ok(self.waits.iter_mut().zip(&other.waits).try_for_each(|(mine, theirs)| mine.add(theirs))?)
+    }
+}
+
+impl Host {
+    pub fn new(number: usize, replicas: &Replicas, args: &Args) -> Result<Self> {
+        let machine = Machine::os();
+        let host = |step: usize| format!("host-{}", (number + step) % args.hosts).parse::<HostName>();
+        let (name, mirrors) = (host(0)?, vec![host(1)?, host(2)?]);
+        let owner = Owner { host: name.clone(), address: String::new(), run: RunId(machine.random()) };
+        let config = ClientConfig { added_rtt: args.rtt, presence: Some(owner) };
+        let client = replicas.connect(Role::Enclave, name.as_str(), config.clone())?;
+        let mut tenants = Vec::new();
+        for tenant in (number..args.tenants).step_by(args.hosts) {
+            let writer =
+                Writer::create(&machine, format!("t{tenant:05}").parse()?, name.clone(), mirrors.clone());
+            tenants.push((client.group_of(writer.name()), writer));
+        }
+        Ok(Self { node: replicas.node(Role::Enclave, name.as_str())?, name, config, client, tenants })
+    }
+
+    async fn publish(mut self, record: impl Fn(&mut Writer) -> Record) -> Result<Self> {
+        let sent = self.tenants.iter_mut().map(|(group, writer)| self.client.append(*group, record(writer)));
+        ensure!(
+            join_all(sent).await.iter().all(|verdict| *verdict == Verdict::Published),
+            "a fence was rejected"
+        );
+        Ok(self)
+    }
+
+    pub async fn create(self) -> Result<Self> {
+        self.publish(|writer| writer.head.fence.clone()).await
+    }
+
+    /// Drops its links, as a restart would.
+    pub fn reconnect(self) -> Result<Self> {
+        let (node, layout) = (self.node.clone(), self.client.layout().clone());
+        Ok(Self { client: Client::start(Machine::os(), node, layout, self.config.clone()), ..self })
+    }
+
+    pub async fn boot(self) -> Result<Self> {
+        self.check().await?.publish(Writer::boot).await
+    }
+
+    /// Reads the heads that it owns or mirrors, and compares its own with what it sent.
+    pub async fn check(self) -> Result<Self> {
+        let groups = (0..self.client.groups()).map(|group| self.client.heads_of(group, &self.name));
+        let mut heads: Vec<Head> = join_all(groups).await.concat();
+        heads.retain(|head| head.descriptor().owner.host == self.name);
+        let mut expected: Vec<_> = self.tenants.iter().map(|(_, writer)| writer.head.clone()).collect();
+        heads.sort_by_key(Head::tenant);
+        expected.sort_by_key(Head::tenant);
+        ensure!(heads == expected, "{} has other heads than it sent", self.name);
+        Ok(self)
+    }
+
+    pub async fn load(mut self, args: Args, began: Instant) -> Result<(Self, Tally)> {
+        let (machine, end, open) = (Machine::os(), began + args.duration, args.rate > 0.0);
+        let gap =
+            || Duration::from_secs_f64(-(1.0 - rand::random::<f64>()).ln() * args.hosts as f64 / args.rate);
+        let mut due = if open { began + gap() } else { began };
+        let (mut tally, mut under_way) = (Tally::new(args.groups), FuturesUnordered::new());
+        let mut timer = machine.sleep_exact(due);
+        while due < end || !under_way.is_empty() {
+            tokio::select! {
+                biased;
+                Some((group, due, verdict)) = under_way.next() => {
+                    ensure!(verdict == Verdict::Published, "an anchor got {verdict:?}");
+                    let (group, due): (usize, Instant) = (group, due);
+                    tally.waits[group].record(due.elapsed().as_micros() as u64)?;
+                }
+                () = &mut timer, if due < end && (open || under_way.len() < args.window) => {
+                    let now = Instant::now();
+                    due = if open { due } else { now };
+                    while due <= now && due < end && (open || under_way.len() < args.window) {
+                        // Uneven: the first tenth of the tenants gets nearly half of the anchors.
+                        let tenant = (rand::random::<f64>().powi(3) * self.tenants.len() as f64) as usize;
+                        let (group, writer) = &mut self.tenants[tenant];
+                        let (group, verdict) = (*group, self.client.append(*group, writer.anchor()));
+                        under_way.push(async move { (group, due, verdict.await) });
+                        due += if open { gap() } else { Duration::ZERO };
+                    }
+                    timer = machine.sleep_exact(due);
+                }
+            }
+        }
+        drop(under_way);
+        Ok((self, tally))
+    }
+}

@@ -1,0 +1,168 @@
+//! Measures the ledger alone: real replica processes, with TLS links and synced disks, and simulated hosts.
+//!
+//! `cargo run --release -p keelbox-ledger --example ledger-bench -- --help`
+#![allow(clippy::disallowed_methods)]
+
+mod hosts;
+mod replicas;
+
+use std::{path::PathBuf, time::Duration};
+
+use anyhow::Result;
+use clap::{Parser, ValueEnum};
+use futures::future::try_join_all;
+use hosts::{Host, Tally};
+use humantime::parse_duration;
+use keelbox_ledger::{Client, ReplicaState};
+use keelbox_seal::Role;
+use replicas::Replicas;
+use tokio::time::{Instant, sleep};
+
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
+/// Creates tenants, boots them all at once, then sends anchors and checks every verdict and the final heads.
+#[derive(Clone, Parser)]
+struct Args {
+    #[arg(long, default_value_t = 1)]
+    groups: usize,
+    /// Replica processes. Each group has three of them.
+    #[arg(long, default_value_t = 3)]
+    replicas: usize,
+    /// Threads of each replica's runtime.
+    #[arg(long, default_value_t = 4)]
+    threads: usize,
+    #[arg(long, default_value_t = 300)]
+    hosts: usize,
+    #[arg(long, default_value_t = 40_000)]
+    tenants: usize,
+    /// Anchors a second from all hosts, at random times. With 0, each host keeps `--window` under way.
+    #[arg(long, default_value_t = 360_000.0)]
+    rate: f64,
+    #[arg(long, default_value_t = 512)]
+    window: usize,
+    #[arg(long, default_value = "10s", value_parser = parse_duration)]
+    duration: Duration,
+    /// Added to every round trip between a host and the ledger.
+    #[arg(long, default_value = "0s", value_parser = parse_duration)]
+    rtt: Duration,
+    /// For how long anchors are locked.
+    #[arg(long, default_value = "10s", value_parser = parse_duration)]
+    retention: Duration,
+    /// What happens to the first group's leader, half-way through.
+    #[arg(long)]
+    fault: Option<Fault>,
+    /// Where the replicas' disks go. The default is the system's temporary folder.
+    #[arg(long)]
+    dir: Option<PathBuf>,
+    /// Runs as the replica whose bundle lies in this folder.
+    #[arg(long, hide = true)]
+    serve: Option<PathBuf>,
+}
+
+#[derive(Clone, Copy, ValueEnum)]
+enum Fault {
+    Kill,
+    /// It hangs, with its connections open.
+    Pause,
+    /// It is killed, and started again on an empty disk.
+    Replace,
+}
+
+fn main() -> Result<()> {
+    let args = Args::parse();
+    let filter = tracing_subscriber::EnvFilter::from_default_env();
+    tracing_subscriber::fmt().with_env_filter(filter).with_writer(std::io::stderr).init();
+    let mut runtime = tokio::runtime::Builder::new_multi_thread();
+    match &args.serve {
+        Some(dir) => {
+            runtime.worker_threads(args.threads).enable_all().build()?.block_on(replicas::serve(dir, &args))
+        }
+        None => runtime.worker_threads(args.hosts.min(12)).enable_all().build()?.block_on(measure(args)),
+    }
+}
+
+/// Runs one step on every host at once.
+async fn on_all<T: Send + 'static, F>(hosts: Vec<Host>, step: impl Fn(Host) -> F) -> Result<Vec<T>>
+where
+    F: Future<Output = Result<T>> + Send + 'static,
+{
+    try_join_all(hosts.into_iter().map(|host| tokio::spawn(step(host)))).await?.into_iter().collect()
+}
+
+async fn measure(args: Args) -> Result<()> {
+    let mut replicas = Replicas::start(&args)?;
+    let admin = replicas.connect(Role::Administrator, "admin", Default::default())?;
+    let hosts = (0..args.hosts).map(|number| Host::new(number, &replicas, &args)).collect::<Result<_>>()?;
+    let hosts = on_all(hosts, Host::create).await?;
+    // Leaders spread out within this time.
+    sleep(Duration::from_secs(if args.groups > 1 { 5 } else { 1 })).await;
+
+    let mut hosts = on_all(hosts, async |host| host.reconnect()).await?;
+    let began = Instant::now();
+    hosts = on_all(hosts, Host::boot).await?;
+    println!("boot: {} heads read and fences published in {:.0?}", args.tenants, began.elapsed());
+
+    let (terms, cpu, began) = (terms(&admin).await, replicas.cpu_seconds(), Instant::now());
+    let load = on_all(hosts, |host| host.load(args.clone(), began));
+    let (loaded, ()) = tokio::try_join!(load, strike(&args, &mut replicas, &admin))?;
+    let (took, cpu) = (began.elapsed().as_secs_f64(), replicas.cpu_seconds() - cpu);
+    let (hosts, tallies): (Vec<_>, Vec<Tally>) = loaded.into_iter().unzip();
+    on_all(hosts, Host::check).await?;
+
+    let mut all = Tally::new(args.groups);
+    tallies.iter().try_for_each(|tally| all.add(tally))?;
+    let anchors: u64 = all.waits.iter().map(|waits| waits.len()).sum();
+    for (group, waits) in all.waits.iter().enumerate() {
+        let [p50, p99, p999, max] =
+            [0.5, 0.99, 0.999, 1.0].map(|at| waits.value_at_quantile(at) as f64 / 1e3);
+        println!("group {group}: p50 {p50:.2} ms, p99 {p99:.2} ms, p99.9 {p999:.2} ms, max {max:.1} ms");
+    }
+    println!("terms: {terms:?} before, {:?} after", self::terms(&admin).await);
+    if args.fault.is_none() {
+        println!("replicas: {:.2} cores in all, at most {} MiB each", cpu / took, replicas.peak_mebibytes());
+    }
+    println!("{:.0} anchors/s, all published, and every head as expected", anchors as f64 / took);
+    Ok(())
+}
+
+async fn terms(admin: &Client) -> Vec<u64> {
+    let term = |group: keelbox_ledger::GroupStatus| {
+        group.replicas.iter().flat_map(|(_, it)| it).map(|it| it.term).max()
+    };
+    admin.status().await.into_iter().filter_map(term).collect()
+}
+
+async fn strike(args: &Args, replicas: &mut Replicas, admin: &Client) -> Result<()> {
+    let Some(fault) = args.fault else { return Ok(()) };
+    sleep(args.duration / 2).await;
+    let leader =
+        admin.status().await.remove(0).leader.ok_or_else(|| anyhow::anyhow!("there is no leader"))?;
+    match fault {
+        Fault::Kill => replicas.kill(&leader),
+        Fault::Pause => replicas.pause(&leader),
+        Fault::Replace => {
+            replicas.replace(&leader)?;
+            let began = Instant::now();
+            for refilled in [false, true] {
+                loop {
+                    let groups = admin.status().await.into_iter().flat_map(|group| group.replicas);
+                    let mine: Option<Vec<_>> =
+                        groups.filter(|(name, _)| *name == leader).map(|(_, it)| it).collect();
+                    let votes = |state| matches!(state, ReplicaState::Follower | ReplicaState::Leader);
+                    if let Some(mine) = mine
+                        && mine.iter().all(|it| votes(it.state) && (it.missing_volumes == 0 || !refilled))
+                    {
+                        let history = mine.iter().map(|it| it.history_bytes).sum::<u64>() >> 20;
+                        let what =
+                            if refilled { format!("has {history} MiB of history") } else { "votes".into() };
+                        println!("the replacement {what} after {:.1?}", began.elapsed());
+                        break;
+                    }
+                    sleep(Duration::from_millis(20)).await;
+                }
+            }
+            Ok(())
+        }
+    }
+}

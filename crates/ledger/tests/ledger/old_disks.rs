@@ -1,0 +1,168 @@
+//! Replicas that come back on an old, damaged, empty or foreign disk.
+
+use std::{io::ErrorKind, path::Path};
+
+use keelbox_ledger::{ClientConfig, Replica, ReplicaState, Verdict, Writer};
+use keelbox_machine::memory::{Loss, MemoryDisk};
+use keelbox_seal::Role;
+use tokio::time::sleep;
+
+use crate::cluster::{Cluster, DISK, millis, never, seconds, soon};
+
+#[derive(Clone, Copy, Debug)]
+enum Harm {
+    Wipe,
+    Rewind,
+    Damage(&'static str),
+}
+
+/// Publishes on the leader and one follower only, harms that follower, and cuts the leader off as soon as the
+/// follower has started again. Returns the head that the other two then give, if they give one.
+async fn lose_one_of_two_copies(harm: Harm) -> (Cluster, Writer, Option<keelbox_chain::Head>) {
+    let mut cluster = Cluster::new().await;
+    let (mut writer, [a, b, c]) = (cluster.create("a").await, cluster.roles());
+    cluster.settled().await;
+    let old = cluster.members[b].disk.copy();
+    cluster.cut(a, c);
+    cluster.write(&mut writer, 5).await;
+    cluster.kill(b);
+    match harm {
+        Harm::Wipe => cluster.members[b].disk = MemoryDisk::new(0),
+        Harm::Rewind => cluster.members[b].disk = old,
+        Harm::Damage(kind) => cluster.damage(b, kind),
+    }
+    cluster.net.cut("host", &cluster.members[a].name);
+    cluster.start(b).await;
+    while cluster.status(b, 0).state == ReplicaState::Starting {
+        tokio::task::yield_now().await;
+    }
+    cluster.isolate(a);
+    let head = tokio::time::timeout(seconds(10), cluster.client.head(writer.name())).await;
+    (cluster, writer, head.ok().flatten())
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_replica_that_lost_an_entry_elects_no_leader_that_lacks_it() {
+    for harm in [Harm::Wipe, Harm::Rewind, Harm::Damage("log"), Harm::Damage("snapshot")] {
+        let (cluster, writer, head) = lose_one_of_two_copies(harm).await;
+        assert_eq!(head, None, "{harm:?}");
+        cluster.net.heal();
+        assert_eq!(cluster.head(&writer).await, writer.head, "{harm:?}");
+        cluster.settled().await;
+    }
+}
+
+#[cfg(debug_assertions)]
+#[tokio::test(start_paused = true)]
+async fn a_replica_that_trusted_its_disk_would_lose_that_entry() {
+    use keelbox_machine::planted::{Bug, plant};
+    plant(Some(Bug::ReplicaTrustsItsDisk));
+    let (_cluster, writer, head) = lose_one_of_two_copies(Harm::Rewind).await;
+    plant(None);
+    assert!(head.as_ref().is_some_and(|head| head.slot() < writer.head.slot()), "{head:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_wiped_replica_does_not_answer_a_deposed_leader() {
+    let mut cluster = Cluster::new().await;
+    let (old, [a, b, c]) = (cluster.create("a").await, cluster.roles());
+    let (mut new, other) = (old.clone(), cluster.connect(Role::Enclave, "other", ClientConfig::default()));
+    [b, c].into_iter().for_each(|member| cluster.net.cut("host", &cluster.members[member].name));
+    cluster.isolate(a);
+    assert_eq!(soon(other.append(0, new.boot())).await, Verdict::Published);
+    cluster.wipe(b);
+    cluster.net.mend(&cluster.members[a].name, &cluster.members[b].name);
+    cluster.start(b).await;
+    let mut stale = Box::pin(cluster.client.append(0, old.clone().anchor()));
+    let outcome = tokio::time::timeout(seconds(10), &mut stale).await;
+    assert_ne!(outcome, Ok(Verdict::Published));
+    cluster.net.heal();
+    assert_eq!(cluster.head(&new).await, new.head);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_rewound_leader_does_not_resume_its_term() {
+    let mut cluster = Cluster::new().await;
+    let (mut writer, [leader, ..]) = (cluster.create("a").await, cluster.roles());
+    let (old, term) = (cluster.members[leader].disk.copy(), cluster.status(leader, 0).term);
+    cluster.write(&mut writer, 5).await;
+    cluster.kill(leader);
+    cluster.members[leader].disk = old;
+    cluster.start(leader).await;
+    cluster.write(&mut writer, 5).await;
+    cluster.settled().await;
+    assert!(cluster.status(leader, 0).term > term);
+    assert_eq!(cluster.history(&writer).await.len(), 11);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_floor_whose_only_holder_lost_it_blocks_nobody() {
+    let mut cluster = Cluster::new().await;
+    let (writer, [a, b, c]) = (cluster.create("a").await, cluster.roles());
+    let old = cluster.members[a].disk.copy();
+    [b, c].into_iter().for_each(|member| cluster.kill(member));
+    drop(cluster.client.append(0, writer.clone().anchor()));
+    sleep(millis(20)).await;
+    cluster.start_all().await;
+    while [b, c].iter().any(|&member| cluster.status(member, 0).state == ReplicaState::Starting) {
+        tokio::task::yield_now().await;
+    }
+    assert_eq!([b, c].map(|member| cluster.status(member, 0).state), [ReplicaState::CatchingUp; 2]);
+    cluster.kill(a);
+    cluster.members[a].disk = old;
+    cluster.start(a).await;
+    assert_eq!(cluster.head(&writer).await, writer.head);
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_empty_group_never_starts_by_itself() {
+    let mut cluster = Cluster::new().await;
+    let writer = cluster.create("a").await;
+    (0..3).for_each(|member| cluster.wipe(member));
+    cluster.start_all().await;
+    never(cluster.client.head(writer.name())).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn each_replica_in_turn_is_replaced_by_an_empty_one() {
+    let mut cluster = Cluster::new().await;
+    let mut writer = cluster.create("a").await;
+    let mut chain = vec![writer.head.fence.clone()];
+    for member in 0..3 {
+        chain.extend(cluster.write(&mut writer, 700).await);
+        cluster.wipe(member);
+        chain.extend(cluster.write(&mut writer, 50).await);
+        cluster.start(member).await;
+        cluster.settled().await;
+    }
+    assert_eq!(cluster.history(&writer).await, chain);
+}
+
+#[tokio::test(start_paused = true)]
+async fn another_ledgers_disk_is_refused_and_left_alone() {
+    let (mut cluster, other) = (Cluster::new().await, Cluster::new().await);
+    cluster.kill(0);
+    let foreign = other.members[0].disk.copy();
+    let before = foreign.snapshot();
+    let formatted = Replica::format(&foreign.machine(), &cluster.members[0].config.bundle, Path::new(DISK));
+    assert_eq!(formatted.unwrap_err().kind(), ErrorKind::AlreadyExists);
+    cluster.members[0].disk = foreign.clone();
+    cluster.start(0).await;
+    let error = soon(cluster.members[0].running.as_ref().unwrap().replica.failed()).await;
+    assert!(error.to_string().contains("belongs to another ledger"), "{error}");
+    assert!(foreign.snapshot().0 == before.0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_lone_replica_refuses_a_damaged_disk_rather_than_forget() {
+    for kind in ["log", "snapshot"] {
+        let mut cluster = Cluster::with(1, 1, |_| ()).await;
+        let mut writer = cluster.create("a").await;
+        cluster.write(&mut writer, 100).await;
+        cluster.cut_power(0, Loss::All);
+        cluster.damage(0, kind);
+        cluster.start(0).await;
+        let error = soon(cluster.members[0].running.as_ref().unwrap().replica.failed()).await;
+        assert!(error.to_string().contains("no other replica"), "{error}");
+    }
+}
