@@ -166,10 +166,11 @@ impl Segment {
         if self.unsynced_bytes() > max_unsynced_bytes { self.sync(&*file) } else { Ok(()) }
     }
 
-    /// Blocking. Makes the first `len` bytes durable.
+    /// Blocking. Checks that the file is still there, and makes its first `len` bytes durable.
     pub fn sync_prefix(&self, len: u64) -> Result<(), Error> {
         assert!(len <= self.written(), "only written bytes are linked");
-        if self.synced.load(SeqCst) >= len { Ok(()) } else { self.sync(&*self.open_for_writing()?) }
+        let file = self.open_for_writing()?;
+        if self.synced.load(SeqCst) >= len { Ok(()) } else { self.sync(&*file) }
     }
 
     fn open_for_writing(&self) -> Result<Arc<dyn File>, Error> {

@@ -13,7 +13,7 @@ use std::{mem, sync::atomic::Ordering::Relaxed};
 
 pub use self::policy::Upkeep;
 use self::{fold::Fold, output::Output};
-use crate::{Chunk, Error, Extent, Region, region::tail::Tail};
+use crate::{Chunk, Error, Extent, Region};
 
 pub struct Step {
     /// To be mirrored.
@@ -38,7 +38,8 @@ impl Region {
             return None;
         }
         let (tail, folded) = state.folding.get_or_insert_with(|| {
-            (mem::replace(&mut state.tail, Tail::new(state.store.hasher.clone())), state.persisted.number)
+            let next = state.tail.successor();
+            (mem::replace(&mut state.tail, next), state.persisted.number)
         });
         let (runs, folded) = (tail.runs.clone(), *folded);
         state.tail_was_read = false;

@@ -6,14 +6,7 @@
 mod holdings;
 pub mod names;
 
-use std::{
-    io,
-    path::PathBuf,
-    sync::{
-        Arc,
-        atomic::{AtomicBool, Ordering::Relaxed},
-    },
-};
+use std::{io, path::PathBuf, sync::Arc};
 
 use bytes::Bytes;
 use keelbox_chain::{SegmentId, TenantId, TenantName};
@@ -60,8 +53,7 @@ pub(crate) struct Shared {
     id: TenantId,
     key: TenantKey,
     dir: PathBuf,
-    /// The folder's own entry is known to be durable.
-    rooted: AtomicBool,
+
     holdings: Mutex<Holdings>,
     /// Held through a whole sync, so that a second caller waits for the bytes that the first one took.
     syncing: Mutex<()>,
@@ -88,7 +80,7 @@ impl Folder {
             name: name.clone(),
             id,
             key: key.clone(),
-            rooted: AtomicBool::new(false),
+
             holdings: Mutex::default(),
             syncing: Mutex::default(),
             noting: Mutex::default(),
@@ -196,24 +188,14 @@ impl Folder {
         if let Some(file) = unless_absent(disk.open(&path, Open::OrCreate))? {
             return Ok(file);
         }
-        disk.create_dir(&self.0.dir)?;
-        self.0.rooted.store(false, Relaxed);
+        self.store().create_dir(&self.0.name)?;
         disk.open(&path, Open::OrCreate)
-    }
-
-    /// An anchored version lies here, so whoever made the folder has synced its entry.
-    pub(crate) fn assume_rooted(&self) {
-        self.0.rooted.store(true, Relaxed);
     }
 
     /// Makes the names of the files created so far durable.
     pub(crate) fn sync_names(&self) -> io::Result<()> {
         self.store().disk().sync_dir(&self.0.dir)?;
-        if !self.0.rooted.load(Relaxed) {
-            self.store().sync_parents()?;
-            self.0.rooted.store(true, Relaxed);
-        }
-        Ok(())
+        self.store().sync_parents(&self.0.name)
     }
 
     pub(crate) fn sync_file(&self, segment: SegmentId, file: &dyn File) -> io::Result<()> {

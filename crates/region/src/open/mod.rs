@@ -162,9 +162,7 @@ impl Opened {
     /// No I/O: segments are created by the first write. Call it only after this generation's fence.
     pub fn begin(self, generation: u64, quota_bytes: u64) -> Region {
         let Self { folder, version, tree, table, tail } = self;
-        if !table.rows.is_empty() {
-            folder.assume_rooted();
-        }
+
         let state = Mutex::new(State::new(folder.store().clone(), version, tree, table, tail));
         Region(Arc::new(region::Shared { folder, generation, quota_bytes, state }))
     }

@@ -96,7 +96,11 @@ impl Region {
         };
         appender.expect(value.len() + OVERHEAD_BYTES);
         let place = appender.append(Kind::Value, &value);
-        let chunks = appender.flush(self.config().sync_bytes)?;
+        let chunks = appender.flush(self.config().sync_bytes).map_err(|error| match error {
+            // No version need contain the lost bytes, so this is no reason to refuse the tenant.
+            Error::Mismatch(mismatch) => Error::Io(format!("staged bytes are gone: {mismatch}")),
+            other => other,
+        })?;
         let blob = Blob(Location::Disk(appender.segment.clone(), place));
         self.0.state.lock().stagers.extend(appender.if_open());
         self.0.folder.note_if_due();

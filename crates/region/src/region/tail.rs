@@ -21,6 +21,9 @@ use crate::{
 const ENTRY_OVERHEAD_BYTES: u64 = 32;
 const COMMIT_OVERHEAD_BYTES: u64 = 128;
 
+/// A tail that gets this many keys will probably get as many as the one before.
+const BUSY_KEYS: usize = 2048;
+
 /// Where an entry is in a list of runs.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Position {
@@ -45,6 +48,7 @@ pub struct Tail {
     pub runs: Vec<Bytes>,
     hasher: ahash::RandomState,
     index: HashTable<Slot>,
+    expected_keys: usize,
     /// Keys whose earlier value nobody has looked up.
     blind: VecDeque<Position>,
     order: BTreeSet<Bytes>,
@@ -67,6 +71,7 @@ impl Tail {
             runs: Vec::new(),
             hasher,
             index: HashTable::new(),
+            expected_keys: 0,
             blind: VecDeque::new(),
             order: BTreeSet::new(),
             unordered: Position { run: 0, at: 0 },
@@ -79,6 +84,11 @@ impl Tail {
         }
     }
 
+    /// The empty tail that follows this one.
+    pub fn successor(&self) -> Self {
+        Self { expected_keys: self.index.len(), ..Self::new(self.hasher.clone()) }
+    }
+
     pub fn is_empty(&self) -> bool {
         self.runs.is_empty()
     }
@@ -87,6 +97,12 @@ impl Tail {
     pub fn push(&mut self, run: Bytes, replaced: impl Iterator<Item = Option<Size>>) {
         if run.is_empty() {
             return;
+        }
+        if self.index.len() >= BUSY_KEYS {
+            // Growing a large index would stall the tenant for milliseconds.
+            let more = std::mem::take(&mut self.expected_keys).saturating_sub(self.index.len());
+            self.index.reserve(more, |slot| widen(slot.hash));
+            self.blind.reserve(more);
         }
         self.entry_bytes += run.len() as u64;
         self.disk_bytes += run.len() as u64 + COMMIT_OVERHEAD_BYTES;

@@ -9,7 +9,7 @@ use std::{
     path::{Path, PathBuf},
     sync::{
         Arc, Weak,
-        atomic::{AtomicBool, AtomicU64, Ordering::Relaxed},
+        atomic::{AtomicU64, Ordering::Relaxed},
     },
 };
 
@@ -43,7 +43,8 @@ pub(crate) struct Shared {
     /// Segments whose sync has failed. What can be read from them may not be durable, and another sync would
     /// not say so.
     pub unsound: Mutex<BTreeSet<SegmentId>>,
-    ancestors_synced: AtomicBool,
+    /// Folders whose entries are durable. `None` until the folders above them have been synced.
+    rooted: Mutex<Option<BTreeSet<String>>>,
 }
 
 #[derive(Clone, Copy, Debug, Default)]
@@ -71,7 +72,7 @@ impl Store {
             running_chores: AtomicU64::new(0),
             folders: Mutex::default(),
             unsound: Mutex::default(),
-            ancestors_synced: AtomicBool::new(false),
+            rooted: Mutex::default(),
             machine,
             config,
         }))
@@ -145,26 +146,36 @@ impl Shared {
         unless_absent(self.disk().remove(path)).map(drop)
     }
 
-    /// Makes the way to the tenants' folders durable.
-    pub fn sync_parents(&self) -> io::Result<()> {
-        let mut dirs = self.tenants_dir.ancestors().filter(|dir| !dir.as_os_str().is_empty());
-        for dir in dirs.by_ref().take(2) {
-            self.disk().sync_dir(dir)?;
+    pub fn create_dir(&self, name: &TenantName) -> io::Result<()> {
+        let mut rooted = self.rooted.lock();
+        // A folder that has gone may have taken its parents along.
+        rooted.take_if(|rooted| rooted.contains(name.as_str()));
+        drop(rooted);
+        self.disk().create_dir(&self.dir(name))
+    }
+
+    /// Makes the way to a tenant's folder durable. The first call does so for all that exist, which spares a
+    /// restarted host two syncs for each tenant.
+    pub fn sync_parents(&self, name: &TenantName) -> io::Result<()> {
+        let (names, levels) = match self.rooted.lock().as_ref().map(|rooted| rooted.contains(name.as_str())) {
+            Some(true) => return Ok(()),
+            Some(false) => (Some(vec![name.as_str().to_owned()]), 2),
+            None => (None, usize::MAX),
+        };
+        let names = names.map_or_else(|| self.list(&self.tenants_dir), Ok)?;
+        let dirs =
+            self.tenants_dir.ancestors().map(|dir| if dir == Path::new("") { Path::new(".") } else { dir });
+        for (level, dir) in dirs.enumerate().take(levels) {
+            // Above the disk's own folder, one that cannot be synced is one in which we made nothing.
+            let is_foreign = |error: &io::Error| {
+                level >= 2
+                    && matches!(error.kind(), io::ErrorKind::PermissionDenied | io::ErrorKind::InvalidInput)
+            };
+            self.disk()
+                .sync_dir(dir)
+                .or_else(|error| if is_foreign(&error) { Ok(()) } else { Err(error) })?;
         }
-        if !self.ancestors_synced.load(Relaxed) {
-            for dir in dirs {
-                match self.disk().sync_dir(dir) {
-                    // We cannot have created anything in a folder like that.
-                    Err(error)
-                        if matches!(
-                            error.kind(),
-                            io::ErrorKind::PermissionDenied | io::ErrorKind::InvalidInput
-                        ) => {}
-                    result => result?,
-                }
-            }
-            self.ancestors_synced.store(true, Relaxed);
-        }
+        self.rooted.lock().get_or_insert_default().extend(names);
         Ok(())
     }
 }

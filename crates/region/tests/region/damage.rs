@@ -203,6 +203,16 @@ fn a_file_swapped_under_a_running_region_stops_its_next_commit() {
 }
 
 #[test]
+fn an_upload_whose_file_has_gone_is_not_committed() {
+    let rig = Rig::new(Config::tiny());
+    // Enough to fill its segment, which is then synced.
+    let (blob, _) = rig.region.stage(vec![1; 5000].into()).unwrap();
+    rig.disk.remove(&rig::segment_files(&rig.disk)[0]).unwrap();
+    transact(&rig.region, |txn| txn.put_blob(Space::Extents, b"key", blob.clone())).unwrap();
+    assert_eq!(mismatch(rig.region.persist(rig.region.seal().as_slice())).kind, MismatchKind::Missing);
+}
+
+#[test]
 fn reads_use_a_healed_file_without_a_reboot() {
     let mut rig = used_rig(5);
     rig.reboot(u64::MAX);

@@ -78,6 +78,17 @@ fn what_the_holdings_claim_survives_a_power_cut() {
 }
 
 #[test]
+fn a_disk_wiped_under_a_running_folder_is_filled_again_durably() {
+    let (chunks, disk) = (chunks(1), MemoryDisk::new(0));
+    let folder = restart(&disk);
+    store_all(&folder, &chunks);
+    disk.rewind(&Default::default(), Path::new(DISK));
+    store_all(&folder, &chunks);
+    disk.power_cut(Loss::All);
+    assert_eq!(restart(&disk).holdings().unwrap(), up_to(&chunks[0]));
+}
+
+#[test]
 fn a_restart_reads_only_what_came_after_the_note() {
     let (chunks, disk) = (chunks(200), MemoryDisk::new(0));
     let folder = restart(&disk);
