@@ -16,8 +16,7 @@ use crate::{
     world::Millis,
 };
 
-pub(crate) const RECORDS: u64 = 24;
-pub(crate) const FILES: u64 = 3;
+pub(crate) const RECORDS_PER_FILE: u64 = 8;
 /// The longest that a client waits after an error, and between the pieces of a slow transfer.
 const BACKOFF_MILLIS: Millis = 500;
 const DAWDLE_MILLIS: Millis = 80;
@@ -44,10 +43,10 @@ pub enum Request {
 }
 
 impl Request {
-    fn draw(rng: &mut SmallRng) -> Self {
+    fn draw(rng: &mut SmallRng, records: u64) -> Self {
         // Half of the traffic goes to a few records, so that requests meet.
-        let records = if rng.random() { 4 } else { RECORDS };
-        let (record, file) = (rng.random_range(0..records), rng.random_range(0..FILES));
+        let among = if rng.random() { records / 6 } else { records };
+        let (record, file) = (rng.random_range(0..among), rng.random_range(0..records / RECORDS_PER_FILE));
         let pause = rng.random_range(0..DAWDLE_MILLIS);
         match rng.random_range(0..40) {
             0..12 => Self::Put(record),
@@ -208,11 +207,11 @@ impl Client {
     }
 
     /// Makes random requests until its process dies.
-    pub(crate) async fn load(self, seed: u64, think: Millis) {
+    pub(crate) async fn load(self, seed: u64, think: Millis, records: u64) {
         let rng = &mut SmallRng::seed_from_u64(seed);
         loop {
             if let Ok((session, tenant)) = self.connect().await {
-                while self.request(&session, tenant, Request::draw(rng)).await.is_ok() {
+                while self.request(&session, tenant, Request::draw(rng, records)).await.is_ok() {
                     // A third of the requests follow at once, which keeps several commits in flight.
                     let pause = if rng.random_ratio(1, 3) { 0 } else { rng.random_range(0..=think) };
                     sleep(Duration::from_millis(pause)).await;

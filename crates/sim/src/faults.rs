@@ -171,12 +171,9 @@ impl Storm<'_> {
         for site in fleet.sites() {
             fleet.world.disk(site).carry_on();
         }
-        for (clone, host) in std::mem::take(&mut fleet.clones) {
-            fleet.end_clone(clone);
-            good.extend((host == victim).then(|| fleet.world.disk(clone).snapshot()));
-            // An enclave that lost a tenant to its clone claims it again only on a restart.
-            fleet.world.kill(host);
-        }
+        let copies = fleet.clones.iter().filter(|(_, host)| **host == victim);
+        good.extend(copies.map(|(clone, _)| fleet.world.disk(*clone).snapshot()));
+        fleet.end_clones();
         if !fleet.exposed.is_empty() {
             // The earliest state goes on last, as later ones may hold the damage.
             good.iter().rev().for_each(|good| tamper::mend(fleet.world.disk(victim), good));
@@ -336,19 +333,12 @@ impl Storm<'_> {
         let fleet = &mut *self.fleet;
         let name = fleet.names.choose(&mut fleet.world.rng).expect("there is a tenant").clone();
         let host = pick(&mut fleet.world.rng, &fleet.hosts);
-        if fault == Fault::Move && fleet.world.is_up(host) {
-            let (name, log) = (name.clone(), fleet.log.clone());
-            fleet.in_enclave(host, async move |enclave| {
-                let r = enclave.move_here(&name).await.map(drop);
-                log.lock().tell(format!("moved {r:?}"))
-            });
-        }
         let (host, log) = (fleet.host_name(host), fleet.log.clone());
         let detail = format!("{name} ({host})");
         let secrets = log.lock().secrets.get(&name).cloned().unwrap_or_default();
         fleet.administer(async move |admin| {
             let done = match fault {
-                Fault::Move => Ok(()),
+                Fault::Move => admin.move_tenant(&name, &host).await,
                 Fault::RotateSecret => admin.rotate_secret(&name).await.map(drop),
                 _ => admin.delete(&name).await.map(drop),
             };

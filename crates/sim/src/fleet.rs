@@ -216,10 +216,13 @@ impl Fleet {
         site
     }
 
-    /// Kills a clone for good.
-    pub fn end_clone(&mut self, clone: Site) {
-        self.world.kill(clone);
-        self.nodes.remove(&clone);
+    /// Kills every clone for good. Its host is killed too, as only a restart claims back what a clone has won.
+    pub(crate) fn end_clones(&mut self) {
+        for (clone, host) in std::mem::take(&mut self.clones) {
+            self.nodes.remove(&clone);
+            self.world.kill(clone);
+            self.world.kill(host);
+        }
     }
 
     /// Gives every enclave, and every later one, clients that make random requests.
@@ -235,8 +238,8 @@ impl Fleet {
     fn load(&mut self, site: Site) {
         for tenant in 0..self.names.len() {
             for _ in 0..self.shape.clients {
-                let (seed, think) = (self.world.rng.random(), self.shape.think);
-                self.as_client(site, tenant, move |client| client.load(seed, think));
+                let (seed, think, records) = (self.world.rng.random(), self.shape.think, self.shape.records);
+                self.as_client(site, tenant, move |client| client.load(seed, think, records));
             }
         }
     }

@@ -10,12 +10,9 @@ use keelbox_history::{Expect, Expectation, History, Promise, check};
 use keelbox_machine::memory::Loss;
 use rand::Rng;
 
-use crate::{
-    Fleet, Request, Run,
-    clients::{FILES, RECORDS},
-    world::Millis,
-};
+use crate::{Fleet, Request, Run, clients::RECORDS_PER_FILE, world::Millis};
 
+const REQUESTS_AT_ONCE: usize = 256;
 const RETRY_MILLIS: Millis = 100;
 /// A packet takes at least a millisecond.
 const LEAST_ROUND_TRIP: Duration = Duration::from_millis(2);
@@ -24,14 +21,17 @@ impl Fleet {
     /// Starts whatever is down, checks that every tenant is served, reads everything back, and gives the verdict.
     pub fn finish(mut self) -> Run {
         self.world.net.mend_all();
+        self.end_clones();
         self.start_all();
         let is_back = self.serve_everyone(&[Request::Put(0)]);
         if is_back && self.world.rng.random() {
             self.log.lock().tell("the last blackout".into());
             self.sites().into_iter().for_each(|site| self.world.cut_power(site, Loss::All));
             self.is_loaded = false;
+            self.start_all();
         }
-        let reads = (0..RECORDS).map(Request::Get).chain((0..FILES).map(|file| Request::Download(file, 0)));
+        let files = (0..self.shape.records / RECORDS_PER_FILE).map(|file| Request::Download(file, 0));
+        let reads = (0..self.shape.records).map(Request::Get).chain(files);
         if is_back && self.serve_everyone(&reads.collect::<Vec<_>>()) {
             self.audit();
         }
@@ -46,7 +46,7 @@ impl Fleet {
             let is_served = self.forfeit.contains(&name)
                 || self.run_until(|fleet| {
                     fleet.start_all();
-                    last = fleet.ask_owner(tenant, requests);
+                    last = requests.chunks(REQUESTS_AT_ONCE).try_for_each(|some| fleet.ask_owner(tenant, some));
                     fleet.run_for(if last.is_ok() { 0 } else { RETRY_MILLIS });
                     matches!(last, Ok(()) | Err(Error::NoSuchTenant))
                 });

@@ -18,6 +18,8 @@ pub struct Shape {
     pub clients: usize,
     /// The longest that a client waits between two requests.
     pub think: Millis,
+    /// How many records each tenant's clients use. They use an eighth as many files.
+    pub records: u64,
     pub retention: Retention,
     /// Small volumes make the ledger take snapshots, and send them to replicas that are behind.
     pub volume_bytes: u64,
@@ -42,6 +44,7 @@ impl Default for Shape {
             groups: 1,
             clients: 3,
             think: 60,
+            records: 24,
             retention: Retention::default(),
             volume_bytes: 16 << 10,
             region: keelbox_region::Config::tiny(),

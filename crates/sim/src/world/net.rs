@@ -65,6 +65,8 @@ struct Wires {
     listeners: BTreeMap<String, mpsc::UnboundedSender<usize>>,
     cut: BTreeSet<(Site, Site)>,
     dark: BTreeSet<Site>,
+    /// Last packets, by pipe. They wait for the next tick, as a dying runtime drops its tasks in no fixed order.
+    farewells: BTreeMap<usize, Packet>,
     trace: DefaultHasher,
 }
 
@@ -106,7 +108,7 @@ impl Wires {
         if self.dark.contains(&site) {
             self.pipes[id ^ 1].in_flight.clear();
         } else {
-            self.send(id ^ 1, if unread { Packet::Reset } else { Packet::Close });
+            self.farewells.insert(id ^ 1, if unread { Packet::Reset } else { Packet::Close });
         }
     }
 }
@@ -115,7 +117,7 @@ impl Network {
     pub(super) fn new(seed: u64) -> Self {
         let mut rng = SmallRng::seed_from_u64(seed);
         let max_latency = [1, 3, 8][rng.random_range(0..3)];
-        let (pipes, busy, sites, listeners, cut, dark, trace) = Default::default();
+        let (pipes, busy, sites, listeners, cut, dark, farewells, trace) = Default::default();
         Self(Arc::new(Mutex::new(Wires {
             now: 0,
             rng,
@@ -126,6 +128,7 @@ impl Network {
             listeners,
             cut,
             dark,
+            farewells,
             trace,
         })))
     }
@@ -145,6 +148,7 @@ impl Network {
     /// Delivers what is due, and tells `wake` where.
     pub(super) fn deliver(&self, now: Millis, mut wake: impl FnMut(Site)) {
         let wires = &mut *self.0.lock();
+        std::mem::take(&mut wires.farewells).into_iter().for_each(|(id, packet)| wires.send(id, packet));
         wires.now = now;
         for id in std::mem::take(&mut wires.busy) {
             let Pipe { from, to, .. } = wires.pipes[id];
