@@ -6,7 +6,7 @@ use std::sync::{
 };
 
 use keelbox_chain::{Generation, Head, TenantId};
-use keelbox_mirror::{HealError, Progress, Shipper};
+use keelbox_mirror::{Progress, Shipper};
 use keelbox_region::{Error as RegionError, Extent, Folder, Mismatch, Region};
 use keelbox_seal::Secret;
 use parking_lot::{Mutex, RwLock};
@@ -133,23 +133,22 @@ impl Serving {
             other => return Err(plain(other)),
         };
         let head = self.head.lock().clone();
-        let Err(why) = self.host.mirrors.heal(&head, &self.folder, &mismatch).await else { return Ok(()) };
+        if self.host.mirrors.heal(&head, &self.folder, &mismatch).await.is_ok() {
+            return Ok(());
+        }
         // A successor removes segments that this generation still names, from the mirrors and a shared disk.
         let ours = self.host.ledger.confirm(self.group, self.tenant, self.generation);
         Err(match tokio::time::timeout(self.host.limits.stall, ours).await {
-            Ok(true) => self.unhealed(&mismatch, why),
+            Ok(true) => self.unhealed(&mismatch),
             Ok(false) => self.failed(self.fenced()),
             Err(_) => crate::host::ledger_out_of_reach(),
         })
     }
 
-    /// Leaves the damage to the next boot, which keeps trying to heal it.
-    fn unhealed(&self, mismatch: &Mismatch, why: HealError) -> Error {
+    /// Leaves the damage to the next boot. Only that can refuse, as the bytes may be ones that no anchor needs.
+    fn unhealed(&self, mismatch: &Mismatch) -> Error {
         self.marks.lock().damaged = true;
-        self.failed(match why {
-            HealError::NobodyHasIt => Error::Refused(mismatch.to_string()),
-            _ => Error::TryAgain(format!("healing: {mismatch}")),
-        })
+        self.failed(Error::TryAgain(format!("healing: {mismatch}")))
     }
 
     pub fn failed(&self, cause: Error) -> Error {
@@ -167,7 +166,7 @@ pub(crate) fn plain(error: RegionError) -> Error {
     match error {
         RegionError::Quota { .. } => Error::Quota,
         RegionError::TooLarge { .. } => Error::TooLarge(error.to_string()),
-        RegionError::Mismatch(mismatch) => Error::Refused(mismatch.to_string()),
+
         other => Error::try_again(other),
     }
 }

@@ -136,7 +136,7 @@ impl Session {
                     if let Err(error) = warmed
                         && !matches!(error, RegionError::Quota { .. })
                     {
-                        serving.recover(error).await?;
+                        heal_or_await_boot(&serving, error).await?;
                     }
                 }
             }
@@ -160,7 +160,9 @@ impl Session {
         let serving = self.serving().await?;
         let staged = self.on_disk(&serving, move |serving| serving.region.stage(bytes)).await?;
         let (blob, chunks) = staged.map_err(|error| match error {
-            RegionError::Io(_) => serving.failed(Error::TryAgain(format!("the disk failed: {error}"))),
+            RegionError::Io(_) | RegionError::Mismatch(_) => {
+                serving.failed(Error::TryAgain(format!("the disk failed: {error}")))
+            }
             other => plain(other),
         })?;
         match serving.retired.run_until_cancelled(serving.shipper.bulk(chunks)).await {
@@ -181,7 +183,7 @@ impl Session {
                 Ok(bytes) => return Ok(bytes),
                 // A later generation may have cleaned it away, which is no fault of the disk.
                 Err(_) if !serving.region.owns(blob) => return Err(rebooted()),
-                Err(error) => serving.recover(error).await?,
+                Err(error) => heal_or_await_boot(&serving, error).await?,
             }
         }
         Err(Error::try_again("healing: the disk keeps returning bad bytes"))
@@ -210,6 +212,17 @@ impl Session {
         // Longer than a commit may stall, as a large transaction reads many blocks.
         let limit = serving.host.limits.stall * 4;
         timeout(limit, done).await.map_err(|_| Error::try_again("the disk is not answering"))
+    }
+}
+
+/// `Ok` means that the request can be tried again: on healed bytes, or on whatever the next boot finds.
+async fn heal_or_await_boot(serving: &Serving, error: RegionError) -> Result<(), Error> {
+    match serving.recover(error).await {
+        Err(_) if serving.retired.is_cancelled() => {
+            sleep(HOLD_POLL).await;
+            Ok(())
+        }
+        healed => healed,
     }
 }
 

@@ -54,7 +54,7 @@ pub struct Fleet {
     /// Those among them whose bytes may be gone for good.
     pub forfeit: BTreeSet<TenantName>,
     pub(crate) log: Log,
-    pub(crate) authority: Authority,
+    authority: Authority,
     pub(crate) is_loaded: bool,
     nodes: BTreeMap<Site, Node>,
     office: Site,

@@ -46,7 +46,8 @@ impl Fleet {
             let is_served = self.forfeit.contains(&name)
                 || self.run_until(|fleet| {
                     fleet.start_all();
-                    last = requests.chunks(REQUESTS_AT_ONCE).try_for_each(|some| fleet.ask_owner(tenant, some));
+                    last =
+                        requests.chunks(REQUESTS_AT_ONCE).try_for_each(|some| fleet.ask_owner(tenant, some));
                     fleet.run_for(if last.is_ok() { 0 } else { RETRY_MILLIS });
                     matches!(last, Ok(()) | Err(Error::NoSuchTenant))
                 });

@@ -23,8 +23,8 @@ fn a_clone_that_misses_its_rejection_does_not_take_the_winners_generation_for_it
             fleet.world.net.reset(loser);
             fleet.world.net.mend_all();
             // It boots again and reads the winner's write, unless it had won first and so has been fenced.
-let read = fleet.ask(loser, 0, Request::Get(0));
-assert!(read.is_ok() || is_fenced(read));
+            let read = fleet.ask(loser, 0, Request::Get(0));
+            assert!(read.is_ok() || is_fenced(read));
         });
     }
 }
