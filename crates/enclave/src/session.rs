@@ -3,6 +3,7 @@
 use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
+use futures::future::try_join_all;
 use keelbox_chain::{Head, TenantName};
 use keelbox_machine::Machine;
 use keelbox_region::{Blob, Error as RegionError, Pins, Txn};
@@ -90,14 +91,41 @@ impl Session {
     where
         F: Fn(&mut Txn) -> Result<T, RegionError> + Send + Sync + 'static,
     {
-        if let Standing::Serving(serving) = &*self.tenant.0.standing.borrow()
-            && Arc::ptr_eq(&serving.access, &self.access)
-            && let Attempt::Applied(pending) = attempt(serving, &Pins::default(), &body)
-        {
-            return pending;
-        }
+        self.submit_with_rehearsals(body, Vec::<fn(&mut Txn) -> _>::new).await
+    }
+
+    /// [`submit`](Self::submit) for a body that reads many keys, which it would fetch from the disk one after
+    /// another. If it cannot run at once, the `rehearsals` first run side by side, only to fill the cache.
+    pub async fn submit_with_rehearsals<T, F, R>(
+        &self,
+        body: F,
+        rehearsals: impl FnOnce() -> Vec<R>,
+    ) -> Pending<T>
+    where
+        F: Fn(&mut Txn) -> Result<T, RegionError> + Send + Sync + 'static,
+        R: Fn(&mut Txn) -> Result<(), RegionError> + Send + 'static,
+    {
+        let cold = match &*self.tenant.0.standing.borrow() {
+            Standing::Serving(serving) if Arc::ptr_eq(&serving.access, &self.access) => {
+                match attempt(serving, &Pins::default(), &body) {
+                    Attempt::Applied(pending) => return pending,
+                    Attempt::NeedsDisk => Some(serving.clone()),
+                    Attempt::Retired | Attempt::Held(_) => None,
+                }
+            }
+            _ => None,
+        };
+        let slowly = async move {
+            if let Some(serving) = cold {
+                let rehearse =
+                    |part: R| self.on_disk(&serving, move |it| it.region.warm(&part, &mut Pins::default()));
+                // The body meets any bad block again, and deals with it.
+                try_join_all(rehearsals().into_iter().map(rehearse)).await?;
+            }
+            self.submit_slowly(Arc::new(body)).await
+        };
         // Boxed, so that the common case above stays a small future.
-        Box::pin(self.submit_slowly(Arc::new(body))).await.unwrap_or_else(Pending::failed)
+        Box::pin(slowly).await.unwrap_or_else(Pending::failed)
     }
 
     async fn submit_slowly<T, F>(&self, body: Arc<F>) -> Result<Pending<T>, Error>

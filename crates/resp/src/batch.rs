@@ -9,6 +9,7 @@ use crate::{
     budget::{FREE_BYTES, ReplyRoom},
     channel::{Channel, Entry, Writers},
     records::Command,
+    rehearsal::rehearsals,
     reply::Reply,
 };
 
@@ -61,7 +62,8 @@ impl Batch {
     pub async fn step(&mut self, session: &Session, room: ReplyRoom, channel: &mut Channel) {
         let range = self.done..if self.runs_singly { self.done + 1 } else { self.commands.len() };
         let body = transaction(self.commands.clone(), range.clone(), room);
-        let replies = channel.sending_during(session.submit(body)).await;
+        let rehearsals = || rehearsals(self.commands[range.clone()].iter().map(|(command, _)| command));
+        let replies = channel.sending_during(session.submit_with_rehearsals(body, rehearsals)).await;
         let (commands, reply_bytes) = match replies.peek_unconfirmed() {
             Some(replies) => (replies.len(), replies.iter().map(Reply::bytes).sum()),
             None if range.len() == 1 => (1, 0),

@@ -13,6 +13,7 @@ mod login;
 mod multi;
 pub mod parser;
 mod records;
+mod rehearsal;
 mod reply;
 mod scan;
 mod table;
