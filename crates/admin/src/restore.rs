@@ -41,15 +41,30 @@ impl Admin {
     /// Restores `backup`, on `host` or else the owner. `progress` is told the size of each chunk that is sent.
     pub async fn restore(
         &self,
-        mut backup: Backup,
+        backup: Backup,
         authorisation: Digest,
         host: Option<&HostName>,
         progress: impl Fn(u64),
     ) -> Result<Restored> {
-        let head = self.head_to_restore(backup.head()).await?;
-        if let Some(slot) = self.restored_by(&head, authorisation).await? {
-            return Ok(Restored { slot, earlier: true });
+        let (of_backup, head) = (backup.head().clone(), self.head_to_restore(backup.head()).await?);
+        let Err(failure) = self.send_restore(&head, backup, authorisation, host, progress).await else {
+            return Ok(Restored { slot: head.slot().next(), earlier: false });
+        };
+        // A lost reply and a used authorisation both look like failure. The chain knows better.
+        match self.restored_by(&self.head_to_restore(&of_backup).await?, authorisation).await? {
+            Some(slot) => Ok(Restored { slot, earlier: slot <= head.slot() }),
+            None => Err(failure),
         }
+    }
+
+    async fn send_restore(
+        &self,
+        head: &Head,
+        mut backup: Backup,
+        authorisation: Digest,
+        host: Option<&HostName>,
+        progress: impl Fn(u64),
+    ) -> Result<()> {
         let place = self.place_of(host.unwrap_or(&head.descriptor().owner.host)).await?;
         let link = self.node.connect(&place.address, &place.peer(), RESTORE_SERVICE).await;
         let link =
@@ -75,8 +90,7 @@ impl Admin {
             progress(size);
         }
         let copying = std::time::Duration::from_secs(backup.bytes() / SLOWEST_COPY_BYTES_PER_SECOND);
-        reply(self.patience + copying).await?;
-        Ok(Restored { slot: head.slot().next(), earlier: false })
+        reply(self.patience + copying).await
     }
 
     async fn restored_by(&self, head: &Head, authorisation: Digest) -> Result<Option<Slot>> {

@@ -198,7 +198,7 @@ impl NodeFiles {
             .extend(paths.iter().flat_map(|(flag, path)| [format!("--{flag}"), path.display().to_string()]));
         arguments.extend(node.ports.keys().flat_map(|port| [format!("--{port}"), node.bound(port)]));
         // Left out when it says nothing new, so that a clone with other ports advertises its own.
-        if kind == Kind::Host && node.advertised(port::PEERS) != node.bound(port::PEERS) {
+        if node.advertised(port::PEERS) != node.bound(port::PEERS) {
             arguments.extend(["--advertise".to_owned(), node.advertised(port::PEERS)]);
         }
         arguments

@@ -50,9 +50,9 @@ pub fn run(args: Args) -> Result<()> {
     } else if is_new {
         say!(
             "
-1. Copy each {out}/nodes/NAME to /etc/keelbox/NAME on its machine.
+1. Copy each {out}/nodes/NAME to /etc/keelbox/NAME on its machine, owned by the user keelbox.
 2. On each replica's machine, once and never again:
-     keelbox format-ledger --bundle /etc/keelbox/NAME/bundle \\
+     sudo -u keelbox keelbox format-ledger --bundle /etc/keelbox/NAME/bundle \\
        --platform-key /etc/keelbox/NAME/platform.key --disk DISK
 3. Start each node with the systemd unit in its folder, or with that unit's ExecStart line.
 4. keelbox --config {out}/admin.toml status

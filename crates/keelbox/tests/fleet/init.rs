@@ -58,9 +58,10 @@ fn start(dir: &Path, name: &str) -> Started {
 }
 
 #[test]
-fn a_fleet_from_a_file_serves_takes_a_new_host_and_replaces_a_replica() {
+fn a_fleet_from_a_file_serves_takes_a_new_host_and_moves_a_replica() {
     let (dir, mut ports) = (tempfile::tempdir().unwrap(), Ports::new().unwrap());
     let (dir, mut text) = (dir.path(), "copies = 1\nledger_groups = 2\n".to_owned());
+    let spare = ports.take().unwrap();
     let run = |line: &str| Ran::of(keelbox(dir, line).env("KEELBOX_CONFIG", "out/admin.toml"));
     let mut add = |table: &str, name: &str, names_of_ports: &[&str]| {
         text += &format!("[[{table}]]\nname = '{name}'\naddress = 'localhost'\nlisten = '127.0.0.1'\n");
@@ -93,8 +94,14 @@ fn a_fleet_from_a_file_serves_takes_a_new_host_and_replaces_a_replica() {
     let mut client = login(&cluster, "first", &tenant.name, &tenant.secret).unwrap();
     let () = client.set("k", "v").unwrap();
 
+    // Replica `a` comes back empty and elsewhere. No other node is restarted or told.
     drop(nodes.remove(0));
     fs::remove_dir_all(dir.join("a")).unwrap();
+    let old = format!("ports.peers = {}", cluster.ledger[0].address("peers").rsplit(':').next().unwrap());
+    let moved =
+        fs::read_to_string(dir.join("fleet.toml")).unwrap().replace(&old, &format!("ports.peers = {spare}"));
+    fs::write(dir.join("fleet.toml"), moved).unwrap();
+    run("init fleet.toml --out out").ok();
     nodes.push(start(dir, "a"));
     eventually("the replacement has caught up", || {
         run("status").ok().contains("2 groups have a leader\n").then_some(())
