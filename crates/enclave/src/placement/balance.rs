@@ -38,7 +38,10 @@ fn step(
     if !descriptor.former.is_empty() || descriptor.placement.home.is_some() {
         return None;
     }
-    if !descriptor.placement.pinned && theirs.owned + 2 <= mine.owned && theirs.held * 4 < mine.held * 3 {
+    // Otherwise the first host to notice the light one would give it more than a share.
+    let above_mean = mine.owned * statuses.len() > statuses.values().map(|peer| peer.owned).sum();
+    let owns_more = above_mean && theirs.owned + 2 <= mine.owned;
+    if !descriptor.placement.pinned && owns_more && theirs.held * 4 < mine.held * 3 {
         return Some(Step::Owner);
     }
     let heavy = |mirror: &&HostName| {

@@ -1,0 +1,319 @@
+//! Failover, rebuilding, moves, drains and balance, each told as one story in simulated time.
+//!
+//! Every story ends with the same checks as a random seed.
+
+use std::path::Path;
+
+use keelbox_chain::Head;
+use keelbox_enclave::{Error, State};
+use keelbox_machine::memory::{Faults, Snapshot};
+use keelbox_sim::{
+    Fleet, Request, Shape,
+    world::{Millis, Site},
+};
+
+const SECOND: Millis = 1000;
+
+/// Plays `story` on a fleet in which every tenant has been written to. Tenant `n` starts on host `n`.
+fn play(hosts: usize, copies: usize, tenants: usize, story: impl Fn(&mut Fleet, &[Site])) {
+    let shape = Shape { hosts, copies, tenants, clients: 1, think: 400, ..Shape::default() };
+    let mut fleet = Fleet::start(1, shape);
+    for tenant in 0..tenants {
+        write(&mut fleet, tenant);
+    }
+    fleet.start_load();
+    fleet.run_for(SECOND);
+    let hosts = fleet.hosts.clone();
+    story(&mut fleet, &hosts);
+    let run = fleet.finish();
+    assert!(run.report.passed(), "{}", run.report);
+}
+
+fn heads(fleet: &mut Fleet) -> Vec<Head> {
+    let heads = fleet.administer(async |admin| admin.heads().await);
+    fleet.wait(heads).unwrap().unwrap()
+}
+
+fn generations(fleet: &mut Fleet) -> Vec<u64> {
+    heads(fleet).iter().map(|head| head.generation().number).collect()
+}
+
+fn owned_by(fleet: &mut Fleet, host: Site) -> usize {
+    let name = fleet.host_name(host);
+    heads(fleet).iter().filter(|head| head.descriptor().owner.host == name).count()
+}
+
+fn owner(fleet: &mut Fleet, tenant: usize) -> Site {
+    let name = fleet.head(tenant).unwrap().descriptor().owner.host.clone();
+    *fleet.hosts.iter().find(|&&host| fleet.host_name(host) == name).unwrap()
+}
+
+fn segments(fleet: &Fleet, host: Site) -> usize {
+    fleet.world.disk(host).files(Path::new("/disk/tenants")).len()
+}
+
+/// Runs until `holds`, and returns how long that took.
+#[track_caller]
+fn until(fleet: &mut Fleet, mut holds: impl FnMut(&mut Fleet) -> bool) -> Millis {
+    let began = fleet.world.now();
+    let held = fleet.run_until(|fleet| {
+        fleet.run_for(50);
+        holds(fleet)
+    });
+    assert!(held, "it never happened: {:#?}", heads(fleet).iter().map(Head::descriptor).collect::<Vec<_>>());
+    fleet.world.now() - began
+}
+
+#[track_caller]
+fn write(fleet: &mut Fleet, tenant: usize) -> Millis {
+    until(fleet, |fleet| fleet.ask_owner(tenant, &[Request::Put(0)]).is_ok())
+}
+
+/// Waits until `host` owns nothing and tenant 0 has taken a write elsewhere.
+#[track_caller]
+fn loses_its_tenants(fleet: &mut Fleet, host: Site) -> Millis {
+    until(fleet, |fleet| owned_by(fleet, host) == 0) + write(fleet, 0)
+}
+
+fn move_to(fleet: &mut Fleet, tenant: usize, host: Site) {
+    let (name, host) = (fleet.names[tenant].clone(), fleet.host_name(host));
+    let moved = fleet.administer(async move |admin| admin.move_tenant(&name, &host).await);
+    fleet.wait(moved).unwrap().unwrap();
+}
+
+fn cut_both_ways(fleet: &Fleet, site: Site, others: &[Site]) {
+    for &other in others.iter().filter(|&&other| other != site) {
+        fleet.world.net.cut(site, other);
+        fleet.world.net.cut(other, site);
+    }
+}
+
+#[test]
+fn a_killed_or_hung_hosts_tenants_are_back_within_three_seconds_and_later_go_home() {
+    for hangs in [false, true] {
+        play(3, 3, 6, |fleet, hosts| {
+            let before = generations(fleet);
+            if hangs {
+                fleet.world.pause(hosts[0])
+            } else {
+                fleet.world.kill(hosts[0])
+            }
+            assert!(loses_its_tenants(fleet, hosts[0]) < 3 * SECOND);
+            let fences: Vec<_> =
+                generations(fleet).iter().zip(before).map(|(now, before)| now - before).collect();
+            assert_eq!(fences, [1, 0, 0, 1, 0, 0]);
+            if hangs {
+                fleet.world.resume(hosts[0], true)
+            } else {
+                fleet.restart(hosts[0])
+            }
+            until(fleet, |fleet| [0, 3].map(|tenant| owner(fleet, tenant)) == [hosts[0]; 2]);
+        });
+    }
+}
+
+#[test]
+fn partitions_between_hosts_elections_and_a_ledger_outage_move_nothing() {
+    play(3, 3, 3, |fleet, hosts| {
+        cut_both_ways(fleet, hosts[0], hosts);
+        fleet.run_for(6 * SECOND);
+        assert!(matches!(fleet.ask(hosts[0], 0, Request::Put(0)), Err(Error::TryAgain(_))));
+        fleet.world.net.mend_all();
+        for replica in fleet.replicas.clone() {
+            fleet.world.kill(replica);
+            fleet.run_for(SECOND);
+            fleet.restart(replica);
+            fleet.run_for(SECOND);
+        }
+        fleet.replicas.clone().into_iter().for_each(|replica| fleet.world.kill(replica));
+        fleet.run_for(6 * SECOND);
+        fleet.start_all();
+        fleet.run_for(5 * SECOND);
+        assert_eq!([0, 1, 2].map(|tenant| owner(fleet, tenant)), hosts);
+    });
+}
+
+#[test]
+fn a_fleet_whose_hosts_start_seconds_apart_moves_nothing() {
+    play(3, 3, 3, |fleet, hosts| {
+        hosts.iter().for_each(|&host| fleet.world.kill(host));
+        fleet.run_for(3 * SECOND);
+        for &host in hosts {
+            fleet.restart(host);
+            fleet.run_for(3 * SECOND);
+        }
+        assert_eq!(generations(fleet), [2, 2, 2]);
+        assert_eq!([0, 1, 2].map(|tenant| owner(fleet, tenant)), hosts);
+    });
+}
+
+#[test]
+fn an_owner_that_has_lost_the_ledger_in_either_direction_hands_its_tenants_over() {
+    for is_heard in [false, true] {
+        play(3, 3, 3, |fleet, hosts| {
+            for &replica in &fleet.replicas {
+                let (from, to) = if is_heard { (replica, hosts[0]) } else { (hosts[0], replica) };
+                fleet.world.net.cut(from, to);
+            }
+            assert!(loses_its_tenants(fleet, hosts[0]) < 5 * SECOND);
+            assert_eq!(generations(fleet)[1..], [1, 1]);
+        });
+    }
+}
+
+#[test]
+fn an_owner_whose_disk_fails_or_fills_hands_its_tenants_over() {
+    for fills in [false, true] {
+        play(3, 3, 3, |fleet, hosts| {
+            fleet.run_for(10 * SECOND);
+            let disk = fleet.world.disk(hosts[0]).clone();
+            if fills {
+                disk.set_capacity(Some(disk.used_bytes() / 2));
+            } else {
+                disk.set_faults(Faults { sync: 1.0, ..Faults::default() });
+            }
+            assert!(loses_its_tenants(fleet, hosts[0]) < 5 * SECOND);
+            disk.set_capacity(None);
+            disk.set_faults(Faults::default());
+        });
+    }
+}
+
+#[test]
+fn an_emptied_disk_is_healed_and_every_copy_rewound_is_refused() {
+    play(3, 3, 1, |fleet, hosts| {
+        let earlier: Vec<_> = hosts.iter().map(|&host| fleet.world.disk(host).snapshot()).collect();
+        fleet.world.kill(hosts[0]);
+        fleet.world.disk(hosts[0]).rewind(&Snapshot::default(), Path::new("/disk/tenants"));
+        fleet.restart(hosts[0]);
+        assert!(write(fleet, 0) < 3 * SECOND);
+
+        hosts.iter().for_each(|&host| fleet.world.kill(host));
+        let latest: Vec<_> = hosts.iter().map(|&host| fleet.world.disk(host).snapshot()).collect();
+        let put_back = |fleet: &mut Fleet, snapshots: &[Snapshot]| {
+            for (&host, snapshot) in hosts.iter().zip(snapshots) {
+                fleet.world.disk(host).rewind(snapshot, Path::new("/disk"));
+            }
+            fleet.start_all();
+        };
+        let name = fleet.names[0].clone();
+        fleet.exposed.insert(name);
+        put_back(fleet, &earlier);
+        until(fleet, |fleet| matches!(fleet.ask_owner(0, &[Request::Get(0)]), Err(Error::Refused(_))));
+        // One mirror with the right bytes is enough.
+        put_back(fleet, &[earlier[0].clone(), latest[1].clone(), latest[2].clone()]);
+        write(fleet, 0);
+    });
+}
+
+#[test]
+fn a_host_that_stays_dead_has_its_copies_rebuilt_and_on_its_return_gets_its_tenant_or_clears_its_disk() {
+    for is_owner in [false, true] {
+        play(4, 3, 1, |fleet, hosts| {
+            let name =
+                fleet.head(0).unwrap().descriptor().holders().nth(usize::from(!is_owner)).unwrap().clone();
+            let dead = *hosts.iter().find(|&&host| fleet.host_name(host) == name).unwrap();
+            assert!(segments(fleet, dead) > 0);
+            fleet.world.kill(dead);
+            until(fleet, |fleet| fleet.head(0).unwrap().descriptor().holders().all(|it| *it != name));
+            assert_eq!(fleet.head(0).unwrap().descriptor().holders().count(), 3);
+            fleet.restart(dead);
+            until(fleet, |fleet| if is_owner { owner(fleet, 0) == dead } else { segments(fleet, dead) == 0 });
+        });
+    }
+}
+
+#[test]
+fn a_move_copies_first_frees_the_old_copy_and_is_not_undone() {
+    for copies in [1, 2, 3] {
+        play(4, copies, 1, |fleet, hosts| {
+            let head = fleet.head(0).unwrap();
+            let holds = |host: &Site| head.descriptor().holders().any(|it| *it == fleet.host_name(*host));
+            let target = *hosts.iter().find(|host| !holds(host)).unwrap();
+            move_to(fleet, 0, target);
+            move_to(fleet, 0, target);
+            until(fleet, |fleet| segments(fleet, hosts[0]) == 0);
+            assert_eq!(fleet.head(0).unwrap().descriptor().holders().count(), copies);
+            assert_eq!(owner(fleet, 0), target);
+        });
+    }
+}
+
+#[test]
+fn an_operators_choice_outlasts_a_failover_and_its_return() {
+    play(3, 3, 3, |fleet, hosts| {
+        fleet.world.kill(hosts[0]);
+        loses_its_tenants(fleet, hosts[0]);
+        move_to(fleet, 0, hosts[1]);
+        move_to(fleet, 2, hosts[1]);
+        fleet.restart(hosts[0]);
+        fleet.run_for(20 * SECOND);
+        assert_eq!(owned_by(fleet, hosts[1]), 3);
+    });
+}
+
+#[test]
+fn a_busy_owner_that_will_not_drain_is_barred() {
+    play(3, 3, 1, |fleet, hosts| {
+        cut_both_ways(fleet, hosts[0], &hosts[1..2]);
+        move_to(fleet, 0, hosts[1]);
+        write(fleet, 0);
+        assert_eq!(owner(fleet, 0), hosts[1]);
+    });
+}
+
+#[test]
+fn a_drained_host_ends_empty_and_gets_its_tenants_back_when_it_resumes() {
+    play(4, 3, 8, |fleet, hosts| {
+        let name = fleet.host_name(hosts[0]);
+        let drained = fleet.administer(async move |admin| admin.drain(&name, |_| ()).await);
+        fleet.wait(drained).unwrap().unwrap();
+        until(fleet, |fleet| segments(fleet, hosts[0]) == 0);
+        let name = fleet.host_name(hosts[0]);
+        fleet.administer(async move |admin| admin.resume(&name).await);
+        until(fleet, |fleet| [0, 4].map(|tenant| owner(fleet, tenant)) == [hosts[0]; 2]);
+    });
+}
+
+#[test]
+fn a_new_host_gets_its_share_and_then_the_fleet_rests() {
+    play(4, 3, 0, |fleet, hosts| {
+        fleet.world.kill(hosts[3]);
+        fleet.run_for(4 * SECOND);
+        for number in 0..24 {
+            let (name, host) = (format!("t{number}").parse().unwrap(), fleet.host_name(hosts[number % 3]));
+            let created =
+                fleet.administer(async move |admin| admin.create(&name, 1 << 20, Some(&host)).await);
+            fleet.wait(created).unwrap().unwrap();
+        }
+        fleet.restart(hosts[3]);
+        until(fleet, |fleet| owned_by(fleet, hosts[3]) >= 5);
+        fleet.run_for(15 * SECOND);
+        let at_rest = generations(fleet);
+        fleet.run_for(10 * SECOND);
+        assert_eq!(generations(fleet), at_rest);
+        let owned: Vec<_> = hosts.iter().map(|&host| owned_by(fleet, host)).collect();
+        assert!(owned.iter().all(|count| (5..=7).contains(count)), "{owned:?}");
+        fleet.names = heads(fleet).iter().map(|head| head.descriptor().name.clone()).take(2).collect();
+    });
+}
+
+#[test]
+fn a_fenced_clone_takes_the_tenant_back_only_once_its_successor_is_silent() {
+    for copies in [1, 3] {
+        play(3, copies, 1, |fleet, hosts| {
+            let clone = fleet.start_clone(hosts[0], None);
+            let state = |fleet: &mut Fleet| {
+                let report =
+                    fleet.in_enclave(hosts[0], async |enclave| enclave.report().pop().map(|it| it.state));
+                fleet.wait(report).flatten().flatten()
+            };
+            until(fleet, |fleet| state(fleet) == Some(State::Fenced));
+            let settled = generations(fleet);
+            fleet.run_for(5 * SECOND);
+            assert_eq!(generations(fleet), settled);
+            fleet.end_clone(clone);
+            assert!(until(fleet, |fleet| state(fleet) == Some(State::Serving)) < 3 * SECOND);
+        });
+    }
+}
