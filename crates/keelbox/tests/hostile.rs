@@ -1,0 +1,62 @@
+//! Short runs of the hostile host and the demo, as a user starts them.
+
+use std::{path::Path, process::Command};
+
+use keelbox_fleet::{DevFleet, DevOptions};
+
+const KEELBOX: &str = env!("CARGO_BIN_EXE_keelbox");
+/// Light enough for a machine with two cores.
+const LOAD: &str = "--tenants 6 --rate 600";
+
+/// Runs the command in a folder outside the checkout, and gives what it printed.
+fn keelbox(dir: &Path, arguments: &str, succeeds: bool) -> String {
+    let output = Command::new(KEELBOX).args(arguments.split(' ')).current_dir(dir).output().unwrap();
+    let printed = String::from_utf8_lossy(&[output.stdout, output.stderr].concat()).into_owned();
+    assert_eq!(output.status.success(), succeeds, "{printed}");
+    printed
+}
+
+fn assert_every_promise_was_tested(printed: &str) {
+    assert!(printed.contains("passed: 0 violations") && !printed.contains("untested"), "{printed}");
+}
+
+fn attack(arguments: &str) {
+    let dir = tempfile::tempdir().unwrap();
+    assert_every_promise_was_tested(&keelbox(dir.path(), &format!("hostile {LOAD} {arguments}"), true));
+}
+
+#[test]
+fn three_copies_keep_every_promise() {
+    attack("--seed 1 --copies 3 --duration 15s --only pause,rewind,empty-disk,clone-on-copied-disk,move");
+}
+
+#[test]
+fn one_copy_keeps_every_promise() {
+    attack(
+        "--seed 2 --copies 1 --duration 15s --only kill,rewind,damage,clone-on-same-disk,rewind-every-copy",
+    );
+}
+
+#[test]
+fn a_running_fleet_is_checked_and_a_broken_claim_fails() {
+    let dir = tempfile::tempdir().unwrap();
+    let options = DevOptions { tenants: Some(20), ..DevOptions::default() };
+    let _fleet = DevFleet::start(Path::new(KEELBOX), dir.path(), &options).unwrap();
+    let watch = format!("hostile {LOAD} --cluster cluster.json --duration 3s");
+    let printed = keelbox(dir.path(), &watch, true);
+    assert!(
+        printed.contains("asked all 20 tenants") && printed.contains("passed: 0 violations"),
+        "{printed}"
+    );
+
+    // No ledger is an hour away, so every success looks like one that did not wait for it.
+    let printed = keelbox(dir.path(), &format!("{watch} --ledger-rtt 1h"), false);
+    assert!(printed.contains("BROKEN    4."), "{printed}");
+}
+
+#[test]
+fn the_demo_shows_a_refusal_and_no_stale_value() {
+    let dir = tempfile::tempdir().unwrap();
+    let printed = keelbox(dir.path(), "demo", true);
+    assert!(printed.contains("REFUSED rewound") && printed.contains("\"250\""), "{printed}");
+}
