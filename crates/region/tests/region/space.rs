@@ -66,7 +66,7 @@ fn overwrites_and_deletes_keep_the_disk_under_twice_the_live_data() {
         }
         rig.settle(false);
         rig.shipped.clear();
-        assert!(rig.disk.used_bytes() < 2 * rig::used_bytes(&rig.expected) + (4 << 20));
+        assert!(rig.disk.used_bytes() < 2 * rig::used_bytes(&rig.expected) + (1 << 20));
     }
     rig.assert_intact();
 }
