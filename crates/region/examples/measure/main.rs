@@ -5,6 +5,7 @@
 
 mod boot;
 mod file;
+mod syncs;
 mod writes;
 
 use std::path::PathBuf;
@@ -39,6 +40,8 @@ enum Case {
     Boot(boot::Args),
     /// Staging, linking, reading and deleting one large file.
     File(file::Args),
+    /// Syncing each tenant's file against syncing the filesystem.
+    Syncs(syncs::Args),
 }
 
 fn main() -> Result<(), Box<dyn std::error::Error>> {
@@ -54,6 +57,7 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
     match args.case {
         Case::Writes(case) => writes::run(&case, &new_store()),
         Case::Boot(case) => boot::run(&case, dir.path(), &new_store),
+        Case::Syncs(case) => syncs::run(&case, dir.path()),
         Case::File(case) => file::run(&case, &new_store()),
     }
     Ok(())

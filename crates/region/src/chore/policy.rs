@@ -222,7 +222,7 @@ fn allowance(state: &State, is_tight: bool) -> (u64, u64) {
         return (begin + slack, begin / 2);
     }
     // Under twice, to leave room for the open segments and for the chore's own copies.
-// Short records take so much more room than their own bytes that twice those is out of reach.
+    // Short records take so much more room than their own bytes that twice those is out of reach.
     let begin = (used * 17 / 10).saturating_sub(live).max(live / 4) + slack;
     (begin, begin * 2 / 3 - if is_tight { slack / 2 } else { 0 })
 }
