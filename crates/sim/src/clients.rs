@@ -6,11 +6,12 @@ use bytes::Bytes;
 use futures::TryStreamExt;
 use keelbox_chain::TenantName;
 use keelbox_enclave::{Enclave, Error, Session, Space, files::FileError};
-use keelbox_history::{Key, Outcome, Promise, Step, Tenant, Value};
+use keelbox_history::{Key, Outcome, Promise, Receipt, Step, Tenant, Value};
 use rand::{Rng, SeedableRng, rngs::SmallRng};
 use tokio::time::sleep;
 
 use crate::{
+    chains::published,
     log::Log,
     values::{decode, encode, name},
     world::Millis,
@@ -147,26 +148,32 @@ pub struct Client {
     pub(crate) may_be_refused: bool,
 }
 
+struct Connection {
+    session: Session,
+    tenant: Tenant,
+    number: u64,
+}
+
 /// Logs in, makes one request, and logs it.
 pub async fn perform(client: Client, request: Request) -> Result<(), Error> {
-    let (session, tenant) = client.connect().await?;
-    client.request(&session, tenant, request).await
+    client.request(&client.connect().await?, request).await
 }
 
 impl Client {
-    async fn connect(&self) -> Result<(Session, Tenant), Error> {
+    async fn connect(&self) -> Result<Connection, Error> {
         let session = async { self.enclave.tenant(&self.name).await?.session().await }.await;
         let mut log = self.log.lock();
+        let number = log.fresh_number();
         let session = session.inspect_err(|error| {
             if let (Error::Refused(_), Some(tenant)) = (error, log.newest(&self.name)) {
-                let login = log.begin(tenant, Vec::new());
+                let login = log.begin(tenant, number, Vec::new());
                 log.end(login, Vec::new(), self.outcome(error));
             }
         })?;
         let served = self.enclave.report_of(&self.name).and_then(|report| report.served);
         let id = served.expect("a tenant that has just given a session is served").head.tenant();
         log.secrets.entry(self.name.clone()).or_default().insert(session.secret().as_str().to_owned());
-        Ok((session, log.number(&self.name, id)))
+        Ok(Connection { session, tenant: log.number(&self.name, id), number })
     }
 
     fn outcome(&self, error: &Error) -> Outcome {
@@ -180,13 +187,15 @@ impl Client {
         }
     }
 
-    async fn request(&self, session: &Session, tenant: Tenant, request: Request) -> Result<(), Error> {
-        let value = self.log.lock().fresh_value();
+    async fn request(&self, connection: &Connection, request: Request) -> Result<(), Error> {
+        let Connection { session, tenant, number } = connection;
+        let value = self.log.lock().fresh_number();
         let (reads, writes) = request.plan(value);
-        let index = self
-            .log
-            .lock()
-            .begin(tenant, writes.iter().map(|&(key, value)| Step::Write(key, value)).collect());
+        let index = self.log.lock().begin(
+            *tenant,
+            *number,
+            writes.iter().map(|&(key, value)| Step::Write(key, value)).collect(),
+        );
         let is_retired = self.log.lock().retired.contains(session.secret().as_str());
         let answer = request.send(session, value).await.map_err(|error| match error {
             FileError::Tenant(error) => error,
@@ -206,12 +215,28 @@ impl Client {
         Ok(())
     }
 
+    async fn receipt(&self, &Connection { ref session, tenant, number }: &Connection) -> Result<(), Error> {
+        let invoked = self.log.lock().now();
+        let record = published(&session.receipt().await?.last);
+        let mut log = self.log.lock();
+        let returned = log.now();
+        log.receipts.push(Receipt { tenant, connection: number, invoked, returned, record });
+        Ok(())
+    }
+
     /// Makes random requests until its process dies.
     pub(crate) async fn load(self, seed: u64, think: Millis, records: u64) {
         let rng = &mut SmallRng::seed_from_u64(seed);
         loop {
-            if let Ok((session, tenant)) = self.connect().await {
-                while self.request(&session, tenant, Request::draw(rng, records)).await.is_ok() {
+            if !self.log.lock().is_quiet
+                && let Ok(connection) = self.connect().await
+            {
+                while !self.log.lock().is_quiet
+                    && self.request(&connection, Request::draw(rng, records)).await.is_ok()
+                {
+                    if rng.random_ratio(1, 12) && self.receipt(&connection).await.is_err() {
+                        break;
+                    }
                     // A third of the requests follow at once, which keeps several commits in flight.
                     let pause = if rng.random_ratio(1, 3) { 0 } else { rng.random_range(0..=think) };
                     sleep(Duration::from_millis(pause)).await;

@@ -4,11 +4,13 @@
 //! time. Disks lose synced bytes on one host and one replica only, again and again: that is "one disk at a
 //! time" without having to know when a repair has finished.
 
-use std::{collections::BTreeMap, path::Path};
+use std::{collections::BTreeMap, path::Path, time::Duration};
 
 use keelbox_chain::TenantName;
 use keelbox_machine::memory::{Faults, Loss, Snapshot};
 use rand::{Rng, seq::IndexedRandom};
+
+use tokio::time::timeout;
 
 use crate::{
     Fleet,
@@ -18,7 +20,6 @@ use crate::{
     world::{Millis, Site},
 };
 
-const STORM_MILLIS: Millis = 5000;
 const MAX_CLONES: usize = 3;
 const YEAR_SECONDS: i64 = 366 * 24 * 3600;
 
@@ -47,9 +48,11 @@ enum Fault {
     Move,
     RotateSecret,
     DeleteAndRecreate,
+    DrainHost,
+    DestroyHost,
 }
 
-const ALL: [Fault; 23] = {
+const ALL: [Fault; 25] = {
     use Fault::*;
     [
         Kill,
@@ -75,6 +78,8 @@ const ALL: [Fault; 23] = {
         Move,
         RotateSecret,
         DeleteAndRecreate,
+        DrainHost,
+        DestroyHost,
     ]
 };
 
@@ -95,13 +100,15 @@ struct Storm<'a> {
 /// Runs the fleet through a storm, and then takes every fault away.
 pub fn inject(fleet: &mut Fleet) {
     let rng = &mut fleet.world.rng;
-    let victims = [pick(rng, &fleet.hosts), pick(rng, &fleet.replicas)];
+    // Nothing here can tell when a replica has caught up, so a second storm has the same one as its victim.
+    let replica = *fleet.spoiled_replica.get_or_insert(pick(rng, &fleet.replicas));
+    let victims = [pick(rng, &fleet.hosts), replica];
     let count = pick(rng, &[2, 4, 8, ALL.len()]);
     let kinds: Vec<_> = ALL.choose_multiple(rng, count).copied().collect();
     let gap = pick(rng, &[150, 400, 1000]);
     let (pasts, good, undos, restarts) = Default::default();
     let mut storm = Storm { fleet, victims, pasts, good, undos, restarts };
-    for millis in 0..STORM_MILLIS {
+    for millis in 0..storm.fleet.shape.storm {
         if millis % 250 == 0 {
             for (past, victim) in storm.pasts.iter_mut().zip(victims) {
                 past.push(storm.fleet.world.disk(victim).snapshot());
@@ -272,12 +279,35 @@ impl Storm<'_> {
             }
             Fault::SpoilReplicaDisk => return None,
             Fault::Move | Fault::RotateSecret | Fault::DeleteAndRecreate => return Some(self.order(fault)),
+            Fault::DrainHost => {
+                let host = pick(&mut world.rng, &self.fleet.hosts);
+                let (host, millis) = (self.fleet.host_name(host), self.a_while());
+                let detail = format!("{host} for {millis} ms");
+                self.fleet.administer(async move |admin| {
+                    let _ = timeout(Duration::from_millis(millis), admin.drain(&host, |_| ())).await;
+                    while admin.resume(&host).await.is_err() {}
+                });
+                return Some(detail);
+            }
+            Fault::DestroyHost => {
+                let (fleet, victim) = (&mut *self.fleet, self.victims[0]);
+                // Writes need two hosts.
+                if fleet.shape.copies == 1
+                    || fleet.hosts.len() < 3
+                    || !fleet.hosts.contains(&victim)
+                    || !fleet.clones.is_empty()
+                {
+                    return None;
+                }
+                fleet.destroy(victim);
+                return Some(fleet.world.name(victim).to_owned());
+            }
         };
         Some(if lasts == 0 { name } else { format!("{name} for {lasts} ms") })
     }
 
     fn clone_a_host(&mut self, fault: Fault) -> Option<String> {
-        if self.fleet.clones.len() == MAX_CLONES {
+        if self.fleet.clones.len() == MAX_CLONES || !self.fleet.hosts.contains(&self.victims[0]) {
             return None;
         }
         let (host, disk) = if fault == Fault::CloneOnSharedDisk {

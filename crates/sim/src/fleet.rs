@@ -12,7 +12,10 @@ use keelbox_admin::{Admin, Place};
 use keelbox_chain::{Head, HostName, TenantName};
 use keelbox_enclave::{Enclave, Error};
 use keelbox_ledger::{Replica, ReplicaConfig};
-use keelbox_machine::{Disk, memory::MemoryDisk};
+use keelbox_machine::{
+    Disk,
+    memory::{Loss, MemoryDisk},
+};
 use keelbox_seal::{Authority, Bundle, LedgerLayout, Peer, ReplicaAddress, Role};
 use prometheus_client::registry::Registry;
 use rand::Rng;
@@ -54,8 +57,11 @@ pub struct Fleet {
     /// Those among them whose bytes may be gone for good.
     pub forfeit: BTreeSet<TenantName>,
     pub(crate) log: Log,
-    authority: Authority,
+    pub(crate) authority: Authority,
+    /// The administrator's link to the ledger.
+    pub(crate) ledger: keelbox_ledger::Client,
     pub(crate) is_loaded: bool,
+    pub(crate) spoiled_replica: Option<Site>,
     nodes: BTreeMap<Site, Node>,
     office: Site,
     admin: Arc<Admin>,
@@ -102,19 +108,26 @@ impl Fleet {
         }
         let identity = authority.identity(&machine, Peer::new(Role::Administrator, "admin"));
         let known = places.clone();
-        let admin = world.spawn(office, async move {
-            Admin::connect(machine, &identity, layout, known, Duration::from_secs(20))
-                .expect("the identity is whole")
+        let links = world.spawn(office, async move {
+            let node = keelbox_wire::Node::new(machine.clone(), &identity, BTreeMap::new())
+                .expect("the identity is whole");
+            let ledger =
+                keelbox_ledger::Client::start(machine.clone(), node, layout.clone(), Default::default());
+            let admin = Admin::connect(machine, &identity, layout, known, Duration::from_secs(20));
+            (admin.expect("the identity is whole"), ledger)
         });
         world.tick();
+        let (admin, ledger) = links.result().expect("connecting does not wait");
         let mut fleet = Self {
-            admin: Arc::new(admin.result().expect("connecting does not wait")),
+            admin: Arc::new(admin),
+            ledger,
             log: Log::new(world.clock.clone()),
             names: (0..shape.tenants).map(|index| parse(&format!("t{index}"))).collect(),
             clones: BTreeMap::new(),
             exposed: BTreeSet::new(),
             forfeit: BTreeSet::new(),
             is_loaded: false,
+            spoiled_replica: None,
             world,
             shape,
             replicas,
@@ -142,6 +155,18 @@ impl Fleet {
 
     pub fn host_name(&self, site: Site) -> HostName {
         parse(&self.nodes[&site].bundle.identity.peer.name)
+    }
+
+    /// Where a host runs, unless it has been destroyed.
+    pub fn site_of(&self, host: &HostName) -> Option<Site> {
+        self.hosts.iter().copied().find(|site| self.host_name(*site) == *host)
+    }
+
+    /// Cuts a host's power for good.
+    pub fn destroy(&mut self, host: Site) {
+        self.world.cut_power(host, Loss::All);
+        self.nodes.remove(&host);
+        self.hosts.retain(|other| *other != host);
     }
 
     /// Starts every node that is down.
@@ -302,16 +327,10 @@ impl Fleet {
 
     /// The head of a tenant that exists, straight from the ledger.
     pub fn head(&mut self, tenant: usize) -> Result<Head, Error> {
-        let name = self.names[tenant].clone();
-        let heads = self.administer(async move |admin| admin.heads().await);
-        let heads = self
-            .wait(heads)
-            .and_then(Result::ok)
-            .ok_or(Error::TryAgain("the ledger does not answer".into()))?;
-        heads
-            .into_iter()
-            .find(|head| head.descriptor().name == name && !head.is_deleted())
-            .ok_or(Error::NoSuchTenant)
+        let head = self.ledger.head(&self.names[tenant]);
+        let head = self.administer(|_| head);
+        let head = self.wait(head).ok_or(Error::TryAgain("the ledger does not answer".into()))?;
+        head.filter(|head| !head.is_deleted()).ok_or(Error::NoSuchTenant)
     }
 
     /// Moves the world on by a millisecond. A process that has exited or whose disk has stopped is killed.

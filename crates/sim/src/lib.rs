@@ -4,7 +4,9 @@
 //! One seed decides the fleet's shape, the workload, the faults and every delay, so a failure replays exactly.
 //! [`run`] plays a seed. A test that needs one particular story scripts a [`Fleet`] instead.
 
+mod chains;
 mod clients;
+mod copies;
 mod faults;
 mod fleet;
 mod log;
@@ -37,8 +39,13 @@ pub struct Run {
 pub fn run(seed: u64) -> Result<Run, String> {
     panic::catch_unwind(|| {
         let mut fleet = Fleet::start(seed, Shape::draw(seed));
+        fleet.run_for(fleet.shape.age);
         fleet.start_load();
         faults::inject(&mut fleet);
+        // Once every copy is whole again, another host's disk may go.
+        if fleet.shape.has_second_storm && fleet.await_repair() {
+            faults::inject(&mut fleet);
+        }
         fleet.finish()
     })
     .map_err(|panic| match panic.downcast::<String>() {

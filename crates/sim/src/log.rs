@@ -7,7 +7,7 @@ use std::{
 };
 
 use keelbox_chain::{TenantId, TenantName};
-use keelbox_history::{Operation, Outcome, Promise, Step, Tenant, Value, Violation};
+use keelbox_history::{Operation, Outcome, Promise, Published, Receipt, Step, Tenant, Violation};
 use parking_lot::{Mutex, MutexGuard};
 
 use crate::world::Clock;
@@ -27,9 +27,14 @@ pub struct Entries {
     pub retired: BTreeSet<String>,
     /// What went wrong besides what the history shows.
     pub violations: Vec<Violation>,
+    pub receipts: Vec<Receipt>,
+    /// Each chain, and when its reading began.
+    pub chains: BTreeMap<Tenant, (Duration, Vec<Published>)>,
+    /// Clients wait while this is set.
+    pub is_quiet: bool,
     pub counts: BTreeMap<String, u64>,
     pub story: Vec<String>,
-    values: Value,
+    numbers: u64,
 }
 
 impl Log {
@@ -47,9 +52,10 @@ impl Entries {
         Duration::from_millis(self.clock.now())
     }
 
-    pub fn fresh_value(&mut self) -> Value {
-        self.values += 1;
-        self.values
+    /// A number that no value or connection has had.
+    pub fn fresh_number(&mut self) -> u64 {
+        self.numbers += 1;
+        self.numbers
     }
 
     pub fn number(&mut self, name: &TenantName, id: TenantId) -> Tenant {
@@ -66,9 +72,8 @@ impl Entries {
     }
 
     /// Notes a request. Its outcome stays unknown if its process dies.
-    pub fn begin(&mut self, tenant: Tenant, steps: Vec<Step>) -> usize {
-        let (now, index) = (self.now(), self.operations.len());
-        let (connection, outcome) = (index as u64, Outcome::Unknown);
+    pub fn begin(&mut self, tenant: Tenant, connection: u64, steps: Vec<Step>) -> usize {
+        let (now, index, outcome) = (self.now(), self.operations.len(), Outcome::Unknown);
         self.operations.push(Operation { tenant, connection, invoked: now, returned: now, steps, outcome });
         index
     }

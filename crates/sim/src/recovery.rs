@@ -6,7 +6,7 @@ use std::{
 };
 
 use keelbox_enclave::Error;
-use keelbox_history::{Expect, Expectation, History, Promise, check};
+use keelbox_history::{Expect, Expectation, History, Promise, Receipt, check};
 use keelbox_machine::memory::Loss;
 use rand::Rng;
 
@@ -23,7 +23,8 @@ impl Fleet {
         self.world.net.mend_all();
         self.end_clones();
         self.start_all();
-        let is_back = self.serve_everyone(&[Request::Put(0)]);
+        let is_back =
+            self.serve_everyone(&[Request::Put(0)]) && (self.shape.copies == 1 || self.await_repair());
         if is_back && self.world.rng.random() {
             self.log.lock().tell("the last blackout".into());
             self.sites().into_iter().for_each(|site| self.world.cut_power(site, Loss::All));
@@ -33,7 +34,7 @@ impl Fleet {
         let files = (0..self.shape.records / RECORDS_PER_FILE).map(|file| Request::Download(file, 0));
         let reads = (0..self.shape.records).map(Request::Get).chain(files);
         if is_back && self.serve_everyone(&reads.collect::<Vec<_>>()) {
-            self.audit();
+            (0..self.names.len()).for_each(|tenant| self.log_chain(tenant));
         }
         self.verdict()
     }
@@ -61,35 +62,15 @@ impl Fleet {
     /// Sends `requests` together to the host that the ledger names.
     pub fn ask_owner(&mut self, tenant: usize, requests: &[Request]) -> Result<(), Error> {
         let head = self.head(tenant)?;
-        let owner = self.hosts.iter().find(|site| self.host_name(**site) == head.descriptor().owner.host);
-        let owner = *owner.expect("the owner is a host");
-        if !self.world.is_up(owner) {
-            return Err(Error::TryAgain("the owner is down".into()));
-        }
+        let owner = self.site_of(&head.descriptor().owner.host).filter(|owner| self.world.is_up(*owner));
+        let owner = owner.ok_or(Error::TryAgain("the owner is down".into()))?;
         let sent: Vec<_> = requests.iter().map(|request| self.send(owner, tenant, *request)).collect();
         sent.into_iter().map(|sent| self.answer(sent)).collect::<Vec<_>>().into_iter().collect()
     }
 
-    /// Has the administrator verify one chain, from the ledger's history.
-    fn audit(&mut self) {
-        let name = self.names[self.world.rng.random_range(0..self.names.len())].clone();
-        let mut last = None;
-        let passed = self.run_until(|fleet| {
-            let name = name.clone();
-            let audit = fleet.administer(async move |admin| admin.audit(&name, None, |_| ()).await);
-            last = fleet.wait(audit).map(|findings| findings.map(drop).map_err(|error| format!("{error:#}")));
-            // Under load, records may expire while they are read.
-            last.as_ref()
-                .is_some_and(|last| !last.as_ref().is_err_and(|error| error.contains("expired while")))
-        });
-        if !passed || last != Some(Ok(())) {
-            self.log.lock().violate(Promise::Anchored, format!("the audit of {name} failed: {last:?}"));
-        }
-    }
-
     fn verdict(self) -> Run {
         let mut log = self.log.lock();
-        let until = log.now();
+        let (until, operations) = (log.now(), std::mem::take(&mut log.operations));
         let spared = (0..).zip(&log.tenants).filter(|(_, (name, _))| !self.exposed.contains(name));
         let expectations = spared.map(|(tenant, _)| Expectation {
             tenant,
@@ -98,11 +79,15 @@ impl Fleet {
             expect: Expect::NotRefused,
             cause: "a good copy always existed".into(),
         });
+        let predates_reading = |receipt: &Receipt| {
+            log.chains.get(&receipt.tenant).is_none_or(|(began, _)| receipt.returned < *began)
+        };
         let history = History {
             expectations: expectations.collect(),
-            operations: std::mem::take(&mut log.operations),
+            operations,
             ledger_round_trip: LEAST_ROUND_TRIP,
-            ..History::default()
+            receipts: log.receipts.iter().copied().filter(predates_reading).collect(),
+            chains: log.chains.iter().map(|(tenant, (_, chain))| (*tenant, chain.clone())).collect(),
         };
         let mut report = check(&history);
         log.violations.drain(..).for_each(|violation| report.add(violation));

@@ -20,6 +20,11 @@ pub struct Shape {
     pub think: Millis,
     /// How many records each tenant's clients use. They use an eighth as many files.
     pub records: u64,
+    /// How long the fleet is idle before the load starts. A young fleet is slow to fail over, on purpose.
+    pub age: Millis,
+    /// How long faults go on.
+    pub storm: Millis,
+    pub has_second_storm: bool,
     pub retention: Retention,
     /// Small volumes make the ledger take snapshots, and send them to replicas that are behind.
     pub volume_bytes: u64,
@@ -44,6 +49,9 @@ impl Default for Shape {
             groups: 1,
             clients: 3,
             think: 60,
+            age: 0,
+            storm: 5000,
+            has_second_storm: false,
             records: 24,
             retention: Retention::default(),
             volume_bytes: 16 << 10,
@@ -62,6 +70,11 @@ impl Shape {
         (shape.replicas, shape.groups) = pick(rng, &[(1, 1), (3, 1), (3, 1), (3, 1), (3, 1), (3, 2), (5, 1)]);
         shape.tenants = rng.random_range(1..=3);
         (shape.clients, shape.think) = pick(rng, &[(1, 600), (2, 100), (3, 150), (6, 200)]);
+        (shape.storm, shape.think) =
+            if rng.random_ratio(1, 8) { (15_000, shape.think * 3) } else { (4000, shape.think) };
+        if shape.copies > 1 {
+            (shape.age, shape.has_second_storm) = (pick(rng, &[0, 8500, 8500]), rng.random_ratio(1, 6));
+        }
         shape.retention.anchors = Duration::from_secs(pick(rng, &[1, 3600]));
         shape.volume_bytes = pick(rng, &[4 << 10, 16 << 10, 1 << 20]);
         shape.limits.stall = Duration::from_millis(pick(rng, &[700, 5000]));
