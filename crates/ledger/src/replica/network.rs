@@ -3,7 +3,7 @@
 //! Entries stream on a link of their own without waiting for acknowledgements. Heartbeats and votes take
 //! another, so they never queue behind entries.
 
-use std::{io, sync::Arc, time::Duration};
+use std::{io, mem, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use futures::{
@@ -26,7 +26,8 @@ use tokio::{sync::mpsc, time::timeout};
 use super::{
     life::Life,
     peers::{
-        Acknowledgement, Reply, Request, STREAM_PATIENCE, STREAM_SERVICE, StartId, Streamed, unexpected,
+        Acknowledgement, Reply, Request, STREAM_PATIENCE, STREAM_SERVICE, StartId, Streamed, forward,
+        unexpected,
     },
 };
 use crate::raft::{Snapshot, Types, Vote};
@@ -83,20 +84,19 @@ impl Connection {
         Ok((self.life.accept(self.peer, outcome)?.0, sender, receiver))
     }
 
-    async fn replicate<S>(&self, mut requests: S) -> io::Result<Results<'_>>
+    async fn replicate<S>(&self, requests: S) -> io::Result<Results<'_>>
     where
         S: Stream<Item = AppendEntriesRequest<Types>> + Send + Unpin + 'static,
     {
-        let (start, mut sender, receiver) = self.open().await?;
+        let (start, sender, receiver) = self.open().await?;
         // One item for each request that awaits its acknowledgement. A failure to send shows up as a lack of it.
         let (sent, unanswered) = mpsc::unbounded_channel();
-        let send = async move {
-            while let Some(request) = requests.next().await {
-                if sent.send(()).is_err() || sender.send(&Streamed::Append(request)).await.is_err() {
-                    break;
-                }
-            }
-        };
+        let mut first = true;
+        let messages = requests.map(move |request| {
+            sent.send(()).map_err(io::Error::other)?;
+            let urgent = mem::take(&mut first) || !request.entries.is_empty();
+            Ok((Streamed::Append(request), urgent))
+        });
         let results =
             stream::try_unfold((unanswered, receiver), move |(mut unanswered, mut receiver)| async move {
                 if unanswered.recv().await.is_none() {
@@ -109,7 +109,7 @@ impl Connection {
                     _ => Err(unexpected()),
                 }
             });
-        let sending = send.into_stream().filter_map(|()| std::future::ready(None));
+        let sending = forward(messages, sender).into_stream().filter_map(|_| std::future::ready(None));
         Ok(stream::select(sending, results.map(|result| result.map_err(unreachable))).boxed())
     }
 

@@ -6,12 +6,13 @@
 
 use std::{
     io,
+    pin::pin,
     sync::{Arc, atomic::Ordering::Relaxed},
     time::Duration,
 };
 
 use bytes::Bytes;
-use futures::{StreamExt, stream};
+use futures::{Stream, StreamExt, stream};
 use keelbox_machine::planted::{self, Bug};
 use keelbox_seal::Peer;
 use keelbox_wire::{Link, Receiver, Sender, rpc};
@@ -20,7 +21,7 @@ use openraft::raft::{
     TransferLeaderResponse, VoteRequest, VoteResponse,
 };
 use serde::{Deserialize, Serialize};
-use tokio::time::timeout;
+use tokio::time::{Instant, sleep, timeout};
 
 use super::{Groups, life::Life};
 use crate::{
@@ -38,6 +39,9 @@ pub(super) const STREAM_SERVICE: &str = "ledger-log";
 const CALL_DEADLINE: Duration = Duration::from_secs(2);
 /// A leader writes at least an empty entry far more often than this.
 pub(super) const STREAM_PATIENCE: Duration = Duration::from_secs(5);
+
+const LINGER: Duration = Duration::from_millis(10);
+const MAX_FLUSH_MESSAGES: usize = 8;
 
 pub(super) type StartId = u128;
 pub(super) type Calls = Caller<Envelope<Request>, Outcome<Reply>>;
@@ -148,6 +152,36 @@ impl Appended {
                 Err(AppendError::Conflict { log_id, hint: hint.map(ConflictHint::new) })
             }
             Self::HigherVote(vote) => Err(AppendError::HigherVote(vote)),
+        }
+    }
+}
+
+/// Sends what `messages` yields, until it ends. A message that is not urgent waits a little for one that is:
+/// half of a stream only passes the commit index on, and sending that alone would wake both ends for nothing.
+pub(super) async fn forward<T: Serialize>(
+    messages: impl Stream<Item = io::Result<(T, bool)>>,
+    mut sender: Sender<T>,
+) -> io::Result<()> {
+    let mut messages = pin!(messages.ready_chunks(MAX_FLUSH_MESSAGES));
+    let mut lingering = pin!(sleep(LINGER));
+    loop {
+        tokio::select! {
+            biased;
+            ready = messages.next() => {
+                let Some(ready) = ready else { return sender.flush().await };
+                let (was_empty, mut flush) = (sender.buffered_bytes() == 0, false);
+                for message in ready {
+                    let (message, urgent) = message?;
+                    sender.feed(&message)?;
+                    flush |= urgent;
+                }
+                if flush {
+                    sender.flush().await?;
+                } else if was_empty {
+                    lingering.as_mut().reset(Instant::now() + LINGER);
+                }
+            }
+            () = &mut lingering, if sender.buffered_bytes() > 0 => sender.flush().await?,
         }
     }
 }
@@ -316,7 +350,7 @@ async fn follow(
     life: &Life,
     raft: &Raft,
     first: AppendEntriesRequest<Types>,
-    mut sender: Sender<Acknowledgement>,
+    sender: Sender<Acknowledgement>,
     receiver: Receiver<Streamed>,
     current: impl Fn() -> bool + Clone + Send + Sync + 'static,
 ) -> io::Result<()> {
@@ -326,18 +360,18 @@ async fn follow(
     });
     let welcome = current.clone();
     let requests = stream::iter([first]).chain(rest).take_while(move |_| std::future::ready(welcome()));
-    let mut results = std::pin::pin!(raft.stream_append(requests).ready_chunks(64));
-    while let Some(ready) = results.next().await
-        && current()
-    {
-        for result in ready {
-            let result = result.map_err(io::Error::other)?;
-            life.note(&result);
-            sender.feed(&Acknowledgement::Appended(result.into()))?;
-        }
-        sender.flush().await?;
-    }
-    Ok(())
+    let mut matched = None;
+    let acknowledge = |result: Result<AppendResult<Types>, _>| {
+        let result = result.map_err(io::Error::other)?;
+        life.note(&result);
+        let is_news = result.as_ref().map_or(true, |last| matched.replace(*last) != Some(*last));
+        Ok((Acknowledgement::Appended(result.into()), is_news))
+    };
+    forward(
+        raft.stream_append(requests).take_while(|_| std::future::ready(current())).map(acknowledge),
+        sender,
+    )
+    .await
 }
 
 async fn install(
