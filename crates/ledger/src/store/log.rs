@@ -330,7 +330,10 @@ impl RaftLogStorage<Types> for Log {
     async fn purge(&mut self, through: LogId) -> io::Result<()> {
         let purged = self.0.memory.lock().purge(through.into());
         // Freeing tens of megabytes would hold up Raft's one task.
-        drop(self.0.folder.blocking(move || Ok(purged.into_iter().count())));
+        drop(self.0.folder.blocking(move || {
+            drop(purged);
+            Ok(())
+        }));
         Ok(())
     }
 }

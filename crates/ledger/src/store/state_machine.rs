@@ -31,7 +31,7 @@ const YIELD_BYTES: u64 = 256 << 10;
 
 pub(crate) enum Chore {
     Volume(VolumeId, Arc<Runs>),
-    Snapshot(Stored),
+    Snapshot(Box<Stored>),
     /// A snapshot from the leader.
     Install(Bytes, oneshot::Sender<State>),
 }
@@ -72,7 +72,7 @@ impl StateMachine {
         }
         if self.log_bytes >= least + if smallest { 0 } else { 2 * volume_bytes } {
             self.log_bytes = 0;
-            chores.push(Chore::Snapshot(state.stored.clone()));
+            chores.push(Chore::Snapshot(Box::new(state.stored.clone())));
         }
         Ok(answers)
     }
@@ -179,7 +179,7 @@ impl Store {
         Ok(())
     }
 
-    fn save(&self, saved: Saved) -> io::Result<u64> {
+    pub(super) fn save(&self, saved: Saved) -> io::Result<u64> {
         saved.write(&self.folder)?;
         let index = saved.applied.index;
         *self.saved.lock() = Some(saved);

@@ -1,1 +1,242 @@
+use std::{fs, path::Path, time::Duration};
 
+use bytes::Bytes;
+use keelbox_chain::{Digest, FenceKind, Head, Record, Slot};
+use keelbox_machine::{
+    Machine,
+    memory::{Faults, Loss, MemoryDisk},
+};
+use openraft::{
+    EntryPayload, RaftLogReader,
+    storage::{IOFlushed, RaftLogStorage},
+    type_config::TypeConfigExt,
+};
+
+use super::*;
+use crate::{
+    Retention, Writer,
+    protocol::{Finding, Term, Tier, Write},
+    raft::{Encoded, Entry, Position, Types},
+    state::Command,
+};
+
+const GOLDEN: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/golden/v1");
+const TERM: Term = Term { number: 3, member: 1 };
+const VOLUME_BYTES: u64 = 2048;
+
+fn folder(disk: &MemoryDisk) -> Folder {
+    Folder::new(disk.machine(), "/disk/group-0".into(), Digest::of(b"a group"))
+}
+
+fn open(disk: &MemoryDisk) -> io::Result<Arc<Store>> {
+    Store::open(folder(disk), 3, VOLUME_BYTES, Histogram::new([]))
+}
+
+fn formatted(seed: u64) -> MemoryDisk {
+    let disk = MemoryDisk::new(seed);
+    Store::format(&folder(&disk)).unwrap();
+    disk
+}
+
+fn entry(term: Term, index: u64, command: impl Into<Bytes>) -> Entry {
+    Entry { log_id: Position { term, index }.into(), payload: EntryPayload::Normal(Encoded(command.into())) }
+}
+
+async fn append(store: &Store, entry: Entry) -> io::Result<()> {
+    let (done, synced) = Types::oneshot();
+    store.log.clone().append([entry], IOFlushed::signal(done)).await?;
+    synced.await.unwrap()
+}
+
+async fn entries(store: &Store) -> Vec<Entry> {
+    store.log.clone().try_get_log_entries(..).await.unwrap()
+}
+
+async fn positions(store: &Store) -> Vec<Position> {
+    entries(store).await.iter().map(|entry| entry.log_id.into()).collect()
+}
+
+/// Appends, truncates, votes and takes snapshots until the disk fails. Returns the last vote and log end that
+/// were synced, then those that were under way.
+async fn work(store: &Store) -> [(Term, Position); 2] {
+    let mut synced = (Term::default(), Position::default());
+    for step in 1..60 {
+        let (mut next, mut log) = (synced, store.log.clone());
+        let done = if step % 13 == 0 {
+            next.0.number += 1;
+            log.adopt(next.0).await
+        } else if step % 13 == 1 && step > 1 {
+            next.1.index -= 1;
+            log.truncate_after(Some(next.1.into())).await
+        } else if step % 13 == 8 {
+            let mut stored = Stored::formatted();
+            stored.applied = Some(synced.1);
+            match store.save(Saved::of(&stored)) {
+                Ok(index) => log.release(index).await,
+                Err(error) => Err(error),
+            }
+        } else {
+            next.1 = Position { term: synced.0, index: synced.1.index + 1 };
+            append(store, entry(next.1.term, next.1.index, vec![step; 200])).await
+        };
+        if done.is_err() {
+            return [synced, next];
+        }
+        synced = next;
+    }
+    [synced; 2]
+}
+
+#[tokio::test]
+async fn a_power_cut_at_any_step_keeps_all_that_was_synced() {
+    for steps in 0.. {
+        let disk = formatted(steps);
+        let store = open(&disk).unwrap();
+        disk.stop_after(steps);
+        let allowed = work(&store).await;
+        for loss in [Loss::All, Loss::Random, Loss::Random] {
+            let report = open(&disk.copy_after_power_cut(loss)).unwrap().log.report();
+            assert!(
+                allowed.contains(&(report.vote, report.last_log.unwrap())),
+                "{report:?} after {steps} steps"
+            );
+        }
+        if !disk.has_stopped() {
+            assert!(steps > 100 && disk.files(Path::new("/disk")).len() <= 7, "old segments are removed");
+            return;
+        }
+    }
+}
+
+#[tokio::test]
+async fn what_is_read_back_after_a_failed_sync_is_made_durable() {
+    for seed in 0..20 {
+        let disk = formatted(seed);
+        let store = open(&disk).unwrap();
+        append(&store, entry(TERM, 1, vec![1; 99])).await.unwrap();
+        disk.set_faults(Faults { sync: 1.0, ..Faults::default() });
+        append(&store, entry(TERM, 2, vec![2; 99])).await.unwrap_err();
+        disk.set_faults(Faults::default());
+        append(&store, entry(TERM, 3, vec![3; 99])).await.expect_err("it is not retried in place");
+        let claimed = positions(&open(&disk).unwrap()).await;
+        assert_eq!(positions(&open(&disk.copy_after_power_cut(Loss::All)).unwrap()).await, claimed);
+    }
+}
+
+#[tokio::test]
+async fn any_damaged_byte_or_missing_file_leaves_an_older_log() {
+    let disk = formatted(0);
+    let store = open(&disk).unwrap();
+    for index in 1..=30 {
+        append(&store, entry(TERM, index, vec![7; 20])).await.unwrap();
+    }
+    let whole = positions(&store).await;
+    for path in disk.files(Path::new("/disk")) {
+        for byte in (0..disk.machine().disk.size(&path).unwrap() as usize).map(Some).chain([None]) {
+            let damaged = disk.copy();
+            match byte {
+                Some(byte) => damaged.tamper(&path, |bytes| bytes[byte] ^= 0x10).unwrap(),
+                None => damaged.machine().disk.remove(&path).unwrap(),
+            }
+            let left = positions(&open(&damaged).unwrap()).await;
+            assert!(left.len() < whole.len() && whole.starts_with(&left), "{path:?} at {byte:?}");
+        }
+    }
+}
+
+/// Applies what is in the log, and reads every chain's history.
+async fn chains(store: &Store) -> Vec<(Head, Vec<Record>)> {
+    for entry in entries(store).await {
+        let EntryPayload::Normal(Encoded(command)) = entry.payload else { continue };
+        for (id, runs) in store.state.lock().apply(&postcard::from_bytes(&command).unwrap()).1 {
+            store.archive.hold(id, Arc::new(runs));
+        }
+    }
+    let heads = store.state.lock().heads(None, None, usize::MAX);
+    let chain = |head: Head| {
+        let read = |tier| match store.history(head.tenant(), tier, None, head.slot()) {
+            Finding::History { records, next: None } => records,
+            other => panic!("{other:?}"),
+        };
+        let mut records = Tier::BOTH.map(read).concat();
+        records.sort_by_key(Record::slot);
+        (head, records)
+    };
+    heads.into_iter().map(chain).collect()
+}
+
+#[tokio::test]
+async fn the_golden_files_open_whole() {
+    let disk = MemoryDisk::new(0);
+    folder(&disk).prepare().unwrap();
+    for file in fs::read_dir(GOLDEN).unwrap().map(Result::unwrap) {
+        folder(&disk).replace(file.file_name().to_str().unwrap(), &fs::read(file.path()).unwrap()).unwrap();
+    }
+    let store = open(&disk).unwrap();
+    assert_eq!(store.log.report().vote, TERM);
+    assert_eq!(
+        positions(&store).await,
+        (7..=9).map(|index| Position { term: TERM, index }).collect::<Vec<_>>()
+    );
+    let chains = chains(&store).await;
+    assert_eq!(chains.iter().map(|(head, _)| head.slot()).collect::<Vec<_>>(), [Slot(33); 2]);
+    for (head, records) in &chains {
+        let mut replayed = Head::start(records[0].clone()).unwrap();
+        for record in &records[1..] {
+            replayed.admits(record).unwrap();
+            record.verify(&head.descriptor().public_key).unwrap();
+            replayed.advance(record.clone());
+        }
+        assert_eq!(&replayed, head);
+    }
+    let state = store.state.lock();
+    assert!(state.is_draining(&"host".parse().unwrap()) && state.chain(chains[0].0.tenant()).unwrap().barred);
+    assert!(chains[1].0.is_deleted());
+    for tier in Tier::BOTH {
+        store.archive.scrub((tier, 0)).unwrap();
+    }
+}
+
+/// Run it once for a new format, with `GOLDEN` pointing at a new folder. The old folders stay as they are.
+#[tokio::test]
+#[ignore = "writes the golden files"]
+async fn write_the_golden_files() {
+    let disk = formatted(0);
+    let store = open(&disk).unwrap();
+    store.log.adopt(TERM).await.unwrap();
+    let create =
+        |name: &str| Writer::create(&Machine::os(), name.parse().unwrap(), "host".parse().unwrap(), vec![]);
+    let [mut a, mut b] = ["a", "b"].map(create);
+    for index in 1..=9 {
+        let mut records = Vec::new();
+        for (writer, last) in [(&mut a, FenceKind::Boot), (&mut b, FenceKind::Tombstone)] {
+            match index {
+                1 => records.push(writer.head.fence.clone()),
+                5 => {
+                    records.extend((0..8).map(|slot| if slot == 3 { writer.boot() } else { writer.anchor() }))
+                }
+                9 => records.push(writer.fence(last, |_| ())),
+                _ => records.extend((0..4).map(|_| writer.anchor())),
+            }
+        }
+        let mut writes: Vec<_> = records.into_iter().map(Write::Append).collect();
+        writes.extend((index == 9).then(|| Write::Bar(a.head.tenant(), a.head.generation())));
+        writes.push(Write::SetDraining("host".parse().unwrap(), true));
+        let (elapsed, retention) = (Duration::from_millis(5), Retention::default());
+        let command = Command { elapsed, retention, volume_bytes: VOLUME_BYTES, full: false, writes };
+        append(&store, entry(TERM, index, postcard::to_stdvec(&command).unwrap())).await.unwrap();
+        if index <= 6 {
+            let mut state = store.state.lock();
+            state.apply(&command).1.iter().for_each(|(id, runs)| store.archive.write(*id, runs).unwrap());
+            state.stored.applied = Some(Position { term: TERM, index });
+            store.save(Saved::of(&state.stored)).unwrap();
+        }
+    }
+    append(&store, entry(TERM, 10, Bytes::new())).await.unwrap();
+    store.log.clone().truncate_after(Some(Position { term: TERM, index: 9 }.into())).await.unwrap();
+    store.log.release(6).await.unwrap();
+    fs::create_dir(GOLDEN).unwrap();
+    for name in store.folder.prepare().unwrap() {
+        fs::write(Path::new(GOLDEN).join(&name), store.folder.read(&name).unwrap()).unwrap();
+    }
+}
