@@ -72,6 +72,8 @@ def test_presigned_urls(fleet: Fleet, tenant: Tenant, config: Config | None) -> 
     assert store.send("DELETE", url("get_object"))[0] == 403
     # The holder of a URL cannot add a header that makes it do something else.
     assert store.send("PUT", url("put_object"), {"x-amz-copy-source": f"{BUCKET}/other"}, b"")[0] == 403
+    # Nor a parameter, by giving it twice.
+    assert store.send("GET", url("get_object") + "&tagging&tagging")[0] in (400, 403)
     short_lived = url("get_object", 1)
     time.sleep(2)
     assert store.send("GET", short_lived)[0] == 403
@@ -108,14 +110,16 @@ def test_a_rewound_tenant_answers_503_with_the_cause(tmp_path: Path) -> None:
 
 @pytest.mark.parametrize("copies", [1, 3])
 def test_a_download_that_meets_a_bad_block_heals_or_breaks_off(tmp_path: Path, copies: int) -> None:
-    with running(tmp_path, "--hosts", str(copies), "--tenants", "1") as fleet:
+    with running(tmp_path, "--hosts", str(copies), "--copies", str(copies), "--tenants", "1") as fleet:
         tenant, body = fleet.tenants[0], random.randbytes(12 * MIB)
         store = Store.with_bucket(fleet, tenant)
         store.put("key", body)
         region = Path(fleet.hosts[tenant.host]["disk"]) / "tenants" / tenant.name
-        for segment in [path for path in region.iterdir() if path.stat().st_size > 3 * MIB]:
+        segments = [path for path in region.iterdir() if path.stat().st_size > 2 * MIB]
+        assert segments
+        for segment in segments:
             with segment.open("r+b") as file:
-                file.seek(2 * MIB + 5000)
+                file.seek(MIB + 5000)
                 file.write(bytes(16))
         if copies > 1:
             assert store.send_signed("GET", TARGET) == (200, body)

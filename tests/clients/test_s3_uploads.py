@@ -2,6 +2,7 @@
 
 import base64
 import hashlib
+import hmac
 import io
 import random
 import time
@@ -190,6 +191,28 @@ def test_a_corrupt_upload_stores_nothing(store: Store, size: int) -> None:
     assert store.get("key") == body
 
 
+def test_signed_chunks(store: Store) -> None:
+    pieces = [random.randbytes(65536), random.randbytes(200_000), b"end", b""]
+    declared = {
+        "X-Amz-Content-SHA256": "STREAMING-AWS4-HMAC-SHA256-PAYLOAD",
+        "X-Amz-Decoded-Content-Length": str(sum(map(len, pieces))),
+    }
+    headers = store.signed("PUT", TARGET, declared)
+    date, signature = headers["X-Amz-Date"], headers["Authorization"][-64:]
+    scope, key, body = f"{date[:8]}/anywhere-1/s3/aws4_request", f"AWS4{store.tenant.secret}".encode(), b""
+    for part in scope.split("/"):
+        key = hmac.digest(key, part.encode(), "sha256")
+    for piece in pieces:
+        hashes = [hashlib.sha256(data).hexdigest() for data in (b"", piece)]
+        text = "\n".join(["AWS4-HMAC-SHA256-PAYLOAD", date, scope, signature, *hashes])
+        signature = hmac.digest(key, text.encode(), "sha256").hex()
+        body += b"%x;chunk-signature=%b\r\n%b\r\n" % (len(piece), signature.encode(), piece)
+    assert store.send("PUT", TARGET, headers, body.replace(b"\nend\r", b"\nEnd\r"))[0] == 403
+    assert store.keys() == []
+    assert store.send("PUT", TARGET, headers, body)[0] == 200
+    assert store.get("key") == b"".join(pieces)
+
+
 def bytes_under(folder: Path) -> int:
     total = 0
     for path in folder.glob("*"):
@@ -200,18 +223,23 @@ def bytes_under(folder: Path) -> int:
     return total
 
 
-@pytest.mark.parametrize("relayed", [False, True])
-def test_a_cut_off_upload_stores_nothing_and_leaks_no_space(
-    fleet: Fleet, tenant: Tenant, relayed: bool
-) -> None:
-    store = Store.with_bucket(fleet, tenant, relayed)
-    regions = [Path(host["disk"]) / "tenants" / tenant.name for host in fleet.hosts.values()]
-    connection = store.connect()
-    connection.request("PUT", TARGET, None, store.signed("PUT", TARGET, {"Content-Length": str(64 * MIB)}))
-    connection.send(random.randbytes(40 * MIB))
-    while max(map(bytes_under, regions)) < 20 * MIB:
-        time.sleep(0.05)
-    connection.close()
-    while max(map(bytes_under, regions)) > 4 * MIB:
-        time.sleep(0.1)
-    assert store.keys() == []
+def test_a_cut_off_upload_stores_nothing_and_leaks_no_space(fleet: Fleet) -> None:
+    def most_bytes(store: Store) -> int:
+        return max(
+            bytes_under(Path(host["disk"]) / "tenants" / store.tenant.name) for host in fleet.hosts.values()
+        )
+
+    stores = [Store.with_bucket(fleet, fleet.new_tenant(), relayed) for relayed in (False, True)]
+    for store in stores:
+        connection = store.connect()
+        connection.request(
+            "PUT", TARGET, None, store.signed("PUT", TARGET, {"Content-Length": str(64 * MIB)})
+        )
+        connection.send(random.randbytes(40 * MIB))
+        while most_bytes(store) < 20 * MIB:
+            time.sleep(0.05)
+        connection.close()
+    for store in stores:
+        while most_bytes(store) > 4 * MIB:
+            time.sleep(0.1)
+        assert store.keys() == []

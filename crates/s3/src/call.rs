@@ -8,7 +8,7 @@ use std::sync::{
 use bytes::Bytes;
 use hyper::HeaderMap;
 use keelbox_enclave::{
-    Error, Session,
+    Pending, Session,
     files::{FileError, FileTxn},
 };
 use parking_lot::Mutex;
@@ -24,13 +24,16 @@ pub struct Call {
     pub session: Session,
     /// The body of a request that `s3s` parses, which it does without checking its checksums.
     pub document: Arc<Mutex<Vec<Bytes>>>,
+    /// Set once the signature has been found good.
+    pub is_authentic: AtomicBool,
     transfers: Arc<Transfers>,
     has_passed_gate: AtomicBool,
 }
 
 impl Call {
     pub fn new(session: Session, transfers: Arc<Transfers>) -> Self {
-        Self { session, transfers, document: Arc::default(), has_passed_gate: AtomicBool::new(false) }
+        let (document, is_authentic, has_passed_gate) = Default::default();
+        Self { session, transfers, document, is_authentic, has_passed_gate }
     }
 
     /// Runs one transaction, and waits for the reply gate whether it succeeds or not.
@@ -61,12 +64,12 @@ impl Call {
         }
     }
 
-    /// Takes an answer that no transaction gave, such as a verdict on a signature, through the reply gate.
-    pub async fn pass_gate(&self) -> std::result::Result<(), Error> {
+    /// If no transaction has been through the reply gate, as with a bad signature, a place there for the answer.
+    pub async fn confirmation(&self) -> Option<Pending<()>> {
         if self.has_passed_gate.load(Ordering::Relaxed) {
-            return Ok(());
+            return None;
         }
-        self.session.confirm().await
+        Some(self.session.submit(|_| Ok(())).await)
     }
 
     pub async fn admit_transfer(&self, len: u64) -> Result<Permit> {

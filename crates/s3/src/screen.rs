@@ -3,7 +3,7 @@
 //! Headers and query parameters are allowed by name for each operation, so that an option which S3 gains
 //! tomorrow is refused too, and never ignored.
 
-use std::{borrow::Cow, time::Duration};
+use std::{borrow::Cow, collections::BTreeSet, time::Duration};
 
 use hyper::{HeaderMap, Uri, header::HeaderName};
 
@@ -73,6 +73,7 @@ fn understood(operation: &str) -> Option<(Lists, Lists)> {
 
 /// Checks a request whose signature is good. `now` is the time since the Unix epoch.
 pub fn check(operation: &str, uri: &Uri, headers: &HeaderMap, now: Duration) -> Result<()> {
+    check_unambiguous(uri, headers)?;
     check_signing(uri, headers, now)?;
     let Some((known_headers, known_query)) = understood(operation) else {
         refuse!(NotImplemented, "{operation} is not supported")
@@ -101,6 +102,16 @@ fn lists(lists: &[&str], name: &str, value: &[u8]) -> bool {
         Some(rest) => rest.is_empty() || rest.strip_prefix('=').is_some_and(|only| only.as_bytes() == value),
         None => entry.strip_suffix('*').is_some_and(|prefix| name.starts_with(prefix)),
     })
+}
+
+/// `s3s` leaves a repeated parameter, or a header that is not text, out of what it verifies, yet acts on it.
+fn check_unambiguous(uri: &Uri, headers: &HeaderMap) -> Result<()> {
+    let mut seen = BTreeSet::new();
+    if let Some((name, _)) = query(uri).find(|(name, _)| !seen.insert(name.clone())) {
+        refuse!(InvalidArgument, "the parameter {name} is repeated");
+    }
+    let mut names = headers.keys().map(HeaderName::as_str).filter(|name| name.starts_with("x-amz-"));
+    names.try_for_each(|name| header(headers, name).map(drop))
 }
 
 fn check_signing(uri: &Uri, headers: &HeaderMap, now: Duration) -> Result<()> {

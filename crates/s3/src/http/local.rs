@@ -1,11 +1,11 @@
 //! Answers a request for a tenant that this host owns.
 
-use std::sync::Arc;
+use std::sync::{Arc, atomic::Ordering};
 
 use futures::TryStreamExt;
 use http_body_util::{BodyExt, StreamBody};
-use hyper::{Method, Request, Response, StatusCode, body::Frame};
-use keelbox_enclave::Tenant;
+use hyper::{Method, Request, Response, StatusCode, body::Frame, header::CONTENT_RANGE};
+use keelbox_enclave::{Session, Tenant};
 use keelbox_wire::Admission;
 use s3s::{
     Body, S3Error, S3Result,
@@ -38,23 +38,50 @@ impl Local {
         Self { config, transfers: Arc::default(), silence: Dispatch::new(NoSubscriber::new()) }
     }
 
+    /// `seat` keeps the session between a connection's requests, once one has been authentic. Idle connections
+    /// thus count toward their tenant's limit, and strangers' do not.
     pub async fn answer(
         &self,
         tenant: &Tenant,
         request: Request<RequestBody>,
         admission: &Admission,
+        seat: &mut Option<Session>,
     ) -> Result<Response<Body>, S3Error> {
-        let session = tenant.session().await.map_err(of_tenant)?;
+        let session = match seat.take().filter(|kept| kept.name() == tenant.name() && !kept.is_closed()) {
+            Some(session) => session,
+            None => tenant.session().await.map_err(of_tenant)?,
+        };
         let call = Arc::new(Call::new(session, self.transfers.clone()));
+        let response = self.run(&call, request, admission).await?;
+        if response.status() == StatusCode::SERVICE_UNAVAILABLE {
+            return Ok(response);
+        }
+        let confirmation = call.confirmation().await;
+        *seat = call.is_authentic.load(Ordering::Relaxed).then(|| call.session.clone());
+        drop(call);
+        if let Some(confirmation) = confirmation {
+            confirmation.await.map_err(of_tenant)?;
+        }
+        Ok(response)
+    }
+
+    async fn run(
+        &self,
+        call: &Arc<Call>,
+        request: Request<RequestBody>,
+        admission: &Admission,
+    ) -> Result<Response<Body>, S3Error> {
         let mut service = S3ServiceBuilder::new(Operations(call.clone()));
         service.set_config(self.config.clone());
         service.set_auth(Guard(call.clone(), admission.clone()));
         service.set_access(Guard(call.clone(), admission.clone()));
         let service = service.build();
-        let response = service.call(prepare(request, &call)).with_subscriber(self.silence.clone()).await;
-        let response = response.map_err(|_| s3_error!(InternalError, "the response could not be written"))?;
-        if response.status() != StatusCode::SERVICE_UNAVAILABLE {
-            call.pass_gate().await.map_err(of_tenant)?;
+        let response = service.call(prepare(request, call)).with_subscriber(self.silence.clone()).await;
+        let mut response =
+            response.map_err(|_| s3_error!(InternalError, "the response could not be written"))?;
+        // `s3s` does this for `GET` alone.
+        if response.status() == StatusCode::OK && response.headers().contains_key(CONTENT_RANGE) {
+            *response.status_mut() = StatusCode::PARTIAL_CONTENT;
         }
         Ok(response)
     }
@@ -63,9 +90,8 @@ impl Local {
 fn prepare(request: Request<RequestBody>, call: &Call) -> Request<Body> {
     let payload = request.headers().get("x-amz-content-sha256");
     let is_chunked = payload.is_some_and(|payload| payload.as_bytes().starts_with(b"STREAMING-"));
-    let names_an_object = request.uri().path()[1.min(request.uri().path().len())..]
-        .split_once('/')
-        .is_some_and(|(_, key)| !key.is_empty());
+    let path = request.uri().path().trim_start_matches('/');
+    let names_an_object = path.split_once('/').is_some_and(|(_, key)| !key.is_empty());
     let is_document =
         request.method() == Method::POST || (request.method() == Method::PUT && !names_an_object);
     let document = call.document.clone();
@@ -105,6 +131,7 @@ impl S3Access for Guard {
         if request.credentials().is_none() {
             return Err(s3_error!(AccessDenied, "requests must be signed"));
         }
+        self.0.is_authentic.store(true, Ordering::Relaxed);
         self.1.authenticated();
         let now = self.0.session.machine().wall_time();
         Ok(screen::check(request.s3_op().name(), request.uri(), request.headers(), now)?)

@@ -8,7 +8,7 @@ mod relay;
 use std::{convert::Infallible, sync::Arc};
 
 use hyper::{
-    Request, Response, StatusCode,
+    Request, Response,
     body::Incoming,
     header::{CONNECTION, EXPECT, HeaderValue},
     server::conn::http1,
@@ -16,7 +16,7 @@ use hyper::{
 };
 use hyper_util::rt::{TokioIo, TokioTimer};
 use keelbox_chain::TenantName;
-use keelbox_enclave::{Enclave, Error, Protocol, Route};
+use keelbox_enclave::{Enclave, Error, Protocol, Route, Session};
 use keelbox_machine::Stream;
 use keelbox_wire::Admission;
 use s3s::{Body, S3Error, s3_error};
@@ -50,8 +50,14 @@ struct Connection {
     server: Arc<Server>,
     admission: Admission,
     origin: Origin,
-    /// Kept for the next request, which is most likely for the same tenant.
-    relay: Mutex<Option<Relay>>,
+    kept: Mutex<Kept>,
+}
+
+/// What the last request left for the next, which is most likely for the same tenant.
+#[derive(Default)]
+struct Kept {
+    relay: Option<Relay>,
+    session: Option<Session>,
 }
 
 impl Server {
@@ -60,7 +66,7 @@ impl Server {
     }
 
     pub async fn serve(self: Arc<Self>, stream: Stream, admission: Admission, origin: Origin) {
-        let connection = Arc::new(Connection { server: self, admission, origin, relay: Mutex::default() });
+        let connection = Arc::new(Connection { server: self, admission, origin, kept: Mutex::default() });
         let service = service_fn(move |request| connection.clone().respond(request));
         let mut stream = TimeoutWriter::new(stream);
         stream.set_timeout(Some(SILENCE));
@@ -83,9 +89,6 @@ impl Connection {
         let request = request.map(|body| RequestBody::new(body, expects_continue));
         let progress = request.body().progress();
         let mut response = self.dispatch(request).await.unwrap_or_else(error_response);
-        if response.status().is_success() || response.status() == StatusCode::NOT_FOUND {
-            self.admission.authenticated();
-        }
         // A client that was never told to continue may or may not send its body, and botocore misreads the
         // next response on such a connection.
         if expects_continue && !progress.was_asked_for() {
@@ -102,12 +105,16 @@ impl Connection {
             .ok_or_else(|| s3_error!(AccessDenied, "requests must be signed"))?
             .parse()
             .map_err(|_| of_tenant(Error::NoSuchTenant))?;
-        let mut kept = self.relay.lock().await;
-        let relay = match Relay::reuse(kept.take(), &name).await {
+        let mut kept = self.kept.lock().await;
+        let relay = match Relay::reuse(kept.relay.take(), &name).await {
             Some(relay) => relay,
             None => match self.server.enclave.route(&name, Protocol::Files).await.map_err(of_tenant)? {
                 Route::Local(tenant) => {
-                    return self.server.local.answer(&tenant, request, &self.admission).await;
+                    return self
+                        .server
+                        .local
+                        .answer(&tenant, request, &self.admission, &mut kept.session)
+                        .await;
                 }
                 Route::Relay(_) if self.origin == Origin::Relay => {
                     return Err(unavailable("TRYAGAIN", "the tenant has just moved to another host"));
@@ -115,7 +122,7 @@ impl Connection {
                 Route::Relay(stream) => Relay::over(stream, name).await?,
             },
         };
-        relay.forward(request, &mut kept).await
+        relay.forward(request, &self.admission, &mut kept.relay).await
     }
 }
 

@@ -7,6 +7,7 @@ use hyper::{
 use hyper_util::rt::TokioIo;
 use keelbox_chain::TenantName;
 use keelbox_machine::Stream;
+use keelbox_wire::Admission;
 use s3s::{Body, S3Error};
 
 use super::{BUFFER_BYTES, body::RequestBody};
@@ -38,13 +39,20 @@ impl Relay {
     /// Sends the request, and leaves this relay in `kept` unless the tenant may be elsewhere by now.
     pub async fn forward(
         mut self,
-        request: Request<RequestBody>,
+        mut request: Request<RequestBody>,
+        admission: &Admission,
         kept: &mut Option<Self>,
     ) -> Result<Response<Body>, S3Error> {
         let word = if request.method().is_safe() { "TRYAGAIN" } else { "UNKNOWN" };
+        // The owner asks for a body, or answers with these statuses, only if the signature is good.
+        let continued = admission.clone();
+        hyper::ext::on_informational(&mut request, move |_| continued.authenticated());
         let response = self.sender.send_request(request).await;
         let response =
             response.map_err(|error| unavailable(word, &format!("lost the tenant's host: {error}")))?;
+        if response.status().is_success() || response.status() == StatusCode::NOT_FOUND {
+            admission.authenticated();
+        }
         if response.status() != StatusCode::SERVICE_UNAVAILABLE {
             *kept = Some(self);
         }
