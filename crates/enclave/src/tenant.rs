@@ -125,6 +125,14 @@ impl Tenant {
         }
     }
 
+    /// How the copies of the generation that is being served stand.
+    pub(crate) fn mirrored(&self) -> Option<watch::Receiver<keelbox_mirror::Progress>> {
+        match &*self.0.standing.borrow() {
+            Standing::Serving(serving) => Some(serving.mirrored.clone()),
+            _ => None,
+        }
+    }
+
     pub(crate) fn is_elsewhere(&self) -> bool {
         matches!(*self.0.standing.borrow(), Standing::Elsewhere)
     }

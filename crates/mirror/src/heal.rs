@@ -3,9 +3,16 @@
 //! A folder authenticates each chunk before it writes it, so no source is trusted, and each piece may come
 //! from a different one. Healing keeps no state on disk: after a crash, the folder simply wants less.
 
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::{
+    collections::BTreeMap,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, AtomicU64, Ordering::Relaxed},
+    },
+    time::Duration,
+};
 
-use futures::{StreamExt, TryStreamExt, stream, stream::FuturesUnordered};
+use futures::{StreamExt, stream, stream::FuturesUnordered};
 use keelbox_chain::{Head, HostName, TenantId};
 use keelbox_region::{Chunk, Error, Folder, Mismatch, Want};
 use parking_lot::Mutex;
@@ -21,6 +28,8 @@ use crate::{
 
 /// An owner that lacks more than this hands the tenant to a mirror, which is quicker than fetching it all.
 const LARGE_BYTES: u64 = 8 << 20;
+/// So does one that lacks more than the first of these, while the host as a whole is fetching the second.
+const CROWDED_BYTES: (u64, u64) = (256 << 10, 128 << 20);
 /// How long a mirror gets to take over, before the owner fetches everything after all.
 const HANDOVER_PATIENCE: Duration = Duration::from_secs(5);
 /// Healing that has not been retried for this long is forgotten.
@@ -53,9 +62,20 @@ struct Large {
     last_asked: Instant,
 }
 
+/// Counts wanted bytes for as long as they are being fetched.
+struct Wanting<'a>(&'a AtomicU64, u64);
+
+impl Drop for Wanting<'_> {
+    fn drop(&mut self) {
+        self.0.fetch_sub(self.1, Relaxed);
+    }
+}
+
 pub(crate) struct Healer {
     host: Arc<Host>,
     pieces: Semaphore,
+    /// What the calls under way want.
+    wanted_bytes: AtomicU64,
     large: Mutex<BTreeMap<TenantId, Large>>,
     /// When each source last gave bytes. The latest is asked first.
     answered: Mutex<BTreeMap<HostName, Instant>>,
@@ -64,11 +84,21 @@ pub(crate) struct Healer {
 impl Healer {
     pub fn new(host: &Arc<Host>) -> Arc<Self> {
         let (large, answered) = Default::default();
-        Arc::new(Self { host: host.clone(), pieces: Semaphore::new(PIECES_AT_ONCE), large, answered })
+        Arc::new(Self {
+            host: host.clone(),
+            pieces: Semaphore::new(PIECES_AT_ONCE),
+            wanted_bytes: 0.into(),
+            large,
+            answered,
+        })
     }
 
     pub async fn heal(&self, head: &Head, folder: &Folder, mismatch: &Mismatch) -> Result<(), HealError> {
-        if mismatch.wanted_bytes() > LARGE_BYTES && self.awaits_handover(head, &mismatch.wants[0]).await? {
+        let bytes = mismatch.wanted_bytes().min(LARGE_BYTES + 1);
+        let (others, _wanting) =
+            (self.wanted_bytes.fetch_add(bytes, Relaxed), Wanting(&self.wanted_bytes, bytes));
+        let is_large = bytes > LARGE_BYTES || (bytes > CROWDED_BYTES.0 && others > CROWDED_BYTES.1);
+        if is_large && self.awaits_handover(head, &mismatch.wants[0]).await? {
             return Err(HealError::Large);
         }
         self.fetch(head, folder, &mismatch.wants, false).await?;
@@ -108,10 +138,19 @@ impl Healer {
         wants: &[Want],
         paced: bool,
     ) -> Result<(), HealError> {
-        let fetches: Vec<_> = wants.iter().map(|&want| self.fetch_one(head, folder, want, paced)).collect();
-        let fetched = stream::iter(fetches).buffer_unordered(SEGMENTS_AT_ONCE).try_collect::<()>().await;
-        self.sync(folder).await?;
-        fetched
+        let progressed = AtomicBool::new(false);
+        let fetches: Vec<_> =
+            wants.iter().map(|&want| self.fetch_one(head, folder, want, paced, &progressed)).collect();
+        let outcomes: Vec<_> = stream::iter(fetches).buffer_unordered(SEGMENTS_AT_ONCE).collect().await;
+        if progressed.into_inner() {
+            // A want can take in dead bytes that no copy has, so only the next look shows whether enough came.
+            return self.sync(folder).await;
+        }
+        Err(if outcomes.contains(&Err(HealError::Unreachable)) {
+            HealError::Unreachable
+        } else {
+            HealError::NobodyHasIt
+        })
     }
 
     async fn fetch_one(
@@ -120,6 +159,7 @@ impl Healer {
         folder: &Folder,
         mut want: Want,
         paced: bool,
+        progressed: &AtomicBool,
     ) -> Result<(), HealError> {
         let mut liars = Vec::new();
         while want.offset < want.end {
@@ -133,6 +173,7 @@ impl Healer {
                 Ok(()) => {
                     self.host.metrics.healed_bytes.inc_by(end - want.offset);
                     want.offset = end;
+                    progressed.store(true, Relaxed);
                 }
                 Err(Error::Forged) => liars.push(source),
                 Err(error) => return Err(cannot_store(&error)),

@@ -11,12 +11,15 @@ use keelbox_seal::FleetKey;
 use keelbox_wire::Node;
 use parking_lot::Mutex;
 use prometheus_client::registry::Registry;
+use tokio::sync::Semaphore;
 use tokio_util::sync::CancellationToken;
 
 use crate::{directory::Directory, metrics::Metrics, pace::Pace};
 
 /// The rate at which a host sends copies that no write is waiting for, and at which it repairs its own.
 const BACKGROUND_BYTES_PER_SECOND: u64 = 250 << 20;
+/// After a restart every copy is compared at once, which must not take a thread each.
+const COMPARISONS_AT_ONCE: usize = 8;
 
 pub(crate) struct Host {
     pub machine: Machine,
@@ -25,6 +28,7 @@ pub(crate) struct Host {
     pub directory: Directory,
     pub metrics: Metrics,
     pub background: Pace,
+    pub comparisons: Semaphore,
     /// Heads that have superseded generations of this host, until the enclave takes them.
     pub successors: Mutex<Vec<Head>>,
     keys: FleetKey,
@@ -49,6 +53,7 @@ impl Host {
             metrics: Metrics::register(registry),
             background: Pace::new(BACKGROUND_BYTES_PER_SECOND),
             successors: Mutex::default(),
+            comparisons: Semaphore::new(COMPARISONS_AT_ONCE),
             keys,
             stopped: CancellationToken::new(),
         });

@@ -120,8 +120,8 @@ impl Mirrors {
         self.shipping.ship(head, folder, &needs)
     }
 
-    /// Fetches what `mismatch` wants from the other holders, checks it, puts it and syncs it. What was
-    /// fetched before a failure stays.
+    /// Fetches what `mismatch` wants from the other holders, checks it, puts it and syncs it. `Ok` means that
+    /// some bytes came, so the folder is worth opening again.
     pub async fn heal(&self, head: &Head, folder: &Folder, mismatch: &Mismatch) -> Result<(), HealError> {
         self.healer.heal(head, folder, mismatch).await
     }

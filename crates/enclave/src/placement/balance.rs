@@ -89,7 +89,8 @@ impl Enclave {
             Step::Mirror(old) => {
                 let light = light.clone();
                 self.amend_holders(&busy, head, move |descriptor| {
-                    replace_mirror(descriptor, Some(&old), &light)
+                    replace_mirror(descriptor, Some(&old), &light);
+                    Ok(())
                 })
                 .await;
                 Some(())

@@ -83,8 +83,13 @@ impl Enclave {
             let mut unclaimed = host.mirrors.unclaimed(UNCLAIMED);
             let starting = host.placer.started.elapsed() < START_GRACE;
             unclaimed.retain(|held| {
-                let owner = &held.head.descriptor().owner;
-                owner.run != host.me.run && (held.was_claimed || !starting || owner.host == host.me.host)
+                let Descriptor { name, owner, .. } = held.head.descriptor();
+                if owner.host != host.me.host {
+                    return held.was_claimed || !starting;
+                }
+                // A tenant of this host that has not been lost to a clone is being booted already.
+                owner.run != host.me.run
+                    && self.report_of(name).is_some_and(|report| report.state == State::Fenced)
             });
             let mut groups = BTreeMap::<_, Vec<_>>::new();
             for Held { head, .. } in watch.take_due(unclaimed) {
@@ -126,10 +131,7 @@ impl Enclave {
             return Duration::ZERO;
         }
         let descriptor = head.descriptor();
-        // A tenant of this host that this process has not lost to a clone is being booted already.
-        let lost = || self.report_of(&descriptor.name).is_some_and(|report| report.state == State::Fenced);
-        let may_take = descriptor.owner.host != host.me.host || lost();
-        match wait_before_takeover(descriptor, &host.me.host, silence).filter(|_| may_take) {
+        match wait_before_takeover(descriptor, &host.me.host, silence) {
             Some(Duration::ZERO) => {}
             wait => return wait.unwrap_or(RECHECK).min(SILENCE),
         }

@@ -29,6 +29,8 @@ const REBUILD_AFTER: Duration = Duration::from_secs(20);
 const URGENT_REBUILD_AFTER: Duration = Duration::from_secs(4);
 /// How long a host must have been well before it is given tenants that could stay where they are.
 pub(super) const SETTLED: Duration = Duration::from_secs(10);
+/// A change that fails may have paused the tenant, so the next try waits.
+const RETRY: Duration = Duration::from_secs(3);
 /// Handovers that one host runs at once, and the amendments that it starts in one tick.
 const HANDOVERS_AT_ONCE: usize = 16;
 const AMENDMENTS_PER_TICK: usize = 32;
@@ -152,10 +154,21 @@ impl Enclave {
             Need::Mirror(old) => {
                 let new = spares.into_iter().next()?;
                 self.start_amendment(round, head, move |descriptor| {
-                    replace_mirror(descriptor, old.as_ref(), &new)
+                    replace_mirror(descriptor, old.as_ref(), &new);
+                    Ok(())
                 });
             }
-            Need::DropFormer => self.start_amendment(round, head, |descriptor| descriptor.former.clear()),
+            Need::DropFormer => {
+                let progress = self.host.known(&descriptor.name)?.mirrored()?;
+                // This runs again after the drain, when the progress is exact.
+                self.start_amendment(round, head, move |descriptor| {
+                    if !descriptor.mirrors.iter().all(|mirror| progress.borrow().whole.contains(mirror)) {
+                        return Err(Error::try_again("a mirror is behind"));
+                    }
+                    descriptor.former.clear();
+                    Ok(())
+                });
+            }
         }
         Some(())
     }
@@ -173,9 +186,8 @@ impl Enclave {
         self.background(async move {
             if let Err(error) = enclave.hand_over(&busy, &to, placement, None).await {
                 tracing::info!(tenant = %busy.name, %to, %error, "could not hand over");
-                // Each try pauses the tenant, so the next one waits.
                 drop(turn);
-                sleep(SETTLED / 2).await;
+                sleep(RETRY).await;
             }
         });
     }
@@ -184,7 +196,7 @@ impl Enclave {
         &self,
         round: &mut Round,
         head: &Head,
-        edit: impl Fn(&mut Descriptor) + Send + Sync + 'static,
+        edit: impl Fn(&mut Descriptor) -> Result<(), Error> + Send + Sync + 'static,
     ) {
         if round.amendments < AMENDMENTS_PER_TICK
             && let Some(busy) = self.busy(&head.descriptor().name)
@@ -200,22 +212,24 @@ impl Enclave {
         &self,
         busy: &Busy,
         seen: &Head,
-        edit: impl Fn(&mut Descriptor) + Send + Sync + 'static,
+        edit: impl Fn(&mut Descriptor) -> Result<(), Error> + Send + Sync + 'static,
     ) {
         let generation = seen.generation();
         let amended = self.amend(&busy.name, FenceKind::Boot, move |head, descriptor| {
             if head.generation() != generation {
                 return Err(Error::try_again("the tenant has booted since"));
             }
-            edit(descriptor);
-            Ok(())
+            edit(descriptor)
         });
         match amended.await {
             Ok(head) => {
                 let Descriptor { mirrors, former, .. } = head.descriptor();
                 tracing::info!(tenant = %busy.name, ?mirrors, ?former, "changed the holders");
             }
-            Err(error) => tracing::debug!(tenant = %busy.name, %error, "could not change the holders"),
+            Err(error) => {
+                tracing::debug!(tenant = %busy.name, %error, "could not change the holders");
+                sleep(RETRY).await;
+            }
         }
     }
 }

@@ -9,7 +9,7 @@ use std::{collections::VecDeque, sync::Arc, time::Duration};
 use keelbox_chain::{Head, SegmentId, TenantName};
 use keelbox_region::{Chunk, Error, Extent, Folder};
 use parking_lot::Mutex;
-use tokio::time::Instant;
+use tokio::time::{Instant, timeout};
 
 use super::{Held, serve::Line};
 use crate::{
@@ -17,6 +17,9 @@ use crate::{
     protocol::{Notice, Span, Ticket, span},
     ranges::Ranges,
 };
+
+/// A folder that is busy or hung for this long gives its turn to the next comparison.
+const COMPARISON_TURN: Duration = Duration::from_millis(100);
 
 pub(crate) struct Copy {
     host: Arc<Host>,
@@ -179,15 +182,23 @@ impl Copy {
         if state.jobs.is_empty() || std::mem::replace(&mut state.working, true) {
             return;
         }
+        let (is_comparison, copy) = (matches!(state.jobs[0], Job::Compare { .. }), self.clone());
         drop(state);
-        let copy = self.clone();
-        self.host.machine.system.spawn_blocking(Box::new(move || {
+        let drain = move || {
             while let Some(job) = copy.next_job() {
                 if let Err(error) = copy.run(job) {
                     copy.fault(&error);
                 }
             }
-        }));
+        };
+        if !is_comparison {
+            return self.host.machine.system.spawn_blocking(Box::new(drain));
+        }
+        let host = self.host.clone();
+        self.host.spawn(async move {
+            let _turn = host.comparisons.acquire().await;
+            let _ = timeout(COMPARISON_TURN, host.machine.blocking(drain)).await;
+        });
     }
 
     fn next_job(&self) -> Option<Job> {

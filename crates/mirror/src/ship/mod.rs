@@ -30,7 +30,8 @@ pub struct Progress {
     pub durable: u64,
     /// False once no mirror has been whole for a second. New writes should then be turned away.
     pub writable: bool,
-    /// The other hosts that have a whole copy and are keeping up.
+    /// The other hosts whose copies are whole, or less than a second behind. Once the shipper is closed, exactly
+    /// those that have all of `durable`.
     pub whole: Vec<HostName>,
     /// Those that are being sent what they lack.
     pub catching_up: Vec<HostName>,

@@ -23,6 +23,10 @@ use crate::{
 
 /// How long writes are still taken, and wait, with no whole mirror. It covers a boot or a new link.
 const WRITABLE_GRACE: Duration = Duration::from_secs(1);
+/// A mirror counts as whole while it gets within this time all that was durable at its start.
+const MAX_LAG: Duration = Duration::from_secs(1);
+/// A mirror that answers pings but syncs nothing for this long is compared afresh, and absent until it has been.
+const STUCK: Duration = Duration::from_secs(15);
 /// The pause before asking again a mirror that gave an attachment up.
 const REATTACH: Duration = Duration::from_millis(500);
 
@@ -61,8 +65,12 @@ pub(super) struct Attachment {
     pub bulk: BulkClient,
     /// The mirror has said what it holds.
     pub compared: bool,
-    /// It has been whole, and has been sent every commit since.
+    /// It is whole, or less than [`MAX_LAG`] behind.
     pub current: bool,
+    /// What it lacked at a recent moment. Of two busy mirrors, the slower may never be quite level.
+    lacked: Option<(Instant, Vec<Extent>)>,
+    /// When it was last level or synced something.
+    moved: Instant,
     pub catching_up: bool,
 }
 
@@ -70,6 +78,24 @@ impl State {
     /// The number of the mirror that `ticket` is for, while the ticket lasts.
     pub fn find(&mut self, ticket: Ticket) -> Option<(usize, &mut Attachment)> {
         attachments(&mut self.mirrors).find(|(_, attachment)| attachment.ticket == ticket)
+    }
+
+    fn judge_lag(&mut self, now: Instant) {
+        for (index, attachment) in attachments(&mut self.mirrors).filter(|(_, it)| it.compared) {
+            if self.tally.is_whole(index) {
+                attachment.moved = now;
+            }
+            match &attachment.lacked {
+                // With nothing lacking, it is for the commits that are not yet durable to show.
+                Some((_, lacked)) if self.tally.has(index, lacked) => {
+                    attachment.current |= !lacked.is_empty()
+                }
+                Some((since, _)) if now < *since + MAX_LAG => continue,
+                Some(_) => attachment.current = false,
+                None => {}
+            }
+            attachment.lacked = Some((now, self.tally.lacks(index)));
+        }
     }
 
     pub fn has_current(&self) -> bool {
@@ -124,17 +150,14 @@ impl Shipment {
         let bytes = chunks.iter().map(|chunk| chunk.bytes.len() as u64).sum();
         let state = &mut *self.state.lock();
         state.tally.commit(number, needs);
-        let mut skipped = false;
         for (index, attachment) in attachments(&mut state.mirrors) {
             if self.peers[index].put(attachment.ticket, chunks, bytes) {
                 chunks.iter().map(span).for_each(|(segment, range)| state.tally.sent(index, segment, range));
                 self.host.metrics.shipped_bytes.inc_by(bytes);
-            } else {
-                skipped |= std::mem::take(&mut attachment.current);
             }
         }
         self.fill_gaps(state);
-        self.publish(state, skipped);
+        self.publish(state, false);
     }
 
     pub fn release(&self, segments: &[SegmentId]) {
@@ -151,9 +174,15 @@ impl Shipment {
 
     pub fn close(&self) {
         let state = &mut *self.state.lock();
-        state.open = false;
+        if !std::mem::take(&mut state.open) {
+            return;
+        }
+        let level =
+            attachments(&mut state.mirrors).filter(|(index, it)| it.compared && state.tally.is_whole(*index));
+        let whole = level.map(|(index, _)| self.peers[index].name.clone()).collect();
+        self.progress.send_replace(Progress { durable: state.tally.durable(), whole, ..Progress::default() });
         (0..self.peers.len()).for_each(|index| self.end_attachment(state, index));
-        self.publish(state, true);
+        self.changed.notify_waiters();
     }
 
     /// Attaches to mirrors that can be reached again, and retries what has stalled.
@@ -163,9 +192,26 @@ impl Shipment {
             if state.open && mirror.attachment.is_none() && mirror.retry_at <= now && peer.is_connected() {
                 let ticket = Ticket(self.host.machine.random());
                 let bulk = peer.attach(ticket, Arc::downgrade(self), self.head.clone(), state.tally.needs());
-                let attach =
-                    |bulk| Attachment { ticket, bulk, compared: false, current: false, catching_up: false };
+                let attach = |bulk| Attachment {
+                    ticket,
+                    bulk,
+                    compared: false,
+                    current: false,
+                    lacked: None,
+                    moved: now,
+                    catching_up: false,
+                };
                 mirror.attachment = bulk.map(attach);
+            }
+        }
+        state.judge_lag(now);
+        for index in 0..self.peers.len() {
+            if state.mirrors[index]
+                .attachment
+                .as_ref()
+                .is_some_and(|it| it.compared && now > it.moved + STUCK)
+            {
+                self.end_attachment(state, index);
             }
         }
         self.fill_gaps(state);
@@ -175,7 +221,7 @@ impl Shipment {
     pub fn attached(self: &Arc<Self>, ticket: Ticket, holdings: &[Extent]) {
         let state = &mut *self.state.lock();
         let Some((index, attachment)) = state.find(ticket) else { return };
-        attachment.compared = true;
+        (attachment.compared, attachment.moved) = (true, Instant::now());
         state.tally.synced(index, holdings.iter().map(|extent| (extent.segment, 0..extent.len)));
         let held = holdings.iter().map(|extent| extent.segment);
         let released_meanwhile: Vec<_> = held.filter(|&segment| state.tally.is_released(segment)).collect();
@@ -188,7 +234,8 @@ impl Shipment {
 
     pub fn synced(&self, ticket: Ticket, spans: &[Span]) {
         let state = &mut *self.state.lock();
-        let Some((index, _)) = state.find(ticket) else { return };
+        let Some((index, attachment)) = state.find(ticket) else { return };
+        attachment.moved = Instant::now();
         state.mirrors[index].dismissed = false;
         state.tally.synced(index, spans.iter().cloned());
         // Bulk bytes can pass the order to remove their segment, and bring it back.
@@ -235,6 +282,9 @@ impl Shipment {
     /// Brings [`Progress`] up to date. Unless `review` is set or a mirror has become whole, only the durable
     /// commit can have changed.
     fn publish(&self, state: &mut State, mut review: bool) {
+        if !state.open {
+            return;
+        }
         for (index, Mirror { attachment, dismissed, .. }) in state.mirrors.iter_mut().enumerate() {
             // A mirror that failed on a commit is not whole again merely by holding the ones before it.
             let proved = !*dismissed || state.tally.is_settled();
@@ -265,12 +315,9 @@ impl Shipment {
                     !mirror.is_current() && mirror.is_compared() && !mirror.dismissed
                 }),
             };
-            self.progress.send_if_modified(|old| {
-                *old != new && {
-                    *old = new;
-                    true
-                }
-            });
+            if *self.progress.borrow() != new {
+                self.progress.send_replace(new);
+            }
         } else {
             self.progress.send_if_modified(|old| std::mem::replace(&mut old.durable, durable) != durable);
         }

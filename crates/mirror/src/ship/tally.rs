@@ -17,6 +17,10 @@ use crate::ranges::Ranges;
 /// A length for each segment.
 type Prefixes = BTreeMap<SegmentId, u64>;
 
+fn extents(prefixes: &Prefixes) -> Vec<Extent> {
+    prefixes.iter().map(|(&segment, &len)| Extent { segment, len }).collect()
+}
+
 fn grow(prefixes: &mut Prefixes, Extent { segment, len }: Extent) {
     let longest = prefixes.entry(segment).or_default();
     *longest = len.max(*longest);
@@ -72,9 +76,14 @@ impl Tally {
         self.mirrors[mirror].behind.is_empty()
     }
 
+    /// What the durable commits need and `mirror` has not synced.
+    pub fn lacks(&self, mirror: usize) -> Vec<Extent> {
+        extents(&self.mirrors[mirror].behind)
+    }
+
     /// What the durable commits need.
     pub fn needs(&self) -> Vec<Extent> {
-        self.settled.iter().map(|(&segment, &len)| Extent { segment, len }).collect()
+        extents(&self.settled)
     }
 
     pub fn is_released(&self, segment: SegmentId) -> bool {
@@ -96,7 +105,7 @@ impl Tally {
 
     /// The staged prefixes that no mirror has yet.
     pub fn staged(&self) -> Vec<Extent> {
-        self.staged.iter().map(|(&segment, &len)| Extent { segment, len }).collect()
+        extents(&self.staged)
     }
 
     /// Whether `mirror` has synced all of `extents` that can still be needed.
