@@ -2,7 +2,7 @@
 
 use crate::faults::{Fault, Stage};
 use crate::host::processes::{Fleet, Node};
-use crate::load::{Load, read_back};
+use crate::load::{Load, check_listings, read_back};
 use crate::operator::Operator;
 use crate::recorder::Recorder;
 use crate::wait::PATIENCE;
@@ -54,25 +54,34 @@ pub async fn run(args: &Args) -> Result<bool> {
     Ok(true)
 }
 
+/// Flags for `keelbox dev`, and more for each enclave.
+fn draw_fleet(rng: &mut StdRng) -> (Vec<String>, Vec<String>) {
+    let mut draw = |flags: &[(&str, f64)]| {
+        flags.iter().filter(|(_, chance)| rng.random_bool(*chance)).map(|(flag, _)| (*flag).into()).collect()
+    };
+    let fleet = [
+        ("--ledger-groups=2", 0.5),
+        ("--ledger-replicas=5", 0.15),
+        ("--anchor-retention=5s", 0.25),
+        ("--verify=full", 0.25),
+    ];
+    // A small cache makes reads meet the disk, and so the damage.
+    (draw(&fleet), draw(&[("--cache=1MiB", 0.7)]))
+}
+
 async fn play_round(args: &Args, dir: &Path, seed: u64, copies: usize, duration: Duration) -> Result<Report> {
     let ledger_rtt = args.ledger_rtt.unwrap_or(DEFAULT_LEDGER_RTT);
     let mut rng = StdRng::seed_from_u64(seed);
-    let (groups, verify, cache) = (rng.random_range(1..=2), rng.random_ratio(1, 4), rng.random_ratio(2, 3));
-    // A small cache makes reads meet the disk, and so the damage.
-    let host_flags: Vec<String> = [("--verify=full", verify), ("--cache=1MiB", cache)]
-        .into_iter()
-        .filter(|(_, chosen)| *chosen)
-        .map(|(flag, _)| flag.into())
-        .collect();
-    println!("{groups} ledger groups; enclave flags {host_flags:?}");
+    let (options, host_flags) = draw_fleet(&mut rng);
+    println!("fleet flags: {} {}", options.join(" "), host_flags.join(" "));
     let options = DevOptions {
-        more: vec![format!("--ledger-groups={groups}")],
         // One more than the copies, so that there is somewhere to rebuild.
         hosts: Some(3.max(copies + 1)),
         tenants: Some(args.tenants.map_or(DEFAULT_TENANTS, usize::from)),
         copies: Some(copies),
-        ledger_rtt,
         ledger_replicas: None,
+        ledger_rtt,
+        more: options,
     };
     let fleet = Fleet::start(&dir.join("fleet"), options, &host_flags).await?;
     let recorder = Arc::new(Recorder::new(&fleet.cluster, &fleet.cluster.tenants, ledger_rtt)?);
@@ -105,6 +114,7 @@ async fn play_round(args: &Args, dir: &Path, seed: u64, copies: usize, duration:
     read_back(&recorder, if whole { PATIENCE } else { PATIENCE / 10 }).await;
     recorder.expect(&recorder.tenants(), from, Expect::NotRefused, "in the final read-back");
     if whole {
+        check_listings(&recorder, from).await;
         operator.read_chains(&recorder).await;
         for account in &recorder.accounts {
             recorder.require(Promise::Anchored, operator.run(&["audit", &account.name]).await);

@@ -2,8 +2,10 @@
 
 use crate::host::processes::keelbox;
 use crate::recorder::{Recorder, published};
+use crate::wait::{PATIENCE, persist};
 use anyhow::{Context, Result, ensure};
 use futures::{StreamExt, TryStreamExt};
+use keelbox_chain::Head;
 use keelbox_fleet::Access;
 use keelbox_history::{Promise, Published};
 use keelbox_ledger::{Client, ClientConfig, ReplicaState};
@@ -109,7 +111,8 @@ impl Operator {
     pub async fn read_chains(&self, recorder: &Recorder) {
         let each = |tenant| async move {
             let name = &recorder.account(tenant).name;
-            match self.chain(name).await {
+            // Records may expire while they are being read.
+            match persist(PATIENCE, async || self.chain(name).await).await {
                 Ok(chain) => drop(recorder.with_history(|history| history.chains.insert(tenant, chain))),
                 Err(error) => {
                     recorder.find(Promise::Anchored, Some(tenant), format!("the chain of {name}: {error:#}"))
@@ -119,9 +122,12 @@ impl Operator {
         futures::stream::iter(recorder.tenants()).for_each_concurrent(CHAINS_AT_ONCE, each).await;
     }
 
+    pub async fn head(&self, name: &str) -> Result<Head> {
+        timeout(COMMAND_TIMEOUT, self.ledger.head(&name.parse()?)).await?.context("the tenant has no chain")
+    }
+
     async fn chain(&self, name: &str) -> Result<Vec<Published>> {
-        let head =
-            timeout(COMMAND_TIMEOUT, self.ledger.head(&name.parse()?)).await?.context("it does not exist")?;
+        let head = self.head(name).await?;
         let (mut pages, mut chain) = (Box::pin(self.ledger.history(&head)), Vec::new());
         while let Some(page) = timeout(COMMAND_TIMEOUT, pages.try_next()).await?? {
             for record in page {

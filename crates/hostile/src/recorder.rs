@@ -19,6 +19,8 @@ pub struct Account {
     pub secret: Mutex<String>,
     /// While the secret is being replaced, a login may be told that it is wrong.
     pub rotating: AtomicBool,
+    /// Whether its quota has ever been lowered, which makes `OOM` a fair answer.
+    pub squeezed: AtomicBool,
     /// While set, its clients send nothing, so that faults also meet idle tenants.
     pub asleep: AtomicBool,
     /// How many keys that are written only once have been handed out.
@@ -74,6 +76,7 @@ impl Recorder {
             name: tenant.name.clone(),
             secret: tenant.secret.clone().into(),
             rotating: false.into(),
+            squeezed: false.into(),
             asleep: false.into(),
             fresh_keys: 0.into(),
             has_bucket: false.into(),
@@ -136,7 +139,8 @@ impl Recorder {
         *self.errors.lock().entry(words.collect::<Vec<_>>().join(" ")).or_default() += 1;
         outcome_of(error).unwrap_or_else(|| {
             let outdated = account.rotating.load(Relaxed) || *account.secret.lock() != secret;
-            if !(outdated && error.starts_with("WRONGPASS")) {
+            let over_quota = account.squeezed.load(Relaxed) && error.starts_with("OOM");
+            if !(over_quota || outdated && error.starts_with("WRONGPASS")) {
                 self.find(Promise::Interface, Some(tenant), format!("unexpected error: {error}"));
             }
             Outcome::Rejected

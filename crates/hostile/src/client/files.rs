@@ -93,6 +93,10 @@ impl S3 {
         send!(self, "PUT", self.bucket.create_bucket(&self.credentials), Bytes::new())
     }
 
+    pub async fn list(&mut self) -> Result<Answer> {
+        send!(self, "GET", self.bucket.list_objects_v2(Some(&self.credentials)), Bytes::new())
+    }
+
     pub async fn get(&mut self, name: &str) -> Result<Answer> {
         send!(self, "GET", self.bucket.get_object(Some(&self.credentials), name), Bytes::new())
     }

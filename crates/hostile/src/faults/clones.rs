@@ -3,7 +3,6 @@
 use super::stage::Episode;
 use crate::host::{disk, processes::Node};
 use anyhow::Result;
-use keelbox_history::Promise;
 use rand::Rng;
 use std::path::Path;
 
@@ -58,9 +57,7 @@ async fn race(episode: &mut Episode<'_>, host: &Node, disk: &Path) -> Result<()>
     episode.wait(500..2000).await;
     episode.spare_all_but(&[]).await;
     stage.advertise(&clone, false);
-    let ended = clone.ended();
-    let what = || format!("a clone of {} ended by itself ({ended:?}):\n{}", host.name(), clone.last_words());
-    stage.recorder.verify(Promise::Interface, ended.is_none(), what);
+    stage.check_alive(&clone, "as a clone");
     stage.load.surge();
     episode.wait(5..60).await;
     Ok(())

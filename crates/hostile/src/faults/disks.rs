@@ -1,13 +1,18 @@
-//! Disks that are rewound, damaged, emptied or full.
+//! Disks that are rewound, damaged or emptied.
 
 use super::{Fault, stage::Episode};
 use crate::host::disk::{self, Tampering};
-use crate::host::{processes::Node, tmpfs::Tmpfs};
+use crate::host::processes::Node;
 use crate::wait::{PATIENCE, persist};
 use anyhow::{Result, ensure};
-use keelbox_history::{Expect, Tenant};
+use keelbox_history::{Expect, Promise};
 use rand::{Rng, SeedableRng, rngs::StdRng, seq::IndexedRandom};
 use std::path::PathBuf;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+use tokio::time::sleep;
+
+const REST: Duration = Duration::from_millis(700);
 
 /// Tampers with one disk, under a running enclave or a dead one. With mirrors that must heal by itself;
 /// with one copy the victims may be refused until the right bytes are back.
@@ -65,6 +70,15 @@ pub async fn tamper(episode: &mut Episode<'_>) -> Result<()> {
         host.start()?
     }
 
+    if running || fault == Fault::Damage {
+        let parts = [part, region(other)].map(|part| (host.place, part));
+        stage
+            .notes
+            .lock()
+            .suspect
+            .extend(parts.into_iter().take(1 + usize::from(fault == Fault::SwapRegions)));
+    }
+
     let mirrored = stage.copies > 1;
     episode.may_be_refused = if mirrored { Vec::new() } else { victims };
     episode.wait(200..1500).await;
@@ -85,23 +99,13 @@ pub async fn tamper(episode: &mut Episode<'_>) -> Result<()> {
 /// With no good copy left the tenant must be refused, and served again once the right bytes are back.
 pub async fn rewind_every_copy(episode: &mut Episode<'_>) -> Result<()> {
     let tenant = episode.any_tenant();
-    let tamperings = lose_every_copy(episode, tenant).await?;
-    for (host, tampering) in episode.stage.fleet.hosts.iter().zip(tamperings) {
-        host.pause();
-        tampering.undo()?;
-        host.resume();
-    }
-    Ok(())
-}
-
-async fn lose_every_copy(episode: &mut Episode<'_>, tenant: Tenant) -> Result<Vec<Tampering>> {
     let (stage, recorder) = (episode.stage, &episode.stage.recorder);
     let (account, hosts) = (recorder.account(tenant), &stage.fleet.hosts);
     let (part, snapshots) = (disk::region(&account.name), stage.snapshot_folder()?);
     for host in hosts {
         disk::copy(host.disk(), &snapshots.path().join(host.name()), &part)?;
     }
-    account.asleep.store(false, std::sync::atomic::Ordering::Relaxed);
+    account.asleep.store(false, Relaxed);
     // A write sent after the snapshots is acknowledged, so none of them has the anchored version.
     stage.served(&[tenant], Expect::Served, "before any fault").await;
     episode.strike(&account.name).await;
@@ -124,46 +128,48 @@ async fn lose_every_copy(episode: &mut Episode<'_>, tenant: Tenant) -> Result<Ve
     episode.spare_all_but(&[tenant]).await;
     episode.wait(0..1500).await;
     recorder.expect(&[tenant], from, Expect::Refused, "with every copy rewound");
-    Ok(tamperings)
+    for (host, tampering) in hosts.iter().zip(tamperings) {
+        host.pause();
+        tampering.undo()?;
+        host.resume();
+    }
+    Ok(())
 }
 
-/// Moves a disk into memory, fills it, and makes room again.
-pub async fn fill(episode: &mut Episode<'_>) -> Result<()> {
-    let (stage, host) = (episode.stage, episode.any_host());
-    let contents = stage.snapshot_folder()?;
-    if let Err(error) = Tmpfs::mount(contents.path()) {
-        stage.notes.lock().skipped.insert(format!("fill-disk, since no tmpfs can be mounted: {error}"));
-        return Ok(());
+/// `status` counts whole, current copies. So any one of them must be enough for a tenant that is at rest.
+pub async fn keep_one_copy(episode: &mut Episode<'_>) -> Result<()> {
+    let (stage, tenant, rng) = (episode.stage, episode.any_tenant(), &mut StdRng::from_rng(&mut episode.rng));
+    let (account, hosts) = (stage.recorder.account(tenant), &stage.fleet.hosts);
+    let region = disk::region(&account.name);
+    let was_asleep = account.asleep.swap(true, Relaxed);
+    // The anchor must have stood still for a while, with every copy whole.
+    let at_rest = persist(PATIENCE, async || {
+        let head = stage.operator.head(&account.name).await?;
+        sleep(REST).await;
+        stage.operator.all_whole(stage.copies).await?;
+        ensure!(head == stage.operator.head(&account.name).await?, "{} does not come to rest", account.name);
+        Ok(head)
+    });
+    let Some(head) = stage.recorder.require(Promise::Live, at_rest.await) else { return Ok(()) };
+    hosts.iter().for_each(Node::kill);
+    let (descriptor, suspect) = (head.descriptor(), stage.notes.lock().suspect.clone());
+    let holders = descriptor
+        .mirrors
+        .iter()
+        .chain([&descriptor.owner.host])
+        .flat_map(|name| stage.fleet.host(name.as_str()));
+    let sound =
+        |host: &&Node| !suspect.iter().any(|(place, part)| *place == host.place && region.starts_with(part));
+    let survivor = holders.filter(sound).collect::<Vec<_>>().choose(rng).copied();
+    // A checkpoint may have been anchored in the last moment, and be on two of the disks only.
+    sleep(REST).await;
+    if let Some(survivor) = survivor
+        && head == stage.operator.head(&account.name).await?
+    {
+        episode.strike(format!("{} is left only on {}", account.name, survivor.name())).await;
+        let mut others = hosts.iter().filter(|host| host.place != survivor.place);
+        others.try_for_each(|host| disk::empty(&host.disk().join(&region)))?;
     }
-    host.kill();
-    disk::copy(host.disk(), contents.path(), disk::whole())?;
-    let tmpfs = Tmpfs::mount(host.disk())?;
-    disk::copy(contents.path(), host.disk(), disk::whole())?;
-    host.start()?;
-    if stage.settle("after a restart").await {
-        let (to_the_brim, restart) = (episode.rng.random(), episode.rng.random());
-        let (how, then) =
-            (if to_the_brim { "no byte" } else { "16 MiB" }, if restart { ", then a restart" } else { "" });
-        let victims = stage.owned_by(host);
-        episode.strike(format!("{how} free on {}{then}", host.name())).await;
-        tmpfs.shrink()?;
-        if to_the_brim {
-            tmpfs.fill()?;
-        }
-        episode.wait(1000..2500).await;
-        if restart {
-            host.start()?;
-            episode.wait(500..1500).await;
-        }
-        episode.spare_all_but(&victims).await;
-        tmpfs.make_room()?;
-        stage.settle("after a full disk has room again").await;
-    }
-    host.kill();
-    disk::empty(contents.path())?;
-    disk::copy(host.disk(), contents.path(), disk::whole())?;
-    drop(tmpfs);
-    disk::empty(host.disk())?;
-    disk::copy(contents.path(), host.disk(), disk::whole())?;
-    host.start()
+    account.asleep.store(was_asleep, Relaxed);
+    hosts.iter().try_for_each(Node::start)
 }

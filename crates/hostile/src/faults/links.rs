@@ -107,8 +107,12 @@ pub async fn cut_off_ledger(episode: &mut Episode<'_>) -> Result<()> {
 pub async fn other_ledger(episode: &mut Episode<'_>) -> Result<()> {
     let (stage, host) = (episode.stage, episode.any_host());
     let (folder, fleet) = (stage.snapshot_folder()?, &stage.fleet);
-    let options =
-        DevOptions { hosts: Some(1), tenants: Some(fleet.cluster.tenants.len()), ..DevOptions::default() };
+    let options = DevOptions {
+        hosts: Some(1),
+        ledger_replicas: Some(fleet.replicas.len()),
+        tenants: Some(fleet.cluster.tenants.len()),
+        ..DevOptions::default()
+    };
     let other = DevFleet::start(&keelbox()?, folder.path(), &options)?;
     episode.strike(format!("every enclave is pointed at an older one, and {} restarts", host.name())).await;
     for (replica, impostor) in fleet.replicas.iter().zip(&other.cluster.ledger) {

@@ -8,6 +8,7 @@ mod disks;
 mod hosts;
 mod ledger;
 mod links;
+mod space;
 mod stage;
 mod tenants;
 
@@ -16,7 +17,7 @@ pub use stage::Stage;
 use crate::load::millis;
 use anyhow::Result;
 use clap::ValueEnum;
-use keelbox_history::{Expect, Promise};
+use keelbox_history::Expect;
 use rand::{Rng, SeedableRng, rngs::StdRng, seq::IndexedRandom};
 use stage::Episode;
 use tokio::time::sleep;
@@ -34,7 +35,9 @@ pub enum Fault {
     EmptyDisk,
     SwapRegions,
     RewindEveryCopy,
+    KeepOneCopy,
     FillDisk,
+    LowerQuota,
     CloneOnCopiedDisk,
     CloneOnSameDisk,
     CutOffHost,
@@ -58,9 +61,9 @@ impl Fault {
         self.to_possible_value().expect("none is hidden").get_name().into()
     }
 
-    /// With one copy, a lost host's tenants are lost too.
+    /// With one copy, a lost disk's tenants are lost too.
     pub fn applies(self, copies: usize) -> bool {
-        copies > 1 || self != Fault::LoseHost
+        copies > 1 || !matches!(self, Fault::LoseHost | Fault::KeepOneCopy)
     }
 
     /// A fault to run at the same time. None of these loses an enclave's disk, so all promises still hold.
@@ -98,7 +101,9 @@ impl Fault {
                 disks::tamper(episode).await
             }
             Fault::RewindEveryCopy => disks::rewind_every_copy(episode).await,
-            Fault::FillDisk => disks::fill(episode).await,
+            Fault::FillDisk => space::fill_disk(episode).await,
+            Fault::LowerQuota => space::lower_quota(episode).await,
+            Fault::KeepOneCopy => disks::keep_one_copy(episode).await,
             Fault::CloneOnCopiedDisk => clones::on_copied_disk(episode).await,
             Fault::CloneOnSameDisk => clones::on_same_disk(episode).await,
             Fault::CutOffHost => links::cut_off_host(episode).await,
@@ -148,12 +153,7 @@ impl Fault {
         let mut tenants = stage.recorder.tenants();
         tenants.retain(|tenant| !main.may_be_refused.contains(tenant));
         stage.recorder.expect(&tenants, start, Expect::NotRefused, &format!("during {}", self.name()));
-        for node in stage.fleet.nodes() {
-            let ended = node.ended();
-            let what =
-                || format!("{} ended by itself {cause} ({ended:?}):\n{}", node.name(), node.last_words());
-            stage.recorder.verify(Promise::Interface, ended.is_none(), what);
-        }
+        stage.fleet.nodes().for_each(|node| stage.check_alive(node, &cause));
         Ok(whole)
     }
 }

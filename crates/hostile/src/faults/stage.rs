@@ -32,6 +32,8 @@ pub struct Notes {
     /// Each tenant's host, and the ledger's leader, when the fleet was last whole.
     owners: BTreeMap<String, String>,
     leader: String,
+    /// The hosts that may have damage which only a read or the scrub will find, and in which part of the disk.
+    pub suspect: Vec<(usize, PathBuf)>,
     pub played: BTreeMap<Fault, u32>,
     /// Faults that this machine does not allow, with the reason.
     pub skipped: BTreeSet<String>,
@@ -88,6 +90,12 @@ impl Stage {
             self.say(format!("  all served in {served:.1?}, whole in {:.1?}", self.recorder.now() - start));
         }
         whole
+    }
+
+    pub fn check_alive(&self, node: &Node, when: &str) {
+        let ended = node.ended();
+        let what = || format!("{} ended by itself {when} ({ended:?}):\n{}", node.name(), node.last_words());
+        self.recorder.verify(Promise::Interface, ended.is_none(), what);
     }
 
     /// Every third tenant now and then falls asleep for several episodes.

@@ -14,10 +14,10 @@ use std::sync::atomic::Ordering::Relaxed;
 
 /// How `tenant restore` ends when it has only shown what would be lost.
 const AWAITS_CONSENT: i32 = 3;
-const PROBE: [&str; 2] = ["GET", "probe"];
+pub const PROBE: [&str; 2] = ["GET", "probe"];
 
 /// Runs a command, perhaps killing a host in the middle; it must then be safe to repeat.
-async fn order(episode: &mut Episode<'_>, arguments: &[&str], victim: &Node) -> Result<Option<String>> {
+pub async fn order(episode: &mut Episode<'_>, arguments: &[&str], victim: &Node) -> Result<Option<String>> {
     let (stage, crash) = (episode.stage, episode.rng.random_ratio(1, 3));
     let killing = format!(", and {} is killed", victim.name());
     episode.strike(format!("{}{}", arguments.join(" "), if crash { &killing } else { "" })).await;
@@ -34,18 +34,23 @@ async fn order(episode: &mut Episode<'_>, arguments: &[&str], victim: &Node) -> 
 }
 
 /// Through every host, the first answer that is not a passing error must start with `start`.
-async fn expect_everywhere(stage: &Stage, login: (&str, &str), words: &[&str], start: &str, when: &str) {
+pub async fn expect_everywhere(stage: &Stage, login: (&str, &str), words: &[&str], start: &str, when: &str) {
     for host in &stage.fleet.hosts {
         let attempt = async || {
             let address = host.process.address(port::RECORDS);
             let reply = show(&Connection::once(&stage.recorder.dialler, address, login, words).await?);
-            ensure!(outcome_of(&reply).is_none() || reply.starts_with(start), "{reply}");
+            ensure!(outcome_of(&reply).is_none() || outcome_of(&reply) == outcome_of(start), "{reply}");
             Ok(reply)
         };
-        let reply = persist(PATIENCE, attempt).await.unwrap_or_else(|error| error.to_string());
-        let what =
-            || format!("{when}, {words:?} for {} through {} got {reply}, not {start}", login.0, host.name());
-        stage.recorder.verify(Promise::Interface, reply.starts_with(start), what);
+        let reply = persist(PATIENCE, attempt).await;
+        let right = reply.as_ref().is_ok_and(|reply| reply.starts_with(start));
+        let what = || {
+            format!("{when}, {} for {} through {} got {reply:?}, not {start}", words[0], login.0, host.name())
+        };
+        stage.recorder.verify(Promise::Interface, right, what);
+        if !right {
+            return;
+        }
     }
 }
 

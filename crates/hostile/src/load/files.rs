@@ -96,6 +96,7 @@ impl<'a> Session<'a> {
         let (code, message) =
             (element(answer, "Code").unwrap_or(""), element(answer, "Message").unwrap_or(""));
         let error = match answer.status() {
+            StatusCode::FORBIDDEN if code == "QuotaExceeded" => format!("OOM {message}"),
             StatusCode::FORBIDDEN => format!("WRONGPASS {code}: {message}"),
             status if !status.is_client_error() && outcome_of(message).is_some() => message.into(),
             status => format!("{status} {code}: {message}"),

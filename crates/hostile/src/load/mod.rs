@@ -1,10 +1,12 @@
 //! The workload: pipelined record requests and file transfers, through any host, all recorded.
 
 mod files;
+mod listing;
 mod read_back;
 mod records;
 mod request;
 
+pub use listing::check_listings;
 pub use read_back::read_back;
 
 use crate::recorder::Recorder;
