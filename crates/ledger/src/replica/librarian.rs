@@ -7,7 +7,7 @@ use tokio::time::{Instant, sleep};
 
 use super::{
     life::Life,
-    peers::{CALL_SERVICE, Calls, Reply, Request, unexpected},
+    messages::{CALL_SERVICE, Calls, Reply, Request, unexpected},
 };
 use crate::{
     protocol::Tier,

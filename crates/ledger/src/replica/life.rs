@@ -22,9 +22,9 @@ use super::{
     election::{HEARTBEAT, LOYALTY},
     group::Group,
     librarian,
+    messages::{self, Health, Reply, Request, StartId},
     network::Network,
     office::{self, Office},
-    peers::{self, Health, Reply, Request, StartId},
     steward,
 };
 use crate::{
@@ -55,7 +55,7 @@ pub(super) struct Life {
     pub office: watch::Sender<Option<Arc<Office>>>,
     /// What is known of each member.
     pub peers: Mutex<Vec<PeerView>>,
-    pub calls: peers::Calls,
+    pub calls: messages::Calls,
     /// A leader has been heard since the steward last looked.
     pub heard: AtomicBool,
     /// A link from the leader has closed since the steward last looked.
@@ -83,7 +83,7 @@ impl Life {
             raft: OnceLock::new(),
             office: watch::Sender::new(None),
             peers: Mutex::new(vec![PeerView::default(); members]),
-            calls: Caller::new(peers::CALL_SERVICE),
+            calls: Caller::new(messages::CALL_SERVICE),
             heard: false.into(),
             hung_up: false.into(),
             free_bytes: 0.into(),
@@ -114,7 +114,7 @@ impl Life {
         let office = AbortOnDropHandle::new(tokio::spawn(office::hold(self.clone(), raft.clone())));
         tokio::select! {
             biased;
-            ended = self.store.do_chores(chores, raft) => ended,
+            ended = self.store.do_chores(chores, raft, || self.slowest_follower()) => ended,
             ended = steward::run(self, raft) => ended,
             ended = librarian::run(self) => ended,
             ended = office => ended?,
@@ -143,7 +143,7 @@ impl Life {
                     );
                     return;
                 }
-                Ok(_) => peers::unexpected(),
+                Ok(_) => messages::unexpected(),
                 Err(error) => error,
             };
             if complained.elapsed() >= COMPLAINT_INTERVAL {
@@ -158,6 +158,13 @@ impl Life {
     pub fn is_lost(&self) -> bool {
         let durable = self.store.log.durable();
         durable.is_none() || self.recovery.lock().is_lost(durable)
+    }
+
+    /// The least that a follower which answers has applied, if this replica leads.
+    fn slowest_follower(&self) -> u64 {
+        let leading = self.office.borrow().is_some();
+        let applied = self.peers.lock().iter().filter_map(|peer| Some(peer.health?.applied)).min();
+        applied.filter(|_| leading).unwrap_or(u64::MAX)
     }
 
     /// Whether it could lead well.

@@ -61,6 +61,7 @@ metrics! {
     voting: Gauge, Gauges = Family::default(), "0 while this replica is starting or catching up";
     term: Gauge, Gauges = Family::default(), "The Raft term, which rises with each election";
     applied_index: Gauge, Gauges = Family::default(), "The newest log entry that is applied";
+    log_entries: Gauge, Gauges = Family::default(), "Log entries that are kept in memory";
     chains: Gauge, Gauges = Family::default(), "Chains, those of deleted tenants included";
     history_bytes: Gauge, Gauges = Family::default(), "The size of the locked history";
     missing_volumes: Gauge, Gauges = Family::default(), "Files of history that have yet to be fetched";

@@ -7,12 +7,14 @@ mod group;
 mod inquiries;
 mod librarian;
 mod life;
+mod messages;
 mod metrics;
 mod network;
 mod office;
 mod peers;
 mod presence;
 mod steward;
+mod stream;
 
 use std::{collections::BTreeMap, io, path::Path, sync::Arc};
 
@@ -157,7 +159,7 @@ fn services(groups: &Groups, stopping: &CancellationToken) -> Services {
     }
     serve!(BATCH_SERVICE, CLIENTS, front::serve);
     serve!(INQUIRY_SERVICE, CLIENTS, inquiries::serve);
-    serve!(peers::CALL_SERVICE, &[Role::Ledger], peers::serve_calls);
-    serve!(peers::STREAM_SERVICE, &[Role::Ledger], peers::serve_stream);
+    serve!(messages::CALL_SERVICE, &[Role::Ledger], peers::serve);
+    serve!(messages::STREAM_SERVICE, &[Role::Ledger], stream::serve);
     services
 }

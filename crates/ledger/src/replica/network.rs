@@ -25,10 +25,8 @@ use tokio::{sync::mpsc, time::timeout};
 
 use super::{
     life::Life,
-    peers::{
-        Acknowledgement, Reply, Request, STREAM_PATIENCE, STREAM_SERVICE, StartId, Streamed, forward,
-        unexpected,
-    },
+    messages::{Acknowledgement, Appended, Reply, Request, STREAM_SERVICE, StartId, Streamed, unexpected},
+    stream::{STREAM_PATIENCE, forward},
 };
 use crate::raft::{Snapshot, Types, Vote};
 
@@ -103,6 +101,13 @@ impl Connection {
                     return Ok(None);
                 }
                 match timeout(STREAM_PATIENCE, receiver.recv()).await?? {
+                    // openraft keeps all that an open stream has yet to send, so a slow follower would use up
+                    // the leader's memory. It gets a snapshot instead.
+                    Acknowledgement::Appended(Appended::Matched(Some(last)))
+                        if self.life.store.is_forgetting(last.index + 1) =>
+                    {
+                        Err(io::Error::other("the follower is too far behind"))
+                    }
                     Acknowledgement::Appended(result) if self.life.knows(self.peer, start) => {
                         Ok(Some((result.result(), (unanswered, receiver))))
                     }

@@ -12,7 +12,7 @@ use tokio::{
 use super::{
     election::{self, Seen, TICK, Watchdog},
     life::Life,
-    peers::{Reply, Request},
+    messages::{Reply, Request},
 };
 use crate::raft::Raft;
 
@@ -118,6 +118,7 @@ async fn keep_house(life: &Life, raft: &Raft) -> io::Result<()> {
     loop {
         let status = life.group.status();
         life.group.metrics.show(&status);
+        life.group.metrics.log_entries.set(life.store.log.entries_in_memory() as i64);
         applied = [applied[1], applied[2], status.applied];
         let (heir, wait) =
             (better_leader(life, applied[0]), if life.is_fit() { FIT_FOR } else { Duration::ZERO });

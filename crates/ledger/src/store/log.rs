@@ -168,6 +168,10 @@ impl Log {
         memory.durable.max(memory.purged)
     }
 
+    pub fn entries_in_memory(&self) -> usize {
+        self.0.memory.lock().entries.len()
+    }
+
     /// For how long one write has been holding the log up.
     pub fn stalled_for(&self) -> Duration {
         self.0.memory.lock().writing_since.map_or(Duration::ZERO, |since| since.elapsed())

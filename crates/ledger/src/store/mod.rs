@@ -13,7 +13,10 @@ mod state_machine;
 mod tests;
 mod volume;
 
-use std::{io, sync::Arc};
+use std::{
+    io,
+    sync::{Arc, atomic::AtomicU64},
+};
 
 pub(crate) use archive::{Archive, FETCH_BYTES};
 pub(crate) use folder::Folder;
@@ -35,6 +38,8 @@ pub(crate) struct Store {
     pub state: Mutex<State>,
     /// The snapshot on disk.
     saved: Mutex<Option<Saved>>,
+    /// The log is to be dropped from memory up to this index.
+    forgotten: AtomicU64,
     members: usize,
     volume_bytes: u64,
 }
@@ -64,6 +69,6 @@ impl Store {
         let log = Log::open(&folder, &names, base, members == 1, volume_bytes / SEGMENT_DIVISOR, syncs)?;
         let archive = Archive::open(folder.clone(), &names);
         let (state, saved) = (Mutex::new(stored.unwrap_or_default().into()), Mutex::new(saved));
-        Ok(Arc::new(Self { folder, log, archive, state, saved, members, volume_bytes }))
+        Ok(Arc::new(Self { folder, log, archive, state, saved, forgotten: 0.into(), members, volume_bytes }))
     }
 }

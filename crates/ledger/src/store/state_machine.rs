@@ -3,7 +3,11 @@
 //! Closed volumes and snapshots are written in the background, in order. A snapshot is therefore durable only
 //! after the volumes that closed before it, and the log that could rebuild them goes only after that.
 
-use std::{io, sync::Arc};
+use std::{
+    collections::VecDeque,
+    io,
+    sync::{Arc, atomic::Ordering::Relaxed},
+};
 
 use bytes::Bytes;
 use futures::{Stream, TryStreamExt};
@@ -22,6 +26,8 @@ use crate::{
 
 /// Chores that may wait. With more, applying waits for the disk, which keeps memory bounded.
 const MAX_CHORES: usize = 4;
+/// The log in memory reaches back by at most this many snapshots, which is time enough to install one.
+const MAX_KEPT_SNAPSHOTS: usize = 8;
 /// What an entry costs in memory and in replay, beyond its command.
 const ENTRY_BYTES: u64 = 200;
 /// About what a chain adds to a snapshot.
@@ -145,12 +151,18 @@ impl Store {
         self.saved.lock().clone().map(|saved| raft::snapshot(saved.applied, self.members, saved.bytes))
     }
 
-    /// Runs until the state machine is gone or the disk fails.
+    pub fn is_forgetting(&self, index: u64) -> bool {
+        index <= self.forgotten.load(Relaxed)
+    }
+
+    /// Runs until the state machine is gone or the disk fails. `slowest` tells what the followers have applied.
     pub async fn do_chores(
         self: &Arc<Self>,
         mut chores: mpsc::Receiver<Chore>,
         raft: &Raft,
+        slowest: impl Fn() -> u64,
     ) -> io::Result<()> {
+        let mut snapshots = VecDeque::new();
         while let Some(chore) = chores.recv().await {
             let store = self.clone();
             match chore {
@@ -158,12 +170,18 @@ impl Store {
                     self.folder.blocking(move || store.archive.write(id, &runs)).await?
                 }
                 Chore::Snapshot(stored) => {
-                    let older = self.saved.lock().as_ref().map_or(0, |saved| saved.applied.index);
                     let index = self.folder.blocking(move || store.save(Saved::of(&stored))).await?;
                     self.log.release(index).await?;
                     raft.trigger().snapshot().await.map_err(io::Error::other)?;
-                    // The entries since the snapshot before stay in memory, for a follower that is a little behind.
-                    raft.trigger().purge_log(older).await.map_err(io::Error::other)?;
+                    snapshots.push_back(index);
+                    // The entries since the snapshot before stay in memory, and more for a follower that is behind.
+                    while snapshots.len() > MAX_KEPT_SNAPSHOTS
+                        || snapshots.len() > 1 && snapshots[0] <= slowest()
+                    {
+                        let older = snapshots.pop_front().expect("there are several");
+                        self.forgotten.store(older, Relaxed);
+                        raft.trigger().purge_log(older).await.map_err(io::Error::other)?;
+                    }
                 }
                 Chore::Install(bytes, done) => {
                     let install = move || {

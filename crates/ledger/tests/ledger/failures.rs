@@ -143,3 +143,20 @@ async fn a_full_ledger_turns_anchors_away_takes_fences_and_recovers_by_expiry() 
     sleep(seconds(70)).await;
     cluster.write(&mut writer, 1).await;
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_follower_that_cannot_keep_up_does_not_fill_the_leaders_memory() {
+    let cluster = Cluster::new().await;
+    let (mut writer, [leader, slow, _]) = (cluster.create("a").await, cluster.roles());
+    cluster.net.throttles.lock().insert(cluster.members[slow].name.clone(), millis(100));
+    // A burst fills the pipe, and from then on the follower falls ever further behind.
+    cluster.publish(&writer.clone(), (0..2000).map(|_| writer.anchor())).await;
+    for _ in 0..300 {
+        cluster.publish(&writer.clone(), (0..200).map(|_| writer.anchor())).await;
+        sleep(millis(20)).await;
+        let kept = cluster.metric(leader, "log_entries");
+        assert!(kept < 120.0, "{kept} entries are kept");
+    }
+    cluster.net.throttles.lock().clear();
+    cluster.settled().await;
+}

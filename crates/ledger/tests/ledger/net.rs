@@ -28,6 +28,8 @@ pub struct Network {
     listeners: Arc<Mutex<BTreeMap<String, Listening>>>,
     /// Bytes from the first node to the second are held up.
     held: watch::Sender<BTreeSet<Pair>>,
+    /// The time that each pipeful takes to reach a node.
+    pub throttles: Arc<Mutex<BTreeMap<String, Duration>>>,
 }
 
 /// One process's connection to the network.
@@ -69,6 +71,10 @@ impl Network {
         loop {
             let read = from.read(&mut buffer).await.unwrap_or(0);
             drop(held.wait_for(|held| !held.contains(&pair)).await);
+            let throttle = self.throttles.lock().get(&pair.1).filter(|_| read == PIPE_BYTES).copied();
+            if let Some(throttle) = throttle {
+                sleep(throttle).await;
+            }
             if read == 0 || to.write_all(&buffer[..read]).await.is_err() {
                 return;
             }

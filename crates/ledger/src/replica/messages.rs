@@ -1,0 +1,140 @@
+//! What a group's replicas say to each other.
+
+use std::io;
+
+use bytes::Bytes;
+use openraft::raft::{
+    AppendEntriesRequest, AppendError, AppendResult, ConflictHint, TransferLeaderRequest,
+    TransferLeaderResponse, VoteRequest, VoteResponse,
+};
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    Report,
+    directory::Caller,
+    protocol::Term,
+    raft::{LogId, Position, Types, Vote},
+    state::VolumeId,
+};
+
+/// The service that answers a [`Request`].
+pub(super) const CALL_SERVICE: &str = "ledger-peer";
+/// The service that takes a leader's entries, or one snapshot.
+pub(super) const STREAM_SERVICE: &str = "ledger-log";
+
+pub(super) type StartId = u128;
+pub(super) type Calls = Caller<Envelope<Request>, Outcome<Reply>>;
+/// The answering start and its answer.
+pub(super) type Outcome<T> = Result<(StartId, T), Refusal>;
+
+#[derive(Serialize, Deserialize)]
+pub(super) struct Envelope<T> {
+    pub group: usize,
+    pub start: StartId,
+    pub advertised: Option<String>,
+    pub body: T,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize, thiserror::Error)]
+pub(super) enum Refusal {
+    #[error("it is starting")]
+    Starting,
+    #[error("it has seen a later start of this replica")]
+    Superseded,
+    #[error("its log or the candidate's is behind what its peers had when it started")]
+    BelowFloor,
+    #[error("it lacks that volume")]
+    NoVolume,
+}
+
+#[derive(Serialize, Deserialize)]
+pub(super) enum Request {
+    /// A start's first probe has the start's own id as its nonce.
+    Probe {
+        nonce: u128,
+    },
+    Poll,
+    Fetch {
+        volume: VolumeId,
+        offset: u64,
+    },
+    Heartbeat(AppendEntriesRequest<Types>),
+    PreVote(VoteRequest<Types>),
+    Vote(VoteRequest<Types>),
+    Transfer(TransferLeaderRequest<Types>),
+}
+
+#[derive(Serialize, Deserialize)]
+pub(super) enum Reply {
+    Report {
+        nonce: u128,
+        report: Report<Term, Option<Position>>,
+        first_retained: [u64; 2],
+        addresses: Vec<Option<String>>,
+    },
+    Health(Health),
+    Piece(Bytes),
+    Appended(Appended),
+    Voted(VoteResponse<Types>),
+    Transferred(TransferLeaderResponse<Types>),
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(super) struct Health {
+    /// It could lead.
+    pub fit: bool,
+    pub full: bool,
+    pub applied: u64,
+}
+
+/// What a leader sends on a link of its own.
+#[derive(Serialize, Deserialize)]
+pub(super) enum Streamed {
+    Open(Envelope<()>),
+    Append(AppendEntriesRequest<Types>),
+    SnapshotPiece(Bytes),
+    SnapshotEnd(Vote, Position),
+}
+
+#[derive(Serialize, Deserialize)]
+pub(super) enum Acknowledgement {
+    Opened(Outcome<()>),
+    Appended(Appended),
+    Installed(Vote),
+}
+
+/// An [`AppendResult`], which has no serde form of its own.
+#[derive(Serialize, Deserialize)]
+pub(super) enum Appended {
+    Matched(Option<LogId>),
+    Conflict(LogId, Option<Vec<LogId>>),
+    HigherVote(Vote),
+}
+
+impl From<AppendResult<Types>> for Appended {
+    fn from(result: AppendResult<Types>) -> Self {
+        match result {
+            Ok(matched) => Self::Matched(matched),
+            Err(AppendError::Conflict { log_id, hint }) => {
+                Self::Conflict(log_id, hint.map(|hint| hint.log_ids))
+            }
+            Err(AppendError::HigherVote(vote)) => Self::HigherVote(vote),
+        }
+    }
+}
+
+impl Appended {
+    pub fn result(self) -> AppendResult<Types> {
+        match self {
+            Self::Matched(matched) => Ok(matched),
+            Self::Conflict(log_id, hint) => {
+                Err(AppendError::Conflict { log_id, hint: hint.map(ConflictHint::new) })
+            }
+            Self::HigherVote(vote) => Err(AppendError::HigherVote(vote)),
+        }
+    }
+}
+
+pub(super) fn unexpected() -> io::Error {
+    io::Error::other("a peer sent a message that does not belong here")
+}

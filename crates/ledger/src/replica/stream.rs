@@ -1,0 +1,130 @@
+//! The link that carries a leader's entries, or one snapshot, and the follower's end of it.
+
+use std::{io, pin::pin, sync::atomic::Ordering::Relaxed, time::Duration};
+
+use futures::{Stream, StreamExt, stream};
+use keelbox_seal::Peer;
+use keelbox_wire::{Link, Receiver, Sender};
+use openraft::raft::{AppendEntriesRequest, AppendResult};
+use serde::Serialize;
+use tokio::time::{Instant, sleep, timeout};
+
+use super::{
+    Groups,
+    life::Life,
+    messages::{Acknowledgement, Streamed, unexpected},
+    peers::admit,
+};
+use crate::raft::{self, Raft, Types};
+
+/// A leader writes at least an empty entry far more often than this.
+pub(super) const STREAM_PATIENCE: Duration = Duration::from_secs(5);
+
+const LINGER: Duration = Duration::from_millis(10);
+const MAX_FLUSH_MESSAGES: usize = 8;
+
+/// Sends what `messages` yields, until it ends. A message that is not urgent waits a little for one that is:
+/// half of a stream only passes the commit index on, and sending that alone would wake both ends for nothing.
+pub(super) async fn forward<T: Serialize>(
+    messages: impl Stream<Item = io::Result<(T, bool)>>,
+    mut sender: Sender<T>,
+) -> io::Result<()> {
+    let mut messages = pin!(messages.ready_chunks(MAX_FLUSH_MESSAGES));
+    let mut lingering = pin!(sleep(LINGER));
+    loop {
+        tokio::select! {
+            biased;
+            ready = messages.next() => {
+                let Some(ready) = ready else { return sender.flush().await };
+                let (was_empty, mut flush) = (sender.buffered_bytes() == 0, false);
+                for message in ready {
+                    let (message, urgent) = message?;
+                    sender.feed(&message)?;
+                    flush |= urgent;
+                }
+                if flush {
+                    sender.flush().await?;
+                } else if was_empty {
+                    lingering.as_mut().reset(Instant::now() + LINGER);
+                }
+            }
+            () = &mut lingering, if sender.buffered_bytes() > 0 => sender.flush().await?,
+        }
+    }
+}
+
+pub(super) async fn serve(groups: Groups, from: Peer, link: Link) -> io::Result<()> {
+    let (mut sender, mut receiver) = link.split::<Acknowledgement, Streamed>();
+    let Streamed::Open(envelope) = next(&mut receiver).await? else { return Err(unexpected()) };
+    let admitted = admit(&groups, &from, &envelope, false).and_then(|(life, peer)| {
+        let raft = life.running()?.clone();
+        Ok((life, peer, raft))
+    });
+    let outcome = admitted.as_ref().map(|(life, ..)| (life.start, ())).map_err(|refusal| *refusal);
+    sender.send(&Acknowledgement::Opened(outcome)).await?;
+    let (life, peer, raft) = admitted.map_err(io::Error::other)?;
+    let current = {
+        let life = life.clone();
+        move || life.knows(peer, envelope.start)
+    };
+    let following = async {
+        match next(&mut receiver).await? {
+            Streamed::Append(first) => follow(&life, &raft, first, sender, receiver, current).await,
+            first => install(&life, &raft, first, sender, receiver, current).await,
+        }
+    };
+    let ended = life.ended.run_until_cancelled(following).await;
+    life.hung_up.store(true, Relaxed);
+    ended.unwrap_or(Ok(()))
+}
+
+async fn next(receiver: &mut Receiver<Streamed>) -> io::Result<Streamed> {
+    timeout(STREAM_PATIENCE, receiver.recv()).await?
+}
+
+async fn follow(
+    life: &Life,
+    raft: &Raft,
+    first: AppendEntriesRequest<Types>,
+    sender: Sender<Acknowledgement>,
+    receiver: Receiver<Streamed>,
+    current: impl Fn() -> bool + Clone + Send + Sync + 'static,
+) -> io::Result<()> {
+    let rest = stream::unfold(receiver, |mut receiver| async {
+        let Ok(Streamed::Append(request)) = next(&mut receiver).await else { return None };
+        Some((request, receiver))
+    });
+    let welcome = current.clone();
+    let requests = stream::iter([first]).chain(rest).take_while(move |_| std::future::ready(welcome()));
+    let mut matched = None;
+    let acknowledge = |result: Result<AppendResult<Types>, _>| {
+        let result = result.map_err(io::Error::other)?;
+        life.note(&result);
+        let is_news = result.as_ref().map_or(true, |last| matched.replace(*last) != Some(*last));
+        Ok((Acknowledgement::Appended(result.into()), is_news))
+    };
+    forward(
+        raft.stream_append(requests).take_while(|_| std::future::ready(current())).map(acknowledge),
+        sender,
+    )
+    .await
+}
+
+async fn install(
+    life: &Life,
+    raft: &Raft,
+    mut message: Streamed,
+    mut sender: Sender<Acknowledgement>,
+    mut receiver: Receiver<Streamed>,
+    current: impl Fn() -> bool,
+) -> io::Result<()> {
+    let mut bytes = Vec::new();
+    while let Streamed::SnapshotPiece(piece) = message {
+        bytes.extend_from_slice(&piece);
+        message = next(&mut receiver).await?;
+    }
+    let (Streamed::SnapshotEnd(vote, applied), true) = (message, current()) else { return Err(unexpected()) };
+    let snapshot = raft::snapshot(applied, life.group.members().len(), bytes.into());
+    let response = raft.install_full_snapshot(vote, snapshot).await.map_err(io::Error::other)?;
+    if current() { sender.send(&Acknowledgement::Installed(response.vote)).await } else { Ok(()) }
+}
