@@ -312,7 +312,7 @@ fn a_fenced_clone_takes_the_tenant_back_only_once_its_successor_is_silent() {
             let settled = generations(fleet);
             fleet.run_for(5 * SECOND);
             assert_eq!(generations(fleet), settled);
-            fleet.end_clone(clone);
+            fleet.world.kill(clone);
             assert!(until(fleet, |fleet| state(fleet) == Some(State::Serving)) < 3 * SECOND);
         });
     }
