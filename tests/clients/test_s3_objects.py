@@ -112,6 +112,13 @@ def test_metadata_is_kept_copied_and_replaced(store: Store) -> None:
         store.put("key", Metadata={"large": "x" * 9000})
 
 
+def test_a_copy_as_version_2_of_the_aws_cli_sends_it(store: Store) -> None:
+    store.put("first", b"data")
+    headers = {"x-amz-copy-source": f"{BUCKET}/first", "x-amz-object-annotation-directive": "EXCLUDE"}
+    assert store.send_signed("PUT", f"/{BUCKET}/second", headers)[0] == 200
+    assert store.get("second") == b"data"
+
+
 def test_ranges(store: Store) -> None:
     body = random.randbytes(3 * MIB + 10)
     store.put("key", body)

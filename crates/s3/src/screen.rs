@@ -33,8 +33,9 @@ const READ_QUERY: &str = "versionId=null x-amz-checksum-mode response-cache-cont
     response-content-encoding response-content-language response-content-type response-expires";
 const COPY: &str = "x-amz-copy-source x-amz-copy-source-if-match x-amz-copy-source-if-none-match \
     x-amz-copy-source-if-modified-since x-amz-copy-source-if-unmodified-since";
+/// No object has tags or annotations, so copying them and leaving them out come to the same.
 const COPY_OBJECT: &str = "x-amz-meta-* x-amz-checksum-algorithm x-amz-metadata-directive=COPY \
-    x-amz-metadata-directive=REPLACE x-amz-tagging-directive";
+    x-amz-metadata-directive=REPLACE x-amz-tagging-directive x-amz-object-annotation-directive";
 const CHECKSUM_TYPES: &str = "x-amz-checksum-type=FULL_OBJECT x-amz-checksum-type=COMPOSITE";
 const LISTING: &str = "prefix delimiter encoding-type=url";
 
