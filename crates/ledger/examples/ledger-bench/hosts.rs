@@ -55,6 +55,10 @@ impl Host {
         Ok(Self { node: replicas.node(Role::Enclave, name.as_str())?, name, config, client, tenants })
     }
 
+    pub fn tenants(&self) -> usize {
+        self.tenants.len()
+    }
+
     async fn publish(mut self, record: impl Fn(&mut Writer) -> Record) -> Result<Self> {
         let sent = self.tenants.iter_mut().map(|(group, writer)| self.client.append(*group, record(writer)));
         ensure!(
@@ -69,9 +73,9 @@ impl Host {
     }
 
     /// Drops its links, as a restart would.
-    pub fn reconnect(self) -> Result<Self> {
+    pub fn reconnect(self) -> Self {
         let (node, layout) = (self.node.clone(), self.client.layout().clone());
-        Ok(Self { client: Client::start(Machine::os(), node, layout, self.config.clone()), ..self })
+        Self { client: Client::start(Machine::os(), node, layout, self.config.clone()), ..self }
     }
 
     pub async fn boot(self) -> Result<Self> {

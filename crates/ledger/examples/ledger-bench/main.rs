@@ -49,7 +49,7 @@ struct Args {
     /// For how long anchors are locked.
     #[arg(long, default_value = "10s", value_parser = parse_duration)]
     retention: Duration,
-    /// What happens to the first group's leader, half-way through.
+    /// What happens half-way through.
     #[arg(long)]
     fault: Option<Fault>,
     /// Where the replicas' disks go. The default is the system's temporary folder.
@@ -60,13 +60,16 @@ struct Args {
     serve: Option<PathBuf>,
 }
 
-#[derive(Clone, Copy, ValueEnum)]
+#[derive(Clone, Copy, PartialEq, ValueEnum)]
 enum Fault {
+    /// The first group's leader is killed.
     Kill,
     /// It hangs, with its connections open.
     Pause,
     /// It is killed, and started again on an empty disk.
     Replace,
+    /// Nine hosts in ten, which send no anchors, boot again all at once.
+    Storm,
 }
 
 fn main() -> Result<()> {
@@ -98,14 +101,13 @@ async fn measure(args: Args) -> Result<()> {
     // Leaders spread out within this time.
     sleep(Duration::from_secs(if args.groups > 1 { 5 } else { 1 })).await;
 
-    let mut hosts = on_all(hosts, async |host| host.reconnect()).await?;
-    let began = Instant::now();
-    hosts = on_all(hosts, Host::boot).await?;
-    println!("boot: {} heads read and fences published in {:.0?}", args.tenants, began.elapsed());
+    let mut hosts = boot(hosts).await?;
+    let restarting =
+        hosts.split_off(if args.fault == Some(Fault::Storm) { args.hosts.div_ceil(10) } else { args.hosts });
 
     let (terms, cpu, began) = (terms(&admin).await, replicas.cpu_seconds(), Instant::now());
     let load = on_all(hosts, |host| host.load(args.clone(), began));
-    let (loaded, ()) = tokio::try_join!(load, strike(&args, &mut replicas, &admin))?;
+    let (loaded, ()) = tokio::try_join!(load, strike(&args, &mut replicas, &admin, restarting))?;
     let (took, cpu) = (began.elapsed().as_secs_f64(), replicas.cpu_seconds() - cpu);
     let (hosts, tallies): (Vec<_>, Vec<Tally>) = loaded.into_iter().unzip();
     on_all(hosts, Host::check).await?;
@@ -126,6 +128,14 @@ async fn measure(args: Args) -> Result<()> {
     Ok(())
 }
 
+/// Each host dials, reads its heads, and fences its tenants.
+async fn boot(hosts: Vec<Host>) -> Result<Vec<Host>> {
+    let (tenants, began) = (hosts.iter().map(Host::tenants).sum::<usize>(), Instant::now());
+    let hosts = on_all(hosts, |host| host.reconnect().boot()).await?;
+    println!("boot: {tenants} heads read and fences published in {} ms", began.elapsed().as_millis());
+    Ok(hosts)
+}
+
 async fn terms(admin: &Client) -> Vec<u64> {
     let term = |group: keelbox_ledger::GroupStatus| {
         group.replicas.iter().flat_map(|(_, it)| it).map(|it| it.term).max()
@@ -133,12 +143,13 @@ async fn terms(admin: &Client) -> Vec<u64> {
     admin.status().await.into_iter().filter_map(term).collect()
 }
 
-async fn strike(args: &Args, replicas: &mut Replicas, admin: &Client) -> Result<()> {
+async fn strike(args: &Args, replicas: &mut Replicas, admin: &Client, restarting: Vec<Host>) -> Result<()> {
     let Some(fault) = args.fault else { return Ok(()) };
     sleep(args.duration / 2).await;
     let leader =
         admin.status().await.remove(0).leader.ok_or_else(|| anyhow::anyhow!("there is no leader"))?;
     match fault {
+        Fault::Storm => boot(restarting).await.map(drop),
         Fault::Kill => replicas.kill(&leader),
         Fault::Pause => replicas.pause(&leader),
         Fault::Replace => {
