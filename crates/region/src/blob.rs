@@ -4,7 +4,12 @@ use std::{fmt, sync::Arc};
 
 use bytes::Bytes;
 
-use crate::{Error, Pins, format::frame::Place, segment::Segment, tree::Source};
+use crate::{
+    Error, Pins,
+    format::frame::{self, BodyDigest, Place},
+    segment::Segment,
+    tree::Source,
+};
 
 /// A cheap handle on one value. It keeps the value's segment on disk, whatever happens to the key.
 #[derive(Clone)]
@@ -12,14 +17,25 @@ pub struct Blob(pub(crate) Location);
 
 #[derive(Clone)]
 pub(crate) enum Location {
-    Memory(Bytes),
+    /// With its digest, if that is known already.
+    Memory(Bytes, Option<BodyDigest>),
     Disk(Arc<Segment>, Place),
 }
 
+/// A shorter value is hashed in one step, and usually lives in a leaf and is not hashed at all.
+const LEAST_PREPARED_BYTES: usize = 65;
+
 impl Blob {
+    /// A value for [`crate::Txn::put_blob`], hashed on this thread. Otherwise the commit hashes it, and a
+    /// tenant's commits are sealed one at a time.
+    pub fn prepare(value: Bytes) -> Self {
+        let digest = (value.len() >= LEAST_PREPARED_BYTES).then(|| frame::digest(&value));
+        Self(Location::Memory(value, digest))
+    }
+
     pub fn len(&self) -> usize {
         match &self.0 {
-            Location::Memory(value) => value.len(),
+            Location::Memory(value, _) => value.len(),
             Location::Disk(_, place) => place.len as usize,
         }
     }
@@ -41,7 +57,7 @@ impl Blob {
 
 impl From<Bytes> for Blob {
     fn from(value: Bytes) -> Self {
-        Self(Location::Memory(value))
+        Self(Location::Memory(value, None))
     }
 }
 

@@ -90,7 +90,7 @@ impl<'a> Source<'a> {
 
     pub fn value(&mut self, blob: &Blob) -> Result<Bytes, Error> {
         match &blob.0 {
-            Location::Memory(value) => Ok(value.clone()),
+            Location::Memory(value, _) => Ok(value.clone()),
             Location::Disk(segment, place) => {
                 match self.block(segment, place, |body| Some(Block::Value(body)))? {
                     Block::Value(value) => Ok(value),

@@ -1,7 +1,7 @@
 //! The commands that read and write records: their arguments, and what they do inside a transaction.
 
 use bytes::Bytes;
-use keelbox_enclave::{Space::Records, Txn, TxnError as Error, Watch};
+use keelbox_enclave::{Blob, Space::Records, Txn, TxnError as Error, Watch};
 
 use crate::{
     budget::ReplyRoom,
@@ -20,12 +20,11 @@ pub enum Command {
     GetAndDelete(Bytes),
     Set {
         key: Bytes,
-        value: Bytes,
+        value: Blob,
         condition: Condition,
         answer: Answer,
     },
-    /// Keys and values in turn.
-    SetMany(Vec<Bytes>),
+    SetMany(Vec<(Bytes, Blob)>),
     Delete(Vec<Bytes>),
     Append(Bytes, Bytes),
     Add(Bytes, i64),
@@ -83,20 +82,24 @@ impl Command {
     /// `words` has passed [`crate::table::find`]. `Ok(None)` if the command is not about records.
     pub fn parse(name: &str, words: &mut Vec<Bytes>, cursors: &Cursors) -> Result<Option<Self>, Reply> {
         let take = |words: &mut Vec<Bytes>, index: usize| std::mem::take(&mut words[index]);
+        let count = words.len();
         Ok(Some(match name {
             "set" => {
                 let (condition, answer) = set_options(&words[3..])?;
-                Self::Set { key: take(words, 1), value: take(words, 2), condition, answer }
+                Self::Set { key: take(words, 1), value: Blob::prepare(take(words, 2)), condition, answer }
             }
             "setnx" => {
                 let (condition, answer) = (Condition::Absent, Answer::OneOrZero);
-                Self::Set { key: take(words, 1), value: take(words, 2), condition, answer }
+                Self::Set { key: take(words, 1), value: Blob::prepare(take(words, 2)), condition, answer }
             }
             "get" => Self::Get(take(words, 1)),
             "mget" => Self::GetMany(words.split_off(1)),
             "getdel" => Self::GetAndDelete(take(words, 1)),
-            "mset" if words.len().is_multiple_of(2) => return Err(wrong_arity(name)),
-            "mset" => Self::SetMany(words.split_off(1)),
+            "mset" if count.is_multiple_of(2) => return Err(wrong_arity(name)),
+            "mset" => {
+                let pair = |index| (take(words, index), Blob::prepare(take(words, index + 1)));
+                Self::SetMany((1..count).step_by(2).map(pair).collect())
+            }
             "del" | "unlink" => Self::Delete(words.split_off(1)),
             "append" => Self::Append(take(words, 1), take(words, 2)),
             "incr" => Self::Add(take(words, 1), 1),
@@ -153,7 +156,7 @@ impl Command {
                     Condition::Equal(expected) => txn.get(Records, key)?.as_ref() == Some(expected),
                 };
                 if holds {
-                    txn.put(Records, key, value.clone())?;
+                    txn.put_blob(Records, key, value.clone())?;
                 }
                 match old {
                     Some(old) => old,
@@ -163,7 +166,7 @@ impl Command {
                 }
             }
             Self::SetMany(pairs) => {
-                pairs.chunks_exact(2).try_for_each(|pair| txn.put(Records, &pair[0], pair[1].clone()))?;
+                pairs.iter().try_for_each(|(key, value)| txn.put_blob(Records, key, value.clone()))?;
                 Reply::OK
             }
             Self::Delete(keys) => count(keys, |key| txn.delete(Records, key))?,

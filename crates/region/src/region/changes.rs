@@ -46,7 +46,7 @@ impl Changes {
     pub fn insert(&mut self, key: Key, change: Change) {
         self.bytes += (key.len() + WRITE_OVERHEAD_BYTES) as u64;
         match change.value.as_ref().map(|value| &value.0) {
-            Some(Location::Memory(value)) => self.bytes += value.len() as u64,
+            Some(Location::Memory(value, _)) => self.bytes += value.len() as u64,
             Some(Location::Disk(segment, place)) => {
                 let (_, len) = self.links.entry(segment.number).or_insert_with(|| (segment.clone(), 0));
                 *len = place.end().max(*len);

@@ -93,8 +93,11 @@ impl Region {
             let limit = if entry::is_metadata(key) { MAX_INLINE_BYTES } else { inline_bytes };
             let payload = match change.value.as_ref().map(|value| &value.0) {
                 None => Payload::Deleted,
-                Some(Location::Memory(value)) if value.len() <= limit => Payload::Inline(value),
-                Some(Location::Memory(value)) => Payload::Pointer(log.append(Kind::Logged, value)),
+                Some(Location::Memory(value, _)) if value.len() <= limit => Payload::Inline(value),
+                Some(Location::Memory(value, None)) => Payload::Pointer(log.append(Kind::Logged, value)),
+                Some(Location::Memory(value, Some(digest))) => {
+                    Payload::Pointer(log.append_known(Kind::Logged, value, *digest))
+                }
                 Some(Location::Disk(_, place)) => Payload::Pointer(*place),
             };
             entry::push(&mut run, key, payload);
@@ -163,7 +166,7 @@ fn append_commit(log: &mut Appender, header: &Header, run: &[u8]) -> Version {
 impl Unwritten {
     fn cache_values(&self) {
         for ((_, entry), change) in entry::entries(&self.run).zip(self.changes.map.values()) {
-            if let (Some(place), Some(Location::Memory(value))) =
+            if let (Some(place), Some(Location::Memory(value, _))) =
                 (entry.pointer(), change.value.as_ref().map(|it| &it.0))
                 && value.len() <= MAX_CACHED_BYTES
             {

@@ -110,7 +110,7 @@ impl Region {
     /// Whether a transaction of this region may link the blob.
     pub fn owns(&self, blob: &Blob) -> bool {
         match &blob.0 {
-            Location::Memory(_) => true,
+            Location::Memory(..) => true,
             Location::Disk(segment, _) => self.0.state.lock().table.owns(segment),
         }
     }
