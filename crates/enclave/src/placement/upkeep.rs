@@ -91,17 +91,23 @@ impl Round<'_> {
 impl Enclave {
     pub(super) async fn keep_up(self) {
         let (host, handovers) = (&self.host, Arc::new(Semaphore::new(HANDOVERS_AT_ONCE)));
-        let mut absent_since = BTreeMap::<(TenantName, HostName), Instant>::new();
+        // When each mirror was first and last seen absent. This outlasts a reboot, which a lost mirror causes.
+let mut absences = BTreeMap::<(TenantName, HostName), (Instant, Instant)>::new();
         loop {
             sleep(host.machine.jitter(TICK)).await;
-            let (now, before) = (Instant::now(), std::mem::take(&mut absent_since));
+            let now = Instant::now();
+absences.retain(|_, (_, last)| now - *last < REBUILD_AFTER);
             let leaving = host.placer.is_draining(&host.me.host) || host.store.stats().is_full;
             let mut wanting = Vec::new();
             for (head, progress) in host.mirrors.shipped() {
                 let descriptor = head.descriptor();
                 let key = |holder: &HostName| (descriptor.name.clone(), holder.clone());
-                for holder in descriptor.mirrors.iter().filter(|&holder| progress.is_absent(holder)) {
-                    absent_since.insert(key(holder), before.get(&key(holder)).copied().unwrap_or(now));
+                for holder in descriptor.holders() {
+if descriptor.mirrors.contains(holder) && progress.is_absent(holder) {
+absences.entry(key(holder)).or_insert((now, now)).1 = now;
+} else {
+absences.remove(&key(holder));
+}
                 }
                 let needs = needs(&Outlook {
                     descriptor,
@@ -110,7 +116,7 @@ impl Enclave {
                     leaving,
                     is_draining: &|holder| host.placer.is_draining(holder),
                     absence: &|holder| {
-                        absent_since.get(&key(holder)).map_or(Duration::ZERO, |&since| now - since)
+                        absences.get(&key(holder)).map_or(Duration::ZERO, |&(first, _)| now - first)
                     },
                 });
                 if !needs.is_empty() {
