@@ -17,7 +17,9 @@ mod chore;
 mod config;
 mod error;
 mod folder;
-mod format;
+/// Public only so that it can be fuzzed.
+#[doc(hidden)]
+pub mod format;
 mod open;
 mod region;
 mod scrub;

@@ -92,22 +92,22 @@ impl Enclave {
     pub(super) async fn keep_up(self) {
         let (host, handovers) = (&self.host, Arc::new(Semaphore::new(HANDOVERS_AT_ONCE)));
         // When each mirror was first and last seen absent. This outlasts a reboot, which a lost mirror causes.
-let mut absences = BTreeMap::<(TenantName, HostName), (Instant, Instant)>::new();
+        let mut absences = BTreeMap::<(TenantName, HostName), (Instant, Instant)>::new();
         loop {
             sleep(host.machine.jitter(TICK)).await;
             let now = Instant::now();
-absences.retain(|_, (_, last)| now - *last < REBUILD_AFTER);
+            absences.retain(|_, (_, last)| now - *last < REBUILD_AFTER);
             let leaving = host.placer.is_draining(&host.me.host) || host.store.stats().is_full;
             let mut wanting = Vec::new();
             for (head, progress) in host.mirrors.shipped() {
                 let descriptor = head.descriptor();
                 let key = |holder: &HostName| (descriptor.name.clone(), holder.clone());
                 for holder in descriptor.holders() {
-if descriptor.mirrors.contains(holder) && progress.is_absent(holder) {
-absences.entry(key(holder)).or_insert((now, now)).1 = now;
-} else {
-absences.remove(&key(holder));
-}
+                    if descriptor.mirrors.contains(holder) && progress.is_absent(holder) {
+                        absences.entry(key(holder)).or_insert((now, now)).1 = now;
+                    } else {
+                        absences.remove(&key(holder));
+                    }
                 }
                 let needs = needs(&Outlook {
                     descriptor,

@@ -1,0 +1,21 @@
+//! Writes each target's examples to `fuzz/corpus`, where libFuzzer starts from them.
+
+use std::{fs, io, path::Path};
+
+use keelbox_fuzz::{blocks, records, requests, segments};
+
+fn main() -> io::Result<()> {
+    for (target, examples) in [
+        ("blocks", blocks::examples()),
+        ("records", records::examples()),
+        ("requests", requests::examples()),
+        ("segments", segments::examples()),
+    ] {
+        let folder = Path::new(env!("CARGO_MANIFEST_DIR")).join("corpus").join(target);
+        fs::create_dir_all(&folder)?;
+        for (index, example) in examples.iter().enumerate() {
+            fs::write(folder.join(format!("example-{index}")), example)?;
+        }
+    }
+    Ok(())
+}

@@ -1,0 +1,9 @@
+//! Fuzz targets for the parsers that Keelbox has of its own.
+//!
+//! Each module's `check` panics if an input breaks a promise, and its `examples` are valid inputs to start from.
+//! The tests mutate those with a seeded generator. `targets/` hands the same checks to libFuzzer.
+
+pub mod blocks;
+pub mod records;
+pub mod requests;
+pub mod segments;

@@ -1,0 +1,49 @@
+//! A short run of each target, on seeded mutations of its examples.
+
+use keelbox_fuzz::{blocks, records, requests, segments};
+use rand::{Rng, SeedableRng, rngs::SmallRng, seq::IndexedRandom};
+
+fn mutate(input: &mut Vec<u8>, other: &[u8], rng: &mut SmallRng) {
+    let at = rng.random_range(0..=input.len());
+    let end = rng.random_range(at..=input.len().min(at + 4));
+    match rng.random_range(0..5) {
+        0 => input.truncate(at),
+        1 => drop(input.splice(at..end, other[rng.random_range(0..=other.len())..].iter().copied())),
+        2 => input[at..end].fill(*b"\0\x7f\x80\xff\r\n9-".choose(rng).unwrap()),
+        3 => input.insert(at, rng.random()),
+        _ => input.iter_mut().skip(at).take(1).for_each(|byte| *byte ^= 1 << rng.random_range(0..8)),
+    }
+}
+
+fn fuzz(examples: &[Vec<u8>], check: fn(&[u8]), inputs: u64) {
+    examples.iter().for_each(|example| check(example));
+    for seed in 0..inputs {
+        let rng = &mut SmallRng::seed_from_u64(seed);
+        let mut input = examples.choose(rng).unwrap().clone();
+        for _ in 0..rng.random_range(1..4) {
+            mutate(&mut input, examples.choose(rng).unwrap(), rng);
+        }
+        let checked = std::panic::catch_unwind(|| check(&input));
+        assert!(checked.is_ok(), "seed {seed}: {}", input.escape_ascii());
+    }
+}
+
+#[test]
+fn chain_records() {
+    fuzz(&records::examples(), records::check, 50_000);
+}
+
+#[test]
+fn redis_requests() {
+    fuzz(&requests::examples(), requests::check, 200_000);
+}
+
+#[test]
+fn edited_segments() {
+    fuzz(&segments::examples(), segments::check, 3000);
+}
+
+#[test]
+fn decrypted_blocks() {
+    fuzz(&blocks::examples(), blocks::check, 200_000);
+}
