@@ -7,9 +7,9 @@ use keelbox_enclave::{
     Error,
     admin::{RESTORE_SERVICE, RestoreOrder, RestoreRequest},
 };
-use tokio::time::timeout;
+use tokio::time::{Duration, Instant, timeout};
 
-use crate::{Admin, backup::Backup};
+use crate::{Admin, Deadline, backup::Backup};
 
 /// The slowest that an enclave is expected to copy a backup into fresh segments.
 const SLOWEST_COPY_BYTES_PER_SECOND: u64 = 2 << 20;
@@ -47,14 +47,30 @@ impl Admin {
         progress: impl Fn(u64),
     ) -> Result<Restored> {
         let (of_backup, head) = (backup.head().clone(), self.head_to_restore(backup.head()).await?);
-        let Err(failure) = self.send_restore(&head, backup, authorisation, host, progress).await else {
-            return Ok(Restored { slot: head.slot().next(), earlier: false });
+        let copying = self.time_to_copy(&backup);
+        let slot = match self.send_restore(&head, backup, authorisation, host, progress).await {
+            Ok(()) => head.slot().next(),
+            // A lost reply and a used authorisation both look like failure. The chain knows better.
+            Err(failure) => self
+                .restored_by(&self.head_to_restore(&of_backup).await?, authorisation)
+                .await?
+                .ok_or(failure)?,
         };
-        // A lost reply and a used authorisation both look like failure. The chain knows better.
-        match self.restored_by(&self.head_to_restore(&of_backup).await?, authorisation).await? {
-            Some(slot) => Ok(Restored { slot, earlier: slot <= head.slot() }),
-            None => Err(failure),
+        // Like a write, a restore is not reported while one disk could undo it.
+        let deadline = Deadline { at: Instant::now() + copying, ..self.deadline() };
+        loop {
+            let status = self.diagnose(&head.descriptor().name).await?.status;
+            if status.copies >= status.wanted_copies.min(2) {
+                return Ok(Restored { slot, earlier: slot <= head.slot() });
+            }
+            deadline
+                .retry_after(format!("slot {slot} records the restore, but too few copies have it yet"))
+                .await?;
         }
+    }
+
+    fn time_to_copy(&self, backup: &Backup) -> Duration {
+        self.patience + Duration::from_secs(backup.bytes() / SLOWEST_COPY_BYTES_PER_SECOND)
     }
 
     async fn send_restore(
@@ -89,8 +105,7 @@ impl Admin {
             let Some(size) = size.filter(|_| sent) else { break };
             progress(size);
         }
-        let copying = std::time::Duration::from_secs(backup.bytes() / SLOWEST_COPY_BYTES_PER_SECOND);
-        reply(self.patience + copying).await
+        reply(self.time_to_copy(&backup)).await
     }
 
     async fn restored_by(&self, head: &Head, authorisation: Digest) -> Result<Option<Slot>> {

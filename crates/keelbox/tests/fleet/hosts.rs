@@ -82,9 +82,9 @@ fn each_copy_explains_itself_and_a_restore_brings_all_three_back() {
     assert_eq!(["host-0", "host-1", "host-2"].map(state_on), ["rewound", "damaged", "missing"], "{shown}");
 
     fleet.run(&authorise(&fleet, fleet.secret("t00000"))).ok();
-    eventually("all copies are whole", || (fleet.status_of("t00000")["copies"] == 3).then_some(()));
     fleet.kill("host-0");
     fs::remove_dir_all(&fleet.node("host-0").disk).unwrap();
     fleet.restart("host-0");
     assert_eq!(fleet.client("t00000").get("k"), Ok("old".to_owned()));
+    eventually("all copies are whole", || (fleet.status_of("t00000")["copies"] == 3).then_some(()));
 }
