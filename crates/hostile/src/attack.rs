@@ -2,6 +2,7 @@
 
 use crate::faults::{Fault, Stage};
 use crate::host::processes::{Fleet, Node};
+use crate::host::search::search;
 use crate::load::{Load, check_listings, read_back};
 use crate::operator::Operator;
 use crate::recorder::Recorder;
@@ -120,6 +121,8 @@ async fn play_round(args: &Args, dir: &Path, seed: u64, copies: usize, duration:
             recorder.require(Promise::Anchored, operator.run(&["audit", &account.name]).await);
         }
     }
+    fleet.nodes().for_each(Node::kill);
+    search(&fleet, &recorder);
     drop(fleet);
 
     let notes = notes.into_inner();

@@ -3,4 +3,5 @@
 pub mod disk;
 pub mod network;
 pub mod processes;
+pub mod search;
 pub mod tmpfs;
