@@ -149,7 +149,17 @@ async fn strike(args: &Args, replicas: &mut Replicas, admin: &Client, restarting
     let leader =
         admin.status().await.remove(0).leader.ok_or_else(|| anyhow::anyhow!("there is no leader"))?;
     match fault {
-        Fault::Storm => boot(restarting).await.map(drop),
+        Fault::Storm => {
+            // On threads of their own, as they would be, so that the serving hosts wait only for the ledger.
+            let booting = || {
+                tokio::runtime::Builder::new_multi_thread()
+                    .worker_threads(8)
+                    .enable_all()
+                    .build()?
+                    .block_on(boot(restarting))
+            };
+            tokio::task::spawn_blocking(booting).await?.map(drop)
+        }
         Fault::Kill => replicas.kill(&leader),
         Fault::Pause => replicas.pause(&leader),
         Fault::Replace => {

@@ -1,8 +1,11 @@
 //! One client's link to one group: checks its batches, hands them to the leader's office, and replies in order.
 
-use std::{io, sync::Arc, time::Duration};
+use std::{io, pin::Pin, sync::Arc, time::Duration};
 
-use futures::FutureExt;
+use futures::{
+    FutureExt,
+    future::{MaybeDone, maybe_done},
+};
 use keelbox_chain::{Owner, Record, Rejection};
 use keelbox_seal::{Peer, Role};
 use keelbox_wire::{Link, Receiver, Sender};
@@ -41,7 +44,7 @@ struct Pending {
     office: Arc<Office>,
     steps: Vec<Step>,
     pace: Duration,
-    written: oneshot::Receiver<Vec<Answer>>,
+    written: MaybeDone<oneshot::Receiver<Vec<Answer>>>,
 }
 
 pub(super) async fn serve(groups: Groups, peer: Peer, link: Link) -> io::Result<()> {
@@ -105,7 +108,7 @@ impl Front<'_> {
             };
             let steps = ops.into_iter().map(plan).collect();
             let place = pending.reserve().await.map_err(io::Error::other)?;
-            place.send(Pending { id, steps, pace, written: office.submit(writes), office });
+            place.send(Pending { id, steps, pace, written: maybe_done(office.submit(writes)), office });
         }
     }
 
@@ -189,9 +192,14 @@ impl Front<'_> {
                 *oldest = Some(queue.recv().await.expect("the link's two halves end together"));
                 continue;
             };
-            let written = (&mut pending.written).await;
-            let Pending { id, office, steps, pace, .. } = oldest.take().expect("it was waited for");
-            let Ok(written) = written else { continue };
+            (&mut pending.written).await;
+            let mut _turn = None;
+            if pending.steps.iter().any(|step| matches!(step, Step::Read(Read::Heads { .. }))) {
+                _turn = Some(self.life.group.process.paging.acquire().await);
+                tokio::task::yield_now().await;
+            }
+            let Pending { id, office, steps, pace, mut written } = oldest.take().expect("it was waited for");
+            let Some(Ok(written)) = Pin::new(&mut written).take_output() else { continue };
             if written.len() == steps.len() {
                 return ToClient::Reply { id, answers: written, pace };
             }

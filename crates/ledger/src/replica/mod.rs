@@ -51,6 +51,8 @@ struct Process {
     /// Turns at checking fences. Hosts that are serving have their own, so a storm of boots does not delay them.
     booting: Semaphore,
     serving: Semaphore,
+    /// The one turn at building a page of heads, so that hundreds of them do not fill the runtime's queue.
+    paging: Semaphore,
     reading: Semaphore,
     stopping: CancellationToken,
 }
@@ -86,6 +88,7 @@ impl Replica {
             config,
             booting: Semaphore::new(VERIFYING_THREADS),
             serving: Semaphore::new(VERIFYING_THREADS),
+            paging: Semaphore::new(1),
             reading: Semaphore::new(READING_THREADS),
             stopping: CancellationToken::new(),
         });
