@@ -5,7 +5,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::TryStreamExt;
 use keelbox_chain::TenantName;
-use keelbox_enclave::{Enclave, Error, Session, Space, files::FileError};
+use keelbox_enclave::{Enclave, Error, Session, Space, Txn, files::FileError};
 use keelbox_history::{Key, Outcome, Promise, Receipt, Step, Tenant, Value};
 use rand::{Rng, SeedableRng, rngs::SmallRng};
 use tokio::time::sleep;
@@ -33,6 +33,8 @@ pub enum Request {
     /// Reads and writes a record and its partner in one transaction.
     SwapPair(u64),
     GetPair(u64),
+    /// Reads a record, and checks in the same transaction that a scan and the count agree with it.
+    Survey(u64),
     /// Writes the value ahead, and names it this much later.
     Stage(u64, Millis),
     /// Takes a handle on the value, and reads it this much later.
@@ -51,7 +53,8 @@ impl Request {
         let pause = rng.random_range(0..DAWDLE_MILLIS);
         match rng.random_range(0..40) {
             0..12 => Self::Put(record),
-            12..22 => Self::Get(record),
+            12..21 => Self::Get(record),
+            21 => Self::Survey(record),
             22..24 => Self::Delete(record),
             24..28 => Self::SwapPair(record),
             28..31 => Self::GetPair(record),
@@ -68,7 +71,9 @@ impl Request {
         let pair = |record| vec![Key::Record(record), Key::Record(record ^ 1)];
         match self {
             Self::Put(record) | Self::Stage(record, _) => (vec![], vec![(Key::Record(record), Some(value))]),
-            Self::Get(record) | Self::GetSlowly(record, _) => (vec![Key::Record(record)], vec![]),
+            Self::Get(record) | Self::Survey(record) | Self::GetSlowly(record, _) => {
+                (vec![Key::Record(record)], vec![])
+            }
             Self::Delete(record) => (vec![], vec![(Key::Record(record), None)]),
             Self::SwapPair(record) => {
                 (pair(record), pair(record).into_iter().map(|key| (key, Some(value))).collect())
@@ -90,6 +95,20 @@ impl Request {
                 pause(millis).await;
                 session.transact(move |txn| txn.put_blob(Space::Records, &name(key), blob.clone())).await?;
                 vec![]
+            }
+            Self::Survey(record) => {
+                let key = name(Key::Record(record));
+                let body = move |txn: &mut Txn| {
+                    let (found, rows) =
+                        (txn.get(Space::Records, &key)?, txn.scan(Space::Records, b"", usize::MAX)?);
+                    let agree = rows.is_sorted_by(|(a, _), (b, _)| a < b)
+                        && rows.len() as u64 == txn.count(Space::Records)?
+                        && rows.iter().find(|(row, _)| *row == key).map(|(_, blob)| blob.len())
+                            == found.as_ref().map(Bytes::len);
+                    // Empty bytes are no write's value, so the checker objects to them.
+                    Ok(vec![if agree { found } else { Some(Bytes::new()) }])
+                };
+                session.transact(body).await?
             }
             Self::GetSlowly(record, millis) => {
                 let blob =
@@ -119,7 +138,7 @@ impl Request {
             Self::RemoveFile(file) => session.files().remove(&name(Key::File(file))).await.map(|_| vec![])?,
             _ => {
                 let (reads, writes) = self.plan(value);
-                let body = move |txn: &mut keelbox_enclave::Txn| {
+                let body = move |txn: &mut Txn| {
                     let found = reads
                         .iter()
                         .map(|key| txn.get(Space::Records, &name(*key)))

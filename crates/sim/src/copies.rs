@@ -1,11 +1,11 @@
 //! Looks at the hosts' disks from outside, with the tenant's key, to see whether every copy is whole.
 
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 use keelbox_chain::Head;
 use keelbox_enclave::Error;
 use keelbox_history::Promise;
-use keelbox_machine::memory::Loss;
+use keelbox_machine::{Disk, memory::Loss};
 use keelbox_region::Store;
 
 use crate::{
@@ -15,6 +15,8 @@ use crate::{
 };
 
 const LOOK_MILLIS: Millis = 500;
+/// Twice what the largest records and files would need.
+const MAX_FOLDER_BYTES_PER_RECORD: u64 = 4 << 10;
 
 impl Fleet {
     /// Whether all that `head` needs would be on the disk at `site` after a power cut.
@@ -65,5 +67,43 @@ impl Fleet {
         });
         self.log.lock().is_quiet = false;
         is_repaired
+    }
+
+    /// A file that no tenant needs, or a folder that is far larger than its data.
+    fn find_litter(&mut self) -> Option<String> {
+        for tenant in 0..self.names.len() {
+            let head = self.head(tenant).ok();
+            let folder = Path::new(DISK).join("tenants").join(self.names[tenant].as_str());
+            for &site in &self.hosts {
+                let (host, disk) = (self.host_name(site), self.world.disk(site));
+                let held =
+                    head.as_ref().filter(|head| head.descriptor().holders().any(|holder| *holder == host));
+                let is_needed = |file: &&PathBuf| {
+                    held.is_some_and(|head| file.to_string_lossy().contains(&head.tenant().to_string()))
+                };
+                let files = disk.files(&folder);
+                if let Some(file) = files.iter().find(|file| !is_needed(file)) {
+                    return Some(format!("{host} keeps {}", file.display()));
+                }
+                let bytes: u64 = files.iter().filter_map(|file| disk.size(file).ok()).sum();
+                if bytes > self.shape.records * MAX_FOLDER_BYTES_PER_RECORD {
+                    return Some(format!("{host} keeps {bytes} bytes in {}", folder.display()));
+                }
+            }
+        }
+        None
+    }
+
+    /// Waits until deleted tenants, old copies and dead uploads have left the disks.
+    pub(crate) fn await_tidying(&mut self) {
+        let mut litter = None;
+        self.run_until(|fleet| {
+            litter = fleet.find_litter();
+            fleet.run_for(if litter.is_some() { LOOK_MILLIS } else { 0 });
+            litter.is_none()
+        });
+        if let Some(litter) = litter {
+            self.log.lock().violate(Promise::Interface, litter);
+        }
     }
 }

@@ -89,8 +89,8 @@ struct Storm<'a> {
     fleet: &'a mut Fleet,
     /// The host and the replica whose disks are attacked.
     victims: [Site; 2],
-    /// Earlier states of those two disks.
-    pasts: [Vec<Snapshot>; 2],
+    /// The disks at earlier moments.
+    pasts: Vec<BTreeMap<Site, Snapshot>>,
     /// The victim host's disk before each attack.
     good: Vec<Snapshot>,
     undos: Vec<(Millis, Undo)>,
@@ -110,9 +110,10 @@ pub fn inject(fleet: &mut Fleet) {
     let mut storm = Storm { fleet, victims, pasts, good, undos, restarts };
     for millis in 0..storm.fleet.shape.storm {
         if millis % 250 == 0 {
-            for (past, victim) in storm.pasts.iter_mut().zip(victims) {
-                past.push(storm.fleet.world.disk(victim).snapshot());
-            }
+            let attacked = victims.iter().chain(&storm.fleet.hosts);
+            storm
+                .pasts
+                .push(attacked.map(|site| (*site, storm.fleet.world.disk(*site).snapshot())).collect());
         }
         if storm.fleet.world.rng.random_ratio(1, gap) {
             let fault = pick(&mut storm.fleet.world.rng, &kinds);
@@ -181,7 +182,7 @@ impl Storm<'_> {
         let copies = fleet.clones.iter().filter(|(_, host)| **host == victim);
         good.extend(copies.map(|(clone, _)| fleet.world.disk(*clone).snapshot()));
         fleet.end_clones();
-        if !fleet.exposed.is_empty() {
+        if fleet.shape.copies == 1 && !fleet.exposed.is_empty() {
             // The earliest state goes on last, as later ones may hold the damage.
             good.iter().rev().for_each(|good| tamper::mend(fleet.world.disk(victim), good));
         }
@@ -275,7 +276,8 @@ impl Storm<'_> {
             Fault::SpoilReplicaDisk if self.fleet.replicas.len() > 1 => {
                 world.kill(self.victims[1]);
                 let how = pick(&mut world.rng, &[Fault::Rewind, Fault::Damage, Fault::Wipe]);
-                return self.spoil(1, how).map(|path| format!("{how:?} {path}"));
+                let moment = self.some_moment();
+                return self.spoil(self.victims[1], how, moment).map(|path| format!("{how:?} {path}"));
             }
             Fault::SpoilReplicaDisk => return None,
             Fault::Move | Fault::RotateSecret | Fault::DeleteAndRecreate => return Some(self.order(fault)),
@@ -335,6 +337,9 @@ impl Storm<'_> {
     }
 
     fn attack_host(&mut self, fault: Fault) -> Option<String> {
+        if self.fleet.shape.is_lawless {
+            return self.attack_hosts(fault);
+        }
         let victim = self.victims[0];
         if self.fleet.world.rng.random() {
             self.fleet.world.kill(victim);
@@ -343,19 +348,39 @@ impl Storm<'_> {
         let is_running =
             self.fleet.world.is_up(victim) || self.fleet.clones.values().any(|host| *host == victim);
         self.expose(is_running && fault != Fault::Damage);
-        self.spoil(0, fault).map(|path| format!("{path}{}", if is_running { ", while it runs" } else { "" }))
+        let moment = self.some_moment();
+        self.spoil(victim, fault, moment)
+            .map(|path| format!("{path}{}", if is_running { ", while it runs" } else { "" }))
     }
 
-    fn spoil(&mut self, victim: usize, how: Fault) -> Option<String> {
+    /// Attacks most of the hosts at once, and rewinds them all to the same moment.
+    fn attack_hosts(&mut self, fault: Fault) -> Option<String> {
+        let fleet = &mut *self.fleet;
+        fleet.exposed.extend(fleet.names.clone());
+        fleet.forfeit.extend(fleet.names.clone());
+        let (moment, mut attacked) = (self.some_moment(), Vec::new());
+        for host in self.fleet.hosts.clone() {
+            if self.fleet.world.rng.random_ratio(2, 3) {
+                attacked.extend(self.spoil(host, fault, moment));
+            }
+        }
+        Some(attacked.join(", "))
+    }
+
+    fn some_moment(&mut self) -> usize {
+        self.fleet.world.rng.random_range(0..self.pasts.len())
+    }
+
+    fn spoil(&mut self, victim: Site, how: Fault, moment: usize) -> Option<String> {
         let world = &mut self.fleet.world;
-        let (disk, rng) = (world.disk(self.victims[victim]).clone(), &mut world.rng);
+        let (disk, rng) = (world.disk(victim).clone(), &mut world.rng);
         let mut path = tamper::some_path(&disk, rng);
         match how {
-            Fault::Rewind => disk.rewind(self.pasts[victim].choose(rng)?, &path),
+            Fault::Rewind => disk.rewind(self.pasts[moment].get(&victim)?, &path),
             Fault::Wipe => tamper::wipe(&disk, &path),
             _ => path = tamper::damage(&disk, rng)?,
         }
-        Some(format!("{} on {}", path.display(), world.name(self.victims[victim])))
+        Some(format!("{} on {}", path.display(), world.name(victim)))
     }
 
     /// Gives an administrator's order, and does not wait for it.

@@ -32,7 +32,6 @@ use crate::{
 pub const DISK: &str = "/disk";
 /// Anything that must happen is given this long. It is far more than any time-out or back-off.
 pub const PATIENCE: Millis = 90_000;
-const QUOTA_BYTES: u64 = 1 << 30;
 
 type Job = Box<dyn FnOnce(&Enclave) + Send>;
 
@@ -138,9 +137,10 @@ impl Fleet {
         };
         fleet.start_all();
         let tenants: Vec<_> = fleet.names.iter().cloned().zip(places.into_iter().cycle()).collect();
+        let quota_bytes = fleet.shape.quota_bytes;
         let created = fleet.administer(async move |admin| {
             try_join_all(
-                tenants.iter().map(|(name, place)| admin.create(name, QUOTA_BYTES, Some(&place.host))),
+                tenants.iter().map(|(name, place)| admin.create(name, quota_bytes, Some(&place.host))),
             )
             .await
         });

@@ -23,9 +23,10 @@ impl Fleet {
         self.world.net.mend_all();
         self.end_clones();
         self.start_all();
-        let is_back =
-            self.serve_everyone(&[Request::Put(0)]) && (self.shape.copies == 1 || self.await_repair());
-        if is_back && self.world.rng.random() {
+        let is_back = self.serve_everyone(&[Request::Delete(0), Request::Put(1)])
+            && (self.shape.copies == 1 || !self.forfeit.is_empty() || self.await_repair());
+        let blackout = is_back && self.world.rng.random();
+        if blackout {
             self.log.lock().tell("the last blackout".into());
             self.sites().into_iter().for_each(|site| self.world.cut_power(site, Loss::All));
             self.is_loaded = false;
@@ -35,6 +36,10 @@ impl Fleet {
         let reads = (0..self.shape.records).map(Request::Get).chain(files);
         if is_back && self.serve_everyone(&reads.collect::<Vec<_>>()) {
             (0..self.names.len()).for_each(|tenant| self.log_chain(tenant));
+            // A host looks for leftovers soon after it starts, and seldom after that.
+            if blackout && self.exposed.is_empty() && self.world.rng.random_ratio(1, 3) {
+                self.await_tidying();
+            }
         }
         self.verdict()
     }
@@ -50,7 +55,7 @@ impl Fleet {
                     last =
                         requests.chunks(REQUESTS_AT_ONCE).try_for_each(|some| fleet.ask_owner(tenant, some));
                     fleet.run_for(if last.is_ok() { 0 } else { RETRY_MILLIS });
-                    matches!(last, Ok(()) | Err(Error::NoSuchTenant))
+                    matches!(last, Ok(()) | Err(Error::NoSuchTenant | Error::Quota))
                 });
             if !is_served {
                 self.log.lock().violate(Promise::Live, format!("{name} is still not served: {last:?}"));

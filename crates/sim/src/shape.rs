@@ -25,6 +25,9 @@ pub struct Shape {
     /// How long faults go on.
     pub storm: Millis,
     pub has_second_storm: bool,
+    /// Every host's disk is attacked, so tenants may be lost. They still must not be served stale.
+    pub is_lawless: bool,
+    pub quota_bytes: u64,
     pub retention: Retention,
     /// Small volumes make the ledger take snapshots, and send them to replicas that are behind.
     pub volume_bytes: u64,
@@ -52,6 +55,8 @@ impl Default for Shape {
             age: 0,
             storm: 5000,
             has_second_storm: false,
+            is_lawless: false,
+            quota_bytes: 1 << 30,
             records: 24,
             retention: Retention::default(),
             volume_bytes: 16 << 10,
@@ -75,6 +80,8 @@ impl Shape {
         if shape.copies > 1 {
             (shape.age, shape.has_second_storm) = (pick(rng, &[0, 8500, 8500]), rng.random_ratio(1, 6));
         }
+        shape.is_lawless = rng.random_ratio(1, 8);
+        shape.quota_bytes = pick(rng, &[8 << 10, 1 << 30, 1 << 30]);
         shape.retention.anchors = Duration::from_secs(pick(rng, &[1, 3600]));
         shape.volume_bytes = pick(rng, &[4 << 10, 16 << 10, 1 << 20]);
         shape.limits.stall = Duration::from_millis(pick(rng, &[700, 5000]));

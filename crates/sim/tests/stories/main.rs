@@ -1,4 +1,4 @@
-//! Faults that other systems shipped, and holes in this design's first draft, each told as one story.
+//! Faults that other systems shipped, holes in this design's first draft and bugs found since, each as a story.
 //!
 //! Every story ends with the same checks as a random seed: all that was acknowledged is read back, the whole
 //! history is linearizable, and nobody who had a good copy was refused. Those about a ledger replica's disk and
@@ -6,6 +6,7 @@
 
 mod first_draft;
 mod neighbours;
+mod regressions;
 
 use keelbox_enclave::Error;
 use keelbox_sim::{Fleet, Request, Shape, world::Site};

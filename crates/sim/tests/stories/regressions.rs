@@ -1,0 +1,31 @@
+//! Bugs that the simulator found. A seed stops reproducing one as soon as the code changes, and a story does not.
+
+use std::time::Duration;
+
+use keelbox_machine::memory::Snapshot;
+use keelbox_sim::{Request, Shape};
+
+use crate::{insist, play};
+
+#[test]
+fn losing_bytes_that_no_anchor_needs_refuses_nobody() {
+    play(Shape { copies: 3, tenants: 1, clients: 10, ..Shape::default() }, |fleet, host| {
+        fleet.start_load();
+        for _ in 0..15 {
+            fleet.run_for(200);
+            fleet.world.disk(host).rewind(&Snapshot::default(), "/disk/tenants".as_ref());
+        }
+    });
+}
+
+#[test]
+fn a_lost_mirror_is_replaced_though_the_tenant_keeps_rebooting() {
+    let mut shape = Shape { copies: 2, tenants: 1, ..Shape::default() };
+    shape.limits.stall = Duration::from_millis(700);
+    play(shape, |fleet, host| {
+        fleet.start_load();
+        let mirror = fleet.head(0).unwrap().descriptor().mirrors[0].clone();
+        fleet.destroy(fleet.site_of(&mirror).unwrap());
+        insist(fleet, host, Request::Put(0));
+    });
+}
