@@ -22,7 +22,7 @@ use keelbox_enclave::{
     Error,
     admin::{HostReport, ORDERS_SERVICE, Order, Outcome},
 };
-use keelbox_ledger::ClientConfig;
+use keelbox_ledger::{ClientConfig, HistoryError};
 use keelbox_machine::Machine;
 use keelbox_seal::{Identity, LedgerLayout, Peer, Role};
 use keelbox_wire::{Node, rpc};
@@ -206,6 +206,24 @@ impl Admin {
     /// Reads the tenant's retained chain straight from the ledger, and checks it and the receipt.
     /// `progress` is told how many records have been checked.
     pub async fn audit(
+        &self,
+        name: &TenantName,
+        receipt: Option<Record>,
+        progress: impl Fn(u64),
+    ) -> Result<Findings> {
+        // A reading starts with the oldest records, which are the next to expire.
+        let deadline = self.deadline();
+        loop {
+            match self.audit_once(name, receipt.clone(), &progress).await {
+                Err(error) if error.downcast_ref() == Some(&HistoryError::Expired) => {
+                    deadline.retry_after(error).await?
+                }
+                outcome => return outcome,
+            }
+        }
+    }
+
+    async fn audit_once(
         &self,
         name: &TenantName,
         receipt: Option<Record>,

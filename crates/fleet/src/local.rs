@@ -10,7 +10,10 @@ use std::{
 
 use anyhow::{Context, Result, bail, ensure};
 
-use crate::{FleetFolder, Kind, Node, Plan, Ports, files};
+use crate::{
+    FleetFolder, Kind, Node, Plan, Ports, files,
+    plan::{DEFAULT_COPIES, MAX_GROUPS},
+};
 
 const DEFAULT_HOSTS: usize = 3;
 const DEFAULT_REPLICAS: usize = 3;
@@ -44,12 +47,21 @@ impl LocalFleet {
         let folder = FleetFolder::new(dir)?;
         let lock = lock(folder.path(), "another `keelbox dev`")?;
         let before = folder.plan()?;
+        let count_file = folder.path().join("tenant-count");
+        ensure!(before.is_none() || count_file.exists(), "{} was made by `keelbox init`", dir.display());
         let mut plan = grow(folder.path(), before.clone(), shape)?;
-        // From here on the file would describe processes that are gone.
-        let _ = fs::remove_file(folder.path().join("cluster.json"));
         if before.is_none() {
+            for (_, Node { disk, .. }) in plan.nodes() {
+                let is_used = fs::read_dir(disk).is_ok_and(|mut entries| entries.next().is_some());
+                ensure!(!is_used, "{} holds files of no known fleet; use another --dir", disk.display());
+            }
             files::write(&unformatted(&folder), b"")?;
         }
+        let stored = fs::read_to_string(&count_file).ok().and_then(|text| text.trim().parse().ok());
+        let tenants = shape.tenants.or(stored).unwrap_or(DEFAULT_TENANTS_PER_HOST * plan.hosts.len());
+        files::write(&count_file, format!("{tenants}\n").as_bytes())?;
+        // From here on the file would describe processes that are gone.
+        let _ = fs::remove_file(folder.path().join("cluster.json"));
         for replica in &plan.replicas {
             self::lock(&replica.disk, "a ledger replica that was started by hand")?;
         }
@@ -59,10 +71,6 @@ impl LocalFleet {
             *port = ports.take()?;
         }
         folder.apply(&plan)?;
-        let count_file = folder.path().join("tenant-count");
-        let stored = fs::read_to_string(&count_file).ok().and_then(|text| text.trim().parse().ok());
-        let tenants = shape.tenants.or(stored).unwrap_or(DEFAULT_TENANTS_PER_HOST * plan.hosts.len());
-        files::write(&count_file, format!("{tenants}\n").as_bytes())?;
         Ok(Self { folder, plan, tenants, _ports: ports, _lock: lock })
     }
 
@@ -123,11 +131,11 @@ fn grow(dir: &Path, before: Option<Plan>, shape: Shape) -> Result<Plan> {
             let groups =
                 shape.ledger_groups.unwrap_or(hosts.div_ceil(HOSTS_PER_LEDGER_GROUP).max(least_groups));
             ensure!(
-                groups >= least_groups,
-                "{replicas} replicas need --ledger-groups of {least_groups} or more"
+                (least_groups..=MAX_GROUPS).contains(&groups),
+                "with {replicas} replicas, --ledger-groups must be from {least_groups} to {MAX_GROUPS}"
             );
             Plan {
-                copies: shape.copies.unwrap_or(hosts.min(crate::plan::DEFAULT_COPIES)),
+                copies: shape.copies.unwrap_or(hosts.min(DEFAULT_COPIES)),
                 client_names: vec!["localhost".to_owned()],
                 ledger_groups: groups,
                 ledger_group_size: size,
@@ -136,8 +144,6 @@ fn grow(dir: &Path, before: Option<Plan>, shape: Shape) -> Result<Plan> {
             }
         }
     };
-    let is_local = plan.nodes().all(|(_, node)| node.listen.is_loopback());
-    ensure!(is_local, "{} was made by `keelbox init`", dir.display());
     let more = plan.hosts.len()..shape.hosts.unwrap_or_default();
     plan.hosts.extend(more.map(|index| node(Kind::Host, format!("host-{index}"))));
     for (flag, asked, has) in [

@@ -24,7 +24,7 @@ use crate::{
 pub(crate) const DEFAULT_COPIES: usize = 3;
 const DEFAULT_GROUPS: usize = 4;
 const DEFAULT_GROUP_SIZE: usize = 3;
-const MAX_GROUPS: usize = 256;
+pub(crate) const MAX_GROUPS: usize = 256;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Kind {

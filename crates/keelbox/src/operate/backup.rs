@@ -137,7 +137,7 @@ fn loss(request: &RestoreRequest) -> String {
     let lost = match head_version.saturating_sub(target.number) {
         0 => "No acknowledged write would be lost.".to_owned(),
         commits => format!(
-            "A restore LOSES every write acknowledged after slot {target_slot}, in {commits} commits."
+            "A restore LOSES every write acknowledged after slot {target_slot}. Commits given up: {commits}."
         ),
     };
     format!(

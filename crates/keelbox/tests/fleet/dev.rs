@@ -113,3 +113,12 @@ fn a_rerun_keeps_the_fleet_even_when_a_port_is_taken_and_refuses_another_shape()
     fs::remove_file(fleet.dir().join("authority.toml")).unwrap();
     Ran::of(&mut keelbox(fleet.dir(), "dev --dir .")).fails_with("authority.toml is missing");
 }
+
+#[test]
+fn a_new_fleet_leaves_a_folder_of_the_same_name_as_a_replica_alone() {
+    let dir = tempfile::tempdir().unwrap();
+    let notes = dir.path().join("ledger-0/notes");
+    keelbox_fleet::files::write(&notes, b"mine").unwrap();
+    Ran::of(&mut keelbox(dir.path(), "dev --dir .")).fails_with("holds files of no known fleet");
+    assert_eq!(fs::read(notes).unwrap(), b"mine");
+}

@@ -103,8 +103,12 @@ pub struct Fleet {
 
 impl Fleet {
     pub fn start(hosts: usize, tenants: usize, copies: usize) -> Self {
-        let options =
-            DevOptions { hosts: Some(hosts), tenants: Some(tenants), copies: Some(copies), ..few_threads() };
+        Self::with_flags(&format!("--hosts {hosts} --tenants {tenants} --copies {copies}"))
+    }
+
+    pub fn with_flags(flags: &str) -> Self {
+        let mut options = few_threads();
+        options.more.extend(flags.split_whitespace().map(String::from));
         let dir = tempfile::tempdir().unwrap();
         let dev = DevFleet::start(KEELBOX.as_ref(), dir.path(), &options).unwrap();
         Self { cluster: dev.cluster.clone(), restarted: Vec::new(), dev: Some(dev), dir }

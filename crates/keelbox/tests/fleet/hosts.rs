@@ -82,6 +82,7 @@ fn each_copy_explains_itself_and_a_restore_brings_all_three_back() {
     assert_eq!(["host-0", "host-1", "host-2"].map(state_on), ["rewound", "damaged", "missing"], "{shown}");
 
     fleet.run(&authorise(&fleet, fleet.secret("t00000"))).ok();
+    assert!(fleet.status_of("t00000")["copies"].as_u64().unwrap() >= 2, "one disk could undo the restore");
     fleet.kill("host-0");
     fs::remove_dir_all(&fleet.node("host-0").disk).unwrap();
     fleet.restart("host-0");

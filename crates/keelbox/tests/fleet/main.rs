@@ -3,6 +3,7 @@
 
 mod backup;
 mod dev;
+mod golden;
 mod harness;
 mod hosts;
 mod init;
