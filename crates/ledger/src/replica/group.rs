@@ -76,7 +76,7 @@ impl Group {
             self.metrics.show(&self.status());
             match ended {
                 Some(error) if error.kind() != io::ErrorKind::Unsupported => {
-                    tracing::warn!(group = self.number, %error, "the group starts again")
+                    tracing::warn!(group = self.number, %folder, %error, "the group starts again")
                 }
                 ended => {
                     self.life.send_replace(None);

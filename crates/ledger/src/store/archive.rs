@@ -17,7 +17,7 @@ use parking_lot::Mutex;
 
 use super::{
     Store,
-    folder::{Folder, is_lost, read_range},
+    folder::{Folder, read_range},
     volume::{self, Wanted},
 };
 use crate::{
@@ -110,10 +110,9 @@ impl Archive {
 
     fn noting_damage<T>(&self, id: VolumeId, result: io::Result<T>) -> io::Result<T> {
         if let Err(error) = &result
-            && is_lost(error)
             && let Some(holding @ Holding::File) = self.held.lock().get_mut(&id)
         {
-            tracing::warn!(folder = %self.folder, %error, ?id, "a volume is lost, and will be fetched again");
+            tracing::warn!(folder = %self.folder, %error, ?id, "a volume cannot be read, and will be fetched again");
             *holding = Holding::Damaged;
         }
         result

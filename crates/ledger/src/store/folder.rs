@@ -84,7 +84,11 @@ impl Folder {
         machine.disk.create_dir(path)?;
         // An earlier start may have created the group's folder and the disk's, and died before it synced them.
         for dir in path.ancestors().take(created.max(2) + 1).filter(|dir| !dir.as_os_str().is_empty()) {
-            machine.disk.sync_dir(dir)?;
+            match machine.disk.sync_dir(dir) {
+                // A folder that may not be read is not one that a replica has written to.
+                Err(error) if error.kind() == io::ErrorKind::PermissionDenied && dir != path => {}
+                synced => synced?,
+            }
         }
         let (unfinished, names): (Vec<_>, _) =
             machine.disk.list(path)?.into_iter().partition(|name| name.ends_with(UNFINISHED));

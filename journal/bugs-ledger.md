@@ -1,0 +1,9 @@
+# Bugs found in the ledger
+
+| Bug | Found by | Regression test |
+|---|---|---|
+| A leader whose disk hung kept the lead. Its followers committed without it, until its queue of volumes filled and it stopped answering | Its fault test | `a_leader_whose_disk_hangs_or_fails_does_not_stop_the_group` |
+| Two replicas that had both moved each knew only the other's old address, so the second waited for ever | Its fault test | `every_replica_moves_to_another_machine_while_a_client_writes` |
+| One follower on a slow link grew the leader's memory without limit, since openraft purges nothing that an open stream has yet to send | Reading openraft's purge path | `a_follower_that_cannot_keep_up_does_not_fill_the_leaders_memory` |
+| Asking the peers again could raise the floor, and block a safe election | Review | `a_floor_that_nobody_holds_any_more_falls_only_when_all_have_answered_again` |
+| A leader with no quorum still told clients that it led, so their abandoned calls piled up, and hosts' silence ran on | Review | `silence_counts_only_under_one_leader_that_is_listening` |
