@@ -176,7 +176,7 @@ impl Tree {
         let node = source.node(self.segments.get(&place)?, &place)?;
         let first =
             if node.level == 0 { node.search(from).unwrap_or_else(|after| after) } else { node.route(from) };
-        for index in first..node.len() {
+        for index in first..node.count() {
             let entry = node.entry(index);
             if rows.len() == limit || entry.key[0] > from[0] {
                 break;
@@ -195,8 +195,8 @@ impl Tree {
         while let Some(place) = places.pop() {
             let node = self.segments.get(&place)?.read_node(&place)?;
             match node.level {
-                0 => (0..node.len()).try_for_each(|index| visit(node.entry(index)))?,
-                _ => places.extend((0..node.len()).rev().map(|index| node.child(index))),
+                0 => (0..node.count()).try_for_each(|index| visit(node.entry(index)))?,
+                _ => places.extend((0..node.count()).rev().map(|index| node.child(index))),
             }
         }
         Ok(())

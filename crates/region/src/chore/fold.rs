@@ -133,8 +133,8 @@ impl Fold {
     fn merge_branch(&mut self, node: &Node, upper: Option<&[u8]>) -> Result<Option<Vec<u8>>, Error> {
         // `loose` gathers the entries of changed children that are next to each other.
         let (mut out, mut loose, mut changed) = (Vec::new(), Vec::new(), false);
-        for index in 0..node.len() {
-            let upper = if index + 1 < node.len() { Some(node.entry(index + 1).key) } else { upper };
+        for index in 0..node.count() {
+            let upper = if index + 1 < node.count() { Some(node.entry(index + 1).key) } else { upper };
             let child = node.child(index);
             if self.has_work(upper)
                 && let Some((_, run)) = self.visit(child, upper)?

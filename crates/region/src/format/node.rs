@@ -36,8 +36,7 @@ impl Node {
         (end == run.len() && end > 0).then(|| Self { level, run, starts: starts.into() })
     }
 
-    #[expect(clippy::len_without_is_empty, reason = "a node that parses has an entry")]
-    pub fn len(&self) -> usize {
+    pub fn count(&self) -> usize {
         self.starts.len()
     }
 

@@ -33,6 +33,8 @@ use crate::{
 
 pub struct State {
     pub store: Arc<store::Shared>,
+    /// How many transactions have written.
+    pub writes: u64,
     pub open: Changes,
     /// Oldest first.
     pub unwritten: VecDeque<Arc<Changes>>,
@@ -65,6 +67,12 @@ pub struct State {
     charged_bytes: u64,
 }
 
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Purpose {
+    Size,
+    Value,
+}
+
 pub enum Lookup {
     Found(Option<Blob>),
     InTree(Tree),
@@ -75,6 +83,7 @@ impl State {
         store.regions.fetch_add(1, Relaxed);
         let mut state = Self {
             store,
+            writes: 0,
             open: Changes::default(),
             unwritten: VecDeque::new(),
             tail,
@@ -127,12 +136,15 @@ impl State {
     }
 
     /// Looks for `key` below the first `skip` of [`State::changes`].
-    pub fn lookup(&mut self, key: &[u8], skip: usize) -> Result<Lookup, Error> {
+    pub fn lookup(&mut self, key: &[u8], skip: usize, purpose: Purpose) -> Result<Lookup, Error> {
         if let Some(change) = self.changes().skip(skip).find_map(|changes| changes.map.get(key)) {
             return Ok(Lookup::Found(change.value.clone()));
         }
-        if let Some((run, entry)) = self.tails().find_map(|tail| tail.get(key)) {
-            return self.table.segments.blob(run, entry).map(Lookup::Found);
+        let in_tail = self.tails().find_map(|tail| tail.get(key));
+        if let Some((run, entry)) = in_tail {
+            let (value, is_on_disk) = (self.table.segments.blob(run, entry)?, entry.pointer().is_some());
+            self.tail_was_read |= is_on_disk && purpose == Purpose::Value;
+            return Ok(Lookup::Found(value));
         }
         self.tree_was_read = true;
         Ok(Lookup::InTree(self.snapshot()))

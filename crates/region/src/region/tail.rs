@@ -165,12 +165,8 @@ impl Tail {
         Ok(())
     }
 
-    pub fn unordered_entries(&self) -> usize {
-        self.unordered_entries
-    }
-
-    /// Puts the keys of up to `limit` more entries in order.
-    pub fn order(&mut self, limit: usize) {
+    /// Puts the keys of up to `limit` more entries in order, and returns how many are left.
+    pub fn order(&mut self, limit: usize) -> usize {
         for _ in 0..limit.min(self.unordered_entries) {
             let (Position { run, at }, entry) = (self.unordered, self.unordered.entry(&self.runs));
             let (bytes, at) = (&self.runs[run as usize], at + entry.raw.len() as u32);
@@ -184,6 +180,7 @@ impl Tail {
             };
             self.unordered_entries -= 1;
         }
+        self.unordered_entries
     }
 
     /// Up to `limit` rows at or after `from`, in the same space, among the keys that are in order.

@@ -1,15 +1,18 @@
-//! Transactions: all or nothing, in memory, under the region's lock.
+//! Transactions: all or nothing, in memory, as if one at a time.
 //!
 //! A transaction that needs the disk stops with `Error::Cold`. The same body then runs again as a dry run,
 //! outside the lock, which reads and pins what it touches.
 
+mod access;
 mod scan;
 mod totals;
 mod watch;
 
-use bytes::Bytes;
-use parking_lot::Mutex;
+use std::cell::Cell;
 
+use bytes::Bytes;
+
+use self::access::{Access, Mode};
 pub use self::watch::{Watch, Watches};
 use crate::{
     Blob, Error, MAX_KEY_BYTES, Pins, Region, Space,
@@ -18,7 +21,7 @@ use crate::{
     region::{
         changes::{self, Change, Changes},
         check_value_len,
-        state::{Lookup, State},
+        state::{Lookup, Purpose},
     },
     tree::Source,
 };
@@ -39,44 +42,27 @@ pub struct Txn<'a> {
     access: Access<'a>,
     source: Source<'a>,
     writes: Changes,
-}
-
-enum Access<'a> {
-    Locked(&'a mut State),
-    Dry(&'a Mutex<State>),
-}
-
-impl Access<'_> {
-    fn with<T>(&mut self, call: impl FnOnce(&mut State) -> T) -> T {
-        match self {
-            Self::Locked(state) => call(state),
-            Self::Dry(state) => call(&mut state.lock()),
-        }
-    }
+    /// It has read a watch's flag, which can change while the lock is let go.
+    read_a_watch: Cell<bool>,
 }
 
 impl Region {
-    /// Runs `body` and applies its writes to the open commit, unless there is an error. It never waits for the
-    /// disk: after
+    /// Runs `body`, perhaps twice, and applies its writes to the open commit, unless there is an error. It never
+    /// waits for the disk: after
     /// `Error::Cold`, call [`Region::warm`] and try again with the same pins.
     pub fn transact<T, F>(&self, pins: &Pins, body: &F) -> Result<Applied<T>, Error>
     where
         F: Fn(&mut Txn<'_>) -> Result<T, Error> + ?Sized,
     {
-        let state = &mut *self.0.state.lock();
-        let mut txn = Txn::new(self, Access::Locked(state), Source::memory(pins));
-        let value = body(&mut txn)?;
-        txn.admit()?;
-        let writes = txn.writes.map;
-        let wrote = !writes.is_empty();
-        if wrote && state.open.bytes > MAX_OPEN_COMMIT_BYTES {
-            return Err(Error::TooLarge { what: "the open commit", limit_bytes: MAX_OPEN_COMMIT_BYTES });
+        let mut mode = Mode::Optimistic;
+        loop {
+            let mut txn = Txn::new(self, mode, Source::memory(pins));
+            let result = body(&mut txn).and_then(|value| txn.apply(value));
+            if !txn.access.is_overtaken {
+                return result;
+            }
+            mode = Mode::Exclusive;
         }
-        for (key, change) in writes {
-            state.watches.touch(&key);
-            state.open.insert(key, change);
-        }
-        Ok(Applied { value, saw: state.visible(), wrote })
     }
 
     /// Blocking. Reads what `body` needs, by running it and dropping its result and its writes. Other
@@ -89,8 +75,10 @@ impl Region {
         if pins.bytes > limit_bytes / 2 {
             *pins = Pins::default();
         }
-        let mut txn = Txn::new(self, Access::Dry(&self.0.state), Source::Disk { pins, limit_bytes });
-        match body(&mut txn).and_then(|_| txn.admit()) {
+        let mut txn = Txn::new(self, Mode::Dry, Source::Disk { pins, limit_bytes });
+        let result = body(&mut txn).and_then(|_| txn.admit());
+        drop(txn);
+        match result {
             Err(error @ (Error::Mismatch(_) | Error::Io(_))) => Err(error),
             Err(error @ Error::TooLarge { .. }) if pins.bytes > limit_bytes => Err(error),
             // Any other verdict is for the real run to give.
@@ -100,8 +88,31 @@ impl Region {
 }
 
 impl<'a> Txn<'a> {
-    fn new(region: &'a Region, access: Access<'a>, source: Source<'a>) -> Self {
-        Self { region, access, source, writes: Changes::default() }
+    fn new(region: &'a Region, mode: Mode, source: Source<'a>) -> Self {
+        let access = Access::new(&region.0.state, mode);
+        Self { region, access, source, writes: Changes::default(), read_a_watch: Cell::new(false) }
+    }
+
+    fn apply<T>(&mut self, value: T) -> Result<Applied<T>, Error> {
+        if !self.wrote() {
+            if self.read_a_watch.get() {
+                self.access.with(|_| Ok(()))?;
+            }
+            return Ok(Applied { value, saw: self.access.saw, wrote: false });
+        }
+        self.admit()?;
+        let writes = std::mem::take(&mut self.writes.map);
+        self.access.with(|state| {
+            if state.open.bytes > MAX_OPEN_COMMIT_BYTES {
+                return Err(Error::TooLarge { what: "the open commit", limit_bytes: MAX_OPEN_COMMIT_BYTES });
+            }
+            for (key, change) in writes {
+                state.watches.touch(&key);
+                state.open.insert(key, change);
+            }
+            state.writes += 1;
+            Ok(Applied { value, saw: state.visible(), wrote: true })
+        })
     }
 
     pub fn get(&mut self, space: Space, key: &[u8]) -> Result<Option<Bytes>, Error> {
@@ -110,23 +121,18 @@ impl<'a> Txn<'a> {
 
     /// The length of a value, which is not read.
     pub fn size(&mut self, space: Space, key: &[u8]) -> Result<Option<usize>, Error> {
-        Ok(self.find(&space.key(key))?.map(|blob| blob.len()))
+        Ok(self.find(&space.key(key), Purpose::Size)?.map(|blob| blob.len()))
     }
 
     /// A handle on a value, which is not read.
     pub fn blob(&mut self, space: Space, key: &[u8]) -> Result<Option<Blob>, Error> {
-        let blob = self.find(&space.key(key))?;
-        if let Some(Blob(Location::Disk(segment, _))) = &blob {
-            self.access.with(|state| {
-                let folded = state.tree.folded;
-                state.tail_was_read |=
-                    state.table.rows.get(&segment.number).is_some_and(|row| row.last_use > folded);
-            });
-        }
-        Ok(blob)
+        self.find(&space.key(key), Purpose::Value)
     }
 
     pub fn read(&mut self, blob: &Blob) -> Result<Bytes, Error> {
+        if matches!(blob.0, Location::Disk(..)) {
+            self.access.let_go();
+        }
         self.source.value(blob)
     }
 
@@ -142,10 +148,11 @@ impl<'a> Txn<'a> {
         }
         check_value_len(blob.len())?;
         if let Location::Disk(segment, _) = &blob.0
-            && !self.access.with(|state| state.table.owns(segment))
+            && !self.access.peek(|state| state.table.owns(segment))
         {
             return Err(Error::ForeignBlob);
         }
+        self.access.keep();
         self.writes.insert(space.key(key), Change { value: Some(blob), replaced: None });
         self.check_size()
     }
@@ -153,7 +160,8 @@ impl<'a> Txn<'a> {
     /// Whether the key was there.
     pub fn delete(&mut self, space: Space, key: &[u8]) -> Result<bool, Error> {
         let key = space.key(key);
-        let size = changes::size(&self.find(&key)?);
+        self.access.keep();
+        let size = changes::size(&self.find(&key, Purpose::Size)?);
         if size.is_some() {
             self.writes.insert(key, Change { value: None, replaced: Some(size) });
         }
@@ -181,22 +189,25 @@ impl<'a> Txn<'a> {
         Ok(())
     }
 
-    fn find(&mut self, key: &[u8]) -> Result<Option<Blob>, Error> {
+    fn find(&mut self, key: &[u8], purpose: Purpose) -> Result<Option<Blob>, Error> {
         match self.writes.map.get(key) {
             Some(change) => Ok(change.value.clone()),
-            None => self.find_below(key, 0),
+            None => self.find_below(key, 0, purpose),
         }
     }
 
     /// Looks beneath this transaction, and beneath the newest `skip` commits that are only in memory.
-    fn find_below(&mut self, key: &[u8], skip: usize) -> Result<Option<Blob>, Error> {
-        match self.access.with(|state| state.lookup(key, skip))? {
+    fn find_below(&mut self, key: &[u8], skip: usize, purpose: Purpose) -> Result<Option<Blob>, Error> {
+        match self.access.with(|state| state.lookup(key, skip, purpose))? {
             Lookup::Found(value) => Ok(value),
-            Lookup::InTree(tree) => tree.get(&mut self.source, key),
+            Lookup::InTree(tree) => {
+                self.access.let_go();
+                tree.get(&mut self.source, key)
+            }
         }
     }
 
     fn size_below(&mut self, key: &[u8], skip: usize) -> Result<Size, Error> {
-        Ok(changes::size(&self.find_below(key, skip)?))
+        Ok(changes::size(&self.find_below(key, skip, Purpose::Size)?))
     }
 }

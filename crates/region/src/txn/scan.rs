@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 
-use super::{Access, Txn};
+use super::{Mode, Txn};
 use crate::{Blob, Error, Space, format::entry::Key, region::state::State, tree::Rows};
 
 /// Entries put in order in one hold of the lock: by a transaction, and by a dry run.
@@ -14,7 +14,6 @@ const ROUND_ROWS: usize = 4096;
 impl Txn<'_> {
     /// Up to `limit` entries with keys at or after `from`, in order. Fewer only at the end of the space.
     pub fn scan(&mut self, space: Space, from: &[u8], limit: usize) -> Result<Vec<(Bytes, Blob)>, Error> {
-        self.order_tails()?;
         let (mut found, mut from, mut round_rows) = (Vec::new(), space.key(from), limit);
         while found.len() < limit {
             round_rows = round_rows.min(ROUND_ROWS);
@@ -40,35 +39,28 @@ impl Txn<'_> {
 
     /// The first rows of each layer, newest layer first.
     fn layers(&mut self, from: &[u8], limit: usize) -> Result<Vec<Rows>, Error> {
+        let is_dry = self.access.mode == Mode::Dry;
+        while is_dry && self.access.peek(|state| order(state, DRY_ENTRIES)) > 0 {}
         let mut layers = vec![self.writes.scan(from, limit)];
         let tree = self.access.with(|state| {
+            if !is_dry && order(state, 0) > LOCKED_ENTRIES {
+                return Err(Error::Cold);
+            }
+            order(state, LOCKED_ENTRIES);
             layers.extend(state.changes().map(|changes| changes.scan(from, limit)));
-            // A commit may have reached the tail since a dry run put it in order.
-            state.tails_mut().for_each(|tail| tail.order(LOCKED_ENTRIES));
             for tail in state.tails() {
                 layers.push(tail.scan(&state.table.segments, from, limit)?);
             }
             state.tree_was_read = true;
-            Ok::<_, Error>(state.snapshot())
+            Ok(state.snapshot())
         })?;
+        self.access.let_go();
         layers.push(tree.scan(&mut self.source, from, limit)?);
         Ok(layers)
     }
+}
 
-    /// Leaves little enough out of order for [`Txn::layers`] to finish the job.
-    fn order_tails(&mut self) -> Result<(), Error> {
-        let unordered = |state: &State| state.tails().map(|tail| tail.unordered_entries()).sum::<usize>();
-        match &self.access {
-            Access::Locked(state) if unordered(state) > LOCKED_ENTRIES => Err(Error::Cold),
-            Access::Locked(_) => Ok(()),
-            Access::Dry(state) => loop {
-                let mut state = state.lock();
-                state.tails_mut().for_each(|tail| tail.order(DRY_ENTRIES));
-                if unordered(&state) == 0 {
-                    return Ok(());
-                }
-                parking_lot::MutexGuard::unlock_fair(state);
-            },
-        }
-    }
+/// Puts up to `limit` more entries of each tail in order, and returns how many are left.
+fn order(state: &mut State, limit: usize) -> usize {
+    state.tails_mut().map(|tail| tail.order(limit)).sum()
 }

@@ -3,7 +3,7 @@
 //! A blind write does not know what it replaced, so the running totals are an upper bound. That is enough to
 //! admit a write far from the quota. Exact totals are worked out when they matter, and the work is kept.
 
-use super::{Access, Txn};
+use super::{Mode, Txn};
 use crate::{
     Error, Pins, Space,
     format::entry::{Key, Totals},
@@ -33,7 +33,7 @@ impl Txn<'_> {
         if self.region.folder().store().headroom.is_full() {
             return 0;
         }
-        let bound = self.access.with(|state| state.totals_bound().bytes) + self.writes.growth.bytes;
+        let bound = self.access.peek(|state| state.totals_bound().bytes) + self.writes.growth.bytes;
         self.quota_bytes().saturating_sub(bound.max(0) as u64)
     }
 
@@ -45,7 +45,7 @@ impl Txn<'_> {
         let quota_bytes = i64::try_from(self.quota_bytes()).unwrap_or(i64::MAX);
         let is_full = self.region.folder().store().headroom.is_full();
         let (bound, is_exact) =
-            self.access.with(|state| (state.totals_bound().bytes, state.exact_commits > 0));
+            self.access.with(|state| Ok((state.totals_bound().bytes, state.exact_commits > 0)))?;
         if is_full || is_exact || bound + self.writes.growth.bytes > quota_bytes {
             self.settle_writes()?;
         }
@@ -55,7 +55,7 @@ impl Txn<'_> {
             return Err(Error::DiskFull);
         }
         if growth > 0 && bound + growth > quota_bytes && self.totals()?.bytes > quota_bytes {
-            return Err(Error::Quota { saw: self.access.with(|state| state.visible()) });
+            return Err(Error::Quota { saw: self.access.saw });
         }
         Ok(())
     }
@@ -69,19 +69,21 @@ impl Txn<'_> {
     }
 
     fn totals(&mut self) -> Result<Totals, Error> {
+        // The layers are named by position below, and a commit would shift them.
+        self.access.keep();
         self.settle_writes()?;
         self.settle_tails()?;
         let (mut totals, blind) = self.access.with(|state| {
             let layers = state.changes().enumerate();
             let blind = layers.flat_map(|(layer, it)| it.blind_keys().map(move |key| (layer, key.clone())));
-            (state.totals_bound(), blind.collect::<Vec<_>>())
-        });
+            Ok((state.totals_bound(), blind.collect::<Vec<_>>()))
+        })?;
         totals += self.writes.growth;
         for (layer, key) in blind {
             let replaced = self.size_below(&key, layer + 1)?;
             totals.replace(&key, replaced, None);
-            if let (0, Access::Locked(state)) = (layer, &mut self.access) {
-                state.open.settle(&key, replaced);
+            if layer == 0 && self.access.mode != Mode::Dry {
+                self.access.peek(|state| state.open.settle(&key, replaced));
             }
         }
         // A dry run's torn view can add up to anything.
@@ -90,23 +92,21 @@ impl Txn<'_> {
     }
 
     fn settle_tails(&mut self) -> Result<(), Error> {
-        let state = match &mut self.access {
-            Access::Locked(state) => {
+        if self.access.mode != Mode::Dry {
+            return self.access.with(|state| {
                 state.exact_commits = EXACT_COMMITS;
                 if state.tails().map(|tail| tail.blind_keys().len()).sum::<usize>() > LOCKED_LOOKUPS {
                     return Err(Error::Cold);
                 }
-                return settle(state, &mut self.source, LOCKED_LOOKUPS);
-            }
-            Access::Dry(state) => state,
-        };
+                settle(state, &mut self.source, LOCKED_LOOKUPS)
+            });
+        }
         loop {
-            let (tree, keys) = {
-                let mut state = state.lock();
+            let (tree, keys) = self.access.peek(|state| {
                 state.exact_commits = EXACT_COMMITS;
                 let keys = state.tails().flat_map(|tail| tail.blind_keys().take(DRY_LOOKUPS));
                 (state.snapshot(), keys.map(Key::from_slice).collect::<Vec<_>>())
-            };
+            });
             if keys.is_empty() {
                 return Ok(());
             }
@@ -114,7 +114,7 @@ impl Txn<'_> {
             for key in &keys {
                 tree.get(&mut Source::Disk { pins: &mut pins, limit_bytes: u64::MAX }, key)?;
             }
-            match settle(&mut state.lock(), &mut Source::memory(&pins), DRY_LOOKUPS) {
+            match self.access.with(|state| settle(state, &mut Source::memory(&pins), DRY_LOOKUPS)) {
                 // A checkpoint has changed the tree meanwhile.
                 Ok(()) | Err(Error::Cold) => {}
                 Err(error) => return Err(error),

@@ -45,12 +45,13 @@ impl Watches {
 
 impl Txn<'_> {
     pub fn watch(&mut self, space: Space, key: &[u8]) -> Watch {
-        let written = self.access.with(|state| state.watches.flag(space.key(key)));
+        let written = self.access.peek(|state| state.watches.flag(space.key(key)));
         Watch { region: Arc::downgrade(&self.region.0), written }
     }
 
     /// Whether an applied transaction has written the key since the watch began, or the tenant has booted.
     pub fn changed(&self, watch: &Watch) -> bool {
+        self.read_a_watch.set(true);
         watch.region.as_ptr() != Arc::as_ptr(&self.region.0) || watch.written.load(Relaxed)
     }
 }

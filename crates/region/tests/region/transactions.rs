@@ -7,7 +7,7 @@ use std::{
 
 use bytes::Bytes;
 use keelbox_region::{
-    Config, Error, MAX_CHUNK_BYTES, MAX_KEY_BYTES, MAX_VALUE_BYTES, Pins, Region, Space, Txn,
+    Applied, Config, Error, MAX_CHUNK_BYTES, MAX_KEY_BYTES, MAX_VALUE_BYTES, Pins, Region, Space, Txn,
 };
 
 use crate::rig::{self, Rig, transact};
@@ -119,6 +119,55 @@ fn a_blob_from_before_a_reboot_cannot_be_named() {
     assert!(!rig.region.owns(&blob));
     let result = transact(&rig.region, |txn| txn.put_blob(Space::Extents, b"key", blob.clone()));
     assert!(matches!(result, Err(Error::ForeignBlob)));
+}
+
+/// Runs `body`, and has another transaction write "a" and "b" the first time that it calls its second argument.
+fn overtaken<T>(rig: &Rig, body: impl Fn(&mut Txn<'_>, &dyn Fn()) -> Result<T, Error>) -> Applied<T> {
+    let is_first = AtomicBool::new(true);
+    let write = |txn: &mut Txn<'_>| {
+        [b"a", b"b"].iter().try_for_each(|key| txn.put(Space::Records, *key, "new".into()))
+    };
+    let overtake = || {
+        if is_first.swap(false, Relaxed) {
+            transact(&rig.region, write).unwrap();
+        }
+    };
+    rig.region.transact(&Pins::default(), &|txn| body(txn, &overtake)).unwrap()
+}
+
+#[test]
+fn a_transaction_that_is_overtaken_while_it_reads_the_tree_starts_over() {
+    let cached = || {
+        let mut rig = Rig::new(Config { checkpoint_bytes: 1, ..Config::tiny() });
+        ["a", "b"].iter().for_each(|key| rig.put(key, "old".into()));
+        rig.settle(false);
+        rig.assert_intact();
+        rig
+    };
+    let get = |txn: &mut Txn<'_>, key: &[u8]| txn.get(Space::Records, key).map(Option::unwrap);
+
+    let rig = cached();
+    let both =
+        overtaken(&rig, |txn, overtake| Ok([get(txn, b"a").inspect(|_| overtake())?, get(txn, b"b")?]));
+    assert_eq!((both.value, both.saw), (["new", "new"].map(Bytes::from), rig.anchored.number + 1));
+
+    let rig = cached();
+    overtaken(&rig, |txn, overtake| {
+        let value = get(txn, b"a").inspect(|_| overtake())?;
+        txn.put(Space::Records, b"c", value)
+    });
+    assert_eq!(retrying(&rig.region, |txn| get(txn, b"c")), "new");
+
+    let rig = cached();
+    let watch = retrying(&rig.region, |txn| Ok(txn.watch(Space::Records, b"b")));
+    let seen =
+        overtaken(&rig, |txn, overtake| Ok((get(txn, b"a").inspect(|_| overtake())?, txn.changed(&watch))));
+    assert_eq!((seen.value, seen.saw), (("new".into(), true), rig.anchored.number + 1));
+
+    // One read is whole by itself, as of the version that it began with.
+    let rig = cached();
+    let one = overtaken(&rig, |txn, overtake| get(txn, b"a").inspect(|_| overtake()));
+    assert_eq!((one.value, one.saw), ("old".into(), rig.anchored.number));
 }
 
 fn retrying<T>(region: &Region, body: impl Fn(&mut Txn<'_>) -> Result<T, Error>) -> T {

@@ -1,0 +1,75 @@
+//! How a transaction holds the region's lock.
+//!
+//! The tree and the values on disk never change, so reading them needs no lock. A transaction first runs
+//! optimistically: until it writes, it lets go for each such read, so that one tenant's reads use many cores.
+//! If another transaction has written by the time it takes the lock again, it starts over and keeps the lock.
+
+use parking_lot::{Mutex, MutexGuard};
+
+use crate::{Error, region::state::State};
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Mode {
+    Optimistic,
+    Exclusive,
+    /// Lets go whenever it can, and does not mind what changes.
+    Dry,
+}
+
+pub struct Access<'a> {
+    state: &'a Mutex<State>,
+    guard: Option<MutexGuard<'a, State>>,
+    pub mode: Mode,
+    /// How many transactions had written when this one began.
+    writes_before: u64,
+    /// Another has written since, so this run counts for nothing.
+    pub is_overtaken: bool,
+    /// The newest version that was visible when this one began.
+    pub saw: u64,
+}
+
+impl<'a> Access<'a> {
+    pub fn new(state: &'a Mutex<State>, mode: Mode) -> Self {
+        let guard = state.lock();
+        let (writes_before, saw) = (guard.writes, guard.visible());
+        Self {
+            state,
+            guard: (mode != Mode::Dry).then_some(guard),
+            mode,
+            writes_before,
+            is_overtaken: false,
+            saw,
+        }
+    }
+
+    /// For answers that cannot fail. [`Access::is_overtaken`] still says whether they count.
+    pub fn peek<T>(&mut self, call: impl FnOnce(&mut State) -> T) -> T {
+        if self.mode == Mode::Dry {
+            return call(&mut self.state.lock());
+        }
+        let state = self.guard.get_or_insert_with(|| self.state.lock());
+        self.is_overtaken |= state.writes != self.writes_before;
+        call(state)
+    }
+
+    /// Fails, so that the body stops, rather than show it a torn view.
+    pub fn with<T>(&mut self, call: impl FnOnce(&mut State) -> Result<T, Error>) -> Result<T, Error> {
+        if self.mode != Mode::Dry {
+            self.peek(|_| ());
+        }
+        if self.is_overtaken { Err(Error::Cold) } else { self.peek(call) }
+    }
+
+    pub fn let_go(&mut self) {
+        if self.mode == Mode::Optimistic {
+            self.guard = None;
+        }
+    }
+
+    /// From the next call on, the lock is kept to the end.
+    pub fn keep(&mut self) {
+        if self.mode == Mode::Optimistic {
+            self.mode = Mode::Exclusive;
+        }
+    }
+}
