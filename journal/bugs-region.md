@@ -1,0 +1,7 @@
+# Bugs found in the region
+
+| Bug | How it was found | Fix | Regression test |
+|---|---|---|---|
+| A full disk stayed full for good. A chore frees nothing until it ends and may rewrite the whole tree first, which a fixed reserve cannot promise. Each retry then chose the same work | Filling a small disk, then deleting | The reserve and the ballast grow with the largest tree. One chore runs at a time on a full disk, and the one after a failure only folds | `a_disk_that_its_tenant_filled_still_reads_deletes_cleans_and_restarts`, `a_disk_that_the_host_filled_does_too` |
+| The note's name was never synced, so after a power cut a mirror read everything again | Counting bytes read after a power cut | Sync the folder when the note is created | `a_restart_reads_only_what_came_after_the_note` |
+| A commit could name an upload whose file the host had removed after it was synced. The tenant would have been healed or refused later, but the write should have failed | Reading the code | Every linked segment is opened by path at commit | `an_upload_whose_file_has_gone_is_not_committed` |
