@@ -6,13 +6,14 @@
 mod binding;
 mod dispatch;
 
-use std::{future::poll_fn, pin::Pin, sync::Arc, task::Poll};
+use std::{future::poll_fn, pin::Pin, sync::Arc, task::Poll, time::Duration};
 
 use bytes::Buf;
 use futures::{StreamExt, stream::FuturesUnordered};
 use keelbox_enclave::Session;
 use keelbox_machine::Stream;
 use keelbox_wire::Admission;
+use tokio::time::Instant;
 
 use crate::{
     Server,
@@ -33,6 +34,9 @@ const MAX_BACKLOG_BYTES: usize = 16 << 20;
 const MAX_READ_AHEAD_BYTES: usize = 64 << 20;
 /// A deep pipeline lets other connections have the thread after this many requests.
 const REQUESTS_PER_TURN: usize = 256;
+/// When the session has ended, requests that keep coming are turned down for this long. A client learns from that
+/// that they had no effect, which it could not from a closed connection.
+const CLOSING_LIMIT: Duration = Duration::from_millis(500);
 
 pub enum Origin {
     Client(Admission),
@@ -64,6 +68,7 @@ struct Connection {
     bound: Option<Bound>,
     batch: Batch,
     multi: Multi,
+    closed_at: Option<Instant>,
     end: Option<End>,
 }
 
@@ -77,6 +82,7 @@ pub async fn serve(server: Arc<Server>, stream: Stream, origin: Origin) {
         bound: None,
         batch: Batch::default(),
         multi: Multi::default(),
+        closed_at: None,
         end: None,
     };
     connection.converse().await;
@@ -168,12 +174,19 @@ impl Connection {
         let is_open = poll_fn(|context| {
             self.channel.send(context);
             self.charge();
-            let is_closed =
-                self.bound.as_mut().is_some_and(|bound| bound.closed.poll_next_unpin(context).is_ready());
-            if is_closed || self.channel.is_broken || self.channel.is_input_ended {
+            if self.bound.as_mut().is_some_and(|bound| bound.closed.poll_next_unpin(context).is_ready()) {
+                self.closed_at.get_or_insert_with(Instant::now);
+            }
+            let is_overdue = self.closed_at.is_some_and(|at| at.elapsed() > CLOSING_LIMIT);
+            if is_overdue || self.channel.is_broken || self.channel.is_input_ended {
                 return Poll::Ready(false);
             }
-            self.channel.poll_receive(context, self.parser.held_bytes() > 0).map(|()| true)
+            match self.channel.poll_receive(context, self.parser.held_bytes() > 0) {
+                Poll::Pending if self.closed_at.is_some() && self.channel.backlog_bytes() == 0 => {
+                    Poll::Ready(false)
+                }
+                poll => poll.map(|()| true),
+            }
         });
         if !is_open.await {
             self.end = Some(End::Close);

@@ -1,0 +1,7 @@
+# Bugs in the Redis front end and the load generator
+
+| Bug | Found by | Regression test |
+|---|---|---|
+| A pipelined `SET` past the quota got `OK` if a `DEL` followed it, because the two shared a transaction and only their sum was judged | the first run of the client tests | `test_reads_and_deletes_work_beside_writes_over_quota` |
+| `EXEC` with arguments, outside `MULTI`, got `ERR` and kept its watches; Valkey answers `EXECABORT` and drops them | the comparison with Valkey | `test_replies_match` |
+| The generator missed a write that was read and then reported as not applied | a unit test | `a_write_that_was_read_cannot_be_refused` |
