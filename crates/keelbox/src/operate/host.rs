@@ -7,6 +7,10 @@ use keelbox_chain::HostName;
 use crate::output::{Progress, progress, say};
 
 #[derive(clap::Subcommand)]
+#[command(after_help = "\
+Examples:
+  keelbox --config admin.toml host drain host-2
+  keelbox --config admin.toml host resume host-2")]
 pub enum Command {
     /// Move every tenant and copy off a host, under load; it takes none until it is resumed
     #[command(after_help = "Example:\n  keelbox --config admin.toml host drain host-2")]
