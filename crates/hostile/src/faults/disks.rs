@@ -96,6 +96,32 @@ pub async fn tamper(episode: &mut Episode<'_>) -> Result<()> {
     Ok(())
 }
 
+/// Bytes that no anchor names are ignored, so this refuses nobody even with one copy.
+pub async fn litter(episode: &mut Episode<'_>) -> Result<()> {
+    let host = episode.any_host();
+    episode.strike(format!("every region on {}", host.name())).await;
+    host.kill();
+    disk::litter(host.disk(), &disk::region(""), &mut StdRng::from_rng(&mut episode.rng))?;
+    host.start()
+}
+
+/// A region whose files never answer must hold up only its own tenant.
+pub async fn hang_region(episode: &mut Episode<'_>) -> Result<()> {
+    let (stage, tenant) = (episode.stage, episode.any_tenant());
+    let (host, name) = (stage.owner(tenant)?, &stage.recorder.account(tenant).name);
+    episode.strike(format!("{name} on {}", host.name())).await;
+    host.kill();
+    let mut tampering = Tampering::begin(host.disk(), &stage.scratch)?;
+    tampering.hang(&disk::region(name))?;
+    episode.may_be_refused.extend((stage.copies == 1).then_some(tenant));
+    host.start()?;
+    episode.wait(1000..4000).await;
+    episode.spare_all_but(&[tenant]).await;
+    host.kill();
+    tampering.undo()?;
+    host.start()
+}
+
 /// With no good copy left the tenant must be refused, and served again once the right bytes are back.
 pub async fn rewind_every_copy(episode: &mut Episode<'_>) -> Result<()> {
     let tenant = episode.any_tenant();

@@ -34,6 +34,8 @@ pub enum Fault {
     Damage,
     EmptyDisk,
     SwapRegions,
+    Litter,
+    HangRegion,
     RewindEveryCopy,
     KeepOneCopy,
     FillDisk,
@@ -100,6 +102,8 @@ impl Fault {
             Fault::Rewind | Fault::Damage | Fault::EmptyDisk | Fault::SwapRegions => {
                 disks::tamper(episode).await
             }
+            Fault::Litter => disks::litter(episode).await,
+            Fault::HangRegion => disks::hang_region(episode).await,
             Fault::RewindEveryCopy => disks::rewind_every_copy(episode).await,
             Fault::FillDisk => space::fill_disk(episode).await,
             Fault::LowerQuota => space::lower_quota(episode).await,

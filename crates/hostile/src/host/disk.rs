@@ -10,6 +10,8 @@ use std::io::{self, Write};
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 
+const MAX_LITTER_BYTES: usize = 64 << 10;
+
 /// A running enclave may delete a file at any time.
 fn unless_gone(result: io::Result<()>) -> io::Result<()> {
     result.or_else(|error| if error.kind() == io::ErrorKind::NotFound { Ok(()) } else { Err(error) })
@@ -60,6 +62,20 @@ pub fn merge(from: &Path, to: &Path) -> io::Result<()> {
             .filter(|(_, theirs)| *theirs != 0)
             .for_each(|(ours, theirs)| *ours = theirs);
         File::options().create(true).write(true).truncate(false).open(path)?.write_all_at(&merged, 0)?;
+    }
+    Ok(())
+}
+
+/// Appends random bytes, or a stretch of its own, to each file, and leaves a stranger beside it.
+pub fn litter(disk: &Path, part: &Path, rng: &mut impl Rng) -> io::Result<()> {
+    for path in files(disk, part).into_iter().map(|file| disk.join(file)) {
+        let mut bytes = fs::read(&path)?;
+        bytes.truncate(rng.random_range(1..MAX_LITTER_BYTES));
+        if rng.random() {
+            rng.fill(&mut bytes[..]);
+        }
+        File::options().append(true).open(&path)?.write_all(&bytes)?;
+        fs::write(path.with_file_name("stranger"), bytes)?;
     }
     Ok(())
 }
@@ -132,6 +148,16 @@ impl Tampering {
                 file.write_all_at(&[byte[0] ^ (1 << rng.random_range(0..8))], offset)?;
                 self.flipped.push((name.clone(), offset, byte[0]));
             }
+        }
+        Ok(())
+    }
+
+    /// Replaces each file with a named pipe, on which a reader waits for ever.
+    pub fn hang(&mut self, part: &Path) -> io::Result<()> {
+        for file in files(&self.disk, part) {
+            self.remove(&file)?;
+            rustix::fs::mkfifoat(rustix::fs::CWD, self.disk.join(&file), rustix::fs::Mode::RWXU)?;
+            self.planted.push(file);
         }
         Ok(())
     }
