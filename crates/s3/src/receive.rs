@@ -5,7 +5,7 @@ use futures::{Stream, StreamExt, TryStreamExt};
 use hyper::{HeaderMap, StatusCode};
 use keelbox_enclave::{
     Error,
-    files::{Content, FileTxn, MAX_FILE_BYTES},
+    files::{Content, Cutter, EXTENT_BYTES, FileTxn, MAX_FILE_BYTES},
 };
 use s3s::{StdError, TrailingHeaders, dto::StreamingBlob, s3_error};
 use tokio::sync::mpsc;
@@ -19,9 +19,10 @@ use crate::{
 /// Up to this size a body is hashed where it arrives. A larger one is worth a thread, and a look at the
 /// tenant's files before it is read.
 pub const SMALL_BODY_BYTES: u64 = 128 << 10;
-/// How much is handed to the hashing thread at once. MD5 is the slowest stage, so it has a queue of its own.
-const HASH_BATCH_BYTES: usize = 1 << 20;
-const HASH_QUEUE_BATCHES: usize = 2;
+/// MD5 is the slowest stage, so a queue of blocks keeps its thread from ever waiting for the network.
+const HASH_QUEUE_BLOCKS: usize = 4;
+/// After this many, the hashing thread is given back, so that other jobs get their turn.
+const HASH_TURN_BLOCKS: usize = 16;
 
 /// The body of a `PutObject` or an `UploadPart`, not yet read.
 pub struct Upload {
@@ -80,45 +81,50 @@ pub async fn store(
     algorithm: Option<Algorithm>,
 ) -> Result<(Content, Digests)> {
     let _permit = call.admit_transfer(len).await?;
-    let (queue, mut batches) = mpsc::channel::<Vec<Bytes>>(HASH_QUEUE_BATCHES);
-    let hash = async {
-        let mut hashers = Hashers::new(algorithm);
-        while let Some(batch) = batches.recv().await {
-            let update = move || {
-                batch.iter().for_each(|piece| hashers.update(piece));
-                hashers
-            };
-            hashers = if len <= SMALL_BODY_BYTES {
-                update()
-            } else {
-                call.session.machine().blocking(update).await
-            };
-        }
-        Ok(hashers.finish())
-    };
+    let (queue, blocks) = mpsc::channel(HASH_QUEUE_BLOCKS);
     let write = async move {
-        let mut writer = call.session.files().writer();
-        let (mut batch, mut batch_bytes, mut received) = (Vec::new(), 0, 0);
-        while let Some(piece) = body.try_next().await? {
+        let (mut cutter, mut writer) = (Cutter::new(EXTENT_BYTES), call.session.files().writer());
+        let mut received = 0;
+        while let Some(mut piece) = body.try_next().await? {
             received += piece.len() as u64;
             if received > len {
                 refuse!(InvalidRequest, "the body is longer than the {len} bytes that it declares");
             }
-            batch_bytes += piece.len();
-            batch.push(piece.clone());
-            if batch_bytes >= HASH_BATCH_BYTES || received == len {
-                batch_bytes = 0;
-                queue.send(std::mem::take(&mut batch)).await.expect("hashing ends after writing");
+            while let Some(block) = cutter.next_block(&mut piece) {
+                queue.send(block.clone()).await.expect("hashing ends after writing");
+                writer.write(block).await?;
             }
-            writer.write(piece).await?;
         }
         if received < len {
             refuse!(IncompleteBody, "the body ended after {received} of {len} bytes");
         }
+        let rest = cutter.take_rest();
+        queue.send(rest.clone()).await.expect("hashing ends after writing");
         drop(queue);
+        writer.write(rest).await?;
         Ok::<_, Failure>(writer.finish().await?)
     };
-    tokio::try_join!(write, hash)
+    tokio::try_join!(write, async { Ok(hash(call, blocks, len, algorithm).await) })
+}
+
+async fn hash(
+    call: &Call,
+    mut blocks: mpsc::Receiver<Bytes>,
+    len: u64,
+    algorithm: Option<Algorithm>,
+) -> Digests {
+    let mut hashers = Hashers::new(algorithm);
+    while let Some(first) = blocks.recv().await {
+        let turn = move || {
+            let waiting = std::iter::from_fn(|| blocks.try_recv().ok());
+            let turn = std::iter::once(first).chain(waiting).take(HASH_TURN_BLOCKS);
+            turn.for_each(|block| hashers.update(&block));
+            (hashers, blocks)
+        };
+        (hashers, blocks) =
+            if len <= SMALL_BODY_BYTES { turn() } else { call.session.machine().blocking(turn).await };
+    }
+    hashers.finish()
 }
 
 /// `s3s` keeps the types of these errors private, so only their text tells them apart.

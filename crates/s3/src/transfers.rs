@@ -11,7 +11,7 @@ use tokio::{
 
 use crate::error::{Result, unavailable};
 
-/// The most that one stream holds, however long it is.
+/// About what one stream holds, however long it is.
 const STREAM_BYTES: u64 = 8 << 20;
 /// For all of one tenant's transfers.
 const TENANT_BYTES: usize = 512 << 20;

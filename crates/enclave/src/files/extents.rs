@@ -18,7 +18,7 @@ use super::{
 };
 
 /// The largest extent, and the window over which patches are counted.
-pub(super) const EXTENT_BYTES: usize = 1 << 20;
+pub const EXTENT_BYTES: usize = 1 << 20;
 /// A write this large goes straight to the base: trimming its neighbours costs a small multiple of it.
 const BASE_WRITE_BYTES: usize = 256 << 10;
 /// The largest patch, and so the most that a small write rewrites on each side of itself.

@@ -21,6 +21,7 @@
 //! ```
 
 mod content;
+mod cutter;
 mod extents;
 mod metadata;
 mod reader;
@@ -31,6 +32,8 @@ use std::ops::Range;
 
 use bytes::Bytes;
 pub use content::{Content, View};
+pub use cutter::Cutter;
+pub use extents::EXTENT_BYTES;
 pub use metadata::{Entry, Labels, Metadata};
 pub use reader::Reader;
 pub use txn::FileTxn;

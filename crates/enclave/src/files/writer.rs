@@ -6,7 +6,7 @@ use bytes::Bytes;
 use keelbox_region::Blob;
 use tokio_util::task::AbortOnDropHandle;
 
-use super::{Content, FileError, MAX_FILE_BYTES, at_most, content::Source, extents::EXTENT_BYTES};
+use super::{Content, Cutter, FileError, MAX_FILE_BYTES, at_most, content::Source, extents::EXTENT_BYTES};
 use crate::{Error, Session};
 
 /// Extents that are being encrypted, written and mirrored at once. It bounds a stream's memory.
@@ -15,8 +15,7 @@ const STAGING_EXTENTS: usize = 4;
 /// Builds a [`Content`]. Dropping either gives the space back.
 pub struct Writer {
     session: Session,
-    extent_bytes: usize,
-    buffer: Vec<u8>,
+    cutter: Cutter,
     staging: VecDeque<AbortOnDropHandle<Result<Blob, Error>>>,
     content: Content,
     len: u64,
@@ -26,15 +25,15 @@ pub struct Writer {
 
 impl Writer {
     pub(super) fn new(session: Session) -> Self {
-        let (buffer, staging, content) = Default::default();
-        Self { session, extent_bytes: EXTENT_BYTES, buffer, staging, content, len: 0, is_broken: false }
+        let (staging, content) = Default::default();
+        Self { session, cutter: Cutter::new(EXTENT_BYTES), staging, content, len: 0, is_broken: false }
     }
 
     /// Cuts the content into extents smaller than the usual 1 MiB. Small reads at random offsets then cost
     /// less, and streams more. Call it before the first write.
     pub fn with_extent_bytes(self, extent_bytes: usize) -> Self {
         assert!(self.len == 0 && (1..=EXTENT_BYTES).contains(&extent_bytes));
-        Self { extent_bytes, ..self }
+        Self { cutter: Cutter::new(extent_bytes), ..self }
     }
 
     /// Adds `data` at the end, waiting if the disk or the mirrors are behind.
@@ -42,20 +41,8 @@ impl Writer {
         self.begin()?;
         self.len += data.len() as u64;
         at_most(self.len, MAX_FILE_BYTES, "a file")?;
-        while !data.is_empty() {
-            let piece = data.split_to(data.len().min(self.extent_bytes - self.buffer.len()));
-            if piece.len() == self.extent_bytes {
-                self.stage(piece).await?;
-                continue;
-            }
-            if self.buffer.len() + piece.len() > self.in_commit_bytes() {
-                self.buffer.reserve_exact(self.extent_bytes - self.buffer.len());
-            }
-            self.buffer.extend_from_slice(&piece);
-            if self.buffer.len() == self.extent_bytes {
-                let extent = std::mem::take(&mut self.buffer);
-                self.stage(extent.into()).await?;
-            }
+        while let Some(extent) = self.cutter.next_block(&mut data) {
+            self.stage(extent).await?;
         }
         self.is_broken = false;
         Ok(())
@@ -64,19 +51,18 @@ impl Writer {
     /// Ends the content. Nothing is promised of it until a transaction that names it is acknowledged.
     pub async fn finish(mut self) -> Result<Content, FileError> {
         self.begin()?;
-        let mut tail = std::mem::take(&mut self.buffer);
+        let mut tail = self.cutter.take_rest();
         if tail.len() > self.in_commit_bytes() {
-            self.stage(std::mem::take(&mut tail).into()).await?;
+            self.stage(std::mem::take(&mut tail)).await?;
         }
         self.settle(0).await?;
-        tail.shrink_to_fit();
-        self.content.append(Bytes::from(tail).into());
+        self.content.append(tail.into());
         Ok(self.content)
     }
 
     /// A last piece up to this size travels in the commit, which saves a small file a write and a sync.
     fn in_commit_bytes(&self) -> usize {
-        self.extent_bytes / 16
+        self.cutter.block_bytes() / 16
     }
 
     fn begin(&mut self) -> Result<(), FileError> {
