@@ -2,6 +2,7 @@
 
 import http.client
 import json
+import os
 import random
 import shutil
 import time
@@ -115,12 +116,11 @@ def test_a_download_that_meets_a_bad_block_heals_or_breaks_off(tmp_path: Path, c
         store = Store.with_bucket(fleet, tenant)
         store.put("key", body)
         region = Path(fleet.hosts[tenant.host]["disk"]) / "tenants" / tenant.name
-        segments = [path for path in region.iterdir() if path.stat().st_size > 2 * MIB]
-        assert segments
-        for segment in segments:
-            with segment.open("r+b") as file:
-                file.seek(MIB + 5000)
-                file.write(bytes(16))
+        segments = [path for path in region.iterdir() if path.stat().st_size > MIB]
+        # The end of the newest one lies far into the object, so the answer has begun when it is met.
+        with max(segments, key=lambda path: path.stat().st_mtime_ns).open("r+b") as file:
+            file.seek(-5000, os.SEEK_END)
+            file.write(bytes(16))
         if copies > 1:
             assert store.send_signed("GET", TARGET) == (200, body)
             return
