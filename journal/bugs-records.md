@@ -5,3 +5,4 @@
 | A pipelined `SET` past the quota got `OK` if a `DEL` followed it, because the two shared a transaction and only their sum was judged | the first run of the client tests | `test_reads_and_deletes_work_beside_writes_over_quota` |
 | `EXEC` with arguments, outside `MULTI`, got `ERR` and kept its watches; Valkey answers `EXECABORT` and drops them | the comparison with Valkey | `test_replies_match` |
 | The generator missed a write that was read and then reported as not applied | a unit test | `a_write_that_was_read_cannot_be_refused` |
+| Requests that were read ahead while a client took no replies were not parsed until more bytes came, so a deep pipeline could hang. redis-py timed out and resent it, and the test passed | a test that took 27 s instead of 1 s | `test_a_request_sent_while_replies_are_blocked_is_answered` |

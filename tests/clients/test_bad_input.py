@@ -4,6 +4,7 @@ import contextlib
 import os
 import re
 import socket
+import time
 from pathlib import Path
 
 import pytest
@@ -69,6 +70,16 @@ def test_oversized_requests_fail_and_the_connection_carries_on(fleet: Fleet, ten
     ]:
         assert re.match(rb"-ERR .* over its limit of \d+ ", client.call(*command)), command[0]
     assert client.pipeline(("DBSIZE",), ("STRLEN", "full")) == [b":1\r\n", b":%d\r\n" % MIB]
+
+
+def test_a_request_sent_while_replies_are_blocked_is_answered(fleet: Fleet, tenant: Tenant) -> None:
+    client = Raw.logged_in(fleet, tenant)
+    assert client.call("SET", "big", os.urandom(MIB)) == OK
+    client.send(encode("GET", "big") * 60)
+    for _ in range(3):
+        time.sleep(0.2)
+        client.send(encode("PING"))
+    assert [len(client.reply()) > MIB for _ in range(63)] == [True] * 60 + [False] * 3
 
 
 def resident_mib(pid: int) -> int:

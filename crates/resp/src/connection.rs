@@ -114,6 +114,8 @@ impl Connection {
             match parsed {
                 Ok(Some(Request::Words(words))) => self.request(words).await,
                 Ok(Some(Request::TooLarge(excess))) => self.too_large(excess, limits).await,
+                // Running the batch may read ahead, so the input is parsed again before waiting for more.
+                Ok(None) if !self.batch.is_empty() => self.run_batch().await,
                 Ok(None) => self.receive().await,
                 Err(error) => self.last_words(Reply::error(format!("ERR Protocol error: {error}"))).await,
             }
@@ -168,9 +170,8 @@ impl Connection {
         .await;
     }
 
-    /// Runs what has been parsed, and then waits for more input.
+    /// Waits for more input, or for the connection's end.
     async fn receive(&mut self) {
-        self.run_batch().await;
         let is_open = poll_fn(|context| {
             self.channel.send(context);
             self.charge();
