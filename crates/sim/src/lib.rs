@@ -12,7 +12,6 @@ mod fleet;
 mod log;
 mod recovery;
 mod shape;
-mod tamper;
 mod values;
 pub mod world;
 
