@@ -16,7 +16,7 @@ Each was written into the model as a variant, failed, and was reported while the
 
 | The first rule | The counterexample | The rule now |
 |---|---|---|
-| A host that sees a head without its name drops its copy | It decides to drop. An owner then adds it again, finds it whole, and lets the former holder go. It acts on its old decision, and one lost disk takes the last copy | A link from an owner, or a claim, cancels the decision |
+| A host that sees a head without its name drops its copy | It decides to drop. An owner then adds it again, finds it whole, and lets the former holder go. It acts on its old decision, and one lost disk takes the last copy | An owner's link either cancels the decision or waits for the removal before it compares |
 | A takeover opens the anchored version, as any boot does | The new owner's bytes had only been received. The former holder is let go, a mirror's disk is lost, and the only copy is in a page cache | Sync, and check for gaps, before the fence |
 | If no holder has the version, refuse | The owner was alive, anchored a cleaning commit and released the old segments while the claimant was asking for them | Read the head again, and refuse only if it has not moved |
 
