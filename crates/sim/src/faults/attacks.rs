@@ -3,10 +3,10 @@
 use std::path::Path;
 
 use keelbox_chain::TenantName;
-use rand::Rng;
+use rand::{Rng, seq::SliceRandom};
 
-use super::{Storm, tamper};
-use crate::{fleet::DISK, shape::pick, world::Site};
+use super::{Storm, Undo, tamper};
+use crate::{Fleet, fleet::DISK, shape::pick, world::Site};
 
 const MAX_CLONES: usize = 3;
 
@@ -19,10 +19,12 @@ pub(super) enum Attack {
     Wipe,
     DestroyHost,
     SpoilReplicaDisk,
+    /// A replica forgets what a bare majority committed, just as the rest of that majority falls silent.
+    AmbushReplica,
 }
 
 impl Attack {
-    pub const ALL: [Self; 7] = [
+    pub const ALL: [Self; 8] = [
         Self::CloneOnSharedDisk,
         Self::CloneOnCopiedDisk,
         Self::Rewind,
@@ -30,6 +32,7 @@ impl Attack {
         Self::Wipe,
         Self::DestroyHost,
         Self::SpoilReplicaDisk,
+        Self::AmbushReplica,
     ];
 }
 
@@ -44,6 +47,7 @@ impl Storm<'_> {
                 let how = pick(&mut fleet.world.rng, &[Attack::Rewind, Attack::Damage, Attack::Wipe]);
                 self.spoil(self.victim_replica, how, moment).map(|path| format!("{how:?} {path}"))
             }
+            Attack::AmbushReplica if fleet.replicas.len() > 1 => Some(self.ambush()),
             _ if !fleet.hosts.contains(&victim) => None,
             Attack::CloneOnSharedDisk if fleet.clones.len() < MAX_CLONES => {
                 let host = pick(&mut fleet.world.rng, &fleet.hosts);
@@ -89,6 +93,33 @@ impl Storm<'_> {
             }
             _ => None,
         }
+    }
+
+    fn ambush(&mut self) -> String {
+        let (world, victim) = (&mut self.fleet.world, self.victim_replica);
+        let mut behind: Vec<_> = self.fleet.replicas.iter().copied().filter(|site| *site != victim).collect();
+        behind.shuffle(&mut world.rng);
+        let witnesses = behind.split_off(behind.len() / 2);
+        let springs = world.now() + world.rng.random_range(100..900);
+        let (ends, past) = (springs + world.rng.random_range(500..2000), world.disk(victim).snapshot());
+        let detail = format!(
+            "{} from {springs} ms to {ends} ms, with {} behind",
+            world.name(victim),
+            world.name(behind[0])
+        );
+        behind.iter().for_each(|site| world.pause(*site));
+        let silent = witnesses.clone();
+        let spring = move |fleet: &mut Fleet| {
+            fleet.world.kill(victim);
+            fleet.world.disk(victim).rewind(&past, Path::new(DISK));
+            fleet.restart(victim);
+            silent.iter().for_each(|site| fleet.world.pause(*site));
+            // A restart loses what was sent to them meanwhile, which would let them catch up.
+            behind.into_iter().for_each(|site| fleet.restart(site));
+        };
+        let end = move |fleet: &mut Fleet| witnesses.iter().for_each(|site| fleet.world.resume(*site, true));
+        self.undos.extend([(springs, Box::new(spring) as Undo), (ends, Box::new(end))]);
+        detail
     }
 
     /// Without mirrors, notes that the tenants which are or may come to be on the victim have no other copy.
