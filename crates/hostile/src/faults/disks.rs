@@ -83,7 +83,10 @@ pub async fn tamper(episode: &mut Episode<'_>) -> Result<()> {
     episode.may_be_refused = if mirrored { Vec::new() } else { victims };
     episode.wait(200..1500).await;
     episode.spare_all_but(&episode.may_be_refused).await;
-    if running {
+    if running && mirrored && episode.rng.random() {
+        // Long enough for it to notice by itself, so that the next fault is not a second lost disk.
+        episode.wait(6000..7000).await;
+    } else if running {
         // Until it boots again, an enclave need not notice what has happened to files that it has open.
         host.start()?;
         episode.wait(0..1000).await;

@@ -22,6 +22,9 @@ use rand::{Rng, SeedableRng, rngs::StdRng, seq::IndexedRandom};
 use stage::Episode;
 use tokio::time::sleep;
 
+const STORM_LANES: usize = 3;
+const STORM_FAULTS_PER_LANE: usize = 4;
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, ValueEnum)]
 pub enum Fault {
     Kill,
@@ -56,6 +59,7 @@ pub enum Fault {
     RotateSecret,
     DeleteTenant,
     Restore,
+    Storm,
 }
 
 impl Fault {
@@ -123,6 +127,7 @@ impl Fault {
             Fault::DrainHost => tenants::drain_host(episode).await,
             Fault::RotateSecret => tenants::rotate_secret(episode).await,
             Fault::DeleteTenant => tenants::delete(episode).await,
+            Fault::Storm => Box::pin(storm(episode)).await,
             Fault::Restore => tenants::restore(episode).await,
         }
     }
@@ -142,13 +147,7 @@ impl Fault {
         let accompany = async {
             let Some(fault) = company else { return Ok(()) };
             sleep(delay * u32::from(!company_leads)).await;
-            fault
-                .inject(&mut Episode {
-                    demands_service: false,
-                    accompanied: true,
-                    ..Episode::new(stage, fault, rng)
-                })
-                .await
+            fault.inject(&mut Episode::beside_others(stage, fault, rng)).await
         };
         tokio::try_join!(lead, accompany)?;
 
@@ -160,4 +159,35 @@ impl Fault {
         stage.fleet.nodes().for_each(|node| stage.check_alive(node, &cause));
         Ok(whole)
     }
+}
+
+/// Several faults at a time, one after another, with no rest between them. None of them loses a disk.
+async fn storm(episode: &mut Episode<'_>) -> Result<()> {
+    use Fault::*;
+    let faults = [
+        Kill,
+        Pause,
+        KillDuringBoot,
+        RestartEverything,
+        CloneOnSameDisk,
+        CutOffHost,
+        CutLinks,
+        DelayLinks,
+        ReplayTraffic,
+        ReplicaOutage,
+        RestartLedger,
+        Move,
+        Move,
+    ];
+    let lane = |_| {
+        let (stage, mut rng) = (episode.stage, StdRng::from_rng(&mut episode.rng));
+        async move {
+            for fault in faults.choose_multiple(&mut rng, STORM_FAULTS_PER_LANE).copied().collect::<Vec<_>>()
+            {
+                fault.inject(&mut Episode::beside_others(stage, fault, &mut rng)).await?;
+            }
+            anyhow::Ok(())
+        }
+    };
+    futures::future::try_join_all((0..STORM_LANES).map(lane)).await.map(drop)
 }

@@ -152,6 +152,10 @@ impl<'a> Episode<'a> {
         }
     }
 
+    pub fn beside_others(stage: &'a Stage, fault: Fault, seeds: &mut StdRng) -> Self {
+        Self { demands_service: false, accompanied: true, ..Self::new(stage, fault, seeds) }
+    }
+
     /// Says what is about to happen, and lets it meet thousands of writes in flight.
     pub async fn strike(&mut self, what: impl std::fmt::Display) {
         self.stage.say(format!("{}: {what}", self.fault.name()));
