@@ -11,6 +11,11 @@ pub fn print(recorder: &Recorder, most_in_flight: u64) {
     for (error, count) in errors.iter().take(ERRORS_SHOWN) {
         println!("{count:9} x {error}");
     }
+    println!("up to {most_in_flight} writes were in flight at once");
+}
+
+/// Only for a load in which no tenant sleeps.
+pub fn print_stalls(recorder: &Recorder) {
     let mut stalls = recorder.with_history(|history| {
         // For each tenant, when it last had a write acknowledged, and its longest wait for the next.
         let mut tenants = vec![(None, Duration::ZERO); recorder.accounts.len()];
@@ -23,8 +28,7 @@ pub fn print(recorder: &Recorder, most_in_flight: u64) {
     });
     stalls.sort_unstable();
     println!(
-        "up to {most_in_flight} writes in flight; the longest time without an acknowledged write was {:.2?} for the \
-         median tenant and {:.2?} for the worst",
+        "the longest time without an acknowledged write: {:.2?} for the median tenant, {:.2?} for the worst",
         stalls[stalls.len() / 2],
         stalls[stalls.len() - 1],
     );

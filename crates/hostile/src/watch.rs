@@ -65,6 +65,7 @@ pub async fn run(args: &Args, cluster_file: &Path) -> Result<bool> {
     };
     wait::unless_interrupted(finish).await?;
     summary::print(&recorder, most_in_flight);
+    summary::print_stalls(&recorder);
     let report = recorder.check();
     for tenant in report.violations.iter().filter_map(|violation| violation.tenant).collect::<BTreeSet<_>>() {
         println!("tenant {tenant} is {}", recorder.account(tenant).name);
