@@ -10,6 +10,7 @@ import json
 import os
 import shutil
 import signal
+import socket
 import subprocess
 import sys
 import tempfile
@@ -22,6 +23,15 @@ from typing import Any
 VICTIM = "host-0"
 # The load has connected and warmed up by then.
 FAULT_AFTER_SECONDS = 6
+
+
+def wait_until_closed(address: str) -> None:
+    host, port = address.rsplit(":", 1)
+    while True:
+        with socket.socket() as probe:
+            if probe.connect_ex((host, int(port))) != 0:
+                return
+        time.sleep(0.005)
 
 
 class Fleet:
@@ -57,8 +67,8 @@ class Fleet:
     def restart_on(self, other_disk: Path) -> None:
         """Kills the victim, swaps its disk, and starts it again at once."""
         os.kill(self.victim["pid"], signal.SIGKILL)
-        while Path(f"/proc/{self.victim['pid']}/fd/0").exists():
-            time.sleep(0.005)
+        for address in self.victim["listen"].values():
+            wait_until_closed(address)
         self.disk.rename(self.folder / "lost")
         other_disk.rename(self.disk)
         with (self.folder / "restarted.log").open("w") as log:
@@ -66,6 +76,8 @@ class Fleet:
 
     def wait_until_whole(self) -> None:
         while any(tenant["state"] != "serving" or tenant["copies"] < 3 for tenant in self.tenants()):
+            if self.started[-1].poll() is not None:
+                sys.exit(f"the restarted host exited: {(self.folder / 'restarted.log').read_text()}")
             time.sleep(0.2)
 
 

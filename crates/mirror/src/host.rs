@@ -31,7 +31,7 @@ pub(crate) struct Host {
     pub comparisons: Semaphore,
     /// Heads that have superseded generations of this host, until the enclave takes them.
     pub successors: Mutex<Vec<Head>>,
-    keys: FleetKey,
+    pub keys: FleetKey,
     stopped: CancellationToken,
 }
 

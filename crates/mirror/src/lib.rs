@@ -12,6 +12,7 @@ mod directory;
 mod heal;
 mod hold;
 mod host;
+mod journal;
 mod metrics;
 mod pace;
 mod protocol;
@@ -22,6 +23,7 @@ use std::{sync::Arc, time::Duration};
 
 pub use heal::HealError;
 pub use hold::Held;
+pub use journal::{Replayed, replay};
 use keelbox_chain::{Head, HostName, Owner, TenantId, TenantName};
 use keelbox_ledger::Client;
 use keelbox_machine::Machine;

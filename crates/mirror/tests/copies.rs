@@ -216,3 +216,65 @@ async fn a_copy_goes_only_for_a_newer_head_that_does_not_want_it() {
     assert!(fleet.disks.iter().all(|disk| disk.files(&Path::new(DISK).join("tenants")).is_empty()));
     assert!(fleet.host(0).mirrors.successors().contains(&fleet.head));
 }
+
+/// Only the journal of host 1 has the last commits durably.
+async fn journalled() -> (Fleet, Writer) {
+    let mut fleet = Fleet::start(Config::default()).await;
+    fleet.cut_power(2).await;
+    let writer = fleet.begin();
+    writer.until(|progress| progress.whole == [name(1)]).await;
+    for key in 0..50 {
+        fleet.write(&writer, key, 100).await;
+    }
+    (fleet, writer)
+}
+
+fn journal_files(fleet: &Fleet) -> Vec<std::path::PathBuf> {
+    fleet.disks[1].files(&Path::new(DISK).join("journal"))
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_mirror_replays_its_journal_before_it_answers_and_is_rid_of_it_when_idle() {
+    let (mut fleet, writer) = journalled().await;
+    drop(writer);
+    fleet.cut_power(1).await;
+    assert!(fleet.segments(1).is_empty());
+    wipe(&fleet, 0);
+    fleet.boot(1).await;
+    fleet.heal(0).await.unwrap();
+
+    let writer = fleet.begin();
+    for key in 0..50 {
+        fleet.write(&writer, key, 100).await;
+        sleep(Duration::from_millis(500)).await;
+        assert!(fleet.survives_on(1) && journal_files(&fleet).len() <= 2, "key {key}");
+    }
+    sleep(2 * A_WHILE).await;
+    let left = fleet.disks[1].snapshot().0;
+    assert!(journal_files(&fleet).iter().all(|file| left[file].as_ref().unwrap().is_empty()));
+    assert!(fleet.survives_on(1));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_mirror_whose_journal_a_clone_has_taken_over_still_acknowledges_only_what_is_durable() {
+    let (mut fleet, writer) = journalled().await;
+    fleet.replay_on(&fleet.disks[1]);
+    assert!(journal_files(&fleet).is_empty());
+    for key in 0..30 {
+        fleet.write(&writer, key, 100).await;
+        assert!(fleet.survives_on(1), "key {key}");
+        sleep(Duration::from_millis(500)).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_damaged_journal_costs_only_a_catching_up() {
+    for at in (0..120).chain((120..6000).step_by(397)) {
+        let (mut fleet, writer) = journalled().await;
+        fleet.cut_power(1).await;
+        fleet.disks[1].tamper(&journal_files(&fleet)[0], |bytes| bytes[at] ^= 0x81).unwrap();
+        fleet.boot(1).await;
+        fleet.write(&writer, 0, 100).await;
+        assert!(fleet.survives_on(1), "byte {at}");
+    }
+}

@@ -1,12 +1,13 @@
 //! One tenant's copy on this host, and the queue of disk work on it.
 //!
-//! The jobs of a copy run in order, and the copies run side by side, so a slow folder holds up no other. All the
-//! commits that arrive during one sync share the next. A copy has at most one claim. Any fault ends the claim,
+//! The jobs of a copy run in order, and the copies run side by side, so a slow folder holds up no other. Small
+//! commits go by the journal instead. A copy has at most one claim. Any fault ends the claim,
 //! and the owner then compares afresh.
 
 use std::{collections::VecDeque, sync::Arc, time::Duration};
 
-use keelbox_chain::{Head, SegmentId, TenantName};
+use bytes::Bytes;
+use keelbox_chain::{Head, SegmentId, TenantId, TenantName};
 use keelbox_region::{Chunk, Error, Extent, Folder};
 use parking_lot::Mutex;
 use tokio::time::{Instant, timeout};
@@ -23,7 +24,9 @@ const COMPARISON_TURN: Duration = Duration::from_millis(100);
 
 pub(crate) struct Copy {
     host: Arc<Host>,
-    pub(super) name: TenantName,
+    pub tenant: TenantId,
+    pub name: TenantName,
+    pub sealed_key: Bytes,
     pub(super) folder: Folder,
     state: Mutex<State>,
 }
@@ -35,7 +38,10 @@ struct State {
     claim: Option<Claim>,
     last_claimed: Instant,
     was_claimed: bool,
-    /// The bytes that the owner has been told are synced.
+    /// The claim has been told what the folder holds.
+    is_compared: bool,
+    /// The bytes that have been put or found for the claim. They are durable, here or in the journal, by the
+    /// time that it is told.
     promised: Ranges,
     jobs: VecDeque<Job>,
     working: bool,
@@ -43,12 +49,12 @@ struct State {
 
 /// An owner's attachment.
 #[derive(Clone)]
-pub(super) struct Claim {
+pub(crate) struct Claim {
     pub ticket: Ticket,
     pub line: Arc<Line>,
 }
 
-pub(super) enum Job {
+enum Job {
     Compare { claim: Claim, generation: u64, keep: Vec<Extent> },
     Put(Claim, Vec<Chunk>),
     Remove(Vec<SegmentId>),
@@ -76,12 +82,15 @@ impl Copy {
             claim: None,
             last_claimed: Instant::now(),
             was_claimed: false,
+            is_compared: false,
             promised: Ranges::default(),
             jobs: VecDeque::new(),
             working: false,
         };
         Arc::new(Self {
             host: host.clone(),
+            tenant: head.tenant(),
+            sealed_key: head.descriptor().sealed_key.clone(),
             name: head.descriptor().name.clone(),
             folder,
             state: Mutex::new(state),
@@ -146,6 +155,7 @@ impl Copy {
         }
         state.end_claim("the owner has attached again");
         (state.claim, state.was_claimed) = (Some(claim.clone()), true);
+        (state.is_compared, state.promised) = (false, Ranges::default());
         state.jobs.push_back(Job::Compare { claim, generation: head.generation().number, keep });
         true
     }
@@ -158,26 +168,36 @@ impl Copy {
     }
 
     /// The disk has failed or changed, so nothing that the owner was told can be relied on.
-    pub(super) fn fault(&self, error: &Error) {
+    pub fn fault(&self, error: &Error) {
         self.host.metrics.faults.inc();
         tracing::debug!(tenant = %self.name, %error, "a copy has a fault");
         self.state.lock().end_claim(&error.to_string());
     }
 
-    /// Queues a job of the claim `ticket`, if it still stands.
-    pub(super) fn queue(&self, ticket: Ticket, job: impl FnOnce(&Claim) -> Job) {
+    pub(super) fn is_compared(&self, ticket: Ticket) -> bool {
+        let state = self.state.lock();
+        state.is_compared && state.is_claimed_by(ticket)
+    }
+
+    /// Queues a chunk to be put and synced in the folder itself, if the claim `ticket` still stands.
+    pub fn queue_put(&self, ticket: Ticket, chunk: Chunk) {
         let state = &mut *self.state.lock();
         let Some(claim) = state.claim.as_ref().filter(|claim| claim.ticket == ticket) else { return };
-        match (job(claim), state.jobs.back_mut()) {
-            (Job::Put(_, chunks), Some(Job::Put(earlier, batch))) if earlier.ticket == ticket => {
-                batch.extend(chunks)
-            }
-            (job, _) => state.jobs.push_back(job),
+        match state.jobs.back_mut() {
+            Some(Job::Put(earlier, batch)) if earlier.ticket == ticket => batch.push(chunk),
+            _ => state.jobs.push_back(Job::Put(claim.clone(), vec![chunk])),
+        }
+    }
+
+    pub(super) fn queue_removal(&self, ticket: Ticket, segments: Vec<SegmentId>) {
+        let mut state = self.state.lock();
+        if state.is_claimed_by(ticket) {
+            state.jobs.push_back(Job::Remove(segments));
         }
     }
 
     /// Sees that the queued jobs get done.
-    pub(super) fn work(self: &Arc<Self>) {
+    pub fn work(self: &Arc<Self>) {
         let mut state = self.state.lock();
         if state.jobs.is_empty() || std::mem::replace(&mut state.working, true) {
             return;
@@ -211,50 +231,67 @@ impl Copy {
         match job {
             Job::Compare { claim, generation, keep } => {
                 self.folder.remove_strays(generation, &keep)?;
-                let holdings = self.folder.holdings()?;
+                let mut holdings = self.folder.holdings()?;
+                // A replay can bring back the end of a released segment, which the owner must hear of to remove.
+                let mut headless = self.folder.segments()?;
+                headless.retain(|&segment| !self.folder.holds(Extent { segment, len: 1 }));
+                holdings.extend(headless.into_iter().map(|segment| Extent { segment, len: 0 }));
                 let mut promised = Ranges::default();
                 holdings.iter().for_each(|extent| promised.add(extent.segment, 0..extent.len));
-                self.state.lock().promised = promised;
+                if let Some(mut state) =
+                    Some(self.state.lock()).filter(|state| state.is_claimed_by(claim.ticket))
+                {
+                    (state.is_compared, state.promised) = (true, promised);
+                }
                 claim.line.tell(Notice::Attached(claim.ticket, holdings));
             }
             Job::Put(claim, chunks) => {
-                let spans = self.store(&chunks)?;
+                let spans = self.store(claim.ticket, &chunks)?;
                 self.host.metrics.syncs.inc();
                 claim.line.tell(Notice::Synced(claim.ticket, spans));
             }
             Job::Remove(segments) => {
-                segments.iter().for_each(|&segment| self.state.lock().promised.remove(segment));
+                // Before, so that no check misses them; and after, for a put that came in between.
+                let forget =
+                    || segments.iter().for_each(|&segment| self.state.lock().promised.remove(segment));
+                forget();
                 self.folder.remove(&segments)?;
+                forget();
             }
-            Job::Destroy => {
-                self.state.lock().promised = Ranges::default();
-                self.folder.destroy()?;
-            }
+            Job::Destroy => self.folder.destroy()?,
         }
         Ok(())
     }
 
     /// Blocking. Puts and syncs chunks, and returns where they lie.
-    pub(super) fn store(&self, chunks: &[Chunk]) -> Result<Vec<Span>, Error> {
-        chunks.iter().try_for_each(|chunk| self.folder.put(chunk))?;
+    pub(super) fn store(&self, ticket: Ticket, chunks: &[Chunk]) -> Result<Vec<Span>, Error> {
+        chunks.iter().try_for_each(|chunk| self.put(ticket, chunk))?;
+        self.sync().map(|()| chunks.iter().map(span).collect())
+    }
+
+    /// Blocking. Writes a chunk even if its claim has ended: it may be anchored, and the next owner may want it.
+    pub fn put(&self, ticket: Ticket, chunk: &Chunk) -> Result<(), Error> {
+        if !self.state.lock().wanted {
+            return Err(Error::Io("this host keeps no copy of the tenant".to_owned()));
+        }
+        self.folder.put(chunk)?;
+        let mut state = self.state.lock();
+        if state.is_claimed_by(ticket) {
+            state.promised.add(chunk.segment, chunk.offset..chunk.end());
+        }
+        Ok(())
+    }
+
+    /// Blocking. Syncs the folder, and checks that it then holds all that was promised: a file that was rewound and
+    /// then written to is long enough again, with a hole in it.
+    pub fn sync(&self) -> Result<(), Error> {
+        let mut lacking = self.state.lock().promised.prefixes();
         self.folder.sync()?;
-        let mut spans: Vec<Span> = Vec::new();
-        for (segment, range) in chunks.iter().map(span) {
-            match spans.last_mut() {
-                Some((last, before)) if *last == segment && before.end == range.start => {
-                    before.end = range.end
-                }
-                _ => spans.push((segment, range)),
-            }
+        lacking.retain(|&extent| !self.folder.holds(extent));
+        let state = self.state.lock();
+        if lacking.iter().any(|extent| state.promised.covers(extent.segment, extent.len)) {
+            return Err(Error::Io("bytes that were written have gone".to_owned()));
         }
-        let promised = &mut self.state.lock().promised;
-        for (segment, range) in &spans {
-            promised.add(*segment, range.clone());
-            // A file that was rewound and then written to is long enough again, with a hole in it.
-            if !self.folder.holds(promised.prefix(*segment)) {
-                return Err(Error::Io("bytes that were synced have gone".to_owned()));
-            }
-        }
-        Ok(spans)
+        Ok(())
     }
 }

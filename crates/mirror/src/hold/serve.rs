@@ -12,7 +12,7 @@ use tokio::{
 
 use super::{
     Holder,
-    copy::{Claim, Copy, Job},
+    copy::{Claim, Copy},
 };
 use crate::protocol::{Notice, Order, PIECE_BYTES, Request, Response, Ticket};
 
@@ -22,7 +22,7 @@ const SILENCE: Duration = Duration::from_secs(10);
 const NOTICES_AT_ONCE: usize = 1024;
 
 /// The way back to one owner.
-pub(super) struct Line {
+pub(crate) struct Line {
     notices: mpsc::UnboundedSender<Notice>,
     last_heard: Mutex<Instant>,
 }
@@ -56,6 +56,7 @@ impl Session {
                 next = receiver.try_recv().unwrap_or_default();
             }
             touched.drain(..).for_each(|copy: Arc<Copy>| copy.work());
+            self.holder.journal.work();
         }
     }
 
@@ -69,8 +70,19 @@ impl Session {
                 self.copies.insert(ticket, copy.clone());
                 Some(copy)
             }
-            Order::Put(ticket, chunk) => self.queue(ticket, |claim| Job::Put(claim.clone(), vec![chunk])),
-            Order::Remove(ticket, segments) => self.queue(ticket, |_| Job::Remove(segments)),
+            Order::Put(ticket, chunk) => {
+                let (copy, journal) = (self.copies.get(&ticket)?.clone(), &self.holder.journal);
+                // Until the comparison is done, a put must wait behind whatever else is queued for the folder.
+                if journal.takes(&chunk) && copy.is_compared(ticket) {
+                    journal.push(copy, Claim { ticket, line: self.line.clone() }, chunk);
+                    return None;
+                }
+                copy.queue_put(ticket, chunk);
+                Some(copy)
+            }
+            Order::Remove(ticket, segments) => {
+                self.copies.get(&ticket).inspect(|copy| copy.queue_removal(ticket, segments)).cloned()
+            }
             Order::Detach(ticket) => {
                 self.holder.tickets.lock().remove(&ticket);
                 self.copies.remove(&ticket)?.detach(ticket, "the owner has let go");
@@ -81,10 +93,6 @@ impl Session {
                 None
             }
         }
-    }
-
-    fn queue(&self, ticket: Ticket, job: impl FnOnce(&Claim) -> Job) -> Option<Arc<Copy>> {
-        self.copies.get(&ticket).inspect(|copy| copy.queue(ticket, job)).cloned()
     }
 }
 
@@ -98,6 +106,7 @@ impl Drop for Session {
 
 impl Holder {
     pub async fn serve_live(self: Arc<Self>, link: Link) {
+        self.journal.replayed().await;
         let (mut sender, receiver) = link.split::<Notice, Order>();
         let (notices, mut outbox) = mpsc::unbounded_channel();
         let line = Arc::new(Line { notices, last_heard: Mutex::new(Instant::now()) });
@@ -126,6 +135,7 @@ impl Holder {
     }
 
     pub async fn serve_bulk(self: Arc<Self>, link: Link) {
+        self.journal.replayed().await;
         rpc::serve(link, |request| {
             let holder = self.clone();
             self.host.machine.blocking(move || holder.answer(request))
@@ -138,7 +148,7 @@ impl Holder {
         match request {
             Request::Put(ticket, chunks) => {
                 let Some(copy) = self.tickets.lock().get(&ticket).cloned() else { return Response::Failed };
-                copy.store(&chunks)
+                copy.store(ticket, &chunks)
                     .inspect_err(|error| copy.fault(error))
                     .map_or(Response::Failed, |_| Response::Synced)
             }

@@ -204,10 +204,17 @@ impl Fleet {
         writer.shipper.release(&dead);
     }
 
+    /// Replays the journal on `disk`, as any process that starts on it does.
+    pub fn replay_on(&self, disk: &MemoryDisk) -> Store {
+        let store = Store::new(disk.machine(), Path::new(DISK), self.config.clone());
+        store.check_space();
+        keelbox_mirror::replay(&disk.machine(), &store, self.authority.fleet_key()).finish();
+        store
+    }
+
     /// Whether the anchored version would open whole on `host` after a power cut now.
     pub fn survives_on(&self, host: usize) -> bool {
-        let disk = self.disks[host].copy_after_power_cut(Loss::All);
-        let store = Store::new(disk.machine(), Path::new(DISK), self.config.clone());
+        let store = self.replay_on(&self.disks[host].copy_after_power_cut(Loss::All));
         let folder = store.folder(&self.head.descriptor().name, self.head.tenant(), &self.key);
         folder.open(&self.head.version()).and_then(|opened| opened.verify_all()).is_ok()
     }

@@ -54,6 +54,12 @@ impl Holdings {
         self.len(segment).max(ahead.max(noted).copied().unwrap_or(0))
     }
 
+    /// As [`Self::claimed`], with what has been put and not yet synced.
+    fn written(&self, segment: SegmentId) -> u64 {
+        let unsynced = self.unsynced.get(&segment).into_iter().flat_map(|put| &put.ranges);
+        unsynced.map(|range| range.end).fold(self.claimed(segment), u64::max)
+    }
+
     fn add(&mut self, segment: SegmentId, range: Range<u64>) {
         let prefix = self.prefixes.entry(segment).or_default();
         let before = prefix.len;
@@ -167,7 +173,10 @@ impl Folder {
         file.write_at(&chunk.bytes, chunk.offset)?;
         let mut holdings = self.0.holdings.lock();
         let put = holdings.unsynced.entry(chunk.segment).or_insert(Unsynced { file, ranges: Vec::new() });
-        put.ranges.push(chunk.offset..chunk.end());
+        match put.ranges.last_mut() {
+            Some(last) if last.end == chunk.offset => last.end = chunk.end(),
+            _ => put.ranges.push(chunk.offset..chunk.end()),
+        }
         Ok(())
     }
 
@@ -183,9 +192,10 @@ impl Folder {
         size: impl FnOnce() -> io::Result<u64>,
     ) -> io::Result<u64> {
         // In this order, so that a write and a sync in between cannot look like shrinking.
-        let claimed = self.0.holdings.lock().claimed(segment);
+        let claimed = self.0.holdings.lock().written(segment);
         let size = size()?;
         if size < claimed {
+            self.0.holdings.lock().unsynced.remove(&segment);
             self.distrust(segment, 0)?;
         }
         Ok(size)

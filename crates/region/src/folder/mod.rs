@@ -174,7 +174,8 @@ impl Folder {
         self.0.dir.join(names::segment(self.0.id, segment))
     }
 
-    pub(crate) fn segments(&self) -> io::Result<Vec<SegmentId>> {
+    /// The segments that have a file here, whatever it holds.
+    pub fn segments(&self) -> io::Result<Vec<SegmentId>> {
         let files = self.store().list(&self.0.dir)?;
         Ok(files.iter().filter_map(|file| names::parse_segment(self.0.id, file)).collect())
     }

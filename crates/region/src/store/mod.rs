@@ -92,6 +92,20 @@ impl Store {
         Ok(self.0.list(&self.0.tenants_dir)?.iter().filter_map(|name| name.parse().ok()).collect())
     }
 
+    /// The host's folder.
+    pub fn disk_dir(&self) -> &Path {
+        self.0.tenants_dir.parent().expect("it was joined to the host's folder")
+    }
+
+    /// Blocking. Makes durable the entries of a folder that lies directly in the host's, and the way to it.
+    pub fn sync_dir(&self, dir: &Path) -> io::Result<()> {
+        self.0.sync_upwards(dir, usize::MAX)
+    }
+
+    pub fn config(&self) -> &Config {
+        &self.0.config
+    }
+
     /// Blocking. The tenants, past and present, that have files in a name's folder.
     pub fn ids(&self, name: &TenantName) -> Result<Vec<TenantId>, Error> {
         let mut ids: Vec<_> =
@@ -163,8 +177,14 @@ impl Shared {
             None => (None, usize::MAX),
         };
         let names = names.map_or_else(|| self.list(&self.tenants_dir), Ok)?;
-        let dirs =
-            self.tenants_dir.ancestors().map(|dir| if dir == Path::new("") { Path::new(".") } else { dir });
+        self.sync_upwards(&self.tenants_dir, levels)?;
+        self.rooted.lock().get_or_insert_default().extend(names);
+        Ok(())
+    }
+
+    /// Syncs `levels` folders, from one that lies directly in the disk's folder towards the root.
+    fn sync_upwards(&self, dir: &Path, levels: usize) -> io::Result<()> {
+        let dirs = dir.ancestors().map(|dir| if dir == Path::new("") { Path::new(".") } else { dir });
         for (level, dir) in dirs.enumerate().take(levels) {
             // Above the disk's own folder, one that cannot be synced is one in which we made nothing.
             let is_foreign = |error: &io::Error| {
@@ -175,7 +195,6 @@ impl Shared {
                 .sync_dir(dir)
                 .or_else(|error| if is_foreign(&error) { Ok(()) } else { Err(error) })?;
         }
-        self.rooted.lock().get_or_insert_default().extend(names);
         Ok(())
     }
 }

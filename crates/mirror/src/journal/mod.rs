@@ -1,0 +1,216 @@
+//! One sync for all the small commits that a host mirrors at a moment.
+//!
+//! A chunk is put into its folder, unsynced, and into the journal, which is synced before the owner is told. Every
+//! few seconds the journal turns to its other file, and the folders are synced in the background. Only then is the
+//! first file used again. So an acknowledged chunk is always durable in its folder or in a file that the next
+//! start replays. Whenever the journal cannot take a batch, each folder is synced by itself instead.
+//!
+//! An owner never relies on a journal: it syncs a folder before it takes the tenant over.
+
+mod page;
+mod replay;
+
+use std::{collections::BTreeMap, io, mem, path::PathBuf, sync::Arc, time::Duration};
+
+use futures::{StreamExt, stream};
+use keelbox_chain::TenantId;
+use keelbox_region::{Chunk, Store};
+use parking_lot::Mutex;
+pub use replay::{Replayed, replay};
+use tokio::{
+    sync::{Notify, watch},
+    time::timeout,
+};
+
+use self::page::{Entry, MAX_RECORD_BYTES, Page};
+use crate::{
+    hold::{Claim, Copy},
+    host::Host,
+    protocol::Notice,
+};
+
+const TURN_EVERY: Duration = Duration::from_secs(5);
+/// Folders that are synced at once when a file has filled. Otherwise it is one at a time.
+const HURRIED_SYNCS: usize = 8;
+
+fn dir(store: &Store) -> PathBuf {
+    store.disk_dir().join("journal")
+}
+
+/// Sizes that follow the store's, so that a tiny store has a tiny journal.
+struct Sizes {
+    /// The step by which a file grows, and the largest chunk that is worth writing twice.
+    step_bytes: u64,
+    /// The journal turns early when a file has this much, and takes nothing past four times as much.
+    full_bytes: u64,
+}
+
+struct Waiting {
+    copy: Arc<Copy>,
+    claim: Claim,
+    chunk: Chunk,
+}
+
+#[derive(Default)]
+struct Queue {
+    waiting: Vec<Waiting>,
+    working: bool,
+}
+
+#[derive(Default)]
+struct Open {
+    page: Option<Page>,
+    /// The copies that have chunks in it.
+    dirty: BTreeMap<TenantId, Arc<Copy>>,
+}
+
+pub(crate) struct Journal {
+    host: Arc<Host>,
+    sizes: Sizes,
+    queue: Mutex<Queue>,
+    /// Taken only by blocking jobs, and held through a whole batch.
+    open: Mutex<Open>,
+    filled: Notify,
+    replayed: watch::Sender<bool>,
+}
+
+impl Journal {
+    pub fn start(host: &Arc<Host>) -> Arc<Self> {
+        let unit = host.store.config().sync_bytes;
+        let sizes = Sizes { step_bytes: unit / 16, full_bytes: unit * 8 };
+        let (queue, open, filled, replayed) = Default::default();
+        let journal = Arc::new(Self { host: host.clone(), sizes, queue, open, filled, replayed });
+        host.spawn(journal.clone().run());
+        journal
+    }
+
+    /// Waits until the folders have what earlier processes acknowledged.
+    pub async fn replayed(&self) {
+        let _ = self.replayed.subscribe().wait_for(|replayed| *replayed).await;
+    }
+
+    pub fn takes(&self, chunk: &Chunk) -> bool {
+        chunk.bytes.len() as u64 <= self.sizes.step_bytes
+    }
+
+    pub fn push(&self, copy: Arc<Copy>, claim: Claim, chunk: Chunk) {
+        self.queue.lock().waiting.push(Waiting { copy, claim, chunk });
+    }
+
+    /// Sees that all that was pushed gets written.
+    pub fn work(self: &Arc<Self>) {
+        let mut queue = self.queue.lock();
+        if queue.waiting.is_empty() || mem::replace(&mut queue.working, true) {
+            return;
+        }
+        drop(queue);
+        let journal = self.clone();
+        self.host.machine.system.spawn_blocking(Box::new(move || {
+            while let Some(batch) = journal.next_batch() {
+                journal.write(batch);
+            }
+        }));
+    }
+
+    fn next_batch(&self) -> Option<Vec<Waiting>> {
+        let (mut queue, mut bytes) = (self.queue.lock(), 0);
+        // Half a record is left for the last chunk and the names.
+        let fits = |waiting: &&Waiting| {
+            let before = bytes;
+            bytes += waiting.chunk.bytes.len() + 512;
+            before < MAX_RECORD_BYTES / 2
+        };
+        let count = queue.waiting.iter().take_while(fits).count();
+        queue.working = count > 0;
+        queue.working.then(|| queue.waiting.drain(..count).collect())
+    }
+
+    /// Blocking.
+    fn write(&self, mut batch: Vec<Waiting>) {
+        let mut open = self.open.lock();
+        batch.retain(|Waiting { copy, claim, chunk }| {
+            open.dirty.entry(copy.tenant).or_insert_with(|| copy.clone());
+            copy.put(claim.ticket, chunk).inspect_err(|error| copy.fault(error)).is_ok()
+        });
+        let appended = self.append(&mut open, &batch);
+        drop(open);
+        if let Err(error) = &appended {
+            tracing::debug!(%error, "the journal cannot take a batch");
+        }
+        for Waiting { copy, claim, chunk } in batch {
+            if appended.is_ok() {
+                claim.line.tell(Notice::Synced(claim.ticket, vec![crate::protocol::span(&chunk)]));
+            } else {
+                copy.queue_put(claim.ticket, chunk);
+                copy.work();
+            }
+        }
+    }
+
+    fn append(&self, open: &mut Open, batch: &[Waiting]) -> io::Result<()> {
+        let Host { machine, store, metrics, .. } = &*self.host;
+        if store.stats().is_full {
+            return Err(io::ErrorKind::StorageFull.into());
+        }
+        let page = match &mut open.page {
+            Some(page) => page,
+            none => none.insert(Page::create(machine, store)?),
+        };
+        if page.used_bytes > self.sizes.full_bytes {
+            self.filled.notify_one();
+        }
+        if page.is_broken || page.used_bytes > 4 * self.sizes.full_bytes {
+            return Err(io::Error::other("its file is broken or full"));
+        }
+        let mut entries = Vec::with_capacity(batch.len());
+        for Waiting { copy, chunk, .. } in batch {
+            if page.named.insert(copy.tenant) {
+                let (name, sealed_key) = (copy.name.clone(), copy.sealed_key.clone());
+                entries.push(Entry::Tenant { id: copy.tenant, name, sealed_key });
+            }
+            entries.push(Entry::Chunk(copy.tenant, chunk.clone()));
+        }
+        metrics.syncs.inc();
+        page.append(machine, &entries, self.sizes.step_bytes)
+    }
+
+    async fn run(self: Arc<Self>) {
+        let (machine, host) = (&self.host.machine, self.host.clone());
+        let replayed = machine.blocking(move || replay(&host.machine, &host.store, &host.keys)).await;
+        self.replayed.send_replace(true);
+        machine.blocking(move || replayed.finish()).await;
+        let mut spare = None;
+        loop {
+            let hurried = timeout(machine.jitter(TURN_EVERY), self.filled.notified()).await.is_ok();
+            let journal = self.clone();
+            let turn =
+                move || mem::replace(&mut *journal.open.lock(), Open { page: spare, dirty: BTreeMap::new() });
+            let Open { page, dirty } = machine.blocking(turn).await;
+            let syncs = stream::iter(dirty.into_values());
+            let sync = |copy: Arc<Copy>| {
+                machine.blocking(move || drop(copy.sync().inspect_err(|error| copy.fault(error))))
+            };
+            syncs.for_each_concurrent(if hurried { HURRIED_SYNCS } else { 1 }, sync).await;
+            let journal = self.clone();
+            spare = machine.blocking(move || journal.recycle(page)).await;
+        }
+    }
+
+    /// Blocking. The file for the next turn: the last one, unless it is broken or larger than an idle host needs.
+    fn recycle(&self, page: Option<Page>) -> Option<Page> {
+        let Host { machine, store, .. } = &*self.host;
+        let is_full = store.stats().is_full;
+        if let Some(mut page) = page {
+            let is_blank = page.used_bytes == 0 && page.file_bytes == 0;
+            let is_worth_keeping = !page.is_broken && !is_full;
+            if is_worth_keeping && (is_blank || (page.used_bytes > 0 && page.reuse(machine).is_ok())) {
+                return Some(page);
+            }
+            drop(machine.disk.remove(&page.path));
+        } else if self.open.lock().page.is_none() {
+            return None;
+        }
+        // Made now, so that no commit waits for it.
+        Page::create(machine, store).ok()
+    }
+}

@@ -1,0 +1,63 @@
+//! Putting back what earlier processes had in their journals.
+
+use std::{
+    collections::BTreeMap,
+    io,
+    path::{Path, PathBuf},
+};
+
+use keelbox_chain::TenantId;
+use keelbox_machine::{Machine, Open};
+use keelbox_region::{Error, Folder, Store};
+use keelbox_seal::FleetKey;
+
+use super::page::{self, Entry};
+
+/// Journal files whose chunks are in their folders, which have yet to be synced.
+pub struct Replayed {
+    machine: Machine,
+    files: Vec<PathBuf>,
+    folders: BTreeMap<TenantId, Folder>,
+}
+
+/// Blocking. Puts every chunk of every journal file on the store's disk into its folder. A file that cannot be
+/// replayed in full is left for the next start.
+pub fn replay(machine: &Machine, store: &Store, keys: &FleetKey) -> Replayed {
+    let dir = super::dir(store);
+    let mut replayed = Replayed { machine: machine.clone(), files: Vec::new(), folders: BTreeMap::new() };
+    for name in machine.disk.list(&dir).unwrap_or_default() {
+        // A process that still writes the file finds the name gone, and acknowledges nothing more from it.
+        let path = page::fresh_path(machine, &dir);
+        match machine.disk.rename(&dir.join(&name), &path).and_then(|()| replayed.put_all(&path, store, keys))
+        {
+            Ok(()) => replayed.files.push(path),
+            Err(error) => tracing::warn!(file = ?path, %error, "cannot replay a journal file"),
+        }
+    }
+    replayed
+}
+
+impl Replayed {
+    fn put_all(&mut self, path: &Path, store: &Store, keys: &FleetKey) -> io::Result<()> {
+        let mut outcome = Ok(());
+        page::read(&*self.machine.disk.open(path, Open::Existing)?, |entry| match entry {
+            Entry::Tenant { id, name, sealed_key } => {
+                self.folders
+                    .extend(keys.unseal_key(id, &sealed_key).map(|key| (id, store.folder(&name, id, &key))));
+            }
+            Entry::Chunk(id, chunk) => match self.folders.get(&id).map(|folder| folder.put(&chunk)) {
+                // A torn record was never acknowledged.
+                None | Some(Ok(()) | Err(Error::Forged)) => {}
+                Some(Err(error)) => outcome = Err(io::Error::other(error)),
+            },
+        })?;
+        outcome
+    }
+
+    /// Blocking. Syncs the folders and, if all of that worked, removes the files.
+    pub fn finish(self) {
+        if self.folders.values().filter(|folder| folder.sync().is_err()).count() == 0 {
+            self.files.iter().for_each(|path| drop(self.machine.disk.remove(path)));
+        }
+    }
+}
