@@ -27,7 +27,12 @@ pub struct Os;
 
 impl System for Os {
     fn spawn_blocking(&self, job: Box<dyn FnOnce() + Send>) {
-        tokio::task::spawn_blocking(job);
+        // Jobs read tokio's clock and wake its tasks.
+        let runtime = tokio::runtime::Handle::current();
+        crate::pool::run(Box::new(move || {
+            let _inside = runtime.enter();
+            job();
+        }));
     }
 
     fn fill_random(&self, bytes: &mut [u8]) {
