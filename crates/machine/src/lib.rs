@@ -8,7 +8,6 @@ pub mod memory;
 mod net;
 mod os;
 pub mod planted;
-mod pool;
 
 use std::{sync::Arc, time::Duration};
 

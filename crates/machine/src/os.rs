@@ -27,12 +27,7 @@ pub struct Os;
 
 impl System for Os {
     fn spawn_blocking(&self, job: Box<dyn FnOnce() + Send>) {
-        // Jobs read tokio's clock and wake its tasks.
-        let runtime = tokio::runtime::Handle::current();
-        crate::pool::run(Box::new(move || {
-            let _inside = runtime.enter();
-            job();
-        }));
+        tokio::task::spawn_blocking(job);
     }
 
     fn fill_random(&self, bytes: &mut [u8]) {
