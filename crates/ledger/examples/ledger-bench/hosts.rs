@@ -14,6 +14,9 @@ use tokio::time::Instant;
 
 use crate::{Args, replicas::Replicas};
 
+/// The most anchors that are signed before the links get their turn.
+const BURST_ANCHORS: usize = 64;
+
 pub struct Host {
     name: HostName,
     node: Node,
@@ -94,37 +97,45 @@ impl Host {
         Ok(self)
     }
 
-    pub async fn load(mut self, args: Args, began: Instant) -> Result<(Self, Tally)> {
-        let (machine, end, open) = (Machine::os(), began + args.duration, args.rate > 0.0);
-        let gap =
-            || Duration::from_secs_f64(-(1.0 - rand::random::<f64>()).ln() * args.hosts as f64 / args.rate);
-        let mut due = if open { began + gap() } else { began };
-        let (mut tally, mut under_way) = (Tally::new(args.groups), FuturesUnordered::new());
-        let mut timer = machine.sleep_exact(due);
-        while due < end || !under_way.is_empty() {
-            tokio::select! {
-                biased;
-                Some((group, due, verdict)) = under_way.next() => {
-                    ensure!(verdict == Verdict::Published, "an anchor got {verdict:?}");
-                    let (group, due): (usize, Instant) = (group, due);
-                    tally.waits[group].record(due.elapsed().as_micros() as u64)?;
-                }
-                () = &mut timer, if due < end && (open || under_way.len() < args.window) => {
-                    let now = Instant::now();
-                    due = if open { due } else { now };
-                    while due <= now && due < end && (open || under_way.len() < args.window) {
-                        // Uneven: the first tenth of the tenants gets nearly half of the anchors.
-                        let tenant = (rand::random::<f64>().powi(3) * self.tenants.len() as f64) as usize;
-                        let (group, writer) = &mut self.tenants[tenant];
-                        let (group, verdict) = (*group, self.client.append(*group, writer.anchor()));
-                        under_way.push(async move { (group, due, verdict.await) });
-                        due += if open { gap() } else { Duration::ZERO };
+    /// Uneven: the first tenth of the tenants gets nearly half of the anchors.
+    fn anchor(&mut self) -> (usize, impl Future<Output = Verdict> + use<>) {
+        let tenant = (rand::random::<f64>().powi(3) * self.tenants.len() as f64) as usize;
+        let (group, writer) = &mut self.tenants[tenant];
+        (*group, self.client.append(*group, writer.anchor()))
+    }
+}
+
+/// Sends the anchors of some hosts, from `began` on.
+pub async fn load(hosts: &mut [Host], args: &Args, began: Instant) -> Result<Tally> {
+    let (machine, end, open) = (Machine::os(), began + args.duration, args.rate > 0.0);
+    let (rate, window) = (args.rate * hosts.len() as f64 / args.hosts as f64, args.window * hosts.len());
+    let gap = || Duration::from_secs_f64(if open { -(1.0 - rand::random::<f64>()).ln() / rate } else { 0.0 });
+    let mut due = began + gap();
+    let (mut tally, mut under_way) = (Tally::new(args.groups), FuturesUnordered::new());
+    let mut timer = machine.sleep_exact(due);
+    while due < end || !under_way.is_empty() {
+        tokio::select! {
+            biased;
+            Some((group, due, verdict)) = under_way.next() => {
+                ensure!(verdict == Verdict::Published, "an anchor got {verdict:?}");
+                let (group, due): (usize, Instant) = (group, due);
+                tally.waits[group].record(due.elapsed().as_micros() as u64)?;
+            }
+            () = &mut timer, if due < end && (open || under_way.len() < window) => {
+                let now = Instant::now();
+                due = if open { due } else { now };
+                for _ in 0..BURST_ANCHORS {
+                    if due > now || due >= end {
+                        break;
                     }
-                    timer = machine.sleep_exact(due);
+                    let (group, verdict) = hosts[rand::random_range(0..hosts.len())].anchor();
+                    under_way.push(async move { (group, due, verdict.await) });
+                    due += gap();
                 }
+                timer = machine.sleep_exact(due);
+                tokio::task::yield_now().await;
             }
         }
-        drop(under_way);
-        Ok((self, tally))
     }
+    Ok(tally)
 }

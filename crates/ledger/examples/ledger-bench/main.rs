@@ -16,7 +16,12 @@ use humantime::parse_duration;
 use keelbox_ledger::{Client, ReplicaState};
 use keelbox_seal::Role;
 use replicas::Replicas;
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, sleep_until};
+
+/// Threads that run the hosts.
+const SHARDS: usize = 16;
+/// The time that hosts have to dial before their load begins.
+const DIALLING: Duration = Duration::from_secs(1);
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
@@ -81,16 +86,34 @@ fn main() -> Result<()> {
         Some(dir) => {
             runtime.worker_threads(args.threads).enable_all().build()?.block_on(replicas::serve(dir, &args))
         }
-        None => runtime.worker_threads(args.hosts.min(12)).enable_all().build()?.block_on(measure(args)),
+        None => runtime.worker_threads(4).enable_all().build()?.block_on(measure(args)),
     }
 }
 
 /// Runs one step on every host at once.
-async fn on_all<T: Send + 'static, F>(hosts: Vec<Host>, step: impl Fn(Host) -> F) -> Result<Vec<T>>
-where
-    F: Future<Output = Result<T>> + Send + 'static,
-{
-    try_join_all(hosts.into_iter().map(|host| tokio::spawn(step(host)))).await?.into_iter().collect()
+async fn on_all<F: Future<Output = Result<Host>>>(
+    hosts: Vec<Host>,
+    step: impl Fn(Host) -> F,
+) -> Result<Vec<Host>> {
+    try_join_all(hosts.into_iter().map(step)).await
+}
+
+/// Deals the hosts out to threads with a runtime each, so that they share no more than processes would. Each
+/// host dials afresh there.
+async fn in_shards<T: Send + 'static>(
+    hosts: Vec<Host>,
+    step: impl AsyncFnOnce(Vec<Host>) -> Result<T> + Clone + Send + 'static,
+) -> Result<Vec<T>> {
+    let mut shards: Vec<Vec<Host>> = (0..hosts.len().min(SHARDS)).map(|_| Vec::new()).collect();
+    hosts.into_iter().enumerate().for_each(|(number, host)| shards[number % SHARDS].push(host));
+    let run = |hosts: Vec<Host>| {
+        let step = step.clone();
+        tokio::task::spawn_blocking(move || {
+            let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+            runtime.block_on(async { step(hosts.into_iter().map(Host::reconnect).collect()).await })
+        })
+    };
+    try_join_all(shards.into_iter().map(run)).await?.into_iter().collect()
 }
 
 async fn measure(args: Args) -> Result<()> {
@@ -99,18 +122,29 @@ async fn measure(args: Args) -> Result<()> {
     let hosts = (0..args.hosts).map(|number| Host::new(number, &replicas, &args)).collect::<Result<_>>()?;
     let hosts = on_all(hosts, Host::create).await?;
     // Leaders spread out within this time.
-    sleep(Duration::from_secs(if args.groups > 1 { 5 } else { 1 })).await;
-
+    sleep(Duration::from_secs(if args.groups > 1 { 4 } else { 0 })).await;
     let mut hosts = boot(hosts).await?;
     let restarting =
         hosts.split_off(if args.fault == Some(Fault::Storm) { args.hosts.div_ceil(10) } else { args.hosts });
 
-    let (terms, cpu, began) = (terms(&admin).await, replicas.cpu_seconds(), Instant::now());
-    let load = on_all(hosts, |host| host.load(args.clone(), began));
-    let (loaded, ()) = tokio::try_join!(load, strike(&args, &mut replicas, &admin, restarting))?;
-    let (took, cpu) = (began.elapsed().as_secs_f64(), replicas.cpu_seconds() - cpu);
-    let (hosts, tallies): (Vec<_>, Vec<Tally>) = loaded.into_iter().unzip();
-    on_all(hosts, Host::check).await?;
+    let (terms, began, shared) = (terms(&admin).await, Instant::now() + DIALLING, args.clone());
+    let load = in_shards(hosts, async move |mut hosts| {
+        let tally = hosts::load(&mut hosts, &shared, began).await?;
+        let took = began.elapsed();
+        // Other shards may still be measuring.
+        sleep(DIALLING).await;
+        on_all(hosts, Host::check).await.map(|_| (tally, took))
+    });
+    let watch = async {
+        sleep_until(began).await;
+        let cpu = replicas.cpu_seconds();
+        strike(&args, &mut replicas, &admin, restarting).await?;
+        sleep_until(began + args.duration).await;
+        Ok((replicas.cpu_seconds() - cpu) / args.duration.as_secs_f64())
+    };
+    let (loaded, cores) = tokio::try_join!(load, watch)?;
+    let (tallies, took): (Vec<Tally>, Vec<_>) = loaded.into_iter().unzip();
+    let took = took.into_iter().max().unwrap_or_default().as_secs_f64();
 
     let mut all = Tally::new(args.groups);
     tallies.iter().try_for_each(|tally| all.add(tally))?;
@@ -122,7 +156,7 @@ async fn measure(args: Args) -> Result<()> {
     }
     println!("terms: {terms:?} before, {:?} after", self::terms(&admin).await);
     if args.fault.is_none() {
-        println!("replicas: {:.2} cores in all, at most {} MiB each", cpu / took, replicas.peak_mebibytes());
+        println!("replicas: {:.2} cores in all, at most {} MiB each", cores, replicas.peak_mebibytes());
     }
     println!("{:.0} anchors/s, all published, and every head as expected", anchors as f64 / took);
     Ok(())
@@ -131,9 +165,9 @@ async fn measure(args: Args) -> Result<()> {
 /// Each host dials, reads its heads, and fences its tenants.
 async fn boot(hosts: Vec<Host>) -> Result<Vec<Host>> {
     let (tenants, began) = (hosts.iter().map(Host::tenants).sum::<usize>(), Instant::now());
-    let hosts = on_all(hosts, |host| host.reconnect().boot()).await?;
+    let hosts = in_shards(hosts, async |hosts| on_all(hosts, Host::boot).await).await?;
     println!("boot: {tenants} heads read and fences published in {} ms", began.elapsed().as_millis());
-    Ok(hosts)
+    Ok(hosts.into_iter().flatten().collect())
 }
 
 async fn terms(admin: &Client) -> Vec<u64> {
@@ -149,17 +183,7 @@ async fn strike(args: &Args, replicas: &mut Replicas, admin: &Client, restarting
     let leader =
         admin.status().await.remove(0).leader.ok_or_else(|| anyhow::anyhow!("there is no leader"))?;
     match fault {
-        Fault::Storm => {
-            // On threads of their own, as they would be, so that the serving hosts wait only for the ledger.
-            let booting = || {
-                tokio::runtime::Builder::new_multi_thread()
-                    .worker_threads(8)
-                    .enable_all()
-                    .build()?
-                    .block_on(boot(restarting))
-            };
-            tokio::task::spawn_blocking(booting).await?.map(drop)
-        }
+        Fault::Storm => boot(restarting).await.map(drop),
         Fault::Kill => replicas.kill(&leader),
         Fault::Pause => replicas.pause(&leader),
         Fault::Replace => {
