@@ -1,6 +1,10 @@
 //! The types that openraft runs on, and their forms on disk, which do not depend on openraft.
 
-use std::{collections::BTreeSet, fmt};
+use std::{
+    collections::BTreeSet,
+    fmt,
+    sync::{Arc, Weak},
+};
 
 use bytes::Bytes;
 use openraft::{EmptyNode, Membership, StoredMembership, alias, impls};
@@ -8,6 +12,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     protocol::{Answer, Term},
+    state::Command,
     store::StateMachine,
 };
 
@@ -27,13 +32,40 @@ pub(crate) type Vote = alias::VoteOf<Types>;
 pub(crate) type Snapshot = alias::SnapshotOf<Types, Bytes>;
 type LeaderId = alias::LeaderIdOf<Types>;
 
-/// A [`Command`](crate::state::Command), encoded once for the log and every follower.
+/// A [`Command`], encoded once for the log and every follower.
 #[derive(Clone, Serialize, Deserialize)]
-pub(crate) struct Encoded(pub Bytes);
+pub(crate) struct Encoded {
+    pub bytes: Bytes,
+    /// On the leader that made it, while its round is under way: the command itself, parsed and hashed.
+    #[serde(skip)]
+    pub original: Weak<Command>,
+}
+
+/// Allocates once, and exactly, since the bytes are large and are kept.
+pub(crate) fn encode(value: &impl Serialize) -> Bytes {
+    let size = postcard::experimental::serialized_size(value).expect("the value serialises");
+    postcard::to_io(value, Vec::with_capacity(size)).expect("the value serialises").into()
+}
+
+impl From<Bytes> for Encoded {
+    fn from(bytes: Bytes) -> Self {
+        Self { bytes, original: Weak::new() }
+    }
+}
+
+impl Encoded {
+    pub fn of(command: &Arc<Command>) -> Self {
+        Self { bytes: encode(command), original: Arc::downgrade(command) }
+    }
+
+    pub fn command(&self) -> postcard::Result<Arc<Command>> {
+        self.original.upgrade().map_or_else(|| postcard::from_bytes(&self.bytes).map(Arc::new), Ok)
+    }
+}
 
 impl fmt::Display for Encoded {
     fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
-        write!(f, "{} bytes", self.0.len())
+        write!(f, "{} bytes", self.bytes.len())
     }
 }
 

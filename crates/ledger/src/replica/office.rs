@@ -25,9 +25,9 @@ use crate::{
 };
 
 /// Rounds under way at once. More batches wait, and so make the next round larger.
-const MAX_ROUNDS: usize = 3;
+const MAX_ROUNDS: usize = 8;
 /// A round closes once it has this many writes.
-const ROUND_WRITES: usize = 2048;
+const ROUND_WRITES: usize = 1024;
 const TICK: Duration = Duration::from_millis(50);
 /// An idle leader writes an empty entry this often, to move the ledger's time.
 const IDLE_ENTRY: Duration = MAX_TIME_STEP.checked_div(2).unwrap();
@@ -113,7 +113,9 @@ fn term_led(metrics: &openraft::metrics::RaftServerMetrics<crate::raft::Types>) 
 }
 
 struct Round {
+    /// Its writes, until they have moved into `command`.
     writes: Vec<Write>,
+    command: Option<Arc<Command>>,
     /// Each submission's number of writes, and where its answers go.
     waiting: Vec<(usize, oneshot::Sender<Vec<Answer>>)>,
     began: Instant,
@@ -121,7 +123,7 @@ struct Round {
 
 impl Round {
     fn new() -> Self {
-        Self { writes: Vec::new(), waiting: Vec::new(), began: Instant::now() }
+        Self { writes: Vec::new(), command: None, waiting: Vec::new(), began: Instant::now() }
     }
 
     fn add(&mut self, Submission { writes, done }: Submission) {
@@ -197,6 +199,9 @@ impl Clerk<'_> {
     }
 
     async fn attempt(&mut self, round: &mut Round) -> io::Result<Attempt> {
+        if let Some(failed) = round.command.take() {
+            round.writes = failed.writes.clone();
+        }
         if round.writes.is_empty() && self.stamped.elapsed() < IDLE_ENTRY {
             return Ok(read_index(self.raft));
         }
@@ -208,19 +213,15 @@ impl Clerk<'_> {
             full: self.life.group_is_full(),
             writes: mem::take(&mut round.writes),
         };
-        let size = postcard::experimental::serialized_size(&command).map_err(io::Error::other)?;
-        let encoded = postcard::to_io(&command, Vec::with_capacity(size)).map_err(io::Error::other)?;
-        round.writes = command.writes;
+        let encoded = Encoded::of(round.command.insert(Arc::new(command)));
         let (responder, response) = OneshotResponder::new_pair();
-        self.raft
-            .client_write_ff(Encoded(encoded.into()), Some(responder))
-            .await
-            .map_err(io::Error::other)?;
+        self.raft.client_write_ff(encoded, Some(responder)).await.map_err(io::Error::other)?;
         Ok(async move { Some(response.await.ok()?.ok()?.data) }.boxed())
     }
 
     fn finish(&self, round: Round, answers: Vec<Answer>) {
-        self.life.group.metrics.count(&round.writes, &answers, round.waiting.len(), round.began.elapsed());
+        let writes = round.command.as_ref().map_or(&[][..], |command| &command.writes);
+        self.life.group.metrics.count(writes, &answers, round.waiting.len(), round.began.elapsed());
         let mut answers = answers.into_iter();
         for (writes, done) in round.waiting {
             drop(done.send(answers.by_ref().take(writes).collect()));

@@ -86,8 +86,7 @@ impl Memory {
                 if self.entries.back().is_some_and(|last| last.log_id.index + 1 != at.index) {
                     self.entries.clear();
                 }
-                let payload =
-                    command.clone().map_or(EntryPayload::Blank, |bytes| EntryPayload::Normal(Encoded(bytes)));
+                let payload = command.clone().map_or(EntryPayload::Blank, EntryPayload::Normal);
                 self.entries.push_back(Entry { log_id: (*at).into(), payload });
             }
         }
@@ -282,7 +281,7 @@ impl RaftLogReader<Types> for Log {
         let mut bytes = 0;
         entries.retain(|entry| {
             let fits = bytes < MAX_REPLICATED_BYTES;
-            bytes += command_of(entry).map_or(0, |command| command.0.len());
+            bytes += command_of(entry).map_or(0, |command| command.bytes.len());
             fits
         });
         Ok(entries)
@@ -318,8 +317,7 @@ impl RaftLogStorage<Types> for Log {
     where
         I: IntoIterator<Item = Entry> + Send,
     {
-        let change =
-            |entry: Entry| Change::Append(entry.log_id.into(), command_of(&entry).map(|it| it.0.clone()));
+        let change = |entry: Entry| Change::Append(entry.log_id.into(), command_of(&entry).cloned());
         let append = |memory: &mut Memory| entries.into_iter().for_each(|entry| memory.record(change(entry)));
         self.change(append, Box::new(|result| callback.io_completed(result)));
         Ok(())

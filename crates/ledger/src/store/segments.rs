@@ -5,12 +5,14 @@
 
 use std::{collections::VecDeque, io, sync::Arc};
 
-use bytes::Bytes;
 use keelbox_machine::{File, Open};
 use serde::{Deserialize, Serialize};
 
 use super::folder::{Folder, Frames, is_lost, number_in, numbered};
-use crate::{protocol::Term, raft::Position};
+use crate::{
+    protocol::Term,
+    raft::{Encoded, Position},
+};
 
 const KIND: &str = "log";
 
@@ -25,7 +27,7 @@ pub(super) struct Frame {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(super) enum Change {
     /// An entry, with no command if it opens a term.
-    Append(Position, Option<Bytes>),
+    Append(Position, Option<Encoded>),
     /// Removes the entries from this index on.
     Truncate(u64),
 }

@@ -5,7 +5,10 @@ use std::io;
 use bytes::Bytes;
 
 use super::folder::{Folder, is_lost};
-use crate::{raft::Position, state::Stored};
+use crate::{
+    raft::{Position, encode},
+    state::Stored,
+};
 
 const NAME: &str = "snapshot";
 
@@ -18,7 +21,7 @@ pub(super) struct Saved {
 
 impl Saved {
     pub fn of(stored: &Stored) -> Self {
-        let bytes = postcard::to_stdvec(stored).expect("the state serialises").into();
+        let bytes = encode(stored);
         Self { applied: stored.applied.expect("a state that is saved has applied something"), bytes }
     }
 

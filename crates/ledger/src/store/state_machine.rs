@@ -21,7 +21,7 @@ use super::{Store, snapshot::Saved};
 use crate::{
     protocol::{Answer, Tier},
     raft::{self, Entry, LogId, Raft, Snapshot, Types},
-    state::{Command, Runs, State, Stored, VolumeId},
+    state::{Runs, State, Stored, VolumeId},
 };
 
 /// Chores that may wait. With more, applying waits for the disk, which keeps memory bounded.
@@ -59,8 +59,8 @@ impl StateMachine {
     fn apply_one(&mut self, entry: &Entry, chores: &mut Vec<Chore>) -> io::Result<Vec<Answer>> {
         let mut command = None;
         if let EntryPayload::Normal(encoded) = &entry.payload {
-            self.log_bytes += encoded.0.len() as u64;
-            command = Some(postcard::from_bytes::<Command>(&encoded.0).map_err(io::Error::other)?);
+            self.log_bytes += encoded.bytes.len() as u64;
+            command = Some(encoded.command().map_err(io::Error::other)?);
         }
         self.log_bytes += ENTRY_BYTES;
         let mut state = self.store.state.lock();

@@ -39,7 +39,10 @@ fn formatted(seed: u64) -> MemoryDisk {
 }
 
 fn entry(term: Term, index: u64, command: impl Into<Bytes>) -> Entry {
-    Entry { log_id: Position { term, index }.into(), payload: EntryPayload::Normal(Encoded(command.into())) }
+    Entry {
+        log_id: Position { term, index }.into(),
+        payload: EntryPayload::Normal(Encoded::from(command.into())),
+    }
 }
 
 async fn append(store: &Store, entry: Entry) -> io::Result<()> {
@@ -147,8 +150,8 @@ async fn any_damaged_byte_or_missing_file_leaves_an_older_log() {
 /// Applies what is in the log, and reads every chain's history.
 async fn chains(store: &Store) -> Vec<(Head, Vec<Record>)> {
     for entry in entries(store).await {
-        let EntryPayload::Normal(Encoded(command)) = entry.payload else { continue };
-        for (id, runs) in store.state.lock().apply(&postcard::from_bytes(&command).unwrap()).1 {
+        let EntryPayload::Normal(encoded) = entry.payload else { continue };
+        for (id, runs) in store.state.lock().apply(&encoded.command().unwrap()).1 {
             store.archive.hold(id, Arc::new(runs));
         }
     }

@@ -46,6 +46,8 @@ pub(super) fn encode(folder: &Folder, id: VolumeId, runs: &Runs) -> Vec<u8> {
     runs.sort_by_cached_key(|run| run[0].tenant());
     let frames = folder.frames(&name(id));
     let (mut file, mut index) = (frames.header(), Index::new());
+    // Lengths, checks and the index add a few bytes in a hundred.
+    file.reserve(runs.iter().map(|run| run.len() * run[0].bytes().len()).sum::<usize>() / 16 * 17);
     let mut records = runs.into_iter().flatten().peekable();
     while let Some(first) = records.peek() {
         index.push((key(first), file.len() as u64));
