@@ -19,4 +19,6 @@ pub trait Listener: Send + Sync + 'static {
     fn accept(&self) -> BoxFuture<'_, io::Result<Stream>>;
     /// The address that was bound, with its real port.
     fn address(&self) -> String;
+    /// Says that the connections to come are links between nodes, like those that [`Net::connect`] makes.
+    fn tune_for_links(&self) {}
 }

@@ -3,7 +3,7 @@
 
 use std::{
     fs, io,
-    os::unix::fs::FileExt,
+    os::{fd::AsFd, unix::fs::FileExt},
     path::Path,
     sync::Arc,
     time::{Duration, SystemTime},
@@ -155,7 +155,7 @@ impl Net for Os {
     }
 
     fn connect<'a>(&'a self, address: &'a str) -> BoxFuture<'a, io::Result<Stream>> {
-        async move { undelayed(TcpStream::connect(address).await?) }.boxed()
+        async move { undelayed(TcpStream::connect(address).await.inspect(|stream| unpaced(stream))?) }.boxed()
     }
 }
 
@@ -167,6 +167,17 @@ impl Listener for TcpListener {
     fn address(&self) -> String {
         self.local_addr().expect("a listener is bound").to_string()
     }
+
+    fn tune_for_links(&self) {
+        unpaced(self);
+    }
+}
+
+/// BBR paces a link at the rate that it has seen, and throttles it every ten seconds to measure the path. Both
+/// hold back a burst of small messages. Reno does neither, and every process may choose it.
+fn unpaced(socket: impl AsFd) {
+    // Only the tail of the wait depends on it.
+    let _ = rustix::net::sockopt::set_tcp_congestion(socket, "reno");
 }
 
 fn undelayed(stream: TcpStream) -> io::Result<Stream> {

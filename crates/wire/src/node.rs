@@ -137,6 +137,7 @@ impl Node {
         listener: Box<dyn Listener>,
         services: Services,
     ) -> impl Future<Output = ()> + Send + use<> {
+        listener.tune_for_links();
         let services = Arc::new(services);
         accept(listener, self.0.server.clone(), Limits::default(), move |stream, admission| {
             let services = services.clone();
