@@ -168,14 +168,36 @@ async fn chains(store: &Store) -> Vec<(Head, Vec<Record>)> {
     heads.into_iter().map(chain).collect()
 }
 
-#[tokio::test]
-async fn the_golden_files_open_whole() {
+fn golden_disk() -> MemoryDisk {
     let disk = MemoryDisk::new(0);
     folder(&disk).prepare().unwrap();
     for file in fs::read_dir(GOLDEN).unwrap().map(Result::unwrap) {
         folder(&disk).replace(file.file_name().to_str().unwrap(), &fs::read(file.path()).unwrap()).unwrap();
     }
-    let store = open(&disk).unwrap();
+    disk
+}
+
+#[tokio::test]
+async fn a_volume_cut_short_anywhere_is_never_read_as_empty() {
+    let (id, (head, records)) = ((Tier::Fences, 0), chains(&open(&golden_disk()).unwrap()).await.remove(0));
+    // What the header would say if it were taken for the index depends on the group.
+    for group in 0..32 {
+        let disk = MemoryDisk::new(0);
+        let folder = Folder::new(disk.machine(), "/disk".into(), Digest::of(&[group]));
+        let file = volume::encode(&folder, id, &vec![records[..2].to_vec()]);
+        folder.prepare().and_then(|_| folder.replace(&volume::name(id), &file)).unwrap();
+        let read = || volume::read(&folder, id, head.tenant(), &volume::Wanted::First(Slot(0)..=Slot(9), 9));
+        assert_eq!(read().unwrap(), records[..2]);
+        for len in (0..file.len()).rev() {
+            disk.tamper(&Path::new("/disk").join(volume::name(id)), |bytes| bytes.truncate(len)).unwrap();
+            assert!(read().is_err(), "group {group} at {len} bytes: {:?}", read());
+        }
+    }
+}
+
+#[tokio::test]
+async fn the_golden_files_open_whole() {
+    let store = open(&golden_disk()).unwrap();
     assert_eq!(store.log.report().vote, TERM);
     assert_eq!(
         positions(&store).await,
