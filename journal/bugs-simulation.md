@@ -1,8 +1,11 @@
 # Bugs found by the simulator
 
-The regression tests are in `crates/sim/tests/stories/regressions.rs`.
+A regression test is in `crates/sim/tests/stories/regressions.rs` unless a crate is named. Each fails without its fix.
 
 | Bug | Fix | Regression test |
 |---|---|---|
 | A running owner lost bytes that no anchor needed yet, such as a commit that had not reached a mirror. No mirror had them, so the client was told `REFUSED`, though the anchored version was safe (6 seeds of 600) | Only a boot refuses. A request that cannot heal ends the generation and is tried on the next | `losing_bytes_that_no_anchor_needs_refuses_nobody` |
 | A tenant's only mirror was gone for good. Each new generation admitted a write, stalled and booted again, and each boot reset the time for which the mirror had been absent, so it was never replaced (21 seeds of 4,000, with a short stall limit) | An absence outlasts reboots | `a_lost_mirror_is_replaced_though_the_tenant_keeps_rebooting` |
+| A mirror's sync failed, and its process was killed. The next process read the bytes from the page cache, synced a file with nothing dirty, and claimed them, so a commit could be anchored with one durable copy. Only the dead process had known of the failure | The holdings write again whatever they find past their note | `a_new_process_does_not_trust_what_a_failed_sync_left_readable` in `region` |
+| A boot healed bytes and could not sync them. The next boot found them readable, and the owner's own copy stayed in the page cache for good (with the row above, 2 seeds of 8,000) | Soon after a boot, an owner with mirrors makes its older segments durable | `bytes_that_a_boot_healed_and_could_not_sync_become_durable` |
+| A ledger volume was cut short inside a run of zeros. Its trailer then pointed at the header, which for some groups parses as an index, and the history silently lacked that volume's records (2 seeds of 8,000). The first test of this guess passed without a fix, as it tried one group only | The index must end where the trailer begins | `a_volume_cut_short_anywhere_is_never_read_as_empty` in `ledger` |

@@ -10,7 +10,22 @@ use crate::{Error, serving::Serving};
 const STEP_BYTES: u64 = 1 << 20;
 
 pub(crate) async fn run(serving: Arc<Serving>) {
-    tokio::join!(check_presence(&serving), scrub(&serving));
+    tokio::join!(check_presence(&serving), scrub(&serving), secure(&serving));
+}
+
+/// An earlier boot may have healed bytes and died before it synced them. Until now the mirrors have kept them.
+async fn secure(serving: &Serving) {
+    let host = &serving.host;
+    if serving.head.lock().descriptor().holders().count() == 1 {
+        return;
+    }
+    loop {
+        sleep(host.machine.jitter(host.limits.presence_interval)).await;
+        let (folder, generation) = (serving.folder.clone(), serving.generation.number);
+        if host.machine.blocking(move || folder.secure_older_than(generation)).await.is_ok() {
+            return;
+        }
+    }
 }
 
 async fn check_presence(serving: &Arc<Serving>) {

@@ -192,7 +192,7 @@ impl Segment {
         failure.clone().map_or(Ok(()), Err)?;
         let (synced, written) = (self.synced.load(SeqCst), self.written());
         if synced < written {
-            let result = self.folder.sync_file(self.id, file);
+            let result = file.sync();
             let result = result.and_then(|()| if synced == 0 { self.folder.sync_names() } else { Ok(()) });
             result.map_err(|error| failure.insert(error.into()).clone())?;
             self.synced.store(written, SeqCst);

@@ -97,7 +97,7 @@ impl Folder {
             let has_new_names = holdings.unsynced.keys().any(|&segment| holdings.len(segment) == 0);
             (mem::take(&mut holdings.unsynced), has_new_names)
         };
-        let mut result = unsynced.iter().try_for_each(|(&segment, put)| self.sync_file(segment, &*put.file));
+        let mut result = unsynced.values().try_for_each(|put| put.file.sync());
         if has_new_names {
             result = result.and_then(|()| self.sync_names());
         }
@@ -114,12 +114,21 @@ impl Folder {
     }
 
     /// The synced, gap-free, authentic prefix of each segment that is here now. It reads only what was
-    /// written since the last note, and syncs that.
+    /// written since the last note, and makes that durable.
     pub fn holdings(&self) -> Result<Vec<Extent>, Error> {
-        self.load_note()?;
         self.start_over();
+        self.secure_older_than(u64::MAX)?;
+        let mut holdings = self.0.holdings.lock();
+        holdings.listed = true;
+        Ok(holdings.extents())
+    }
+
+    /// Makes durable what earlier processes left in the segments of the generations before this one.
+    pub fn secure_older_than(&self, generation: u64) -> Result<(), Error> {
+        self.load_note()?;
         let mut segments: Vec<_> = self.0.holdings.lock().prefixes.keys().copied().collect();
         segments.extend(self.segments()?);
+        segments.retain(|segment| segment.generation < generation);
         segments.sort_unstable();
         segments.dedup();
         let mut found = Vec::new();
@@ -128,13 +137,15 @@ impl Folder {
                 Ok(unless_absent(self.store().disk().size(&self.path(segment)))?.unwrap_or(0))
             })?;
             let start = self.0.holdings.lock().len(segment);
-            if size <= start || self.store().unsound.lock().contains(&segment) {
+            if size <= start {
                 continue;
             }
             let Some(file) = self.existing(segment)? else { continue };
-            let end = self.authentic_until(segment, start, size)?;
+            // A failed sync leaves bytes that can be read, and that no later sync writes unless they are written again.
+            let end = self
+                .visit_authentic(segment, start, size, |chunk| file.write_at(&chunk.bytes, chunk.offset))?;
             if end > start {
-                self.sync_file(segment, &*file)?;
+                file.sync()?;
                 found.push((segment, start..end));
             }
         }
@@ -143,11 +154,9 @@ impl Folder {
         }
         let mut holdings = self.0.holdings.lock();
         found.into_iter().for_each(|(segment, range)| holdings.add(segment, range));
-        holdings.listed = true;
-        let extents = holdings.extents();
         drop(holdings);
         self.note_if_due();
-        Ok(extents)
+        Ok(())
     }
 
     /// Whether the holdings, as last seen, cover `extent`. No I/O. A put that finds its file rewound shortens them.

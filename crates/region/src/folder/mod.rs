@@ -133,7 +133,6 @@ impl Folder {
         for &segment in segments {
             self.0.holdings.lock().forget(segment);
             self.store().remove(&self.path(segment))?;
-            self.store().unsound.lock().remove(&segment);
         }
         if self.store().headroom.is_full() {
             self.store().headroom.refresh();
@@ -199,10 +198,6 @@ impl Folder {
         self.store().sync_parents(&self.0.name)
     }
 
-    pub(crate) fn sync_file(&self, segment: SegmentId, file: &dyn File) -> io::Result<()> {
-        file.sync().inspect_err(|_| self.store().unsound.lock().extend([segment]))
-    }
-
     /// The length of each extent's file, if all are long enough.
     pub(crate) fn sizes(&self, extents: &[Extent]) -> Result<Vec<u64>, Error> {
         let (mut sizes, mut wants, mut kind) = (Vec::new(), Vec::new(), MismatchKind::Rewound);
@@ -231,15 +226,20 @@ impl Folder {
     }
 
     /// Reads from the frame at `offset` towards `end`, and says where the authentic frames stop.
-    pub(crate) fn authentic_until(
+    pub(crate) fn authentic_until(&self, segment: SegmentId, offset: u64, end: u64) -> Result<u64, Error> {
+        self.visit_authentic(segment, offset, end, |_| Ok(()))
+    }
+
+    fn visit_authentic(
         &self,
         segment: SegmentId,
         mut offset: u64,
         end: u64,
+        visit: impl Fn(&Chunk) -> io::Result<()>,
     ) -> Result<u64, Error> {
         while offset < end {
             match self.read(segment, offset, usize::try_from(end - offset).unwrap_or(usize::MAX)) {
-                Ok(chunk) => offset = chunk.end(),
+                Ok(chunk) => offset = visit(&chunk).map(|()| chunk.end())?,
                 Err(Error::Mismatch(_)) => break,
                 Err(error) => return Err(error),
             }

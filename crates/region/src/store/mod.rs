@@ -13,7 +13,7 @@ use std::{
     },
 };
 
-use keelbox_chain::{SegmentId, TenantId, TenantName};
+use keelbox_chain::{TenantId, TenantName};
 use keelbox_machine::{Disk, Machine};
 use keelbox_seal::TenantKey;
 use parking_lot::Mutex;
@@ -40,9 +40,6 @@ pub(crate) struct Shared {
     pub regions: AtomicU64,
     pub running_chores: AtomicU64,
     pub folders: Mutex<BTreeMap<(TenantName, TenantId), Weak<folder::Shared>>>,
-    /// Segments whose sync has failed. What can be read from them may not be durable, and another sync would
-    /// not say so.
-    pub unsound: Mutex<BTreeSet<SegmentId>>,
     /// Folders whose entries are durable. `None` until the folders above them have been synced.
     rooted: Mutex<Option<BTreeSet<String>>>,
 }
@@ -71,7 +68,6 @@ impl Store {
             regions: AtomicU64::new(0),
             running_chores: AtomicU64::new(0),
             folders: Mutex::default(),
-            unsound: Mutex::default(),
             rooted: Mutex::default(),
             machine,
             config,

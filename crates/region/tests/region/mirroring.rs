@@ -139,7 +139,7 @@ fn a_mirrors_scrub_shortens_its_holdings_until_it_is_healed() {
 }
 
 #[test]
-fn bytes_whose_sync_failed_are_not_claimed_though_they_can_be_read() {
+fn bytes_whose_sync_failed_are_claimed_only_once_they_are_written_again() {
     let (chunks, disk) = (chunks(3), MemoryDisk::new(0));
     let folder = restart(&disk);
     store_all(&folder, &chunks[..1]);
@@ -148,8 +148,12 @@ fn bytes_whose_sync_failed_are_not_claimed_though_they_can_be_read() {
     assert!(folder.sync().is_err());
     disk.set_faults(Faults::default());
     assert!(folder.sync().is_err());
-    assert_eq!(folder.holdings().unwrap(), up_to(&chunks[0]));
-    store_all(&folder, &chunks[1..]);
+    disk.set_faults(Faults { write: 1.0, ..Faults::default() });
+    assert!(folder.holdings().is_err() && !folder.holds(up_to(&chunks[1])[0]));
+    disk.set_faults(Faults::default());
+    assert_eq!(folder.holdings().unwrap(), up_to(&chunks[1]));
+    assert_eq!(restart(&disk.copy_after_power_cut(Loss::All)).holdings().unwrap(), up_to(&chunks[1]));
+    store_all(&folder, &chunks[2..]);
     assert_eq!(folder.holdings().unwrap(), up_to(&chunks[2]));
 }
 
@@ -181,5 +185,20 @@ fn a_copy_for_a_restore_shares_no_segment_with_its_source() {
         assert!(version.number > 1000);
         assert!(rig::read_back(&disk, &source.config, &version).unwrap() == source.expected);
         assert!(restart(&disk).holdings().unwrap().iter().all(|extent| extent.segment.generation == 9));
+    }
+}
+
+#[test]
+fn a_new_process_does_not_trust_what_a_failed_sync_left_readable() {
+    let (chunks, disk) = (chunks(20), MemoryDisk::new(0));
+    let folder = restart(&disk);
+    chunks.iter().for_each(|chunk| folder.put(chunk).unwrap());
+    disk.set_faults(Faults { sync: 1.0, ..Faults::default() });
+    assert!(folder.sync().is_err());
+    disk.set_faults(Faults::default());
+    assert_eq!(restart(&disk).holdings().unwrap(), up_to(&chunks[19]));
+    disk.power_cut(Loss::All);
+    for chunk in chunks {
+        assert_eq!(restart(&disk).read(chunk.segment, chunk.offset, chunk.bytes.len()), Ok(chunk));
     }
 }

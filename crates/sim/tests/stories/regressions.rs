@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use keelbox_machine::memory::Snapshot;
+use keelbox_machine::memory::{Faults, Snapshot};
 use keelbox_sim::{Request, Shape};
 
 use crate::{insist, play};
@@ -27,5 +27,25 @@ fn a_lost_mirror_is_replaced_though_the_tenant_keeps_rebooting() {
         let mirror = fleet.head(0).unwrap().descriptor().mirrors[0].clone();
         fleet.destroy(fleet.site_of(&mirror).unwrap());
         insist(fleet, host, Request::Put(0));
+    });
+}
+
+#[test]
+fn bytes_that_a_boot_healed_and_could_not_sync_become_durable() {
+    play(Shape { copies: 3, tenants: 1, ..Shape::default() }, |fleet, host| {
+        (1..4).for_each(|record| insist(fleet, host, Request::Put(record)));
+        fleet.run_for(2000);
+        fleet.world.kill(host);
+        let disk = fleet.world.disk(host).clone();
+        disk.rewind(&Snapshot::default(), "/disk/tenants".as_ref());
+        disk.set_faults(Faults { sync: 1.0, ..Faults::default() });
+        fleet.restart(host);
+        assert!(fleet.run_until(|_| !disk.files("/disk/tenants".as_ref()).is_empty()));
+        fleet.run_for(60);
+        disk.set_faults(Faults::default());
+        fleet.restart(host);
+        fleet.run_for(4000);
+        let head = fleet.head(0).unwrap();
+        assert_eq!(fleet.check_copy(host, &head), Ok(()));
     });
 }
