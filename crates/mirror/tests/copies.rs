@@ -4,11 +4,15 @@ mod support;
 
 use std::{path::Path, time::Duration};
 
-use keelbox_chain::FenceKind;
-use keelbox_machine::memory::{Faults, Snapshot};
+use keelbox_chain::{FenceKind, Version};
+use keelbox_machine::{
+    Open,
+    memory::{Faults, MemoryDisk, Snapshot},
+};
 use keelbox_mirror::HealError;
-use keelbox_region::Config;
-use support::{DISK, Fleet, Writer, name};
+use keelbox_region::{Config, Error, Store, Want};
+use keelbox_seal::{FleetKey, TenantKey};
+use support::{DISK, Fleet, KEY, TENANT, Writer, name};
 use tokio::time::sleep;
 
 const A_WHILE: Duration = Duration::from_secs(15);
@@ -277,4 +281,51 @@ async fn a_damaged_journal_costs_only_a_catching_up() {
         fleet.write(&writer, 0, 100).await;
         assert!(fleet.survives_on(1), "byte {at}");
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn healing_goes_on_past_a_range_that_nobody_has() {
+    let (fleet, writer) = filled().await;
+    drop(writer);
+    wipe(&fleet, 0);
+    let owner = fleet.host(0);
+    let Err(Error::Mismatch(mut mismatch)) = owner.folder.open(&fleet.head.version()) else {
+        panic!("it opens")
+    };
+    mismatch.wants.insert(0, Want { segment: Default::default(), offset: 0, end: 100 });
+    assert_eq!(owner.mirrors.heal(&fleet.head, &owner.folder, &mismatch).await, Ok(()));
+    assert!(owner.counter("healed_bytes") > 0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_mirror_that_is_always_a_little_behind_counts_but_is_not_level_at_the_close() {
+    let (mut fleet, writer) = filled().await;
+    fleet.cut_power(1).await;
+    fleet.disk_delays[1] = Duration::from_millis(30);
+    fleet.boot(1).await;
+    for key in 0..600 {
+        sleep(Duration::from_millis(10)).await;
+        fleet.write(&writer, key, 10).await;
+    }
+    let progress = writer.shipper.progress();
+    assert_eq!(progress.borrow().whole, [name(1), name(2)]);
+    writer.shipper.close();
+    assert_eq!(progress.borrow().whole, [name(2)]);
+}
+
+/// The journal of a mirror that lost its power, with the fleet's key and the last version in it.
+#[test]
+fn a_journal_of_version_1_replays() {
+    let golden = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/golden/journal-1");
+    let (keys, version, journal): (FleetKey, Version, Vec<u8>) =
+        postcard::from_bytes(&std::fs::read(golden).unwrap()).unwrap();
+    let machine = MemoryDisk::new(0).machine();
+    machine.disk.create_dir(Path::new("/disk/journal")).unwrap();
+    machine.disk.open(Path::new("/disk/journal/any"), Open::OrCreate).unwrap().write_at(&journal, 0).unwrap();
+    let store = Store::new(machine.clone(), Path::new(DISK), Config::default());
+    store.check_space();
+    keelbox_mirror::replay(&machine, &store, &keys).finish();
+    let folder = store.folder(&"tenant".parse().unwrap(), TENANT, &TenantKey::from_bytes(KEY));
+    assert_eq!(version.number, 50);
+    folder.open(&version).unwrap().verify_all().unwrap();
 }

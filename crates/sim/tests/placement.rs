@@ -4,8 +4,8 @@
 
 use std::path::Path;
 
-use keelbox_chain::Head;
-use keelbox_enclave::{Error, State};
+use keelbox_chain::{Head, TenantName};
+use keelbox_enclave::{Error, State, placement::choose_mirrors};
 use keelbox_machine::memory::{Faults, Snapshot};
 use keelbox_sim::{
     Fleet, Request, Shape,
@@ -316,4 +316,25 @@ fn a_fenced_clone_takes_the_tenant_back_only_once_its_successor_is_silent() {
             assert!(until(fleet, |fleet| state(fleet) == Some(State::Serving)) < 3 * SECOND);
         });
     }
+}
+
+#[test]
+fn a_tenant_made_just_after_a_host_starts_may_be_mirrored_there() {
+    play(4, 3, 0, |fleet, hosts| {
+        fleet.world.kill(hosts[3]);
+        fleet.run_for(6 * SECOND);
+        fleet.restart(hosts[3]);
+        fleet.run_for(SECOND / 4);
+        let all: Vec<_> = hosts.iter().map(|&host| fleet.host_name(host)).collect();
+        for number in 0..9 {
+            let (name, host): (TenantName, _) =
+                (format!("t{number}").parse().unwrap(), all[number % 3].clone());
+            let expected = choose_mirrors(&host, &name, &all, 3);
+            let created =
+                fleet.administer(async move |admin| admin.create(&name, 1 << 20, Some(&host)).await);
+            fleet.wait(created).unwrap().unwrap();
+            assert_eq!(heads(fleet)[number].descriptor().mirrors, expected);
+        }
+        fleet.names = vec!["t0".parse().unwrap()];
+    });
 }

@@ -13,7 +13,7 @@ use futures::{FutureExt, future::BoxFuture};
 use keelbox_chain::{Descriptor, FenceKind, Head, HostName, Owner, Record, RunId, TenantId, Version};
 use keelbox_ledger::{Client, ClientConfig};
 use keelbox_machine::{
-    Listener, Machine, Net, Stream,
+    Listener, Machine, Net, Os, Stream, System,
     memory::{Loss, MemoryDisk},
 };
 use keelbox_mirror::{Mirrors, Progress, Shipper};
@@ -25,6 +25,8 @@ use prometheus_client::registry::Registry;
 use tokio::{sync::mpsc, task::JoinHandle, time::timeout};
 
 pub const DISK: &str = "/disk";
+pub const TENANT: TenantId = TenantId([7; 16]);
+pub const KEY: [u8; 32] = [9; 32];
 /// In the tests' own time, which passes only when nothing can run.
 pub const PATIENCE: Duration = Duration::from_secs(120);
 
@@ -58,6 +60,30 @@ impl Listener for Port {
     }
 }
 
+/// The real system, on which each blocking job starts this much later.
+struct Delayed(Duration);
+
+impl System for Delayed {
+    fn spawn_blocking(&self, job: Box<dyn FnOnce() + Send>) {
+        if self.0.is_zero() {
+            return Os.spawn_blocking(job);
+        }
+        tokio::spawn(tokio::time::sleep(self.0).map(|()| job()));
+    }
+
+    fn fill_random(&self, bytes: &mut [u8]) {
+        Os.fill_random(bytes);
+    }
+
+    fn wall_time(&self) -> Duration {
+        Os.wall_time()
+    }
+
+    fn sleep_exact(&self, until: tokio::time::Instant) -> BoxFuture<'static, ()> {
+        tokio::time::sleep_until(until).boxed()
+    }
+}
+
 pub struct Process {
     pub mirrors: Mirrors,
     pub folder: Folder,
@@ -84,6 +110,8 @@ impl Process {
 /// Host 0 creates the tenant, and hosts 1 and 2 are its mirrors.
 pub struct Fleet {
     pub disks: [MemoryDisk; 3],
+    /// How late each blocking job of a host starts, from its next boot.
+    pub disk_delays: [Duration; 3],
     processes: [Option<Process>; 3],
     pub head: Head,
     key: TenantKey,
@@ -103,8 +131,7 @@ fn owner(host: usize) -> Owner {
 impl Fleet {
     pub async fn start(config: Config) -> Self {
         let machine = Machine::os();
-        let (authority, key, id) =
-            (Authority::generate(&machine), TenantKey::generate(&machine), TenantId([7; 16]));
+        let (authority, key, id) = (Authority::generate(&machine), TenantKey::from_bytes(KEY), TENANT);
         let descriptor = Descriptor {
             name: "tenant".parse().unwrap(),
             sealed_key: authority.fleet_key().seal_key(&machine, id, &key),
@@ -118,7 +145,8 @@ impl Fleet {
         };
         let head = Head::start(Record::create(id, descriptor, [0; 16], &key.signing_key())).unwrap();
         let (disks, processes, net) = ([0, 1, 2].map(MemoryDisk::new), Default::default(), Arc::default());
-        let mut fleet = Self { disks, processes, head, key, authority, net, config };
+        let mut fleet =
+            Self { disks, disk_delays: Default::default(), processes, head, key, authority, net, config };
         for host in 0..3 {
             fleet.boot(host).await;
         }
@@ -137,7 +165,8 @@ impl Fleet {
     }
 
     pub async fn boot(&mut self, host: usize) {
-        let machine = Machine { net: self.net.clone(), ..self.disks[host].machine() };
+        let system = Arc::new(Delayed(self.disk_delays[host]));
+        let machine = Machine { net: self.net.clone(), system, ..self.disks[host].machine() };
         let identity = self.authority.identity(&machine, Peer::new(Role::Enclave, name(host).as_str()));
         let node = Node::new(machine.clone(), &identity, BTreeMap::new()).unwrap();
         let layout =

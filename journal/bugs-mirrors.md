@@ -1,0 +1,13 @@
+# Bugs found in mirroring and placement
+
+| Bug | Found by | Regression test |
+|---|---|---|
+| A mirror whose syncs failed was whole again at each new attachment, as it still had the earlier commits. Writes were taken, and hung | Its fault test | `a_mirror_whose_sync_failed_counts_only_after_the_bytes_are_written_again` |
+| A file that was rewound under a running mirror was long enough again after the next commit, and the owner went on counting it | Reading the code | `a_mirror_notices_its_disk_being_emptied_rewound_or_damaged_while_it_runs` |
+| Under steady load the slower mirror was never level, so it never counted as a copy | Reading the code | `a_mirror_that_is_always_a_little_behind_counts_but_is_not_level_at_the_close` |
+| A former holder could be dropped while it alone, beside the owner, had the last commits | Reading the code | the same |
+| Healing gave up at the first range that no copy had, though it might be a dead block | Reading the code | `healing_goes_on_past_a_range_that_nobody_has` |
+| On a new disk the journal's folder was synced but not the way to it, so a power cut lost acknowledged chunks | Its fault test | `a_mirror_replays_its_journal_before_it_answers_and_is_rid_of_it_when_idle` |
+| A replay brought back the end of a released segment, which no comparison reported and so nobody removed | An earlier test | `a_returning_mirror_is_sent_only_what_it_missed_and_drops_what_was_released` |
+| The first host to notice a new one gave it more than a share | Its test | `a_new_host_gets_its_share_and_then_the_fleet_rests` |
+| Mirrors were chosen from a list of hosts read while the fleet started, so hosts held 271 to 600 copies | Starting 300 hosts | `a_tenant_made_just_after_a_host_starts_may_be_mirrored_there` |

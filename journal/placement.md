@@ -1,0 +1,43 @@
+# Failover and placement with no master
+
+## Who decides
+
+A dead host's tenants must be back in 3 s, and an election, a restart or a partition must move nothing. A mirror acts
+only on silence that it and the ledger both see. That leaves owners that are alive and useless: deaf to the ledger, or on
+an empty, full or failing disk.
+
+The first plan had such an owner stop claiming its tenants, for the mirrors to notice. But the ledger still hears it, so
+the mirrors would have to drop the second test, and then a partition between two hosts moves tenants. So the owner offers
+the tenant instead. One offer serves moves, drains, returns and balance too.
+
+An owner was first called deaf after 1.6 s. On an overloaded machine with 300 hosts, 69 idle tenants changed hands
+within 30 s with no fault. It is now 3.1 s, and the taker must have heard the ledger throughout.
+
+## The time to fail over
+
+1.5 s of silence leaves half the budget for the takeover and the client. A killed host's tenants came back in 1.8 s at
+the first try, but a hung host's in 3.4 s. The fence was not late. A client that reconnected during the failover was
+relayed to the hung owner, waited out a dial, and was told to try again. The relay now watches the head while it dials.
+
+## Heal or hand over
+
+Fetching is the quicker cure for a rewind, and cannot meet 3 s for an emptied disk of any size. So an owner that lacks
+more than 8 MiB offers the tenant, and is refilled as a mirror. The limit is an estimate: 133 tenants at 8 MiB are 1 GB,
+which is why it falls to 256 KiB once the host is fetching 128 MiB.
+
+## Evening out
+
+| Option | Verdict |
+|---|---|
+| Even out the number of tenants owned | Undoes an operator's moves, or pushes other tenants off the host that they chose. A returning host gets other tenants than it had |
+| Record a home in the fence | Chosen for failovers and drains. It does nothing for a new host |
+| Compare copies held | Chosen for new hosts. Failovers and moves among holders leave that count alone |
+
+These were settled by argument. In simulation, with 24 tenants and a fourth host, the first neighbour to notice gave too
+much: 7, 6, 4 and 7. A host now gives only while it is above its neighbours' mean.
+
+## Six peers
+
+With the next six hosts in a ring, 300 hosts have 1,800 links and 4,500 of the 4.5 million sets of three hosts hold all
+the copies of some tenant. A failover gives each peer about 22 tenants. Mirrors chosen at random would need up to 266
+links a host, batch nothing, and put about 40,000 sets at risk.
