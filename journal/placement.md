@@ -15,9 +15,13 @@ within 30 s with no fault. It is now 3.1 s, and the taker must have heard the le
 
 ## The time to fail over
 
-1.5 s of silence leaves half the budget for the takeover and the client. A killed host's tenants came back in 1.8 s at
+The first limit on silence was 1.5 s, to leave half the budget for the takeover and the client. A killed host's tenants came back in 1.8 s at
 the first try, but a hung host's in 3.4 s. The fence was not late. A client that reconnected during the failover was
 relayed to the hung owner, waited out a dial, and was told to try again. The relay now watches the head while it dials.
+
+That still gave 3.3 s on a loaded machine. A client with a time-out of a second moves in whole seconds: the successor
+became visible just after its second try had run out, and its third went to the hung host. With 1.25 s the second try
+has room.
 
 ## Heal or hand over
 

@@ -168,7 +168,7 @@ def move(options: argparse.Namespace) -> str:
     """To a host that holds no copy, so that the whole tenant is copied first."""
     with running(options, copies=2) as fleet:
         alone = ["--first-tenants", "1", "--connections", "8"]
-        load = fleet.load(25, *fleet.preload("1GB", *alone))
+        load = fleet.load(18, *fleet.preload("1GB", *alone))
         time.sleep(FAULT_AFTER_SECONDS)
         name = fleet.cluster["tenants"][0]["name"]
         target = next(it for it in fleet.cluster["hosts"] if not (Path(it["disk"]) / "tenants" / name).exists())

@@ -20,9 +20,9 @@ use crate::{Enclave, Error, State};
 
 const TICK: Duration = Duration::from_millis(100);
 /// The ledger is asked about a tenant that no owner has claimed here for this long.
-const UNCLAIMED: Duration = Duration::from_millis(1200);
+const UNCLAIMED: Duration = Duration::from_millis(1000);
 /// The silence after which the first holder takes over, and how much longer each later one waits.
-const SILENCE: Duration = Duration::from_millis(1500);
+const SILENCE: Duration = Duration::from_millis(1250);
 const TURN: Duration = Duration::from_millis(500);
 /// The extra wait for a host that has started again: its new process boots the tenant or hands it over.
 const RESTART_GRACE: Duration = Duration::from_secs(5);
