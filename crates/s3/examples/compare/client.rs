@@ -1,6 +1,14 @@
 //! A small S3 client: HTTP/1.1 over TLS, signed with SigV4 and an unsigned payload.
 
-use std::{convert::Infallible, path::Path, sync::Arc, time::SystemTime};
+use std::{
+    convert::Infallible,
+    path::Path,
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering},
+    },
+    time::SystemTime,
+};
 
 use anyhow::{Result, ensure};
 use aws_lc_rs::{digest, hmac};
@@ -18,6 +26,8 @@ use rustls::{
 };
 use tokio::{io::BufReader, net::TcpStream};
 use tokio_rustls::TlsConnector;
+
+pub static RETRIES: AtomicU64 = AtomicU64::new(0);
 
 pub type Body = BoxBody<Bytes, Infallible>;
 
@@ -56,7 +66,31 @@ impl Client {
     }
 
     /// Sends a request that must succeed. `key` and `query` must already be in their canonical form.
+    /// Like a stock client it tries again after a 5xx, and that counts in the wait and in [`RETRIES`].
     pub async fn send(
+        &mut self,
+        method: &str,
+        key: &str,
+        query: &str,
+        len: u64,
+        body: impl Fn() -> Body,
+    ) -> Result<Response<Incoming>> {
+        let mut tries_left = 5;
+        loop {
+            let response = self.send_once(method, key, query, len, body()).await?;
+            let status = response.status();
+            if status.is_success() {
+                return Ok(response);
+            }
+            let answer = response.collect().await?.to_bytes();
+            ensure!(status.is_server_error() && tries_left > 0, "{method} {key}: {status} {answer:?}");
+            tries_left -= 1;
+            RETRIES.fetch_add(1, Ordering::Relaxed);
+            *self = Self::connect(&self.account).await?;
+        }
+    }
+
+    async fn send_once(
         &mut self,
         method: &str,
         key: &str,
@@ -76,14 +110,12 @@ impl Client {
             .header("authorization", self.authorization(method, &path, query, &date))
             .body(body)?;
         self.sender.ready().await?;
-        let response = self.sender.send_request(request).await?;
-        let status = response.status();
-        ensure!(status.is_success(), "{method} {path}: {status} {:?}", response.collect().await?.to_bytes());
-        Ok(response)
+        Ok(self.sender.send_request(request).await?)
     }
 
     pub async fn call(&mut self, method: &str, key: &str, query: &str, body: Bytes) -> Result<Bytes> {
-        let response = self.send(method, key, query, body.len() as u64, Full::new(body).boxed()).await?;
+        let response =
+            self.send(method, key, query, body.len() as u64, || Full::new(body.clone()).boxed()).await?;
         Ok(response.collect().await?.to_bytes())
     }
 

@@ -48,16 +48,16 @@ pub fn name(prefix: &str, number: u64) -> String {
 /// Uploads `blocks` MiB as one stream, and returns the rate in MB/s.
 pub async fn put_stream(client: &mut Client, key: &str, blocks: u64) -> Result<f64> {
     LazyLock::force(&NOISE);
-    let frames = stream::iter(0..blocks).map(|block| Ok(Frame::data(body(block, BLOCK_BYTES))));
+    let frames = || stream::iter(0..blocks).map(|block| Ok(Frame::data(body(block, BLOCK_BYTES))));
     let (len, start) = (blocks * BLOCK_BYTES as u64, Instant::now());
-    client.send("PUT", key, "", len, BodyExt::boxed(StreamBody::new(frames))).await?.collect().await?;
+    client.send("PUT", key, "", len, || BodyExt::boxed(StreamBody::new(frames()))).await?.collect().await?;
     Ok(len as f64 / 1e6 / start.elapsed().as_secs_f64())
 }
 
 /// Downloads what [`put_stream`] uploaded, and returns the rate in MB/s.
 pub async fn get_stream(client: &mut Client, key: &str, blocks: u64) -> Result<f64> {
     let (mut received, start) = (0, Instant::now());
-    let mut pieces = client.send("GET", key, "", 0, Default::default()).await?.into_data_stream();
+    let mut pieces = client.send("GET", key, "", 0, Default::default).await?.into_data_stream();
     while let Some(mut piece) = pieces.next().await.transpose()? {
         while !piece.is_empty() {
             let expected = body((received / BLOCK_BYTES) as u64, BLOCK_BYTES).slice(received % BLOCK_BYTES..);

@@ -12,7 +12,7 @@ mod client;
 mod load;
 mod servers;
 
-use std::{path::PathBuf, time::Duration};
+use std::{path::PathBuf, sync::atomic::Ordering, time::Duration};
 
 use anyhow::{Context, Result, ensure};
 use clap::{Parser, ValueEnum};
@@ -87,6 +87,7 @@ impl Args {
         let report =
             |what: &str, figures: &dyn std::fmt::Display| println!("{label:<10} {what:<44} {figures}");
         let at_peak = SmallPuts { connections: 2 * TENANTS, duration: self.duration, rate: Some(PEAK_RATE) };
+        client::RETRIES.store(0, Ordering::Relaxed);
         let account = &server.accounts[server.accounts.len() - 1];
         match case {
             Case::Stream => {
@@ -140,6 +141,9 @@ impl Args {
                 let rate = rates.len() as f64 / rates.iter().map(|rate| 1.0 / rate).sum::<f64>();
                 report("the upload", &format!("{rate:.0} MB/s"));
             }
+        }
+        if let retries @ 1.. = client::RETRIES.load(Ordering::Relaxed) {
+            report("requests sent again after a 5xx", &retries);
         }
         Ok(())
     }
