@@ -34,9 +34,9 @@ pub fn check(input: &[u8]) {
         assert_eq!(again, run);
     }
     if let Some(node) = Node::parse(bytes) {
-        for index in 0..node.len() {
+        for index in 0..node.count() {
             let entry = node.entry(index);
-            assert!(entry.size().is_some() && node.route(entry.key) < node.len());
+            assert!(entry.size().is_some() && node.route(entry.key) < node.count());
             assert!(node.level == 0 || Some(node.child(index)) == entry.pointer());
         }
     }

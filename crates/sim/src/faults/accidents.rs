@@ -126,10 +126,7 @@ impl Storm<'_> {
             }
             Accident::DiskErrors => {
                 let [read, write, sync] = [(); 3].map(|()| pick(&mut world.rng, &[0.0, 0.05, 1.0]));
-                // After a failed sync, a copy can hold bytes that it will lose, so it counts as a lost disk.
-                let is_only_owner = !is_replica && self.fleet.shape.copies == 1;
-                let may_lose = is_only_owner || [self.victim, self.victim_replica].contains(&site);
-                let faults = Faults { read, write, sync: if may_lose { sync } else { 0.0 } };
+                let faults = Faults { read, write, sync };
                 disk.set_faults(faults);
                 detail += &format!(" {faults:?}");
                 undo = Some(Box::new(move |_| disk.set_faults(Faults::default())));
