@@ -1,0 +1,168 @@
+"""Measures a write's wait and a host's rate, with the ledger 30 ms away. Every answer is checked.
+
+Each line gives waits in ms, as p50/p99/p99.9. In brackets is what the load cost one host: the mean wait in
+each stage of a commit (queue+sync+mirror+publish), writes in a commit, busy cores, peak memory, the whole
+fleet's disk bytes written for each byte stored, and the time to boot after a kill at the end of the load.
+"""
+
+import argparse
+import os
+import subprocess
+import time
+from collections.abc import Callable
+from pathlib import Path
+
+import plot
+from local_fleet import Fleet, Json, cpu_seconds, proc_field, running
+
+TENANTS_PER_HOST = 133
+HOST_CORES = 8
+WARMUP_SECONDS = 2
+# Long enough for a quiet tenant's commits to be folded and cleaned.
+SETTLE_SECONDS = 35
+CURVE_RATES = [1_200, 5_000, 20_000, 50_000, 100_000, 150_000, 200_000, 250_000, 350_000]
+SCRIPTS = Path(__file__).resolve().parent.parent
+Options = argparse.Namespace
+
+
+def shape(hosts: int, copies: int, tenants: int | None = None) -> list[str]:
+    tenants = TENANTS_PER_HOST * hosts if tenants is None else tenants
+    return ["--hosts", str(hosts), "--copies", str(copies), "--tenants", str(tenants)]
+
+
+def waits(figures: Json) -> str:
+    return "/".join(f"{figures[name]:.1f}" for name in ("p50_ms", "p99_ms", "p999_ms"))
+
+
+def measure(label: str, fleet: Fleet, seconds: int, *flags: str, one_host: bool = False) -> float:
+    """Prints one line, and returns the writes' p99, which is infinite if any failed."""
+    pid, span = fleet.host["pid"], seconds + WARMUP_SECONDS
+    cpu, disk = cpu_seconds(pid), fleet.disk_written_bytes()
+    times = ["--duration", f"{seconds}s", "--warmup", f"{WARMUP_SECONDS}s"]
+    report = fleet.load(*times, "--read-back", "1000", *flags, one_host=one_host)
+    cpu, disk = cpu_seconds(pid) - cpu, fleet.disk_written_bytes() - disk
+    metrics, bulk = fleet.metrics(fleet.host), report["bulk"]
+
+    def mean(name: str) -> float:
+        return metrics[f"{name}_sum"] / max(metrics[f"{name}_count"], 1)
+
+    figures = [f"{report['writes']['rate']:.0f} writes/s {waits(report['writes'])}"]
+    if report["reads"]["count"]:
+        figures.append(f"reads {waits(report['reads'])}")
+    if bulk:
+        figures.append(f"bulk {bulk['written_mb_per_s']:.0f} MB/s {waits(bulk['writes'])}")
+    if failed := report["failed"] + (bulk["failed"] if bulk else 0):
+        figures.append(f"{failed} FAILED")
+    figures.append(f"lag {report['generator_lag']['p99_ms']:.1f}")
+    stored_mb_per_s = sum(it["written_mb_per_s"] for it in (report, bulk) if it)
+    costs = [
+        "+".join(f"{mean(f'wait_{it}_seconds') * 1e3:.2f}" for it in ("queue", "sync", "mirror", "publish")),
+        f"{mean('commit_writes'):.1f}/commit",
+        f"{cpu / span:.2f} cores",
+        f"{proc_field(pid, 'status', 'VmHWM') // 1024} MiB",
+        f"disk x{disk / (stored_mb_per_s * 1e6 * span):.1f}",
+        f"boot {fleet.boot_seconds():.2f} s",
+    ]
+    print(f"{label}: {', '.join(figures)} [{', '.join(costs)}]", flush=True)
+    return float("inf" if failed else report["writes"]["p99_ms"])
+
+
+def peak(options: Options, label: str = "peak", sync_ms: int = 0) -> None:
+    with running(options.keelbox, options.dir, shape(3, 3), sync_ms) as fleet:
+        measure(label, fleet, options.seconds, "--rate", "1200", "--reads", "0.5")
+
+
+def hot(options: Options) -> None:
+    with running(options.keelbox, options.dir, shape(3, 3, tenants=1)) as fleet:
+        measure("hot", fleet, options.seconds, "--total-rate", "10000", "--connections", "64")
+
+
+def beside_bulk(options: Options) -> None:
+    with running(options.keelbox, options.dir, shape(3, 3)) as fleet:
+        measure("bulk", fleet, options.seconds, "--rate", "1200", "--bulk", "50MB", one_host=True)
+
+
+def on_eight_cores(options: Options, copies: int, rate: int) -> float:
+    """With three copies, two more hosts are the mirrors, and take no load of their own."""
+    flags = [*shape(copies, copies), "--threads", str(HOST_CORES)]
+    with running(options.keelbox, options.dir, flags) as fleet:
+        fleet.confine_hosts(HOST_CORES)
+        return measure(f"rate x{copies}", fleet, options.seconds, "--rate", str(rate), one_host=True)
+
+
+def rates(options: Options, copies: int) -> None:
+    for rate in options.rates:
+        on_eight_cores(options, copies, rate)
+
+
+def curve(options: Options) -> None:
+    curves: dict[str, list[tuple[int, float]]] = {}
+    for name, copies in (("one copy", 1), ("three copies", 3)):
+        curves[name] = []
+        for rate in CURVE_RATES:
+            curves[name].append((rate, on_eight_cores(options, copies, rate)))
+            if curves[name][-1][1] > plot.MOST_MS:
+                break
+    Path(options.plot).write_text(plot.draw(curves))
+
+
+def idle(options: Options) -> None:
+    """Tenants that have each written about 20 small records, less a fleet with few such tenants."""
+    totals, counts = [], (30, 3_030)
+    for tenants in counts:
+        with running(options.keelbox, options.dir, shape(3, 3, tenants)) as fleet:
+            even = ["--tenant-skew", "0", "--value-size", "100B", "--burst", "1", "--warmup", "0s"]
+            fleet.load(*even, "--total-rate", str(2 * tenants), "--duration", "10s")
+            time.sleep(SETTLE_SECONDS)
+            before = fleet.ledger_operations()
+            time.sleep(10)
+            traffic = (fleet.ledger_operations() - before) / 10
+            memory = sum(proc_field(host["pid"], "status", "VmRSS") for host in fleet.hosts)
+            files = [path for host in fleet.hosts for path in Path(host["disk"], "tenants").rglob("*")]
+            totals.append((memory, sum(path.stat().st_blocks for path in files) / 2, traffic))
+    memory_kib, disk_kib, more = ((b - a) / (counts[1] - counts[0]) for a, b in zip(*totals, strict=True))
+    each = f"{memory_kib / 3:.1f} KiB of memory and {disk_kib / 3:.1f} KiB of disk a copy"
+    print(f"idle: {each}, {more:.4f} ledger operations/s a tenant", flush=True)
+
+
+def valkey(options: Options) -> None:
+    subprocess.run([SCRIPTS / "bench-records", "set"], check=True)
+
+
+CASES: dict[str, Callable[[Options], None]] = {
+    "peak": peak,
+    "slow-disk": lambda options: peak(options, "slow-disk", sync_ms=2),
+    "hot": hot,
+    "bulk": beside_bulk,
+    "rate": lambda options: rates(options, copies=1),
+    "rate-mirrored": lambda options: rates(options, copies=3),
+    "idle": idle,
+    "curve": curve,
+    "valkey": valkey,
+}
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(
+        "scripts/bench", description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter
+    )
+    parser.add_argument("cases", nargs="*", metavar="CASE", help=f"of {', '.join(CASES)} (default: all)")
+    parser.add_argument("--dir", help="where to keep the fleets' data (default: a temporary folder)")
+    parser.add_argument("--seconds", type=int, default=60, help="how long each load is held (default: 60)")
+    parser.add_argument(
+        "--rates",
+        type=lambda text: [int(rate) for rate in text.split(",")],
+        default="100000,250000",
+        help="writes a second, for the two rate cases (default: %(default)s)",
+    )
+    parser.add_argument("--plot", default=SCRIPTS.parent / "docs/latency.svg", help="where curve draws")
+    options = parser.parse_args()
+    options.keelbox = os.environ["KEELBOX_BIN"] = os.path.abspath(os.environ["KEELBOX_BIN"])
+    if unknown := set(options.cases) - set(CASES):
+        parser.error(f"no such case: {', '.join(sorted(unknown))}")
+    for name in options.cases or CASES:
+        CASES[name](options)
+
+
+if __name__ == "__main__":
+    main()
