@@ -171,7 +171,9 @@ def move(options: argparse.Namespace) -> str:
         load = fleet.load(18, *fleet.preload("1GB", *alone))
         time.sleep(FAULT_AFTER_SECONDS)
         name = fleet.cluster["tenants"][0]["name"]
-        target = next(it for it in fleet.cluster["hosts"] if not (Path(it["disk"]) / "tenants" / name).exists())
+        target = next(
+            it for it in fleet.cluster["hosts"] if not (Path(it["disk"]) / "tenants" / name).exists()
+        )
         began = time.monotonic()
         fleet.admin("tenant", "move", name, "--to", target["name"])
         seconds = time.monotonic() - began

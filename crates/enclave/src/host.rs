@@ -91,7 +91,7 @@ impl Enclave {
         let host = Arc::new(Host {
             metrics: Metrics::register(registry),
             relays: Relays::default(),
-            placer: Placer::new(groups),
+            placer: Placer::new(&node, groups),
             boots: Semaphore::new(limits.boots_at_once),
             chores: Semaphore::new(limits.chores_at_once),
             stopping: CancellationToken::new(),

@@ -9,7 +9,6 @@ use keelbox_chain::{HostName, Owner};
 use keelbox_ledger::Client;
 use keelbox_seal::{Peer, Role};
 use keelbox_wire::{Link, Node, rpc};
-use parking_lot::Mutex;
 use tokio::{
     sync::{Notify, watch},
     time::{sleep, timeout},
@@ -28,12 +27,13 @@ pub(crate) struct Directory {
     node: Node,
     addresses: watch::Sender<BTreeMap<HostName, String>>,
     doubted: Notify,
-    bulk: Mutex<BTreeMap<HostName, (String, BulkClient)>>,
+    bulk: rpc::Clients<Request, Response>,
 }
 
 impl Directory {
     pub fn new(node: Node) -> Self {
-        Self { node, addresses: watch::Sender::default(), doubted: Notify::new(), bulk: Mutex::default() }
+        let bulk = rpc::Clients::new(&node, BULK);
+        Self { node, addresses: watch::Sender::default(), doubted: Notify::new(), bulk }
     }
 
     /// Looks the hosts up once, and again after each doubt.
@@ -84,14 +84,7 @@ impl Directory {
     /// Makes one call on the bulk link to `host`.
     pub async fn call(&self, host: &HostName, request: Request, deadline: Duration) -> Option<Response> {
         let address = self.address(host).await?;
-        let call = {
-            let mut clients = self.bulk.lock();
-            if clients.get(host).is_none_or(|(dialled, _)| *dialled != address) {
-                let client = rpc::Client::new(&self.node, &address, &enclave(host), BULK);
-                clients.insert(host.clone(), (address, client));
-            }
-            clients[host].1.call(request, deadline)
-        };
+        let call = self.bulk.at(&address, &enclave(host)).call(request, deadline);
         call.await.inspect_err(|_| self.doubt()).ok()
     }
 }

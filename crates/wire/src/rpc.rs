@@ -104,6 +104,34 @@ where
     }
 }
 
+/// Calls one service of many peers, with one link to each, at its latest address.
+pub struct Clients<Req, Resp> {
+    node: Node,
+    service: &'static str,
+    by_peer: Mutex<BTreeMap<Peer, Dialled<Req, Resp>>>,
+}
+
+type Dialled<Req, Resp> = (String, Client<Req, Resp>);
+
+impl<Req, Resp> Clients<Req, Resp>
+where
+    Req: Serialize + Send + 'static,
+    Resp: DeserializeOwned + Send + 'static,
+{
+    pub fn new(node: &Node, service: &'static str) -> Self {
+        Self { node: node.clone(), service, by_peer: Mutex::default() }
+    }
+
+    pub fn at(&self, address: &str, peer: &Peer) -> Client<Req, Resp> {
+        let mut by_peer = self.by_peer.lock();
+        if by_peer.get(peer).is_none_or(|(dialled, _)| dialled != address) {
+            let client = Client::new(&self.node, address, peer, self.service);
+            by_peer.insert(peer.clone(), (address.to_owned(), client));
+        }
+        by_peer[peer].1.clone()
+    }
+}
+
 /// Runs one connection until it fails or the client is gone.
 async fn converse<Req: Serialize, Resp: DeserializeOwned>(
     link: Link,

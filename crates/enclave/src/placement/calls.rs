@@ -5,7 +5,6 @@ use std::{collections::BTreeMap, time::Duration};
 use keelbox_chain::{Generation, Head, HostName, Placement, RunId, TenantName};
 use keelbox_seal::{Peer, Role};
 use keelbox_wire::rpc;
-use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
 use crate::{Enclave, Error};
@@ -57,10 +56,7 @@ pub(super) struct Status {
     pub held: usize,
 }
 
-type Client = rpc::Client<Request, Response>;
-
-#[derive(Default)]
-pub(super) struct Callers(Mutex<BTreeMap<HostName, (String, Client)>>);
+pub(super) type Callers = rpc::Clients<Request, Response>;
 
 impl Enclave {
     pub(super) async fn answer(self, request: Request) -> Response {
@@ -114,15 +110,8 @@ impl Enclave {
             Some(address) => address.to_owned(),
             None => mirrors.address_of(host).await?,
         };
-        let call = {
-            let mut clients = self.host.placer.callers.0.lock();
-            if clients.get(host).is_none_or(|(dialled, _)| *dialled != address) {
-                let client =
-                    Client::new(&self.host.node, &address, &Peer::new(Role::Enclave, host.as_str()), SERVICE);
-                clients.insert(host.clone(), (address, client));
-            }
-            clients[host].1.call(request, deadline)
-        };
+        let peer = Peer::new(Role::Enclave, host.as_str());
+        let call = self.host.placer.callers.at(&address, &peer).call(request, deadline);
         call.await.inspect_err(|_| mirrors.doubt_addresses()).ok()
     }
 }

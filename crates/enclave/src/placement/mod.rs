@@ -19,7 +19,7 @@ pub use choose::choose_mirrors;
 use keelbox_chain::{HostName, TenantName};
 use keelbox_ledger::HostInfo;
 use keelbox_seal::Role;
-use keelbox_wire::{Services, rpc};
+use keelbox_wire::{Node, Services, rpc};
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep, timeout};
 
@@ -47,14 +47,14 @@ pub(crate) struct Placer {
 }
 
 impl Placer {
-    pub fn new(groups: usize) -> Self {
+    pub fn new(node: &Node, groups: usize) -> Self {
         let (started, health) = (Instant::now(), Mutex::new(Health::new(groups)));
         Self {
             started,
             health,
             hosts: Mutex::default(),
             hosts_read_at: None.into(),
-            callers: Callers::default(),
+            callers: Callers::new(node, calls::SERVICE),
             busy: Mutex::default(),
         }
     }
