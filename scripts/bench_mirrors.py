@@ -1,8 +1,9 @@
 #!/usr/bin/env python3
 """Measures what mirrors cost, and how soon tenants are back after a host or a disk is lost.
 
-Each case starts a fleet of 3 hosts with the ledger 30 ms away, loads it with `keelbox bench` at 1,200 writes a
-second a host, and injects one fault. An outage is the longest that a tenant went without an acknowledged write.
+Each case starts a fleet of 3 hosts with the ledger 30 ms away, loads it with `keelbox bench` at 1,200
+writes a second a host, and injects one fault. An outage is the longest that a tenant went without an
+acknowledged write.
 """
 
 import argparse
@@ -178,8 +179,7 @@ def move(options: argparse.Namespace) -> str:
         fleet.admin("tenant", "move", name, "--to", target["name"])
         seconds = time.monotonic() - began
         result = report(load)
-        waits = f"longest wait {result['writes']['max_ms']:.0f} ms, longest outage {result['longest_outage_ms']:.0f} ms"
-        return f"moved in {seconds:.1f} s; {waits}; failed requests {result['failures']}"
+        return f"moved in {seconds:.1f} s; pause {result['longest_outage_ms']:.0f} ms; {result['failures']}"
 
 
 CASES: dict[str, Callable[[argparse.Namespace], str]] = {
