@@ -38,9 +38,9 @@ def draw(curves: dict[str, list[tuple[int, float]]]) -> str:
         line = " ".join(f"{x(rate):.0f},{y(ms):.0f}" for rate, ms in points)
         parts.append(f'<polyline points="{line}" fill="none" stroke="{colour}" stroke-width="2"/>')
         parts.append(text(LEFT + 12, TOP + 20 + 18 * row, name, "start", colour))
-        for rate, ms in points:
-            parts.append(f'<circle cx="{x(rate):.0f}" cy="{y(ms):.0f}" r="3.5" fill="{colour}"/>')
-            if ms > MOST_MS:
-                parts.append(text(x(rate), TOP - 8, f"{ms:.0f}", colour=colour))
+        for rate, p99 in points:
+            parts.append(f'<circle cx="{x(rate):.0f}" cy="{y(p99):.0f}" r="3.5" fill="{colour}"/>')
+            if p99 > MOST_MS:
+                parts.append(text(x(rate), TOP - 8, f"{p99:.0f}", colour=colour))
     size = f'viewBox="0 0 {WIDTH} {HEIGHT}" font-family="sans-serif" font-size="13"'
     return "\n".join([f'<svg xmlns="http://www.w3.org/2000/svg" {size}>', *parts, "</svg>\n"])
