@@ -68,12 +68,12 @@ Examples:
     Completions { shell: clap_complete::Shell },
 }
 
-fn main() -> ExitCode {
+fn main() {
     process::raise_open_file_limit();
-    run(Cli::parse()).unwrap_or_else(|error| {
+    process::exit(run(Cli::parse()).unwrap_or_else(|error| {
         let _ = writeln!(std::io::stderr(), "error: {error:#}");
         ExitCode::FAILURE
-    })
+    }))
 }
 
 fn run(cli: Cli) -> Result<ExitCode> {

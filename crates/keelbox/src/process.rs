@@ -1,6 +1,12 @@
 //! What every subcommand needs from its process: descriptors, a runtime, and a way to be stopped.
 
-use std::{io, num::NonZeroUsize, os::fd::AsFd, thread};
+use std::{
+    io::{self, Write},
+    num::NonZeroUsize,
+    os::fd::AsFd,
+    process::ExitCode,
+    thread,
+};
 
 use anyhow::Result;
 use keelbox_fleet::LIFELINE;
@@ -55,4 +61,13 @@ pub fn stop_requested() -> io::Result<impl Future<Output = ()>> {
             () = parent_gone => {}
         }
     })
+}
+
+/// Ends the process without running C libraries' exit handlers. The cryptography library's handler aborts if
+/// another thread is still using randomness or ending, which would turn a success into a crash.
+pub fn exit(code: ExitCode) -> ! {
+    let _ = io::stdout().flush();
+    // An `ExitCode` can be compared, but not read.
+    let status = (0..=u8::MAX).find(|&status| ExitCode::from(status) == code).unwrap_or(1);
+    signal_hook::low_level::exit(status.into())
 }
