@@ -7,7 +7,7 @@ use std::{
         Arc,
         atomic::{AtomicU64, Ordering},
     },
-    time::SystemTime,
+    time::{Duration, SystemTime},
 };
 
 use anyhow::{Result, ensure};
@@ -75,7 +75,7 @@ impl Client {
         len: u64,
         body: impl Fn() -> Body,
     ) -> Result<Response<Incoming>> {
-        let mut tries_left = 5;
+        let mut tries = 0;
         loop {
             let response = self.send_once(method, key, query, len, body()).await?;
             let status = response.status();
@@ -83,8 +83,9 @@ impl Client {
                 return Ok(response);
             }
             let answer = response.collect().await?.to_bytes();
-            ensure!(status.is_server_error() && tries_left > 0, "{method} {key}: {status} {answer:?}");
-            tries_left -= 1;
+            ensure!(status.is_server_error() && tries < 8, "{method} {key}: {status} {answer:?}");
+            tries += 1;
+            tokio::time::sleep(Duration::from_millis(rand::random_range(0..10 << tries))).await;
             RETRIES.fetch_add(1, Ordering::Relaxed);
             *self = Self::connect(&self.account).await?;
         }

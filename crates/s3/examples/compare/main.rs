@@ -76,7 +76,9 @@ async fn main() -> Result<()> {
             Server::keelbox(&args.keelbox.canonicalize()?, tenants, args.copies, ledger_rtt).await?;
         args.run(*case, "keelbox", keelbox).await?;
         if let Some(weed) = &args.weed {
-            args.run(*case, "seaweedfs", Server::seaweed(weed, tenants).await?).await?;
+            if let Err(error) = args.run(*case, "seaweedfs", Server::seaweed(weed, tenants).await?).await {
+                println!("seaweedfs  did not finish: {error:.100}");
+            }
         }
     }
     Ok(())
