@@ -14,6 +14,9 @@ use tempfile::TempDir;
 
 use crate::client::{Account, Client, trusting};
 
+/// SeaweedFS keeps a tiny object with its metadata, and takes one long before its volumes are ready.
+const WARM_UP_BYTES: usize = 128 << 10;
+
 pub struct Server {
     /// One for each tenant. All are on one host.
     pub accounts: Vec<Account>,
@@ -117,9 +120,10 @@ impl Server {
     /// Waits until each account has a bucket that takes writes.
     async fn with_buckets(self) -> Result<Self> {
         let prepare = async |account: &Account| {
-            for (key, body) in [("", ""), ("warm-up", "warm-up")] {
-                let put =
-                    async || Client::connect(account).await?.call("PUT", key, "", Bytes::from(body)).await;
+            for (key, len) in [("", 0), ("warm-up", WARM_UP_BYTES)] {
+                let put = async || {
+                    Client::connect(account).await?.call("PUT", key, "", Bytes::from(vec![1; len])).await
+                };
                 let mut tries = 0..300;
                 while let Err(error) = put().await {
                     tries.next().ok_or(error)?;
