@@ -1,5 +1,6 @@
 //! What a recorder writes down.
 
+use keelbox_chain::{FenceKind, Record};
 use std::collections::BTreeMap;
 use std::fmt;
 use std::time::Duration;
@@ -79,6 +80,21 @@ pub struct Published {
     pub previous: [u8; 32],
     pub is_fence: bool,
     pub is_restore: bool,
+}
+
+impl Published {
+    pub fn of(record: &Record) -> Self {
+        let kind = record.fence().map(|fence| fence.kind);
+        Self {
+            slot: record.slot().0,
+            generation: record.generation().number,
+            version: record.version().number,
+            hash: record.hash().0,
+            previous: record.previous().0,
+            is_fence: kind.is_some(),
+            is_restore: matches!(kind, Some(FenceKind::Restore { .. })),
+        }
+    }
 }
 
 /// The record that an enclave gave as covering all of a connection's earlier writes.

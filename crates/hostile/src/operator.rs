@@ -1,7 +1,7 @@
 //! The administrator's view of a fleet: its commands, and the chains read straight from the ledger.
 
 use crate::host::processes::keelbox;
-use crate::recorder::{Recorder, published};
+use crate::recorder::Recorder;
 use crate::wait::{PATIENCE, persist};
 use anyhow::{Context, Result, ensure};
 use futures::{StreamExt, TryStreamExt};
@@ -132,7 +132,7 @@ impl Operator {
         while let Some(page) = timeout(COMMAND_TIMEOUT, pages.try_next()).await?? {
             for record in page {
                 record.verify(&head.descriptor().public_key)?;
-                chain.push(published(&record));
+                chain.push(Published::of(&record));
             }
         }
         Ok(chain)

@@ -2,10 +2,9 @@
 
 use crate::client::{Dialler, Endpoint, outcome_of};
 use anyhow::Result;
-use keelbox_chain::Record;
 use keelbox_fleet::Cluster;
 use keelbox_history::{
-    Expect, Expectation, History, Operation, Outcome, Promise, Published, Receipt, Report, Tenant, Violation,
+    Expect, Expectation, History, Operation, Outcome, Promise, Receipt, Report, Tenant, Violation,
 };
 use parking_lot::Mutex;
 use rand::{Rng, seq::IndexedRandom};
@@ -50,20 +49,6 @@ pub struct Recorder {
     findings: Mutex<Report>,
     /// How often each error was seen, with its numbers blanked.
     errors: Mutex<BTreeMap<String, u64>>,
-}
-
-pub fn published(record: &Record) -> Published {
-    Published {
-        slot: record.slot().0,
-        generation: record.generation().number,
-        version: record.version().number,
-        hash: record.hash().0,
-        previous: record.previous().0,
-        is_fence: record.fence().is_some(),
-        is_restore: record
-            .fence()
-            .is_some_and(|fence| matches!(fence.kind, keelbox_chain::FenceKind::Restore { .. })),
-    }
 }
 
 impl Recorder {

@@ -1,26 +1,13 @@
 //! Checks on what the ledger holds at the end of a run.
 
 use futures::TryStreamExt;
-use keelbox_chain::{FenceKind, Head, Record};
+use keelbox_chain::{Head, Record};
 use keelbox_history::{Promise, Published};
 
 use crate::{Fleet, world::Millis};
 
 /// Longer than any run lasts, with all its clock jumps.
 const LASTING_RETENTION_MILLIS: Millis = 3_600_000;
-
-pub(crate) fn published(record: &Record) -> Published {
-    let kind = record.fence().map(|fence| fence.kind);
-    Published {
-        slot: record.slot().0,
-        generation: record.generation().number,
-        version: record.version().number,
-        hash: record.hash().0,
-        previous: record.previous().0,
-        is_fence: kind.is_some(),
-        is_restore: matches!(kind, Some(FenceKind::Restore { .. })),
-    }
-}
 
 impl Fleet {
     /// The retained records of the chain that ends in `head`.
@@ -64,6 +51,6 @@ impl Fleet {
         log.count("fences", head.generation().number);
         log.count("changes of owner", owners.windows(2).filter(|pair| pair[0] != pair[1]).count() as u64);
         let number = log.number(name, head.tenant());
-        log.chains.insert(number, (began, records.iter().map(published).collect()));
+        log.chains.insert(number, (began, records.iter().map(Published::of).collect()));
     }
 }

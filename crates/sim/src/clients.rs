@@ -11,7 +11,6 @@ use rand::{Rng, SeedableRng, rngs::SmallRng};
 use tokio::time::sleep;
 
 use crate::{
-    chains::published,
     log::Log,
     values::{decode, encode, name},
     world::Millis,
@@ -236,7 +235,7 @@ impl Client {
 
     async fn receipt(&self, &Connection { ref session, tenant, number }: &Connection) -> Result<(), Error> {
         let invoked = self.log.lock().now();
-        let record = published(&session.receipt().await?.last);
+        let record = keelbox_history::Published::of(&session.receipt().await?.last);
         let mut log = self.log.lock();
         let returned = log.now();
         log.receipts.push(Receipt { tenant, connection: number, invoked, returned, record });

@@ -98,7 +98,13 @@ pub async fn cut_off_ledger(episode: &mut Episode<'_>) -> Result<()> {
     let from = stage.recorder.now();
     episode.wait(500..4000).await;
     stage.recorder.expect(&stage.recorder.tenants(), from, Expect::Silent, "with the ledger cut off");
-    stage.fleet.network.mend(&links, episode.rng.random());
+    let crash = episode.rng.random();
+    if crash {
+        // The disks are now far ahead of the last anchor, perhaps by a checkpoint or a cleaning.
+        stage.say("  every enclave is killed, and the held bytes are lost");
+        stage.fleet.hosts.iter().try_for_each(Node::start)?;
+    }
+    stage.fleet.network.mend(&links, crash || episode.rng.random());
     Ok(())
 }
 

@@ -3,10 +3,10 @@
 
 use super::{Workload, millis, request::Request};
 use crate::client::records::{Connection, Frame, command, show};
-use crate::recorder::{Recorder, published};
+use crate::recorder::Recorder;
 use futures::{SinkExt, StreamExt};
 use keelbox_chain::Record;
-use keelbox_history::{Key, Operation, Outcome, Promise, Receipt, Step, Tenant, Value};
+use keelbox_history::{Key, Operation, Outcome, Promise, Published, Receipt, Step, Tenant, Value};
 use parking_lot::Mutex;
 use rand::{Rng, rngs::StdRng};
 use std::collections::HashMap;
@@ -179,7 +179,7 @@ impl<'a> Session<'a> {
 
     fn keep_receipt(&self, invoked: Duration, reply: &Frame) -> Option<()> {
         let Frame::BulkString(text) = reply else { return None };
-        let record = published(&Record::parse(hex::decode(text).ok()?.into()).ok()?);
+        let record = Published::of(&Record::parse(hex::decode(text).ok()?.into()).ok()?);
         let (tenant, connection, returned) = (self.tenant, self.number, self.recorder.now());
         self.recorder.receipt(Receipt { tenant, connection, invoked, returned, record });
         Some(())
