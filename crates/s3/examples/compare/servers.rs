@@ -14,8 +14,9 @@ use tempfile::TempDir;
 
 use crate::client::{Account, Client, trusting};
 
-/// SeaweedFS keeps a tiny object with its metadata, and takes one long before its volumes are ready.
 const WARM_UP_BYTES: usize = 128 << 10;
+/// SeaweedFS takes a first write at once, but makes no more volumes for 15 s, and fails writes under load.
+const SEAWEED_SETTLING: Duration = Duration::from_secs(17);
 
 pub struct Server {
     /// One for each tenant. All are on one host.
@@ -113,6 +114,7 @@ impl Server {
         let server =
             Self { accounts: vec![account], pid, cluster_file: None, _running: running, _folder: folder };
         let mut server = server.with_buckets().await?;
+        tokio::time::sleep(SEAWEED_SETTLING).await;
         server.accounts = vec![server.accounts[0].clone(); tenants];
         Ok(server)
     }
