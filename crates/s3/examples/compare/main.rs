@@ -75,10 +75,10 @@ async fn main() -> Result<()> {
         let keelbox =
             Server::keelbox(&args.keelbox.canonicalize()?, tenants, args.copies, ledger_rtt).await?;
         args.run(*case, "keelbox", keelbox).await?;
-        if let Some(weed) = &args.weed {
-            if let Err(error) = args.run(*case, "seaweedfs", Server::seaweed(weed, tenants).await?).await {
-                println!("seaweedfs  did not finish: {error:.100}");
-            }
+        if let Some(weed) = &args.weed
+            && let Err(error) = args.run(*case, "seaweedfs", Server::seaweed(weed, tenants).await?).await
+        {
+            println!("seaweedfs  did not finish: {error:.100}");
         }
     }
     Ok(())
