@@ -1,6 +1,7 @@
 """Runs the tenant's guide: its examples, and what it says about silent retries."""
 
 import contextlib
+import json
 import os
 import re
 import select
@@ -10,6 +11,7 @@ import subprocess
 import sys
 import threading
 from collections.abc import Iterator
+from pathlib import Path
 from typing import Any
 
 import pytest
@@ -76,6 +78,23 @@ def test_redis_py_resends_unless_told_not_to(
     client.connection_pool.connection_kwargs["port"] = lossy_port
     with contextlib.suppress(redis.ConnectionError):
         client.incr("n")
+    assert fleet.redis(tenant).get("n") == times
+
+
+@pytest.mark.parametrize(
+    ("options", "times"),
+    [({}, b"2"), ({"autoResendUnfulfilledCommands": False, "commandTimeout": 3000}, b"1")],
+)
+def test_ioredis_resends_unless_told_not_to(
+    fleet: Fleet, tenant: Tenant, lossy_port: int, options: dict[str, Any], times: bytes
+) -> None:
+    login = {"host": "127.0.0.1", "port": lossy_port, "username": tenant.name, "password": tenant.secret}
+    settings = json.dumps(login | options | {"tls": {"ca": Path(fleet.ca).read_text()}})
+    script = f"const client = new (require('ioredis'))({settings});"
+    script += (
+        "client.once('ready', () => client.incr('n').catch(() => {}).finally(() => client.disconnect()))"
+    )
+    subprocess.run(["node", "-e", script], cwd=ROOT / ".tools", check=True)
     assert fleet.redis(tenant).get("n") == times
 
 

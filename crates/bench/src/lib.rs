@@ -27,7 +27,7 @@ use std::{
     time::{Duration, Instant, SystemTime},
 };
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 pub use args::Args;
 use keelbox_fleet::Cluster;
 use measure::Measurements;
@@ -36,6 +36,9 @@ use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use target::Host;
 use tokio::{sync::Barrier, task::LocalSet};
 use tokio_rustls::TlsConnector;
+
+/// For the threads' runtimes and timers, and the report.
+const SPARE_DESCRIPTORS: u64 = 200;
 
 /// Runs the benchmark and prints its report. Fails if an answer was wrong or a key could not be read back.
 pub fn run(args: Args) -> Result<ExitCode> {
@@ -95,6 +98,14 @@ fn measure(args: &Args, cluster: &Cluster) -> Result<Measurements> {
     let files = getrlimit(Resource::Nofile);
     setrlimit(Resource::Nofile, Rlimit { current: files.maximum, ..files })?;
     let plans = plan::threads(args, cluster)?;
+    let connections =
+        plans.iter().map(|plan| plan.tenants.len() as u64).sum::<u64>() * u64::from(args.connections);
+    let allowed = files.maximum.unwrap_or(u64::MAX).saturating_sub(SPARE_DESCRIPTORS);
+    ensure!(
+        connections <= allowed,
+        "{connections} connections are needed, and the limit on open files leaves room for {allowed}: \
+         split them over several processes with --shard"
+    );
     let key_space = args.key_space.clone().unwrap_or_else(|| format!("{:08x}", rand::random::<u32>()));
     let run = Arc::new(Run {
         args: args.clone(),
