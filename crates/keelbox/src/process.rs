@@ -63,8 +63,8 @@ pub fn stop_requested() -> io::Result<impl Future<Output = ()>> {
     })
 }
 
-/// Ends the process without running C libraries' exit handlers. The cryptography library's handler aborts if
-/// another thread is still using randomness or ending, which would turn a success into a crash.
+/// Ends the process without running C libraries' exit handlers. The cryptography library's frees its seed, and
+/// a thread that asks for randomness after that aborts, which would turn a success into a crash.
 pub fn exit(code: ExitCode) -> ! {
     let _ = io::stdout().flush();
     // An `ExitCode` can be compared, but not read.

@@ -65,13 +65,16 @@ fn each_copy_explains_itself_and_a_restore_brings_all_three_back() {
     let old = fleet.snapshot("host-0", "t00000");
     let () = client.set("k", "new".repeat(1000)).unwrap();
     fleet.stop();
+    // The mirrors' journals hold recent commits too, and would heal the tenant.
+    for mirror in ["host-1", "host-2"] {
+        fs::remove_dir_all(&fleet.node(mirror).disk).unwrap();
+    }
     let mut damaged = fleet.snapshot("host-0", "t00000");
     damaged.move_to(&fleet.node("host-1").region("t00000"));
     let (newest_segment, _) = damaged.files.iter_mut().max_by_key(|(bytes, _)| bytes.len()).unwrap();
     newest_segment.iter_mut().skip(1500).for_each(|byte| *byte ^= 1);
     damaged.put_back();
     old.put_back();
-    let _ = fs::remove_dir_all(fleet.node("host-2").region("t00000"));
 
     fleet.rerun();
     fleet.await_state("t00000", "refused");
