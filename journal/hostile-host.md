@@ -8,7 +8,7 @@ planted bugs were run on real processes, and the faults were made harder.
 ## Planted bugs on real processes
 
 The planted switch is per thread, for the simulator. For this trial a private build read it from the environment.
-Each run was 20 to 40 s of seed 5, with faults chosen to suit the bug.
+Each run was 20 to 90 s of seed 5, with faults chosen to suit the bug.
 
 | Bug | Result |
 |---|---|
@@ -18,7 +18,7 @@ Each run was 20 to 40 s of seed 5, with faults chosen to suit the bug.
 | A fence that does not check the head | Caught with one copy and clones on one disk: five promises broken. Missed with three copies |
 | An anchor sent before its sync | Caught, but for the wrong reason; see below |
 | A replica that trusts its disk | Caught as a replica that never became whole, not as a loss |
-| Deleting before publication | Missed, with one copy and with three. It needs a crash within one round trip of a cleaning |
+| Deleting before publication | Missed at first. Caught after 18 s with one copy, as a crash that refuses a tenant, once `cut-off-ledger` ended in a crash |
 | Rolling an unanchored tail forward | Missed, with one copy and with three. A write that was never acknowledged may appear, so clients cannot tell |
 
 The third row is why "nothing succeeds faster than the ledger's round trip" is a check. A stale read needs a
@@ -29,7 +29,9 @@ expected. From the code, the planted delay lets commits persist out of order, an
 after it has dropped one. A release build aborts there; a debug build loses one task and carries on. The test had
 only checked that processes were alive. It now searches every log for a panic.
 
-The two misses are the simulator's and the model's to catch, which can crash at a chosen step.
+Deleting before publication only hurts if the enclave dies between a cleaning and its anchor, which is 30 ms.
+Cutting off the ledger stretches that to seconds, so that fault now ends, half the time, with every enclave killed
+and the held anchors lost. The remaining miss is the simulator's and the model's to catch.
 
 ## Wrong guesses
 
