@@ -17,7 +17,7 @@ pub mod world;
 
 use std::{collections::BTreeMap, panic};
 
-pub use clients::{Request, perform};
+pub use clients::Request;
 pub use fleet::Fleet;
 use keelbox_history::Report;
 pub use shape::Shape;

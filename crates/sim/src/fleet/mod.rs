@@ -1,5 +1,7 @@
 //! A Keelbox fleet in a [`World`].
 
+mod requests;
+
 use std::{
     collections::{BTreeMap, BTreeSet},
     path::Path,
@@ -9,8 +11,8 @@ use std::{
 
 use futures::future::try_join_all;
 use keelbox_admin::{Admin, Place};
-use keelbox_chain::{Head, HostName, TenantName};
-use keelbox_enclave::{Enclave, Error};
+use keelbox_chain::{HostName, TenantName};
+use keelbox_enclave::Enclave;
 use keelbox_ledger::{Replica, ReplicaConfig};
 use keelbox_machine::{
     Disk,
@@ -18,12 +20,10 @@ use keelbox_machine::{
 };
 use keelbox_seal::{Authority, Bundle, LedgerLayout, Peer, ReplicaAddress, Role};
 use prometheus_client::registry::Registry;
-use rand::Rng;
 use tokio::sync::mpsc;
 
 use crate::{
-    Request, Shape,
-    clients::{Client, perform},
+    Shape,
     log::Log,
     world::{Millis, Site, Task, World},
 };
@@ -248,89 +248,6 @@ impl Fleet {
             self.world.kill(clone);
             self.world.kill(host);
         }
-    }
-
-    /// Gives every enclave, and every later one, clients that make random requests.
-    pub fn start_load(&mut self) {
-        self.is_loaded = true;
-        for site in self.sites() {
-            if self.world.is_up(site) && !self.replicas.contains(&site) {
-                self.load(site);
-            }
-        }
-    }
-
-    fn load(&mut self, site: Site) {
-        for tenant in 0..self.names.len() {
-            for _ in 0..self.shape.clients {
-                let (seed, think, records) = (self.world.rng.random(), self.shape.think, self.shape.records);
-                self.as_client(site, tenant, move |client| client.load(seed, think, records));
-            }
-        }
-    }
-
-    /// Runs `work` inside the enclave at `site`, once that has started.
-    pub fn in_enclave<T, F>(
-        &mut self,
-        site: Site,
-        work: impl FnOnce(Enclave) -> F + Send + 'static,
-    ) -> Task<Option<T>>
-    where
-        T: Send + 'static,
-        F: Future<Output = T> + Send,
-    {
-        let (give, given) = tokio::sync::oneshot::channel();
-        if let Some(jobs) = &self.nodes[&site].jobs {
-            let _ = jobs.send(Box::new(move |enclave| drop(give.send(enclave.clone()))));
-        }
-        self.world.spawn(site, async move { Some(work(given.await.ok()?).await) })
-    }
-
-    fn as_client<T, F>(
-        &mut self,
-        site: Site,
-        tenant: usize,
-        work: impl FnOnce(Client) -> F + Send + 'static,
-    ) -> Task<Option<T>>
-    where
-        T: Send + 'static,
-        F: Future<Output = T> + Send,
-    {
-        let (name, log) = (self.names[tenant].clone(), self.log.clone());
-        let may_be_refused = self.nodes[&site].is_copy && self.shape.copies == 1;
-        self.in_enclave(site, move |enclave| work(Client { enclave, name, log, may_be_refused }))
-    }
-
-    /// Sends one request to the enclave at `site`, and does not wait.
-    pub fn send(&mut self, site: Site, tenant: usize, request: Request) -> Task<Option<Result<(), Error>>> {
-        self.as_client(site, tenant, move |client| perform(client, request))
-    }
-
-    /// Sends one request, and waits for its answer.
-    pub fn ask(&mut self, site: Site, tenant: usize, request: Request) -> Result<(), Error> {
-        let sent = self.send(site, tenant, request);
-        self.answer(sent)
-    }
-
-    pub fn answer(&mut self, sent: Task<Option<Result<(), Error>>>) -> Result<(), Error> {
-        self.wait(sent).flatten().unwrap_or_else(|| Err(Error::Unknown("no answer".into())))
-    }
-
-    /// Runs `work` as the administrator, whose machine never fails.
-    pub fn administer<T, F>(&mut self, work: impl FnOnce(Arc<Admin>) -> F) -> Task<T>
-    where
-        T: Send + 'static,
-        F: Future<Output = T> + Send + 'static,
-    {
-        self.world.spawn(self.office, work(self.admin.clone()))
-    }
-
-    /// The head of a tenant that exists, straight from the ledger.
-    pub fn head(&mut self, tenant: usize) -> Result<Head, Error> {
-        let head = self.ledger.head(&self.names[tenant]);
-        let head = self.administer(|_| head);
-        let head = self.wait(head).ok_or(Error::TryAgain("the ledger does not answer".into()))?;
-        head.filter(|head| !head.is_deleted()).ok_or(Error::NoSuchTenant)
     }
 
     /// Moves the world on by a millisecond. A process that has exited or whose disk has stopped is killed.
