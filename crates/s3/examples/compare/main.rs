@@ -108,7 +108,7 @@ impl Args {
                     report("4 KiB record writes at peak", &records);
                 }
                 report("4 KiB PUTs at peak", &at_peak.run(&server.accounts).await?);
-                let at_bar = SmallPuts { connections: 1330, rate: Some(20_000.0), ..at_peak };
+                let at_bar = SmallPuts { connections: 2660, rate: Some(20_000.0), ..at_peak };
                 report("4 KiB PUTs, 20,000/s offered", &at_bar.run(&server.accounts).await?);
                 let flat_out = SmallPuts { connections: 2660, rate: None, ..at_peak };
                 report("4 KiB PUTs, flat out", &flat_out.run(&server.accounts).await?);
