@@ -49,6 +49,13 @@ The first three were dropped on paper; the last was built.
 - **"One fault at a time is enough."** It leaves out a heal whose source is down, idle tenants, and damage behind a
   warm cache. Faults now overlap, tenants sleep, and most fleets get a 1 MiB cache.
 
+## A fault that stopped being one
+
+When mirrors got a host-wide journal, the rounds with three copies began to fail, and so did the demo: a tenant
+whose folder had been rewound on every host was served. No read was stale. The journals still held its newest
+commits, so it had healed. The faults that claim to hit every copy now rewind or remove the journals too, and
+still demand a refusal.
+
 ## What it found
 
 One violation, which the simulator met too ([bugs-simulation.md](bugs-simulation.md) has it, with its test). With

@@ -70,15 +70,13 @@ impl Demo<'_> {
 
     async fn rewind(&self) -> Result<()> {
         let (owner, tenant) = (self.owner().await?, &self.tenant);
-        let (region, hosts) = (disk::region(&tenant.name), &self.fleet.hosts);
+        let hosts = &self.fleet.hosts;
         let snapshot = |host: &Node| self.scratch.join(host.name());
         let rewind = |host: &Node| {
-            let mut tampering = Tampering::begin(host.disk(), self.scratch)?;
-            tampering.rewind(&region, &snapshot(host), 1.0, &mut rand::rng())?;
-            anyhow::Ok(tampering)
+            disk::rewind_copy(host.disk(), &snapshot(host), &tenant.name, self.scratch, &mut rand::rng())
         };
         println!("\n3. A rewind: the hosts snapshot their disks, and the tenant spends its balance.");
-        hosts.iter().try_for_each(|host| disk::copy(host.disk(), &snapshot(host), &region))?;
+        hosts.iter().try_for_each(|host| disk::snapshot_copy(host.disk(), &snapshot(host), &tenant.name))?;
         self.ask(owner, tenant, "SET balance 0", "OK").await?;
         println!("   {} puts back the disk that says 100. The enclave heals it from a mirror.", owner.name());
         owner.kill();
@@ -90,7 +88,7 @@ impl Demo<'_> {
             "\n4. Now every host rewinds. No copy matches the anchor, so the tenant is refused, not lied to."
         );
         hosts.iter().for_each(Node::kill);
-        let tamperings = hosts.iter().map(rewind).collect::<Result<Vec<_>>>()?;
+        let tamperings = hosts.iter().map(rewind).collect::<Result<Vec<_>, _>>()?;
         hosts.iter().try_for_each(Node::start)?;
         self.ask(owner, tenant, "GET balance", "REFUSED").await?;
         println!("   Its neighbour carries on.");

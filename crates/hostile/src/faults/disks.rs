@@ -130,9 +130,9 @@ pub async fn rewind_every_copy(episode: &mut Episode<'_>) -> Result<()> {
     let tenant = episode.any_tenant();
     let (stage, recorder) = (episode.stage, &episode.stage.recorder);
     let (account, hosts) = (recorder.account(tenant), &stage.fleet.hosts);
-    let (part, snapshots) = (disk::region(&account.name), stage.snapshot_folder()?);
+    let snapshots = stage.snapshot_folder()?;
     for host in hosts {
-        disk::copy(host.disk(), &snapshots.path().join(host.name()), &part)?;
+        disk::snapshot_copy(host.disk(), &snapshots.path().join(host.name()), &account.name)?;
     }
     account.asleep.store(false, Relaxed);
     // A write sent after the snapshots is acknowledged, so none of them has the anchored version.
@@ -141,9 +141,8 @@ pub async fn rewind_every_copy(episode: &mut Episode<'_>) -> Result<()> {
     hosts.iter().for_each(Node::kill);
     let (rng, mut tamperings) = (&mut StdRng::from_rng(&mut episode.rng), Vec::new());
     for host in hosts {
-        let mut tampering = Tampering::begin(host.disk(), &stage.scratch)?;
-        tampering.rewind(&part, &snapshots.path().join(host.name()), 1.0, rng)?;
-        tamperings.push(tampering);
+        let snapshot = snapshots.path().join(host.name());
+        tamperings.push(disk::rewind_copy(host.disk(), &snapshot, &account.name, &stage.scratch, rng)?);
     }
     episode.may_be_refused = vec![tenant];
     let from = recorder.now();
@@ -197,7 +196,7 @@ pub async fn keep_one_copy(episode: &mut Episode<'_>) -> Result<()> {
     {
         episode.strike(format!("{} is left only on {}", account.name, survivor.name())).await;
         let mut others = hosts.iter().filter(|host| host.place != survivor.place);
-        others.try_for_each(|host| disk::empty(&host.disk().join(&region)))?;
+        others.try_for_each(|host| disk::lose_copy(host.disk(), &account.name))?;
     }
     account.asleep.store(was_asleep, Relaxed);
     hosts.iter().try_for_each(Node::start)

@@ -156,7 +156,7 @@ async fn restore_a_guest(episode: &mut Episode<'_>) -> Result<()> {
     operator.run(&["tenant", "backup", &name, "--out", &file]).await?;
     expect_everywhere(stage, login, &["SET", "probe", "lost"], "OK", "after a backup").await;
     hosts.iter().for_each(Node::kill);
-    hosts.iter().try_for_each(|host| disk::empty(&host.disk().join(disk::region(&name))))?;
+    hosts.iter().try_for_each(|host| disk::lose_copy(host.disk(), &name))?;
     hosts.iter().try_for_each(Node::start)?;
     stage.served(&stage.recorder.tenants(), Expect::Unaffected, "beside a tenant with no copy").await;
 

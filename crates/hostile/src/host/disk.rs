@@ -45,6 +45,35 @@ pub fn copy(from: &Path, to: &Path, part: &Path) -> io::Result<()> {
     Ok(())
 }
 
+/// Where a mirror keeps the newest commits of all its tenants a second time.
+const JOURNAL: &str = "journal";
+
+/// Snapshots all that a disk holds of a tenant.
+pub fn snapshot_copy(disk: &Path, snapshot: &Path, tenant: &str) -> io::Result<()> {
+    copy(disk, snapshot, &region(tenant))?;
+    copy(disk, snapshot, Path::new(JOURNAL))
+}
+
+/// Takes a tenant back to [`snapshot_copy`]. Undoing restores its folder; the journal stays rewound.
+pub fn rewind_copy(
+    disk: &Path,
+    snapshot: &Path,
+    tenant: &str,
+    scratch: &Path,
+    rng: &mut impl Rng,
+) -> io::Result<Tampering> {
+    Tampering::begin(disk, scratch)?.rewind(Path::new(JOURNAL), snapshot, 1.0, rng)?;
+    let mut tampering = Tampering::begin(disk, scratch)?;
+    tampering.rewind(&region(tenant), snapshot, 1.0, rng)?;
+    Ok(tampering)
+}
+
+/// Removes all that a disk holds of a tenant.
+pub fn lose_copy(disk: &Path, tenant: &str) -> io::Result<()> {
+    empty(&disk.join(region(tenant)))?;
+    empty(&disk.join(JOURNAL))
+}
+
 pub fn empty(disk: &Path) -> io::Result<()> {
     unless_gone(fs::remove_dir_all(disk))?;
     fs::create_dir_all(disk)
