@@ -90,10 +90,19 @@ impl Enclave {
                 dialled = dial => dialled.unwrap_or_else(|late| Err(late.into())),
                 () = self.owner_replaced(name, &owner) => continue,
             };
-            let link = dialled.map_err(|error| {
-                Error::TryAgain(format!("the tenant's owner, {}, is out of reach: {error}", owner.host))
-            })?;
-            break (owner, link);
+            match dialled {
+                Ok(link) => break (owner, link),
+                // A mirror is about to take over. Turned away now, every client would come back again and again.
+                Err(_) if self.host.copies > 1 && Instant::now() + WATCH_INTERVAL < deadline => {
+                    sleep(WATCH_INTERVAL).await
+                }
+                Err(error) => {
+                    let host = owner.host;
+                    return Err(Error::TryAgain(format!(
+                        "the tenant's owner, {host}, is out of reach: {error}"
+                    )));
+                }
+            }
         };
         let cutter = self.host.relays.cutter(owner.run);
         let cut = Box::pin(CancellationToken::clone(&cutter).cancelled_owned());

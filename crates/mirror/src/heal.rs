@@ -164,7 +164,7 @@ impl Healer {
         let mut liars = Vec::new();
         while want.offset < want.end {
             if paced {
-                self.host.background.take((want.end - want.offset).min(PIECE_BYTES)).await;
+                self.host.incoming.take((want.end - want.offset).min(PIECE_BYTES)).await;
             }
             let _piece = self.pieces.acquire().await;
             let (source, chunk) = self.read(head, want, &liars).await?;

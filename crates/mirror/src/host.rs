@@ -16,8 +16,8 @@ use tokio_util::sync::CancellationToken;
 
 use crate::{directory::Directory, metrics::Metrics, pace::Pace};
 
-/// The rate at which a host sends copies that no write is waiting for, and at which it repairs its own.
-const BACKGROUND_BYTES_PER_SECOND: u64 = 250 << 20;
+/// The rate at which a host sends copies that no write is waiting for, and at which it takes them in.
+const BACKGROUND_BYTES_PER_SECOND: u64 = 260_000_000;
 /// After a restart every copy is compared at once, which must not take a thread each.
 const COMPARISONS_AT_ONCE: usize = 8;
 
@@ -27,7 +27,8 @@ pub(crate) struct Host {
     pub store: Store,
     pub directory: Directory,
     pub metrics: Metrics,
-    pub background: Pace,
+    pub outgoing: Pace,
+    pub incoming: Pace,
     pub comparisons: Semaphore,
     /// Heads that have superseded generations of this host, until the enclave takes them.
     pub successors: Mutex<Vec<Head>>,
@@ -51,7 +52,8 @@ impl Host {
             store,
             directory: Directory::new(node),
             metrics: Metrics::register(registry),
-            background: Pace::new(BACKGROUND_BYTES_PER_SECOND),
+            outgoing: Pace::new(BACKGROUND_BYTES_PER_SECOND),
+            incoming: Pace::new(BACKGROUND_BYTES_PER_SECOND),
             successors: Mutex::default(),
             comparisons: Semaphore::new(COMPARISONS_AT_ONCE),
             keys,

@@ -60,8 +60,8 @@ pub(crate) enum Notice {
 /// A call on the bulk link.
 #[derive(Serialize, Deserialize)]
 pub(crate) enum Request {
-    /// Puts and syncs chunks.
-    Put(Ticket, Vec<Chunk>),
+    /// Puts and syncs chunks. No write waits for a refill, so the mirror paces those of all its owners together.
+    Put { ticket: Ticket, chunks: Vec<Chunk>, is_refill: bool },
     /// Reads from any copy that the host has.
     Read { head: Head, segment: SegmentId, offset: u64, max_bytes: u64 },
 }

@@ -138,7 +138,13 @@ impl Holder {
         self.journal.replayed().await;
         rpc::serve(link, |request| {
             let holder = self.clone();
-            self.host.machine.blocking(move || holder.answer(request))
+            async move {
+                let host = holder.host.clone();
+                if let Request::Put { chunks, is_refill: true, .. } = &request {
+                    host.incoming.take(chunks.iter().map(|chunk| chunk.bytes.len() as u64).sum()).await;
+                }
+                host.machine.blocking(move || holder.answer(request)).await
+            }
         })
         .await;
     }
@@ -146,7 +152,7 @@ impl Holder {
     /// Blocking.
     fn answer(&self, request: Request) -> Response {
         match request {
-            Request::Put(ticket, chunks) => {
+            Request::Put { ticket, chunks, .. } => {
                 let Some(copy) = self.tickets.lock().get(&ticket).cloned() else { return Response::Failed };
                 copy.store(ticket, &chunks)
                     .inspect_err(|error| copy.fault(error))

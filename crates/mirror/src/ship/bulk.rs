@@ -40,7 +40,7 @@ impl Shipment {
         }
         for (ticket, room) in rooms {
             self.host.metrics.shipped_bytes.inc_by(bytes as u64);
-            self.send(state, ticket, chunks.clone(), room);
+            self.send(state, ticket, chunks.clone(), false, room);
         }
         chunks
             .iter()
@@ -104,13 +104,13 @@ impl Shipment {
             let room = if is_refill { &peer.refill_room } else { &peer.urgent_room };
             let Ok(room) = room.clone().acquire_many_owned(bytes as u32).await else { return };
             if is_refill {
-                self.host.background.take(bytes).await;
+                self.host.outgoing.take(bytes).await;
             }
             let folder = self.folder.clone();
             match self.host.machine.blocking(move || folder.read(segment, gap.start, bytes as usize)).await {
                 Ok(chunk) => {
                     self.host.metrics.caught_up_bytes.inc_by(chunk.bytes.len() as u64);
-                    self.send(&mut self.state.lock(), ticket, vec![chunk], room);
+                    self.send(&mut self.state.lock(), ticket, vec![chunk], is_refill, room);
                     pause = REREAD.0;
                 }
                 Err(error) => {
@@ -135,11 +135,12 @@ impl Shipment {
         state: &mut State,
         ticket: Ticket,
         chunks: Vec<Chunk>,
+        is_refill: bool,
         room: OwnedSemaphorePermit,
     ) {
         let Some((index, attachment)) = state.find(ticket) else { return };
         let spans: Vec<_> = chunks.iter().map(span).collect();
-        let call = attachment.bulk.call(Request::Put(ticket, chunks), PUT_DEADLINE);
+        let call = attachment.bulk.call(Request::Put { ticket, chunks, is_refill }, PUT_DEADLINE);
         spans.iter().cloned().for_each(|(segment, range)| state.tally.sent(index, segment, range));
         let shipment = self.clone();
         self.host.spawn(async move {
