@@ -46,3 +46,17 @@ resend at the worst moment. The leader instead waits for a ReadIndex and propose
 Following a redirect costs a TCP and a TLS handshake and a greeting: three round trips, 90 ms, on top of the election. And a
 hung leader sends no redirect. With idle links open, the new leader announces itself, and the first resend is half a round
 trip later. The price is 900 mostly idle links for each group at 300 hosts.
+
+## Not settled
+
+- **The wait at peak.** With 300 hosts and four groups nearly every anchor is a message of its own, and with an added round
+  trip each message takes up to three timer descriptors. The run fell behind (p50 220 ms, 335,000/s). The replicas used 11
+  cores, and the machine's total suggests that the hosts' 16 threads were all busy, but that was not profiled. It needs hosts
+  on other machines. A timer that is reused, and a longer pace when there are many groups, are the first things to try.
+- **Failover with four groups at peak** is hidden by the same queue: the longest waits were 724 ms (killed) and 957 ms (hung),
+  but the untouched groups saw 590 and 859 ms. At 3,600 anchors/s, on a busy machine, they were 230 and 436 ms.
+- **A storm of boots** raised the serving hosts' p99 to 107 ms with four groups, and to 43 ms with one (commit 82bac5b). Each
+  replica takes 300 TLS handshakes for each group on the threads that serve anchors, which is the likely cause. One link for
+  each replica, shared by its groups, would cut that by four.
+- **An append on an idle ledger takes 1.3 ms** beyond the round trip, the benchmark's own timer included. It passes a sync
+  and about a dozen wake-ups of tasks and threads.
