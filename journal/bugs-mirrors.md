@@ -11,3 +11,4 @@
 | A replay brought back the end of a released segment, which no comparison reported and so nobody removed | An earlier test | `a_returning_mirror_is_sent_only_what_it_missed_and_drops_what_was_released` |
 | The first host to notice a new one gave it more than a share | Its test | `a_new_host_gets_its_share_and_then_the_fleet_rests` |
 | Mirrors were chosen from a list of hosts read while the fleet started, so hosts held 271 to 600 copies | Starting 300 hosts | `a_tenant_made_just_after_a_host_starts_may_be_mirrored_there` |
+| A mirror that started during read errors left its journal for the next start, and denied having the bytes in it, so a tenant was refused | The simulator | `a_mirror_that_could_not_replay_its_journal_does_not_deny_having_the_bytes` |

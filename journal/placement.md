@@ -45,3 +45,13 @@ much: 7, 6, 4 and 7. A host now gives only while it is above its neighbours' mea
 With the next six hosts in a ring, 300 hosts have 1,800 links and 4,500 of the 4.5 million sets of three hosts hold all
 the copies of some tenant. A failover gives each peer about 22 tenants. Mirrors chosen at random would need up to 266
 links a host, batch nothing, and put about 40,000 sets at risk.
+
+## What a failover costs the neighbours
+
+`scripts/bench_mirrors.py` on an idle 32-core machine, three runs each, at `9732207`. The p99 of the surviving hosts' own
+tenants was 39 to 51 ms when a host hung, 62 to 65 ms when it was killed, and 59 to 65 ms while an emptied disk refilled
+at 500 MB/s. The bar is 50 ms.
+
+The guess for the gap between a kill and a hang was the killed host's clients, which were turned away at once and
+reconnected every 50 ms. A relay now holds them through the failover. The refill ran at twice its pace, since each of two
+owners paced only itself, so the mirror now paces too.

@@ -324,8 +324,24 @@ fn a_journal_of_version_1_replays() {
     machine.disk.open(Path::new("/disk/journal/any"), Open::OrCreate).unwrap().write_at(&journal, 0).unwrap();
     let store = Store::new(machine.clone(), Path::new(DISK), Config::default());
     store.check_space();
-    keelbox_mirror::replay(&machine, &store, &keys).finish();
+    keelbox_mirror::replay(&machine, &store, &keys, Default::default()).finish();
     let folder = store.folder(&"tenant".parse().unwrap(), TENANT, &TenantKey::from_bytes(KEY));
     assert_eq!(version.number, 50);
     folder.open(&version).unwrap().verify_all().unwrap();
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_mirror_that_could_not_replay_its_journal_does_not_deny_having_the_bytes() {
+    let (mut fleet, writer) = journalled().await;
+    drop(writer);
+    fleet.cut_power(1).await;
+    wipe(&fleet, 0);
+    fleet.boot(2).await;
+    fleet.disks[1].set_faults(Faults { read: 1.0, ..Faults::default() });
+    fleet.boot(1).await;
+    sleep(Duration::from_millis(100)).await;
+    fleet.disks[1].set_faults(Faults::default());
+    assert_eq!(fleet.heal(0).await, Err(HealError::Unreachable));
+    sleep(A_WHILE).await;
+    fleet.heal(0).await.unwrap();
 }

@@ -160,9 +160,10 @@ impl Holder {
             }
             Request::Read { head, segment, offset, max_bytes } => {
                 let Some(folder) = self.host.folder(&head) else { return Response::Absent };
+                let is_replayed = self.journal.is_replayed();
                 match folder.read(segment, offset, max_bytes.min(PIECE_BYTES) as usize) {
                     Ok(chunk) => Response::Chunk(chunk),
-                    Err(Error::Mismatch(_)) => Response::Absent,
+                    Err(Error::Mismatch(_)) if is_replayed => Response::Absent,
                     Err(_) => Response::Failed,
                 }
             }

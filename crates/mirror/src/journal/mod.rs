@@ -30,6 +30,7 @@ use crate::{
 };
 
 const TURN_EVERY: Duration = Duration::from_secs(5);
+const REPLAY_RETRY: Duration = Duration::from_secs(2);
 /// Folders that are synced at once when a file has filled. Otherwise it is one at a time.
 const HURRIED_SYNCS: usize = 8;
 
@@ -71,7 +72,8 @@ pub(crate) struct Journal {
     /// Taken only by blocking jobs, and held through a whole batch.
     open: Mutex<Open>,
     filled: Notify,
-    replayed: watch::Sender<bool>,
+    /// `None` until the first try, and then whether the replay is complete.
+    replayed: watch::Sender<Option<bool>>,
 }
 
 impl Journal {
@@ -80,13 +82,19 @@ impl Journal {
         let sizes = Sizes { step_bytes: unit / 16, full_bytes: unit * 8 };
         let (queue, open, filled, replayed) = Default::default();
         let journal = Arc::new(Self { host: host.clone(), sizes, queue, open, filled, replayed });
+        host.spawn(journal.clone().replay_until_complete());
         host.spawn(journal.clone().run());
         journal
     }
 
-    /// Waits until the folders have what earlier processes acknowledged.
+    /// Waits for the first try to put into the folders what earlier processes acknowledged.
     pub async fn replayed(&self) {
-        let _ = self.replayed.subscribe().wait_for(|replayed| *replayed).await;
+        let _ = self.replayed.subscribe().wait_for(Option::is_some).await;
+    }
+
+    /// Whether bytes that no folder has are really not on this host.
+    pub fn is_replayed(&self) -> bool {
+        *self.replayed.borrow() == Some(true)
     }
 
     pub fn takes(&self, chunk: &Chunk) -> bool {
@@ -154,7 +162,7 @@ impl Journal {
         }
         let page = match &mut open.page {
             Some(page) => page,
-            none => none.insert(Page::create(machine, store)?),
+            none => none.insert(Page::create(machine, store, self.host.me.run)?),
         };
         if page.used_bytes > self.sizes.full_bytes {
             self.filled.notify_one();
@@ -174,11 +182,23 @@ impl Journal {
         page.append(machine, &entries, self.sizes.step_bytes)
     }
 
+    async fn replay_until_complete(self: Arc<Self>) {
+        let machine = &self.host.machine;
+        loop {
+            let host = self.host.clone();
+            let replayed =
+                machine.blocking(move || replay(&host.machine, &host.store, &host.keys, host.me.run)).await;
+            self.replayed.send_replace(Some(replayed.is_complete));
+            machine.blocking(move || replayed.finish()).await;
+            if self.is_replayed() {
+                return;
+            }
+            tokio::time::sleep(REPLAY_RETRY).await;
+        }
+    }
+
     async fn run(self: Arc<Self>) {
-        let (machine, host) = (&self.host.machine, self.host.clone());
-        let replayed = machine.blocking(move || replay(&host.machine, &host.store, &host.keys)).await;
-        self.replayed.send_replace(true);
-        machine.blocking(move || replayed.finish()).await;
+        let machine = &self.host.machine;
         let mut spare = None;
         loop {
             let hurried = timeout(machine.jitter(TURN_EVERY), self.filled.notified()).await.is_ok();
@@ -211,6 +231,6 @@ impl Journal {
             return None;
         }
         // Made now, so that no commit waits for it.
-        Page::create(machine, store).ok()
+        Page::create(machine, store, self.host.me.run).ok()
     }
 }

@@ -11,13 +11,14 @@
 
 use std::{
     collections::BTreeSet,
+    fmt::Display,
     io,
     path::{Path, PathBuf},
     sync::Arc,
 };
 
 use bytes::Bytes;
-use keelbox_chain::{TenantId, TenantName};
+use keelbox_chain::{RunId, TenantId, TenantName};
 use keelbox_machine::{File, Machine, Open};
 use keelbox_region::{Chunk, Store};
 use serde::{Deserialize, Serialize};
@@ -55,9 +56,9 @@ pub(super) struct Page {
 
 impl Page {
     /// Blocking. Makes an empty file with a name of its own, durably.
-    pub fn create(machine: &Machine, store: &Store) -> io::Result<Self> {
+    pub fn create(machine: &Machine, store: &Store, run: RunId) -> io::Result<Self> {
         let dir = super::dir(store);
-        let (disk, path) = (&machine.disk, fresh_path(machine, &dir));
+        let (disk, path) = (&machine.disk, fresh_path(machine, &dir, run));
         disk.create_dir(&dir)?;
         let file = disk.open(&path, Open::OrCreate)?;
         let synced = store.sync_dir(&dir);
@@ -102,8 +103,8 @@ impl Page {
     }
 }
 
-pub(super) fn fresh_path(machine: &Machine, dir: &Path) -> PathBuf {
-    dir.join(format!("{:032x}.log", u128::from_le_bytes(machine.random())))
+pub(super) fn fresh_path(machine: &Machine, dir: &Path, writer: impl Display) -> PathBuf {
+    dir.join(format!("{writer}-{:016x}.log", u64::from_le_bytes(machine.random())))
 }
 
 /// Blocking. Passes on each entry of a file, up to its first torn or stale record. A file of a later version is an
@@ -121,7 +122,10 @@ pub(super) fn read(file: &dyn File, mut each: impl FnMut(Entry)) -> io::Result<(
     };
     let Some(header) = take(FILE_HEADER_BYTES)?.filter(|header| header[0] != 0) else { return Ok(()) };
     if header[0] != VERSION {
-        return Err(io::Error::other(format!("it has format version {}, not {VERSION}", header[0])));
+        return Err(io::Error::new(
+            io::ErrorKind::InvalidData,
+            format!("it has format version {}, not {VERSION}", header[0]),
+        ));
     }
     while let Some(record) = take(RECORD_HEADER_BYTES)?.filter(|record| record[..8] == header[1..]) {
         let length = u32::from_le_bytes(*record.last_chunk().expect("a record's header ends in its length"));

@@ -6,7 +6,7 @@ use std::{
     path::{Path, PathBuf},
 };
 
-use keelbox_chain::TenantId;
+use keelbox_chain::{RunId, TenantId};
 use keelbox_machine::{Machine, Open};
 use keelbox_region::{Error, Folder, Store};
 use keelbox_seal::FleetKey;
@@ -18,23 +18,37 @@ pub struct Replayed {
     machine: Machine,
     files: Vec<PathBuf>,
     folders: BTreeMap<TenantId, Folder>,
+    /// False if the disk failed, so that a file may hold bytes which are in no folder.
+    pub(super) is_complete: bool,
 }
 
-/// Blocking. Puts every chunk of every journal file on the store's disk into its folder. A file that cannot be
-/// replayed in full is left for the next start.
-pub fn replay(machine: &Machine, store: &Store, keys: &FleetKey) -> Replayed {
+/// Blocking. Puts every chunk of every journal file on the store's disk into its folder, except the files that `run`
+/// writes. A file that cannot be replayed in full is kept.
+pub fn replay(machine: &Machine, store: &Store, keys: &FleetKey, run: RunId) -> Replayed {
     let dir = super::dir(store);
-    let mut replayed = Replayed { machine: machine.clone(), files: Vec::new(), folders: BTreeMap::new() };
-    for name in machine.disk.list(&dir).unwrap_or_default() {
+    let names = machine.disk.list(&dir);
+    let is_complete = names.as_ref().err().is_none_or(is_final);
+    let mut replayed =
+        Replayed { machine: machine.clone(), files: Vec::new(), folders: BTreeMap::new(), is_complete };
+    for name in names.unwrap_or_default().iter().filter(|name| !name.starts_with(&run.to_string())) {
         // A process that still writes the file finds the name gone, and acknowledges nothing more from it.
-        let path = page::fresh_path(machine, &dir);
-        match machine.disk.rename(&dir.join(&name), &path).and_then(|()| replayed.put_all(&path, store, keys))
-        {
+        let path = page::fresh_path(machine, &dir, "old");
+        let renamed = machine.disk.rename(&dir.join(name), &path);
+        match renamed.and_then(|()| replayed.put_all(&path, store, keys)) {
             Ok(()) => replayed.files.push(path),
-            Err(error) => tracing::warn!(file = ?path, %error, "cannot replay a journal file"),
+            Err(error) => {
+                tracing::warn!(file = ?path, %error, "cannot replay a journal file");
+                replayed.is_complete &= is_final(&error);
+            }
         }
     }
     replayed
+}
+
+/// Whether trying again cannot help: there is nothing there, or nothing that this program reads.
+fn is_final(error: &io::Error) -> bool {
+    use io::ErrorKind::{InvalidData, IsADirectory, NotADirectory, NotFound};
+    matches!(error.kind(), NotFound | NotADirectory | IsADirectory | InvalidData)
 }
 
 impl Replayed {

@@ -125,7 +125,7 @@ pub fn name(host: usize) -> HostName {
 }
 
 fn owner(host: usize) -> Owner {
-    Owner { host: name(host), address: name(host).to_string(), run: RunId([host as u8; 16]) }
+    Owner { host: name(host), address: name(host).to_string(), run: RunId(Machine::os().random()) }
 }
 
 impl Fleet {
@@ -237,7 +237,8 @@ impl Fleet {
     pub fn replay_on(&self, disk: &MemoryDisk) -> Store {
         let store = Store::new(disk.machine(), Path::new(DISK), self.config.clone());
         store.check_space();
-        keelbox_mirror::replay(&disk.machine(), &store, self.authority.fleet_key()).finish();
+        keelbox_mirror::replay(&disk.machine(), &store, self.authority.fleet_key(), RunId([0xff; 16]))
+            .finish();
         store
     }
 
