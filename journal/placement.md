@@ -55,3 +55,4 @@ at 500 MB/s. The bar is 50 ms.
 The guess for the gap between a kill and a hang was the killed host's clients, which were turned away at once and
 reconnected every 50 ms. A relay now holds them through the failover. The refill ran at twice its pace, since each of two
 owners paced only itself, so the mirror now paces too.
+Neither change has been measured on an idle machine, and on a loaded one the noise hid any difference.
