@@ -5,3 +5,4 @@
 | Every small copy or move by version 2 of the aws CLI was refused, for a header that it sends unasked | running that CLI | `test_a_copy_as_version_2_of_the_aws_cli_sends_it` |
 | `s3s` leaves a repeated parameter out of a version 2 signature, but routes by it: the holder of a presigned URL could add `&tagging&tagging` or `&uploads&uploads` | reading `s3s` | `test_presigned_urls` |
 | The test of a download that meets a bad block damaged no file, since segments were smaller than it assumed | it expected a refusal and got the object | the same test, which now fails if it finds nothing to damage |
+| A connection that followed one good request with a bad one gave up its place in the tenant's limit and was no stranger either, so one tenant could take every connection of a host | Reading the code | `test_a_connection_that_no_tenant_answers_for_makes_room` |

@@ -6,3 +6,5 @@
 | `EXEC` with arguments, outside `MULTI`, got `ERR` and kept its watches; Valkey answers `EXECABORT` and drops them | the comparison with Valkey | `test_replies_match` |
 | The generator missed a write that was read and then reported as not applied | a unit test | `a_write_that_was_read_cannot_be_refused` |
 | Requests that were read ahead while a client took no replies were not parsed until more bytes came, so a deep pipeline could hang. redis-py timed out and resent it, and the test passed | a test that took 27 s instead of 1 s | `test_a_request_sent_while_replies_are_blocked_is_answered` |
+| The room for a reply was decided before the command waited for the disk, so connections that asked at the same moment each got 64 MiB, whatever the tenant's budget. One tenant could take all of a host's memory | Reading the code | `test_large_replies_asked_for_at_the_same_moment_share_one_budget` |
+| A relayed client that took no replies was dropped by its owner, and then kept its connection to the relaying host for ever, under no tenant's limit | Reading the code | `a_tunnel_ends_when_its_client_takes_no_replies` |

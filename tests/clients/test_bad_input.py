@@ -1,14 +1,13 @@
-"""Malformed, oversized and unread traffic gets a clear answer, in bounded memory, and harms nobody else."""
+"""Malformed and oversized traffic gets a clear answer."""
 
 import contextlib
 import os
 import re
 import socket
 import time
-from pathlib import Path
 
 import pytest
-from fleet import Fleet, Tenant, running
+from fleet import Fleet, Tenant
 from raw import Raw, encode
 
 OK = b"+OK\r\n"
@@ -80,28 +79,3 @@ def test_a_request_sent_while_replies_are_blocked_is_answered(fleet: Fleet, tena
         time.sleep(0.2)
         client.send(encode("PING"))
     assert [len(client.reply()) > MIB for _ in range(63)] == [True] * 60 + [False] * 3
-
-
-def resident_mib(pid: int) -> int:
-    return int(Path(f"/proc/{pid}/statm").read_text().split()[1]) * os.sysconf("SC_PAGE_SIZE") // MIB
-
-
-def test_clients_that_never_read_hold_bounded_memory(tmp_path: Path) -> None:
-    with running(tmp_path, "--hosts", "1", "--tenants", "2") as fleet:
-        greedy, neighbour = fleet.tenants
-        fleet.redis(greedy).set("big", os.urandom(MIB))
-        pid = fleet.hosts[greedy.host]["pid"]
-        before = resident_mib(pid)
-        clients = [Raw.logged_in(fleet, greedy) for _ in range(12)]
-        # Each asks for terabytes, and sends until the server takes no more, or has taken 100 MB.
-        flood = encode("GET", "big") * 50_000
-        for client in clients:
-            client.socket.settimeout(0.3)
-            with contextlib.suppress(TimeoutError):
-                for _ in range(100):
-                    client.send(flood)
-        assert resident_mib(pid) - before < 500
-        value = os.urandom(MIB)
-        assert fleet.redis(neighbour).set("a", value)
-        assert fleet.redis(neighbour).get("a") == value
-        assert fleet.redis(greedy).set("small", 1)

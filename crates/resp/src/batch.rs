@@ -6,7 +6,7 @@ use std::{ops::Range, sync::Arc};
 use keelbox_enclave::{Session, Txn, TxnError};
 
 use crate::{
-    budget::{FREE_BYTES, ReplyRoom},
+    budget::{FREE_BYTES, Meter},
     channel::{Channel, Entry, Writers},
     records::Command,
     rehearsal::rehearsals,
@@ -59,9 +59,9 @@ impl Batch {
     }
 
     /// Runs the next commands as one transaction, and queues their replies.
-    pub async fn step(&mut self, session: &Session, room: ReplyRoom, channel: &mut Channel) {
+    pub async fn step(&mut self, session: &Session, meter: &Arc<Meter>, channel: &mut Channel) {
         let range = self.done..if self.runs_singly { self.done + 1 } else { self.commands.len() };
-        let body = transaction(self.commands.clone(), range.clone(), room);
+        let body = transaction(self.commands.clone(), range.clone(), meter.clone());
         let rehearsals = || rehearsals(self.commands[range.clone()].iter().map(|(command, _)| command));
         let replies = channel.sending_during(session.submit_with_rehearsals(body, rehearsals)).await;
         let (commands, reply_bytes) = match replies.peek_unconfirmed() {
@@ -87,9 +87,11 @@ impl Batch {
 fn transaction(
     commands: Arc<Vec<(Command, usize)>>,
     range: Range<usize>,
-    room: ReplyRoom,
+    meter: Arc<Meter>,
 ) -> impl Fn(&mut Txn) -> Result<Vec<Reply>, TxnError> + Send + Sync + 'static {
     move |txn| {
+        // Not before the transaction runs: many connections may have waited for the disk side by side.
+        let room = meter.reply_room();
         let (mut replies, mut bytes) = (Vec::with_capacity(range.len()), 0);
         let mut spare_bytes = Some(txn.spare_bytes());
         for (command, request_bytes) in &commands[range.clone()] {

@@ -22,16 +22,21 @@ const MAX_REPLY_BYTES: usize = 64 << 20;
 /// The bytes charged to a tenant or a host.
 pub type Usage = Arc<AtomicUsize>;
 
-/// One connection's charge, returned when it is dropped.
-pub struct Budget {
+/// What one tenant, and its host, have been charged.
+pub struct Meter {
     tenant: Usage,
     host: Usage,
+}
+
+/// One connection's charge, returned when it is dropped.
+pub struct Budget {
+    pub meter: Arc<Meter>,
     charged: usize,
 }
 
 impl Budget {
     pub fn new(tenant: Usage, host: Usage) -> Self {
-        Self { tenant, host, charged: 0 }
+        Self { meter: Arc::new(Meter { tenant, host }), charged: 0 }
     }
 
     /// Records that the connection now holds `bytes`.
@@ -39,12 +44,18 @@ impl Budget {
         let charge = bytes - bytes % FREE_BYTES;
         if charge != self.charged {
             let change = charge.wrapping_sub(std::mem::replace(&mut self.charged, charge));
-            self.tenant.fetch_add(change, Relaxed);
-            self.host.fetch_add(change, Relaxed);
+            self.meter.tenant.fetch_add(change, Relaxed);
+            self.meter.host.fetch_add(change, Relaxed);
         }
     }
 
     pub fn has_room(&self) -> bool {
+        self.meter.has_room()
+    }
+}
+
+impl Meter {
+    fn has_room(&self) -> bool {
         let tenant = self.tenant.load(Relaxed);
         tenant < TENANT_RESERVE_BYTES || (tenant < TENANT_BYTES && self.host.load(Relaxed) < HOST_BYTES)
     }

@@ -27,7 +27,7 @@ const LEAST_READ_BYTES: usize = 2 << 10;
 /// One TLS record.
 const BULK_READ_BYTES: usize = 16 << 10;
 /// A client that takes none of its replies for this long is dropped.
-const STALL_LIMIT: Duration = Duration::from_secs(60);
+pub const STALL_LIMIT: Duration = Duration::from_secs(60);
 /// How long a closing connection goes on reading, since unread input would reset it and destroy the last replies.
 const LINGER: Duration = Duration::from_secs(2);
 

@@ -1,6 +1,6 @@
 //! `AUTH` and `HELLO`, and the tunnel that follows when another host owns the tenant.
 
-use std::{io, time::Duration};
+use std::{io, pin::pin, time::Duration};
 
 use bytes::{Bytes, BytesMut};
 use keelbox_chain::TenantName;
@@ -10,9 +10,11 @@ use tokio::{
     io::{AsyncReadExt, AsyncWriteExt},
     time::timeout,
 };
+use tokio_io_timeout::TimeoutWriter;
 
 use crate::{
     about::client_name,
+    channel::STALL_LIMIT,
     parser::integer,
     reply::{Dialect, Encoder, Reply, quote},
     table::{is, syntax_error},
@@ -141,7 +143,10 @@ impl Tunnel {
 
     /// Passes bytes both ways, starting with those already read from each side, until the owner's end.
     pub async fn run(self, client: &mut Stream, unread: &[u8]) {
-        let (from_client, mut to_client) = tokio::io::split(client);
+        let (from_client, to_client) = tokio::io::split(client);
+        // Once the owner has dropped a client that takes no replies, no tenant's limit counts this connection.
+        let mut to_client = pin!(TimeoutWriter::new(to_client));
+        to_client.as_mut().set_timeout_pinned(Some(STALL_LIMIT));
         let (from_owner, mut to_owner) = tokio::io::split(self.owner);
         let requests = async {
             let _ = pass(unread.chain(from_client), &mut to_owner).await;
@@ -165,4 +170,18 @@ async fn pass(mut from: impl AsyncReadExt + Unpin, to: &mut (impl AsyncWriteExt 
         buffer.clear();
     }
     Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn a_tunnel_ends_when_its_client_takes_no_replies() {
+        let ((near, _client), (far, mut owner)) = (tokio::io::duplex(64), tokio::io::duplex(1024));
+        owner.write_all(&[b'+'; 1024]).await.unwrap();
+        drop(owner);
+        let tunnel = Tunnel { owner: Box::new(far), heard: Vec::new() };
+        assert!(timeout(2 * STALL_LIMIT, tunnel.run(&mut (Box::new(near) as Stream), &[])).await.is_ok());
+    }
 }

@@ -44,7 +44,7 @@ struct Door {
 /// A connection's place among the unauthenticated. Dropping it changes nothing.
 #[derive(Clone, Default)]
 pub struct Admission {
-    place: Option<(Arc<Mutex<Door>>, u64)>,
+    place: Option<(Arc<Mutex<Door>>, u64, CancellationToken)>,
 }
 
 impl Admission {
@@ -55,8 +55,15 @@ impl Admission {
 
     /// The client has proved who it is, so its connection is no longer closed to make room.
     pub fn authenticated(&self) {
-        if let Some((door, number)) = &self.place {
+        if let Some((door, number, _)) = &self.place {
             door.lock().strangers.remove(number);
+        }
+    }
+
+    /// No tenant's limit counts the connection any more, so it is a stranger again.
+    pub fn lapse(&self) {
+        if let Some((door, number, evicted)) = &self.place {
+            door.lock().strangers.insert(*number, evicted.clone());
         }
     }
 }
@@ -110,7 +117,7 @@ pub(crate) async fn accept<H, F>(
         };
         let Some(evicted) = door.lock().admit(number, &limits) else { continue };
         let counted = Counted(door.clone(), number);
-        let admission = Admission { place: Some((door.clone(), number)) };
+        let admission = Admission { place: Some((door.clone(), number, evicted.clone())) };
         let handshake = acceptor.accept(BufReader::with_capacity(SOCKET_BUFFER_BYTES, stream));
         let handler = handler.clone();
         tokio::spawn(evicted.run_until_cancelled_owned(async move {
@@ -126,9 +133,9 @@ pub(crate) async fn accept<H, F>(
 
 impl Door {
     fn admit(&mut self, number: u64, limits: &Limits) -> Option<CancellationToken> {
-        let full =
-            self.open >= limits.connections || self.strangers.len() >= limits.unauthenticated_connections;
-        if full && !self.evict() {
+        // Lapsed connections can take the strangers past their limit, so more than one may have to go.
+        while self.strangers.len() >= limits.unauthenticated_connections && self.evict() {}
+        if self.open >= limits.connections && !self.evict() {
             return None;
         }
         self.open += 1;

@@ -60,6 +60,13 @@ struct Kept {
     session: Option<Session>,
 }
 
+impl Kept {
+    /// Whether some tenant's limit counts this connection, here or at the end of the relay.
+    fn is_counted(&self) -> bool {
+        self.session.is_some() || self.relay.as_ref().is_some_and(Relay::is_counted)
+    }
+}
+
 impl Server {
     pub fn new(enclave: Enclave) -> Self {
         Self { enclave, local: Local::new() }
@@ -89,6 +96,9 @@ impl Connection {
         let request = request.map(|body| RequestBody::new(body, expects_continue));
         let progress = request.body().progress();
         let mut response = self.dispatch(request).await.unwrap_or_else(error_response);
+        if !self.kept.lock().await.is_counted() {
+            self.admission.lapse();
+        }
         // A client that was never told to continue may or may not send its body, and botocore misreads the
         // next response on such a connection.
         if expects_continue && !progress.was_asked_for() {

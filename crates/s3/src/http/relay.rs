@@ -16,6 +16,7 @@ use crate::error::unavailable;
 pub struct Relay {
     tenant: TenantName,
     sender: SendRequest<RequestBody>,
+    was_authentic: bool,
 }
 
 impl Relay {
@@ -27,7 +28,12 @@ impl Relay {
             .await
             .map_err(|error| unavailable("TRYAGAIN", &format!("cannot reach the tenant's host: {error}")))?;
         tokio::spawn(connection);
-        Ok(Self { tenant, sender })
+        Ok(Self { tenant, sender, was_authentic: false })
+    }
+
+    /// Whether the owner counts this connection toward the tenant's limit, as it does after an authentic request.
+    pub fn is_counted(&self) -> bool {
+        self.was_authentic && !self.sender.is_closed()
     }
 
     /// The relay of the last request, if it leads to `tenant` and is still open.
@@ -50,10 +56,12 @@ impl Relay {
         let response = self.sender.send_request(request).await;
         let response =
             response.map_err(|error| unavailable(word, &format!("lost the tenant's host: {error}")))?;
-        if response.status().is_success() || response.status() == StatusCode::NOT_FOUND {
+        let status = response.status();
+        self.was_authentic = status.is_success() || matches!(status.as_u16(), 304 | 404 | 409 | 412 | 416);
+        if self.was_authentic {
             admission.authenticated();
         }
-        if response.status() != StatusCode::SERVICE_UNAVAILABLE {
+        if status != StatusCode::SERVICE_UNAVAILABLE {
             *kept = Some(self);
         }
         Ok(response.map(Body::from))
