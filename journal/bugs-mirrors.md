@@ -12,3 +12,4 @@
 | The first host to notice a new one gave it more than a share | Its test | `a_new_host_gets_its_share_and_then_the_fleet_rests` |
 | Mirrors were chosen from a list of hosts read while the fleet started, so hosts held 271 to 600 copies | Starting 300 hosts | `a_tenant_made_just_after_a_host_starts_may_be_mirrored_there` |
 | A mirror that started during read errors left its journal for the next start, and denied having the bytes in it, so a tenant was refused | The simulator | `a_mirror_that_could_not_replay_its_journal_does_not_deny_having_the_bytes` |
+| One folder that hung stopped the host's journal, and so every tenant's commits on that mirror. Its bulk bytes also took the whole link, and a thread for each piece | Reading the code | `a_region_that_hangs_on_the_only_mirror_stops_no_neighbour` |

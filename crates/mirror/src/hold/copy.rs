@@ -12,7 +12,7 @@ use keelbox_region::{Chunk, Error, Extent, Folder};
 use parking_lot::Mutex;
 use tokio::time::{Instant, timeout};
 
-use super::{Held, serve::Line};
+use super::{Held, serve::Line, threads::Threads};
 use crate::{
     host::Host,
     protocol::{Notice, Span, Ticket, span},
@@ -28,6 +28,7 @@ pub(crate) struct Copy {
     pub name: TenantName,
     pub sealed_key: Bytes,
     pub(super) folder: Folder,
+    pub(super) bulk_threads: Threads,
     state: Mutex<State>,
 }
 
@@ -93,6 +94,7 @@ impl Copy {
             sealed_key: head.descriptor().sealed_key.clone(),
             name: head.descriptor().name.clone(),
             folder,
+            bulk_threads: Threads::default(),
             state: Mutex::new(state),
         })
     }

@@ -3,6 +3,7 @@
 mod copy;
 mod scrub;
 mod serve;
+mod threads;
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 

@@ -136,17 +136,22 @@ impl Holder {
 
     pub async fn serve_bulk(self: Arc<Self>, link: Link) {
         self.journal.replayed().await;
-        rpc::serve(link, |request| {
-            let holder = self.clone();
-            async move {
-                let host = holder.host.clone();
-                if let Request::Put { chunks, is_refill: true, .. } = &request {
-                    host.incoming.take(chunks.iter().map(|chunk| chunk.bytes.len() as u64).sum()).await;
-                }
-                host.machine.blocking(move || holder.answer(request)).await
-            }
-        })
-        .await;
+        rpc::serve(link, |request| self.clone().answer_in_turn(request)).await;
+    }
+
+    async fn answer_in_turn(self: Arc<Self>, request: Request) -> Response {
+        if let Request::Put { chunks, is_refill: true, .. } = &request {
+            self.host.incoming.take(chunks.iter().map(|chunk| chunk.bytes.len() as u64).sum()).await;
+        }
+        let copy = match &request {
+            Request::Put { ticket, .. } => self.tickets.lock().get(ticket).cloned(),
+            Request::Read { head, .. } => self.copies.lock().get(&head.tenant()).cloned(),
+        };
+        let (machine, answer) = (self.host.machine.clone(), move || self.answer(request));
+        match copy {
+            Some(copy) => copy.bulk_threads.run(&machine, answer).await.unwrap_or(Response::Failed),
+            None => machine.blocking(answer).await,
+        }
     }
 
     /// Blocking.

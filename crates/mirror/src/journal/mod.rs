@@ -3,10 +3,11 @@
 //! A chunk is put into its folder, unsynced, and into the journal, which is synced before the owner is told. Every
 //! few seconds the journal turns to its other file, and the folders are synced in the background. Only then is the
 //! first file used again. So an acknowledged chunk is always durable in its folder or in a file that the next
-//! start replays. Whenever the journal cannot take a batch, each folder is synced by itself instead.
+//! start replays. Whenever the journal cannot take a batch, or is stuck, each folder is synced by itself instead.
 //!
 //! An owner never relies on a journal: it syncs a folder before it takes the tenant over.
 
+mod overdue;
 mod page;
 mod replay;
 
@@ -22,7 +23,10 @@ use tokio::{
     time::timeout,
 };
 
-use self::page::{Entry, MAX_RECORD_BYTES, Page};
+use self::{
+    overdue::Overdue,
+    page::{Entry, MAX_RECORD_BYTES, Page},
+};
 use crate::{
     hold::{Claim, Copy},
     host::Host,
@@ -52,9 +56,16 @@ struct Waiting {
     chunk: Chunk,
 }
 
+impl Waiting {
+    fn bypass_journal(&self) {
+        self.copy.queue_put(self.claim.ticket, self.chunk.clone());
+        self.copy.work();
+    }
+}
+
 #[derive(Default)]
 struct Queue {
-    waiting: Vec<Waiting>,
+    waiting: Vec<Arc<Waiting>>,
     working: bool,
 }
 
@@ -71,6 +82,7 @@ pub(crate) struct Journal {
     queue: Mutex<Queue>,
     /// Taken only by blocking jobs, and held through a whole batch.
     open: Mutex<Open>,
+    overdue: Mutex<Overdue<Waiting>>,
     filled: Notify,
     /// `None` until the first try, and then whether the replay is complete.
     replayed: watch::Sender<Option<bool>>,
@@ -80,8 +92,8 @@ impl Journal {
     pub fn start(host: &Arc<Host>) -> Arc<Self> {
         let unit = host.store.config().sync_bytes;
         let sizes = Sizes { step_bytes: unit / 16, full_bytes: unit * 8 };
-        let (queue, open, filled, replayed) = Default::default();
-        let journal = Arc::new(Self { host: host.clone(), sizes, queue, open, filled, replayed });
+        let (queue, open, overdue, filled, replayed) = Default::default();
+        let journal = Arc::new(Self { host: host.clone(), sizes, queue, open, overdue, filled, replayed });
         host.spawn(journal.clone().replay_until_complete());
         host.spawn(journal.clone().run());
         journal
@@ -98,15 +110,19 @@ impl Journal {
     }
 
     pub fn takes(&self, chunk: &Chunk) -> bool {
-        chunk.bytes.len() as u64 <= self.sizes.step_bytes
+        chunk.bytes.len() as u64 <= self.sizes.step_bytes && !self.overdue.lock().is_stuck()
     }
 
     pub fn push(&self, copy: Arc<Copy>, claim: Claim, chunk: Chunk) {
-        self.queue.lock().waiting.push(Waiting { copy, claim, chunk });
+        let waiting = Arc::new(Waiting { copy, claim, chunk });
+        self.overdue.lock().watch(&waiting);
+        self.queue.lock().waiting.push(waiting);
     }
 
-    /// Sees that all that was pushed gets written.
+    /// Sees that all that was pushed gets written. Each ping calls it too.
     pub fn work(self: &Arc<Self>) {
+        let overdue = self.overdue.lock().take();
+        overdue.iter().for_each(|waiting| waiting.bypass_journal());
         let mut queue = self.queue.lock();
         if queue.waiting.is_empty() || mem::replace(&mut queue.working, true) {
             return;
@@ -120,10 +136,10 @@ impl Journal {
         }));
     }
 
-    fn next_batch(&self) -> Option<Vec<Waiting>> {
+    fn next_batch(&self) -> Option<Vec<Arc<Waiting>>> {
         let (mut queue, mut bytes) = (self.queue.lock(), 0);
         // Half a record is left for the last chunk and the names.
-        let fits = |waiting: &&Waiting| {
+        let fits = |waiting: &&Arc<Waiting>| {
             let before = bytes;
             bytes += waiting.chunk.bytes.len() + 512;
             before < MAX_RECORD_BYTES / 2
@@ -134,9 +150,10 @@ impl Journal {
     }
 
     /// Blocking.
-    fn write(&self, mut batch: Vec<Waiting>) {
+    fn write(&self, mut batch: Vec<Arc<Waiting>>) {
         let mut open = self.open.lock();
-        batch.retain(|Waiting { copy, claim, chunk }| {
+        batch.retain(|waiting| {
+            let Waiting { copy, claim, chunk } = &**waiting;
             open.dirty.entry(copy.tenant).or_insert_with(|| copy.clone());
             copy.put(claim.ticket, chunk).inspect_err(|error| copy.fault(error)).is_ok()
         });
@@ -145,17 +162,17 @@ impl Journal {
         if let Err(error) = &appended {
             tracing::debug!(%error, "the journal cannot take a batch");
         }
-        for Waiting { copy, claim, chunk } in batch {
+        for waiting in batch {
+            let Waiting { claim, chunk, .. } = &*waiting;
             if appended.is_ok() {
-                claim.line.tell(Notice::Synced(claim.ticket, vec![crate::protocol::span(&chunk)]));
+                claim.line.tell(Notice::Synced(claim.ticket, vec![crate::protocol::span(chunk)]));
             } else {
-                copy.queue_put(claim.ticket, chunk);
-                copy.work();
+                waiting.bypass_journal();
             }
         }
     }
 
-    fn append(&self, open: &mut Open, batch: &[Waiting]) -> io::Result<()> {
+    fn append(&self, open: &mut Open, batch: &[Arc<Waiting>]) -> io::Result<()> {
         let Host { machine, store, metrics, .. } = &*self.host;
         if store.stats().is_full {
             return Err(io::ErrorKind::StorageFull.into());
@@ -171,7 +188,7 @@ impl Journal {
             return Err(io::Error::other("its file is broken or full"));
         }
         let mut entries = Vec::with_capacity(batch.len());
-        for Waiting { copy, chunk, .. } in batch {
+        for Waiting { copy, chunk, .. } in batch.iter().map(Arc::as_ref) {
             if page.named.insert(copy.tenant) {
                 let (name, sealed_key) = (copy.name.clone(), copy.sealed_key.clone());
                 entries.push(Entry::Tenant { id: copy.tenant, name, sealed_key });

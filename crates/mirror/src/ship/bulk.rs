@@ -7,10 +7,10 @@ use std::{sync::Arc, time::Duration};
 
 use futures::{FutureExt, future::select_all};
 use keelbox_region::{Chunk, Extent, Want};
-use tokio::{sync::OwnedSemaphorePermit, time::sleep};
+use tokio::time::sleep;
 
 use super::{
-    peer::URGENT_BYTES,
+    peer::{Room, URGENT_TENANT_BYTES},
     shipment::{Shipment, State, attachments},
 };
 use crate::protocol::{PIECE_BYTES, Request, Response, Span, Ticket, span};
@@ -28,14 +28,13 @@ impl Shipment {
             return;
         }
         let bytes: usize = chunks.iter().map(|chunk| chunk.bytes.len()).sum();
-        let cost = bytes.min(URGENT_BYTES as usize) as u32;
+        let cost = bytes.min(URGENT_TENANT_BYTES) as u32;
         let mut reserved = self.room_on_a_whole_mirror(cost).await;
         let state = &mut *self.state.lock();
         let mut rooms = Vec::new();
         for (index, attachment) in attachments(&mut state.mirrors) {
             let room = reserved.take_if(|(first, _)| *first == index).map(|(_, room)| room);
-            let room =
-                room.or_else(|| self.peers[index].urgent_room.clone().try_acquire_many_owned(cost).ok());
+            let room = room.or_else(|| self.peers[index].urgent_room_now(cost));
             rooms.extend(room.map(|room| (attachment.ticket, room)));
         }
         for (ticket, room) in rooms {
@@ -47,12 +46,12 @@ impl Shipment {
             .for_each(|chunk| state.tally.stage(Extent { segment: chunk.segment, len: chunk.end() }));
     }
 
-    async fn room_on_a_whole_mirror(&self, bytes: u32) -> Option<(usize, OwnedSemaphorePermit)> {
+    async fn room_on_a_whole_mirror(&self, bytes: u32) -> Option<(usize, Room)> {
         let waits: Vec<_> = {
             let state = self.state.lock();
             let whole = (0..self.peers.len()).filter(|&index| state.mirrors[index].is_current());
-            let room = |index: usize| self.peers[index].urgent_room.clone().acquire_many_owned(bytes);
-            whole.map(|index| room(index).map(move |room| Some((index, room.ok()?))).boxed()).collect()
+            let room = |index: usize| self.peers[index].urgent_room(bytes);
+            whole.map(|index| room(index).map(move |room| Some((index, room?))).boxed()).collect()
         };
         if waits.is_empty() { None } else { select_all(waits).await.0 }
     }
@@ -101,8 +100,12 @@ impl Shipment {
         while let Some(((segment, gap), another_is_whole)) = self.next_gap(ticket) {
             let bytes = (gap.end - gap.start).min(PIECE_BYTES);
             let is_refill = another_is_whole && bytes > SMALL_GAP_BYTES;
-            let room = if is_refill { &peer.refill_room } else { &peer.urgent_room };
-            let Ok(room) = room.clone().acquire_many_owned(bytes as u32).await else { return };
+            let room = if is_refill {
+                peer.refill_room(bytes as u32).await
+            } else {
+                peer.urgent_room(bytes as u32).await
+            };
+            let Some(room) = room else { return };
             if is_refill {
                 self.host.outgoing.take(bytes).await;
             }
@@ -136,7 +139,7 @@ impl Shipment {
         ticket: Ticket,
         chunks: Vec<Chunk>,
         is_refill: bool,
-        room: OwnedSemaphorePermit,
+        room: Room,
     ) {
         let Some((index, attachment)) = state.find(ticket) else { return };
         let spans: Vec<_> = chunks.iter().map(span).collect();

@@ -18,7 +18,7 @@ use keelbox_region::{Chunk, Extent};
 use keelbox_wire::Link;
 use parking_lot::Mutex;
 use tokio::{
-    sync::{Notify, Semaphore},
+    sync::{Notify, OwnedSemaphorePermit, Semaphore},
     time::{Instant, sleep},
 };
 use tokio_util::sync::CancellationToken;
@@ -39,14 +39,16 @@ const IDLE: Duration = Duration::from_secs(30);
 /// Commits that a mirror has yet to sync, for one tenant and for all. It is sent later ones from disk.
 const UNSYNCED_TENANT_BYTES: u64 = 16 << 20;
 const UNSYNCED_LINK_BYTES: u64 = 64 << 20;
-/// Bulk bytes under way that a write waits for, and those that none does.
-pub(super) const URGENT_BYTES: u32 = 16 << 20;
+/// Bulk bytes under way that a write waits for: of one tenant, and of all, so that one that hangs leaves room.
+pub(super) const URGENT_TENANT_BYTES: usize = 16 << 20;
+const URGENT_LINK_BYTES: usize = 20 << 20;
+/// Bulk bytes under way that no write waits for.
 const REFILL_BYTES: usize = 4 << 20;
 
 pub(super) struct Peer {
     pub name: HostName,
-    pub urgent_room: Arc<Semaphore>,
-    pub refill_room: Arc<Semaphore>,
+    urgent_room: Arc<Semaphore>,
+    refill_room: Arc<Semaphore>,
     state: Mutex<State>,
     queued: Notify,
     retired: CancellationToken,
@@ -71,18 +73,50 @@ struct Attachment {
 }
 
 /// A shipment's hold on a peer, which keeps the link up.
-pub(super) struct Used(Arc<Peer>);
+pub(super) struct Used {
+    peer: Arc<Peer>,
+    /// The tenant's share of the urgent room.
+    share: Arc<Semaphore>,
+}
+
+/// Room on the bulk link, until it is dropped.
+pub(super) struct Room {
+    _share: Option<OwnedSemaphorePermit>,
+    _link: OwnedSemaphorePermit,
+}
+
+impl Used {
+    pub fn urgent_room(&self, bytes: u32) -> impl Future<Output = Option<Room>> + Send + use<> {
+        let (share, link) = (self.share.clone(), self.urgent_room.clone());
+        async move {
+            let share = share.acquire_many_owned(bytes).await.ok()?;
+            Some(Room { _share: Some(share), _link: link.acquire_many_owned(bytes).await.ok()? })
+        }
+    }
+
+    pub fn urgent_room_now(&self, bytes: u32) -> Option<Room> {
+        let share = self.share.clone().try_acquire_many_owned(bytes).ok()?;
+        Some(Room {
+            _share: Some(share),
+            _link: self.urgent_room.clone().try_acquire_many_owned(bytes).ok()?,
+        })
+    }
+
+    pub async fn refill_room(&self, bytes: u32) -> Option<Room> {
+        Some(Room { _share: None, _link: self.refill_room.clone().acquire_many_owned(bytes).await.ok()? })
+    }
+}
 
 impl std::ops::Deref for Used {
     type Target = Peer;
     fn deref(&self) -> &Peer {
-        &self.0
+        &self.peer
     }
 }
 
 impl Drop for Used {
     fn drop(&mut self) {
-        let mut state = self.0.state.lock();
+        let mut state = self.peer.state.lock();
         (state.users, state.last_used) = (state.users - 1, Instant::now());
     }
 }
@@ -91,7 +125,7 @@ impl Peer {
     pub fn start(shipping: &Arc<Shipping>, name: &HostName) -> Arc<Self> {
         let peer = Arc::new(Self {
             name: name.clone(),
-            urgent_room: Arc::new(Semaphore::new(URGENT_BYTES as usize)),
+            urgent_room: Arc::new(Semaphore::new(URGENT_LINK_BYTES)),
             refill_room: Arc::new(Semaphore::new(REFILL_BYTES)),
             state: Mutex::new(State { connection: None, users: 0, last_used: Instant::now() }),
             queued: Notify::new(),
@@ -106,7 +140,7 @@ impl Peer {
 
     pub fn used(self: &Arc<Self>) -> Used {
         self.state.lock().users += 1;
-        Used(self.clone())
+        Used { peer: self.clone(), share: Arc::new(Semaphore::new(URGENT_TENANT_BYTES)) }
     }
 
     pub fn retire_if_idle(&self) -> bool {
