@@ -53,7 +53,7 @@ The first three were dropped on paper; the last was built.
 
 When mirrors got a host-wide journal, the rounds with three copies began to fail, and so did the demo: a tenant
 whose folder had been rewound on every host was served. No read was stale. The journals still held its newest
-commits, so it had healed. The faults that claim to hit every copy now rewind or remove the journals too, and
+commits, so it had healed. Six rounds failed, in this way and no other. The faults that claim to hit every copy now rewind or remove the journals too, and
 still demand a refusal.
 
 ## What it found
