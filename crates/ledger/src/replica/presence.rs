@@ -10,7 +10,10 @@ use keelbox_chain::{HostName, Owner, RunId};
 /// The gap between batches that is asked of each client, for each link that is busy, and its least and most.
 /// It holds a group to about 200,000 messages a second.
 const PACE_PER_LINK: Duration = Duration::from_micros(5);
-const PACE: (Duration, Duration) = (Duration::from_micros(200), Duration::from_millis(10));
+const PACE: (Duration, Duration) = (Duration::from_micros(200), Duration::from_millis(15));
+/// Slow rounds mean that the leader or its network is swamped. This many busy links then each leave a round's
+/// time between batches on top, which frees more than it costs. A few links swamp nobody, and get next to nothing.
+const LINKS_PER_ROUND_OF_PACE: u32 = 200;
 /// A run that has been silent for this long is forgotten, and then counts as silent for the whole tenure.
 const FORGET_AFTER: Duration = Duration::from_secs(3600);
 
@@ -24,6 +27,8 @@ pub(super) struct Presence {
     /// The number of this tick, and the links that had sent work in the tick before and have in this one.
     ticks: u64,
     busy_links: (u32, u32),
+    /// A moving average of the time that a round takes.
+    round: Duration,
 }
 
 /// The last ticks in which one link was heard at all, and with work. It spares the maps most updates.
@@ -44,6 +49,10 @@ impl Presence {
         }
     }
 
+    pub fn note_round(&mut self, took: Duration) {
+        self.round = (self.round * 63 + took.min(PACE.1)) / 64;
+    }
+
     /// Notes a batch, and returns the pace for its sender.
     pub fn hear(&mut self, owner: Option<&Owner>, busy: bool, visits: &mut Visits) -> Duration {
         if visits.heard.replace(self.ticks) != Some(self.ticks)
@@ -55,7 +64,8 @@ impl Presence {
         if busy && visits.busy.replace(self.ticks) != Some(self.ticks) {
             self.busy_links.1 += 1;
         }
-        (PACE_PER_LINK * self.busy_links.0).clamp(PACE.0, PACE.1)
+        let per_link = PACE_PER_LINK + self.round / LINKS_PER_ROUND_OF_PACE;
+        (per_link * self.busy_links.0).clamp(PACE.0, PACE.1)
     }
 
     pub fn run_silence(&self, run: &RunId) -> Duration {
