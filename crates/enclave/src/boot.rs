@@ -74,7 +74,7 @@ impl<'a> Boot<'a> {
                 Err(RegionError::Mismatch(mismatch)) => mismatch,
                 Err(error) => {
                     self.entry.host.placer.note_disk_fault(&self.entry.name);
-                    return Err(Setback::Failed(Error::TryAgain(format!("the disk failed: {error}"))));
+                    return Err(Setback::Failed(Error::disk(error)));
                 }
             };
             rounds += 1;

@@ -26,22 +26,37 @@ pub(crate) async fn run(serving: Arc<Serving>) {
             strays = false;
             remove_strays(&serving).await;
         }
-        // Without a mirror, the commit that ends a chore could not be anchored, and reads would wait for it.
-        if serving.can_publish()
-            && let Some(chore) = serving.region.chore(idle)
+        // Without a mirror, the commit that ends a chore could not be anchored, and reads would wait for it. One
+        // that drops all that a mirror lacks can be.
+        let frees_a_mirror = condemn_unreadable(&serving).await;
+        if (frees_a_mirror || serving.can_publish())
+            && let Some(mut chore) = serving.region.chore(idle)
         {
+            if frees_a_mirror {
+                chore.sweep_to_the_end();
+            }
             match perform(&serving, chore).await {
                 Ok(()) => serving.work.notify_one(),
                 Err(RegionError::DiskFull) => sleep(FULL_DISK_PAUSE).await,
-                Err(RegionError::Io(error)) => {
-                    serving.fail(Error::TryAgain(format!("the disk failed: {error}")))
-                }
+                Err(error @ RegionError::Io(_)) => serving.fail(Error::disk(error)),
                 Err(error) => drop(serving.recover(error).await),
             }
         }
         serving.gauge_load();
         sleep(LOOK_GAP).await;
     }
+}
+
+/// Whether the next chore will clean away the segments whose bad bytes keep a mirror from becoming whole.
+async fn condemn_unreadable(serving: &Serving) -> bool {
+    let (segments, region) = (serving.shipper.take_unreadable(), serving.region.clone());
+    if segments.is_empty() {
+        return false;
+    }
+    let condemn = move || segments.into_iter().try_for_each(|segment| region.condemn(segment));
+    let Err(error) = serving.host.machine.blocking(condemn).await else { return true };
+    let _ = serving.recover(error).await;
+    false
 }
 
 async fn perform(serving: &Arc<Serving>, mut chore: Chore) -> Result<(), RegionError> {

@@ -33,4 +33,11 @@ impl Error {
     pub(crate) fn try_again(cause: impl ToString) -> Self {
         Self::TryAgain(cause.to_string())
     }
+
+    pub(crate) fn disk(error: keelbox_region::Error) -> Self {
+        match error {
+            keelbox_region::Error::Io(cause) => Self::TryAgain(format!("the disk failed: {cause}")),
+            other => Self::try_again(other),
+        }
+    }
 }

@@ -26,6 +26,9 @@ const SPACE_INTERVAL: Duration = Duration::from_secs(1);
 /// How long writes are turned away after the ledger has said that it is full.
 const LEDGER_FULL_PAUSE: Duration = Duration::from_secs(15);
 
+/// A name and a port. The host chooses it, and it goes into fences and answers that other hosts must read.
+const MAX_ADDRESS_BYTES: usize = 260;
+
 /// A running enclave. Cheap to clone.
 #[derive(Clone)]
 pub struct Enclave {
@@ -72,6 +75,11 @@ impl Enclave {
             address: config.advertise.unwrap_or_else(|| listener.address()),
             run: RunId(machine.random()),
         };
+        if me.address.len() > MAX_ADDRESS_BYTES {
+            return Err(io::Error::other(format!(
+                "the address to advertise is over {MAX_ADDRESS_BYTES} bytes"
+            )));
+        }
         let node = Node::new(machine.clone(), &bundle.identity, config.via)?;
         let link = ClientConfig { added_rtt: config.ledger_rtt, presence: Some(me.clone()) };
         let ledger = Client::start(machine.clone(), node.clone(), bundle.ledger.clone(), link);

@@ -147,7 +147,7 @@ impl Pipeline {
             // After a failed sync nobody knows what the disk holds, so it is never tried again in place.
             Err(error) => {
                 self.note_disk_fault();
-                self.serving.fail(Error::TryAgain(format!("the disk failed: {error}")));
+                self.serving.fail(Error::disk(error));
             }
         }
     }
@@ -247,7 +247,7 @@ fn commit(serving: &Arc<Serving>) -> Result<Option<Commit>, RegionError> {
     let (_, writes, applied) = open.filter(|open| open.0 == version.number).unwrap_or((0, 0, sealed_at));
     serving.marks.lock().oldest_pending.get_or_insert(applied);
     serving.host.metrics.committed(sealed.chunks.iter().map(|chunk| chunk.bytes.len()).sum(), writes);
-    serving.shipper.commit(version.number, &sealed.chunks, &sealed.needs);
+    serving.shipper.commit(&sealed);
     if planted::is_on(Bug::AnchorBeforeSync) {
         let late = serving.clone();
         tokio::spawn(async move {

@@ -37,12 +37,6 @@ async fn check_presence(serving: &Arc<Serving>) {
         if let Err(error) = host.machine.blocking(move || region.check_presence()).await {
             serving.fail(Error::TryAgain(format!("the region changed under the enclave: {error}")));
         }
-        let region = serving.region.clone();
-        if let Some(segment) = serving.shipper.take_unreadable()
-            && let Err(error) = host.machine.blocking(move || region.condemn(segment)).await
-        {
-            let _ = serving.recover(error).await;
-        }
     }
 }
 

@@ -188,9 +188,7 @@ impl Session {
         let serving = self.serving().await?;
         let staged = self.on_disk(&serving, move |serving| serving.region.stage(bytes)).await?;
         let (blob, chunks) = staged.map_err(|error| match error {
-            RegionError::Io(_) | RegionError::Mismatch(_) => {
-                serving.failed(Error::TryAgain(format!("the disk failed: {error}")))
-            }
+            RegionError::Io(_) | RegionError::Mismatch(_) => serving.failed(Error::disk(error)),
             other => plain(other),
         })?;
         match serving.retired.run_until_cancelled(serving.shipper.bulk(chunks)).await {

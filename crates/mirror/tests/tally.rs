@@ -42,7 +42,7 @@ proptest! {
                     let mut bytes = needs[needs.len() - 1].clone();
                     bytes.extend(extents.iter().flat_map(|&(segment, len)| (0..len).map(move |at| (segment, at))));
                     let extents: Vec<_> = extents.iter().map(|&(segment, len)| Extent { segment: id(segment), len }).collect();
-                    tally.commit(needs.len() as u64, &extents);
+                    tally.commit(needs.len() as u64, &extents, &[]);
                     needs.push(bytes);
                 }
                 Event::Synced { mirror, segment, start, len } => {
@@ -69,4 +69,23 @@ proptest! {
             }
         }
     }
+}
+
+#[test]
+fn only_the_commit_that_drops_a_segment_is_durable_without_it() {
+    let [kept, bad] = [0, 1].map(|segment| Extent { segment: id(segment), len: 4 });
+    let mut tally = Tally::new(0, &[bad, kept], 1, true);
+    assert_eq!(tally.put_off(0, bad.segment), None);
+    tally.synced(0, [(kept.segment, 0..4)]);
+    assert_eq!(tally.put_off(0, bad.segment), Some(vec![bad.segment]));
+
+    let mut behind_another = tally.clone();
+    behind_another.commit(1, &[], &[]);
+    behind_another.commit(2, &[], &[bad.segment]);
+    assert_eq!(behind_another.durable(), 0);
+
+    tally.commit(1, &[], &[bad.segment]);
+    tally.commit(2, &[bad], &[]);
+    assert_eq!(tally.durable(), 1);
+    assert!(tally.needs().contains(&bad), "the anchored version still needs it");
 }

@@ -125,7 +125,10 @@ impl Shipment {
                         let want = Want { segment, offset: gap.start, end: gap.start + bytes };
                         let repaired = self.healer.repair(&self.head, &self.folder, &[want]).await;
                         tracing::debug!(%tenant, %error, ?repaired, "cannot read what a mirror lacks");
-                        self.state.lock().unreadable = repaired.err().map(|_| segment);
+                        let state = &mut *self.state.lock();
+                        if repaired.is_err() && state.find(ticket).is_some() {
+                            state.unreadable = state.tally.put_off(index, segment).unwrap_or_default();
+                        }
                     }
                 }
             }

@@ -6,13 +6,13 @@ mod shipment;
 mod tally;
 
 use std::{
-    collections::BTreeMap,
+    collections::{BTreeMap, BTreeSet},
     sync::{Arc, Weak},
     time::Duration,
 };
 
 use keelbox_chain::{Head, HostName, SegmentId, TenantId};
-use keelbox_region::{Chunk, Extent, Folder};
+use keelbox_region::{Chunk, Extent, Folder, Sealed};
 use parking_lot::Mutex;
 pub use tally::Tally;
 use tokio::{sync::watch, time::sleep};
@@ -57,10 +57,10 @@ impl Drop for Open {
 }
 
 impl Shipper {
-    /// Sends a sealed commit, and never waits. Commits come in order, each with what it newly needs. A mirror
-    /// that cannot take it now is sent the bytes from disk later.
-    pub fn commit(&self, number: u64, chunks: &[Chunk], needs: &[Extent]) {
-        self.0.0.commit(number, chunks, needs);
+    /// Sends a sealed commit, and never waits. Commits come in order. A mirror that cannot take one now is sent
+    /// the bytes from disk later.
+    pub fn commit(&self, sealed: &Sealed) {
+        self.0.0.commit(sealed);
     }
 
     /// Sends bytes that are in the folder and that a later commit will need. Waits while the fastest mirror
@@ -80,10 +80,10 @@ impl Shipper {
         self.0.0.release(segments);
     }
 
-    /// A segment whose bad bytes have kept a mirror from becoming whole since the last call. If they are dead,
-    /// cleaning the segment away lets the mirror finish.
-    pub fn take_unreadable(&self) -> Option<SegmentId> {
-        self.0.0.state.lock().unreadable.take()
+    /// The segments whose bad bytes have kept a mirror from becoming whole since the last call. If those are dead,
+    /// a commit that drops all these segments can become durable.
+    pub fn take_unreadable(&self) -> Vec<SegmentId> {
+        std::mem::take(&mut self.0.0.state.lock().unreadable)
     }
 
     pub fn progress(&self) -> watch::Receiver<Progress> {
@@ -102,12 +102,16 @@ pub(crate) struct Shipping {
     healer: Arc<Healer>,
     shipments: Mutex<BTreeMap<TenantId, Weak<Shipment>>>,
     peers: Mutex<BTreeMap<HostName, Arc<Peer>>>,
+    /// Tenants that had no whole mirror when last seen. Their next generation takes no write until it has one, as a
+    /// write that stalls would end that generation too.
+    unwritable: Mutex<BTreeSet<TenantId>>,
 }
 
 impl Shipping {
     pub fn start(host: &Arc<Host>, healer: &Arc<Healer>) -> Arc<Self> {
-        let (shipments, peers) = Default::default();
-        let shipping = Arc::new(Self { host: host.clone(), healer: healer.clone(), shipments, peers });
+        let (shipments, peers, unwritable) = Default::default();
+        let shipping =
+            Arc::new(Self { host: host.clone(), healer: healer.clone(), shipments, peers, unwritable });
         let ticking = shipping.clone();
         host.spawn(async move {
             loop {
@@ -120,11 +124,19 @@ impl Shipping {
 
     pub fn ship(self: &Arc<Self>, head: &Head, folder: Folder, needs: &[Extent]) -> Shipper {
         let others = head.descriptor().holders().filter(|holder| **holder != self.host.me.host);
+        let writable = !self.unwritable.lock().contains(&head.tenant());
         let mut peers = self.peers.lock();
         let peer =
             |name: &HostName| peers.entry(name.clone()).or_insert_with(|| Peer::start(self, name)).used();
-        let shipment =
-            Shipment::new(&self.host, &self.healer, head, folder, needs, others.map(peer).collect());
+        let shipment = Shipment::new(
+            &self.host,
+            &self.healer,
+            head,
+            folder,
+            needs,
+            others.map(peer).collect(),
+            writable,
+        );
         drop(peers);
         self.shipments.lock().insert(head.tenant(), Arc::downgrade(&shipment));
         shipment.tend();
@@ -162,7 +174,12 @@ impl Shipping {
             shipment.tend();
             let (progress, mirrors) = (shipment.progress.borrow(), &shipment.head.descriptor().mirrors);
             missing += mirrors.iter().filter(|mirror| !progress.whole.contains(mirror)).count() as i64;
-            unwritable += i64::from(!progress.writable);
+            if progress.writable {
+                self.unwritable.lock().remove(&shipment.head.tenant());
+            } else {
+                self.unwritable.lock().insert(shipment.head.tenant());
+                unwritable += 1;
+            }
         }
         self.host.metrics.missing_copies.set(missing);
         self.host.metrics.unwritable_tenants.set(unwritable);

@@ -6,7 +6,7 @@
 use std::{sync::Arc, time::Duration};
 
 use keelbox_chain::{Head, SegmentId};
-use keelbox_region::{Chunk, Extent, Folder};
+use keelbox_region::{Extent, Folder, Sealed};
 use parking_lot::Mutex;
 use tokio::{
     sync::{Notify, watch},
@@ -46,11 +46,11 @@ pub(super) struct State {
     pub tally: Tally,
     /// One for each peer.
     pub mirrors: Vec<Mirror>,
-    /// A segment that a mirror lacks and that no host can read.
-    pub unreadable: Option<SegmentId>,
+    /// Segments that no host can read, and that are all that a mirror lacks.
+    pub unreadable: Vec<SegmentId>,
     open: bool,
-    /// When a mirror was last whole, or else when the generation began.
-    last_whole: Instant,
+    /// Until when writes are taken, if no mirror is whole by then.
+    writable_until: Instant,
 }
 
 pub(super) struct Mirror {
@@ -125,19 +125,21 @@ impl Shipment {
         folder: Folder,
         needs: &[Extent],
         peers: Vec<Used>,
+        writable: bool,
     ) -> Arc<Self> {
         let (now, durable) = (Instant::now(), head.version().number);
         let tally = Tally::new(durable, needs, peers.len(), !head.descriptor().mirrors.is_empty());
         let mirrors =
             peers.iter().map(|_| Mirror { attachment: None, retry_at: now, dismissed: false }).collect();
+        let writable_until = if writable { now + WRITABLE_GRACE } else { now };
         Arc::new(Self {
             host: host.clone(),
             healer: healer.clone(),
             head: head.clone(),
             folder,
             peers,
-            state: Mutex::new(State { tally, mirrors, unreadable: None, open: true, last_whole: now }),
-            progress: watch::Sender::new(Progress { durable, writable: true, ..Progress::default() }),
+            state: Mutex::new(State { tally, mirrors, unreadable: Vec::new(), open: true, writable_until }),
+            progress: watch::Sender::new(Progress { durable, writable, ..Progress::default() }),
             changed: Notify::new(),
         })
     }
@@ -146,10 +148,10 @@ impl Shipment {
         self.state.lock().open
     }
 
-    pub fn commit(self: &Arc<Self>, number: u64, chunks: &[Chunk], needs: &[Extent]) {
+    pub fn commit(self: &Arc<Self>, Sealed { version, chunks, needs, dropped, .. }: &Sealed) {
         let bytes = chunks.iter().map(|chunk| chunk.bytes.len() as u64).sum();
         let state = &mut *self.state.lock();
-        state.tally.commit(number, needs);
+        state.tally.commit(version.number, needs, dropped);
         for (index, attachment) in attachments(&mut state.mirrors) {
             if self.peers[index].put(attachment.ticket, chunks, bytes) {
                 chunks.iter().map(span).for_each(|(segment, range)| state.tally.sent(index, segment, range));
@@ -301,7 +303,7 @@ impl Shipment {
         if review {
             let now = Instant::now();
             if state.has_current() || self.head.descriptor().mirrors.is_empty() {
-                state.last_whole = now;
+                state.writable_until = now + WRITABLE_GRACE;
             }
             let those = |pick: fn(&Mirror) -> bool| {
                 let picked = state.mirrors.iter().zip(&self.peers).filter(|(mirror, _)| pick(mirror));
@@ -309,7 +311,7 @@ impl Shipment {
             };
             let new = Progress {
                 durable,
-                writable: now < state.last_whole + WRITABLE_GRACE,
+                writable: now < state.writable_until,
                 whole: those(Mirror::is_current),
                 catching_up: those(|mirror| {
                     !mirror.is_current() && mirror.is_compared() && !mirror.dismissed

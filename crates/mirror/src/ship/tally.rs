@@ -1,7 +1,7 @@
 //! Which bytes each mirror has, and so which commits are durable. No I/O.
 //!
 //! A commit is durable once one and the same mirror has synced every byte that it and all earlier commits
-//! need, other than released segments. Only what a mirror said since it was last [forgotten](Tally::forget)
+//! need, other than released segments and those that it is the first to drop. Only what a mirror said since it was last [forgotten](Tally::forget)
 //! counts, and it counts by ranges of bytes, so a hole is never hidden by what lies past it.
 
 use std::{
@@ -35,17 +35,28 @@ struct Mirror {
     behind: Prefixes,
 }
 
+#[derive(Clone, Debug, PartialEq, Eq)]
+struct Commit {
+    number: u64,
+    /// What it needs and the commit before it may not have.
+    needs: Vec<Extent>,
+    /// What the commit before it needed and it does not.
+    dropped: Vec<SegmentId>,
+}
+
 /// One generation's account of its mirrors, which it numbers from 0.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Tally {
     durable: u64,
     /// What the commits up to `durable` need.
     settled: Prefixes,
-    /// Later commits, oldest first, with what each newly needs.
-    pending: VecDeque<(u64, Vec<Extent>)>,
+    /// Later commits, oldest first.
+    pending: VecDeque<Commit>,
     /// Bytes written ahead of the commit that will need them, until one mirror has them.
     staged: Prefixes,
     released: BTreeSet<SegmentId>,
+    /// Segments with bytes that no host can read. They are sent last.
+    unreadable: BTreeSet<SegmentId>,
     mirrors: Vec<Mirror>,
     /// Without this, commits do not wait for mirrors.
     required: bool,
@@ -57,8 +68,8 @@ impl Tally {
         let mut settled = Prefixes::new();
         needs.iter().filter(|extent| extent.len > 0).for_each(|&extent| grow(&mut settled, extent));
         let mirrors = vec![Mirror { behind: settled.clone(), ..Mirror::default() }; mirrors];
-        let (pending, staged, released) = Default::default();
-        Self { durable: number, settled, pending, staged, released, mirrors, required }
+        let (pending, staged, released, unreadable) = Default::default();
+        Self { durable: number, settled, pending, staged, released, unreadable, mirrors, required }
     }
 
     /// The newest commit that a whole mirror has had.
@@ -91,8 +102,8 @@ impl Tally {
     }
 
     /// A commit was sealed.
-    pub fn commit(&mut self, number: u64, needs: &[Extent]) {
-        self.pending.push_back((number, needs.to_vec()));
+    pub fn commit(&mut self, number: u64, needs: &[Extent], dropped: &[SegmentId]) {
+        self.pending.push_back(Commit { number, needs: needs.to_vec(), dropped: dropped.to_vec() });
         self.advance();
     }
 
@@ -146,6 +157,7 @@ impl Tally {
     /// No published or later version needs `segment`.
     pub fn release(&mut self, segment: SegmentId) {
         self.released.insert(segment);
+        self.unreadable.remove(&segment);
         self.settled.remove(&segment);
         self.staged.remove(&segment);
         for Mirror { sent, synced, behind } in &mut self.mirrors {
@@ -156,24 +168,36 @@ impl Tally {
         self.advance();
     }
 
+    /// Puts `segment` behind all others. Once nothing else is left to send to `mirror`, returns all such segments.
+    pub fn put_off(&mut self, mirror: usize, segment: SegmentId) -> Option<Vec<SegmentId>> {
+        self.unreadable.insert(segment);
+        let (next, _) = self.gap(mirror)?;
+        self.unreadable.contains(&next).then(|| self.unreadable.iter().copied().collect())
+    }
+
     /// The first bytes that `mirror` needs and has not been sent.
     pub fn gap(&self, mirror: usize) -> Option<(SegmentId, Range<u64>)> {
         let Mirror { sent, behind, .. } = &self.mirrors[mirror];
         let pending =
-            self.pending.iter().flat_map(|(_, needs)| needs).map(|extent| (&extent.segment, &extent.len));
-        let mut wanted = behind.iter().chain(pending).chain(&self.staged);
-        wanted.find_map(|(&segment, &len)| {
+            self.pending.iter().flat_map(|commit| &commit.needs).map(|extent| (&extent.segment, &extent.len));
+        let mut gaps = behind.iter().chain(pending).chain(&self.staged).filter_map(|(&segment, &len)| {
             Some((segment, sent.gap(segment, len).filter(|_| !self.is_released(segment))?))
-        })
+        });
+        let is_readable = |(segment, _): &(SegmentId, _)| !self.unreadable.contains(segment);
+        let first = gaps.next()?;
+        Some(if is_readable(&first) { first } else { gaps.find(is_readable).unwrap_or(first) })
     }
 
     fn advance(&mut self) {
-        while let Some((_, needs)) = self.pending.front() {
-            let held_by = |mirror| self.is_whole(mirror) && self.has(mirror, needs);
+        while let Some(Commit { needs, dropped, .. }) = self.pending.front() {
+            let held_by = |mirror: usize| {
+                self.mirrors[mirror].behind.keys().all(|segment| dropped.contains(segment))
+                    && self.has(mirror, needs)
+            };
             if self.required && !(0..self.mirrors.len()).any(held_by) {
                 return;
             }
-            let (number, needs) = self.pending.pop_front().expect("it was just seen");
+            let Commit { number, needs, .. } = self.pending.pop_front().expect("it was just seen");
             self.durable = number;
             for extent in
                 needs.into_iter().filter(|extent| extent.len > 0 && !self.released.contains(&extent.segment))

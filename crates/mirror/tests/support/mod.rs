@@ -283,7 +283,7 @@ impl Writer {
 
     pub fn commit(&self) -> Option<Version> {
         let sealed = self.region.seal()?;
-        self.shipper.commit(sealed.version.number, &sealed.chunks, &sealed.needs);
+        self.shipper.commit(&sealed);
         self.region.persist(std::slice::from_ref(&sealed)).unwrap();
         Some(sealed.version)
     }

@@ -31,7 +31,7 @@ pub struct Fold {
     pub live_changes: BTreeMap<u32, i64>,
     /// Keys from here on have yet to be swept for pointers into doomed segments.
     pub sweep: Option<Key>,
-    sweep_steps_left: u32,
+    pub sweep_steps_left: u32,
     /// With their live bytes when the chore began.
     doomed: BTreeMap<u32, u64>,
     segments: Segments,

@@ -78,6 +78,11 @@ impl Region {
 }
 
 impl Chore {
+    /// Makes this one chore empty every segment that is being cleaned, however long that takes.
+    pub fn sweep_to_the_end(&mut self) {
+        self.fold.sweep_steps_left = u32::MAX;
+    }
+
     /// Blocking. After an error, drop the chore; `Error::DiskFull` needs nothing more.
     pub fn step(&mut self) -> Result<Step, Error> {
         if let Some(outcome) = self.outcome.clone() {

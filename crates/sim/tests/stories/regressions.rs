@@ -49,3 +49,29 @@ fn bytes_that_a_boot_healed_and_could_not_sync_become_durable() {
         assert_eq!(fleet.check_copy(host, &head), Ok(()));
     });
 }
+
+#[test]
+fn a_bad_dead_block_does_not_keep_a_mirror_from_being_refilled() {
+    play(Shape { hosts: 2, copies: 2, tenants: 1, ..Shape::default() }, |fleet, host| {
+        (0..60).for_each(|write| insist(fleet, host, Request::Put(write * write % 23)));
+        let (mirror, tenants) = (fleet.hosts[1], "/disk/tenants".as_ref());
+        [host, mirror].into_iter().for_each(|site| fleet.world.kill(site));
+        fleet.run_for(100);
+        let (disk, head) = (fleet.world.disk(host).clone(), fleet.head(0).unwrap());
+        let mut damaged = 0;
+        for file in disk.files(tenants).iter().filter(|file| file.extension().is_some()) {
+            let flip = |at: usize| disk.tamper(file, |bytes| bytes[at] ^= 1).unwrap();
+            let is_dead = |&at: &usize| {
+                flip(at);
+                fleet.check_copy(host, &head).inspect_err(|_| flip(at)).is_ok()
+            };
+            damaged +=
+                (0..disk.snapshot().0[file].as_ref().unwrap().len()).step_by(97).find(is_dead).iter().count();
+        }
+        assert!(damaged > 1);
+        fleet.world.disk(mirror).rewind(&Snapshot([("/disk".into(), None)].into()), "/disk".as_ref());
+        fleet.start_all();
+        fleet.start_load();
+        insist(fleet, host, Request::Put(0));
+    });
+}
