@@ -3,15 +3,19 @@
 //! Until this process has served a tenant, it tries for as long as the newest fence names its host. From then
 //! on it boots only while that fence is its own, or on an order. So racing clones settle after one win each.
 
+mod orders;
+mod standing;
+
 use std::{sync::Arc, time::Duration};
 
-use keelbox_chain::{Descriptor, FenceKind, Head, Record, TenantId};
+use keelbox_chain::{Descriptor, FenceKind, Head, TenantId};
 use tokio::{
-    sync::{mpsc, oneshot},
+    sync::mpsc,
     task::JoinHandle,
     time::{Instant, sleep},
 };
 
+pub(crate) use self::orders::{Answer, Order};
 use crate::{
     Error,
     boot::{Boot, Setback},
@@ -25,22 +29,6 @@ const FIRST_BACKOFF: Duration = Duration::from_millis(20);
 const MAX_BACKOFF: Duration = Duration::from_secs(1);
 /// A generation that lasted this long was sound, so the back-off starts over.
 const SOUND_GENERATION: Duration = Duration::from_secs(3);
-/// A dead owner's last anchors land late, so an ordered fence may need a few tries.
-const MAX_ORDERED_FENCES: usize = 6;
-
-pub(crate) type Edit = Box<dyn Fn(&Head, &mut Descriptor) -> Result<(), Error> + Send + Sync>;
-pub(crate) type Answer = oneshot::Sender<Result<Head, Error>>;
-
-pub(crate) enum Order {
-    /// A head that somebody read, at some time.
-    Notice(Head),
-    /// Fence, with an edited descriptor. Unless `claim` is set, only if this enclave is the owner.
-    Fence { kind: FenceKind, claim: bool, edit: Edit, answer: Answer },
-    /// Append this very fence: a creation or a restore.
-    Publish { fence: Record, answer: Answer },
-    /// Drain, and wait to hear how the handover went.
-    Release { answer: Answer, outcome: oneshot::Receiver<Head> },
-}
 
 enum Next {
     /// Act on this head, or else on a fresh one.
@@ -108,22 +96,9 @@ impl Life {
                 () = self.host.stopping.cancelled() => None,
                 order = self.orders.recv() => order,
             };
-            // An order that cannot be carried out should not cost the tenant a pause.
-            let head = serving.head.lock().clone();
-            let order = match order {
-                Some(Order::Notice(seen)) if !supersedes(&seen, &head) => continue,
-                Some(Order::Fence { kind, claim, edit, answer }) => match edited(&self.host, &head, &edit) {
-                    Ok(_) => Some(Order::Fence { kind, claim, edit, answer }),
-                    Err(error) => {
-                        let _ = answer.send(Err(error));
-                        continue;
-                    }
-                },
-                Some(Order::Publish { fence, answer }) if head.admits(&fence).is_err() => {
-                    let _ = answer.send(Err(Setback::Overtaken(head).error()));
-                    continue;
-                }
-                order => order,
+            let order = match order.map(|order| self.vet(order, &serving)) {
+                Some(None) => continue,
+                order => order.flatten(),
             };
             let head = self.retire(&mut running).await;
             return match order {
@@ -182,67 +157,6 @@ impl Life {
         }
     }
 
-    /// Carries out an order while no generation is running. `head` is the chain's, if that is known.
-    async fn obey(&mut self, order: Order, head: Option<Head>) -> Next {
-        let (answer, result) = match order {
-            Order::Notice(head) => return self.notice(head),
-            Order::Fence { kind, claim, edit, answer } => {
-                (answer, self.fence(head, kind, claim, &edit).await)
-            }
-            Order::Publish { fence, answer } => (answer, self.publish(fence).await),
-            Order::Release { answer, outcome } => {
-                let head = self.head(head).await.and_then(|head| self.owned(head));
-                let _ = answer.send(head);
-                return Next::Boot(outcome.await.ok());
-            }
-        };
-        let (reply, next) =
-            result.map_or_else(|error| (Err(error), Next::Boot(None)), |(head, next)| (Ok(head), next));
-        let _ = answer.send(reply);
-        next
-    }
-
-    /// A noticed head may be old. Only a first boot trusts it, since its fence will find out.
-    fn notice(&mut self, head: Head) -> Next {
-        Next::Boot(Some(head).filter(|head| self.served.is_none() && self.is_mine(head)))
-    }
-
-    async fn fence(
-        &mut self,
-        mut head: Option<Head>,
-        kind: FenceKind,
-        claim: bool,
-        edit: &Edit,
-    ) -> Result<(Head, Next), Error> {
-        let mut tries = 0;
-        loop {
-            let current = self.head(head).await?;
-            let current = if claim && !current.is_deleted() { current } else { self.owned(current)? };
-            let descriptor = edited(&self.host, &current, edit)?;
-            self.announce_boot();
-            tries += 1;
-            // An owner may change a refused tenant's descriptor: the fence keeps the anchored version.
-            match self.take(&current, kind, descriptor, claim).await {
-                Ok(taken) => return Ok(taken),
-                Err(Setback::Overtaken(newer)) if tries < MAX_ORDERED_FENCES => head = Some(newer),
-                Err(setback) => return Err(setback.error()),
-            }
-        }
-    }
-
-    async fn publish(&mut self, fence: Record) -> Result<(Head, Next), Error> {
-        let head = Head { fence: fence.clone(), last: fence };
-        let entry = self.entry.clone();
-        self.announce_boot();
-        let published = async {
-            let boot = Boot::new(&entry, &head)?;
-            let opened = boot.verify(&head, true).await?;
-            boot.fence(&head.fence).await?;
-            self.begin(boot, head.clone(), opened)
-        };
-        published.await.map(|next| (head, next)).map_err(|setback| setback.error())
-    }
-
     /// Verifies, fences and serves. Without `must_verify` a version that does not open stops only the serving.
     async fn take(
         &mut self,
@@ -294,14 +208,6 @@ impl Life {
         owner.run == me.run || (owner.host == me.host && self.served != Some(head.tenant()))
     }
 
-    fn owned(&self, head: Head) -> Result<Head, Error> {
-        match () {
-            () if head.is_deleted() => Err(Error::NoSuchTenant),
-            () if self.is_mine(&head) => Ok(head),
-            () => Err(Error::Fenced(owned_by(&head))),
-        }
-    }
-
     async fn head(&self, known: Option<Head>) -> Result<Head, Error> {
         match known {
             Some(head) => checked(head),
@@ -313,77 +219,9 @@ impl Life {
         self.head(None).await.is_ok_and(|fresh| fresh == *head)
     }
 
-    fn is_refused(&self) -> bool {
-        matches!(*self.entry.standing.borrow(), Standing::Refused { .. })
-    }
-
-    /// A refused or healing tenant stays so while it is tried again.
-    fn announce_boot(&self) {
-        if matches!(*self.entry.standing.borrow(), Standing::Elsewhere | Standing::Fenced(_)) {
-            self.entry.standing.send_replace(self.entry.booting("verifying the region"));
-        }
-    }
-
-    fn set_back(&mut self, setback: Setback, at_least: Duration) -> Next {
-        let error = setback.error();
-        let why = error.to_string();
-        let standing = match (setback, &*self.entry.standing.borrow()) {
-            (Setback::Refused(mismatch), _) => Standing::Refused { why, mismatch: Some(mismatch) },
-            (Setback::Unhealed(mismatch, cause), _) => {
-                Standing::Healing { why: format!("{cause}; {mismatch}"), mismatch }
-            }
-            _ if matches!(error, Error::Refused(_)) => Standing::Refused { why, mismatch: None },
-            (_, Standing::Booting { patience, .. }) => Standing::Booting { patience: *patience, why },
-            (_, resting @ (Standing::Elsewhere | Standing::Fenced(_))) => resting.clone(),
-            _ => Standing::Booting { patience: Instant::now(), why },
-        };
-        if matches!(error, Error::Refused(_)) && !self.is_refused() {
-            self.host.metrics.refusals.inc();
-            tracing::error!(tenant = %self.entry.name, cause = %error, "refused");
-        }
-        self.entry.standing.send_replace(standing);
-        self.retry(at_least)
-    }
-
     fn retry(&mut self, at_least: Duration) -> Next {
         let delay = self.host.machine.jitter(self.backoff).max(at_least);
         self.backoff = (self.backoff * 2).min(MAX_BACKOFF);
         Next::Retry(delay)
     }
-
-    fn stand_down(&mut self, head: &Head) -> Next {
-        if !head.is_deleted() && head.descriptor().owner.host == self.host.me.host {
-            return self.leave(Standing::Fenced(owned_by(head)));
-        }
-        // The folder is a mirror's business from here on: it is kept current, or removed.
-        self.host.mirrors.hold(head);
-        self.leave(Standing::Elsewhere)
-    }
-
-    fn leave(&mut self, standing: Standing) -> Next {
-        self.entry.standing.send_replace(standing);
-        self.close_sessions();
-        self.backoff = FIRST_BACKOFF;
-        Next::Rest
-    }
-
-    fn close_sessions(&mut self) {
-        if let Some(access) = self.access.take() {
-            access.closed.cancel();
-        }
-    }
-}
-
-fn edited(host: &Host, head: &Head, edit: &Edit) -> Result<Descriptor, Error> {
-    let mut descriptor = Descriptor { owner: host.me.clone(), ..head.descriptor().clone() };
-    edit(head, &mut descriptor).map(|()| descriptor)
-}
-
-fn supersedes(seen: &Head, ours: &Head) -> bool {
-    seen.tenant() == ours.tenant() && seen.generation().number > ours.generation().number
-}
-
-fn owned_by(head: &Head) -> String {
-    let (generation, owner) = (head.generation().number, &head.descriptor().owner);
-    format!("generation {generation} owns the tenant, on {} at {}", owner.host, owner.address)
 }

@@ -1,0 +1,127 @@
+//! Orders that end a generation, or start one where none would have begun.
+
+use keelbox_chain::{Descriptor, FenceKind, Head, Record};
+use tokio::sync::oneshot;
+
+use super::{Life, Next, standing::owned_by};
+use crate::{
+    Error,
+    boot::{Boot, Setback},
+    host::Host,
+    serving::Serving,
+};
+
+/// A dead owner's last anchors land late, so an ordered fence may need a few tries.
+const MAX_ORDERED_FENCES: usize = 6;
+
+pub(crate) type Edit = Box<dyn Fn(&Head, &mut Descriptor) -> Result<(), Error> + Send + Sync>;
+pub(crate) type Answer = oneshot::Sender<Result<Head, Error>>;
+
+pub(crate) enum Order {
+    /// A head that somebody read, at some time.
+    Notice(Head),
+    /// Fence, with an edited descriptor. Unless `claim` is set, only if this enclave is the owner.
+    Fence { kind: FenceKind, claim: bool, edit: Edit, answer: Answer },
+    /// Append this very fence: a creation or a restore.
+    Publish { fence: Record, answer: Answer },
+    /// Drain, and wait to hear how the handover went.
+    Release { answer: Answer, outcome: oneshot::Receiver<Head> },
+}
+
+impl Life {
+    /// Answers an order that cannot be carried out, so that it costs the tenant no pause, and returns any other.
+    pub(super) fn vet(&self, order: Order, serving: &Serving) -> Option<Order> {
+        let head = serving.head.lock().clone();
+        let (answer, error) = match order {
+            Order::Notice(seen) if !supersedes(&seen, &head) => return None,
+            Order::Fence { kind, claim, edit, answer } => match edited(&self.host, &head, &edit) {
+                Ok(_) => return Some(Order::Fence { kind, claim, edit, answer }),
+                Err(error) => (answer, error),
+            },
+            Order::Publish { fence, answer } if head.admits(&fence).is_err() => {
+                (answer, Setback::Overtaken(head).error())
+            }
+            order => return Some(order),
+        };
+        let _ = answer.send(Err(error));
+        None
+    }
+
+    /// Carries out an order while no generation is running. `head` is the chain's, if that is known.
+    pub(super) async fn obey(&mut self, order: Order, head: Option<Head>) -> Next {
+        let (answer, result) = match order {
+            Order::Notice(head) => return self.notice(head),
+            Order::Fence { kind, claim, edit, answer } => {
+                (answer, self.fence(head, kind, claim, &edit).await)
+            }
+            Order::Publish { fence, answer } => (answer, self.publish(fence).await),
+            Order::Release { answer, outcome } => {
+                let head = self.head(head).await.and_then(|head| self.owned(head));
+                let _ = answer.send(head);
+                return Next::Boot(outcome.await.ok());
+            }
+        };
+        let (reply, next) =
+            result.map_or_else(|error| (Err(error), Next::Boot(None)), |(head, next)| (Ok(head), next));
+        let _ = answer.send(reply);
+        next
+    }
+
+    /// A noticed head may be old. Only a first boot trusts it, since its fence will find out.
+    fn notice(&mut self, head: Head) -> Next {
+        Next::Boot(Some(head).filter(|head| self.served.is_none() && self.is_mine(head)))
+    }
+
+    async fn fence(
+        &mut self,
+        mut head: Option<Head>,
+        kind: FenceKind,
+        claim: bool,
+        edit: &Edit,
+    ) -> Result<(Head, Next), Error> {
+        let mut tries = 0;
+        loop {
+            let current = self.head(head).await?;
+            let current = if claim && !current.is_deleted() { current } else { self.owned(current)? };
+            let descriptor = edited(&self.host, &current, edit)?;
+            self.announce_boot();
+            tries += 1;
+            // An owner may change a refused tenant's descriptor: the fence keeps the anchored version.
+            match self.take(&current, kind, descriptor, claim).await {
+                Ok(taken) => return Ok(taken),
+                Err(Setback::Overtaken(newer)) if tries < MAX_ORDERED_FENCES => head = Some(newer),
+                Err(setback) => return Err(setback.error()),
+            }
+        }
+    }
+
+    async fn publish(&mut self, fence: Record) -> Result<(Head, Next), Error> {
+        let head = Head { fence: fence.clone(), last: fence };
+        let entry = self.entry.clone();
+        self.announce_boot();
+        let published = async {
+            let boot = Boot::new(&entry, &head)?;
+            let opened = boot.verify(&head, true).await?;
+            boot.fence(&head.fence).await?;
+            self.begin(boot, head.clone(), opened)
+        };
+        published.await.map(|next| (head, next)).map_err(|setback| setback.error())
+    }
+
+    fn owned(&self, head: Head) -> Result<Head, Error> {
+        match () {
+            () if head.is_deleted() => Err(Error::NoSuchTenant),
+            () if self.is_mine(&head) => Ok(head),
+            () => Err(Error::Fenced(owned_by(&head))),
+        }
+    }
+}
+
+fn edited(host: &Host, head: &Head, edit: &Edit) -> Result<Descriptor, Error> {
+    let mut descriptor = Descriptor { owner: host.me.clone(), ..head.descriptor().clone() };
+    edit(head, &mut descriptor).map(|()| descriptor)
+}
+
+fn supersedes(seen: &Head, ours: &Head) -> bool {
+    seen.tenant() == ours.tenant() && seen.generation().number > ours.generation().number
+}
