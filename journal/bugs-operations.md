@@ -5,3 +5,4 @@
 | `tenant restore` exited 0 while the restored version was on one disk only, so losing that disk at once refused the tenant again. It now waits for a whole mirror | Writing down what the guide could promise | `each_copy_explains_itself_and_a_restore_brings_all_three_back` |
 | `keelbox dev` in a folder with no fleet cleared any `ledger-0` in it before formatting, whoever's it was | Reading the code | `a_new_fleet_leaves_a_folder_of_the_same_name_as_a_replica_alone` |
 | About 1 command in 3,000 on a loaded machine printed its result and then ended with SIGABRT. AWS-LC frees its global seed in an exit handler, and aborts if a thread draws its first random bytes after that, as one in a TLS handshake may. That is from its source, not from a core dump. The process now ends with `_exit`. Run in turn under load, `top` aborted 3 times in 8,555 before and 0 times in 8,544 after | One failure of a fleet test | None that forces the race; every fleet test checks exit codes |
+| `tenant create` of a name that was taken but not yet written to exited 0 with the old quota, whatever quota was asked for, and handed out the existing secret without saying so | Reading the code | `no_rewind_undoes_a_new_secret_a_quota_or_a_deletion` |

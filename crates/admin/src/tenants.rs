@@ -26,19 +26,27 @@ pub struct Credentials {
     pub name: TenantName,
     pub secret: Secret,
     pub host: HostName,
+    /// The call that returned these created the tenant.
+    #[serde(skip)]
+    pub is_new: bool,
 }
 
 impl Credentials {
     fn new(head: &Head, secret: Secret) -> Self {
-        Self { name: head.descriptor().name.clone(), secret, host: head.descriptor().owner.host.clone() }
+        Self {
+            name: head.descriptor().name.clone(),
+            secret,
+            host: head.descriptor().owner.host.clone(),
+            is_new: false,
+        }
     }
 }
 
 impl Admin {
     /// Creates a tenant, on `host` or a lightly loaded one, and returns once it is served.
     ///
-    /// A tenant of this name that has never been written to is taken for an earlier try of this very call, and
-    /// returned. Any other is an error, so that a mistyped name does not hand out somebody's secret.
+    /// A tenant of this name and quota that has never been written to is taken for an earlier try of this very
+    /// call, and returned. Any other is an error, so that a mistyped name does not hand out somebody's secret.
     pub async fn create(
         &self,
         name: &TenantName,
@@ -66,7 +74,12 @@ impl Admin {
                         head.version() == Version::EMPTY,
                         "the tenant {name} already exists, and is in use"
                     );
-                    self.once_served(head).await
+                    ensure!(
+                        head.descriptor().quota_bytes == quota_bytes,
+                        "the tenant {name} already exists, with another quota"
+                    );
+                    let is_new = |found: &Credentials| secret.matches(found.secret.as_str().as_bytes());
+                    self.once_served(head).await.map(|found| Credentials { is_new: is_new(&found), ..found })
                 }
                 None => self.ask_to_create(name, &secret, quota_bytes, place).await,
             };
@@ -90,7 +103,7 @@ impl Admin {
         };
         self.order(&place, Order::Create { name: name.clone(), secret: secret.clone(), quota_bytes }, ORDER)
             .await?;
-        Ok(Credentials { name: name.clone(), secret: secret.clone(), host: place.host })
+        Ok(Credentials { name: name.clone(), secret: secret.clone(), host: place.host, is_new: true })
     }
 
     async fn once_served(&self, head: Head) -> Result<Credentials> {

@@ -125,7 +125,13 @@ pub async fn run(fleet: &Fleet, command: Command) -> Result<ExitCode> {
     match command {
         Command::Create { name, quota, host, format } => {
             let creation = admin.create(&name, quota.unwrap_or(DEFAULT_QUOTA_BYTES), host.as_ref());
-            hand_over(&waiting(format!("creating {name}"), creation).await?, &format)?;
+            let credentials = waiting(format!("creating {name}"), creation).await?;
+            if !credentials.is_new {
+                eprintln!(
+                    "{name} was created earlier and is still empty. This is the secret that it already had."
+                );
+            }
+            hand_over(&credentials, &format)?;
         }
         Command::CreateMany { count, out, prefix, quota } => {
             create_many(&admin, &access, &prefix, count, quota.unwrap_or(DEFAULT_QUOTA_BYTES), out).await?;

@@ -14,7 +14,10 @@ fn text(value: &serde_json::Value) -> String {
 fn no_rewind_undoes_a_new_secret_a_quota_or_a_deletion() {
     let mut fleet = Fleet::start(2, 2, 1);
     let created = fleet.run("tenant create acme --json").json();
-    assert_eq!(fleet.run("tenant create acme --json").json(), created, "a repeat gives the same tenant");
+    let repeat = fleet.run("tenant create acme --json");
+    assert!(repeat.stderr.contains("created earlier"));
+    assert_eq!(repeat.json(), created, "a repeat gives the same tenant");
+    fleet.run("tenant create acme --quota 1MiB").fails_with("with another quota");
     let (host, first) = (text(&created["host"]), text(&created["secret"]));
     let mut old_client = login(&fleet.cluster, &host, "acme", &first).unwrap();
     let () = old_client.set("k", vec![1u8; 4096]).unwrap();
