@@ -2,7 +2,6 @@
 
 import http.client
 import json
-import os
 import random
 import shutil
 import time
@@ -118,11 +117,15 @@ def test_a_download_that_meets_a_bad_block_heals_or_breaks_off(tmp_path: Path, c
         region = Path(fleet.hosts[tenant.host]["disk"]) / "tenants" / tenant.name
         segments = [path for path in region.iterdir() if path.stat().st_size > MIB]
         # The end of the newest one lies far into the object, so the answer has begun when it is met.
-        with max(segments, key=lambda path: path.stat().st_mtime_ns).open("r+b") as file:
-            file.seek(-5000, os.SEEK_END)
-            file.write(bytes(16))
+        newest = max(segments, key=lambda path: path.stat().st_mtime_ns)
+        sound = {path: path.read_bytes() for path in (segments if copies > 1 else [newest])}
+        for path, content in sound.items():
+            with path.open("r+b") as file:
+                file.seek(len(content) - 5000)
+                file.write(bytes(16))
         if copies > 1:
             assert store.send_signed("GET", TARGET) == (200, body)
+            assert all(path.read_bytes().startswith(content) for path, content in sound.items())
             return
         try:
             assert store.send_signed("GET", TARGET)[0] == 503

@@ -65,7 +65,7 @@ def test_watch_makes_racing_updates_add_up(fleet: Fleet, tenant: Tenant) -> None
 def test_a_pipeline_sent_whole_before_any_reply_is_read(fleet: Fleet, tenant: Tenant, relayed: bool) -> None:
     """Requests and replies are each larger than the sockets' buffers and the server's backlog."""
     # A silent retry would hide a stall.
-    client = fleet.redis(tenant, relayed, retry=None, socket_timeout=60)
+    client = fleet.redis(tenant, relayed, retry=None)
     key, value = b"k" * 1000, os.urandom(1500)
     client.set(key, value)
     pipeline = client.pipeline(transaction=False)

@@ -1,6 +1,6 @@
 //! Holes in the first draft of this design.
 
-use std::io::Cursor;
+use std::{cell::Cell, io::Cursor};
 
 use keelbox_admin::backup::Backup;
 use keelbox_chain::Digest;
@@ -14,14 +14,17 @@ use crate::{deafen, gag, generation, insist, is_fenced, one_host, play, take_ove
 #[test]
 fn a_clone_that_misses_its_rejection_does_not_take_the_winners_generation_for_its_own() {
     // One of these delays falls between the loser's reading of the head and its fence.
+    let races_lost = Cell::new(0);
     for delay in (10..130).step_by(20) {
         play(one_host(), |fleet, host| {
             fleet.world.kill(host);
+            let before = generation(fleet);
             let loser = fleet.start_clone(host, None);
             fleet.world.set_disk_delay(loser, 100);
             fleet.run_for(delay);
             gag(fleet, loser);
             take_over(fleet, host);
+            let had_won_first = generation(fleet) > before + 1;
             deafen(fleet, loser);
             fleet.replicas.iter().for_each(|replica| fleet.world.net.mend(loser, *replica));
             fleet.run_for(50);
@@ -29,9 +32,15 @@ fn a_clone_that_misses_its_rejection_does_not_take_the_winners_generation_for_it
             fleet.world.net.mend_all();
             // It boots again and reads the winner's write, unless it had won first and so has been fenced.
             let read = fleet.ask(loser, 0, Request::Get(0));
-            assert!(read.is_ok() || is_fenced(read));
+            if had_won_first {
+                assert!(read.is_ok() || is_fenced(read));
+            } else {
+                assert_eq!(read, Ok(()));
+                races_lost.set(races_lost.get() + 1);
+            }
         });
     }
+    assert!(races_lost.get() > 0);
 }
 
 #[test]

@@ -159,8 +159,8 @@ fn reads_deletes_and_a_restart_work_on_a_full_disk() {
         // The enclave gives up its ballast, so some writes still fit.
         let full = (100..1000).find_map(|record| fleet.ask(host, 0, Request::Put(record)).err());
         assert!(matches!(full, Some(Error::TryAgain(_))), "{full:?}");
-        insist(fleet, host, Request::Get(1));
-        insist(fleet, host, Request::Delete(1));
+        assert_eq!(fleet.ask(host, 0, Request::Get(1)), Ok(()));
+        assert_eq!(fleet.ask(host, 0, Request::Delete(1)), Ok(()));
         fleet.restart(host);
         insist(fleet, host, Request::Get(2));
         insist(fleet, host, Request::Delete(2));
