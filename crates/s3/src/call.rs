@@ -24,6 +24,8 @@ pub struct Call {
     pub session: Session,
     /// The body of a request that `s3s` parses, which it does without checking its checksums.
     pub document: Arc<Mutex<Vec<Bytes>>>,
+    /// The room that the document takes.
+    pub document_permit: Mutex<Permit>,
     /// Set once the signature has been found good.
     pub is_authentic: AtomicBool,
     transfers: Arc<Transfers>,
@@ -32,8 +34,8 @@ pub struct Call {
 
 impl Call {
     pub fn new(session: Session, transfers: Arc<Transfers>) -> Self {
-        let (document, is_authentic, has_passed_gate) = Default::default();
-        Self { session, transfers, document, is_authentic, has_passed_gate }
+        let (document, document_permit, is_authentic, has_passed_gate) = Default::default();
+        Self { session, transfers, document, document_permit, is_authentic, has_passed_gate }
     }
 
     /// Runs one transaction, and waits for the reply gate whether it succeeds or not.

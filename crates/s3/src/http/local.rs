@@ -4,7 +4,11 @@ use std::sync::{Arc, atomic::Ordering};
 
 use futures::TryStreamExt;
 use http_body_util::{BodyExt, StreamBody};
-use hyper::{Method, Request, Response, StatusCode, body::Frame, header::CONTENT_RANGE};
+use hyper::{
+    Method, Request, Response, StatusCode, Uri,
+    body::Frame,
+    header::{CONTENT_LENGTH, CONTENT_RANGE},
+};
 use keelbox_enclave::{Session, Tenant};
 use keelbox_wire::Admission;
 use s3s::{
@@ -18,7 +22,13 @@ use s3s::{
 use tracing::{Dispatch, instrument::WithSubscriber, subscriber::NoSubscriber};
 
 use super::{body::RequestBody, chunks};
-use crate::{call::Call, error::of_tenant, ops::Operations, screen, transfers::Transfers};
+use crate::{
+    call::Call,
+    error::of_tenant,
+    ops::Operations,
+    screen,
+    transfers::{Transfers, counted},
+};
 
 /// Enough for 1,000 keys to delete, each escaped throughout.
 const MAX_DOCUMENT_BYTES: usize = 8 << 20;
@@ -52,9 +62,19 @@ impl Local {
             None => tenant.session().await.map_err(of_tenant)?,
         };
         let call = Arc::new(Call::new(session, self.transfers.clone()));
-        let response = self.run(&call, request, admission).await?;
+        let is_read = request.method().is_safe();
+        let mut response = self.run(&call, request, admission).await?;
         if response.status() == StatusCode::SERVICE_UNAVAILABLE {
             return Ok(response);
+        }
+        if let Some(bytes) = response.body().bytes() {
+            match self.transfers.admit_at_once(tenant.name(), bytes.len() as u64) {
+                Ok(None) => {}
+                Ok(permit) => *response.body_mut() = counted(bytes, permit).into(),
+                Err(crowded) if is_read => return Err(crowded.into()),
+                // A write has taken effect, and must be told so.
+                Err(_) => *response.body_mut() = counted(bytes, call.document_permit.lock().take()).into(),
+            }
         }
         let confirmation = call.confirmation().await;
         *seat = call.is_authentic.load(Ordering::Relaxed).then(|| call.session.clone());
@@ -87,13 +107,17 @@ impl Local {
     }
 }
 
+/// Whether `s3s` reads the request's whole body into memory.
+fn has_document(method: &Method, uri: &Uri) -> bool {
+    let names_an_object =
+        uri.path().trim_start_matches('/').split_once('/').is_some_and(|(_, key)| !key.is_empty());
+    method == Method::POST || (method == Method::PUT && !names_an_object)
+}
+
 fn prepare(request: Request<RequestBody>, call: &Call) -> Request<Body> {
     let payload = request.headers().get("x-amz-content-sha256");
     let is_chunked = payload.is_some_and(|payload| payload.as_bytes().starts_with(b"STREAMING-"));
-    let path = request.uri().path().trim_start_matches('/');
-    let names_an_object = path.split_once('/').is_some_and(|(_, key)| !key.is_empty());
-    let is_document =
-        request.method() == Method::POST || (request.method() == Method::PUT && !names_an_object);
+    let is_document = has_document(request.method(), request.uri());
     let document = call.document.clone();
     request.map(|body| {
         if is_document {
@@ -134,6 +158,12 @@ impl S3Access for Guard {
         self.0.is_authentic.store(true, Ordering::Relaxed);
         self.1.authenticated();
         let now = self.0.session.machine().wall_time();
-        Ok(screen::check(request.s3_op().name(), request.uri(), request.headers(), now)?)
+        screen::check(request.s3_op().name(), request.uri(), request.headers(), now)?;
+        if has_document(request.method(), request.uri()) {
+            let declared =
+                request.headers().get(CONTENT_LENGTH).and_then(|len| len.to_str().ok()?.parse().ok());
+            *self.0.document_permit.lock() = self.0.admit_transfer(declared.unwrap_or(u64::MAX)).await?;
+        }
+        Ok(())
     }
 }
