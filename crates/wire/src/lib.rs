@@ -6,6 +6,7 @@
 //! requests with replies on one, and [`accept_clients`] is the door of the ports that clients use.
 
 mod accept;
+mod auditors;
 mod link;
 mod node;
 pub mod rpc;

@@ -18,12 +18,17 @@ const KEPT_BUFFER_BYTES: usize = 4 << 20;
 /// A connection to one service of an authenticated peer.
 pub struct Link {
     stream: Stream,
+    max_incoming_bytes: usize,
 }
 
 impl Link {
     /// Frames on `stream`, which the caller has authenticated.
     pub fn new(stream: Stream) -> Self {
-        Self { stream }
+        Self { stream, max_incoming_bytes: MAX_FRAME_BYTES }
+    }
+
+    pub(crate) fn receiving_at_most(self, max_incoming_bytes: usize) -> Self {
+        Self { max_incoming_bytes, ..self }
     }
 
     /// The two directions, each with its type of message. The connection closes when both are dropped.
@@ -31,7 +36,12 @@ impl Link {
         let (reader, writer) = tokio::io::split(self.stream);
         (
             Sender { writer, buffer: Vec::new(), written: 0, message: PhantomData },
-            Receiver { reader, buffer: BytesMut::new(), message: PhantomData },
+            Receiver {
+                reader,
+                max_bytes: self.max_incoming_bytes,
+                buffer: BytesMut::new(),
+                message: PhantomData,
+            },
         )
     }
 
@@ -85,6 +95,7 @@ impl<T: Serialize> Sender<T> {
 /// The receiving half of a [`Link`].
 pub struct Receiver<T> {
     reader: ReadHalf<Stream>,
+    max_bytes: usize,
     buffer: BytesMut,
     message: PhantomData<fn() -> T>,
 }
@@ -117,7 +128,7 @@ impl<T: DeserializeOwned> Receiver<T> {
     /// The size of the next frame with its header, once the header is in.
     fn frame_bytes(&self) -> io::Result<Option<usize>> {
         let Some(header) = self.buffer.first_chunk() else { return Ok(None) };
-        Ok(Some(HEADER_BYTES + within(u32::from_le_bytes(*header) as usize, MAX_FRAME_BYTES)?))
+        Ok(Some(HEADER_BYTES + within(u32::from_le_bytes(*header) as usize, self.max_bytes)?))
     }
 }
 

@@ -12,6 +12,7 @@ use tokio_rustls::TlsConnector;
 
 use crate::{
     accept::{Limits, SOCKET_BUFFER_BYTES, accept},
+    auditors::{Allowance, Auditors},
     link::{Link, read_one, write_one},
     tls,
 };
@@ -38,6 +39,7 @@ type Handler = Box<dyn Fn(Peer, Link) -> BoxFuture<'static, ()> + Send + Sync>;
 #[derive(Default)]
 pub struct Services {
     by_name: BTreeMap<String, (Vec<Role>, Handler)>,
+    auditors: Auditors,
 }
 
 impl Services {
@@ -68,8 +70,9 @@ impl Services {
         }
     }
 
-    async fn greet(&self, peer: &Peer, stream: &mut Stream) -> io::Result<&Handler> {
+    async fn greet(&self, peer: &Peer, stream: &mut Stream) -> io::Result<(&Handler, Allowance)> {
         let found = self.find(peer, &read_one(stream, MAX_GREETING_BYTES).await?);
+        let found = found.and_then(|handler| Ok((handler, self.auditors.allow(peer)?)));
         let welcome: Welcome = found.as_ref().map(drop).map_err(String::clone);
         write_one(stream, &welcome).await?;
         found.map_err(io::Error::other)
@@ -145,9 +148,9 @@ impl Node {
                 let Some(peer) = tls::peer_of(stream.get_ref().1) else { return };
                 let mut stream: Stream = Box::new(stream);
                 match timeout(CONNECT_DEADLINE, services.greet(&peer, &mut stream)).await {
-                    Ok(Ok(handler)) => {
+                    Ok(Ok((handler, allowance))) => {
                         admission.authenticated();
-                        handler(peer, Link::new(stream)).await;
+                        handler(peer, Link::new(stream).receiving_at_most(allowance.frame_bytes)).await;
                     }
                     Ok(Err(error)) => tracing::debug!(?peer, %error, "a link was not opened"),
                     Err(_) => tracing::debug!(?peer, "a peer did not say which service it wants"),

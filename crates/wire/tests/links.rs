@@ -188,3 +188,22 @@ async fn the_oldest_stranger_makes_room_and_a_known_client_stays() {
         assert_eq!(echoes(client, b'-').await, stays);
     }
 }
+
+#[tokio::test]
+async fn an_auditor_gets_few_links_and_small_frames() {
+    let mut services = Services::new();
+    services.add("size", &[Role::Auditor], |_, link| rpc::serve(link, async |bytes: Bytes| bytes.len()));
+    let Pair { authority, server, address, .. } = pair(services).await;
+    let [greedy, other] =
+        ["greedy", "other"].map(|name| node(&authority, Role::Auditor, name, BTreeMap::new()));
+    let mut links = Vec::new();
+    for _ in 0..64 {
+        links.push(greedy.connect(&address, &server, "size").await.unwrap());
+    }
+    let refusal = greedy.connect(&address, &server, "size").await.err().unwrap();
+    assert!(refusal.to_string().contains("at most 64 links"), "{refusal}");
+
+    let client = rpc::Client::<Bytes, usize>::new(&other, &address, &server, "size");
+    assert_eq!(client.call(vec![0; 500].into(), PATIENCE).await.unwrap(), 500);
+    assert!(client.call(vec![0; 5000].into(), PATIENCE).await.is_err());
+}

@@ -11,7 +11,7 @@ use keelbox_seal::{Peer, Role};
 use keelbox_wire::{Link, Receiver, Sender};
 use tokio::{
     sync::{mpsc, oneshot},
-    time::timeout,
+    time::{sleep, timeout},
 };
 
 use super::{Groups, life::Life, office::Office, presence::Visits};
@@ -28,6 +28,8 @@ use crate::{
 const MAX_BATCHES: usize = 64;
 /// The time that a client has to name its group, and that group to read its disk.
 const OPEN_DEADLINE: Duration = Duration::from_secs(10);
+/// What each read of an auditor waits, so that a tenant cannot keep the leader busy.
+const AUDITOR_PAUSE: Duration = Duration::from_millis(10);
 /// Replies are gathered into one write up to this size.
 const FLUSH_BYTES: usize = 64 << 10;
 
@@ -86,6 +88,9 @@ impl Front<'_> {
             let ToReplica::Batch(Batch { id, tenure, ops }) = receiver.recv().await? else {
                 return Err(io::Error::other("a client opened its link twice"));
             };
+            if self.peer.role == Role::Auditor {
+                sleep(AUDITOR_PAUSE * ops.len().max(1) as u32).await;
+            }
             if ops.len() > MAX_BATCH_OPS {
                 return Err(io::Error::other(format!("a batch has more than {MAX_BATCH_OPS} operations")));
             }
@@ -94,7 +99,8 @@ impl Front<'_> {
             else {
                 continue;
             };
-            let pace = office.presence.lock().hear(self.owner.as_ref(), !ops.is_empty(), &mut visits);
+            let is_busy = !ops.is_empty() && self.peer.role != Role::Auditor;
+            let pace = office.presence.lock().hear(self.owner.as_ref(), is_busy, &mut visits);
             serving = serving || ops.iter().any(is_live_traffic);
             let mut forged = self.check_fences(&ops, serving).await.into_iter();
             let mut writes = Vec::with_capacity(ops.len());

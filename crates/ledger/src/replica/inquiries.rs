@@ -2,9 +2,11 @@
 
 use std::{io, sync::Arc};
 
+use futures::future::OptionFuture;
 use keelbox_chain::{TenantId, TenantName};
 use keelbox_seal::{Peer, Role};
 use keelbox_wire::{Link, rpc};
+use tokio::sync::Mutex;
 
 use super::Groups;
 use crate::{
@@ -13,10 +15,15 @@ use crate::{
 };
 
 pub(super) async fn serve(groups: Groups, peer: Peer, link: Link) -> io::Result<()> {
-    let peer = Arc::new(peer);
+    let (peer, one_at_a_time) = (Arc::new(peer), Arc::new(Mutex::new(())));
     rpc::serve(link, |inquiry| {
         let (groups, peer) = (groups.clone(), peer.clone());
-        async move { answer(&groups, &peer, inquiry).await.unwrap_or(Finding::NotYet) }
+        // Otherwise one tenant could queue thousands of readings ahead of everybody else's.
+        let turn = (peer.role == Role::Auditor).then(|| one_at_a_time.clone().lock_owned());
+        async move {
+            let _turn = OptionFuture::from(turn).await;
+            answer(&groups, &peer, inquiry).await.unwrap_or(Finding::NotYet)
+        }
     })
     .await;
     Ok(())
