@@ -1,0 +1,181 @@
+"""Judges a record from `record.py`, for a fleet in which nobody should be refused.
+
+It needs no search: the final value of a log gives the one order in which its writes took effect.
+To show that it can fail, it then falsifies the record in several ways, and must object to each.
+"""
+
+import hashlib
+import json
+import math
+import sys
+from bisect import bisect_left
+from collections import Counter, defaultdict
+from collections.abc import Iterator
+from itertools import accumulate, pairwise
+from pathlib import Path
+from typing import Any
+
+from steps import WIDTH
+
+Event = dict[str, Any]
+Violations = Iterator[tuple[str, Event]]
+STATES = {"serving", "booting", "healing", "refused", "fenced", "unreachable"}
+ALWAYS_POSSIBLE = ("TRYAGAIN", "FENCED", "UNKNOWN", "BROKEN")
+POSSIBLE = {
+    "log:multi": ("EXECABORT",),
+    "log:swap": ("EXECABORT",),
+    "log:object": ("412 PreconditionFailed",),
+    "set:keys": ("ERR invalid cursor",),
+    "quota": ("OOM",),
+    "secret": ("WRONGPASS", "403 "),
+    "connection": ("WRONGPASS",),
+}
+
+
+def in_real_time(placed: list[tuple[float, Event]]) -> Violations:
+    """Nothing is placed before a success that had been answered when it was sent."""
+    done = sorted((event["answered"], place) for place, event in placed if event["outcome"] == "ok")
+    furthest = [-math.inf, *accumulate((place for _, place in done), max)]
+    for place, event in placed:
+        if place < furthest[bisect_left(done, (event["sent"], -math.inf))]:
+            yield "it is ordered before something that had already been answered", event
+
+
+def check_log(events: list[Event], final: Event) -> Violations:
+    log = final["log"]
+    ids = [log[start : start + WIDTH] for start in range(0, len(log), WIDTH)]
+    ends = {name: (index + 1) * WIDTH for index, name in enumerate(ids)}
+    if len(ends) != len(ids) or not ends.keys() <= {event.get("id") for event in events}:
+        yield "the log has a write twice, or one that this tenant never sent", final
+    running = hashlib.sha256()
+    digests = {0: running.hexdigest()}
+    for index, name in enumerate(ids):
+        running.update(name.encode())
+        digests[(index + 1) * WIDTH] = running.hexdigest()
+    placed: list[tuple[float, Event]] = []
+    pipelines = defaultdict(list)
+    for event in events:
+        if event["outcome"] == "ok" and event.get("twin", event["length"]) != event["length"]:
+            yield "half of a transaction was seen", event
+        if event["kind"] != "write":
+            if event["outcome"] == "ok":
+                placed.append((event["length"] + 0.5, event))
+                if digests.get(event["length"]) != event["digest"]:
+                    yield "it read something that was later lost", event
+            continue
+        end = ends.get(event["id"])
+        if event["outcome"] == "ok" and end != event["length"]:
+            yield "an acknowledged write is lost, or is not where its reply said", event
+        if end:
+            placed.append((end, event))
+            pipelines[event.get("pipeline", event["id"])].append((event.get("place"), end))
+            if event["outcome"] == "no":
+                yield "a write that was said to have no effect had one", event
+    for name, writes in pipelines.items():
+        if any(first[1] > second[1] for first, second in pairwise(sorted(writes))):
+            yield "a pipeline took effect out of order", {"pipeline": name}
+    yield from in_real_time(placed)
+
+
+def check_counter(events: list[Event], _: Event) -> Violations:
+    writes = [event for event in events if event["kind"] == "write" and event["outcome"] != "no"]
+    sent = sorted(event["sent"] for event in writes)
+    good = [event for event in events if event["outcome"] == "ok"]
+    given = Counter(event["value"] for event in good if event["kind"] == "write")
+    for event in good:
+        if event["value"] > bisect_left(sent, event["answered"]) or given[event["value"]] > 1:
+            yield "the count is too high, or was given out twice", event
+    yield from in_real_time([(event["value"] + (event["kind"] != "write") / 2, event) for event in good])
+
+
+def check_set(events: list[Event], final: Event) -> Violations:
+    writes = {event["id"]: event for event in events if event["kind"] == "write"}
+    known = {name: write["answered"] for name, write in writes.items() if write["outcome"] == "ok"}
+    listings = [event for event in events if "ids" in event and event["outcome"] == "ok"]
+    for listing in listings:
+        for name in listing["ids"]:
+            known[name] = min(known.get(name, math.inf), listing["answered"])
+    for listing in listings:
+        ids, prefix = listing["ids"], listing["prefix"]
+        if ids != sorted(set(ids)):
+            yield "a listing is out of order, or repeats itself", listing
+        due = {name for name, since in known.items() if since < listing["sent"] and name.startswith(prefix)}
+        if missing := due - set(ids):
+            yield f"a listing lacks {sorted(missing)[:3]}", listing
+        if any(name not in writes or writes[name]["outcome"] == "no" for name in ids):
+            yield "a listing has a write that had no effect, or that this tenant never sent", listing
+
+
+def check_status(events: list[Event]) -> Violations:
+    for event in events:
+        for row in event["rows"]:
+            if row["state"] not in STATES - {"refused"}:
+                yield "status shows a refusal, or an undocumented state", row
+
+
+def check(events: list[Event]) -> Violations:
+    subjects = defaultdict(list)
+    with_ended_secrets = {event["tenant"] for event in events if event["subject"] == "secret"}
+    for event in events:
+        subjects[event["tenant"], event["subject"]].append(event)
+        error = event.get("error")
+        if error and not error.startswith(ALWAYS_POSSIBLE + POSSIBLE.get(event["subject"], ())):
+            yield "an error that should not happen", event
+        if error and error.startswith("WRONGPASS") and event["tenant"] not in with_ended_secrets:
+            yield "a good secret was turned down", event
+        if event["outcome"] == "ok" and (event.get("forbidden") or not event.get("intact", True)):
+            yield "a wrong answer, or a success that is forbidden", event
+    for (tenant, subject), group in subjects.items():
+        checker = {"log": check_log, "counter": check_counter, "set": check_set}.get(subject.split(":")[0])
+        finals = [event for event in group if event["kind"] == "final" and event["outcome"] == "ok"]
+        if checker and finals:
+            yield from checker(group, finals[-1])
+        elif checker:
+            yield "it was never read back", {"tenant": tenant, "subject": subject}
+        elif subject == "status":
+            yield from check_status(group)
+
+
+def unnoticed_lies(events: list[Event]) -> list[str]:
+    empty = {"length": 0, "digest": hashlib.sha256().hexdigest()}
+    lies: dict[str, tuple[str, str, Event]] = {
+        "a lost write": ("log:append", "final", {"log": "", **empty}),
+        "a stale read": ("log:object", "read", empty),
+        "a read of a fork": ("log:swap", "read", {"digest": ""}),
+        "a failure that took effect": ("log:append", "write", {"outcome": "no"}),
+        "a write from the future": ("log:append", "write", {"sent": math.inf}),
+        "half a transaction": ("log:multi", "read", {"twin": -1}),
+        "a rewound counter": ("counter", "read", {"value": 0}),
+        "a lost key": ("set:keys", "final", {"ids": []}),
+        "a torn object": ("set:objects", "fetch", {"intact": False}),
+        "a refusal": ("counter", "write", {"outcome": "no", "error": "REFUSED"}),
+    }
+    unnoticed = []
+    for name, (subject, kind, change) in lies.items():
+        victim = next(
+            e for e in events[::-1] if (e["subject"], e["kind"], e["outcome"]) == (subject, kind, "ok")
+        )
+        peers = [e for e in events if (e["tenant"], e["subject"]) == (victim["tenant"], subject)]
+        if not any(check([event | change if event is victim else event for event in peers])):
+            unnoticed.append(name)
+    return unnoticed
+
+
+def main() -> None:
+    events = [json.loads(line) for path in Path(sys.argv[1]).glob("*.jsonl") for line in path.open()]
+    events.sort(key=lambda event: event["answered"])
+    writes = [event for event in events if event["kind"] == "write"]
+    print(len(events), "requests; writes:", dict(Counter(write["outcome"] for write in writes)))
+    print("successes:", dict(Counter(event["subject"] for event in events if event["outcome"] == "ok")))
+    print("errors:", dict(Counter(event["error"].split()[0] for event in events if "error" in event)))
+    print("forbidden requests:", sum("forbidden" in event for event in events))
+    violations = list(check(events))
+    for why, event in violations[:10]:
+        print(f"VIOLATION: {why}: {str(event)[:500]}")
+    unnoticed = unnoticed_lies(events)
+    print(len(violations), "violations; planted lies that went unnoticed:", unnoticed)
+    raise SystemExit(bool(violations or unnoticed))
+
+
+if __name__ == "__main__":
+    main()

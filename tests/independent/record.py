@@ -1,0 +1,190 @@
+"""Loads a running fleet with stock clients, in tenants of its own, and records every request.
+
+It injects no fault. At the end, or on SIGTERM, it reads everything back. `check.py` judges the record.
+"""
+
+import argparse
+import json
+import multiprocessing
+import random
+import signal
+import subprocess
+import time
+from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
+from dataclasses import dataclass
+from functools import partial
+from multiprocessing.synchronize import Event as Flag
+from pathlib import Path
+from typing import Any
+
+import steps
+from steps import FAILURES, Step, new_id
+from stock import Client, Login
+
+PATIENCE = 90
+
+
+def insist(client: Client, step: Step, connect: bool = True) -> Any:
+    deadline = time.monotonic() + PATIENCE
+    while True:
+        try:
+            if connect:
+                client.connect()
+            return step(client)
+        except FAILURES:
+            if time.monotonic() > deadline:
+                raise
+            client.change_host()
+            time.sleep(0.2)
+
+
+@dataclass
+class Run:
+    cluster: dict[str, Any]
+    keelbox: str
+    out: Path
+    stop: Flag
+
+    def client(self, login: Login) -> Client:
+        return Client(self.cluster, login, self.out / f"{login.name}-{new_id()}.jsonl")
+
+    def command(self, *words: str) -> subprocess.CompletedProcess[str]:
+        argv = [self.keelbox, "--config", self.cluster["admin_config"], *words]
+        return subprocess.run(argv, capture_output=True, text=True)
+
+    def order(self, *words: str) -> Any:
+        """Repeats an operator's command until it exits 0, as the guide says to."""
+        deadline = time.monotonic() + PATIENCE
+        while (done := self.command(*words)).returncode:
+            assert time.monotonic() < deadline, (words, done.stderr)
+            time.sleep(0.3)
+        return json.loads(done.stdout) if "--json" in words else None
+
+    def create(self) -> Login:
+        name = f"recorded-{new_id()}"
+        return Login(name, self.order("tenant", "create", name, "--json")["secret"])
+
+    def repeat(self, login: Login, choices: dict[Step, float]) -> None:
+        client = self.client(login)
+        while not self.stop.is_set():
+            try:
+                if choices is steps.RECORD_STEPS:
+                    client.connect()
+                random.choices(list(choices), list(choices.values()))[0](client)
+                if random.random() < 0.01:
+                    client.change_host()
+            except FAILURES:
+                client.change_host()
+            time.sleep(random.uniform(0, 0.04 if choices is steps.RECORD_STEPS else 0.2))
+
+    def load(self, login: Login) -> None:
+        client = self.client(login)
+        insist(client, lambda client: client.s3.create_bucket(Bucket=steps.BUCKET))
+        insist(client, lambda client: client.s3.put_object(Bucket=steps.BUCKET, Key="log", Body=b""))
+        with ThreadPoolExecutor(9) as pool:
+            mixes = [steps.RECORD_STEPS] * 6 + [steps.FILE_STEPS] * 3
+            list(pool.map(partial(self.repeat, login), mixes))
+        for key in ["append", "multi", "swap"]:
+            insist(client, partial(steps.read, key=key, kind="final"))
+        for final in (steps.read_counter, steps.scan, steps.read_object):
+            insist(client, partial(final, kind="final"))
+        names = insist(client, partial(steps.list_objects, kind="final"))
+        for name in names:
+            insist(client, partial(steps.fetch, name=name), connect=False)
+        self.audit(client)
+
+    def audit(self, client: Client) -> None:
+        lines = [line for path in self.out.glob(f"{client.login.name}-*") for line in path.open()]
+        receipts = [event["receipt"] for event in map(json.loads, lines) if "receipt" in event]
+        for receipt in random.sample(receipts, min(10, len(receipts))):
+            with client.request("audit", "read") as event:
+                done = self.command("audit", client.login.name, "--receipt", receipt)
+                event |= {"intact": done.returncode == 0, "said": (done.stdout + done.stderr)[-300:]}
+
+    def knock(self, client: Client) -> None:
+        """A login that must never work, through either protocol."""
+        client.change_host()
+        with suppress(*FAILURES), client.request("secret", "read", forbidden=True):
+            client.connect()
+            client.call("GET", "probe")
+        with suppress(*FAILURES), client.request("secret", "read", forbidden=True):
+            client.s3.list_buckets()
+
+    def operate(self, neighbour: Login) -> None:
+        """Takes tenants through their whole lives, and keeps trying every secret that has ended."""
+        ended = []
+        while not self.stop.is_set():
+            first = self.create()
+            client = self.client(first)
+            insist(client, write_probe)
+            self.order("tenant", "move", first.name, "--to", self.healthy_host())
+            second = Login(first.name, self.order("tenant", "rotate-secret", first.name, "--json")["secret"])
+            with suppress(*FAILURES), client.request("secret", "read", forbidden=True):
+                client.call("GET", "probe")
+            self.knock(client)
+            self.knock(self.client(Login(first.name, neighbour.secret)))
+            self.order("tenant", "set-quota", first.name, "64KiB")
+            last = self.client(second)
+            with suppress(*FAILURES):
+                last.connect()
+                with last.request("quota", "write", forbidden=True):
+                    last.call("SET", "probe", "x" * 200_000)
+            insist(last, read_probe)
+            self.order("tenant", "delete", first.name, "--yes")
+            ended += [client, last]
+            for dead in [last, *random.sample(ended, 2)]:
+                self.knock(dead)
+        for dead in ended:
+            self.knock(dead)
+
+    def healthy_host(self) -> str:
+        rows = [row for row in self.order("status", "--json")["tenants"] if row["state"] == "serving"]
+        return str(random.choice(rows)["host"] if rows else self.cluster["hosts"][0]["name"])
+
+    def watch(self, login: Login) -> None:
+        client = self.client(login)
+        while not self.stop.wait(1):
+            with client.request("status", "read") as event:
+                fields = ["name", "host", "state", "generation", "anchor", "copies", "reason"]
+                rows = self.order("status", "--json")["tenants"]
+                event["rows"] = [{field: row[field] for field in fields} for row in rows]
+
+
+def write_probe(client: Client) -> None:
+    with client.request("probe", "write"):
+        client.call("SET", "probe", client.login.name)
+
+
+def read_probe(client: Client) -> None:
+    with client.request("probe", "read") as event:
+        event["intact"] = client.call("GET", "probe") == client.login.name
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("cluster", type=Path, help="the fleet's cluster.json")
+    parser.add_argument("out", type=Path, help="a new folder for the record")
+    parser.add_argument("--keelbox", default="keelbox", help="the program, for operators' commands")
+    parser.add_argument("--tenants", type=int, default=5)
+    parser.add_argument("--seconds", type=float, default=120)
+    args = parser.parse_args()
+    args.out.mkdir(parents=True)
+    run = Run(json.loads(args.cluster.read_text()), args.keelbox, args.out, multiprocessing.Event())
+    logins = [run.create() for _ in range(args.tenants)]
+    jobs: list[Callable[[], None]] = [partial(run.load, login) for login in logins]
+    jobs += [partial(run.operate, logins[0]), partial(run.watch, logins[0])]
+    workers = [multiprocessing.Process(target=job) for job in jobs]
+    for worker in workers:
+        worker.start()
+    signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGTERM])
+    signal.sigtimedwait([signal.SIGTERM], args.seconds)
+    run.stop.set()
+    for worker in workers:
+        worker.join()
+    raise SystemExit(any(worker.exitcode for worker in workers))
+
+
+if __name__ == "__main__":
+    main()
