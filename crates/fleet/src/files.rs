@@ -5,6 +5,7 @@ use std::{
     fs,
     io::{Read, Write},
     ops::Range,
+    os::unix::fs::PermissionsExt,
     path::{Path, PathBuf},
 };
 
@@ -53,6 +54,12 @@ pub fn write(path: &Path, bytes: &[u8]) -> Result<()> {
     let replacement = Replacement::begin(path)?;
     replacement.file().write_all(bytes).with_context(|| cannot_write(path))?;
     replacement.finish()
+}
+
+/// Writes a file that holds no secret, and that other users' programs read.
+pub fn write_public(path: &Path, bytes: &[u8]) -> Result<()> {
+    write(path, bytes)?;
+    fs::set_permissions(path, fs::Permissions::from_mode(0o644)).with_context(|| cannot_write(path))
 }
 
 pub fn read(path: &Path) -> Result<Vec<u8>> {

@@ -125,7 +125,7 @@ impl FleetFolder {
             let threads: Vec<_> = shares.map(|share| scope.spawn(move || issue(share))).collect();
             threads.into_iter().try_for_each(|thread| thread.join().expect("issuing does not panic"))
         })?;
-        files::write(&self.ca(), root.authority.ca_pem().as_bytes())?;
+        files::write_public(&self.ca(), root.authority.ca_pem().as_bytes())?;
         let access = Self::access(&root, Peer::new(Role::Administrator, "admin"));
         Access { replicas: plan.replicas.clone(), hosts: plan.hosts.clone(), ..access }
             .write(&self.admin_config())?;
@@ -145,7 +145,7 @@ impl FleetFolder {
         let bundle = authority.bundle(machine, peer, &plan.layout(), plan.copies, &names)?;
         files::write(&paths.bundle, &bundle.seal(machine, &paths.key()?))?;
         let unit_file = paths.bundle.with_file_name(format!("keelbox-{}.service", node.name));
-        files::write(&unit_file, unit::text(kind, node).as_bytes())
+        files::write_public(&unit_file, unit::text(kind, node).as_bytes())
     }
 
     fn access(root: &Root, peer: Peer) -> Access {

@@ -100,3 +100,11 @@ fn run(cli: Cli) -> Result<ExitCode> {
 fn the_flags_agree_with_each_other() {
     Cli::command().debug_assert();
 }
+
+#[test]
+fn bench_keeps_its_own_default_timeout() {
+    use clap::{Args, FromArgMatches};
+    let Command::Bench(args) = Cli::parse_from(["keelbox", "bench"]).command else { unreachable!() };
+    let alone = keelbox_bench::Args::augment_args(clap::Command::new("bench")).get_matches_from(["bench"]);
+    assert_eq!(args.timeout, keelbox_bench::Args::from_arg_matches(&alone).unwrap().timeout);
+}

@@ -35,6 +35,7 @@ impl Client {
             ("ping" | "echo", [text]) => Reply::string(text.clone()),
             ("select", [index]) if number(index)? == 0 => Reply::OK,
             ("select", _) => Reply::error("ERR DB index is out of range"),
+            ("readonly", _) => Reply::OK,
             ("info", sections) => info(sections),
             ("client", [verb]) if is(verb, "id") => Reply::Integer(self.id),
             ("client", [verb]) if is(verb, "getname") => Reply::String(self.name.clone()),

@@ -61,6 +61,7 @@ pub static COMMANDS: &[Spec] = &[
     spec("info", -1, Keys::None, "Describes the server."),
     spec("client", -2, Keys::None, "Names the connection."),
     spec("select", 2, Keys::None, "Selects database 0, the only one."),
+    spec("readonly", 1, Keys::None, "Changes nothing: only the owner serves reads."),
     spec("command", -1, Keys::None, "Describes the commands."),
     spec("config", -2, Keys::None, "Reads the settings that tools ask for."),
 ];

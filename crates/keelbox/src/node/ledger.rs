@@ -20,7 +20,7 @@ On an empty disk it joins as a replacement, and fetches everything from its peer
 pub struct Args {
     #[command(flatten)]
     common: Common,
-    /// Where others reach this replica, if it has moved from the address in the fleet file
+    /// Where others reach this replica [default: its address in its bundle]
     #[arg(long, value_name = "ADDRESS")]
     advertise: Option<String>,
     /// How long anchors stay locked; a running ledger can only lengthen it [default: 1h]
@@ -42,8 +42,10 @@ async fn serve(args: &Args) -> Result<()> {
     let _lock = keelbox_fleet::lock(&files.disk, "another ledger replica")?;
     let (mut registry, tls) = (registry(&bundle), bundle.server.tls_config()?);
     let metrics = listen_if_given("--metrics", metrics).await?;
+    // After a move, the other nodes' bundles still hold the old address.
+    let sealed = bundle.ledger.address_of(&bundle.identity.peer.name).map(str::to_owned);
     let mut config = ReplicaConfig::new(bundle, &files.disk, peers);
-    (config.advertise, config.via) = (args.advertise.clone(), args.common.via());
+    (config.advertise, config.via) = (args.advertise.clone().or(sealed), args.common.via());
     config.retention.anchors = args.anchor_retention.unwrap_or(config.retention.anchors);
     config.retention.fences = args.fence_retention.unwrap_or(config.retention.fences);
     let replica = Replica::start(Machine::os(), config, &mut registry).await;

@@ -12,7 +12,7 @@ use std::{path::PathBuf, process::ExitCode, time::Duration};
 
 use anyhow::{Context, Result, anyhow, ensure};
 use keelbox_admin::{Admin, Place};
-use keelbox_fleet::{Access, Node, port};
+use keelbox_fleet::{Access, FleetFolder, Node, port};
 use keelbox_machine::Machine;
 use keelbox_seal::Role;
 
@@ -20,17 +20,28 @@ use crate::process;
 
 #[derive(clap::Args)]
 pub struct Fleet {
-    /// The fleet's admin.toml, or for `audit` a tenant's auditor file
+    /// The fleet's admin.toml or its folder, or for `audit` a tenant's auditor file
     #[arg(long, value_name = "FILE", env = "KEELBOX_CONFIG", global = true)]
     config: Option<PathBuf>,
     /// How long an operator's command may make no headway before it gives up
     #[arg(long, value_name = "TIME", default_value = "30s", value_parser = humantime::parse_duration)]
+    #[arg(global = true)]
     timeout: Duration,
 }
 
 impl Fleet {
     fn access(&self) -> Result<Access> {
-        Access::read(self.config.as_ref().context("name the fleet: keelbox --config DIR/admin.toml COMMAND")?)
+        let path = self.config.as_ref();
+        let path = path.context("name the fleet with --config DIR/admin.toml, or with KEELBOX_CONFIG")?;
+        if path.is_dir() {
+            return Access::read(&FleetFolder::new(path)?.admin_config());
+        }
+        Access::read(path).map_err(|error| match path.with_file_name("admin.toml") {
+            beside if beside != *path && beside.is_file() => {
+                anyhow!("{error:#}\nDid you mean --config {}?", beside.display())
+            }
+            _ => error,
+        })
     }
 
     fn as_administrator(&self) -> Result<(Admin, Access)> {

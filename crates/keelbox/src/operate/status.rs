@@ -7,13 +7,16 @@ use keelbox_admin::{
     Admin,
     survey::{State, Survey, TenantStatus},
 };
-use keelbox_ledger::{GroupStatus, ReplicaState};
+use keelbox_ledger::{GroupStatus, ReplicaState, ReplicaStatus};
 
 use crate::output::{self, say};
 
 /// Without `--all`, the table is cut here.
 const SHOWN_TENANTS: usize = 40;
 const SHOWN_NODES: usize = 8;
+const BLANK_LEDGER: &str = "\
+No replica's disk holds the ledger. If this fleet has ever had a tenant, put those disks back, and format nothing.
+If it is new, stop the replicas, empty their folders, run `keelbox format-ledger` on each, and start them.";
 
 #[derive(clap::Args)]
 #[command(after_help = "\
@@ -45,10 +48,20 @@ pub async fn run(admin: &Admin, args: &Args) -> Result<()> {
     if shown < survey.tenants.len() {
         say!("... and {} more; --all lists them", survey.tenants.len() - shown);
     }
-    if let Some(tenant) = survey.tenants.first().filter(|tenant| tenant.state != State::Serving) {
+    if survey.ledger.iter().any(is_blank) {
+        say!("\n{BLANK_LEDGER}");
+    } else if let Some(tenant) = survey.tenants.first().filter(|tenant| tenant.state != State::Serving) {
         say!("\n`keelbox tenant show {}` says what to do next.", tenant.name);
     }
     Ok(())
+}
+
+/// Whether every replica of the group runs on a disk with no ledger. Such a group never starts by itself.
+fn is_blank(group: &GroupStatus) -> bool {
+    let is_blank = |status: &ReplicaStatus| {
+        status.state == ReplicaState::CatchingUp && (status.term, status.applied) == (0, 0)
+    };
+    group.replicas.iter().all(|(_, status)| status.as_ref().is_some_and(is_blank))
 }
 
 fn lacks_copies(tenant: &TenantStatus) -> bool {

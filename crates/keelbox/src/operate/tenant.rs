@@ -218,7 +218,7 @@ async fn create_many(
         hosts: access.hosts.iter().map(Node::process).collect(),
         tenants: bulk::entries(admin, |name| names.contains(name)).await?,
     };
-    keelbox_fleet::files::write(&out.with_file_name(&cluster.ca), &ca)?;
+    keelbox_fleet::files::write_public(&out.with_file_name(&cluster.ca), &ca)?;
     cluster.write(&out)?;
     say!("Wrote {}, with the secrets of {} tenants.", out.display(), cluster.tenants.len());
     Ok(())
@@ -227,7 +227,8 @@ async fn create_many(
 fn show(diagnosis: &Diagnosis) {
     let Diagnosis { status, id, public_key, version, holders, advice, .. } = diagnosis;
     let known = |bytes: Option<u64>| bytes.map_or("unknown".to_owned(), size);
-    say!("{} is {} on {}. {}", status.name, status.state, status.host, status.reason);
+    let headline = format!("{} is {} on {}. {}", status.name, status.state, status.host, status.reason);
+    say!("{}", headline.trim_end());
     say!("\nchain       generation {}, slot {}, version {version}", status.generation, status.anchor);
     say!("id          {id}\npublic key  {public_key}");
     say!("quota       {}\nused        {}", size(diagnosis.quota_bytes), known(diagnosis.used_bytes));

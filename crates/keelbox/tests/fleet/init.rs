@@ -1,6 +1,6 @@
 //! A fleet that is set up from a fleet file, as on separate machines.
 
-use std::{fs, path::Path};
+use std::{fs, os::unix::fs::MetadataExt, path::Path};
 
 use keelbox_fleet::{Cluster, Ports};
 use redis::Commands;
@@ -64,7 +64,9 @@ fn a_fleet_from_a_file_serves_takes_a_new_host_and_moves_a_replica() {
     let spare = ports.take().unwrap();
     let run = |line: &str| Ran::of(keelbox(dir, line).env("KEELBOX_CONFIG", "out/admin.toml"));
     let mut add = |table: &str, name: &str, names_of_ports: &[&str]| {
-        text += &format!("[[{table}]]\nname = '{name}'\naddress = 'localhost'\nlisten = '127.0.0.1'\n");
+        // A replica that listens on its very address gets no `--advertise`, and must be found all the same.
+        let address = if table == "replica" { "127.0.0.1" } else { "localhost" };
+        text += &format!("[[{table}]]\nname = '{name}'\naddress = '{address}'\nlisten = '127.0.0.1'\n");
         text += &format!("disk = '{}'\n", dir.join(name).display());
         names_of_ports.iter().for_each(|port| text += &format!("ports.{port} = {}\n", ports.take().unwrap()));
         fs::write(dir.join("fleet.toml"), &text).unwrap();
@@ -73,6 +75,16 @@ fn a_fleet_from_a_file_serves_takes_a_new_host_and_moves_a_replica() {
     ["a", "b", "c"].iter().for_each(|name| add("replica", name, &host_ports[..2]));
     add("host", "first", &host_ports);
     run("init fleet.toml --out out").ok();
+    let mode = |file: &str| fs::metadata(dir.join("out").join(file)).unwrap().mode() & 0o777;
+    assert_eq!(["ca.pem", "admin.toml", "nodes/a/platform.key"].map(mode), [0o644, 0o600, 0o600]);
+    run("--config out/authority.toml status").fails_with("Did you mean --config out/admin.toml?");
+
+    let unformatted: Vec<_> = ["a", "b", "c"].iter().map(|name| start(dir, name)).collect();
+    eventually("status says what was forgotten", || {
+        run("status --config out --timeout 5s").ok().contains("run `keelbox format-ledger`").then_some(())
+    });
+    drop(unformatted);
+    ["a", "b", "c"].iter().for_each(|name| fs::remove_dir_all(dir.join(name)).unwrap());
     let files =
         |name| format!("--bundle out/nodes/{name}/bundle --platform-key out/nodes/{name}/platform.key");
     for name in ["a", "b", "c"] {
