@@ -8,3 +8,5 @@
 | Requests that were read ahead while a client took no replies were not parsed until more bytes came, so a deep pipeline could hang. redis-py timed out and resent it, and the test passed | a test that took 27 s instead of 1 s | `test_a_request_sent_while_replies_are_blocked_is_answered` |
 | The room for a reply was decided before the command waited for the disk, so connections that asked at the same moment each got 64 MiB, whatever the tenant's budget. One tenant could take all of a host's memory | Reading the code | `test_large_replies_asked_for_at_the_same_moment_share_one_budget` |
 | A relayed client that took no replies was dropped by its owner, and then kept its connection to the relaying host for ever, under no tenant's limit | Reading the code | `a_tunnel_ends_when_its_client_takes_no_replies` |
+| A few connections with commands of 200,000 keys held every worker thread, on their tenant's lock, and a neighbour's write took 1.1 s at the median | A flood beside a neighbour | `a_bulky_transaction_holds_up_its_own_tenant_and_no_other` |
+| A transaction that alternated `SET` and `DBSIZE` took time in the square of its length, under the tenant's lock | Reading the code | `test_a_transaction_cannot_count_keys_for_ever` |

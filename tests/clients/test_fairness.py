@@ -127,3 +127,12 @@ def test_unfinished_documents_and_large_listings_count_as_transfers(fleet: Fleet
         assert status == 503 and b"TRYAGAIN" in body
         store.put("small", b"still works")
         neighbour.put("large", os.urandom(MIB))
+
+
+def test_a_transaction_cannot_count_keys_for_ever(fleet: Fleet, tenant: Tenant) -> None:
+    client, pairs = Raw.logged_in(fleet, tenant), 80_000
+    queued = b"".join(encode("SET", f"{number:06}", "") + encode("DBSIZE") for number in range(pairs))
+    client.send(encode("MULTI") + queued + encode("EXEC"))
+    replies = [client.reply() for _ in range(2 * pairs + 2)]
+    assert replies[-1].startswith(b"-EXECABORT") and b"first second" in replies[-1]
+    assert client.call("DBSIZE") == b":0\r\n"

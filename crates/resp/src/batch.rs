@@ -7,6 +7,7 @@ use keelbox_enclave::{Session, Txn, TxnError};
 
 use crate::{
     budget::{FREE_BYTES, Meter},
+    bulky::Bulky,
     channel::{Channel, Entry, Writers},
     records::Command,
     rehearsal::rehearsals,
@@ -59,11 +60,19 @@ impl Batch {
     }
 
     /// Runs the next commands as one transaction, and queues their replies.
-    pub async fn step(&mut self, session: &Session, meter: &Arc<Meter>, channel: &mut Channel) {
+    pub async fn step(
+        &mut self,
+        session: &Session,
+        bulky: &Bulky,
+        meter: &Arc<Meter>,
+        channel: &mut Channel,
+    ) {
         let range = self.done..if self.runs_singly { self.done + 1 } else { self.commands.len() };
         let body = transaction(self.commands.clone(), range.clone(), meter.clone());
         let rehearsals = || rehearsals(self.commands[range.clone()].iter().map(|(command, _)| command));
-        let replies = channel.sending_during(session.submit_with_rehearsals(body, rehearsals)).await;
+        let keys = self.commands[range.clone()].iter().map(|(command, _)| command.keys()).sum();
+        let submission = bulky.run(keys, session.submit_with_rehearsals(body, rehearsals));
+        let replies = channel.sending_during(submission).await;
         let (commands, reply_bytes) = match replies.peek_unconfirmed() {
             Some(replies) => (replies.len(), replies.iter().map(Reply::bytes).sum()),
             None if range.len() == 1 => (1, 0),
@@ -79,11 +88,13 @@ impl Batch {
         if self.is_empty() {
             self.unshared().clear();
             (self.done, self.runs_singly) = (0, false);
+        } else {
+            channel.sending_during(tokio::task::yield_now()).await;
         }
     }
 }
 
-/// It stops early once its replies are large, so that the connection can check its backlog.
+/// It stops early once its replies or its work are large, so that the connection can check its backlog and yield.
 fn transaction(
     commands: Arc<Vec<(Command, usize)>>,
     range: Range<usize>,
@@ -103,9 +114,12 @@ fn transaction(
                 break;
             }
             let reply = command.run(txn, &mut { room })?;
-            bytes += reply.bytes();
+            bytes += match (command, &reply) {
+                (Command::Append(..), Reply::Integer(copied)) => *copied as usize,
+                _ => reply.bytes(),
+            };
             replies.push(reply);
-            if bytes >= FREE_BYTES {
+            if bytes >= FREE_BYTES || command.is_survey() {
                 break;
             }
         }

@@ -197,7 +197,9 @@ impl Connection {
     async fn run_batch(&mut self) {
         while !self.batch.is_empty() && self.end.is_none() {
             let bound = self.bound.as_ref().expect("commands are batched only after AUTH");
-            self.batch.step(&bound.session, &bound.budget.meter, &mut self.channel).await;
+            self.batch
+                .step(&bound.session, &bound.shared.bulky, &bound.budget.meter, &mut self.channel)
+                .await;
             if !self.has_room() {
                 self.wait_for_room().await;
             }

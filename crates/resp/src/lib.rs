@@ -6,6 +6,7 @@
 mod about;
 mod batch;
 mod budget;
+mod bulky;
 mod channel;
 mod connection;
 mod glob;

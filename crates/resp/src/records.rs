@@ -1,7 +1,10 @@
 //! The commands that read and write records: their arguments, and what they do inside a transaction.
 
+use std::time::Duration;
+
 use bytes::Bytes;
 use keelbox_enclave::{Blob, Space::Records, Txn, TxnError as Error, Watch};
+use tokio::time::Instant;
 
 use crate::{
     budget::ReplyRoom,
@@ -12,6 +15,10 @@ use crate::{
 };
 
 const MAX_VALUE_BYTES: usize = Limits::AFTER_AUTH.argument_bytes;
+/// What a `SCAN` or a `DBSIZE` counts as.
+const SURVEY_KEYS: usize = 1024;
+/// How long a transaction may go on making them, as it holds the tenant's lock.
+const MAX_SURVEY_TIME: Duration = Duration::from_secs(1);
 const EXPIRY_OPTIONS: [&str; 5] = ["ex", "px", "exat", "pxat", "keepttl"];
 
 pub enum Command {
@@ -128,6 +135,22 @@ impl Command {
         }
     }
 
+    /// Whether its work depends on more than the keys that it names.
+    pub fn is_survey(&self) -> bool {
+        matches!(self, Self::Count | Self::Scan(_))
+    }
+
+    /// Roughly how many keys it touches.
+    pub fn keys(&self) -> usize {
+        match self {
+            Self::GetMany(keys) | Self::Delete(keys) | Self::Exists(keys) => keys.len(),
+            Self::SetMany(pairs) => pairs.len(),
+            Self::Exec(_, commands) => commands.iter().map(Self::keys).sum(),
+            _ if self.is_survey() => SURVEY_KEYS,
+            _ => 1,
+        }
+    }
+
     /// A command whose reply is an error has written nothing.
     pub fn run(&self, txn: &mut Txn, room: &mut ReplyRoom) -> Result<Reply, Error> {
         match self.attempt(txn, room) {
@@ -211,8 +234,14 @@ fn count(keys: &[Bytes], mut counts: impl FnMut(&[u8]) -> Result<bool, Error>) -
 /// Valkey carries on past a failed command. Here the transaction takes effect whole or not at all.
 fn exec(commands: &[Command], txn: &mut Txn, room: &mut ReplyRoom) -> Result<Reply, Error> {
     let mut replies = Vec::with_capacity(commands.len());
+    let began = Instant::now();
     for command in commands {
-        match command.run(txn, room)? {
+        let reply = if command.is_survey() && began.elapsed() > MAX_SURVEY_TIME {
+            Reply::error("ERR a transaction may run SCAN and DBSIZE only in its first second")
+        } else {
+            command.run(txn, room)?
+        };
+        match reply {
             Reply::Error(cause) => {
                 txn.rollback();
                 let number = replies.len() + 1;

@@ -8,6 +8,7 @@ use parking_lot::Mutex;
 
 use crate::{
     budget::{Budget, Usage},
+    bulky::Bulky,
     scan::Cursors,
 };
 
@@ -16,6 +17,7 @@ const SWEEP_PERIOD: Duration = Duration::from_secs(30 * 60);
 
 pub struct Shared {
     pub cursors: Cursors,
+    pub bulky: Bulky,
     usage: Usage,
 }
 
@@ -33,8 +35,11 @@ impl Tenants {
     pub fn join(&self, session: &Session) -> (Arc<Shared>, Budget) {
         let identity =
             (session.name().clone(), keelbox_chain::Digest::of(session.secret().as_str().as_bytes()));
-        let new =
-            || Shared { cursors: Cursors::new(Machine::clone(session.machine())), usage: Usage::default() };
+        let new = || Shared {
+            cursors: Cursors::new(Machine::clone(session.machine())),
+            bulky: Bulky::default(),
+            usage: Usage::default(),
+        };
         let mut all = self.shared.lock();
         let (shared, was_used) = all.entry(identity).or_insert_with(|| (Arc::new(new()), true));
         *was_used = true;

@@ -96,11 +96,13 @@ impl Connection {
     async fn watch(&mut self, keys: Vec<Bytes>, bytes: usize) -> Reply {
         self.run_batch().await;
         let failure = match (self.keep(keys.len(), bytes), &self.bound) {
-            (Ok(()), Some(Bound { session, .. })) => {
+            (Ok(()), Some(Bound { session, shared, .. })) => {
+                let count = keys.len();
                 let watch = move |txn: &mut Txn| {
                     Ok(keys.iter().map(|key| txn.watch(Space::Records, key)).collect::<Vec<_>>())
                 };
-                let watches = self.channel.sending_during(session.submit(watch)).await;
+                let watches =
+                    self.channel.sending_during(shared.bulky.run(count, session.submit(watch))).await;
                 if let Some(watches) = watches.peek_unconfirmed() {
                     self.multi.watch(watches);
                     return Reply::OK;
