@@ -6,3 +6,4 @@
 | `keelbox dev` in a folder with no fleet cleared any `ledger-0` in it before formatting, whoever's it was | Reading the code | `a_new_fleet_leaves_a_folder_of_the_same_name_as_a_replica_alone` |
 | About 1 command in 3,000 on a loaded machine printed its result and then ended with SIGABRT. AWS-LC frees its global seed in an exit handler, and aborts if a thread draws its first random bytes after that, as one in a TLS handshake may. That is from its source, not from a core dump. The process now ends with `_exit`. Run in turn under load, `top` aborted 3 times in 8,555 before and 0 times in 8,544 after | One failure of a fleet test | None that forces the race; every fleet test checks exit codes |
 | `tenant create` of a name that was taken but not yet written to exited 0 with the old quota, whatever quota was asked for, and handed out the existing secret without saying so | Reading the code | `no_rewind_undoes_a_new_secret_a_quota_or_a_deletion` |
+| A host could advertise an address of any length, which went into fences and into the list of hosts that every enclave reads | Reading the code | `a_host_cannot_advertise_an_address_that_would_swell_every_head` |

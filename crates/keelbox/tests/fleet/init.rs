@@ -5,7 +5,7 @@ use std::{fs, os::unix::fs::MetadataExt, path::Path};
 use keelbox_fleet::{Cluster, Ports};
 use redis::Commands;
 
-use crate::harness::{KEELBOX, Ran, Started, eventually, keelbox, login};
+use crate::harness::{Fleet, KEELBOX, Ran, Started, eventually, keelbox, login};
 
 const SMALLEST: &str = "\
 [[replica]]
@@ -124,4 +124,13 @@ fn a_fleet_from_a_file_serves_takes_a_new_host_and_moves_a_replica() {
 
     add("replica", "d", &host_ports[..2]);
     run("init fleet.toml --out out").fails_with("cannot change");
+}
+
+#[test]
+fn a_host_cannot_advertise_an_address_that_would_swell_every_head() {
+    let mut fleet = Fleet::start(1, 1, 1);
+    fleet.kill("host-0");
+    let argv = &fleet.cluster.hosts[0].argv;
+    Ran::of(keelbox(fleet.dir(), "").args(&argv[1..]).args(["--advertise", &"a".repeat(20_000)]))
+        .fails_with("is over 260 bytes");
 }
