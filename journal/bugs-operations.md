@@ -7,3 +7,5 @@
 | About 1 command in 3,000 on a loaded machine printed its result and then ended with SIGABRT. AWS-LC frees its global seed in an exit handler, and aborts if a thread draws its first random bytes after that, as one in a TLS handshake may. That is from its source, not from a core dump. The process now ends with `_exit`. Run in turn under load, `top` aborted 3 times in 8,555 before and 0 times in 8,544 after | One failure of a fleet test | None that forces the race; every fleet test checks exit codes |
 | `tenant create` of a name that was taken but not yet written to exited 0 with the old quota, whatever quota was asked for, and handed out the existing secret without saying so | Reading the code | `no_rewind_undoes_a_new_secret_a_quota_or_a_deletion` |
 | A host could advertise an address of any length, which went into fences and into the list of hosts that every enclave reads | Reading the code | `a_host_cannot_advertise_an_address_that_would_swell_every_head` |
+| A replica that was moved as the runbook says was never found by its peers if its `listen` was its `address`: the unit then had no `--advertise`. A replica that waited for it kept the group down. The test had used `localhost` with `127.0.0.1`, which differ. A replica now advertises the address in its bundle | Following the runbook on a fleet made by `init` | `a_fleet_from_a_file_serves_takes_a_new_host_and_moves_a_replica` |
+| Replicas that were started without `format-ledger` showed as `catching up` for ever, and a late `format-ledger` said that they already held a ledger. `status` now names the cause and the way out | Skipping a step of the guide | The same |

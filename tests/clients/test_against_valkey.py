@@ -15,6 +15,7 @@ from raw import Raw, Word
 KEYS = [b"", b"a", b"b", b"n", b"\x00\xff\r\n", b"k" * 1024]
 NUMBERS: list[Word] = [0, 1, -1, 41, 2**63 - 1, -(2**63), 2**63, "007", "+1", " 1", "1 ", "-0", "1.0", ""]
 Command = tuple[Word, ...]
+pytestmark = pytest.mark.needs("valkey-server")
 
 
 @pytest.fixture

@@ -59,7 +59,7 @@ def lossy_port(fleet: Fleet, tenant: Tenant) -> Iterator[int]:
     assert lost.is_set()
 
 
-@pytest.mark.parametrize("language", COMMANDS)
+@pytest.mark.parametrize("language", ["python", pytest.param("js", marks=pytest.mark.needs("npm")), "rust"])
 def test_a_deposit_counts_once(fleet: Fleet, tenant: Tenant, lossy_port: int, language: str) -> None:
     settings = {"HOST": "127.0.0.1", "PORT": lossy_port, "TENANT": tenant.name, "SECRET": tenant.secret}
     env = os.environ | {f"KEELBOX_{name}": str(value) for name, value in settings.items()}
@@ -85,6 +85,7 @@ def test_redis_py_resends_unless_told_not_to(
     ("options", "times"),
     [({}, b"2"), ({"autoResendUnfulfilledCommands": False, "commandTimeout": 3000}, b"1")],
 )
+@pytest.mark.needs("npm")
 def test_ioredis_resends_unless_told_not_to(
     fleet: Fleet, tenant: Tenant, lossy_port: int, options: dict[str, Any], times: bytes
 ) -> None:

@@ -54,6 +54,7 @@ def test_aws_cli(fleet: Fleet, tenant: Tenant, source: Path, tmp_path: Path) -> 
     assert store.s3.list_buckets()["Buckets"] == []
 
 
+@pytest.mark.needs("rclone")
 def test_rclone(fleet: Fleet, tenant: Tenant, source: Path, tmp_path: Path) -> None:
     store = Store(fleet, tenant, relayed=True)
     environment = {

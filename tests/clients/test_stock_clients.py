@@ -74,6 +74,7 @@ def test_a_pipeline_sent_whole_before_any_reply_is_read(fleet: Fleet, tenant: Te
     assert pipeline.execute() == [value] * 40_000
 
 
+@pytest.mark.needs("valkey-cli")
 def test_valkey_cli(fleet: Fleet, tenant: Tenant) -> None:
     assert tool("valkey-cli", fleet, tenant, "set", "a b", "1") == b"OK\n"
     assert tool("valkey-cli", fleet, tenant, "-3", "get", "a b") == b"1\n"
@@ -84,6 +85,13 @@ def test_valkey_cli(fleet: Fleet, tenant: Tenant) -> None:
     assert tool("valkey-cli", fleet, tenant, "--scan", "--pattern", "key00*").decode().split() == keys[:1000]
 
 
+@pytest.mark.needs("valkey-cli")
+def test_valkey_cli_finds_the_biggest_key(fleet: Fleet, tenant: Tenant) -> None:
+    tool("valkey-cli", fleet, tenant, "mset", "small", "1", "large", "12345")
+    assert b'"large" has 5 bytes' in tool("valkey-cli", fleet, tenant, "--bigkeys")
+
+
+@pytest.mark.needs("valkey-benchmark")
 def test_valkey_benchmark(fleet: Fleet, tenant: Tenant) -> None:
     flags = ["-n", "400", "-c", "10", "-P", "4", "-q", "-t", "ping,set,get,incr,mset"]
     assert tool("valkey-benchmark", fleet, tenant, *flags).count(b"requests per second") == 6

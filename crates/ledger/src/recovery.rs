@@ -1,4 +1,4 @@
-//! How a replica that has just started comes to trust its disk (R19). No I/O.
+//! How a replica that has just started comes to trust its disk. No I/O.
 //!
 //! A replica cannot tell that its disk is old, damaged or new, so it may have forgotten a vote that it gave or
 //! an entry that it acknowledged. Whoever relied on either still knows of it. So before it answers any Raft

@@ -7,7 +7,7 @@ use keelbox_machine::memory::{Loss, MemoryDisk};
 use keelbox_seal::Role;
 use tokio::time::sleep;
 
-use crate::cluster::{Cluster, DISK, millis, never, seconds, soon};
+use crate::cluster::{Cluster, DISK, millis, never, seconds, soon, until};
 
 #[derive(Clone, Copy, Debug)]
 enum Harm {
@@ -93,6 +93,54 @@ async fn a_rewound_leader_does_not_resume_its_term() {
     cluster.settled().await;
     assert!(cluster.status(leader, 0).term > term);
     assert_eq!(cluster.history(&writer).await.len(), 11);
+}
+
+/// Kills a candidate while its voter is syncing the grant, and starts it again on a disk from before the
+/// campaign. Returns the campaign's term, and the first term that the successor or the voter then leads.
+async fn restart_a_candidate_before_its_grant_arrives() -> (u64, u64) {
+    let mut cluster = Cluster::new().await;
+    let (writer, [leader, b, c]) = (cluster.create("a").await, cluster.roles());
+    cluster.settled().await;
+    let (before, old) = (cluster.status(leader, 0).term, [0, 1, 2].map(|m| cluster.members[m].disk.copy()));
+    // The lower position campaigns first.
+    let (candidate, voter) = (b.min(c), b.max(c));
+    *cluster.members[voter].threads.delay.lock() = millis(50);
+    cluster.isolate(leader);
+    while cluster.status(voter, 0).term == before {
+        sleep(millis(1)).await;
+    }
+    let campaign = cluster.status(candidate, 0);
+    assert_eq!(
+        (campaign.state, campaign.term),
+        (ReplicaState::Follower, before + 1),
+        "it is not elected yet"
+    );
+    cluster.kill(candidate);
+    cluster.members[candidate].disk = old[candidate].copy();
+    cluster.net.mend(&cluster.members[leader].name, &cluster.members[candidate].name);
+    cluster.start(candidate).await;
+    until(|| cluster.status(candidate, 0).state != ReplicaState::Starting).await;
+    cluster.isolate(leader);
+    until(|| cluster.leader(0).is_some_and(|new| new != leader)).await;
+    let led = cluster.status(cluster.leader(0).unwrap(), 0).term;
+    assert_eq!(cluster.head(&writer).await, writer.head);
+    (campaign.term, led)
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_grant_meant_for_a_dead_process_does_not_elect_its_successor() {
+    let (granted, led) = restart_a_candidate_before_its_grant_arrives().await;
+    assert!(led > granted, "term {led} is led, and term {granted} was granted to the dead process");
+}
+
+#[cfg(debug_assertions)]
+#[tokio::test(start_paused = true)]
+async fn a_replica_that_trusted_its_disk_would_be_elected_by_that_grant() {
+    use keelbox_machine::planted::{Bug, plant};
+    plant(Some(Bug::ReplicaTrustsItsDisk));
+    let (granted, led) = restart_a_candidate_before_its_grant_arrives().await;
+    plant(None);
+    assert_eq!(led, granted);
 }
 
 #[tokio::test(start_paused = true)]
