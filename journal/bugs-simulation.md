@@ -9,3 +9,4 @@ A regression test is in `crates/sim/tests/stories/regressions.rs` unless a crate
 | A mirror's sync failed, and its process was killed. The next process read the bytes from the page cache, synced a file with nothing dirty, and claimed them, so a commit could be anchored with one durable copy. Only the dead process had known of the failure | The holdings write again whatever they find past their note | `a_new_process_does_not_trust_what_a_failed_sync_left_readable` in `region` |
 | A boot healed bytes and could not sync them. The next boot found them readable, and the owner's own copy stayed in the page cache for good (with the row above, 2 seeds of 8,000) | Soon after a boot, an owner with mirrors makes its older segments durable | `bytes_that_a_boot_healed_and_could_not_sync_become_durable` |
 | A ledger volume was cut short inside a run of zeros. Its trailer then pointed at the header, which for some groups parses as an index, and the history silently lacked that volume's records (2 seeds of 8,000). The first test of this guess passed without a fix, as it tried one group only | The index must end where the trailer begins | `a_volume_cut_short_anywhere_is_never_read_as_empty` in `ledger` |
+| A host gave up its copy of a tenant that had moved away, and its disk was slow. Meanwhile the tenant came back to a clone on the same disk, under the same file names. The late removal took the only copy (1 seed of 100,000). The mirror model had closed this race within one process only | Segments are renamed, the head is read again, and only then are they removed. Healing takes renamed bytes back | `a_slow_clone_does_not_remove_a_tenant_that_has_come_back_to_its_disk` |

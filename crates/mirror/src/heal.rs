@@ -94,6 +94,16 @@ impl Healer {
     }
 
     pub async fn heal(&self, head: &Head, folder: &Folder, mismatch: &Mismatch) -> Result<(), HealError> {
+        let (own, wants) = (folder.clone(), mismatch.wants.clone());
+        if self
+            .host
+            .machine
+            .blocking(move || own.take_back(&wants))
+            .await
+            .map_err(|_| HealError::Unreachable)?
+        {
+            return Ok(());
+        }
         let bytes = mismatch.wanted_bytes().min(LARGE_BYTES + 1);
         let (others, _wanting) =
             (self.wanted_bytes.fetch_add(bytes, Relaxed), Wanting(&self.wanted_bytes, bytes));

@@ -24,6 +24,7 @@ const COMPARISONS_AT_ONCE: usize = 8;
 pub(crate) struct Host {
     pub machine: Machine,
     pub me: Owner,
+    pub ledger: Client,
     pub store: Store,
     pub directory: Directory,
     pub metrics: Metrics,
@@ -49,6 +50,7 @@ impl Host {
         let host = Arc::new(Self {
             machine,
             me,
+            ledger,
             store,
             directory: Directory::new(node),
             metrics: Metrics::register(registry),
@@ -60,7 +62,7 @@ impl Host {
             stopped: CancellationToken::new(),
         });
         let shared = host.clone();
-        host.spawn(async move { shared.directory.follow(&ledger).await });
+        host.spawn(async move { shared.directory.follow(&shared.ledger).await });
         host
     }
 
@@ -69,6 +71,11 @@ impl Host {
         let descriptor = head.descriptor();
         let key = self.keys.unseal_key(head.tenant(), &descriptor.sealed_key).ok()?;
         Some(self.store.folder(&descriptor.name, head.tenant(), &key))
+    }
+
+    /// Whether `head` gives this host a copy to keep.
+    pub fn keeps(&self, head: &Head) -> bool {
+        !head.is_deleted() && head.descriptor().holders().any(|holder| *holder == self.me.host)
     }
 
     pub fn until_stopped<F: Future<Output = ()>>(&self, work: F) -> impl Future<Output = ()> + use<F> {

@@ -32,7 +32,7 @@ pub use blob::Blob;
 pub use chore::{Chore, Step};
 pub use config::{Config, MAX_CHUNK_BYTES, MAX_KEY_BYTES, MAX_VALUE_BYTES};
 pub use error::{Error, Mismatch, MismatchKind, Want};
-pub use folder::{Chunk, Extent, Folder};
+pub use folder::{Chunk, Extent, Folder, SetAside};
 pub use format::entry::Space;
 pub use open::Opened;
 pub use region::{Hold, Region, Sealed, Stats};

@@ -8,7 +8,7 @@ use std::{collections::VecDeque, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use keelbox_chain::{Head, SegmentId, TenantId, TenantName};
-use keelbox_region::{Chunk, Error, Extent, Folder};
+use keelbox_region::{Chunk, Error, Extent, Folder, SetAside};
 use parking_lot::Mutex;
 use tokio::time::{Instant, timeout};
 
@@ -112,7 +112,7 @@ impl Copy {
             (state.head, state.last_claimed, state.wanted) = (head.clone(), Instant::now(), true);
         }
         drop(state);
-        if head.is_deleted() || !head.descriptor().holders().any(|holder| *holder == self.host.me.host) {
+        if !self.host.keeps(head) {
             self.discard();
         }
     }
@@ -260,9 +260,21 @@ impl Copy {
                 self.folder.remove(&segments)?;
                 forget();
             }
-            Job::Destroy => self.folder.destroy()?,
+            Job::Destroy => self.discard_if_unwanted(self.folder.set_aside(self.host.machine.random())?),
         }
         Ok(())
+    }
+
+    /// Removes files that have been set aside, unless the tenant has come back to this host meanwhile.
+    fn discard_if_unwanted(&self, files: SetAside) {
+        let (host, folder, tenant) = (self.host.clone(), self.folder.clone(), self.tenant);
+        let head = host.ledger.head(&self.name);
+        self.host.spawn(async move {
+            if head.await.is_some_and(|head| head.tenant() != tenant || !host.keeps(&head)) {
+                // What cannot be removed now is found again among the disk's leftovers.
+                let _ = host.machine.blocking(move || folder.discard(files)).await;
+            }
+        });
     }
 
     /// Blocking. Puts and syncs chunks, and returns where they lie.

@@ -3,6 +3,7 @@
 //! Only authentic frames are written, each at its own offset, and no file is ever truncated or replaced. So
 //! any number of processes can share a folder without harming each other.
 
+mod aside;
 mod holdings;
 pub mod names;
 
@@ -15,9 +16,10 @@ use keelbox_seal::TenantKey;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
+pub use self::aside::SetAside;
 use self::holdings::Holdings;
 use crate::{
-    Error, MAX_CHUNK_BYTES, Mismatch, MismatchKind, Store, Want,
+    Error, MAX_CHUNK_BYTES, Mismatch, MismatchKind, Want,
     format::frame::{self, Cipher, HEADER_BYTES, MAX_FRAME_BYTES},
     store::{self, unless_absent},
 };
@@ -104,12 +106,23 @@ impl Folder {
     /// Authentic frames from `offset`: at least one, and more while they fit in `max_bytes`. A `Mismatch` if
     /// there is none.
     pub fn read(&self, segment: SegmentId, offset: u64, max_bytes: usize) -> Result<Chunk, Error> {
-        let mismatch =
-            |kind| Mismatch::new(kind, segment, offset, offset.saturating_add(max_bytes.max(1) as u64));
-        let file = self.existing(segment)?.ok_or_else(|| mismatch(MismatchKind::Missing))?;
+        match self.existing(segment)? {
+            Some(file) => self.read_from(&*file, segment, offset, max_bytes),
+            None => Err(unreadable(MismatchKind::Missing, segment, offset, max_bytes).into()),
+        }
+    }
+
+    fn read_from(
+        &self,
+        file: &dyn File,
+        segment: SegmentId,
+        offset: u64,
+        max_bytes: usize,
+    ) -> Result<Chunk, Error> {
+        let mismatch = |kind| unreadable(kind, segment, offset, max_bytes);
         let available = usize::try_from(file.size()?.saturating_sub(offset)).unwrap_or(usize::MAX);
         let read = |len: usize| {
-            let bytes = if len <= available { read_exact(&*file, offset, len)? } else { None };
+            let bytes = if len <= available { read_exact(file, offset, len)? } else { None };
             bytes.ok_or_else(|| Error::from(mismatch(MismatchKind::Rewound)))
         };
         let mut bytes = read(max_bytes.min(MAX_FRAME_BYTES).min(available).max(HEADER_BYTES))?;
@@ -143,15 +156,14 @@ impl Folder {
     /// Removes this tenant's segments of generations before `before_generation`, except `keep`.
     pub fn remove_strays(&self, before_generation: u64, keep: &[Extent]) -> Result<(), Error> {
         let keep: std::collections::BTreeSet<_> = keep.iter().map(|extent| extent.segment).collect();
+        let is_stray =
+            |segment: &SegmentId| segment.generation < before_generation && !keep.contains(segment);
+        for (_, file) in self.files_aside()?.iter().filter(|(segment, _)| is_stray(segment)) {
+            self.store().remove(&self.0.dir.join(file))?;
+        }
         let mut strays = self.segments()?;
-        strays.retain(|segment| segment.generation < before_generation && !keep.contains(segment));
+        strays.retain(is_stray);
         self.remove(&strays)
-    }
-
-    /// Removes every file that carries this tenant's id.
-    pub fn destroy(&self) -> Result<(), Error> {
-        *self.0.holdings.lock() = Holdings::default();
-        Store(self.0.store.clone()).destroy(&self.0.name, self.0.id)
     }
 
     pub(crate) fn store(&self) -> &Arc<store::Shared> {
@@ -246,6 +258,10 @@ impl Folder {
         }
         Ok(offset)
     }
+}
+
+fn unreadable(kind: MismatchKind, segment: SegmentId, offset: u64, bytes: usize) -> Mismatch {
+    Mismatch::new(kind, segment, offset, offset.saturating_add(bytes.max(1) as u64))
 }
 
 /// `None` if the file ends first. The caller bounds `len`.

@@ -6,6 +6,14 @@ pub fn segment(tenant: TenantId, segment: SegmentId) -> String {
     format!("{}-{}-{}.seg", hex::encode(tenant.0), segment.generation, hex::encode(segment.random))
 }
 
+pub fn aside(tenant: TenantId, id: SegmentId, mark: [u8; 8]) -> String {
+    format!("{}.aside-{}", segment(tenant, id), hex::encode(mark))
+}
+
+pub fn parse_aside(tenant: TenantId, file: &str) -> Option<SegmentId> {
+    parse_segment(tenant, file.split_once(".aside-")?.0)
+}
+
 pub fn note(tenant: TenantId) -> String {
     format!("{}-held", hex::encode(tenant.0))
 }

@@ -168,7 +168,8 @@ fn removal_spares_another_tenant_of_the_same_name() {
     assert_eq!(old.store.ids(&name).unwrap(), [rig::TENANT, id]);
 
     old.region.folder().remove_strays(7, &[]).unwrap();
-    old.region.folder().destroy().unwrap();
+    let folder = old.region.folder();
+    folder.discard(folder.set_aside([0; 8]).unwrap()).unwrap();
     assert_eq!(old.store.ids(&name).unwrap(), [id]);
     new.folder().open(&sealed.version).unwrap();
     old.store.destroy(&name, id).unwrap();

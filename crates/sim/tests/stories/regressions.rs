@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use keelbox_machine::memory::{Faults, Snapshot};
-use keelbox_sim::{Request, Shape};
+use keelbox_sim::{Fleet, Request, Shape};
 
 use crate::{insist, play};
 
@@ -73,5 +73,34 @@ fn a_bad_dead_block_does_not_keep_a_mirror_from_being_refilled() {
         fleet.start_all();
         fleet.start_load();
         insist(fleet, host, Request::Put(0));
+    });
+}
+
+#[test]
+fn a_slow_clone_does_not_remove_a_tenant_that_has_come_back_to_its_disk() {
+    play(Shape { hosts: 2, copies: 1, tenants: 1, ..Shape::default() }, |fleet, host| {
+        let move_to = |fleet: &mut Fleet, site| {
+            let (name, to) = (fleet.names[0].clone(), fleet.host_name(site));
+            let moved = fleet.administer(async move |admin| admin.move_tenant(&name, &to).await);
+            fleet.wait(moved).unwrap().unwrap();
+        };
+        move_to(fleet, fleet.hosts[1]);
+        // The host decides to remove its copy, and sleeps before its disk has done so.
+        fleet.world.set_disk_delay(host, 30_000);
+        assert!(fleet.run_until(|fleet| fleet.head(0).unwrap().descriptor().former.is_empty()));
+        fleet.run_for(1500);
+        fleet.world.pause(host);
+        assert!(!fleet.world.disk(host).files("/disk/tenants".as_ref()).is_empty());
+
+        let clone = fleet.start_clone(host, None);
+        fleet.run_for(3000);
+        move_to(fleet, host);
+        insist(fleet, clone, Request::Put(1));
+        assert!(fleet.run_until(|fleet| fleet.head(0).unwrap().descriptor().former.is_empty()));
+        fleet.run_for(3000);
+        fleet.world.set_disk_delay(host, 0);
+        fleet.world.resume(host, true);
+        fleet.run_for(35_000);
+        insist(fleet, clone, Request::Get(0));
     });
 }
