@@ -1,6 +1,6 @@
 //! The tenant API: transactions whose results wait at the gate.
 
-use std::{sync::Arc, time::Duration};
+use std::{cell::Cell, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use futures::future::try_join_all;
@@ -169,6 +169,26 @@ impl Session {
                 }
             }
         }
+    }
+
+    /// Runs `body`, drops its writes, and asks the ledger nothing. The result may be stale, torn or never come
+    /// true, so it must not reach a client: it is only for deciding whether a real transaction is needed.
+    pub async fn dry_run<T, F>(&self, body: F) -> Result<T, Error>
+    where
+        T: Send + 'static,
+        F: Fn(&mut Txn) -> Result<T, RegionError> + Send + 'static,
+    {
+        let run = move |serving: &Serving| {
+            let result = Cell::new(Err(RegionError::Cold));
+            let keep = |txn: &mut Txn| {
+                result.set(body(txn));
+                Ok(())
+            };
+            serving.region.warm(&keep, &mut Pins::default()).and(result.into_inner())
+        };
+        let result = self.on_disk(&self.serving().await?, run).await?;
+        // A torn view proves nothing against the disk or the tenant.
+        result.map_err(|error| Error::TryAgain(format!("a dry run failed: {error}")))
     }
 
     /// Succeeds once the ledger has confirmed that this session still stands.

@@ -35,7 +35,8 @@ pub async fn sweep(session: &Session, now: Duration) -> Result<usize, FileError>
     let (mut from, mut removed) = (Vec::new(), 0);
     loop {
         let look = move |txn: &mut FileTxn| txn.list(names::UPLOADS.as_bytes(), &from, UPLOADS_PER_LOOK);
-        let uploads = session.files().transact(look).await?;
+        // Nobody is told what the look finds, and a removal checks again, so the ledger need not confirm it.
+        let uploads = session.dry_run(move |txn| FileTxn::run(txn, now, &look)).await??;
         let Some(last) = uploads.last() else { return Ok(removed) };
         from = [&last.name[..], &[0]].concat();
         for upload in uploads.into_iter().filter(|upload| is_abandoned(upload.metadata.modified)) {
@@ -57,6 +58,27 @@ mod tests {
     use keelbox_enclave::files::Labels;
 
     use super::*;
+
+    #[tokio::test(flavor = "multi_thread")]
+    async fn a_sweep_that_removes_nothing_asks_the_ledger_nothing() {
+        let folder = tempfile::tempdir().unwrap();
+        let support::Fleet { session, metrics, .. } = &support::start(folder.path()).await.unwrap();
+        let batches = || {
+            let mut text = String::new();
+            prometheus_client::encoding::text::encode(&mut text, metrics).unwrap();
+            let line = text.lines().find(|line| line.starts_with("ledger_batches_total")).unwrap();
+            line.rsplit(' ').next().unwrap().parse::<u64>().unwrap()
+        };
+        let upload = names::upload("bucket", "key", &"1".repeat(32));
+        session.files().put(&upload, bytes::Bytes::new().into()).await.unwrap();
+
+        // The host sends a few messages of its own, such as for its presence.
+        let (sweeps, before) = (200, batches());
+        for _ in 0..sweeps {
+            assert_eq!(sweep(session, session.machine().wall_time()).await.unwrap(), 0);
+        }
+        assert!(batches() - before < sweeps / 4);
+    }
 
     #[tokio::test(flavor = "multi_thread")]
     async fn only_uploads_untouched_for_a_week_go_and_take_their_parts() {

@@ -12,13 +12,15 @@ const QUOTA_BYTES: u64 = 1 << 30;
 
 pub struct Fleet {
     pub session: Session,
+    #[allow(dead_code, reason = "not every program reads it")]
+    pub metrics: Registry,
     _enclave: Enclave,
     _ledger: Replica,
 }
 
 /// Starts a new fleet with its disks under `folder`.
 pub async fn start(folder: &Path) -> Result<Fleet, Box<dyn Error>> {
-    let (machine, registry) = (Machine::os(), &mut Registry::default());
+    let (machine, mut metrics) = (Machine::os(), Registry::default());
     let authority = Authority::generate(&machine);
     let address = TcpListener::bind("127.0.0.1:0")?.local_addr()?.to_string();
     let replicas = vec![ReplicaAddress { name: "ledger-0".into(), address: address.clone() }];
@@ -28,12 +30,12 @@ pub async fn start(folder: &Path) -> Result<Fleet, Box<dyn Error>> {
 
     let ledger = ReplicaConfig::new(bundle(Role::Ledger, "ledger-0")?, folder.join("ledger"), address);
     Replica::format(&machine, &ledger.bundle, &ledger.disk)?;
-    let ledger = Replica::start(machine.clone(), ledger, registry).await?;
+    let ledger = Replica::start(machine.clone(), ledger, &mut metrics).await?;
 
     let config = Config::new(bundle(Role::Enclave, "host-0")?, folder.join("host"), "127.0.0.1:0".into());
-    let enclave = Enclave::start(machine.clone(), config, registry).await?;
+    let enclave = Enclave::start(machine.clone(), config, &mut metrics).await?;
     let name = "demo".parse()?;
     enclave.create(&name, &Secret::generate(&machine), QUOTA_BYTES, Vec::new()).await?;
     let session = enclave.tenant(&name).await?.session().await?;
-    Ok(Fleet { session, _enclave: enclave, _ledger: ledger })
+    Ok(Fleet { session, metrics, _enclave: enclave, _ledger: ledger })
 }
