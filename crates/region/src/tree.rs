@@ -23,20 +23,22 @@ pub struct Pins {
     pub(crate) bytes: u64,
 }
 
-/// Blocks that one transaction may take from the system's memory while it holds the region's lock.
-const QUICK_READS: u32 = 64;
+/// What one transaction may take from the system's memory, perhaps while it holds the region's lock.
+const QUICK_BYTES: u32 = 640 << 10;
+/// A read's system call takes about as long as checking this much.
+const QUICK_CALL_BYTES: u32 = 2 << 10;
 
 /// Where blocks may come from.
 pub enum Source<'a> {
     /// Whatever takes no waiting. A miss is `Error::Cold`.
-    Memory { pins: &'a Pins, quick_reads: u32 },
+    Memory { pins: &'a Pins, quick_bytes: u32 },
     /// The disk too. Every block that is used gets pinned.
     Disk { pins: &'a mut Pins, limit_bytes: u64 },
 }
 
 impl<'a> Source<'a> {
     pub fn memory(pins: &'a Pins) -> Self {
-        Self::Memory { pins, quick_reads: QUICK_READS }
+        Self::Memory { pins, quick_bytes: QUICK_BYTES }
     }
 
     fn block(
@@ -73,8 +75,9 @@ impl<'a> Source<'a> {
 
     fn read(&mut self, segment: &Segment, place: &Place) -> Result<Bytes, Error> {
         match self {
-            Self::Memory { quick_reads, .. } => {
-                *quick_reads = quick_reads.checked_sub(1).ok_or(Error::Cold)?;
+            Self::Memory { quick_bytes, .. } => {
+                let cost = place.len.saturating_add(QUICK_CALL_BYTES);
+                *quick_bytes = quick_bytes.checked_sub(cost).ok_or(Error::Cold)?;
                 segment.read_without_waiting(place).ok_or(Error::Cold)
             }
             Self::Disk { .. } => segment.read(place),
