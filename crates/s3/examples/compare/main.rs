@@ -64,7 +64,11 @@ enum Case {
 
 #[tokio::main(worker_threads = 6)]
 async fn main() -> Result<()> {
-    let args = Args::parse();
+    // On the main thread, a download would wait for another thread to wake for each TLS record.
+    tokio::spawn(compare(Args::parse())).await?
+}
+
+async fn compare(args: Args) -> Result<()> {
     for case in &args.cases {
         // A listing is timed without the delay, which would hide the work.
         let (tenants, ledger_rtt) = match case {
