@@ -14,3 +14,4 @@
 | A mirror that started during read errors left its journal for the next start, and denied having the bytes in it, so a tenant was refused | The simulator | `a_mirror_that_could_not_replay_its_journal_does_not_deny_having_the_bytes` |
 | One folder that hung stopped the host's journal, and so every tenant's commits on that mirror. Its bulk bytes also took the whole link, and a thread for each piece | Reading the code | `a_region_that_hangs_on_the_only_mirror_stops_no_neighbour` |
 | With a bad dead block on the owner and no whole mirror, the tenant never took a write again. No mirror could copy the segment; the chore that would drop it waited for a mirror; its commit counted only on a mirror that had the segment; and each generation took a write in its first second, which stalled and ended it | Reading the code | `a_bad_dead_block_does_not_keep_a_mirror_from_being_refilled` |
+| A host that replaced another never owned a tenant (46, 44 and 0 of 90). The drain filled it with mirrors, and load was compared only by copies held | Following the operator's guide | `a_host_that_replaces_a_drained_one_comes_to_own_tenants_and_then_the_fleet_rests` |

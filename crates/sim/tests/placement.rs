@@ -299,6 +299,32 @@ fn a_new_host_gets_its_share_and_then_the_fleet_rests() {
 }
 
 #[test]
+fn a_host_that_replaces_a_drained_one_comes_to_own_tenants_and_then_the_fleet_rests() {
+    play(4, 3, 0, |fleet, hosts| {
+        fleet.world.kill(hosts[3]);
+        fleet.run_for(4 * SECOND);
+        for number in 0..48 {
+            let (name, host) = (format!("t{number}").parse().unwrap(), fleet.host_name(hosts[number % 3]));
+            let created =
+                fleet.administer(async move |admin| admin.create(&name, 1 << 20, Some(&host)).await);
+            fleet.wait(created).unwrap().unwrap();
+        }
+        fleet.restart(hosts[3]);
+        fleet.run_for(SECOND);
+        let name = fleet.host_name(hosts[2]);
+        let drained = fleet.administer(async move |admin| admin.drain(&name, |_| ()).await);
+        fleet.wait(drained).unwrap().unwrap();
+        fleet.run_for(80 * SECOND);
+        let at_rest = generations(fleet);
+        fleet.run_for(15 * SECOND);
+        assert_eq!(generations(fleet), at_rest);
+        let owned = [0, 1, 3].map(|host| owned_by(fleet, hosts[host]));
+        assert!(owned.iter().all(|count| (10..=19).contains(count)), "{owned:?}");
+        fleet.names = heads(fleet).iter().map(|head| head.descriptor().name.clone()).take(2).collect();
+    });
+}
+
+#[test]
 fn a_fenced_clone_takes_the_tenant_back_only_once_its_successor_is_silent() {
     for copies in [1, 3] {
         play(3, copies, 1, |fleet, hosts| {

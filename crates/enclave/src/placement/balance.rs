@@ -1,7 +1,9 @@
 //! Filling a host that holds far less than its neighbours, as a new one does.
 //!
 //! Load is compared by copies held, which failovers and moves among a tenant's holders do not change, so those
-//! never set it off. Each host gives one thing away at a time, and the margins are wide, so the fleet comes to rest.
+//! never set it off. The exception is a host that replaces another: it is filled with mirrors and owns nothing. So
+//! tenants owned are compared too, once a host has been well for much longer than its own take to come home.
+//! Each host gives one thing away at a time, and the margins are wide, so the fleet comes to rest.
 
 use std::{collections::BTreeMap, time::Duration};
 
@@ -18,6 +20,8 @@ use crate::Enclave;
 /// The pause between looks at the peers, and between two steps while there is something to do.
 const LOOK_EVERY: Duration = Duration::from_secs(5);
 const STEP_EVERY: Duration = Duration::from_millis(100);
+/// How long a host must have been well before the number of tenants that it owns is taken to be for good.
+const LONG_SETTLED: Duration = Duration::from_secs(60);
 
 #[derive(Debug, PartialEq, Eq)]
 enum Step {
@@ -41,7 +45,11 @@ fn step(
     // Otherwise the first host to notice the light one would give it more than a share.
     let above_mean = mine.owned * statuses.len() > statuses.values().map(|peer| peer.owned).sum();
     let owns_more = above_mean && theirs.owned + 2 <= mine.owned;
-    if !descriptor.placement.pinned && owns_more && theirs.held * 4 < mine.held * 3 {
+    let only_mirrors = theirs.well_for >= LONG_SETTLED
+        && theirs.owned + 6 <= mine.owned
+        && theirs.owned * 4 < mine.owned * 3
+        && descriptor.mirrors.contains(light);
+    if !descriptor.placement.pinned && owns_more && (theirs.held * 4 < mine.held * 3 || only_mirrors) {
         return Some(Step::Owner);
     }
     let heavy = |mirror: &&HostName| {
@@ -72,22 +80,22 @@ impl Enclave {
         }
         let statuses = self.statuses(peers(&host.me.host, &host.placer.eligible(), host.copies)).await;
         let settled = statuses.iter().filter(|(_, status)| status.willing && status.well_for >= SETTLED);
-        let (light, _) = settled.min_by_key(|(_, status)| status.held)?;
-        let (head, step, busy) = shipped.iter().find_map(|(head, progress)| {
-            let descriptor = head.descriptor();
-            let sound = descriptor.mirrors.iter().all(|mirror| progress.whole.contains(mirror));
-            Some((
-                head,
-                step(descriptor, &mine, light, &statuses).filter(|_| sound)?,
-                self.busy(&descriptor.name)?,
-            ))
-        })?;
+        let (emptiest, _) = settled.clone().min_by_key(|(_, status)| status.held)?;
+        let (idlest, _) = settled.min_by_key(|(_, status)| status.owned)?;
+        let step_for = |light: &HostName| {
+            shipped.iter().find_map(|(head, progress)| {
+                let descriptor = head.descriptor();
+                let sound = descriptor.mirrors.iter().all(|mirror| progress.whole.contains(mirror));
+                let step = step(descriptor, &mine, light, &statuses).filter(|_| sound)?;
+                Some((light.clone(), head, step, self.busy(&descriptor.name)?))
+            })
+        };
+        let (light, head, step, busy) = step_for(emptiest).or_else(|| step_for(idlest))?;
         match step {
             Step::Owner => {
-                self.hand_over(&busy, light, Placement::default(), Some(mine.owned - 1)).await.ok().map(drop)
+                self.hand_over(&busy, &light, Placement::default(), Some(mine.owned - 1)).await.ok().map(drop)
             }
             Step::Mirror(old) => {
-                let light = light.clone();
                 self.amend_holders(&busy, head, move |descriptor| {
                     replace_mirror(descriptor, Some(&old), &light);
                     Ok(())
