@@ -10,3 +10,5 @@ A regression test is in `crates/sim/tests/stories/regressions.rs` unless a crate
 | A boot healed bytes and could not sync them. The next boot found them readable, and the owner's own copy stayed in the page cache for good (with the row above, 2 seeds of 8,000) | Soon after a boot, an owner with mirrors makes its older segments durable | `bytes_that_a_boot_healed_and_could_not_sync_become_durable` |
 | A ledger volume was cut short inside a run of zeros. Its trailer then pointed at the header, which for some groups parses as an index, and the history silently lacked that volume's records (2 seeds of 8,000). The first test of this guess passed without a fix, as it tried one group only | The index must end where the trailer begins | `a_volume_cut_short_anywhere_is_never_read_as_empty` in `ledger` |
 | A host gave up its copy of a tenant that had moved away, and its disk was slow. Meanwhile the tenant came back to a clone on the same disk, under the same file names. The late removal took the only copy (1 seed of 100,000). The mirror model had closed this race within one process only | Segments are renamed, the head is read again, and only then are they removed. Healing takes renamed bytes back | `a_slow_clone_does_not_remove_a_tenant_that_has_come_back_to_its_disk` |
+| A new tenant's owner died 7 ms after it began to serve, before it had reached a mirror. Mirrors watch only tenants that they know of, so nobody took over until the next sweep of the heads, up to 3 minutes later, though clients kept asking those very mirrors (1 seed of 100,000). Sweeping more often would cost every host all the time, and still be slow | A mirror that reads the head for a client starts to watch. A relay or a `tenant create` that cannot reach the owner tells the mirrors | the three `..._never_heard_from_the_owner` in `creation.rs` |
+| `tenant create` lost its reply, and the tenant was deleted before it tried again. It then created the name anew with the same secret, so a secret that a deletion had ended opened the new tenant (1 seed of 100,000) | Each try has a secret of its own | `a_create_that_tries_again_does_not_revive_a_deleted_secret` in `creation.rs` |

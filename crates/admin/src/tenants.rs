@@ -66,7 +66,7 @@ impl Admin {
         quota_bytes: u64,
         place: Option<&Place>,
     ) -> Result<Credentials> {
-        let (deadline, secret) = (self.deadline(), Secret::generate(&self.machine));
+        let (deadline, mut offered) = (self.deadline(), Vec::<Secret>::new());
         loop {
             let attempt = match self.any_head(name).await?.filter(|head| !head.is_deleted()) {
                 Some(head) => {
@@ -78,10 +78,17 @@ impl Admin {
                         head.descriptor().quota_bytes == quota_bytes,
                         "the tenant {name} already exists, with another quota"
                     );
-                    let is_new = |found: &Credentials| secret.matches(found.secret.as_str().as_bytes());
+                    let is_new = |found: &Credentials| {
+                        offered.iter().any(|secret| secret.matches(found.secret.as_str().as_bytes()))
+                    };
                     self.once_served(head).await.map(|found| Credentials { is_new: is_new(&found), ..found })
                 }
-                None => self.ask_to_create(name, &secret, quota_bytes, place).await,
+                None => {
+                    // An earlier try may have made a tenant that has since been deleted, which ended its secret.
+                    let secret = Secret::generate(&self.machine);
+                    offered.push(secret.clone());
+                    self.ask_to_create(name, &secret, quota_bytes, place).await
+                }
             };
             match attempt {
                 Ok(credentials) => return Ok(credentials),
@@ -108,7 +115,12 @@ impl Admin {
 
     async fn once_served(&self, head: Head) -> Result<Credentials> {
         let descriptor = head.descriptor();
-        let report = self.report(&Place::from(&descriptor.owner)).await?;
+        let report = self.report(&Place::from(&descriptor.owner)).await;
+        if report.is_err() {
+            // The owner may have died before its mirrors heard of the tenant.
+            self.notify_all(descriptor.mirrors.iter(), &descriptor.name).await;
+        }
+        let report = report?;
         let served = report.tenants.iter().any(|it| it.name == descriptor.name && it.state == State::Serving);
         ensure!(served, "{} is not serving the tenant yet", descriptor.owner.host);
         Ok(self.credentials(&[head]).await?.remove(0))
@@ -181,11 +193,16 @@ impl Admin {
     pub async fn delete(&self, name: &TenantName) -> Result<Vec<HostName>> {
         let head = self.any_head(name).await?.ok_or_else(|| no_such_tenant(name))?;
         let tombstone = self.amend(head, Change::Delete, Head::is_deleted).await?;
+        Ok(self.notify_all(tombstone.descriptor().holders(), name).await)
+    }
+
+    /// Has each host read the tenant's head and act on it. Returns those that could not be told.
+    async fn notify_all(&self, hosts: impl Iterator<Item = &HostName>, name: &TenantName) -> Vec<HostName> {
         let tell = async |host: &HostName| {
             let told = async { anyhow::Ok(self.notify(&self.place_of(host).await?, name).await?) };
             told.await.is_err().then(|| host.clone())
         };
-        Ok(join_all(tombstone.descriptor().holders().map(tell)).await.into_iter().flatten().collect())
+        join_all(hosts.map(tell)).await.into_iter().flatten().collect()
     }
 
     async fn notify(&self, place: &Place, name: &TenantName) -> Result<(), Failure> {

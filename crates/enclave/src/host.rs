@@ -204,6 +204,13 @@ impl Host {
         }
     }
 
+    /// A mirror watches only the tenants that it knows of, and an owner can die before it has told any.
+    pub fn watch_if_mirror(&self, head: &Head) {
+        if head.descriptor().mirrors.contains(&self.me.host) {
+            self.mirrors.hold(head);
+        }
+    }
+
     pub fn note_ledger_full(&self, group: usize) {
         self.ledger_full_until.lock().insert(group, Instant::now() + LEDGER_FULL_PAUSE);
     }

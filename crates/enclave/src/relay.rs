@@ -11,7 +11,7 @@ use std::{
     time::Duration,
 };
 
-use keelbox_chain::{Owner, RunId, TenantName};
+use keelbox_chain::{Head, Owner, RunId, TenantName};
 use keelbox_machine::Stream;
 use keelbox_seal::{Peer, Role};
 use keelbox_wire::Services;
@@ -62,7 +62,8 @@ pub(crate) struct Relays {
 
 enum Place {
     Here(Tenant),
-    At(Owner),
+    /// With the owner that this head names.
+    At(Box<Head>),
 }
 
 impl Enclave {
@@ -70,7 +71,9 @@ impl Enclave {
     pub async fn tenant(&self, name: &TenantName) -> Result<Tenant, Error> {
         match self.find(name).await? {
             Place::Here(tenant) => Ok(tenant),
-            Place::At(owner) => Err(Error::Fenced(format!("{} owns the tenant", owner.host))),
+            Place::At(head) => {
+                Err(Error::Fenced(format!("{} owns the tenant", head.descriptor().owner.host)))
+            }
         }
     }
 
@@ -78,10 +81,11 @@ impl Enclave {
     pub async fn route(&self, name: &TenantName, protocol: Protocol) -> Result<Route, Error> {
         let deadline = Instant::now() + DIAL_LIMIT;
         let (owner, link) = loop {
-            let owner = match self.find(name).await? {
+            let head = match self.find(name).await? {
                 Place::Here(tenant) => return Ok(Route::Local(tenant)),
-                Place::At(owner) => owner,
+                Place::At(head) => head,
             };
+            let owner = head.descriptor().owner.clone();
             let peer = Peer::new(Role::Enclave, owner.host.as_str());
             let dial =
                 timeout_at(deadline, self.host.node.connect(&owner.address, &peer, protocol.service()));
@@ -97,6 +101,7 @@ impl Enclave {
                     sleep(WATCH_INTERVAL).await
                 }
                 Err(error) => {
+                    self.alert_mirrors(&head);
                     let host = owner.host;
                     return Err(Error::TryAgain(format!(
                         "the tenant's owner, {host}, is out of reach: {error}"
@@ -138,17 +143,17 @@ impl Enclave {
             }
         }
         let head = host.head(name).await?;
-        let owner = head.descriptor().owner.clone();
         if head.is_deleted() {
             Err(Error::NoSuchTenant)
-        } else if owner.host == host.me.host {
+        } else if head.descriptor().owner.host == host.me.host {
             let tenant = host.entry(name);
             if tenant.is_elsewhere() {
                 tenant.adopt(head);
             }
             Ok(Place::Here(tenant))
         } else {
-            Ok(Place::At(owner))
+            host.watch_if_mirror(&head);
+            Ok(Place::At(Box::new(head)))
         }
     }
 }

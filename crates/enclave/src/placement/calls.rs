@@ -11,6 +11,7 @@ use crate::{Enclave, Error};
 
 pub(super) const SERVICE: &str = "placement";
 const STATUS_DEADLINE: Duration = Duration::from_millis(500);
+const NOTICE_DEADLINE: Duration = Duration::from_secs(5);
 
 #[derive(Serialize, Deserialize)]
 pub(super) enum Request {
@@ -19,12 +20,15 @@ pub(super) enum Request {
     Adopt(Offer),
     /// To an owner: an operator wants the tenant on that host.
     HandOver(TenantName, HostName),
+    /// To a mirror: a client cannot reach this tenant's owner.
+    Notice(TenantName),
 }
 
 #[derive(Serialize, Deserialize)]
 pub(super) enum Response {
     Status(Status),
     Fenced(Result<Head, Error>),
+    Noted,
 }
 
 /// A tenant for another holder to take.
@@ -64,13 +68,29 @@ impl Enclave {
             Request::Status => Response::Status(self.status()),
             Request::Adopt(offer) => Response::Fenced(self.adopt(offer).await),
             Request::HandOver(name, to) => Response::Fenced(self.hand_over_by_order(&name, &to).await),
+            Request::Notice(name) => {
+                if let Ok(head) = self.host.head(&name).await {
+                    self.host.watch_if_mirror(&head);
+                }
+                Response::Noted
+            }
+        }
+    }
+
+    /// Has the mirrors that `head` names watch its owner, which may have died before they heard of the tenant.
+    pub(crate) fn alert_mirrors(&self, head: &Head) {
+        let descriptor = head.descriptor();
+        for mirror in descriptor.mirrors.iter().filter(|&mirror| *mirror != self.host.me.host) {
+            let (enclave, mirror) = (self.clone(), mirror.clone());
+            let request = Request::Notice(descriptor.name.clone());
+            self.background(async move { drop(enclave.call(&mirror, None, request, NOTICE_DEADLINE).await) });
         }
     }
 
     pub(super) async fn status_of(&self, host: &HostName) -> Option<Status> {
         match self.call(host, None, Request::Status, STATUS_DEADLINE).await? {
             Response::Status(status) => Some(status),
-            Response::Fenced(_) => None,
+            Response::Fenced(_) | Response::Noted => None,
         }
     }
 
@@ -94,7 +114,7 @@ impl Enclave {
     ) -> Option<Result<Head, Error>> {
         match self.call(host, address, request, deadline).await? {
             Response::Fenced(outcome) => Some(outcome),
-            Response::Status(_) => None,
+            Response::Status(_) | Response::Noted => None,
         }
     }
 
