@@ -260,7 +260,12 @@ impl Copy {
                 self.folder.remove(&segments)?;
                 forget();
             }
-            Job::Destroy => self.discard_if_unwanted(self.folder.set_aside(self.host.machine.random())?),
+            Job::Destroy => {
+                let files = self.folder.set_aside(self.host.machine.random())?;
+                // Nothing follows a tombstone, so there is no need to ask again.
+                let is_deleted = self.state.lock().head.is_deleted();
+                if is_deleted { self.folder.discard(files)? } else { self.discard_if_unwanted(files) }
+            }
         }
         Ok(())
     }
