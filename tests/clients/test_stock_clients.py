@@ -88,7 +88,7 @@ def test_valkey_cli(fleet: Fleet, tenant: Tenant) -> None:
 @pytest.mark.needs("valkey-cli")
 def test_valkey_cli_finds_the_biggest_key(fleet: Fleet, tenant: Tenant) -> None:
     tool("valkey-cli", fleet, tenant, "mset", "small", "1", "large", "12345")
-    assert b'"large" has 5 bytes' in tool("valkey-cli", fleet, tenant, "--bigkeys")
+    assert b"'\"large\"' has 5 bytes" in tool("valkey-cli", fleet, tenant, "--bigkeys")
 
 
 @pytest.mark.needs("valkey-benchmark")
