@@ -1,7 +1,7 @@
 # The ledger's speed, and its elections
 
 Figures are single runs of `ledger-bench`, 4 s each, on an otherwise idle 32-core virtual machine, with all three
-replicas on one disk and the hosts on the same machine. docs/ledger.md has the current ones.
+replicas on one disk and the hosts on the same machine. docs/performance-fleet.md has the current ones.
 
 ## Rounds under way
 
