@@ -1,0 +1,46 @@
+# The independent check
+
+## The problem
+
+The hostile host and the simulator share one history checker, and their loads were written beside the product. A wrong
+idea common to all three would go unseen. Several tests had also been changed after they failed. So a model that wrote
+none of the product listed the promises from the documents alone, built a second checker, and judged those changes.
+[docs/evidence.md](../docs/evidence.md#the-independent-check) has the list and the counts.
+
+## A checker with no search
+
+A second linearizability search would have had the first one's blind spot: a later write hides a lost one. So each value
+here only grows. `APPEND`, `IFEQ`, `WATCH` and `If-Match` each add an id to a log, and its final value is the one order
+in which they took effect. Every read must be a prefix of it. That also settles each `UNKNOWN` write, so a write that was
+said to have no effect cannot hide either. Only the plain counter is checked by bounds.
+
+It does not overwrite or delete, apart from a copy's source. The hostile host does, which is why the two run side by side.
+
+## Tests that were changed after they failed
+
+The verdicts are model-labelled. "Draft" means that the failing version was never committed, so only the present test
+could be judged, against what it claims.
+
+| Test | The change | Verdict |
+|---|---|---|
+| `each_copy_explains_itself...` | Empties the mirrors' whole disks | Right, as strict. Their journals were good copies. The assertions are the same |
+| `test_a_pipeline_sent_whole...` | Retries off, and a time-out of 60 s for 5 | Retries off is stricter. The longer time-out was not needed: the test takes 0.7 s. **Back to 5 s.** It fails with its fix undone |
+| `test_a_download_that_meets_a_bad_block...` | Damages one segment, not all | Right for one copy. With three it passed even if the damage was never met. **Now damages every segment, and checks the repair** |
+| `test_a_cut_off_upload...` | Two cases in one test | As strict: the same sizes and both routes, in one time limit |
+| `every_replica_moves...` (draft) | `--via` for the last replica | Right. No address in its bundle is alive, and the guide states that limit |
+| The planted `ReplicaTrustsItsDisk` | Also skips the check of starts | Right. That check rests on the question that the bug skips. Seed 4 catches it by a real loss: the head goes back to version 110 |
+| `bytes_whose_sync_failed...` | Claims them after writing them again | Stricter: adds a failed rewrite and a power cut |
+| `an_upload_keeps_its_space...` (draft) | Its assertion on space | Strict: no segment may be left |
+| 2,000 writers (draft) | 2,400 records for 24 | Right. The checker had given up, and fewer overwrites hide fewer losses. Contention is left to the random seeds |
+| The full disk (draft) | Writes until one fails | Right, as the ballast makes room. But it retried the read and the delete. **Both must now work at the first try** |
+| The clone race (draft) | Accepts `FENCED` | Right only if that clone had won first, and it would have passed with no race lost. **Now checks both** |
+| The model without former holders | Expects a refusal, not a loss | Right. The search stops at the shortest counterexample, and the design is held to both properties |
+| Two flaws dropped from the mirror model (draft) | They had no counterexample | Right. The code keeps both rules, which the model therefore does not justify |
+| "One disk at a time" | A copy about to be dropped is no repair | Right, but narrower. A second loss is covered only once `status` counts the copies again |
+| The bounds of the R19 model (draft) | Small in the tests | They catch all five flaws. 2 campaigns, 1 entry and 3 restarts were also searched: 7,694,676 states, none a counterexample |
+| Faults on every copy, and the demo | Also rewind or remove `journal/` | Right, and harsher on the neighbours. They still demand `REFUSED` |
+| `a_host_that_stays_dead...` (draft) | Kills a host that holds a copy | Stricter: it asserts that the host has segments |
+| `a_mirror_replays_its_journal...` (draft) | Idle files are empty, not absent | Right. It is the documented format, and the copy must still survive a power cut |
+| `a_create_that_tries_again...` (draft) | Resets the connection | Right. It fails with its fix undone |
+| `removal_spares_another_tenant...` | Removes in two steps | As strict: the same assertions |
+| `a_fleet_from_a_file...` | Replicas listen on their own address | Right: the same checks, on the shape that had the bug. A moved replica with `--advertise` is left to the ledger's test |
