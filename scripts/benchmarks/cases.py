@@ -1,7 +1,7 @@
 """Measures a write's wait and a host's rate, with the ledger 30 ms away. Every answer is checked.
 
 Each line gives waits in ms, as p50/p99/p99.9. In brackets is what the load cost one host: the mean wait in
-each stage of a commit (queue+sync+mirror+publish), writes in a commit, busy cores, peak memory, the whole
+each stage of a commit (queue+sync+mirror+publish), commits a second, busy cores, peak memory, the whole
 fleet's disk bytes written for each byte stored, and the time to boot after a kill at the end of the load.
 """
 
@@ -10,10 +10,11 @@ import os
 import subprocess
 import time
 from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import plot
-from local_fleet import Fleet, Json, cpu_seconds, proc_field, running
+from local_fleet import Fleet, Json, proc_field, running
 
 TENANTS_PER_HOST = 133
 HOST_CORES = 8
@@ -36,16 +37,24 @@ def waits(figures: Json) -> str:
 
 def measure(label: str, fleet: Fleet, seconds: int, *flags: str, one_host: bool = False) -> float:
     """Prints one line, and returns the writes' p99, which is infinite if any failed."""
-    pid, span = fleet.host["pid"], seconds + WARMUP_SECONDS
-    cpu, disk = cpu_seconds(pid), fleet.disk_written_bytes()
-    times = ["--duration", f"{seconds}s", "--warmup", f"{WARMUP_SECONDS}s"]
-    report = fleet.load(*times, "--read-back", "1000", *flags, one_host=one_host)
-    cpu, disk = cpu_seconds(pid) - cpu, fleet.disk_written_bytes() - disk
-    metrics, bulk = fleet.metrics(fleet.host), report["bulk"]
+    times = ["--duration", f"{seconds}s", "--warmup", f"{WARMUP_SECONDS}s", "--read-back", "1000"]
+    with ThreadPoolExecutor() as pool:
+        load = pool.submit(fleet.load, *times, *flags, one_host=one_host)
+        time.sleep(WARMUP_SECONDS)
+        before = fleet.counters()
+        time.sleep(seconds)
+        spent = {name: value - before.get(name, 0) for name, value in fleet.counters().items()}
+        report = load.result()
+    bulk = report["bulk"]
 
     def mean(name: str) -> float:
-        return metrics[f"{name}_sum"] / max(metrics[f"{name}_count"], 1)
+        return spent[f"{name}_sum"] / max(spent[f"{name}_count"], 1)
 
+    if os.environ.get("V"):
+        print([round(t["writes"]["p99_ms"]) for t in report["timeline"]])
+        for it in ("sync", "publish"):
+            n = spent[f"wait_{it}_seconds_count"]
+            print(it, " ".join(f"{float(k.split(chr(34))[1])*1e3:g}:{100-100*v/n:.1f}" for k, v in spent.items() if k.startswith(f"wait_{it}_seconds_bucket") and n/2 < v < n*.9995))
     figures = [f"{report['writes']['rate']:.0f} writes/s {waits(report['writes'])}"]
     if report["reads"]["count"]:
         figures.append(f"reads {waits(report['reads'])}")
@@ -57,10 +66,10 @@ def measure(label: str, fleet: Fleet, seconds: int, *flags: str, one_host: bool 
     stored_mb_per_s = sum(it["written_mb_per_s"] for it in (report, bulk) if it)
     costs = [
         "+".join(f"{mean(f'wait_{it}_seconds') * 1e3:.2f}" for it in ("queue", "sync", "mirror", "publish")),
-        f"{mean('commit_writes'):.1f}/commit",
-        f"{cpu / span:.2f} cores",
-        f"{proc_field(pid, 'status', 'VmHWM') // 1024} MiB",
-        f"disk x{disk / (stored_mb_per_s * 1e6 * span):.1f}",
+        f"{spent['commit_bytes_count'] / seconds:.0f} commits/s",
+        f"{spent['cpu_seconds'] / seconds:.2f} cores",
+        f"{proc_field(fleet.host['pid'], 'status', 'VmHWM') // 1024} MiB",
+        f"disk x{spent['disk_bytes'] / (stored_mb_per_s * 1e6 * seconds):.1f}",
         f"boot {fleet.boot_seconds():.2f} s",
     ]
     print(f"{label}: {', '.join(figures)} [{', '.join(costs)}]", flush=True)

@@ -70,11 +70,14 @@ class Fleet:
         return dict(json.loads(done.stdout))
 
     def disk_written_bytes(self) -> int:
-        """By everything on the device: all copies, and the ledger."""
+        """By everything on the device: all copies, and the ledger. Zero if there is no device."""
         device = self.folder.stat().st_dev
-        return 512 * int(
-            Path(f"/sys/dev/block/{os.major(device)}:{os.minor(device)}/stat").read_text().split()[6]
-        )
+        stat = Path(f"/sys/dev/block/{os.major(device)}:{os.minor(device)}/stat")
+        return 512 * int(stat.read_text().split()[6]) if stat.exists() else 0
+
+    def counters(self) -> dict[str, float]:
+        more = {"cpu_seconds": cpu_seconds(self.host["pid"]), "disk_bytes": self.disk_written_bytes()}
+        return self.metrics(self.host) | more
 
     def ledger_operations(self) -> float:
         counted = ("ledger_anchors_total", "ledger_fences_total", "ledger_batches_total")
@@ -106,7 +109,7 @@ class Fleet:
 
 
 @contextmanager
-def running(keelbox: str, parent: str | None, flags: list[str], sync_ms: int = 0) -> Iterator[Fleet]:
+def running(keelbox: str, parent: str | None, flags: list[str], sync_ms: int = 0, rtt: str = "30ms") -> Iterator[Fleet]:
     with tempfile.TemporaryDirectory(dir=parent) as scratch:
         folder, environment = Path(scratch) / "fleet", dict(os.environ)
         if sync_ms:
@@ -114,7 +117,7 @@ def running(keelbox: str, parent: str | None, flags: list[str], sync_ms: int = 0
             delay = f"-DSYNC_NANOSECONDS={sync_ms * 1_000_000}"
             subprocess.run(["cc", "-O2", "-shared", "-fPIC", delay, "-o", shim, source], check=True)
             environment["LD_PRELOAD"] = os.path.abspath(shim)
-        command = [keelbox, "dev", "--dir", str(folder), "--ledger-rtt", "30ms", *flags]
+        command = [keelbox, "dev", "--dir", str(folder), "--ledger-rtt", rtt, *flags]
         with subprocess.Popen(command, stdout=subprocess.DEVNULL, env=environment) as dev:
             try:
                 while not (folder / "cluster.json").exists():

@@ -17,7 +17,10 @@ use tokio::{
 };
 use tokio_util::sync::CancellationToken;
 
-use crate::{Config, Error, Limits, Tenant, life::Order, metrics::Metrics, placement::Placer, relay::Relays};
+use crate::{
+    Config, Error, Limits, Tenant, life::Order, metrics::Metrics, placement::Placer, relay::Relays,
+    turns::Turns,
+};
 
 /// A dead predecessor's last fence can land after the first read of the heads, so they are soon read again.
 const FIRST_SWEEP_GAP: Duration = Duration::from_secs(8);
@@ -53,6 +56,7 @@ pub(crate) struct Host {
     pub placer: Placer,
     pub boots: Semaphore,
     pub chores: Semaphore,
+    pub turns: Turns,
     /// Cancelled when the process begins to shut down.
     pub stopping: CancellationToken,
     /// An entry stays when its tenant leaves, as it remembers not to fight for it.
@@ -102,6 +106,7 @@ impl Enclave {
             placer: Placer::new(&node, groups),
             boots: Semaphore::new(limits.boots_at_once),
             chores: Semaphore::new(limits.chores_at_once),
+            turns: Turns::new(limits.commits_per_second, limits.commit_wait),
             stopping: CancellationToken::new(),
             tenants: RwLock::default(),
             unread_groups: watch::Sender::new(groups),

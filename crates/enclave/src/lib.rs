@@ -36,6 +36,7 @@ mod scrub;
 mod serving;
 mod session;
 mod tenant;
+mod turns;
 
 pub use config::{Config, Limits};
 pub use control::{Pinned, Released};

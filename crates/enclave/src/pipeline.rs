@@ -12,8 +12,11 @@ use futures::{
 };
 use keelbox_chain::{Head, Record, SigningKey, Version};
 use keelbox_ledger::Verdict;
-use keelbox_machine::planted::{self, Bug};
-use keelbox_region::Error as RegionError;
+use keelbox_machine::{
+    Append, Overlap,
+    planted::{self, Bug},
+};
+use keelbox_region::{Error as RegionError, Sealed};
 use tokio::time::{Instant, sleep_until};
 
 use crate::{
@@ -45,8 +48,13 @@ pub(crate) struct Pipeline {
     key: SigningKey,
     /// The head that the chain will have if every anchor sent lands.
     tip: Head,
-    syncing: Option<Sync>,
-    sync_began: Instant,
+    overlap: Overlap,
+    syncs: FuturesOrdered<Sync>,
+    syncs_began: VecDeque<Instant>,
+    /// The host is so busy that the last commit waited for its turn, so the next one does not overlap it.
+    is_crowded: bool,
+    /// Ends when the open commit may overlap those under way.
+    spacing: Option<BoxFuture<'static, ()>>,
     unmirrored: VecDeque<Commit>,
     anchors: VecDeque<Anchor>,
     verdicts: FuturesOrdered<BoxFuture<'static, Verdict>>,
@@ -61,8 +69,11 @@ impl Pipeline {
             serving,
             key,
             tip,
-            syncing: None,
-            sync_began: Instant::now(),
+            overlap: Overlap::allowed(),
+            syncs: FuturesOrdered::new(),
+            syncs_began: VecDeque::new(),
+            is_crowded: false,
+            spacing: None,
             unmirrored: VecDeque::new(),
             anchors: VecDeque::new(),
             verdicts: FuturesOrdered::new(),
@@ -86,7 +97,7 @@ impl Pipeline {
                 self.send_anchors(durable);
                 self.start_sync();
                 self.send_check();
-                if self.syncing.is_some() {
+                if !self.syncs.is_empty() {
                     serving.gauge_load();
                 }
             }
@@ -97,13 +108,14 @@ impl Pipeline {
             tokio::select! {
                 biased;
                 Some(verdict) = self.verdicts.next() => self.on_verdict(verdict),
-                Some(synced) = OptionFuture::from(self.syncing.as_mut()) => self.on_synced(synced),
+                Some(synced) = self.syncs.next() => self.on_synced(synced),
+                Some(()) = OptionFuture::from(self.spacing.as_mut()) => self.spacing = None,
                 Some(ours) = self.confirmations.next() => self.on_confirmation(ours),
                 Ok(()) = mirrored.changed(), if live && !self.unmirrored.is_empty() => {}
                 () = &mut alarm, if oldest.is_some() => match oldest {
                     Some((since, _)) if since.elapsed() < stall => alarm.as_mut().reset(since + stall),
                     _ => {
-                        if self.syncing.is_some() && self.sync_began.elapsed() >= stall {
+                        if self.syncs_began.front().is_some_and(|began| began.elapsed() >= stall) {
                             self.note_disk_fault();
                         }
                         serving.fail(oldest.map_or_else(ledger_out_of_reach, |(_, why)| Error::try_again(why)));
@@ -126,22 +138,40 @@ impl Pipeline {
             self.anchors.front().map(|anchor| (anchor.sent, LEDGER)),
             self.checks.front().map(|&(_, sent)| (sent, LEDGER)),
             self.unmirrored.front().map(|commit| (commit.synced, "too few copies: no mirror is answering")),
-            self.syncing.as_ref().map(|_| (self.sync_began, "the disk is not answering")),
+            self.syncs_began.front().map(|&began| (began, "the disk is not answering")),
         ];
         stages.into_iter().flatten().min()
     }
 
     fn start_sync(&mut self) {
-        if self.syncing.is_some() || !self.serving.region.is_dirty() {
+        let must_wait = !self.syncs.is_empty() && (self.is_crowded || self.spacing.is_some());
+        if must_wait || !self.serving.region.is_dirty() {
             return;
         }
-        self.sync_began = Instant::now();
-        let serving = self.serving.clone();
-        self.syncing = Some(self.serving.host.machine.blocking(move || commit(&serving)).boxed());
+        let (serving, now) = (self.serving.clone(), Instant::now());
+        let append = match self.overlap.begin() {
+            Ok(append) => append,
+            Err(retry) => return self.spacing = retry.map(|at| serving.host.machine.sleep_exact(at)),
+        };
+        let turn = serving.host.turns.book(now);
+        (self.is_crowded, self.spacing) = (turn.is_some(), None);
+        let sync = async move {
+            OptionFuture::from(turn.map(sleep_until)).await;
+            // A short commit is sealed here, so that it leaves for the mirrors without waiting for a thread.
+            let is_short = serving.region.unwritten_bytes() < keelbox_machine::knob!("IS", 16384);
+            let early = is_short.then(|| seal(&serving));
+            let machine = serving.host.machine.clone();
+            let job = move || {
+                early.unwrap_or_else(|| seal(&serving)).map(|it| persist(&serving, append, it)).transpose()
+            };
+            machine.blocking(job).await
+        };
+        self.syncs.push_back(sync.boxed());
+        self.syncs_began.push_back(now);
     }
 
     fn on_synced(&mut self, synced: Result<Option<Commit>, RegionError>) {
-        self.syncing = None;
+        self.syncs_began.pop_front();
         match synced {
             Ok(commit) => self.unmirrored.extend(commit),
             // After a failed sync nobody knows what the disk holds, so it is never tried again in place.
@@ -238,16 +268,25 @@ impl Pipeline {
     }
 }
 
-/// Closes the open commit, hands it to the mirrors, and makes it durable here. It blocks.
-fn commit(serving: &Arc<Serving>) -> Result<Option<Commit>, RegionError> {
+/// Closes the open commit, and hands it to the mirrors.
+fn seal(serving: &Serving) -> Option<(Sealed, Commit)> {
     let sealed_at = Instant::now();
     let open = serving.marks.lock().open;
-    let Some(sealed) = serving.region.seal() else { return Ok(None) };
+    let sealed = serving.region.seal()?;
     let version = sealed.version;
     let (_, writes, applied) = open.filter(|open| open.0 == version.number).unwrap_or((0, 0, sealed_at));
     serving.marks.lock().oldest_pending.get_or_insert(applied);
     serving.host.metrics.committed(sealed.chunks.iter().map(|chunk| chunk.bytes.len()).sum(), writes);
     serving.shipper.commit(&sealed);
+    Some((sealed, Commit { version, applied, sealed: sealed_at, synced: sealed_at }))
+}
+
+/// Blocking. Makes a commit durable here.
+fn persist(
+    serving: &Arc<Serving>,
+    append: Append,
+    (sealed, commit): (Sealed, Commit),
+) -> Result<Commit, RegionError> {
     if planted::is_on(Bug::AnchorBeforeSync) {
         let late = serving.clone();
         tokio::spawn(async move {
@@ -255,7 +294,7 @@ fn commit(serving: &Arc<Serving>) -> Result<Option<Commit>, RegionError> {
             late.region.persist(&[sealed])
         });
     } else {
-        serving.region.persist(&[sealed])?;
+        serving.region.persist_as(append, &[sealed])?;
     }
-    Ok(Some(Commit { version, applied, sealed: sealed_at, synced: Instant::now() }))
+    Ok(Commit { synced: Instant::now(), ..commit })
 }

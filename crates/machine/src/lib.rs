@@ -7,6 +7,7 @@ mod disk;
 pub mod memory;
 mod net;
 mod os;
+mod overlap;
 pub mod planted;
 
 use std::{sync::Arc, time::Duration};
@@ -15,6 +16,7 @@ pub use disk::{Disk, File, Open, Space};
 use futures::future::BoxFuture;
 pub use net::{Io, Listener, Net, Stream};
 pub use os::Os;
+pub use overlap::{Append, Overlap};
 use tokio::{sync::oneshot, time::Instant};
 
 /// Threads, clocks and randomness.
@@ -81,4 +83,14 @@ impl Machine {
     pub fn sleep_exact(&self, until: Instant) -> BoxFuture<'static, ()> {
         self.system.sleep_exact(until)
     }
+}
+
+/// Experiment only.
+#[macro_export]
+macro_rules! knob {
+    ($name:literal, $default:expr) => {{
+        static VALUE: std::sync::LazyLock<u64> =
+            std::sync::LazyLock::new(|| std::env::var($name).map_or($default, |it| it.parse().unwrap()));
+        *VALUE
+    }};
 }

@@ -156,6 +156,12 @@ impl Segment {
         chunks: impl IntoIterator<Item = &'a Chunk>,
         max_unsynced_bytes: u64,
     ) -> Result<(), Error> {
+        let file = self.append(chunks)?;
+        if self.unsynced_bytes() > max_unsynced_bytes { self.sync(&*file) } else { Ok(()) }
+    }
+
+    /// Blocking. Appends chunks without a sync, and returns the newly opened file that they went through.
+    pub fn append<'a>(&self, chunks: impl IntoIterator<Item = &'a Chunk>) -> Result<Arc<dyn File>, Error> {
         let headroom = &self.folder.store().headroom;
         let file = self.open_for_writing()?;
         for chunk in chunks {
@@ -163,7 +169,7 @@ impl Segment {
             file.write_at(&chunk.bytes, chunk.offset).map_err(|error| headroom.explain(error))?;
             self.written.store(chunk.end(), SeqCst);
         }
-        if self.unsynced_bytes() > max_unsynced_bytes { self.sync(&*file) } else { Ok(()) }
+        Ok(file)
     }
 
     /// Blocking. Checks that the file is still there, and makes its first `len` bytes durable.
@@ -192,13 +198,22 @@ impl Segment {
         failure.clone().map_or(Ok(()), Err)?;
         let (synced, written) = (self.synced.load(SeqCst), self.written());
         if synced < written {
-            let result = file.sync();
-            let result = result.and_then(|()| if synced == 0 { self.folder.sync_names() } else { Ok(()) });
-            result.map_err(|error| failure.insert(error.into()).clone())?;
-            self.synced.store(written, SeqCst);
-            self.folder.add_own(self.id, written);
+            self.flush(file).map_err(|error| failure.insert(error).clone())?;
+            self.mark_synced(written);
         }
         Ok(())
+    }
+
+    /// Blocking. Syncs the file, and its name unless that is known to be durable.
+    pub fn flush(&self, file: &dyn File) -> Result<(), Error> {
+        file.sync()?;
+        if self.synced.load(SeqCst) == 0 { Ok(self.folder.sync_names()?) } else { Ok(()) }
+    }
+
+    /// Every sync of the first `len` bytes has succeeded.
+    pub fn mark_synced(&self, len: u64) {
+        self.synced.store(len, SeqCst);
+        self.folder.add_own(self.id, len);
     }
 }
 

@@ -123,13 +123,18 @@ fn flags(args: &Args, fleet: &LocalFleet, kind: Kind) -> Vec<String> {
     let share = |processes: usize| (process::cores() / processes).clamp(1, node::MAX_DEFAULT_THREADS);
     let flags = match kind {
         Kind::Replica => vec![
-            Some(("--threads", share(fleet.plan.replicas.len()).to_string())),
+            Some(("--threads", keelbox_machine::knob!("LT", 8).to_string())),
             args.anchor_retention.map(|time| ("--anchor-retention", time.to_string())),
         ],
         Kind::Host => vec![
             Some((
                 "--threads",
-                args.threads.map_or(share(fleet.plan.hosts.len()), NonZeroUsize::get).to_string(),
+                args.threads
+                    .map_or(
+                        share(fleet.plan.hosts.len()).min(keelbox_machine::knob!("HT", 8) as usize),
+                        NonZeroUsize::get,
+                    )
+                    .to_string(),
             )),
             Some(("--ledger-rtt", humantime::format_duration(args.ledger_rtt).to_string())),
             (args.verify == node::enclave::Verify::Full).then(|| ("--verify", "full".to_owned())),

@@ -12,6 +12,7 @@ use std::{
     time::Duration,
 };
 
+use keelbox_machine::{Append, Overlap};
 use openraft::{
     EntryPayload, LogState, RaftLogReader,
     storage::{IOFlushed, RaftLogStorage},
@@ -42,6 +43,8 @@ pub(crate) struct Log(Arc<Shared>);
 struct Shared {
     folder: Folder,
     memory: Mutex<Memory>,
+    segments: Mutex<Segments>,
+    overlap: Overlap,
     syncs: Histogram,
 }
 
@@ -56,14 +59,10 @@ struct Memory {
     durable: Option<Position>,
     unsynced: Vec<Change>,
     waiting: Vec<Synced>,
-    /// When the write that is under way was asked for.
-    writing_since: Option<Instant>,
     /// A snapshot covers the log up to here.
     released: u64,
     /// Files that a snapshot has made needless, oldest first.
     needless: Vec<String>,
-    /// `None` while a job is writing to them, and for good after a failure.
-    segments: Option<Segments>,
     failure: Option<(io::ErrorKind, String)>,
 }
 
@@ -146,13 +145,16 @@ impl Log {
             }
             memory.entries.clear();
             memory.unsynced.push(Change::Truncate(0));
-            segments.append(&memory.frame())?;
+            segments.append(&memory.frame())?()?;
         }
         if let Some(base) = base {
             memory.purge(base);
         }
-        (memory.durable, memory.segments) = (memory.last(), Some(segments));
-        Ok(Self(Arc::new(Shared { folder: folder.clone(), memory: Mutex::new(memory), syncs })))
+        memory.durable = memory.last();
+        // A replica that is alone takes an intact frame behind a torn one for damage, so it syncs one at a time.
+        let overlap = if alone { Overlap::default() } else { Overlap::allowed() };
+        let (folder, memory, segments) = (folder.clone(), Mutex::new(memory), Mutex::new(segments));
+        Ok(Self(Arc::new(Shared { folder, memory, segments, overlap, syncs })))
     }
 
     /// What this replica tells a peer that is starting. It counts what is not synced yet, since a leader
@@ -173,7 +175,7 @@ impl Log {
 
     /// For how long one write has been holding the log up.
     pub fn stalled_for(&self) -> Duration {
-        self.0.memory.lock().writing_since.map_or(Duration::ZERO, |since| since.elapsed())
+        self.0.overlap.busy_since().map_or(Duration::ZERO, |since| since.elapsed())
     }
 
     /// Durably raises the vote to `vote`, as one whose holder is not known to have won.
@@ -210,46 +212,56 @@ impl Log {
         }
         change(&mut memory);
         memory.waiting.push(synced);
-        if let Some(segments) = memory.segments.take() {
-            memory.writing_since = Some(Instant::now());
+        if let Ok(append) = self.0.overlap.begin() {
             drop(memory);
             let shared = self.0.clone();
-            drop(self.0.folder.blocking(move || shared.write(segments)));
+            drop(self.0.folder.blocking(move || {
+                shared.write_all(append);
+                Ok(())
+            }));
         }
     }
 }
 
 impl Shared {
-    /// Writes and syncs until nobody is waiting.
-    fn write(&self, mut segments: Segments) -> io::Result<()> {
-        loop {
-            let mut memory = self.memory.lock();
-            if memory.waiting.is_empty() {
-                (memory.segments, memory.writing_since) = (Some(segments), None);
-                return Ok(());
-            }
-            let (frame, last, released) = (memory.frame(), memory.last(), memory.released);
-            let mut waiting = mem::take(&mut memory.waiting);
-            drop(memory);
-            let began = Instant::now();
-            let written = segments.append(&frame);
-            self.syncs.observe(began.elapsed().as_secs_f64());
-            let mut memory = self.memory.lock();
-            if let Err(error) = written {
-                let cause = format!("cannot write the log in {}: {error}", self.folder);
-                memory.failure = Some((error.kind(), cause.clone()));
-                waiting.append(&mut memory.waiting);
-                drop(memory);
-                waiting
-                    .into_iter()
-                    .for_each(|synced| synced(Err(io::Error::new(error.kind(), cause.clone()))));
-                return Err(error);
-            }
-            (memory.durable, memory.writing_since) = (last, Some(Instant::now()));
-            memory.needless.extend(segments.release(released));
-            drop(memory);
-            waiting.into_iter().for_each(|synced| synced(Ok(())));
+    /// Blocking. Writes and syncs until nobody is waiting, or another job will see to them.
+    fn write_all(&self, first: Append) {
+        let mut next = Some(first);
+        while let Some(append) = next {
+            self.write(append);
+            let memory = self.memory.lock();
+            next = if memory.waiting.is_empty() { None } else { self.overlap.begin().ok() };
         }
+    }
+
+    fn write(&self, append: Append) {
+        let mut memory = self.memory.lock();
+        if memory.failure.is_some() {
+            return;
+        }
+        let (frame, last, released) = (memory.frame(), memory.last(), memory.released);
+        let mut waiting = mem::take(&mut memory.waiting);
+        drop(memory);
+        let (began, mut segments) = (Instant::now(), self.segments.lock());
+        let (written, needless) = (segments.append(&frame), segments.release(released));
+        drop(segments);
+        let synced = written.and_then(|sync| append.sync(sync));
+        self.syncs.observe(began.elapsed().as_secs_f64());
+        let mut memory = self.memory.lock();
+        if let Err(error) = synced {
+            let cause = format!("cannot write the log in {}: {error}", self.folder);
+            memory.failure.get_or_insert((error.kind(), cause));
+        }
+        let failure = memory.failure.clone();
+        if failure.is_some() {
+            waiting.append(&mut memory.waiting);
+        } else {
+            memory.durable = last;
+            memory.needless.extend(needless);
+        }
+        drop(memory);
+        let result = || failure.clone().map_or(Ok(()), |(kind, cause)| Err(io::Error::new(kind, cause)));
+        waiting.into_iter().for_each(|synced| synced(result()));
     }
 }
 

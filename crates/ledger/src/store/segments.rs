@@ -3,9 +3,9 @@
 //! Each sync adds one frame, with the vote and the changes since the last. Reading stops at the first bad frame
 //! or missing file, and drops all that follows, so what is left is always the log as it once was.
 
-use std::{collections::VecDeque, io, sync::Arc};
+use std::{collections::VecDeque, io};
 
-use keelbox_machine::{File, Open};
+use keelbox_machine::Open;
 use serde::{Deserialize, Serialize};
 
 use super::folder::{Folder, Frames, is_lost, number_in, numbered};
@@ -48,7 +48,7 @@ pub(super) struct Segments {
 }
 
 struct Tail {
-    file: Arc<dyn File>,
+    name: String,
     frames: Frames,
     size: u64,
 }
@@ -103,38 +103,41 @@ impl Segments {
             self.folder.sync()?;
         }
         let Some(&(number, _)) = self.files.back() else { return Ok(()) };
-        let mut tail = self.tail(number, Open::Existing)?;
+        let mut tail = self.tail(number);
+        let file = self.folder.open(&tail.name, Open::Existing)?;
         tail.size = tail_bytes.len() as u64;
-        tail.file.truncate(tail.size)?;
+        file.truncate(tail.size)?;
         // After a failed sync, bytes can be read back that no later sync will save unless they are written again.
-        tail.file.write_at(tail_bytes, 0)?;
-        tail.file.sync()?;
+        file.write_at(tail_bytes, 0)?;
+        file.sync()?;
         self.tail = Some(tail);
         Ok(())
     }
 
-    fn tail(&self, number: u64, how: Open) -> io::Result<Tail> {
+    fn tail(&self, number: u64) -> Tail {
         let name = numbered(KIND, number);
-        Ok(Tail { file: self.folder.open(&name, how)?, frames: self.folder.frames(&name), size: 0 })
+        Tail { frames: self.folder.frames(&name), name, size: 0 }
     }
 
-    /// Makes `frame` durable. After an error the log must be opened again.
-    pub fn append(&mut self, frame: &Frame) -> io::Result<()> {
+    /// Writes `frame`, and returns the sync that makes it durable. After an error the log must be opened again.
+    pub fn append(&mut self, frame: &Frame) -> io::Result<impl FnOnce() -> io::Result<()> + use<>> {
         if self.tail.as_ref().is_none_or(|tail| tail.size >= self.segment_bytes) {
             let number = self.files.back().map_or(0, |(number, _)| number + 1);
-            self.tail = Some(self.tail(number, Open::OrCreate)?);
+            self.tail = Some(self.tail(number));
             self.files.push_back((number, 0));
         }
         let tail = self.tail.as_mut().expect("there is a tail");
         let is_new = tail.size == 0;
+        // Opened each time, so that syncs that overlap each hear of a failure.
+        let file = self.folder.open(&tail.name, if is_new { Open::OrCreate } else { Open::Existing })?;
         let mut bytes = if is_new { tail.frames.header() } else { Vec::new() };
         tail.frames.push(&mut bytes, tail.size, frame);
-        tail.file.write_at(&bytes, tail.size)?;
-        tail.file.sync()?;
+        file.write_at(&bytes, tail.size)?;
         tail.size += bytes.len() as u64;
         let (_, last_index) = self.files.back_mut().expect("the tail is listed");
         *last_index = frame.last_index().max(*last_index);
-        if is_new { self.folder.sync() } else { Ok(()) }
+        let new_in = is_new.then(|| self.folder.clone());
+        Ok(move || file.sync().and_then(|()| new_in.map_or(Ok(()), |folder| folder.sync())))
     }
 
     /// Forgets the oldest files, as far as they hold nothing past `index`, and returns their names in order.

@@ -15,6 +15,7 @@ use std::{collections::BTreeMap, io, mem, path::PathBuf, sync::Arc, time::Durati
 
 use futures::{StreamExt, stream};
 use keelbox_chain::TenantId;
+use keelbox_machine::{Append, Overlap};
 use keelbox_region::{Chunk, Store};
 use parking_lot::Mutex;
 pub use replay::{Replayed, replay};
@@ -25,7 +26,7 @@ use tokio::{
 
 use self::{
     overdue::Overdue,
-    page::{Entry, MAX_RECORD_BYTES, Page},
+    page::{Entry, MAX_RECORD_BYTES, Page, Unsynced},
 };
 use crate::{
     hold::{Claim, Copy},
@@ -64,12 +65,6 @@ impl Waiting {
 }
 
 #[derive(Default)]
-struct Queue {
-    waiting: Vec<Arc<Waiting>>,
-    working: bool,
-}
-
-#[derive(Default)]
 struct Open {
     page: Option<Page>,
     /// The copies that have chunks in it.
@@ -79,8 +74,9 @@ struct Open {
 pub(crate) struct Journal {
     host: Arc<Host>,
     sizes: Sizes,
-    queue: Mutex<Queue>,
-    /// Taken only by blocking jobs, and held through a whole batch.
+    queue: Mutex<Vec<Arc<Waiting>>>,
+    overlap: Overlap,
+    /// Taken only by blocking jobs, and held while a batch is written.
     open: Mutex<Open>,
     overdue: Mutex<Overdue<Waiting>>,
     filled: Notify,
@@ -93,7 +89,9 @@ impl Journal {
         let unit = host.store.config().sync_bytes;
         let sizes = Sizes { step_bytes: unit / 16, full_bytes: unit * 8 };
         let (queue, open, overdue, filled, replayed) = Default::default();
-        let journal = Arc::new(Self { host: host.clone(), sizes, queue, open, overdue, filled, replayed });
+        let overlap = Overlap::allowed();
+        let journal =
+            Arc::new(Self { host: host.clone(), sizes, queue, overlap, open, overdue, filled, replayed });
         host.spawn(journal.clone().replay_until_complete());
         host.spawn(journal.clone().run());
         journal
@@ -110,33 +108,37 @@ impl Journal {
     }
 
     pub fn takes(&self, chunk: &Chunk) -> bool {
-        chunk.bytes.len() as u64 <= self.sizes.step_bytes && !self.overdue.lock().is_stuck()
+        chunk.bytes.len() as u64 <= keelbox_machine::knob!("JT", 32) << 10 && !self.overdue.lock().is_stuck()
     }
 
     pub fn push(&self, copy: Arc<Copy>, claim: Claim, chunk: Chunk) {
         let waiting = Arc::new(Waiting { copy, claim, chunk });
         self.overdue.lock().watch(&waiting);
-        self.queue.lock().waiting.push(waiting);
+        self.queue.lock().push(waiting);
     }
 
     /// Sees that all that was pushed gets written. Each ping calls it too.
     pub fn work(self: &Arc<Self>) {
         let overdue = self.overdue.lock().take();
         overdue.iter().for_each(|waiting| waiting.bypass_journal());
-        let mut queue = self.queue.lock();
-        if queue.waiting.is_empty() || mem::replace(&mut queue.working, true) {
-            return;
-        }
-        drop(queue);
+        let Some(first) = self.begin() else { return };
         let journal = self.clone();
         self.host.machine.system.spawn_blocking(Box::new(move || {
-            while let Some(batch) = journal.next_batch() {
-                journal.write(batch);
+            let mut next = Some(first);
+            while let Some(append) = next {
+                journal.write(append, journal.next_batch());
+                next = journal.begin();
             }
         }));
     }
 
-    fn next_batch(&self) -> Option<Vec<Arc<Waiting>>> {
+    /// `None` if nothing is waiting, or a job that is under way will see to it.
+    fn begin(&self) -> Option<Append> {
+        let queue = self.queue.lock();
+        if queue.is_empty() { None } else { self.overlap.begin().ok() }
+    }
+
+    fn next_batch(&self) -> Vec<Arc<Waiting>> {
         let (mut queue, mut bytes) = (self.queue.lock(), 0);
         // Half a record is left for the last chunk and the names.
         let fits = |waiting: &&Arc<Waiting>| {
@@ -144,21 +146,21 @@ impl Journal {
             bytes += waiting.chunk.bytes.len() + 512;
             before < MAX_RECORD_BYTES / 2
         };
-        let count = queue.waiting.iter().take_while(fits).count();
-        queue.working = count > 0;
-        queue.working.then(|| queue.waiting.drain(..count).collect())
+        let count = queue.iter().take_while(fits).count();
+        queue.drain(..count).collect()
     }
 
     /// Blocking.
-    fn write(&self, mut batch: Vec<Arc<Waiting>>) {
+    fn write(&self, append: Append, mut batch: Vec<Arc<Waiting>>) {
         let mut open = self.open.lock();
         batch.retain(|waiting| {
             let Waiting { copy, claim, chunk } = &**waiting;
             open.dirty.entry(copy.tenant).or_insert_with(|| copy.clone());
             copy.put(claim.ticket, chunk).inspect_err(|error| copy.fault(error)).is_ok()
         });
-        let appended = self.append(&mut open, &batch);
+        let written = self.append(&mut open, &batch);
         drop(open);
+        let appended = written.and_then(|record| record.sync(&self.host.machine, &append));
         if let Err(error) = &appended {
             tracing::debug!(%error, "the journal cannot take a batch");
         }
@@ -172,7 +174,7 @@ impl Journal {
         }
     }
 
-    fn append(&self, open: &mut Open, batch: &[Arc<Waiting>]) -> io::Result<()> {
+    fn append(&self, open: &mut Open, batch: &[Arc<Waiting>]) -> io::Result<Unsynced> {
         let Host { machine, store, metrics, .. } = &*self.host;
         if store.stats().is_full {
             return Err(io::ErrorKind::StorageFull.into());
@@ -184,7 +186,7 @@ impl Journal {
         if page.used_bytes > self.sizes.full_bytes {
             self.filled.notify_one();
         }
-        if page.is_broken || page.used_bytes > 4 * self.sizes.full_bytes {
+        if page.is_broken() || page.used_bytes > 4 * self.sizes.full_bytes {
             return Err(io::Error::other("its file is broken or full"));
         }
         let mut entries = Vec::with_capacity(batch.len());
@@ -239,7 +241,7 @@ impl Journal {
         let is_full = store.stats().is_full;
         if let Some(mut page) = page {
             let is_blank = page.used_bytes == 0 && page.file_bytes == 0;
-            let is_worth_keeping = !page.is_broken && !is_full;
+            let is_worth_keeping = !page.is_broken() && !is_full;
             if is_worth_keeping && (is_blank || (page.used_bytes > 0 && page.reuse(machine).is_ok())) {
                 return Some(page);
             }

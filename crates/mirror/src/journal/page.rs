@@ -14,12 +14,15 @@ use std::{
     fmt::Display,
     io,
     path::{Path, PathBuf},
-    sync::Arc,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::SeqCst},
+    },
 };
 
 use bytes::Bytes;
 use keelbox_chain::{RunId, TenantId, TenantName};
-use keelbox_machine::{File, Machine, Open};
+use keelbox_machine::{Append, File, Machine, Open};
 use keelbox_region::{Chunk, Store};
 use serde::{Deserialize, Serialize};
 
@@ -50,8 +53,31 @@ pub(super) struct Page {
     pub used_bytes: u64,
     /// The tenants that this epoch has named.
     pub named: BTreeSet<TenantId>,
-    /// A write or a sync has failed, so nothing more may go in.
-    pub is_broken: bool,
+    /// A write or a sync has failed, so nothing more may go in, and no later record would be replayed.
+    broken: Arc<AtomicBool>,
+}
+
+/// A record that is written and not yet synced.
+pub(super) struct Unsynced {
+    path: PathBuf,
+    file: Arc<dyn File>,
+    end: u64,
+    broken: Arc<AtomicBool>,
+}
+
+impl Unsynced {
+    /// Blocking. Makes the record durable, and all before it.
+    pub fn sync(self, machine: &Machine, append: &Append) -> io::Result<()> {
+        let sync = || {
+            self.file.sync()?;
+            // A clone on this disk renames a file before it replays it, and so has seen this record if the name
+            // stands.
+            Ok(machine.disk.size(&self.path)? >= self.end)
+        };
+        let synced: io::Result<bool> = append.sync(sync);
+        let is_broken = self.broken.fetch_or(!matches!(synced, Ok(true)), SeqCst);
+        if synced? && !is_broken { Ok(()) } else { Err(io::Error::other("its file is cut short or broken")) }
+    }
 }
 
 impl Page {
@@ -63,11 +89,28 @@ impl Page {
         let file = disk.open(&path, Open::OrCreate)?;
         let synced = store.sync_dir(&dir);
         let (epoch, named) = (machine.random(), BTreeSet::new());
-        Ok(Self { path, file, file_bytes: 0, epoch, used_bytes: 0, named, is_broken: synced.is_err() })
+        Ok(Self {
+            path,
+            file,
+            file_bytes: 0,
+            epoch,
+            used_bytes: 0,
+            named,
+            broken: Arc::new(synced.is_err().into()),
+        })
     }
 
-    /// Blocking. Makes `entries` durable. When the file is too short it grows by `growth_bytes` more.
-    pub fn append(&mut self, machine: &Machine, entries: &[Entry], growth_bytes: u64) -> io::Result<()> {
+    pub fn is_broken(&self) -> bool {
+        self.broken.load(SeqCst)
+    }
+
+    /// Blocking. Writes `entries`. When the file is too short it grows by `growth_bytes` more.
+    pub fn append(
+        &mut self,
+        machine: &Machine,
+        entries: &[Entry],
+        growth_bytes: u64,
+    ) -> io::Result<Unsynced> {
         let mut bytes = Vec::new();
         if self.used_bytes == 0 {
             bytes.push(VERSION);
@@ -83,15 +126,12 @@ impl Page {
             bytes.resize(bytes.len() + growth_bytes as usize, 0);
             self.file_bytes = end + growth_bytes;
         }
-        self.is_broken = true;
-        self.file.write_at(&bytes, self.used_bytes)?;
-        self.file.sync()?;
-        // A clone on this disk renames a file before it replays it, and so has seen this record if the name stands.
-        if machine.disk.size(&self.path)? < end {
-            return Err(io::Error::other("the journal has been cut short"));
-        }
-        (self.used_bytes, self.is_broken) = (end, false);
-        Ok(())
+        // Opened each time, so that syncs that overlap each hear of a failure.
+        let file = machine.disk.open(&self.path, Open::Existing);
+        let written = file.and_then(|file| file.write_at(&bytes, self.used_bytes).map(|()| file));
+        let file = written.inspect_err(|_| self.broken.store(true, SeqCst))?;
+        self.used_bytes = end;
+        Ok(Unsynced { path: self.path.clone(), file, end, broken: self.broken.clone() })
     }
 
     /// Blocking. Starts a new epoch, once the folders have all that this one held.

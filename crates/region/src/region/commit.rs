@@ -4,7 +4,10 @@ use std::{mem, sync::Arc};
 
 use bytes::Bytes;
 use keelbox_chain::{SegmentId, Version};
-use keelbox_machine::planted::{self, Bug};
+use keelbox_machine::{
+    Append, Overlap,
+    planted::{self, Bug},
+};
 
 use super::{Region, changes::Changes};
 use crate::{
@@ -108,16 +111,21 @@ impl Region {
     /// Blocking. Makes all that the commits need durable. One caller at a time passes every sealed commit once,
     /// in order. After an error the region persists nothing more.
     pub fn persist(&self, commits: &[Sealed]) -> Result<(), Error> {
+        self.persist_as(Overlap::default().begin().expect("none is under way"), commits)
+    }
+
+    /// [`Region::persist`], for callers that take their appends from one [`Overlap`].
+    pub fn persist_as(&self, append: Append, commits: &[Sealed]) -> Result<(), Error> {
         let is_read = {
             let state = self.0.state.lock();
             state.failure.clone().map_or(Ok(()), Err)?;
             state.tail_was_read
         };
-        if let Err(error) = self.write(commits) {
+        if let Err(error) = self.write(&append, commits) {
             // A full disk is an error that callers may carry on after, and this is not one.
             let error =
                 if error == Error::DiskFull { Error::Io("no space left for a commit".into()) } else { error };
-            return Err(self.0.state.lock().failure.insert(error).clone());
+            return Err(self.0.state.lock().failure.get_or_insert(error).clone());
         }
         for Sealed { version, unwritten, .. } in commits {
             if is_read {
@@ -144,14 +152,23 @@ impl Region {
         Ok(())
     }
 
-    fn write(&self, commits: &[Sealed]) -> Result<(), Error> {
+    fn write(&self, append: &Append, commits: &[Sealed]) -> Result<(), Error> {
+        let mut logs = Vec::new();
         for group in commits.chunk_by(|a, b| a.version.segment == b.version.segment) {
             let chunks = || group.iter().flat_map(|commit| &commit.unwritten.chunks);
             self.0.folder.store().headroom.expect(chunks().map(|chunk| chunk.bytes.len() as u64).sum());
-            group[0].unwritten.log.write(chunks(), 0)?;
+            let log = &group[0].unwritten.log;
+            logs.push((log, log.append(chunks())?, log.written()));
         }
-        let mut links = commits.iter().flat_map(|commit| commit.unwritten.changes.links.values());
-        links.try_for_each(|(segment, len)| segment.sync_prefix(*len))
+        append.sync(|| {
+            logs.iter().try_for_each(|(log, file, _)| log.flush(&**file))?;
+            let mut links = commits.iter().flat_map(|commit| commit.unwritten.changes.links.values());
+            links.try_for_each(|(segment, len)| segment.sync_prefix(*len))
+        })?;
+        // An earlier commit may have failed meanwhile.
+        self.0.state.lock().failure.clone().map_or(Ok(()), Err)?;
+        logs.iter().for_each(|(log, _, len)| log.mark_synced(*len));
+        Ok(())
     }
 }
 

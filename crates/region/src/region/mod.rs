@@ -150,6 +150,11 @@ impl Region {
         self.0.state.lock().is_dirty()
     }
 
+    /// Bytes applied but not yet persisted.
+    pub fn unwritten_bytes(&self) -> u64 {
+        self.0.state.lock().unwritten_bytes()
+    }
+
     /// Checkpoints are behind, so writers should wait until a chore has finished. Cheaper than [`Region::stats`].
     pub fn holds_writers(&self) -> bool {
         policy::holds_writers(&self.0.state.lock())

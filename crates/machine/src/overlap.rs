@@ -1,0 +1,107 @@
+//! Lets the appends to one log overlap their syncs, where the disk is slow.
+//!
+//! One sync at a time makes a write wait for two: the one under way, and its own. Here the appends still write one
+//! at a time and learn their results in order, so none is called durable unless all before it are.
+//!
+//! Each append must open its file afresh before it writes. Linux reports a failed write-back once to each open
+//! file, so of two syncs on one descriptor only one might hear of it.
+
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
+
+use parking_lot::{Condvar, Mutex};
+use tokio::time::Instant;
+
+/// Behind a quicker sync than this, waiting costs less than the extra syncs would.
+const SLOW_SYNC: Duration = Duration::from_millis(1);
+/// After a quick sync, this many slow ones are put down to a busy disk, which more syncs would only slow further.
+const DOUBTED_SYNCS: u32 = 4096;
+/// Syncs under way at once, evenly spaced.
+const MAX_SYNCS: u32 = 4;
+
+/// The appends to one log that are under way. The default never overlaps them.
+#[derive(Default)]
+pub struct Overlap(Arc<Shared>);
+
+#[derive(Default)]
+struct Shared {
+    is_allowed: bool,
+    state: Mutex<State>,
+    ended: Condvar,
+}
+
+#[derive(Default)]
+struct State {
+    /// When each began, by its number.
+    under_way: BTreeMap<u64, Instant>,
+    begun: u64,
+    /// The one that has yet to reach its sync.
+    writing: Option<u64>,
+    last_sync: Duration,
+    doubts: u32,
+}
+
+/// One append, which ends when this is dropped. Record a failure before that, for the later ones to see.
+pub struct Append {
+    shared: Arc<Shared>,
+    number: u64,
+}
+
+impl Overlap {
+    pub fn allowed() -> Self {
+        Self(Arc::new(Shared { is_allowed: crate::knob!("OV", 1) == 1, ..Shared::default() }))
+    }
+
+    /// Begins an append. Otherwise, ask again when one has ended, or at the time given.
+    pub fn begin(&self) -> Result<Append, Option<Instant>> {
+        let (mut state, now) = (self.0.state.lock(), Instant::now());
+        if let Some((_, &newest)) = state.under_way.last_key_value() {
+            let gap = state.last_sync / MAX_SYNCS;
+            if !self.0.is_allowed
+                || state.last_sync < SLOW_SYNC
+                || state.doubts > 0
+                || state.under_way.len() > MAX_SYNCS as usize
+            {
+                return Err(None);
+            } else if now < newest + gap {
+                return Err(Some(newest + gap));
+            } else if state.writing.is_some() {
+                return Err(Some(now + gap));
+            }
+        }
+        state.begun += 1;
+        let number = state.begun;
+        state.under_way.insert(number, now);
+        state.writing = Some(number);
+        Ok(Append { shared: self.0.clone(), number })
+    }
+
+    /// When the oldest append under way began.
+    pub fn busy_since(&self) -> Option<Instant> {
+        self.0.state.lock().under_way.values().next().copied()
+    }
+}
+
+impl Append {
+    /// Blocking. Call it once the bytes are written. It lets the next append begin, runs `sync`, and then waits
+    /// until all earlier ones have ended. Those are on their own threads already, so this needs no free one.
+    pub fn sync<T>(&self, sync: impl FnOnce() -> T) -> T {
+        self.shared.state.lock().writing.take_if(|writing| *writing == self.number);
+        let began = Instant::now();
+        let result = sync();
+        let mut state = self.shared.state.lock();
+        state.last_sync = began.elapsed();
+        state.doubts =
+            if state.last_sync < SLOW_SYNC { DOUBTED_SYNCS } else { state.doubts.saturating_sub(1) };
+        self.shared.ended.wait_while(&mut state, |state| state.under_way.keys().next() != Some(&self.number));
+        result
+    }
+}
+
+impl Drop for Append {
+    fn drop(&mut self) {
+        let mut state = self.shared.state.lock();
+        state.under_way.remove(&self.number);
+        state.writing.take_if(|writing| *writing == self.number);
+        self.shared.ended.notify_all();
+    }
+}
