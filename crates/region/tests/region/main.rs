@@ -4,6 +4,7 @@ mod damage;
 mod golden;
 mod mirroring;
 mod model;
+mod overlap;
 mod rig;
 mod space;
 mod transactions;
