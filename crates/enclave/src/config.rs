@@ -79,7 +79,7 @@ impl Default for Limits {
             unwritten_bytes_per_tenant: 16 << 20,
             boots_at_once: 32,
             chores_at_once: keelbox_machine::knob!("CH", 3) as usize,
-            commits_per_second: keelbox_machine::knob!("CR", 16000) as u32,
+            commits_per_second: keelbox_machine::knob!("CR", 10000) as u32,
             commit_wait: Duration::from_millis(keelbox_machine::knob!("CW", 10)),
             boot_wait: Duration::from_secs(3),
             hold_wait: Duration::from_secs(2),

@@ -158,7 +158,7 @@ impl Pipeline {
         let sync = async move {
             OptionFuture::from(turn.map(sleep_until)).await;
             // A short commit is sealed here, so that it leaves for the mirrors without waiting for a thread.
-            let is_short = serving.region.unwritten_bytes() < keelbox_machine::knob!("IS", 16384);
+            let is_short = serving.region.unwritten_bytes() < keelbox_machine::knob!("IS", 0);
             let early = is_short.then(|| seal(&serving));
             let machine = serving.host.machine.clone();
             let job = move || {
