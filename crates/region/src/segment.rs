@@ -164,11 +164,6 @@ impl Segment {
     pub fn append<'a>(&self, chunks: impl IntoIterator<Item = &'a Chunk>) -> Result<Arc<dyn File>, Error> {
         let headroom = &self.folder.store().headroom;
         let file = self.open_for_writing()?;
-        // When a file's last writer closes it, ext4 gives up the room that it had set aside behind it. Each commit
-        // would then lie somewhere else, which makes syncs slower and removing the file far slower.
-        if keelbox_machine::knob!("KO", 1) == 1 && self.cache().files.get(&self.serial).is_none() {
-            self.cache().files.insert(self.serial, file.clone());
-        }
         for chunk in chunks {
             assert_eq!((chunk.segment, chunk.offset), (self.id, self.written()), "appends leave no gap");
             file.write_at(&chunk.bytes, chunk.offset).map_err(|error| headroom.explain(error))?;

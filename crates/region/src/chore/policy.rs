@@ -58,7 +58,7 @@ impl Upkeep {
         }
     }
 
-    fn recent_bytes(&self, config: &Config) -> u64 {
+    pub fn recent_bytes(&self, config: &Config) -> u64 {
         if config.busy_window.is_zero() {
             return 0;
         }

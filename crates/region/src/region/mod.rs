@@ -69,7 +69,10 @@ impl Region {
     }
 
     pub(crate) fn new_appender(&self, state: &mut State) -> Appender {
-        state.table.create(&self.0.folder, self.0.generation)
+        // Making and removing a file holds up other tenants' syncs, so a busy region does it less often.
+        let config = self.config();
+        let least_bytes = (state.upkeep.recent_bytes(config) * keelbox_machine::knob!("RS", 2)).min(keelbox_machine::knob!("RM", 8) * config.min_segment_bytes);
+        state.table.create(&self.0.folder, self.0.generation, least_bytes)
     }
 
     /// Blocking. Writes a value ahead of the transaction that will name it, and returns the chunks to mirror.
