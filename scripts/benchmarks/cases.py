@@ -21,7 +21,7 @@ HOST_CORES = 8
 WARMUP_SECONDS = 2
 # Long enough for a quiet tenant's commits to be folded and cleaned.
 SETTLE_SECONDS = 35
-CURVE_RATES = [1_200, 5_000, 20_000, 50_000, 100_000, 150_000, 200_000, 250_000, 350_000]
+CURVE_RATES = [1_200, 5_000, 15_000, 40_000, 100_000, 160_000, 250_000]
 SCRIPTS = Path(__file__).resolve().parent.parent
 Options = argparse.Namespace
 
@@ -50,11 +50,6 @@ def measure(label: str, fleet: Fleet, seconds: int, *flags: str, one_host: bool 
     def mean(name: str) -> float:
         return spent[f"{name}_sum"] / max(spent[f"{name}_count"], 1)
 
-    if os.environ.get("V"):
-        print([round(t["writes"]["p99_ms"]) for t in report["timeline"]])
-        for it in ("sync", "publish"):
-            n = spent[f"wait_{it}_seconds_count"]
-            print(it, " ".join(f"{float(k.split(chr(34))[1])*1e3:g}:{100-100*v/n:.1f}" for k, v in spent.items() if k.startswith(f"wait_{it}_seconds_bucket") and n/2 < v < n*.9995))
     figures = [f"{report['writes']['rate']:.0f} writes/s {waits(report['writes'])}"]
     if report["reads"]["count"]:
         figures.append(f"reads {waits(report['reads'])}")

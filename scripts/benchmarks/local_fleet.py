@@ -109,7 +109,7 @@ class Fleet:
 
 
 @contextmanager
-def running(keelbox: str, parent: str | None, flags: list[str], sync_ms: int = 0, rtt: str = "30ms") -> Iterator[Fleet]:
+def running(keelbox: str, parent: str | None, flags: list[str], sync_ms: int = 0) -> Iterator[Fleet]:
     with tempfile.TemporaryDirectory(dir=parent) as scratch:
         folder, environment = Path(scratch) / "fleet", dict(os.environ)
         if sync_ms:
@@ -117,7 +117,7 @@ def running(keelbox: str, parent: str | None, flags: list[str], sync_ms: int = 0
             delay = f"-DSYNC_NANOSECONDS={sync_ms * 1_000_000}"
             subprocess.run(["cc", "-O2", "-shared", "-fPIC", delay, "-o", shim, source], check=True)
             environment["LD_PRELOAD"] = os.path.abspath(shim)
-        command = [keelbox, "dev", "--dir", str(folder), "--ledger-rtt", rtt, *flags]
+        command = [keelbox, "dev", "--dir", str(folder), "--ledger-rtt", "30ms", *flags]
         with subprocess.Popen(command, stdout=subprocess.DEVNULL, env=environment) as dev:
             try:
                 while not (folder / "cluster.json").exists():

@@ -2,6 +2,7 @@
 //!
 //! An anchor is sent only when its commit is durable here and on a whole mirror. Anchors travel in order
 //! without waiting for one another, and the next commit takes whatever arrived during the sync before it.
+//! On a slow disk it does not wait for that sync to end, and on a busy host it also waits for its turn.
 
 use std::{collections::VecDeque, sync::Arc};
 
@@ -16,7 +17,7 @@ use keelbox_machine::{
     Append, Overlap,
     planted::{self, Bug},
 };
-use keelbox_region::{Error as RegionError, Sealed};
+use keelbox_region::Error as RegionError;
 use tokio::time::{Instant, sleep_until};
 
 use crate::{
@@ -157,14 +158,8 @@ impl Pipeline {
         (self.is_crowded, self.spacing) = (turn.is_some(), None);
         let sync = async move {
             OptionFuture::from(turn.map(sleep_until)).await;
-            // A short commit is sealed here, so that it leaves for the mirrors without waiting for a thread.
-            let is_short = serving.region.unwritten_bytes() < keelbox_machine::knob!("IS", 0);
-            let early = is_short.then(|| seal(&serving));
             let machine = serving.host.machine.clone();
-            let job = move || {
-                early.unwrap_or_else(|| seal(&serving)).map(|it| persist(&serving, append, it)).transpose()
-            };
-            machine.blocking(job).await
+            machine.blocking(move || commit(&serving, append)).await
         };
         self.syncs.push_back(sync.boxed());
         self.syncs_began.push_back(now);
@@ -268,25 +263,16 @@ impl Pipeline {
     }
 }
 
-/// Closes the open commit, and hands it to the mirrors.
-fn seal(serving: &Serving) -> Option<(Sealed, Commit)> {
+/// Closes the open commit, hands it to the mirrors, and makes it durable here. It blocks.
+fn commit(serving: &Arc<Serving>, append: Append) -> Result<Option<Commit>, RegionError> {
     let sealed_at = Instant::now();
     let open = serving.marks.lock().open;
-    let sealed = serving.region.seal()?;
+    let Some(sealed) = serving.region.seal() else { return Ok(None) };
     let version = sealed.version;
     let (_, writes, applied) = open.filter(|open| open.0 == version.number).unwrap_or((0, 0, sealed_at));
     serving.marks.lock().oldest_pending.get_or_insert(applied);
     serving.host.metrics.committed(sealed.chunks.iter().map(|chunk| chunk.bytes.len()).sum(), writes);
     serving.shipper.commit(&sealed);
-    Some((sealed, Commit { version, applied, sealed: sealed_at, synced: sealed_at }))
-}
-
-/// Blocking. Makes a commit durable here.
-fn persist(
-    serving: &Arc<Serving>,
-    append: Append,
-    (sealed, commit): (Sealed, Commit),
-) -> Result<Commit, RegionError> {
     if planted::is_on(Bug::AnchorBeforeSync) {
         let late = serving.clone();
         tokio::spawn(async move {
@@ -296,5 +282,5 @@ fn persist(
     } else {
         serving.region.persist_as(append, &[sealed])?;
     }
-    Ok(Commit { synced: Instant::now(), ..commit })
+    Ok(Some(Commit { version, applied, sealed: sealed_at, synced: Instant::now() }))
 }

@@ -34,13 +34,7 @@ pub fn cores() -> usize {
 pub fn block_on<T>(threads: usize, task: impl Future<Output = Result<T>>) -> Result<T> {
     let runtime = tokio::runtime::Builder::new_multi_thread()
         .worker_threads(threads)
-        .max_blocking_threads(
-            (threads * BLOCKING_THREADS_PER_WORKER)
-                .min(MAX_BLOCKING_THREADS)
-                .min(keelbox_machine::knob!("BT", 512) as usize),
-        )
-        .global_queue_interval(keelbox_machine::knob!("GQ", 31) as u32)
-        .event_interval(keelbox_machine::knob!("EI", 61) as u32)
+        .max_blocking_threads((threads * BLOCKING_THREADS_PER_WORKER).min(MAX_BLOCKING_THREADS))
         .enable_all()
         .build()?;
     let result = runtime.block_on(task);

@@ -98,9 +98,6 @@ impl Disk for Os {
     }
 
     fn remove(&self, path: &Path) -> io::Result<()> {
-        if crate::knob!("ND", 0) == 1 {
-            std::mem::forget(fs::File::open(path));
-        }
         fs::remove_file(path)
     }
 

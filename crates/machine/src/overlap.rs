@@ -48,7 +48,7 @@ pub struct Append {
 
 impl Overlap {
     pub fn allowed() -> Self {
-        Self(Arc::new(Shared { is_allowed: crate::knob!("OV", 1) == 1, ..Shared::default() }))
+        Self(Arc::new(Shared { is_allowed: true, ..Shared::default() }))
     }
 
     /// Begins an append. Otherwise, ask again when one has ended, or at the time given.

@@ -121,20 +121,17 @@ async fn keep_running(args: &Args, fleet: &LocalFleet, children: &mut Children) 
 
 fn flags(args: &Args, fleet: &LocalFleet, kind: Kind) -> Vec<String> {
     let share = |processes: usize| (process::cores() / processes).clamp(1, node::MAX_DEFAULT_THREADS);
+    // A small fleet's ledger answers sooner when it has fewer threads to wake.
+    let needed = 2 + fleet.plan.hosts.len() / 4;
     let flags = match kind {
         Kind::Replica => vec![
-            Some(("--threads", keelbox_machine::knob!("LT", 8).to_string())),
+            Some(("--threads", share(fleet.plan.replicas.len()).min(needed).to_string())),
             args.anchor_retention.map(|time| ("--anchor-retention", time.to_string())),
         ],
         Kind::Host => vec![
             Some((
                 "--threads",
-                args.threads
-                    .map_or(
-                        share(fleet.plan.hosts.len()).min(keelbox_machine::knob!("HT", 8) as usize),
-                        NonZeroUsize::get,
-                    )
-                    .to_string(),
+                args.threads.map_or(share(fleet.plan.hosts.len()), NonZeroUsize::get).to_string(),
             )),
             Some(("--ledger-rtt", humantime::format_duration(args.ledger_rtt).to_string())),
             (args.verify == node::enclave::Verify::Full).then(|| ("--verify", "full".to_owned())),

@@ -78,22 +78,7 @@ async fn serve(args: &Args) -> Result<()> {
     config.verify_full = args.verify == Verify::Full;
     config.ledger_rtt = args.ledger_rtt.unwrap_or_default();
     config.region.cache_bytes = args.cache.unwrap_or(config.region.cache_bytes);
-    let core = match keelbox_machine::knob!("PR", 0) {
-        0 => tokio::runtime::Handle::current(),
-        n => Box::leak(Box::new(
-            tokio::runtime::Builder::new_multi_thread()
-                .worker_threads(n as usize)
-                .thread_name("core")
-                .enable_all()
-                .build()?,
-        ))
-        .handle()
-        .clone(),
-    };
-    let (enclave, registry) = core
-        .spawn(async move { (Enclave::start(Machine::os(), config, &mut registry).await, registry) })
-        .await?;
-    let enclave = enclave?;
+    let enclave = Enclave::start(Machine::os(), config, &mut registry).await?;
     if let Some(listener) = records {
         tokio::spawn(keelbox_resp::serve(enclave.clone(), listener, tls.clone()));
     }

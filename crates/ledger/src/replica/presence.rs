@@ -65,7 +65,7 @@ impl Presence {
             self.busy_links.1 += 1;
         }
         let per_link = PACE_PER_LINK + self.round / LINKS_PER_ROUND_OF_PACE;
-        (per_link * self.busy_links.0).clamp(PACE.0 * keelbox_machine::knob!("LP", 200) as u32 / 200, PACE.1)
+        (per_link * self.busy_links.0).clamp(PACE.0, PACE.1)
     }
 
     pub fn run_silence(&self, run: &RunId) -> Duration {

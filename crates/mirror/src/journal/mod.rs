@@ -35,6 +35,8 @@ use crate::{
 };
 
 const TURN_EVERY: Duration = Duration::from_secs(5);
+/// A longer chunk is not worth writing twice, and would keep other tenants' commits waiting.
+const MAX_CHUNK_BYTES: u64 = 32 << 10;
 const REPLAY_RETRY: Duration = Duration::from_secs(2);
 /// Folders that are synced at once when a file has filled. Otherwise it is one at a time.
 const HURRIED_SYNCS: usize = 8;
@@ -45,7 +47,7 @@ fn dir(store: &Store) -> PathBuf {
 
 /// Sizes that follow the store's, so that a tiny store has a tiny journal.
 struct Sizes {
-    /// The step by which a file grows, and the largest chunk that is worth writing twice.
+    /// The step by which a file grows. No chunk in it is longer.
     step_bytes: u64,
     /// The journal turns early when a file has this much, and takes nothing past four times as much.
     full_bytes: u64,
@@ -108,7 +110,8 @@ impl Journal {
     }
 
     pub fn takes(&self, chunk: &Chunk) -> bool {
-        chunk.bytes.len() as u64 <= keelbox_machine::knob!("JT", 32) << 10 && !self.overdue.lock().is_stuck()
+        chunk.bytes.len() as u64 <= self.sizes.step_bytes.min(MAX_CHUNK_BYTES)
+            && !self.overdue.lock().is_stuck()
     }
 
     pub fn push(&self, copy: Arc<Copy>, claim: Claim, chunk: Chunk) {

@@ -22,8 +22,6 @@ enum Way {
     Overwrite,
     /// Append, then share one sync of the whole filesystem with the other waiting tenants.
     Batch,
-    /// As `Append`, but one thread gives every write and sync to an io_uring.
-    Ring,
 }
 
 #[derive(clap::Args)]
@@ -96,50 +94,6 @@ pub fn run(args: &Args, dir: &Path) {
         }
         waits
     };
-    let ring = || {
-        use io_uring::{IoUring, opcode, squeue::Flags, types};
-        use std::os::fd::AsRawFd;
-        let (mut ring, mut rng, mut waits) =
-            (IoUring::new(1024).unwrap(), SmallRng::from_os_rng(), Vec::new());
-        let (mut open, mut syncing) = (vec![Vec::new(); args.tenants], vec![Vec::new(); args.tenants]);
-        let (mut offsets, mut next) = (vec![0; args.tenants], 0.0);
-        while next < args.seconds || syncing.iter().any(|commit| !commit.is_empty()) {
-            let mut ready = Vec::new();
-            for done in ring.completion() {
-                assert!(done.result() >= 0);
-                if let Some(tenant) = (done.user_data() as usize).checked_sub(1) {
-                    waits.extend(syncing[tenant].drain(..).map(|at: Instant| at.elapsed()));
-                    ready.push(tenant);
-                }
-            }
-            while next < args.seconds.min(start.elapsed().as_secs_f64()) {
-                ready.push(rng.random_range(0..args.tenants));
-                open[ready[ready.len() - 1]].push(start + Duration::from_secs_f64(next));
-                next -= rng.random::<f64>().ln() / args.rate;
-            }
-            for tenant in ready {
-                if syncing[tenant].is_empty() && !open[tenant].is_empty() {
-                    std::mem::swap(&mut syncing[tenant], &mut open[tenant]);
-                    let (file, len) =
-                        (types::Fd(files[tenant].as_raw_fd()), 800 * syncing[tenant].len() as u32);
-                    let write = opcode::Write::new(file, zeros.as_ptr(), len).offset(offsets[tenant]).build();
-                    let sync = opcode::Fsync::new(file).flags(types::FsyncFlags::DATASYNC).build();
-                    offsets[tenant] += u64::from(len);
-                    let both = [
-                        write.flags(Flags::IO_LINK | Flags::SKIP_SUCCESS),
-                        sync.user_data(tenant as u64 + 1),
-                    ];
-                    // SAFETY: the files and the zeros outlive the ring.
-                    #[allow(unsafe_code)]
-                    unsafe { ring.submission().push_multiple(&both) }.unwrap();
-                }
-            }
-            let nap = (next - start.elapsed().as_secs_f64()).clamp(0.000_05, 0.01);
-            let nap = types::Timespec::from(Duration::from_secs_f64(nap));
-            drop(ring.submitter().submit_with_args(1, &types::SubmitArgs::new().timespec(&nap)));
-        }
-        waits
-    };
     let stage = || {
         let file = File::create(dir.join("bulk")).unwrap();
         for mib in (0..).take_while(|_| args.bulk_mib > 0 && !stop.load(Relaxed)) {
@@ -154,11 +108,7 @@ pub fn run(args: &Args, dir: &Path) {
     };
     let mut waits = thread::scope(|scope| {
         scope.spawn(stage);
-        let waits = if args.way == Way::Ring {
-            ring()
-        } else {
-            crate::in_parallel(args.tenants, args.tenants, commit_in_turn).concat()
-        };
+        let waits = crate::in_parallel(args.tenants, args.tenants, commit_in_turn).concat();
         stop.store(true, Relaxed);
         waits
     });

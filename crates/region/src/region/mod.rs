@@ -71,7 +71,7 @@ impl Region {
     pub(crate) fn new_appender(&self, state: &mut State) -> Appender {
         // Making and removing a file holds up other tenants' syncs, so a busy region does it less often.
         let config = self.config();
-        let least_bytes = (state.upkeep.recent_bytes(config) * keelbox_machine::knob!("RS", 2)).min(keelbox_machine::knob!("RM", 8) * config.min_segment_bytes);
+        let least_bytes = (2 * state.upkeep.recent_bytes(config)).min(8 * config.min_segment_bytes);
         state.table.create(&self.0.folder, self.0.generation, least_bytes)
     }
 
@@ -151,11 +151,6 @@ impl Region {
     /// Whether [`Region::seal`] has something to close.
     pub fn is_dirty(&self) -> bool {
         self.0.state.lock().is_dirty()
-    }
-
-    /// Bytes applied but not yet persisted.
-    pub fn unwritten_bytes(&self) -> u64 {
-        self.0.state.lock().unwritten_bytes()
     }
 
     /// Checkpoints are behind, so writers should wait until a chore has finished. Cheaper than [`Region::stats`].

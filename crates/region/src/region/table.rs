@@ -55,7 +55,9 @@ impl Table {
     /// A new, unlisted segment. Its file is made by the first write.
     pub fn create(&mut self, folder: &Folder, generation: u64, least_bytes: u64) -> Appender {
         let config = &folder.store().config;
-        let limit_bytes = (self.disk_bytes() / 16).max(least_bytes).clamp(config.min_segment_bytes, config.max_segment_bytes);
+        let limit_bytes = (self.disk_bytes() / 16)
+            .max(least_bytes)
+            .clamp(config.min_segment_bytes, config.max_segment_bytes);
         let segment = Segment::fresh(folder, self.next_number, generation);
         self.next_number = self.next_number.checked_add(1).expect("segment numbers last");
         self.unlisted.insert(segment.number, Unlisted { segment: segment.clone(), dropped_by: 0 });
