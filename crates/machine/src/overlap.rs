@@ -15,8 +15,8 @@ use tokio::time::Instant;
 const SLOW_SYNC: Duration = Duration::from_millis(1);
 /// After a quick sync, this many slow ones are put down to a busy disk, which more syncs would only slow further.
 const DOUBTED_SYNCS: u32 = 4096;
-/// Syncs under way at once, evenly spaced.
-const MAX_SYNCS: u32 = 4;
+/// Syncs that may begin in the time that one takes. One more than this may be under way.
+const STAGGERED_SYNCS: u32 = 4;
 
 /// The appends to one log that are under way. The default never overlaps them.
 #[derive(Default)]
@@ -55,11 +55,11 @@ impl Overlap {
     pub fn begin(&self) -> Result<Append, Option<Instant>> {
         let (mut state, now) = (self.0.state.lock(), Instant::now());
         if let Some((_, &newest)) = state.under_way.last_key_value() {
-            let gap = state.last_sync / MAX_SYNCS;
+            let gap = state.last_sync / STAGGERED_SYNCS;
             if !self.0.is_allowed
                 || state.last_sync < SLOW_SYNC
                 || state.doubts > 0
-                || state.under_way.len() > MAX_SYNCS as usize
+                || state.under_way.len() > STAGGERED_SYNCS as usize
             {
                 return Err(None);
             } else if now < newest + gap {
