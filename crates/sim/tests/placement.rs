@@ -275,18 +275,22 @@ fn a_drained_host_ends_empty_and_gets_its_tenants_back_when_it_resumes() {
     });
 }
 
+/// Creates `tenants` on the first three hosts, and only then starts the fourth.
+fn add_a_fourth_host(fleet: &mut Fleet, hosts: &[Site], tenants: usize) {
+    fleet.world.kill(hosts[3]);
+    fleet.run_for(4 * SECOND);
+    for number in 0..tenants {
+        let (name, host) = (format!("t{number}").parse().unwrap(), fleet.host_name(hosts[number % 3]));
+        let created = fleet.administer(async move |admin| admin.create(&name, 1 << 20, Some(&host)).await);
+        fleet.wait(created).unwrap().unwrap();
+    }
+    fleet.restart(hosts[3]);
+}
+
 #[test]
 fn a_new_host_gets_its_share_and_then_the_fleet_rests() {
     play(4, 3, 0, |fleet, hosts| {
-        fleet.world.kill(hosts[3]);
-        fleet.run_for(4 * SECOND);
-        for number in 0..24 {
-            let (name, host) = (format!("t{number}").parse().unwrap(), fleet.host_name(hosts[number % 3]));
-            let created =
-                fleet.administer(async move |admin| admin.create(&name, 1 << 20, Some(&host)).await);
-            fleet.wait(created).unwrap().unwrap();
-        }
-        fleet.restart(hosts[3]);
+        add_a_fourth_host(fleet, hosts, 24);
         until(fleet, |fleet| owned_by(fleet, hosts[3]) >= 5);
         fleet.run_for(15 * SECOND);
         let at_rest = generations(fleet);
@@ -301,15 +305,7 @@ fn a_new_host_gets_its_share_and_then_the_fleet_rests() {
 #[test]
 fn a_host_that_replaces_a_drained_one_comes_to_own_tenants_and_then_the_fleet_rests() {
     play(4, 3, 0, |fleet, hosts| {
-        fleet.world.kill(hosts[3]);
-        fleet.run_for(4 * SECOND);
-        for number in 0..48 {
-            let (name, host) = (format!("t{number}").parse().unwrap(), fleet.host_name(hosts[number % 3]));
-            let created =
-                fleet.administer(async move |admin| admin.create(&name, 1 << 20, Some(&host)).await);
-            fleet.wait(created).unwrap().unwrap();
-        }
-        fleet.restart(hosts[3]);
+        add_a_fourth_host(fleet, hosts, 48);
         fleet.run_for(SECOND);
         let name = fleet.host_name(hosts[2]);
         let drained = fleet.administer(async move |admin| admin.drain(&name, |_| ()).await);
