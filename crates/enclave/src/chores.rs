@@ -1,12 +1,14 @@
 //! A generation's background work: checkpoints, cleaning, and removing what anchors have left behind.
 
-use std::{sync::Arc, time::Duration};
+use std::{ops::Range, sync::Arc, time::Duration};
 
 use keelbox_region::{Chore, Error as RegionError};
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::{Error, serving::Serving};
 
+/// The pause after removing a segment. A shorter one is left out, and a longer one is cut.
+const REMOVAL_PAUSES: Range<Duration> = Duration::from_millis(2)..Duration::from_millis(40);
 /// A step that takes longer than this gives its turn to other tenants.
 const STEP_TURN: Duration = Duration::from_millis(500);
 /// The pause after a chore that found the disk full.
@@ -90,10 +92,15 @@ pub(crate) async fn in_turn<T>(turn: impl Send, limit: Duration, job: impl Futur
 
 async fn remove_dead(serving: &Arc<Serving>) {
     let published = serving.head.lock().version().number;
-    let dead = serving.region.published(published);
-    if !dead.is_empty() {
-        serving.shipper.release(&dead);
-        remove(serving, move |serving| serving.folder.remove(&dead)).await;
+    for dead in serving.region.published(published) {
+        serving.shipper.release(&[dead]);
+        let start = Instant::now();
+        remove(serving, move |serving| serving.folder.remove(&[dead])).await;
+        // Freeing a large file holds up every sync on the disk, so other tenants get most of its time.
+        let pause = start.elapsed() * 4;
+        if REMOVAL_PAUSES.start < pause {
+            sleep(pause.min(REMOVAL_PAUSES.end)).await;
+        }
     }
 }
 

@@ -38,7 +38,7 @@ pub struct Config {
     pub checkpoint_bytes: u64,
     /// The work of one [`crate::Chore::step`].
     pub step_bytes: u64,
-    /// Staged and background bytes are synced in pieces of this size.
+    /// Background bytes are synced in pieces of this size, and staged bytes in quarters of it.
     pub sync_bytes: u64,
     /// Dead bytes that a region in use may keep on top of its share.
     pub slack_bytes: u64,

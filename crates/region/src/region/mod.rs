@@ -99,7 +99,8 @@ impl Region {
         };
         appender.expect(value.len() + OVERHEAD_BYTES);
         let place = appender.append(Kind::Value, &value);
-        let chunks = appender.flush(self.config().sync_bytes).map_err(|error| match error {
+        // A stream stages about four values side by side, and a neighbour's sync may wait for all of them.
+        let chunks = appender.flush(self.config().sync_bytes / 4).map_err(|error| match error {
             // No version need contain the lost bytes, so this is no reason to refuse the tenant.
             Error::Mismatch(mismatch) => Error::Io(format!("staged bytes are gone: {mismatch}")),
             other => other,
