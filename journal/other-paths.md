@@ -1,0 +1,77 @@
+# Timing the paths beside the main job
+
+The current figures are in `docs/performance-paths.md`. This is how they came about.
+
+## The first figures from an idle machine
+
+At 1fdfd0d, on a 32-core machine that ran nothing else:
+
+| Case | Figure |
+|---|---|
+| 4 GB `PUT`, three runs | 511 to 522 MB/s, 24 to 29 MiB; with three copies 345 MB/s, 85 MiB |
+| Its `GET` | 532 to 654 MB/s |
+| 4 KiB `PUT` against a record write, p99 | 35.2 against 34.6 ms |
+| 20,000/s offered; flat out | p99 77 ms; 36,000/s |
+| A page in 1,000 files and in a million | 3.3 and 4.1 ms |
+| Record writes and `PUT`s beside an upload, p99 | 53 and 63 ms; with three copies 115 and 89 ms |
+| 1,000 pipelined `GET`s | 14.9 ms, against Valkey's 2.4 |
+
+Everything below was measured on a busy machine. The final code has not been timed on an idle one.
+
+## A download that was slower on an idle machine
+
+The `GET` had reached 1,256 MB/s on an overloaded machine, so the server was an unlikely cause. The client read the
+body on the main thread while its connection ran on a worker, so each piece waited for another thread to wake. With both
+on workers, the same server went from 816 to 1,286 MB/s. That mends the measurement, for SeaweedFS too. It is no gain in
+the product.
+
+## Neighbours of an upload
+
+My first guess was the size of the upload's syncs: four stagers, each with 4 MiB. A probe that appends and syncs beside a
+plain writer of 500 MB/s agreed, with a p99 of 8.0 ms at 4 MiB and 3.6 ms at 1 MiB. But in five pairs of real runs the
+record writes' median p99 went only from 56 to 52 ms, and the `PUT`s' got worse.
+
+The upload replaces one object, so it also frees 512 MiB a second, on a file system mounted with `discard`. I made the
+removals free by keeping a hard link to each segment. The p99 fell to 35 to 48 ms, from 46 ms and up in the runs between.
+So dead segments are now removed one at a time, each followed by a pause four times as long as it took. Six pairs of
+3 s runs, in turn, at a load of 25 to 37:
+
+| p99, median and range | Before | Paced removal, and syncs of 1 MiB |
+|---|---|---|
+| Record writes | 48 ms (42 to 51) | 45 ms (40 to 49) |
+| 4 KiB `PUT`s | 54 ms (46 to 61) | 47 ms (42 to 50) |
+
+The ranges overlap, and I could not separate the two changes. The upload's rate did not move. The price is that a
+tenant's next checkpoint waits for its pauses. Removing nothing is still about 8 ms better, so using dead segments again
+is the next thing to try.
+
+With three copies on one disk the bar is still missed. Limiting a mirror's batch to one chunk for each sync showed
+nothing in two pairs of very noisy runs, and was dropped.
+
+## Pipelined reads
+
+A transaction could read 64 blocks from the page cache in place. A batch of 128 `GET`s often needs more, and then ran
+twice more, once on eight other threads. The budget is now in bytes, with the same worst case, and covers about 200
+short blocks. In five rounds of 1,000 `GET`s on fresh data, the time went from 9.1 to 19.3 ms to 7.8 to 9.2 ms, and the
+enclave's CPU time in the first three rounds was halved.
+
+With nearly every value cached it is still 5 to 7 ms. Before the change, `Node::search` and the cache's lookup were 29% of
+the profile, and hashing and decryption 6%. That looks like waiting for memory. Not tried: key prefixes beside a node's
+offsets, and looking up a batch's keys level by level.
+
+## Small reads in large files
+
+Not changed. Extents of 16 KiB take 0.46 ms off a 4 KiB read, beside a ledger round trip of 30 ms, and make streams 5 to
+13 times slower. So they are no better as a default. The cure is still a value that can be verified in parts.
+
+## The sweep of abandoned uploads
+
+Its look was an ordinary transaction, so each idle tenant asked the ledger once an hour. Dropping the reply unread does
+not help, as it is admission to the gate that asks. The look is now `Session::dry_run`, which never reaches the gate.
+That is safe because nobody is told the result, and each removal is a transaction that checks again.
+
+## Left as they are
+
+A page in a million files costs about 1 ms more than in a thousand, and no more than in 100,000. The small case lists the
+same page every time, from the processor's cache, which may be all of it. At 20,000 `PUT`s a second the p99 is twice the
+floor. Neither was profiled.
