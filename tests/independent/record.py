@@ -171,7 +171,9 @@ def main() -> None:
     parser.add_argument("--seconds", type=float, default=120)
     args = parser.parse_args()
     args.out.mkdir(parents=True)
-    run = Run(json.loads(args.cluster.read_text()), args.keelbox, args.out, multiprocessing.Event())
+    cluster = json.loads(args.cluster.read_text())
+    cluster |= {key: str(args.cluster.parent / cluster[key]) for key in ("ca", "admin_config")}
+    run = Run(cluster, args.keelbox, args.out, multiprocessing.Event())
     logins = [run.create() for _ in range(args.tenants)]
     jobs: list[Callable[[], None]] = [partial(run.load, login) for login in logins]
     jobs += [partial(run.operate, logins[0]), partial(run.watch, logins[0])]
