@@ -16,6 +16,30 @@ said to have no effect cannot hide either. Only the plain counter is checked by 
 
 It does not overwrite or delete, apart from a copy's source. The hostile host does, which is why the two run side by side.
 
+Four local runs on earlier builds, with 99 faults and 1,791,308 operations, found no violation either.
+
+## Mistakes in the check itself
+
+The first run on separate machines had a minute with no writes, which looked like a ledger that could not recover. It
+was the script that restarts nodes. It took a killed process that was not yet reaped for a live one, so a host and two
+replicas were never started on their old and empty disks. The logs show no start, and the second run saw such zombies.
+
+That made the run harsher than planned. One replica was rewound and another emptied, with neither caught up, while one
+host was emptied and another destroyed. The ledger stopped, as documented. Two seconds after all were started, most
+tenants took writes again. Nothing was lost, and nobody was refused.
+
+The recorder also failed twice. In the first run it never connected, as it looked for a relative `ca` in the wrong
+folder. In the second, the part that gives operators' commands kept moving a tenant to the destroyed host, which the
+command rightly refused. So that part did nothing in the last minute, and skipped its final try of every ended secret.
+It now picks a new target for each try; that change has run only on one machine.
+
+## What is slow
+
+With the fleet split in two for 9 s, about 40% of the tenants had no write acknowledged in most of those seconds. Their
+clients could still reach the hosts on the side without a quorum. The record was not examined for whether they waited on
+those hosts or for a takeover. When a host could not hear the ledger, a third had none for 3 to 5 s. After a clone that
+had won a tenant was killed, that tenant waited about 7 s. No promise of safety was broken.
+
 ## Tests that were changed after they failed
 
 The verdicts are model-labelled. "Draft" means that the failing version was never committed, so only the present test

@@ -119,7 +119,7 @@ class Run:
             first = self.create()
             client = self.client(first)
             insist(client, write_probe)
-            self.order("tenant", "move", first.name, "--to", self.healthy_host())
+            self.move(first.name)
             second = Login(first.name, self.order("tenant", "rotate-secret", first.name, "--json")["secret"])
             with suppress(*FAILURES), client.request("secret", "read", forbidden=True):
                 client.call("GET", "probe")
@@ -138,6 +138,12 @@ class Run:
                 self.knock(dead)
         for dead in ended:
             self.knock(dead)
+
+    def move(self, name: str) -> None:
+        """Picks a new target for each try, since one may be gone for good."""
+        deadline = time.monotonic() + PATIENCE
+        while (done := self.command("tenant", "move", name, "--to", self.healthy_host())).returncode:
+            assert time.monotonic() < deadline, done.stderr
 
     def healthy_host(self) -> str:
         rows = [row for row in self.order("status", "--json")["tenants"] if row["state"] == "serving"]
