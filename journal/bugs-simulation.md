@@ -12,3 +12,5 @@ A regression test is in `crates/sim/tests/stories/regressions.rs` unless a crate
 | A host gave up its copy of a tenant that had moved away, and its disk was slow. Meanwhile the tenant came back to a clone on the same disk, under the same file names. The late removal took the only copy (1 seed of 100,000). The mirror model had closed this race within one process only | Segments are renamed, the head is read again, and only then are they removed. Healing takes renamed bytes back | `a_slow_clone_does_not_remove_a_tenant_that_has_come_back_to_its_disk` |
 | A new tenant's owner died 7 ms after it began to serve, before it had reached a mirror. Mirrors watch only tenants that they know of, so nobody took over until the next sweep of the heads, up to 3 minutes later, though clients kept asking those very mirrors (1 seed of 100,000). Sweeping more often would cost every host all the time, and still be slow | A mirror that reads the head for a client starts to watch. A relay or a `tenant create` that cannot reach the owner tells the mirrors | the three `..._never_heard_from_the_owner` in `creation.rs` |
 | `tenant create` lost its reply, and the tenant was deleted before it tried again. It then created the name anew with the same secret, so a secret that a deletion had ended opened the new tenant (1 seed of 100,000) | Each try has a secret of its own | `a_create_that_tries_again_does_not_revive_a_deleted_secret` in `creation.rs` |
+| With two copies, a dead block was damaged on the mirror and then the owner's disk was emptied. The owner could not fetch the segment past that block, and said `REFUSED` until the mirror took over 8 s later (1 seed of 100,000) | An owner that cannot heal offers the tenant to a mirror that has the head's commit, and refuses only if none takes it | `a_bad_dead_block_on_the_only_mirror_does_not_refuse_an_emptied_owners_tenant` |
+| A mirror's sync failed during a comparison, which lost bytes that had just been put. The next sync found nothing dirty, succeeded and claimed them, so that copy was only in the page cache (1 seed of 100,000) | A failed sync in a comparison forgets what was put, and fails the next sync | `bytes_that_a_failed_comparison_lost_are_not_claimed_by_the_next_sync` in `region` |

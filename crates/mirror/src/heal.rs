@@ -13,7 +13,7 @@ use std::{
 };
 
 use futures::{StreamExt, stream, stream::FuturesUnordered};
-use keelbox_chain::{Head, HostName, TenantId};
+use keelbox_chain::{Head, HostName, TenantId, Version};
 use keelbox_region::{Chunk, Error, Folder, Mismatch, Want};
 use parking_lot::Mutex;
 use tokio::{
@@ -111,7 +111,14 @@ impl Healer {
         if is_large && self.awaits_handover(head, &mismatch.wants[0]).await? {
             return Err(HealError::Large);
         }
-        self.fetch(head, folder, &mismatch.wants, false).await?;
+        let fetched = self.fetch(head, folder, &mismatch.wants, false).await;
+        // The bytes that nobody has may be dead ones, which a mirror can serve without and this folder cannot skip.
+        let Version { segment, offset, len, .. } = head.version();
+        let commit = Want { segment, offset, end: offset + u64::from(len) };
+        if fetched == Err(HealError::NobodyHasIt) && self.awaits_handover(head, &commit).await? {
+            return Err(HealError::Large);
+        }
+        fetched?;
         self.large.lock().remove(&head.tenant());
         Ok(())
     }

@@ -80,6 +80,15 @@ impl Holdings {
         self.unsynced.remove(&segment);
     }
 
+    /// A sync of the segment has failed, and taken with it whatever had been put: the next would find nothing dirty.
+    fn lose_unsynced(&mut self, segment: SegmentId, error: io::Error) -> Error {
+        let error = Error::from(error);
+        if self.unsynced.remove(&segment).is_some() {
+            self.failure = Some(error.clone());
+        }
+        error
+    }
+
     fn extents(&self) -> Vec<Extent> {
         let extents = self.prefixes.iter().map(|(&segment, prefix)| Extent { segment, len: prefix.len });
         extents.filter(|extent| extent.len > 0).collect()
@@ -145,7 +154,7 @@ impl Folder {
             let end = self
                 .visit_authentic(segment, start, size, |chunk| file.write_at(&chunk.bytes, chunk.offset))?;
             if end > start {
-                file.sync()?;
+                file.sync().map_err(|error| self.0.holdings.lock().lose_unsynced(segment, error))?;
                 found.push((segment, start..end));
             }
         }

@@ -203,3 +203,19 @@ fn a_new_process_does_not_trust_what_a_failed_sync_left_readable() {
         assert_eq!(restart(&disk).read(chunk.segment, chunk.offset, chunk.bytes.len()), Ok(chunk));
     }
 }
+
+#[test]
+fn bytes_that_a_failed_comparison_lost_are_not_claimed_by_the_next_sync() {
+    let (chunks, disk) = (chunks(20), MemoryDisk::new(0));
+    let folder = restart(&disk);
+    chunks.iter().for_each(|chunk| folder.put(chunk).unwrap());
+    disk.set_faults(Faults { sync: 1.0, ..Faults::default() });
+    assert!(folder.holdings().is_err());
+    disk.set_faults(Faults::default());
+    let _ = folder.sync();
+    assert_eq!(folder.holdings().unwrap(), up_to(&chunks[19]));
+    disk.power_cut(Loss::All);
+    for chunk in chunks {
+        assert_eq!(restart(&disk).read(chunk.segment, chunk.offset, chunk.bytes.len()), Ok(chunk));
+    }
+}

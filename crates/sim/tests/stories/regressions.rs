@@ -2,8 +2,9 @@
 
 use std::time::Duration;
 
+use keelbox_enclave::Error;
 use keelbox_machine::memory::{Faults, Snapshot};
-use keelbox_sim::{Fleet, Request, Shape};
+use keelbox_sim::{Fleet, Request, Shape, world::Site};
 
 use crate::{insist, play};
 
@@ -50,30 +51,54 @@ fn bytes_that_a_boot_healed_and_could_not_sync_become_durable() {
     });
 }
 
+/// Fills the tenant, and restarts its two hosts: one with bad dead blocks, and one with an empty disk.
+/// Returns how many blocks are bad.
+fn mar_one_and_empty_the_other(fleet: &mut Fleet, marred: Site, emptied: Site) -> usize {
+    (0..60).for_each(|write| insist(fleet, fleet.hosts[0], Request::Put(write * write % 23)));
+    // A mirror's newest bytes are in its journal until that has turned.
+    fleet.run_for(if marred == fleet.hosts[0] { 0 } else { 6000 });
+    let tenants = "/disk/tenants".as_ref();
+    [marred, emptied].into_iter().for_each(|site| fleet.world.kill(site));
+    fleet.run_for(100);
+    let (disk, head) = (fleet.world.disk(marred).clone(), fleet.head(0).unwrap());
+    let mut damaged = 0;
+    for file in disk.files(tenants).iter().filter(|file| file.extension().is_some()) {
+        let flip = |at: usize| disk.tamper(file, |bytes| bytes[at] ^= 1).unwrap();
+        let is_dead = |&at: &usize| {
+            flip(at);
+            fleet.check_copy(marred, &head).inspect_err(|_| flip(at)).is_ok()
+        };
+        damaged +=
+            (0..disk.snapshot().0[file].as_ref().unwrap().len()).step_by(97).find(is_dead).iter().count();
+    }
+    fleet.world.disk(emptied).rewind(&Snapshot([("/disk".into(), None)].into()), "/disk".as_ref());
+    fleet.start_all();
+    damaged
+}
+
 #[test]
 fn a_bad_dead_block_does_not_keep_a_mirror_from_being_refilled() {
     play(Shape { hosts: 2, copies: 2, tenants: 1, ..Shape::default() }, |fleet, host| {
-        (0..60).for_each(|write| insist(fleet, host, Request::Put(write * write % 23)));
-        let (mirror, tenants) = (fleet.hosts[1], "/disk/tenants".as_ref());
-        [host, mirror].into_iter().for_each(|site| fleet.world.kill(site));
-        fleet.run_for(100);
-        let (disk, head) = (fleet.world.disk(host).clone(), fleet.head(0).unwrap());
-        let mut damaged = 0;
-        for file in disk.files(tenants).iter().filter(|file| file.extension().is_some()) {
-            let flip = |at: usize| disk.tamper(file, |bytes| bytes[at] ^= 1).unwrap();
-            let is_dead = |&at: &usize| {
-                flip(at);
-                fleet.check_copy(host, &head).inspect_err(|_| flip(at)).is_ok()
-            };
-            damaged +=
-                (0..disk.snapshot().0[file].as_ref().unwrap().len()).step_by(97).find(is_dead).iter().count();
-        }
-        assert!(damaged > 1);
-        fleet.world.disk(mirror).rewind(&Snapshot([("/disk".into(), None)].into()), "/disk".as_ref());
-        fleet.start_all();
+        assert!(mar_one_and_empty_the_other(fleet, host, fleet.hosts[1]) > 1);
         fleet.start_load();
         insist(fleet, host, Request::Put(0));
     });
+}
+
+#[test]
+fn a_bad_dead_block_on_the_only_mirror_does_not_refuse_an_emptied_owners_tenant() {
+    // Under some schedules cleaning has left no dead block.
+    let damaged = std::cell::Cell::new(0);
+    play(Shape { hosts: 2, copies: 2, tenants: 1, ..Shape::default() }, |fleet, host| {
+        let mirror = fleet.hosts[1];
+        damaged.set(damaged.get() + mar_one_and_empty_the_other(fleet, mirror, host));
+        for _ in 0..100 {
+            let answer = fleet.ask(host, 0, Request::Get(0));
+            assert!(!matches!(answer, Err(Error::Refused(_))), "{answer:?}");
+            fleet.run_for(50);
+        }
+    });
+    assert!(damaged.get() > 0);
 }
 
 #[test]
