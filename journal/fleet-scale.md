@@ -44,3 +44,11 @@ Their clients know only the original's port, are told `FENCED`, and must find th
 
 A host that stays up cannot keep its p99 when its mirrors restart, as it may not acknowledge without one. The target has
 meaning only for a host with a mirror that stays up too.
+
+The repeat on the last code drew machines that lost up to 39% of their time to their neighbours, and at peak the fleet was
+already seconds behind before anything was killed. Outages reached 17.8 s. At a quarter of the load they were as before.
+That points at the machines, but the old code was not run on them, so a slowdown in the code is not ruled out.
+
+## The full host
+
+On a machine at a load average of 55 the first boot of 45 GB took 1.08 s, and the p99 was 49 to 63 ms. Idle, they were 0.54 s and 36 ms.
