@@ -165,10 +165,11 @@ impl Shared {
     }
 
     /// Makes the way to a tenant's folder durable. The first call does so for all that exist, which spares a
-    /// restarted host two syncs for each tenant.
+    /// restarted host a sync for each tenant.
     pub fn sync_parents(&self, name: &TenantName) -> io::Result<()> {
         let (names, levels) = match self.rooted.lock().as_ref().map(|rooted| rooted.contains(name.as_str())) {
-            Some(true) => return Ok(()),
+            // A clone on this disk may have removed the folder and made it again.
+            Some(true) => (Some(Vec::new()), 1),
             Some(false) => (Some(vec![name.as_str().to_owned()]), 2),
             None => (None, usize::MAX),
         };

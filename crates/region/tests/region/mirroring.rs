@@ -219,3 +219,20 @@ fn bytes_that_a_failed_comparison_lost_are_not_claimed_by_the_next_sync() {
         assert_eq!(restart(&disk).read(chunk.segment, chunk.offset, chunk.bytes.len()), Ok(chunk));
     }
 }
+
+#[test]
+fn a_folder_that_a_clone_removed_and_made_again_is_made_durable() {
+    let (chunks, disk) = (chunks(20), MemoryDisk::new(0));
+    let (folder, clone) = (restart(&disk), restart(&disk));
+    folder.put(&chunks[0]).unwrap();
+    folder.sync().unwrap();
+    folder.remove(&[chunks[0].segment]).unwrap();
+    clone.discard(clone.set_aside([0; 8]).unwrap()).unwrap();
+    disk.machine().disk.sync_dir("/disk/tenants".as_ref()).unwrap();
+    clone.put(&chunks[0]).unwrap();
+    folder.put(&chunks[0]).unwrap();
+    folder.sync().unwrap();
+    disk.power_cut(Loss::All);
+    let chunk = &chunks[0];
+    assert_eq!(restart(&disk).read(chunk.segment, chunk.offset, chunk.bytes.len()).as_ref(), Ok(chunk));
+}
