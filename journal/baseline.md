@@ -15,3 +15,12 @@ On an idle machine, `1fbbc5f`, a few commits later and with the same write path,
 | One tenant, 64 connections, 10,000 writes/s | 31.9, 32.0, 31.8 ms | 33.7, 33.7, 33.5 ms | 35.8, 36.3, 35.5 ms | the rate |
 
 The machine was short of processor time during the first run.
+
+## Against the last code
+
+`aecb487` and `ca80251` in turn on an idle machine, one copy, p99 in ms. At these loads the two cannot be told apart.
+
+| Load | Baseline | Last |
+|---|---|---|
+| 3 hosts, 1,200 writes/s each, 8 s | 37.7, 35.5, 35.9 | 35.5, 36.3, 35.9 |
+| One tenant, 64 connections, 10,000 writes/s, 4 s | 35.0, 35.2, 35.7 | 35.0, 35.2, 35.9 |

@@ -8,3 +8,8 @@
 | A connection that followed one good request with a bad one gave up its place in the tenant's limit and was no stranger either, so one tenant could take every connection of a host | Reading the code | `test_a_connection_that_no_tenant_answers_for_makes_room` |
 | Documents of up to 8 MiB and listings were held outside the tenant's budget for transfers, one for each of its 4,096 connections | Reading the code | `test_unfinished_documents_and_large_listings_count_as_transfers` |
 | The sweep of abandoned uploads made a ledger read for each idle tenant every hour | Reading the code | `a_sweep_that_removes_nothing_asks_the_ledger_nothing` |
+
+## Open
+
+A relayed PUT of 3 MiB under a wrong secret once got 503 `UNKNOWN` where 403 was due (`test_only_the_current_secret_works`). The
+owner had probably answered and closed while the relay was still sending the body. Nothing was stored.
