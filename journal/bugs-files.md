@@ -9,7 +9,8 @@
 | Documents of up to 8 MiB and listings were held outside the tenant's budget for transfers, one for each of its 4,096 connections | Reading the code | `test_unfinished_documents_and_large_listings_count_as_transfers` |
 | The sweep of abandoned uploads made a ledger read for each idle tenant every hour | Reading the code | `a_sweep_that_removes_nothing_asks_the_ledger_nothing` |
 
-## Open
+## A refusal lost in a relay
 
 A relayed PUT of 3 MiB under a wrong secret once got 503 `UNKNOWN` where 403 was due (`test_only_the_current_secret_works`). The
-owner had probably answered and closed while the relay was still sending the body. Nothing was stored.
+owner had probably answered and closed while the relay was still sending the body. Nothing was stored. The owner now
+reads on for two seconds before it closes a relayed link. No test forces the race.

@@ -30,6 +30,8 @@ use crate::{
     screen,
 };
 
+/// How long what a relay still sends is read and dropped after the last answer.
+const LINGER: std::time::Duration = std::time::Duration::from_secs(2);
 /// The most that a connection buffers, and so the limit on a request's line and headers.
 const BUFFER_BYTES: usize = 128 << 10;
 
@@ -79,14 +81,19 @@ impl Server {
         stream.set_timeout(Some(SILENCE));
         // The relaying host closes an idle link first, so it never sends a request into one that is closing.
         let idle = if origin == Origin::Relay { 2 * SILENCE } else { SILENCE };
+        let mut stream = Box::pin(stream);
         let served = http1::Builder::new()
             .timer(TokioTimer::new())
             .header_read_timeout(idle)
             .max_buf_size(BUFFER_BYTES)
             .max_headers(256)
-            .serve_connection(TokioIo::new(Box::pin(stream)), service);
+            .serve_connection(TokioIo::new(&mut stream), service);
         // Clients break connections off as they please, and there is nobody left to tell.
         let _ = served.await;
+        // Closing on a body that is still coming would fail the relay's write before it has read the answer.
+        if origin == Origin::Relay {
+            let _ = tokio::time::timeout(LINGER, tokio::io::copy(&mut stream, &mut tokio::io::sink())).await;
+        }
     }
 }
 
