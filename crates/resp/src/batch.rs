@@ -104,13 +104,11 @@ fn transaction(
         // Not before the transaction runs: many connections may have waited for the disk side by side.
         let room = meter.reply_room();
         let (mut replies, mut bytes) = (Vec::with_capacity(range.len()), 0);
-        let mut spare_bytes = Some(txn.spare_bytes());
+        let mut is_alone = false;
         for (command, request_bytes) in &commands[range.clone()] {
             // The quota judges a transaction as a whole, so a write that might not fit must be alone in one.
-            if command.may_write() {
-                spare_bytes = spare_bytes.and_then(|spare| spare.checked_sub(*request_bytes as u64));
-            }
-            if spare_bytes.is_none() && !replies.is_empty() {
+            is_alone = is_alone || command.may_write() && !txn.has_room_for(*request_bytes as u64);
+            if is_alone && !replies.is_empty() {
                 break;
             }
             let reply = command.run(txn, &mut { room })?;

@@ -66,7 +66,7 @@ impl Upload {
 /// Refuses, before they are read, `len` bytes that cannot fit even once `replaced_bytes` are freed.
 pub fn require_room(txn: &mut FileTxn, len: u64, replaced_bytes: u64) -> Result<()> {
     let txn = txn.records();
-    if len <= txn.spare_bytes() {
+    if txn.has_room_for(len) {
         return Ok(());
     }
     let used_bytes = txn.used_bytes().map_err(|error| Failure::Files(error.into()))?;

@@ -1,6 +1,6 @@
 //! Closing commits and making them durable.
 
-use std::{mem, sync::Arc};
+use std::sync::Arc;
 
 use bytes::Bytes;
 use keelbox_chain::{SegmentId, Version};
@@ -54,7 +54,7 @@ impl Region {
         state.sealed += 1;
         state.exact_commits = state.exact_commits.saturating_sub(1);
         let number = state.sealed;
-        let changes = Arc::new(mem::take(&mut state.open));
+        let changes = Arc::new(state.open.take());
         state.unwritten.push_back(changes.clone());
 
         let mut log =

@@ -82,9 +82,9 @@ impl State {
     pub fn new(store: Arc<store::Shared>, version: Version, tree: Summary, table: Table, tail: Tail) -> Self {
         store.regions.fetch_add(1, Relaxed);
         let mut state = Self {
+            open: Changes::new(store.hasher.clone()),
             store,
             writes: 0,
-            open: Changes::default(),
             unwritten: VecDeque::new(),
             tail,
             folding: None,

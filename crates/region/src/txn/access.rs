@@ -3,6 +3,8 @@
 //! The tree and the values on disk never change, so reading them needs no lock. A transaction first runs
 //! optimistically: until it writes, it lets go for each such read, so that one tenant's reads use many cores.
 //! If another transaction has written by the time it takes the lock again, it starts over and keeps the lock.
+//!
+//! It begins only when it first looks at the state. So one that just writes takes the lock once, to be applied.
 
 use parking_lot::{Mutex, MutexGuard};
 
@@ -20,8 +22,8 @@ pub struct Access<'a> {
     state: &'a Mutex<State>,
     guard: Option<MutexGuard<'a, State>>,
     pub mode: Mode,
-    /// How many transactions had written when this one began.
-    writes_before: u64,
+    /// How many transactions had written when this one began, if it has.
+    writes_before: Option<u64>,
     /// Another has written since, so this run counts for nothing.
     pub is_overtaken: bool,
     /// The newest version that was visible when this one began.
@@ -30,15 +32,22 @@ pub struct Access<'a> {
 
 impl<'a> Access<'a> {
     pub fn new(state: &'a Mutex<State>, mode: Mode) -> Self {
-        let guard = state.lock();
-        let (writes_before, saw) = (guard.writes, guard.visible());
-        Self {
-            state,
-            guard: (mode != Mode::Dry).then_some(guard),
-            mode,
-            writes_before,
-            is_overtaken: false,
-            saw,
+        let mut access = Self { state, guard: None, mode, writes_before: None, is_overtaken: false, saw: 0 };
+        if mode != Mode::Optimistic {
+            access.begin();
+        }
+        access
+    }
+
+    pub fn has_begun(&self) -> bool {
+        self.writes_before.is_some()
+    }
+
+    pub fn begin(&mut self) {
+        if !self.has_begun() {
+            let guard = self.state.lock();
+            (self.writes_before, self.saw) = (Some(guard.writes), guard.visible());
+            self.guard = (self.mode != Mode::Dry).then_some(guard);
         }
     }
 
@@ -47,8 +56,9 @@ impl<'a> Access<'a> {
         if self.mode == Mode::Dry {
             return call(&mut self.state.lock());
         }
+        self.begin();
         let state = self.guard.get_or_insert_with(|| self.state.lock());
-        self.is_overtaken |= state.writes != self.writes_before;
+        self.is_overtaken |= Some(state.writes) != self.writes_before;
         call(state)
     }
 

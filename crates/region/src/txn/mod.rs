@@ -8,8 +8,6 @@ mod scan;
 mod totals;
 mod watch;
 
-use std::cell::Cell;
-
 use bytes::Bytes;
 
 use self::access::{Access, Mode};
@@ -42,8 +40,8 @@ pub struct Txn<'a> {
     access: Access<'a>,
     source: Source<'a>,
     writes: Changes,
-    /// It has read a watch's flag, which can change while the lock is let go.
-    read_a_watch: Cell<bool>,
+    /// The room under the quota that it was promised before it began.
+    promised_bytes: Option<i64>,
 }
 
 impl Region {
@@ -57,7 +55,9 @@ impl Region {
         let mut mode = Mode::Optimistic;
         loop {
             let mut txn = Txn::new(self, mode, Source::memory(pins));
-            let result = body(&mut txn).and_then(|value| txn.apply(value));
+            let result = body(&mut txn);
+            txn.check_promise();
+            let result = result.and_then(|value| txn.apply(value));
             if !txn.access.is_overtaken {
                 return result;
             }
@@ -90,23 +90,21 @@ impl Region {
 impl<'a> Txn<'a> {
     fn new(region: &'a Region, mode: Mode, source: Source<'a>) -> Self {
         let access = Access::new(&region.0.state, mode);
-        Self { region, access, source, writes: Changes::default(), read_a_watch: Cell::new(false) }
+        let writes = Changes::new(region.folder().store().hasher.clone());
+        Self { region, access, source, writes, promised_bytes: None }
     }
 
     fn apply<T>(&mut self, value: T) -> Result<Applied<T>, Error> {
+        self.access.begin();
         if !self.wrote() {
-            if self.read_a_watch.get() {
-                self.access.with(|_| Ok(()))?;
-            }
             return Ok(Applied { value, saw: self.access.saw, wrote: false });
         }
         self.admit()?;
-        let writes = std::mem::take(&mut self.writes.map);
         self.access.with(|state| {
             if state.open.bytes > MAX_OPEN_COMMIT_BYTES {
                 return Err(Error::TooLarge { what: "the open commit", limit_bytes: MAX_OPEN_COMMIT_BYTES });
             }
-            for (key, change) in writes {
+            for (key, change) in self.writes.map.drain(..) {
                 state.watches.touch(&key);
                 state.open.insert(key, change);
             }
@@ -174,7 +172,7 @@ impl<'a> Txn<'a> {
 
     /// Forgets this transaction's writes so far.
     pub fn rollback(&mut self) {
-        self.writes = Changes::default();
+        self.writes.take();
     }
 
     pub fn quota_bytes(&self) -> u64 {

@@ -28,13 +28,28 @@ impl Txn<'_> {
         Ok(self.totals()?.bytes as u64)
     }
 
-    /// Keys and values of at least this size can be added without meeting the quota or a full disk. Needs no disk.
-    pub fn spare_bytes(&mut self) -> u64 {
-        if self.region.folder().store().headroom.is_full() {
-            return 0;
+    /// Whether keys and values of this size can surely be added without meeting the quota or a full disk.
+    /// Needs no disk.
+    pub fn has_room_for(&mut self, bytes: u64) -> bool {
+        let bytes = self.writes.growth.bytes.saturating_add_unsigned(bytes);
+        if self.access.has_begun() {
+            return self.fits(bytes);
         }
-        let bound = self.access.peek(|state| state.totals_bound().bytes) + self.writes.growth.bytes;
-        self.quota_bytes().saturating_sub(bound.max(0) as u64)
+        // The answer is nearly always yes, so it is checked only when the lock has to be taken anyway.
+        self.promised_bytes = self.promised_bytes.max(Some(bytes));
+        true
+    }
+
+    /// A run that was promised room that is not there counts for nothing.
+    pub(super) fn check_promise(&mut self) {
+        if self.promised_bytes.is_some_and(|bytes| !self.fits(bytes)) {
+            self.access.is_overtaken = true;
+        }
+    }
+
+    fn fits(&mut self, bytes: i64) -> bool {
+        let bound = self.access.peek(|state| state.totals_bound().bytes).saturating_add(bytes);
+        !self.region.folder().store().headroom.is_full() && bound.max(0) as u64 <= self.quota_bytes()
     }
 
     /// Decides whether the writes may be applied.

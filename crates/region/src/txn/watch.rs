@@ -50,8 +50,9 @@ impl Txn<'_> {
     }
 
     /// Whether an applied transaction has written the key since the watch began, or the tenant has booted.
-    pub fn changed(&self, watch: &Watch) -> bool {
-        self.read_a_watch.set(true);
+    pub fn changed(&mut self, watch: &Watch) -> bool {
+        // The flag counts only if no transaction has written since this one began.
+        self.access.peek(|_| ());
         watch.region.as_ptr() != Arc::as_ptr(&self.region.0) || watch.written.load(Relaxed)
     }
 }

@@ -91,6 +91,23 @@ fn over_the_quota_a_tenant_can_still_shrink() {
 }
 
 #[test]
+fn room_that_was_promised_to_a_blind_write_is_checked() {
+    let mut rig = Rig::new(Config::tiny());
+    rig.reboot(1000);
+    let put_if_it_fits = |key: &[u8]| {
+        retrying(&rig.region, |txn| {
+            let fits = txn.has_room_for(600);
+            if fits {
+                txn.put(Space::Records, key, vec![1; 599].into())?;
+            }
+            Ok(fits)
+        })
+    };
+    assert_eq!([b"a", b"b"].map(|key| put_if_it_fits(key)), [true, false]);
+    assert_eq!(retrying(&rig.region, |txn| txn.used_bytes()), 600);
+}
+
+#[test]
 fn a_watch_sees_writes_to_its_key_and_reboots() {
     let mut rig = Rig::new(Config::tiny());
     let watch = |rig: &Rig| transact(&rig.region, |txn| Ok(txn.watch(Space::Records, b"key"))).unwrap().value;
@@ -163,6 +180,11 @@ fn a_transaction_that_is_overtaken_while_it_reads_the_tree_starts_over() {
     let seen =
         overtaken(&rig, |txn, overtake| Ok((get(txn, b"a").inspect(|_| overtake())?, txn.changed(&watch))));
     assert_eq!((seen.value, seen.saw), (("new".into(), true), rig.anchored.number + 1));
+
+    // A blind write has not begun until it is applied, so it comes after.
+    let rig = cached();
+    overtaken(&rig, |txn, overtake| txn.put(Space::Records, b"a", "last".into()).inspect(|()| overtake()));
+    assert_eq!(retrying(&rig.region, |txn| get(txn, b"a")), "last");
 
     // One read is whole by itself, as of the version that it began with.
     let rig = cached();
