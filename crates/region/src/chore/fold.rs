@@ -110,7 +110,7 @@ impl Fold {
             }
             let mut parent = Vec::new();
             self.pack(level, &mut run, &mut parent);
-            (level, run) = (level + 1, parent);
+            (level, run) = (level.checked_add(1).expect("each level takes twice the writes"), parent);
         }
     }
 
@@ -237,9 +237,11 @@ impl Fold {
         let mut rest = &run[..];
         while !rest.is_empty() {
             let target = rest.len().div_ceil(rest.len().div_ceil(self.node_bytes));
-            // Two entries at least, or a tree of long keys would never narrow to a root.
+            // Two entries at least on each side of a cut. With fewer before it, a tree of long keys would never
+            // narrow to a root. With fewer after it, every new key could split every level, and add one.
             let mut starts = entry::entries(rest).skip(2).map(|(at, _)| at as usize);
-            let (node, later) = rest.split_at(starts.find(|&at| at >= target).unwrap_or(rest.len()));
+            let cut = starts.find(|&at| at >= target).filter(|_| starts.next().is_some());
+            let (node, later) = rest.split_at(cut.unwrap_or(rest.len()));
             let place = self.output.node(level, node);
             self.count_node(&place, 1);
             entry::push(parent, Entry::at(node, 0).key, Payload::Pointer(place));

@@ -4,7 +4,7 @@ use std::path::Path;
 
 use bytes::Bytes;
 use keelbox_machine::{Disk, Open};
-use keelbox_region::{Config, Error, Space};
+use keelbox_region::{Config, Error, MAX_KEY_BYTES, Space};
 use rand::{Rng, SeedableRng, rngs::SmallRng};
 
 use crate::rig::{self, DISK, Rig, transact};
@@ -193,4 +193,25 @@ fn writers_are_held_only_while_a_late_chore_is_out() {
     while !chore.step().unwrap().done {}
     rig.region.finish(chore);
     assert!(!rig.region.holds_writers());
+}
+
+#[test]
+fn long_keys_in_falling_order_leave_the_tree_shallow() {
+    for key_bytes in [1400, MAX_KEY_BYTES] {
+        let mut rig = Rig::new(Config { checkpoint_bytes: 1, verify_at_open_bytes: 0, ..quiet() });
+        let key = |number: u32| format!("{number:0key_bytes$}");
+        for number in (0..300).rev() {
+            rig.put(&key(number), Bytes::new());
+            rig.settle(false);
+            rig.shipped.clear();
+        }
+        rig.assert_intact();
+        rig.reboot(u64::MAX);
+        let before = rig.disk.counts().read_bytes;
+        assert!(
+            transact(&rig.region, |txn| txn.get(Space::Records, key(0).as_bytes())).unwrap().value.is_some()
+        );
+        // Nodes of two or three entries make at most 8 levels of 300 keys.
+        assert!(rig.disk.counts().read_bytes - before < 8 * 3 * (key_bytes as u64 + 64));
+    }
 }
