@@ -8,6 +8,9 @@
 | A connection that followed one good request with a bad one gave up its place in the tenant's limit and was no stranger either, so one tenant could take every connection of a host | Reading the code | `test_a_connection_that_no_tenant_answers_for_makes_room` |
 | Documents of up to 8 MiB and listings were held outside the tenant's budget for transfers, one for each of its 4,096 connections | Reading the code | `test_unfinished_documents_and_large_listings_count_as_transfers` |
 | The sweep of abandoned uploads made a ledger read for each idle tenant every hour | Reading the code | `a_sweep_that_removes_nothing_asks_the_ledger_nothing` |
+| `s3s` drops the text of a CDATA section, so a batch delete of `report<![CDATA[&old]]>` deleted `report` and reported success. Such a body is now refused | Reading `s3s` | `test_a_key_in_a_cdata_section_deletes_no_other_key` |
+| `ListBuckets` without a page size built an answer for every bucket in memory, however many the quota allowed | Reading the code | `test_more_buckets_than_a_page_must_be_listed_in_pages` |
+| Completing an upload with a full-object CRC64NVME, the default of version 2 of the aws CLI, spent 1.3 s on 10,000 parts in the library's combining of CRCs, inside the transaction and on a thread that serves other tenants. It now takes 7 ms | Reading `crc-fast`, then timing it | `combined_parts_have_the_crc_of_their_bytes` checks the new arithmetic, not its time |
 
 ## A refusal lost in a relay
 

@@ -4,6 +4,7 @@ import hashlib
 import random
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import closing
 from datetime import timedelta
 from typing import Any
 
@@ -259,3 +260,31 @@ def test_what_is_not_supported_says_so_and_changes_nothing(store: Store) -> None
         == 501
     )
     assert store.get("key") == b"first"
+
+
+def test_a_key_in_a_cdata_section_deletes_no_other_key(store: Store) -> None:
+    keys = ["report", "report&old"]
+    for key in keys:
+        store.put(key)
+    deletion = b"<Delete><Object><Key>report<![CDATA[&old]]></Key></Object></Delete>"
+    status, answer = store.send_signed("POST", f"/{BUCKET}?delete=", body=deletion)
+    assert store.keys() == keys
+    assert status == 501 and b"CDATA" in answer
+
+
+def test_more_buckets_than_a_page_must_be_listed_in_pages(store: Store) -> None:
+    def create(names: list[str]) -> None:
+        with closing(store.connect()) as connection:
+            for name in names:
+                connection.request("PUT", f"/{name}", headers=store.signed("PUT", f"/{name}"))
+                response = connection.getresponse()
+                assert (response.status, response.read()) == (200, b"")
+
+    names = [BUCKET, *(f"more-{number:05}" for number in range(10_000))]
+    with ThreadPoolExecutor(32) as pool:
+        list(pool.map(create, [names[first::32] for first in range(1, 33)]))
+    with refused("InvalidRequest"):
+        store.s3.list_buckets()
+    pages = store.s3.get_paginator("list_buckets").paginate(PaginationConfig={"PageSize": 10_000})
+    assert [bucket["Name"] for page in pages for bucket in page["Buckets"]] == names
+    assert len(store.s3.list_buckets(Prefix="more-")["Buckets"]) == 10_000

@@ -15,9 +15,11 @@ use parking_lot::Mutex;
 
 use crate::{
     checksum::{Claims, Hashers},
-    error::{Failure, Result},
+    error::{Failure, Result, refuse},
     transfers::{Permit, Transfers},
 };
+
+const CDATA: &[u8] = b"<![CDATA[";
 
 pub struct Call {
     /// The signature is checked against this session's secret, and the session ends when that is replaced.
@@ -86,7 +88,12 @@ impl Call {
     ) -> Result<()> {
         let claims = claims(headers)?;
         let mut hashers = Hashers::new(claims.algorithm);
-        self.document.lock().drain(..).for_each(|piece| hashers.update(&piece));
+        let document = std::mem::take(&mut *self.document.lock()).concat();
+        // `s3s` drops such text, and what is left of a key may name another object.
+        if document.windows(CDATA.len()).any(|text| text == CDATA) {
+            refuse!(NotImplemented, "a CDATA section is not supported; escape the text instead");
+        }
+        hashers.update(&document);
         claims.verify(&hashers.finish(), None)
     }
 }

@@ -10,7 +10,10 @@ use s3s::{
 };
 use serde::{Deserialize, Serialize};
 
-use crate::error::{Result, header, header_value, refuse};
+use crate::{
+    crc::Polynomial,
+    error::{Result, header, header_value, refuse},
+};
 
 /// Stored with objects: add variants only at the end.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -51,11 +54,11 @@ impl Algorithm {
         }
     }
 
-    pub fn crc(self) -> Option<CrcAlgorithm> {
+    pub fn crc(self) -> Option<(CrcAlgorithm, Polynomial)> {
         match self {
-            Self::Crc32 => Some(CrcAlgorithm::Crc32IsoHdlc),
-            Self::Crc32c => Some(CrcAlgorithm::Crc32Iscsi),
-            Self::Crc64Nvme => Some(CrcAlgorithm::Crc64Nvme),
+            Self::Crc32 => Some((CrcAlgorithm::Crc32IsoHdlc, Polynomial::CRC32)),
+            Self::Crc32c => Some((CrcAlgorithm::Crc32Iscsi, Polynomial::CRC32C)),
+            Self::Crc64Nvme => Some((CrcAlgorithm::Crc64Nvme, Polynomial::CRC64NVME)),
             Self::Sha1 | Self::Sha256 => None,
         }
     }
@@ -79,13 +82,10 @@ impl Checksum {
 
     /// The checksum of all the bytes, from each part's checksum and length. Only a CRC allows it.
     pub fn combined(algorithm: Algorithm, parts: &[(Checksum, u64)]) -> Option<Self> {
-        let crc = algorithm.crc()?;
+        let ((_, polynomial), (first, _)) = (algorithm.crc()?, parts.first()?);
         let number =
             |part: &Checksum| part.value.iter().fold(0, |number, byte| number << 8 | u64::from(*byte));
-        let ((first, _), rest) = parts.split_first()?;
-        let whole = rest.iter().fold(number(first), |whole, (part, len)| {
-            crc_fast::checksum_combine(crc, whole, number(part), *len)
-        });
+        let whole = polynomial.join(parts.iter().map(|(part, len)| (number(part), *len)));
         Some(Self { algorithm, value: whole.to_be_bytes()[8 - first.value.len()..].to_vec(), parts: None })
     }
 
@@ -150,7 +150,7 @@ enum Hasher {
 impl Hasher {
     fn new(algorithm: Algorithm) -> Self {
         match algorithm.crc() {
-            Some(crc) => Self::Crc(algorithm, Box::new(crc_fast::Digest::new(crc))),
+            Some((crc, _)) => Self::Crc(algorithm, Box::new(crc_fast::Digest::new(crc))),
             None if algorithm == Algorithm::Sha1 => Self::Sha1(crypto::Sha1::new()),
             None => Self::Sha256(crypto::Sha256::new()),
         }
@@ -261,5 +261,34 @@ impl Claims {
             checksum.verify(header(&trailers, checksum.algorithm.header())?.unwrap_or_default())?;
         }
         self.value.as_deref().map_or(Ok(()), |value| checksum.verify(value))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn combined_parts_have_the_crc_of_their_bytes() {
+        let bytes: Vec<u8> = (0..6_000_000u32).map(|at| (at % 251) as u8).collect();
+        for algorithm in [Algorithm::Crc32, Algorithm::Crc32c, Algorithm::Crc64Nvme] {
+            let of = |bytes: &[u8]| {
+                let mut hasher = Hasher::new(algorithm);
+                hasher.update(bytes);
+                hasher.finish()
+            };
+            for cuts in [&[0, 0][..], &[0, 9], &[0, 1, 1, 300, 300], &[0, 77, 5 << 20, bytes.len()]] {
+                let parts = cuts.windows(2).map(|cut| &bytes[cut[0]..cut[1]]);
+                let parts: Vec<_> = parts.map(|part| (of(part), part.len() as u64)).collect();
+                assert_eq!(Checksum::combined(algorithm, &parts), Some(of(&bytes[..cuts[cuts.len() - 1]])));
+            }
+            // The largest object, against the library's slower method.
+            let (crc, polynomial) = algorithm.crc().unwrap();
+            let len = keelbox_enclave::files::MAX_FILE_BYTES - 1;
+            assert_eq!(
+                polynomial.join([(5, 1), (7, len)].into_iter()),
+                crc_fast::checksum_combine(crc, 5, 7, len)
+            );
+        }
     }
 }

@@ -6,6 +6,7 @@
 mod call;
 mod checksum;
 mod conditions;
+mod crc;
 mod error;
 mod http;
 mod names;

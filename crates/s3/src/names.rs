@@ -4,6 +4,7 @@
 
 pub const BUCKETS: &str = ".s3/buckets/";
 pub const UPLOADS: &str = ".s3/uploads/";
+pub const MAX_KEY_BYTES: usize = 1024;
 /// The length of an upload's id.
 pub const UPLOAD_ID_BYTES: usize = 32;
 

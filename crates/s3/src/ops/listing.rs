@@ -14,14 +14,12 @@ use crate::{
     call::Call,
     checksum::{Algorithm, Checksum},
     error::{Result, refuse},
-    names,
+    names::{self, MAX_KEY_BYTES},
     object::{self, Object, decode_label, require_bucket},
 };
 
 const MAX_PAGE_ENTRIES: usize = 1000;
 const MAX_PAGE_BUCKETS: i32 = 10_000;
-/// Longer prefixes and markers are refused: no key is longer.
-const MAX_KEY_BYTES: usize = 1024;
 const ESCAPED_IN_URLS: &AsciiSet = &NON_ALPHANUMERIC.remove(b'-').remove(b'_').remove(b'.').remove(b'/');
 
 pub fn page_size(asked: Option<i32>) -> Result<usize> {
@@ -217,10 +215,13 @@ pub async fn list_objects_v2(
 pub async fn list_buckets(call: &Call, request: S3Request<ListBucketsInput>) -> Answer<ListBucketsOutput> {
     let ListBucketsInput { prefix, continuation_token, max_buckets, .. } = request.input;
     let after = decode_token(&continuation_token)?;
-    // Without a page size the client does not expect pages.
-    let limit = max_buckets.map_or(usize::MAX - 1, |limit| limit.clamp(1, MAX_PAGE_BUCKETS) as usize);
+    let limit = max_buckets.unwrap_or(MAX_PAGE_BUCKETS).clamp(1, MAX_PAGE_BUCKETS) as usize;
     let query = Query { limit, ..Query::new(names::BUCKETS.into(), &prefix, &None, after.as_deref())? };
     let page = call.transact(move |txn| query.run(txn)).await?;
+    // A client that knows nothing of pages would take the first for the whole list.
+    if page.next.is_some() && max_buckets.is_none() && prefix.is_none() && continuation_token.is_none() {
+        refuse!(InvalidRequest, "the tenant has over {MAX_PAGE_BUCKETS} buckets; list them with max-buckets");
+    }
     let describe = |(name, _, file)| Bucket {
         name: Some(name),
         creation_date: Some(object::modified(&file)),

@@ -10,13 +10,12 @@ use crate::{
     checksum::Claims,
     conditions::Conditions,
     error::{Failure, Result, refuse},
-    names,
+    names::{self, MAX_KEY_BYTES},
     object::{Headers, Object, Summary, require_bucket},
     receive::{SMALL_BODY_BYTES, Upload, require_room},
 };
 
 const MAX_DELETED_KEYS: usize = 1000;
-const MAX_KEY_BYTES: usize = 1024;
 
 /// The object that a request writes, and the conditions on what is there now.
 #[derive(Clone)]
