@@ -9,3 +9,7 @@
 | A host could advertise an address of any length, which went into fences and into the list of hosts that every enclave reads | Reading the code | `a_host_cannot_advertise_an_address_that_would_swell_every_head` |
 | A replica that was moved as the runbook says was never found by its peers if its `listen` was its `address`: the unit then had no `--advertise`. A replica that waited for it kept the group down. The test had used `localhost` with `127.0.0.1`, which differ. A replica now advertises the address in its bundle | Following the runbook on a fleet made by `init` | `a_fleet_from_a_file_serves_takes_a_new_host_and_moves_a_replica` |
 | Replicas that were started without `format-ledger` showed as `catching up` for ever, and a late `format-ledger` said that they already held a ledger. `status` now names the cause and the way out | Skipping a step of the guide | The same |
+| With another fleet's `authority.toml` put back in its folder, `init` replaced the bundles with that fleet's, and said to copy them out. It now compares the file with `ca.pem` | Reading the code | `another_fleets_authority_replaces_no_bundle` |
+| A fleet file could give `0.0.0.0` as a node's address, or one folder to two nodes by ending it with a slash. A no-break space got a message about quotes | Reading the code; saving the file in other ways | `a_mistake_in_a_file_is_named_with_its_line` |
+| A `cluster.json` with a byte order mark, or in UTF-16, was "not a cluster file" | Saving it as Windows does | `a_cluster_file_may_be_saved_on_windows` |
+| The systemd unit kept the default limit of five starts in 10 s, so a node that failed at once for 5 s would have stayed down | Reading the unit | None: no test runs systemd |

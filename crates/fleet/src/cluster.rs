@@ -61,7 +61,7 @@ impl Cluster {
     /// Reads the file. Relative paths in it count from its folder, so it can be copied to another machine
     /// together with `ca.pem`.
     pub fn read(path: &Path) -> Result<Self> {
-        let mut cluster: Self = serde_json::from_slice(&files::read(path)?)
+        let mut cluster: Self = serde_json::from_str(files::text_of(path, &files::read(path)?)?)
             .with_context(|| format!("{} is not a cluster file", path.display()))?;
         let folder = path.parent().unwrap_or(Path::new(""));
         cluster.ca = folder.join(&cluster.ca);

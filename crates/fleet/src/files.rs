@@ -82,21 +82,40 @@ impl<'a> Source<'a> {
             .and_then(|file| file.take(MAX_CONFIG_BYTES + 1).read_to_end(&mut bytes))
             .with_context(|| format!("cannot read {}", path.display()))?;
         ensure!(bytes.len() as u64 <= MAX_CONFIG_BYTES, "{} is larger than 16 MiB", path.display());
-        let text = String::from_utf8(bytes).map_err(|error| {
-            let line = line_of(error.as_bytes(), error.utf8_error().valid_up_to());
-            anyhow!("{}:{line}: this is not UTF-8 text; save the file as UTF-8", path.display())
-        })?;
-        Ok(Self { path, text })
+        Ok(Self { path, text: text_of(path, &bytes)?.to_owned() })
     }
 
     pub fn parse<T: DeserializeOwned>(&self) -> Result<T> {
-        toml::from_str(&self.text)
-            .map_err(|error| self.error(error.span().unwrap_or_default(), error.message().trim_end()))
+        toml::from_str(&self.text).map_err(|error| {
+            let span = error.span().unwrap_or_default();
+            let line = self.text.lines().nth(line_of(self.text.as_bytes(), span.start) - 1);
+            let hint = line.and_then(|line| line.chars().find_map(look_alike)).unwrap_or_default();
+            self.error(span, format!("{}{hint}", error.message().trim_end()))
+        })
     }
 
     pub fn error(&self, span: Range<usize>, cause: impl Display) -> anyhow::Error {
         anyhow!("{}:{}: {cause}", self.path.display(), line_of(self.text.as_bytes(), span.start))
     }
+}
+
+/// A file's text, less the byte order mark that Windows may put first.
+pub(crate) fn text_of<'a>(path: &Path, bytes: &'a [u8]) -> Result<&'a str> {
+    let text = str::from_utf8(bytes).map_err(|error| {
+        let line = line_of(bytes, error.valid_up_to());
+        anyhow!("{}:{line}: this is not UTF-8 text; save the file as UTF-8", path.display())
+    })?;
+    Ok(text.trim_start_matches('\u{feff}'))
+}
+
+/// Text that was pasted from a web page has these, and an editor does not show them.
+fn look_alike(letter: char) -> Option<String> {
+    let plain = match letter {
+        '\u{2018}'..='\u{201f}' => "quote",
+        _ if letter.is_whitespace() && !letter.is_ascii() => "space",
+        _ => return None,
+    };
+    Some(format!("; the line has U+{:04X} in place of a plain {plain}", u32::from(letter)))
 }
 
 fn line_of(text: &[u8], offset: usize) -> usize {

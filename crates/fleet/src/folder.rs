@@ -8,6 +8,7 @@
 //! ```
 
 use std::{
+    fs,
     path::{Path, PathBuf},
     thread,
 };
@@ -67,7 +68,16 @@ impl FleetFolder {
     fn root(&self) -> Result<Option<Root>> {
         let path = self.root_file();
         if path.try_exists()? {
-            return Source::read(&path)?.parse().map(Some);
+            let root: Root = Source::read(&path)?.parse()?;
+            // The file is kept offline, so another fleet's may come back in its place.
+            let bare = |pem: &str| pem.split_whitespace().collect::<String>();
+            ensure!(
+                fs::read_to_string(self.ca())
+                    .map_or(true, |ca| bare(&ca).contains(&bare(&root.authority.ca_pem()))),
+                "{} and the ca.pem beside it are of different fleets; remove the one that does not belong",
+                path.display()
+            );
+            return Ok(Some(root));
         }
         // New keys would replace the only bundles that can open the tenants' data.
         ensure!(

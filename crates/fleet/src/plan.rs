@@ -195,6 +195,9 @@ fn count(written: Option<Spanned<usize>>, key: &str, default: usize, most: usize
 fn server_name(name: Spanned<String>) -> Checked<String> {
     let trimmed = name.get_ref().trim();
     match ServerName::try_from(trimmed) {
+        Ok(ServerName::IpAddress(address)) if IpAddr::from(address).is_unspecified() => {
+            Err((name.span(), format!("nobody can reach {trimmed}; it belongs in `listen`")))
+        }
         Ok(_) => Ok(trimmed.to_owned()),
         Err(_) => {
             Err((name.span(), format!("{trimmed:?} is not a DNS name or IP address (ports go in `ports`)")))
@@ -223,7 +226,7 @@ impl WrittenNode {
             Some(disk) if disk.get_ref().is_relative() => {
                 return Err((disk.span(), "disk must be an absolute path".into()));
             }
-            Some(disk) => disk.into_inner(),
+            Some(disk) => disk.get_ref().components().collect(),
             None => Path::new("/var/lib/keelbox").join(name.as_str()),
         };
         let everywhere = if address.contains(':') { IpAddr::from([0u16; 8]) } else { IpAddr::from([0u8; 4]) };

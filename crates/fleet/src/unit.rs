@@ -4,6 +4,7 @@ use std::path::Path;
 
 use crate::{Kind, Node, NodeFiles};
 
+/// Without `StartLimitIntervalSec=0`, systemd gives a node up after five quick failures.
 pub(crate) fn text(kind: Kind, node: &Node) -> String {
     let (name, role) = (&node.name, kind.role());
     let files = NodeFiles::inside(&Path::new("/etc/keelbox").join(name.as_str()));
@@ -14,6 +15,7 @@ pub(crate) fn text(kind: Kind, node: &Node) -> String {
 Description=Keelbox {role} {name}
 After=network-online.target
 Wants=network-online.target
+StartLimitIntervalSec=0
 
 [Service]
 ExecStart=/usr/local/bin/keelbox {arguments}

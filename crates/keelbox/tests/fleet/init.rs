@@ -40,12 +40,47 @@ fn a_mistake_in_a_file_is_named_with_its_line() {
             SMALLEST.replace(".0.1", ".0.1:7400"),
             "f.toml:3: \"10.0.0.1:7400\" is not a DNS name or IP address",
         ),
+        (SMALLEST.replace("10.0.0.1", "0.0.0.0"), "f.toml:3: nobody can reach 0.0.0.0"),
+        (
+            format!("{SMALLEST}disk = '/var/lib/keelbox/ledger-0/'")
+                .replace("host-0.example.com", "10.0.0.1"),
+            "f.toml:6: /var/lib/keelbox/ledger-0 on 10.0.0.1 is used twice",
+        ),
+        (format!("copies =\u{a0}1\n{SMALLEST}"), "the line has U+00A0 in place of a plain space"),
+        (SMALLEST.replace("\"host-0\"", "“host-0”"), "the line has U+201C in place of a plain quote"),
     ] {
         init(&text).fails_with(cause);
     }
     check(b"\n# caf\xe9\n", "init f.toml --check").fails_with("f.toml:2: this is not UTF-8");
     check(b"version = 1\ncredential = \"00\"\n", "--config f.toml status")
         .fails_with("f.toml:2: this key is damaged");
+}
+
+#[test]
+fn a_cluster_file_may_be_saved_on_windows() {
+    let file = tempfile::NamedTempFile::new().unwrap();
+    let text = r#"{"ca": "/ca.pem", "admin_config": "admin.toml", "ledger": [], "hosts": [], "tenants": []}"#;
+    fs::write(&file, format!("\u{feff}{text}\r\n")).unwrap();
+    assert_eq!(Cluster::read(file.path()).unwrap().ca, Path::new("/ca.pem"));
+    let wide: Vec<_> = format!("\u{feff}{text}").encode_utf16().flat_map(u16::to_le_bytes).collect();
+    fs::write(&file, wide).unwrap();
+    assert!(Cluster::read(file.path()).unwrap_err().to_string().ends_with("save the file as UTF-8"));
+}
+
+#[test]
+fn another_fleets_authority_replaces_no_bundle() {
+    let dir = tempfile::tempdir().unwrap();
+    let init = |text: &str, out: &str| {
+        fs::write(dir.path().join("f.toml"), text).unwrap();
+        Ran::of(&mut keelbox(dir.path(), &format!("init f.toml --out {out}")))
+    };
+    init(SMALLEST, "live").ok();
+    init(&SMALLEST.replace("10.0.0.1", "10.9.0.1"), "trial").ok();
+    let bundle = || fs::read(dir.path().join("live/nodes/host-0/bundle")).unwrap();
+    let before = bundle();
+    fs::copy(dir.path().join("trial/authority.toml"), dir.path().join("live/authority.toml")).unwrap();
+    init(SMALLEST, "live").fails_with("are of different fleets");
+    assert_eq!(bundle(), before);
 }
 
 /// Runs the `ExecStart` line of a node's unit, with its files where `init` left them.
