@@ -8,3 +8,4 @@
 | Asking the peers again could raise the floor, and block a safe election | Review | `a_floor_that_nobody_holds_any_more_falls_only_when_all_have_answered_again` |
 | A leader with no quorum still told clients that it led, so their abandoned calls piled up, and hosts' silence ran on | Review | `silence_counts_only_under_one_leader_that_is_listening` |
 | An auditor, whose credentials a tenant holds, could open any number of links and send 64 MiB on each, which is decoded before its size is judged. Its links also counted as busy, and so slowed every host's pace | Review | `an_auditor_gets_few_links_and_small_frames` in `wire` |
+| One failed read marked a volume as damaged until a peer's copy replaced it. With no such copy, as in a group of one, it counted as missing until a restart, even if it read whole again | Review | `a_volume_that_reads_whole_again_is_no_longer_missing` |

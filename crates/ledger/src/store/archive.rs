@@ -90,7 +90,14 @@ impl Archive {
     /// Reads a whole volume, to find damage while the other replicas still have good copies.
     pub fn scrub(&self, id: VolumeId) -> io::Result<()> {
         let file = self.folder.read(&volume::name(id));
-        self.noting_damage(id, file.and_then(|file| volume::verify(&self.folder, id, &file)))
+        self.noting_damage(id, file.and_then(|file| volume::verify(&self.folder, id, &file)))?;
+        // The fault may have passed, or an operator may have put back a file that no peer had.
+        self.held.lock().entry(id).and_modify(|holding| {
+            if matches!(holding, Holding::Damaged) {
+                *holding = Holding::File;
+            }
+        });
+        Ok(())
     }
 
     /// One piece of a volume's file, which is short if it is the last.

@@ -196,6 +196,17 @@ async fn a_volume_cut_short_anywhere_is_never_read_as_empty() {
 }
 
 #[tokio::test]
+async fn a_volume_that_reads_whole_again_is_no_longer_missing() {
+    let disk = golden_disk();
+    let (store, id) = (open(&disk).unwrap(), (Tier::Anchors, 0));
+    for missing in [vec![0], vec![]] {
+        disk.tamper(&Path::new("/disk/group-0").join(volume::name(id)), |bytes| bytes[100] ^= 1).unwrap();
+        assert_eq!(store.archive.scrub(id).is_ok(), missing.is_empty());
+        assert_eq!(Vec::from_iter(store.archive.missing(Tier::Anchors, 0..1)), missing);
+    }
+}
+
+#[tokio::test]
 async fn the_golden_files_open_whole() {
     let store = open(&golden_disk()).unwrap();
     assert_eq!(store.log.report().vote, TERM);
