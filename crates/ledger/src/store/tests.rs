@@ -1,3 +1,5 @@
+mod overlap;
+
 use std::{fs, path::Path, time::Duration};
 
 use bytes::Bytes;

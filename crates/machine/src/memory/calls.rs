@@ -11,6 +11,7 @@ use rand::Rng;
 
 use super::{
     MemoryDisk, ROOMY_BYTES, State,
+    held::Caught,
     tree::{Change, Contents, Luck, Node, names},
 };
 use crate::{Disk, File, Open, Space};
@@ -223,11 +224,15 @@ impl File for Handle {
         let mut state = self.alive(self.disk.step(&self.path)?)?;
         state.counts.syncs += 1;
         let chance = state.faults.sync;
-        let result = state.roll(chance);
+        let held = state.hold.as_mut().and_then(|hold| hold.catch(&self.path));
+        let is_doomed = held.as_ref().is_some_and(|held| held.is_doomed);
+        let (result, keep) = if is_doomed { (Err(injected()), 0.0) } else { (state.roll(chance), 0.5) };
         match result {
             Ok(()) => self.contents.lock().sync(),
-            Err(_) => self.contents.lock().fail_sync(&mut Luck { keep: 0.5, rng: &mut state.rng }),
+            Err(_) => self.contents.lock().fail_sync(&mut Luck { keep, rng: &mut state.rng }),
         }
+        drop(state);
+        held.into_iter().for_each(Caught::wait);
         result
     }
 }

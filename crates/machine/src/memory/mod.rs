@@ -5,6 +5,7 @@
 //! choice comes from the seed.
 
 mod calls;
+mod held;
 mod tree;
 
 use std::{
@@ -14,6 +15,7 @@ use std::{
     sync::Arc,
 };
 
+pub use held::{HeldSync, HeldSyncs};
 use parking_lot::Mutex;
 use rand::{Rng, SeedableRng, rngs::SmallRng};
 use tree::{Contents, Luck, Node};
@@ -73,6 +75,7 @@ struct State {
     stops_at: Option<u64>,
     counts: Counts,
     before_step: Option<Hook>,
+    hold: Option<held::Hold>,
 }
 
 impl State {
@@ -97,6 +100,7 @@ impl MemoryDisk {
             stops_at: None,
             counts: Counts::default(),
             before_step: None,
+            hold: None,
         })))
     }
 
