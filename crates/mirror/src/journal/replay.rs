@@ -2,7 +2,7 @@
 
 use std::{
     collections::BTreeMap,
-    io,
+    io::{self, ErrorKind::NotFound},
     path::{Path, PathBuf},
 };
 
@@ -18,7 +18,7 @@ pub struct Replayed {
     machine: Machine,
     files: Vec<PathBuf>,
     folders: BTreeMap<TenantId, Folder>,
-    /// False if the disk failed, so that a file may hold bytes which are in no folder.
+    /// False if the disk failed or a clone took a file, so that a file may hold bytes which are in no folder.
     pub(super) is_complete: bool,
 }
 
@@ -27,7 +27,7 @@ pub struct Replayed {
 pub fn replay(machine: &Machine, store: &Store, keys: &FleetKey, run: RunId) -> Replayed {
     let dir = super::dir(store);
     let names = machine.disk.list(&dir);
-    let is_complete = names.as_ref().err().is_none_or(is_final);
+    let is_complete = names.as_ref().err().is_none_or(|error| error.kind() == NotFound || is_final(error));
     let mut replayed =
         Replayed { machine: machine.clone(), files: Vec::new(), folders: BTreeMap::new(), is_complete };
     for name in names.unwrap_or_default().iter().filter(|name| !name.starts_with(&run.to_string())) {
@@ -45,10 +45,11 @@ pub fn replay(machine: &Machine, store: &Store, keys: &FleetKey, run: RunId) -> 
     replayed
 }
 
-/// Whether trying again cannot help: there is nothing there, or nothing that this program reads.
+/// Whether trying again cannot help, as this program does not read what is there. A listed file that has gone is not
+/// such a case: a clone has renamed it, and may die before it has put the chunks.
 fn is_final(error: &io::Error) -> bool {
-    use io::ErrorKind::{InvalidData, IsADirectory, NotADirectory, NotFound};
-    matches!(error.kind(), NotFound | NotADirectory | IsADirectory | InvalidData)
+    use io::ErrorKind::{InvalidData, IsADirectory, NotADirectory};
+    matches!(error.kind(), NotADirectory | IsADirectory | InvalidData)
 }
 
 impl Replayed {

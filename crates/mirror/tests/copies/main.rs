@@ -1,5 +1,6 @@
 //! Shipping, catching up and healing between three hosts.
 
+mod races;
 mod support;
 
 use std::{path::Path, time::Duration};

@@ -87,6 +87,7 @@ impl System for Delayed {
 pub struct Process {
     pub mirrors: Mirrors,
     pub folder: Folder,
+    store: Store,
     registry: Registry,
     port: JoinHandle<()>,
 }
@@ -176,8 +177,15 @@ impl Fleet {
         store.check_space();
         let folder = store.folder(&self.head.descriptor().name, self.head.tenant(), &self.key);
         let (keys, mut registry) = (self.authority.fleet_key().clone(), Registry::default());
-        let mirrors =
-            Mirrors::new(machine.clone(), node.clone(), ledger, store, keys, owner(host), &mut registry);
+        let mirrors = Mirrors::new(
+            machine.clone(),
+            node.clone(),
+            ledger,
+            store.clone(),
+            keys,
+            owner(host),
+            &mut registry,
+        );
         // With no ledger, addresses come only from fences: here, those of another tenant.
         for other in 0..3 {
             let descriptor = Descriptor { owner: owner(other), ..self.head.descriptor().clone() };
@@ -188,7 +196,7 @@ impl Fleet {
         mirrors.register(&mut services);
         let port =
             tokio::spawn(node.serve(machine.net.listen(&owner(host).address).await.unwrap(), services));
-        self.processes[host] = Some(Process { mirrors, folder, registry, port });
+        self.processes[host] = Some(Process { mirrors, folder, store, registry, port });
     }
 
     pub fn fence(&mut self, kind: FenceKind, edit: impl FnOnce(&mut Descriptor)) {
@@ -204,6 +212,19 @@ impl Fleet {
         let opened = folder.open(&self.head.version()).unwrap();
         let shipper = mirrors.ship(&self.head, folder.clone(), opened.needs());
         Writer { region: opened.begin(self.head.generation().number, u64::MAX), shipper }
+    }
+
+    /// Starts another tenant on host 0, which is never anchored.
+    pub fn begin_neighbour(&self) -> Writer {
+        let (id, Process { mirrors, store, .. }) = (TenantId([8; 16]), self.host(0));
+        let sealed_key = self.authority.fleet_key().seal_key(&Machine::os(), id, &self.key);
+        let descriptor =
+            Descriptor { name: "neighbour".parse().unwrap(), sealed_key, ..self.head.descriptor().clone() };
+        let head = Head::start(Record::create(id, descriptor, [0; 16], &self.key.signing_key())).unwrap();
+        let folder = store.folder(&head.descriptor().name, id, &self.key);
+        let opened = folder.open(&head.version()).unwrap();
+        let shipper = mirrors.ship(&head, folder, opened.needs());
+        Writer { region: opened.begin(head.generation().number, u64::MAX), shipper }
     }
 
     /// Writes, waits for a mirror, anchors, and does the upkeep that follows.
@@ -225,7 +246,12 @@ impl Fleet {
     }
 
     async fn anchor(&mut self, writer: &Writer) {
-        let Some(version) = writer.commit() else { return };
+        if let Some(version) = writer.commit() {
+            self.anchor_when_mirrored(writer, version).await;
+        }
+    }
+
+    pub async fn anchor_when_mirrored(&mut self, writer: &Writer, version: Version) {
         writer.until(|progress| progress.durable >= version.number).await;
         self.head.advance(self.head.anchor(version, &self.key.signing_key()));
         let dead = writer.region.published(version.number);
@@ -235,11 +261,17 @@ impl Fleet {
 
     /// Replays the journal on `disk`, as any process that starts on it does.
     pub fn replay_on(&self, disk: &MemoryDisk) -> Store {
-        let store = Store::new(disk.machine(), Path::new(DISK), self.config.clone());
-        store.check_space();
-        keelbox_mirror::replay(&disk.machine(), &store, self.authority.fleet_key(), RunId([0xff; 16]))
-            .finish();
-        store
+        self.replayer()(disk)
+    }
+
+    pub fn replayer(&self) -> impl Fn(&MemoryDisk) -> Store + use<> {
+        let (config, keys) = (self.config.clone(), self.authority.fleet_key().clone());
+        move |disk| {
+            let store = Store::new(disk.machine(), Path::new(DISK), config.clone());
+            store.check_space();
+            keelbox_mirror::replay(&disk.machine(), &store, &keys, RunId([0xff; 16])).finish();
+            store
+        }
     }
 
     /// Whether the anchored version would open whole on `host` after a power cut now.

@@ -1,0 +1,117 @@
+//! Races in a mirror's journal: between its own syncs, and with a clone that replays it too.
+
+use std::{
+    path::Path,
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering::SeqCst},
+    },
+    thread,
+    time::Duration,
+};
+
+use keelbox_mirror::HealError;
+use keelbox_region::Config;
+use tokio::time::{advance, sleep};
+
+use crate::{
+    A_WHILE, journalled,
+    support::{DISK, Fleet, name},
+    wipe,
+};
+
+const SLOW_SYNC: Duration = Duration::from_millis(10);
+
+/// The neighbour's commit goes into the journal just before the tenant's, and their syncs return in `order`. The
+/// failure cannot be the tenant's own: that would have its whole folder synced, and hide a false claim.
+async fn overlap(earlier_fails: bool, order: [usize; 2]) {
+    let mut fleet = Fleet::start(Config::default()).await;
+    fleet.cut_power(2).await;
+    let (writer, neighbour) = (fleet.begin(), fleet.begin_neighbour());
+    for writer in [&writer, &neighbour] {
+        writer.until(|progress| progress.whole == [name(1)]).await;
+    }
+    let held = fleet.disks[1].hold_syncs(&Path::new(DISK).join("journal"));
+    let commit = async |writer: &crate::Writer| {
+        writer.put(0, 100);
+        let (version, sync) = (writer.commit().unwrap(), held.next().await);
+        advance(SLOW_SYNC).await;
+        (version, Some(sync))
+    };
+    // Only a disk that has been slow gets overlapping syncs.
+    let (slow, sync) = commit(&writer).await;
+    drop(sync);
+    fleet.anchor_when_mirrored(&writer, slow).await;
+
+    if earlier_fails {
+        held.doom_next();
+    }
+    let (earlier, later) = (commit(&neighbour).await, commit(&writer).await);
+    drop(held);
+    let mut syncs = [earlier.1, later.1];
+    for sync in order {
+        syncs[sync] = None;
+        // Time for a wrong answer. A right one does not depend on it.
+        thread::sleep(Duration::from_millis(20));
+    }
+    fleet.anchor_when_mirrored(&writer, later.0).await;
+    assert!(fleet.survives_on(1), "{order:?}");
+
+    neighbour.until(|progress| progress.durable >= earlier.0.number).await;
+    fleet.write(&writer, 1, 100).await;
+    assert!(fleet.survives_on(1), "{order:?}, the next commit");
+}
+
+#[tokio::test(start_paused = true)]
+async fn overlapping_syncs_are_both_durable_whichever_returns_first() {
+    overlap(false, [0, 1]).await;
+    overlap(false, [1, 0]).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_record_behind_a_failed_sync_is_not_claimed_though_its_own_sync_succeeded() {
+    overlap(true, [0, 1]).await;
+    overlap(true, [1, 0]).await;
+}
+
+/// Host 1 starts, and its journal has the only copy. Before its step `at` in replaying that, a clone starts on the
+/// same disk, and dies after `clone_steps`. Returns false if the replay has no such step.
+async fn replay_beside_a_clone(at: u64, clone_steps: u64) -> bool {
+    let (mut fleet, writer) = journalled().await;
+    drop(writer);
+    fleet.cut_power(1).await;
+    wipe(&fleet, 0);
+    fleet.boot(2).await;
+    fleet.boot(1).await;
+    let (steps, replay) = (Arc::new(AtomicU64::new(0)), fleet.replayer());
+    let counted = steps.clone();
+    fleet.disks[1].before_each_step(move |disk, _| {
+        if counted.fetch_add(1, SeqCst) == at {
+            disk.stop_after(clone_steps);
+            replay(disk);
+            disk.carry_on();
+        }
+    });
+    sleep(Duration::from_millis(100)).await;
+    fleet.disks[1].before_each_step(|_, _| ());
+
+    let case = format!("a clone that took {clone_steps} steps before step {at}");
+    assert!(fleet.survives_on(1), "{case}");
+    assert_ne!(fleet.heal(0).await, Err(HealError::NobodyHasIt), "{case}");
+    sleep(A_WHILE).await;
+    assert_eq!(fleet.heal(0).await, Ok(()), "{case}");
+    assert!(fleet.survives_on(1), "{case}");
+    steps.load(SeqCst) > at
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_mirror_whose_clone_replays_the_journal_too_neither_loses_nor_denies_its_bytes() {
+    // The clone has only renamed the file, has put half of it, or has finished.
+    for clone_steps in [1, 25, 1000] {
+        let mut at = 0;
+        while replay_beside_a_clone(at, clone_steps).await {
+            at += 1;
+        }
+        assert!(at > 50, "the clone met every step of the replay");
+    }
+}
