@@ -10,11 +10,11 @@ use prometheus_client::registry::Registry;
 
 const QUOTA_BYTES: u64 = 1 << 30;
 
+#[allow(dead_code, reason = "no program reads every field")]
 pub struct Fleet {
     pub session: Session,
-    #[allow(dead_code, reason = "not every program reads it")]
     pub metrics: Registry,
-    _enclave: Enclave,
+    pub enclave: Enclave,
     _ledger: Replica,
 }
 
@@ -37,5 +37,5 @@ pub async fn start(folder: &Path) -> Result<Fleet, Box<dyn Error>> {
     let name = "demo".parse()?;
     enclave.create(&name, &Secret::generate(&machine), QUOTA_BYTES, Vec::new()).await?;
     let session = enclave.tenant(&name).await?.session().await?;
-    Ok(Fleet { session, metrics, _enclave: enclave, _ledger: ledger })
+    Ok(Fleet { session, metrics, enclave, _ledger: ledger })
 }

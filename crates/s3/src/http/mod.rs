@@ -2,8 +2,11 @@
 
 mod body;
 mod chunks;
+mod link;
 mod local;
 mod relay;
+#[cfg(test)]
+mod tests;
 
 use std::{convert::Infallible, sync::Arc};
 
@@ -90,7 +93,7 @@ impl Server {
             .serve_connection(TokioIo::new(&mut stream), service);
         // Clients break connections off as they please, and there is nobody left to tell.
         let _ = served.await;
-        // Closing on a body that is still coming would fail the relay's write before it has read the answer.
+        // Closing on a body that is still coming would reset the link, which can drop the answer on its way.
         if origin == Origin::Relay {
             let _ = tokio::time::timeout(LINGER, tokio::io::copy(&mut stream, &mut tokio::io::sink())).await;
         }

@@ -10,7 +10,7 @@ use keelbox_machine::Stream;
 use keelbox_wire::Admission;
 use s3s::{Body, S3Error};
 
-use super::{BUFFER_BYTES, body::RequestBody};
+use super::{BUFFER_BYTES, body::RequestBody, link::Link};
 use crate::error::unavailable;
 
 pub struct Relay {
@@ -24,7 +24,7 @@ impl Relay {
         let (sender, connection) = http1::Builder::new()
             .max_buf_size(BUFFER_BYTES)
             .max_headers(256)
-            .handshake(TokioIo::new(stream))
+            .handshake(TokioIo::new(Link::new(stream)))
             .await
             .map_err(|error| unavailable("TRYAGAIN", &format!("cannot reach the tenant's host: {error}")))?;
         tokio::spawn(connection);
