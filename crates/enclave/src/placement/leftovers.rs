@@ -7,39 +7,50 @@ use std::time::Duration;
 use keelbox_chain::TenantName;
 use tokio::time::sleep;
 
-use crate::{Enclave, State};
+use crate::{Enclave, Error, State};
 
-const FIRST_LOOK: Duration = Duration::from_secs(10);
+/// The wait for the first look, and after one that could not finish.
+const SOON: Duration = Duration::from_secs(10);
 const LOOK_EVERY: Duration = Duration::from_secs(600);
 
 impl Enclave {
     pub(super) async fn clear_leftovers(self) {
-        let host = &self.host;
-        sleep(host.machine.jitter(FIRST_LOOK)).await;
+        let (host, mut wait) = (&self.host, SOON);
         loop {
+            sleep(host.machine.jitter(wait)).await;
             let store = host.store.clone();
-            for name in host.machine.blocking(move || store.tenants()).await.unwrap_or_default() {
-                self.clear_folder(name).await;
+            let names = host.machine.blocking(move || store.tenants()).await;
+            let mut is_done = names.is_ok();
+            for name in names.unwrap_or_default() {
+                is_done &= self.clear_folder(name).await.is_some();
             }
-            sleep(host.machine.jitter(LOOK_EVERY)).await;
+            wait = if is_done { LOOK_EVERY } else { SOON };
         }
     }
 
+    /// `None` means that something may be left which a later look can remove.
     async fn clear_folder(&self, name: TenantName) -> Option<()> {
         let (host, store, folder) = (&self.host, self.host.store.clone(), name.clone());
         // Listed before the head is read, so that any other id is older than the head's.
         let mut ids = host.machine.blocking(move || store.ids(&folder)).await.ok()?;
         let held = host.mirrors.held(&name);
         if ids.iter().all(|&id| held.iter().any(|held| held.head.tenant() == id)) {
-            return None;
+            return Some(());
         }
-        let head = host.head(&name).await.ok()?;
+        let head = match host.head(&name).await {
+            // A ledger that has never heard of the name is no reason to remove anything.
+            Err(Error::NoSuchTenant) => return Some(()),
+            head => head.ok()?,
+        };
         host.mirrors.hold(&head);
+        ids.retain(|&id| id != head.tenant());
+        if ids.is_empty() {
+            return Some(());
+        }
         // While a tenant is refused, nothing in its folder changes.
         if self.report_of(&name).is_some_and(|report| report.state != State::Serving) {
             return None;
         }
-        ids.retain(|&id| id != head.tenant());
         let store = host.store.clone();
         host.machine.blocking(move || ids.into_iter().try_for_each(|id| store.destroy(&name, id))).await.ok()
     }

@@ -14,13 +14,13 @@ use crate::{one_host, play};
 const SETTLED: Millis = 14_000;
 const SOON: Millis = 10_000;
 
-fn delete(fleet: &mut Fleet) {
+pub fn delete(fleet: &mut Fleet) {
     let name = fleet.names[0].clone();
     let deleted = fleet.administer(async move |admin| admin.delete(&name).await.is_ok());
     assert_eq!(fleet.wait(deleted), Some(true));
 }
 
-fn create(fleet: &mut Fleet, host: Site) -> Task<Result<Credentials, String>> {
+pub fn create(fleet: &mut Fleet, host: Site) -> Task<Result<Credentials, String>> {
     let (name, quota_bytes, host) = (fleet.names[0].clone(), fleet.shape.quota_bytes, fleet.host_name(host));
     fleet.administer(async move |admin| {
         admin.create(&name, quota_bytes, Some(&host)).await.map_err(|error| format!("{error:#}"))

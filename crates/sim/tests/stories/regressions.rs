@@ -6,7 +6,10 @@ use keelbox_enclave::Error;
 use keelbox_machine::memory::{Faults, Snapshot};
 use keelbox_sim::{Fleet, Request, Shape, world::Site};
 
-use crate::{insist, play};
+use crate::{
+    creation::{create, delete},
+    gag, insist, one_host, play,
+};
 
 #[test]
 fn losing_bytes_that_no_anchor_needs_refuses_nobody() {
@@ -128,4 +131,39 @@ fn a_slow_clone_does_not_remove_a_tenant_that_has_come_back_to_its_disk() {
         fleet.run_for(35_000);
         insist(fleet, clone, Request::Get(0));
     });
+}
+
+/// A host starts with a deleted tenant's files in the folder of a reused name. `hinder` spoils its first look at them.
+fn leftovers_go_after(hinder: impl Fn(&mut Fleet, Site)) {
+    play(one_host(), |fleet, host| {
+        let (disk, tenants) = (fleet.world.disk(host).clone(), "/disk/tenants".as_ref());
+        let (leftovers, before) = (disk.files(tenants), disk.snapshot());
+        delete(fleet);
+        let created = create(fleet, host);
+        fleet.wait(created).unwrap().unwrap();
+        insist(fleet, host, Request::Put(0));
+        fleet.world.kill(host);
+        leftovers.iter().for_each(|file| disk.rewind(&before, file));
+        let any_left = || disk.files(tenants).iter().any(|file| leftovers.contains(file));
+
+        hinder(fleet, host);
+        fleet.restart(host);
+        fleet.run_for(25_000);
+        assert!(any_left());
+        disk.set_faults(Faults::default());
+        fleet.world.net.mend_all();
+        assert!(fleet.run_until(|_| !any_left()));
+    });
+}
+
+#[test]
+fn leftovers_beside_a_tenant_that_was_booting_are_soon_looked_at_again() {
+    leftovers_go_after(|fleet, host| {
+        fleet.world.disk(host).set_faults(Faults { read: 1.0, ..Faults::default() })
+    });
+}
+
+#[test]
+fn leftovers_that_met_no_ledger_are_soon_looked_at_again() {
+    leftovers_go_after(gag);
 }
