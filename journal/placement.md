@@ -13,6 +13,17 @@ the tenant instead. One offer serves moves, drains, returns and balance too.
 An owner was first called deaf after 1.6 s. On an overloaded machine with 300 hosts, 69 idle tenants changed hands
 within 30 s with no fault. It is now 3.1 s, and the taker must have heard the ledger throughout.
 
+## An owner that reaches only the ledger
+
+Such an owner cannot offer anything, so at first it kept its tenants, and they took no writes. Having it stop its
+heartbeat would also look like silence when every host is cut off from every other, and then tenants would move for
+nothing. So the mirrors decide, and only if all of them miss the owner and the taker will have a mirror.
+
+The wait of 10 s is an estimate. It leaves the owner its 4 s to add a spare host first. It is counted by host, since a
+tenant with no mirror stalls and boots again every 5 s, and each boot resets the time for which it is unclaimed. In
+simulation a write succeeded 12.6 s after the cut, and 17.6 s with two copies, where the taker must add a mirror first.
+It has not been tried on real machines.
+
 ## The time to fail over
 
 The first limit on silence was 1.5 s, to leave half the budget for the takeover and the client. A killed host's tenants came back in 1.8 s at

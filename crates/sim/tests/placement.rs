@@ -134,6 +134,46 @@ fn partitions_between_hosts_elections_and_a_ledger_outage_move_nothing() {
 }
 
 #[test]
+fn an_owner_that_reaches_the_ledger_and_no_host_loses_its_tenants_until_it_is_back() {
+    for (copies, is_one_way) in [(3, false), (3, true), (2, false)] {
+        play(3, copies, 6, |fleet, hosts| {
+            if is_one_way {
+                hosts[1..].iter().for_each(|&other| fleet.world.net.cut(hosts[0], other));
+            } else {
+                cut_both_ways(fleet, hosts[0], hosts);
+            }
+            assert!(loses_its_tenants(fleet, hosts[0]) < if copies == 3 { 15 } else { 20 } * SECOND);
+            // The isolated host misses every owner, and must take nothing for that.
+            for _ in 0..30 {
+                fleet.run_for(SECOND);
+                assert_eq!(owned_by(fleet, hosts[0]), 0);
+            }
+            assert_eq!([1, 2, 4, 5].map(|tenant| owner(fleet, tenant)), [1, 2, 1, 2].map(|host| hosts[host]));
+            fleet.world.net.mend_all();
+            until(fleet, |fleet| [0, 3].map(|tenant| owner(fleet, tenant)) == [hosts[0]; 2]);
+        });
+    }
+}
+
+#[test]
+fn a_long_partition_moves_nothing_while_the_owner_has_a_mirror_or_no_host_has_one() {
+    for (hosts, copies, parts_all) in [(3, 3, false), (3, 2, false), (3, 3, true), (2, 2, true)] {
+        play(hosts, copies, hosts, |fleet, hosts| {
+            if parts_all {
+                hosts.iter().for_each(|&host| cut_both_ways(fleet, host, hosts));
+            } else {
+                let mirror = fleet.head(0).unwrap().descriptor().mirrors[0].clone();
+                cut_both_ways(fleet, hosts[0], &[fleet.site_of(&mirror).unwrap()]);
+            }
+            for _ in 0..40 {
+                fleet.run_for(SECOND);
+                assert_eq!(Vec::from_iter((0..hosts.len()).map(|tenant| owner(fleet, tenant))), hosts);
+            }
+        });
+    }
+}
+
+#[test]
 fn a_fleet_whose_hosts_start_seconds_apart_moves_nothing() {
     play(3, 3, 3, |fleet, hosts| {
         hosts.iter().for_each(|&host| fleet.world.kill(host));

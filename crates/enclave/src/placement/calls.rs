@@ -22,6 +22,8 @@ pub(super) enum Request {
     HandOver(TenantName, HostName),
     /// To a mirror: a client cannot reach this tenant's owner.
     Notice(TenantName),
+    /// To another mirror: is this tenant's owner out of your reach too?
+    Misses(TenantName, HostName),
 }
 
 #[derive(Serialize, Deserialize)]
@@ -29,6 +31,7 @@ pub(super) enum Response {
     Status(Status),
     Fenced(Result<Head, Error>),
     Noted,
+    Misses(bool),
 }
 
 /// A tenant for another holder to take.
@@ -74,6 +77,7 @@ impl Enclave {
                 }
                 Response::Noted
             }
+            Request::Misses(name, owner) => Response::Misses(self.misses(&name, &owner).await),
         }
     }
 
@@ -90,7 +94,7 @@ impl Enclave {
     pub(super) async fn status_of(&self, host: &HostName) -> Option<Status> {
         match self.call(host, None, Request::Status, STATUS_DEADLINE).await? {
             Response::Status(status) => Some(status),
-            Response::Fenced(_) | Response::Noted => None,
+            Response::Fenced(_) | Response::Noted | Response::Misses(_) => None,
         }
     }
 
@@ -114,7 +118,7 @@ impl Enclave {
     ) -> Option<Result<Head, Error>> {
         match self.call(host, address, request, deadline).await? {
             Response::Fenced(outcome) => Some(outcome),
-            Response::Status(_) | Response::Noted => None,
+            Response::Status(_) | Response::Noted | Response::Misses(_) => None,
         }
     }
 

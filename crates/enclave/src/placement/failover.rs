@@ -2,7 +2,8 @@
 //!
 //! A holder claims a tenant only when the owner is silent both to it and to the ledger, so a partition between
 //! two hosts moves nothing. The ledger counts silence under one continuous leader, so neither does an election.
-//! Holders take turns in the descriptor's order, so that they seldom race.
+//! Holders take turns in the descriptor's order, so that they seldom race. `isolation` has the one exception: an
+//! owner that the ledger hears and no mirror does.
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
@@ -15,15 +16,17 @@ use tokio::{
     time::{Instant, sleep},
 };
 
-use super::choose::succeed;
+use super::{choose::succeed, isolation::Misses};
 use crate::{Enclave, Error, State};
 
 const TICK: Duration = Duration::from_millis(100);
 /// The ledger is asked about a tenant that no owner has claimed here for this long.
-const UNCLAIMED: Duration = Duration::from_millis(1000);
+pub(super) const UNCLAIMED: Duration = Duration::from_millis(1000);
 /// The silence after which the first holder takes over, and how much longer each later one waits.
 const SILENCE: Duration = Duration::from_millis(1250);
-const TURN: Duration = Duration::from_millis(500);
+pub(super) const TURN: Duration = Duration::from_millis(500);
+/// An owner that the ledger has heard within this is alive.
+const HEARD: Duration = Duration::from_millis(400);
 /// The extra wait for a host that has started again: its new process boots the tenant or hands it over.
 const RESTART_GRACE: Duration = Duration::from_secs(5);
 /// For this long after its own start, a host takes nothing from an owner that it has yet to hear.
@@ -60,6 +63,7 @@ struct Watch {
     /// When each unclaimed tenant is next looked at. `None` while it is being looked at.
     due: Mutex<BTreeMap<TenantId, Option<Instant>>>,
     takeovers: Semaphore,
+    misses: Misses,
 }
 
 impl Watch {
@@ -76,7 +80,11 @@ impl Watch {
 impl Enclave {
     pub(super) async fn watch_owners(self) {
         let host = &self.host;
-        let watch = Arc::new(Watch { due: Mutex::default(), takeovers: Semaphore::new(TAKEOVERS_AT_ONCE) });
+        let watch = Arc::new(Watch {
+            due: Mutex::default(),
+            takeovers: Semaphore::new(TAKEOVERS_AT_ONCE),
+            misses: Misses::default(),
+        });
         loop {
             sleep(TICK).await;
             host.mirrors.successors().into_iter().for_each(|head| host.take_up(head));
@@ -131,10 +139,12 @@ impl Enclave {
             return Duration::ZERO;
         }
         let descriptor = head.descriptor();
-        match wait_before_takeover(descriptor, &host.me.host, silence) {
-            Some(Duration::ZERO) => {}
-            wait => return wait.unwrap_or(RECHECK).min(SILENCE),
-        }
+        let asked = Instant::now();
+        let why = match wait_before_takeover(descriptor, &host.me.host, silence) {
+            Some(Duration::ZERO) => "a silent",
+            _ if silence.run < HEARD && self.is_isolated(descriptor, &watch.misses).await => "an isolated",
+            wait => return wait.unwrap_or(RECHECK).min(SILENCE).saturating_sub(asked.elapsed()),
+        };
         let (Some(_busy), Ok(_turn)) = (self.busy(&descriptor.name), watch.takeovers.acquire().await) else {
             return TICK;
         };
@@ -145,7 +155,7 @@ impl Enclave {
             placement_after_loss(descriptor)
         };
         match self.take_over(&head, placement).await {
-            Ok(_) => tracing::info!(%tenant, from = %owner, "took over from a silent owner"),
+            Ok(_) => tracing::info!(%tenant, from = %owner, "took over from {why} owner"),
             Err(error) => tracing::debug!(%tenant, from = %owner, %error, "could not take over"),
         }
         host.machine.jitter(TURN)

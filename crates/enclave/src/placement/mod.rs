@@ -1,8 +1,8 @@
 //! Which hosts own and mirror each tenant, decided with no master.
 //!
 //! Every change here is a fence, so the ledger settles any race, and a wrong guess about who is alive costs
-//! only time. Mirrors take over from a silent owner. Everything else is the owner's job: it hands over what it
-//! cannot serve, replaces mirrors that stay away, and evens out load. `docs/mirrors.md` has the rules.
+//! only time. Mirrors take over from a silent or isolated owner. Everything else is the owner's job: it hands over
+//! what it cannot serve, replaces mirrors that stay away, and evens out load. `docs/mirrors.md` has the rules.
 
 mod balance;
 mod calls;
@@ -10,6 +10,7 @@ mod choose;
 mod failover;
 mod handover;
 mod health;
+mod isolation;
 mod leftovers;
 mod upkeep;
 
