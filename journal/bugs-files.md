@@ -15,5 +15,9 @@
 ## A refusal lost in a relay
 
 A relayed PUT of 3 MiB under a wrong secret once got 503 `UNKNOWN` where 403 was due (`test_only_the_current_secret_works`). The
-owner had probably answered and closed while the relay was still sending the body. Nothing was stored. The owner now
-reads on for two seconds before it closes a relayed link. No test forces the race.
+owner had answered and closed while the relay was still sending the body, as far as can be told: a test that holds the answer
+back gets the same 503. Nothing was stored.
+
+The first fix had the owner read on for two seconds before it closes a relayed link. That only narrowed the race: an answer that
+took longer was still lost. Now a failed write no longer ends the relay's request, and only the read decides. The owner still
+reads on, since a reset can drop an answer on its way. `crates/s3/src/http/tests.rs` has a test that fails without each.

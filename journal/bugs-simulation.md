@@ -14,9 +14,5 @@ A regression test is in `crates/sim/tests/stories/regressions.rs` unless a crate
 | `tenant create` lost its reply, and the tenant was deleted before it tried again. It then created the name anew with the same secret, so a secret that a deletion had ended opened the new tenant (1 seed of 100,000) | Each try has a secret of its own | `a_create_that_tries_again_does_not_revive_a_deleted_secret` in `creation.rs` |
 | With two copies, a dead block was damaged on the mirror and then the owner's disk was emptied. The owner could not fetch the segment past that block, and said `REFUSED` until the mirror took over 8 s later (1 seed of 100,000) | An owner that cannot heal offers the tenant to a mirror that has the head's commit, and refuses only if none takes it | `a_bad_dead_block_on_the_only_mirror_does_not_refuse_an_emptied_owners_tenant` |
 | A mirror's sync failed during a comparison, which lost bytes that had just been put. The next sync found nothing dirty, succeeded and claimed them, so that copy was only in the page cache (1 seed of 100,000) | A failed sync in a comparison forgets what was put, and fails the next sync | `bytes_that_a_failed_comparison_lost_are_not_claimed_by_the_next_sync` in `region` |
-| A clone on a mirror's disk removed a tenant's folder, and made it again for a reused name. Its twin remembered the folder's own entry as durable, synced only what was inside, and a power cut took an anchored commit (1 seed of 100,500). A first guess, that two clones replaying one journal each take the other's file for gone, changed nothing in that seed; that race is still worth a test | Each new segment syncs the folder's entry too | `a_folder_that_a_clone_removed_and_made_again_is_made_durable` in `region` |
-
-## Open
-
-Seed 4022189 at `44e5c1f`: one segment that nothing needed was still on a host's disk when the run ended. It wastes space, and gave no
-wrong answer. The cause has not been looked for.
+| A clone on a mirror's disk removed a tenant's folder, and made it again for a reused name. Its twin remembered the folder's own entry as durable, synced only what was inside, and a power cut took an anchored commit (1 seed of 100,500). A first guess, that two clones replaying one journal each take the other's file for gone, changed nothing in that seed; it was [another bug](bugs-mirrors.md) | Each new segment syncs the folder's entry too | `a_folder_that_a_clone_removed_and_made_again_is_made_durable` in `region` |
+| A power cut brought back a deleted tenant's files, in the folder of a reused name. The host's one early look for leftovers came during a 12 ms reboot of the new tenant, so it removed nothing, and the next was 5 to 15 minutes away (seed 4022189 at `44e5c1f`). A look that met no ledger had the same gap | A look that could not finish is repeated in about 10 s | the two `leftovers_..._are_soon_looked_at_again` |

@@ -68,3 +68,4 @@ could be judged, against what it claims.
 | `a_create_that_tries_again...` (draft) | Resets the connection | Right. It fails with its fix undone |
 | `removal_spares_another_tenant...` | Removes in two steps | As strict: the same assertions |
 | `a_fleet_from_a_file...` | Replicas listen on their own address | Right: the same checks, on the shape that had the bug. A moved replica with `--advertise` is left to the ledger's test |
+| `a_bad_dead_block_does_not_keep...` | Its set-up moved into a function that another story shares | As strict. The same steps and assertions, and the run's fingerprint is the same before and after, under all three schedules |
