@@ -14,6 +14,9 @@ mod object;
 mod ops;
 mod receive;
 mod screen;
+#[cfg(test)]
+#[path = "../../enclave/examples/support/mod.rs"]
+mod support;
 mod sweep;
 mod transfers;
 

@@ -50,14 +50,11 @@ pub async fn sweep(session: &Session, now: Duration) -> Result<usize, FileError>
 }
 
 #[cfg(test)]
-#[path = "../../enclave/examples/support/mod.rs"]
-mod support;
-
-#[cfg(test)]
 mod tests {
     use keelbox_enclave::files::Labels;
 
     use super::*;
+    use crate::support;
 
     #[tokio::test(flavor = "multi_thread")]
     async fn a_sweep_that_removes_nothing_asks_the_ledger_nothing() {

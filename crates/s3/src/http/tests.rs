@@ -1,11 +1,9 @@
 //! A refusal that is still on its way to the relay while the relay sends the body.
 
-#[path = "../../../enclave/examples/support/mod.rs"]
-mod support;
-
 use tokio::io::{AsyncReadExt, AsyncWriteExt, DuplexStream, duplex, join};
 
 use super::*;
+use crate::support;
 
 const BODY_BYTES: usize = 3 << 20;
 const PIPE_BYTES: usize = 64 << 10;
