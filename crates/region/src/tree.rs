@@ -1,6 +1,6 @@
 //! Reading the B+tree, and the values that it points at.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::{collections::BTreeMap, hint::black_box, sync::Arc};
 
 use bytes::Bytes;
 
@@ -27,6 +27,8 @@ pub struct Pins {
 const QUICK_BYTES: u32 = 640 << 10;
 /// A read's system call takes about as long as checking this much.
 const QUICK_CALL_BYTES: u32 = 2 << 10;
+
+const CACHE_LINE_BYTES: usize = 64;
 
 /// Where blocks may come from.
 pub enum Source<'a> {
@@ -151,6 +153,8 @@ impl Tree {
         loop {
             let node = source.node(self.segments.get(&place)?, &place)?;
             if node.level == 0 {
+                // A search waits for memory at each step in turn. Asking for all of it at once is quicker.
+                black_box(node.run.iter().step_by(CACHE_LINE_BYTES).fold(0, |sum, byte| sum ^ byte));
                 return node
                     .search(key)
                     .map_or(Ok(None), |index| self.segments.blob(&node.run, node.entry(index)));

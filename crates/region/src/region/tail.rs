@@ -5,6 +5,7 @@
 
 use std::{
     collections::{BTreeSet, VecDeque},
+    hint::black_box,
     ops::Bound,
 };
 
@@ -107,11 +108,15 @@ impl Tail {
         self.entry_bytes += run.len() as u64;
         self.disk_bytes += run.len() as u64 + COMMIT_OVERHEAD_BYTES;
         self.memory_bytes += run.len() as u64 + COMMIT_OVERHEAD_BYTES;
+        let hashes: Vec<_> = entry::entries(&run).map(|(_, entry)| self.hash(entry.key)).collect();
+        self.prefetch(&hashes);
         let number = self.runs.len() as u32;
         self.runs.push(run);
         let runs = &self.runs;
-        for ((at, entry), replaced) in entry::entries(&runs[number as usize]).zip(replaced) {
-            let (hash, newest) = (self.hasher.hash_one(entry.key) as u32, Position { run: number, at });
+        for (((at, entry), replaced), hash) in
+            entry::entries(&runs[number as usize]).zip(replaced).zip(hashes)
+        {
+            let newest = Position { run: number, at };
             let is_same = |slot: &Slot| slot.hash == hash && slot.newest.entry(runs).key == entry.key;
             let replaced = match self.index.entry(widen(hash), is_same, |slot| widen(slot.hash)) {
                 hash_table::Entry::Occupied(mut slot) => {
@@ -131,9 +136,20 @@ impl Tail {
         }
     }
 
+    fn hash(&self, key: &[u8]) -> u32 {
+        self.hasher.hash_one(key) as u32
+    }
+
+    /// Reads what adding these keys will. In such short loops the processor waits for many places at once.
+    fn prefetch(&self, hashes: &[u32]) {
+        let slots: Vec<_> = hashes.iter().map(|&hash| self.index.iter_hash(widen(hash))).collect();
+        let earlier: Vec<_> = slots.into_iter().filter_map(|mut slots| Some(slots.next()?.newest)).collect();
+        black_box(earlier.iter().fold(0, |sum, it| sum ^ self.runs[it.run as usize][it.at as usize]));
+    }
+
     /// The newest entry for `key`, and the run that it is in.
     pub fn get(&self, key: &[u8]) -> Option<(&Bytes, Entry<'_>)> {
-        let hash = self.hasher.hash_one(key) as u32;
+        let hash = self.hash(key);
         let is_same = |slot: &Slot| slot.hash == hash && slot.newest.entry(&self.runs).key == key;
         let newest = self.index.find(widen(hash), is_same)?.newest;
         Some((&self.runs[newest.run as usize], newest.entry(&self.runs)))
