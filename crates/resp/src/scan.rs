@@ -89,8 +89,8 @@ impl Scan {
     pub fn run(&self, txn: &mut Txn) -> Result<Page, Error> {
         let prefix = self.pattern.as_deref().map_or(&[][..], glob::prefix);
         let entries = txn.scan(Space::Records, &self.from, self.keys + 1)?.into_iter();
-        let mut keys: Vec<_> =
-            entries.map(|(key, _)| key).take_while(|key| key.starts_with(prefix)).collect();
+        let mut keys: Vec<_> = entries.map(|(key, _)| key).collect();
+        keys.truncate(keys.partition_point(|key| key.starts_with(prefix)));
         let next = if keys.len() > self.keys { keys.pop().filter(|_| self.keys > 0) } else { None };
         Ok(Page { keys, pattern: self.pattern.clone(), next })
     }
