@@ -2,10 +2,12 @@
 
 import json
 import os
+import signal
+from pathlib import Path
 from typing import Any
 
 import pytest
-from fleet import Fleet, Tenant
+from fleet import Fleet, Tenant, running
 from raw import Raw, Word, encode
 
 OK = b"+OK\r\n"
@@ -103,3 +105,12 @@ def test_a_receipt_moves_on_with_each_write(fleet: Fleet, tenant: Tenant, relaye
     receipt, write = ("KEELBOX.RECEIPT",), ("INCR", "n")
     replies = Raw.logged_in(fleet, tenant, relayed).pipeline(receipt, write, receipt, write, receipt)
     assert len({bytes.fromhex(reply.split()[1].decode()) for reply in replies[::2]}) == 3
+
+
+def test_a_long_read_is_not_confirmed_by_the_one_before_it(tmp_path: Path) -> None:
+    with running(tmp_path, "--hosts=1", "--tenants=1", "--ledger-replicas=1") as fleet:
+        client, keys = Raw.logged_in(fleet, fleet.tenants[0]), range(100)
+        assert client.call("MGET", *keys) == b"*100\r\n" + b"$-1\r\n" * 100
+        (replica,) = json.loads(Path(fleet.cluster_file).read_text())["ledger"]
+        os.kill(replica["pid"], signal.SIGKILL)
+        assert client.call("MGET", *keys).startswith(b"-TRYAGAIN")

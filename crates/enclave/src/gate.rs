@@ -22,6 +22,17 @@ pub struct Ticket {
     confirmed_by: Option<Operation>,
 }
 
+/// The first operation that can confirm the requests that had arrived at some moment.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub struct Arrival(Operation);
+
+impl Arrival {
+    /// The place of one such request, which has since seen version `saw` and written nothing.
+    pub fn ticket(self, saw: u64) -> Ticket {
+        Ticket { version: saw, confirmed_by: Some(self.0) }
+    }
+}
+
 /// Proof that a reply may leave. Only the gate makes one.
 #[derive(Debug, PartialEq, Eq)]
 pub struct Cleared(());
@@ -77,7 +88,17 @@ impl Gate {
         }
         // If the version's anchor is still to be sent, that anchor will do as the confirmation.
         self.check_wanted |= saw <= self.sent;
-        Ticket { version: saw, confirmed_by: Some(Operation(self.begun.0 + 1)) }
+        self.now().ticket(saw)
+    }
+
+    /// Asks for a confirmation for requests that have arrived and have yet to run.
+    pub fn arrive(&mut self) -> Arrival {
+        self.check_wanted = true;
+        self.now()
+    }
+
+    fn now(&self) -> Arrival {
+        Arrival(Operation(self.begun.0 + 1))
     }
 
     /// Permission to send `version`'s anchor for the first time. `None` once closed.
@@ -194,6 +215,19 @@ mod tests {
         gate.confirmed(check);
         assert_eq!(gate.outcome(read), OPEN);
         assert!(matches!(gate.outcome(later_read), Outcome::AwaitConfirmation(_)));
+    }
+
+    #[test]
+    fn a_read_that_is_confirmed_before_it_runs_still_waits_for_what_it_saw() {
+        let mut gate = Gate::new(4);
+        gate.admit(4, false);
+        let earlier = gate.begin_check().unwrap();
+        let arrival = gate.arrive();
+        let check = gate.begin_check().unwrap();
+        gate.confirmed(earlier);
+        assert_eq!(gate.outcome(arrival.ticket(4)), Outcome::AwaitConfirmation(check));
+        gate.confirmed(check);
+        assert_eq!([4, 5].map(|saw| gate.outcome(arrival.ticket(saw))), [OPEN, Outcome::AwaitVersion(5)]);
     }
 
     #[test]

@@ -46,5 +46,5 @@ pub use keelbox_region::{Blob, Error as TxnError, Space, Txn, Watch};
 pub use relay::{Protocol, Route};
 pub use replies::Pending;
 pub use report::{Report, Served, State};
-pub use session::Session;
+pub use session::{Arrived, Session};
 pub use tenant::Tenant;

@@ -1,6 +1,10 @@
 //! The tenant API: transactions whose results wait at the gate.
 
-use std::{cell::Cell, sync::Arc, time::Duration};
+use std::{
+    cell::Cell,
+    sync::{Arc, Weak},
+    time::Duration,
+};
 
 use bytes::Bytes;
 use futures::future::try_join_all;
@@ -10,11 +14,14 @@ use keelbox_region::{Blob, Error as RegionError, Pins, Txn};
 use keelbox_seal::Secret;
 use tokio::{
     sync::OwnedSemaphorePermit,
+    task::yield_now,
     time::{Instant, sleep, timeout},
 };
 
 use crate::{
     Error, Pending, Tenant,
+    gate::{Arrival, Gate},
+    replies::Replies,
     serving::{Access, Serving, plain},
     tenant::Standing,
 };
@@ -32,6 +39,14 @@ pub struct Session {
     tenant: Tenant,
     access: Arc<Access>,
     _seat: Arc<OwnedSemaphorePermit>,
+}
+
+/// Stands for the requests that had arrived when [`Session::arrived`] was called.
+#[derive(Clone)]
+pub struct Arrived {
+    /// It counts only at the gate that gave it.
+    replies: Weak<Replies>,
+    arrival: Arrival,
 }
 
 enum Attempt<T> {
@@ -91,29 +106,43 @@ impl Session {
     where
         F: Fn(&mut Txn) -> Result<T, RegionError> + Send + Sync + 'static,
     {
-        self.submit_with_rehearsals(body, Vec::<fn(&mut Txn) -> _>::new).await
+        self.submit_many(body, None, Vec::<fn(&mut Txn) -> _>::new).await
+    }
+
+    /// Asks the ledger now for the confirmation that reads need, so that it travels while they run.
+    pub async fn arrived(&self) -> Option<Arrived> {
+        let arrived = self.if_serving(|serving| {
+            let arrival = serving.replies.with(Gate::arrive);
+            serving.work.notify_one();
+            Arrived { replies: Arc::downgrade(&serving.replies), arrival }
+        });
+        // The task that asks is next on this thread.
+        yield_now().await;
+        arrived
     }
 
     /// [`submit`](Self::submit) for a body that reads many keys, which it would fetch from the disk one after
     /// another. If it cannot run at once, the `rehearsals` first run side by side, only to fill the cache.
-    pub async fn submit_with_rehearsals<T, F, R>(
+    ///
+    /// `arrived` must have been made after the request arrived, or the answer may be stale.
+    pub async fn submit_many<T, F, R>(
         &self,
         body: F,
+        arrived: Option<&Arrived>,
         rehearsals: impl FnOnce() -> Vec<R>,
     ) -> Pending<T>
     where
         F: Fn(&mut Txn) -> Result<T, RegionError> + Send + Sync + 'static,
         R: Fn(&mut Txn) -> Result<(), RegionError> + Send + 'static,
     {
-        let cold = match &*self.tenant.0.standing.borrow() {
-            Standing::Serving(serving) if Arc::ptr_eq(&serving.access, &self.access) => {
-                match attempt(serving, &Pins::default(), &body) {
-                    Attempt::Applied(pending) => return pending,
-                    Attempt::NeedsDisk => Some(serving.clone()),
-                    Attempt::Retired | Attempt::Held(_) => None,
-                }
-            }
-            _ => None,
+        let first = self.if_serving(|serving| match attempt(serving, &Pins::default(), &body, arrived) {
+            Attempt::Applied(pending) => Ok(pending),
+            Attempt::NeedsDisk => Err(Some(serving.clone())),
+            Attempt::Retired | Attempt::Held(_) => Err(None),
+        });
+        let cold = match first.unwrap_or(Err(None)) {
+            Ok(pending) => return pending,
+            Err(cold) => cold,
         };
         let slowly = async move {
             if let Some(serving) = cold {
@@ -122,13 +151,13 @@ impl Session {
                 // The body meets any bad block again, and deals with it.
                 try_join_all(rehearsals().into_iter().map(rehearse)).await?;
             }
-            self.submit_slowly(Arc::new(body)).await
+            self.submit_slowly(Arc::new(body), arrived).await
         };
         // Boxed, so that the common case above stays a small future.
         Box::pin(slowly).await.unwrap_or_else(Pending::failed)
     }
 
-    async fn submit_slowly<T, F>(&self, body: Arc<F>) -> Result<Pending<T>, Error>
+    async fn submit_slowly<T, F>(&self, body: Arc<F>, arrived: Option<&Arrived>) -> Result<Pending<T>, Error>
     where
         F: Fn(&mut Txn) -> Result<T, RegionError> + Send + Sync + 'static,
     {
@@ -140,7 +169,7 @@ impl Session {
             if generation.replace(serving.generation) != Some(serving.generation) {
                 pins = Pins::default();
             }
-            match attempt(&serving, &pins, &*body) {
+            match attempt(&serving, &pins, &*body, arrived) {
                 Attempt::Applied(pending) => return Ok(pending),
                 Attempt::Retired => sleep(HOLD_POLL).await,
                 Attempt::Held(why) => {
@@ -235,6 +264,14 @@ impl Session {
         Err(Error::try_again("healing: the disk keeps returning bad bytes"))
     }
 
+    /// Uses the generation that takes this session's requests, if there is one right now.
+    fn if_serving<T>(&self, call: impl FnOnce(&Arc<Serving>) -> T) -> Option<T> {
+        match &*self.tenant.0.standing.borrow() {
+            Standing::Serving(serving) if Arc::ptr_eq(&serving.access, &self.access) => Some(call(serving)),
+            _ => None,
+        }
+    }
+
     async fn serving(&self) -> Result<Arc<Serving>, Error> {
         let serving = self.tenant.serving().await?;
         if Arc::ptr_eq(&serving.access, &self.access) {
@@ -281,6 +318,7 @@ fn attempt<T>(
     serving: &Serving,
     pins: &Pins,
     body: &impl Fn(&mut Txn) -> Result<T, RegionError>,
+    arrived: Option<&Arrived>,
 ) -> Attempt<T> {
     let admitting = serving.admitting.read();
     if !*admitting {
@@ -307,7 +345,12 @@ fn attempt<T>(
         Err(RegionError::Quota { saw }) => (Err(Error::Quota), saw, false),
         Err(other) => return Attempt::Applied(Pending::failed(plain(other))),
     };
-    let (ticket, wants_check) = serving.replies.with(|gate| (gate.admit(saw, wrote), gate.wants_check()));
+    let (ticket, wants_check) = match arrived {
+        Some(Arrived { replies, arrival }) if !wrote && replies.as_ptr() == Arc::as_ptr(&serving.replies) => {
+            (arrival.ticket(saw), false)
+        }
+        _ => serving.replies.with(|gate| (gate.admit(saw, wrote), gate.wants_check())),
+    };
     if if wrote { serving.note_write(saw) } else { wants_check } {
         serving.work.notify_one();
     }

@@ -23,6 +23,13 @@ fn the_design_is_sound() {
 }
 
 #[test]
+fn a_read_may_be_confirmed_before_it_runs() {
+    let mut chain = Chain::new(Budget { reads: 2, cleanings: 0, ..SMALL }, None);
+    chain.asks_early = true;
+    search(chain, 2).assert_sound();
+}
+
+#[test]
 fn planted_bugs_are_found() {
     let writes_only = Budget { reads: 0, ..SMALL };
     for (bug, budget, broken) in [

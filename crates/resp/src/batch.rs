@@ -16,6 +16,8 @@ use crate::{
 
 const MAX_COMMANDS: usize = Writers::BITS as usize;
 const MAX_REQUEST_BYTES: usize = 256 << 10;
+/// Reading this many keys takes long enough to ask the ledger first.
+const LEAST_EARLY_KEYS: usize = 16;
 
 /// Commands that have been parsed and have not run, each with its size.
 #[derive(Default)]
@@ -69,9 +71,14 @@ impl Batch {
     ) {
         let range = self.done..if self.runs_singly { self.done + 1 } else { self.commands.len() };
         let body = transaction(self.commands.clone(), range.clone(), meter.clone());
-        let rehearsals = || rehearsals(self.commands[range.clone()].iter().map(|(command, _)| command));
-        let keys = self.commands[range.clone()].iter().map(|(command, _)| command.keys()).sum();
-        let submission = bulky.run(keys, session.submit_with_rehearsals(body, rehearsals));
+        let commands = || self.commands[range.clone()].iter().map(|(command, _)| command);
+        let keys = commands().map(Command::keys).sum();
+        if keys >= LEAST_EARLY_KEYS && channel.arrived.is_none() && !commands().any(Command::may_write) {
+            channel.arrived = channel.sending_during(session.arrived()).await;
+        }
+        let arrived = channel.arrived.clone();
+        let submission =
+            bulky.run(keys, session.submit_many(body, arrived.as_ref(), || rehearsals(commands())));
         let replies = channel.sending_during(submission).await;
         let (commands, reply_bytes) = match replies.peek_unconfirmed() {
             Some(replies) => (replies.len(), replies.iter().map(Reply::bytes).sum()),

@@ -10,7 +10,7 @@ use std::{
 };
 
 use bytes::{Buf, BytesMut};
-use keelbox_enclave::Pending;
+use keelbox_enclave::{Arrived, Pending};
 use keelbox_machine::Stream;
 use tokio::{
     io::{AsyncReadExt, AsyncWrite, AsyncWriteExt},
@@ -47,6 +47,8 @@ pub enum Entry {
 pub struct Channel {
     stream: Stream,
     pub input: BytesMut,
+    /// Stands for every request in the bytes read so far. Reading more ends it.
+    pub arrived: Option<Arrived>,
     /// The client has closed its side. It may still be reading.
     pub is_input_ended: bool,
     /// Nothing more can be sent.
@@ -68,6 +70,7 @@ impl Channel {
         Self {
             stream,
             input: BytesMut::new(),
+            arrived: None,
             is_input_ended: false,
             is_broken: false,
             dialect: Dialect::Resp2,
@@ -151,7 +154,7 @@ impl Channel {
         release_if_large(&mut self.input);
         self.input.reserve(if expects_bulk { BULK_READ_BYTES } else { LEAST_READ_BYTES });
         let read = pin!(self.stream.read_buf(&mut self.input)).poll(context);
-        read.map(|count| self.is_input_ended = !matches!(count, Ok(1..)))
+        read.map(|count| (self.arrived, self.is_input_ended) = (None, !matches!(count, Ok(1..))))
     }
 
     /// Awaits `work`, without holding up the replies that are ahead of it.

@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 
 use keelbox_chain::{Head, Record, Version};
-use keelbox_enclave::gate::{Gate, Operation, Outcome, Ticket};
+use keelbox_enclave::gate::{Arrival, Gate, Operation, Outcome, Ticket};
 use keelbox_machine::planted::Bug;
 
 use super::{Chain, Disk, Flaw, State, Step, needs_of, writes_of};
@@ -40,12 +40,15 @@ pub(super) struct Serving {
     anchors: VecDeque<(Operation, Record)>,
     /// A head check, and the ledger's answer once it has looked.
     check: Option<(Operation, Option<bool>)>,
+    /// A read that has yet to run, and what it must see.
+    arrived: Option<(Arrival, Set)>,
     waiting: Vec<(Ticket, Request)>,
 }
 
 impl Serving {
-    pub const STEPS: [Step; 12] = [
+    pub const STEPS: [Step; 13] = [
         Step::Write,
+        Step::Arrive,
         Step::Read,
         Step::Upload,
         Step::Seal,
@@ -72,6 +75,7 @@ impl Serving {
             unsent,
             anchors,
             check: None,
+            arrived: None,
             waiting,
         }
     }
@@ -109,13 +113,22 @@ impl Serving {
                 self.open |= write;
                 self.waiting.push((self.gate.admit(self.newest.number + 1, true), Request::Write(write)));
             }
-            Step::Read => {
+            Step::Arrive if model.asks_early && self.arrived.is_none() => {
                 spend(&mut state.left.reads)?;
+                self.arrived = Some((self.gate.arrive(), state.clients.acknowledged | state.clients.read));
+            }
+            Step::Read => {
                 let version = self.newest.number + u64::from(self.open != 0);
-                let must_see = state.clients.acknowledged | state.clients.read;
-                let rides = model.has(Flaw::AnyAnchorConfirms) && !self.anchors.is_empty();
-                let read = Request::Read { saw: writes_of(self.newest) | self.open, must_see };
-                self.waiting.push((self.gate.admit(version, rides), read));
+                let (ticket, must_see) = match self.arrived.take() {
+                    Some((arrival, must_see)) => (arrival.ticket(version), must_see),
+                    None => {
+                        spend(&mut state.left.reads)?;
+                        let rides = model.has(Flaw::AnyAnchorConfirms) && !self.anchors.is_empty();
+                        (self.gate.admit(version, rides), state.clients.acknowledged | state.clients.read)
+                    }
+                };
+                self.waiting
+                    .push((ticket, Request::Read { saw: writes_of(self.newest) | self.open, must_see }));
             }
             Step::Upload => {
                 spend(&mut state.left.uploads)?;

@@ -43,6 +43,8 @@ pub struct Budget {
 pub struct Chain {
     budget: Budget,
     flaw: Option<Flaw>,
+    /// A read may ask for its confirmation when it arrives, and run any time later.
+    pub asks_early: bool,
     key: SigningKey,
 }
 
@@ -93,6 +95,7 @@ pub enum Step {
     VerifyAndFence,
     LearnFence,
     Write,
+    Arrive,
     Read,
     Upload,
     Seal,
@@ -114,7 +117,7 @@ pub enum Action {
 
 impl Chain {
     pub fn new(budget: Budget, flaw: Option<Flaw>) -> Self {
-        Self { budget, flaw, key: SigningKey::from_seed(&[1; 32]) }
+        Self { budget, flaw, asks_early: false, key: SigningKey::from_seed(&[1; 32]) }
     }
 
     fn has(&self, flaw: Flaw) -> bool {
