@@ -9,6 +9,7 @@ pub mod backup;
 pub mod diagnosis;
 mod hosts;
 mod restore;
+pub mod seating;
 pub mod survey;
 mod tenants;
 
@@ -192,15 +193,18 @@ impl Admin {
         if hosts.iter().any(|info| !info.draining) {
             hosts.retain(|info| !info.draining);
         }
-        let start = usize::from(u16::from_le_bytes(self.machine.random())) % hosts.len().max(1);
-        hosts.rotate_left(start);
         Ok(hosts.iter().map(|info| Place::from(&info.owner)).collect())
+    }
+
+    fn random_number(&self) -> usize {
+        u16::from_le_bytes(self.machine.random()).into()
     }
 
     /// Gives an order that any enclave can carry out to one of them.
     async fn order_any(&self, order: Order) -> Result<Outcome> {
         let hosts = self.live_hosts().await?;
-        Ok(self.order(hosts.first().context("no host is running")?, order, ORDER).await?)
+        let any = hosts.get(self.random_number() % hosts.len().max(1));
+        Ok(self.order(any.context("no host is running")?, order, ORDER).await?)
     }
 
     /// Reads the tenant's retained chain straight from the ledger, and checks it and the receipt.

@@ -12,7 +12,7 @@ use keelbox_enclave::{
 use keelbox_seal::Secret;
 use serde::Serialize;
 
-use crate::{Admin, Failure, ORDER, PAGE_HEADS, Place, QUESTION, no_such_tenant};
+use crate::{Admin, Failure, ORDER, PAGE_HEADS, Place, QUESTION, no_such_tenant, seating};
 
 pub const DEFAULT_QUOTA_BYTES: u64 = 16 << 30;
 /// A new tenant goes to the emptiest of this many hosts.
@@ -106,7 +106,7 @@ impl Admin {
     ) -> Result<Credentials> {
         let place = match place {
             Some(place) => place.clone(),
-            None => self.emptiest_host().await?,
+            None => self.emptiest_host(name).await?,
         };
         self.order(&place, Order::Create { name: name.clone(), secret: secret.clone(), quota_bytes }, ORDER)
             .await?;
@@ -126,10 +126,13 @@ impl Admin {
         Ok(self.credentials(&[head]).await?.remove(0))
     }
 
-    async fn emptiest_host(&self) -> Result<Place> {
+    async fn emptiest_host(&self, name: &TenantName) -> Result<Place> {
         let hosts = self.live_hosts().await?;
         let load = async |place: Place| Some((self.report(&place).await.ok()?.tenants.len(), place));
-        let loads = join_all(hosts.into_iter().take(CANDIDATE_HOSTS).map(load)).await;
+        let (group, groups) = (self.ledger.group_of(name), self.ledger.groups());
+        let candidates =
+            seating::candidates(group, groups, hosts.len(), CANDIDATE_HOSTS, self.random_number());
+        let loads = join_all(candidates.into_iter().map(|at| load(hosts[at].clone()))).await;
         Ok(loads.into_iter().flatten().min_by_key(|(load, _)| *load).context("no host is running")?.1)
     }
 

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use anyhow::{Result, ensure};
-use keelbox_admin::Admin;
+use keelbox_admin::{Admin, seating};
 use keelbox_chain::{Head, TenantName};
 use keelbox_fleet::{Access, Tenant};
 
@@ -18,7 +18,7 @@ pub enum Deleted {
     AreCreatedAgain,
 }
 
-/// Creates those of `count` numbered tenants that do not exist, dealing them out over the hosts in turn.
+/// Creates those of `count` numbered tenants that do not exist, dealing them out evenly over the hosts.
 /// Returns all their names.
 pub async fn create_missing(
     admin: &Admin,
@@ -36,8 +36,16 @@ pub async fn create_missing(
     let heads = admin.heads().await?;
     let kept = heads.iter().filter(|head| deleted == Deleted::Stay || !head.is_deleted());
     let existing: BTreeSet<_> = kept.map(|head| &head.descriptor().name).collect();
-    let dealt = names.iter().cloned().zip(access.hosts.iter().map(super::place_of).cycle());
-    let missing: Vec<_> = dealt.filter(|(name, _)| !existing.contains(name)).collect();
+    let mut places: Vec<_> = access.hosts.iter().map(super::place_of).collect();
+    // With several groups, in the order in which `tenant create` finds each group's hosts.
+    if access.ledger.groups.len() > 1 {
+        places.sort_by(|a, b| a.host.cmp(&b.host));
+    }
+    let missing = (0..count).filter(|&number| !existing.contains(&names[number]));
+    let missing: Vec<_> = missing.map(|number| (number, access.ledger.group_of(&names[number]))).collect();
+    let dealt = missing.iter().zip(seating::deal(&missing, places.len()));
+    let missing: Vec<_> =
+        dealt.map(|(&(number, _), at)| (names[number].clone(), places[at].clone())).collect();
     let bar = progress("creating tenants", Progress::Items(missing.len()));
     admin.create_many(&missing, quota_bytes, || bar.inc(1)).await?;
     Ok(names.into_iter().collect())

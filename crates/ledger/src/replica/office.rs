@@ -181,7 +181,7 @@ impl Clerk<'_> {
                         continue;
                     }
                 }
-                Some(first) = queue.recv(), if rounds.len() < MAX_ROUNDS => {
+                Some(first) = queue.recv(), if rounds.len() < keelbox_machine::knob!("ROUNDS", 8) as usize => {
                     round.add(first);
                     while round.writes.len() < ROUND_WRITES && let Ok(next) = queue.try_recv() {
                         round.add(next);

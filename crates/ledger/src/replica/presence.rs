@@ -64,8 +64,10 @@ impl Presence {
         if busy && visits.busy.replace(self.ticks) != Some(self.ticks) {
             self.busy_links.1 += 1;
         }
-        let per_link = PACE_PER_LINK + self.round / LINKS_PER_ROUND_OF_PACE;
-        (per_link * self.busy_links.0).clamp(PACE.0, PACE.1)
+        let per_link =
+            PACE_PER_LINK * keelbox_machine::knob!("PACE_X", 1) as u32 + self.round / LINKS_PER_ROUND_OF_PACE;
+        (per_link * self.busy_links.0)
+            .clamp(PACE.0 * keelbox_machine::knob!("LEAST_PACE_X", 1) as u32, PACE.1)
     }
 
     pub fn run_silence(&self, run: &RunId) -> Duration {

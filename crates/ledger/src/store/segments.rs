@@ -2,6 +2,9 @@
 //!
 //! Each sync adds one frame, with the vote and the changes since the last. Reading stops at the first bad frame
 //! or missing file, and drops all that follows, so what is left is always the log as it once was.
+//!
+//! The last file is written ahead with zeros, so that the sync of a short frame changes no metadata. They never
+//! reach past the size at which a file is closed, so in any other file zeros are damage.
 
 use std::{collections::VecDeque, io};
 
@@ -15,6 +18,10 @@ use crate::{
 };
 
 const KIND: &str = "log";
+/// The zeros written at a time.
+const AHEAD_BYTES: u64 = 128 << 10;
+/// A longer frame would use them up too soon to be worth writing its bytes twice.
+const SHORT_FRAME_BYTES: usize = 16 << 10;
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(super) struct Frame {
@@ -51,6 +58,8 @@ struct Tail {
     name: String,
     frames: Frames,
     size: u64,
+    /// Where the zeros end.
+    ahead: u64,
 }
 
 impl Segments {
@@ -116,7 +125,7 @@ impl Segments {
 
     fn tail(&self, number: u64) -> Tail {
         let name = numbered(KIND, number);
-        Tail { frames: self.folder.frames(&name), name, size: 0 }
+        Tail { frames: self.folder.frames(&name), name, size: 0, ahead: 0 }
     }
 
     /// Writes `frame`, and returns the sync that makes it durable. After an error the log must be opened again.
@@ -132,8 +141,13 @@ impl Segments {
         let file = self.folder.open(&tail.name, if is_new { Open::OrCreate } else { Open::Existing })?;
         let mut bytes = if is_new { tail.frames.header() } else { Vec::new() };
         tail.frames.push(&mut bytes, tail.size, frame);
+        let end = tail.size + bytes.len() as u64;
+        if end > tail.ahead && bytes.len() <= SHORT_FRAME_BYTES && keelbox_machine::knob!("AHEAD", 1) == 1 {
+            tail.ahead = (end + AHEAD_BYTES).min(self.segment_bytes).max(end);
+            bytes.resize((tail.ahead - tail.size) as usize, 0);
+        }
         file.write_at(&bytes, tail.size)?;
-        tail.size += bytes.len() as u64;
+        tail.size = end;
         let (_, last_index) = self.files.back_mut().expect("the tail is listed");
         *last_index = frame.last_index().max(*last_index);
         let new_in = is_new.then(|| self.folder.clone());

@@ -2,6 +2,7 @@
 
 mod bulk;
 mod peer;
+mod rhythm;
 mod shipment;
 mod tally;
 

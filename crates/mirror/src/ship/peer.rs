@@ -1,7 +1,8 @@
 //! The live link to one mirror host, which all the tenants that it mirrors for this host share.
 //!
 //! Whatever is queued while one write is under way goes out in the next, so a busy link makes one system
-//! call for many commits and an idle one sends at once.
+//! call for many commits and an idle one sends at once. A commit that no write waits for keeps to the link's
+//! [`Rhythm`].
 
 use std::{
     collections::BTreeMap,
@@ -19,11 +20,15 @@ use keelbox_wire::Link;
 use parking_lot::Mutex;
 use tokio::{
     sync::{Notify, OwnedSemaphorePermit, Semaphore},
-    time::{Instant, sleep},
+    time::{Instant, sleep, sleep_until},
 };
 use tokio_util::sync::CancellationToken;
 
-use super::{Shipping, shipment::Shipment};
+use super::{
+    Shipping,
+    rhythm::{self, Reluctance, Rhythm},
+    shipment::Shipment,
+};
 use crate::{
     directory::BulkClient,
     protocol::{Notice, Order, Ticket},
@@ -63,6 +68,7 @@ struct State {
 struct Connection {
     bulk: BulkClient,
     outbox: Vec<Order>,
+    rhythm: Rhythm,
     tickets: BTreeMap<Ticket, Attachment>,
     unsynced_bytes: u64,
 }
@@ -170,9 +176,14 @@ impl Peer {
         })
     }
 
+    /// `None` while the link is down.
+    pub fn reluctance(&self, now: Instant) -> Option<Reluctance> {
+        Some(self.state.lock().connection.as_ref()?.rhythm.reluctance(now))
+    }
+
     /// Queues a commit's chunks, unless the mirror is too far behind.
-    pub fn put(&self, ticket: Ticket, chunks: &[Chunk], bytes: u64) -> bool {
-        let queued = self.enqueue(|connection| {
+    pub fn put(&self, ticket: Ticket, chunks: &[Chunk], bytes: u64, is_urgent: bool) -> bool {
+        let must_wake = self.state.lock().connection.as_mut().and_then(|connection| {
             let unsynced = &mut connection.tickets.get_mut(&ticket)?.unsynced_bytes;
             let crowded =
                 *unsynced > UNSYNCED_TENANT_BYTES || connection.unsynced_bytes > UNSYNCED_LINK_BYTES;
@@ -182,9 +193,12 @@ impl Peer {
             *unsynced += bytes;
             connection.unsynced_bytes += bytes;
             connection.outbox.extend(chunks.iter().map(|chunk| Order::Put(ticket, chunk.clone())));
-            Some(())
+            Some(connection.rhythm.queue(is_urgent))
         });
-        queued.is_some()
+        if must_wake == Some(true) {
+            self.queued.notify_one();
+        }
+        must_wake.is_some()
     }
 
     pub fn send(&self, order: Order) {
@@ -213,9 +227,9 @@ impl Peer {
         loop {
             match shipping.host.directory.connect(&self.name).await {
                 Ok((link, bulk)) => {
-                    let (outbox, tickets) = Default::default();
+                    let (outbox, rhythm, tickets) = Default::default();
                     self.state.lock().connection =
-                        Some(Connection { bulk, outbox, tickets, unsynced_bytes: 0 });
+                        Some(Connection { bulk, outbox, rhythm, tickets, unsynced_bytes: 0 });
                     shipping.open().iter().for_each(Shipment::tend);
                     let Err(error) = self.converse(link).await;
                     tracing::warn!(mirror = %self.name, %error, "the link to a mirror broke");
@@ -239,14 +253,24 @@ impl Peer {
         let (mut sender, mut receiver) = link.split::<Order, Notice>();
         let missed = AtomicU32::new(0);
         let send = async {
-            let mut batch = Vec::new();
+            let (mut batch, mut wait) = (Vec::new(), std::pin::pin!(sleep_until(Instant::now())));
             loop {
+                let now = Instant::now();
                 if let Some(connection) = &mut self.state.lock().connection {
                     std::mem::swap(&mut connection.outbox, &mut batch);
+                    connection.rhythm.take(!batch.is_empty(), now);
+                }
+                let is_busy = !batch.is_empty() && !rhythm::longest_wait().is_zero();
+                if is_busy {
+                    wait.as_mut().reset(now + rhythm::longest_wait());
                 }
                 batch.drain(..).try_for_each(|order| sender.feed(&order))?;
                 sender.flush().await?;
-                self.queued.notified().await;
+                tokio::select! {
+                    biased;
+                    () = self.queued.notified() => {}
+                    () = &mut wait, if is_busy => {}
+                }
             }
         };
         let receive = async {
@@ -294,6 +318,9 @@ impl Peer {
     fn shipment(&self, ticket: Ticket, synced_bytes: u64) -> Option<Arc<Shipment>> {
         let mut state = self.state.lock();
         let connection = state.connection.as_mut()?;
+        if synced_bytes > 0 {
+            connection.rhythm.hear();
+        }
         let attachment = connection.tickets.get_mut(&ticket)?;
         let synced_bytes = synced_bytes.min(attachment.unsynced_bytes);
         attachment.unsynced_bytes -= synced_bytes;

@@ -152,14 +152,25 @@ impl Shipment {
         let bytes = chunks.iter().map(|chunk| chunk.bytes.len() as u64).sum();
         let state = &mut *self.state.lock();
         state.tally.commit(version.number, needs, dropped);
+        let chosen = self.likeliest_first(state);
         for (index, attachment) in attachments(&mut state.mirrors) {
-            if self.peers[index].put(attachment.ticket, chunks, bytes) {
+            let is_urgent = chosen.is_none_or(|chosen| chosen == index);
+            if self.peers[index].put(attachment.ticket, chunks, bytes, is_urgent) {
                 chunks.iter().map(span).for_each(|(segment, range)| state.tally.sent(index, segment, range));
                 self.host.metrics.shipped_bytes.inc_by(bytes);
             }
         }
         self.fill_gaps(state);
         self.publish(state, false);
+    }
+
+    /// The mirror that a commit should wait for, if any is keeping up.
+    fn likeliest_first(&self, state: &State) -> Option<usize> {
+        let (now, mirrors) = (Instant::now(), state.mirrors.iter().enumerate());
+        let fit =
+            mirrors.filter(|(_, it)| it.attachment.as_ref().is_some_and(|it| it.current && !it.catching_up));
+        let reluctances = fit.filter_map(|(index, _)| Some((self.peers[index].reluctance(now)?, index)));
+        reluctances.min().map(|(_, index)| index)
     }
 
     pub fn release(&self, segments: &[SegmentId]) {
