@@ -9,6 +9,7 @@ mod net;
 mod os;
 mod overlap;
 pub mod planted;
+mod reaper;
 
 use std::{sync::Arc, time::Duration};
 

@@ -98,7 +98,7 @@ impl Disk for Os {
     }
 
     fn remove(&self, path: &Path) -> io::Result<()> {
-        fs::remove_file(path)
+        crate::reaper::remove(path)
     }
 
     fn remove_dir(&self, dir: &Path) -> io::Result<()> {
