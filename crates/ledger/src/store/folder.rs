@@ -115,8 +115,12 @@ impl Folder {
         let unfinished = format!("{name}.{:x}{UNFINISHED}", u64::from_le_bytes(self.0.machine.random()));
         let write = || {
             let file = self.open(&unfinished, Open::OrCreate)?;
-            for (number, piece) in bytes.chunks(PIECE_BYTES).enumerate() {
-                file.write_at(piece, (number * PIECE_BYTES) as u64)?;
+            let size = PIECE_BYTES / keelbox_machine::knob!("PIECE_DIV", 4) as usize;
+            for (number, piece) in bytes.chunks(size).enumerate() {
+                if number > 0 {
+                    std::thread::sleep(std::time::Duration::from_micros(keelbox_machine::knob!("PIECE_US", 1000)));
+                }
+                file.write_at(piece, (number * size) as u64)?;
                 file.sync()?;
             }
             self.0.machine.disk.rename(&self.0.path.join(&unfinished), &self.0.path.join(name))?;
