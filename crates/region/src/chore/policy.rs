@@ -249,18 +249,21 @@ fn is_scattered(state: &State) -> bool {
 /// The emptiest segments first, as far as there is room to move what is in them.
 fn choose_victims(state: &State, is_tight: bool) -> Vec<u32> {
     let (begin, end) = allowance(state, is_tight);
-    let mut rows: Vec<_> = settled_rows(state).collect();
-    let mut dead: u64 = rows.iter().map(|row| row.dead_bytes()).sum();
+    // Read once, since other threads append to the open segments meanwhile.
+    let mut rows: Vec<_> = settled_rows(state).map(|row| (row, row.dead_bytes())).collect();
+    let mut dead: u64 = rows.iter().map(|(_, dead_bytes)| dead_bytes).sum();
     let (is_wasteful, is_scattered) = (dead > begin, is_scattered(state));
-    rows.sort_by_key(|row| u128::from(row.live_bytes) * 1024 / u128::from(row.segment.disk_bytes().max(1)));
+    rows.sort_by_key(|(row, dead_bytes)| {
+        u128::from(row.live_bytes) * 1024 / u128::from((row.live_bytes + dead_bytes).max(1))
+    });
     let spare_bytes = state.store.headroom.spare_bytes();
     let mut room = spare_bytes.saturating_sub(rewrite_bytes(state)).max(spare_bytes / 8);
     let mut victims = Vec::new();
-    for row in rows {
-        let is_worth_it = row.dead_bytes() > row.live_bytes / 8;
+    for (row, dead_bytes) in rows {
+        let is_worth_it = dead_bytes > row.live_bytes / 8;
         let is_wanted = is_wasteful && dead > end && is_worth_it || is_scattered && is_small(state, row);
         if is_wanted && row.live_bytes <= room {
-            (room, dead) = (room - row.live_bytes, dead - row.dead_bytes());
+            (room, dead) = (room - row.live_bytes, dead - dead_bytes);
             victims.push(row.segment.number);
         }
     }
