@@ -11,6 +11,7 @@
 | `s3s` drops the text of a CDATA section, so a batch delete of `report<![CDATA[&old]]>` deleted `report` and reported success. Such a body is now refused | Reading `s3s` | `test_a_key_in_a_cdata_section_deletes_no_other_key` |
 | `ListBuckets` without a page size built an answer for every bucket in memory, however many the quota allowed | Reading the code | `test_more_buckets_than_a_page_must_be_listed_in_pages` |
 | Completing an upload with a full-object CRC64NVME, the default of version 2 of the aws CLI, spent 1.3 s on 10,000 parts in the library's combining of CRCs, inside the transaction and on a thread that serves other tenants. It now takes 7 ms | Reading `crc-fast`, then timing it | `combined_parts_have_the_crc_of_their_bytes` checks the new arithmetic, not its time |
+| A listing without `encoding-type=url` sent a key's carriage return bare, so a client read `Icon\r` as `Icon\n`, a key that does not exist | Listing odd keys | `test_a_carriage_return_in_a_key_survives_a_listing_without_url_encoding` |
 
 ## A refusal lost in a relay
 

@@ -7,6 +7,7 @@ from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing
 from datetime import timedelta
 from typing import Any
+from xml.etree import ElementTree
 
 import pytest
 from botocore.exceptions import ClientError
@@ -288,3 +289,9 @@ def test_more_buckets_than_a_page_must_be_listed_in_pages(store: Store) -> None:
     pages = store.s3.get_paginator("list_buckets").paginate(PaginationConfig={"PageSize": 10_000})
     assert [bucket["Name"] for page in pages for bucket in page["Buckets"]] == names
     assert len(store.s3.list_buckets(Prefix="more-")["Buckets"]) == 10_000
+
+
+def test_a_carriage_return_in_a_key_survives_a_listing_without_url_encoding(store: Store) -> None:
+    store.put("Icon\r")
+    listing = ElementTree.fromstring(store.send_signed("GET", f"/{BUCKET}")[1])
+    assert [key.text for key in listing.iterfind(".//{*}Key")] == ["Icon\r"]

@@ -103,6 +103,11 @@ impl Local {
         if response.status() == StatusCode::OK && response.headers().contains_key(CONTENT_RANGE) {
             *response.status_mut() = StatusCode::PARTIAL_CONTENT;
         }
+        // A body in memory is XML. `s3s` leaves a carriage return bare, which a parser reads as a line feed.
+        if let Some(document) = response.body().bytes().filter(|document| document.contains(&b'\r')) {
+            let pieces: Vec<_> = document.split(|&byte| byte == b'\r').collect();
+            *response.body_mut() = pieces.join(&b"&#13;"[..]).into();
+        }
         Ok(response)
     }
 }
