@@ -20,8 +20,6 @@ pub(crate) struct Turns {
 
 impl Turns {
     pub fn new(commits_per_second: u32, longest_wait: Duration) -> Self {
-        let commits_per_second = commits_per_second * keelbox_machine::knob!("CPS", 10) as u32 / 10;
-        let longest_wait = longest_wait * keelbox_machine::knob!("CWAIT", 10) as u32 / 10;
         let gap = Duration::from_secs(1) / commits_per_second;
         Self { gap, longest_wait, booked_until: Mutex::new(Instant::now()) }
     }

@@ -3,6 +3,7 @@
 //! Product code reaches the outside only through a [`Machine`] and `tokio::time`, so the simulator runs
 //! the same code over its own disk and network, and a seed replays exactly.
 
+pub mod allocator;
 mod disk;
 pub mod memory;
 mod net;
@@ -84,14 +85,4 @@ impl Machine {
     pub fn sleep_exact(&self, until: Instant) -> BoxFuture<'static, ()> {
         self.system.sleep_exact(until)
     }
-}
-
-/// A number from the environment, for trials.
-#[macro_export]
-macro_rules! knob {
-    ($name:literal, $default:expr) => {{
-        static VALUE: std::sync::LazyLock<u64> =
-            std::sync::LazyLock::new(|| std::env::var($name).map_or($default, |it| it.parse().unwrap()));
-        *VALUE
-    }};
 }

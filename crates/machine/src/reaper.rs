@@ -30,7 +30,11 @@ const ROOMY_BYTES: u64 = 2 * MAX_WAITING_FILES as u64 * MAX_FILE_BYTES;
 static WAITING: LazyLock<SyncSender<fs::File>> = LazyLock::new(|| {
     let (waiting, files) = sync_channel(MAX_WAITING_FILES);
     // With no thread the channel is closed, and every file is freed at once.
-    drop(thread::Builder::new().name("reaper".into()).spawn(|| files.into_iter().for_each(|file| drop(shrink(&file)))));
+    drop(
+        thread::Builder::new()
+            .name("reaper".into())
+            .spawn(|| files.into_iter().for_each(|file| drop(shrink(&file)))),
+    );
     waiting
 });
 
@@ -41,7 +45,6 @@ pub(crate) fn remove(path: &Path) -> io::Result<()> {
     fs::remove_file(path)?;
     if let Ok(file) = file
         && is_worth_pacing(&file).unwrap_or(false)
-        && crate::knob!("REAP", 1) == 1
     {
         drop(WAITING.try_send(file));
     }

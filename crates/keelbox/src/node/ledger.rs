@@ -32,6 +32,7 @@ pub struct Args {
 }
 
 pub fn run(args: Args) -> Result<()> {
+    keelbox_machine::allocator::keep_freed_memory();
     args.common.run(serve(&args))
 }
 

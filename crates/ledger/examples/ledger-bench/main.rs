@@ -14,6 +14,7 @@ use futures::future::try_join_all;
 use hosts::{Host, Tally};
 use humantime::parse_duration;
 use keelbox_ledger::{Client, ReplicaState};
+use keelbox_machine::allocator;
 use keelbox_seal::Role;
 use replicas::Replicas;
 use tokio::time::{Instant, sleep, sleep_until};
@@ -24,7 +25,7 @@ const SHARDS: usize = 16;
 const DIALLING: Duration = Duration::from_secs(1);
 
 #[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+static ALLOCATOR: allocator::MiMalloc = allocator::MiMalloc;
 
 /// Creates tenants, boots them all at once, then sends anchors and checks every verdict and the final heads.
 #[derive(Clone, Parser)]
@@ -84,6 +85,7 @@ fn main() -> Result<()> {
     let mut runtime = tokio::runtime::Builder::new_multi_thread();
     match &args.serve {
         Some(dir) => {
+            allocator::keep_freed_memory();
             runtime.worker_threads(args.threads).enable_all().build()?.block_on(replicas::serve(dir, &args))
         }
         None => runtime.worker_threads(4).enable_all().build()?.block_on(measure(args)),

@@ -25,6 +25,8 @@ use crate::{
 };
 
 /// Rounds under way at once. More batches wait, and so make the next round larger.
+const USUAL_ROUNDS: usize = 4;
+/// A round that is full gains nothing by waiting, and may go up to this many.
 const MAX_ROUNDS: usize = 8;
 /// A round closes once it has this many writes.
 const ROUND_WRITES: usize = 1024;
@@ -126,6 +128,10 @@ impl Round {
         Self { writes: Vec::new(), command: None, waiting: Vec::new(), began: Instant::now() }
     }
 
+    fn is_full(&self) -> bool {
+        self.writes.len() >= ROUND_WRITES
+    }
+
     fn add(&mut self, Submission { writes, done }: Submission) {
         self.waiting.push((writes.len(), done));
         self.writes.extend(writes);
@@ -149,8 +155,8 @@ impl Clerk<'_> {
         let (mut rounds, mut attempts) = (VecDeque::new(), FuturesOrdered::<Attempt>::new());
         let mut ticks = tokio::time::interval(TICK);
         ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
+        let (mut next, mut is_time_due) = (Round::new(), false);
         loop {
-            let mut round = Round::new();
             tokio::select! {
                 biased;
                 Some(answers) = attempts.next() => {
@@ -168,7 +174,6 @@ impl Clerk<'_> {
                             }
                         }
                     }
-                    continue;
                 }
                 _ = ticks.tick() => {
                     // While a round is stuck, so are the hosts' heartbeats, and their silence means nothing.
@@ -177,20 +182,21 @@ impl Clerk<'_> {
                         return Ok(());
                     }
                     self.office.presence.lock().tick(if stuck { Duration::ZERO } else { TICK });
-                    if self.stamped.elapsed() < IDLE_ENTRY || rounds.len() >= MAX_ROUNDS {
-                        continue;
-                    }
+                    is_time_due = self.stamped.elapsed() >= IDLE_ENTRY;
                 }
-                Some(first) = queue.recv(), if rounds.len() < keelbox_machine::knob!("ROUNDS", 8) as usize => {
-                    round.add(first);
-                    while round.writes.len() < ROUND_WRITES && let Ok(next) = queue.try_recv() {
-                        round.add(next);
-                    }
-                }
+                Some(first) = queue.recv(), if !next.is_full() => next.add(first),
             }
-            round.began = Instant::now();
-            attempts.push_back(self.attempt(&mut round).await?);
-            rounds.push_back(round);
+            while !next.is_full()
+                && let Ok(more) = queue.try_recv()
+            {
+                next.add(more);
+            }
+            let most = if next.is_full() { MAX_ROUNDS } else { USUAL_ROUNDS };
+            if (mem::take(&mut is_time_due) || !next.waiting.is_empty()) && rounds.len() < most {
+                let mut round = Round { began: Instant::now(), ..mem::replace(&mut next, Round::new()) };
+                attempts.push_back(self.attempt(&mut round).await?);
+                rounds.push_back(round);
+            }
         }
     }
 

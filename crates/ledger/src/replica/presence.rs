@@ -8,8 +8,8 @@ use std::{collections::BTreeMap, time::Duration};
 use keelbox_chain::{HostName, Owner, RunId};
 
 /// The gap between batches that is asked of each client, for each link that is busy, and its least and most.
-/// It holds a group to about 200,000 messages a second.
-const PACE_PER_LINK: Duration = Duration::from_micros(5);
+/// It holds a group to about 40,000 messages a second.
+const PACE_PER_LINK: Duration = Duration::from_micros(25);
 const PACE: (Duration, Duration) = (Duration::from_micros(200), Duration::from_millis(15));
 /// Slow rounds mean that the leader or its network is swamped. This many busy links then each leave a round's
 /// time between batches on top, which frees more than it costs. A few links swamp nobody, and get next to nothing.
@@ -64,10 +64,8 @@ impl Presence {
         if busy && visits.busy.replace(self.ticks) != Some(self.ticks) {
             self.busy_links.1 += 1;
         }
-        let per_link =
-            PACE_PER_LINK * keelbox_machine::knob!("PACE_X", 1) as u32 + self.round / LINKS_PER_ROUND_OF_PACE;
-        (per_link * self.busy_links.0)
-            .clamp(PACE.0 * keelbox_machine::knob!("LEAST_PACE_X", 1) as u32, PACE.1)
+        let per_link = PACE_PER_LINK + self.round / LINKS_PER_ROUND_OF_PACE;
+        (per_link * self.busy_links.0).clamp(PACE.0, PACE.1)
     }
 
     pub fn run_silence(&self, run: &RunId) -> Duration {

@@ -8,6 +8,8 @@ use std::{
     fmt, io,
     path::{Path, PathBuf},
     sync::Arc,
+    thread,
+    time::Duration,
 };
 
 use keelbox_chain::Digest;
@@ -22,7 +24,9 @@ const PREFIX_BYTES: usize = 4 + CHECK_BYTES;
 /// Marks a file that is still being written.
 const UNFINISHED: &str = ".new";
 /// A large file is synced after each piece of this size, so that the log's syncs never queue behind much.
-const PIECE_BYTES: usize = 2 << 20;
+const PIECE_BYTES: usize = 512 << 10;
+/// Between two pieces the log has the disk to itself. All replicas write the same file at the same moment.
+const PIECE_PAUSE: Duration = Duration::from_millis(1);
 
 /// Its shape never changes, so that any release can tell another's files from damage.
 #[derive(Serialize, Deserialize)]
@@ -115,12 +119,11 @@ impl Folder {
         let unfinished = format!("{name}.{:x}{UNFINISHED}", u64::from_le_bytes(self.0.machine.random()));
         let write = || {
             let file = self.open(&unfinished, Open::OrCreate)?;
-            let size = PIECE_BYTES / keelbox_machine::knob!("PIECE_DIV", 4) as usize;
-            for (number, piece) in bytes.chunks(size).enumerate() {
+            for (number, piece) in bytes.chunks(PIECE_BYTES).enumerate() {
                 if number > 0 {
-                    std::thread::sleep(std::time::Duration::from_micros(keelbox_machine::knob!("PIECE_US", 1000)));
+                    thread::sleep(PIECE_PAUSE);
                 }
-                file.write_at(piece, (number * size) as u64)?;
+                file.write_at(piece, (number * PIECE_BYTES) as u64)?;
                 file.sync()?;
             }
             self.0.machine.disk.rename(&self.0.path.join(&unfinished), &self.0.path.join(name))?;

@@ -142,7 +142,7 @@ impl Segments {
         let mut bytes = if is_new { tail.frames.header() } else { Vec::new() };
         tail.frames.push(&mut bytes, tail.size, frame);
         let end = tail.size + bytes.len() as u64;
-        if end > tail.ahead && bytes.len() <= SHORT_FRAME_BYTES && keelbox_machine::knob!("AHEAD", 1) == 1 {
+        if end > tail.ahead && bytes.len() <= SHORT_FRAME_BYTES {
             tail.ahead = (end + AHEAD_BYTES).min(self.segment_bytes).max(end);
             bytes.resize((tail.ahead - tail.size) as usize, 0);
         }

@@ -26,7 +26,7 @@ use tokio_util::sync::CancellationToken;
 
 use super::{
     Shipping,
-    rhythm::{self, Reluctance, Rhythm},
+    rhythm::{LONGEST_WAIT, Reluctance, Rhythm},
     shipment::Shipment,
 };
 use crate::{
@@ -260,9 +260,9 @@ impl Peer {
                     std::mem::swap(&mut connection.outbox, &mut batch);
                     connection.rhythm.take(!batch.is_empty(), now);
                 }
-                let is_busy = !batch.is_empty() && !rhythm::longest_wait().is_zero();
+                let is_busy = !batch.is_empty();
                 if is_busy {
-                    wait.as_mut().reset(now + rhythm::longest_wait());
+                    wait.as_mut().reset(now + LONGEST_WAIT);
                 }
                 batch.drain(..).try_for_each(|order| sender.feed(&order))?;
                 sender.flush().await?;

@@ -8,9 +8,7 @@ use std::time::Duration;
 use tokio::time::Instant;
 
 /// The longest that a commit waits for company. It is also the most that choosing a stalled mirror can cost.
-pub(super) fn longest_wait() -> Duration {
-    Duration::from_millis(keelbox_machine::knob!("LAZY_MS", 8))
-}
+pub(super) const LONGEST_WAIT: Duration = Duration::from_millis(4);
 /// A mirror that has owed an answer for longer than this is passed over for one that has owed it for less.
 const PROMPT: Duration = Duration::from_millis(2);
 
@@ -40,7 +38,7 @@ impl Rhythm {
     /// Notes a queued commit, and says whether the link must be woken for it.
     pub fn queue(&mut self, is_urgent: bool) -> bool {
         self.has_waiting_commits = true;
-        is_urgent || !self.is_busy || longest_wait().is_zero()
+        is_urgent || !self.is_busy
     }
 
     /// The link has taken all that was queued, which may be nothing.
