@@ -163,7 +163,8 @@ impl Cluster {
     pub fn damage(&self, member: usize, kind: &str) {
         for path in self.files(member, kind) {
             let flip = |bytes: &mut Vec<u8>| {
-                let middle = bytes.len() / 2;
+                // A log ends in zeros that hold nothing.
+                let middle = bytes.iter().rposition(|&byte| byte != 0).map_or(0, |last| last + 1) / 2;
                 bytes.iter_mut().skip(middle).take(1).for_each(|byte| *byte ^= 1);
             };
             self.members[member].disk.tamper(&path, flip).unwrap();
