@@ -118,6 +118,9 @@ impl Life {
         self.entry.standing.send_replace(self.entry.booting(why));
         serving.drain();
         let drained = (&mut running.pipeline).await.expect("the pipeline does not panic");
+        if drained.is_ok() {
+            serving.shipper.level().await;
+        }
         serving.shipper.close();
         self.damaged |= serving.marks.lock().damaged;
         if running.began.elapsed() >= SOUND_GENERATION {

@@ -62,17 +62,11 @@ impl Shipment {
             self.fill_gaps(state);
             state.tally.staged()
         };
-        loop {
-            let changed = self.changed.notified();
-            {
-                let state = self.state.lock();
-                let mut whole = (0..self.peers.len()).filter(|&index| state.mirrors[index].is_current());
-                if !state.has_current() || whole.any(|index| state.tally.has(index, &staged)) {
-                    return;
-                }
-            }
-            changed.await;
-        }
+        self.until(|state| {
+            let mut whole = (0..self.peers.len()).filter(|&index| state.mirrors[index].is_current());
+            !state.has_current() || whole.any(|index| state.tally.has(index, &staged))
+        })
+        .await;
     }
 
     /// Starts catching up each mirror that lacks bytes which are not on their way.

@@ -16,13 +16,18 @@ use keelbox_chain::{Head, HostName, SegmentId, TenantId};
 use keelbox_region::{Chunk, Extent, Folder, Sealed};
 use parking_lot::Mutex;
 pub use tally::Tally;
-use tokio::{sync::watch, time::sleep};
+use tokio::{
+    sync::watch,
+    time::{sleep, timeout},
+};
 
 use self::{peer::Peer, shipment::Shipment};
 use crate::{heal::Healer, host::Host};
 
 /// How often shipments look for something to retry.
 const TICK: Duration = Duration::from_millis(250);
+/// What a mirror that has just hung can add to the change from one generation to the next.
+const LEVELLING: Duration = Duration::from_millis(100);
 
 /// How a tenant's copies stand.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -74,6 +79,12 @@ impl Shipper {
     /// one up. Returns at once if there is no whole mirror.
     pub async fn settle(&self) {
         self.0.0.settle().await;
+    }
+
+    /// Gives the mirrors that were keeping up a moment to get the last commits, so that they count as whole when
+    /// the shipper is closed.
+    pub async fn level(&self) {
+        let _ = timeout(LEVELLING, self.0.0.level()).await;
     }
 
     /// Has the mirrors remove segments that no published or later version needs.

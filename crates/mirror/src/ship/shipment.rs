@@ -38,7 +38,7 @@ pub(super) struct Shipment {
     pub peers: Vec<Used>,
     pub state: Mutex<State>,
     pub progress: watch::Sender<Progress>,
-    /// Wakes those who wait for bulk bytes to be synced.
+    /// Wakes those who wait for bytes to be synced.
     pub changed: Notify,
 }
 
@@ -183,6 +183,24 @@ impl Shipment {
             self.peers[index].send(Order::Remove(attachment.ticket, segments.to_vec()));
         }
         self.publish(state, false);
+    }
+
+    pub async fn level(&self) {
+        self.until(|state| {
+            (0..self.peers.len())
+                .all(|index| !state.mirrors[index].is_current() || state.tally.is_whole(index))
+        })
+        .await;
+    }
+
+    pub async fn until(&self, holds: impl Fn(&State) -> bool) {
+        loop {
+            let changed = self.changed.notified();
+            if holds(&self.state.lock()) {
+                return;
+            }
+            changed.await;
+        }
     }
 
     pub fn close(&self) {
