@@ -3,7 +3,7 @@
 
 use std::{ops::Range, sync::Arc};
 
-use keelbox_enclave::{Session, Txn, TxnError};
+use keelbox_enclave::{Session, Space, Txn, TxnError};
 
 use crate::{
     budget::{FREE_BYTES, Meter},
@@ -16,6 +16,7 @@ use crate::{
 
 const MAX_COMMANDS: usize = Writers::BITS as usize;
 const MAX_REQUEST_BYTES: usize = 256 << 10;
+const STEP_REPLY_BYTES: usize = 128 << 10;
 /// Reading this many keys takes long enough to ask the ledger first.
 const LEAST_EARLY_KEYS: usize = 16;
 
@@ -111,6 +112,12 @@ fn transaction(
         // Not before the transaction runs: many connections may have waited for the disk side by side.
         let room = meter.reply_room();
         let (mut replies, mut bytes) = (Vec::with_capacity(range.len()), 0);
+        let stop_bytes = if meter.has_room() { STEP_REPLY_BYTES } else { FREE_BYTES };
+        // Only once, since long values end a transaction after a few of its keys.
+        if range.start == 0 {
+            let gets = commands[range.clone()].iter().map_while(|(command, _)| command.gets());
+            txn.read_ahead(Space::Records, gets.flatten().map(|key| &key[..]))?;
+        }
         let mut is_alone = false;
         for (command, request_bytes) in &commands[range.clone()] {
             // The quota judges a transaction as a whole, so a write that might not fit must be alone in one.
@@ -124,7 +131,7 @@ fn transaction(
                 _ => reply.bytes(),
             };
             replies.push(reply);
-            if bytes >= FREE_BYTES || command.is_survey() {
+            if bytes >= stop_bytes || command.is_survey() {
                 break;
             }
         }

@@ -55,7 +55,7 @@ impl Budget {
 }
 
 impl Meter {
-    fn has_room(&self) -> bool {
+    pub fn has_room(&self) -> bool {
         let tenant = self.tenant.load(Relaxed);
         tenant < TENANT_RESERVE_BYTES || (tenant < TENANT_BYTES && self.host.load(Relaxed) < HOST_BYTES)
     }

@@ -140,6 +140,15 @@ impl Command {
         matches!(self, Self::Count | Self::Scan(_))
     }
 
+    /// Its keys, if all that it does is get their values.
+    pub fn gets(&self) -> Option<&[Bytes]> {
+        match self {
+            Self::Get(key) => Some(std::slice::from_ref(key)),
+            Self::GetMany(keys) => Some(keys),
+            _ => None,
+        }
+    }
+
     /// Roughly how many keys it touches.
     pub fn keys(&self) -> usize {
         match self {

@@ -11,6 +11,7 @@ use std::sync::{
 use bytes::Bytes;
 use keelbox_machine::File;
 use quick_cache::{OptionsBuilder, UnitWeighter, Weighter, sync::DefaultLifecycle};
+use tokio::sync::Semaphore;
 
 use crate::{Config, format::node::Node};
 
@@ -18,6 +19,8 @@ use crate::{Config, format::node::Node};
 pub const MAX_CACHED_BYTES: usize = 64 << 10;
 /// What the cache and the allocator spend on each block.
 const BOOKKEEPING_BYTES: u64 = 160;
+/// Threads that may read ahead at once, for all of a host's transactions.
+const READERS: usize = 3;
 
 /// A segment's serial number in this process, and an offset.
 pub type BlockId = (u64, u32);
@@ -52,6 +55,7 @@ type Bounded<K, V, W> = quick_cache::sync::Cache<K, V, W, ahash::RandomState>;
 pub struct Cache {
     pub blocks: Bounded<BlockId, Block, ByMemory>,
     pub files: Bounded<u64, Arc<dyn File>, UnitWeighter>,
+    pub readers: Arc<Semaphore>,
     serials: AtomicU64,
 }
 
@@ -61,6 +65,7 @@ impl Cache {
         Self {
             blocks: bounded(blocks, config.cache_bytes, ByMemory),
             files: bounded(config.open_files, config.open_files as u64, UnitWeighter),
+            readers: Arc::new(Semaphore::new(READERS)),
             serials: AtomicU64::new(0),
         }
     }

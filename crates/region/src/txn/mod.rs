@@ -4,14 +4,18 @@
 //! outside the lock, which reads and pins what it touches.
 
 mod access;
+mod ahead;
 mod scan;
 mod totals;
 mod watch;
 
 use bytes::Bytes;
 
-use self::access::{Access, Mode};
 pub use self::watch::{Watch, Watches};
+use self::{
+    access::{Access, Mode},
+    ahead::Ahead,
+};
 use crate::{
     Blob, Error, MAX_KEY_BYTES, Pins, Region, Space,
     blob::Location,
@@ -40,6 +44,7 @@ pub struct Txn<'a> {
     access: Access<'a>,
     source: Source<'a>,
     writes: Changes,
+    ahead: Option<Ahead>,
     /// The room under the quota that it was promised before it began.
     promised_bytes: Option<i64>,
 }
@@ -91,7 +96,7 @@ impl<'a> Txn<'a> {
     fn new(region: &'a Region, mode: Mode, source: Source<'a>) -> Self {
         let access = Access::new(&region.0.state, mode);
         let writes = Changes::new(region.folder().store().hasher.clone());
-        Self { region, access, source, writes, promised_bytes: None }
+        Self { region, access, source, writes, ahead: None, promised_bytes: None }
     }
 
     fn apply<T>(&mut self, value: T) -> Result<Applied<T>, Error> {
@@ -114,7 +119,13 @@ impl<'a> Txn<'a> {
     }
 
     pub fn get(&mut self, space: Space, key: &[u8]) -> Result<Option<Bytes>, Error> {
-        self.blob(space, key)?.map(|blob| self.read(&blob)).transpose()
+        let key = space.key(key);
+        if !self.wrote()
+            && let Some(value) = self.ahead.as_mut().and_then(|ahead| ahead.take(&key))
+        {
+            return Ok(value);
+        }
+        self.find(&key, Purpose::Value)?.map(|blob| self.read(&blob)).transpose()
     }
 
     /// The length of a value, which is not read.

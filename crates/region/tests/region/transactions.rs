@@ -192,6 +192,33 @@ fn a_transaction_that_is_overtaken_while_it_reads_the_tree_starts_over() {
     assert_eq!((one.value, one.saw), ("old".into(), rig.anchored.number));
 }
 
+#[tokio::test]
+async fn reading_ahead_changes_no_answer() {
+    let mut rig = Rig::new(Config { checkpoint_bytes: 1, ..Config::default() });
+    let keys: Vec<_> = (0..100).map(|key| format!("key {key}")).chain(["a".into(), "b".into()]).collect();
+    let old = |key: &str| Bytes::from(key.repeat(70));
+    keys.iter().for_each(|key| rig.put(key, old(key)));
+    rig.settle(false);
+    rig.assert_intact();
+    rig.delete("key 7");
+    let get_all = |txn: &mut Txn<'_>, meanwhile: &dyn Fn(&mut Txn<'_>) -> Result<(), Error>| {
+        txn.read_ahead(Space::Records, keys.iter().map(String::as_bytes))?;
+        meanwhile(txn)?;
+        keys.iter().map(|key| txn.get(Space::Records, key.as_bytes())).collect::<Result<Vec<_>, _>>()
+    };
+    let mut expected: Vec<_> = keys.iter().map(|key| (key != "key 7").then(|| old(key))).collect();
+    let before = expected.clone();
+    expected[100..].fill(Some("new".into()));
+
+    // Which it sees depends on the other threads, but it sees one version whole.
+    let seen = overtaken(&rig, |txn, overtake| get_all(txn, &|_| Ok(()).inspect(|()| overtake()))).value;
+    assert!(seen == before || seen == expected);
+
+    expected[0] = Some("own".into());
+    let put = |txn: &mut Txn<'_>| txn.put(Space::Records, b"key 0", "own".into());
+    assert_eq!(retrying(&rig.region, |txn| get_all(txn, &put)), expected);
+}
+
 fn retrying<T>(region: &Region, body: impl Fn(&mut Txn<'_>) -> Result<T, Error>) -> T {
     let mut pins = Pins::default();
     loop {
