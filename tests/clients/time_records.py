@@ -45,6 +45,9 @@ class Server:
         fields = Path(f"/proc/{self.pid}/stat").read_text().rsplit(")", 1)[1].split()
         return (int(fields[11]) + int(fields[12])) / os.sysconf("SC_CLK_TCK")
 
+    def peak_mib(self) -> int:
+        return int(Path(f"/proc/{self.pid}/status").read_text().split("VmHWM:")[1].split()[0]) >> 10
+
 
 def keelbox(fleet: Fleet, name: str = "Keelbox", relayed: bool = False) -> Server:
     tenant = fleet.tenants[0]
@@ -104,10 +107,8 @@ def time_set(runs: int, requests: int, threads: int) -> None:
             )
             rates[server.name].append(float(row["rps"]))
             waits = f"p50 {row['p50_latency_ms']} ms, p99 {row['p99_latency_ms']} ms"
-            print(
-                f"{server.name:8} {float(row['rps']):9,.0f} SET/s, {waits}, {cpu:.1f} µs of CPU each",
-                flush=True,
-            )
+            cost = f"{cpu:.1f} µs of CPU each, {server.peak_mib()} MiB"
+            print(f"{server.name:8} {float(row['rps']):9,.0f} SET/s, {waits}, {cost}", flush=True)
     print(f"ratio of medians {statistics.median(rates['Keelbox']) / statistics.median(rates['Valkey']):.2f}")
 
 
