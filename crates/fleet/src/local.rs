@@ -127,7 +127,7 @@ fn grow(dir: &Path, before: Option<Plan>, shape: Shape) -> Result<Plan> {
             let hosts = shape.hosts.unwrap_or(DEFAULT_HOSTS);
             let replicas = shape.ledger_replicas.unwrap_or(DEFAULT_REPLICAS);
             let size = if replicas <= 5 { replicas } else { DEFAULT_REPLICAS };
-            let least_groups = replicas + 1 - size;
+            let least_groups = replicas.div_ceil(size);
             let groups =
                 shape.ledger_groups.unwrap_or(hosts.div_ceil(HOSTS_PER_LEDGER_GROUP).max(least_groups));
             ensure!(

@@ -164,7 +164,7 @@ impl Written {
         let hosts = nodes(self.host, Kind::Host, "host")?;
         let size = count(self.ledger_group_size, "ledger_group_size", DEFAULT_GROUP_SIZE, replicas.len())?;
         let groups_span = self.ledger_groups.as_ref().map(Spanned::span).unwrap_or_default();
-        let least_groups = replicas.len() + 1 - size;
+        let least_groups = replicas.len().div_ceil(size);
         let default_groups = DEFAULT_GROUPS.max(replicas.len());
         let groups = count(self.ledger_groups, "ledger_groups", default_groups, MAX_GROUPS)?;
         if groups < least_groups {

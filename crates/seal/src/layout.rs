@@ -19,12 +19,13 @@ pub struct LedgerLayout {
 }
 
 impl LedgerLayout {
-    /// Makes `groups` groups of `group_size` replicas each. Each group's list starts one replica further
-    /// on, so that both members and first members are spread evenly.
+    /// Makes `groups` groups of `group_size` replicas each. Each group's list starts further on, so
+    /// that both members and first members are spread evenly. With enough replicas, no two groups share one.
     pub fn spread(replicas: Vec<ReplicaAddress>, groups: usize, group_size: usize) -> Self {
         assert!(groups > 0 && (1..=replicas.len()).contains(&group_size), "an impossible ledger layout");
         let members = |group| {
-            let from_first = replicas.iter().cycle().skip(group % replicas.len());
+            let first = group * replicas.len() / groups.min(replicas.len());
+            let from_first = replicas.iter().cycle().skip(first % replicas.len());
             from_first.take(group_size).map(|replica| replica.name.clone()).collect()
         };
         Self { groups: (0..groups).map(members).collect(), replicas }

@@ -26,8 +26,9 @@ use crate::{
 
 /// Rounds under way at once. More batches wait, and so make the next round larger.
 const USUAL_ROUNDS: usize = 4;
-/// A round that is full gains nothing by waiting, and may go up to this many.
+/// The same for a round that is full, or that comes this long after the last, as on a slow disk.
 const MAX_ROUNDS: usize = 8;
+const ROUND_GAP: Duration = Duration::from_micros(400);
 /// A round closes once it has this many writes.
 const ROUND_WRITES: usize = 1024;
 const TICK: Duration = Duration::from_millis(50);
@@ -191,7 +192,8 @@ impl Clerk<'_> {
             {
                 next.add(more);
             }
-            let most = if next.is_full() { MAX_ROUNDS } else { USUAL_ROUNDS };
+            let is_spaced = rounds.back().is_some_and(|newest| newest.began.elapsed() >= ROUND_GAP);
+            let most = if next.is_full() || is_spaced { MAX_ROUNDS } else { USUAL_ROUNDS };
             if (mem::take(&mut is_time_due) || !next.waiting.is_empty()) && rounds.len() < most {
                 let mut round = Round { began: Instant::now(), ..mem::replace(&mut next, Round::new()) };
                 attempts.push_back(self.attempt(&mut round).await?);
