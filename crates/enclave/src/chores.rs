@@ -68,11 +68,15 @@ async fn perform(serving: &Arc<Serving>, mut chore: Chore) -> Result<(), RegionE
         let step;
         (step, chore) = in_turn(turn, STEP_TURN, host.machine.blocking(move || (chore.step(), chore))).await;
         let step = step?;
+        let wrote = !step.chunks.is_empty();
         serving.shipper.bulk(step.chunks).await;
         if step.done {
             break;
         }
         remove_dead(serving).await;
+        if keelbox_machine::knob!("REST", 0) > 0 && wrote && !serving.region.is_pressed() {
+            sleep(Duration::from_millis(keelbox_machine::knob!("REST", 0))).await;
+        }
     }
     // Otherwise the next commit, with its waiting clients, would queue behind these bytes.
     serving.shipper.settle().await;

@@ -148,6 +148,14 @@ pub(crate) enum Op {
     Read(Read),
 }
 
+impl Op {
+    /// The record, if this appends a fence.
+    pub fn fence(&self) -> Option<&Record> {
+        let Self::Write(Write::Append(record)) = self else { return None };
+        record.fence().map(|_| record)
+    }
+}
+
 /// An operation that goes through the log.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) enum Write {

@@ -68,7 +68,7 @@ impl Default for Config {
             node_bytes: 4096,
             inline_bytes: 64,
             checkpoint_bytes: 512 * KIB,
-            step_bytes: MIB,
+            step_bytes: KIB * keelbox_machine::knob!("STEP", 1024),
             sync_bytes: 4 * MIB,
             slack_bytes: 256 * KIB,
             idle_slack_bytes: 16 * KIB,

@@ -8,7 +8,7 @@ use parking_lot::Mutex;
 use tokio::{
     sync::{mpsc, oneshot},
     task::JoinSet,
-    time::{Instant, MissedTickBehavior},
+    time::{Instant, MissedTickBehavior, sleep_until},
 };
 
 use super::{
@@ -23,6 +23,8 @@ use crate::{
 
 /// How often an enclave with nothing to send sends an empty batch.
 const HEARTBEAT: Duration = Duration::from_millis(100);
+/// After a fence, further ones wait this long for company, so that a host's boot takes few messages.
+const FENCE_GAP: Duration = Duration::from_millis(25);
 /// Unanswered batches past which a heartbeat would tell a leader nothing new.
 const MAX_HEARTBEATS_UNDER_WAY: usize = 64;
 
@@ -49,6 +51,7 @@ impl Lane {
             leader: None,
             pace: Duration::ZERO,
             last_sent: Instant::now(),
+            fences_due: Instant::now(),
             last_heard: last_heard.clone(),
             present: config.presence.is_some(),
             _links: links,
@@ -88,6 +91,8 @@ struct Driver {
     leader: Option<Tenure>,
     pace: Duration,
     last_sent: Instant,
+    /// Until when fences go only along with other calls.
+    fences_due: Instant,
     last_heard: Arc<Mutex<Instant>>,
     present: bool,
     _links: JoinSet<()>,
@@ -103,7 +108,9 @@ impl Driver {
         heartbeat.set_missed_tick_behavior(MissedTickBehavior::Delay);
         // While this is pending, calls gather in their channel without waking the task.
         let mut pause: Option<BoxFuture<()>> = None;
+        let mut is_gathering = false;
         loop {
+            let fences_due = self.fences_due;
             tokio::select! {
                 biased;
                 _ = heartbeat.tick() => self.beat(),
@@ -113,8 +120,11 @@ impl Driver {
                     Some(call) => self.outbox.push(call),
                     None => return,
                 },
+                () = async { sleep_until(fences_due).await }, if is_gathering => {}
             }
-            if pause.is_none() && self.leader.is_some() && self.outbox.has_queued() {
+            let is_ready = pause.is_none() && self.leader.is_some() && self.outbox.has_queued();
+            is_gathering = is_ready && Instant::now() < self.fences_due && self.outbox.has_only_fences();
+            if is_ready && !is_gathering {
                 let due = self.last_sent + self.pace;
                 if Instant::now() < due {
                     pause = Some(self.machine.sleep_exact(due).boxed());
@@ -148,6 +158,9 @@ impl Driver {
         let now = Instant::now();
         // A heartbeat does not make the link busy.
         self.last_sent = if ops.is_empty() { now - self.pace } else { now };
+        if ops.iter().any(|op| op.fence().is_some()) {
+            self.fences_due = now + FENCE_GAP;
+        }
         drop(link.send((now, Batch { id, tenure, ops })));
     }
 

@@ -31,6 +31,10 @@ impl Outbox {
         !self.queued.is_empty()
     }
 
+    pub fn has_only_fences(&self) -> bool {
+        self.queued.iter().rev().all(|call| call.op.fence().is_some())
+    }
+
     pub fn sent_batches(&self) -> usize {
         self.sent.len()
     }

@@ -99,6 +99,7 @@ impl Front<'_> {
             else {
                 continue;
             };
+            self.life.group.metrics.batches.inc_by((!ops.is_empty()).into());
             let is_busy = !ops.is_empty() && self.peer.role != Role::Auditor;
             let pace = office.presence.lock().hear(self.owner.as_ref(), is_busy, &mut visits);
             serving = serving || ops.iter().any(is_live_traffic);
@@ -120,7 +121,7 @@ impl Front<'_> {
 
     /// For each fence, whether its signature is bad. Its chain's head checks that it names the right key.
     async fn check_fences(&self, ops: &[Op], serving: bool) -> Vec<bool> {
-        let fences: Vec<_> = ops.iter().filter_map(fence_in).cloned().collect();
+        let fences: Vec<_> = ops.iter().filter_map(Op::fence).cloned().collect();
         if fences.is_empty() || self.peer.role != Role::Enclave {
             return Vec::new();
         }
@@ -143,7 +144,7 @@ impl Front<'_> {
         if !allowed {
             return Some(Answer::Forbidden);
         }
-        let name = &fence_in(op)?.fence()?.descriptor.name;
+        let name = &op.fence()?.fence()?.descriptor.name;
         let why = if forged.next().unwrap_or(true) {
             Rejection::BadSignature
         } else if self.life.group.process.config.bundle.ledger.group_of(name) != self.life.group.number {
@@ -220,13 +221,8 @@ impl Front<'_> {
     }
 }
 
-fn fence_in(op: &Op) -> Option<&Record> {
-    let Op::Write(Write::Append(record)) = op else { return None };
-    record.fence().map(|_| record)
-}
-
 fn is_live_traffic(op: &Op) -> bool {
-    matches!(op, Op::Read(Read::Confirm(..)) | Op::Write(Write::Append(_))) && fence_in(op).is_none()
+    matches!(op, Op::Read(Read::Confirm(..)) | Op::Write(Write::Append(_))) && op.fence().is_none()
 }
 
 fn read(state: &State, office: &Office, read: Read) -> Answer {

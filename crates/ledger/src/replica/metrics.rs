@@ -72,7 +72,7 @@ metrics! {
     fences: Counter, Counters = Family::default(), "Fences that this leader answered as published";
     rejected_records: Counter, Counters = Family::default(), "Records that this leader's log rejected";
     refused_when_full: Counter, Counters = Family::default(), "Anchors that were turned away for lack of disk";
-    batches: Counter, Counters = Family::default(), "Messages from clients that this leader answered";
+    batches: Counter, Counters = Family::default(), "Messages that this leader took from clients, other than heartbeats";
     entry_writes: Histogram, Histograms = sizes(), "Writes in one log entry";
     round_seconds: Histogram, Histograms = seconds(), "The time to commit an entry or confirm a read";
     sync_seconds: Histogram, Histograms = seconds(), "The time to write and sync the log";
@@ -92,8 +92,7 @@ impl GroupMetrics {
     }
 
     /// Counts a round that has ended.
-    pub fn count(&self, writes: &[Write], answers: &[Answer], batches: usize, took: Duration) {
-        self.batches.inc_by(batches as u64);
+    pub fn count(&self, writes: &[Write], answers: &[Answer], took: Duration) {
         self.round_seconds.observe(took.as_secs_f64());
         if !writes.is_empty() {
             self.entry_writes.observe(writes.len() as f64);

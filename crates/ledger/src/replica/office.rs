@@ -229,7 +229,7 @@ impl Clerk<'_> {
 
     fn finish(&self, round: Round, answers: Vec<Answer>) {
         let writes = round.command.as_ref().map_or(&[][..], |command| &command.writes);
-        self.life.group.metrics.count(writes, &answers, round.waiting.len(), round.began.elapsed());
+        self.life.group.metrics.count(writes, &answers, round.began.elapsed());
         self.office.presence.lock().note_round(round.began.elapsed());
         let mut answers = answers.into_iter();
         for (writes, done) in round.waiting {

@@ -44,6 +44,8 @@ struct State {
     /// The bytes that have been put or found for the claim. They are durable, here or in the journal, by the
     /// time that it is told.
     promised: Ranges,
+    /// Put since the last sync began.
+    unsynced_bytes: u64,
     jobs: VecDeque<Job>,
     working: bool,
 }
@@ -58,6 +60,7 @@ pub(crate) struct Claim {
 enum Job {
     Compare { claim: Claim, generation: u64, keep: Vec<Extent> },
     Put(Claim, Vec<Chunk>),
+    Sync,
     Remove(Vec<SegmentId>),
     Destroy,
 }
@@ -85,6 +88,7 @@ impl Copy {
             was_claimed: false,
             is_compared: false,
             promised: Ranges::default(),
+            unsynced_bytes: 0,
             jobs: VecDeque::new(),
             working: false,
         };
@@ -191,6 +195,17 @@ impl Copy {
         }
     }
 
+    /// Starts a sync once the folder has `bytes` unsynced, so that no later one holds the disk up for long.
+    pub fn sync_after(self: &Arc<Self>, bytes: u64) {
+        let mut state = self.state.lock();
+        if state.unsynced_bytes >= bytes {
+            state.unsynced_bytes = 0;
+            state.jobs.push_back(Job::Sync);
+            drop(state);
+            self.work();
+        }
+    }
+
     pub(super) fn queue_removal(&self, ticket: Ticket, segments: Vec<SegmentId>) {
         let mut state = self.state.lock();
         if state.is_claimed_by(ticket) {
@@ -252,6 +267,7 @@ impl Copy {
                 self.host.metrics.syncs.inc();
                 claim.line.tell(Notice::Synced(claim.ticket, spans));
             }
+            Job::Sync => self.sync()?,
             Job::Remove(segments) => {
                 // Before, so that no check misses them; and after, for a put that came in between.
                 let forget =
@@ -295,6 +311,7 @@ impl Copy {
         }
         self.folder.put(chunk)?;
         let mut state = self.state.lock();
+        state.unsynced_bytes += chunk.bytes.len() as u64;
         if state.is_claimed_by(ticket) {
             state.promised.add(chunk.segment, chunk.offset..chunk.end());
         }
@@ -304,7 +321,11 @@ impl Copy {
     /// Blocking. Syncs the folder, and checks that it then holds all that was promised: a file that was rewound and
     /// then written to is long enough again, with a hole in it.
     pub fn sync(&self) -> Result<(), Error> {
-        let mut lacking = self.state.lock().promised.prefixes();
+        let mut lacking = {
+            let mut state = self.state.lock();
+            state.unsynced_bytes = 0;
+            state.promised.prefixes()
+        };
         self.folder.sync()?;
         lacking.retain(|&extent| !self.folder.holds(extent));
         let state = self.state.lock();

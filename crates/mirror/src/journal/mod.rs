@@ -168,9 +168,10 @@ impl Journal {
             tracing::debug!(%error, "the journal cannot take a batch");
         }
         for waiting in batch {
-            let Waiting { claim, chunk, .. } = &*waiting;
+            let Waiting { copy, claim, chunk } = &*waiting;
             if appended.is_ok() {
                 claim.line.tell(Notice::Synced(claim.ticket, vec![crate::protocol::span(chunk)]));
+                copy.sync_after(self.sizes.step_bytes * keelbox_machine::knob!("MSYNC", 1000));
             } else {
                 waiting.bypass_journal();
             }

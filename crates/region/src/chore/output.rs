@@ -71,7 +71,9 @@ impl Output {
         for slot in [&mut self.appenders.nodes, &mut self.appenders.values] {
             let Some(appender) = slot.as_mut().filter(|it| it.end() > it.segment.written()) else { continue };
             folder.store().headroom.claim(appender.end() - appender.segment.written())?;
-            chunks.extend(appender.flush(self.region.config().sync_bytes)?);
+            chunks.extend(
+                appender.flush(self.region.config().sync_bytes / keelbox_machine::knob!("CHORE_DIV", 1))?,
+            );
             self.written.insert(appender.segment.number, appender.segment.clone());
             *slot = slot.take().and_then(Appender::if_open);
         }

@@ -190,11 +190,19 @@ fn has_more_than_its_share(state: &State, own_bytes: u64, limit_bytes: u64) -> b
 
 /// Only while a chore is out, whose end is sure to come. Otherwise deletes on a full disk could wait forever.
 pub fn holds_writers(state: &State) -> bool {
+    state.upkeep.is_running && is_behind(state, 1)
+}
+
+pub fn is_pressed(state: &State) -> bool {
+    is_behind(state, 16) || state.store.headroom.is_full()
+}
+
+/// Whether the commits that the running chore leaves out would be too many, if they were `factor` times as many.
+fn is_behind(state: &State, factor: u64) -> bool {
     let (config, tail) = (&state.store.config, &state.tail);
-    state.upkeep.is_running
-        && (tail.memory_bytes >= config.unfolded_bytes * 3 / 8
-            || tail.disk_bytes >= 4 * config.busy_bytes
-            || has_more_than_its_share(state, state.unfolded_memory_bytes(), config.unfolded_bytes))
+    tail.memory_bytes * factor >= config.unfolded_bytes * 3 / 8
+        || tail.disk_bytes * factor >= 4 * config.busy_bytes
+        || has_more_than_its_share(state, state.unfolded_memory_bytes(), config.unfolded_bytes)
 }
 
 /// The rows whose live bytes are known, because no unfolded commit points into them.

@@ -159,6 +159,11 @@ impl Region {
         policy::holds_writers(&self.0.state.lock())
     }
 
+    /// Writers are well on the way to being held, or the disk is full, so a chore should not rest between its steps.
+    pub fn is_pressed(&self) -> bool {
+        policy::is_pressed(&self.0.state.lock())
+    }
+
     pub fn stats(&self) -> Stats {
         let state = self.0.state.lock();
         Stats {
