@@ -1,14 +1,14 @@
 //! A generation's background work: checkpoints, cleaning, and removing what anchors have left behind.
 
-use std::{ops::Range, sync::Arc, time::Duration};
+use std::{sync::Arc, time::Duration};
 
 use keelbox_region::{Chore, Error as RegionError};
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{sleep, timeout};
 
 use crate::{Error, serving::Serving};
 
-/// The pause after removing a segment. A shorter one is left out, and a longer one is cut.
-const REMOVAL_PAUSES: Range<Duration> = Duration::from_millis(2)..Duration::from_millis(40);
+/// The pause after a step that wrote, in which commits have the disks of all the copies to themselves.
+const STEP_REST: Duration = Duration::from_millis(2);
 /// A step that takes longer than this gives its turn to other tenants.
 const STEP_TURN: Duration = Duration::from_millis(500);
 /// The pause after a chore that found the disk full.
@@ -74,8 +74,8 @@ async fn perform(serving: &Arc<Serving>, mut chore: Chore) -> Result<(), RegionE
             break;
         }
         remove_dead(serving).await;
-        if keelbox_machine::knob!("REST", 0) > 0 && wrote && !serving.region.is_pressed() {
-            sleep(Duration::from_millis(keelbox_machine::knob!("REST", 0))).await;
+        if wrote && !serving.region.is_pressed() {
+            sleep(STEP_REST).await;
         }
     }
     // Otherwise the next commit, with its waiting clients, would queue behind these bytes.
@@ -98,13 +98,7 @@ async fn remove_dead(serving: &Arc<Serving>) {
     let published = serving.head.lock().version().number;
     for dead in serving.region.published(published) {
         serving.shipper.release(&[dead]);
-        let start = Instant::now();
         remove(serving, move |serving| serving.folder.remove(&[dead])).await;
-        // Freeing a large file holds up every sync on the disk, so other tenants get most of its time.
-        let pause = start.elapsed() * 4;
-        if REMOVAL_PAUSES.start < pause {
-            sleep(pause.min(REMOVAL_PAUSES.end)).await;
-        }
     }
 }
 

@@ -86,13 +86,3 @@ impl Machine {
         self.system.sleep_exact(until)
     }
 }
-
-/// A number from the environment, for trials.
-#[macro_export]
-macro_rules! knob {
-    ($name:literal, $default:expr) => {{
-        static VALUE: std::sync::LazyLock<u64> =
-            std::sync::LazyLock::new(|| std::env::var($name).map_or($default, |it| it.parse().unwrap()));
-        *VALUE
-    }};
-}

@@ -36,7 +36,7 @@ pub struct Config {
     pub inline_bytes: usize,
     /// Commits are folded once they add up to this. A busy tenant waits longer, to fold more at once.
     pub checkpoint_bytes: u64,
-    /// The work of one [`crate::Chore::step`].
+    /// The work of one [`crate::Chore::step`]. Each is synced by itself, unless the region is pressed.
     pub step_bytes: u64,
     /// Background bytes are synced in pieces of this size, and staged bytes in quarters of it.
     pub sync_bytes: u64,
@@ -68,7 +68,7 @@ impl Default for Config {
             node_bytes: 4096,
             inline_bytes: 64,
             checkpoint_bytes: 512 * KIB,
-            step_bytes: KIB * keelbox_machine::knob!("STEP", 1024),
+            step_bytes: 256 * KIB,
             sync_bytes: 4 * MIB,
             slack_bytes: 256 * KIB,
             idle_slack_bytes: 16 * KIB,

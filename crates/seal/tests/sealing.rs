@@ -21,6 +21,18 @@ fn bundle(role: Role) -> Bundle {
 }
 
 #[test]
+fn every_replica_is_in_a_group_and_enough_replicas_share_none() {
+    for replicas in 3..20_usize {
+        for groups in replicas.div_ceil(3)..2 * replicas {
+            let members: std::collections::BTreeSet<_> =
+                layout(replicas, groups).groups.into_iter().flatten().collect();
+            assert_eq!(members.len(), replicas, "{groups} groups");
+        }
+    }
+    assert_eq!(layout(12, 4).groups[1], ["ledger-3", "ledger-4", "ledger-5"]);
+}
+
+#[test]
 fn a_bundle_opens_only_unchanged_and_under_its_own_key() {
     let machine = Machine::os();
     let key = PlatformKey::generate(&machine);

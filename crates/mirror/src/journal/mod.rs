@@ -51,6 +51,8 @@ struct Sizes {
     step_bytes: u64,
     /// The journal turns early when a file has this much, and takes nothing past four times as much.
     full_bytes: u64,
+    /// A folder that has taken this much is synced without waiting for the turn.
+    folder_bytes: u64,
 }
 
 struct Waiting {
@@ -89,7 +91,7 @@ pub(crate) struct Journal {
 impl Journal {
     pub fn start(host: &Arc<Host>) -> Arc<Self> {
         let unit = host.store.config().sync_bytes;
-        let sizes = Sizes { step_bytes: unit / 16, full_bytes: unit * 8 };
+        let sizes = Sizes { step_bytes: unit / 16, full_bytes: unit * 8, folder_bytes: unit / 8 };
         let (queue, open, overdue, filled, replayed) = Default::default();
         let overlap = Overlap::allowed();
         let journal =
@@ -171,7 +173,7 @@ impl Journal {
             let Waiting { copy, claim, chunk } = &*waiting;
             if appended.is_ok() {
                 claim.line.tell(Notice::Synced(claim.ticket, vec![crate::protocol::span(chunk)]));
-                copy.sync_after(self.sizes.step_bytes * keelbox_machine::knob!("MSYNC", 1000));
+                copy.sync_after(self.sizes.folder_bytes);
             } else {
                 waiting.bypass_journal();
             }

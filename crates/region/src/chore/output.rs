@@ -68,12 +68,14 @@ impl Output {
     /// Blocking. Writes what was appended. After the last flush, all of it is durable.
     pub fn flush(&mut self, is_last: bool) -> Result<Vec<Chunk>, Error> {
         let (folder, mut chunks) = (self.region.folder(), Vec::new());
+        // Every commit on the disk waits behind whatever one sync writes.
+        let config = self.region.config();
+        let max_unsynced_bytes =
+            if self.region.is_pressed() { config.sync_bytes } else { config.step_bytes / 4 };
         for slot in [&mut self.appenders.nodes, &mut self.appenders.values] {
             let Some(appender) = slot.as_mut().filter(|it| it.end() > it.segment.written()) else { continue };
             folder.store().headroom.claim(appender.end() - appender.segment.written())?;
-            chunks.extend(
-                appender.flush(self.region.config().sync_bytes / keelbox_machine::knob!("CHORE_DIV", 1))?,
-            );
+            chunks.extend(appender.flush(max_unsynced_bytes)?);
             self.written.insert(appender.segment.number, appender.segment.clone());
             *slot = slot.take().and_then(Appender::if_open);
         }

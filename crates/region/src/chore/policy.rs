@@ -19,6 +19,8 @@ use crate::{
 const TAIL_PER_TREE: u64 = 8;
 /// Chores in a row that may fail to shrink the region before it waits for a write.
 const FRUITLESS_ROUNDS: u32 = 4;
+/// A chore hurries once the tail is within this factor of holding writers.
+const PRESSED_FACTOR: u64 = 16;
 /// Small closed segments that any region may have. A large one, whose sweeps cost more, may have more.
 const SMALL_SEGMENTS: usize = 5;
 
@@ -194,7 +196,7 @@ pub fn holds_writers(state: &State) -> bool {
 }
 
 pub fn is_pressed(state: &State) -> bool {
-    is_behind(state, 16) || state.store.headroom.is_full()
+    is_behind(state, PRESSED_FACTOR) || state.store.headroom.is_full()
 }
 
 /// Whether the commits that the running chore leaves out would be too many, if they were `factor` times as many.
