@@ -55,7 +55,7 @@ fn bytes_that_a_boot_healed_and_could_not_sync_become_durable() {
 }
 
 /// Fills the tenant, and restarts its two hosts: one with bad dead blocks, and one with an empty disk.
-/// Returns how many blocks are bad.
+/// Returns how many blocks are bad. If cleaning has left none to damage, neither disk is changed.
 fn mar_one_and_empty_the_other(fleet: &mut Fleet, marred: Site, emptied: Site) -> usize {
     (0..60).for_each(|write| insist(fleet, fleet.hosts[0], Request::Put(write * write % 23)));
     // A mirror's newest bytes are in its journal until that has turned.
@@ -74,7 +74,9 @@ fn mar_one_and_empty_the_other(fleet: &mut Fleet, marred: Site, emptied: Site) -
         damaged +=
             (0..disk.snapshot().0[file].as_ref().unwrap().len()).step_by(97).find(is_dead).iter().count();
     }
-    fleet.world.disk(emptied).rewind(&Snapshot([("/disk".into(), None)].into()), "/disk".as_ref());
+    if damaged > 0 {
+        fleet.world.disk(emptied).rewind(&Snapshot([("/disk".into(), None)].into()), "/disk".as_ref());
+    }
     fleet.start_all();
     damaged
 }
@@ -90,18 +92,18 @@ fn a_bad_dead_block_does_not_keep_a_mirror_from_being_refilled() {
 
 #[test]
 fn a_bad_dead_block_on_the_only_mirror_does_not_refuse_an_emptied_owners_tenant() {
-    // Under some schedules cleaning has left no dead block.
-    let damaged = std::cell::Cell::new(0);
     play(Shape { hosts: 2, copies: 2, tenants: 1, ..Shape::default() }, |fleet, host| {
         let mirror = fleet.hosts[1];
-        damaged.set(damaged.get() + mar_one_and_empty_the_other(fleet, mirror, host));
+        assert!(
+            (0..20).any(|_| mar_one_and_empty_the_other(fleet, mirror, host) > 0),
+            "no dead block was left"
+        );
         for _ in 0..100 {
             let answer = fleet.ask(host, 0, Request::Get(0));
             assert!(!matches!(answer, Err(Error::Refused(_))), "{answer:?}");
             fleet.run_for(50);
         }
     });
-    assert!(damaged.get() > 0);
 }
 
 #[test]
