@@ -10,11 +10,11 @@ import os
 import subprocess
 import time
 from collections.abc import Callable
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import ThreadPoolExecutor, wait
 from pathlib import Path
 
 import plot
-from local_fleet import Fleet, Json, proc_field, running
+from local_fleet import Fleet, Json, disk_bytes, proc_field, running
 
 TENANTS_PER_HOST = 133
 HOST_CORES = 8
@@ -122,11 +122,30 @@ def idle(options: Options) -> None:
             time.sleep(10)
             traffic = (fleet.ledger_operations() - before) / 10
             memory = sum(proc_field(host["pid"], "status", "VmRSS") for host in fleet.hosts)
-            files = [path for host in fleet.hosts for path in Path(host["disk"], "tenants").rglob("*")]
-            totals.append((memory, sum(path.stat().st_blocks for path in files) / 2, traffic))
+            disk = sum(disk_bytes(Path(host["disk"], "tenants")) for host in fleet.hosts) / 1024
+            totals.append((memory, disk, traffic))
     memory_kib, disk_kib, more = ((b - a) / (counts[1] - counts[0]) for a, b in zip(*totals, strict=True))
     each = f"{memory_kib / 3:.1f} KiB of memory and {disk_kib / 3:.1f} KiB of disk a copy"
     print(f"idle: {each}, {more:.4f} ledger operations/s a tenant", flush=True)
+
+
+def soak(options: Options) -> None:
+    """Overwrites and deletes in 3 GB. Ten times in the run it gives one host's disk and memory."""
+    churn = ["--preload", "3GB", "--new-keys", "0", "--deletes", "0.1", "--read-back", "1000"]
+    with running(options.keelbox, options.dir, shape(3, 3)) as fleet, ThreadPoolExecutor() as pool:
+        load, samples = pool.submit(fleet.load, *churn, "--duration", f"{options.seconds}s"), []
+        while not wait([load], timeout=options.seconds / 10).done:
+            live = sum(fleet.metrics(host)["live_bytes"] for host in fleet.hosts)
+            memory = proc_field(fleet.host["pid"], "status", "VmRSS") // 1024
+            samples.append(f"x{disk_bytes(Path(fleet.host['disk'])) / live:.2f} {memory} MiB")
+        report = load.result()
+    seconds = sorted(second["writes"]["p99_ms"] for second in report["timeline"])
+    figures = [
+        f"{report['writes']['rate']:.0f} writes/s {waits(report['writes'])}",
+        f"longest {report['writes']['max_ms']:.0f}, {report['failed']} failed",
+        f"the median second's p99 {seconds[len(seconds) // 2]:.1f}",
+    ]
+    print(f"soak: {', '.join(figures)} [disk over live bytes, and memory: {', '.join(samples)}]", flush=True)
 
 
 def valkey(options: Options) -> None:
@@ -141,6 +160,7 @@ CASES: dict[str, Callable[[Options], None]] = {
     "rate": lambda options: rates(options, copies=1),
     "rate-mirrored": lambda options: rates(options, copies=3),
     "idle": idle,
+    "soak": soak,
     "curve": curve,
     "valkey": valkey,
 }

@@ -28,6 +28,14 @@ def cpu_seconds(pid: int) -> float:
     return (int(fields[11]) + int(fields[12])) / os.sysconf("SC_CLK_TCK")
 
 
+def disk_bytes(folder: Path) -> int:
+    blocks = 0
+    for path in folder.rglob("*"):
+        with suppress(FileNotFoundError):
+            blocks += path.stat().st_blocks
+    return 512 * blocks
+
+
 def confine(pid: int, cores: list[int]) -> None:
     subprocess.run(
         ["taskset", "--all-tasks", "--cpu-list", "--pid", ",".join(map(str, cores)), str(pid)],
