@@ -44,6 +44,32 @@ The journal won, and `d6ee424` is the whole of it. What the trial left out:
 It costs small commits a second write on each mirror, up to 256 MiB of disk under load, and isolation: one thread writes
 for all of a mirror's copies. Owners have no journal, since an owner's folder alone must hold its data.
 
+## Both mirrors at once, or one at once and one lazily
+
+A write waits for one mirror, and each commit went to both. At an ordinary peak no two commits share a message, so that was
+two messages, two answers and two journal syncs for a write, and the largest part of a host's packets. In `aaffaee` one
+mirror gets the commit at once, and the other with its link's next message or after a longest wait, which is also the hedge
+against a stalled choice. A wait of 0 there is the old way.
+
+Separate 8-core machines with four hosts each, 48 hosts at 1,200 writes/s, 10 s a run:
+
+| Longest wait | Fleet's p50/p99, ms | TCP segments a second from a machine | Its busy cores |
+|---|---|---|---|
+| None | 36.7/44.2 | 90,000 | 4.7 |
+| 8 ms | 37.1/43.2 | 67,000 | 4.4 |
+| 4 ms, with the ledger's longer pace (kept) | 35.4/39.8 | 75,000 | 4.3 |
+| 8 ms, likewise | 35.2/40.8 | 67,000 | 4.3 |
+| 16 ms, likewise | 36.3/40.8 | 62,000 | 4.1 |
+
+The first row also lacks the ledger's log written ahead. With two hosts on each 4-core machine, where the network had room, no
+wait gave a p99 of 44.4, 4 ms gave 45.6 and 8 ms 45.1, on 2.5, 2.2 and 2.1 cores. So the guess that it would shorten the wait was
+wrong: what it saves in queueing it loses by no longer taking the quicker of two answers. It stays for the packets, the syncs
+and a tenth of the processor. The third copy is at most 4 ms later, well inside the ledger's round trip.
+
+It broke one thing, which a test caught. A former holder is dropped only if every mirror has the last commit when the generation
+ends, and with no delay to the ledger the lazy one never had. The drain of a busy tenant's holder ran for ever. A generation now
+ends by giving its mirrors up to 100 ms to get level.
+
 ## When the slower mirror counts
 
 "Whole" first meant level with the newest durable commit. Under steady load the slower of two mirrors is never level, so

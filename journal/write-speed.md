@@ -90,6 +90,19 @@ saves no wake-up. Threads stay.
 So the guess in `redis-speed.md` about the pipeline's place was wrong. That fewer workers are faster points at the tenant's
 one lock, which is the next thing to try.
 
+## Commits a second, again
+
+With background work paced (see `background-io.md`), at 100,000 writes/s for 30 s on a faster processor, beside other work:
+
+| Commits/s, longest wait | p50/p99 | Mean sync | Disk bytes a byte |
+|---|---|---|---|
+| 10,000, 10 ms (kept) | 39.9/51.9; 38.7/46.8 in a quieter run | 1.0 ms | 3.3 |
+| 13,000, 7 ms | 37.1/44.8, in the quieter run | 0.8 ms | 3.9 |
+| 15,000, 7 ms | 38.4/51.3 | 1.3 ms | 4.0 |
+| 20,000, 5 ms | 41.0/73.1 | 2.2 ms | 4.5 |
+
+The best rate is close to the one at which this disk collapses, and a slower disk collapses sooner. 2 ms is not worth that.
+
 ## The baseline and the result, in turn
 
 `aecb487`, which has no mirrors, against `fe84b02`: one copy, 8 cores, 8 s each, in the order run. This machine's cores were
