@@ -14,7 +14,7 @@ use anyhow::Result;
 use clap::{CommandFactory, Parser, Subcommand};
 
 #[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+static ALLOCATOR: tikv_jemallocator::Jemalloc = tikv_jemallocator::Jemalloc;
 
 /// Storage for enclaves on hostile hosts: an acknowledged write never silently disappears.
 #[derive(Parser)]
@@ -69,6 +69,8 @@ Examples:
 }
 
 fn main() {
+    // With huge pages, each short-lived disk thread pins megabytes, and zeroing them stalls commits.
+    let _ = rustix::thread::disable_transparent_huge_pages(true);
     process::raise_open_file_limit();
     process::exit(run(Cli::parse()).unwrap_or_else(|error| {
         let _ = writeln!(std::io::stderr(), "error: {error:#}");
