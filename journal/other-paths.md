@@ -56,8 +56,31 @@ short blocks. In five rounds of 1,000 `GET`s on fresh data, the time went from 9
 enclave's CPU time in the first three rounds was halved.
 
 With nearly every value cached it is still 5 to 7 ms. Before the change, `Node::search` and the cache's lookup were 29% of
-the profile, and hashing and decryption 6%. That looks like waiting for memory. Not tried: key prefixes beside a node's
-offsets, and looking up a batch's keys level by level.
+the profile, and hashing and decryption 6%. That looks like waiting for memory. It was: a cached `GET` misses the
+processor's caches well over a dozen times, by a count from the code. Four changes followed. Times are on 12 shared cores
+with the files in memory, read as if from the page cache; the rows were measured at different loads.
+
+| Change | Before and after, ms |
+|---|---|
+| Touch a whole leaf before searching it (b79c099) | The search fell from about 24% of the samples to 18%. The times were within the noise |
+| Find the end of a scan's prefix by halving (5e45317) | Comparing each key with an empty prefix was 9% of a scan's samples |
+| Ask the ledger before a long read runs (76b5e35) | A cached `MGET` of 100: 0.71 to 1.06, then 0.56 to 0.59. No gain for a pipeline |
+| Read a batch's keys on up to four threads (5d0fc1d) | 1,000 `GET`s: 4.7 to 5.1, then 2.6; cached, 2.7 to 2.9, then 2.0 to 2.1. `MGET`: 0.63, then 0.40 |
+
+The guess that one thread could close the gap was wrong. On an idle machine with a real disk, the first three took 1,000 `GET`s only
+from 11.9 ms to 10.6 and 11.7, beside Valkey's 2.9. With the fourth it is 6.1, on another such machine, beside 2.8.
+
+Asking early keeps R8 as written: the check is begun after the request arrived, and the reply still waits for the version that
+it saw. The chain's model has that order too, and `a_read_may_be_confirmed_before_it_runs` searches it.
+
+The other threads cost a lone client 18% more processor time a key. With 50 connections of 128 `GET`s each, two runs gave 1.26 and
+1.14 million a second against 1.04 and 1.41 without, and a p99 of 14 to 15 ms against 10 to 12. Seven threads were no clear gain over three.
+Rehearsing on other threads and then running again was not built, as it does every search twice. Key prefixes beside a node's
+offsets, and looking up keys level by level, are still untried.
+
+The Rust API's figures fell when they were taken again, on another machine: putting a record from 143,000/s to 114,000, and reading
+a stream from 5,600 MB/s to 2,450. In turn on one machine, with the files in memory, 714c1ca and this code gave 304 and 342 against 357 and
+350 thousand puts, and 5,168 and 5,056 against 4,856 and 4,798 MB/s. Reads of small files were lower: 67 and 77 against 44 and 62 thousand.
 
 ## Small reads in large files
 
