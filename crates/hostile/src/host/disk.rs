@@ -139,7 +139,7 @@ impl Tampering {
     /// Opens the very file that an enclave may have open.
     fn edit(&self, file: &Path) -> io::Result<File> {
         fs::copy(self.disk.join(file), with_parent(self.originals.path().join(file))?)?;
-        File::options().write(true).open(self.disk.join(file))
+        File::options().read(true).write(true).open(self.disk.join(file))
     }
 
     /// Puts back the snapshot's state of this share of the files under `part`.
@@ -164,7 +164,7 @@ impl Tampering {
 
     pub fn truncate(&mut self, file: &Path, rng: &mut impl Rng) -> io::Result<()> {
         let file = self.edit(file)?;
-        file.set_len(place(file.metadata()?.len(), rng))
+        file.set_len(place(&file, rng)?)
     }
 
     pub fn flip_bits(&mut self, part: &Path, bits: usize, rng: &mut impl Rng) -> io::Result<()> {
@@ -172,7 +172,7 @@ impl Tampering {
         for _ in 0..bits {
             let Some(name) = candidates.choose(rng) else { break };
             let file = File::options().read(true).write(true).open(self.disk.join(name))?;
-            let (offset, mut byte) = (place(file.metadata()?.len(), rng), [0]);
+            let (offset, mut byte) = (place(&file, rng)?, [0]);
             if file.read_at(&mut byte, offset)? == 1 {
                 file.write_all_at(&[byte[0] ^ (1 << rng.random_range(0..8))], offset)?;
                 self.flipped.push((name.clone(), offset, byte[0]));
@@ -216,15 +216,47 @@ impl Tampering {
 }
 
 /// An offset in a file: anywhere, or near the end, where the newest bytes are.
-fn place(length: u64, rng: &mut impl Rng) -> u64 {
+fn place(file: &File, rng: &mut impl Rng) -> io::Result<u64> {
+    let length = written_bytes(file)?;
     let reach = if rng.random() { length } else { length.min(16 << 10) };
-    length - rng.random_range(reach.min(1)..=reach)
+    Ok(length - rng.random_range(reach.min(1)..=reach))
+}
+
+/// A file's length without the zeros that a log or a journal ends in.
+fn written_bytes(file: &File) -> io::Result<u64> {
+    let (mut end, mut block) = (file.metadata()?.len(), [0; 4096]);
+    while end > 0 {
+        let start = end.saturating_sub(block.len() as u64);
+        let read = file.read_at(&mut block, start)?;
+        if let Some(last) = block[..read].iter().rposition(|&byte| byte != 0) {
+            return Ok(start + last as u64 + 1);
+        }
+        end = start;
+    }
+    Ok(0)
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
     use rand::{SeedableRng, rngs::StdRng};
+
+    #[test]
+    fn damage_lands_before_the_zeros_that_a_log_ends_in() -> io::Result<()> {
+        for seed in 0..20 {
+            let (rng, scratch) = (&mut StdRng::seed_from_u64(seed), tempfile::tempdir()?);
+            let (disk, log, written) = (scratch.path().join("disk"), Path::new("log"), [7; 5000]);
+            fs::write(with_parent(disk.join(log))?, [&written[..], &[0; 128 << 10]].concat())?;
+            let mut tampering = Tampering::begin(&disk, scratch.path())?;
+            if seed % 2 == 0 {
+                tampering.flip_bits(log, 1, rng)?
+            } else {
+                tampering.truncate(log, rng)?
+            }
+            assert!(!fs::read(disk.join(log))?.starts_with(&written), "seed {seed}");
+        }
+        Ok(())
+    }
 
     #[test]
     fn undoing_restores_every_byte_and_keeps_later_appends() -> io::Result<()> {

@@ -29,7 +29,9 @@ pub fn wipe(disk: &MemoryDisk, path: &Path) {
 pub fn damage(disk: &MemoryDisk, rng: &mut SmallRng) -> Option<PathBuf> {
     let path = disk.files(Path::new(DISK)).choose(rng)?.clone();
     let edit = |bytes: &mut Vec<u8>| {
-        let at = rng.random_range(0..=bytes.len());
+        // Logs and journals end in zeros that hold nothing.
+        let written = bytes.iter().rposition(|&byte| byte != 0).map_or(0, |last| last + 1);
+        let at = rng.random_range(0..=written);
         match bytes.get_mut(at).filter(|_| rng.random_ratio(2, 3)) {
             // A zero is left alone, since `mend` takes it for a hole.
             Some(0) => {}
