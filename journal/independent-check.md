@@ -69,3 +69,5 @@ could be judged, against what it claims.
 | `removal_spares_another_tenant...` | Removes in two steps | As strict: the same assertions |
 | `a_fleet_from_a_file...` | Replicas listen on their own address | Right: the same checks, on the shape that had the bug. A moved replica with `--advertise` is left to the ledger's test |
 | `a_bad_dead_block_does_not_keep...` | Its set-up moved into a function that another story shares | As strict. The same steps and assertions, and the run's fingerprint is the same before and after, under all three schedules |
+| The ledger tests' `damage` | Flips the middle of a file's written part | Right, as strict. The zeros after a log hold nothing. Tests fail if a frame's check is skipped, or if a lone replica accepts damage. The zeros had also blunted the simulator: in 1,000 seeds, 43 of its 97 blows to a log fell on them. **It and the hostile host now aim at the written part**, and 98 of 98 land |
+| `a_bad_dead_block_on_the_only_mirror...` | Fills the tenant again until there is a dead block | Right, and stricter: it needs one under every schedule, not under any. With its fix undone it fails with `REFUSED` |
