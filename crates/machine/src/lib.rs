@@ -3,7 +3,6 @@
 //! Product code reaches the outside only through a [`Machine`] and `tokio::time`, so the simulator runs
 //! the same code over its own disk and network, and a seed replays exactly.
 
-pub mod allocator;
 mod disk;
 pub mod memory;
 mod net;

@@ -32,7 +32,6 @@ pub struct Args {
 }
 
 pub fn run(args: Args) -> Result<()> {
-    keelbox_machine::allocator::keep_freed_memory();
     args.common.run(serve(&args))
 }
 

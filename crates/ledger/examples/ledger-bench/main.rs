@@ -14,7 +14,6 @@ use futures::future::try_join_all;
 use hosts::{Host, Tally};
 use humantime::parse_duration;
 use keelbox_ledger::{Client, ReplicaState};
-use keelbox_machine::allocator;
 use keelbox_seal::Role;
 use replicas::Replicas;
 use tokio::time::{Instant, sleep, sleep_until};
@@ -25,7 +24,7 @@ const SHARDS: usize = 16;
 const DIALLING: Duration = Duration::from_secs(1);
 
 #[global_allocator]
-static ALLOCATOR: allocator::MiMalloc = allocator::MiMalloc;
+static ALLOCATOR: tikv_jemallocator::Jemalloc = tikv_jemallocator::Jemalloc;
 
 /// Creates tenants, boots them all at once, then sends anchors and checks every verdict and the final heads.
 #[derive(Clone, Parser)]
@@ -79,13 +78,13 @@ enum Fault {
 }
 
 fn main() -> Result<()> {
+    rustix::thread::disable_transparent_huge_pages(true)?;
     let args = Args::parse();
     let filter = tracing_subscriber::EnvFilter::from_default_env();
     tracing_subscriber::fmt().with_env_filter(filter).with_writer(std::io::stderr).init();
     let mut runtime = tokio::runtime::Builder::new_multi_thread();
     match &args.serve {
         Some(dir) => {
-            allocator::keep_freed_memory();
             runtime.worker_threads(args.threads).enable_all().build()?.block_on(replicas::serve(dir, &args))
         }
         None => runtime.worker_threads(4).enable_all().build()?.block_on(measure(args)),
