@@ -27,7 +27,7 @@ pub(crate) struct Copy {
     pub tenant: TenantId,
     pub name: TenantName,
     pub sealed_key: Bytes,
-    pub(super) folder: Folder,
+    pub folder: Folder,
     pub(super) bulk_threads: Threads,
     state: Mutex<State>,
 }
@@ -129,6 +129,10 @@ impl Copy {
             drop(state);
             self.work();
         }
+    }
+
+    pub fn is_wanted(&self) -> bool {
+        self.state.lock().wanted
     }
 
     pub(super) fn is_gone(&self) -> bool {
@@ -306,16 +310,21 @@ impl Copy {
 
     /// Blocking. Writes a chunk even if its claim has ended: it may be anchored, and the next owner may want it.
     pub fn put(&self, ticket: Ticket, chunk: &Chunk) -> Result<(), Error> {
-        if !self.state.lock().wanted {
-            return Err(Error::Io("this host keeps no copy of the tenant".to_owned()));
-        }
-        self.folder.put(chunk)?;
+        self.put_unclaimed(chunk)?;
         let mut state = self.state.lock();
         state.unsynced_bytes += chunk.bytes.len() as u64;
         if state.is_claimed_by(ticket) {
             state.promised.add(chunk.segment, chunk.offset..chunk.end());
         }
         Ok(())
+    }
+
+    /// Blocking. Writes a chunk that no claim is to be told of.
+    pub fn put_unclaimed(&self, chunk: &Chunk) -> Result<(), Error> {
+        if !self.is_wanted() {
+            return Err(Error::Io("this host keeps no copy of the tenant".to_owned()));
+        }
+        self.folder.put(chunk)
     }
 
     /// Blocking. Syncs the folder, and checks that it then holds all that was promised: a file that was rewound and

@@ -2,18 +2,20 @@
 //!
 //! A chunk is put into its folder, unsynced, and into the journal, which is synced before the owner is told. Every
 //! few seconds the journal turns to its other file, and the folders are synced in the background. Only then is the
-//! first file used again. So an acknowledged chunk is always durable in its folder or in a file that the next
-//! start replays. Whenever the journal cannot take a batch, or is stuck, each folder is synced by itself instead.
+//! first file used again, unless a folder's sync has failed. So an acknowledged chunk is always durable in its folder
+//! or in a file that the next start replays. Whenever the journal cannot take a batch, or is stuck, each folder is
+//! synced by itself instead.
 //!
 //! An owner never relies on a journal: it syncs a folder before it takes the tenant over.
 
+mod kept;
 mod overdue;
 mod page;
 mod replay;
 
 use std::{collections::BTreeMap, io, mem, path::PathBuf, sync::Arc, time::Duration};
 
-use futures::{StreamExt, stream};
+use futures::{StreamExt, future, stream};
 use keelbox_chain::TenantId;
 use keelbox_machine::{Append, Overlap};
 use keelbox_region::{Chunk, Store};
@@ -25,6 +27,7 @@ use tokio::{
 };
 
 use self::{
+    kept::{Dirty, Kept},
     overdue::Overdue,
     page::{Entry, MAX_RECORD_BYTES, Page, Unsynced},
 };
@@ -72,7 +75,7 @@ impl Waiting {
 struct Open {
     page: Option<Page>,
     /// The copies that have chunks in it.
-    dirty: BTreeMap<TenantId, Arc<Copy>>,
+    dirty: BTreeMap<TenantId, Dirty>,
 }
 
 pub(crate) struct Journal {
@@ -160,7 +163,7 @@ impl Journal {
         let mut open = self.open.lock();
         batch.retain(|waiting| {
             let Waiting { copy, claim, chunk } = &**waiting;
-            open.dirty.entry(copy.tenant).or_insert_with(|| copy.clone());
+            open.dirty.entry(copy.tenant).or_insert_with(|| Dirty::new(copy));
             copy.put(claim.ticket, chunk).inspect_err(|error| copy.fault(error)).is_ok()
         });
         let written = self.append(&mut open, &batch);
@@ -224,20 +227,29 @@ impl Journal {
 
     async fn run(self: Arc<Self>) {
         let machine = &self.host.machine;
-        let mut spare = None;
+        let (mut spare, mut kept) = (None, Vec::new());
         loop {
             let hurried = timeout(machine.jitter(TURN_EVERY), self.filled.notified()).await.is_ok();
             let journal = self.clone();
             let turn =
                 move || mem::replace(&mut *journal.open.lock(), Open { page: spare, dirty: BTreeMap::new() });
-            let Open { page, dirty } = machine.blocking(turn).await;
+            let Open { mut page, dirty } = machine.blocking(turn).await;
             let syncs = stream::iter(dirty.into_values());
-            let sync = |copy: Arc<Copy>| {
-                machine.blocking(move || drop(copy.sync().inspect_err(|error| copy.fault(error))))
+            let sync = |dirty: Dirty| {
+                machine.blocking(move || {
+                    let synced = dirty.copy.sync().inspect_err(|error| dirty.copy.fault(error));
+                    (synced.is_err() || !dirty.is_unharmed()).then(|| (dirty.copy.tenant, dirty.copy))
+                })
             };
-            syncs.for_each_concurrent(if hurried { HURRIED_SYNCS } else { 1 }, sync).await;
+            let failed = syncs.map(sync).buffer_unordered(if hurried { HURRIED_SYNCS } else { 1 });
+            let copies: BTreeMap<_, _> = failed.filter_map(future::ready).collect().await;
+            kept.extend(page.take_if(|_| !copies.is_empty()).map(|page| Kept { path: page.path, copies }));
             let journal = self.clone();
-            spare = machine.blocking(move || journal.recycle(page)).await;
+            let tidy = move || {
+                kept.retain_mut(|kept| !kept.settle(&journal.host.machine));
+                (journal.recycle(page), kept)
+            };
+            (spare, kept) = machine.blocking(tidy).await;
         }
     }
 

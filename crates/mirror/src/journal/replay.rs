@@ -17,7 +17,8 @@ use super::page::{self, Entry};
 pub struct Replayed {
     machine: Machine,
     files: Vec<PathBuf>,
-    folders: BTreeMap<TenantId, Folder>,
+    /// Each with its count of failed syncs before the first put.
+    folders: BTreeMap<TenantId, (Folder, u64)>,
     /// False if the disk failed or a clone took a file, so that a file may hold bytes which are in no folder.
     pub(super) is_complete: bool,
 }
@@ -47,7 +48,7 @@ pub fn replay(machine: &Machine, store: &Store, keys: &FleetKey, run: RunId) -> 
 
 /// Whether trying again cannot help, as this program does not read what is there. A listed file that has gone is not
 /// such a case: a clone has renamed it, and may die before it has put the chunks.
-fn is_final(error: &io::Error) -> bool {
+pub(super) fn is_final(error: &io::Error) -> bool {
     use io::ErrorKind::{InvalidData, IsADirectory, NotADirectory};
     matches!(error.kind(), NotADirectory | IsADirectory | InvalidData)
 }
@@ -57,10 +58,13 @@ impl Replayed {
         let mut outcome = Ok(());
         page::read(&*self.machine.disk.open(path, Open::Existing)?, |entry| match entry {
             Entry::Tenant { id, name, sealed_key } => {
-                self.folders
-                    .extend(keys.unseal_key(id, &sealed_key).map(|key| (id, store.folder(&name, id, &key))));
+                if let Ok(key) = keys.unseal_key(id, &sealed_key) {
+                    let folder = store.folder(&name, id, &key);
+                    let failed_syncs = folder.failed_syncs();
+                    self.folders.entry(id).or_insert((folder, failed_syncs));
+                }
             }
-            Entry::Chunk(id, chunk) => match self.folders.get(&id).map(|folder| folder.put(&chunk)) {
+            Entry::Chunk(id, chunk) => match self.folders.get(&id).map(|(folder, _)| folder.put(&chunk)) {
                 // A torn record was never acknowledged.
                 None | Some(Ok(()) | Err(Error::Forged)) => {}
                 Some(Err(error)) => outcome = Err(io::Error::other(error)),
@@ -71,7 +75,9 @@ impl Replayed {
 
     /// Blocking. Syncs the folders and, if all of that worked, removes the files.
     pub fn finish(self) {
-        if self.folders.values().filter(|folder| folder.sync().is_err()).count() == 0 {
+        let has_failed =
+            |(folder, before): &&(Folder, u64)| folder.sync().is_err() || folder.failed_syncs() != *before;
+        if self.folders.values().filter(has_failed).count() == 0 {
             self.files.iter().for_each(|path| drop(self.machine.disk.remove(path)));
         }
     }

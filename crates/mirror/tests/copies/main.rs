@@ -346,3 +346,32 @@ async fn a_mirror_that_could_not_replay_its_journal_does_not_deny_having_the_byt
     sleep(A_WHILE).await;
     fleet.heal(0).await.unwrap();
 }
+
+/// The folder's sync fails, at the journal's turn or before it. The owner is gone, so nothing is sent again.
+#[tokio::test(start_paused = true)]
+async fn a_journal_file_is_kept_until_what_a_failed_sync_lost_is_durable_in_its_folder() {
+    for fails_at_the_turn in [true, false] {
+        let (mut fleet, writer) = journalled().await;
+        drop(writer);
+        fleet.disks[1].set_faults(Faults { sync: 1.0, ..Faults::default() });
+        if fails_at_the_turn {
+            sleep(A_WHILE).await;
+        } else {
+            // A comparison starts over and fails too, after which a sync succeeds with nothing to write.
+            assert!(fleet.host(1).folder.sync().is_err());
+            let _writer = fleet.begin();
+            sleep(Duration::from_millis(100)).await;
+        }
+        fleet.disks[1].set_faults(Faults::default());
+        for _ in 0..60 {
+            sleep(Duration::from_millis(500)).await;
+            assert!(fleet.survives_on(1), "fails at the turn: {fails_at_the_turn}");
+        }
+
+        let _writer = fleet.begin();
+        sleep(2 * A_WHILE).await;
+        let left = fleet.disks[1].snapshot().0;
+        assert!(journal_files(&fleet).iter().all(|file| left[file].as_ref().unwrap().is_empty()));
+        assert!(fleet.survives_on(1));
+    }
+}

@@ -28,6 +28,7 @@ pub struct Holdings {
     listed: bool,
     /// Reported by every sync until the caller starts over, since it may have lost anybody's bytes.
     failure: Option<Error>,
+    failed_syncs: u64,
 }
 
 #[derive(Default)]
@@ -83,6 +84,7 @@ impl Holdings {
     /// A sync of the segment has failed, and taken with it whatever had been put: the next would find nothing dirty.
     fn lose_unsynced(&mut self, segment: SegmentId, error: io::Error) -> Error {
         let error = Error::from(error);
+        self.failed_syncs += 1;
         if self.unsynced.remove(&segment).is_some() {
             self.failure = Some(error.clone());
         }
@@ -112,6 +114,7 @@ impl Folder {
         }
         let mut holdings = self.0.holdings.lock();
         if let Err(error) = result {
+            holdings.failed_syncs += 1;
             return Err(holdings.failure.insert(error.into()).clone());
         }
         for (segment, put) in unsynced {
@@ -120,6 +123,11 @@ impl Folder {
         drop((holdings, syncing));
         self.note_if_due();
         Ok(())
+    }
+
+    /// A count that changes whenever a sync fails, and so may have lost what anybody had put. No I/O.
+    pub fn failed_syncs(&self) -> u64 {
+        self.0.holdings.lock().failed_syncs
     }
 
     /// The synced, gap-free, authentic prefix of each segment that is here now. It reads only what was
