@@ -10,13 +10,13 @@ use keelbox_machine::{
 };
 use keelbox_region::{Config, Error, Folder, Mismatch, MismatchKind, Region, ScrubCursor, Space};
 use keelbox_seal::TenantKey;
-use rand::{Rng, SeedableRng, rngs::SmallRng, seq::IndexedRandom};
+use rand::{Rng, SeedableRng, rngs::SmallRng};
 
 use crate::rig::{self, DISK, Rig, transact};
 
 /// A tree, a tail, dead blocks and several segments.
 pub fn used_rig(seed: u64) -> Rig {
-    let (mut rig, mut rng) = (Rig::new(Config::tiny()), SmallRng::seed_from_u64(seed));
+    let (mut rig, mut rng) = (Rig::seeded(Config::tiny(), seed), SmallRng::seed_from_u64(seed));
     for _ in 0..120 {
         let len = rng.random_range(0..200);
         rig.put(&format!("key {}", rng.random_range(0..40)), rig::random_bytes(&mut rng, len));
@@ -80,10 +80,11 @@ fn any_flipped_byte_is_an_error_or_harmless_and_verification_knows_which() {
 #[test]
 fn the_scrub_reports_a_bad_live_block_and_cleans_away_a_bad_dead_one() {
     let (mut live, mut dead) = (0, 0);
-    for seed in 0..60 {
-        let (mut rig, mut rng) = (used_rig(seed), SmallRng::seed_from_u64(seed));
+    let each_file = |seed| rig::segment_files(&used_rig(seed).disk).into_iter().map(move |path| (seed, path));
+    let mut rng = SmallRng::seed_from_u64(0);
+    for (seed, path) in (0..60).flat_map(each_file) {
+        let mut rig = used_rig(seed);
         scrub(&rig.region).unwrap();
-        let path = rig::segment_files(&rig.disk).choose(&mut rng).unwrap().clone();
         let at = rng.random_range(0..rig.disk.size(&path).unwrap() as usize);
         rig.disk.tamper(&path, |bytes| bytes[at] ^= 1).unwrap();
         if rig::read_back(&rig.disk, &rig.config, &rig.anchored).is_err() {
@@ -97,7 +98,7 @@ fn the_scrub_reports_a_bad_live_block_and_cleans_away_a_bad_dead_one() {
             dead += 1;
         }
     }
-    assert!(live > 5 && dead > 5, "{live} live, {dead} dead");
+    assert!(live > 30 && dead > 30, "{live} live, {dead} dead");
 }
 
 #[test]

@@ -3,14 +3,18 @@
 use std::{
     collections::BTreeMap,
     path::{Path, PathBuf},
+    pin::Pin,
+    sync::Arc,
+    time::Duration,
 };
 
 use bytes::Bytes;
 use keelbox_chain::{TenantId, Version};
-use keelbox_machine::memory::MemoryDisk;
+use keelbox_machine::{Machine, Os, System, memory::MemoryDisk};
 use keelbox_region::{Applied, Chunk, Config, Error, Folder, Pins, Region, Space, Store, Txn};
 use keelbox_seal::TenantKey;
-use rand::{Rng, rngs::SmallRng};
+use parking_lot::Mutex;
+use rand::{Rng, SeedableRng, rngs::SmallRng};
 
 pub const DISK: &str = "/disk";
 pub const TENANT: TenantId = TenantId([7; 16]);
@@ -73,6 +77,27 @@ pub fn read_back(disk: &MemoryDisk, config: &Config, version: &Version) -> Resul
     contents(&folder(&store(disk, config)).open(version)?.begin(u64::MAX, u64::MAX))
 }
 
+/// The real system, with randomness that repeats.
+struct Seeded(Mutex<SmallRng>);
+
+impl System for Seeded {
+    fn spawn_blocking(&self, job: Box<dyn FnOnce() + Send>) {
+        Os.spawn_blocking(job);
+    }
+
+    fn fill_random(&self, bytes: &mut [u8]) {
+        self.0.lock().fill(bytes);
+    }
+
+    fn wall_time(&self) -> Duration {
+        Os.wall_time()
+    }
+
+    fn sleep_exact(&self, until: tokio::time::Instant) -> Pin<Box<dyn Future<Output = ()> + Send>> {
+        Os.sleep_exact(until)
+    }
+}
+
 /// An owner whose every commit is anchored as soon as it is persisted.
 pub struct Rig {
     pub disk: MemoryDisk,
@@ -88,8 +113,17 @@ pub struct Rig {
 
 impl Rig {
     pub fn new(config: Config) -> Self {
+        Self::on(config, Arc::new(Os))
+    }
+
+    /// Until it reboots, the same calls give the same files: their names are otherwise random.
+    pub fn seeded(config: Config, seed: u64) -> Self {
+        Self::on(config, Arc::new(Seeded(Mutex::new(SmallRng::seed_from_u64(seed)))))
+    }
+
+    fn on(config: Config, system: Arc<dyn System>) -> Self {
         let disk = MemoryDisk::new(1);
-        let store = store(&disk, &config);
+        let store = Store::new(Machine { system, ..disk.machine() }, Path::new(DISK), config.clone());
         let region = folder(&store).open(&Version::EMPTY).unwrap().begin(1, u64::MAX);
         Self {
             disk,
