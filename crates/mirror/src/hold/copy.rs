@@ -121,10 +121,12 @@ impl Copy {
         }
     }
 
+    /// Empties the folder even if that has been done before: a boot on an old head may have healed it since.
     pub(super) fn discard(self: &Arc<Self>) {
         let mut state = self.state.lock();
-        if std::mem::take(&mut state.wanted) {
-            state.end_claim("this host keeps no copy of the tenant");
+        state.wanted = false;
+        state.end_claim("this host keeps no copy of the tenant");
+        if !matches!(state.jobs.back(), Some(Job::Destroy)) {
             state.jobs.push_back(Job::Destroy);
             drop(state);
             self.work();

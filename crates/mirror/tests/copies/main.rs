@@ -375,3 +375,20 @@ async fn a_journal_file_is_kept_until_what_a_failed_sync_lost_is_durable_in_its_
         assert!(fleet.survives_on(1));
     }
 }
+
+/// A boot that began on an old head can heal a folder just after its tenant's tombstone has emptied it.
+#[tokio::test(start_paused = true)]
+async fn files_that_are_healed_after_a_copy_was_removed_go_when_the_head_is_seen_again() {
+    let (mut fleet, writer) = filled().await;
+    drop(writer);
+    let mut tombstone = fleet.head.clone();
+    fleet.fence(FenceKind::Tombstone, |_| ());
+    std::mem::swap(&mut fleet.head, &mut tombstone);
+    for _ in 0..2 {
+        fleet.heal(0).await.unwrap();
+        assert!(!fleet.segments(0).is_empty());
+        fleet.host(0).mirrors.hold(&tombstone);
+        sleep(Duration::from_millis(1)).await;
+        assert!(fleet.segments(0).is_empty());
+    }
+}
