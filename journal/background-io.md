@@ -22,7 +22,8 @@ stalls of the same length, so the trials below ran on machines of their own.
 | **Unlink, then truncate the open file 512 KiB at a time, on one thread** (`c98c796`) | The longest request fell from 5.4 to 1.1 ms for the hot tenant, and from 12.4 to 2.4 at 100,000 writes/s, where the p99 fell from 60.6 to 51.3 ms |
 
 It lives below the `Disk` trait, so the ledger's expiry gets it too, and nothing above can tell. It leaves alone a file with another
-name, and on a disk that is short of space it frees at once.
+name, and on a disk that is short of space it frees at once. A review found that it could shorten a file before the removal
+was durable, so it now syncs the folder first.
 
 ## Chores and mirrors' folders
 

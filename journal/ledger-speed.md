@@ -71,11 +71,19 @@ machine the host takes such memory back too, so a fault costs some 15 µs.
 | As it was | 4.4 ms | 22.7 ms | 298 MiB |
 | Volumes in pieces of 512 KiB with a pause, and freed in pieces | 2.4 | 24.4 | 274 MiB |
 | And memory given back after 20 s | 2.0 | 3.0 | 335 MiB |
-| And never (kept) | 2.7 | 7.6 | 333 MiB |
+| And never (`c75efcc`) | 2.7 | 7.6 | 333 MiB |
 
 The run was too short for the 20 s to come round, so the last two rows did the same thing, and their gap is noise. An enclave
-gained little from it (p99 46.8 against 47.0 at 100,000 writes/s, p99.9 57 against 63) for 150 MiB more, so it keeps the default.
+gained little from it (p99 46.8 against 47.0 at 100,000 writes/s, p99.9 57 against 63) for 150 MiB more.
 The benchmark itself had huge pages on, unlike the product, and each of those faults took 8 ms.
+
+The program then moved to jemalloc (see `redis-speed.md`), which left that setting without effect. The same load for 25 s, in memory:
+
+| jemalloc | p99 | p99.9 | A replica's memory |
+|---|---|---|---|
+| Its defaults | 6.7 ms | 11.6 ms | 291 MiB |
+| Never gives memory back | 1.6 | 2.3 | 456 MiB |
+| **Gives it back on threads of its own** (kept, for every process) | 1.7 | 2.5 | 264 MiB |
 
 ## Fewer rounds under a middling load
 

@@ -6,7 +6,7 @@
 use std::{
     fs, io,
     os::unix::fs::MetadataExt,
-    path::Path,
+    path::{Path, PathBuf},
     sync::{
         LazyLock,
         mpsc::{SyncSender, sync_channel},
@@ -16,6 +16,8 @@ use std::{
 };
 
 use rustix::fs::{Mode, OFlags};
+
+use crate::{Disk, Os};
 
 /// What is freed at once.
 const PIECE_BYTES: u64 = 512 << 10;
@@ -27,14 +29,13 @@ const MAX_FILE_BYTES: u64 = 128 << 20;
 /// With less free space than twice the most that can be waiting, whoever removes a file may need its room now.
 const ROOMY_BYTES: u64 = 2 * MAX_WAITING_FILES as u64 * MAX_FILE_BYTES;
 
-static WAITING: LazyLock<SyncSender<fs::File>> = LazyLock::new(|| {
+/// Each file, with the folder that named it.
+static WAITING: LazyLock<SyncSender<(PathBuf, fs::File)>> = LazyLock::new(|| {
     let (waiting, files) = sync_channel(MAX_WAITING_FILES);
+    // The removal is made durable first, or a power cut could bring the name back on a shortened file.
+    let reap = |(dir, file): (PathBuf, _)| drop(Os.sync_dir(&dir).and_then(|()| shrink(&file)));
     // With no thread the channel is closed, and every file is freed at once.
-    drop(
-        thread::Builder::new()
-            .name("reaper".into())
-            .spawn(|| files.into_iter().for_each(|file| drop(shrink(&file)))),
-    );
+    drop(thread::Builder::new().name("reaper".into()).spawn(move || files.into_iter().for_each(reap)));
     waiting
 });
 
@@ -43,10 +44,10 @@ pub(crate) fn remove(path: &Path) -> io::Result<()> {
     let flags = OFlags::WRONLY | OFlags::NOFOLLOW | OFlags::NONBLOCK | OFlags::CLOEXEC;
     let file = rustix::fs::open(path, flags, Mode::empty()).map(fs::File::from);
     fs::remove_file(path)?;
-    if let Ok(file) = file
+    if let (Ok(file), Some(dir)) = (file, path.parent())
         && is_worth_pacing(&file).unwrap_or(false)
     {
-        drop(WAITING.try_send(file));
+        drop(WAITING.try_send((dir.to_owned(), file)));
     }
     Ok(())
 }
