@@ -48,6 +48,9 @@ impl Kept {
         for (&tenant, copy) in self.copies.iter().filter(|(_, copy)| sync(copy)) {
             dirty.extend(copy.folder.segments().map(|segments| (tenant, (Dirty::new(copy), segments))));
         }
+        if dirty.is_empty() && !self.copies.is_empty() {
+            return false;
+        }
         let mut put_again = |entry| {
             let Entry::Chunk(tenant, chunk) = entry else { return };
             // A segment that has been released since is not brought back.

@@ -43,6 +43,8 @@ const MAX_CHUNK_BYTES: u64 = 32 << 10;
 const REPLAY_RETRY: Duration = Duration::from_secs(2);
 /// Folders that are synced at once when a file has filled. Otherwise it is one at a time.
 const HURRIED_SYNCS: usize = 8;
+/// With this many files kept for failed syncs, the journal takes nothing more. The file in use may still join them.
+const MAX_KEPT_FILES: usize = 4;
 
 fn dir(store: &Store) -> PathBuf {
     store.disk_dir().join("journal")
@@ -76,6 +78,8 @@ struct Open {
     page: Option<Page>,
     /// The copies that have chunks in it.
     dirty: BTreeMap<TenantId, Dirty>,
+    /// The files that were kept when this turn began.
+    kept_files: usize,
 }
 
 pub(crate) struct Journal {
@@ -188,6 +192,9 @@ impl Journal {
         if store.stats().is_full {
             return Err(io::ErrorKind::StorageFull.into());
         }
+        if open.kept_files >= MAX_KEPT_FILES {
+            return Err(io::Error::other("too many of its files are kept"));
+        }
         let page = match &mut open.page {
             Some(page) => page,
             none => none.insert(Page::create(machine, store, self.host.me.run)?),
@@ -231,9 +238,9 @@ impl Journal {
         loop {
             let hurried = timeout(machine.jitter(TURN_EVERY), self.filled.notified()).await.is_ok();
             let journal = self.clone();
-            let turn =
-                move || mem::replace(&mut *journal.open.lock(), Open { page: spare, dirty: BTreeMap::new() });
-            let Open { mut page, dirty } = machine.blocking(turn).await;
+            let next = Open { page: spare, dirty: BTreeMap::new(), kept_files: kept.len() };
+            let turn = move || mem::replace(&mut *journal.open.lock(), next);
+            let Open { mut page, dirty, .. } = machine.blocking(turn).await;
             let syncs = stream::iter(dirty.into_values());
             let sync = |dirty: Dirty| {
                 machine.blocking(move || {
@@ -243,7 +250,8 @@ impl Journal {
             };
             let failed = syncs.map(sync).buffer_unordered(if hurried { HURRIED_SYNCS } else { 1 });
             let copies: BTreeMap<_, _> = failed.filter_map(future::ready).collect().await;
-            kept.extend(page.take_if(|_| !copies.is_empty()).map(|page| Kept { path: page.path, copies }));
+            let is_needed = |page: &mut Page| page.used_bytes > 0 && !copies.is_empty();
+            kept.extend(page.take_if(is_needed).map(|page| Kept { path: page.path, copies }));
             let journal = self.clone();
             let tidy = move || {
                 kept.retain_mut(|kept| !kept.settle(&journal.host.machine));

@@ -392,3 +392,30 @@ async fn files_that_are_healed_after_a_copy_was_removed_go_when_the_head_is_seen
         assert!(fleet.segments(0).is_empty());
     }
 }
+
+/// The disk works for each comparison and commit, and fails at each turn, which so has one more file to keep.
+#[tokio::test(start_paused = true)]
+async fn a_disk_whose_syncs_keep_failing_does_not_fill_with_kept_journal_files() {
+    let (mut fleet, mut writer) = journalled().await;
+    let mut most = 0;
+    for key in 0..30 {
+        drop(writer);
+        for sync in [1.0, 0.0] {
+            fleet.disks[1].set_faults(Faults { sync, ..Faults::default() });
+            sleep(A_WHILE).await;
+            most = most.max(journal_files(&fleet).len());
+        }
+        writer = fleet.begin();
+        writer.until(|progress| progress.whole == [name(1)]).await;
+        fleet.write(&writer, key, 100).await;
+        assert!(fleet.survives_on(1), "key {key}");
+    }
+    assert!((4..=7).contains(&most), "{most} files");
+
+    sleep(2 * A_WHILE).await;
+    assert!(journal_files(&fleet).len() <= 2 && fleet.survives_on(1));
+    fleet.write(&writer, 0, 100).await;
+    let files = fleet.disks[1].snapshot().0;
+    let is_used = |file| !files[file].as_ref().unwrap().is_empty();
+    assert!(journal_files(&fleet).iter().any(is_used), "the journal takes commits again");
+}
