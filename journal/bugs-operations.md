@@ -13,3 +13,4 @@
 | A fleet file could give `0.0.0.0` as a node's address, or one folder to two nodes by ending it with a slash. A no-break space got a message about quotes | Reading the code; saving the file in other ways | `a_mistake_in_a_file_is_named_with_its_line` |
 | A `cluster.json` with a byte order mark, or in UTF-16, was "not a cluster file" | Saving it as Windows does | `a_cluster_file_may_be_saved_on_windows` |
 | The systemd unit kept the default limit of five starts in 10 s, so a node that failed at once for 5 s would have stayed down | Reading the unit | None: no test runs systemd |
+| After a first `init` that was interrupted, the next said "Format nothing" of a new fleet. A mark beside `authority.toml` now says that the fleet is new, until just before `admin.toml` is written. A run that stops in its last two writes still gets the cautious message | Reading the code | `only_a_fleet_that_cannot_have_data_is_to_be_formatted` |

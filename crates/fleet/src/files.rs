@@ -3,7 +3,7 @@
 use std::{
     fmt::Display,
     fs,
-    io::{Read, Write},
+    io::{ErrorKind, Read, Write},
     ops::Range,
     os::unix::fs::PermissionsExt,
     path::{Path, PathBuf},
@@ -60,6 +60,15 @@ pub fn write(path: &Path, bytes: &[u8]) -> Result<()> {
 pub fn write_public(path: &Path, bytes: &[u8]) -> Result<()> {
     write(path, bytes)?;
     fs::set_permissions(path, fs::Permissions::from_mode(0o644)).with_context(|| cannot_write(path))
+}
+
+/// Removes a file durably, if it is there.
+pub(crate) fn remove(path: &Path) -> Result<()> {
+    match fs::remove_file(path) {
+        Err(error) if error.kind() == ErrorKind::NotFound => Ok(()),
+        removed => removed.and_then(|()| fs::File::open(path.parent().unwrap_or(path))?.sync_all()),
+    }
+    .with_context(|| format!("cannot remove {}", path.display()))
 }
 
 pub fn read(path: &Path) -> Result<Vec<u8>> {

@@ -5,6 +5,7 @@
 //! admin.toml       the administrator's credential, and where the nodes are
 //! ca.pem           what clients trust
 //! nodes/NAME/      bundle, platform.key and a systemd unit
+//! unfinished       only until the first admin.toml is written
 //! ```
 
 use std::{
@@ -65,6 +66,18 @@ impl FleetFolder {
         self.0.join("authority.toml")
     }
 
+    /// It holds the new fleet's certificate, so it says nothing of another fleet's keys that are put beside it. It is
+    /// no part of `authority.toml`, as a backup of that outlives the time when the fleet was new.
+    fn unfinished_mark(&self) -> PathBuf {
+        self.0.join("unfinished")
+    }
+
+    /// Whether the fleet is sure to have no data, since it has never had an administrator to create a tenant.
+    pub fn is_new(&self) -> Result<bool> {
+        let mark = fs::read_to_string(self.unfinished_mark());
+        Ok(self.root()?.is_none_or(|root| mark.is_ok_and(|ca| ca == root.authority.ca_pem())))
+    }
+
     fn root(&self) -> Result<Option<Root>> {
         let path = self.root_file();
         if path.try_exists()? {
@@ -116,7 +129,11 @@ impl FleetFolder {
                 );
                 (authority, applied.then_some(before))
             }
-            None => (Authority::generate(&machine), None),
+            None => {
+                let authority = Authority::generate(&machine);
+                files::write(&self.unfinished_mark(), authority.ca_pem().as_bytes())?;
+                (authority, None)
+            }
         };
         let mut root = Root { version: Version1, authority, plan: plan.clone(), applied: false };
         self.save(&root)?;
@@ -136,6 +153,7 @@ impl FleetFolder {
             threads.into_iter().try_for_each(|thread| thread.join().expect("issuing does not panic"))
         })?;
         files::write_public(&self.ca(), root.authority.ca_pem().as_bytes())?;
+        files::remove(&self.unfinished_mark())?;
         let access = Self::access(&root, Peer::new(Role::Administrator, "admin"));
         Access { replicas: plan.replicas.clone(), hosts: plan.hosts.clone(), ..access }
             .write(&self.admin_config())?;

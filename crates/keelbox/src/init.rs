@@ -39,7 +39,7 @@ pub fn run(args: Args) -> Result<()> {
     let Some(out) = args.out else { return crate::output::json(&plan) };
     let folder = FleetFolder::new(&out)?;
     let _lock = keelbox_fleet::lock(folder.path(), "another keelbox command")?;
-    let is_new = folder.plan()?.is_none();
+    let is_new = folder.is_new()?;
     let changed = folder.apply(&plan)?;
     let out = out.display();
     for name in &changed {

@@ -83,6 +83,44 @@ fn another_fleets_authority_replaces_no_bundle() {
     assert_eq!(bundle(), before);
 }
 
+#[test]
+fn only_a_fleet_that_cannot_have_data_is_to_be_formatted() {
+    let dir = tempfile::tempdir().unwrap();
+    let path = |file: &str| dir.path().join(file);
+    let init = |out: &str| Ran::of(&mut keelbox(dir.path(), &format!("init f.toml --out {out}")));
+    // A folder in a file's place stops the command there.
+    let interrupt = |out: &str| {
+        let obstacle = path(out).join("ca.pem");
+        drop(fs::remove_file(&obstacle));
+        fs::create_dir_all(&obstacle).unwrap();
+        init(out).fails_with("cannot write");
+        fs::remove_dir(&obstacle).unwrap();
+    };
+    let formats = |out: &str| {
+        let said = init(out).ok();
+        assert_ne!(said.contains("format-ledger"), said.contains("Format nothing"), "{said}");
+        said.contains("format-ledger")
+    };
+    fs::write(path("f.toml"), SMALLEST).unwrap();
+    interrupt("live");
+    fs::remove_dir_all(path("live/nodes")).unwrap();
+    fs::copy(path("live/authority.toml"), path("early-backup")).unwrap();
+    interrupt("live");
+    assert!(formats("live"));
+
+    interrupt("live");
+    fs::remove_file(path("live/admin.toml")).unwrap();
+    assert!(!formats("live"), "a later run was interrupted");
+
+    // The backup is put into an empty folder, and into one where another fleet was begun.
+    fs::create_dir(path("empty")).unwrap();
+    interrupt("begun");
+    for out in ["empty", "begun"] {
+        fs::copy(path("early-backup"), path(out).join("authority.toml")).unwrap();
+        assert!(!formats(out), "{out}");
+    }
+}
+
 /// Runs the `ExecStart` line of a node's unit, with its files where `init` left them.
 fn start(dir: &Path, name: &str) -> Started {
     let unit = fs::read_to_string(dir.join(format!("out/nodes/{name}/keelbox-{name}.service"))).unwrap();
