@@ -71,3 +71,5 @@ could be judged, against what it claims.
 | `a_bad_dead_block_does_not_keep...` | Its set-up moved into a function that another story shares | As strict. The same steps and assertions, and the run's fingerprint is the same before and after, under all three schedules |
 | The ledger tests' `damage` | Flips the middle of a file's written part | Right, as strict. The zeros after a log hold nothing. Tests fail if a frame's check is skipped, or if a lone replica accepts damage. The zeros had also blunted the simulator: in 1,000 seeds, 43 of its 97 blows to a log fell on them. **It and the hostile host now aim at the written part**, and 98 of 98 land |
 | `a_bad_dead_block_on_the_only_mirror...` | Fills the tenant again until there is a dead block | Right, and stricter: it needs one under every schedule, not under any. With its fix undone it fails with `REFUSED` |
+| Random damage, in the simulator and the hostile host | Aims at a file's written part | Right: a blow to the zeros tested no recovery. But narrower, as almost nothing damaged the zeros any more, and the ledger's store tests passed with a stray bit there taken for damage. **`damage_to_the_zeros_after_a_log...` now flips and cuts at each of them**, and fails on that flaw. The simulator cuts them short where it used to skip a flip |
+| `the_scrub_reports_a_bad_live_block...` | Seeded names, and every segment in turn | Right, and stricter. The old test failed 5 of 400 runs, each time on its own count of dead blocks. The new one has the same assertions, and met 271 live and 62 dead blocks in each of 5 runs. It fails if the scrub skips the first segment, does not check live blocks, or does not condemn a segment |

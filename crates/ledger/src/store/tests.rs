@@ -149,6 +149,32 @@ async fn any_damaged_byte_or_missing_file_leaves_an_older_log() {
     }
 }
 
+#[tokio::test]
+async fn damage_to_the_zeros_after_a_log_loses_nothing_even_for_a_lone_replica() {
+    let disk = formatted(0);
+    let store = open(&disk).unwrap();
+    append(&store, entry(TERM, 1, vec![7; 20])).await.unwrap();
+    let whole = positions(&store).await;
+    // Opening cuts the zeros off.
+    let opened = disk.copy();
+    open(&opened).unwrap();
+    let mut cases = 0;
+    for path in disk.files(Path::new("/disk")) {
+        let [written, size] = [&opened, &disk].map(|disk| disk.machine().disk.size(&path).unwrap() as usize);
+        for (at, cuts) in (written..size).flat_map(|at| [(at, false), (at, true)]) {
+            let damaged = disk.copy();
+            damaged.tamper(&path, |bytes| if cuts { bytes.truncate(at) } else { bytes[at] ^= 0x10 }).unwrap();
+            let store = Store::open(folder(&damaged), 1, VOLUME_BYTES, Histogram::new([])).unwrap();
+            assert_eq!(positions(&store).await, whole, "at {at}, cut: {cuts}");
+            append(&store, entry(TERM, 2, vec![8; 20])).await.unwrap();
+            let after = positions(&open(&damaged.copy_after_power_cut(Loss::All)).unwrap()).await;
+            assert_eq!(after.len(), whole.len() + 1, "at {at}, cut: {cuts}");
+            cases += 1;
+        }
+    }
+    assert!(cases > 100, "{cases} cases");
+}
+
 /// Applies what is in the log, and reads every chain's history.
 async fn chains(store: &Store) -> Vec<(Head, Vec<Record>)> {
     for entry in entries(store).await {

@@ -33,8 +33,8 @@ pub fn damage(disk: &MemoryDisk, rng: &mut SmallRng) -> Option<PathBuf> {
         let written = bytes.iter().rposition(|&byte| byte != 0).map_or(0, |last| last + 1);
         let at = rng.random_range(0..=written);
         match bytes.get_mut(at).filter(|_| rng.random_ratio(2, 3)) {
-            // A zero is left alone, since `mend` takes it for a hole.
-            Some(0) => {}
+            // A zero is not flipped, since `mend` takes it for a hole. The zeros at the end are cut short instead.
+            Some(0) => bytes.truncate(written.midpoint(bytes.len())),
             Some(byte) => *byte ^= 1 << rng.random_range(0..8),
             None => bytes.truncate(at),
         }
