@@ -17,3 +17,4 @@
 | A host that replaced another never owned a tenant (46, 44 and 0 of 90). The drain filled it with mirrors, and load was compared only by copies held | Following the operator's guide | `a_host_that_replaces_a_drained_one_comes_to_own_tenants_and_then_the_fleet_rests` |
 | Two clones started on one disk, and one renamed a journal file that the other had just listed. The other took the file for gone and denied having its bytes, which refuses a tenant with no other copy; if the first then died, until the next start. No order that the test tries lost a byte | Reading the code | `a_mirror_whose_clone_replays_the_journal_too_neither_loses_nor_denies_its_bytes` |
 | Nothing limited the journal files that are kept for failed syncs. A folder that failed at each turn left one more each time (30 after 30 failures), on the disk that all tenants share. Each was also read through at every turn, even with no folder to write to. The journal now takes nothing while four are kept | Reading the code | `a_disk_whose_syncs_keep_failing_does_not_fill_with_kept_journal_files` |
+| A hang did not count against being well, so a host that woke was handed its tenants at once, not after 10 s. If it was still ending its old generation, which can wait 5 s for a mirror, the hand-over failed after the tenant had drained: a second outage, of 2 s. A machine whose clock stood still while it was frozen still cannot tell | The independent check | `a_host_that_wakes_from_a_hang_is_not_handed_its_tenants_until_it_has_been_well` |

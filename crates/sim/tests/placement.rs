@@ -113,6 +113,21 @@ fn a_killed_or_hung_hosts_tenants_are_back_within_three_seconds_and_later_go_hom
 }
 
 #[test]
+fn a_host_that_wakes_from_a_hang_is_not_handed_its_tenants_until_it_has_been_well() {
+    play(3, 3, 3, |fleet, hosts| {
+        fleet.run_for(12 * SECOND);
+        fleet.world.pause(hosts[0]);
+        loses_its_tenants(fleet, hosts[0]);
+        fleet.run_for(3 * SECOND);
+        let before = generations(fleet);
+        fleet.world.resume(hosts[0], true);
+        fleet.run_for(9 * SECOND);
+        assert_eq!(generations(fleet), before);
+        until(fleet, |fleet| owner(fleet, 0) == hosts[0]);
+    });
+}
+
+#[test]
 fn partitions_between_hosts_elections_and_a_ledger_outage_move_nothing() {
     play(3, 3, 3, |fleet, hosts| {
         cut_both_ways(fleet, hosts[0], hosts);

@@ -23,6 +23,8 @@ const TICK: Duration = Duration::from_millis(100);
 const UNHEARD: Duration = Duration::from_millis(600);
 /// The ticks without a group after which its tenants are offered. Ticks, so that a paused process has not counted.
 const DEAF_TICKS: u32 = 25;
+/// A process that has not ticked for this long has hung, and may have lost its tenants meanwhile.
+const HUNG: Duration = Duration::from_secs(1);
 /// How long a mirror must have heard the ledger, to be offered a deaf owner's tenant.
 const HEARING: Duration = Duration::from_secs(3);
 /// A tenant is offered when its disk has failed this often, or has failed and it stays unserved for this long.
@@ -35,6 +37,7 @@ pub(super) struct Health {
     groups: Vec<Hearing>,
     faults: BTreeMap<TenantName, Faults>,
     well_since: Instant,
+    last_tick: Instant,
 }
 
 #[derive(Clone)]
@@ -56,6 +59,7 @@ impl Health {
             groups: vec![Hearing { since: now, deaf_ticks: 0 }; groups],
             faults: BTreeMap::new(),
             well_since: now,
+            last_tick: now,
         }
     }
 
@@ -77,10 +81,20 @@ impl Health {
         self.faults.retain(|_, faults| now - faults.last < FAULT_MEMORY);
         let deaf: BTreeSet<_> =
             (0..self.groups.len()).filter(|&at| self.groups[at].deaf_ticks >= DEAF_TICKS).collect();
-        if !willing || !deaf.is_empty() {
+        if !willing || !deaf.is_empty() || self.has_hung() {
             self.well_since = now;
         }
+        self.last_tick = now;
         deaf
+    }
+
+    fn has_hung(&self) -> bool {
+        self.last_tick.elapsed() >= HUNG
+    }
+
+    /// A process that wakes may be asked before its next tick.
+    fn well_for(&self) -> Duration {
+        if self.has_hung() { Duration::ZERO } else { self.well_since.elapsed() }
     }
 }
 
@@ -102,7 +116,7 @@ impl Enclave {
         let (willing, (owned, held)) = (self.is_willing(), self.host.mirrors.counts());
         let health = self.host.placer.health.lock();
         let hearing = health.groups.iter().map(|group| group.since.elapsed()).collect();
-        Status { willing, well_for: health.well_since.elapsed(), hearing, owned, held }
+        Status { willing, well_for: health.well_for(), hearing, owned, held }
     }
 
     fn is_willing(&self) -> bool {
