@@ -25,6 +25,8 @@ POSSIBLE = {
     "log:multi": ("EXECABORT",),
     "log:swap": ("EXECABORT",),
     "log:object": ("412 PreconditionFailed",),
+    "log:wide": ("EXECABORT",),
+    "log:bulk": ("412 PreconditionFailed",),
     "set:keys": ("ERR invalid cursor",),
     "quota": ("OOM",),
     "secret": ("WRONGPASS", "403 "),
@@ -55,6 +57,15 @@ def check_log(events: list[Event], final: Event) -> Violations:
     placed: list[tuple[float, Event]] = []
     pipelines = defaultdict(list)
     for event in events:
+        if event["kind"] == "pipeline":
+            if event["outcome"] == "ok":
+                lengths = event["lengths"]
+                placed += [(length + 0.5, event) for length in lengths]
+                if lengths != sorted(lengths) or not digests.keys() >= set(lengths):
+                    yield "a pipeline of reads went back, or read what the log does not have", event
+            continue
+        if event["outcome"] == "ok" and event.get("lengths", [event["length"]]) != [event["length"]]:
+            yield "a read of many keys saw several versions", event
         if event["outcome"] == "ok" and event.get("twin", event["length"]) != event["length"]:
             yield "half of a transaction was seen", event
         if event["kind"] != "write":
@@ -148,6 +159,11 @@ def unnoticed_lies(events: list[Event]) -> list[str]:
         "a rewound counter": ("counter", "read", {"value": 0}),
         "a lost key": ("set:keys", "final", {"ids": []}),
         "a torn object": ("set:objects", "fetch", {"intact": False}),
+        "a torn MGET": ("log:wide", "read", {"lengths": [0, WIDTH]}),
+        "a stale pipeline": ("log:wide", "pipeline", {"lengths": [0]}),
+        "a pipeline from a fork": ("log:wide", "pipeline", {"lengths": [WIDTH << 30]}),
+        "a stale large object": ("log:bulk", "read", empty),
+        "a backup that lacks writes": ("log:append", "backup", empty),
         "a refusal": ("counter", "write", {"outcome": "no", "error": "REFUSED"}),
     }
     unnoticed = []
@@ -168,6 +184,7 @@ def main() -> None:
     print(len(events), "requests; writes:", dict(Counter(write["outcome"] for write in writes)))
     print("successes:", dict(Counter(event["subject"] for event in events if event["outcome"] == "ok")))
     print("errors:", dict(Counter(event["error"].split()[0] for event in events if "error" in event)))
+    print("backups restored:", sum((event["kind"], event["outcome"]) == ("backup", "ok") for event in events))
     print("forbidden requests:", sum("forbidden" in event for event in events))
     violations = list(check(events))
     for why, event in violations[:10]:

@@ -7,13 +7,14 @@ import argparse
 import json
 import multiprocessing
 import random
+import re
 import signal
 import subprocess
 import time
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from functools import partial
 from multiprocessing.synchronize import Event as Flag
 from pathlib import Path
@@ -64,7 +65,14 @@ class Run:
 
     def create(self) -> Login:
         name = f"recorded-{new_id()}"
-        return Login(name, self.order("tenant", "create", name, "--json")["secret"])
+        return self.issue("create", name)
+
+    def issue(self, verb: str, name: str) -> Login:
+        """Keeps each secret in `secrets`, so that logs and disks can be searched for it."""
+        secret = self.order("tenant", verb, name, "--json")["secret"]
+        with (self.out / "secrets").open("a") as file:
+            print(secret, file=file)
+        return Login(name, secret)
 
     def repeat(self, login: Login, choices: dict[Step, float]) -> None:
         client = self.client(login)
@@ -83,12 +91,15 @@ class Run:
         client = self.client(login)
         insist(client, lambda client: client.s3.create_bucket(Bucket=steps.BUCKET))
         insist(client, lambda client: client.s3.put_object(Bucket=steps.BUCKET, Key="log", Body=b""))
+        insist(
+            client, lambda client: client.s3.put_object(Bucket=steps.BUCKET, Key="bulk", Body=steps.bulk(""))
+        )
         with ThreadPoolExecutor(9) as pool:
             mixes = [steps.RECORD_STEPS] * 6 + [steps.FILE_STEPS] * 3
             list(pool.map(partial(self.repeat, login), mixes))
         for key in ["append", "multi", "swap"]:
             insist(client, partial(steps.read, key=key, kind="final"))
-        for final in (steps.read_counter, steps.scan, steps.read_object):
+        for final in (steps.read_counter, steps.scan, steps.read_wide, steps.read_object, steps.read_bulk):
             insist(client, partial(final, kind="final"))
         names = insist(client, partial(steps.list_objects, kind="final"))
         for name in names:
@@ -96,7 +107,7 @@ class Run:
         self.audit(client)
 
     def audit(self, client: Client) -> None:
-        lines = [line for path in self.out.glob(f"{client.login.name}-*") for line in path.open()]
+        lines = [line for path in self.out.glob(f"{client.login.name}-*.jsonl") for line in path.open()]
         receipts = [event["receipt"] for event in map(json.loads, lines) if "receipt" in event]
         for receipt in random.sample(receipts, min(10, len(receipts))):
             with client.request("audit", "read") as event:
@@ -120,7 +131,7 @@ class Run:
             client = self.client(first)
             insist(client, write_probe)
             self.move(first.name)
-            second = Login(first.name, self.order("tenant", "rotate-secret", first.name, "--json")["secret"])
+            second = self.issue("rotate-secret", first.name)
             with suppress(*FAILURES), client.request("secret", "read", forbidden=True):
                 client.call("GET", "probe")
             self.knock(client)
@@ -139,6 +150,46 @@ class Run:
         for dead in ended:
             self.knock(dead)
 
+    def back_up(self) -> None:
+        """Backs a tenant up while it is written to. What is restored counts as a read of that time."""
+        while not self.stop.is_set():
+            login, writers = self.create(), replace(self, stop=multiprocessing.Event())
+            client, file = self.client(login), str(self.out / f"{login.name}.backup")
+            with ThreadPoolExecutor(3) as pool:
+                loads = [pool.submit(writers.repeat, login, {append: 1}) for _ in range(3)]
+                try:
+                    insist(client, steps.append)
+                    time.sleep(3)
+                    event = client.begin("log:append", "backup")
+                    self.order("tenant", "backup", login.name, "--out", file)
+                    event["answered"] = time.monotonic()
+                    time.sleep(1)
+                finally:
+                    writers.stop.set()
+            for load in loads:
+                load.result()
+            insist(client, partial(steps.read, key="append", kind="final"))
+            event["intact"] = self.command("verify-backup", file).returncode == 0
+            self.restore(login, file)
+            client.change_host()
+            steps.saw(event, insist(client, lambda client: client.call("GET", "append")) or "")
+            client.end(event)
+
+    def restore(self, login: Login, file: str) -> None:
+        """Any new record in the chain voids the tenant's consent, so each try asks for it again."""
+        deadline = time.monotonic() + PATIENCE
+        while True:
+            words = ["tenant", "restore", login.name, "--from", file]
+            done = self.command(*words)
+            if request := re.search(r"authorise-restore (\S+)", done.stdout + done.stderr):
+                argv = [self.keelbox, "authorise-restore", request[1]]
+                token = subprocess.run(argv, input=login.secret, capture_output=True, text=True, check=True)
+                done = self.command(*words, "--authorisation", token.stdout.strip())
+            if done.returncode == 0:
+                return
+            assert time.monotonic() < deadline, done.stderr
+            time.sleep(1)
+
     def move(self, name: str) -> None:
         """Picks a new target for each try, since one may be gone for good."""
         deadline = time.monotonic() + PATIENCE
@@ -156,6 +207,11 @@ class Run:
                 fields = ["name", "host", "state", "generation", "anchor", "copies", "reason"]
                 rows = self.order("status", "--json")["tenants"]
                 event["rows"] = [{field: row[field] for field in fields} for row in rows]
+
+
+def append(client: Client) -> None:
+    client.connect()
+    steps.append(client)
 
 
 def write_probe(client: Client) -> None:
@@ -182,7 +238,7 @@ def main() -> None:
     run = Run(cluster, args.keelbox, args.out, multiprocessing.Event())
     logins = [run.create() for _ in range(args.tenants)]
     jobs: list[Callable[[], None]] = [partial(run.load, login) for login in logins]
-    jobs += [partial(run.operate, logins[0]), partial(run.watch, logins[0])]
+    jobs += [partial(run.operate, logins[0]), partial(run.watch, logins[0]), run.back_up]
     workers = [multiprocessing.Process(target=job) for job in jobs]
     for worker in workers:
         worker.start()

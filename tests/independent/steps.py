@@ -7,6 +7,7 @@ import hashlib
 import random
 import secrets
 from collections.abc import Callable
+from itertools import groupby
 
 import redis
 from botocore.exceptions import ClientError
@@ -15,6 +16,8 @@ from stock import BROKEN, Client, Event
 WIDTH = 12
 BUCKET = "recorded"
 MIB = 1 << 20
+# The enclave shares a read of 48 values or more among threads.
+WIDE = [f"wide:{index}" for index in range(64)]
 
 
 def new_id() -> str:
@@ -83,6 +86,56 @@ def swap(client: Client) -> None:
         event |= {"length": len(old) + WIDTH} if done else {"outcome": "no"}
 
 
+def wide_value(key: str, length: int) -> str:
+    """It names its key and the length of the log `wide`. Sizes vary, since large values are stored apart."""
+    return f"{length} {key} ".ljust([20, 20, 300, 5000][WIDE.index(key) % 4], ".")
+
+
+def wide_length(key: str, value: str | None) -> int:
+    length = int(value.split()[0]) if value else 0
+    return length if value in (None, wide_value(key, length)) else -1
+
+
+def write_wide(client: Client) -> None:
+    with client.request("connection", "watch"):
+        client.call("WATCH", "wide")
+    length = len(read_wide(client)) + WIDTH
+    pairs = [word for key in WIDE for word in (key, wide_value(key, length))]
+    with client.request("log:wide", "write", id=new_id()) as event:
+        replies = client.transact(("APPEND", "wide", event["id"]), ("MSET", *pairs))
+        event |= {"length": replies[0], "twin": length} if replies else {"outcome": "no"}
+
+
+def read_wide(client: Client, kind: str = "read") -> str:
+    """One MGET, which must see every key at the same version."""
+    keys = random.sample(WIDE, len(WIDE))
+    with client.request("log:wide", kind) as event:
+        log, *values = client.call("MGET", "wide", *keys)
+        saw(event, log or "")
+        event["lengths"] = sorted({*map(wide_length, keys, values)})
+    return str(log or "")
+
+
+def read_wide_in_pipeline(client: Client) -> None:
+    """GETs may see later and later versions, and a takeover may fail some of them. The rest still count."""
+    keys = random.sample(WIDE, len(WIDE))
+    lengths: list[int] = []
+    errors = []
+    with client.request("log:wide", "pipeline", lengths=lengths) as event:
+        client.send(*[("GET", key) for key in keys])
+        for key in keys:
+            try:
+                lengths.append(wide_length(key, client.reply()))
+            except redis.ResponseError as error:
+                errors.append(error)
+        if not lengths:
+            raise errors[0]
+        event["lengths"] = [length for length, _ in groupby(lengths)]
+    if errors:
+        with client.request("connection", "rest of a pipeline"):
+            raise errors[0]
+
+
 def increment(client: Client) -> None:
     with client.request("counter", "write") as event:
         event["value"] = client.call("INCR", "counter")
@@ -130,6 +183,28 @@ def swap_object(client: Client) -> None:
     old, etag = read_object(client)
     with client.request("log:object", "write", id=new_id()) as event:
         client.s3.put_object(Bucket=BUCKET, Key="log", Body=old + event["id"], IfMatch=etag)
+        event["length"] = len(old) + WIDTH
+
+
+def bulk(log: str) -> bytes:
+    return log.encode() + b"\n" + hashlib.shake_128(log.encode()).digest(2 * MIB)
+
+
+def read_bulk(client: Client, kind: str = "read") -> tuple[str, str]:
+    with client.request("log:bulk", kind) as event:
+        answer = client.s3.get_object(Bucket=BUCKET, Key="bulk")
+        content = answer["Body"].read()
+        log = content.partition(b"\n")[0].decode(errors="replace")
+        saw(event, log)
+        event["intact"] = content == bulk(log)
+    return log, answer["ETag"]
+
+
+def swap_bulk(client: Client) -> None:
+    """Replaces a large object, so that whole segments die and are removed."""
+    old, etag = read_bulk(client)
+    with client.request("log:bulk", "write", id=new_id()) as event:
+        client.s3.put_object(Bucket=BUCKET, Key="bulk", Body=bulk(old + event["id"]), IfMatch=etag)
         event["length"] = len(old) + WIDTH
 
 
@@ -197,6 +272,15 @@ RECORD_STEPS: dict[Step, float] = {
     add_key: 4,
     scan: 0.3,
     take_receipt: 0.3,
+    write_wide: 1.5,
+    read_wide: 2,
+    read_wide_in_pipeline: 2,
 }
-FILE_STEPS: dict[Step, float] = {swap_object: 3, read_object: 2, add_object: 3, list_objects: 1}
+FILE_STEPS: dict[Step, float] = {
+    swap_object: 3,
+    read_object: 2,
+    add_object: 3,
+    list_objects: 1,
+    swap_bulk: 0.5,
+}
 FAILURES = (redis.RedisError, ClientError, *BROKEN)

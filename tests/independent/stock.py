@@ -67,7 +67,7 @@ class Client:
     def end(self, event: Event, error: Exception | None = None) -> None:
         if error:
             event["error"], event["outcome"] = judge(error)
-        print(json.dumps({"outcome": "ok", **event, "answered": time.monotonic()}), file=self._file)
+        print(json.dumps({"outcome": "ok", "answered": time.monotonic(), **event}), file=self._file)
 
     @contextmanager
     def request(self, subject: str, kind: str, **fields: Any) -> Iterator[Event]:
