@@ -5,7 +5,7 @@
 The hostile host and the simulator share one history checker, and their loads were written beside the product. A wrong
 idea common to all three would go unseen. Several tests had also been changed after they failed. So a model that wrote
 none of the product listed the promises from the documents alone, built a second checker, and judged those changes.
-[docs/evidence.md](../docs/evidence.md#the-independent-check) has the list and the counts.
+[docs/evidence.md](../docs/evidence.md#the-independent-check) has the list, and the counts of the latest check.
 
 ## A checker with no search
 
@@ -40,6 +40,45 @@ clients could still reach the hosts on the side without a quorum. The record was
 those hosts or for a takeover. When a host could not hear the ledger, a third had none for 3 to 5 s. After a clone that
 had won a tenant was killed, that tenant waited about 7 s. No promise of safety was broken.
 
+## The second check, of `0044f7b`
+
+Another model that wrote none of the product repeated the check. The recorder gained reads of 64 keys, a large object that
+is replaced so that segments die, and a loop of backups and restores. A restored value is judged as a read made while the
+backup ran, so it needed no new checker. `outages.py` times takeovers under load.
+
+With the ledger 30 ms away, the lazy second mirror has nearly always caught up before a reply leaves. So a second fleet with
+no added delay ran on the same machines. No acknowledged write was lost in either. Two things were found.
+
+**A restore has one copy at first (open).** `Restorer::restore` copies the backup into its own folder and publishes the
+fence. Mirrors are filled afterwards. In the third run the fence landed just as host-5 was cut off from the other hosts.
+`status` showed one copy for 23 s, and then host-5 lost its disk: `refused`, "expected version 90; found nothing". The
+recorder's next try of the restore ended that after 4.6 s. No client saw `REFUSED`, as none was asking; only the `status`
+watcher did. The fault was not aimed: restores simply ran all the time. It breaks "with three copies, losing any one disk
+refuses nobody". The cure is to have one mirror sync the new version before the fence, as for a commit. That changes the
+protocol of a restore, so it was not tried here. The checker still fails on such a record.
+
+**A host that woke was handed its tenants at once (fixed).** After two of four hangs a watched tenant had a second outage, of
+2 s, just after its old owner woke. Neither checker objects to that; only the list of outages showed it.
+[bugs-mirrors.md](bugs-mirrors.md) has the cause. On the fixed build three hangs had no second outage, and in the one whose
+logs were read the tenants went back after 10 to 11 s.
+
+Slow, but not unsafe:
+
+- With all hosts restarted and one missing, its tenants waited 9.3 to 9.5 s: the rule for a host's first 8 s.
+- With hosts and replicas split in two for 20 s, watched tenants that waited did so for 1.5 to 11.6 s. One of the hostile
+  host's waited for the whole split. Its copies may all have been on the side without a quorum; that was not examined.
+- After a cut between hosts had healed, some hand-overs failed at once ("it is being taken already") and were tried again.
+
+Mistakes and limits of this check:
+
+- The first search for secrets was stopped by its time limit on four hosts' larger disks, and the second by a power cut on
+  one. Between them they covered every node but one disk of the host that was destroyed. A planted secret was found, in text
+  and as bytes, and so were tenants' names.
+- A destroyed host that stays in `cluster.json` makes the recorder's end slow: it took over three minutes.
+- The reaper's thread was there at each of the 12 kills of those two hosts' enclaves that were counted. Whether it was in the
+  middle of a file is not known.
+- Each run writes some GiB to every host. The recorder leaves its tenants behind, so delete them between runs.
+
 ## Tests that were changed after they failed
 
 The verdicts are model-labelled. "Draft" means that the failing version was never committed, so only the present test
@@ -73,3 +112,4 @@ could be judged, against what it claims.
 | `a_bad_dead_block_on_the_only_mirror...` | Fills the tenant again until there is a dead block | Right, and stricter: it needs one under every schedule, not under any. With its fix undone it fails with `REFUSED` |
 | Random damage, in the simulator and the hostile host | Aims at a file's written part | Right: a blow to the zeros tested no recovery. But narrower, as almost nothing damaged the zeros any more, and the ledger's store tests passed with a stray bit there taken for damage. **`damage_to_the_zeros_after_a_log...` now flips and cuts at each of them**, and fails on that flaw. The simulator cuts them short where it used to skip a flip |
 | `the_scrub_reports_a_bad_live_block...` | Seeded names, and every segment in turn | Right, and stricter. The old test failed 5 of 400 runs, each time on its own count of dead blocks. The new one has the same assertions, and met 271 live and 62 dead blocks in each of 5 runs. It fails if the scrub skips the first segment, does not check live blocks, or does not condemn a segment |
+| `damage_to_the_zeros_after_a_log...` and the simulator's cut of the zeros (`0044f7b`) | A new test, and a blow that did nothing now cuts | Right, and stricter. No assertion, limit or seed changed, and the simulator draws the same random numbers for a blow. The new test alone of the store's tests fails if a stray bit in the zeros, or a run of zeros shorter than a frame's head, is taken for damage. In 400 seeds, 52 of 361 blows now cut zeros where they did nothing, and no seed fails. The simulator still flips no bit there |
