@@ -14,3 +14,5 @@
 | A `cluster.json` with a byte order mark, or in UTF-16, was "not a cluster file" | Saving it as Windows does | `a_cluster_file_may_be_saved_on_windows` |
 | The systemd unit kept the default limit of five starts in 10 s, so a node that failed at once for 5 s would have stayed down | Reading the unit | None: no test runs systemd |
 | After a first `init` that was interrupted, the next said "Format nothing" of a new fleet. A mark beside `authority.toml` now says that the fleet is new, until just before `admin.toml` is written. A run that stops in its last two writes still gets the cautious message | Reading the code | `only_a_fleet_that_cannot_have_data_is_to_be_formatted` |
+| A restore's fence went out while only the restoring host had the new version. Cut off from its mirrors and then emptied, that one host got a tenant with three copies refused. [One mirror now has it first](restore-and-backup.md#two-copies-before-the-fence) | The independent check | `a_host_that_reaches_no_other_restores_nothing...` and `a_restore_outlives_its_host...` in the simulator's stories |
+| A host with no copy of a tenant could remove what a restore was storing there, in its look for leftovers | Reading the code | `a_look_for_leftovers_spares_what_a_restore_has_stored_ahead_of_its_fence` |

@@ -35,3 +35,21 @@ can see: the fence is marked, is locked for a year, and turns every earlier rece
 The backup is unpacked beside the tenant's folder and copied into segments of the new generation. Putting its
 segments back in place would be faster, but a holder that acts late on an older version's "no longer needed" could
 then remove files that the restored version needs.
+
+## Two copies before the fence
+
+The fence used to go out once the restoring host had the new version, and the command then waited for a mirror. That kept the
+command honest, but not the tenant safe: the independent check cut that host off and then emptied its disk, and a tenant with
+two good mirrors of its old version was refused.
+
+| Option | Outcome |
+|---|---|
+| State the exception: keep the backup until the command has exited 0 | Not taken. One lost disk must refuse nobody |
+| The administrator sends the backup to two hosts | Not built. Each would make fresh segments of its own, and the fence names one version |
+| Fence first, and ship as any boot does | The bug |
+| **The host copies the fresh segments to one mirror, and then fences** | Kept. It moves no more bytes, as that mirror is whole when it is compared |
+
+A restore is most needed when every holder is gone, so a spare host will do, and the fence then names it as a mirror. Until then
+the head gives that host no copy, and its look for leftovers would remove the segments. A lease in memory would not outlast a
+restart. So the rule is in the names: a head says nothing about segments of a later generation. The price is that a restore that
+fails leaves its segments on two hosts, until the tenant's later fences.

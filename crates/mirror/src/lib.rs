@@ -17,9 +17,10 @@ mod metrics;
 mod pace;
 mod protocol;
 mod ranges;
+mod seed;
 mod ship;
 
-use std::{sync::Arc, time::Duration};
+use std::{io, sync::Arc, time::Duration};
 
 pub use heal::HealError;
 pub use hold::Held;
@@ -120,6 +121,17 @@ impl Mirrors {
     pub fn ship(&self, head: &Head, folder: Folder, needs: Vec<Extent>) -> Shipper {
         self.holder.learn(head);
         self.shipping.ship(head, folder, &needs)
+    }
+
+    /// Makes `needs` durable on `to`. They are of the generation after `head`'s, so no copy drops them before that.
+    pub async fn seed(
+        &self,
+        to: &HostName,
+        head: &Head,
+        folder: &Folder,
+        needs: Vec<Extent>,
+    ) -> io::Result<()> {
+        seed::seed(&self.host, to, head, folder, needs).await
     }
 
     /// Fetches what `mismatch` wants from the other holders, checks it, puts it and syncs it. `Ok` means that

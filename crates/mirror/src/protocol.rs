@@ -64,6 +64,8 @@ pub(crate) enum Request {
     Put { ticket: Ticket, chunks: Vec<Chunk>, is_refill: bool },
     /// Reads from any copy that the host has.
     Read { head: Head, segment: SegmentId, offset: u64, max_bytes: u64 },
+    /// Puts and syncs a chunk of a generation that has no fence yet. `head` only gives the tenant and its key.
+    Seed { head: Head, chunk: Chunk },
 }
 
 #[derive(Serialize, Deserialize)]

@@ -1,8 +1,8 @@
 //! The deliberate restore: the one way in which a chain gives up acknowledged writes.
 //!
 //! The backup is unpacked beside the tenant's folder, opened against its signed version, and copied into fresh
-//! segments. Only then is the fence sent, on top of the very head that the tenant authorised. Until it lands
-//! nothing has changed, and once it has, that head is gone, so the authorisation cannot be used again.
+//! segments, here and on one mirror. Only then is the fence sent, on top of the very head that the tenant authorised.
+//! Until it lands nothing has changed, and once it has, that head is gone, so the authorisation cannot be used again.
 
 use std::{
     io,
@@ -11,7 +11,7 @@ use std::{
     time::Duration,
 };
 
-use keelbox_chain::{Descriptor, Digest, Head, Owner};
+use keelbox_chain::{Digest, Head};
 use keelbox_machine::Disk;
 use keelbox_region::{Error as RegionError, Store};
 use keelbox_wire::{Link, Receiver, Sender};
@@ -72,9 +72,13 @@ impl Restorer {
         }
         let folder = host.store.folder(&name, head.tenant(), &key);
         let (generation, after) = (head.generation().number + 1, head.version().number);
-        let copy = move || unpacked.open(&backup.version())?.copy_into(&folder, generation, after);
-        let version = host.machine.blocking(copy).await.map_err(unusable)?;
-        let descriptor = owned_by(head.descriptor(), &host.me);
+        let target = folder.clone();
+        let copy = move || {
+            let version = unpacked.open(&backup.version())?.copy_into(&target, generation, after)?;
+            Ok((version, target.open(&version)?.needs()))
+        };
+        let (version, needs) = host.machine.blocking(copy).await.map_err(unusable)?;
+        let descriptor = self.enclave.place_restored(&head, &folder, needs).await?;
         let fence =
             head.restore(version, authorisation, descriptor, host.machine.random(), &key.signing_key());
         self.enclave.publish(&name, fence).await?;
@@ -105,19 +109,6 @@ async fn next(orders: &mut Receiver<RestoreOrder>) -> Result<RestoreOrder, Error
         .await
         .unwrap_or_else(|stalled| Err(stalled.into()))
         .map_err(link_failed)
-}
-
-/// The descriptor with `me` as owner. A mirror that takes over swaps places with the old owner.
-fn owned_by(descriptor: &Descriptor, me: &Owner) -> Descriptor {
-    let mut next = Descriptor { owner: me.clone(), ..descriptor.clone() };
-    let old = descriptor.owner.host.clone();
-    next.former.retain(|host| *host != me.host);
-    match next.mirrors.iter_mut().find(|host| **host == me.host) {
-        Some(place) => *place = old,
-        None if old != me.host => next.former.push(old),
-        None => {}
-    }
-    next
 }
 
 /// Removes a file, or a folder with all that it holds.

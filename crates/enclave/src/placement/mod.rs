@@ -12,6 +12,7 @@ mod handover;
 mod health;
 mod isolation;
 mod leftovers;
+mod restored;
 mod upkeep;
 
 use std::{collections::BTreeSet, time::Duration};

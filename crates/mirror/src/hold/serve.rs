@@ -145,7 +145,9 @@ impl Holder {
         }
         let copy = match &request {
             Request::Put { ticket, .. } => self.tickets.lock().get(ticket).cloned(),
-            Request::Read { head, .. } => self.copies.lock().get(&head.tenant()).cloned(),
+            Request::Read { head, .. } | Request::Seed { head, .. } => {
+                self.copies.lock().get(&head.tenant()).cloned()
+            }
         };
         let (machine, answer) = (self.host.machine.clone(), move || self.answer(request));
         match copy {
@@ -170,6 +172,16 @@ impl Holder {
                     Ok(chunk) => Response::Chunk(chunk),
                     Err(Error::Mismatch(_)) if is_replayed => Response::Absent,
                     Err(_) => Response::Failed,
+                }
+            }
+            Request::Seed { head, chunk } => {
+                let Some(folder) = self.host.folder(&head) else { return Response::Failed };
+                let failed_syncs = folder.failed_syncs();
+                let is_stored = folder.put(&chunk).and_then(|()| folder.sync()).is_ok();
+                if is_stored && folder.failed_syncs() == failed_syncs {
+                    Response::Synced
+                } else {
+                    Response::Failed
                 }
             }
         }

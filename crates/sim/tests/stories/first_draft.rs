@@ -1,13 +1,10 @@
 //! Holes in the first draft of this design.
 
-use std::{cell::Cell, io::Cursor};
+use std::cell::Cell;
 
-use keelbox_admin::backup::Backup;
-use keelbox_chain::Digest;
-use keelbox_enclave::{Error, Space};
+use keelbox_enclave::Error;
 use keelbox_machine::memory::{Faults, Loss, Snapshot};
-use keelbox_sim::{Fleet, Request, Shape};
-use tokio::io::AsyncReadExt;
+use keelbox_sim::{Request, Shape};
 
 use crate::{deafen, gag, generation, insist, is_fenced, one_host, play, take_over};
 
@@ -180,47 +177,4 @@ fn a_fenced_enclave_whose_disk_fails_does_not_evict_its_successor() {
         fleet.run_for(12_000);
         assert_eq!(generation(fleet), successor);
     });
-}
-
-#[test]
-fn a_retried_restore_does_not_erase_later_writes() {
-    let mut fleet = Fleet::start(0, one_host());
-    let (host, name) = (fleet.hosts[0], fleet.names[0].clone());
-    insist(&mut fleet, host, Request::Put(0));
-    let backed_up = fleet.administer(async move |admin| {
-        let (file, mut reader) = tokio::io::duplex(1 << 20);
-        let head = admin.back_up(&name, Box::new(file), |_, _| ()).await.unwrap();
-        let mut bytes = Vec::new();
-        reader.read_to_end(&mut bytes).await.unwrap();
-        (admin.credentials(std::slice::from_ref(&head)).await.unwrap().remove(0).secret, head, bytes)
-    });
-    let (secret, backup, bytes) = fleet.wait(backed_up).unwrap();
-    insist(&mut fleet, host, Request::Put(1));
-    // An idle tenant anchors a last checkpoint, which would outdate the authorisation.
-    fleet.run_for(3000);
-    let request = fleet.administer(async move |admin| admin.restore_request(&backup).await.unwrap());
-    let authorisation = Digest(secret.authorise(&fleet.wait(request).unwrap().message()));
-
-    let restore = |fleet: &mut Fleet| {
-        let file = Box::new(Cursor::new(bytes.clone()));
-        let restored = fleet.administer(async move |admin| {
-            admin.restore(Backup::open(file).await?, authorisation, None, |_| ()).await
-        });
-        fleet.wait(restored).unwrap().unwrap().earlier
-    };
-    assert!(!restore(&mut fleet));
-    insist(&mut fleet, host, Request::Put(2));
-    assert!(restore(&mut fleet));
-    let name = fleet.names[0].clone();
-    let keys = fleet.in_enclave(host, async move |enclave| {
-        let rows = enclave
-            .tenant(&name)
-            .await?
-            .session()
-            .await?
-            .transact(|txn| txn.scan(Space::Records, b"", 9))
-            .await?;
-        Ok::<Vec<_>, Error>(rows.into_iter().map(|(key, _)| key).collect())
-    });
-    assert_eq!(fleet.wait(keys).flatten().unwrap().unwrap(), ["record 0", "record 2"]);
 }

@@ -8,6 +8,7 @@ mod creation;
 mod first_draft;
 mod neighbours;
 mod regressions;
+mod restores;
 
 use keelbox_enclave::Error;
 use keelbox_sim::{Fleet, Request, Shape, world::Site};

@@ -1,0 +1,148 @@
+//! Restores. They give up acknowledged writes, so these stories check the records themselves, and not the history.
+
+use std::{io::Cursor, path::Path};
+
+use keelbox_admin::backup::Backup;
+use keelbox_chain::{Digest, FenceKind};
+use keelbox_enclave::{Error, Space};
+use keelbox_sim::{
+    Fleet, Request, Shape,
+    world::{Site, Task},
+};
+use tokio::io::AsyncReadExt;
+
+use crate::{SCHEDULES, deafen, gag, insist, one_host};
+
+/// A backup that has record 0 and lacks record 1, and the tenant's consent to go back to it.
+struct Consent {
+    backup: Vec<u8>,
+    authorisation: Digest,
+}
+
+fn back_up(fleet: &mut Fleet) -> Consent {
+    let (host, name) = (fleet.hosts[0], fleet.names[0].clone());
+    insist(fleet, host, Request::Put(0));
+    let backed_up = fleet.administer(async move |admin| {
+        let (file, mut reader) = tokio::io::duplex(1 << 20);
+        let head = admin.back_up(&name, Box::new(file), |_, _| ()).await.unwrap();
+        let mut bytes = Vec::new();
+        reader.read_to_end(&mut bytes).await.unwrap();
+        (admin.credentials(std::slice::from_ref(&head)).await.unwrap().remove(0).secret, head, bytes)
+    });
+    let (secret, head, backup) = fleet.wait(backed_up).unwrap();
+    insist(fleet, host, Request::Put(1));
+    // An idle tenant anchors a last checkpoint, which would outdate the authorisation.
+    fleet.run_for(3000);
+    let request = fleet.administer(async move |admin| admin.restore_request(&head).await.unwrap());
+    Consent { backup, authorisation: Digest(secret.authorise(&fleet.wait(request).unwrap().message())) }
+}
+
+/// The task says whether an earlier call had done it.
+fn restore(fleet: &mut Fleet, consent: &Consent, on: Site) -> Task<Result<bool, String>> {
+    let (file, authorisation) = (Box::new(Cursor::new(consent.backup.clone())), consent.authorisation);
+    let host = fleet.host_name(on);
+    fleet.administer(async move |admin| {
+        let restored = admin.restore(Backup::open(file).await.unwrap(), authorisation, Some(&host), |_| ());
+        restored.await.map(|restored| restored.earlier).map_err(|error| format!("{error:#}"))
+    })
+}
+
+/// The records' keys, once some host takes writes again.
+#[track_caller]
+fn keys(fleet: &mut Fleet) -> Vec<String> {
+    let mut last = Ok(());
+    let is_served = fleet.run_until(|fleet| {
+        fleet.run_for(100);
+        last = fleet.ask_owner(0, &[Request::Put(2)]);
+        last.is_ok()
+    });
+    assert!(is_served, "{last:?}");
+    let (name, head) = (fleet.names[0].clone(), fleet.head(0).unwrap());
+    let owner = fleet.site_of(&head.descriptor().owner.host).unwrap();
+    let keys = fleet.in_enclave(owner, async move |enclave| {
+        let session = enclave.tenant(&name).await?.session().await?;
+        let rows = session.transact(|txn| txn.scan(Space::Records, b"", 9)).await?;
+        Ok::<Vec<_>, Error>(rows.iter().map(|(key, _)| String::from_utf8_lossy(key).into_owned()).collect())
+    });
+    fleet.wait(keys).flatten().unwrap().unwrap()
+}
+
+fn mirrored(hosts: usize) -> Shape {
+    Shape { hosts, copies: 3, tenants: 1, ..Shape::default() }
+}
+
+fn segments(fleet: &Fleet, host: Site) -> usize {
+    fleet.world.disk(host).files(Path::new("/disk/tenants")).len()
+}
+
+/// Destroys every host that has a copy, and returns the others.
+fn lose_every_copy(fleet: &mut Fleet) -> Vec<Site> {
+    for holder in fleet.head(0).unwrap().descriptor().holders() {
+        fleet.destroy(fleet.site_of(holder).unwrap());
+    }
+    fleet.hosts.clone()
+}
+
+#[test]
+fn a_retried_restore_does_not_erase_later_writes() {
+    let mut fleet = Fleet::start(0, one_host());
+    let (host, consent) = (fleet.hosts[0], back_up(&mut fleet));
+    let first = restore(&mut fleet, &consent, host);
+    assert_eq!(fleet.wait(first), Some(Ok(false)));
+    insist(&mut fleet, host, Request::Put(3));
+    let again = restore(&mut fleet, &consent, host);
+    assert_eq!(fleet.wait(again), Some(Ok(true)));
+    assert_eq!(keys(&mut fleet), ["record 0", "record 2", "record 3"]);
+}
+
+#[test]
+fn a_host_that_reaches_no_other_restores_nothing_so_losing_it_refuses_nobody() {
+    for seed in 0..SCHEDULES {
+        let mut fleet = Fleet::start(seed, mirrored(3));
+        let (hosts, consent) = (fleet.hosts.clone(), back_up(&mut fleet));
+        hosts[1..].iter().for_each(|&other| fleet.world.net.cut(hosts[0], other));
+        let restored = restore(&mut fleet, &consent, hosts[0]);
+        fleet.run_for(5000);
+        fleet.destroy(hosts[0]);
+        assert_eq!(keys(&mut fleet), ["record 0", "record 1", "record 2"]);
+        assert!(fleet.wait(restored).unwrap().unwrap_err().contains("too few copies"));
+    }
+}
+
+#[test]
+fn a_restore_outlives_its_host_from_the_moment_of_its_fence() {
+    for (seed, has_mirrors) in (0..SCHEDULES).flat_map(|seed| [(seed, true), (seed, false)]) {
+        let mut fleet = Fleet::start(seed, mirrored(6));
+        let consent = back_up(&mut fleet);
+        let hosts = if has_mirrors { fleet.hosts.clone() } else { lose_every_copy(&mut fleet) };
+        let elsewhere = |fleet: &Fleet| hosts[1..].iter().map(|&host| segments(fleet, host)).sum::<usize>();
+        let before = elsewhere(&fleet);
+        let _restored = restore(&mut fleet, &consent, hosts[0]);
+        // The host never hears that its fence has landed, so it ships nothing afterwards.
+        assert!(fleet.run_until(|fleet| elsewhere(fleet) > before));
+        deafen(&mut fleet, hosts[0]);
+        let kind = FenceKind::Restore { authorisation: consent.authorisation };
+        assert!(fleet.run_until(|fleet| fleet.head(0).unwrap().fence.fence().unwrap().kind == kind));
+        fleet.destroy(hosts[0]);
+        if !has_mirrors {
+            // A new mirror learns of the tenant when it next reads the ledger.
+            hosts[1..].iter().for_each(|&host| fleet.restart(host));
+        }
+        assert_eq!(keys(&mut fleet), ["record 0", "record 2"], "seed {seed}, mirrors: {has_mirrors}");
+    }
+}
+
+#[test]
+fn a_look_for_leftovers_spares_what_a_restore_has_stored_ahead_of_its_fence() {
+    let mut fleet = Fleet::start(0, mirrored(5));
+    let consent = back_up(&mut fleet);
+    let [host, spare] = lose_every_copy(&mut fleet)[..] else { panic!("two hosts have no copy") };
+    let _restored = restore(&mut fleet, &consent, host);
+    assert!(fleet.run_until(|fleet| segments(fleet, spare) > 0));
+    gag(&mut fleet, host);
+    fleet.run_for(1000);
+    let stored = segments(&fleet, spare);
+    fleet.restart(spare);
+    fleet.run_for(20_000);
+    assert_eq!(segments(&fleet, spare), stored);
+}
