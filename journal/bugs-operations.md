@@ -16,3 +16,4 @@
 | After a first `init` that was interrupted, the next said "Format nothing" of a new fleet. A mark beside `authority.toml` now says that the fleet is new, until just before `admin.toml` is written. A run that stops in its last two writes still gets the cautious message | Reading the code | `only_a_fleet_that_cannot_have_data_is_to_be_formatted` |
 | A restore's fence went out while only the restoring host had the new version. Cut off from its mirrors and then emptied, that one host got a tenant with three copies refused. [One mirror now has it first](restore-and-backup.md#two-copies-before-the-fence) | The independent check | `a_host_that_reaches_no_other_restores_nothing...` and `a_restore_outlives_its_host...` in the simulator's stories |
 | A host with no copy of a tenant could remove what a restore was storing there, in its look for leftovers | Reading the code | `a_look_for_leftovers_spares_what_a_restore_has_stored_ahead_of_its_fence` |
+| After a failed sync, a mirror went on turning a restore away though its disk was well again. A folder fails until it is compared or opened, and a refused tenant has no owner to compare it. With two copies on two hosts the retry failed, and one 30 s later worked. A restore's first chunk now has the folder compared | Reading the code | `one_failed_sync_on_the_only_mirror_does_not_block_a_refused_tenants_restore` |

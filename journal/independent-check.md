@@ -113,3 +113,4 @@ could be judged, against what it claims.
 | Random damage, in the simulator and the hostile host | Aims at a file's written part | Right: a blow to the zeros tested no recovery. But narrower, as almost nothing damaged the zeros any more, and the ledger's store tests passed with a stray bit there taken for damage. **`damage_to_the_zeros_after_a_log...` now flips and cuts at each of them**, and fails on that flaw. The simulator cuts them short where it used to skip a flip |
 | `the_scrub_reports_a_bad_live_block...` | Seeded names, and every segment in turn | Right, and stricter. The old test failed 5 of 400 runs, each time on its own count of dead blocks. The new one has the same assertions, and met 271 live and 62 dead blocks in each of 5 runs. It fails if the scrub skips the first segment, does not check live blocks, or does not condemn a segment |
 | `damage_to_the_zeros_after_a_log...` and the simulator's cut of the zeros (`0044f7b`) | A new test, and a blow that did nothing now cuts | Right, and stricter. No assertion, limit or seed changed, and the simulator draws the same random numbers for a blow. The new test alone of the store's tests fails if a stray bit in the zeros, or a run of zeros shorter than a frame's head, is taken for damage. In 400 seeds, 52 of 361 blows now cut zeros where they did nothing, and no seed fails. The simulator still flips no bit there |
+| `a_retried_restore_does_not_erase_later_writes` | Moved to the stories of restores, whose helpers it shares | Its check of the records was as strict, but it had become weaker in two ways. It retried a write until the tenant was served, so a retried restore could have interrupted the tenant unseen, and it named the host, so it no longer tried the default. **It reads at the first try again, and names no host** |

@@ -176,6 +176,17 @@ impl Holder {
             }
             Request::Seed { head, chunk } => {
                 let Some(folder) = self.host.folder(&head) else { return Response::Failed };
+                // A folder goes on failing until it has been compared, and a refused tenant has no owner to ask for
+                // that. Any claim ends first, as it may have lost bytes and would no longer hear of it.
+                if chunk.offset == 0
+                    && let Err(error) = folder.sync()
+                {
+                    let copy = self.copies.lock().get(&head.tenant()).cloned();
+                    copy.inspect(|copy| copy.fault(&error));
+                    if folder.holdings().is_err() {
+                        return Response::Failed;
+                    }
+                }
                 let failed_syncs = folder.failed_syncs();
                 let is_stored = folder.put(&chunk).and_then(|()| folder.sync()).is_ok();
                 if is_stored && folder.failed_syncs() == failed_syncs {

@@ -5,6 +5,7 @@ use std::{io::Cursor, path::Path};
 use keelbox_admin::backup::Backup;
 use keelbox_chain::{Digest, FenceKind};
 use keelbox_enclave::{Error, Space};
+use keelbox_machine::memory::Faults;
 use keelbox_sim::{
     Fleet, Request, Shape,
     world::{Site, Task},
@@ -38,11 +39,11 @@ fn back_up(fleet: &mut Fleet) -> Consent {
 }
 
 /// The task says whether an earlier call had done it.
-fn restore(fleet: &mut Fleet, consent: &Consent, on: Site) -> Task<Result<bool, String>> {
+fn restore(fleet: &mut Fleet, consent: &Consent, on: Option<Site>) -> Task<Result<bool, String>> {
     let (file, authorisation) = (Box::new(Cursor::new(consent.backup.clone())), consent.authorisation);
-    let host = fleet.host_name(on);
+    let host = on.map(|on| fleet.host_name(on));
     fleet.administer(async move |admin| {
-        let restored = admin.restore(Backup::open(file).await.unwrap(), authorisation, Some(&host), |_| ());
+        let restored = admin.restore(Backup::open(file).await.unwrap(), authorisation, host.as_ref(), |_| ());
         restored.await.map(|restored| restored.earlier).map_err(|error| format!("{error:#}"))
     })
 }
@@ -57,8 +58,14 @@ fn keys(fleet: &mut Fleet) -> Vec<String> {
         last.is_ok()
     });
     assert!(is_served, "{last:?}");
-    let (name, head) = (fleet.names[0].clone(), fleet.head(0).unwrap());
-    let owner = fleet.site_of(&head.descriptor().owner.host).unwrap();
+    let head = fleet.head(0).unwrap();
+    keys_on(fleet, fleet.site_of(&head.descriptor().owner.host).unwrap())
+}
+
+/// The records' keys, at the first try.
+#[track_caller]
+fn keys_on(fleet: &mut Fleet, owner: Site) -> Vec<String> {
+    let name = fleet.names[0].clone();
     let keys = fleet.in_enclave(owner, async move |enclave| {
         let session = enclave.tenant(&name).await?.session().await?;
         let rows = session.transact(|txn| txn.scan(Space::Records, b"", 9)).await?;
@@ -87,12 +94,12 @@ fn lose_every_copy(fleet: &mut Fleet) -> Vec<Site> {
 fn a_retried_restore_does_not_erase_later_writes() {
     let mut fleet = Fleet::start(0, one_host());
     let (host, consent) = (fleet.hosts[0], back_up(&mut fleet));
-    let first = restore(&mut fleet, &consent, host);
+    let first = restore(&mut fleet, &consent, None);
     assert_eq!(fleet.wait(first), Some(Ok(false)));
     insist(&mut fleet, host, Request::Put(3));
-    let again = restore(&mut fleet, &consent, host);
+    let again = restore(&mut fleet, &consent, None);
     assert_eq!(fleet.wait(again), Some(Ok(true)));
-    assert_eq!(keys(&mut fleet), ["record 0", "record 2", "record 3"]);
+    assert_eq!(keys_on(&mut fleet, host), ["record 0", "record 3"]);
 }
 
 #[test]
@@ -101,7 +108,7 @@ fn a_host_that_reaches_no_other_restores_nothing_so_losing_it_refuses_nobody() {
         let mut fleet = Fleet::start(seed, mirrored(3));
         let (hosts, consent) = (fleet.hosts.clone(), back_up(&mut fleet));
         hosts[1..].iter().for_each(|&other| fleet.world.net.cut(hosts[0], other));
-        let restored = restore(&mut fleet, &consent, hosts[0]);
+        let restored = restore(&mut fleet, &consent, Some(hosts[0]));
         fleet.run_for(5000);
         fleet.destroy(hosts[0]);
         assert_eq!(keys(&mut fleet), ["record 0", "record 1", "record 2"]);
@@ -117,7 +124,7 @@ fn a_restore_outlives_its_host_from_the_moment_of_its_fence() {
         let hosts = if has_mirrors { fleet.hosts.clone() } else { lose_every_copy(&mut fleet) };
         let elsewhere = |fleet: &Fleet| hosts[1..].iter().map(|&host| segments(fleet, host)).sum::<usize>();
         let before = elsewhere(&fleet);
-        let _restored = restore(&mut fleet, &consent, hosts[0]);
+        let _restored = restore(&mut fleet, &consent, Some(hosts[0]));
         // The host never hears that its fence has landed, so it ships nothing afterwards.
         assert!(fleet.run_until(|fleet| elsewhere(fleet) > before));
         deafen(&mut fleet, hosts[0]);
@@ -137,7 +144,7 @@ fn a_look_for_leftovers_spares_what_a_restore_has_stored_ahead_of_its_fence() {
     let mut fleet = Fleet::start(0, mirrored(5));
     let consent = back_up(&mut fleet);
     let [host, spare] = lose_every_copy(&mut fleet)[..] else { panic!("two hosts have no copy") };
-    let _restored = restore(&mut fleet, &consent, host);
+    let _restored = restore(&mut fleet, &consent, Some(host));
     assert!(fleet.run_until(|fleet| segments(fleet, spare) > 0));
     gag(&mut fleet, host);
     fleet.run_for(1000);
@@ -145,4 +152,29 @@ fn a_look_for_leftovers_spares_what_a_restore_has_stored_ahead_of_its_fence() {
     fleet.restart(spare);
     fleet.run_for(20_000);
     assert_eq!(segments(&fleet, spare), stored);
+}
+
+#[test]
+fn one_failed_sync_on_the_only_mirror_does_not_block_a_refused_tenants_restore() {
+    for seed in 0..SCHEDULES {
+        let mut fleet = Fleet::start(seed, Shape { copies: 2, ..mirrored(2) });
+        let (hosts, consent) = (fleet.hosts.clone(), back_up(&mut fleet));
+        for &host in &hosts {
+            let disk = fleet.world.disk(host);
+            for file in disk.files(Path::new("/disk")) {
+                disk.tamper(&file, Vec::clear).unwrap();
+            }
+        }
+        hosts.iter().for_each(|&host| fleet.restart(host));
+        fleet.run_for(30_000);
+        assert!(matches!(fleet.ask(hosts[0], 0, Request::Put(2)), Err(Error::Refused(_))));
+
+        fleet.world.disk(hosts[1]).set_faults(Faults { sync: 1.0, ..Faults::default() });
+        let failed = restore(&mut fleet, &consent, None);
+        assert!(fleet.wait(failed).unwrap().unwrap_err().contains("too few copies"));
+        fleet.world.disk(hosts[1]).set_faults(Faults::default());
+        let again = restore(&mut fleet, &consent, None);
+        assert_eq!(fleet.wait(again), Some(Ok(false)), "seed {seed}");
+        assert_eq!(keys(&mut fleet), ["record 0", "record 2"]);
+    }
 }
