@@ -285,11 +285,8 @@ impl Copy {
             Job::Destroy => {
                 let head = self.state.lock().head.clone();
                 // A restore stores the next generation ahead of its fence, which may give this host a copy.
-                let is_later = |segment: &SegmentId| segment.generation > head.generation().number;
-                if !head.is_deleted() && self.folder.segments()?.iter().any(is_later) {
-                    return Ok(());
-                }
-                let files = self.folder.set_aside(self.host.machine.random())?;
+                let newest = if head.is_deleted() { u64::MAX } else { head.generation().number };
+                let files = self.folder.set_aside(newest, self.host.machine.random())?;
                 // Nothing follows a tombstone, so there is no need to ask again.
                 if head.is_deleted() { self.folder.discard(files)? } else { self.discard_if_unwanted(files) }
             }

@@ -14,12 +14,16 @@ use crate::{Error, Want, store::unless_absent};
 pub struct SetAside(Vec<String>);
 
 impl Folder {
-    /// Renames every segment out of use. `mark` must be fresh and random.
-    pub fn set_aside(&self, mark: [u8; 8]) -> Result<SetAside, Error> {
-        let dir = &self.0.dir;
+    /// Renames every segment out of use, or none if one is of a generation after `newest`. `mark` must be fresh and
+    /// random.
+    pub fn set_aside(&self, newest: u64, mark: [u8; 8]) -> Result<SetAside, Error> {
+        let (dir, segments) = (&self.0.dir, self.segments()?);
+        if segments.iter().any(|segment| segment.generation > newest) {
+            return Ok(SetAside(Vec::new()));
+        }
         *self.0.holdings.lock() = Holdings::default();
         self.store().remove(&dir.join(names::note(self.0.id)))?;
-        for segment in self.segments()? {
+        for segment in segments {
             let aside = dir.join(names::aside(self.0.id, segment, mark));
             unless_absent(self.store().disk().rename(&self.path(segment), &aside))?;
         }
