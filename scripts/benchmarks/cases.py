@@ -91,7 +91,9 @@ def on_eight_cores(options: Options, copies: int, rate: int) -> float:
     flags = [*shape(copies, copies), "--threads", str(HOST_CORES)]
     with running(options.keelbox, options.dir, flags) as fleet:
         fleet.confine_hosts(HOST_CORES)
-        return measure(f"rate x{copies}", fleet, options.seconds, "--rate", str(rate), one_host=True)
+        # One thread of the generator falls behind in the bursts of a middling rate.
+        load = ["--rate", str(rate), "--threads", str(max(4, rate // 25_000))]
+        return measure(f"rate x{copies}", fleet, options.seconds, *load, one_host=True)
 
 
 def rates(options: Options, copies: int) -> None:
