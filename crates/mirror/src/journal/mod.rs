@@ -13,7 +13,13 @@ mod overdue;
 mod page;
 mod replay;
 
-use std::{collections::BTreeMap, io, mem, path::PathBuf, sync::Arc, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    io, mem,
+    path::PathBuf,
+    sync::Arc,
+    time::Duration,
+};
 
 use futures::{StreamExt, future, stream};
 use keelbox_chain::TenantId;
@@ -205,9 +211,9 @@ impl Journal {
         if page.is_broken() || page.used_bytes > 4 * self.sizes.full_bytes {
             return Err(io::Error::other("its file is broken or full"));
         }
-        let mut entries = Vec::with_capacity(batch.len());
+        let (mut entries, mut named) = (Vec::with_capacity(batch.len()), BTreeSet::new());
         for Waiting { copy, chunk, .. } in batch.iter().map(Arc::as_ref) {
-            if page.named.insert(copy.tenant) {
+            if named.insert(copy.tenant) {
                 let (name, sealed_key) = (copy.name.clone(), copy.sealed_key.clone());
                 entries.push(Entry::Tenant { id: copy.tenant, name, sealed_key });
             }

@@ -6,11 +6,11 @@
 //! ```
 //!
 //! A file is written ahead with zeros and used again and again, so that a sync seldom changes metadata. Each use
-//! has a random epoch, and the records end at the first that has another. Nothing here needs a checksum: a chunk
+//! has a random epoch, which marks its records. Each record stands alone, and a reader looks past damage for the next,
+//! because the writer cannot tell that the host has harmed an earlier one. Nothing here needs a checksum: a chunk
 //! is authenticated when it is put.
 
 use std::{
-    collections::BTreeSet,
     fmt::Display,
     io,
     path::{Path, PathBuf},
@@ -30,12 +30,13 @@ const VERSION: u8 = 1;
 const FILE_HEADER_BYTES: usize = 9;
 const RECORD_HEADER_BYTES: usize = 12;
 pub(super) const MAX_RECORD_BYTES: usize = 16 << 20;
+const SEARCH_BYTES: usize = 256 << 10;
 
 type Epoch = [u8; 8];
 
 #[derive(Serialize, Deserialize)]
 pub(super) enum Entry {
-    /// Comes before the tenant's first chunk in each epoch, so that a replay needs no ledger.
+    /// Comes before the tenant's first chunk in each record, so that a replay needs no ledger.
     Tenant {
         id: TenantId,
         name: TenantName,
@@ -51,9 +52,7 @@ pub(super) struct Page {
     epoch: Epoch,
     /// Where the next record goes, or 0 if the epoch has none yet.
     pub used_bytes: u64,
-    /// The tenants that this epoch has named.
-    pub named: BTreeSet<TenantId>,
-    /// A write or a sync has failed, so nothing more may go in, and no later record would be replayed.
+    /// A write or a sync has failed, so nothing more may go in.
     broken: Arc<AtomicBool>,
 }
 
@@ -88,14 +87,12 @@ impl Page {
         disk.create_dir(&dir)?;
         let file = disk.open(&path, Open::OrCreate)?;
         let synced = store.sync_dir(&dir);
-        let (epoch, named) = (machine.random(), BTreeSet::new());
         Ok(Self {
             path,
             file,
             file_bytes: 0,
-            epoch,
+            epoch: machine.random(),
             used_bytes: 0,
-            named,
             broken: Arc::new(synced.is_err().into()),
         })
     }
@@ -127,8 +124,11 @@ impl Page {
             self.file_bytes = end + growth_bytes;
         }
         // Opened each time, so that syncs that overlap each hear of a failure.
-        let file = machine.disk.open(&self.path, Open::Existing);
-        let written = file.and_then(|file| file.write_at(&bytes, self.used_bytes).map(|()| file));
+        let written = machine.disk.open(&self.path, Open::Existing).and_then(|file| {
+            file.write_at(&bytes, self.used_bytes)?;
+            let can_be_found = epoch_of(&*file)? == Some(self.epoch);
+            if can_be_found { Ok(file) } else { Err(io::Error::other("its file's header has changed")) }
+        });
         let file = written.inspect_err(|_| self.broken.store(true, SeqCst))?;
         self.used_bytes = end;
         Ok(Unsynced { path: self.path.clone(), file, end, broken: self.broken.clone() })
@@ -137,7 +137,6 @@ impl Page {
     /// Blocking. Starts a new epoch, once the folders have all that this one held.
     pub fn reuse(&mut self, machine: &Machine) -> io::Result<()> {
         (self.epoch, self.used_bytes) = (machine.random(), 0);
-        self.named.clear();
         // Unsynced: replaying old records would be needless, but never wrong.
         self.file.write_at(&[0; FILE_HEADER_BYTES], 0)
     }
@@ -147,33 +146,51 @@ pub(super) fn fresh_path(machine: &Machine, dir: &Path, writer: impl Display) ->
     dir.join(format!("{writer}-{:016x}.log", u64::from_le_bytes(machine.random())))
 }
 
-/// Blocking. Passes on each entry of a file, up to its first torn or stale record. A file of a later version is an
-/// error, so that it is kept.
-pub(super) fn read(file: &dyn File, mut each: impl FnMut(Entry)) -> io::Result<()> {
-    let (size, mut offset) = (file.size()?, 0);
-    let mut take = |len: usize| -> io::Result<Option<Vec<u8>>> {
-        if len > MAX_RECORD_BYTES || offset + len as u64 > size {
-            return Ok(None);
-        }
-        let mut bytes = vec![0; len];
-        file.read_at(&mut bytes, offset)?;
-        offset += len as u64;
-        Ok(Some(bytes))
-    };
-    let Some(header) = take(FILE_HEADER_BYTES)?.filter(|header| header[0] != 0) else { return Ok(()) };
-    if header[0] != VERSION {
-        return Err(io::Error::new(
-            io::ErrorKind::InvalidData,
-            format!("it has format version {}, not {VERSION}", header[0]),
-        ));
+/// Blocking. `None` if the file is empty. A file of a later version is an error, so that it is kept.
+fn epoch_of(file: &dyn File) -> io::Result<Option<Epoch>> {
+    let mut header = [0; FILE_HEADER_BYTES];
+    if file.size()? >= FILE_HEADER_BYTES as u64 {
+        file.read_at(&mut header, 0)?;
     }
-    while let Some(record) = take(RECORD_HEADER_BYTES)?.filter(|record| record[..8] == header[1..]) {
-        let length = u32::from_le_bytes(*record.last_chunk().expect("a record's header ends in its length"));
-        let Some(Ok(entries)) = take(length as usize)?.map(|body| postcard::from_bytes::<Vec<Entry>>(&body))
-        else {
-            break;
-        };
-        entries.into_iter().for_each(&mut each);
+    match header {
+        [0, ..] => Ok(None),
+        [VERSION, epoch @ ..] => Ok(Some(epoch)),
+        [version, ..] => Err(io::Error::new(
+            io::ErrorKind::InvalidData,
+            format!("it has format version {version}, not {VERSION}"),
+        )),
+    }
+}
+
+/// Blocking. Passes on each entry of each whole record that has the file's epoch.
+pub(super) fn read(file: &dyn File, mut each: impl FnMut(Entry)) -> io::Result<()> {
+    let Some(epoch) = epoch_of(file)? else { return Ok(()) };
+    let size = file.size()?;
+    let up_to = |len: usize, offset: u64| {
+        let mut bytes = vec![0; size.saturating_sub(offset).min(len as u64) as usize];
+        if bytes.is_empty() { Ok(bytes) } else { file.read_at(&mut bytes, offset).map(|()| bytes) }
+    };
+    let record_at = |offset: u64| -> io::Result<Option<(Vec<Entry>, usize)>> {
+        let header = up_to(RECORD_HEADER_BYTES, offset)?;
+        let length = header.strip_prefix(&epoch).and_then(<[u8]>::first_chunk);
+        let length = length.map(|length| u32::from_le_bytes(*length) as usize);
+        let Some(length) = length.filter(|&length| length <= MAX_RECORD_BYTES) else { return Ok(None) };
+        let body = up_to(length, offset + RECORD_HEADER_BYTES as u64)?;
+        let parsed = postcard::take_from_bytes(&body).ok().filter(|(_, rest)| rest.is_empty());
+        Ok(parsed.map(|(entries, _)| (entries, RECORD_HEADER_BYTES + body.len())))
+    };
+    let mut offset = FILE_HEADER_BYTES as u64;
+    while offset < size {
+        offset += match record_at(offset)? {
+            Some((entries, len)) => {
+                entries.into_iter().for_each(&mut each);
+                len
+            }
+            None => {
+                let ahead = up_to(SEARCH_BYTES + epoch.len(), offset + 1)?;
+                1 + memchr::memmem::find(&ahead, &epoch).unwrap_or(SEARCH_BYTES)
+            }
+        } as u64;
     }
     Ok(())
 }

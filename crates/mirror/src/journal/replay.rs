@@ -1,12 +1,15 @@
 //! Putting back what earlier processes had in their journals.
 
 use std::{
-    collections::BTreeMap,
+    collections::{
+        BTreeMap,
+        btree_map::Entry::{Occupied, Vacant},
+    },
     io::{self, ErrorKind::NotFound},
     path::{Path, PathBuf},
 };
 
-use keelbox_chain::{RunId, TenantId};
+use keelbox_chain::{RunId, TenantId, TenantName};
 use keelbox_machine::{Machine, Open};
 use keelbox_region::{Error, Folder, Store};
 use keelbox_seal::FleetKey;
@@ -17,8 +20,8 @@ use super::page::{self, Entry};
 pub struct Replayed {
     machine: Machine,
     files: Vec<PathBuf>,
-    /// Each with its count of failed syncs before the first put.
-    folders: BTreeMap<TenantId, (Folder, u64)>,
+    /// Each with its count of failed syncs before the first put. A damaged record may give a tenant a wrong name.
+    folders: BTreeMap<(TenantId, TenantName), (Folder, u64)>,
     /// False if the disk failed or a clone took a file, so that a file may hold bytes which are in no folder.
     pub(super) is_complete: bool,
 }
@@ -55,16 +58,21 @@ pub(super) fn is_final(error: &io::Error) -> bool {
 
 impl Replayed {
     fn put_all(&mut self, path: &Path, store: &Store, keys: &FleetKey) -> io::Result<()> {
-        let mut outcome = Ok(());
+        let (mut outcome, mut named) = (Ok(()), BTreeMap::new());
         page::read(&*self.machine.disk.open(path, Open::Existing)?, |entry| match entry {
             Entry::Tenant { id, name, sealed_key } => {
-                if let Ok(key) = keys.unseal_key(id, &sealed_key) {
-                    let folder = store.folder(&name, id, &key);
-                    let failed_syncs = folder.failed_syncs();
-                    self.folders.entry(id).or_insert((folder, failed_syncs));
-                }
+                let (folder, _) = match self.folders.entry((id, name)) {
+                    Occupied(known) => known.into_mut(),
+                    Vacant(new) => {
+                        let Ok(key) = keys.unseal_key(id, &sealed_key) else { return };
+                        let folder = store.folder(&new.key().1, id, &key);
+                        let failed_syncs = folder.failed_syncs();
+                        new.insert((folder, failed_syncs))
+                    }
+                };
+                named.insert(id, folder.clone());
             }
-            Entry::Chunk(id, chunk) => match self.folders.get(&id).map(|(folder, _)| folder.put(&chunk)) {
+            Entry::Chunk(id, chunk) => match named.get(&id).map(|folder| folder.put(&chunk)) {
                 // A torn record was never acknowledged.
                 None | Some(Ok(()) | Err(Error::Forged)) => {}
                 Some(Err(error)) => outcome = Err(io::Error::other(error)),

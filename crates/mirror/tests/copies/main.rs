@@ -419,3 +419,32 @@ async fn a_disk_whose_syncs_keep_failing_does_not_fill_with_kept_journal_files()
     let is_used = |file| !files[file].as_ref().unwrap().is_empty();
     assert!(journal_files(&fleet).iter().any(is_used), "the journal takes commits again");
 }
+
+/// The folder has all earlier commits, so the harm itself loses nothing. Only the journal has the later ones.
+#[tokio::test(start_paused = true)]
+async fn harm_to_a_journal_file_in_use_does_not_hide_the_records_that_follow() {
+    #[derive(Clone, Copy, Debug)]
+    enum Harm {
+        Rewind,
+        Cut(usize),
+        Flip(usize),
+    }
+    // The file's header, then the first record's, then the tenant's id, name and key, and then chunks.
+    let flips = [0, 4, 10, 17, 18, 20, 21, 25, 40, 60, 300, 2000].map(Harm::Flip);
+    for harm in [Harm::Rewind, Harm::Cut(0), Harm::Cut(1000)].into_iter().chain(flips) {
+        let (mut fleet, writer) = journalled().await;
+        let (disk, files) = (fleet.disks[1].clone(), journal_files(&fleet));
+        let earlier = disk.snapshot();
+        fleet.write(&writer, 50, 100).await;
+        fleet.host(1).folder.sync().unwrap();
+        match harm {
+            Harm::Rewind => disk.rewind(&earlier, &files[0]),
+            Harm::Cut(len) => disk.tamper(&files[0], |bytes| bytes.truncate(len)).unwrap(),
+            Harm::Flip(at) => disk.tamper(&files[0], |bytes| bytes[at] ^= 1).unwrap(),
+        }
+        for key in 51..54 {
+            fleet.write(&writer, key, 100).await;
+            assert!(fleet.survives_on(1), "{harm:?}, key {key}");
+        }
+    }
+}
