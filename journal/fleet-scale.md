@@ -13,6 +13,11 @@ in ms. docs/performance-fleet.md has the current figures.
 | 4 | 300 hosts, four on a machine, six groups, mirrors with a journal | 360,000/s | 85 to 99 | 156 to 184 | It holds the rate. Of a commit's 74 ms, 1.5 were queue and sync, 7 the mirror, and 65 the ledger |
 | 5 | The same, with the pace tied to the leader's rounds (`1fdfd0d`) | 360,000/s | 71 | 121 | Kept |
 | 6 | The same at a quarter of the rate | 90,000/s | 42 | 59 | |
+| 7 | 48 hosts, one group on 8-core machines | 57,600/s | 36.7 | 44.2 | A slice the size of one group's share: what the fleet could reach if groups did not disturb each other |
+| 8 | The same, with five times the pace, four rounds under way and a lazy second mirror | 57,600/s | 35.4 | 39.8 | Kept. Eight times the pace was no better, and one worker thread gave 45.3 |
+| 9 | 76 hosts, three groups on the same three 4-core machines | 91,200/s | | 44.4 to 45.6 | A round took 2.5 ms: each machine's tunnel carried a leader and two followers |
+| 10 | 76 hosts, one group on three 4-core machines (`854cf1f`) | 91,200/s | 37.7 | 45.2 | A quarter of the fleet, with a quarter of the ledger's 48 cores |
+| 11 | 300 hosts, tenants seated by group, four groups that share no replica (`bfd403e`) | 360,000/s | 38.2 | 48.0 | Close to its quarter, so the groups are independent |
 
 Step 4 gives the range over the generators' shards, and 5 and 6 the merged histogram.
 
@@ -32,9 +37,20 @@ pace of 1.5 ms batched almost nothing.
 It also changed how the ledger fails. Before, killing a leader at peak put two groups on one machine, whose queue grew for as
 long as that lasted: the p99 reached 2.7 s. After, the worst write near the kill waited 627 ms.
 
-What is left is spread over every hop, the clients' included, and each is the tunnel. A write is about ten packets in all.
-Sending to the second mirror lazily would save perhaps a fifth of them, at the price of a tail that follows one mirror's.
-It was not built, since it would tune the product to this network.
+## Fewer packets by design
+
+A write was about ten packets in all, and tuning the pace only traded one wait for another. Steps 7 to 11 removed packets instead.
+
+| Change | Why |
+|---|---|
+| **Tenants are seated by group** (`admin/src/seating.rs`) | A host's 133 tenants had been spread over every group, so it kept six links busy and each leader heard from all 300 hosts. Now a host has one busy link and a leader 75. No rule of safety depends on the seating |
+| **Groups share no replica**, given enough replicas | Step 9. It also keeps a leader's death from doubling another machine's load, which is what made "other groups notice nothing" false |
+| **The second mirror is sent commits lazily** | First rejected as tuning to this network, which was wrong: it saves syncs on any disk too. See `mirror-shipping.md` |
+| The generators run on the hosts' machines | A change to the method and not the product. The client's hop is no longer in the figure, so steps 5 and 11 do not compare exactly |
+
+The target of 40 ms is still missed, by 8. A commit crosses the tunnel six times, at 0.4 to 0.8 ms each when idle, and the link's pace
+was 2.8 ms. A shorter pace queues in the leader's tunnel instead (step 7). More groups would shorten both, but 48 cores allow no more
+machines of 4 cores, and smaller ones had no room for a burst (step 3). Whether a real network meets the target is not known.
 
 ## The restart
 
@@ -45,10 +61,27 @@ Their clients know only the original's port, are told `FENCED`, and must find th
 A host that stays up cannot keep its p99 when its mirrors restart, as it may not acknowledge without one. The target has
 meaning only for a host with a mirror that stays up too.
 
-The repeat on the last code drew machines that lost up to 39% of their time to their neighbours, and at peak the fleet was
+A repeat at `5deb55c` drew machines that lost up to 39% of their time to their neighbours, and at peak the fleet was
 already seconds behind before anything was killed. Outages reached 17.8 s. At a quarter of the load they were as before.
-That points at the machines, but the old code was not run on them, so a slowdown in the code is not ruled out.
+That pointed at the machines. At `2da2ebe`, on machines that lost at most 1.5%, the longest outage at peak was 3.0 s.
+
+A boot had also sent each fence in a message of its own, whenever regions opened more slowly than the link's pace. Fences now
+gather for 25 ms: 300 hosts sent 1,961 messages in the 2 s of a restart, against 279 and 297 in the 2 s before and after.
+
+That run logged one refusal. The tenant's owner and its first mirror had both been cloned on copies 3 s old, and the second mirror,
+which is sent commits lazily, evidently lacked the last one. A host has one address in the ledger, so the owner's clone can reach only one
+of a mirror's twins. That is two rewound disks at once, no client was told, and the tenant was served 1.9 s after the kill. Asking every
+run of a host that the ledger has heard would avoid it; that was not built.
 
 ## The full host
 
 On a machine at a load average of 55 the first boot of 45 GB took 1.08 s, and the p99 was 49 to 63 ms. Idle, they were 0.54 s and 36 ms.
+
+## The hour
+
+| Commit | Three copies on one disk | p50 | p99 | p99.9 | Failed |
+|---|---|---|---|---|---|
+| `7af6cd1` | 8 cores | 33.1 | 48.5 | 82 | 3,758 of 13 million: stalls of a second made the generator drop connections |
+| `0044f7b` | 16 cores of another machine | 31.9 | 34.2 | 48.8 | 0 |
+
+Between them lie the reaper and the paced chores of `background-io.md`. The machines differ, so not all of the gain is theirs.
