@@ -46,16 +46,34 @@ Another model that wrote none of the product repeated the check. The recorder ga
 is replaced so that segments die, and a loop of backups and restores. A restored value is judged as a read made while the
 backup ran, so it needed no new checker. `outages.py` times takeovers under load.
 
+Two fleets with three copies shared 12 virtual machines of 1 to 3 cores, and so each fault. Each had six hosts. One had
+six replicas in two disjoint groups, 30 ms away. The other had three replicas in four groups and no added delay, so that
+a reply can leave before the second mirror has the commit. On half of the machines each sync was slowed to 2 ms. The counts
+are of both fleets together.
+
+| Commit | Run | Hostile host: operations, acknowledged writes | Recorder: requests, acknowledged writes | Lost writes | Refused tenants |
+|---|---|---|---|---:|---:|
+| `0044f7b` | One machine, 5 hosts, twice: 44 kills, pauses, clones, rewound and emptied disks | 569,481; 270,040 | 230,695; 121,427 | 0 | 0 |
+| `0044f7b` | 400 s of power cuts, with old and empty disks | 2,056,024; 980,018 | 1,178,432; 667,505 | 0 | 0 |
+| `0044f7b` | 490 s of partitions, pauses and kills | 2,394,509; 1,125,895 | 1,315,497; 757,982 | 0 | 0 |
+| `0044f7b` | 300 s of lost disks, some with slow mirrors, and a host destroyed for good | 1,488,287; 713,695 | 752,087; 435,867 | 0 | **1** |
+| `b0e51e4` | 270 s on the five hosts left: pauses, partitions, power cuts, old and empty disks | 1,374,368; 650,676 | 668,665; 385,875 | 0 | 0 |
+
+- A power cut drops unsynced writes. It was cut on one host, one replica, all hosts, all replicas, and everything at once.
+  Six times all hosts were cut together, and one of them came back with an old or empty disk.
+- There were 12 partitions, five of them one-way.
+- Two hosts had room enough to free dead files in the background. Their disks kept unsynced writes, so a power cut was a kill.
+
 With the ledger 30 ms away, the lazy second mirror has nearly always caught up before a reply leaves. So a second fleet with
 no added delay ran on the same machines. No acknowledged write was lost in either. Two things were found.
 
-**A restore has one copy at first (open).** `Restorer::restore` copies the backup into its own folder and publishes the
-fence. Mirrors are filled afterwards. In the third run the fence landed just as host-5 was cut off from the other hosts.
+**A restore had one copy at first ([fixed](restore-and-backup.md#two-copies-before-the-fence)).** `Restorer::restore` copied
+the backup into its own folder and published the fence. Mirrors were filled afterwards. In the third run the fence landed just as host-5 was cut off from the other hosts.
 `status` showed one copy for 23 s, and then host-5 lost its disk: `refused`, "expected version 90; found nothing". The
 recorder's next try of the restore ended that after 4.6 s. No client saw `REFUSED`, as none was asking; only the `status`
-watcher did. The fault was not aimed: restores simply ran all the time. It breaks "with three copies, losing any one disk
-refuses nobody". The cure is to have one mirror sync the new version before the fence, as for a commit. That changes the
-protocol of a restore, so it was not tried here. The checker still fails on such a record.
+watcher did. The fault was not aimed: restores simply ran all the time. It broke "with three copies, losing any one disk
+refuses nobody". The cure is to have one mirror sync the new version before the fence, as for a commit. That changed the
+protocol of a restore, so it was left to `912c871`. The checker still fails on such a record.
 
 **A host that woke was handed its tenants at once (fixed).** After two of four hangs a watched tenant had a second outage, of
 2 s, just after its old owner woke. Neither checker objects to that; only the list of outages showed it.
@@ -78,6 +96,39 @@ Mistakes and limits of this check:
 - The reaper's thread was there at each of the 12 kills of those two hosts' enclaves that were counted. Whether it was in the
   middle of a file is not known.
 - Each run writes some GiB to every host. The recorder leaves its tenants behind, so delete them between runs.
+
+## The third check, of `2da2ebe`
+
+A third model repeated the check after the fixes to restores and to the journal's replay. No acknowledged write was lost, and
+nobody was refused. The fleets were smaller, as fewer machines were to be had: five hosts, no disjoint ledger groups, and no
+disk with room enough for the reaper. The search for secrets was not repeated.
+
+The planned 270 s of power cuts ran with no load, and count for nothing: a pipe into `head` ended the set-up script before
+it started the clients. There was no time to repeat them in full.
+
+The recorder's one loop of restores meets a cut-off host only by luck. So a script kept one tenant for each host, and restored
+it with `--on` that host again and again, with a write before each try and a read after. All 52 tries on a cut-off host, 4 to
+8 for each fleet and cut, failed with "too few copies: no other host answers; nothing has changed". One more exited 0 just as
+a cut began. `status` showed three copies of every other tenant before each next cut. No watched tenant was on the host that
+could not hear the ledger, so that takeover was not timed.
+
+**A journal file whose epoch is zeros takes minutes to replay (open).** Found by reading `page::read`. After each offset that
+holds no record it reads 256 KiB and searches them for the epoch. An epoch of zeros matches at every byte of a hole or of the
+file's tail, so each such byte costs a read of up to 256 KiB. A cut to one byte under a running mirror leaves such a header,
+once the next append has filled the hole. The mirror answers nothing until its replay ends. Files made that way by hand, on a
+busy machine of 6 cores:
+
+| File | Replay |
+|---|---|
+| 1 MiB of zeros after an ordinary epoch | 0.3 s, with the fleet's start |
+| 256 KiB, epoch of zeros | 19 s |
+| 1 MiB, epoch of zeros | 115 s |
+| 4 MiB, epoch of zeros | Stopped after 185 s |
+
+It ends, and loses nothing, and a hostile host could as well withhold its disk. A file of one repeated record header that claims
+16 MiB should cost more still; that was not tried. The reading found no loss of data: the offset always advances, searches
+overlap by an epoch's length, a damaged length fails to parse and is searched past, and a damaged name cannot harm another
+tenant, as segments' names hold the tenant's id.
 
 ## Tests that were changed after they failed
 
@@ -113,4 +164,4 @@ could be judged, against what it claims.
 | Random damage, in the simulator and the hostile host | Aims at a file's written part | Right: a blow to the zeros tested no recovery. But narrower, as almost nothing damaged the zeros any more, and the ledger's store tests passed with a stray bit there taken for damage. **`damage_to_the_zeros_after_a_log...` now flips and cuts at each of them**, and fails on that flaw. The simulator cuts them short where it used to skip a flip |
 | `the_scrub_reports_a_bad_live_block...` | Seeded names, and every segment in turn | Right, and stricter. The old test failed 5 of 400 runs, each time on its own count of dead blocks. The new one has the same assertions, and met 271 live and 62 dead blocks in each of 5 runs. It fails if the scrub skips the first segment, does not check live blocks, or does not condemn a segment |
 | `damage_to_the_zeros_after_a_log...` and the simulator's cut of the zeros (`0044f7b`) | A new test, and a blow that did nothing now cuts | Right, and stricter. No assertion, limit or seed changed, and the simulator draws the same random numbers for a blow. The new test alone of the store's tests fails if a stray bit in the zeros, or a run of zeros shorter than a frame's head, is taken for damage. In 400 seeds, 52 of 361 blows now cut zeros where they did nothing, and no seed fails. The simulator still flips no bit there |
-| `a_retried_restore_does_not_erase_later_writes` | Moved to the stories of restores, whose helpers it shares | Its check of the records was as strict, but it had become weaker in two ways. It retried a write until the tenant was served, so a retried restore could have interrupted the tenant unseen, and it named the host, so it no longer tried the default. **It reads at the first try again, and names no host** |
+| `a_retried_restore_does_not_erase_later_writes` | Moved to the stories of restores, whose helpers it shares | Its check of the records was as strict, but it had become weaker in two ways. It retried a write until the tenant was served, so a retried restore could have interrupted the tenant unseen, and it named the host, so it no longer tried the default. **It reads at the first try again, and names no host.** Another model read that edit (`73f85bf`) against the version at `455c7dc`: as strict. The seed, the fleet, the steps and the wait are the same, each restore is tried once, and the keys must be exactly the backup's and the later write's. Only that write's name differs, record 3 for record 2. It was not run for this verdict |
