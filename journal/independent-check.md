@@ -104,7 +104,7 @@ nobody was refused. The fleets were smaller, as fewer machines were to be had: f
 disk with room enough for the reaper. The search for secrets was not repeated.
 
 The planned 270 s of power cuts ran with no load, and count for nothing: a pipe into `head` ended the set-up script before
-it started the clients. There was no time to repeat them in full.
+it started the clients. There was time for only 35 s of them under load.
 
 The recorder's one loop of restores meets a cut-off host only by luck. So a script kept one tenant for each host, and restored
 it with `--on` that host again and again, with a write before each try and a read after. All 52 tries on a cut-off host, 4 to
