@@ -18,3 +18,4 @@
 | Two clones started on one disk, and one renamed a journal file that the other had just listed. The other took the file for gone and denied having its bytes, which refuses a tenant with no other copy; if the first then died, until the next start. No order that the test tries lost a byte | Reading the code | `a_mirror_whose_clone_replays_the_journal_too_neither_loses_nor_denies_its_bytes` |
 | Nothing limited the journal files that are kept for failed syncs. A folder that failed at each turn left one more each time (30 after 30 failures), on the disk that all tenants share. Each was also read through at every turn, even with no folder to write to. The journal now takes nothing while four are kept | Reading the code | `a_disk_whose_syncs_keep_failing_does_not_fill_with_kept_journal_files` |
 | A hang did not count against being well, so a host that woke was handed its tenants at once, not after 10 s. If it was still ending its old generation, which can wait 5 s for a mirror, the hand-over failed after the tenant had drained: a second outage, of 2 s. A machine whose clock stood still while it was frozen still cannot tell | The independent check | `a_host_that_wakes_from_a_hang_is_not_handed_its_tenants_until_it_has_been_well` |
+| The search past damage in a journal file read 256 KiB again at each false match. A file cut to one byte under its writer has an epoch of zeros, which matches everywhere: 1 MiB took 115 s to replay, and the mirror answered nothing meanwhile. A file is now given up after 64 damaged places | The independent check, reading the code | `a_file_whose_epoch_is_zeros_is_not_searched_again_from_every_byte` |

@@ -112,7 +112,7 @@ it with `--on` that host again and again, with a write before each try and a rea
 a cut began. `status` showed three copies of every other tenant before each next cut. No watched tenant was on the host that
 could not hear the ledger, so that takeover was not timed.
 
-**A journal file whose epoch is zeros takes minutes to replay (open).** Found by reading `page::read`. After each offset that
+**A journal file whose epoch is zeros took minutes to replay ([fixed](bugs-mirrors.md)).** Found by reading `page::read`. After each offset that
 holds no record it reads 256 KiB and searches them for the epoch. An epoch of zeros matches at every byte of a hole or of the
 file's tail, so each such byte costs a read of up to 256 KiB. A cut to one byte under a running mirror leaves such a header,
 once the next append has filled the hole. The mirror answers nothing until its replay ends. Files made that way by hand, on a

@@ -31,6 +31,8 @@ const FILE_HEADER_BYTES: usize = 9;
 const RECORD_HEADER_BYTES: usize = 12;
 pub(super) const MAX_RECORD_BYTES: usize = 16 << 20;
 const SEARCH_BYTES: usize = 256 << 10;
+/// A file that is damaged in more places is given up, as a header of zeros would have the search stop at every byte.
+const MAX_DAMAGED_PLACES: usize = 64;
 
 type Epoch = [u8; 8];
 
@@ -179,8 +181,8 @@ pub(super) fn read(file: &dyn File, mut each: impl FnMut(Entry)) -> io::Result<(
         let parsed = postcard::take_from_bytes(&body).ok().filter(|(_, rest)| rest.is_empty());
         Ok(parsed.map(|(entries, _)| (entries, RECORD_HEADER_BYTES + body.len())))
     };
-    let mut offset = FILE_HEADER_BYTES as u64;
-    while offset < size {
+    let (mut offset, mut damaged_places) = (FILE_HEADER_BYTES as u64, 0);
+    while offset < size && damaged_places <= MAX_DAMAGED_PLACES {
         offset += match record_at(offset)? {
             Some((entries, len)) => {
                 entries.into_iter().for_each(&mut each);
@@ -188,9 +190,57 @@ pub(super) fn read(file: &dyn File, mut each: impl FnMut(Entry)) -> io::Result<(
             }
             None => {
                 let ahead = up_to(SEARCH_BYTES + epoch.len(), offset + 1)?;
-                1 + memchr::memmem::find(&ahead, &epoch).unwrap_or(SEARCH_BYTES)
+                let next = memchr::memmem::find(&ahead, &epoch);
+                damaged_places += usize::from(next.is_some());
+                1 + next.unwrap_or(SEARCH_BYTES)
             }
         } as u64;
     }
     Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::atomic::AtomicUsize;
+
+    use super::*;
+
+    /// A version and then zeros, which is what a file becomes if it is cut to one byte while it is written.
+    struct Zeros {
+        unread_bytes: AtomicUsize,
+    }
+
+    impl File for Zeros {
+        fn read_at(&self, buffer: &mut [u8], offset: u64) -> io::Result<()> {
+            let spend = |unread: usize| unread.checked_sub(buffer.len());
+            self.unread_bytes
+                .fetch_update(SeqCst, SeqCst, spend)
+                .map_err(|_| io::Error::other("read too much"))?;
+            buffer.fill(0);
+            buffer[0] = if offset == 0 { VERSION } else { 0 };
+            Ok(())
+        }
+
+        fn size(&self) -> io::Result<u64> {
+            Ok(32 << 20)
+        }
+
+        fn write_at(&self, _: &[u8], _: u64) -> io::Result<()> {
+            unreachable!("it is only read")
+        }
+
+        fn truncate(&self, _: u64) -> io::Result<()> {
+            unreachable!("it is only read")
+        }
+
+        fn sync(&self) -> io::Result<()> {
+            unreachable!("it is only read")
+        }
+    }
+
+    #[test]
+    fn a_file_whose_epoch_is_zeros_is_not_searched_again_from_every_byte() {
+        let file = Zeros { unread_bytes: (64 << 20).into() };
+        read(&file, |_| panic!("it has no entries")).unwrap();
+    }
 }
