@@ -130,6 +130,18 @@ It ends, and loses nothing, and a hostile host could as well withhold its disk. 
 overlap by an epoch's length, a damaged length fails to parse and is searched past, and a damaged name cannot harm another
 tenant, as segments' names hold the tenant's id.
 
+## The fourth check, of `dc75b43`
+
+A fourth model ran the power cuts that the third had no time for: 235 s, on the same fleets, once. None of 846,219 acknowledged
+writes was lost, nobody was refused, and no node logged an error or panicked. It replaces, in the evidence, the third check's 35 s
+(128,341 acknowledged writes) and the second's 400 s (1,647,523). Unlike those, it never lost a disk during a cut on everything. No watched
+tenant was on the first host to lose power, so that takeover was not timed. The search for secrets was not repeated.
+
+The bound on the replay's search is right. The four files above now take 0.2 to 0.3 s each, on a machine of 8 cores. By reading: only
+a match of the epoch counts as a damaged place, so zeros and an earlier epoch's records cost none, and records torn by a power cut
+come after all that was synced. The price is that records after the 65th place are dropped with no log line, and the file is then
+removed. That takes a damaged disk, and so counts as the loss of that one copy.
+
 ## Tests that were changed after they failed
 
 The verdicts are model-labelled. "Draft" means that the failing version was never committed, so only the present test
