@@ -64,7 +64,7 @@ flushes its cache one request at a time would gain less.
 | The ledger link's least pace: 0, 200 and 600 µs | 37.2 against 36.9, and 38.1 against 39.0: nothing beyond the noise. It stays at 200 |
 | One signature for a batch | Not built: signing is at most 2% of the profile |
 | Syncs into space that is already written | Not built. It gains nothing at the peak on this filesystem. On journalled ext4 a bare sync takes 0.26 ms against 0.95, but a file's length would no longer show a rewind |
-| Link-time optimisation | Not tried: our own code is about a third of the profile |
+| Link-time optimisation | Not tried then, as our own code is about a third of the profile. It was later kept: see `redis-speed.md` |
 
 ## Threads against io_uring
 
@@ -103,7 +103,7 @@ With background work paced (see `background-io.md`), at 100,000 writes/s for 30 
 
 The best rate is close to the one at which this disk collapses, and a slower disk collapses sooner. 2 ms is not worth that.
 
-## The baseline and the result, in turn
+## The baseline and the first round, in turn
 
 `aecb487`, which has no mirrors, against `fe84b02`: one copy, 8 cores, 8 s each, in the order run. This machine's cores were
 often kept waiting by its own host during the first three rows (31 to 67 s in all for each, against 2 to 5 s later).
@@ -125,6 +125,41 @@ In the same runs the result gave, with three copies: the peak 37.7, 37.6 and 37.
 tenant 46.8, 41.2 and 40.8; beside the bulk loader 38.4, 36.7 and 37.7. A first curve of 6 s runs, in the noisy stretch, gave 36.9, 42.7, 44.8 and 76.7
 for one copy at 1,200, 5,000, 15,000 and 40,000 writes/s, and 35.8, 40.5, 49.4 and 61.0 for three.
 
-The plot is a later curve of 5 s runs: 33.0, 36.4, 41.5, 46.0 and 113.3 for one copy at those rates and 100,000, and 34.5, 43.6 and 61.2 for
+A later curve of 5 s runs gave 33.0, 36.4, 41.5, 46.0 and 113.3 for one copy at those rates and 100,000, and 34.5, 43.6 and 61.2 for
 three. Other work began during it, and the generator was 4 to 8 ms late in the last two. A 60 s run at 50,000 writes/s in the isolated
-series was cut off by its time limit, and the one on the performance page is its repeat.
+series was cut off by its time limit; its repeat gave 40.2/73.2.
+
+## The last runs
+
+The baseline, `aecb487`, in turn with later code on family 25: one copy, 8 cores, in the order run. Each series had its own machine.
+
+| Commit | 1,200 writes/s | 100,000 writes/s | There: cores, MiB, disk bytes a byte, boot | SET/s: Keelbox, Valkey |
+|---|---|---|---|---|
+| baseline, 20 s | 32.6/37.3 | 58.9/116.4 | 6.4, 2,002, 4.0, 0.25 s | 258,118, 187,308 |
+| `0044f7b` | 32.2/33.3 | 42.6/78.2 | 5.3, 431, 3.1, 0.27 s | 450,450, 211,060 |
+| baseline | 32.5/34.1 | 57.3/93.0 | 6.1, 2,004, 4.1, 0.22 s | 261,301, 200,674 |
+| `0044f7b` | 32.2/33.6 | 42.4/55.6 | 5.2, 435, 3.1, 0.32 s | 482,812, 186,713 |
+| baseline | 32.6/34.4 | 59.4/89.2 | 6.2, 2,059, 3.9, 0.22 s | 225,825, 194,803 |
+| `0044f7b` | 32.4/34.2 | 41.8/58.3 | 5.3, 437, 3.1, 0.29 s | 507,151, 189,122 |
+| baseline, 10 s | 32.7/34.7 | 61.2/125.4 | 6.4, 1,881, 3.8, 0.25 s | |
+| `dc75b43` | 32.4/33.8 | 42.8/56.9 | 5.2, 375, 2.9, 0.28 s | |
+| baseline | 32.6/34.2 | 58.6/88.3 | 6.2, 1,751, 3.9, 0.20 s | |
+| `dc75b43` | 32.4/33.8 | 42.4/58.0 | 5.2, 375, 2.9, 0.26 s | |
+| baseline | 32.5/34.8 | 56.7/83.8 | 6.1, 1,638, 4.0, 0.24 s | |
+| `dc75b43` | 32.4/33.8 | 42.3/53.7 | 5.3, 343, 2.9, 0.29 s | |
+
+The one cost is a boot that is about 0.06 s longer. The peak, with three copies, in every run of the last commits:
+
+| Commit and machine | Write p99 | Read p99 |
+|---|---|---|
+| `0044f7b`, family 25 | 37.4, 36.8, 36.6 | 35.9, 35.4, 35.2 |
+| `a592f2d`, family 26 | 35.2, 34.9 | 34.1, 33.8 |
+| `2da2ebe`, the same machine later | 41.6 (just after the tests, with the generator 1.5 ms late), 36.2, 35.3, 36.2, 36.0, 36.0 | 39.6, 34.9, 34.1, 34.9, 34.5, 34.5 |
+| `dc75b43`, another of family 25 | 42.4 (short of processor time), 38.0, 37.9 | 39.4, 36.3, 36.3 |
+
+The same work took from 1.0 to 1.5 cores on that one family 26 machine within an hour, so its neighbours move these figures by as much as
+the miss. The other cases at `2da2ebe`: the slow disk 39.0, 38.6, 38.7; the hot tenant 34.6, 34.4, 36.7; beside the bulk loader 34.5, 34.4,
+35.2; 100,000 writes/s for 60 s 49.3, 53.0, 60.3; and 250,000 119, 123, 110.
+
+A mistake in the method: at 15,000 writes/s the generator had one thread, which ran 4 to 7 ms late in the bursts. With four, three copies
+went from 56 to 47 ms. Earlier curves are that much too high at middling rates.
