@@ -7,7 +7,7 @@ mod shipment;
 mod tally;
 
 use std::{
-    collections::{BTreeMap, BTreeSet},
+    collections::BTreeMap,
     sync::{Arc, Weak},
     time::Duration,
 };
@@ -18,7 +18,7 @@ use parking_lot::Mutex;
 pub use tally::Tally;
 use tokio::{
     sync::watch,
-    time::{sleep, timeout},
+    time::{Instant, sleep, timeout},
 };
 
 use self::{peer::Peer, shipment::Shipment};
@@ -114,16 +114,16 @@ pub(crate) struct Shipping {
     healer: Arc<Healer>,
     shipments: Mutex<BTreeMap<TenantId, Weak<Shipment>>>,
     peers: Mutex<BTreeMap<HostName, Arc<Peer>>>,
-    /// Tenants that had no whole mirror when last seen. Their next generation takes no write until it has one, as a
-    /// write that stalls would end that generation too.
-    unwritable: Mutex<BTreeSet<TenantId>>,
+    /// Until when each tenant that had no whole mirror when last seen takes writes. A new generation gets no longer,
+    /// as a write that stalls would end that one too.
+    unmirrored: Mutex<BTreeMap<TenantId, Instant>>,
 }
 
 impl Shipping {
     pub fn start(host: &Arc<Host>, healer: &Arc<Healer>) -> Arc<Self> {
-        let (shipments, peers, unwritable) = Default::default();
+        let (shipments, peers, unmirrored) = Default::default();
         let shipping =
-            Arc::new(Self { host: host.clone(), healer: healer.clone(), shipments, peers, unwritable });
+            Arc::new(Self { host: host.clone(), healer: healer.clone(), shipments, peers, unmirrored });
         let ticking = shipping.clone();
         host.spawn(async move {
             loop {
@@ -136,7 +136,7 @@ impl Shipping {
 
     pub fn ship(self: &Arc<Self>, head: &Head, folder: Folder, needs: &[Extent]) -> Shipper {
         let others = head.descriptor().holders().filter(|holder| **holder != self.host.me.host);
-        let writable = !self.unwritable.lock().contains(&head.tenant());
+        let writable_until = self.unmirrored.lock().get(&head.tenant()).copied();
         let mut peers = self.peers.lock();
         let peer =
             |name: &HostName| peers.entry(name.clone()).or_insert_with(|| Peer::start(self, name)).used();
@@ -147,7 +147,7 @@ impl Shipping {
             folder,
             needs,
             others.map(peer).collect(),
-            writable,
+            writable_until,
         );
         drop(peers);
         self.shipments.lock().insert(head.tenant(), Arc::downgrade(&shipment));
@@ -184,13 +184,14 @@ impl Shipping {
         let (mut missing, mut unwritable) = (0, 0);
         for shipment in self.open() {
             shipment.tend();
+            let writable_until = shipment.state.lock().writable_until;
             let (progress, mirrors) = (shipment.progress.borrow(), &shipment.head.descriptor().mirrors);
             missing += mirrors.iter().filter(|mirror| !progress.whole.contains(mirror)).count() as i64;
-            if progress.writable {
-                self.unwritable.lock().remove(&shipment.head.tenant());
+            unwritable += i64::from(!progress.writable);
+            if mirrors.is_empty() || !progress.whole.is_empty() {
+                self.unmirrored.lock().remove(&shipment.head.tenant());
             } else {
-                self.unwritable.lock().insert(shipment.head.tenant());
-                unwritable += 1;
+                self.unmirrored.lock().insert(shipment.head.tenant(), writable_until);
             }
         }
         self.host.metrics.missing_copies.set(missing);

@@ -50,7 +50,7 @@ pub(super) struct State {
     pub unreadable: Vec<SegmentId>,
     open: bool,
     /// Until when writes are taken, if no mirror is whole by then.
-    writable_until: Instant,
+    pub writable_until: Instant,
 }
 
 pub(super) struct Mirror {
@@ -125,13 +125,14 @@ impl Shipment {
         folder: Folder,
         needs: &[Extent],
         peers: Vec<Used>,
-        writable: bool,
+        writable_until: Option<Instant>,
     ) -> Arc<Self> {
         let (now, durable) = (Instant::now(), head.version().number);
         let tally = Tally::new(durable, needs, peers.len(), !head.descriptor().mirrors.is_empty());
         let mirrors =
             peers.iter().map(|_| Mirror { attachment: None, retry_at: now, dismissed: false }).collect();
-        let writable_until = if writable { now + WRITABLE_GRACE } else { now };
+        let writable_until = writable_until.unwrap_or(now + WRITABLE_GRACE);
+        let writable = now < writable_until;
         Arc::new(Self {
             host: host.clone(),
             healer: healer.clone(),

@@ -91,6 +91,17 @@ fn a_bad_dead_block_does_not_keep_a_mirror_from_being_refilled() {
 }
 
 #[test]
+fn generations_that_stall_within_their_first_second_do_not_keep_a_mirror_from_being_refilled() {
+    let mut shape = Shape { hosts: 2, copies: 2, tenants: 1, ..Shape::default() };
+    shape.limits.stall = std::time::Duration::from_millis(700);
+    play(shape, |fleet, host| {
+        assert!(mar_one_and_empty_the_other(fleet, host, fleet.hosts[1]) > 1);
+        fleet.start_load();
+        insist(fleet, host, Request::Put(0));
+    });
+}
+
+#[test]
 fn a_bad_dead_block_on_the_only_mirror_does_not_refuse_an_emptied_owners_tenant() {
     play(Shape { hosts: 2, copies: 2, tenants: 1, ..Shape::default() }, |fleet, host| {
         let mirror = fleet.hosts[1];
