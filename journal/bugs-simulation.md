@@ -19,7 +19,7 @@ A regression test is in `crates/sim/tests/stories/regressions.rs` unless a crate
 | A mirror acknowledged commits from its journal, and then a sync of their folder failed. The journal's turn ended the claim, but dropped the file all the same. A power cut before the owner had attached again took the mirror's copy, and the owner's disk was lost too, so an anchored version was on no disk and the tenant was refused for good (seed 7113706 at `6c27728`) | A file is kept if any sync of one of its folders has failed, until its chunks have been put and synced again. A replay makes the same check | `a_journal_file_is_kept_until_what_a_failed_sync_lost_is_durable_in_its_folder` in `mirror` |
 | A boot on a noticed head, which was older than the tenant's tombstone, healed the folder just after the tombstone had emptied it. The host remembered having removed that copy, so neither the end of the boot nor the look for leftovers removed it again, and the next look was 5 to 15 minutes away (seed 7117178 at `6c27728`) | Each head that gives the host no copy empties the folder, however often it is seen | `files_that_are_healed_after_a_copy_was_removed_go_when_the_head_is_seen_again` in `mirror` |
 | A mirror's disk was rewound while it ran. Its folder was repaired, but its journal went on writing after a hole, where a replay stopped. So until the next turn it acknowledged commits that a power cut would lose. Four seconds later one did, the other mirror was down, and the owner's disk was emptied: an anchored version was on no disk (seed 9026115 at `a592f2d`). Checking that the previous record is still there would catch a rewind, but not a flipped bit further back | Each record names its tenants, a replay searches past damage, and each append checks the file's header | `harm_to_a_journal_file_in_use_does_not_hide_the_records_that_follow` in `mirror` |
-| A tenant with a bad dead block and an emptied mirror never took a write again, if the stall limit was shorter than a second; the default is 5 s. A host remembered only that a tenant's second of grace had run out, and each generation stalled and ended before that. So each took a new write, and none lived to clean the block away (seed 11013321 at `dc75b43`) | The grace's deadline itself outlasts generations | `generations_that_stall_within_their_first_second_do_not_keep_a_mirror_from_being_refilled` |
+| A tenant with a bad dead block and an emptied mirror never took a write again, if the stall limit was shorter than a second; the default is 5 s. A host remembered only that a tenant's second of grace had run out, and each generation stalled and ended before that. So each took a new write, and none lived to clean the block away (seeds 11013321 and 11030058 at `dc75b43`) | The grace's deadline itself outlasts generations | `generations_that_stall_within_their_first_second_do_not_keep_a_mirror_from_being_refilled` |
 
 Runs of 101,200 fresh seeds passed at `ad033e5` and at `2da2ebe`, though each had a bug that other seeds then found. One clean run of this
 size does not show that none is left.
