@@ -1,6 +1,6 @@
 # Bugs found by the simulator
 
-A regression test is in `crates/sim/tests/stories/regressions.rs` unless a crate is named. Each fails without its fix.
+A regression test is in `checks/sim/tests/stories/regressions.rs` unless a crate is named. Each fails without its fix.
 
 | Bug | Fix | Regression test |
 |---|---|---|

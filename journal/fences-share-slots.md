@@ -15,7 +15,7 @@ owner is.
 **A fence in the chain.** The fence takes the next slot, names the head's hash and repeats the head's version. If an
 anchor got in first, the fence is rejected and the boot verifies again.
 
-Both are in `crates/model`, on the real `Head`. The first is the planted bug `FenceIgnoresHead`, which admits a fence on
+Both are in `checks/model`, on the real `Head`. The first is the planted bug `FenceIgnoresHead`, which admits a fence on
 its generation alone. The search finds this:
 
 ```text

@@ -3,7 +3,7 @@
 ## The problem
 
 The rules for mirrors were written by reasoning alone. They promise that with copies on several hosts, one disk lost at
-a time loses nothing and refuses nobody. `crates/model/src/mirrors.rs` checks that. A version is a set of segments, each
+a time loses nothing and refuses nobody. `checks/model/src/mirrors.rs` checks that. A version is a set of segments, each
 host has a readable set and a synced set, and any host may take over at any moment.
 
 The first model gave every host its own claim, and made syncing and reporting separate steps. It did not finish in a

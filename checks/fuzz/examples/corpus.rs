@@ -1,4 +1,4 @@
-//! Writes each target's examples to `fuzz/corpus`, where libFuzzer starts from them.
+//! Writes each target's examples to `checks/fuzz/corpus`, where libFuzzer starts from them.
 
 use std::{fs, io, path::Path};
 
