@@ -5,6 +5,19 @@
 
 use std::{io, path::Path, sync::Arc};
 
+use rustix::io::Errno;
+
+/// Whether a read failed because the stored bytes are bad: a bad sector, or a checksum of the filesystem's own that
+/// does not match. Reading again will not help, so this is damage, like wrong bytes.
+pub fn is_bad_block(error: &io::Error) -> bool {
+    matches!(Errno::from_io_error(error), Some(Errno::IO | Errno::BADMSG | Errno::UCLEAN | Errno::NODATA))
+}
+
+/// Whether a change failed for lack of space, on the filesystem or under a quota.
+pub fn is_out_of_space(error: &io::Error) -> bool {
+    matches!(error.kind(), io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded)
+}
+
 /// How to open a file. Both ways give reading and writing, and neither truncates.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Open {

@@ -13,7 +13,7 @@ mod reaper;
 
 use std::{sync::Arc, time::Duration};
 
-pub use disk::{Disk, File, Open, Space};
+pub use disk::{Disk, File, Open, Space, is_bad_block, is_out_of_space};
 use futures::future::BoxFuture;
 pub use net::{Io, Listener, Net, Stream};
 pub use os::Os;

@@ -3,7 +3,7 @@
 use std::{collections::BTreeSet, io::ErrorKind, path::Path, sync::Arc};
 
 use keelbox_machine::{
-    Disk, File, Open,
+    Disk, File, Open, is_bad_block, is_out_of_space,
     memory::{Faults, Loss, MemoryDisk, Snapshot},
 };
 
@@ -106,4 +106,26 @@ fn a_rewind_is_durable_and_reaches_open_files() {
     assert_eq!(disk.copy().snapshot(), before);
     disk.rewind(&Snapshot::default(), path("/"));
     assert!(disk.list(path("/")).unwrap().is_empty());
+}
+
+#[test]
+fn a_bad_block_stays_bad_until_all_of_it_is_written() {
+    let (disk, file) = disk_with_file(0);
+    file.write_at(&[1; 10_000], 0).and_then(|()| file.sync()).unwrap();
+    disk.spoil(path("/d/f"), 5000..5001).unwrap();
+    disk.power_cut(Loss::All);
+    let file = disk.open(path("/d/f"), Open::Existing).unwrap();
+    file.read_at(&mut [0; 4096], 0).unwrap();
+    assert!(is_bad_block(&file.read_at(&mut [0; 2], 4095).unwrap_err()));
+    assert!(is_bad_block(&file.write_at(&[2; 4095], 4096).unwrap_err()));
+    file.write_at(&[2; 4096], 4096).unwrap();
+    assert_eq!(read(&disk, "/d/f").unwrap()[4095..4097], [1, 2]);
+}
+
+#[test]
+fn a_quota_stops_writes_and_does_not_show_in_the_free_space() {
+    let (disk, file) = disk_with_file(0);
+    disk.set_quota(Some(5));
+    assert!(is_out_of_space(&file.write_at(b"abc", 3).unwrap_err()));
+    assert!(disk.space(path("/d")).unwrap().free_bytes > 1 << 30);
 }

@@ -8,6 +8,7 @@ use std::{
 
 use parking_lot::{Mutex, MutexGuard};
 use rand::Rng;
+use rustix::io::Errno;
 
 use super::{
     MemoryDisk, ROOMY_BYTES, State,
@@ -178,6 +179,9 @@ impl Handle {
         if limited && state.root.used_bytes() + growth > state.capacity_bytes {
             return Err(ErrorKind::StorageFull.into());
         }
+        if growth > 0 && state.quota_bytes.is_some_and(|quota| state.root.used_bytes() + growth > quota) {
+            return Err(Errno::DQUOT.into());
+        }
         Ok(state)
     }
 }
@@ -189,13 +193,20 @@ impl File for Handle {
         state.roll(chance)?;
         state.counts.read_bytes += buffer.len() as u64;
         let contents = self.contents.lock();
+        if contents.bad_within(offset..offset.saturating_add(buffer.len() as u64)).next().is_some() {
+            return Err(Errno::IO.into());
+        }
         let rest = contents.visible.get(offset as usize..).unwrap_or_default();
         buffer.copy_from_slice(rest.get(..buffer.len()).ok_or(ErrorKind::UnexpectedEof)?);
         Ok(())
     }
 
     fn write_at(&self, bytes: &[u8], offset: u64) -> io::Result<()> {
-        let mut state = self.growing_step(offset.saturating_add(bytes.len() as u64))?;
+        let end = offset.saturating_add(bytes.len() as u64);
+        let mut state = self.growing_step(end)?;
+        if self.contents.lock().bad_within(offset..end).any(|block| block.start < offset || block.end > end) {
+            return Err(Errno::IO.into());
+        }
         let chance = state.faults.write;
         let result = state.roll(chance);
         let len = if result.is_ok() { bytes.len() } else { state.rng.random_range(0..=bytes.len()) };

@@ -11,6 +11,7 @@ mod tree;
 use std::{
     collections::BTreeMap,
     io,
+    ops::Range,
     path::{Path, PathBuf},
     sync::Arc,
 };
@@ -18,7 +19,7 @@ use std::{
 pub use held::{HeldSync, HeldSyncs};
 use parking_lot::Mutex;
 use rand::{Rng, SeedableRng, rngs::SmallRng};
-use tree::{Contents, Luck, Node};
+use tree::{BLOCK_BYTES, Contents, Luck, Node};
 
 use crate::Machine;
 
@@ -71,6 +72,7 @@ struct State {
     power_cuts: u64,
     faults: Faults,
     capacity_bytes: u64,
+    quota_bytes: Option<u64>,
     /// The count of steps from which every call fails.
     stops_at: Option<u64>,
     counts: Counts,
@@ -97,6 +99,7 @@ impl MemoryDisk {
             power_cuts: 0,
             faults: Faults::default(),
             capacity_bytes: ROOMY_BYTES,
+            quota_bytes: None,
             stops_at: None,
             counts: Counts::default(),
             before_step: None,
@@ -116,6 +119,21 @@ impl MemoryDisk {
     /// Writes that would grow the files past this fail with `StorageFull`. `None` lifts the limit.
     pub fn set_capacity(&self, bytes: Option<u64>) {
         self.0.lock().capacity_bytes = bytes.unwrap_or(ROOMY_BYTES);
+    }
+
+    /// Like a user's quota: writes past it fail with `QuotaExceeded`, while [`crate::Disk::space`] still shows room.
+    pub fn set_quota(&self, bytes: Option<u64>) {
+        self.0.lock().quota_bytes = bytes;
+    }
+
+    /// Makes the 4 KiB blocks that hold these bytes bad, through power cuts too. Reading one fails with `EIO`, and so
+    /// does writing a part of one, since Linux must read the rest. Writing all of it, or cutting it off, mends it.
+    pub fn spoil(&self, path: &Path, bytes: Range<u64>) -> io::Result<()> {
+        let file = self.0.lock().root.find(path)?.file()?;
+        let mut file = file.lock();
+        let end = bytes.end.min(file.visible.len() as u64);
+        file.bad_blocks.extend(bytes.start / BLOCK_BYTES..end.div_ceil(BLOCK_BYTES));
+        Ok(())
     }
 
     pub fn used_bytes(&self) -> u64 {

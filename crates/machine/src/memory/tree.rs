@@ -1,8 +1,9 @@
 //! Files and folders that remember what has been synced.
 
 use std::{
-    collections::BTreeMap,
+    collections::{BTreeMap, BTreeSet},
     io::{self, ErrorKind},
+    ops::Range,
     path::{Component, Path, PathBuf},
     sync::Arc,
 };
@@ -12,6 +13,8 @@ use rand::{Rng, rngs::SmallRng};
 
 /// The piece of a write that lands or not as one. Far below a real sector, so that small writes tear too.
 const SECTOR_BYTES: usize = 64;
+/// The piece of a file that can be read or not as one.
+pub(super) const BLOCK_BYTES: u64 = 4096;
 
 /// The chance that each unsynced change survives.
 pub(super) struct Luck<'a> {
@@ -64,15 +67,30 @@ pub(super) struct Contents {
     pub visible: Arc<Vec<u8>>,
     durable: Arc<Vec<u8>>,
     unsynced: Vec<Change>,
+    /// The numbers of the blocks that cannot be read.
+    pub bad_blocks: BTreeSet<u64>,
 }
 
 impl Contents {
     pub fn synced(bytes: Arc<Vec<u8>>) -> Self {
-        Self { visible: bytes.clone(), durable: bytes, unsynced: Vec::new() }
+        Self { visible: bytes.clone(), durable: bytes, ..Self::default() }
+    }
+
+    /// The extent of each bad block that overlaps `bytes`.
+    pub fn bad_within(&self, bytes: Range<u64>) -> impl Iterator<Item = Range<u64>> {
+        let len = self.visible.len() as u64;
+        let extents =
+            self.bad_blocks.iter().map(move |block| block * BLOCK_BYTES..len.min((block + 1) * BLOCK_BYTES));
+        extents.filter(move |extent| extent.start.max(bytes.start) < extent.end.min(bytes.end))
     }
 
     pub fn change(&mut self, change: Change) {
         change.apply(&mut self.visible);
+        let replaced = match &change {
+            Change::Write { offset, bytes } => *offset as u64..(offset + bytes.len()) as u64,
+            Change::Truncate(len) => *len as u64..u64::MAX,
+        };
+        self.bad_blocks.retain(|block| !replaced.contains(&(block * BLOCK_BYTES)));
         self.unsynced.push(change);
     }
 
@@ -190,7 +208,11 @@ impl Node {
     /// A copy of this node as a power cut leaves it.
     pub fn survivors(&self, luck: &mut Luck) -> Self {
         match self {
-            Self::File(file) => Self::File(Arc::new(Contents::synced(file.lock().survivors(luck)).into())),
+            Self::File(file) => {
+                let file = file.lock();
+                let bad_blocks = file.bad_blocks.clone();
+                Self::File(Arc::new(Contents { bad_blocks, ..Contents::synced(file.survivors(luck)) }.into()))
+            }
             Self::Folder(folder) => {
                 let folder = folder.lock();
                 let mut durable = folder.durable.clone();
