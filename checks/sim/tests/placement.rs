@@ -5,8 +5,9 @@
 use std::path::Path;
 
 use keelbox_chain::{Head, TenantName};
-use keelbox_enclave::{Error, State, placement::choose_mirrors};
+use keelbox_enclave::{Error, State};
 use keelbox_machine::memory::{Faults, Snapshot};
+use keelbox_placement::choose_mirrors;
 use keelbox_sim::{
     Fleet, Request, Shape,
     world::{Millis, Site},

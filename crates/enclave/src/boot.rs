@@ -17,9 +17,9 @@ use tokio_util::sync::CancellationToken;
 use crate::{
     Error,
     chores::in_turn,
+    phase::{Entry, Phase},
     replies::Replies,
     serving::{Access, Serving},
-    tenant::{Entry, Standing},
 };
 
 /// A region that takes longer than this to open gives its place in the queue to the next.
@@ -28,7 +28,7 @@ const BOOT_TURN: Duration = Duration::from_secs(1);
 const MAX_HEALING_ROUNDS: usize = 256;
 
 /// Why a generation did not start.
-pub(crate) enum Setback {
+pub(crate) enum BootError {
     /// No copy has the anchored version.
     Refused(Mismatch),
     /// A copy that did not answer may have it.
@@ -38,7 +38,7 @@ pub(crate) enum Setback {
     Failed(Error),
 }
 
-impl Setback {
+impl BootError {
     pub fn error(&self) -> Error {
         match self {
             Self::Refused(mismatch) => Error::Refused(mismatch.to_string()),
@@ -57,15 +57,15 @@ pub(crate) struct Boot<'a> {
 }
 
 impl<'a> Boot<'a> {
-    pub fn new(entry: &'a Entry, head: &Head) -> Result<Self, Setback> {
+    pub fn new(entry: &'a Entry, head: &Head) -> Result<Self, BootError> {
         let key =
-            entry.host.keys.unseal_key(head.tenant(), &head.descriptor().sealed_key).map_err(unsealable)?;
-        let folder = entry.host.store.folder(&entry.name, head.tenant(), &key);
+            entry.env.keys.unseal_key(head.tenant(), &head.descriptor().sealed_key).map_err(unsealable)?;
+        let folder = entry.env.store.folder(&entry.name, head.tenant(), &key);
         Ok(Self { entry, key, folder })
     }
 
     /// Opens the version that `head` names. With `fully`, it reads every live block too.
-    pub async fn verify(&self, head: &Head, fully: bool) -> Result<Opened, Setback> {
+    pub async fn verify(&self, head: &Head, fully: bool) -> Result<Opened, BootError> {
         let mut healed = None;
         let mut rounds = 0;
         loop {
@@ -73,42 +73,42 @@ impl<'a> Boot<'a> {
                 Ok(opened) => return Ok(opened),
                 Err(RegionError::Mismatch(mismatch)) => mismatch,
                 Err(error) => {
-                    self.entry.host.placer.note_disk_fault(&self.entry.name);
-                    return Err(Setback::Failed(Error::disk(error)));
+                    self.entry.env.note_disk_fault(&self.entry.name);
+                    return Err(BootError::Failed(Error::disk(error)));
                 }
             };
             rounds += 1;
             if rounds > MAX_HEALING_ROUNDS || healed.as_ref() == Some(&mismatch) {
-                return Err(Setback::Failed(Error::TryAgain(format!("healing does not take: {mismatch}"))));
+                return Err(BootError::Failed(Error::TryAgain(format!("healing does not take: {mismatch}"))));
             }
-            let mut healing = std::pin::pin!(self.entry.host.mirrors.heal(head, &self.folder, &mismatch));
+            let mut healing = std::pin::pin!(self.entry.env.mirrors.heal(head, &self.folder, &mismatch));
             // Clients wait out a short repair, as they do a boot.
             let outcome = match timeout(BOOT_TURN, &mut healing).await {
                 Ok(outcome) => outcome,
                 Err(_) => {
                     let (why, mismatch) = (mismatch.to_string(), mismatch.clone());
-                    self.entry.standing.send_replace(Standing::Healing { why, mismatch });
+                    self.entry.phase.send_replace(Phase::Healing { why, mismatch });
                     healing.await
                 }
             };
             match outcome {
                 Ok(()) => healed = Some(mismatch.clone()),
-                Err(HealError::NobodyHasIt) => return Err(Setback::Refused(mismatch.clone())),
-                Err(why) => return Err(Setback::Unhealed(mismatch.clone(), why)),
+                Err(HealError::NobodyHasIt) => return Err(BootError::Refused(mismatch.clone())),
+                Err(why) => return Err(BootError::Unhealed(mismatch.clone(), why)),
             }
         }
     }
 
     async fn open(&self, head: &Head, fully: bool, healed: bool) -> Result<Opened, RegionError> {
-        let host = &self.entry.host;
+        let env = &self.entry.env;
         let turn = tokio::select! {
             biased;
-            turn = host.boots.acquire() => turn.ok(),
+            turn = env.boots.acquire() => turn.ok(),
             () = self.entry.wanted.notified() => None,
         };
         let (folder, version) = (self.folder.clone(), head.version());
-        let copied = healed || head.descriptor().owner.host != host.me.host;
-        let opening = host.machine.blocking(move || {
+        let copied = healed || head.descriptor().owner.host != env.me.host;
+        let opening = env.machine.blocking(move || {
             let opened = folder.open(&version)?;
             if copied {
                 require_synced(&folder, &opened.needs(), version.number)?;
@@ -122,36 +122,41 @@ impl<'a> Boot<'a> {
     }
 
     /// Appends a fence. It waits for the verdict however long that takes, since the fence may land at any time.
-    pub async fn fence(&self, fence: &Record) -> Result<(), Setback> {
-        let host = &self.entry.host;
-        match host.ledger.append(host.layout.group_of(&self.entry.name), fence.clone()).await {
+    pub async fn fence(&self, fence: &Record) -> Result<(), BootError> {
+        let env = &self.entry.env;
+        match env.ledger.append(env.layout.group_of(&self.entry.name), fence.clone()).await {
             Verdict::Published => {
-                host.metrics.fences.inc();
+                env.metrics.fences.inc();
                 Ok(())
             }
             Verdict::Rejected { head: Some(head), .. } | Verdict::Unknown { head } => {
-                Err(Setback::Overtaken(head))
+                Err(BootError::Overtaken(head))
             }
-            Verdict::Rejected { head: None, why } => Err(Setback::Failed(Error::try_again(why))),
-            Verdict::Forbidden => Err(Setback::Failed(Error::try_again("the ledger forbids this enclave"))),
-            Verdict::Full => Err(Setback::Failed(Error::try_again("the ledger's disk is full"))),
+            Verdict::Rejected { head: None, why } => Err(BootError::Failed(Error::try_again(why))),
+            Verdict::Forbidden => Err(BootError::Failed(Error::try_again("the ledger forbids this enclave"))),
+            Verdict::Full => Err(BootError::Failed(Error::try_again("the ledger's disk is full"))),
         }
     }
 
     /// Begins the generation of `head`, whose fence is ours. Sessions of `access` carry on if they may.
-    pub fn begin(self, head: Head, opened: Opened, access: Option<&Arc<Access>>) -> Result<Serving, Setback> {
-        let host = &self.entry.host;
+    pub fn begin(
+        self,
+        head: Head,
+        opened: Opened,
+        access: Option<&Arc<Access>>,
+    ) -> Result<Serving, BootError> {
+        let env = &self.entry.env;
         let (tenant, generation, descriptor) = (head.tenant(), head.generation(), head.descriptor());
-        let secret = host.keys.unseal_secret(tenant, &descriptor.sealed_secret).map_err(unsealable)?;
+        let secret = env.keys.unseal_secret(tenant, &descriptor.sealed_secret).map_err(unsealable)?;
         let access = access
             .filter(|access| access.tenant == tenant && access.secret.matches(secret.as_str().as_bytes()))
             .cloned()
             .unwrap_or_else(|| Arc::new(Access { tenant, secret, closed: CancellationToken::new() }));
         let first_needs = opened.needs();
-        let shipper = host.mirrors.ship(&head, self.folder.clone(), first_needs.clone());
-        let group = host.layout.group_of(&self.entry.name);
+        let shipper = env.mirrors.ship(&head, self.folder.clone(), first_needs.clone());
+        let group = env.layout.group_of(&self.entry.name);
         Ok(Serving {
-            host: host.clone(),
+            env: env.clone(),
             group,
             tenant,
             generation,
@@ -169,7 +174,7 @@ impl<'a> Boot<'a> {
             began: Instant::now(),
             first_needs,
             overloaded: false.into(),
-            ledger_full_until: host.ledger_full_until(group),
+            ledger_full_until: env.ledger_full_until(group),
             marks: Mutex::default(),
         })
     }
@@ -189,6 +194,6 @@ fn require_synced(folder: &Folder, needs: &[Extent], version: u64) -> Result<(),
     Err(Mismatch { kind: MismatchKind::Damaged, expected: Some(version), found: None, wants }.into())
 }
 
-fn unsealable(error: keelbox_seal::Error) -> Setback {
-    Setback::Failed(Error::Refused(format!("the tenant's sealed keys do not open: {error}")))
+fn unsealable(error: keelbox_seal::Error) -> BootError {
+    BootError::Failed(Error::Refused(format!("the tenant's sealed keys do not open: {error}")))
 }

@@ -17,14 +17,13 @@ const FULL_DISK_PAUSE: Duration = Duration::from_secs(1);
 const LOOK_GAP: Duration = Duration::from_millis(5);
 
 pub(crate) async fn run(serving: Arc<Serving>) {
-    let host = &serving.host;
+    let env = &serving.env;
     let mut strays = true;
     loop {
-        let idle =
-            timeout(host.machine.jitter(host.limits.idle), serving.published.notified()).await.is_err();
+        let idle = timeout(env.machine.jitter(env.limits.idle), serving.published.notified()).await.is_err();
         remove_dead(&serving).await;
         // Not at once, so that a fleet's boot does not share the disks with this.
-        if strays && (idle || serving.began.elapsed() > host.limits.idle) {
+        if strays && (idle || serving.began.elapsed() > env.limits.idle) {
             strays = false;
             remove_strays(&serving).await;
         }
@@ -56,17 +55,17 @@ async fn condemn_unreadable(serving: &Serving) -> bool {
         return false;
     }
     let condemn = move || segments.into_iter().try_for_each(|segment| region.condemn(segment));
-    let Err(error) = serving.host.machine.blocking(condemn).await else { return true };
+    let Err(error) = serving.env.machine.blocking(condemn).await else { return true };
     let _ = serving.recover(error).await;
     false
 }
 
 async fn perform(serving: &Arc<Serving>, mut chore: Chore) -> Result<(), RegionError> {
-    let host = &serving.host;
+    let env = &serving.env;
     loop {
-        let turn = host.chores.acquire().await;
+        let turn = env.chores.acquire().await;
         let step;
-        (step, chore) = in_turn(turn, STEP_TURN, host.machine.blocking(move || (chore.step(), chore))).await;
+        (step, chore) = in_turn(turn, STEP_TURN, env.machine.blocking(move || (chore.step(), chore))).await;
         let step = step?;
         let wrote = !step.chunks.is_empty();
         serving.shipper.bulk(step.chunks).await;
@@ -114,7 +113,7 @@ async fn remove(
 ) {
     let owned = serving.clone();
     // What cannot be removed now is a stray to the next generation.
-    if let Err(error) = serving.host.machine.blocking(move || job(&owned)).await {
+    if let Err(error) = serving.env.machine.blocking(move || job(&owned)).await {
         tracing::warn!(tenant = %serving.head.lock().descriptor().name, %error, "cannot remove a segment");
     }
 }

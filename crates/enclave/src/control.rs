@@ -10,7 +10,7 @@ use tokio::sync::oneshot;
 
 use crate::{
     Enclave, Error,
-    life::{Answer, Order},
+    lifecycle::{Answer, Order},
 };
 
 /// A drained tenant, waiting for another host to take it. Dropping this resumes it, if it is still ours.
@@ -43,7 +43,7 @@ impl Enclave {
         quota_bytes: u64,
         mirrors: Vec<HostName>,
     ) -> Result<Head, Error> {
-        let (machine, keys) = (&self.host.machine, &self.host.keys);
+        let (machine, keys) = (&self.env.machine, &self.env.keys);
         let (id, key) = (TenantId(machine.random()), TenantKey::generate(machine));
         let signing = key.signing_key();
         let descriptor = Descriptor {
@@ -52,7 +52,7 @@ impl Enclave {
             sealed_secret: keys.seal_secret(machine, id, secret),
             public_key: signing.public_key(),
             quota_bytes,
-            owner: self.host.me.clone(),
+            owner: self.env.me.clone(),
             mirrors,
             former: Vec::new(),
             placement: Default::default(),
@@ -109,7 +109,7 @@ impl Enclave {
 
     async fn ask(&self, name: &TenantName, order: impl FnOnce(Answer) -> Order) -> Result<Head, Error> {
         let (answer, answered) = oneshot::channel();
-        self.host.entry(name).order(order(answer));
+        self.entry(name).order(order(answer));
         answered.await.unwrap_or_else(|_| Err(Error::try_again("the enclave is shutting down")))
     }
 }

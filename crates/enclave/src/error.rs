@@ -30,7 +30,7 @@ pub enum Error {
 }
 
 impl Error {
-    pub(crate) fn try_again(cause: impl ToString) -> Self {
+    pub fn try_again(cause: impl ToString) -> Self {
         Self::TryAgain(cause.to_string())
     }
 

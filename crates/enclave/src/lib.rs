@@ -18,17 +18,19 @@
 
 pub mod admin;
 mod boot;
+mod census;
 mod chores;
 mod config;
 mod control;
+mod enclave;
+mod env;
 mod error;
 pub mod files;
 pub mod gate;
-mod host;
-mod life;
+mod lifecycle;
 mod metrics;
+mod phase;
 mod pipeline;
-pub mod placement;
 mod relay;
 mod replies;
 mod report;
@@ -40,8 +42,9 @@ mod turns;
 
 pub use config::{Config, Limits};
 pub use control::{Pinned, Released};
+pub use enclave::Enclave;
+pub use env::{Env, Event, checked, ledger_out_of_reach};
 pub use error::Error;
-pub use host::Enclave;
 pub use keelbox_region::{Blob, Error as TxnError, Space, Txn, Watch};
 pub use relay::{Protocol, Route};
 pub use replies::Pending;

@@ -22,8 +22,8 @@ use tokio::time::{Instant, sleep_until};
 
 use crate::{
     Error,
+    env::ledger_out_of_reach,
     gate::{Gate, Operation},
-    host::ledger_out_of_reach,
     serving::Serving,
 };
 
@@ -86,7 +86,7 @@ impl Pipeline {
     /// Runs until the generation has drained, or has failed and said why. Every reply is then decided.
     pub async fn run(mut self) -> Result<(), Error> {
         let serving = self.serving.clone();
-        let stall = serving.host.limits.stall;
+        let stall = serving.env.limits.stall;
         let mut mirrored = serving.mirrored.clone();
         let mut alarm = std::pin::pin!(sleep_until(Instant::now() + stall));
         loop {
@@ -152,13 +152,13 @@ impl Pipeline {
         let (serving, now) = (self.serving.clone(), Instant::now());
         let append = match self.overlap.begin() {
             Ok(append) => append,
-            Err(retry) => return self.spacing = retry.map(|at| serving.host.machine.sleep_exact(at)),
+            Err(retry) => return self.spacing = retry.map(|at| serving.env.machine.sleep_exact(at)),
         };
-        let turn = serving.host.turns.book(now);
+        let turn = serving.env.turns.book(now);
         (self.is_crowded, self.spacing) = (turn.is_some(), None);
         let sync = async move {
             OptionFuture::from(turn.map(sleep_until)).await;
-            let machine = serving.host.machine.clone();
+            let machine = serving.env.machine.clone();
             machine.blocking(move || commit(&serving, append)).await
         };
         self.syncs.push_back(sync.boxed());
@@ -178,7 +178,7 @@ impl Pipeline {
     }
 
     fn note_disk_fault(&self) {
-        self.serving.host.placer.note_disk_fault(&self.tip.descriptor().name);
+        self.serving.env.note_disk_fault(&self.tip.descriptor().name);
     }
 
     fn send_anchors(&mut self, mirrored: u64) {
@@ -190,7 +190,7 @@ impl Pipeline {
             };
             let record = self.tip.anchor(commit.version, &self.key);
             self.tip.advance(record.clone());
-            self.verdicts.push_back(serving.host.ledger.append(serving.group, record.clone()).boxed());
+            self.verdicts.push_back(serving.env.ledger.append(serving.group, record.clone()).boxed());
             self.anchors.push_back(Anchor { commit, record, operation, sent: Instant::now() });
             if planted::is_on(Bug::AckBeforePublication) {
                 serving.replies.advance(|_| ());
@@ -201,7 +201,7 @@ impl Pipeline {
     fn send_check(&mut self) {
         let serving = &self.serving;
         if let Some(operation) = serving.replies.with(Gate::begin_check) {
-            let ours = serving.host.ledger.confirm(serving.group, serving.tenant, serving.generation);
+            let ours = serving.env.ledger.confirm(serving.group, serving.tenant, serving.generation);
             self.confirmations.push_back(ours.boxed());
             self.checks.push_back((operation, Instant::now()));
         }
@@ -222,7 +222,7 @@ impl Pipeline {
         match verdict {
             Verdict::Published => self.on_published(anchor),
             Verdict::Full => {
-                serving.host.note_ledger_full(serving.group);
+                serving.env.note_ledger_full(serving.group);
                 serving.fail(Error::try_again("the ledger's disk is full"));
             }
             Verdict::Unknown { .. } | Verdict::Forbidden => {
@@ -259,7 +259,7 @@ impl Pipeline {
         serving.published.notify_one();
         let next = self.anchors.front().map(|anchor| &anchor.commit).or(self.unmirrored.front());
         serving.marks.lock().oldest_pending = next.map(|commit| commit.applied);
-        serving.host.metrics.waited([commit.applied, commit.sealed, commit.synced, sent, Instant::now()]);
+        serving.env.metrics.waited([commit.applied, commit.sealed, commit.synced, sent, Instant::now()]);
     }
 }
 
@@ -271,7 +271,7 @@ fn commit(serving: &Arc<Serving>, append: Append) -> Result<Option<Commit>, Regi
     let version = sealed.version;
     let (_, writes, applied) = open.filter(|open| open.0 == version.number).unwrap_or((0, 0, sealed_at));
     serving.marks.lock().oldest_pending.get_or_insert(applied);
-    serving.host.metrics.committed(sealed.chunks.iter().map(|chunk| chunk.bytes.len()).sum(), writes);
+    serving.env.metrics.committed(sealed.chunks.iter().map(|chunk| chunk.bytes.len()).sum(), writes);
     serving.shipper.commit(&sealed);
     if planted::is_on(Bug::AnchorBeforeSync) {
         let late = serving.clone();

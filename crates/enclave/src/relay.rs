@@ -23,7 +23,11 @@ use tokio::{
 };
 use tokio_util::sync::{CancellationToken, WaitForCancellationFutureOwned};
 
-use crate::{Enclave, Error, Tenant, host::Host, tenant::Standing};
+use crate::{
+    Enclave, Error, Tenant,
+    env::{Env, Event},
+    phase::Phase,
+};
 
 /// A hung owner must not hold a client for longer than its successor takes to appear.
 const DIAL_LIMIT: Duration = Duration::from_millis(2500);
@@ -87,8 +91,7 @@ impl Enclave {
             };
             let owner = head.descriptor().owner.clone();
             let peer = Peer::new(Role::Enclave, owner.host.as_str());
-            let dial =
-                timeout_at(deadline, self.host.node.connect(&owner.address, &peer, protocol.service()));
+            let dial = timeout_at(deadline, self.env.node.connect(&owner.address, &peer, protocol.service()));
             let dialled = tokio::select! {
                 biased;
                 dialled = dial => dialled.unwrap_or_else(|late| Err(late.into())),
@@ -97,11 +100,11 @@ impl Enclave {
             match dialled {
                 Ok(link) => break (owner, link),
                 // A mirror is about to take over. Turned away now, every client would come back again and again.
-                Err(_) if self.host.copies > 1 && Instant::now() + WATCH_INTERVAL < deadline => {
+                Err(_) if self.env.copies > 1 && Instant::now() + WATCH_INTERVAL < deadline => {
                     sleep(WATCH_INTERVAL).await
                 }
                 Err(error) => {
-                    self.alert_mirrors(&head);
+                    self.env.report(Event::OwnerUnreachable(head));
                     let host = owner.host;
                     return Err(Error::TryAgain(format!(
                         "the tenant's owner, {host}, is out of reach: {error}"
@@ -109,7 +112,7 @@ impl Enclave {
                 }
             }
         };
-        let cutter = self.host.relays.cutter(owner.run);
+        let cutter = self.relays.cutter(owner.run);
         let cut = Box::pin(CancellationToken::clone(&cutter).cancelled_owned());
         Ok(Route::Relay(Box::new(Tunnel { stream: link.into_stream(), cut, _cutter: cutter })))
     }
@@ -117,7 +120,7 @@ impl Enclave {
     /// The far ends of other hosts' tunnels. One front end takes each protocol's.
     pub fn relayed(&self, protocol: Protocol) -> mpsc::Receiver<Stream> {
         let (arrive, arrivals) = mpsc::channel(ARRIVAL_QUEUE_TUNNELS);
-        self.host.relays.arrivals.lock().insert(protocol, arrive);
+        self.relays.arrivals.lock().insert(protocol, arrive);
         arrivals
     }
 
@@ -125,34 +128,32 @@ impl Enclave {
     async fn owner_replaced(&self, name: &TenantName, owner: &Owner) {
         loop {
             sleep(WATCH_INTERVAL).await;
-            if self.host.ledger.head(name).await.is_some_and(|head| head.descriptor().owner != *owner) {
+            if self.env.ledger.head(name).await.is_some_and(|head| head.descriptor().owner != *owner) {
                 return;
             }
         }
     }
 
     async fn find(&self, name: &TenantName) -> Result<Place, Error> {
-        let host = &self.host;
-        if let Some(tenant) = host.known(name) {
+        let env = &self.env;
+        if let Some(tenant) = self.known(name) {
             // The end of a boot may be that the tenant has moved.
             let waited = tenant.serving().await;
-            if waited.is_ok()
-                || !matches!(*tenant.0.standing.borrow(), Standing::Elsewhere | Standing::Fenced(_))
-            {
+            if waited.is_ok() || !matches!(*tenant.0.phase.borrow(), Phase::Elsewhere | Phase::Fenced(_)) {
                 return Ok(Place::Here(tenant));
             }
         }
-        let head = host.head(name).await?;
+        let head = env.head(name).await?;
         if head.is_deleted() {
             Err(Error::NoSuchTenant)
-        } else if head.descriptor().owner.host == host.me.host {
-            let tenant = host.entry(name);
+        } else if head.descriptor().owner.host == env.me.host {
+            let tenant = self.entry(name);
             if tenant.is_elsewhere() {
                 tenant.adopt(head);
             }
             Ok(Place::Here(tenant))
         } else {
-            host.watch_if_mirror(&head);
+            env.watch_if_mirror(&head);
             Ok(Place::At(Box::new(head)))
         }
     }
@@ -160,9 +161,9 @@ impl Enclave {
 
 pub(crate) fn register(enclave: &Enclave, services: &mut Services) {
     for protocol in [Protocol::Records, Protocol::Files] {
-        let host = enclave.host.clone();
+        let relays = enclave.relays.clone();
         services.add(protocol.service(), &[Role::Enclave], move |_, link| {
-            let arrive = host.relays.arrivals.lock().get(&protocol).cloned();
+            let arrive = relays.arrivals.lock().get(&protocol).cloned();
             async move {
                 if let Some(arrive) = arrive {
                     let _ = arrive.send(link.into_stream()).await;
@@ -170,7 +171,7 @@ pub(crate) fn register(enclave: &Enclave, services: &mut Services) {
             }
         });
     }
-    tokio::spawn(cut_silent_owners(enclave.host.clone()));
+    tokio::spawn(cut_silent_owners(enclave.env.clone(), enclave.relays.clone()));
 }
 
 impl Relays {
@@ -184,18 +185,18 @@ impl Relays {
 }
 
 /// Closes tunnels to an owner that hangs, so that their clients reconnect and find its successor.
-async fn cut_silent_owners(host: Arc<Host>) {
+async fn cut_silent_owners(env: Arc<Env>, relays: Arc<Relays>) {
     loop {
         sleep(WATCH_INTERVAL).await;
         let (runs, cutters): (Vec<RunId>, Vec<_>) = {
-            let mut cutters = host.relays.cutters.lock();
+            let mut cutters = relays.cutters.lock();
             cutters.retain(|_, cutter| cutter.strong_count() > 0);
             cutters.iter().map(|(run, cutter)| (*run, cutter.clone())).unzip()
         };
         if runs.is_empty() {
             continue;
         }
-        for (silence, cutter) in host.ledger.silence(0, &runs).await.into_iter().zip(cutters) {
+        for (silence, cutter) in env.ledger.silence(0, &runs).await.into_iter().zip(cutters) {
             if let Some(cutter) = cutter.upgrade().filter(|_| silence > SILENT_OWNER) {
                 cutter.cancel();
             }

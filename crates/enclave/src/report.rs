@@ -6,7 +6,7 @@ use keelbox_chain::{Head, HostName, TenantName};
 use keelbox_region::{Mismatch, Stats};
 use serde::{Deserialize, Serialize};
 
-use crate::{Enclave, Tenant, tenant::Standing};
+use crate::{Enclave, Tenant, phase::Phase};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum State {
@@ -62,10 +62,10 @@ impl Enclave {
 
     /// Why a balancer should send this host no clients, if there is a reason. One tenant's trouble is none.
     pub fn health(&self) -> Result<(), &'static str> {
-        let ledger = &self.host.ledger;
-        let is_silent = |group| ledger.last_heard(group).elapsed() > self.host.limits.stall;
+        let ledger = &self.env.ledger;
+        let is_silent = |group| ledger.last_heard(group).elapsed() > self.env.limits.stall;
         match () {
-            () if self.host.stopping.is_cancelled() => Err("draining"),
+            () if self.env.stopping.is_cancelled() => Err("draining"),
             () if (0..ledger.groups()).all(is_silent) => Err("the ledger is out of reach"),
             () if !self.knows_its_tenants() => Err("booting"),
             () => Ok(()),
@@ -73,26 +73,26 @@ impl Enclave {
     }
 
     pub fn report_of(&self, name: &TenantName) -> Option<Report> {
-        self.host.known(name)?.report()
+        self.known(name)?.report()
     }
 }
 
 impl Tenant {
     fn report(&self) -> Option<Report> {
-        let standing = self.0.standing.borrow().clone();
-        let (state, reason, mismatch, served) = match standing {
-            Standing::Serving(serving) => {
+        let phase = self.0.phase.borrow().clone();
+        let (state, reason, mismatch, served) = match phase {
+            Phase::Serving(serving) => {
                 let oldest_pending = serving.marks.lock().oldest_pending.map(|since| since.elapsed());
                 let head = serving.head.lock().clone();
                 let whole_mirrors = serving.mirrored.borrow().whole.clone();
                 let (stats, age) = (serving.region.stats(), serving.began.elapsed());
                 (State::Serving, None, None, Some(Served { head, whole_mirrors, stats, oldest_pending, age }))
             }
-            Standing::Booting { why, .. } => (State::Booting, Some(why), None, None),
-            Standing::Healing { why, mismatch } => (State::Healing, Some(why), Some(mismatch), None),
-            Standing::Refused { why, mismatch } => (State::Refused, Some(why), mismatch, None),
-            Standing::Fenced(why) => (State::Fenced, Some(why), None, None),
-            Standing::Elsewhere | Standing::Stopped => return None,
+            Phase::Booting { why, .. } => (State::Booting, Some(why), None, None),
+            Phase::Healing { why, mismatch } => (State::Healing, Some(why), Some(mismatch), None),
+            Phase::Refused { why, mismatch } => (State::Refused, Some(why), mismatch, None),
+            Phase::Fenced(why) => (State::Fenced, Some(why), None, None),
+            Phase::Elsewhere | Phase::Stopped => return None,
         };
         Some(Report { name: self.name().clone(), state, reason, mismatch, served })
     }

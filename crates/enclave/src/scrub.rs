@@ -15,42 +15,42 @@ pub(crate) async fn run(serving: Arc<Serving>) {
 
 /// An earlier boot may have healed bytes and died before it synced them. Until now the mirrors have kept them.
 async fn secure(serving: &Serving) {
-    let host = &serving.host;
+    let env = &serving.env;
     if serving.head.lock().descriptor().holders().count() == 1 {
         return;
     }
     loop {
-        sleep(host.machine.jitter(host.limits.presence_interval)).await;
+        sleep(env.machine.jitter(env.limits.presence_interval)).await;
         let (folder, generation) = (serving.folder.clone(), serving.generation.number);
-        if host.machine.blocking(move || folder.secure_older_than(generation)).await.is_ok() {
+        if env.machine.blocking(move || folder.secure_older_than(generation)).await.is_ok() {
             return;
         }
     }
 }
 
 async fn check_presence(serving: &Arc<Serving>) {
-    let host = &serving.host;
+    let env = &serving.env;
     loop {
-        sleep(host.machine.jitter(host.limits.presence_interval)).await;
+        sleep(env.machine.jitter(env.limits.presence_interval)).await;
         let region = serving.region.clone();
         // Open files may no longer be the ones in the folder, so only a new generation is sure of its bytes.
-        if let Err(error) = host.machine.blocking(move || region.check_presence()).await {
+        if let Err(error) = env.machine.blocking(move || region.check_presence()).await {
             serving.fail(Error::TryAgain(format!("the region changed under the enclave: {error}")));
         }
     }
 }
 
 async fn scrub(serving: &Arc<Serving>) {
-    let host = &serving.host;
-    let (period, mut cursor) = (host.limits.scrub_period, ScrubCursor::default());
-    let longest_gap = host.limits.presence_interval;
-    sleep(host.machine.jitter(longest_gap * 2)).await;
+    let env = &serving.env;
+    let (period, mut cursor) = (env.limits.scrub_period, ScrubCursor::default());
+    let longest_gap = env.limits.presence_interval;
+    sleep(env.machine.jitter(longest_gap * 2)).await;
     let mut pass_began = Instant::now();
     loop {
         let (region, began) = (serving.region.clone(), Instant::now());
         let scrubbed;
         (scrubbed, cursor) =
-            host.machine.blocking(move || (region.scrub(&mut cursor, STEP_BYTES), cursor)).await;
+            env.machine.blocking(move || (region.scrub(&mut cursor, STEP_BYTES), cursor)).await;
         let gap = match scrubbed {
             Ok(scrubbed) if scrubbed.done => {
                 sleep(period.saturating_sub(pass_began.elapsed())).await;

@@ -16,7 +16,7 @@ use tokio::{
 };
 use tokio_util::sync::CancellationToken;
 
-use crate::{Error, host::Host, replies::Replies};
+use crate::{Error, env::Env, replies::Replies};
 
 /// A commit that grows by this many transactions has its size looked at again.
 const WRITES_PER_LOAD_CHECK: u32 = 32;
@@ -29,7 +29,7 @@ pub(crate) struct Access {
 }
 
 pub(crate) struct Serving {
-    pub host: Arc<Host>,
+    pub env: Arc<Env>,
     pub group: usize,
     pub tenant: TenantId,
     pub generation: Generation,
@@ -102,7 +102,7 @@ impl Serving {
     /// Decides whether writes are held back for the disk or a checkpoint.
     pub fn gauge_load(&self) {
         let stats = self.region.stats();
-        let behind = stats.unwritten_bytes > self.host.limits.unwritten_bytes_per_tenant;
+        let behind = stats.unwritten_bytes > self.env.limits.unwritten_bytes_per_tenant;
         self.overloaded.store(stats.hold_writers || behind, Relaxed);
     }
 
@@ -133,15 +133,15 @@ impl Serving {
             other => return Err(plain(other)),
         };
         let head = self.head.lock().clone();
-        if self.host.mirrors.heal(&head, &self.folder, &mismatch).await.is_ok() {
+        if self.env.mirrors.heal(&head, &self.folder, &mismatch).await.is_ok() {
             return Ok(());
         }
         // A successor removes segments that this generation still names, from the mirrors and a shared disk.
-        let ours = self.host.ledger.confirm(self.group, self.tenant, self.generation);
-        Err(match tokio::time::timeout(self.host.limits.stall, ours).await {
+        let ours = self.env.ledger.confirm(self.group, self.tenant, self.generation);
+        Err(match tokio::time::timeout(self.env.limits.stall, ours).await {
             Ok(true) => self.unhealed(&mismatch),
             Ok(false) => self.failed(self.fenced()),
-            Err(_) => crate::host::ledger_out_of_reach(),
+            Err(_) => crate::env::ledger_out_of_reach(),
         })
     }
 

@@ -21,9 +21,9 @@ use tokio::{
 use crate::{
     Error, Pending, Tenant,
     gate::{Arrival, Gate},
+    phase::Phase,
     replies::Replies,
     serving::{Access, Serving, plain},
-    tenant::Standing,
 };
 
 /// How often a write that is held back looks again.
@@ -71,7 +71,7 @@ impl Session {
     }
 
     pub fn machine(&self) -> &Machine {
-        &self.tenant.0.host.machine
+        &self.tenant.0.env.machine
     }
 
     /// The secret that this session stands for. A verdict based on it needs [`confirm`](Self::confirm), or
@@ -175,7 +175,7 @@ impl Session {
                 Attempt::Held(why) => {
                     serving.gauge_load();
                     let since = *serving.marks.lock().held_since.get_or_insert_with(Instant::now);
-                    if since.elapsed() > serving.host.limits.hold_wait {
+                    if since.elapsed() > serving.env.limits.hold_wait {
                         return Err(Error::try_again(why));
                     }
                     sleep(HOLD_POLL).await;
@@ -266,8 +266,8 @@ impl Session {
 
     /// Uses the generation that takes this session's requests, if there is one right now.
     fn if_serving<T>(&self, call: impl FnOnce(&Arc<Serving>) -> T) -> Option<T> {
-        match &*self.tenant.0.standing.borrow() {
-            Standing::Serving(serving) if Arc::ptr_eq(&serving.access, &self.access) => Some(call(serving)),
+        match &*self.tenant.0.phase.borrow() {
+            Phase::Serving(serving) if Arc::ptr_eq(&serving.access, &self.access) => Some(call(serving)),
             _ => None,
         }
     }
@@ -293,7 +293,7 @@ impl Session {
             self.machine().blocking(move || (job(&serving), drop(share)).0).await
         };
         // Longer than a commit may stall, as a large transaction reads many blocks.
-        let limit = serving.host.limits.stall * 4;
+        let limit = serving.env.limits.stall * 4;
         timeout(limit, done).await.map_err(|_| Error::try_again("the disk is not answering"))
     }
 }

@@ -3,72 +3,38 @@
 use std::sync::Arc;
 
 use keelbox_chain::{Head, TenantName};
-use keelbox_region::Mismatch;
 use tokio::{
     sync::{Notify, Semaphore, mpsc, watch},
-    time::{Instant, timeout_at},
+    time::timeout_at,
 };
 
 use crate::{
     Error, Session,
-    host::Host,
-    life::{Life, Order},
+    env::Env,
+    lifecycle::{Lifecycle, Order},
+    phase::{Entry, Phase},
     serving::Serving,
 };
 
 /// A tenant of this enclave. Cheap to clone.
 #[derive(Clone)]
-pub struct Tenant(pub(crate) Arc<Entry>);
-
-pub(crate) struct Entry {
-    pub name: TenantName,
-    pub host: Arc<Host>,
-    pub standing: watch::Sender<Standing>,
-    /// Tells a boot that a client is waiting for it.
-    pub wanted: Notify,
-    pub sessions: Arc<Semaphore>,
-    pub disk_jobs: Arc<Semaphore>,
-    orders: mpsc::UnboundedSender<Order>,
-}
-
-#[derive(Clone)]
-pub(crate) enum Standing {
-    /// Between generations. Requests wait until `patience` runs out.
-    Booting {
-        patience: Instant,
-        why: String,
-    },
-    /// The disk lacks the anchored version, and another copy may have it.
-    Healing {
-        why: String,
-        mismatch: Mismatch,
-    },
-    Serving(Arc<Serving>),
-    Refused {
-        why: String,
-        mismatch: Option<Mismatch>,
-    },
-    /// A clone of this host owns the tenant.
-    Fenced(String),
-    /// Another host owns the tenant, or it is deleted.
-    Elsewhere,
-    /// The enclave is shutting down.
-    Stopped,
-}
+pub struct Tenant(pub(crate) Arc<Entry>, mpsc::UnboundedSender<Order>);
 
 impl Tenant {
-    pub(crate) fn start(host: &Arc<Host>, name: &TenantName) -> Self {
+    pub(crate) fn start(env: &Arc<Env>, name: &TenantName) -> Self {
         let (orders, inbox) = mpsc::unbounded_channel();
-        let tenant = Self(Arc::new(Entry {
-            name: name.clone(),
-            host: host.clone(),
-            standing: watch::Sender::new(Standing::Elsewhere),
-            wanted: Notify::new(),
-            sessions: Arc::new(Semaphore::new(host.limits.sessions_per_tenant)),
-            disk_jobs: Arc::new(Semaphore::new(host.limits.disk_jobs_per_tenant)),
+        let tenant = Self(
+            Arc::new(Entry {
+                name: name.clone(),
+                env: env.clone(),
+                phase: watch::Sender::new(Phase::Elsewhere),
+                wanted: Notify::new(),
+                sessions: Arc::new(Semaphore::new(env.limits.sessions_per_tenant)),
+                disk_jobs: Arc::new(Semaphore::new(env.limits.disk_jobs_per_tenant)),
+            }),
             orders,
-        }));
-        tokio::spawn(Life::new(tenant.0.clone(), inbox).run());
+        );
+        tokio::spawn(Lifecycle::new(tenant.0.clone(), inbox).run());
         tenant
     }
 
@@ -80,7 +46,7 @@ impl Tenant {
     pub async fn session(&self) -> Result<Session, Error> {
         let access = self.serving().await?.access.clone();
         let seat = self.0.sessions.clone().try_acquire_owned().map_err(|_| {
-            let limit = self.0.host.limits.sessions_per_tenant;
+            let limit = self.0.env.limits.sessions_per_tenant;
             Error::TryAgain(format!("the tenant has reached its limit of {limit} connections"))
         })?;
         Ok(Session::new(self.clone(), access, seat))
@@ -102,21 +68,19 @@ impl Tenant {
     pub(crate) async fn serving(&self) -> Result<Arc<Serving>, Error> {
         let mut changes = None;
         loop {
-            let (patience, error) = match &*self.0.standing.borrow() {
-                Standing::Serving(serving) => return Ok(serving.clone()),
-                Standing::Booting { patience, why } => {
-                    (*patience, Error::TryAgain(format!("booting: {why}")))
-                }
-                Standing::Healing { why, .. } => return Err(Error::TryAgain(format!("healing: {why}"))),
-                Standing::Refused { why, .. } => return Err(Error::Refused(why.clone())),
-                Standing::Fenced(why) => return Err(Error::Fenced(why.clone())),
-                Standing::Elsewhere => return Err(Error::Fenced("the tenant has left this host".into())),
-                Standing::Stopped => return Err(Error::try_again("the enclave is shutting down")),
+            let (patience, error) = match &*self.0.phase.borrow() {
+                Phase::Serving(serving) => return Ok(serving.clone()),
+                Phase::Booting { patience, why } => (*patience, Error::TryAgain(format!("booting: {why}"))),
+                Phase::Healing { why, .. } => return Err(Error::TryAgain(format!("healing: {why}"))),
+                Phase::Refused { why, .. } => return Err(Error::Refused(why.clone())),
+                Phase::Fenced(why) => return Err(Error::Fenced(why.clone())),
+                Phase::Elsewhere => return Err(Error::Fenced("the tenant has left this host".into())),
+                Phase::Stopped => return Err(Error::try_again("the enclave is shutting down")),
             };
             self.0.wanted.notify_one();
-            // The standing is read again after subscribing, so that no change is missed.
+            // The phase is read again after subscribing, so that no change is missed.
             let Some(changes) = &mut changes else {
-                changes = Some(self.0.standing.subscribe());
+                changes = Some(self.0.phase.subscribe());
                 continue;
             };
             if timeout_at(patience, changes.changed()).await.is_err() {
@@ -125,29 +89,36 @@ impl Tenant {
         }
     }
 
+    /// The newest published record and the state of the copies, after a short wait if a generation is about to begin.
+    pub async fn served(&self) -> Result<(Head, keelbox_mirror::Progress), Error> {
+        let serving = self.serving().await?;
+        let head = serving.head.lock().clone();
+        Ok((head, serving.mirrored.borrow().clone()))
+    }
+
     /// How the copies of the generation that is being served stand.
-    pub(crate) fn mirrored(&self) -> Option<watch::Receiver<keelbox_mirror::Progress>> {
-        match &*self.0.standing.borrow() {
-            Standing::Serving(serving) => Some(serving.mirrored.clone()),
+    pub fn mirrored(&self) -> Option<watch::Receiver<keelbox_mirror::Progress>> {
+        match &*self.0.phase.borrow() {
+            Phase::Serving(serving) => Some(serving.mirrored.clone()),
             _ => None,
         }
     }
 
     pub(crate) fn is_elsewhere(&self) -> bool {
-        matches!(*self.0.standing.borrow(), Standing::Elsewhere)
+        matches!(*self.0.phase.borrow(), Phase::Elsewhere)
     }
 
     pub(crate) async fn stopped(&self) {
-        let _ = self.0.standing.subscribe().wait_for(|standing| matches!(standing, Standing::Stopped)).await;
+        let _ = self.0.phase.subscribe().wait_for(|phase| matches!(phase, Phase::Stopped)).await;
     }
 
     /// Boots the tenant of a head that names this host, unless it is known to belong to a clone.
     pub(crate) fn adopt(&self, head: Head) {
         // Callers go on to wait for the boot, which they would not do for a tenant that is elsewhere.
-        self.0.standing.send_if_modified(|standing| {
-            let resting = matches!(standing, Standing::Elsewhere);
+        self.0.phase.send_if_modified(|phase| {
+            let resting = matches!(phase, Phase::Elsewhere);
             if resting {
-                *standing = self.0.booting("verifying the region");
+                *phase = self.0.booting("verifying the region");
             }
             resting
         });
@@ -156,12 +127,6 @@ impl Tenant {
 
     pub(crate) fn order(&self, order: Order) {
         // After a shutdown the order is dropped, and whoever waits for its answer is told so.
-        let _ = self.0.orders.send(order);
-    }
-}
-
-impl Entry {
-    pub fn booting(&self, why: impl ToString) -> Standing {
-        Standing::Booting { patience: Instant::now() + self.host.limits.boot_wait, why: why.to_string() }
+        let _ = self.1.send(order);
     }
 }

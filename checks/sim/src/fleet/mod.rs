@@ -206,8 +206,8 @@ impl Fleet {
                 ..keelbox_enclave::Config::new(bundle, DISK.into(), listen)
             };
             self.world.spawn(site, async move {
-                match Enclave::start(machine, config, &mut Registry::default()).await {
-                    Ok(enclave) => {
+                match keelbox_node::start(machine, config, &mut Registry::default()).await {
+                    Ok((enclave, _)) => {
                         while let Some(job) = inbox.recv().await {
                             job(&enclave);
                         }

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use keelbox_enclave::{Config, Enclave};
+use keelbox_enclave::Config;
 use keelbox_machine::Machine;
 use keelbox_seal::Role;
 
@@ -78,7 +78,7 @@ async fn serve(args: &Args) -> Result<()> {
     config.verify_full = args.verify == Verify::Full;
     config.ledger_rtt = args.ledger_rtt.unwrap_or_default();
     config.region.cache_bytes = args.cache.unwrap_or(config.region.cache_bytes);
-    let enclave = Enclave::start(Machine::os(), config, &mut registry).await?;
+    let (enclave, _) = keelbox_node::start(Machine::os(), config, &mut registry).await?;
     if let Some(listener) = records {
         tokio::spawn(keelbox_resp::serve(enclave.clone(), listener, tls.clone()));
     }

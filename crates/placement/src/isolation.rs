@@ -11,12 +11,12 @@ use keelbox_chain::{Descriptor, HostName, TenantName};
 use parking_lot::Mutex;
 use tokio::time::Instant;
 
-use super::{
+use crate::Placer;
+use crate::{
     calls::{Request, Response},
     choose::peers,
     failover::{TURN, UNCLAIMED},
 };
-use crate::Enclave;
 
 /// How long an owner must stay out of reach. By then it has turned to any spare host that it can reach.
 const ISOLATION: Duration = Duration::from_secs(10);
@@ -27,7 +27,7 @@ const ANSWER_DEADLINE: Duration = Duration::from_millis(1500);
 
 /// When each owner was first and last missed. By host, since a tenant with no mirror keeps booting again.
 #[derive(Default)]
-pub(super) struct Misses(Mutex<BTreeMap<HostName, (Instant, Instant)>>);
+pub(crate) struct Misses(Mutex<BTreeMap<HostName, (Instant, Instant)>>);
 
 impl Misses {
     /// Notes one, and says for how long they have gone on.
@@ -40,20 +40,20 @@ impl Misses {
     }
 }
 
-impl Enclave {
+impl Placer {
     /// Whether this host should take the tenant from an owner that the ledger still hears.
-    pub(super) async fn is_isolated(&self, descriptor: &Descriptor, misses: &Misses) -> bool {
-        let (host, Descriptor { name, owner, mirrors, .. }) = (&self.host, descriptor);
-        let Some(turn) = mirrors.iter().position(|mirror| *mirror == host.me.host) else { return false };
+    pub(crate) async fn is_isolated(&self, descriptor: &Descriptor, misses: &Misses) -> bool {
+        let (env, Descriptor { name, owner, mirrors, .. }) = (&self.env, descriptor);
+        let Some(turn) = mirrors.iter().position(|mirror| *mirror == env.me.host) else { return false };
         if !self.misses(name, &owner.host).await || misses.note(&owner.host) < ISOLATION + TURN * turn as u32
         {
             return false;
         }
         if mirrors.len() == 1 {
-            let spares = self.statuses(peers(&host.me.host, &host.placer.eligible(), host.copies)).await;
+            let spares = self.statuses(peers(&env.me.host, &self.eligible(), env.copies)).await;
             return !spares.contains_key(&owner.host) && spares.values().any(|status| status.willing);
         }
-        let others = mirrors.iter().filter(|&mirror| *mirror != host.me.host);
+        let others = mirrors.iter().filter(|&mirror| *mirror != env.me.host);
         let ask = |other| {
             self.call(other, None, Request::Misses(name.clone(), owner.host.clone()), ANSWER_DEADLINE)
         };
@@ -61,8 +61,8 @@ impl Enclave {
     }
 
     /// Whether nobody claims the tenant here, and its owner does not answer.
-    pub(super) async fn misses(&self, name: &TenantName, owner: &HostName) -> bool {
-        self.host.mirrors.held(name).iter().all(|held| held.unclaimed >= UNCLAIMED)
+    pub(crate) async fn misses(&self, name: &TenantName, owner: &HostName) -> bool {
+        self.env.mirrors.held(name).iter().all(|held| held.unclaimed >= UNCLAIMED)
             && self.status_of(owner).await.is_none()
     }
 }

@@ -15,18 +15,22 @@ mod leftovers;
 mod restored;
 mod upkeep;
 
-use std::{collections::BTreeSet, time::Duration};
+use std::{collections::BTreeSet, ops::Deref, sync::Arc, time::Duration};
 
 pub use choose::choose_mirrors;
 use keelbox_chain::{HostName, TenantName};
 use keelbox_ledger::HostInfo;
 use keelbox_seal::Role;
-use keelbox_wire::{Node, Services, rpc};
+use keelbox_wire::{Services, rpc};
 use parking_lot::Mutex;
-use tokio::time::{Instant, sleep, timeout};
+use prometheus_client::{metrics::counter::Counter, registry::Registry};
+use tokio::{
+    sync::broadcast::{self, error::RecvError},
+    time::{Instant, sleep, timeout},
+};
 
 use self::{calls::Callers, health::Health};
-use crate::{Enclave, Error, host::ledger_out_of_reach};
+use keelbox_enclave::{Enclave, Env, Error, Event, ledger_out_of_reach};
 
 /// How often the ledger is asked which hosts there are, and which are draining.
 const HOSTS_EVERY: Duration = Duration::from_secs(2);
@@ -37,8 +41,14 @@ const ALIVE: Duration = Duration::from_secs(3);
 /// How long creating a tenant waits for enough hosts to make themselves known.
 const PICK_WAIT: Duration = Duration::from_secs(3);
 
-/// What one enclave keeps for placement.
-pub(crate) struct Placer {
+/// One enclave's part in placement. Cheap to clone.
+#[derive(Clone)]
+pub struct Placer(Arc<Inner>);
+
+#[doc(hidden)]
+pub struct Inner {
+    enclave: Enclave,
+    env: Arc<Env>,
     started: Instant,
     health: Mutex<Health>,
     hosts: Mutex<Vec<HostInfo>>,
@@ -46,24 +56,60 @@ pub(crate) struct Placer {
     callers: Callers,
     /// Tenants that a task is moving, claiming or amending.
     busy: Mutex<BTreeSet<TenantName>>,
+    takeovers: Counter,
+}
+
+impl Deref for Placer {
+    type Target = Inner;
+    fn deref(&self) -> &Inner {
+        &self.0
+    }
 }
 
 impl Placer {
-    pub fn new(node: &Node, groups: usize) -> Self {
-        let (started, health) = (Instant::now(), Mutex::new(Health::new(groups)));
-        Self {
-            started,
-            health,
+    /// Adds placement's service, and starts its work, which ends when the enclave drains.
+    pub fn start(enclave: &Enclave, services: &mut Services, registry: &mut Registry) -> Self {
+        let env = enclave.env();
+        let placer = Self(Arc::new(Inner {
+            enclave: enclave.clone(),
+            env: env.clone(),
+            started: Instant::now(),
+            health: Mutex::new(Health::new(env.ledger.groups())),
             hosts: Mutex::default(),
             hosts_read_at: None.into(),
-            callers: Callers::new(node, calls::SERVICE),
+            callers: Callers::new(&env.node, calls::SERVICE),
             busy: Mutex::default(),
-        }
+            takeovers: Counter::default(),
+        }));
+        registry.register("takeovers", "Tenants taken from another owner", placer.takeovers.clone());
+        let answering = placer.clone();
+        services.add(calls::SERVICE, &[Role::Enclave], move |_, link| {
+            let placer = answering.clone();
+            rpc::serve(link, move |request| placer.clone().answer(request))
+        });
+        placer.background(placer.clone().follow_events(env.events()));
+        placer.background(placer.clone().follow_hosts());
+        placer.background(placer.clone().watch_owners());
+        placer.background(placer.clone().watch_own_health());
+        placer.background(placer.clone().keep_up());
+        placer.background(placer.clone().even_out());
+        placer.background(placer.clone().clear_leftovers());
+        placer
     }
 
-    /// A write, sync or open of this tenant's folder has failed or hung.
-    pub fn note_disk_fault(&self, name: &TenantName) {
-        self.health.lock().note_disk_fault(name);
+    pub fn enclave(&self) -> &Enclave {
+        &self.enclave
+    }
+
+    async fn follow_events(self, mut events: broadcast::Receiver<Event>) {
+        loop {
+            match events.recv().await {
+                Ok(Event::DiskFault(name)) => self.health.lock().note_disk_fault(&name),
+                Ok(Event::OwnerUnreachable(head)) => self.alert_mirrors(&head),
+                Err(RecvError::Lagged(_)) => {}
+                Err(RecvError::Closed) => return,
+            }
+        }
     }
 
     /// The hosts that may be given copies, by the last list from the ledger.
@@ -81,45 +127,30 @@ impl Placer {
 
 /// The right to change one tenant's placement, which one task on a host has at a time.
 struct Busy {
-    enclave: Enclave,
+    placer: Placer,
     name: TenantName,
 }
 
 impl Drop for Busy {
     fn drop(&mut self) {
-        self.enclave.host.placer.busy.lock().remove(&self.name);
+        self.placer.busy.lock().remove(&self.name);
     }
 }
 
-/// Adds placement's service, and starts its work, which ends when the enclave drains.
-pub(crate) fn start(enclave: &Enclave, services: &mut Services) {
-    let answering = enclave.clone();
-    services.add(calls::SERVICE, &[Role::Enclave], move |_, link| {
-        let enclave = answering.clone();
-        rpc::serve(link, move |request| enclave.clone().answer(request))
-    });
-    enclave.background(enclave.clone().follow_hosts());
-    enclave.background(enclave.clone().watch_owners());
-    enclave.background(enclave.clone().watch_own_health());
-    enclave.background(enclave.clone().keep_up());
-    enclave.background(enclave.clone().even_out());
-    enclave.background(enclave.clone().clear_leftovers());
-}
-
-impl Enclave {
+impl Placer {
     /// The mirrors for a new tenant of this host. It fails rather than choose too few.
     pub async fn pick_mirrors(&self, name: &TenantName) -> Result<Vec<HostName>, Error> {
-        let (host, deadline) = (&self.host, Instant::now() + PICK_WAIT);
-        if host.copies <= 1 {
+        let (env, deadline) = (&self.env, Instant::now() + PICK_WAIT);
+        if env.copies <= 1 {
             return Ok(Vec::new());
         }
         loop {
             timeout(PICK_WAIT, self.read_hosts()).await.map_err(|_| ledger_out_of_reach())?;
-            let mirrors = choose_mirrors(&host.me.host, name, &host.placer.eligible(), host.copies);
+            let mirrors = choose_mirrors(&env.me.host, name, &self.eligible(), env.copies);
             // With one mirror a write has its full promise, and the rest are added when hosts appear.
             let late = Instant::now() >= deadline;
             match mirrors.len() + 1 {
-                copies if copies >= host.copies || (late && copies > 1) => return Ok(mirrors),
+                copies if copies >= env.copies || (late && copies > 1) => return Ok(mirrors),
                 _ if late => return Err(Error::try_again("too few copies: no other host is up")),
                 _ => sleep(PICK_WAIT / 20).await,
             }
@@ -129,26 +160,26 @@ impl Enclave {
     async fn follow_hosts(self) {
         loop {
             self.read_hosts().await;
-            sleep(self.host.machine.jitter(HOSTS_EVERY)).await;
+            sleep(self.env.machine.jitter(HOSTS_EVERY)).await;
         }
     }
 
     /// Brings the list of hosts up to date. Callers that come together share one read.
     async fn read_hosts(&self) {
-        let placer = &self.host.placer;
+        let placer = self;
         let mut read_at = placer.hosts_read_at.lock().await;
         if read_at.is_none_or(|at| at.elapsed() > HOSTS_FRESH) {
-            let hosts = self.host.ledger.hosts().await;
+            let hosts = self.env.ledger.hosts().await;
             (*placer.hosts.lock(), *read_at) = (hosts, Some(Instant::now()));
         }
     }
 
     fn busy(&self, name: &TenantName) -> Option<Busy> {
-        let free = self.host.placer.busy.lock().insert(name.clone());
-        free.then(|| Busy { enclave: self.clone(), name: name.clone() })
+        let free = self.busy.lock().insert(name.clone());
+        free.then(|| Busy { placer: self.clone(), name: name.clone() })
     }
 
     fn background(&self, work: impl Future<Output = ()> + Send + 'static) {
-        tokio::spawn(self.host.stopping.clone().run_until_cancelled_owned(work));
+        tokio::spawn(self.env.stopping.clone().run_until_cancelled_owned(work));
     }
 }

@@ -10,12 +10,12 @@ use std::{collections::BTreeMap, time::Duration};
 use keelbox_chain::{Descriptor, HostName, Placement};
 use tokio::time::sleep;
 
-use super::{
+use crate::Placer;
+use crate::{
     calls::Status,
     choose::{peers, replace_mirror},
     upkeep::SETTLED,
 };
-use crate::Enclave;
 
 /// The pause between looks at the peers, and between two steps while there is something to do.
 const LOOK_EVERY: Duration = Duration::from_secs(5);
@@ -59,26 +59,26 @@ fn step(
     replaced.cloned().map(Step::Mirror)
 }
 
-impl Enclave {
-    pub(super) async fn even_out(self) {
+impl Placer {
+    pub(crate) async fn even_out(self) {
         loop {
             let pause = if self.take_one_step().await.is_some() { STEP_EVERY } else { LOOK_EVERY };
-            sleep(self.host.machine.jitter(pause)).await;
+            sleep(self.env.machine.jitter(pause)).await;
         }
     }
 
     /// `None` means that there was nothing to do, or that it failed.
     async fn take_one_step(&self) -> Option<()> {
-        let host = &self.host;
-        let (mine, shipped) = (self.status(), host.mirrors.shipped());
+        let env = &self.env;
+        let (mine, shipped) = (self.status(), env.mirrors.shipped());
         // Tenants that are away from home will change the counts when they go back.
-        let going_home = |home: &HostName| host.placer.eligible().contains(home);
+        let going_home = |home: &HostName| self.eligible().contains(home);
         let expecting =
             shipped.iter().filter_map(|(head, _)| head.descriptor().placement.home.as_ref()).any(going_home);
         if mine.well_for < SETTLED || shipped.is_empty() || expecting {
             return None;
         }
-        let statuses = self.statuses(peers(&host.me.host, &host.placer.eligible(), host.copies)).await;
+        let statuses = self.statuses(peers(&env.me.host, &self.eligible(), env.copies)).await;
         let settled = statuses.iter().filter(|(_, status)| status.willing && status.well_for >= SETTLED);
         let (emptiest, _) = settled.clone().min_by_key(|(_, status)| status.held)?;
         let (idlest, _) = settled.min_by_key(|(_, status)| status.owned)?;

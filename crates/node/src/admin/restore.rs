@@ -17,26 +17,33 @@ use keelbox_region::{Error as RegionError, Store};
 use keelbox_wire::{Link, Receiver, Sender};
 use tokio::{sync::Mutex, time::timeout};
 
-use super::{RestoreOrder, RestoreRequest, link_failed, unsealable};
-use crate::{Enclave, Error, host::checked};
+use super::{link_failed, unsealable};
+use keelbox_enclave::{
+    Enclave, Error,
+    admin::{RestoreOrder, RestoreRequest},
+    checked,
+};
+use keelbox_placement::Placer;
 
 const STALLED_SENDER: Duration = Duration::from_secs(60);
 const SCRATCH_CACHE_BYTES: u64 = 16 << 20;
 
 pub(super) struct Restorer {
     enclave: Enclave,
+    placer: Placer,
     /// Where backups are unpacked, one at a time.
     scratch: Arc<Mutex<PathBuf>>,
 }
 
 impl Restorer {
-    pub fn new(enclave: Enclave, disk: &Path) -> Self {
+    pub fn new(placer: Placer, disk: &Path) -> Self {
+        let enclave = placer.enclave().clone();
         let scratch = Arc::new(Mutex::new(disk.join("restoring")));
         // A crash may have left a backup there.
         let (leftovers, os) =
             (scratch.clone().try_lock_owned().expect("it is new"), enclave.machine().disk.clone());
         drop(enclave.machine().blocking(move || clear(&*os, &leftovers)));
-        Self { enclave, scratch }
+        Self { enclave, placer, scratch }
     }
 
     pub async fn serve(self: Arc<Self>, link: Link) {
@@ -54,33 +61,33 @@ impl Restorer {
         replies: &mut Sender<Result<(), Error>>,
         orders: &mut Receiver<RestoreOrder>,
     ) -> Result<(), Error> {
-        let host = &self.enclave.host;
+        let env = self.enclave.env();
         let RestoreOrder::Begin { backup, authorisation } = next(orders).await? else {
             return Err(Error::Refused("a restore starts with its authorisation".into()));
         };
         let name = backup.descriptor().name.clone();
-        let head = host.head(&name).await?;
+        let head = env.head(&name).await?;
         self.authorised(&head, &checked(backup.clone())?, authorisation)?;
         replies.send(&Ok(())).await.map_err(link_failed)?;
 
-        let key = host.keys.unseal_key(head.tenant(), &head.descriptor().sealed_key).map_err(unsealable)?;
+        let key = env.keys.unseal_key(head.tenant(), &head.descriptor().sealed_key).map_err(unsealable)?;
         let config = keelbox_region::Config { cache_bytes: SCRATCH_CACHE_BYTES, ..Default::default() };
-        let unpacked = Store::new(host.machine.clone(), scratch, config).folder(&name, head.tenant(), &key);
+        let unpacked = Store::new(env.machine.clone(), scratch, config).folder(&name, head.tenant(), &key);
         while let RestoreOrder::Chunk(chunk) = next(orders).await? {
             let unpacked = unpacked.clone();
-            host.machine.blocking(move || unpacked.put(&chunk)).await.map_err(unusable)?;
+            env.machine.blocking(move || unpacked.put(&chunk)).await.map_err(unusable)?;
         }
-        let folder = host.store.folder(&name, head.tenant(), &key);
+        let folder = env.store.folder(&name, head.tenant(), &key);
         let (generation, after) = (head.generation().number + 1, head.version().number);
         let target = folder.clone();
         let copy = move || {
             let version = unpacked.open(&backup.version())?.copy_into(&target, generation, after)?;
             Ok((version, target.open(&version)?.needs()))
         };
-        let (version, needs) = host.machine.blocking(copy).await.map_err(unusable)?;
-        let descriptor = self.enclave.place_restored(&head, &folder, needs).await?;
+        let (version, needs) = env.machine.blocking(copy).await.map_err(unusable)?;
+        let descriptor = self.placer.place_restored(&head, &folder, needs).await?;
         let fence =
-            head.restore(version, authorisation, descriptor, host.machine.random(), &key.signing_key());
+            head.restore(version, authorisation, descriptor, env.machine.random(), &key.signing_key());
         self.enclave.publish(&name, fence).await?;
         tracing::warn!(tenant = %name, generation, gave_up_version = after, "restored from a backup");
         Ok(())
@@ -94,7 +101,7 @@ impl Restorer {
         {
             return Err(Error::Refused("the backup is of another tenant with the same name".into()));
         }
-        let secret = self.enclave.host.keys.unseal_secret(head.tenant(), &head.descriptor().sealed_secret);
+        let secret = self.enclave.env().keys.unseal_secret(head.tenant(), &head.descriptor().sealed_secret);
         let message = RestoreRequest::new(head, backup).message();
         if secret.map_err(unsealable)?.has_authorised(&message, &authorisation.0) {
             Ok(())

@@ -7,8 +7,11 @@ use keelbox_region::{Error as RegionError, Extent};
 use keelbox_wire::{Link, Sender};
 use tokio::time::timeout;
 
-use super::{Piece, Tally, link_failed, unsealable};
-use crate::{Enclave, Error};
+use super::{link_failed, unsealable};
+use keelbox_enclave::{
+    Enclave, Error,
+    admin::{Piece, Tally},
+};
 
 const CHUNK_BYTES: u64 = 1 << 20;
 /// A backup keeps the cleaner from freeing space, so a reader that stalls for this long is given up.
@@ -29,7 +32,7 @@ async fn send_all(enclave: &Enclave, name: &TenantName, pieces: &mut Pieces) -> 
     let (machine, pinned) = (enclave.machine(), enclave.pin(name).await?);
     let head = pinned.head.clone();
     let key =
-        enclave.host.keys.unseal_key(head.tenant(), &head.descriptor().sealed_key).map_err(unsealable)?;
+        enclave.env().keys.unseal_key(head.tenant(), &head.descriptor().sealed_key).map_err(unsealable)?;
     // Every frame is authenticated as it is read, and a position has one legal value, so the prefixes that an
     // opened version needs are that version.
     let (folder, version) = (pinned.folder.clone(), head.version());

@@ -14,13 +14,14 @@ use tokio::{
     time::{Instant, sleep},
 };
 
-use super::{
+use crate::Placer;
+use crate::{
     Busy,
     calls::Status,
     choose::{preferred, replace_mirror},
     failover::placement_after_loss,
 };
-use crate::{Enclave, Error};
+use keelbox_enclave::Error;
 
 const TICK: Duration = Duration::from_millis(500);
 /// A mirror that has been away for this long is replaced.
@@ -28,7 +29,7 @@ const REBUILD_AFTER: Duration = Duration::from_secs(20);
 /// The same, when no mirror is left and writes are being turned away.
 const URGENT_REBUILD_AFTER: Duration = Duration::from_secs(4);
 /// How long a host must have been well before it is given tenants that could stay where they are.
-pub(super) const SETTLED: Duration = Duration::from_secs(10);
+pub(crate) const SETTLED: Duration = Duration::from_secs(10);
 /// A change that fails may have paused the tenant, so the next try waits.
 const RETRY: Duration = Duration::from_secs(3);
 /// Handovers that one host runs at once, and the amendments that it starts in one tick.
@@ -88,18 +89,18 @@ impl Round<'_> {
     }
 }
 
-impl Enclave {
-    pub(super) async fn keep_up(self) {
-        let (host, handovers) = (&self.host, Arc::new(Semaphore::new(HANDOVERS_AT_ONCE)));
+impl Placer {
+    pub(crate) async fn keep_up(self) {
+        let (env, handovers) = (&self.env, Arc::new(Semaphore::new(HANDOVERS_AT_ONCE)));
         // When each mirror was first and last seen absent. This outlasts a reboot, which a lost mirror causes.
         let mut absences = BTreeMap::<(TenantName, HostName), (Instant, Instant)>::new();
         loop {
-            sleep(host.machine.jitter(TICK)).await;
+            sleep(env.machine.jitter(TICK)).await;
             let now = Instant::now();
             absences.retain(|_, (_, last)| now - *last < REBUILD_AFTER);
-            let leaving = host.placer.is_draining(&host.me.host) || host.store.stats().is_full;
+            let leaving = self.is_draining(&env.me.host) || env.store.stats().is_full;
             let mut wanting = Vec::new();
-            for (head, progress) in host.mirrors.shipped() {
+            for (head, progress) in env.mirrors.shipped() {
                 let descriptor = head.descriptor();
                 let key = |holder: &HostName| (descriptor.name.clone(), holder.clone());
                 for holder in descriptor.holders() {
@@ -112,9 +113,9 @@ impl Enclave {
                 let needs = needs(&Outlook {
                     descriptor,
                     progress: &progress,
-                    copies: host.copies,
+                    copies: env.copies,
                     leaving,
-                    is_draining: &|holder| host.placer.is_draining(holder),
+                    is_draining: &|holder| self.is_draining(holder),
                     absence: &|holder| {
                         absences.get(&key(holder)).map_or(Duration::ZERO, |&(first, _)| now - first)
                     },
@@ -126,7 +127,7 @@ impl Enclave {
             if wanting.is_empty() {
                 continue;
             }
-            let peers = super::choose::peers(&host.me.host, &host.placer.eligible(), host.copies);
+            let peers = crate::choose::peers(&env.me.host, &self.eligible(), env.copies);
             let descriptors = wanting.iter().map(|(head, ..)| head.descriptor());
             let named = descriptors.flat_map(|it| it.mirrors.iter().chain(&it.placement.home));
             let statuses = self.statuses(named.chain(&peers).cloned().collect::<BTreeSet<_>>()).await;
@@ -140,7 +141,7 @@ impl Enclave {
     /// Starts meeting a need. `None` means that no host is fit for it.
     fn meet(&self, round: &mut Round, head: &Head, progress: &Progress, need: Need) -> Option<()> {
         let descriptor = head.descriptor();
-        let mut spares = preferred(&self.host.me.host, &descriptor.name, &round.peers, self.host.copies);
+        let mut spares = preferred(&self.env.me.host, &descriptor.name, &round.peers, self.env.copies);
         spares.retain(|peer| round.is_willing(peer) && !descriptor.mirrors.contains(peer));
         // A former holder already has most of the bytes.
         spares.sort_by_key(|spare| !progress.whole.contains(spare));
@@ -165,7 +166,7 @@ impl Enclave {
                 });
             }
             Need::DropFormer => {
-                let progress = self.host.known(&descriptor.name)?.mirrored()?;
+                let progress = self.enclave.known(&descriptor.name)?.mirrored()?;
                 // This runs again after the drain, when the progress is exact.
                 self.start_amendment(round, head, move |descriptor| {
                     if !descriptor.mirrors.iter().all(|mirror| progress.borrow().whole.contains(mirror)) {
@@ -187,10 +188,10 @@ impl Enclave {
         placement: keelbox_chain::Placement,
     ) {
         let Some(busy) = self.busy(&descriptor.name) else { return };
-        let (enclave, handovers) = (self.clone(), round.handovers.clone());
+        let (placer, handovers) = (self.clone(), round.handovers.clone());
         let Ok(turn) = handovers.try_acquire_owned() else { return };
         self.background(async move {
-            if let Err(error) = enclave.hand_over(&busy, &to, placement, None).await {
+            if let Err(error) = placer.hand_over(&busy, &to, placement, None).await {
                 tracing::info!(tenant = %busy.name, %to, %error, "could not hand over");
                 drop(turn);
                 sleep(RETRY).await;
@@ -208,20 +209,20 @@ impl Enclave {
             && let Some(busy) = self.busy(&head.descriptor().name)
         {
             round.amendments += 1;
-            let (enclave, head) = (self.clone(), head.clone());
-            self.background(async move { enclave.amend_holders(&busy, &head, edit).await });
+            let (placer, head) = (self.clone(), head.clone());
+            self.background(async move { placer.amend_holders(&busy, &head, edit).await });
         }
     }
 
     /// Changes who holds a tenant, unless a fence has come since `seen`, which the decision was based on.
-    pub(super) async fn amend_holders(
+    pub(crate) async fn amend_holders(
         &self,
         busy: &Busy,
         seen: &Head,
         edit: impl Fn(&mut Descriptor) -> Result<(), Error> + Send + Sync + 'static,
     ) {
         let generation = seen.generation();
-        let amended = self.amend(&busy.name, FenceKind::Boot, move |head, descriptor| {
+        let amended = self.enclave.amend(&busy.name, FenceKind::Boot, move |head, descriptor| {
             if head.generation() != generation {
                 return Err(Error::try_again("the tenant has booted since"));
             }

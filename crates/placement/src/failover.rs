@@ -16,15 +16,16 @@ use tokio::{
     time::{Instant, sleep},
 };
 
-use super::{choose::succeed, isolation::Misses};
-use crate::{Enclave, Error, State};
+use crate::Placer;
+use crate::{choose::succeed, isolation::Misses};
+use keelbox_enclave::{Error, State};
 
 const TICK: Duration = Duration::from_millis(100);
 /// The ledger is asked about a tenant that no owner has claimed here for this long.
-pub(super) const UNCLAIMED: Duration = Duration::from_millis(1000);
+pub(crate) const UNCLAIMED: Duration = Duration::from_millis(1000);
 /// The silence after which the first holder takes over, and how much longer each later one waits.
 const SILENCE: Duration = Duration::from_millis(1250);
-pub(super) const TURN: Duration = Duration::from_millis(500);
+pub(crate) const TURN: Duration = Duration::from_millis(500);
 /// An owner that the ledger has heard within this is alive.
 const HEARD: Duration = Duration::from_millis(400);
 /// The extra wait for a host that has started again: its new process boots the tenant or hands it over.
@@ -53,7 +54,7 @@ fn wait_before_takeover(descriptor: &Descriptor, me: &HostName, silence: Silence
 }
 
 /// Where a tenant belongs after its owner has had to give it up.
-pub(super) fn placement_after_loss(descriptor: &Descriptor) -> Placement {
+pub(crate) fn placement_after_loss(descriptor: &Descriptor) -> Placement {
     let home =
         descriptor.placement.home.as_ref().filter(|&home| descriptor.holders().any(|holder| holder == home));
     Placement { home: Some(home.unwrap_or(&descriptor.owner.host).clone()), ..descriptor.placement.clone() }
@@ -77,9 +78,9 @@ impl Watch {
     }
 }
 
-impl Enclave {
-    pub(super) async fn watch_owners(self) {
-        let host = &self.host;
+impl Placer {
+    pub(crate) async fn watch_owners(self) {
+        let env = &self.env;
         let watch = Arc::new(Watch {
             due: Mutex::default(),
             takeovers: Semaphore::new(TAKEOVERS_AT_ONCE),
@@ -87,21 +88,21 @@ impl Enclave {
         });
         loop {
             sleep(TICK).await;
-            host.mirrors.successors().into_iter().for_each(|head| host.take_up(head));
-            let mut unclaimed = host.mirrors.unclaimed(UNCLAIMED);
-            let starting = host.placer.started.elapsed() < START_GRACE;
+            env.mirrors.successors().into_iter().for_each(|head| self.enclave.take_up(head));
+            let mut unclaimed = env.mirrors.unclaimed(UNCLAIMED);
+            let starting = self.started.elapsed() < START_GRACE;
             unclaimed.retain(|held| {
                 let Descriptor { name, owner, .. } = held.head.descriptor();
-                if owner.host != host.me.host {
+                if owner.host != env.me.host {
                     return held.was_claimed || !starting;
                 }
                 // A tenant of this host that has not been lost to a clone is being booted already.
-                owner.run != host.me.run
-                    && self.report_of(name).is_some_and(|report| report.state == State::Fenced)
+                owner.run != env.me.run
+                    && self.enclave.report_of(name).is_some_and(|report| report.state == State::Fenced)
             });
             let mut groups = BTreeMap::<_, Vec<_>>::new();
             for Held { head, .. } in watch.take_due(unclaimed) {
-                groups.entry(host.layout.group_of(&head.descriptor().name)).or_default().push(head);
+                groups.entry(env.layout.group_of(&head.descriptor().name)).or_default().push(head);
             }
             for (group, heads) in groups {
                 self.background(self.clone().look_into(watch.clone(), group, heads));
@@ -111,16 +112,16 @@ impl Enclave {
 
     /// Asks the ledger about unclaimed tenants of one group, all in one message, and acts on each.
     async fn look_into(self, watch: Arc<Watch>, group: usize, known: Vec<Head>) {
-        let ledger = &self.host.ledger;
+        let ledger = &self.env.ledger;
         let owners = known.iter().map(|head| &head.descriptor().owner);
         let (runs, hosts): (Vec<_>, Vec<_>) = owners.map(|owner| (owner.run, owner.host.clone())).unzip();
         let heads = join_all(known.iter().map(|head| ledger.head(&head.descriptor().name)));
         let (heads, runs, hosts) =
             tokio::join!(heads, ledger.silence(group, &runs), ledger.host_silence(group, &hosts));
         for (((known, head), run), host) in known.into_iter().zip(heads).zip(runs).zip(hosts) {
-            let (enclave, watch) = (self.clone(), watch.clone());
+            let (placer, watch) = (self.clone(), watch.clone());
             self.background(async move {
-                let wait = enclave.consider(&watch, &known, head, Silence { run, host }).await;
+                let wait = placer.consider(&watch, &known, head, Silence { run, host }).await;
                 watch.due.lock().insert(known.tenant(), Some(Instant::now() + wait));
             });
         }
@@ -128,19 +129,19 @@ impl Enclave {
 
     /// Takes the tenant over if its time has come. Returns how long to wait before looking again.
     async fn consider(&self, watch: &Watch, known: &Head, head: Option<Head>, silence: Silence) -> Duration {
-        let host = &self.host;
+        let env = &self.env;
         // A ledger that has never heard of the tenant is no reason to remove or take anything.
         let Some(head) = head else { return START_GRACE };
         if head.tenant() != known.tenant() {
-            host.mirrors.discard(known.tenant());
+            env.mirrors.discard(known.tenant());
         }
         if head.generation() != known.generation() {
-            host.take_up(head);
+            self.enclave.take_up(head);
             return Duration::ZERO;
         }
         let descriptor = head.descriptor();
         let asked = Instant::now();
-        let why = match wait_before_takeover(descriptor, &host.me.host, silence) {
+        let why = match wait_before_takeover(descriptor, &env.me.host, silence) {
             Some(Duration::ZERO) => "a silent",
             _ if silence.run < HEARD && self.is_isolated(descriptor, &watch.misses).await => "an isolated",
             wait => return wait.unwrap_or(RECHECK).min(SILENCE).saturating_sub(asked.elapsed()),
@@ -149,7 +150,7 @@ impl Enclave {
             return TICK;
         };
         let (tenant, owner) = (&descriptor.name, &descriptor.owner.host);
-        let placement = if *owner == host.me.host {
+        let placement = if *owner == env.me.host {
             descriptor.placement.clone()
         } else {
             placement_after_loss(descriptor)
@@ -158,13 +159,13 @@ impl Enclave {
             Ok(_) => tracing::info!(%tenant, from = %owner, "took over from {why} owner"),
             Err(error) => tracing::debug!(%tenant, from = %owner, %error, "could not take over"),
         }
-        host.machine.jitter(TURN)
+        env.machine.jitter(TURN)
     }
 
     /// Claims a tenant that this host holds, unless a newer generation than `head`'s has begun.
-    pub(super) async fn take_over(&self, head: &Head, placement: Placement) -> Result<Head, Error> {
+    pub(crate) async fn take_over(&self, head: &Head, placement: Placement) -> Result<Head, Error> {
         let generation = head.generation();
-        let claimed = self.claim(&head.descriptor().name, move |head, descriptor| {
+        let claimed = self.enclave.claim(&head.descriptor().name, move |head, descriptor| {
             if head.generation() != generation {
                 return Err(Error::try_again("the tenant has changed hands meanwhile"));
             }
@@ -174,7 +175,7 @@ impl Enclave {
             Ok(())
         });
         let head = claimed.await?;
-        self.host.metrics.takeovers.inc();
+        self.takeovers.inc();
         Ok(head)
     }
 }

@@ -5,31 +5,32 @@ use std::collections::BTreeSet;
 use keelbox_chain::{Descriptor, Head};
 use keelbox_region::{Extent, Folder};
 
-use super::choose::{preferred, replace_mirror, succeed};
-use crate::{Enclave, Error};
+use crate::Placer;
+use crate::choose::{preferred, replace_mirror, succeed};
+use keelbox_enclave::Error;
 
-impl Enclave {
+impl Placer {
     /// Copies `needs` to one other host, unless the tenant has no mirrors. Returns the descriptor for the fence after
     /// `head`, with this enclave as owner and that host as a mirror.
-    pub(crate) async fn place_restored(
+    pub async fn place_restored(
         &self,
         head: &Head,
         folder: &Folder,
         needs: Vec<Extent>,
     ) -> Result<Descriptor, Error> {
-        let host = &self.host;
-        let mut next = Descriptor { owner: host.me.clone(), ..head.descriptor().clone() };
+        let env = &self.env;
+        let mut next = Descriptor { owner: env.me.clone(), ..head.descriptor().clone() };
         succeed(&mut next, &head.descriptor().owner.host);
         if next.mirrors.is_empty() {
             return Ok(next);
         }
-        let mut spares = preferred(&host.me.host, &next.name, &host.placer.eligible(), host.copies);
+        let mut spares = preferred(&env.me.host, &next.name, &self.eligible(), env.copies);
         spares.retain(|spare| !next.mirrors.contains(spare));
         let candidates = [next.mirrors.clone(), spares].concat();
         let answering = self.statuses(BTreeSet::from_iter(candidates.clone())).await;
         let mut why = "no other host answers".to_owned();
         for mirror in candidates.iter().filter(|&host| answering.contains_key(host)) {
-            if let Err(error) = host.mirrors.seed(mirror, head, folder, needs.clone()).await {
+            if let Err(error) = env.mirrors.seed(mirror, head, folder, needs.clone()).await {
                 why = format!("{mirror} did not take the restored version: {error}");
                 continue;
             }

@@ -7,19 +7,20 @@ use std::time::Duration;
 use keelbox_chain::TenantName;
 use tokio::time::sleep;
 
-use crate::{Enclave, Error, State};
+use crate::Placer;
+use keelbox_enclave::{Error, State};
 
 /// The wait for the first look, and after one that could not finish.
 const SOON: Duration = Duration::from_secs(10);
 const LOOK_EVERY: Duration = Duration::from_secs(600);
 
-impl Enclave {
-    pub(super) async fn clear_leftovers(self) {
-        let (host, mut wait) = (&self.host, SOON);
+impl Placer {
+    pub(crate) async fn clear_leftovers(self) {
+        let (env, mut wait) = (&self.env, SOON);
         loop {
-            sleep(host.machine.jitter(wait)).await;
-            let store = host.store.clone();
-            let names = host.machine.blocking(move || store.tenants()).await;
+            sleep(env.machine.jitter(wait)).await;
+            let store = env.store.clone();
+            let names = env.machine.blocking(move || store.tenants()).await;
             let mut is_done = names.is_ok();
             for name in names.unwrap_or_default() {
                 is_done &= self.clear_folder(name).await.is_some();
@@ -30,28 +31,28 @@ impl Enclave {
 
     /// `None` means that something may be left which a later look can remove.
     async fn clear_folder(&self, name: TenantName) -> Option<()> {
-        let (host, store, folder) = (&self.host, self.host.store.clone(), name.clone());
+        let (env, store, folder) = (&self.env, self.env.store.clone(), name.clone());
         // Listed before the head is read, so that any other id is older than the head's.
-        let mut ids = host.machine.blocking(move || store.ids(&folder)).await.ok()?;
-        let held = host.mirrors.held(&name);
+        let mut ids = env.machine.blocking(move || store.ids(&folder)).await.ok()?;
+        let held = env.mirrors.held(&name);
         if ids.iter().all(|&id| held.iter().any(|held| held.head.tenant() == id)) {
             return Some(());
         }
-        let head = match host.head(&name).await {
+        let head = match env.head(&name).await {
             // A ledger that has never heard of the name is no reason to remove anything.
             Err(Error::NoSuchTenant) => return Some(()),
             head => head.ok()?,
         };
-        host.mirrors.hold(&head);
+        env.mirrors.hold(&head);
         ids.retain(|&id| id != head.tenant());
         if ids.is_empty() {
             return Some(());
         }
         // While a tenant is refused, nothing in its folder changes.
-        if self.report_of(&name).is_some_and(|report| report.state != State::Serving) {
+        if self.enclave.report_of(&name).is_some_and(|report| report.state != State::Serving) {
             return None;
         }
-        let store = host.store.clone();
-        host.machine.blocking(move || ids.into_iter().try_for_each(|id| store.destroy(&name, id))).await.ok()
+        let store = env.store.clone();
+        env.machine.blocking(move || ids.into_iter().try_for_each(|id| store.destroy(&name, id))).await.ok()
     }
 }

@@ -11,12 +11,13 @@ use std::{
 use keelbox_chain::{Head, HostName, TenantName};
 use tokio::time::{Instant, sleep};
 
-use super::{
+use crate::Placer;
+use crate::{
     calls::{Offer, Request, Status},
     failover::placement_after_loss,
     handover::ADOPT_DEADLINE,
 };
-use crate::{Enclave, State};
+use keelbox_enclave::State;
 
 const TICK: Duration = Duration::from_millis(100);
 /// A group that has not answered for this long is not being heard.
@@ -33,7 +34,7 @@ const DISK_PATIENCE: Duration = Duration::from_secs(1);
 /// Faults further apart than this have nothing to do with each other.
 const FAULT_MEMORY: Duration = Duration::from_secs(10);
 
-pub(super) struct Health {
+pub(crate) struct Health {
     groups: Vec<Hearing>,
     faults: BTreeMap<TenantName, Faults>,
     well_since: Instant,
@@ -111,28 +112,29 @@ enum Cause {
     DeafToGroup(usize),
 }
 
-impl Enclave {
-    pub(super) fn status(&self) -> Status {
-        let (willing, (owned, held)) = (self.is_willing(), self.host.mirrors.counts());
-        let health = self.host.placer.health.lock();
+impl Placer {
+    pub(crate) fn status(&self) -> Status {
+        let (willing, (owned, held)) = (self.is_willing(), self.env.mirrors.counts());
+        let health = self.health.lock();
         let hearing = health.groups.iter().map(|group| group.since.elapsed()).collect();
         Status { willing, well_for: health.well_for(), hearing, owned, held }
     }
 
     fn is_willing(&self) -> bool {
-        let host = &self.host;
-        let unable = host.stopping.is_cancelled() || host.store.stats().is_full || !self.knows_its_tenants();
-        !unable && !host.placer.is_draining(&host.me.host)
+        let env = &self.env;
+        let unable =
+            env.stopping.is_cancelled() || env.store.stats().is_full || !self.enclave.knows_its_tenants();
+        !unable && !self.is_draining(&env.me.host)
     }
 
-    pub(super) async fn watch_own_health(self) {
-        let host = &self.host;
+    pub(crate) async fn watch_own_health(self) {
+        let env = &self.env;
         let mut offering: Option<tokio::task::JoinHandle<_>> = None;
         loop {
             sleep(TICK).await;
-            let unheard = (0..host.ledger.groups()).map(|group| host.ledger.last_heard(group).elapsed());
+            let unheard = (0..env.ledger.groups()).map(|group| env.ledger.last_heard(group).elapsed());
             let willing = self.is_willing();
-            let deaf = host.placer.health.lock().tick(unheard, willing);
+            let deaf = self.health.lock().tick(unheard, willing);
             if offering.as_ref().is_none_or(|task| task.is_finished()) {
                 let troubles = self.troubles(&deaf);
                 offering = (!troubles.is_empty()).then(|| tokio::spawn(self.clone().offer_all(troubles)));
@@ -141,10 +143,9 @@ impl Enclave {
     }
 
     fn troubles(&self, deaf: &BTreeSet<usize>) -> Vec<Trouble> {
-        let host = &self.host;
-        let served = |name| self.report_of(name).is_some_and(|report| report.state == State::Serving);
-        let faults = host
-            .placer
+        let env = &self.env;
+        let served = |name| self.enclave.report_of(name).is_some_and(|report| report.state == State::Serving);
+        let faults = self
             .health
             .lock()
             .faults
@@ -154,21 +155,21 @@ impl Enclave {
         let failing = faults.iter().filter(|(name, count, first)| {
             *count >= DISK_FAULTS || (first.elapsed() > DISK_PATIENCE && !served(name))
         });
-        let failing = failing.flat_map(|(name, ..)| host.mirrors.held(name));
+        let failing = failing.flat_map(|(name, ..)| env.mirrors.held(name));
         let mut troubles: Vec<_> =
             failing.map(|held| Trouble { head: held.head, cause: Cause::FailingDisk }).collect();
-        for head in host.mirrors.better_elsewhere() {
+        for head in env.mirrors.better_elsewhere() {
             troubles.push(Trouble { head, cause: Cause::MuchIsMissing });
         }
         if !deaf.is_empty() {
-            for held in self.tenants().iter().flat_map(|tenant| host.mirrors.held(tenant.name())) {
-                let group = host.layout.group_of(&held.head.descriptor().name);
+            for held in self.enclave.tenants().iter().flat_map(|tenant| env.mirrors.held(tenant.name())) {
+                let group = env.layout.group_of(&held.head.descriptor().name);
                 troubles.extend(
                     deaf.get(&group).map(|_| Trouble { head: held.head, cause: Cause::DeafToGroup(group) }),
                 );
             }
         }
-        troubles.retain(|trouble| trouble.head.descriptor().owner.host == host.me.host);
+        troubles.retain(|trouble| trouble.head.descriptor().owner.host == env.me.host);
         troubles
     }
 
@@ -189,13 +190,13 @@ impl Enclave {
         };
         let holders = descriptor.holders().skip(1);
         for holder in holders.filter(|&holder| statuses.get(holder).is_some_and(fit)) {
-            let (name, from) = (descriptor.name.clone(), Some(self.host.me.run));
+            let (name, from) = (descriptor.name.clone(), Some(self.env.me.run));
             let (placement, bar) =
-                (placement_after_loss(descriptor), descriptor.owner.run == self.host.me.run);
+                (placement_after_loss(descriptor), descriptor.owner.run == self.env.me.run);
             let request = Request::Adopt(Offer { name, generation, from, bar, placement, limit: None });
             if let Some(Ok(head)) = self.ask_for_fence(holder, None, request, ADOPT_DEADLINE).await {
                 tracing::warn!(tenant = %descriptor.name, to = %holder, cause = ?trouble.cause, "handed over a tenant that cannot be served here");
-                return self.host.take_up(head);
+                return self.enclave.take_up(head);
             }
         }
     }

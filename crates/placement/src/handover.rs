@@ -9,14 +9,15 @@ use std::time::Duration;
 use keelbox_chain::{FenceKind, Head, HostName, Placement, TenantName};
 use tokio::time::{Instant, sleep};
 
-use super::{
+use crate::Placer;
+use crate::{
     Busy,
     calls::{Offer, Request},
 };
-use crate::{Enclave, Error, host::ledger_out_of_reach};
+use keelbox_enclave::{Error, ledger_out_of_reach};
 
 /// How long a drained tenant waits for its taker.
-pub(super) const ADOPT_DEADLINE: Duration = Duration::from_secs(2);
+pub(crate) const ADOPT_DEADLINE: Duration = Duration::from_secs(2);
 /// A move is given up when its target takes no bytes, or the tenant is not served, for this long.
 const STALL: Duration = Duration::from_secs(5);
 const POLL: Duration = Duration::from_millis(20);
@@ -30,14 +31,14 @@ const UNCLAIMED: Duration = Duration::from_millis(500);
 
 const BY_ORDER: Placement = Placement { home: None, pinned: true };
 
-impl Enclave {
+impl Placer {
     /// Moves a tenant to this host on an operator's order, and keeps it from being moved to even out load.
     /// Returns once this host's fence is in. It is safe to repeat.
     pub async fn move_here(&self, name: &TenantName) -> Result<Head, Error> {
         let mut setback = Error::try_again("the tenant keeps changing hands");
         for _ in 0..MOVE_TRIES {
-            let head = self.host.head(name).await?;
-            let (descriptor, me) = (head.descriptor(), &self.host.me.host);
+            let head = self.env.head(name).await?;
+            let (descriptor, me) = (head.descriptor(), &self.env.me.host);
             if head.is_deleted() {
                 return Err(Error::NoSuchTenant);
             }
@@ -50,14 +51,14 @@ impl Enclave {
                 Err(error @ (Error::TryAgain(_) | Error::Fenced(_))) => setback = error,
                 Err(error) => return Err(error),
             }
-            sleep(self.host.machine.jitter(OWNER_DEADLINE / 8)).await;
+            sleep(self.env.machine.jitter(OWNER_DEADLINE / 8)).await;
         }
         Err(setback)
     }
 
     /// Has the owner hand the tenant to this host, or else has it barred and replaced by some holder.
     async fn ask_owner_for(&self, head: &Head) -> Result<Head, Error> {
-        let (descriptor, me) = (head.descriptor(), &self.host.me.host);
+        let (descriptor, me) = (head.descriptor(), &self.env.me.host);
         let (name, owner) = (&descriptor.name, &descriptor.owner);
         if owner.host == *me {
             return self.hand_over_by_order(name, me).await;
@@ -87,13 +88,13 @@ impl Enclave {
         )))
     }
 
-    pub(super) async fn hand_over_by_order(&self, name: &TenantName, to: &HostName) -> Result<Head, Error> {
-        if *to == self.host.me.host {
+    pub(crate) async fn hand_over_by_order(&self, name: &TenantName, to: &HostName) -> Result<Head, Error> {
+        if *to == self.env.me.host {
             let pin = |_: &Head, descriptor: &mut keelbox_chain::Descriptor| {
                 descriptor.placement = BY_ORDER;
                 Ok(())
             };
-            return self.amend(name, FenceKind::Boot, pin).await;
+            return self.enclave.amend(name, FenceKind::Boot, pin).await;
         }
         loop {
             match self.busy(name) {
@@ -104,20 +105,20 @@ impl Enclave {
     }
 
     /// Gives a tenant that this enclave serves to `to`, which declines if it already owns `limit` tenants.
-    pub(super) async fn hand_over(
+    pub(crate) async fn hand_over(
         &self,
         Busy { name, .. }: &Busy,
         to: &HostName,
         placement: Placement,
         limit: Option<usize>,
     ) -> Result<Head, Error> {
-        let head = self.tenant(name).await?.serving().await?.head.lock().clone();
+        let head = self.enclave.tenant(name).await?.served().await?.0;
         if !self.status_of(to).await.is_some_and(|status| status.willing) {
             return Err(Error::TryAgain(format!("{to} is draining, starting, out of disk or out of reach")));
         }
         if !head.descriptor().holders().any(|holder| holder == to) {
             let to = to.clone();
-            let amended = self.amend(name, FenceKind::Boot, move |_, descriptor| {
+            let amended = self.enclave.amend(name, FenceKind::Boot, move |_, descriptor| {
                 descriptor.former.retain(|holder| *holder != to);
                 descriptor.former.push(to.clone());
                 Ok(())
@@ -125,8 +126,8 @@ impl Enclave {
             amended.await?;
         }
         self.until_whole(name, to).await?;
-        let released = self.release(name).await?;
-        let (generation, from) = (released.head.generation(), Some(self.host.me.run));
+        let released = self.enclave.release(name).await?;
+        let (generation, from) = (released.head.generation(), Some(self.env.me.run));
         let offer = Offer { name: name.clone(), generation, from, bar: false, placement, limit };
         let taken = self.ask_for_fence(to, None, Request::Adopt(offer), ADOPT_DEADLINE).await;
         let head =
@@ -139,7 +140,7 @@ impl Enclave {
     async fn until_whole(&self, name: &TenantName, holder: &HostName) -> Result<(), Error> {
         let mut moving = Instant::now();
         while moving.elapsed() < STALL {
-            let progress = self.tenant(name).await?.serving().await?.mirrored.borrow().clone();
+            let progress = self.enclave.tenant(name).await?.served().await?.1;
             if progress.whole.contains(holder) {
                 return Ok(());
             }
@@ -152,18 +153,15 @@ impl Enclave {
     }
 
     /// Takes a tenant that this host holds and that is on offer.
-    pub(super) async fn adopt(&self, offer: Offer) -> Result<Head, Error> {
-        let host = &self.host;
+    pub(crate) async fn adopt(&self, offer: Offer) -> Result<Head, Error> {
+        let env = &self.env;
         let _busy = self.busy(&offer.name).ok_or_else(|| Error::try_again("it is being taken already"))?;
         let status = self.status();
-        if offer.limit.is_some_and(|limit| status.owned + host.placer.busy.lock().len() > limit) {
+        if offer.limit.is_some_and(|limit| status.owned + self.busy.lock().len() > limit) {
             return Err(Error::try_again("it owns enough tenants"));
         }
-        let head = host
-            .mirrors
-            .held(&offer.name)
-            .into_iter()
-            .find(|held| held.head.generation() == offer.generation);
+        let head =
+            env.mirrors.held(&offer.name).into_iter().find(|held| held.head.generation() == offer.generation);
         let held = head.ok_or_else(|| Error::try_again("it holds no copy for that generation"))?;
         // A stale clone must not give away a tenant that its twin serves.
         if offer.from.is_some_and(|run| run != held.head.descriptor().owner.run) && held.unclaimed < UNCLAIMED
@@ -171,8 +169,7 @@ impl Enclave {
             return Err(Error::try_again("the tenant's owner still claims it"));
         }
         if offer.bar {
-            let bar =
-                host.ledger.bar(host.layout.group_of(&offer.name), held.head.tenant(), offer.generation);
+            let bar = env.ledger.bar(env.layout.group_of(&offer.name), held.head.tenant(), offer.generation);
             tokio::time::timeout(ADOPT_DEADLINE, bar)
                 .await
                 .ok()

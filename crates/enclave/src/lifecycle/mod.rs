@@ -1,10 +1,10 @@
-//! One tenant's life on this enclave: when it boots, when it stands down, and the orders in between.
+//! One tenant's life cycle on this enclave: when it boots, when it stands down, and the orders in between.
 //!
 //! Until this process has served a tenant, it tries for as long as the newest fence names its host. From then
 //! on it boots only while that fence is its own, or on an order. So racing clones settle after one win each.
 
 mod orders;
-mod standing;
+mod phases;
 
 use std::{sync::Arc, time::Duration};
 
@@ -18,11 +18,11 @@ use tokio::{
 pub(crate) use self::orders::{Answer, Order};
 use crate::{
     Error,
-    boot::{Boot, Setback},
-    host::{Host, checked},
+    boot::{Boot, BootError},
+    env::{Env, checked},
+    phase::{Entry, Phase},
     pipeline::Pipeline,
     serving::{Access, Serving},
-    tenant::{Entry, Standing},
 };
 
 const FIRST_BACKOFF: Duration = Duration::from_millis(20);
@@ -45,9 +45,9 @@ struct Running {
     began: Instant,
 }
 
-pub(crate) struct Life {
+pub(crate) struct Lifecycle {
     entry: Arc<Entry>,
-    host: Arc<Host>,
+    env: Arc<Env>,
     orders: mpsc::UnboundedReceiver<Order>,
     /// The tenant of this name that this process has served, if any.
     served: Option<TenantId>,
@@ -57,10 +57,10 @@ pub(crate) struct Life {
     backoff: Duration,
 }
 
-impl Life {
+impl Lifecycle {
     pub fn new(entry: Arc<Entry>, orders: mpsc::UnboundedReceiver<Order>) -> Self {
-        let host = entry.host.clone();
-        Self { entry, host, orders, served: None, access: None, damaged: false, backoff: FIRST_BACKOFF }
+        let env = entry.env.clone();
+        Self { entry, env, orders, served: None, access: None, damaged: false, backoff: FIRST_BACKOFF }
     }
 
     pub async fn run(mut self) {
@@ -69,19 +69,19 @@ impl Life {
             next = match next {
                 Next::Serve(running) => self.serve(running).await,
                 Next::Stop => break,
-                _ if self.host.stopping.is_cancelled() => break,
+                _ if self.env.stopping.is_cancelled() => break,
                 Next::Boot(head) => self.boot(head).await,
                 Next::Retry(delay) => self.wait(Some(delay)).await,
                 Next::Rest => self.wait(None).await,
             };
         }
-        self.leave(Standing::Stopped);
+        self.leave(Phase::Stopped);
     }
 
     async fn wait(&mut self, retry_in: Option<Duration>) -> Next {
         tokio::select! {
             biased;
-            () = self.host.stopping.cancelled() => Next::Stop,
+            () = self.env.stopping.cancelled() => Next::Stop,
             Some(order) = self.orders.recv() => self.obey(order, None).await,
             () = sleep(retry_in.unwrap_or_default()), if retry_in.is_some() => Next::Boot(None),
         }
@@ -93,7 +93,7 @@ impl Life {
             let order = tokio::select! {
                 biased;
                 () = serving.retired.cancelled() => None,
-                () = self.host.stopping.cancelled() => None,
+                () = self.env.stopping.cancelled() => None,
                 order = self.orders.recv() => order,
             };
             let order = match order.map(|order| self.vet(order, &serving)) {
@@ -115,7 +115,7 @@ impl Life {
         let serving = &running.serving;
         let why =
             serving.replies.cause().map_or("starting the next generation".into(), |why| why.to_string());
-        self.entry.standing.send_replace(self.entry.booting(why));
+        self.entry.phase.send_replace(self.entry.booting(why));
         serving.drain();
         let drained = (&mut running.pipeline).await.expect("the pipeline does not panic");
         if drained.is_ok() {
@@ -135,23 +135,23 @@ impl Life {
     async fn boot(&mut self, head: Option<Head>) -> Next {
         let head = match self.head(head).await {
             Ok(head) => head,
-            Err(Error::NoSuchTenant) => return self.leave(Standing::Elsewhere),
-            Err(error) => return self.set_back(Setback::Failed(error), Duration::ZERO),
+            Err(Error::NoSuchTenant) => return self.leave(Phase::Elsewhere),
+            Err(error) => return self.set_back(BootError::Failed(error), Duration::ZERO),
         };
         if head.is_deleted() || !self.is_mine(&head) {
             return self.stand_down(&head);
         }
         self.announce_boot();
         let began = Instant::now();
-        let descriptor = Descriptor { owner: self.host.me.clone(), ..head.descriptor().clone() };
+        let descriptor = Descriptor { owner: self.env.me.clone(), ..head.descriptor().clone() };
         match self.take(&head, FenceKind::Boot, descriptor, true).await {
             Ok((_, next)) => next,
-            Err(Setback::Overtaken(newer)) if self.backoff == FIRST_BACKOFF => {
+            Err(BootError::Overtaken(newer)) if self.backoff == FIRST_BACKOFF => {
                 self.backoff *= 2;
                 Next::Boot(Some(newer))
             }
             // The version may be missing only because a live owner on the same disk has moved on from it.
-            Err(Setback::Refused(_)) if !self.is_refused() && !self.still_the_head(&head).await => {
+            Err(BootError::Refused(_)) if !self.is_refused() && !self.still_the_head(&head).await => {
                 self.retry(Duration::ZERO)
             }
             Err(setback) => {
@@ -167,16 +167,16 @@ impl Life {
         kind: FenceKind,
         descriptor: Descriptor,
         must_verify: bool,
-    ) -> Result<(Head, Next), Setback> {
+    ) -> Result<(Head, Next), BootError> {
         let entry = self.entry.clone();
         let boot = Boot::new(&entry, head)?;
-        let fully = self.damaged || (self.host.verify_full && self.served.is_none());
+        let fully = self.damaged || (self.env.verify_full && self.served.is_none());
         let opened = match kind {
             FenceKind::Tombstone => None,
             _ if must_verify => Some(boot.verify(head, fully).await?),
             _ => boot.verify(head, fully).await.ok(),
         };
-        let fence = head.next_fence(kind, descriptor, self.host.machine.random(), &boot.key.signing_key());
+        let fence = head.next_fence(kind, descriptor, self.env.machine.random(), &boot.key.signing_key());
         boot.fence(&fence).await?;
         let head = Head { fence: fence.clone(), last: fence };
         let next = match opened {
@@ -190,7 +190,7 @@ impl Life {
         Ok((head, next))
     }
 
-    fn begin(&mut self, boot: Boot, head: Head, opened: keelbox_region::Opened) -> Result<Next, Setback> {
+    fn begin(&mut self, boot: Boot, head: Head, opened: keelbox_region::Opened) -> Result<Next, BootError> {
         let key = boot.key.signing_key();
         let serving = Arc::new(boot.begin(head, opened, self.access.as_ref())?);
         if !self.access.as_ref().is_some_and(|access| Arc::ptr_eq(access, &serving.access)) {
@@ -202,19 +202,19 @@ impl Life {
         tokio::spawn(serving.retired.clone().run_until_cancelled_owned(crate::chores::run(serving.clone())));
         tokio::spawn(serving.retired.clone().run_until_cancelled_owned(crate::scrub::run(serving.clone())));
         tracing::debug!(tenant = %self.entry.name, generation = serving.generation.number, "serving");
-        self.entry.standing.send_replace(Standing::Serving(serving.clone()));
+        self.entry.phase.send_replace(Phase::Serving(serving.clone()));
         Ok(Next::Serve(Running { serving, pipeline, began: Instant::now() }))
     }
 
     fn is_mine(&self, head: &Head) -> bool {
-        let (owner, me) = (&head.descriptor().owner, &self.host.me);
+        let (owner, me) = (&head.descriptor().owner, &self.env.me);
         owner.run == me.run || (owner.host == me.host && self.served != Some(head.tenant()))
     }
 
     async fn head(&self, known: Option<Head>) -> Result<Head, Error> {
         match known {
             Some(head) => checked(head),
-            None => self.host.head(&self.entry.name).await,
+            None => self.env.head(&self.entry.name).await,
         }
     }
 
@@ -223,7 +223,7 @@ impl Life {
     }
 
     fn retry(&mut self, at_least: Duration) -> Next {
-        let delay = self.host.machine.jitter(self.backoff).max(at_least);
+        let delay = self.env.machine.jitter(self.backoff).max(at_least);
         self.backoff = (self.backoff * 2).min(MAX_BACKOFF);
         Next::Retry(delay)
     }

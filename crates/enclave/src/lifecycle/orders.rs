@@ -3,11 +3,11 @@
 use keelbox_chain::{Descriptor, FenceKind, Head, Record};
 use tokio::sync::oneshot;
 
-use super::{Life, Next, standing::owned_by};
+use super::{Lifecycle, Next, phases::owned_by};
 use crate::{
     Error,
-    boot::{Boot, Setback},
-    host::Host,
+    boot::{Boot, BootError},
+    env::Env,
     serving::Serving,
 };
 
@@ -28,18 +28,18 @@ pub(crate) enum Order {
     Release { answer: Answer, outcome: oneshot::Receiver<Head> },
 }
 
-impl Life {
+impl Lifecycle {
     /// Answers an order that cannot be carried out, so that it costs the tenant no pause, and returns any other.
     pub(super) fn vet(&self, order: Order, serving: &Serving) -> Option<Order> {
         let head = serving.head.lock().clone();
         let (answer, error) = match order {
             Order::Notice(seen) if !supersedes(&seen, &head) => return None,
-            Order::Fence { kind, claim, edit, answer } => match edited(&self.host, &head, &edit) {
+            Order::Fence { kind, claim, edit, answer } => match edited(&self.env, &head, &edit) {
                 Ok(_) => return Some(Order::Fence { kind, claim, edit, answer }),
                 Err(error) => (answer, error),
             },
             Order::Publish { fence, answer } if head.admits(&fence).is_err() => {
-                (answer, Setback::Overtaken(head).error())
+                (answer, BootError::Overtaken(head).error())
             }
             order => return Some(order),
         };
@@ -83,13 +83,13 @@ impl Life {
         loop {
             let current = self.head(head).await?;
             let current = if claim && !current.is_deleted() { current } else { self.owned(current)? };
-            let descriptor = edited(&self.host, &current, edit)?;
+            let descriptor = edited(&self.env, &current, edit)?;
             self.announce_boot();
             tries += 1;
             // An owner may change a refused tenant's descriptor: the fence keeps the anchored version.
             match self.take(&current, kind, descriptor, claim).await {
                 Ok(taken) => return Ok(taken),
-                Err(Setback::Overtaken(newer)) if tries < MAX_ORDERED_FENCES => head = Some(newer),
+                Err(BootError::Overtaken(newer)) if tries < MAX_ORDERED_FENCES => head = Some(newer),
                 Err(setback) => return Err(setback.error()),
             }
         }
@@ -117,8 +117,8 @@ impl Life {
     }
 }
 
-fn edited(host: &Host, head: &Head, edit: &Edit) -> Result<Descriptor, Error> {
-    let mut descriptor = Descriptor { owner: host.me.clone(), ..head.descriptor().clone() };
+fn edited(env: &Env, head: &Head, edit: &Edit) -> Result<Descriptor, Error> {
+    let mut descriptor = Descriptor { owner: env.me.clone(), ..head.descriptor().clone() };
     edit(head, &mut descriptor).map(|()| descriptor)
 }
 

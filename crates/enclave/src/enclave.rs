@@ -1,4 +1,4 @@
-//! One enclave process: what its tenants share, and the table of those tenants.
+//! One enclave process: its start, its stop, and the table of its tenants.
 
 use std::{collections::BTreeMap, io, sync::Arc, time::Duration};
 
@@ -7,18 +7,21 @@ use keelbox_ledger::{Client, ClientConfig};
 use keelbox_machine::Machine;
 use keelbox_mirror::Mirrors;
 use keelbox_region::Store;
-use keelbox_seal::{FleetKey, LedgerLayout};
 use keelbox_wire::{Node, Services};
 use parking_lot::{Mutex, RwLock};
 use prometheus_client::registry::Registry;
 use tokio::{
-    sync::{Semaphore, watch},
-    time::{Instant, sleep, timeout},
+    sync::{Semaphore, broadcast, watch},
+    time::{sleep, timeout},
 };
 use tokio_util::sync::CancellationToken;
 
 use crate::{
-    Config, Error, Limits, Tenant, life::Order, metrics::Metrics, placement::Placer, relay::Relays,
+    Config, Tenant,
+    env::{EVENT_QUEUE_EVENTS, Env},
+    lifecycle::Order,
+    metrics::Metrics,
+    relay::Relays,
     turns::Turns,
 };
 
@@ -26,8 +29,6 @@ use crate::{
 const FIRST_SWEEP_GAP: Duration = Duration::from_secs(8);
 const SWEEP_GAP: Duration = Duration::from_secs(120);
 const SPACE_INTERVAL: Duration = Duration::from_secs(1);
-/// How long writes are turned away after the ledger has said that it is full.
-const LEDGER_FULL_PAUSE: Duration = Duration::from_secs(15);
 
 /// A name and a port. The host chooses it, and it goes into fences and answers that other hosts must read.
 const MAX_ADDRESS_BYTES: usize = 260;
@@ -35,40 +36,27 @@ const MAX_ADDRESS_BYTES: usize = 260;
 /// A running enclave. Cheap to clone.
 #[derive(Clone)]
 pub struct Enclave {
-    pub(crate) host: Arc<Host>,
-}
-
-pub(crate) struct Host {
-    pub machine: Machine,
-    pub me: Owner,
-    pub node: Node,
-    pub ledger: Client,
-    pub layout: LedgerLayout,
-    pub store: Store,
-    pub mirrors: Mirrors,
-    pub keys: FleetKey,
-    /// How many hosts keep each new tenant's region.
-    pub copies: usize,
-    pub limits: Limits,
-    pub verify_full: bool,
-    pub metrics: Metrics,
-    pub relays: Relays,
-    pub placer: Placer,
-    pub boots: Semaphore,
-    pub chores: Semaphore,
-    pub turns: Turns,
-    /// Cancelled when the process begins to shut down.
-    pub stopping: CancellationToken,
+    pub(crate) env: Arc<Env>,
+    pub(crate) relays: Arc<Relays>,
     /// An entry stays when its tenant leaves, as it remembers not to fight for it.
-    tenants: RwLock<BTreeMap<TenantName, Tenant>>,
+    tenants: Arc<RwLock<BTreeMap<TenantName, Tenant>>>,
     /// The ledger groups whose heads have yet to be read once.
     unread_groups: watch::Sender<usize>,
-    ledger_full_until: Mutex<BTreeMap<usize, Instant>>,
 }
 
 impl Enclave {
     /// Starts the enclave, and returns once its peer port is open. Tenants boot in the background.
     pub async fn start(machine: Machine, config: Config, registry: &mut Registry) -> io::Result<Self> {
+        Ok(Self::start_with(machine, config, registry, |_, _, _| ()).await?.0)
+    }
+
+    /// As [`start`](Self::start). `extend` adds services to the peer port, before any tenant boots.
+    pub async fn start_with<T>(
+        machine: Machine,
+        config: Config,
+        registry: &mut Registry,
+        extend: impl FnOnce(&Self, &mut Services, &mut Registry) -> T,
+    ) -> io::Result<(Self, T)> {
         let Config { bundle, limits, .. } = config;
         let keys = bundle.fleet_key.ok_or_else(|| io::Error::other("the bundle is not an enclave's"))?;
         let listener = machine.net.listen(&config.peers).await.map_err(|error| {
@@ -100,16 +88,13 @@ impl Enclave {
             registry,
         );
         let groups = bundle.ledger.groups.len();
-        let host = Arc::new(Host {
+        let env = Arc::new(Env {
             metrics: Metrics::register(registry),
-            relays: Relays::default(),
-            placer: Placer::new(&node, groups),
             boots: Semaphore::new(limits.boots_at_once),
             chores: Semaphore::new(limits.chores_at_once),
             turns: Turns::new(limits.commits_per_second, limits.commit_wait),
             stopping: CancellationToken::new(),
-            tenants: RwLock::default(),
-            unread_groups: watch::Sender::new(groups),
+            events: broadcast::Sender::new(EVENT_QUEUE_EVENTS),
             ledger_full_until: Mutex::default(),
             layout: bundle.ledger,
             copies: bundle.copies,
@@ -123,106 +108,90 @@ impl Enclave {
             keys,
             limits,
         });
-        let enclave = Self { host: host.clone() };
-        crate::metrics::register_census(&enclave, registry);
+        let enclave = Self {
+            env: env.clone(),
+            relays: Arc::default(),
+            tenants: Arc::default(),
+            unread_groups: watch::Sender::new(groups),
+        };
+        crate::census::register(&enclave, registry);
 
         let mut services = Services::new();
-        host.mirrors.register(&mut services);
+        env.mirrors.register(&mut services);
         crate::relay::register(&enclave, &mut services);
-        crate::placement::start(&enclave, &mut services);
-        crate::admin::register(&enclave, &config.disk, &mut services);
-        tokio::spawn(host.node.serve(listener, services));
+        let extension = extend(&enclave, &mut services, registry);
+        tokio::spawn(env.node.serve(listener, services));
         for group in 0..groups {
-            tokio::spawn(host.clone().sweep(group));
+            tokio::spawn(enclave.clone().sweep(group));
         }
-        Ok(enclave)
+        Ok((enclave, extension))
+    }
+
+    pub fn env(&self) -> &Arc<Env> {
+        &self.env
     }
 
     pub fn machine(&self) -> &Machine {
-        &self.host.machine
+        &self.env.machine
     }
 
     /// This process, as fences name it.
     pub fn me(&self) -> &Owner {
-        &self.host.me
+        &self.env.me
     }
 
     /// Whether every ledger group has said which tenants this host owns.
     pub fn knows_its_tenants(&self) -> bool {
-        *self.host.unread_groups.borrow() == 0
+        *self.unread_groups.borrow() == 0
     }
 
     /// The tenants that this enclave serves, or is trying to.
     pub fn tenants(&self) -> Vec<Tenant> {
-        self.host.tenants.read().values().filter(|tenant| !tenant.is_elsewhere()).cloned().collect()
+        self.tenants.read().values().filter(|tenant| !tenant.is_elsewhere()).cloned().collect()
     }
 
     /// Takes no more requests, and returns once those under way have their replies.
     pub async fn drain(&self) {
-        self.host.stopping.cancel();
+        self.env.stopping.cancel();
         let tenants = self.tenants();
         let stopped = futures::future::join_all(tenants.iter().map(Tenant::stopped));
         // A boot that is waiting for the ledger has nobody to answer.
-        let _ = timeout(self.host.limits.stall + Duration::from_secs(1), stopped).await;
-        self.host.mirrors.stop();
+        let _ = timeout(self.env.limits.stall + Duration::from_secs(1), stopped).await;
+        self.env.mirrors.stop();
     }
-}
 
-impl Host {
+    /// The tenant's entry, if this enclave has ever had to do with it.
     pub fn known(&self, name: &TenantName) -> Option<Tenant> {
         self.tenants.read().get(name).cloned()
     }
 
     /// The tenant's entry, made at rest if there is none.
-    pub fn entry(self: &Arc<Self>, name: &TenantName) -> Tenant {
-        self.tenants.write().entry(name.clone()).or_insert_with(|| Tenant::start(self, name)).clone()
-    }
-
-    /// The newest head of a name, with its signatures checked. It may be a tombstone.
-    pub async fn head(&self, name: &TenantName) -> Result<Head, Error> {
-        let head = timeout(self.limits.boot_wait, self.ledger.head(name)).await;
-        let head = head.map_err(|_| ledger_out_of_reach())?.ok_or(Error::NoSuchTenant)?;
-        checked(head)
+    pub(crate) fn entry(&self, name: &TenantName) -> Tenant {
+        self.tenants.write().entry(name.clone()).or_insert_with(|| Tenant::start(&self.env, name)).clone()
     }
 
     /// Reads one group's heads now and then, and takes up whatever they give this host to do.
-    async fn sweep(self: Arc<Self>, group: usize) {
+    async fn sweep(self, group: usize) {
         for round in 0.. {
-            for head in self.ledger.heads_of(group, &self.me.host).await {
+            for head in self.env.ledger.heads_of(group, &self.env.me.host).await {
                 self.take_up(head);
             }
             if round == 0 {
                 self.unread_groups.send_modify(|unread| *unread -= 1);
             }
-            sleep(self.machine.jitter(if round == 0 { FIRST_SWEEP_GAP } else { SWEEP_GAP })).await;
+            sleep(self.env.machine.jitter(if round == 0 { FIRST_SWEEP_GAP } else { SWEEP_GAP })).await;
         }
     }
 
     /// Boots, keeps or removes this host's copy of a tenant, as `head` says.
-    pub fn take_up(self: &Arc<Self>, head: Head) {
-        self.mirrors.hold(&head);
+    pub fn take_up(&self, head: Head) {
+        self.env.mirrors.hold(&head);
         let descriptor = head.descriptor();
-        if descriptor.owner.host == self.me.host && !head.is_deleted() {
+        if descriptor.owner.host == self.env.me.host && !head.is_deleted() {
             self.entry(&descriptor.name).adopt(head.clone());
         } else if let Some(tenant) = self.known(&descriptor.name) {
             tenant.order(Order::Notice(head.clone()));
         }
-    }
-
-    /// A mirror watches only the tenants that it knows of, and an owner can die before it has told any.
-    pub fn watch_if_mirror(&self, head: &Head) {
-        if head.descriptor().mirrors.contains(&self.me.host) {
-            self.mirrors.hold(head);
-        }
-    }
-
-    pub fn note_ledger_full(&self, group: usize) {
-        self.ledger_full_until.lock().insert(group, Instant::now() + LEDGER_FULL_PAUSE);
-    }
-
-    /// Until when writes to a group are turned away, if it has been full.
-    pub fn ledger_full_until(&self, group: usize) -> Option<Instant> {
-        self.ledger_full_until.lock().get(&group).copied()
     }
 }
 
@@ -236,15 +205,4 @@ async fn watch_space(machine: Machine, store: Store) {
         sleep(SPACE_INTERVAL).await;
         check_space(&machine, &store).await;
     }
-}
-
-pub(crate) fn checked(head: Head) -> Result<Head, Error> {
-    match head.verify() {
-        Ok(()) => Ok(head),
-        Err(invalid) => Err(Error::Refused(format!("the head of the chain does not verify: {invalid}"))),
-    }
-}
-
-pub(crate) fn ledger_out_of_reach() -> Error {
-    Error::try_again("the ledger is out of reach")
 }

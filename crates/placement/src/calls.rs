@@ -7,14 +7,15 @@ use keelbox_seal::{Peer, Role};
 use keelbox_wire::rpc;
 use serde::{Deserialize, Serialize};
 
-use crate::{Enclave, Error};
+use crate::Placer;
+use keelbox_enclave::Error;
 
-pub(super) const SERVICE: &str = "placement";
+pub(crate) const SERVICE: &str = "placement";
 const STATUS_DEADLINE: Duration = Duration::from_millis(500);
 const NOTICE_DEADLINE: Duration = Duration::from_secs(5);
 
 #[derive(Serialize, Deserialize)]
-pub(super) enum Request {
+pub(crate) enum Request {
     Status,
     /// To a holder: take this tenant.
     Adopt(Offer),
@@ -27,7 +28,7 @@ pub(super) enum Request {
 }
 
 #[derive(Serialize, Deserialize)]
-pub(super) enum Response {
+pub(crate) enum Response {
     Status(Status),
     Fenced(Result<Head, Error>),
     Noted,
@@ -36,7 +37,7 @@ pub(super) enum Response {
 
 /// A tenant for another holder to take.
 #[derive(Clone, Serialize, Deserialize)]
-pub(super) struct Offer {
+pub(crate) struct Offer {
     pub name: TenantName,
     /// The offer stands only while this generation is the newest.
     pub generation: Generation,
@@ -51,7 +52,7 @@ pub(super) struct Offer {
 
 /// How a host is doing.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub(super) struct Status {
+pub(crate) struct Status {
     /// It is not draining, stopping or out of disk, and knows which tenants are its own.
     pub willing: bool,
     /// For how long it has been willing, and had no trouble with its disk or the ledger.
@@ -63,17 +64,17 @@ pub(super) struct Status {
     pub held: usize,
 }
 
-pub(super) type Callers = rpc::Clients<Request, Response>;
+pub(crate) type Callers = rpc::Clients<Request, Response>;
 
-impl Enclave {
-    pub(super) async fn answer(self, request: Request) -> Response {
+impl Placer {
+    pub(crate) async fn answer(self, request: Request) -> Response {
         match request {
             Request::Status => Response::Status(self.status()),
             Request::Adopt(offer) => Response::Fenced(self.adopt(offer).await),
             Request::HandOver(name, to) => Response::Fenced(self.hand_over_by_order(&name, &to).await),
             Request::Notice(name) => {
-                if let Ok(head) = self.host.head(&name).await {
-                    self.host.watch_if_mirror(&head);
+                if let Ok(head) = self.env.head(&name).await {
+                    self.env.watch_if_mirror(&head);
                 }
                 Response::Noted
             }
@@ -84,14 +85,14 @@ impl Enclave {
     /// Has the mirrors that `head` names watch its owner, which may have died before they heard of the tenant.
     pub(crate) fn alert_mirrors(&self, head: &Head) {
         let descriptor = head.descriptor();
-        for mirror in descriptor.mirrors.iter().filter(|&mirror| *mirror != self.host.me.host) {
-            let (enclave, mirror) = (self.clone(), mirror.clone());
+        for mirror in descriptor.mirrors.iter().filter(|&mirror| *mirror != self.env.me.host) {
+            let (placer, mirror) = (self.clone(), mirror.clone());
             let request = Request::Notice(descriptor.name.clone());
-            self.background(async move { drop(enclave.call(&mirror, None, request, NOTICE_DEADLINE).await) });
+            self.background(async move { drop(placer.call(&mirror, None, request, NOTICE_DEADLINE).await) });
         }
     }
 
-    pub(super) async fn status_of(&self, host: &HostName) -> Option<Status> {
+    pub(crate) async fn status_of(&self, host: &HostName) -> Option<Status> {
         match self.call(host, None, Request::Status, STATUS_DEADLINE).await? {
             Response::Status(status) => Some(status),
             Response::Fenced(_) | Response::Noted | Response::Misses(_) => None,
@@ -99,7 +100,7 @@ impl Enclave {
     }
 
     /// The statuses of those `hosts` that answer.
-    pub(super) async fn statuses(
+    pub(crate) async fn statuses(
         &self,
         hosts: impl IntoIterator<Item = HostName>,
     ) -> BTreeMap<HostName, Status> {
@@ -109,7 +110,7 @@ impl Enclave {
     }
 
     /// Makes a request that ends in a fence. `None` means that the host did not answer.
-    pub(super) async fn ask_for_fence(
+    pub(crate) async fn ask_for_fence(
         &self,
         host: &HostName,
         address: Option<&str>,
@@ -122,20 +123,20 @@ impl Enclave {
         }
     }
 
-    pub(super) async fn call(
+    pub(crate) async fn call(
         &self,
         host: &HostName,
         address: Option<&str>,
         request: Request,
         deadline: Duration,
     ) -> Option<Response> {
-        let mirrors = &self.host.mirrors;
+        let mirrors = &self.env.mirrors;
         let address = match address {
             Some(address) => address.to_owned(),
             None => mirrors.address_of(host).await?,
         };
         let peer = Peer::new(Role::Enclave, host.as_str());
-        let call = self.host.placer.callers.at(&address, &peer).call(request, deadline);
+        let call = self.callers.at(&address, &peer).call(request, deadline);
         call.await.inspect_err(|_| mirrors.doubt_addresses()).ok()
     }
 }

@@ -1,0 +1,66 @@
+//! The gauges that are counted from the tenants, afresh at each scrape.
+
+use std::fmt;
+
+use prometheus_client::{
+    collector::Collector,
+    encoding::{DescriptorEncoder, EncodeMetric},
+    metrics::{MetricType, gauge::ConstGauge},
+    registry::Registry,
+};
+
+use crate::{Enclave, State, report::Served};
+
+struct Census(Enclave);
+
+pub(crate) fn register(enclave: &Enclave, registry: &mut Registry) {
+    registry.register_collector(Box::new(Census(enclave.clone())));
+}
+
+impl fmt::Debug for Census {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        f.write_str("Census")
+    }
+}
+
+impl Collector for Census {
+    fn encode(&self, mut encoder: DescriptorEncoder) -> fmt::Result {
+        let reports = self.0.report();
+        let mut tenants =
+            encoder.encode_descriptor("tenants", "Tenants by state.", None, MetricType::Gauge)?;
+        for state in State::ALL {
+            let count = reports.iter().filter(|report| report.state == state).count();
+            ConstGauge::new(count as f64).encode(tenants.encode_family(&[("state", state.as_str())])?)?;
+        }
+
+        let served = || reports.iter().filter_map(|report| report.served.as_ref());
+        let sum = |of: fn(&Served) -> u64| served().map(of).sum::<u64>() as f64;
+        let missing =
+            sum(|it| it.head.descriptor().mirrors.len().saturating_sub(it.whole_mirrors.len()) as u64);
+        let oldest = served().filter_map(|it| it.oldest_pending).max().unwrap_or_default();
+        let store = self.0.env.store.stats();
+        let gauges = [
+            (
+                "oldest_pending_write_seconds",
+                "The age of the oldest unacknowledged write.",
+                oldest.as_secs_f64(),
+            ),
+            ("missing_copies", "Mirrors of served tenants that are not whole.", missing),
+            ("cleaning_debt_bytes", "Dead bytes that cleaning owes.", sum(|it| it.stats.debt_bytes)),
+            ("live_bytes", "Live bytes of served tenants.", sum(|it| it.stats.live_bytes)),
+            ("region_bytes", "Bytes on disk of served tenants.", sum(|it| it.stats.disk_bytes)),
+            ("unfolded_bytes", "Commits that no checkpoint has folded.", store.unfolded_bytes as f64),
+            ("cache_bytes", "The size of the block cache.", store.cache_bytes as f64),
+            ("disk_free_bytes", "Free space on the host's disk.", store.free_bytes as f64),
+        ];
+        for (name, help, value) in gauges {
+            ConstGauge::new(value).encode(encoder.encode_descriptor(
+                name,
+                help,
+                None,
+                MetricType::Gauge,
+            )?)?;
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,107 @@
+//! What all the tenants of one enclave share. It knows nothing of any one tenant's state.
+
+use std::{collections::BTreeMap, time::Duration};
+
+use keelbox_chain::{Head, Owner, TenantName};
+use keelbox_ledger::Client;
+use keelbox_machine::Machine;
+use keelbox_mirror::Mirrors;
+use keelbox_region::Store;
+use keelbox_seal::{FleetKey, LedgerLayout};
+use keelbox_wire::Node;
+use parking_lot::Mutex;
+use tokio::{
+    sync::{Semaphore, broadcast},
+    time::{Instant, timeout},
+};
+use tokio_util::sync::CancellationToken;
+
+use crate::{Error, Limits, metrics::Metrics, turns::Turns};
+
+/// How long writes are turned away after the ledger has said that it is full.
+const LEDGER_FULL_PAUSE: Duration = Duration::from_secs(15);
+/// Events that a listener may fall behind by. It then misses the oldest, and a lasting trouble is reported again.
+pub(crate) const EVENT_QUEUE_EVENTS: usize = 1024;
+
+/// The enclave's links, disk, keys and limits, for the code that runs inside it.
+pub struct Env {
+    pub machine: Machine,
+    pub me: Owner,
+    pub node: Node,
+    pub ledger: Client,
+    pub layout: LedgerLayout,
+    pub store: Store,
+    pub mirrors: Mirrors,
+    pub keys: FleetKey,
+    /// How many hosts keep each new tenant's region.
+    pub copies: usize,
+    pub limits: Limits,
+    /// Cancelled when the process begins to shut down.
+    pub stopping: CancellationToken,
+    pub(crate) verify_full: bool,
+    pub(crate) metrics: Metrics,
+    pub(crate) boots: Semaphore,
+    pub(crate) chores: Semaphore,
+    pub(crate) turns: Turns,
+    pub(crate) events: broadcast::Sender<Event>,
+    pub(crate) ledger_full_until: Mutex<BTreeMap<usize, Instant>>,
+}
+
+/// Trouble that the enclave cannot mend by itself, for whoever places tenants.
+#[derive(Clone, Debug)]
+pub enum Event {
+    /// A write, sync or open of this tenant's folder has failed or hung.
+    DiskFault(TenantName),
+    /// A client could not be relayed to the owner that this head names.
+    OwnerUnreachable(Box<Head>),
+}
+
+impl Env {
+    pub fn events(&self) -> broadcast::Receiver<Event> {
+        self.events.subscribe()
+    }
+
+    pub(crate) fn report(&self, event: Event) {
+        // An enclave may run with nobody to listen.
+        let _ = self.events.send(event);
+    }
+
+    pub(crate) fn note_disk_fault(&self, name: &TenantName) {
+        self.report(Event::DiskFault(name.clone()));
+    }
+
+    /// The newest head of a name, with its signatures checked. It may be a tombstone.
+    pub async fn head(&self, name: &TenantName) -> Result<Head, Error> {
+        let head = timeout(self.limits.boot_wait, self.ledger.head(name)).await;
+        let head = head.map_err(|_| ledger_out_of_reach())?.ok_or(Error::NoSuchTenant)?;
+        checked(head)
+    }
+
+    /// A mirror watches only the tenants that it knows of, and an owner can die before it has told any.
+    pub fn watch_if_mirror(&self, head: &Head) {
+        if head.descriptor().mirrors.contains(&self.me.host) {
+            self.mirrors.hold(head);
+        }
+    }
+
+    pub(crate) fn note_ledger_full(&self, group: usize) {
+        self.ledger_full_until.lock().insert(group, Instant::now() + LEDGER_FULL_PAUSE);
+    }
+
+    /// Until when writes to a group are turned away, if it has been full.
+    pub(crate) fn ledger_full_until(&self, group: usize) -> Option<Instant> {
+        self.ledger_full_until.lock().get(&group).copied()
+    }
+}
+
+/// The head, if its signatures are good.
+pub fn checked(head: Head) -> Result<Head, Error> {
+    match head.verify() {
+        Ok(()) => Ok(head),
+        Err(invalid) => Err(Error::Refused(format!("the head of the chain does not verify: {invalid}"))),
+    }
+}
+
+pub fn ledger_out_of_reach() -> Error {
+    Error::try_again("the ledger is out of reach")
+}

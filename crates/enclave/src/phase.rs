@@ -1,0 +1,54 @@
+//! Where a tenant is in its life cycle. The life cycle writes it, and sessions and reports read it.
+
+use std::sync::Arc;
+
+use keelbox_chain::TenantName;
+use keelbox_region::Mismatch;
+use tokio::{
+    sync::{Notify, Semaphore, watch},
+    time::Instant,
+};
+
+use crate::{env::Env, serving::Serving};
+
+/// What a tenant keeps from one generation to the next.
+pub(crate) struct Entry {
+    pub name: TenantName,
+    pub env: Arc<Env>,
+    pub phase: watch::Sender<Phase>,
+    /// Tells a boot that a client is waiting for it.
+    pub wanted: Notify,
+    pub sessions: Arc<Semaphore>,
+    pub disk_jobs: Arc<Semaphore>,
+}
+
+#[derive(Clone)]
+pub(crate) enum Phase {
+    /// Between generations. Requests wait until `patience` runs out.
+    Booting {
+        patience: Instant,
+        why: String,
+    },
+    /// The disk lacks the anchored version, and another copy may have it.
+    Healing {
+        why: String,
+        mismatch: Mismatch,
+    },
+    Serving(Arc<Serving>),
+    Refused {
+        why: String,
+        mismatch: Option<Mismatch>,
+    },
+    /// A clone of this host owns the tenant.
+    Fenced(String),
+    /// Another host owns the tenant, or it is deleted.
+    Elsewhere,
+    /// The enclave is shutting down.
+    Stopped,
+}
+
+impl Entry {
+    pub fn booting(&self, why: impl ToString) -> Phase {
+        Phase::Booting { patience: Instant::now() + self.env.limits.boot_wait, why: why.to_string() }
+    }
+}

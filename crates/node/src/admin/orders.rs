@@ -1,0 +1,113 @@
+//! The orders that fit in one request and one reply.
+
+use keelbox_chain::{Descriptor, FenceKind, Generation, Head, TenantName};
+use keelbox_ledger::Verdict;
+use keelbox_region::Error as RegionError;
+use keelbox_seal::Secret;
+
+use super::unsealable;
+use keelbox_enclave::{
+    Env, Error,
+    admin::{Change, CopyState, HostReport, Order, Outcome},
+    checked,
+};
+use keelbox_placement::Placer;
+
+pub(super) async fn obey(placer: Placer, order: Order) -> Result<Outcome, Error> {
+    let (enclave, env) = (placer.enclave(), placer.enclave().env());
+    match order {
+        Order::Report => {
+            let (me, knows_its_tenants) = (env.me.clone(), enclave.knows_its_tenants());
+            let tenants = enclave.report().into_iter().map(Into::into).collect();
+            return Ok(Outcome::Report(HostReport { me, knows_its_tenants, tenants }));
+        }
+        Order::Secrets(heads) => {
+            let unseal =
+                |head: &Head| env.keys.unseal_secret(head.tenant(), &head.descriptor().sealed_secret);
+            return heads
+                .iter()
+                .map(unseal)
+                .collect::<Result<_, _>>()
+                .map(Outcome::Secrets)
+                .map_err(unsealable);
+        }
+        Order::Inspect(head) => return inspect(env, head).await.map(Outcome::Copy),
+        Order::Create { name, secret, quota_bytes } => {
+            enclave.create(&name, &secret, quota_bytes, placer.pick_mirrors(&name).await?).await?;
+        }
+        Order::Amend { name, generation, change, from_outside } => {
+            tracing::info!(tenant = %name, ?change, from_outside, "the administrator changes a tenant");
+            if from_outside {
+                amend_from_outside(env, &name, generation, &change).await?;
+            } else {
+                let env = env.clone();
+                let kind = kind_of(&change);
+                let edit = move |head: &Head, next: &mut _| apply(&change, &env, generation, head, next);
+                enclave.amend(&name, kind, edit).await?;
+            }
+        }
+        Order::MoveHere(name) => drop(placer.move_here(&name).await?),
+        Order::Notice(name) => enclave.take_up(env.head(&name).await?),
+    }
+    Ok(Outcome::Done)
+}
+
+fn kind_of(change: &Change) -> FenceKind {
+    match change {
+        Change::Delete => FenceKind::Tombstone,
+        Change::NewSecret | Change::Quota { .. } => FenceKind::Boot,
+    }
+}
+
+fn apply(
+    change: &Change,
+    env: &Env,
+    against: Generation,
+    head: &Head,
+    next: &mut Descriptor,
+) -> Result<(), Error> {
+    if head.generation() != against {
+        return Err(Error::try_again("the tenant has a newer generation"));
+    }
+    match *change {
+        Change::NewSecret => {
+            let secret = Secret::generate(&env.machine);
+            next.sealed_secret = env.keys.seal_secret(&env.machine, head.tenant(), &secret);
+        }
+        Change::Quota { bytes } => next.quota_bytes = bytes,
+        Change::Delete => {}
+    }
+    Ok(())
+}
+
+/// The fence keeps the owner and the version, so it needs no copy of the region, and loses nothing. An owner
+/// that is alive finds its own name in it, and boots again.
+async fn amend_from_outside(
+    env: &Env,
+    name: &TenantName,
+    generation: Generation,
+    change: &Change,
+) -> Result<(), Error> {
+    let (group, tenant) = (env.ledger.group_of(name), env.head(name).await?.tenant());
+    let frozen = env.ledger.bar(group, tenant, generation).await.map_err(Error::try_again)?;
+    let head = checked(frozen.ok_or(Error::NoSuchTenant)?)?;
+    let mut descriptor = head.descriptor().clone();
+    apply(change, env, generation, &head, &mut descriptor)?;
+    let key = env.keys.unseal_key(tenant, &descriptor.sealed_key).map_err(unsealable)?;
+    let fence = head.next_fence(kind_of(change), descriptor, env.machine.random(), &key.signing_key());
+    match env.ledger.append(group, fence).await {
+        Verdict::Published => Ok(()),
+        _ => Err(Error::try_again("the ledger did not take the fence")),
+    }
+}
+
+async fn inspect(env: &Env, head: Head) -> Result<CopyState, Error> {
+    let descriptor = head.descriptor();
+    let key = env.keys.unseal_key(head.tenant(), &descriptor.sealed_key).map_err(unsealable)?;
+    let folder = env.store.folder(&descriptor.name, head.tenant(), &key);
+    Ok(match env.machine.blocking(move || folder.open(&head.version()).map(drop)).await {
+        Ok(()) => CopyState::Whole,
+        Err(RegionError::Mismatch(mismatch)) => CopyState::Differs(mismatch),
+        Err(error) => CopyState::Unreadable(error.to_string()),
+    })
+}
