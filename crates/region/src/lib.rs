@@ -33,7 +33,7 @@ pub use chore::{Chore, Step};
 pub use config::{Config, MAX_CHUNK_BYTES, MAX_KEY_BYTES, MAX_VALUE_BYTES};
 pub use error::{Error, Mismatch, MismatchKind, Want};
 pub use folder::{Chunk, Extent, Folder, SetAside};
-pub use format::entry::Space;
+pub use format::space::Space;
 pub use open::Opened;
 pub use region::{Hold, Region, Sealed, Stats};
 pub use scrub::{ScrubCursor, Scrubbed};

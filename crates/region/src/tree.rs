@@ -127,11 +127,12 @@ impl Segments {
         Arc::make_mut(&mut self.0).remove(&number);
     }
 
-    /// The value of an entry of `run`, or `None` for a deletion.
-    pub fn blob(&self, run: &Bytes, entry: Entry<'_>) -> Result<Option<Blob>, Error> {
+    /// An entry's value, or `None` for a deletion. A short one is copied, as a slice would keep its whole commit
+    /// or node in memory for as long as a client left its reply unread.
+    pub fn blob(&self, entry: Entry<'_>) -> Result<Option<Blob>, Error> {
         Ok(match entry.payload() {
             Payload::Deleted => None,
-            Payload::Inline(value) => Some(run.slice_ref(value).into()),
+            Payload::Inline(value) => Some(Bytes::copy_from_slice(value).into()),
             Payload::Pointer(place) => Some(Blob(Location::Disk(self.get(&place)?.clone(), place))),
         })
     }
@@ -155,19 +156,17 @@ impl Tree {
             if node.level == 0 {
                 // A search waits for memory at each step in turn. Asking for all of it at once is quicker.
                 black_box(node.run.iter().step_by(CACHE_LINE_BYTES).fold(0, |sum, byte| sum ^ byte));
-                return node
-                    .search(key)
-                    .map_or(Ok(None), |index| self.segments.blob(&node.run, node.entry(index)));
+                return node.search(key).map_or(Ok(None), |index| self.segments.blob(node.entry(index)));
             }
             place = node.child(node.route(key));
         }
     }
 
-    /// Up to `limit` rows at or after `from`, in the same space.
-    pub fn scan(&self, source: &mut Source<'_>, from: &[u8], limit: usize) -> Result<Rows, Error> {
+    /// Up to `limit` rows at or after `from` and before `to`.
+    pub fn scan(&self, source: &mut Source<'_>, from: &[u8], to: &[u8], limit: usize) -> Result<Rows, Error> {
         let mut rows = Vec::new();
         if let Some(root) = self.root {
-            self.scan_below(source, root, from, limit, &mut rows)?;
+            self.scan_below(source, root, from, to, limit, &mut rows)?;
         }
         Ok(rows)
     }
@@ -177,6 +176,7 @@ impl Tree {
         source: &mut Source<'_>,
         place: Place,
         from: &[u8],
+        to: &[u8],
         limit: usize,
         rows: &mut Rows,
     ) -> Result<(), Error> {
@@ -185,12 +185,12 @@ impl Tree {
             if node.level == 0 { node.search(from).unwrap_or_else(|after| after) } else { node.route(from) };
         for index in first..node.count() {
             let entry = node.entry(index);
-            if rows.len() == limit || entry.key[0] > from[0] {
+            if rows.len() == limit || entry.key >= to {
                 break;
             } else if node.level == 0 {
-                rows.push((node.run.slice_ref(entry.key), self.segments.blob(&node.run, entry)?));
+                rows.push((Bytes::copy_from_slice(entry.key), self.segments.blob(entry)?));
             } else {
-                self.scan_below(source, node.child(index), from, limit, rows)?;
+                self.scan_below(source, node.child(index), from, to, limit, rows)?;
             }
         }
         Ok(())

@@ -81,12 +81,12 @@ impl Fold {
             self.sweep = None;
         }
         self.spent_bytes = 0;
-        let changed = match self.tree.root {
+        let changed = match self.tree.levels[0].root {
             Some(root) => self.visit(root, None)?,
             None => self.merge_leaf(&[], None)?.map(|run| (0, run)),
         };
         if let Some((level, run)) = changed {
-            self.tree.root = self.new_root(level, run);
+            self.tree.levels[0].root = self.new_root(level, run);
         }
         let stopped = self.stopped.take();
         if self.sweep_steps_left > 0 {
@@ -264,7 +264,8 @@ impl Fold {
 
     fn count_node(&mut self, place: &Place, sign: i64) {
         self.count(place, sign);
-        self.tree.node_bytes = self.tree.node_bytes.saturating_add_signed(sign * place.frame_bytes() as i64);
+        self.tree.levels[0].node_bytes =
+            self.tree.levels[0].node_bytes.saturating_add_signed(sign * place.frame_bytes() as i64);
     }
 }
 

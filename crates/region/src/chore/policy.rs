@@ -105,7 +105,7 @@ pub fn abandon(state: &mut State) {
 
 /// What a chore writes if it changes every leaf.
 fn rewrite_bytes(state: &State) -> u64 {
-    (state.tree.node_bytes + state.tails().map(|tail| tail.entry_bytes).sum::<u64>()) * 9 / 8
+    (state.tree.levels[0].node_bytes + state.tails().map(|tail| tail.entry_bytes).sum::<u64>()) * 9 / 8
 }
 
 /// The free space that lets a chore rewrite the tree and empty a segment.
@@ -172,7 +172,7 @@ fn must_fold(state: &State, idle: bool) -> bool {
         return false;
     }
     let recent = state.upkeep.recent_bytes(config);
-    let limit = (TAIL_PER_TREE * state.tree.node_bytes).clamp(recent / 5, recent);
+    let limit = (TAIL_PER_TREE * state.tree.levels[0].node_bytes).clamp(recent / 5, recent);
     let slack = if state.store.headroom.is_full() { config.idle_slack_bytes } else { config.slack_bytes };
     let is_old = |since: Instant| !config.busy_window.is_zero() && since.elapsed() > 12 * config.busy_window;
     let is_stale = idle || state.upkeep.unfolded_since.is_some_and(is_old);

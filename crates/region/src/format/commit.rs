@@ -4,10 +4,8 @@ use bytes::Bytes;
 use keelbox_chain::{Digest, SegmentId, Version};
 use serde::{Deserialize, Serialize};
 
-use super::{
-    entry::{self, Totals},
-    frame::Place,
-};
+pub use super::checkpoint::{Checkpoint, Level, Listed, MAX_LEVELS, Summary};
+use super::{entry, frame::Place};
 
 /// A longer commit is cut into pieces of this size, and its own frame holds the last.
 pub const PIECE_BYTES: usize = 256 << 10;
@@ -20,6 +18,7 @@ pub struct Header {
     pub previous: Previous,
     /// The other segments that this commit's entries point into.
     pub links: Vec<Link>,
+    #[serde(with = "super::checkpoint")]
     pub checkpoint: Option<Checkpoint>,
 }
 
@@ -63,29 +62,6 @@ pub struct Link {
     pub number: u32,
     pub id: SegmentId,
     pub len: u64,
-}
-
-#[derive(Clone, Default, Serialize, Deserialize)]
-pub struct Checkpoint {
-    pub tree: Summary,
-    pub segments: Vec<Listed>,
-}
-
-#[derive(Clone, Copy, Default, Serialize, Deserialize)]
-pub struct Summary {
-    pub root: Option<Place>,
-    /// The newest commit that the tree includes.
-    pub folded: u64,
-    pub totals: Totals,
-    /// The size of the tree's own nodes.
-    pub node_bytes: u64,
-}
-
-#[derive(Clone, Copy, Serialize, Deserialize)]
-pub struct Listed {
-    pub link: Link,
-    /// Bytes of frames that the tree points at, counted once for each pointer.
-    pub live_bytes: u64,
 }
 
 pub struct Commit {

@@ -2,49 +2,16 @@
 //! so a checkpoint moves them without decoding.
 
 use serde::{Deserialize, Serialize};
-use smallvec::SmallVec;
 
-use super::frame::Place;
+pub use super::space::{Key, is_metadata};
+use super::{frame::Place, space::SPACES};
 use crate::{MAX_KEY_BYTES, MAX_VALUE_BYTES};
 
 const HEADER_BYTES: usize = 4;
 const POINTER_BYTES: usize = 28;
 const DELETED: u16 = 0xffff;
 const POINTER: u16 = 0xfffe;
-/// The format has room for this many spaces.
-const SPACES: usize = 8;
 pub const MAX_INLINE_BYTES: usize = 1024;
-
-/// Separate ordered maps. Values of up to 1 KiB stay in the leaves, except in `Records` and `Extents`.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
-pub enum Space {
-    Records = 0,
-    Files = 1,
-    Extents = 2,
-    Buckets = 3,
-    Uploads = 4,
-    System = 5,
-}
-
-impl Space {
-    pub const ALL: [Self; 6] =
-        [Self::Records, Self::Files, Self::Extents, Self::Buckets, Self::Uploads, Self::System];
-
-    pub(crate) fn key(self, key: &[u8]) -> Key {
-        let mut whole = Key::with_capacity(key.len() + 1);
-        whole.push(self as u8);
-        whole.extend_from_slice(key);
-        whole
-    }
-}
-
-/// A space's byte, then the caller's key. All spaces share one tree.
-pub type Key = SmallVec<[u8; 32]>;
-
-/// Whether the key's space holds metadata, which listings read with the key.
-pub fn is_metadata(key: &[u8]) -> bool {
-    key[0] != Space::Records as u8 && key[0] != Space::Extents as u8
-}
 
 #[derive(Clone, Copy)]
 pub enum Payload<'a> {

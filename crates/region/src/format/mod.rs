@@ -1,6 +1,8 @@
 //! The bytes on disk. No I/O: parsers return `None` for anything they do not understand.
 
+mod checkpoint;
 pub mod commit;
 pub mod entry;
 pub mod frame;
 pub mod node;
+pub mod space;

@@ -88,7 +88,7 @@ impl Opened {
         for listed in segments {
             opened.table.rows.entry(listed.link.number).and_modify(|row| row.live_bytes = listed.live_bytes);
         }
-        if let Some(root) = &tree.root {
+        if let Some(root) = &tree.levels[0].root {
             opened.table.segments.get(root)?.read_node(root)?;
         }
         runs.into_iter().rev().for_each(|run| opened.tail.push(run, std::iter::repeat(None)));
@@ -125,7 +125,7 @@ impl Opened {
     }
 
     fn for_each_live(&self, mut visit: impl FnMut(Entry<'_>) -> Result<(), Error>) -> Result<(), Error> {
-        let tree = Tree { root: self.tree.root, segments: self.table.segments.clone() };
+        let tree = Tree { root: self.tree.levels[0].root, segments: self.table.segments.clone() };
         tree.walk(&mut |entry| if self.tail.get(entry.key).is_none() { visit(entry) } else { Ok(()) })?;
         self.tail.newest_entries().filter(|entry| entry.size().is_some()).try_for_each(visit)
     }
@@ -143,7 +143,7 @@ impl Opened {
                 Payload::Inline(value) => Bytes::copy_from_slice(value),
                 Payload::Deleted => return Ok(()),
             };
-            let space = Space::ALL.into_iter().find(|&space| space as u8 == entry.key[0]);
+            let space = Space::ALL.iter().copied().find(|&space| space as u8 == entry.key[0]);
             let space = space.ok_or_else(|| Error::Io("the region was written by a later release".into()))?;
             let put = |txn: &mut crate::Txn<'_>| txn.put(space, &entry.key[1..], value.clone());
             // A put looks at the tree only when the disk is full.

@@ -118,7 +118,7 @@ impl State {
     }
 
     pub fn snapshot(&self) -> Tree {
-        Tree { root: self.tree.root, segments: self.table.segments.clone() }
+        Tree { root: self.tree.levels[0].root, segments: self.table.segments.clone() }
     }
 
     /// The commits that are only in memory, newest first.
@@ -141,8 +141,8 @@ impl State {
             return Ok(Lookup::Found(change.value.clone()));
         }
         let in_tail = self.tails().find_map(|tail| tail.get(key));
-        if let Some((run, entry)) = in_tail {
-            let (value, is_on_disk) = (self.table.segments.blob(run, entry)?, entry.pointer().is_some());
+        if let Some((_, entry)) = in_tail {
+            let (value, is_on_disk) = (self.table.segments.blob(entry)?, entry.pointer().is_some());
             self.tail_was_read |= is_on_disk && purpose == Purpose::Value;
             return Ok(Lookup::Found(value));
         }

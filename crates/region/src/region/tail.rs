@@ -203,8 +203,8 @@ impl Tail {
     pub fn scan(&self, segments: &Segments, from: &[u8], limit: usize) -> Result<Rows, Error> {
         let keys = self.order.range::<[u8], _>((Bound::Included(from), Bound::Unbounded));
         let row = |key: &Bytes| {
-            let (run, entry) = self.get(key).expect("every ordered key is indexed");
-            Ok((key.clone(), segments.blob(run, entry)?))
+            let (_, entry) = self.get(key).expect("every ordered key is indexed");
+            Ok((Bytes::copy_from_slice(key), segments.blob(entry)?))
         };
         keys.take_while(|key| key[0] == from[0]).take(limit).map(row).collect()
     }

@@ -3,7 +3,12 @@
 use bytes::Bytes;
 
 use super::{Mode, Txn};
-use crate::{Blob, Error, Space, format::entry::Key, region::state::State, tree::Rows};
+use crate::{
+    Blob, Error, Space,
+    format::entry::Key,
+    region::{changes::Change, state::State},
+    tree::Rows,
+};
 
 /// Entries put in order in one hold of the lock: by a transaction, and by a dry run.
 const LOCKED_ENTRIES: usize = 8192;
@@ -14,10 +19,22 @@ const ROUND_ROWS: usize = 4096;
 impl Txn<'_> {
     /// Up to `limit` entries with keys at or after `from`, in order. Fewer only at the end of the space.
     pub fn scan(&mut self, space: Space, from: &[u8], limit: usize) -> Result<Vec<(Bytes, Blob)>, Error> {
+        self.scan_range(space, from, None, limit)
+    }
+
+    /// As [`Txn::scan`], but only keys before `to`. It does no work for what lies beyond.
+    pub fn scan_range(
+        &mut self,
+        space: Space,
+        from: &[u8],
+        to: Option<&[u8]>,
+        limit: usize,
+    ) -> Result<Vec<(Bytes, Blob)>, Error> {
+        let to = to.map_or_else(|| Key::from_slice(&[space as u8 + 1]), |to| space.key(to));
         let (mut found, mut from, mut round_rows) = (Vec::new(), space.key(from), limit);
         while found.len() < limit {
             round_rows = round_rows.min(ROUND_ROWS);
-            let layers = self.layers(&from, round_rows)?;
+            let layers = self.layers(&from, &to, round_rows)?;
             // Past the last row of a layer that was cut short, that layer might hide or add something.
             let cut_short = layers.iter().filter(|rows| rows.len() == round_rows);
             let horizon = cut_short.filter_map(|rows| rows.last()).map(|(key, _)| key).min().cloned();
@@ -37,8 +54,26 @@ impl Txn<'_> {
         Ok(found)
     }
 
+    /// Deletes the first `limit` keys that are at or after `from` and before `to`, without reading their values,
+    /// and says how many there were. Fewer than `limit` means that the range is now empty.
+    pub fn delete_range(
+        &mut self,
+        space: Space,
+        from: &[u8],
+        to: &[u8],
+        limit: usize,
+    ) -> Result<usize, Error> {
+        self.access.keep();
+        let rows = self.scan_range(space, from, Some(to), limit)?;
+        for (key, blob) in &rows {
+            let replaced = Some(Some(blob.len() as u32));
+            self.writes.insert(space.key(key), Change { value: None, replaced });
+        }
+        self.check_size().map(|()| rows.len())
+    }
+
     /// The first rows of each layer, newest layer first.
-    fn layers(&mut self, from: &[u8], limit: usize) -> Result<Vec<Rows>, Error> {
+    fn layers(&mut self, from: &[u8], to: &[u8], limit: usize) -> Result<Vec<Rows>, Error> {
         let is_dry = self.access.mode == Mode::Dry;
         while is_dry && self.access.peek(|state| order(state, DRY_ENTRIES)) > 0 {}
         let mut layers = vec![self.writes.scan(from, limit)];
@@ -55,7 +90,8 @@ impl Txn<'_> {
             Ok(state.snapshot())
         })?;
         self.access.let_go();
-        layers.push(tree.scan(&mut self.source, from, limit)?);
+        layers.iter_mut().for_each(|rows| rows.truncate(rows.partition_point(|(key, _)| key[..] < *to)));
+        layers.push(tree.scan(&mut self.source, from, to, limit)?);
         Ok(layers)
     }
 }

@@ -21,6 +21,7 @@ enum Op {
     Link(Key, Blob, Bytes),
     Copy(Key, Key),
     Delete(Key),
+    DeleteRange(Key, Vec<u8>, usize),
     Get(Key),
     Scan(Key, usize),
     Count(Space),
@@ -46,6 +47,9 @@ fn on_region(txn: &mut Txn<'_>, ops: &[Op]) -> Result<Vec<Answer>, Error> {
                 }
             }
             Op::Delete((space, key)) => answers.push(Answer::Number(txn.delete(*space, key)?.into())),
+            Op::DeleteRange((space, from), to, limit) => {
+                answers.push(Answer::Number(txn.delete_range(*space, from, to, *limit)? as u64));
+            }
             Op::Get((space, key)) => answers.push(Answer::Value(txn.get(*space, key)?)),
             Op::Scan((space, from), limit) => {
                 let rows = txn.scan(*space, from, *limit)?.into_iter();
@@ -66,6 +70,13 @@ fn on_model(before: &Contents, ops: &[Op]) -> (Contents, Vec<Answer>) {
             Op::Put(key, value) | Op::Link(key, _, value) => map.extend([(key.clone(), value.clone())]),
             Op::Copy(from, to) => map.extend(map.get(from).map(|value| (to.clone(), value.clone()))),
             Op::Delete(key) => answers.push(Answer::Number(map.remove(key).is_some().into())),
+            Op::DeleteRange(from, to, limit) => {
+                let keys =
+                    map.range(from..).map(|(key, _)| key).take_while(|key| key.0 == from.0 && key.1 < *to);
+                let keys: Vec<_> = keys.take(*limit).cloned().collect();
+                map.retain(|key, _| !keys.contains(key));
+                answers.push(Answer::Number(keys.len() as u64));
+            }
             Op::Get(key) => answers.push(Answer::Value(map.get(key).cloned())),
             Op::Scan(from, limit) => {
                 let rows = map.range(from..).take_while(|(key, _)| key.0 == from.0).take(*limit);
@@ -182,7 +193,8 @@ impl World {
             (0..8, Some((blob, value))) => Op::Link(self.key(), blob.clone(), value.clone()),
             (0..50, _) => Op::Put(self.key(), self.value()),
             (50..56, _) => Op::Copy(self.key(), self.key()),
-            (56..76, _) => Op::Delete(self.key()),
+            (56..75, _) => Op::Delete(self.key()),
+            (75, _) => Op::DeleteRange(self.key(), self.key().1, self.rng.random_range(0..12)),
             (76..90, _) => Op::Get(self.key()),
             (90..98, _) => Op::Scan(self.key(), self.rng.random_range(0..12)),
             (98, _) => Op::Count(self.key().0),

@@ -56,7 +56,7 @@ pub fn transact<T>(
 /// Everything in the region, after checking its counts against that.
 pub fn contents(region: &Region) -> Result<Contents, Error> {
     let mut contents = Contents::new();
-    for space in Space::ALL {
+    for &space in Space::ALL {
         let (rows, count) =
             transact(region, |txn| Ok((txn.scan(space, b"", usize::MAX)?, txn.count(space)?)))?.value;
         assert_eq!(rows.len() as u64, count);

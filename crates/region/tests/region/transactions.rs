@@ -289,3 +289,18 @@ fn threads_see_whole_transactions_while_everything_else_runs() {
     commit();
     assert!(rig::read_back(&rig.disk, &rig.config, &version).unwrap() == rig::contents(region).unwrap());
 }
+
+#[test]
+fn a_short_value_keeps_nothing_larger_in_memory() {
+    let mut rig = Rig::new(Config::default());
+    (0..100).for_each(|key| rig.put(&format!("key {key}"), vec![1].into()));
+    for is_folded in [false, true] {
+        rig.commit();
+        if is_folded {
+            rig.put("long", vec![1; 1 << 20].into());
+            rig.settle(true);
+        }
+        let value = transact(&rig.region, |txn| txn.get(Space::Records, b"key 7")).unwrap().value.unwrap();
+        assert!(value.try_into_mut().is_ok_and(|value| value.capacity() == 1));
+    }
+}

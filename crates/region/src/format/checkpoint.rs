@@ -1,0 +1,86 @@
+//! Checkpoints: the roots of a version's trees, and the segments that it needs.
+//!
+//! Format 1 has one tree and 8 spaces. Format 2 has sorted runs above the tree, and 16 spaces. Both are read, and
+//! only format 2 is written.
+
+use std::borrow::Cow;
+
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
+
+use super::{commit::Link, entry::Totals, frame::Place};
+
+/// The base tree and the runs above it.
+pub const MAX_LEVELS: usize = 8;
+
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub struct Checkpoint {
+    pub tree: Summary,
+    pub segments: Vec<Listed>,
+}
+
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+pub struct Summary {
+    /// The base tree, then the runs from the oldest to the newest. Any of them may be empty.
+    pub levels: [Level; MAX_LEVELS],
+    /// The newest commit that they include.
+    pub folded: u64,
+    pub totals: Totals,
+    /// The size of the leaf entries that are deletions, or that a newer level hides.
+    pub hidden_bytes: u64,
+}
+
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+pub struct Level {
+    pub root: Option<Place>,
+    /// The size of its own nodes.
+    pub node_bytes: u64,
+}
+
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub struct Listed {
+    pub link: Link,
+    /// Bytes of nodes, and of the values of entries that are not hidden, counted once for each pointer.
+    pub live_bytes: u64,
+}
+
+/// The variant's number is the format's.
+#[derive(Serialize, Deserialize)]
+enum Stored<'a> {
+    Absent,
+    Format1(Box<Format1>),
+    Format2(Box<Cow<'a, Checkpoint>>),
+}
+
+#[derive(Serialize, Deserialize)]
+struct Format1 {
+    root: Option<Place>,
+    folded: u64,
+    counts: [i64; 8],
+    bytes: i64,
+    node_bytes: u64,
+    segments: Vec<Listed>,
+}
+
+impl From<Format1> for Checkpoint {
+    fn from(Format1 { root, folded, counts, bytes, node_bytes, segments }: Format1) -> Self {
+        let mut tree = Summary { folded, ..Summary::default() };
+        tree.levels[0] = Level { root, node_bytes };
+        tree.totals.counts[..counts.len()].copy_from_slice(&counts);
+        tree.totals.bytes = bytes;
+        Self { tree, segments }
+    }
+}
+
+pub fn serialize<S: Serializer>(checkpoint: &Option<Checkpoint>, serializer: S) -> Result<S::Ok, S::Error> {
+    let stored =
+        checkpoint.as_ref().map_or(Stored::Absent, |it| Stored::Format2(Box::new(Cow::Borrowed(it))));
+    stored.serialize(serializer)
+}
+
+pub fn deserialize<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Option<Checkpoint>, D::Error> {
+    Ok(match Stored::deserialize(deserializer)? {
+        Stored::Absent => None,
+        Stored::Format1(checkpoint) => Some((*checkpoint).into()),
+        Stored::Format2(checkpoint) => Some(checkpoint.into_owned()),
+    })
+}

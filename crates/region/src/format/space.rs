@@ -1,0 +1,41 @@
+//! Key spaces: the separate ordered maps of a region.
+
+use smallvec::SmallVec;
+
+/// The format has room for this many spaces.
+pub const SPACES: usize = 16;
+
+/// A space's byte, then the caller's key. All spaces share one tree.
+pub type Key = SmallVec<[u8; 32]>;
+
+/// The numbers are stored, so they never change.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub enum Space {
+    Records = 0,
+    Files = 1,
+    Extents = 2,
+    Buckets = 3,
+    Uploads = 4,
+    System = 5,
+}
+
+impl Space {
+    pub const ALL: &[Self] =
+        &[Self::Records, Self::Files, Self::Extents, Self::Buckets, Self::Uploads, Self::System];
+
+    /// Spaces of bulk values, which stay where they were written unless they are very short. The others hold
+    /// metadata, which listings read with the key, so their values of up to 1 KiB stay in the leaves.
+    const BULK: &[Self] = &[Self::Records, Self::Extents];
+
+    pub(crate) fn key(self, key: &[u8]) -> Key {
+        let mut whole = Key::with_capacity(key.len() + 1);
+        whole.push(self as u8);
+        whole.extend_from_slice(key);
+        whole
+    }
+}
+
+/// Whether the key's space holds metadata.
+pub fn is_metadata(key: &[u8]) -> bool {
+    !Space::BULK.iter().any(|&space| space as u8 == key[0])
+}
