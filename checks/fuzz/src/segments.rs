@@ -25,7 +25,8 @@ static GOOD: LazyLock<(MemoryDisk, Version)> = LazyLock::new(|| {
         let sealed = region.seal().expect("there is a write");
         let version = sealed.version;
         region.persist(&[sealed])?;
-        region.folder().remove(&region.published(version.number)).map(|()| version)
+        region.folder().remove(&region.published(version.number))?;
+        Ok::<_, Error>(version)
     };
     let versions = (0..KEYS).map(commit).collect::<Result<Vec<_>, _>>().expect("the disk works");
     (disk, versions[versions.len() - 1])
@@ -75,7 +76,7 @@ pub fn check(input: &[u8]) {
 
     let folder = folder(&disk);
     let forged = Chunk { segment: version.segment, offset: 0, bytes: Bytes::copy_from_slice(input) };
-    assert!(matches!(folder.put(&forged), Err(Error::Forged)));
+    assert!(matches!(folder.put(&forged).map_err(Error::from), Err(Error::Forged)));
     for extent in folder.holdings().expect("the disk works") {
         if let Ok(chunk) = folder.read(extent.segment, 0, usize::MAX) {
             let original =

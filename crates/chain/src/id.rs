@@ -139,3 +139,10 @@ impl Version {
         digest: Digest::ZERO,
     };
 }
+
+/// The first `len` bytes of a segment.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Extent {
+    pub segment: SegmentId,
+    pub len: u64,
+}

@@ -13,7 +13,7 @@ mod record;
 
 pub use descriptor::{Descriptor, Fence, FenceKind, Owner, Placement};
 pub use head::{Head, Rejection};
-pub use id::{BootId, Digest, Generation, RunId, SegmentId, Slot, TenantId, Version};
+pub use id::{BootId, Digest, Extent, Generation, RunId, SegmentId, Slot, TenantId, Version};
 pub use key::{PublicKey, SigningKey};
 pub use name::{HostName, InvalidName, MAX_NAME_BYTES, TenantName};
 pub use record::{Invalid, MAX_RECORD_BYTES, Record};

@@ -153,7 +153,7 @@ impl<'a> Boot<'a> {
             .cloned()
             .unwrap_or_else(|| Arc::new(Access { tenant, secret, closed: CancellationToken::new() }));
         let first_needs = opened.needs();
-        let shipper = env.mirrors.ship(&head, self.folder.clone(), first_needs.clone());
+        let shipper = env.mirrors.ship(&head, self.folder.files(), first_needs.clone());
         let group = env.layout.group_of(&self.entry.name);
         Ok(Serving {
             env: env.clone(),

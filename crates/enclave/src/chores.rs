@@ -109,7 +109,7 @@ async fn remove_strays(serving: &Arc<Serving>) {
 
 async fn remove(
     serving: &Arc<Serving>,
-    job: impl FnOnce(&Serving) -> Result<(), RegionError> + Send + 'static,
+    job: impl FnOnce(&Serving) -> Result<(), keelbox_store::Error> + Send + 'static,
 ) {
     let owned = serving.clone();
     // What cannot be removed now is a stray to the next generation.

@@ -82,7 +82,7 @@ impl Enclave {
             machine.clone(),
             node.clone(),
             ledger.clone(),
-            store.clone(),
+            store.files(),
             keys.clone(),
             me.clone(),
             registry,

@@ -14,7 +14,7 @@ use std::{
 
 use futures::{StreamExt, stream, stream::FuturesUnordered};
 use keelbox_chain::{Head, HostName, TenantId, Version};
-use keelbox_region::{Chunk, Error, Folder, Mismatch, Want};
+use keelbox_store::{Chunk, Error, Folder, Mismatch, Want};
 use parking_lot::Mutex;
 use tokio::{
     sync::Semaphore,

@@ -6,7 +6,7 @@
 use std::ops::Range;
 
 use keelbox_chain::{Head, SegmentId};
-use keelbox_region::{Chunk, Extent};
+use keelbox_store::{Chunk, Extent};
 use serde::{Deserialize, Serialize};
 
 pub(crate) const LIVE: &str = "mirror-live";

@@ -3,7 +3,7 @@
 use std::{collections::BTreeMap, ops::Range};
 
 use keelbox_chain::SegmentId;
-use keelbox_region::Extent;
+use keelbox_store::Extent;
 use rangemap::RangeSet;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq)]

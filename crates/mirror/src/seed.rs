@@ -4,7 +4,7 @@ use std::{io, time::Duration};
 
 use futures::{StreamExt, TryStreamExt, stream};
 use keelbox_chain::{Head, HostName};
-use keelbox_region::{Extent, Folder};
+use keelbox_store::{Extent, Folder};
 
 use crate::{
     host::Host,

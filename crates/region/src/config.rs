@@ -5,9 +5,7 @@ use std::time::Duration;
 /// The longest key. Records stop at 1 KiB; the rest is room for a file's bucket and suffix.
 pub const MAX_KEY_BYTES: usize = 2048;
 /// The longest value, staged or put.
-pub const MAX_VALUE_BYTES: usize = 1 << 20;
-/// No [`crate::Chunk`] is longer than this.
-pub const MAX_CHUNK_BYTES: usize = 2 * MAX_VALUE_BYTES + 1024;
+pub const MAX_VALUE_BYTES: usize = keelbox_store::MAX_BODY_BYTES;
 
 const KIB: u64 = 1 << 10;
 const MIB: u64 = 1 << 20;
@@ -81,6 +79,17 @@ impl Default for Config {
 }
 
 impl Config {
+    /// The sizes of the store below the regions.
+    pub fn store(&self) -> keelbox_store::Config {
+        keelbox_store::Config {
+            reserve_bytes: self.reserve_bytes,
+            ballast_bytes: self.ballast_bytes,
+            note_bytes: (self.checkpoint_bytes, self.max_segment_bytes),
+            note_interval: self.busy_window / 5,
+            sync_bytes: self.sync_bytes,
+        }
+    }
+
     /// Sizes at which a few dozen writes cause cache misses, new segments, checkpoints and cleaning.
     pub fn tiny() -> Self {
         Self {

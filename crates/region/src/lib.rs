@@ -30,13 +30,15 @@ mod txn;
 
 pub use blob::Blob;
 pub use chore::{Chore, Step};
-pub use config::{Config, MAX_CHUNK_BYTES, MAX_KEY_BYTES, MAX_VALUE_BYTES};
-pub use error::{Error, Mismatch, MismatchKind, Want};
-pub use folder::{Chunk, Extent, Folder, SetAside};
+pub use config::{Config, MAX_KEY_BYTES, MAX_VALUE_BYTES};
+pub use error::Error;
+pub use folder::Folder;
 pub use format::space::Space;
+pub use keelbox_store::{
+    Chunk, Extent, MAX_CHUNK_BYTES, Mismatch, MismatchKind, ScrubCursor, Scrubbed, Want,
+};
 pub use open::Opened;
 pub use region::{Hold, Region, Sealed, Stats};
-pub use scrub::{ScrubCursor, Scrubbed};
 pub use store::{Store, StoreStats};
 pub use tree::Pins;
 pub use txn::{Applied, Txn, Watch};

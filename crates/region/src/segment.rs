@@ -8,11 +8,11 @@ use std::sync::{
 use bytes::Bytes;
 use keelbox_chain::{Digest, SegmentId, Version};
 use keelbox_machine::File;
+use keelbox_store::read_exact;
 use parking_lot::Mutex;
 
 use crate::{
     Chunk, Error, Extent, Folder, MAX_VALUE_BYTES, Mismatch, MismatchKind,
-    folder::read_exact,
     format::{
         frame::{self, BodyDigest, Cipher, Kind, MAX_FRAME_BYTES, Place},
         node::Node,
@@ -182,7 +182,10 @@ impl Segment {
     fn open_for_writing(&self) -> Result<Arc<dyn File>, Error> {
         let len = self.written();
         if len == 0 {
-            return self.folder.create(self.id).map_err(|error| self.folder.store().headroom.explain(error));
+            return Ok(self
+                .folder
+                .create(self.id)
+                .map_err(|error| self.folder.store().headroom.explain(error))?);
         }
         match self.folder.existing(self.id)? {
             Some(file) if file.size()? >= len => Ok(file),

@@ -8,7 +8,7 @@ use std::{collections::VecDeque, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use keelbox_chain::{Head, SegmentId, TenantId, TenantName};
-use keelbox_region::{Chunk, Error, Extent, Folder, SetAside};
+use keelbox_store::{Chunk, Error, Extent, Folder, SetAside};
 use parking_lot::Mutex;
 use tokio::time::{Instant, timeout};
 

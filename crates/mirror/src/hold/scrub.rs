@@ -6,7 +6,7 @@
 
 use std::{sync::Arc, time::Duration};
 
-use keelbox_region::{Error, ScrubCursor};
+use keelbox_store::{Error, ScrubCursor};
 use tokio::time::{Instant, sleep, sleep_until};
 
 use super::{Holder, copy::Copy};

@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeMap, io, sync::Arc, time::Duration};
 
-use keelbox_region::Error;
+use keelbox_store::Error;
 use keelbox_wire::{Link, Receiver, rpc};
 use parking_lot::Mutex;
 use tokio::{

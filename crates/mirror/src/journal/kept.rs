@@ -7,7 +7,7 @@ use std::{collections::BTreeMap, io, path::PathBuf, sync::Arc};
 
 use keelbox_chain::TenantId;
 use keelbox_machine::{Machine, Open};
-use keelbox_region::Error;
+use keelbox_store::Error;
 
 use super::{
     page::{self, Entry},

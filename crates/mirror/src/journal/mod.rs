@@ -24,7 +24,7 @@ use std::{
 use futures::{StreamExt, future, stream};
 use keelbox_chain::TenantId;
 use keelbox_machine::{Append, Overlap};
-use keelbox_region::{Chunk, Store};
+use keelbox_store::{Chunk, Store};
 use parking_lot::Mutex;
 pub use replay::{Replayed, replay};
 use tokio::{
@@ -195,7 +195,7 @@ impl Journal {
 
     fn append(&self, open: &mut Open, batch: &[Arc<Waiting>]) -> io::Result<Unsynced> {
         let Host { machine, store, metrics, .. } = &*self.host;
-        if store.stats().is_full {
+        if store.headroom().is_full() {
             return Err(io::ErrorKind::StorageFull.into());
         }
         if open.kept_files >= MAX_KEPT_FILES {
@@ -270,7 +270,7 @@ impl Journal {
     /// Blocking. The file for the next turn: the last one, unless it is broken or larger than an idle host needs.
     fn recycle(&self, page: Option<Page>) -> Option<Page> {
         let Host { machine, store, .. } = &*self.host;
-        let is_full = store.stats().is_full;
+        let is_full = store.headroom().is_full();
         if let Some(mut page) = page {
             let is_blank = page.used_bytes == 0 && page.file_bytes == 0;
             let is_worth_keeping = !page.is_broken() && !is_full;

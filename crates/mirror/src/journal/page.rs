@@ -23,7 +23,7 @@ use std::{
 use bytes::Bytes;
 use keelbox_chain::{RunId, TenantId, TenantName};
 use keelbox_machine::{Append, File, Machine, Open};
-use keelbox_region::{Chunk, Store};
+use keelbox_store::{Chunk, Store};
 use serde::{Deserialize, Serialize};
 
 const VERSION: u8 = 1;

@@ -11,8 +11,8 @@ use std::{
 
 use keelbox_chain::{RunId, TenantId, TenantName};
 use keelbox_machine::{Machine, Open};
-use keelbox_region::{Error, Folder, Store};
 use keelbox_seal::FleetKey;
+use keelbox_store::{Error, Folder, Store};
 
 use super::page::{self, Entry};
 

@@ -6,7 +6,7 @@
 use std::{sync::Arc, time::Duration};
 
 use futures::{FutureExt, future::select_all};
-use keelbox_region::{Chunk, Extent, Want};
+use keelbox_store::{Chunk, Extent, Want};
 use tokio::time::sleep;
 
 use super::{

@@ -13,7 +13,8 @@ use std::{
 };
 
 use keelbox_chain::{Head, HostName, SegmentId, TenantId};
-use keelbox_region::{Chunk, Extent, Folder, Sealed};
+use keelbox_region::Sealed;
+use keelbox_store::{Chunk, Extent, Folder};
 use parking_lot::Mutex;
 pub use tally::Tally;
 use tokio::{

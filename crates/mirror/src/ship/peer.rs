@@ -15,7 +15,7 @@ use std::{
 };
 
 use keelbox_chain::{Head, HostName};
-use keelbox_region::{Chunk, Extent};
+use keelbox_store::{Chunk, Extent};
 use keelbox_wire::Link;
 use parking_lot::Mutex;
 use tokio::{

@@ -6,7 +6,8 @@
 use std::{sync::Arc, time::Duration};
 
 use keelbox_chain::{Head, SegmentId};
-use keelbox_region::{Extent, Folder, Sealed};
+use keelbox_region::Sealed;
+use keelbox_store::{Extent, Folder};
 use parking_lot::Mutex;
 use tokio::{
     sync::{Notify, watch},

@@ -10,7 +10,7 @@ use std::{
 };
 
 use keelbox_chain::SegmentId;
-use keelbox_region::Extent;
+use keelbox_store::Extent;
 
 use crate::ranges::Ranges;
 

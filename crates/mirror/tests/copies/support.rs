@@ -181,7 +181,7 @@ impl Fleet {
             machine.clone(),
             node.clone(),
             ledger,
-            store.clone(),
+            store.files(),
             keys,
             owner(host),
             &mut registry,
@@ -210,7 +210,7 @@ impl Fleet {
         self.fence(FenceKind::Boot, |_| ());
         let Process { mirrors, folder, .. } = self.host(0);
         let opened = folder.open(&self.head.version()).unwrap();
-        let shipper = mirrors.ship(&self.head, folder.clone(), opened.needs());
+        let shipper = mirrors.ship(&self.head, folder.files(), opened.needs());
         Writer { region: opened.begin(self.head.generation().number, u64::MAX), shipper }
     }
 
@@ -223,7 +223,7 @@ impl Fleet {
         let head = Head::start(Record::create(id, descriptor, [0; 16], &self.key.signing_key())).unwrap();
         let folder = store.folder(&head.descriptor().name, id, &self.key);
         let opened = folder.open(&head.version()).unwrap();
-        let shipper = mirrors.ship(&head, folder, opened.needs());
+        let shipper = mirrors.ship(&head, folder.files(), opened.needs());
         Writer { region: opened.begin(head.generation().number, u64::MAX), shipper }
     }
 

@@ -75,7 +75,10 @@ impl Restorer {
         let unpacked = Store::new(env.machine.clone(), scratch, config).folder(&name, head.tenant(), &key);
         while let RestoreOrder::Chunk(chunk) = next(orders).await? {
             let unpacked = unpacked.clone();
-            env.machine.blocking(move || unpacked.put(&chunk)).await.map_err(unusable)?;
+            env.machine
+                .blocking(move || unpacked.put(&chunk))
+                .await
+                .map_err(|error| unusable(error.into()))?;
         }
         let folder = env.store.folder(&name, head.tenant(), &key);
         let (generation, after) = (head.generation().number + 1, head.version().number);

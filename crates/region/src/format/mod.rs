@@ -3,6 +3,7 @@
 mod checkpoint;
 pub mod commit;
 pub mod entry;
-pub mod frame;
 pub mod node;
 pub mod space;
+
+pub use keelbox_store::frame;

@@ -5,10 +5,10 @@ use std::sync::Arc;
 use bytes::Bytes;
 use keelbox_chain::{Digest, SegmentId, Version};
 use keelbox_machine::File;
+use keelbox_store::read_exact;
 
 use crate::{
     Error, Folder, Mismatch, MismatchKind,
-    folder::read_exact,
     format::{
         commit::{self, Commit},
         frame::{self, Cipher, MAX_FRAME_BYTES},

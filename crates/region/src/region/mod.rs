@@ -146,7 +146,7 @@ impl Region {
             let state = self.0.state.lock();
             (state.table.segments.clone(), state.table.written_needs())
         };
-        self.0.folder.check_presence(&extents)
+        Ok(self.0.folder.check_presence(&extents)?)
     }
 
     /// Whether [`Region::seal`] has something to close.

@@ -1,28 +1,23 @@
 //! What all of an enclave's regions share.
 
 pub mod cache;
-mod headroom;
 
 use std::{
-    collections::{BTreeMap, BTreeSet},
-    io,
-    path::{Path, PathBuf},
+    ops::Deref,
+    path::Path,
     sync::{
-        Arc, Weak,
+        Arc,
         atomic::{AtomicU64, Ordering::Relaxed},
     },
 };
 
 use keelbox_chain::{TenantId, TenantName};
-use keelbox_machine::{Disk, Machine};
+use keelbox_machine::Machine;
 use keelbox_seal::TenantKey;
-use parking_lot::Mutex;
+use keelbox_store::Headroom;
 
-use self::{cache::Cache, headroom::Headroom};
-use crate::{
-    Config, Error, Folder,
-    folder::{self, names},
-};
+use self::cache::Cache;
+use crate::{Config, Folder};
 
 /// One cache, one set of open files, one memory budget and one reserve of disk space. Cheap to clone.
 #[derive(Clone)]
@@ -31,17 +26,14 @@ pub struct Store(pub(crate) Arc<Shared>);
 pub(crate) struct Shared {
     pub machine: Machine,
     pub config: Config,
-    pub tenants_dir: PathBuf,
+    pub files: keelbox_store::Store,
     pub cache: Cache,
-    pub headroom: Headroom,
+    pub headroom: Arc<Headroom>,
     /// Secretly keyed, so that no tenant can choose keys that collide.
     pub hasher: ahash::RandomState,
     pub unfolded_bytes: AtomicU64,
     pub regions: AtomicU64,
     pub running_chores: AtomicU64,
-    pub folders: Mutex<BTreeMap<(TenantName, TenantId), Weak<folder::Shared>>>,
-    /// Folders whose entries are durable. `None` until the folders above them have been synced.
-    rooted: Mutex<Option<BTreeSet<String>>>,
 }
 
 #[derive(Clone, Copy, Debug, Default)]
@@ -59,16 +51,15 @@ impl Store {
     /// No I/O.
     pub fn new(machine: Machine, disk: &Path, config: Config) -> Self {
         let [a, b, c, d] = std::array::from_fn(|_| u64::from_le_bytes(machine.random()));
+        let files = keelbox_store::Store::new(machine.clone(), disk, config.store());
         Self(Arc::new(Shared {
-            tenants_dir: disk.join("tenants"),
             cache: Cache::new(&config),
-            headroom: Headroom::new(machine.disk.clone(), disk, &config),
+            headroom: files.headroom().clone(),
             hasher: ahash::RandomState::with_seeds(a, b, c, d),
             unfolded_bytes: AtomicU64::new(0),
             regions: AtomicU64::new(0),
             running_chores: AtomicU64::new(0),
-            folders: Mutex::default(),
-            rooted: Mutex::default(),
+            files,
             machine,
             config,
         }))
@@ -76,56 +67,15 @@ impl Store {
 
     /// `<disk>/tenants/<name>/`. No I/O. Handles on the same tenant share their state.
     pub fn folder(&self, name: &TenantName, id: TenantId, key: &TenantKey) -> Folder {
-        let mut folders = self.0.folders.lock();
-        let slot = folders.entry((name.clone(), id)).or_default();
-        let folder = slot.upgrade().map_or_else(|| Folder::new(self.0.clone(), name, id, key), Folder);
-        *slot = Arc::downgrade(&folder.0);
-        folder
+        Folder::new(self.0.files.folder(name, id, key), self.0.clone())
     }
 
-    /// Blocking. The names that have a folder.
-    pub fn tenants(&self) -> Result<Vec<TenantName>, Error> {
-        Ok(self.0.list(&self.0.tenants_dir)?.iter().filter_map(|name| name.parse().ok()).collect())
-    }
-
-    /// The host's folder.
-    pub fn disk_dir(&self) -> &Path {
-        self.0.tenants_dir.parent().expect("it was joined to the host's folder")
-    }
-
-    /// Blocking. Makes durable the entries of a folder that lies directly in the host's, and the way to it.
-    pub fn sync_dir(&self, dir: &Path) -> io::Result<()> {
-        self.0.sync_upwards(dir, usize::MAX)
+    pub fn files(&self) -> keelbox_store::Store {
+        self.0.files.clone()
     }
 
     pub fn config(&self) -> &Config {
         &self.0.config
-    }
-
-    /// Blocking. The tenants, past and present, that have files in a name's folder.
-    pub fn ids(&self, name: &TenantName) -> Result<Vec<TenantId>, Error> {
-        let mut ids: Vec<_> =
-            self.0.list(&self.0.dir(name))?.iter().filter_map(|file| names::owner(file)).collect();
-        ids.dedup();
-        Ok(ids)
-    }
-
-    /// Blocking. Removes every file that carries the id of a deleted tenant, and then its folder if that is empty.
-    pub fn destroy(&self, name: &TenantName, id: TenantId) -> Result<(), Error> {
-        let dir = self.0.dir(name);
-        for file in self.0.list(&dir)?.iter().filter(|file| names::owner(file) == Some(id)) {
-            self.0.remove(&dir.join(file))?;
-        }
-        // This fails, rightly, if a new tenant of the same name has written here.
-        let _ = self.0.disk().remove_dir(&dir);
-        Ok(())
-    }
-
-    /// Blocking. Looks at the free space, and lays down or gives up the ballast. Call it at start and about
-    /// once a second.
-    pub fn check_space(&self) {
-        self.0.headroom.refresh();
-        self.0.headroom.lay_ballast();
     }
 
     pub fn stats(&self) -> StoreStats {
@@ -139,68 +89,10 @@ impl Store {
     }
 }
 
-impl Shared {
-    pub fn disk(&self) -> &dyn Disk {
-        &*self.machine.disk
-    }
+impl Deref for Store {
+    type Target = keelbox_store::Store;
 
-    pub fn dir(&self, name: &TenantName) -> PathBuf {
-        self.tenants_dir.join(name.as_str())
-    }
-
-    pub fn list(&self, dir: &Path) -> io::Result<Vec<String>> {
-        Ok(unless_absent(self.disk().list(dir))?.unwrap_or_default())
-    }
-
-    pub fn remove(&self, path: &Path) -> io::Result<()> {
-        unless_absent(self.disk().remove(path)).map(drop)
-    }
-
-    pub fn create_dir(&self, name: &TenantName) -> io::Result<()> {
-        let mut rooted = self.rooted.lock();
-        // A folder that has gone may have taken its parents along.
-        rooted.take_if(|rooted| rooted.contains(name.as_str()));
-        drop(rooted);
-        self.disk().create_dir(&self.dir(name))
-    }
-
-    /// Makes the way to a tenant's folder durable. The first call does so for all that exist, which spares a
-    /// restarted host a sync for each tenant.
-    pub fn sync_parents(&self, name: &TenantName) -> io::Result<()> {
-        let (names, levels) = match self.rooted.lock().as_ref().map(|rooted| rooted.contains(name.as_str())) {
-            // A clone on this disk may have removed the folder and made it again.
-            Some(true) => (Some(Vec::new()), 1),
-            Some(false) => (Some(vec![name.as_str().to_owned()]), 2),
-            None => (None, usize::MAX),
-        };
-        let names = names.map_or_else(|| self.list(&self.tenants_dir), Ok)?;
-        self.sync_upwards(&self.tenants_dir, levels)?;
-        self.rooted.lock().get_or_insert_default().extend(names);
-        Ok(())
-    }
-
-    /// Syncs `levels` folders, from one that lies directly in the disk's folder towards the root.
-    fn sync_upwards(&self, dir: &Path, levels: usize) -> io::Result<()> {
-        let dirs = dir.ancestors().map(|dir| if dir == Path::new("") { Path::new(".") } else { dir });
-        for (level, dir) in dirs.enumerate().take(levels) {
-            // Above the disk's own folder, one that cannot be synced is one in which we made nothing.
-            let is_foreign = |error: &io::Error| {
-                level >= 2
-                    && matches!(error.kind(), io::ErrorKind::PermissionDenied | io::ErrorKind::InvalidInput)
-            };
-            self.disk()
-                .sync_dir(dir)
-                .or_else(|error| if is_foreign(&error) { Ok(()) } else { Err(error) })?;
-        }
-        Ok(())
-    }
-}
-
-pub fn unless_absent<T>(result: io::Result<T>) -> io::Result<Option<T>> {
-    match result {
-        Err(error) if matches!(error.kind(), io::ErrorKind::NotFound | io::ErrorKind::NotADirectory) => {
-            Ok(None)
-        }
-        result => result.map(Some),
+    fn deref(&self) -> &Self::Target {
+        &self.0.files
     }
 }

@@ -51,7 +51,7 @@ fn only_the_bytes_for_a_place_are_accepted() {
         Chunk { offset: u64::MAX, ..chunk.clone() },
         Chunk { segment: SegmentId { generation: 2, ..chunk.segment }, ..chunk.clone() },
     ] {
-        assert_eq!(restart(&disk).put(&forged), Err(Error::Forged));
+        assert_eq!(restart(&disk).put(&forged), Err(keelbox_store::Error::Forged));
     }
     assert_eq!(disk.counts().steps, 0);
 }
@@ -116,7 +116,10 @@ fn a_running_folder_notices_a_shortened_or_removed_file() {
     store_all(&folder, &chunks);
     let path = &rig::segment_files(&disk)[0];
     disk.tamper(path, |bytes| bytes.truncate(chunks[7].end() as usize + 5)).unwrap();
-    assert_eq!(mismatch(folder.check_presence(&up_to(&chunks[19]))).wants[0].offset, chunks[7].end());
+    assert_eq!(
+        mismatch(folder.check_presence(&up_to(&chunks[19])).map_err(Error::from)).wants[0].offset,
+        chunks[7].end()
+    );
     assert_eq!(folder.holdings().unwrap(), up_to(&chunks[7]));
     disk.remove(path).unwrap();
     assert_eq!(folder.holdings().unwrap(), []);
@@ -129,7 +132,7 @@ fn a_mirrors_scrub_shortens_its_holdings_until_it_is_healed() {
     store_all(&folder, &chunks);
     disk.tamper(&rig::segment_files(&disk)[0], |bytes| bytes[chunks[7].offset as usize + 9] ^= 1).unwrap();
     assert_eq!(
-        mismatch(folder.scrub(&mut ScrubCursor::default(), 1 << 20)).wants[0].offset,
+        mismatch(folder.scrub(&mut ScrubCursor::default(), 1 << 20).map_err(Error::from)).wants[0].offset,
         chunks[7].offset
     );
     assert_eq!(restart(&disk).holdings().unwrap(), up_to(&chunks[6]));

@@ -7,12 +7,12 @@ use aws_lc_rs::aead::{AES_256_GCM, Aad, LessSafeKey, Nonce, UnboundKey};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::MAX_VALUE_BYTES;
+use crate::MAX_BODY_BYTES;
 
 const FORMAT_VERSION: u8 = 1;
 pub const HEADER_BYTES: usize = 4;
 pub const OVERHEAD_BYTES: usize = HEADER_BYTES + 16;
-pub const MAX_FRAME_BYTES: usize = MAX_VALUE_BYTES + OVERHEAD_BYTES;
+pub const MAX_FRAME_BYTES: usize = MAX_BODY_BYTES + OVERHEAD_BYTES;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Kind {
@@ -71,7 +71,7 @@ impl Cipher {
 
     /// Appends to `out` the frame for `offset`.
     pub fn seal(&self, kind: Kind, offset: u64, body: &[u8], out: &mut Vec<u8>) {
-        assert!(body.len() <= MAX_VALUE_BYTES);
+        assert!(body.len() <= MAX_BODY_BYTES);
         let [low, middle, high, _] = (body.len() as u32).to_le_bytes();
         let header = [FORMAT_VERSION << 4 | kind as u8, low, middle, high];
         out.reserve(body.len() + OVERHEAD_BYTES);

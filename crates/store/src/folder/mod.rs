@@ -6,6 +6,7 @@
 mod aside;
 mod holdings;
 pub mod names;
+mod scrub;
 
 use std::{io, path::PathBuf, sync::Arc};
 
@@ -16,11 +17,14 @@ use keelbox_seal::TenantKey;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
-pub use self::aside::SetAside;
 use self::holdings::Holdings;
+pub use self::{
+    aside::SetAside,
+    scrub::{ScrubCursor, Scrubbed},
+};
 use crate::{
-    Error, MAX_CHUNK_BYTES, Mismatch, MismatchKind, Want,
-    format::frame::{self, Cipher, HEADER_BYTES, MAX_FRAME_BYTES},
+    Error, Extent, MAX_CHUNK_BYTES, Mismatch, MismatchKind, Want,
+    frame::{self, Cipher, HEADER_BYTES, MAX_FRAME_BYTES},
     store::{self, unless_absent},
 };
 
@@ -38,13 +42,6 @@ impl Chunk {
     }
 }
 
-/// The first `len` bytes of a segment.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Extent {
-    pub segment: SegmentId,
-    pub len: u64,
-}
-
 /// One tenant's files, on its owner or a mirror. Cheap to clone. Every call is blocking.
 #[derive(Clone)]
 pub struct Folder(pub(crate) Arc<Shared>);
@@ -55,7 +52,6 @@ pub(crate) struct Shared {
     id: TenantId,
     key: TenantKey,
     dir: PathBuf,
-
     holdings: Mutex<Holdings>,
     /// Held through a whole sync, so that a second caller waits for the bytes that the first one took.
     syncing: Mutex<()>,
@@ -82,7 +78,6 @@ impl Folder {
             name: name.clone(),
             id,
             key: key.clone(),
-
             holdings: Mutex::default(),
             syncing: Mutex::default(),
             noting: Mutex::default(),
@@ -170,11 +165,11 @@ impl Folder {
         &self.0.store
     }
 
-    pub(crate) fn new_cipher(&self, segment: SegmentId) -> Cipher {
+    pub fn new_cipher(&self, segment: SegmentId) -> Cipher {
         Cipher::new(&self.0.key.segment_key(&segment))
     }
 
-    pub(crate) fn cipher(&self, segment: SegmentId) -> Arc<Cipher> {
+    pub fn cipher(&self, segment: SegmentId) -> Arc<Cipher> {
         match &mut *self.0.last_cipher.lock() {
             Some((last, cipher)) if *last == segment => cipher.clone(),
             last => last.insert((segment, Arc::new(self.new_cipher(segment)))).1.clone(),
@@ -191,11 +186,11 @@ impl Folder {
         Ok(files.iter().filter_map(|file| names::parse_segment(self.0.id, file)).collect())
     }
 
-    pub(crate) fn existing(&self, segment: SegmentId) -> io::Result<Option<Arc<dyn File>>> {
+    pub fn existing(&self, segment: SegmentId) -> io::Result<Option<Arc<dyn File>>> {
         unless_absent(self.store().disk().open(&self.path(segment), Open::Existing))
     }
 
-    pub(crate) fn create(&self, segment: SegmentId) -> io::Result<Arc<dyn File>> {
+    pub fn create(&self, segment: SegmentId) -> io::Result<Arc<dyn File>> {
         let (disk, path) = (self.store().disk(), self.path(segment));
         if let Some(file) = unless_absent(disk.open(&path, Open::OrCreate))? {
             return Ok(file);
@@ -205,13 +200,13 @@ impl Folder {
     }
 
     /// Makes the names of the files created so far durable.
-    pub(crate) fn sync_names(&self) -> io::Result<()> {
+    pub fn sync_names(&self) -> io::Result<()> {
         self.store().disk().sync_dir(&self.0.dir)?;
         self.store().sync_parents(&self.0.name)
     }
 
     /// The length of each extent's file, if all are long enough.
-    pub(crate) fn sizes(&self, extents: &[Extent]) -> Result<Vec<u64>, Error> {
+    pub fn sizes(&self, extents: &[Extent]) -> Result<Vec<u64>, Error> {
         let (mut sizes, mut wants, mut kind) = (Vec::new(), Vec::new(), MismatchKind::Rewound);
         for &Extent { segment, len } in extents {
             match unless_absent(self.store().disk().size(&self.path(segment)))? {
@@ -238,7 +233,7 @@ impl Folder {
     }
 
     /// Reads from the frame at `offset` towards `end`, and says where the authentic frames stop.
-    pub(crate) fn authentic_until(&self, segment: SegmentId, offset: u64, end: u64) -> Result<u64, Error> {
+    pub fn authentic_until(&self, segment: SegmentId, offset: u64, end: u64) -> Result<u64, Error> {
         self.visit_authentic(segment, offset, end, |_| Ok(()))
     }
 
@@ -265,7 +260,7 @@ fn unreadable(kind: MismatchKind, segment: SegmentId, offset: u64, bytes: usize)
 }
 
 /// `None` if the file ends first. The caller bounds `len`.
-pub(crate) fn read_exact(file: &dyn File, offset: u64, len: usize) -> io::Result<Option<Vec<u8>>> {
+pub fn read_exact(file: &dyn File, offset: u64, len: usize) -> io::Result<Option<Vec<u8>>> {
     let mut bytes = vec![0; len];
     match file.read_at(&mut bytes, offset) {
         Err(error) if error.kind() == io::ErrorKind::UnexpectedEof => Ok(None),

@@ -187,7 +187,7 @@ impl Folder {
         believed.map_or_else(|| self.holdings(), Ok)
     }
 
-    pub(crate) fn start_over(&self) {
+    pub fn start_over(&self) {
         self.0.holdings.lock().failure = None;
     }
 
@@ -207,7 +207,7 @@ impl Folder {
     }
 
     /// The owner has written and synced this prefix itself.
-    pub(crate) fn add_own(&self, segment: SegmentId, len: u64) {
+    pub fn add_own(&self, segment: SegmentId, len: u64) {
         self.0.holdings.lock().add(segment, 0..len);
     }
 
@@ -228,7 +228,7 @@ impl Folder {
     }
 
     /// Shortens a segment's prefix to the frame that starts at `offset`. False if it was no longer than that.
-    pub(crate) fn distrust(&self, segment: SegmentId, offset: u64) -> io::Result<bool> {
+    pub fn distrust(&self, segment: SegmentId, offset: u64) -> io::Result<bool> {
         self.load_note()?;
         let mut holdings = self.0.holdings.lock();
         let len = holdings.prefixes.remove(&segment).map_or(0, |prefix| prefix.len);
@@ -244,12 +244,12 @@ impl Folder {
     }
 
     /// A missed note costs only a longer read after a restart.
-    pub(crate) fn note_if_due(&self) {
+    pub fn note_if_due(&self) {
         let config = &self.store().config;
         let holdings = self.0.holdings.lock();
-        let rested = || holdings.noted_at.is_none_or(|at| at.elapsed() >= config.busy_window / 5);
-        let is_due = holdings.unnoted_bytes >= config.max_segment_bytes
-            || holdings.unnoted_bytes >= config.checkpoint_bytes && rested();
+        let rested = || holdings.noted_at.is_none_or(|at| at.elapsed() >= config.note_interval);
+        let is_due = holdings.unnoted_bytes >= config.note_bytes.1
+            || holdings.unnoted_bytes >= config.note_bytes.0 && rested();
         drop(holdings);
         if is_due && !self.0.noting.is_locked() {
             let _ = self.load_note().and_then(|()| self.write_note());

@@ -1,0 +1,23 @@
+//! Sizes and limits.
+
+use std::time::Duration;
+
+/// The longest body of a frame.
+pub const MAX_BODY_BYTES: usize = 1 << 20;
+/// No [`crate::Chunk`] is longer than this.
+pub const MAX_CHUNK_BYTES: usize = 2 * MAX_BODY_BYTES + 1024;
+
+/// Every size that a store works with. None is part of the format.
+#[derive(Clone, Debug)]
+pub struct Config {
+    /// The free space below which tenants' own writes stop.
+    pub reserve_bytes: u64,
+    /// The size of the file that is given up when something else has filled the disk.
+    pub ballast_bytes: u64,
+    /// A folder's note is written again once it lacks the first of these and is `note_interval` old, or lacks the
+    /// second.
+    pub note_bytes: (u64, u64),
+    pub note_interval: Duration,
+    /// The most that background work syncs at once. The log's sizes follow it.
+    pub sync_bytes: u64,
+}

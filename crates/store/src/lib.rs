@@ -1,0 +1,18 @@
+//! A host's disk: one folder of segments for each tenant, on its owner and its mirrors alike.
+//!
+//! A store knows frames and where they lie, and nothing of what is in them. Calls marked *blocking* touch the disk
+//! and belong in `Machine::blocking`.
+
+mod config;
+mod error;
+mod folder;
+pub mod frame;
+mod headroom;
+mod store;
+
+pub use config::{Config, MAX_BODY_BYTES, MAX_CHUNK_BYTES};
+pub use error::{Error, Mismatch, MismatchKind, Want};
+pub use folder::{Chunk, Folder, ScrubCursor, Scrubbed, SetAside, read_exact};
+pub use headroom::Headroom;
+pub use keelbox_chain::Extent;
+pub use store::Store;
