@@ -165,7 +165,7 @@ impl<'a> Boot<'a> {
             folder: self.folder,
             mirrored: shipper.progress(),
             shipper,
-            replies: Arc::new(Replies::new(head.version().number)),
+            replies: Arc::new(Replies::new(head.version().number, env.ledger.heard_time(group).clone())),
             head: Mutex::new(head),
             admitting: RwLock::new(true),
             work: Notify::new(),

@@ -7,6 +7,7 @@ use std::{
     task::{Context, Poll, Waker},
 };
 
+use keelbox_ledger::{HeardTime, LedgerTime};
 use parking_lot::Mutex;
 
 use crate::{
@@ -15,7 +16,7 @@ use crate::{
 };
 
 /// A generation's gate, and the tasks to wake when it moves.
-pub(crate) struct Replies(Mutex<Waiting>);
+pub(crate) struct Replies(Mutex<Waiting>, HeardTime);
 
 struct Waiting {
     gate: Gate,
@@ -26,9 +27,12 @@ struct Waiting {
 }
 
 impl Replies {
-    pub fn new(version: u64) -> Self {
+    pub fn new(version: u64, time: HeardTime) -> Self {
         let (for_version, for_confirmation) = Default::default();
-        Self(Mutex::new(Waiting { gate: Gate::new(version), cause: None, for_version, for_confirmation }))
+        Self(
+            Mutex::new(Waiting { gate: Gate::new(version), cause: None, for_version, for_confirmation }),
+            time,
+        )
     }
 
     /// Uses the gate in a way that releases nobody.
@@ -113,6 +117,17 @@ impl<T> Pending<T> {
 
     pub(crate) fn failed(error: Error) -> Self {
         Self(Some(Held::Failed(error)))
+    }
+
+    /// The reply, with a time of the ledger's that is no earlier than when the request arrived.
+    pub async fn timed(self) -> Result<(T, LedgerTime), Error> {
+        match self.0.as_ref().expect("a reply is not awaited after it is ready") {
+            Held::Failed(error) => Err(error.clone()),
+            Held::AtGate { replies, .. } => {
+                let replies = replies.clone();
+                Ok((self.await?, replies.1.get()))
+            }
+        }
     }
 
     /// The value, before the gate has cleared it. It may be stale or never come true, so it must not reach a

@@ -9,6 +9,7 @@ use std::{
 use bytes::Bytes;
 use futures::future::try_join_all;
 use keelbox_chain::{Head, TenantName};
+use keelbox_ledger::{HeardTime, LedgerTime};
 use keelbox_machine::Machine;
 use keelbox_region::{Blob, Error as RegionError, Pins, Txn};
 use keelbox_seal::Secret;
@@ -38,6 +39,7 @@ const MAX_DISK_TRIPS: usize = 64;
 pub struct Session {
     tenant: Tenant,
     access: Arc<Access>,
+    time: HeardTime,
     _seat: Arc<OwnedSemaphorePermit>,
 }
 
@@ -59,7 +61,9 @@ enum Attempt<T> {
 
 impl Session {
     pub(crate) fn new(tenant: Tenant, access: Arc<Access>, seat: OwnedSemaphorePermit) -> Self {
-        Self { tenant, access, _seat: Arc::new(seat) }
+        let ledger = &tenant.0.env.ledger;
+        let time = ledger.heard_time(ledger.group_of(tenant.name())).clone();
+        Self { tenant, access, time, _seat: Arc::new(seat) }
     }
 
     pub fn name(&self) -> &TenantName {
@@ -223,6 +227,17 @@ impl Session {
     /// Succeeds once the ledger has confirmed that this session still stands.
     pub async fn confirm(&self) -> Result<(), Error> {
         self.transact(|_| Ok(())).await
+    }
+
+    /// The newest time heard from the ledger. It costs nothing, and is only a lower bound: enough to say that
+    /// something has expired, but neither that it is still valid, nor when a lifetime begins.
+    pub fn time(&self) -> LedgerTime {
+        self.time.get()
+    }
+
+    /// [`confirm`](Self::confirm), with a time of the ledger's that is no earlier than this call.
+    pub async fn now(&self) -> Result<LedgerTime, Error> {
+        self.confirm().await.map(|()| self.time())
     }
 
     /// The signed fence and record that cover every write submitted before this call.

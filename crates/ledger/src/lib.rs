@@ -12,10 +12,12 @@ mod recovery;
 mod replica;
 mod state;
 mod store;
+mod time;
 mod writer;
 
 pub use client::{Client, ClientConfig, HistoryError};
 pub use protocol::{Forbidden, GroupStatus, HostInfo, ReplicaState, ReplicaStatus, Verdict};
 pub use recovery::{Recovery, Report};
 pub use replica::{Replica, ReplicaConfig, Retention};
+pub use time::{HeardTime, LedgerTime};
 pub use writer::Writer;

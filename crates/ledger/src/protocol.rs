@@ -11,6 +11,8 @@ use keelbox_chain::{
 };
 use serde::{Deserialize, Serialize};
 
+use crate::LedgerTime;
+
 /// The service that carries batches.
 pub(crate) const BATCH_SERVICE: &str = "ledger";
 /// The service that answers an [`Inquiry`].
@@ -132,6 +134,7 @@ pub(crate) enum ToClient {
         id: u64,
         answers: Vec<Answer>,
         pace: Duration,
+        time: LedgerTime,
     },
 }
 
@@ -162,6 +165,7 @@ pub(crate) enum Write {
     Append(Record),
     Bar(TenantId, Generation),
     SetDraining(HostName, bool),
+    Revoke(HostName),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

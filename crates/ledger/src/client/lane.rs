@@ -17,6 +17,7 @@ use super::{
     outbox::{Call, Outbox},
 };
 use crate::{
+    HeardTime,
     directory::Directory,
     protocol::{Answer, Batch, Op, Tenure, ToClient},
 };
@@ -31,6 +32,7 @@ const MAX_HEARTBEATS_UNDER_WAY: usize = 64;
 pub(super) struct Lane {
     calls: mpsc::UnboundedSender<Call>,
     last_heard: Arc<Mutex<Instant>>,
+    pub time: HeardTime,
 }
 
 impl Lane {
@@ -44,6 +46,7 @@ impl Lane {
             links.spawn(link::keep(machine, directory, group, member, config, report.clone()));
         }
         let last_heard = Arc::new(Mutex::new(Instant::now()));
+        let time = HeardTime::default();
         let driver = Driver {
             machine: machine.clone(),
             outbox: Outbox::default(),
@@ -53,11 +56,12 @@ impl Lane {
             last_sent: Instant::now(),
             fences_due: Instant::now(),
             last_heard: last_heard.clone(),
+            time: time.clone(),
             present: config.presence.is_some(),
             _links: links,
         };
         tokio::spawn(driver.run(queue, events));
-        Self { calls, last_heard }
+        Self { calls, last_heard, time }
     }
 
     pub fn submit(&self, op: Op) -> impl Future<Output = Answer> + Send + use<> {
@@ -94,6 +98,7 @@ struct Driver {
     /// Until when fences go only along with other calls.
     fences_due: Instant,
     last_heard: Arc<Mutex<Instant>>,
+    time: HeardTime,
     present: bool,
     _links: JoinSet<()>,
 }
@@ -166,7 +171,8 @@ impl Driver {
 
     fn handle(&mut self, member: usize, event: Event) {
         match event {
-            Event::Message(ToClient::Reply { id, answers, pace }) => {
+            Event::Message(ToClient::Reply { id, answers, pace, time }) => {
+                self.time.note(time);
                 if self.outbox.answer(id, answers) {
                     *self.last_heard.lock() = Instant::now();
                     self.pace = pace;

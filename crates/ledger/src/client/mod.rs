@@ -19,7 +19,7 @@ use tokio::time::Instant;
 
 use self::{inquiry::Inquirer, lane::Lane};
 use crate::{
-    Forbidden, HostInfo, Verdict,
+    Forbidden, HeardTime, HostInfo, Verdict,
     protocol::{Answer, MAX_PAGE_HEADS, Op, Read, Write},
 };
 
@@ -198,6 +198,11 @@ impl Client {
             Answer::Forbidden => Err(Forbidden),
             other => unanswered(other).await,
         }
+    }
+
+    /// The newest time heard from `group`. Every answer brings one, which is noted before the answer is given out.
+    pub fn heard_time(&self, group: usize) -> &HeardTime {
+        &self.0.lanes[group].time
     }
 
     /// When a leader of `group` with a quorum last answered this client, or else when the client started.

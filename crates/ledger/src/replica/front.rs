@@ -14,7 +14,12 @@ use tokio::{
     time::{sleep, timeout},
 };
 
-use super::{Groups, life::Life, office::Office, presence::Visits};
+use super::{
+    Groups,
+    life::Life,
+    office::{Office, Written},
+    presence::Visits,
+};
 use crate::{
     HostInfo, Verdict,
     protocol::{
@@ -46,7 +51,7 @@ struct Pending {
     office: Arc<Office>,
     steps: Vec<Step>,
     pace: Duration,
-    written: MaybeDone<oneshot::Receiver<Vec<Answer>>>,
+    written: MaybeDone<oneshot::Receiver<Written>>,
 }
 
 pub(super) async fn serve(groups: Groups, peer: Peer, link: Link) -> io::Result<()> {
@@ -113,9 +118,10 @@ impl Front<'_> {
                     Step::Written
                 }
             };
-            let steps = ops.into_iter().map(plan).collect();
+            let steps: Vec<_> = ops.into_iter().map(plan).collect();
             let place = pending.reserve().await.map_err(io::Error::other)?;
-            place.send(Pending { id, steps, pace, written: maybe_done(office.submit(writes)), office });
+            let written = maybe_done(office.submit(writes, steps.is_empty()));
+            place.send(Pending { id, steps, pace, written, office });
         }
     }
 
@@ -206,9 +212,9 @@ impl Front<'_> {
                 tokio::task::yield_now().await;
             }
             let Pending { id, office, steps, pace, mut written } = oldest.take().expect("it was waited for");
-            let Some(Ok(written)) = Pin::new(&mut written).take_output() else { continue };
+            let Some(Ok((written, time))) = Pin::new(&mut written).take_output() else { continue };
             if written.len() == steps.len() {
-                return ToClient::Reply { id, answers: written, pace };
+                return ToClient::Reply { id, answers: written, pace, time };
             }
             let (state, mut written) = (self.life.store.state.lock(), written.into_iter());
             let answer = |step| match step {
@@ -216,7 +222,7 @@ impl Front<'_> {
                 Step::Read(asked) => read(&state, &office, asked),
                 Step::Refused(answer) => answer,
             };
-            return ToClient::Reply { id, answers: steps.into_iter().map(answer).collect(), pace };
+            return ToClient::Reply { id, answers: steps.into_iter().map(answer).collect(), pace, time };
         }
     }
 }

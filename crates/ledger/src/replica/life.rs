@@ -9,7 +9,7 @@ use std::{
     time::Duration,
 };
 
-use futures::future::join_all;
+use futures::{StreamExt, future::join_all, stream::FuturesUnordered};
 use openraft::{Config, SnapshotPolicy};
 use parking_lot::Mutex;
 use tokio::{
@@ -19,6 +19,7 @@ use tokio::{
 use tokio_util::{sync::CancellationToken, task::AbortOnDropHandle};
 
 use super::{
+    clock::Clock,
     election::{HEARTBEAT, LOYALTY},
     group::Group,
     librarian,
@@ -28,7 +29,7 @@ use super::{
     steward,
 };
 use crate::{
-    Recovery,
+    LedgerTime, Recovery,
     directory::Caller,
     protocol::{Term, Tier},
     raft::{Position, Raft},
@@ -49,6 +50,7 @@ pub(super) struct Life {
     pub start: StartId,
     pub store: Arc<Store>,
     pub recovery: Mutex<Recovery<Term, Option<Position>>>,
+    pub clock: Mutex<Clock>,
     /// Empty until every peer has answered and the highest vote is durable.
     pub raft: OnceLock<Raft>,
     /// `Some` while this replica leads.
@@ -80,6 +82,7 @@ impl Life {
         Arc::new(Self {
             start,
             recovery: Mutex::new(Recovery::start(group.me, members, start, store.log.report())),
+            clock: Mutex::new(Clock::new(group.me, members, Instant::now())),
             raft: OnceLock::new(),
             office: watch::Sender::new(None),
             peers: Mutex::new(vec![PeerView::default(); members]),
@@ -152,6 +155,31 @@ impl Life {
                 complained = Instant::now();
             }
             sleep(self.group.process.machine.jitter(ASK_AGAIN)).await;
+        }
+    }
+
+    #[allow(clippy::disallowed_methods, reason = "the ledger's time is made of its replicas' wall clocks")]
+    pub fn wall_time(&self) -> Duration {
+        self.group.process.machine.wall_time()
+    }
+
+    /// The group's time, unless this process has stalled since it last read its peers' clocks.
+    pub fn time(&self) -> Option<LedgerTime> {
+        let mut clock = self.clock.lock();
+        let time = clock.read(Instant::now(), self.wall_time());
+        clock.is_current().then_some(time)
+    }
+
+    /// The group's time, read from a majority if need be. `None` if none answers.
+    pub async fn current_time(&self) -> Option<LedgerTime> {
+        let mut polls = None;
+        loop {
+            if let Some(time) = self.time() {
+                return Some(time);
+            }
+            let poll = |peer| self.call(&self.calls, peer, Request::Poll);
+            let all = || self.group.peers().map(poll).collect::<FuturesUnordered<_>>();
+            drop(polls.get_or_insert_with(all).next().await?);
         }
     }
 

@@ -1,6 +1,6 @@
 //! What a group's replicas say to each other.
 
-use std::io;
+use std::{io, time::Duration};
 
 use bytes::Bytes;
 use openraft::raft::{
@@ -23,7 +23,9 @@ pub(super) const CALL_SERVICE: &str = "ledger-peer";
 pub(super) const STREAM_SERVICE: &str = "ledger-log";
 
 pub(super) type StartId = u128;
-pub(super) type Calls = Caller<Envelope<Request>, Outcome<Reply>>;
+pub(super) type Calls = Caller<Envelope<Request>, Outcome<(Reply, WallTime)>>;
+/// The answering replica's wall clock.
+pub(super) type WallTime = Duration;
 /// The answering start and its answer.
 pub(super) type Outcome<T> = Result<(StartId, T), Refusal>;
 

@@ -17,8 +17,9 @@ use tokio::{
     time::{Instant, MissedTickBehavior, sleep, timeout},
 };
 
-use super::{life::Life, presence::Presence};
+use super::{clock::LEAD, life::Life, presence::Presence};
 use crate::{
+    LedgerTime,
     protocol::{Answer, Tenure, Term, Write},
     raft::{Encoded, Raft},
     state::{Command, MAX_TIME_STEP},
@@ -32,7 +33,7 @@ const ROUND_GAP: Duration = Duration::from_micros(400);
 /// A round closes once it has this many writes.
 const ROUND_WRITES: usize = 1024;
 const TICK: Duration = Duration::from_millis(50);
-/// An idle leader writes an empty entry this often, to move the ledger's time.
+/// An idle leader writes an empty entry this often, so that the history ages.
 const IDLE_ENTRY: Duration = MAX_TIME_STEP.checked_div(2).unwrap();
 const QUORUM_DEADLINE: Duration = Duration::from_secs(1);
 /// A round that has taken this long may never end.
@@ -47,14 +48,18 @@ pub(super) struct Office {
 
 struct Submission {
     writes: Vec<Write>,
-    done: oneshot::Sender<Vec<Answer>>,
+    is_heartbeat: bool,
+    done: oneshot::Sender<Written>,
 }
+
+/// The answers to a submission's writes, and the ledger's time after it arrived.
+pub(super) type Written = (Vec<Answer>, LedgerTime);
 
 impl Office {
     /// Gives the answers to `writes` once reads may be answered too, or nothing if the tenure ends first.
-    pub fn submit(&self, writes: Vec<Write>) -> oneshot::Receiver<Vec<Answer>> {
+    pub fn submit(&self, writes: Vec<Write>, is_heartbeat: bool) -> oneshot::Receiver<Written> {
         let (done, answers) = oneshot::channel();
-        drop(self.submissions.send(Submission { writes, done }));
+        drop(self.submissions.send(Submission { writes, is_heartbeat, done }));
         answers
     }
 }
@@ -92,7 +97,9 @@ async fn lead(life: &Life, raft: &Raft, term: Term) -> io::Result<()> {
         let office =
             Arc::new(Office { tenure: Tenure { term, stretch }, presence: Mutex::default(), submissions });
         life.office.send_replace(Some(office.clone()));
-        Clerk { life, raft, office: &office, stamped: Instant::now() }.run(queue).await?;
+        let logged = life.store.state.lock().stored.time;
+        life.clock.lock().resume(logged);
+        Clerk { life, raft, office: &office, stamped: (Instant::now(), logged), logged }.run(queue).await?;
         tracing::warn!(group = life.group.number, term = term.number, "the leader has no quorum");
         life.office.send_replace(None);
     }
@@ -120,20 +127,25 @@ struct Round {
     writes: Vec<Write>,
     command: Option<Arc<Command>>,
     /// Each submission's number of writes, and where its answers go.
-    waiting: Vec<(usize, oneshot::Sender<Vec<Answer>>)>,
+    waiting: Vec<(usize, oneshot::Sender<Written>)>,
+    /// Its answers need the present time, where a heartbeat makes do with an earlier one.
+    has_calls: bool,
+    time: LedgerTime,
     began: Instant,
 }
 
 impl Round {
     fn new() -> Self {
-        Self { writes: Vec::new(), command: None, waiting: Vec::new(), began: Instant::now() }
+        let (writes, command, waiting, has_calls, time) = Default::default();
+        Self { writes, command, waiting, has_calls, time, began: Instant::now() }
     }
 
     fn is_full(&self) -> bool {
         self.writes.len() >= ROUND_WRITES
     }
 
-    fn add(&mut self, Submission { writes, done }: Submission) {
+    fn add(&mut self, Submission { writes, is_heartbeat, done }: Submission) {
+        self.has_calls |= !is_heartbeat;
         self.waiting.push((writes.len(), done));
         self.writes.extend(writes);
     }
@@ -146,8 +158,9 @@ struct Clerk<'a> {
     life: &'a Life,
     raft: &'a Raft,
     office: &'a Office,
-    /// When the last entry was made.
-    stamped: Instant,
+    /// When the last entry was made, on both clocks, and the latest time that it lets this leader tell.
+    stamped: (Instant, LedgerTime),
+    logged: LedgerTime,
 }
 
 impl Clerk<'_> {
@@ -170,6 +183,8 @@ impl Clerk<'_> {
                             if !self.has_quorum().await {
                                 return Ok(());
                             }
+                            // The entries that failed allow no time.
+                            self.logged = self.life.store.state.lock().stored.time;
                             for round in &mut rounds {
                                 attempts.push_back(self.attempt(round).await?);
                             }
@@ -183,7 +198,7 @@ impl Clerk<'_> {
                         return Ok(());
                     }
                     self.office.presence.lock().tick(if stuck { Duration::ZERO } else { TICK });
-                    is_time_due = self.stamped.elapsed() >= IDLE_ENTRY;
+                    is_time_due = self.stamped.0.elapsed() >= IDLE_ENTRY;
                 }
                 Some(first) = queue.recv(), if !next.is_full() => next.add(first),
             }
@@ -195,7 +210,11 @@ impl Clerk<'_> {
             let is_spaced = rounds.back().is_some_and(|newest| newest.began.elapsed() >= ROUND_GAP);
             let most = if next.is_full() || is_spaced { MAX_ROUNDS } else { USUAL_ROUNDS };
             if (mem::take(&mut is_time_due) || !next.waiting.is_empty()) && rounds.len() < most {
-                let mut round = Round { began: Instant::now(), ..mem::replace(&mut next, Round::new()) };
+                let Ok(Some(time)) = timeout(QUORUM_DEADLINE, self.life.current_time()).await else {
+                    return Ok(());
+                };
+                let mut round =
+                    Round { began: Instant::now(), time, ..mem::replace(&mut next, Round::new()) };
                 attempts.push_back(self.attempt(&mut round).await?);
                 rounds.push_back(round);
             }
@@ -210,12 +229,18 @@ impl Clerk<'_> {
         if let Some(failed) = round.command.take() {
             round.writes = failed.writes.clone();
         }
-        if round.writes.is_empty() && self.stamped.elapsed() < IDLE_ENTRY {
+        let is_covered = round.time <= self.logged || !round.has_calls;
+        if round.writes.is_empty() && is_covered && self.stamped.0.elapsed() < IDLE_ENTRY {
+            round.time = round.time.min(self.logged);
             return Ok(read_index(self.raft));
         }
         let (config, now) = (&self.life.group.process.config, Instant::now());
+        let (then, time_then) = self.stamped;
+        self.stamped = (now, round.time.max(time_then));
+        self.logged = self.logged.max(round.time + LEAD);
         let command = Command {
-            elapsed: now - mem::replace(&mut self.stamped, now),
+            time: self.logged,
+            elapsed: (now - then).min(round.time.since_epoch().saturating_sub(time_then.since_epoch())),
             retention: config.retention,
             volume_bytes: config.volume_bytes,
             full: self.life.group_is_full(),
@@ -233,7 +258,7 @@ impl Clerk<'_> {
         self.office.presence.lock().note_round(round.began.elapsed());
         let mut answers = answers.into_iter();
         for (writes, done) in round.waiting {
-            drop(done.send(answers.by_ref().take(writes).collect()));
+            drop(done.send((answers.by_ref().take(writes).collect(), round.time)));
         }
     }
 }

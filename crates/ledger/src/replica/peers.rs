@@ -14,6 +14,7 @@ use keelbox_machine::planted::{self, Bug};
 use keelbox_seal::Peer;
 use keelbox_wire::{Link, rpc};
 use openraft::raft::{AppendError, AppendResult, VoteRequest};
+use tokio::time::Instant;
 
 use super::{
     Groups,
@@ -55,9 +56,11 @@ impl Life {
 
     pub async fn call(&self, calls: &Calls, peer: usize, request: Request) -> io::Result<Reply> {
         let (directory, name) = (&self.group.process.directory, &self.group.members()[peer]);
+        let asked = self.clock.lock().ask(Instant::now());
         let outcome = calls.call(directory, name, self.envelope(request), CALL_DEADLINE).await;
-        let answer = self.accept(peer, outcome.map_err(io::Error::other)?);
-        answer.map(|(_, reply)| reply)
+        let (_, (reply, wall)) = self.accept(peer, outcome.map_err(io::Error::other)?)?;
+        self.clock.lock().answered(peer, asked, wall, Instant::now());
+        Ok(reply)
     }
 
     pub fn running(&self) -> Result<&Raft, Refusal> {
@@ -145,7 +148,7 @@ pub(super) async fn serve(groups: Groups, from: Peer, link: Link) -> io::Result<
         let admitted = admit(&groups, &from, &envelope, new);
         async move {
             let (life, peer) = admitted?;
-            let reply = life.answer(envelope.body).await?;
+            let reply = (life.answer(envelope.body).await?, life.wall_time());
             // What this replica has told a later start may not include what it has just done for this one.
             if life.knows(peer, envelope.start) { Ok((life.start, reply)) } else { Err(Refusal::Superseded) }
         }

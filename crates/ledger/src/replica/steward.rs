@@ -62,6 +62,8 @@ async fn campaign(life: &Life, raft: &Raft, ask_again: &Notify) -> io::Result<()
     let metrics = raft.metrics();
     loop {
         ticks.tick().await;
+        // The clock must be read often to be believed.
+        life.time();
         let (vote, leading) = {
             let metrics = metrics.borrow_watched();
             metrics.running_state.clone().map_err(io::Error::other)?;

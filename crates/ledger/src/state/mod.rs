@@ -17,16 +17,16 @@ use std::{
 
 pub(crate) use chain::Chain;
 use keelbox_chain::{Head, HostName, Record, Rejection, TenantId, TenantName};
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize};
 pub(crate) use shelf::Shelf;
 
 use crate::{
-    Retention, Verdict,
+    LedgerTime, Retention, Verdict,
     protocol::{Answer, Tier, Write},
     raft::Position,
 };
 
-/// The most that one command moves the ledger's time, whatever the leader's clock did.
+/// The most that one command ages the history, whatever the clocks did.
 pub(crate) const MAX_TIME_STEP: Duration = Duration::from_secs(1);
 /// Volumes of fences are this many times smaller, since every snapshot carries the open one.
 const FENCE_VOLUME_DIVISOR: u64 = 8;
@@ -34,14 +34,24 @@ const FENCE_VOLUME_DIVISOR: u64 = 8;
 /// One log entry: many clients' writes, and all that the leader knows and its followers need.
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) struct Command {
-    /// The time since this leader's last command, on its monotonic clock. The ledger's time is the sum of
-    /// these, so it stands still between leaders, and never runs ahead.
+    /// The ledger's time since this leader's last command, as far as its monotonic clock agrees. The history's age
+    /// is the sum of these, so not even a jump of every clock ends a lock early.
     pub elapsed: Duration,
     pub retention: Retention,
     pub volume_bytes: u64,
     /// Anchors are turned away.
     pub full: bool,
     pub writes: Vec<Write>,
+    /// The leader may tell times up to this once the command is committed.
+    #[serde(deserialize_with = "absent_in_format_1")]
+    pub time: LedgerTime,
+}
+
+/// Reads one of the last fields, which format 1 lacks.
+fn absent_in_format_1<'de, D: Deserializer<'de>, T: Deserialize<'de> + Default>(
+    rest: D,
+) -> Result<T, D::Error> {
+    Ok(T::deserialize(rest).unwrap_or_default())
 }
 
 /// Names a volume of locked history.
@@ -53,11 +63,18 @@ pub(crate) type Runs = Vec<Vec<Record>>;
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Stored {
     pub applied: Option<Position>,
-    time: Duration,
+    /// For how long the history has aged.
+    age: Duration,
     shelves: [Shelf; 2],
     draining: BTreeSet<HostName>,
     /// In the order of their creation.
     chains: Vec<Chain>,
+    /// No leader has told a later time.
+    #[serde(deserialize_with = "absent_in_format_1")]
+    pub time: LedgerTime,
+    /// Hosts that are shut out for good.
+    #[serde(deserialize_with = "absent_in_format_1")]
+    pub revoked: BTreeSet<HostName>,
 }
 
 impl Stored {
@@ -118,7 +135,8 @@ impl State {
 
     /// Returns an answer for each write, and the volumes that have closed.
     pub fn apply(&mut self, command: &Command) -> (Vec<Answer>, Vec<(VolumeId, Runs)>) {
-        self.stored.time += command.elapsed.min(MAX_TIME_STEP);
+        self.stored.age += command.elapsed.min(MAX_TIME_STEP);
+        self.stored.time = self.stored.time.max(command.time);
         let mut answers: Vec<_> =
             command.writes.iter().map(|write| self.write(write, command.full)).collect();
         vouch_for_predecessors(&command.writes, &mut answers);
@@ -129,7 +147,7 @@ impl State {
     }
 
     fn age(&mut self, tier: Tier, retention: Duration, volume_bytes: u64) -> Option<(VolumeId, Runs)> {
-        let number = self.stored.shelves[tier as usize].age(self.stored.time, retention, volume_bytes)?;
+        let number = self.stored.shelves[tier as usize].age(self.stored.age, retention, volume_bytes)?;
         let runs = self.stored.chains.iter_mut().map(|chain| mem::take(&mut chain.open[tier as usize]));
         Some(((tier, number), runs.filter(|run| !run.is_empty()).collect()))
     }
@@ -144,6 +162,7 @@ impl State {
                 chain.barred |= chain.head.generation() == *generation;
                 chain.head.clone()
             })),
+            Write::Revoke(host) => Answer::Flag(self.stored.revoked.insert(host.clone())),
             Write::SetDraining(host, true) => Answer::Flag(self.stored.draining.insert(host.clone())),
             Write::SetDraining(host, false) => Answer::Flag(self.stored.draining.remove(host)),
         }
@@ -156,7 +175,7 @@ impl State {
         };
         let tier = Tier::of(record) as usize;
         self.stored.chains[place].open[tier].push(record.clone());
-        self.stored.shelves[tier].add(self.stored.time, record.bytes().len());
+        self.stored.shelves[tier].add(self.stored.age, record.bytes().len());
         Ok(())
     }
 

@@ -12,6 +12,7 @@ fn command(records: impl IntoIterator<Item = Record>) -> Command {
         retention: Retention { anchors: Duration::from_secs(80), fences: Duration::from_secs(800) },
         volume_bytes: 1 << 20,
         full: false,
+        time: LedgerTime::default(),
         writes: records.into_iter().map(Write::Append).collect(),
     }
 }

@@ -17,8 +17,8 @@ use keelbox_machine::{File, Machine, Open, Space};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use tokio_util::task::TaskTracker;
 
-/// The version of every file's format.
-const VERSION: u32 = 1;
+/// The version of every file's format. In format 1, commands and snapshots end before the ledger's time.
+const VERSION: u32 = 2;
 const CHECK_BYTES: usize = 16;
 const PREFIX_BYTES: usize = 4 + CHECK_BYTES;
 /// Marks a file that is still being written.
@@ -183,7 +183,7 @@ impl Frames {
     /// Checks a file's first bytes, and returns the offset of its next frame.
     pub fn check_header(&self, bytes: &[u8]) -> io::Result<usize> {
         let (header, end) = self.take::<Header>(bytes, 0)?;
-        if header.version != VERSION {
+        if !(1..=VERSION).contains(&header.version) {
             return Err(
                 self.refusal(&format!("has format {}, which this release does not know", header.version))
             );

@@ -16,13 +16,15 @@ use openraft::{
 
 use super::*;
 use crate::{
-    Retention, Writer,
+    LedgerTime, Retention, Writer,
     protocol::{Finding, Term, Tier, Write},
     raft::{Encoded, Entry, Position, Types},
     state::Command,
 };
 
-const GOLDEN: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/golden/v1");
+const GOLDEN: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/golden/v2");
+const GOLDEN_V1: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/golden/v1");
+const GOLDEN_MILLIS: u64 = 1_800_000_000_000;
 const TERM: Term = Term { number: 3, member: 1 };
 const VOLUME_BYTES: u64 = 2048;
 
@@ -197,9 +199,13 @@ async fn chains(store: &Store) -> Vec<(Head, Vec<Record>)> {
 }
 
 fn golden_disk() -> MemoryDisk {
+    disk_with(GOLDEN_V1)
+}
+
+fn disk_with(files: &str) -> MemoryDisk {
     let disk = MemoryDisk::new(0);
     folder(&disk).prepare().unwrap();
-    for file in fs::read_dir(GOLDEN).unwrap().map(Result::unwrap) {
+    for file in fs::read_dir(files).unwrap().map(Result::unwrap) {
         folder(&disk).replace(file.file_name().to_str().unwrap(), &fs::read(file.path()).unwrap()).unwrap();
     }
     disk
@@ -236,7 +242,14 @@ async fn a_volume_that_reads_whole_again_is_no_longer_missing() {
 
 #[tokio::test]
 async fn the_golden_files_open_whole() {
-    let store = open(&golden_disk()).unwrap();
+    check_golden(GOLDEN_V1, [0, 0]).await;
+    check_golden(GOLDEN, [GOLDEN_MILLIS + 6, GOLDEN_MILLIS + 9]).await;
+}
+
+/// `millis` is the ledger's time in the snapshot, and after the log.
+async fn check_golden(files: &str, millis: [u64; 2]) {
+    let store = open(&disk_with(files)).unwrap();
+    assert_eq!(store.state.lock().stored.time.as_millis(), millis[0]);
     assert_eq!(store.log.report().vote, TERM);
     assert_eq!(
         positions(&store).await,
@@ -256,6 +269,8 @@ async fn the_golden_files_open_whole() {
     let state = store.state.lock();
     assert!(state.is_draining(&"host".parse().unwrap()) && state.chain(chains[0].0.tenant()).unwrap().barred);
     assert!(chains[1].0.is_deleted());
+    assert_eq!(state.stored.time.as_millis(), millis[1]);
+    assert_eq!(state.stored.revoked.len(), if files == GOLDEN_V1 { 0 } else { 2 });
     for tier in Tier::BOTH {
         store.archive.scrub((tier, 0)).unwrap();
     }
@@ -286,8 +301,11 @@ async fn write_the_golden_files() {
         let mut writes: Vec<_> = records.into_iter().map(Write::Append).collect();
         writes.extend((index == 9).then(|| Write::Bar(a.head.tenant(), a.head.generation())));
         writes.push(Write::SetDraining("host".parse().unwrap(), true));
+        writes
+            .extend([3, 9].contains(&index).then(|| Write::Revoke(format!("gone-{index}").parse().unwrap())));
         let (elapsed, retention) = (Duration::from_millis(5), Retention::default());
-        let command = Command { elapsed, retention, volume_bytes: VOLUME_BYTES, full: false, writes };
+        let time = LedgerTime::from_millis(GOLDEN_MILLIS + index);
+        let command = Command { elapsed, retention, volume_bytes: VOLUME_BYTES, full: false, writes, time };
         append(&store, entry(TERM, index, postcard::to_stdvec(&command).unwrap())).await.unwrap();
         if index <= 6 {
             let mut state = store.state.lock();

@@ -8,3 +8,4 @@ mod net;
 mod old_disks;
 mod operation;
 mod storm;
+mod time;

@@ -136,10 +136,27 @@ impl Listener for Port {
     }
 }
 
-/// Runs each blocking job on the runtime's thread, after `delay`. Its wall clock is useless on purpose.
+/// Runs each blocking job on the runtime's thread, after `delay`.
 #[derive(Clone, Default)]
 pub struct Threads {
     pub delay: Arc<Mutex<Duration>>,
+    pub wall: Arc<Mutex<Wall>>,
+}
+
+#[derive(Clone, Copy, Debug, Default)]
+pub enum Wall {
+    #[default]
+    Right,
+    Off {
+        seconds: i64,
+    },
+    Random,
+}
+
+/// The calendar time on this test's paused clock.
+pub fn true_time() -> Duration {
+    thread_local!(static START: Instant = Instant::now());
+    Duration::from_secs(1_800_000_000) + START.with(Instant::elapsed)
 }
 
 impl System for Threads {
@@ -158,9 +175,18 @@ impl System for Threads {
     }
 
     fn wall_time(&self) -> Duration {
-        let mut seconds = [0; 4];
-        self.fill_random(&mut seconds);
-        Duration::from_secs(u32::from_le_bytes(seconds).into())
+        match *self.wall.lock() {
+            Wall::Right => true_time(),
+            Wall::Off { seconds } => {
+                true_time().saturating_sub(Duration::from_secs((-seconds).max(0) as u64))
+                    + Duration::from_secs(seconds.max(0) as u64)
+            }
+            Wall::Random => {
+                let mut seconds = [0; 4];
+                self.fill_random(&mut seconds);
+                Duration::from_secs(u32::from_le_bytes(seconds).into())
+            }
+        }
     }
 
     fn sleep_exact(&self, until: Instant) -> BoxFuture<'static, ()> {

@@ -1,0 +1,61 @@
+//! The ledger's calendar time, as its clients see it.
+
+use std::{
+    ops::Add,
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering::SeqCst},
+    },
+    time::Duration,
+};
+
+use serde::{Deserialize, Serialize};
+
+/// Milliseconds since 1970 on one group's clock, which never goes back, and follows a majority of its replicas.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct LedgerTime(u64);
+
+impl LedgerTime {
+    /// The end of the year 9999, so that every time can be written as a date.
+    pub const MAX: Self = Self(253_402_300_799_999);
+
+    /// Stops at [`MAX`](Self::MAX).
+    pub fn from_millis(millis: u64) -> Self {
+        Self(millis).min(Self::MAX)
+    }
+
+    pub fn as_millis(self) -> u64 {
+        self.0
+    }
+
+    pub fn since_epoch(self) -> Duration {
+        Duration::from_millis(self.0)
+    }
+}
+
+impl Add<Duration> for LedgerTime {
+    type Output = Self;
+
+    /// Stops at [`MAX`](Self::MAX).
+    fn add(self, span: Duration) -> Self {
+        Self::from_millis(self.0.saturating_add(span.as_millis().try_into().unwrap_or(u64::MAX)))
+    }
+}
+
+/// The newest time that a client has heard from one group. Cheap to clone.
+///
+/// It is only a lower bound, since the host can delay the ledger's answers. Read after the answer to a call, it
+/// is no earlier than the group's time when that call was made.
+#[derive(Clone, Debug, Default)]
+pub struct HeardTime(Arc<AtomicU64>);
+
+impl HeardTime {
+    /// Zero until the group has answered.
+    pub fn get(&self) -> LedgerTime {
+        LedgerTime(self.0.load(SeqCst))
+    }
+
+    pub(crate) fn note(&self, time: LedgerTime) {
+        self.0.fetch_max(time.0, SeqCst);
+    }
+}
