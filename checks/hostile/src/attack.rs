@@ -21,6 +21,7 @@ use std::time::Duration;
 const MAX_ROUND: Duration = Duration::from_secs(180);
 const DEFAULT_TENANTS: usize = 12;
 const DEFAULT_LEDGER_RTT: Duration = Duration::from_millis(30);
+pub const SMALL_CACHE: &str = "--cache=1MiB";
 
 pub async fn run(args: &Args) -> Result<bool> {
     let first_seed = args.seed.unwrap_or_else(|| rand::random::<u32>().into());
@@ -67,7 +68,7 @@ fn draw_fleet(rng: &mut StdRng) -> (Vec<String>, Vec<String>) {
         ("--verify=full", 0.25),
     ];
     // A small cache makes reads meet the disk, and so the damage.
-    (draw(&fleet), draw(&[("--cache=1MiB", 0.7)]))
+    (draw(&fleet), draw(&[(SMALL_CACHE, 0.7)]))
 }
 
 async fn play_round(args: &Args, dir: &Path, seed: u64, copies: usize, duration: Duration) -> Result<Report> {

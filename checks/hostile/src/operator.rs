@@ -24,6 +24,7 @@ pub struct TenantStatus {
     pub name: String,
     pub host: String,
     pub state: String,
+    pub generation: u64,
     pub copies: usize,
     pub reason: Option<String>,
 }
@@ -86,7 +87,7 @@ impl Operator {
     /// Fails unless every tenant is served, with this many whole copies.
     pub async fn all_whole(&self, copies: usize) -> Result<Vec<TenantStatus>> {
         let status = self.status().await?;
-        for TenantStatus { name, host, state, copies: whole, reason } in &status {
+        for TenantStatus { name, host, state, copies: whole, reason, .. } in &status {
             let reason = reason.as_deref().unwrap_or("");
             ensure!(
                 state == "serving" && *whole >= copies,

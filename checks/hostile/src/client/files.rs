@@ -9,7 +9,7 @@ use hyper::client::conn::http1::{SendRequest, handshake};
 use hyper::{Request, Response, body::Frame, header};
 use hyper_util::rt::TokioIo;
 use rusty_s3::{Bucket, Credentials, S3Action, UrlStyle, actions::CreateMultipartUpload};
-use std::{convert::Infallible, time::Duration};
+use std::{convert::Infallible, time::Duration, time::SystemTime};
 use tokio_util::task::AbortOnDropHandle;
 
 const EXCHANGE_TIMEOUT: Duration = Duration::from_secs(15);
@@ -99,6 +99,14 @@ impl S3 {
 
     pub async fn get(&mut self, name: &str) -> Result<Answer> {
         send!(self, "GET", self.bucket.get_object(Some(&self.credentials), name), Bytes::new())
+    }
+
+    /// The URL was signed 20 minutes ago, for a minute.
+    pub async fn get_with_expired_url(&mut self, name: &str) -> Result<Answer> {
+        let signed = (SystemTime::now() - Duration::from_mins(20)).try_into()?;
+        let action = self.bucket.get_object(Some(&self.credentials), name);
+        let url = action.sign_with_time(Duration::from_mins(1), &signed);
+        self.http.send("GET", &format!("{}?{}", url.path(), url.query().unwrap_or("")), Bytes::new()).await
     }
 
     pub async fn delete(&mut self, name: &str) -> Result<Answer> {

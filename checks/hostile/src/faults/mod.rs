@@ -3,8 +3,10 @@
 //! Each fault is one episode: inject it, hold it, repair what an operator would have to repair, and wait
 //! until the fleet is whole. So only one disk is ever lost at a time, unless the fault says otherwise.
 
+mod clocks;
 mod clones;
 mod disks;
+mod greedy;
 mod hosts;
 mod ledger;
 mod links;
@@ -60,6 +62,8 @@ pub enum Fault {
     DeleteTenant,
     Restore,
     Storm,
+    WrongClock,
+    Greedy,
 }
 
 impl Fault {
@@ -128,6 +132,8 @@ impl Fault {
             Fault::RotateSecret => tenants::rotate_secret(episode).await,
             Fault::DeleteTenant => tenants::delete(episode).await,
             Fault::Storm => Box::pin(storm(episode)).await,
+            Fault::WrongClock => clocks::set_wrong(episode).await,
+            Fault::Greedy => greedy::play(episode).await,
             Fault::Restore => tenants::restore(episode).await,
         }
     }

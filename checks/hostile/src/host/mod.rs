@@ -1,5 +1,6 @@
-//! What the operator of the machines controls: processes, disks and the network.
+//! What the operator of the machines controls: processes, disks, clocks and the network.
 
+pub mod clock;
 pub mod disk;
 pub mod network;
 pub mod processes;

@@ -1,5 +1,6 @@
 //! A local fleet whose processes are ours to kill, pause and clone, and whose links all pass our proxies.
 
+use super::clock::{self, Clock};
 use super::network::Network;
 use anyhow::{Context, Result};
 use keelbox_fleet::{Cluster, DevFleet, DevOptions, LIFELINE, Ports, Process, port};
@@ -20,6 +21,8 @@ pub struct Node {
     pub process: Process,
     /// Its end of the links in the [`Network`].
     pub place: usize,
+    /// Replicas have none, and nor has anyone on a machine without a C compiler.
+    pub clock: Option<Clock>,
     child: Mutex<Option<Child>>,
 }
 
@@ -39,6 +42,7 @@ impl Node {
         let log = fs::File::options().create(true).append(true).open(log)?;
         let mut command = Command::new(&argv[0]);
         command.args(&argv[1..]).env(LIFELINE, "1").stdin(Stdio::piped()).stdout(Stdio::null()).stderr(log);
+        self.clock.iter().for_each(|clock| clock.attach(&mut command));
         *self.child.lock() = Some(command.spawn().with_context(|| format!("cannot start {}", self.name()))?);
         Ok(())
     }
@@ -73,6 +77,15 @@ impl Node {
         let status = child.as_mut()?.try_wait().ok()??;
         *child = None;
         Some(status)
+    }
+
+    /// The bytes of memory that it holds, apart from its program and other mapped files.
+    pub fn memory(&self) -> u64 {
+        let read = |child: &Child| {
+            let status = fs::read_to_string(format!("/proc/{}/status", child.id())).ok()?;
+            status.split_once("RssAnon:")?.1.split_whitespace().next()?.parse::<u64>().ok()
+        };
+        self.child.lock().as_ref().and_then(read).unwrap_or(0) << 10
     }
 
     pub fn last_words(&self) -> String {
@@ -118,16 +131,18 @@ impl Fleet {
         }
         let addresses: Vec<String> = processes().map(|process| process.address(port::PEERS).into()).collect();
         let network = Network::between(&addresses).await?;
-        let mut hosts = Vec::new();
+        let (mut hosts, library) = (Vec::new(), clock::build(dir).ok());
         for (place, process) in processes().enumerate() {
             let mut process = process.clone();
+            let mut clock = None;
             if place < cluster.hosts.len() {
+                clock = library.as_ref().map(|library| Clock::new(library, &process.name)).transpose()?;
                 process.argv.extend_from_slice(host_flags);
             }
             for (to, address) in addresses.iter().enumerate().filter(|&(to, _)| to != place) {
                 process.argv.extend(["--via".into(), format!("{address}={}", network.proxy(place, to))]);
             }
-            hosts.push(Node { process, place, child: Mutex::new(None) });
+            hosts.push(Node { process, place, clock, child: Mutex::new(None) });
         }
         hosts.iter().try_for_each(Node::start)?;
         let replicas = hosts.split_off(cluster.hosts.len());
@@ -158,7 +173,8 @@ impl Fleet {
             *address = new;
         }
         (process.disk, process.log) = (disk.into(), process.log.with_extension("clone.log"));
-        let clone = Node { process, place: original.place, child: Mutex::new(None) };
+        let clone =
+            Node { process, place: original.place, clock: original.clock.clone(), child: Mutex::new(None) };
         clone.start()?;
         Ok(clone)
     }
