@@ -249,14 +249,19 @@ impl Session {
     /// Writes a value of up to 1 MiB ahead of the transaction that will name it. If none does, or the
     /// tenant boots again first, the space is reclaimed.
     pub async fn stage(&self, bytes: Bytes) -> Result<Blob, Error> {
+        Ok(self.stage_pieces(bytes, usize::MAX).await?.remove(0))
+    }
+
+    /// [`stage`](Self::stage) for a value that is cut into values of `piece_bytes`, in one write.
+    pub(crate) async fn stage_pieces(&self, bytes: Bytes, piece_bytes: usize) -> Result<Vec<Blob>, Error> {
         let serving = self.serving().await?;
-        let staged = self.on_disk(&serving, move |serving| serving.region.stage(bytes)).await?;
-        let (blob, chunks) = staged.map_err(|error| match error {
+        let staged = self.on_disk(&serving, move |it| it.region.stage_pieces(bytes, piece_bytes)).await?;
+        let (blobs, chunks) = staged.map_err(|error| match error {
             RegionError::Io(_) | RegionError::Mismatch(_) => serving.failed(Error::disk(error)),
             other => plain(other),
         })?;
         match serving.retired.run_until_cancelled(serving.shipper.bulk(chunks)).await {
-            Some(()) => Ok(blob),
+            Some(()) => Ok(blobs),
             None => Err(rebooted()),
         }
     }

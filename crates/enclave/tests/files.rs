@@ -9,7 +9,7 @@ use bytes::Bytes;
 use futures::TryStreamExt;
 use keelbox_enclave::{
     Space,
-    files::{Content, FileError, Files, Labels, MAX_FILE_BYTES, MAX_NAME_BYTES, Reader},
+    files::{Content, Extents, FileError, FileTxn, Files, Labels, MAX_FILE_BYTES, MAX_NAME_BYTES, Reader},
 };
 use rand::{Rng, RngCore, SeedableRng, rngs::SmallRng, seq::IndexedRandom};
 use tempfile::TempDir;
@@ -95,7 +95,7 @@ async fn random_step(files: &Files, model: &mut BTreeMap<&'static [u8], Vec<u8>>
             };
             let writes: Vec<_> = (0..400).map(|_| write()).collect();
             writes.iter().for_each(|(offset, data)| write_into(file, *offset, data));
-            let apply = move |txn: &mut keelbox_enclave::files::FileTxn| {
+            let apply = move |txn: &mut FileTxn| {
                 writes
                     .iter()
                     .try_for_each(|(offset, data)| txn.write_at(name, *offset as u64, data).map(drop))
@@ -122,7 +122,7 @@ async fn random_step(files: &Files, model: &mut BTreeMap<&'static [u8], Vec<u8>>
             let joined = if file.len() < 2 * MIB { file.repeat(2) } else { file.clone() };
             let is_doubled = joined.len() > file.len();
             model.insert(other, joined);
-            let copy = move |txn: &mut keelbox_enclave::files::FileTxn| {
+            let copy = move |txn: &mut FileTxn| {
                 let mut content = txn.content(name)?;
                 if is_doubled {
                     content.append(content.clone());
@@ -254,4 +254,93 @@ async fn limits_are_refused_and_holes_take_no_space() {
     }
     assert!(matches!(files.read_at(b"sparse", 0, usize::MAX).await, Err(FileError::TooLarge { .. })));
     assert!(matches!(files.write_at(b"absent", 0, "x".into()).await, Err(FileError::NotFound)));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn scattered_bytes_are_charged_for_themselves_and_not_for_the_holes_between() {
+    let Setup { files, .. } = &setup().await;
+    files.put(b"sparse", Content::default()).await.unwrap();
+    let scatter = |txn: &mut FileTxn| {
+        (0..1000).try_for_each(|at| txn.write_at(b"sparse", at * 1000, &"x".into()).map(drop))
+    };
+    files.transact(scatter).await.unwrap();
+    assert!(used_bytes(files).await < 1000 * 20);
+    let expected: Vec<_> = (0..=999_000).map(|at| if at % 1000 == 0 { b'x' } else { 0 }).collect();
+    assert!(files.read_at(b"sparse", 0, MIB).await.unwrap() == expected);
+}
+
+/// Set `KEELBOX_SCATTERED_WRITES` to 2,000,000 for more extents than any one transaction can delete.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_file_of_many_extents_is_removed_replaced_and_cut_by_small_transactions() {
+    let Setup { files, .. } = &setup().await;
+    let writes: u64 =
+        std::env::var("KEELBOX_SCATTERED_WRITES").map_or(4000, |writes| writes.parse().unwrap());
+    type Change = fn(&mut FileTxn) -> Result<(), FileError>;
+    let changes: [(Change, &[u8]); 3] = [
+        (|txn| txn.put(b"f", &Bytes::from("new").into(), Labels::default()).map(drop), b"new"),
+        (|txn| txn.truncate(b"f", 2).map(drop), b"x\0"),
+        (
+            |txn| {
+                txn.remove(b"f").and_then(|_| txn.put(b"f", &Content::default(), Labels::default())).map(drop)
+            },
+            b"",
+        ),
+    ];
+    for (change, left) in changes {
+        files.put(b"f", Content::default()).await.unwrap();
+        for first in (0..writes).step_by(2000) {
+            let write = |txn: &mut FileTxn, at: u64| txn.write_at(b"f", at * 32_000, &"x".into()).map(drop);
+            files.transact(move |txn| (first..first + 2000).try_for_each(|at| write(txn, at))).await.unwrap();
+        }
+        let counted = move |txn: &mut FileTxn| {
+            let before = txn.records().count(Space::Extents)?;
+            change(txn)?;
+            Ok(before - txn.records().count(Space::Extents)?)
+        };
+        assert!(files.transact(counted).await.unwrap() < 1000);
+        assert_eq!(files.read_at(b"f", 0, MIB).await.unwrap(), left);
+        assert!(used_bytes(files).await < 1000);
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn small_extents_agree_with_a_model_while_garbage_waits() {
+    const FILE_BYTES: usize = 2 * MIB;
+    const PREFIX: &[u8] = b"\xff1";
+    let Setup { files, .. } = &setup().await;
+    let (rng, mut model) = (&mut SmallRng::seed_from_u64(1), vec![0; FILE_BYTES]);
+    let mut times_left = 0;
+    for round in 0..24 {
+        let extent_bytes = *[4096, 16 << 10].choose(rng).unwrap();
+        let reach = rng.random_range(1..FILE_BYTES - 20_000);
+        let mut write = || {
+            let len = rng.random_range(0.0..14.0_f64).exp2() as usize;
+            (rng.random_range(0..reach), noise(rng, len))
+        };
+        let writes: Vec<_> = (0..[1200, 5][round % 2]).map(|_| write()).collect();
+        let (at, bulk) = (rng.random_range(0..reach / 4 + 1), noise(rng, 200_000));
+        let mut writer = files.writer().with_extent_bytes(extent_bytes);
+        writer.write(bulk.clone()).await.unwrap();
+        let content = writer.finish().await.unwrap();
+        let len = rng.random_range(0..=reach / 2);
+        writes.iter().for_each(|(offset, data)| write_into(&mut model, *offset, data));
+        write_into(&mut model, at, &bulk);
+        model[len..].fill(0);
+        let change = move |txn: &mut FileTxn| {
+            let mut file = Extents::open(txn.records(), PREFIX, extent_bytes)?;
+            writes.iter().try_for_each(|(offset, data)| file.write(*offset as u64, data))?;
+            file.write_content(at as u64, &content)?;
+            Ok((file.truncate(len as u64)?, file.view(0..FILE_BYTES as u64)?))
+        };
+        let (is_left, view) = files.transact(change).await.unwrap();
+        times_left += usize::from(is_left);
+        assert!(drain(files.reader(view)).await == model);
+        if round % 7 == 0 {
+            assert_eq!(files.collect_garbage().await.unwrap(), is_left);
+        }
+    }
+    assert!(times_left > 4);
+    files.transact(|txn| Extents::open(txn.records(), PREFIX, 4096)?.truncate(0)).await.unwrap();
+    files.collect_garbage().await.unwrap();
+    assert_eq!(used_bytes(files).await, 0);
 }

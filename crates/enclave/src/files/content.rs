@@ -3,9 +3,12 @@
 use std::ops::Range;
 
 use bytes::Bytes;
-use keelbox_region::Blob;
+use keelbox_region::{Blob, Txn};
 
-use super::extents::EXTENT_BYTES;
+use super::{EXTENT_BYTES, FileError};
+
+/// Small extents are read this much at a time.
+const WINDOW_BYTES: u64 = 256 << 10;
 
 /// The bytes of one extent.
 #[derive(Clone)]
@@ -19,6 +22,15 @@ pub(super) enum Source {
 pub(super) struct Extent {
     pub range: Range<u64>,
     pub source: Source,
+}
+
+impl Extent {
+    pub fn load(&self, txn: &mut Txn) -> Result<Bytes, FileError> {
+        match &self.source {
+            Source::Stored(blob) => Ok(txn.read(blob)?),
+            Source::Memory(bytes) => Ok(bytes.clone()),
+        }
+    }
 }
 
 /// The extents of a file, or of part of one. Each layer is in order and has no overlaps. Patches hide what
@@ -57,6 +69,11 @@ impl Content {
         self.len += other.len;
     }
 
+    /// All of it, for [`super::Files::reader`].
+    pub fn view(&self) -> View {
+        View { range: 0..self.len, layers: self.layers.clone() }
+    }
+
     pub(super) fn push(&mut self, len: usize, source: Source) {
         let range = self.len..self.len + len as u64;
         self.len = range.end;
@@ -83,17 +100,19 @@ pub struct View {
 }
 
 impl View {
-    /// Splits off the view's first extent or hole, with the patches over it.
+    /// Splits off the view's first extent if that is large, and otherwise a run of small ones and holes, with the
+    /// patches over them.
     pub(super) fn next_window(&mut self) -> Option<View> {
         let start = self.range.start;
         if self.range.is_empty() {
             return None;
         }
-        let next = self.layers.base.get(self.layers.base.partition_point(|extent| extent.range.end <= start));
-        let end = match next {
+        // A window ends between extents, so that none is read twice.
+        let aim = start.saturating_add(WINDOW_BYTES);
+        let end = match self.layers.base.get(self.layers.base.partition_point(|it| it.range.end < aim)) {
             Some(extent) if extent.range.start <= start => extent.range.end,
-            Some(extent) => extent.range.start.min(start + EXTENT_BYTES as u64),
-            None => start + EXTENT_BYTES as u64,
+            Some(extent) if extent.range.end > aim => extent.range.start.min(aim),
+            _ => aim,
         };
         let range = start..end.min(self.range.end);
         self.range.start = range.end;

@@ -4,8 +4,9 @@
 //! the base alone and adds a patch over it, so it costs a small commit. Once a window of the file has gathered
 //! many patches they are folded into the base, which bounds the work of a read and the space that they hide.
 //!
-//! An extent's key is its file's id, its layer and the offset of its *end*, so a forward scan from any offset
-//! starts at the extent that covers it. No extent reaches past the file's length.
+//! A file can have millions of extents, more than one transaction should delete. So a truncation may leave a
+//! mark instead: all that lies from its offset on is garbage. It reads as zeros, and is deleted by a write that
+//! needs the place, or by [`super::Files::collect_garbage`].
 
 use std::ops::Range;
 
@@ -13,181 +14,227 @@ use bytes::Bytes;
 use keelbox_region::{Space, Txn};
 
 use super::{
-    FileError,
-    content::{Extent, Layers, Source, compose},
+    Content, FileError, View,
+    content::{Extent, Layers, compose},
+    layer::Layer,
 };
 
-/// The largest extent, and the window over which patches are counted.
+/// The largest extent.
 pub const EXTENT_BYTES: usize = 1 << 20;
-/// A write this large goes straight to the base: trimming its neighbours costs a small multiple of it.
-const BASE_WRITE_BYTES: usize = 256 << 10;
 /// The largest patch, and so the most that a small write rewrites on each side of itself.
 const PATCH_BYTES: usize = 16 << 10;
-/// A window is folded once it has this many patches, or patches over half of it.
-const FOLD_PATCHES: usize = 256;
-const MAX_SCAN_EXTENTS: usize = 256;
+/// A window is folded once it has a patch for each block of this size, or patches over half of it.
+const BLOCK_BYTES: usize = 4 << 10;
+const LEAST_FOLDED_PATCHES: usize = 16;
+/// A fold fills a hole up to this size with zeros, which cost about as much as keeping two extents apart.
+const FILLED_HOLE_BYTES: u64 = 64;
+/// A truncation deletes this many small extents at once. Large ones are few, and all go at once.
+const TRUNCATED_EXTENTS: usize = 256;
+const LARGE_EXTENT_BYTES: u64 = EXTENT_BYTES as u64 / 4;
 
-#[derive(Clone, Copy)]
-enum Layer {
-    Base = 0,
-    Patches = 1,
+/// Starts the key of a garbage mark, which goes on with its file's prefix. No file's prefix starts like this.
+pub(super) const MARKS: [u8; 8] = [0; 8];
+
+/// The bytes of one file, with no name and no length. What was never written reads as zeros, and takes no space.
+///
+/// [`super::FileTxn`] adds names and lengths. Other kinds of file system can add their own.
+pub struct Extents<'a, 'txn> {
+    txn: &'a mut Txn<'txn>,
+    base: Layer,
+    /// `None` for a file that is known to have none.
+    patches: Option<Layer>,
+    extent_bytes: usize,
+    mark: Vec<u8>,
+    garbage_from: Option<u64>,
 }
 
-/// The extents of one file.
-pub(super) struct Extents<'a, 'txn> {
-    pub txn: &'a mut Txn<'txn>,
-    pub file: u64,
-    pub may_have_patches: bool,
-}
-
-impl Extents<'_, '_> {
-    /// The extents that overlap `range`.
-    pub fn layers(&mut self, range: &Range<u64>) -> Result<Layers, FileError> {
-        Ok(Layers { base: self.find(Layer::Base, range)?, patches: self.find(Layer::Patches, range)? })
+impl<'a, 'txn> Extents<'a, 'txn> {
+    /// The file whose keys in `Space::Extents` start with `prefix`. No prefix may start with another, and those
+    /// that start with a byte below `0x80` belong to [`super::Files`].
+    ///
+    /// Writes make extents of up to `extent_bytes`. A read fetches whole extents, so small ones suit random reads.
+    pub fn open(txn: &'a mut Txn<'txn>, prefix: &[u8], extent_bytes: usize) -> Result<Self, FileError> {
+        assert!((1..=EXTENT_BYTES).contains(&extent_bytes));
+        let unedited = Self::unedited(txn, prefix);
+        let read = |mark: Bytes| mark[..].try_into().map(u64::from_be_bytes);
+        let mark = unedited.txn.get(Space::Extents, &unedited.mark)?;
+        let garbage_from = mark.map(read).transpose().map_err(|_| FileError::UnknownFormat)?;
+        Ok(Self { patches: Some(Layer::patches(prefix)), extent_bytes, garbage_from, ..unedited })
     }
 
+    /// Saves looking for patches and garbage in a file that was written in one piece. It cannot be written to.
+    pub(super) fn unedited(txn: &'a mut Txn<'txn>, prefix: &[u8]) -> Self {
+        let (base, mark) = (Layer::base(prefix), [&MARKS, prefix].concat());
+        Self { txn, base, patches: None, extent_bytes: EXTENT_BYTES, mark, garbage_from: None }
+    }
+
+    /// `range` as it is now, to be streamed after the transaction by [`super::Files::reader`].
+    pub fn view(&mut self, range: Range<u64>) -> Result<View, FileError> {
+        let live = range.start..range.end.min(self.garbage_from.unwrap_or(u64::MAX));
+        let base = self.base.find(self.txn, &live)?;
+        let patches = self.patches.as_ref().map(|patches| patches.find(self.txn, &live)).transpose()?;
+        Ok(View { range, layers: Layers { base, patches: patches.unwrap_or_default() } })
+    }
+
+    /// The bytes of `range`, which the caller keeps small.
     pub fn read(&mut self, range: Range<u64>) -> Result<Bytes, FileError> {
-        let mut pieces = Vec::new();
-        for layer in [Layer::Base, Layer::Patches] {
-            for extent in self.find(layer, &range)? {
-                pieces.push((extent.range.start, self.load(extent)?));
-            }
-        }
-        Ok(compose(range, &pieces))
+        let View { range, layers } = self.view(range)?;
+        let load = |extent: &Extent| Ok((extent.range.start, extent.load(self.txn)?));
+        let pieces: Result<Vec<_>, FileError> = layers.base.iter().chain(&layers.patches).map(load).collect();
+        Ok(compose(range, &pieces?))
     }
 
-    /// Gives a file that has no extents these.
-    pub fn fill(&mut self, layers: &Layers) -> Result<(), FileError> {
-        for (layer, extents) in [(Layer::Base, &layers.base), (Layer::Patches, &layers.patches)] {
-            for extent in extents {
-                let key = self.key(layer, extent.range.end);
-                match &extent.source {
-                    Source::Stored(blob) => self.txn.put_blob(Space::Extents, &key, blob.clone())?,
-                    Source::Memory(bytes) => self.txn.put(Space::Extents, &key, bytes.clone())?,
-                }
-            }
-        }
-        Ok(())
-    }
-
-    /// Writes `data`, which is not empty, into a file whose length is then `file_len`.
-    pub fn write(&mut self, offset: u64, data: &Bytes, file_len: u64) -> Result<(), FileError> {
-        if data.len() >= BASE_WRITE_BYTES {
-            return self.write_base(offset, data);
-        }
+    /// Writes bytes that travel in the commit.
+    pub fn write(&mut self, offset: u64, data: &Bytes) -> Result<(), FileError> {
         let range = offset..offset + data.len() as u64;
-        self.punch(Layer::Patches, &range)?;
-        self.insert(Layer::Patches, offset, data, PATCH_BYTES)?;
-        let window_bytes = EXTENT_BYTES as u64;
-        for number in range.start / window_bytes..range.end.div_ceil(window_bytes) {
-            let window = number * window_bytes..file_len.min((number + 1) * window_bytes);
-            let patches = self.find(Layer::Patches, &window)?;
-            let patched_bytes: u64 = patches.iter().map(|patch| patch.range.end - patch.range.start).sum();
-            if patches.len() >= FOLD_PATCHES || patched_bytes >= window_bytes / 2 {
-                let folded = self.read(window.clone())?;
-                self.write_base(window.start, &folded)?;
-            }
+        if range.is_empty() {
+            return Ok(());
+        }
+        self.reclaim(range.end)?;
+        // Trimming the neighbours of a write this large costs a small multiple of it.
+        if data.len() >= self.extent_bytes / 4 {
+            return self.write_base(offset, data.clone());
+        }
+        let patches = self.patches.as_ref().expect("the file was opened for writing");
+        patches.punch(self.txn, &range)?;
+        patches.insert(self.txn, offset, data.clone(), PATCH_BYTES)?;
+        let window_bytes = self.extent_bytes as u64;
+        (range.start / window_bytes..range.end.div_ceil(window_bytes))
+            .try_for_each(|number| self.fold_if_due(number * window_bytes..(number + 1) * window_bytes))
+    }
+
+    /// Writes bytes by reference: those of a [`super::Writer`], or of another file.
+    pub fn write_content(&mut self, offset: u64, content: &Content) -> Result<(), FileError> {
+        self.reclaim(offset + content.len)?;
+        self.clear(&(offset..offset + content.len))?;
+        self.fill(offset, content)
+    }
+
+    /// Puts `content` where the file has nothing.
+    pub(super) fn fill(&mut self, offset: u64, content: &Content) -> Result<(), FileError> {
+        for extent in &content.layers.base {
+            self.base.put(self.txn, offset + extent.range.end, &extent.source)?;
+        }
+        for extent in &content.layers.patches {
+            let patches = self.patches.as_ref().expect("the file was opened for writing");
+            patches.put(self.txn, offset + extent.range.end, &extent.source)?;
         }
         Ok(())
     }
 
-    /// Frees `range`, which then reads as zeros.
+    /// Frees `range`. The work grows with the extents in it, unlike that of [`Extents::truncate`].
     pub fn clear(&mut self, range: &Range<u64>) -> Result<(), FileError> {
-        self.punch(Layer::Base, range)?;
-        self.punch(Layer::Patches, range)
+        let live = range.start..range.end.min(self.garbage_from.unwrap_or(u64::MAX));
+        std::iter::once(&self.base).chain(&self.patches).try_for_each(|layer| layer.punch(self.txn, &live))
     }
 
-    fn write_base(&mut self, offset: u64, data: &Bytes) -> Result<(), FileError> {
-        self.clear(&(offset..offset + data.len() as u64))?;
-        self.insert(Layer::Base, offset, data, EXTENT_BYTES)
-    }
-
-    /// Removes `range` from one layer, keeping the parts of its extents that lie outside.
-    fn punch(&mut self, layer: Layer, range: &Range<u64>) -> Result<(), FileError> {
-        for extent in self.find(layer, range)? {
-            let Range { start, end } = extent.range;
-            let is_cut = start < range.start || end > range.end;
-            let bytes = if is_cut { self.load(extent)? } else { Bytes::new() };
-            self.txn.delete(Space::Extents, &self.key(layer, end))?;
-            // Copies, since a slice would keep the whole of the old extent in memory.
-            if start < range.start {
-                let head = Bytes::copy_from_slice(&bytes[..(range.start - start) as usize]);
-                self.insert(layer, start, &head, EXTENT_BYTES)?;
-            }
-            if end > range.end {
-                let tail = Bytes::copy_from_slice(&bytes[(range.end - start) as usize..]);
-                self.insert(layer, range.end, &tail, EXTENT_BYTES)?;
+    /// Frees all from `len` on. Returns whether garbage is left, which counts toward the quota until
+    /// [`super::Files::collect_garbage`] has been called.
+    pub fn truncate(&mut self, len: u64) -> Result<bool, FileError> {
+        if self.garbage_from.is_some_and(|from| from <= len) {
+            return Ok(true);
+        }
+        for layer in std::iter::once(&self.base).chain(&self.patches).filter(|_| len > 0) {
+            for extent in layer.next(self.txn, &(len..len), 1)? {
+                layer.trim(self.txn, &extent, &(len..u64::MAX))?;
             }
         }
-        Ok(())
+        self.collect_from(len, TRUNCATED_EXTENTS)?;
+        Ok(self.garbage_from.is_some())
     }
 
-    fn insert(
-        &mut self,
-        layer: Layer,
-        offset: u64,
-        data: &Bytes,
-        each_bytes: usize,
-    ) -> Result<(), FileError> {
-        let mut end = offset;
-        for piece in data.chunks(each_bytes) {
-            end += piece.len() as u64;
-            self.txn.put(Space::Extents, &self.key(layer, end), data.slice_ref(piece))?;
+    /// Frees all of a file that is `len` bytes long, and returns what [`Extents::truncate`] does.
+    pub(super) fn remove(&mut self, len: u64) -> Result<bool, FileError> {
+        match self.base.ending_with(self.txn, &(0..len))?.filter(|_| self.patches.is_none()) {
+            Some(only) => self.base.delete(self.txn, &only).map(|()| false),
+            None => self.truncate(0),
         }
-        Ok(())
     }
 
-    /// The extents of one layer that overlap `range`, in order.
-    fn find(&mut self, layer: Layer, range: &Range<u64>) -> Result<Vec<Extent>, FileError> {
-        let mut found = Vec::new();
-        if range.is_empty() || (matches!(layer, Layer::Patches) && !self.may_have_patches) {
-            return Ok(found);
-        }
-        // Most files are one extent, and a lookup is much cheaper than a scan.
-        if let Some(blob) = self.txn.blob(Space::Extents, &self.key(layer, range.end))?
-            && let Some(start) =
-                range.end.checked_sub(blob.len() as u64).filter(|start| *start <= range.start)
-        {
-            return Ok(vec![Extent { range: start..range.end, source: Source::Stored(blob) }]);
-        }
-        let (mut after, mut least) = (range.start, 1);
-        while after < range.end {
-            // A scan that runs past the file walks over its neighbours, deleted ones too. So ask for no more
-            // than the fewest extents that could cover the rest, unless they keep turning out small.
-            let fewest = (range.end - after).div_ceil(EXTENT_BYTES as u64) as usize;
-            let batch = fewest.max(least / 4).min(MAX_SCAN_EXTENTS);
-            let from = self.key(layer, after + 1);
-            let entries = self.txn.scan(Space::Extents, &from, batch)?;
-            let is_last = entries.len() < batch;
-            for (key, blob) in entries {
-                let Some(end) = key.strip_prefix(&from[..9]) else { return Ok(found) };
-                after = u64::from_be_bytes(end.try_into().map_err(|_| FileError::UnknownFormat)?);
-                let start = after.checked_sub(blob.len() as u64).ok_or(FileError::UnknownFormat)?;
-                if start >= range.end {
-                    return Ok(found);
+    /// Deletes about `limit` extents of garbage.
+    pub(super) fn collect(&mut self, limit: usize) -> Result<(), FileError> {
+        self.garbage_from.map_or(Ok(()), |from| self.collect_from(from, limit))
+    }
+
+    fn collect_from(&mut self, from: u64, limit: usize) -> Result<(), FileError> {
+        let mut left_from = None;
+        for layer in std::iter::once(&self.base).chain(&self.patches) {
+            let (mut after, mut small) = (from, 0);
+            loop {
+                let extents = layer.next(self.txn, &(after..u64::MAX), limit)?;
+                for extent in &extents {
+                    layer.delete(self.txn, extent)?;
+                    small += usize::from(extent.range.end - extent.range.start < LARGE_EXTENT_BYTES);
+                    after = extent.range.end;
                 }
-                found.push(Extent { range: start..after, source: Source::Stored(blob) });
+                if extents.len() < limit {
+                    break;
+                } else if small >= limit / 2 {
+                    left_from = Some(after.min(left_from.unwrap_or(u64::MAX)));
+                    break;
+                }
             }
-            if is_last {
-                break;
-            }
-            least = least.saturating_mul(2);
         }
-        Ok(found)
+        self.set_mark(left_from)
     }
 
-    fn load(&mut self, extent: Extent) -> Result<Bytes, FileError> {
-        match extent.source {
-            Source::Stored(blob) => Ok(self.txn.read(&blob)?),
-            Source::Memory(bytes) => Ok(bytes),
+    /// Deletes the garbage that starts before `end`.
+    fn reclaim(&mut self, end: u64) -> Result<(), FileError> {
+        let Some(from) = self.garbage_from.filter(|from| *from < end) else { return Ok(()) };
+        for layer in std::iter::once(&self.base).chain(&self.patches) {
+            layer.find(self.txn, &(from..end))?.iter().try_for_each(|it| layer.delete(self.txn, it))?;
         }
+        self.set_mark(Some(end))
     }
 
-    fn key(&self, layer: Layer, end: u64) -> [u8; 17] {
-        let mut key = [0; 17];
-        key[..8].copy_from_slice(&self.file.to_be_bytes());
-        key[8] = layer as u8;
-        key[9..].copy_from_slice(&end.to_be_bytes());
-        key
+    fn set_mark(&mut self, garbage_from: Option<u64>) -> Result<(), FileError> {
+        match (std::mem::replace(&mut self.garbage_from, garbage_from), garbage_from) {
+            (_, Some(from)) => {
+                self.txn.put(Space::Extents, &self.mark, from.to_be_bytes().to_vec().into())?
+            }
+            (Some(_), None) => drop(self.txn.delete(Space::Extents, &self.mark)?),
+            (None, None) => {}
+        }
+        Ok(())
     }
+
+    fn write_base(&mut self, offset: u64, data: Bytes) -> Result<(), FileError> {
+        self.clear(&(offset..offset + data.len() as u64))?;
+        self.base.insert(self.txn, offset, data, self.extent_bytes)
+    }
+
+    fn fold_if_due(&mut self, window: Range<u64>) -> Result<(), FileError> {
+        let window = window.start..window.end.min(self.garbage_from.unwrap_or(u64::MAX));
+        let Some(patches) = &self.patches else { return Ok(()) };
+        let patches = patches.find(self.txn, &window)?;
+        let patched_bytes: u64 = patches.iter().map(|patch| patch.range.end - patch.range.start).sum();
+        let most_patches = (self.extent_bytes / BLOCK_BYTES).max(LEAST_FOLDED_PATCHES);
+        if patches.len() < most_patches && patched_bytes < self.extent_bytes as u64 / 2 {
+            return Ok(());
+        }
+        let base = self.base.find(self.txn, &window)?;
+        for run in patched_runs(&window, &base, &patches) {
+            let folded = self.read(run.clone())?;
+            self.write_base(run.start, folded)?;
+        }
+        Ok(())
+    }
+}
+
+/// The runs of written bytes in `window` that have a patch. The holes between them stay holes.
+fn patched_runs(window: &Range<u64>, base: &[Extent], patches: &[Extent]) -> Vec<Range<u64>> {
+    let clip = |extent: &Extent| extent.range.start.max(window.start)..extent.range.end.min(window.end);
+    let mut pieces: Vec<_> = base.iter().map(|extent| (clip(extent), false)).collect();
+    pieces.extend(patches.iter().map(|patch| (clip(patch), true)));
+    pieces.sort_by_key(|(range, _)| range.start);
+    let mut runs: Vec<(Range<u64>, bool)> = Vec::new();
+    for (range, is_patch) in pieces {
+        match runs.last_mut().filter(|(run, _)| range.start <= run.end + FILLED_HOLE_BYTES) {
+            Some((run, is_patched)) => {
+                (run.end, *is_patched) = (run.end.max(range.end), *is_patched | is_patch)
+            }
+            None => runs.push((range, is_patch)),
+        }
+    }
+    runs.into_iter().filter_map(|(run, is_patched)| is_patched.then_some(run)).collect()
 }

@@ -8,6 +8,8 @@ use serde::{Deserialize, Serialize};
 use super::FileError;
 
 const FORMAT: u8 = 1;
+/// Format 1, followed by [`Metadata::extents`]. It is written only where that differs from the id.
+const FORMAT_WITH_EXTENTS: u8 = 2;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Metadata {
@@ -19,8 +21,11 @@ pub struct Metadata {
     /// When the content last changed, since the Unix epoch. The host sets this clock.
     pub modified: Duration,
     pub labels: Labels,
-    /// Most files are never written in place, and need not be searched for patches.
-    pub(super) may_have_patches: bool,
+    /// Most files are never written in place, and need not be searched for patches or garbage.
+    pub(super) is_edited: bool,
+    /// The prefix of its extents: its id, unless it has replaced content that is too much to delete at once.
+    #[serde(skip)]
+    pub(super) extents: u64,
 }
 
 /// Bytes that an application keeps beside a file. Keelbox does not look inside them.
@@ -41,13 +46,42 @@ pub struct Entry {
 
 impl Metadata {
     pub(super) fn encode(&self) -> Bytes {
-        postcard::to_stdvec(&(FORMAT, self)).expect("a vector takes any value").into()
+        let encoded = if self.extents == self.id {
+            postcard::to_stdvec(&(FORMAT, self))
+        } else {
+            postcard::to_stdvec(&(FORMAT_WITH_EXTENTS, self, self.extents))
+        };
+        encoded.expect("a vector takes any value").into()
     }
 
     pub(super) fn decode(bytes: &[u8]) -> Result<Self, FileError> {
-        match bytes {
-            [FORMAT, rest @ ..] => postcard::from_bytes(rest).map_err(|_| FileError::UnknownFormat),
-            _ => Err(FileError::UnknownFormat),
+        let decoded = match bytes {
+            [FORMAT, rest @ ..] => postcard::from_bytes(rest).map(|file: Self| (file.id, file)),
+            [FORMAT_WITH_EXTENTS, rest @ ..] => {
+                postcard::from_bytes(rest).map(|(file, extents)| (extents, file))
+            }
+            _ => return Err(FileError::UnknownFormat),
+        };
+        decoded.map(|(extents, file)| Self { extents, ..file }).map_err(|_| FileError::UnknownFormat)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn both_formats_keep_their_bytes() {
+        let labels = Labels { attributes: "a".into(), summary: "s".into() };
+        let modified = Duration::new(4, 5);
+        let file = Metadata { id: 1, revision: 2, len: 3, modified, labels, is_edited: true, extents: 1 };
+        let moved = Metadata { extents: 9, ..file.clone() };
+        for (file, golden) in [
+            (file, &b"\x01\x01\x02\x03\x04\x05\x01a\x01s\x01"[..]),
+            (moved, b"\x02\x01\x02\x03\x04\x05\x01a\x01s\x01\x09"),
+        ] {
+            assert_eq!(file.encode(), golden);
+            assert_eq!(Metadata::decode(golden).unwrap(), file);
         }
     }
 }

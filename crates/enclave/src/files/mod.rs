@@ -23,6 +23,8 @@
 mod content;
 mod cutter;
 mod extents;
+mod garbage;
+mod layer;
 mod metadata;
 mod reader;
 mod txn;
@@ -33,7 +35,7 @@ use std::ops::Range;
 use bytes::Bytes;
 pub use content::{Content, View};
 pub use cutter::Cutter;
-pub use extents::EXTENT_BYTES;
+pub use extents::{EXTENT_BYTES, Extents};
 pub use metadata::{Entry, Labels, Metadata};
 pub use reader::Reader;
 pub use txn::FileTxn;
@@ -94,7 +96,15 @@ impl Files {
         F: Fn(&mut FileTxn) -> Result<T, FileError> + Send + Sync + 'static,
     {
         let now = self.session.machine().wall_time();
-        self.session.transact(move |txn| FileTxn::run(txn, now, &work)).await?
+        let work = move |txn: &mut FileTxn| Ok((work(txn)?, txn.leaves_garbage));
+        let (value, leaves_garbage) =
+            self.session.transact(move |txn| FileTxn::run(txn, now, &work)).await??;
+        if leaves_garbage {
+            // It goes on if the caller leaves. A failure does not undo the transaction, so it is not reported.
+            let files = self.clone();
+            let _ = tokio::spawn(async move { files.collect_garbage().await }).await;
+        }
+        Ok(value)
     }
 
     /// Starts the content of a file, for [`FileTxn::put`] or [`Files::put`].

@@ -16,8 +16,8 @@ use super::{
 };
 use crate::{Error, Session};
 
-/// Extents that are being read and checked ahead of the consumer. It bounds a stream's memory.
-const READ_AHEAD_EXTENTS: usize = 4;
+/// Windows that are being read and checked ahead of the consumer. It bounds a stream's memory.
+const READ_AHEAD_WINDOWS: usize = 4;
 
 /// The bytes of a [`View`], in order. It yields all of them, or ends with an error.
 pub struct Reader {
@@ -36,7 +36,7 @@ impl Stream for Reader {
     type Item = Result<Bytes, FileError>;
 
     fn poll_next(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<Option<Self::Item>> {
-        while self.ahead.len() < READ_AHEAD_EXTENTS
+        while self.ahead.len() < READ_AHEAD_WINDOWS
             && let Some(window) = self.unread.next_window()
         {
             let task = tokio::spawn(read(self.session.clone(), window));

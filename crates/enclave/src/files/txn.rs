@@ -6,8 +6,8 @@ use bytes::Bytes;
 use keelbox_region::{Space, Txn};
 
 use super::{
-    Content, Entry, FileError, Labels, MAX_ACCESS_BYTES, MAX_FILE_BYTES, MAX_LABEL_BYTES, MAX_NAME_BYTES,
-    Metadata, View, at_most, extents::Extents,
+    Content, EXTENT_BYTES, Entry, FileError, Labels, MAX_ACCESS_BYTES, MAX_FILE_BYTES, MAX_LABEL_BYTES,
+    MAX_NAME_BYTES, Metadata, View, at_most, extents::Extents,
 };
 
 /// Holds the newest file id. Ids start at 1, so no extent has this key.
@@ -17,6 +17,7 @@ const NEWEST_ID: [u8; 8] = [0; 8];
 pub struct FileTxn<'a, 'txn> {
     txn: &'a mut Txn<'txn>,
     now: Duration,
+    pub(super) leaves_garbage: bool,
 }
 
 impl<'a, 'txn> FileTxn<'a, 'txn> {
@@ -29,7 +30,7 @@ impl<'a, 'txn> FileTxn<'a, 'txn> {
         now: Duration,
         work: impl FnOnce(&mut FileTxn) -> Result<T, FileError>,
     ) -> Result<Result<T, FileError>, keelbox_region::Error> {
-        let mut files = Self { txn, now };
+        let mut files = Self { txn, now, leaves_garbage: false };
         match work(&mut files) {
             Ok(value) => Ok(Ok(value)),
             Err(FileError::Region(error)) => Err(error),
@@ -64,16 +65,15 @@ impl<'a, 'txn> FileTxn<'a, 'txn> {
     /// Creates a file, or replaces all of its content and labels.
     pub fn put(&mut self, name: &[u8], content: &Content, labels: Labels) -> Result<Metadata, FileError> {
         at_most(content.len, MAX_FILE_BYTES, "a file")?;
-        let (id, revision) = match self.metadata(name)? {
-            Some(old) => {
-                self.extents(&old).clear(&(0..old.len))?;
-                (old.id, old.revision + 1)
-            }
-            None => (self.fresh_id()?, 0),
+        let (id, revision, extents) = match self.metadata(name)? {
+            Some(old) if self.cut(&old, 0)? => (old.id, old.revision + 1, self.fresh_id()?),
+            Some(old) => (old.id, old.revision + 1, old.extents),
+            None => self.fresh_id().map(|id| (id, 0, id))?,
         };
-        let may_have_patches = !content.layers.patches.is_empty();
-        let file = Metadata { id, revision, len: content.len, modified: self.now, labels, may_have_patches };
-        self.extents(&file).fill(&content.layers)?;
+        let is_edited = !content.layers.patches.is_empty();
+        let file =
+            Metadata { id, revision, len: content.len, modified: self.now, labels, is_edited, extents };
+        self.extents(&file)?.fill(0, content)?;
         self.store(name, file)
     }
 
@@ -86,8 +86,7 @@ impl<'a, 'txn> FileTxn<'a, 'txn> {
     /// The part of `range` that lies in the file, to be streamed after the transaction.
     pub fn view(&mut self, name: &[u8], range: Range<u64>) -> Result<View, FileError> {
         let file = self.existing(name)?;
-        let range = clip(range, file.len);
-        Ok(View { layers: self.extents(&file).layers(&range)?, range })
+        self.extents(&file)?.view(clip(range, file.len))
     }
 
     /// Reads `len` bytes, or fewer if the file ends first.
@@ -95,7 +94,7 @@ impl<'a, 'txn> FileTxn<'a, 'txn> {
         let file = self.existing(name)?;
         let range = clip(offset..offset.saturating_add(len as u64), file.len);
         at_most(range.end - range.start, MAX_ACCESS_BYTES as u64, "a read inside a transaction")?;
-        self.extents(&file).read(range)
+        self.extents(&file)?.read(range)
     }
 
     /// Writes into a file that exists. A gap before `offset` reads as zeros, and takes no space.
@@ -107,8 +106,8 @@ impl<'a, 'txn> FileTxn<'a, 'txn> {
         if data.is_empty() {
             return Ok(file);
         }
-        let (len, file) = (file.len.max(end), Metadata { may_have_patches: true, ..file });
-        self.extents(&file).write(offset, data, len)?;
+        let (len, file) = (file.len.max(end), Metadata { is_edited: true, ..file });
+        self.extents(&file)?.write(offset, data)?;
         self.edited(name, file, len)
     }
 
@@ -119,8 +118,8 @@ impl<'a, 'txn> FileTxn<'a, 'txn> {
         if len == file.len {
             return Ok(file);
         }
-        self.extents(&file).clear(&(len..file.len))?;
-        self.edited(name, file, len)
+        let is_edited = self.cut(&file, len)? || file.is_edited;
+        self.edited(name, Metadata { is_edited, ..file }, len)
     }
 
     /// Replaces the file's labels, and nothing else.
@@ -143,7 +142,7 @@ impl<'a, 'txn> FileTxn<'a, 'txn> {
     /// Removes a file, and says whether there was one.
     pub fn remove(&mut self, name: &[u8]) -> Result<bool, FileError> {
         let Some(file) = self.metadata(name)? else { return Ok(false) };
-        self.extents(&file).clear(&(0..file.len))?;
+        self.cut(&file, 0)?;
         Ok(self.txn.delete(Space::Files, name)?)
     }
 
@@ -151,23 +150,20 @@ impl<'a, 'txn> FileTxn<'a, 'txn> {
     ///
     /// For the next page, pass the last name with a zero byte added as `from`.
     pub fn list(&mut self, prefix: &[u8], from: &[u8], limit: usize) -> Result<Vec<Entry>, FileError> {
-        let (mut entries, mut from) = (Vec::new(), from.max(prefix).to_vec());
-        // A scan cannot stop where the prefix ends, so it starts short, and grows.
-        let mut batch = 16;
-        while entries.len() < limit {
-            batch = batch.min(limit - entries.len());
-            let found = self.txn.scan(Space::Files, &from, batch)?;
-            let before = entries.len();
-            for (name, blob) in found.into_iter().take_while(|(name, _)| name.starts_with(prefix)) {
-                entries.push(Entry { name, metadata: Metadata::decode(&self.txn.read(&blob)?)? });
-            }
-            match entries.last() {
-                Some(last) if entries.len() - before == batch => from = [&last.name[..], &[0]].concat(),
-                _ => break,
-            }
-            batch = (batch * 4).min(1024);
-        }
-        Ok(entries)
+        let found = self.txn.scan_range(Space::Files, from.max(prefix), after(prefix).as_deref(), limit)?;
+        let entry = |(name, blob)| Ok(Entry { name, metadata: Metadata::decode(&self.txn.read(&blob)?)? });
+        found.into_iter().map(entry).collect()
+    }
+
+    /// Frees all of the file from `len` on, and says whether that has left garbage.
+    fn cut(&mut self, file: &Metadata, len: u64) -> Result<bool, FileError> {
+        let leaves_garbage = match len {
+            _ if file.len <= len && !file.is_edited => false,
+            0 => self.extents(file)?.remove(file.len)?,
+            _ => self.extents(file)?.truncate(len)?,
+        };
+        self.leaves_garbage |= leaves_garbage;
+        Ok(leaves_garbage)
     }
 
     fn existing(&mut self, name: &[u8]) -> Result<Metadata, FileError> {
@@ -197,9 +193,20 @@ impl<'a, 'txn> FileTxn<'a, 'txn> {
         Ok(id)
     }
 
-    fn extents(&mut self, file: &Metadata) -> Extents<'_, 'txn> {
-        Extents { txn: self.txn, file: file.id, may_have_patches: file.may_have_patches }
+    fn extents(&mut self, file: &Metadata) -> Result<Extents<'_, 'txn>, FileError> {
+        let prefix = file.extents.to_be_bytes();
+        if file.is_edited {
+            Extents::open(self.txn, &prefix, EXTENT_BYTES)
+        } else {
+            Ok(Extents::unedited(self.txn, &prefix))
+        }
     }
+}
+
+/// The least name that is above all those that start with `prefix`.
+fn after(prefix: &[u8]) -> Option<Vec<u8>> {
+    let last = prefix.iter().rposition(|byte| *byte < u8::MAX)?;
+    Some([&prefix[..last], &[prefix[last] + 1]].concat())
 }
 
 fn clip(range: Range<u64>, len: u64) -> Range<u64> {

@@ -9,14 +9,17 @@ use tokio_util::task::AbortOnDropHandle;
 use super::{Content, Cutter, FileError, MAX_FILE_BYTES, at_most, content::Source, extents::EXTENT_BYTES};
 use crate::{Error, Session};
 
-/// Extents that are being encrypted, written and mirrored at once. It bounds a stream's memory.
-const STAGING_EXTENTS: usize = 4;
+/// Blocks of 1 MiB that are being encrypted, written and mirrored at once. It bounds a stream's memory.
+const STAGING_BLOCKS: usize = 4;
+
+const MAX_BLOCK_EXTENTS: usize = 256;
 
 /// Builds a [`Content`]. Dropping either gives the space back.
 pub struct Writer {
     session: Session,
     cutter: Cutter,
-    staging: VecDeque<AbortOnDropHandle<Result<Blob, Error>>>,
+    extent_bytes: usize,
+    staging: VecDeque<AbortOnDropHandle<Result<Vec<Blob>, Error>>>,
     content: Content,
     len: u64,
     /// Set while a write is under way, so that one which failed or was cancelled cannot leave a hole.
@@ -26,14 +29,16 @@ pub struct Writer {
 impl Writer {
     pub(super) fn new(session: Session) -> Self {
         let (staging, content) = Default::default();
-        Self { session, cutter: Cutter::new(EXTENT_BYTES), staging, content, len: 0, is_broken: false }
+        let cutter = Cutter::new(EXTENT_BYTES);
+        Self { session, cutter, extent_bytes: EXTENT_BYTES, staging, content, len: 0, is_broken: false }
     }
 
     /// Cuts the content into extents smaller than the usual 1 MiB. Small reads at random offsets then cost
     /// less, and streams more. Call it before the first write.
     pub fn with_extent_bytes(self, extent_bytes: usize) -> Self {
         assert!(self.len == 0 && (1..=EXTENT_BYTES).contains(&extent_bytes));
-        Self { cutter: Cutter::new(extent_bytes), ..self }
+        let extents = (EXTENT_BYTES / extent_bytes).min(MAX_BLOCK_EXTENTS);
+        Self { cutter: Cutter::new(extents * extent_bytes), extent_bytes, ..self }
     }
 
     /// Adds `data` at the end, waiting if the disk or the mirrors are behind.
@@ -41,8 +46,8 @@ impl Writer {
         self.begin()?;
         self.len += data.len() as u64;
         at_most(self.len, MAX_FILE_BYTES, "a file")?;
-        while let Some(extent) = self.cutter.next_block(&mut data) {
-            self.stage(extent).await?;
+        while let Some(block) = self.cutter.next_block(&mut data) {
+            self.stage(block).await?;
         }
         self.is_broken = false;
         Ok(())
@@ -56,7 +61,10 @@ impl Writer {
             self.stage(std::mem::take(&mut tail)).await?;
         }
         self.settle(0).await?;
-        self.content.append(tail.into());
+        while !tail.is_empty() {
+            let extent = tail.split_to(tail.len().min(self.extent_bytes));
+            self.content.push(extent.len(), Source::Memory(extent));
+        }
         Ok(self.content)
     }
 
@@ -69,11 +77,11 @@ impl Writer {
         if std::mem::replace(&mut self.is_broken, true) { Err(FileError::Interrupted) } else { Ok(()) }
     }
 
-    async fn stage(&mut self, extent: Bytes) -> Result<(), FileError> {
-        self.settle(STAGING_EXTENTS - 1).await?;
-        let session = self.session.clone();
-        self.staging
-            .push_back(AbortOnDropHandle::new(tokio::spawn(async move { session.stage(extent).await })));
+    async fn stage(&mut self, block: Bytes) -> Result<(), FileError> {
+        self.settle(STAGING_BLOCKS - 1).await?;
+        let (session, extent_bytes) = (self.session.clone(), self.extent_bytes);
+        let staged = tokio::spawn(async move { session.stage_pieces(block, extent_bytes).await });
+        self.staging.push_back(AbortOnDropHandle::new(staged));
         Ok(())
     }
 
@@ -81,8 +89,9 @@ impl Writer {
         while self.staging.len() > leave
             && let Some(oldest) = self.staging.pop_front()
         {
-            let blob = oldest.await.map_err(|_| FileError::Interrupted)??;
-            self.content.push(blob.len(), Source::Stored(blob));
+            for blob in oldest.await.map_err(|_| FileError::Interrupted)?? {
+                self.content.push(blob.len(), Source::Stored(blob));
+            }
         }
         Ok(())
     }

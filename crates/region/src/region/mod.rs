@@ -79,6 +79,11 @@ impl Region {
     /// Threads that stage at the same time write to separate segments. The space of a blob that is dropped
     /// unnamed is given back.
     pub fn stage(&self, value: Bytes) -> Result<(Blob, Vec<Chunk>), Error> {
+        self.stage_pieces(value, MAX_VALUE_BYTES).map(|(mut blobs, chunks)| (blobs.remove(0), chunks))
+    }
+
+    /// Blocking. [`Region::stage`] for a value that is cut into values of `piece_bytes`, in one write.
+    pub fn stage_pieces(&self, value: Bytes, piece_bytes: usize) -> Result<(Vec<Blob>, Vec<Chunk>), Error> {
         check_value_len(value.len())?;
         let headroom = &self.0.folder.store().headroom;
         headroom.expect(value.len() as u64);
@@ -97,18 +102,23 @@ impl Region {
             let idle = std::iter::from_fn(|| state.stagers.pop()).find_map(Appender::if_open);
             idle.unwrap_or_else(|| self.new_appender(&mut state))
         };
-        appender.expect(value.len() + OVERHEAD_BYTES);
-        let place = appender.append(Kind::Value, &value);
+        let pieces = value.len().div_ceil(piece_bytes).max(1);
+        appender.expect(value.len() + pieces * OVERHEAD_BYTES);
+        let append = |number: usize| {
+            let piece = &value[number * piece_bytes..value.len().min((number + 1) * piece_bytes)];
+            let place = appender.append(Kind::Value, piece);
+            Blob(Location::Disk(appender.segment.clone(), place))
+        };
+        let blobs = (0..pieces).map(append).collect();
         // A stream stages about four values side by side, and a neighbour's sync may wait for all of them.
         let chunks = appender.flush(self.config().sync_bytes / 4).map_err(|error| match error {
             // No version need contain the lost bytes, so this is no reason to refuse the tenant.
             Error::Mismatch(mismatch) => Error::Io(format!("staged bytes are gone: {mismatch}")),
             other => other,
         })?;
-        let blob = Blob(Location::Disk(appender.segment.clone(), place));
         self.0.state.lock().stagers.extend(appender.if_open());
         self.0.folder.note_if_due();
-        Ok((blob, chunks))
+        Ok((blobs, chunks))
     }
 
     /// Whether a transaction of this region may link the blob.
