@@ -9,7 +9,7 @@ pub mod replicas;
 
 use std::{fmt::Debug, hash::Hash};
 
-use keelbox_machine::planted::Bug;
+use keelbox_machine::planted::plant;
 use stateright::{Checker, Expectation, HasDiscoveries, Model};
 
 /// What a search found.
@@ -65,13 +65,6 @@ where
         }
     }
     search
-}
-
-/// Switches a planted bug on for the real state machines on this thread. A release build has none.
-fn plant(bug: Option<Bug>) {
-    #[cfg(debug_assertions)]
-    keelbox_machine::planted::plant(bug);
-    assert!(bug.is_none() || cfg!(debug_assertions), "a release build has no planted bugs");
 }
 
 /// A set of up to eight small things, one bit each.

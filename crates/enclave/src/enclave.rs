@@ -98,6 +98,7 @@ impl Enclave {
             ledger_full_until: Mutex::default(),
             layout: bundle.ledger,
             copies: bundle.copies,
+            usage: crate::usage::Usage::start(&machine, &config.disk).await,
             verify_full: config.verify_full,
             machine,
             me,
@@ -157,6 +158,7 @@ impl Enclave {
         let stopped = futures::future::join_all(tenants.iter().map(Tenant::stopped));
         // A boot that is waiting for the ledger has nobody to answer.
         let _ = timeout(self.env.limits.stall + Duration::from_secs(1), stopped).await;
+        self.env.usage.save().await;
         self.env.mirrors.stop();
     }
 

@@ -1,6 +1,6 @@
 //! What all the tenants of one enclave share. It knows nothing of any one tenant's state.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use keelbox_chain::{Head, Owner, TenantName};
 use keelbox_ledger::Client;
@@ -16,7 +16,7 @@ use tokio::{
 };
 use tokio_util::sync::CancellationToken;
 
-use crate::{Error, Limits, metrics::Metrics, turns::Turns};
+use crate::{Error, Limits, metrics::Metrics, turns::Turns, usage::Usage};
 
 /// How long writes are turned away after the ledger has said that it is full.
 const LEDGER_FULL_PAUSE: Duration = Duration::from_secs(15);
@@ -36,6 +36,7 @@ pub struct Env {
     /// How many hosts keep each new tenant's region.
     pub copies: usize,
     pub limits: Limits,
+    pub usage: Arc<Usage>,
     /// Cancelled when the process begins to shut down.
     pub stopping: CancellationToken,
     pub(crate) verify_full: bool,

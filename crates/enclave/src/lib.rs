@@ -39,6 +39,7 @@ mod serving;
 mod session;
 mod tenant;
 mod turns;
+mod usage;
 
 pub use config::{Config, Limits};
 pub use control::{Pinned, Released};
@@ -52,3 +53,4 @@ pub use replies::Pending;
 pub use report::{Report, Served, State};
 pub use session::{Arrived, Session};
 pub use tenant::Tenant;
+pub use usage::{Totals, Traffic, Usage};

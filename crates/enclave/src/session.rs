@@ -25,6 +25,7 @@ use crate::{
     phase::Phase,
     replies::Replies,
     serving::{Access, Serving, plain},
+    usage::{Meter, Traffic},
 };
 
 /// How often a write that is held back looks again.
@@ -40,6 +41,7 @@ pub struct Session {
     tenant: Tenant,
     access: Arc<Access>,
     time: HeardTime,
+    meter: Arc<Meter>,
     _seat: Arc<OwnedSemaphorePermit>,
 }
 
@@ -60,10 +62,15 @@ enum Attempt<T> {
 }
 
 impl Session {
-    pub(crate) fn new(tenant: Tenant, access: Arc<Access>, seat: OwnedSemaphorePermit) -> Self {
+    pub(crate) fn new(
+        tenant: Tenant,
+        access: Arc<Access>,
+        meter: Arc<Meter>,
+        seat: OwnedSemaphorePermit,
+    ) -> Self {
         let ledger = &tenant.0.env.ledger;
         let time = ledger.heard_time(ledger.group_of(tenant.name())).clone();
-        Self { tenant, access, time, _seat: Arc::new(seat) }
+        Self { tenant, access, time, meter, _seat: Arc::new(seat) }
     }
 
     pub fn name(&self) -> &TenantName {
@@ -72,6 +79,11 @@ impl Session {
 
     pub fn tenant(&self) -> &Tenant {
         &self.tenant
+    }
+
+    /// Adds to what the tenant is billed for. Front ends call it for their clients' requests.
+    pub fn count(&self, traffic: Traffic) {
+        self.meter.add(traffic);
     }
 
     pub fn machine(&self) -> &Machine {

@@ -44,12 +44,13 @@ impl Tenant {
 
     /// A session for code that the tenant trusts. It asks for no secret.
     pub async fn session(&self) -> Result<Session, Error> {
-        let access = self.serving().await?.access.clone();
+        let serving = self.serving().await?;
+        let (access, meter) = (serving.access.clone(), self.0.env.usage.meter(serving.head.lock().tenant()));
         let seat = self.0.sessions.clone().try_acquire_owned().map_err(|_| {
             let limit = self.0.env.limits.sessions_per_tenant;
             Error::TryAgain(format!("the tenant has reached its limit of {limit} connections"))
         })?;
-        Ok(Session::new(self.clone(), access, seat))
+        Ok(Session::new(self.clone(), access, meter, seat))
     }
 
     /// A session for a client that offers `secret`. The verdict, either way, waits at the gate.

@@ -171,7 +171,7 @@ impl FleetFolder {
         let names = [std::slice::from_ref(&node.address), &plan.client_names].concat();
         let peer = Peer::new(kind.role(), node.name.as_str());
         let bundle = authority.bundle(machine, peer, &plan.layout(), plan.copies, &names)?;
-        files::write(&paths.bundle, &bundle.seal(machine, &paths.key()?))?;
+        files::write(&paths.bundle, &bundle.seal(machine, &PlatformKey::read(&paths.platform_key)?))?;
         let unit_file = paths.bundle.with_file_name(format!("keelbox-{}.service", node.name));
         files::write_public(&unit_file, unit::text(kind, node).as_bytes())
     }
@@ -207,15 +207,8 @@ impl NodeFiles {
         Self { bundle: folder.join("bundle"), platform_key: folder.join("platform.key") }
     }
 
-    fn key(&self) -> Result<PlatformKey> {
-        let key = String::from_utf8_lossy(&files::read(&self.platform_key)?).parse();
-        key.with_context(|| format!("cannot use {}", self.platform_key.display()))
-    }
-
     pub fn open(&self) -> Result<Bundle> {
-        Bundle::unseal(&files::read(&self.bundle)?, &self.key()?).with_context(|| {
-            format!("cannot unseal {} with {}", self.bundle.display(), self.platform_key.display())
-        })
+        Ok(Bundle::read(&self.bundle, &PlatformKey::read(&self.platform_key)?)?)
     }
 
     /// The arguments of `keelbox` that run `node` from these files.

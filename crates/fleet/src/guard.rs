@@ -9,13 +9,10 @@ use std::{
 };
 
 use anyhow::{Context, Result, bail};
+use keelbox_machine::LIFELINE;
 use rustix::process::{Pid, Signal, kill_process};
 
 use crate::Cluster;
-
-/// With this variable set, `keelbox` stops when its standard input closes. The parent holds the other end,
-/// so even a parent that is killed leaves nothing running.
-pub const LIFELINE: &str = "KEELBOX_STOP_WITH_STDIN";
 
 /// The flags of `keelbox dev`. `None` leaves the command's default.
 #[derive(Clone, Debug, Default)]

@@ -3,12 +3,11 @@
 
 mod dev;
 mod init;
-mod node;
 mod operate;
 mod output;
-mod process;
+mod replica;
 
-use std::{io::Write, process::ExitCode};
+use std::process::ExitCode;
 
 use anyhow::Result;
 use clap::{CommandFactory, Parser, Subcommand};
@@ -50,16 +49,16 @@ enum Command {
     /// Make the keys and bundles of a fleet of several machines
     Init(init::Args),
     /// Run one host's enclave
-    Enclave(node::enclave::Args),
+    Enclave(keelbox_node::enclave::Args),
     /// Run one replica of the ledger
-    Ledger(node::ledger::Args),
+    Ledger(replica::Args),
     /// Prepare a replica's disk for a new ledger; never for a replacement
     #[command(after_help = "\
 Example:
   keelbox format-ledger --bundle ledger-0/bundle --platform-key ledger-0/platform.key --disk /var/lib/keelbox/ledger-0
 
 Run it once on each replica of a new fleet. A replica that lost its disk starts on an empty one instead.")]
-    FormatLedger(node::Files),
+    FormatLedger(keelbox_node::Files),
     /// Print completions for a shell
     #[command(after_help = "\
 Examples:
@@ -69,13 +68,7 @@ Examples:
 }
 
 fn main() {
-    // With huge pages, each short-lived disk thread pins megabytes, and zeroing them stalls commits.
-    let _ = rustix::thread::disable_transparent_huge_pages(true);
-    process::raise_open_file_limit();
-    process::exit(run(Cli::parse()).unwrap_or_else(|error| {
-        let _ = writeln!(std::io::stderr(), "error: {error:#}");
-        ExitCode::FAILURE
-    }))
+    keelbox_node::process::main(|| run(Cli::parse()))
 }
 
 fn run(cli: Cli) -> Result<ExitCode> {
@@ -86,9 +79,9 @@ fn run(cli: Cli) -> Result<ExitCode> {
         Command::Operate(command) => return operate::run(&cli.fleet, command),
         Command::Dev(args) => dev::run(&args)?,
         Command::Init(args) => init::run(args)?,
-        Command::Enclave(args) => node::enclave::run(args)?,
-        Command::Ledger(args) => node::ledger::run(args)?,
-        Command::FormatLedger(files) => node::ledger::format(&files)?,
+        Command::Enclave(args) => keelbox_node::enclave::run(args)?,
+        Command::Ledger(args) => replica::run(args)?,
+        Command::FormatLedger(files) => replica::format(&files)?,
         Command::Completions { shell } => {
             let mut script = Vec::new();
             clap_complete::generate(shell, &mut Cli::command(), "keelbox", &mut script);

@@ -16,7 +16,7 @@ use std::{sync::Arc, time::Duration};
 pub use disk::{Disk, File, Open, Space, is_bad_block, is_out_of_space};
 use futures::future::BoxFuture;
 pub use net::{Io, Listener, Net, Stream};
-pub use os::Os;
+pub use os::{LIFELINE, Os};
 pub use overlap::{Append, Overlap};
 use tokio::{sync::oneshot, time::Instant};
 

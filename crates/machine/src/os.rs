@@ -22,6 +22,10 @@ use crate::{Disk, File, Listener, Net, Open, Space, Stream, System};
 /// Connections that may wait for `accept`: a restarted host's clients all come back at once.
 const BACKLOG_CONNECTIONS: u32 = 4096;
 
+/// With this variable set, a node stops when its standard input closes. The parent holds the other end, so even a
+/// parent that is killed leaves nothing running.
+pub const LIFELINE: &str = "KEELBOX_STOP_WITH_STDIN";
+
 /// The operating system's disk, network and clock.
 pub struct Os;
 

@@ -1,7 +1,7 @@
 //! Bugs that tests switch on, to show that the checks catch them.
 //!
-//! A release build has no switch: [`is_on`] is the constant `false` there, so the compiler removes every
-//! planted branch.
+//! Only the feature `planted-bugs` has the switch. Without it [`is_on`] is the constant `false`, so the compiler
+//! removes every planted branch.
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Bug {
@@ -15,23 +15,22 @@ pub enum Bug {
     ReplicaTrustsItsDisk,
 }
 
-#[cfg(debug_assertions)]
+const HAS_SWITCH: bool = cfg!(feature = "planted-bugs");
+
 thread_local! {
     static PLANTED: std::cell::Cell<Option<Bug>> = const { std::cell::Cell::new(None) };
 }
 
 /// Switches a bug on for this thread, which is the whole of a simulated fleet.
-#[cfg(debug_assertions)]
+///
+/// # Panics
+/// If there is a bug to plant, and no switch.
 pub fn plant(bug: Option<Bug>) {
+    assert!(bug.is_none() || HAS_SWITCH, "planted bugs need the feature keelbox-machine/planted-bugs");
     PLANTED.set(bug);
 }
 
-#[cfg(debug_assertions)]
+#[inline]
 pub fn is_on(bug: Bug) -> bool {
-    PLANTED.get() == Some(bug)
-}
-
-#[cfg(not(debug_assertions))]
-pub const fn is_on(_: Bug) -> bool {
-    false
+    HAS_SWITCH && PLANTED.get() == Some(bug)
 }

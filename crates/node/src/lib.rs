@@ -1,13 +1,23 @@
-//! The enclave as a program: its tenants, their placement, and the administrator's services, wired together.
+//! The enclave as a program, and what it shares with the ledger's replica: flags, logs and the monitoring port.
 
 mod admin;
+pub mod enclave;
+pub mod monitor;
+pub mod process;
 
-use std::io;
+use std::{collections::BTreeMap, io, num::NonZeroUsize, path::PathBuf};
 
+use anyhow::{Context, Result, anyhow, ensure};
 use keelbox_enclave::{Config, Enclave};
-use keelbox_machine::Machine;
+use keelbox_machine::{Listener, Machine};
 use keelbox_placement::Placer;
-use prometheus_client::registry::Registry;
+use keelbox_seal::{Bundle, PlatformKey, Role};
+use prometheus_client::{metrics::info::Info, registry::Registry};
+use tracing::level_filters::LevelFilter;
+use tracing_subscriber::{filter::Targets, layer::SubscriberExt, util::SubscriberInitExt};
+
+/// Beyond this, more workers add wake-ups and no speed at a host's usual load.
+pub const MAX_DEFAULT_THREADS: usize = 8;
 
 /// Starts an enclave that takes its part in a fleet, and returns once its peer port is open.
 pub async fn start(
@@ -22,4 +32,99 @@ pub async fn start(
         placer
     })
     .await
+}
+
+/// The files of a node.
+#[derive(clap::Args)]
+pub struct Files {
+    /// The sealed configuration that `keelbox init` wrote for this node
+    #[arg(long, value_name = "FILE")]
+    pub bundle: PathBuf,
+    /// The key that the bundle is sealed under; keep it off the disk
+    #[arg(long, value_name = "FILE")]
+    pub platform_key: PathBuf,
+    /// The folder that holds this node's data
+    #[arg(long, value_name = "DIR")]
+    pub disk: PathBuf,
+}
+
+impl Files {
+    pub fn unseal(&self, role: Role) -> Result<Bundle> {
+        let bundle = Bundle::read(&self.bundle, &PlatformKey::read(&self.platform_key)?)?;
+        let (file, peer) = (self.bundle.display(), &bundle.identity.peer);
+        ensure!(peer.role == role, "{file} is the bundle of {peer}; run it with `keelbox {}`", peer.role);
+        Ok(bundle)
+    }
+}
+
+/// The flags of every node.
+#[derive(clap::Args)]
+pub struct Common {
+    #[command(flatten)]
+    pub files: Files,
+    /// Where to listen for other nodes and for the administrator
+    #[arg(long, value_name = "ADDRESS")]
+    pub peers: String,
+    /// Where to serve /metrics and /health, over TLS
+    #[arg(long, value_name = "ADDRESS")]
+    pub metrics: Option<String>,
+    /// Dial ADDRESS in place of the node with this name or address; may be repeated
+    #[arg(long, value_name = "NAME=ADDRESS", value_parser = parse_via)]
+    via: Vec<(String, String)>,
+    /// Worker threads [default: one per core, at most 8]
+    #[arg(long, value_name = "N")]
+    threads: Option<NonZeroUsize>,
+    /// The least severe level to log, as JSON lines on standard error
+    #[arg(long, value_name = "LEVEL", env = "KEELBOX_LOG", default_value = "info")]
+    log_level: LevelFilter,
+}
+
+impl Common {
+    /// Starts the log and the threads, and runs `node` on them.
+    pub fn run(&self, node: impl Future<Output = Result<()>>) -> Result<()> {
+        // Libraries stay silent at every level: theirs are the only lines that could quote a request.
+        let ours = Targets::new().with_target("keelbox", self.log_level);
+        let lines = tracing_subscriber::fmt::layer().json().flatten_event(true).log_internal_errors(false);
+        tracing_subscriber::registry().with(lines.with_writer(std::io::stderr)).with(ours).init();
+        let default_threads = process::cores().min(MAX_DEFAULT_THREADS);
+        process::block_on(self.threads.map_or(default_threads, NonZeroUsize::get), node)
+    }
+
+    pub fn via(&self) -> BTreeMap<String, String> {
+        self.via.iter().cloned().collect()
+    }
+}
+
+fn parse_via(text: &str) -> Result<(String, String)> {
+    let (name, address) =
+        text.split_once('=').context("expected NAME=ADDRESS, such as ledger-0=10.0.0.9:7400")?;
+    Ok((name.trim().to_owned(), address.trim().to_owned()))
+}
+
+pub fn parse_size(text: &str) -> Result<u64> {
+    let size =
+        text.trim().parse::<bytesize::ByteSize>().ok().map(|size| size.0).filter(|&bytes| bytes < 1 << 63);
+    size.ok_or_else(|| anyhow!("expected a size under 8 EiB, such as 64MiB, 1.5GB or 4096"))
+}
+
+pub fn registry(bundle: &Bundle) -> Registry {
+    let peer = &bundle.identity.peer;
+    let labels = [
+        ("name", peer.name.clone()),
+        ("role", peer.role.to_string()),
+        ("version", env!("CARGO_PKG_VERSION").into()),
+    ];
+    let mut registry = Registry::with_prefix("keelbox");
+    registry.register("node", "Which node this is", Info::new(labels));
+    registry
+}
+
+async fn listen(flag: &str, address: &str) -> Result<Box<dyn Listener>> {
+    Machine::os().net.listen(address).await.with_context(|| format!("cannot listen on {flag} {address}"))
+}
+
+pub async fn listen_if_given(flag: &str, address: &Option<String>) -> Result<Option<Box<dyn Listener>>> {
+    futures::future::OptionFuture::from(address.as_ref().map(|address| listen(flag, address)))
+        .await
+        .transpose()
 }

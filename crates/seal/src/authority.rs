@@ -11,10 +11,12 @@ use rcgen::{
     BasicConstraints, CertificateParams, DnType, ExtendedKeyUsagePurpose, IsCa, Issuer, KeyPair,
     KeyUsagePurpose, PKCS_ECDSA_P256_SHA256, SanType,
 };
-use rustls::{ClientConfig, RootCertStore, pki_types::CertificateDer};
+use rustls::ClientConfig;
 use serde::{Deserialize, Serialize};
 
-use crate::{Bundle, Error, FleetKey, Identity, LedgerLayout, Peer, Role, ServerCertificate};
+use crate::{
+    Bundle, Error, FleetKey, Identity, LedgerLayout, Peer, Role, ServerCertificate, client_tls_config,
+};
 
 /// A fleet's root of trust. Whoever holds it can make an enclave, and so read every tenant.
 #[derive(Clone, Serialize, Deserialize)]
@@ -88,15 +90,6 @@ impl Authority {
     pub fn client_tls_config(&self) -> Arc<ClientConfig> {
         client_tls_config(self.clients.certificate.as_slice().into())
     }
-}
-
-/// The TLS settings of a client that trusts `ca`, and nothing else.
-pub fn client_tls_config(ca: CertificateDer<'_>) -> Arc<ClientConfig> {
-    let mut roots = RootCertStore::empty();
-    roots.add_parsable_certificates([ca]);
-    let provider = Arc::new(rustls::crypto::aws_lc_rs::default_provider());
-    let builder = ClientConfig::builder_with_provider(provider).with_safe_default_protocol_versions();
-    Arc::new(builder.expect("the defaults agree").with_root_certificates(roots).with_no_client_auth())
 }
 
 #[derive(Clone, Serialize, Deserialize)]

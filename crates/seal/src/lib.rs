@@ -1,20 +1,25 @@
 //! Keys, sealing and certificates.
 //!
-//! An [`Authority`] gives each node an [`Identity`] inside a [`Bundle`], which a [`Sealer`] encrypts so that
+//! An `Authority` (with the feature `issuer`, which no enclave has)
+//! gives each node an [`Identity`] inside a [`Bundle`], which a [`Sealer`] encrypts so that
 //! the node's host can neither read nor change it. Enclaves also hold the [`FleetKey`], which seals each
 //! tenant's [`TenantKey`] and [`Secret`] into its fences.
 
+#[cfg(feature = "issuer")]
 mod authority;
 mod bundle;
 mod envelope;
+mod files;
 mod identity;
 mod keys;
 mod layout;
 mod sealer;
 
-pub use authority::{Authority, client_tls_config};
+#[cfg(feature = "issuer")]
+pub use authority::Authority;
 pub use bundle::Bundle;
-pub use identity::{Identity, Peer, Role, ServerCertificate};
+pub use files::FileError;
+pub use identity::{Identity, Peer, Role, ServerCertificate, client_tls_config};
 pub use keys::{FleetKey, Secret, TenantKey};
 pub use layout::{LedgerLayout, ReplicaAddress};
 pub use sealer::{PlatformKey, Sealer};
@@ -28,6 +33,7 @@ pub enum Error {
     UnknownVersion(u8),
     #[error("it is not {0}")]
     Malformed(&'static str),
+    #[cfg(feature = "issuer")]
     #[error("cannot issue the certificate: {0}")]
     Certificate(#[from] rcgen::Error),
 }

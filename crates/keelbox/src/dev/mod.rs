@@ -11,13 +11,13 @@ use std::{
 use anyhow::{Result, bail};
 use keelbox_admin::{Admin, DEFAULT_QUOTA_BYTES, survey::State};
 use keelbox_fleet::{Access, Cluster, Kind, LocalFleet, Shape, port};
+use keelbox_node::{self as node, process};
 
 use self::children::Children;
 use crate::{
-    node,
     operate::{self, bulk},
     output::{Progress, progress, say},
-    process,
+    replica,
 };
 
 /// How long a start may make no headway.
@@ -78,7 +78,7 @@ pub fn run(args: &Args) -> Result<()> {
     fleet.format_once(|replica| {
         let files = fleet.folder.node(&replica.name);
         let disk = replica.disk.clone();
-        node::ledger::format(&node::Files { bundle: files.bundle, platform_key: files.platform_key, disk })
+        replica::format(&node::Files { bundle: files.bundle, platform_key: files.platform_key, disk })
     })?;
     process::block_on(process::cores().min(4), async {
         let (stop, mut children) = (process::stop_requested()?, Children::new()?);

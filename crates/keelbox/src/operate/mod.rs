@@ -14,9 +14,8 @@ use anyhow::{Context, Result, anyhow, ensure};
 use keelbox_admin::{Admin, Place};
 use keelbox_fleet::{Access, FleetFolder, Node, port};
 use keelbox_machine::Machine;
+use keelbox_node::{parse_size, process};
 use keelbox_seal::Role;
-
-use crate::process;
 
 #[derive(clap::Args)]
 pub struct Fleet {
@@ -59,12 +58,6 @@ pub fn connect(access: &Access, patience: Duration) -> Result<Admin> {
 
 fn place_of(host: &Node) -> Place {
     Place { host: host.name.clone(), address: host.advertised(port::PEERS) }
-}
-
-pub fn parse_size(text: &str) -> Result<u64> {
-    let size =
-        text.trim().parse::<bytesize::ByteSize>().ok().map(|size| size.0).filter(|&bytes| bytes < 1 << 63);
-    size.ok_or_else(|| anyhow!("expected a size under 8 EiB, such as 64MiB, 1.5GB or 4096"))
 }
 
 fn size(bytes: u64) -> String {

@@ -52,7 +52,6 @@ async fn a_replica_that_lost_an_entry_elects_no_leader_that_lacks_it() {
     }
 }
 
-#[cfg(debug_assertions)]
 #[tokio::test(start_paused = true)]
 async fn a_replica_that_trusted_its_disk_would_lose_that_entry() {
     use keelbox_machine::planted::{Bug, plant};
@@ -133,7 +132,6 @@ async fn a_grant_meant_for_a_dead_process_does_not_elect_its_successor() {
     assert!(led > granted, "term {led} is led, and term {granted} was granted to the dead process");
 }
 
-#[cfg(debug_assertions)]
 #[tokio::test(start_paused = true)]
 async fn a_replica_that_trusted_its_disk_would_be_elected_by_that_grant() {
     use keelbox_machine::planted::{Bug, plant};

@@ -330,7 +330,6 @@ fn behaves_like_a_map_through_faults_and_power_cuts() {
     assert!(chores as usize > 10 * seeds.count(), "the runs include checkpoints");
 }
 
-#[cfg(debug_assertions)]
 #[test]
 fn catches_the_planted_bugs() {
     for bug in [Bug::DeleteBeforePublication, Bug::RollTailForward] {

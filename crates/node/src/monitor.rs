@@ -1,16 +1,26 @@
 //! `/metrics` and `/health`, over TLS like every other port.
+//!
+//! The host picks the ports, and this one has the certificate that tenants trust. So it must never give an S3 client
+//! anything that reads as an answer: not 404, and not 200 for a bucket that is named `health`.
 
 use std::{convert::Infallible, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use http_body_util::Full;
-use hyper::{Request, Response, StatusCode, body::Incoming, header::CONTENT_TYPE, server::conn::http1};
+use hyper::{
+    Method, Request, Response, StatusCode,
+    body::Incoming,
+    header::{AUTHORIZATION, CONTENT_TYPE},
+    server::conn::http1,
+};
 use hyper_util::rt::{TokioIo, TokioTimer};
 use keelbox_machine::Listener;
 use prometheus_client::{encoding::text::encode, registry::Registry};
 use rustls::ServerConfig;
 
 const OPEN_METRICS: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
+const WRONG_PORT: &str =
+    "this port serves only GET /metrics and GET /health, with no query or authorisation\n";
 const MAX_REQUEST_BYTES: usize = 16 << 10;
 const IDLE_LIMIT: Duration = Duration::from_secs(90);
 
@@ -23,17 +33,17 @@ pub async fn serve(
 ) {
     let Some(listener) = listener else { return };
     let answer = Arc::new(move |request: Request<Incoming>| {
-        let (status, kind, body) = match request.uri().path() {
-            "/metrics" => {
+        let (status, kind, body) = match path_of(&request) {
+            Some("/metrics") => {
                 let mut text = String::new();
                 encode(&mut text, &registry).expect("writing to a string cannot fail");
                 (StatusCode::OK, OPEN_METRICS, text)
             }
-            "/health" => match health() {
+            Some("/health") => match health() {
                 Ok(()) => (StatusCode::OK, "text/plain", "ok\n".to_owned()),
                 Err(reason) => (StatusCode::SERVICE_UNAVAILABLE, "text/plain", reason + "\n"),
             },
-            _ => (StatusCode::NOT_FOUND, "text/plain", "try /metrics or /health\n".to_owned()),
+            _ => (StatusCode::SERVICE_UNAVAILABLE, "text/plain", WRONG_PORT.to_owned()),
         };
         let response = Response::builder().status(status).header(CONTENT_TYPE, kind);
         response.body(Full::new(Bytes::from(body))).expect("the headers are constants")
@@ -52,4 +62,11 @@ pub async fn serve(
         }
     })
     .await;
+}
+
+/// The path, if no tenant can have sent the request. A tenant's has a signature: in a header, a query or a form.
+fn path_of<B>(request: &Request<B>) -> Option<&str> {
+    let is_unsigned = !request.headers().contains_key(AUTHORIZATION) && request.uri().query().is_none();
+    let only_reads = matches!(*request.method(), Method::GET | Method::HEAD | Method::OPTIONS);
+    (is_unsigned && only_reads).then(|| request.uri().path())
 }

@@ -1,4 +1,4 @@
-//! `keelbox enclave`.
+//! `keelbox enclave` and `keelbox-enclave`.
 
 use std::time::Duration;
 
@@ -7,8 +7,7 @@ use keelbox_enclave::Config;
 use keelbox_machine::Machine;
 use keelbox_seal::Role;
 
-use super::{Common, listen_if_given, monitor, registry};
-use crate::{operate::parse_size, process};
+use crate::{Common, listen_if_given, monitor, parse_size, process, registry};
 
 /// How long the last replies get to reach their sockets.
 const LAST_REPLIES: Duration = Duration::from_millis(100);
@@ -78,7 +77,7 @@ async fn serve(args: &Args) -> Result<()> {
     config.verify_full = args.verify == Verify::Full;
     config.ledger_rtt = args.ledger_rtt.unwrap_or_default();
     config.region.cache_bytes = args.cache.unwrap_or(config.region.cache_bytes);
-    let (enclave, _) = keelbox_node::start(Machine::os(), config, &mut registry).await?;
+    let (enclave, _) = crate::start(Machine::os(), config, &mut registry).await?;
     if let Some(listener) = records {
         tokio::spawn(keelbox_resp::serve(enclave.clone(), listener, tls.clone()));
     }

@@ -5,10 +5,8 @@ use std::{sync::Arc, time::Duration};
 use anyhow::{Context, Result};
 use keelbox_ledger::{Replica, ReplicaConfig, ReplicaState, ReplicaStatus};
 use keelbox_machine::Machine;
+use keelbox_node::{Common, Files, listen_if_given, monitor, process, registry};
 use keelbox_seal::Role;
-
-use super::{Common, Files, listen_if_given, monitor, registry};
-use crate::process;
 
 #[derive(clap::Args)]
 #[command(after_help = "\

@@ -1,4 +1,4 @@
-//! What every subcommand needs from its process: descriptors, a runtime, and a way to be stopped.
+//! What every command needs from its process: descriptors, a runtime, and a way to be stopped.
 
 use std::{
     io::{self, Write},
@@ -9,7 +9,7 @@ use std::{
 };
 
 use anyhow::Result;
-use keelbox_fleet::LIFELINE;
+use keelbox_machine::LIFELINE;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tokio::{
     io::AsyncReadExt,
@@ -21,10 +21,17 @@ use tokio::{
 const BLOCKING_THREADS_PER_WORKER: usize = 64;
 const MAX_BLOCKING_THREADS: usize = 512;
 
-/// The usual limit of 1,024 is less than one host's connections.
-pub fn raise_open_file_limit() {
+/// Prepares the process, runs `command`, and ends the process with its status or its error.
+pub fn main(command: impl FnOnce() -> Result<ExitCode>) -> ! {
+    // With huge pages, each short-lived disk thread pins megabytes, and zeroing them stalls commits.
+    let _ = rustix::thread::disable_transparent_huge_pages(true);
+    // The usual limit of 1,024 is less than one host's connections.
     let limit = getrlimit(Resource::Nofile);
     let _ = setrlimit(Resource::Nofile, Rlimit { current: limit.maximum, ..limit });
+    exit(command().unwrap_or_else(|error| {
+        let _ = writeln!(io::stderr(), "error: {error:#}");
+        ExitCode::FAILURE
+    }))
 }
 
 pub fn cores() -> usize {
@@ -65,7 +72,7 @@ pub fn stop_requested() -> io::Result<impl Future<Output = ()>> {
 
 /// Ends the process without running C libraries' exit handlers. The cryptography library's frees its seed, and
 /// a thread that asks for randomness after that aborts, which would turn a success into a crash.
-pub fn exit(code: ExitCode) -> ! {
+fn exit(code: ExitCode) -> ! {
     let _ = io::stdout().flush();
     // An `ExitCode` can be compared, but not read.
     let status = (0..=u8::MAX).find(|&status| ExitCode::from(status) == code).unwrap_or(1);
