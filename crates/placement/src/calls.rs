@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeMap, time::Duration};
 
-use keelbox_chain::{Generation, Head, HostName, Placement, RunId, TenantName};
+use keelbox_chain::{Generation, Head, HostName, Placement, RunId, TenantName, Version};
 use keelbox_seal::{Peer, Role};
 use keelbox_wire::rpc;
 use serde::{Deserialize, Serialize};
@@ -25,6 +25,8 @@ pub(crate) enum Request {
     Notice(TenantName),
     /// To another mirror: is this tenant's owner out of your reach too?
     Misses(TenantName, HostName),
+    /// To a host that was sent a restored version: does all of it read back? The head gives the tenant and its key.
+    Verify(Head, Version),
 }
 
 #[derive(Serialize, Deserialize)]
@@ -33,6 +35,7 @@ pub(crate) enum Response {
     Fenced(Result<Head, Error>),
     Noted,
     Misses(bool),
+    Verified(Result<(), String>),
 }
 
 /// A tenant for another holder to take.
@@ -78,6 +81,7 @@ impl Placer {
                 }
                 Response::Noted
             }
+            Request::Verify(head, version) => Response::Verified(self.verify_copy(&head, version).await),
             Request::Misses(name, owner) => Response::Misses(self.misses(&name, &owner).await),
         }
     }
@@ -95,7 +99,7 @@ impl Placer {
     pub(crate) async fn status_of(&self, host: &HostName) -> Option<Status> {
         match self.call(host, None, Request::Status, STATUS_DEADLINE).await? {
             Response::Status(status) => Some(status),
-            Response::Fenced(_) | Response::Noted | Response::Misses(_) => None,
+            _ => None,
         }
     }
 
@@ -119,7 +123,7 @@ impl Placer {
     ) -> Option<Result<Head, Error>> {
         match self.call(host, address, request, deadline).await? {
             Response::Fenced(outcome) => Some(outcome),
-            Response::Status(_) | Response::Noted | Response::Misses(_) => None,
+            _ => None,
         }
     }
 

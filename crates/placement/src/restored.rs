@@ -1,21 +1,28 @@
 //! The holders of a restored version. Like a commit, it is on a mirror before the ledger names it.
 
-use std::collections::BTreeSet;
+use std::{collections::BTreeSet, time::Duration};
 
-use keelbox_chain::{Descriptor, Head};
+use keelbox_chain::{Descriptor, Head, HostName, Version};
 use keelbox_region::{Extent, Folder};
 
-use crate::Placer;
 use crate::choose::{preferred, replace_mirror, succeed};
+use crate::{
+    Placer,
+    calls::{Request, Response},
+};
 use keelbox_enclave::Error;
 
+/// Reading a large tenant back takes a while. The link itself notices a host that dies or hangs.
+const VERIFY_DEADLINE: Duration = Duration::from_secs(3600);
+
 impl Placer {
-    /// Copies `needs` to one other host, unless the tenant has no mirrors. Returns the descriptor for the fence after
+    /// Copies `version`, which `needs` make up, to one other host, unless the tenant has no mirrors. Returns the descriptor for the fence after
     /// `head`, with this enclave as owner and that host as a mirror.
     pub async fn place_restored(
         &self,
         head: &Head,
         folder: &Folder,
+        version: Version,
         needs: Vec<Extent>,
     ) -> Result<Descriptor, Error> {
         let env = &self.env;
@@ -30,7 +37,7 @@ impl Placer {
         let answering = self.statuses(BTreeSet::from_iter(candidates.clone())).await;
         let mut why = "no other host answers".to_owned();
         for mirror in candidates.iter().filter(|&host| answering.contains_key(host)) {
-            if let Err(error) = env.mirrors.seed(mirror, head, folder, needs.clone()).await {
+            if let Err(error) = self.seed(mirror, head, folder, version, needs.clone()).await {
                 why = format!("{mirror} did not take the restored version: {error}");
                 continue;
             }
@@ -40,5 +47,30 @@ impl Placer {
             return Ok(next);
         }
         Err(Error::try_again(format!("too few copies: {why}; nothing has changed")))
+    }
+
+    /// Each piece is synced as it arrives, but the host may have lost earlier ones since, so it reads them all back.
+    async fn seed(
+        &self,
+        to: &HostName,
+        head: &Head,
+        folder: &Folder,
+        version: Version,
+        needs: Vec<Extent>,
+    ) -> Result<(), String> {
+        self.env.mirrors.seed(to, head, folder, needs).await.map_err(|error| error.to_string())?;
+        match self.call(to, None, Request::Verify(head.clone(), version), VERIFY_DEADLINE).await {
+            Some(Response::Verified(outcome)) => outcome,
+            _ => Err("it did not say that its copy is whole".into()),
+        }
+    }
+
+    pub(crate) async fn verify_copy(&self, head: &Head, version: Version) -> Result<(), String> {
+        let (env, descriptor) = (&self.env, head.descriptor());
+        let key =
+            env.keys.unseal_key(head.tenant(), &descriptor.sealed_key).map_err(|error| error.to_string())?;
+        let folder = env.store.folder(&descriptor.name, head.tenant(), &key);
+        let verified = env.machine.blocking(move || folder.open(&version)?.verify_all()).await;
+        verified.map_err(|error| format!("its copy is not whole: {error}"))
     }
 }

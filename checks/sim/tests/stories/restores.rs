@@ -178,3 +178,27 @@ fn one_failed_sync_on_the_only_mirror_does_not_block_a_refused_tenants_restore()
         assert_eq!(keys(&mut fleet), ["record 0", "record 2"]);
     }
 }
+
+#[test]
+fn a_restore_does_not_count_a_mirror_that_has_lost_what_it_was_sent() {
+    for seed in 0..SCHEDULES {
+        let mut fleet = Fleet::start(seed, mirrored(3));
+        let (hosts, consent) = (fleet.hosts.clone(), back_up(&mut fleet));
+        let mirror = fleet.head(0).unwrap().descriptor().mirrors[0].clone();
+        let disk = fleet.world.disk(fleet.site_of(&mirror).unwrap()).clone();
+        let before = disk.files(Path::new("/disk/tenants"));
+        let _restored = restore(&mut fleet, &consent, Some(hosts[0]));
+        assert!(fleet.run_until(|_| disk.files(Path::new("/disk/tenants")).len() > before.len()));
+        // The host never hears that its fence has landed, so it ships nothing afterwards.
+        deafen(&mut fleet, hosts[0]);
+        let kind = FenceKind::Restore { authorisation: consent.authorisation };
+        assert!(fleet.run_until(|fleet| {
+            for file in disk.files(Path::new("/disk/tenants")).iter().filter(|file| !before.contains(file)) {
+                disk.tamper(file, Vec::clear).unwrap();
+            }
+            fleet.head(0).unwrap().fence.fence().unwrap().kind == kind
+        }));
+        fleet.destroy(hosts[0]);
+        assert_eq!(keys(&mut fleet), ["record 0", "record 2"], "seed {seed}");
+    }
+}

@@ -88,7 +88,7 @@ impl Restorer {
             Ok((version, target.open(&version)?.needs()))
         };
         let (version, needs) = env.machine.blocking(copy).await.map_err(unusable)?;
-        let descriptor = self.placer.place_restored(&head, &folder, needs).await?;
+        let descriptor = self.placer.place_restored(&head, &folder, version, needs).await?;
         let fence =
             head.restore(version, authorisation, descriptor, env.machine.random(), &key.signing_key());
         self.enclave.publish(&name, fence).await?;
