@@ -8,7 +8,7 @@ use futures::{StreamExt, TryStreamExt};
 use keelbox_chain::Head;
 use keelbox_fleet::Access;
 use keelbox_history::{Promise, Published};
-use keelbox_ledger::{Client, ClientConfig, ReplicaState};
+use keelbox_ledger_client::{Client, ClientConfig, ReplicaState};
 use keelbox_machine::Machine;
 use serde::Deserialize;
 use std::path::{Path, PathBuf};

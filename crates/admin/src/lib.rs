@@ -23,7 +23,7 @@ use keelbox_enclave::{
     Error,
     admin::{HostReport, ORDERS_SERVICE, Order, Outcome},
 };
-use keelbox_ledger::{ClientConfig, HistoryError};
+use keelbox_ledger_client::{ClientConfig, HistoryError};
 use keelbox_machine::Machine;
 use keelbox_seal::{Identity, LedgerLayout, Peer, Role};
 use keelbox_wire::{Node, rpc};
@@ -66,7 +66,7 @@ impl Place {
 pub struct Admin {
     machine: Machine,
     node: Node,
-    ledger: keelbox_ledger::Client,
+    ledger: keelbox_ledger_client::Client,
     /// The hosts of the fleet file, which are known even without the ledger.
     known: Vec<Place>,
     patience: Duration,
@@ -112,8 +112,12 @@ impl Admin {
     ) -> Result<Self> {
         let node =
             Node::new(machine.clone(), identity, BTreeMap::new()).context("the credential is damaged")?;
-        let ledger =
-            keelbox_ledger::Client::start(machine.clone(), node.clone(), layout, ClientConfig::default());
+        let ledger = keelbox_ledger_client::Client::start(
+            machine.clone(),
+            node.clone(),
+            layout,
+            ClientConfig::default(),
+        );
         Ok(Self { machine, node, ledger, known, patience, links: Mutex::default() })
     }
 

@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use futures::future::join_all;
 use keelbox_chain::{Head, HostName, Owner, TenantName};
 use keelbox_enclave::admin::{HostReport, TenantReport};
-use keelbox_ledger::{GroupStatus, HostInfo};
+use keelbox_ledger_client::{GroupStatus, HostInfo};
 use serde::Serialize;
 use tokio::time::timeout;
 

@@ -3,7 +3,7 @@
 use std::{collections::BTreeMap, io, sync::Arc, time::Duration};
 
 use keelbox_chain::{Head, Owner, RunId, TenantName};
-use keelbox_ledger::{Client, ClientConfig};
+use keelbox_ledger_client::{Client, ClientConfig};
 use keelbox_machine::Machine;
 use keelbox_mirror::Mirrors;
 use keelbox_region::Store;

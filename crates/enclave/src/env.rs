@@ -3,7 +3,7 @@
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use keelbox_chain::{Head, Owner, TenantName};
-use keelbox_ledger::Client;
+use keelbox_ledger_client::Client;
 use keelbox_machine::Machine;
 use keelbox_mirror::Mirrors;
 use keelbox_region::Store;

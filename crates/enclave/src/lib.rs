@@ -46,7 +46,7 @@ pub use control::{Pinned, Released};
 pub use enclave::Enclave;
 pub use env::{Env, Event, checked, ledger_out_of_reach};
 pub use error::Error;
-pub use keelbox_ledger::LedgerTime;
+pub use keelbox_ledger_client::LedgerTime;
 pub use keelbox_region::{Blob, Error as TxnError, Space, Txn, Watch};
 pub use relay::{Protocol, Route};
 pub use replies::Pending;

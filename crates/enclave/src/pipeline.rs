@@ -12,7 +12,7 @@ use futures::{
     stream::FuturesOrdered,
 };
 use keelbox_chain::{Head, Record, SigningKey, Version};
-use keelbox_ledger::Verdict;
+use keelbox_ledger_client::Verdict;
 use keelbox_machine::{
     Append, Overlap,
     planted::{self, Bug},

@@ -7,7 +7,7 @@ use std::{
     task::{Context, Poll, Waker},
 };
 
-use keelbox_ledger::{HeardTime, LedgerTime};
+use keelbox_ledger_client::{HeardTime, LedgerTime};
 use parking_lot::Mutex;
 
 use crate::{

@@ -9,7 +9,7 @@ use std::{
 use bytes::Bytes;
 use futures::future::try_join_all;
 use keelbox_chain::{Head, TenantName};
-use keelbox_ledger::{HeardTime, LedgerTime};
+use keelbox_ledger_client::{HeardTime, LedgerTime};
 use keelbox_machine::Machine;
 use keelbox_region::{Blob, Error as RegionError, Pins, Txn};
 use keelbox_seal::Secret;

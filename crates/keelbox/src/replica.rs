@@ -3,7 +3,8 @@
 use std::{sync::Arc, time::Duration};
 
 use anyhow::{Context, Result};
-use keelbox_ledger::{Replica, ReplicaConfig, ReplicaState, ReplicaStatus};
+use keelbox_ledger::{Replica, ReplicaConfig};
+use keelbox_ledger_client::{ReplicaState, ReplicaStatus};
 use keelbox_machine::Machine;
 use keelbox_node::{Common, Files, listen_if_given, monitor, process, registry};
 use keelbox_seal::Role;

@@ -82,27 +82,23 @@ pub(crate) struct Position {
     pub index: u64,
 }
 
-impl From<LeaderId> for Term {
-    fn from(leader: LeaderId) -> Self {
-        Self { number: leader.term, member: leader.node_id }
-    }
+pub(crate) fn term_of(leader: LeaderId) -> Term {
+    Term { number: leader.term, member: leader.node_id }
 }
 
-impl From<Term> for LeaderId {
-    fn from(term: Term) -> Self {
-        Self { term: term.number, node_id: term.member }
-    }
+pub(crate) fn leader_of(term: Term) -> LeaderId {
+    LeaderId { term: term.number, node_id: term.member }
 }
 
 impl From<LogId> for Position {
     fn from(id: LogId) -> Self {
-        Self { term: id.leader_id.into(), index: id.index }
+        Self { term: term_of(id.leader_id), index: id.index }
     }
 }
 
 impl From<Position> for LogId {
     fn from(position: Position) -> Self {
-        Self::new(position.term.into(), position.index)
+        Self::new(leader_of(position.term), position.index)
     }
 }
 

@@ -6,7 +6,7 @@
 use std::{collections::BTreeMap, io, time::Duration};
 
 use keelbox_chain::{HostName, Owner};
-use keelbox_ledger::Client;
+use keelbox_ledger_client::Client;
 use keelbox_seal::{Peer, Role};
 use keelbox_wire::{Link, Node, rpc};
 use tokio::{

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use futures::FutureExt;
 use keelbox_chain::{Head, Owner};
-use keelbox_ledger::Client;
+use keelbox_ledger_client::Client;
 use keelbox_machine::Machine;
 use keelbox_seal::FleetKey;
 use keelbox_store::{Folder, Store};

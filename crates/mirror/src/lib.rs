@@ -26,7 +26,7 @@ pub use heal::HealError;
 pub use hold::Held;
 pub use journal::{Replayed, replay};
 use keelbox_chain::{Head, HostName, Owner, TenantId, TenantName};
-use keelbox_ledger::Client;
+use keelbox_ledger_client::Client;
 use keelbox_machine::Machine;
 use keelbox_seal::{FleetKey, Role};
 use keelbox_store::{Extent, Folder, Mismatch, Store};

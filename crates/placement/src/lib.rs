@@ -19,7 +19,7 @@ use std::{collections::BTreeSet, ops::Deref, sync::Arc, time::Duration};
 
 pub use choose::choose_mirrors;
 use keelbox_chain::{HostName, TenantName};
-use keelbox_ledger::HostInfo;
+use keelbox_ledger_client::HostInfo;
 use keelbox_seal::Role;
 use keelbox_wire::{Services, rpc};
 use parking_lot::Mutex;

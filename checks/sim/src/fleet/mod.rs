@@ -58,7 +58,7 @@ pub struct Fleet {
     pub(crate) log: Log,
     pub(crate) authority: Authority,
     /// The administrator's link to the ledger.
-    pub(crate) ledger: keelbox_ledger::Client,
+    pub(crate) ledger: keelbox_ledger_client::Client,
     pub(crate) is_loaded: bool,
     pub(crate) spoiled_replica: Option<Site>,
     nodes: BTreeMap<Site, Node>,
@@ -110,8 +110,12 @@ impl Fleet {
         let links = world.spawn(office, async move {
             let node = keelbox_wire::Node::new(machine.clone(), &identity, BTreeMap::new())
                 .expect("the identity is whole");
-            let ledger =
-                keelbox_ledger::Client::start(machine.clone(), node, layout.clone(), Default::default());
+            let ledger = keelbox_ledger_client::Client::start(
+                machine.clone(),
+                node,
+                layout.clone(),
+                Default::default(),
+            );
             let admin = Admin::connect(machine, &identity, layout, known, Duration::from_secs(20));
             (admin.expect("the identity is whole"), ledger)
         });

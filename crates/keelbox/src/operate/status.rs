@@ -7,7 +7,7 @@ use keelbox_admin::{
     Admin,
     survey::{State, Survey, TenantStatus},
 };
-use keelbox_ledger::{GroupStatus, ReplicaState, ReplicaStatus};
+use keelbox_ledger_client::{GroupStatus, ReplicaState, ReplicaStatus};
 
 use crate::output::{self, say};
 

@@ -13,7 +13,7 @@ use clap::{Parser, ValueEnum};
 use futures::future::try_join_all;
 use hosts::{Host, Tally};
 use humantime::parse_duration;
-use keelbox_ledger::{Client, ReplicaState};
+use keelbox_ledger_client::{Client, ReplicaState};
 use keelbox_seal::Role;
 use replicas::Replicas;
 use tokio::time::{Instant, sleep, sleep_until};
@@ -172,7 +172,7 @@ async fn boot(hosts: Vec<Host>) -> Result<Vec<Host>> {
 }
 
 async fn terms(admin: &Client) -> Vec<u64> {
-    let term = |group: keelbox_ledger::GroupStatus| {
+    let term = |group: keelbox_ledger_client::GroupStatus| {
         group.replicas.iter().flat_map(|(_, it)| it).map(|it| it.term).max()
     };
     admin.status().await.into_iter().filter_map(term).collect()

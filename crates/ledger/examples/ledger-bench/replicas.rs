@@ -9,7 +9,8 @@ use std::{
 };
 
 use anyhow::{Context, Result};
-use keelbox_ledger::{Client, ClientConfig, Replica, ReplicaConfig};
+use keelbox_ledger::{Replica, ReplicaConfig};
+use keelbox_ledger_client::{Client, ClientConfig};
 use keelbox_machine::Machine;
 use keelbox_seal::{Authority, Bundle, LedgerLayout, Peer, ReplicaAddress, Role};
 use keelbox_wire::Node;

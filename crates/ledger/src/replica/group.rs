@@ -15,7 +15,7 @@ use tokio::{
     time::{Instant, sleep},
 };
 
-use super::{Process, life::Life, metrics::GroupMetrics};
+use super::{Process, incarnation::Incarnation, metrics::GroupMetrics};
 use crate::{
     ReplicaState, ReplicaStatus,
     protocol::Tier,
@@ -32,7 +32,7 @@ pub(super) struct Group {
     pub me: usize,
     pub metrics: GroupMetrics,
     /// `None` while the disk is being read. One that has failed stays until then, to answer starting peers.
-    pub life: watch::Sender<Option<Arc<Life>>>,
+    pub incarnation: watch::Sender<Option<Arc<Incarnation>>>,
 }
 
 pub(super) fn folder(machine: &Machine, bundle: &Bundle, disk: &Path, number: usize) -> Folder {
@@ -43,7 +43,7 @@ pub(super) fn folder(machine: &Machine, bundle: &Bundle, disk: &Path, number: us
 
 impl Group {
     pub fn new(process: Arc<Process>, number: usize, me: usize, metrics: GroupMetrics) -> Self {
-        Self { process, number, me, metrics, life: watch::Sender::new(None) }
+        Self { process, number, me, metrics, incarnation: watch::Sender::new(None) }
     }
 
     pub fn members(&self) -> &[String] {
@@ -56,8 +56,8 @@ impl Group {
         (0..self.members().len()).filter(move |&member| member != me)
     }
 
-    pub fn life(&self) -> Option<Arc<Life>> {
-        self.life.borrow().clone()
+    pub fn incarnation(&self) -> Option<Arc<Incarnation>> {
+        self.incarnation.borrow().clone()
     }
 
     /// Runs until the process stops. A failed write is never retried in place: the group starts again from
@@ -69,8 +69,8 @@ impl Group {
             let (folder, began) =
                 (folder(machine, &config.bundle, &config.disk, self.number), Instant::now());
             let ended = stopping.run_until_cancelled(self.live(folder.clone())).await;
-            if let Some(life) = self.life() {
-                life.end().await;
+            if let Some(incarnation) = self.incarnation() {
+                incarnation.end().await;
             }
             folder.close().await;
             self.metrics.show(&self.status());
@@ -79,7 +79,7 @@ impl Group {
                     tracing::warn!(group = self.number, %folder, %error, "the group starts again")
                 }
                 ended => {
-                    self.life.send_replace(None);
+                    self.incarnation.send_replace(None);
                     return ended.map_or(Ok(()), Err);
                 }
             }
@@ -91,42 +91,43 @@ impl Group {
 
     async fn live(self: &Arc<Self>, folder: Folder) -> io::Error {
         let (members, volume_bytes) = (self.members().len(), self.process.config.volume_bytes);
-        self.life.send_replace(None);
+        self.incarnation.send_replace(None);
         let (opened, syncs) = (folder.clone(), self.metrics.sync_seconds.clone());
         match folder.blocking(move || Store::open(opened, members, volume_bytes, syncs)).await {
             Ok(store) => {
-                let life = Life::new(self.clone(), store);
-                self.life.send_replace(Some(life.clone()));
-                life.run().await.err().unwrap_or_else(|| io::Error::other("Raft has stopped"))
+                let incarnation = Incarnation::new(self.clone(), store);
+                self.incarnation.send_replace(Some(incarnation.clone()));
+                incarnation.run().await.err().unwrap_or_else(|| io::Error::other("Raft has stopped"))
             }
             Err(error) => error,
         }
     }
 
     pub fn status(&self) -> ReplicaStatus {
-        let Some(life) = self.life() else { return ReplicaStatus::default() };
-        let state = match life.running().ok() {
+        let Some(incarnation) = self.incarnation() else { return ReplicaStatus::default() };
+        let state = match incarnation.running().ok() {
             None => ReplicaState::Starting,
-            Some(_) if life.office.borrow().is_some() => ReplicaState::Leader,
-            Some(_) if life.is_lost() => ReplicaState::CatchingUp,
+            Some(_) if incarnation.leader.borrow().is_some() => ReplicaState::Leader,
+            Some(_) if incarnation.is_lost() => ReplicaState::CatchingUp,
             Some(_) => ReplicaState::Follower,
         };
-        let (applied, chains, shelves) = {
-            let state = life.store.state.lock();
-            let shelf = |tier| (tier, state.shelf(tier).retained(), state.shelf(tier).bytes());
-            (state.stored.applied.unwrap_or_default().index, state.chains() as u64, Tier::BOTH.map(shelf))
+        let (applied, chains, catalogues) = {
+            let state = incarnation.store.state.lock();
+            let catalogue = |tier| (tier, state.catalogue(tier).retained(), state.catalogue(tier).bytes());
+            (state.stored.applied.unwrap_or_default().index, state.chains() as u64, Tier::BOTH.map(catalogue))
         };
-        let missing =
-            shelves.iter().map(|(tier, retained, _)| life.store.archive.missing(*tier, retained.clone()));
+        let missing = catalogues
+            .iter()
+            .map(|(tier, retained, _)| incarnation.store.archive.missing(*tier, retained.clone()));
         ReplicaStatus {
             state,
-            term: life.store.log.report().vote.number,
+            term: incarnation.store.log.report().vote.number,
             applied,
             chains,
-            history_bytes: shelves.iter().map(|(_, _, bytes)| bytes).sum(),
+            history_bytes: catalogues.iter().map(|(_, _, bytes)| bytes).sum(),
             missing_volumes: missing.map(|numbers| numbers.len() as u64).sum(),
-            disk_free_bytes: life.free_bytes.load(Relaxed),
-            full: life.full.load(Relaxed),
+            disk_free_bytes: incarnation.free_bytes.load(Relaxed),
+            full: incarnation.full.load(Relaxed),
         }
     }
 }

@@ -48,12 +48,12 @@ async fn search(
     tenant: TenantId,
     job: impl FnOnce(&Store) -> Finding + Send + 'static,
 ) -> Option<Finding> {
-    let life = groups.get(&group)?.life()?;
-    let name: TenantName = life.store.state.lock().chain(tenant)?.head.descriptor().name.clone();
+    let incarnation = groups.get(&group)?.incarnation()?;
+    let name: TenantName = incarnation.store.state.lock().chain(tenant)?.head.descriptor().name.clone();
     if peer.role == Role::Auditor && name.as_str() != peer.name {
         return Some(Finding::Forbidden);
     }
-    let _turn = life.group.process.reading.acquire().await;
-    let store = life.store.clone();
-    life.store.folder.blocking(move || Ok(job(&store))).await.ok()
+    let _turn = incarnation.group.process.reading.acquire().await;
+    let store = incarnation.store.clone();
+    incarnation.store.folder.blocking(move || Ok(job(&store))).await.ok()
 }

@@ -1,21 +1,21 @@
 //! One process of the ledger: a replica of each group that names it.
 
+mod clients;
 mod clock;
 mod config;
+mod duties;
 mod election;
-mod front;
 mod group;
+mod incarnation;
 mod inquiries;
-mod librarian;
-mod life;
+mod leader;
 mod messages;
 mod metrics;
 mod network;
-mod office;
 mod peers;
 mod presence;
-mod steward;
 mod stream;
+mod volumes;
 
 use std::{collections::BTreeMap, io, path::Path, sync::Arc};
 
@@ -124,8 +124,8 @@ impl Replica {
 
     /// Hands its leaderships over, and stops.
     pub async fn stop(self) {
-        let lives: Vec<_> = self.groups.values().filter_map(|group| group.life()).collect();
-        join_all(lives.iter().map(|life| steward::resign(life))).await;
+        let incarnations: Vec<_> = self.groups.values().filter_map(|group| group.incarnation()).collect();
+        join_all(incarnations.iter().map(|incarnation| duties::resign(incarnation))).await;
         drop(self.running);
         self.tasks.wait().await;
     }
@@ -161,7 +161,7 @@ fn services(groups: &Groups, stopping: &CancellationToken) -> Services {
             });
         };
     }
-    serve!(BATCH_SERVICE, CLIENTS, front::serve);
+    serve!(BATCH_SERVICE, CLIENTS, clients::serve);
     serve!(INQUIRY_SERVICE, CLIENTS, inquiries::serve);
     serve!(messages::CALL_SERVICE, &[Role::Ledger], peers::serve);
     serve!(messages::STREAM_SERVICE, &[Role::Ledger], stream::serve);

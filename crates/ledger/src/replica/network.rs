@@ -24,7 +24,7 @@ use openraft::{
 use tokio::{sync::mpsc, time::timeout};
 
 use super::{
-    life::Life,
+    incarnation::Incarnation,
     messages::{Acknowledgement, Appended, Reply, Request, STREAM_SERVICE, StartId, Streamed, unexpected},
     stream::{STREAM_PATIENCE, forward},
 };
@@ -37,10 +37,10 @@ const INSTALL_DEADLINE: Duration = Duration::from_secs(30);
 type Rpc<T> = Result<T, RPCError<Types>>;
 type Results<'s> = BoxStream<'s, Rpc<AppendResult<Types>>>;
 
-pub(super) struct Network(pub Arc<Life>);
+pub(super) struct Network(pub Arc<Incarnation>);
 
 pub(super) struct Connection {
-    life: Arc<Life>,
+    incarnation: Arc<Incarnation>,
     peer: usize,
     for_heartbeats: bool,
 }
@@ -49,11 +49,11 @@ impl RaftNetworkFactory<Types> for Network {
     type Network = Connection;
 
     async fn new_client(&mut self, target: u8, _: &EmptyNode) -> Connection {
-        Connection { life: self.0.clone(), peer: target.into(), for_heartbeats: false }
+        Connection { incarnation: self.0.clone(), peer: target.into(), for_heartbeats: false }
     }
 
     async fn new_heartbeat_client(&mut self, target: u8, _: &EmptyNode) -> Connection {
-        Connection { life: self.0.clone(), peer: target.into(), for_heartbeats: true }
+        Connection { incarnation: self.0.clone(), peer: target.into(), for_heartbeats: true }
     }
 }
 
@@ -63,7 +63,7 @@ fn unreachable(error: io::Error) -> RPCError<Types> {
 
 impl Connection {
     async fn call(&self, request: Request) -> Rpc<Reply> {
-        self.life.call(&self.life.calls, self.peer, request).await.map_err(unreachable)
+        self.incarnation.call(&self.incarnation.calls, self.peer, request).await.map_err(unreachable)
     }
 
     async fn ask_for_vote(&self, request: Request) -> Rpc<VoteResponse<Types>> {
@@ -72,14 +72,14 @@ impl Connection {
     }
 
     async fn open(&self) -> io::Result<(StartId, Sender<Streamed>, Receiver<Acknowledgement>)> {
-        let group = &self.life.group;
+        let group = &self.incarnation.group;
         let link = group.process.directory.connect(&group.members()[self.peer], STREAM_SERVICE).await?;
         let (mut sender, mut receiver) = link.split();
-        sender.send(&Streamed::Open(self.life.envelope(()))).await?;
+        sender.send(&Streamed::Open(self.incarnation.envelope(()))).await?;
         let Acknowledgement::Opened(outcome) = timeout(STREAM_PATIENCE, receiver.recv()).await?? else {
             return Err(unexpected());
         };
-        Ok((self.life.accept(self.peer, outcome)?.0, sender, receiver))
+        Ok((self.incarnation.accept(self.peer, outcome)?.0, sender, receiver))
     }
 
     async fn replicate<S>(&self, requests: S) -> io::Result<Results<'_>>
@@ -104,11 +104,11 @@ impl Connection {
                     // openraft keeps all that an open stream has yet to send, so a slow follower would use up
                     // the leader's memory. It gets a snapshot instead.
                     Acknowledgement::Appended(Appended::Matched(Some(last)))
-                        if self.life.store.is_forgetting(last.index + 1) =>
+                        if self.incarnation.store.is_forgetting(last.index + 1) =>
                     {
                         Err(io::Error::other("the follower is too far behind"))
                     }
-                    Acknowledgement::Appended(result) if self.life.knows(self.peer, start) => {
+                    Acknowledgement::Appended(result) if self.incarnation.knows(self.peer, start) => {
                         Ok(Some((result.result(), (unanswered, receiver))))
                     }
                     _ => Err(unexpected()),
@@ -127,7 +127,7 @@ impl Connection {
         }
         timeout(STREAM_PATIENCE, sender.send(&Streamed::SnapshotEnd(vote, applied))).await??;
         match timeout(INSTALL_DEADLINE, receiver.recv()).await?? {
-            Acknowledgement::Installed(vote) if self.life.knows(self.peer, start) => Ok(vote),
+            Acknowledgement::Installed(vote) if self.incarnation.knows(self.peer, start) => Ok(vote),
             _ => Err(unexpected()),
         }
     }

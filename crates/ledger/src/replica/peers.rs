@@ -18,7 +18,7 @@ use tokio::time::Instant;
 
 use super::{
     Groups,
-    life::Life,
+    incarnation::Incarnation,
     messages::{Calls, Envelope, Health, Outcome, Refusal, Reply, Request, StartId},
 };
 use crate::{
@@ -28,7 +28,7 @@ use crate::{
 
 const CALL_DEADLINE: Duration = Duration::from_secs(2);
 
-impl Life {
+impl Incarnation {
     pub fn envelope<T>(&self, body: T) -> Envelope<T> {
         let advertised = self.group.process.config.advertise.clone();
         Envelope { group: self.group.number, start: self.start, advertised, body }
@@ -82,7 +82,7 @@ impl Life {
         Ok(match request {
             Request::Probe { nonce } => {
                 let first_retained =
-                    Tier::BOTH.map(|tier| self.store.state.lock().shelf(tier).retained().start);
+                    Tier::BOTH.map(|tier| self.store.state.lock().catalogue(tier).retained().start);
                 let addresses = self.group.process.directory.advertised(self.group.number);
                 Reply::Report { nonce, report: self.store.log.report(), first_retained, addresses }
             }
@@ -107,7 +107,7 @@ impl Life {
             Request::Vote(request) => {
                 Reply::Voted(self.may_vote(&request)?.vote(request).await.map_err(stopped)?)
             }
-            // A transfer starts a campaign, whatever the steward thinks.
+            // A transfer starts a campaign, whatever the watchdog thinks.
             Request::Transfer(_) if self.is_lost() => return Err(Refusal::BelowFloor),
             Request::Transfer(request) => {
                 Reply::Transferred(self.running()?.handle_transfer_leader(request).await.map_err(stopped)?)
@@ -126,20 +126,25 @@ pub(super) fn admit<T>(
     from: &Peer,
     envelope: &Envelope<T>,
     new: bool,
-) -> Result<(Arc<Life>, usize), Refusal> {
+) -> Result<(Arc<Incarnation>, usize), Refusal> {
     let group = groups.get(&envelope.group).ok_or(Refusal::Starting)?;
     let peer = group.peers().find(|&peer| group.members()[peer] == from.name).ok_or(Refusal::Starting)?;
-    let life = group.life().ok_or(Refusal::Starting)?;
-    if new && life.peers.lock()[peer].start.replace(envelope.start).is_some_and(|old| old != envelope.start) {
-        life.calls.hang_up(&from.name);
+    let incarnation = group.incarnation().ok_or(Refusal::Starting)?;
+    if new
+        && incarnation.peers.lock()[peer]
+            .start
+            .replace(envelope.start)
+            .is_some_and(|old| old != envelope.start)
+    {
+        incarnation.calls.hang_up(&from.name);
     }
-    if !life.knows(peer, envelope.start) {
+    if !incarnation.knows(peer, envelope.start) {
         return Err(Refusal::Superseded);
     }
     if let Some(address) = &envelope.advertised {
         group.process.directory.learn(&from.name, address);
     }
-    Ok((life, peer))
+    Ok((incarnation, peer))
 }
 
 pub(super) async fn serve(groups: Groups, from: Peer, link: Link) -> io::Result<()> {
@@ -147,10 +152,14 @@ pub(super) async fn serve(groups: Groups, from: Peer, link: Link) -> io::Result<
         let new = matches!(envelope.body, Request::Probe { nonce } if nonce == envelope.start);
         let admitted = admit(&groups, &from, &envelope, new);
         async move {
-            let (life, peer) = admitted?;
-            let reply = (life.answer(envelope.body).await?, life.wall_time());
+            let (incarnation, peer) = admitted?;
+            let reply = (incarnation.answer(envelope.body).await?, incarnation.wall_time());
             // What this replica has told a later start may not include what it has just done for this one.
-            if life.knows(peer, envelope.start) { Ok((life.start, reply)) } else { Err(Refusal::Superseded) }
+            if incarnation.knows(peer, envelope.start) {
+                Ok((incarnation.start, reply))
+            } else {
+                Err(Refusal::Superseded)
+            }
         }
     })
     .await;

@@ -11,7 +11,7 @@ use tokio::time::{Instant, sleep, timeout};
 
 use super::{
     Groups,
-    life::Life,
+    incarnation::Incarnation,
     messages::{Acknowledgement, Streamed, unexpected},
     peers::admit,
 };
@@ -56,25 +56,26 @@ pub(super) async fn forward<T: Serialize>(
 pub(super) async fn serve(groups: Groups, from: Peer, link: Link) -> io::Result<()> {
     let (mut sender, mut receiver) = link.split::<Acknowledgement, Streamed>();
     let Streamed::Open(envelope) = next(&mut receiver).await? else { return Err(unexpected()) };
-    let admitted = admit(&groups, &from, &envelope, false).and_then(|(life, peer)| {
-        let raft = life.running()?.clone();
-        Ok((life, peer, raft))
+    let admitted = admit(&groups, &from, &envelope, false).and_then(|(incarnation, peer)| {
+        let raft = incarnation.running()?.clone();
+        Ok((incarnation, peer, raft))
     });
-    let outcome = admitted.as_ref().map(|(life, ..)| (life.start, ())).map_err(|refusal| *refusal);
+    let outcome =
+        admitted.as_ref().map(|(incarnation, ..)| (incarnation.start, ())).map_err(|refusal| *refusal);
     sender.send(&Acknowledgement::Opened(outcome)).await?;
-    let (life, peer, raft) = admitted.map_err(io::Error::other)?;
+    let (incarnation, peer, raft) = admitted.map_err(io::Error::other)?;
     let current = {
-        let life = life.clone();
-        move || life.knows(peer, envelope.start)
+        let incarnation = incarnation.clone();
+        move || incarnation.knows(peer, envelope.start)
     };
     let following = async {
         match next(&mut receiver).await? {
-            Streamed::Append(first) => follow(&life, &raft, first, sender, receiver, current).await,
-            first => install(&life, &raft, first, sender, receiver, current).await,
+            Streamed::Append(first) => follow(&incarnation, &raft, first, sender, receiver, current).await,
+            first => install(&incarnation, &raft, first, sender, receiver, current).await,
         }
     };
-    let ended = life.ended.run_until_cancelled(following).await;
-    life.hung_up.store(true, Relaxed);
+    let ended = incarnation.ended.run_until_cancelled(following).await;
+    incarnation.hung_up.store(true, Relaxed);
     ended.unwrap_or(Ok(()))
 }
 
@@ -83,7 +84,7 @@ async fn next(receiver: &mut Receiver<Streamed>) -> io::Result<Streamed> {
 }
 
 async fn follow(
-    life: &Life,
+    incarnation: &Incarnation,
     raft: &Raft,
     first: AppendEntriesRequest<Types>,
     sender: Sender<Acknowledgement>,
@@ -99,7 +100,7 @@ async fn follow(
     let mut matched = None;
     let acknowledge = |result: Result<AppendResult<Types>, _>| {
         let result = result.map_err(io::Error::other)?;
-        life.note(&result);
+        incarnation.note(&result);
         let is_news = result.as_ref().map_or(true, |last| matched.replace(*last) != Some(*last));
         Ok((Acknowledgement::Appended(result.into()), is_news))
     };
@@ -111,7 +112,7 @@ async fn follow(
 }
 
 async fn install(
-    life: &Life,
+    incarnation: &Incarnation,
     raft: &Raft,
     mut message: Streamed,
     mut sender: Sender<Acknowledgement>,
@@ -124,7 +125,7 @@ async fn install(
         message = next(&mut receiver).await?;
     }
     let (Streamed::SnapshotEnd(vote, applied), true) = (message, current()) else { return Err(unexpected()) };
-    let snapshot = raft::snapshot(applied, life.group.members().len(), bytes.into());
+    let snapshot = raft::snapshot(applied, incarnation.group.members().len(), bytes.into());
     let response = raft.install_full_snapshot(vote, snapshot).await.map_err(io::Error::other)?;
     if current() { sender.send(&Acknowledgement::Installed(response.vote)).await } else { Ok(()) }
 }

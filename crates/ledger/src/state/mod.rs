@@ -3,8 +3,8 @@
 //! A record is appended only if its chain's head admits it, nothing replaces it, and it leaves the history
 //! only when its retention has run out on the ledger's time. Heads never leave.
 
+mod catalogue;
 mod chain;
-mod shelf;
 #[cfg(test)]
 mod tests;
 
@@ -15,10 +15,10 @@ use std::{
     time::Duration,
 };
 
+pub(crate) use catalogue::Catalogue;
 pub(crate) use chain::Chain;
 use keelbox_chain::{Head, HostName, Record, Rejection, TenantId, TenantName};
 use serde::{Deserialize, Deserializer, Serialize};
-pub(crate) use shelf::Shelf;
 
 use crate::{
     LedgerTime, Retention, Verdict,
@@ -65,7 +65,7 @@ pub(crate) struct Stored {
     pub applied: Option<Position>,
     /// For how long the history has aged.
     age: Duration,
-    shelves: [Shelf; 2],
+    catalogues: [Catalogue; 2],
     draining: BTreeSet<HostName>,
     /// In the order of their creation.
     chains: Vec<Chain>,
@@ -129,8 +129,8 @@ impl State {
         self.stored.draining.contains(host)
     }
 
-    pub fn shelf(&self, tier: Tier) -> &Shelf {
-        &self.stored.shelves[tier as usize]
+    pub fn catalogue(&self, tier: Tier) -> &Catalogue {
+        &self.stored.catalogues[tier as usize]
     }
 
     /// Returns an answer for each write, and the volumes that have closed.
@@ -147,7 +147,7 @@ impl State {
     }
 
     fn age(&mut self, tier: Tier, retention: Duration, volume_bytes: u64) -> Option<(VolumeId, Runs)> {
-        let number = self.stored.shelves[tier as usize].age(self.stored.age, retention, volume_bytes)?;
+        let number = self.stored.catalogues[tier as usize].age(self.stored.age, retention, volume_bytes)?;
         let runs = self.stored.chains.iter_mut().map(|chain| mem::take(&mut chain.open[tier as usize]));
         Some(((tier, number), runs.filter(|run| !run.is_empty()).collect()))
     }
@@ -175,7 +175,7 @@ impl State {
         };
         let tier = Tier::of(record) as usize;
         self.stored.chains[place].open[tier].push(record.clone());
-        self.stored.shelves[tier].add(self.stored.age, record.bytes().len());
+        self.stored.catalogues[tier].add(self.stored.age, record.bytes().len());
         Ok(())
     }
 

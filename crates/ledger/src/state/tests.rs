@@ -104,7 +104,7 @@ fn retention_only_lengthens_and_no_jump_of_a_clock_cuts_it_short() {
     let mut state = State::default();
     let mut writer = created(&mut state, "a", "h");
     state.apply(&Command { volume_bytes: 1, ..command([writer.anchor()]) });
-    let retained = |state: &State| Tier::BOTH.map(|tier| state.shelf(tier).retained().count());
+    let retained = |state: &State| Tier::BOTH.map(|tier| state.catalogue(tier).retained().count());
     state.apply(&Command { elapsed: Duration::from_secs(1 << 40), ..command([]) });
     let short = Retention { anchors: Duration::ZERO, fences: Duration::ZERO };
     pass(&mut state, 79, short);

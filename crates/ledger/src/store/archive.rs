@@ -137,7 +137,7 @@ impl Store {
     ) -> Option<(Range<u64>, Vec<Record>)> {
         let state = self.state.lock();
         let chain = state.chain(tenant).filter(|chain| chain.head.slot() >= slot)?;
-        Some((state.shelf(tier).retained(), wanted.pick(chain.open(tier))))
+        Some((state.catalogue(tier).retained(), wanted.pick(chain.open(tier))))
     }
 
     /// One page of a chain's history. Blocks.
@@ -204,7 +204,7 @@ impl Store {
 
     /// What to say of a volume that could not be read. It may have expired a moment ago.
     fn absent(&self, tier: Tier, number: u64) -> Finding {
-        if self.state.lock().shelf(tier).retained().contains(&number) {
+        if self.state.lock().catalogue(tier).retained().contains(&number) {
             Finding::Missing
         } else {
             Finding::NotYet

@@ -28,7 +28,7 @@ use super::{
 use crate::{
     Report,
     protocol::Term,
-    raft::{Encoded, Entry, LogId, Position, Types, Vote},
+    raft::{Encoded, Entry, LogId, Position, Types, Vote, leader_of, term_of},
 };
 
 /// The most that one message to a follower carries, beyond its first entry.
@@ -301,7 +301,7 @@ impl RaftLogReader<Types> for Log {
 
     async fn read_vote(&mut self) -> io::Result<Option<Vote>> {
         let memory = self.0.memory.lock();
-        Ok(Some(Vote { leader_id: memory.vote.into(), committed: memory.elected }))
+        Ok(Some(Vote { leader_id: leader_of(memory.vote), committed: memory.elected }))
     }
 }
 
@@ -321,8 +321,10 @@ impl RaftLogStorage<Types> for Log {
     }
 
     async fn save_vote(&mut self, vote: &Vote) -> io::Result<()> {
-        self.change_and_sync(|memory| (memory.vote, memory.elected) = (vote.leader_id.into(), vote.committed))
-            .await
+        self.change_and_sync(|memory| {
+            (memory.vote, memory.elected) = (term_of(vote.leader_id), vote.committed)
+        })
+        .await
     }
 
     async fn append<I>(&mut self, entries: I, callback: IOFlushed<Types>) -> io::Result<()>

@@ -2,7 +2,8 @@
 
 use futures::{TryStreamExt, future::join_all};
 use keelbox_chain::{FenceKind, Rejection, SigningKey};
-use keelbox_ledger::{ClientConfig, Forbidden, HistoryError, Verdict, Writer};
+use keelbox_ledger::Writer;
+use keelbox_ledger_client::{ClientConfig, Forbidden, HistoryError, Verdict};
 use keelbox_machine::Machine;
 use keelbox_seal::Role;
 use tokio::time::{Instant, sleep};

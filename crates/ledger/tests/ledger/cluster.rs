@@ -9,9 +9,8 @@ use std::{
 
 use futures::{TryStreamExt, future::join_all};
 use keelbox_chain::{Head, Record, Rejection};
-use keelbox_ledger::{
-    Client, ClientConfig, Replica, ReplicaConfig, ReplicaState, ReplicaStatus, Verdict, Writer,
-};
+use keelbox_ledger::{Replica, ReplicaConfig, Writer};
+use keelbox_ledger_client::{Client, ClientConfig, ReplicaState, ReplicaStatus, Verdict};
 use keelbox_machine::{
     Machine,
     memory::{Loss, MemoryDisk},

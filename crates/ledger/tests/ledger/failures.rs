@@ -1,7 +1,7 @@
 //! Replicas that crash, hang, are cut off or have a failing disk. Times are on the paused clock.
 
 use futures::future::join_all;
-use keelbox_ledger::{ReplicaState, Verdict};
+use keelbox_ledger_client::{ReplicaState, Verdict};
 use keelbox_machine::memory::{Faults, Loss};
 use tokio::time::{Instant, sleep};
 

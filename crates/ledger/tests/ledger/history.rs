@@ -2,7 +2,8 @@
 
 use futures::TryStreamExt;
 use keelbox_chain::{Record, Rejection};
-use keelbox_ledger::{HistoryError, ReplicaState, Retention, Verdict, Writer};
+use keelbox_ledger::{Retention, Writer};
+use keelbox_ledger_client::{HistoryError, ReplicaState, Verdict};
 use tokio::time::sleep;
 
 use crate::cluster::{Cluster, millis, rejected, seconds, soon, until};

@@ -2,7 +2,8 @@
 
 use std::{io::ErrorKind, path::Path};
 
-use keelbox_ledger::{ClientConfig, Replica, ReplicaState, Verdict, Writer};
+use keelbox_ledger::{Replica, Writer};
+use keelbox_ledger_client::{ClientConfig, ReplicaState, Verdict};
 use keelbox_machine::memory::{Loss, MemoryDisk};
 use keelbox_seal::Role;
 use tokio::time::sleep;

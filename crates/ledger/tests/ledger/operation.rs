@@ -1,7 +1,7 @@
 //! Groups, moves, presence and status.
 
 use keelbox_chain::{Owner, RunId};
-use keelbox_ledger::{Client, ClientConfig, ReplicaState};
+use keelbox_ledger_client::{Client, ClientConfig, ReplicaState};
 use keelbox_machine::memory::MemoryDisk;
 use keelbox_seal::Role;
 use tokio::time::{Instant, sleep};

@@ -4,7 +4,8 @@ use std::sync::Arc;
 
 use futures::future::join_all;
 use keelbox_chain::Record;
-use keelbox_ledger::{Client, ClientConfig, Verdict, Writer};
+use keelbox_ledger::Writer;
+use keelbox_ledger_client::{Client, ClientConfig, Verdict};
 use keelbox_machine::memory::{Faults, Loss, MemoryDisk};
 use keelbox_seal::Role;
 use parking_lot::Mutex;

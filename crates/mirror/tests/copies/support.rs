@@ -11,7 +11,7 @@ use std::{
 use bytes::Bytes;
 use futures::{FutureExt, future::BoxFuture};
 use keelbox_chain::{Descriptor, FenceKind, Head, HostName, Owner, Record, RunId, TenantId, Version};
-use keelbox_ledger::{Client, ClientConfig};
+use keelbox_ledger_client::{Client, ClientConfig};
 use keelbox_machine::{
     Listener, Machine, Net, Os, Stream, System,
     memory::{Loss, MemoryDisk},

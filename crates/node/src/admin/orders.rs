@@ -1,7 +1,7 @@
 //! The orders that fit in one request and one reply.
 
 use keelbox_chain::{Descriptor, FenceKind, Generation, Head, TenantName};
-use keelbox_ledger::Verdict;
+use keelbox_ledger_client::Verdict;
 use keelbox_region::Error as RegionError;
 use keelbox_seal::Secret;
 

@@ -20,13 +20,13 @@ use tokio_util::{sync::CancellationToken, task::AbortOnDropHandle};
 
 use super::{
     clock::Clock,
+    duties,
     election::{HEARTBEAT, LOYALTY},
     group::Group,
-    librarian,
+    leader::{self, Leader},
     messages::{self, Health, Reply, Request, StartId},
     network::Network,
-    office::{self, Office},
-    steward,
+    volumes,
 };
 use crate::{
     LedgerTime, Recovery,
@@ -44,7 +44,7 @@ const COMPLAINT_INTERVAL: Duration = Duration::from_secs(5);
 /// A sync that has taken this long counts as hung.
 const HUNG_DISK: Duration = Duration::from_secs(1);
 
-pub(super) struct Life {
+pub(super) struct Incarnation {
     pub group: Arc<Group>,
     /// Tells this start from every other of the same replica.
     pub start: StartId,
@@ -54,13 +54,13 @@ pub(super) struct Life {
     /// Empty until every peer has answered and the highest vote is durable.
     pub raft: OnceLock<Raft>,
     /// `Some` while this replica leads.
-    pub office: watch::Sender<Option<Arc<Office>>>,
+    pub leader: watch::Sender<Option<Arc<Leader>>>,
     /// What is known of each member.
     pub peers: Mutex<Vec<PeerView>>,
     pub calls: messages::Calls,
-    /// A leader has been heard since the steward last looked.
+    /// A leader has been heard since the watchdog last looked.
     pub heard: AtomicBool,
-    /// A link from the leader has closed since the steward last looked.
+    /// A link from the leader has closed since the watchdog last looked.
     pub hung_up: AtomicBool,
     pub free_bytes: AtomicU64,
     pub full: AtomicBool,
@@ -76,7 +76,7 @@ pub(super) struct PeerView {
     pub health: Option<Health>,
 }
 
-impl Life {
+impl Incarnation {
     pub fn new(group: Arc<Group>, store: Arc<Store>) -> Arc<Self> {
         let (start, members) = (u128::from_le_bytes(group.process.machine.random()), group.members().len());
         Arc::new(Self {
@@ -84,7 +84,7 @@ impl Life {
             recovery: Mutex::new(Recovery::start(group.me, members, start, store.log.report())),
             clock: Mutex::new(Clock::new(group.me, members, Instant::now())),
             raft: OnceLock::new(),
-            office: watch::Sender::new(None),
+            leader: watch::Sender::new(None),
             peers: Mutex::new(vec![PeerView::default(); members]),
             calls: Caller::new(messages::CALL_SERVICE),
             heard: false.into(),
@@ -104,7 +104,7 @@ impl Life {
     }
 
     async fn recover_and_serve(self: &Arc<Self>) -> io::Result<()> {
-        steward::measure_disk(self).await?;
+        duties::measure_disk(self).await?;
         let vote = self.ask_peers(self.start).await;
         self.store.log.adopt(vote).await?;
         let (state_machine, chores) = StateMachine::new(self.store.clone());
@@ -113,14 +113,14 @@ impl Life {
         let raft = raft.map_err(io::Error::other)?;
         let raft = self.raft.get_or_init(|| raft);
         tracing::info!(group = self.group.number, lost = self.is_lost(), "every peer has answered");
-        // The office is busy, so it has a task to itself.
-        let office = AbortOnDropHandle::new(tokio::spawn(office::hold(self.clone(), raft.clone())));
+        // Leading is busy work, so it has a task to itself.
+        let leader = AbortOnDropHandle::new(tokio::spawn(leader::hold(self.clone(), raft.clone())));
         tokio::select! {
             biased;
             ended = self.store.do_chores(chores, raft, || self.slowest_follower()) => ended,
-            ended = steward::run(self, raft) => ended,
-            ended = librarian::run(self) => ended,
-            ended = office => ended?,
+            ended = duties::run(self, raft) => ended,
+            ended = volumes::run(self) => ended,
+            ended = leader => ended?,
         }
     }
 
@@ -190,7 +190,7 @@ impl Life {
 
     /// The least that a follower which answers has applied, if this replica leads.
     fn slowest_follower(&self) -> u64 {
-        let leading = self.office.borrow().is_some();
+        let leading = self.leader.borrow().is_some();
         let applied = self.peers.lock().iter().filter_map(|peer| Some(peer.health?.applied)).min();
         applied.filter(|_| leading).unwrap_or(u64::MAX)
     }
@@ -210,7 +210,7 @@ impl Life {
 
     pub async fn end(&self) {
         self.ended.cancel();
-        self.office.send_replace(None);
+        self.leader.send_replace(None);
         if let Some(raft) = self.raft.get() {
             drop(raft.shutdown().await);
         }
@@ -220,7 +220,7 @@ impl Life {
 fn raft_config() -> Arc<Config> {
     let config = Config {
         heartbeat_interval: HEARTBEAT.as_millis() as u64,
-        // The steward starts elections. openraft takes from these only how long it stays loyal to a leader.
+        // The watchdog starts elections. openraft takes from these only how long it stays loyal to a leader.
         enable_elect: false,
         election_timeout_min: LOYALTY.as_millis() as u64 - 1,
         election_timeout_max: LOYALTY.as_millis() as u64,

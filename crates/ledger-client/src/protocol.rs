@@ -14,16 +14,16 @@ use serde::{Deserialize, Serialize};
 use crate::LedgerTime;
 
 /// The service that carries batches.
-pub(crate) const BATCH_SERVICE: &str = "ledger";
+pub const BATCH_SERVICE: &str = "ledger";
 /// The service that answers an [`Inquiry`].
-pub(crate) const INQUIRY_SERVICE: &str = "ledger-inquiry";
+pub const INQUIRY_SERVICE: &str = "ledger-inquiry";
 
 /// The most operations in one batch.
-pub(crate) const MAX_BATCH_OPS: usize = 1024;
+pub const MAX_BATCH_OPS: usize = 1024;
 /// The most heads in one answer. A batch asks for at most one such page.
-pub(crate) const MAX_PAGE_HEADS: usize = 1024;
+pub const MAX_PAGE_HEADS: usize = 1024;
 /// How often a replica repeats its notice, so that a client can tell a dead link from a quiet one.
-pub(crate) const NOTICE_INTERVAL: Duration = Duration::from_millis(500);
+pub const NOTICE_INTERVAL: Duration = Duration::from_millis(500);
 
 /// What became of a record.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -96,7 +96,7 @@ pub struct ReplicaStatus {
 
 /// One leadership. A later one compares greater.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub(crate) struct Term {
+pub struct Term {
     pub number: u64,
     /// The leader's position among the group's members.
     pub member: u8,
@@ -104,13 +104,13 @@ pub(crate) struct Term {
 
 /// An unbroken stretch of one term, during which its leader had a quorum. A later one compares greater.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub(crate) struct Tenure {
+pub struct Tenure {
     pub term: Term,
     pub stretch: u64,
 }
 
 #[derive(Debug, Serialize, Deserialize)]
-pub(crate) enum ToReplica {
+pub enum ToReplica {
     /// The first message of a link.
     Open {
         group: usize,
@@ -120,14 +120,14 @@ pub(crate) enum ToReplica {
 }
 
 #[derive(Debug, Serialize, Deserialize)]
-pub(crate) struct Batch {
+pub struct Batch {
     pub id: u64,
     pub tenure: Tenure,
     pub ops: Vec<Op>,
 }
 
 #[derive(Debug, Serialize, Deserialize)]
-pub(crate) enum ToClient {
+pub enum ToClient {
     Notice(Notice),
     /// One answer for each of the batch's operations, and the gap that the leader wants between batches.
     Reply {
@@ -139,14 +139,14 @@ pub(crate) enum ToClient {
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub(crate) struct Notice {
+pub struct Notice {
     pub leading: Option<Tenure>,
     /// For each member, the address that it has advertised, if any.
     pub addresses: Vec<Option<String>>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub(crate) enum Op {
+pub enum Op {
     Write(Write),
     Read(Read),
 }
@@ -161,7 +161,7 @@ impl Op {
 
 /// An operation that goes through the log.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub(crate) enum Write {
+pub enum Write {
     Append(Record),
     Bar(TenantId, Generation),
     SetDraining(HostName, bool),
@@ -169,7 +169,7 @@ pub(crate) enum Write {
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub(crate) enum Read {
+pub enum Read {
     Confirm(TenantId, Generation),
     Head(TenantName),
     /// A page of heads in the order of their names: all, or those that `host` keeps a copy of.
@@ -184,7 +184,7 @@ pub(crate) enum Read {
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub(crate) enum Answer {
+pub enum Answer {
     Verdict(Verdict),
     /// The record's slot is taken, and only the history on disk knows by which record.
     Behind(Head),
@@ -198,7 +198,7 @@ pub(crate) enum Answer {
 
 /// The two kinds of locked history, each with its own retention.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub(crate) enum Tier {
+pub enum Tier {
     Anchors,
     Fences,
 }
@@ -213,7 +213,7 @@ impl Tier {
 
 /// A question that any replica can answer, since what it asks about never changes or is about that replica.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub(crate) enum Inquiry {
+pub enum Inquiry {
     Status {
         group: usize,
     },
@@ -237,13 +237,13 @@ pub(crate) enum Inquiry {
 
 /// Where a reading of history goes on.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct Cursor {
+pub struct Cursor {
     pub volume: u64,
     pub slot: Slot,
 }
 
 #[derive(Debug, Serialize, Deserialize)]
-pub(crate) enum Finding {
+pub enum Finding {
     Status(ReplicaStatus),
     History {
         records: Vec<Record>,

@@ -1,4 +1,4 @@
-//! One client's link to one group: checks its batches, hands them to the leader's office, and replies in order.
+//! One client's link to one group: checks its batches, hands them to the leader, and replies in order.
 
 use std::{io, pin::Pin, sync::Arc, time::Duration};
 
@@ -16,15 +16,15 @@ use tokio::{
 
 use super::{
     Groups,
-    life::Life,
-    office::{Office, Written},
+    incarnation::Incarnation,
+    leader::{Leader, Written},
     presence::Visits,
 };
 use crate::{
-    HostInfo, Verdict,
+    Verdict,
     protocol::{
-        Answer, Batch, MAX_BATCH_OPS, MAX_PAGE_HEADS, NOTICE_INTERVAL, Notice, Op, Read, ToClient, ToReplica,
-        Write,
+        Answer, Batch, HostInfo, MAX_BATCH_OPS, MAX_PAGE_HEADS, NOTICE_INTERVAL, Notice, Op, Read, ToClient,
+        ToReplica, Write,
     },
     state::State,
 };
@@ -48,7 +48,7 @@ enum Step {
 
 struct Pending {
     id: u64,
-    office: Arc<Office>,
+    leader: Arc<Leader>,
     steps: Vec<Step>,
     pace: Duration,
     written: MaybeDone<oneshot::Receiver<Written>>,
@@ -61,28 +61,30 @@ pub(super) async fn serve(groups: Groups, peer: Peer, link: Link) -> io::Result<
     };
     let group =
         groups.get(&group).ok_or_else(|| io::Error::other("a client named another replica's group"))?;
-    let mut lives = group.life.subscribe();
-    let life =
-        timeout(OPEN_DEADLINE, lives.wait_for(Option::is_some)).await?.map_err(io::Error::other)?.clone();
-    let life = life.expect("it was waited for");
+    let mut incarnations = group.incarnation.subscribe();
+    let incarnation = timeout(OPEN_DEADLINE, incarnations.wait_for(Option::is_some))
+        .await?
+        .map_err(io::Error::other)?
+        .clone();
+    let incarnation = incarnation.expect("it was waited for");
     let owner = presence.filter(|owner| peer.role == Role::Enclave && owner.host.as_str() == peer.name);
-    let front = Front { life: &life, peer, owner };
+    let connection = Connection { incarnation: &incarnation, peer, owner };
     let (pending, queue) = mpsc::channel(MAX_BATCHES);
     tokio::select! {
         biased;
-        ended = front.reply(sender, queue) => ended,
-        ended = front.receive(receiver, pending) => ended,
-        () = life.ended.child_token().cancelled_owned() => Ok(()),
+        ended = connection.reply(sender, queue) => ended,
+        ended = connection.receive(receiver, pending) => ended,
+        () = incarnation.ended.child_token().cancelled_owned() => Ok(()),
     }
 }
 
-struct Front<'a> {
-    life: &'a Life,
+struct Connection<'a> {
+    incarnation: &'a Incarnation,
     peer: Peer,
     owner: Option<Owner>,
 }
 
-impl Front<'_> {
+impl Connection<'_> {
     async fn receive(
         &self,
         mut receiver: Receiver<ToReplica>,
@@ -100,13 +102,14 @@ impl Front<'_> {
                 return Err(io::Error::other(format!("a batch has more than {MAX_BATCH_OPS} operations")));
             }
             // The client will hear that the tenure is over, and send the batch again.
-            let Some(office) = self.life.office.borrow().clone().filter(|office| office.tenure == tenure)
+            let Some(leader) =
+                self.incarnation.leader.borrow().clone().filter(|leader| leader.tenure == tenure)
             else {
                 continue;
             };
-            self.life.group.metrics.batches.inc_by((!ops.is_empty()).into());
+            self.incarnation.group.metrics.batches.inc_by((!ops.is_empty()).into());
             let is_busy = !ops.is_empty() && self.peer.role != Role::Auditor;
-            let pace = office.presence.lock().hear(self.owner.as_ref(), is_busy, &mut visits);
+            let pace = leader.presence.lock().hear(self.owner.as_ref(), is_busy, &mut visits);
             serving = serving || ops.iter().any(is_live_traffic);
             let mut forged = self.check_fences(&ops, serving).await.into_iter();
             let mut writes = Vec::with_capacity(ops.len());
@@ -120,8 +123,8 @@ impl Front<'_> {
             };
             let steps: Vec<_> = ops.into_iter().map(plan).collect();
             let place = pending.reserve().await.map_err(io::Error::other)?;
-            let written = maybe_done(office.submit(writes, steps.is_empty()));
-            place.send(Pending { id, steps, pace, written, office });
+            let written = maybe_done(leader.submit(writes, steps.is_empty()));
+            place.send(Pending { id, steps, pace, written, leader });
         }
     }
 
@@ -131,7 +134,7 @@ impl Front<'_> {
         if fences.is_empty() || self.peer.role != Role::Enclave {
             return Vec::new();
         }
-        let process = &self.life.group.process;
+        let process = &self.incarnation.group.process;
         let _turn = if serving { &process.serving } else { &process.booting }.acquire().await;
         let forged = |record: &Record| {
             record.fence().is_none_or(|it| record.verify(&it.descriptor.public_key).is_err())
@@ -153,7 +156,9 @@ impl Front<'_> {
         let name = &op.fence()?.fence()?.descriptor.name;
         let why = if forged.next().unwrap_or(true) {
             Rejection::BadSignature
-        } else if self.life.group.process.config.bundle.ledger.group_of(name) != self.life.group.number {
+        } else if self.incarnation.group.process.config.bundle.ledger.group_of(name)
+            != self.incarnation.group.number
+        {
             Rejection::WrongTenant
         } else {
             return None;
@@ -166,7 +171,7 @@ impl Front<'_> {
         mut sender: Sender<ToClient>,
         mut queue: mpsc::Receiver<Pending>,
     ) -> io::Result<()> {
-        let mut offices = self.life.office.subscribe();
+        let mut leaders = self.incarnation.leader.subscribe();
         let mut notices = tokio::time::interval(NOTICE_INTERVAL);
         notices.set_missed_tick_behavior(tokio::time::MissedTickBehavior::Delay);
         let mut oldest = None;
@@ -183,11 +188,12 @@ impl Front<'_> {
                     }
                     false
                 }
-                _ = offices.changed() => true,
+                _ = leaders.changed() => true,
             };
             if noticed {
-                let leading = offices.borrow_and_update().as_ref().map(|office| office.tenure);
-                let addresses = self.life.group.process.directory.advertised(self.life.group.number);
+                let leading = leaders.borrow_and_update().as_ref().map(|leader| leader.tenure);
+                let addresses =
+                    self.incarnation.group.process.directory.advertised(self.incarnation.group.number);
                 sender.feed(&ToClient::Notice(Notice { leading, addresses }))?;
             }
             sender.flush().await?;
@@ -208,18 +214,18 @@ impl Front<'_> {
             (&mut pending.written).await;
             let mut _turn = None;
             if pending.steps.iter().any(|step| matches!(step, Step::Read(Read::Heads { .. }))) {
-                _turn = Some(self.life.group.process.paging.acquire().await);
+                _turn = Some(self.incarnation.group.process.paging.acquire().await);
                 tokio::task::yield_now().await;
             }
-            let Pending { id, office, steps, pace, mut written } = oldest.take().expect("it was waited for");
+            let Pending { id, leader, steps, pace, mut written } = oldest.take().expect("it was waited for");
             let Some(Ok((written, time))) = Pin::new(&mut written).take_output() else { continue };
             if written.len() == steps.len() {
                 return ToClient::Reply { id, answers: written, pace, time };
             }
-            let (state, mut written) = (self.life.store.state.lock(), written.into_iter());
+            let (state, mut written) = (self.incarnation.store.state.lock(), written.into_iter());
             let answer = |step| match step {
                 Step::Written => written.next().expect("each write has an answer"),
-                Step::Read(asked) => read(&state, &office, asked),
+                Step::Read(asked) => read(&state, &leader, asked),
                 Step::Refused(answer) => answer,
             };
             return ToClient::Reply { id, answers: steps.into_iter().map(answer).collect(), pace, time };
@@ -231,7 +237,7 @@ fn is_live_traffic(op: &Op) -> bool {
     matches!(op, Op::Read(Read::Confirm(..)) | Op::Write(Write::Append(_))) && op.fence().is_none()
 }
 
-fn read(state: &State, office: &Office, read: Read) -> Answer {
+fn read(state: &State, leader: &Leader, read: Read) -> Answer {
     match read {
         Read::Confirm(tenant, generation) => {
             Answer::Flag(state.chain(tenant).is_some_and(|chain| chain.head.generation() == generation))
@@ -241,11 +247,11 @@ fn read(state: &State, office: &Office, read: Read) -> Answer {
             Answer::Heads(state.heads(host.as_ref(), after.as_ref(), limit.min(MAX_PAGE_HEADS)))
         }
         Read::RunSilence(runs) => {
-            let presence = office.presence.lock();
+            let presence = leader.presence.lock();
             Answer::Silence(runs.iter().map(|run| presence.run_silence(run)).collect())
         }
         Read::HostSilence(hosts) => {
-            let presence = office.presence.lock();
+            let presence = leader.presence.lock();
             Answer::Silence(hosts.iter().map(|host| presence.host_silence(host)).collect())
         }
         Read::Hosts => {
@@ -254,7 +260,7 @@ fn read(state: &State, office: &Office, read: Read) -> Answer {
                 silence,
                 draining: state.is_draining(&owner.host),
             };
-            Answer::Hosts(office.presence.lock().hosts().map(info).collect())
+            Answer::Hosts(leader.presence.lock().hosts().map(info).collect())
         }
     }
 }

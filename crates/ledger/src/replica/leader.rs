@@ -17,11 +17,11 @@ use tokio::{
     time::{Instant, MissedTickBehavior, sleep, timeout},
 };
 
-use super::{clock::LEAD, life::Life, presence::Presence};
+use super::{clock::LEAD, incarnation::Incarnation, presence::Presence};
 use crate::{
     LedgerTime,
     protocol::{Answer, Tenure, Term, Write},
-    raft::{Encoded, Raft},
+    raft::{Encoded, Raft, term_of},
     state::{Command, MAX_TIME_STEP},
 };
 
@@ -40,7 +40,7 @@ const QUORUM_DEADLINE: Duration = Duration::from_secs(1);
 const STUCK: Duration = Duration::from_millis(300);
 const RETRY: Duration = Duration::from_millis(5);
 
-pub(super) struct Office {
+pub(super) struct Leader {
     pub tenure: Tenure,
     pub presence: Mutex<Presence>,
     submissions: mpsc::UnboundedSender<Submission>,
@@ -55,7 +55,7 @@ struct Submission {
 /// The answers to a submission's writes, and the ledger's time after it arrived.
 pub(super) type Written = (Vec<Answer>, LedgerTime);
 
-impl Office {
+impl Leader {
     /// Gives the answers to `writes` once reads may be answered too, or nothing if the tenure ends first.
     pub fn submit(&self, writes: Vec<Write>, is_heartbeat: bool) -> oneshot::Receiver<Written> {
         let (done, answers) = oneshot::channel();
@@ -64,8 +64,8 @@ impl Office {
     }
 }
 
-/// Opens an office for each term that this replica leads.
-pub(super) async fn hold(life: Arc<Life>, raft: Raft) -> io::Result<()> {
+/// Takes batches for each term that this replica leads.
+pub(super) async fn hold(incarnation: Arc<Incarnation>, raft: Raft) -> io::Result<()> {
     let mut metrics = raft.server_metrics();
     loop {
         let term = term_led(&metrics.borrow_watched());
@@ -82,26 +82,28 @@ pub(super) async fn hold(life: Arc<Life>, raft: Raft) -> io::Result<()> {
         tokio::select! {
             biased;
             changed = changed => changed?,
-            ended = lead(&life, &raft, term) => ended?,
+            ended = lead(&incarnation, &raft, term) => ended?,
         }
-        life.office.send_replace(None);
+        incarnation.leader.send_replace(None);
     }
 }
 
-/// Keeps an office open whenever there is a quorum. Without one, clients keep their calls to themselves.
-async fn lead(life: &Life, raft: &Raft, term: Term) -> io::Result<()> {
+/// Takes batches whenever there is a quorum. Without one, clients keep their calls to themselves.
+async fn lead(incarnation: &Incarnation, raft: &Raft, term: Term) -> io::Result<()> {
     for stretch in 0.. {
         await_quorum(raft).await;
-        tracing::info!(group = life.group.number, term = term.number, "leading");
+        tracing::info!(group = incarnation.group.number, term = term.number, "leading");
         let (submissions, queue) = mpsc::unbounded_channel();
-        let office =
-            Arc::new(Office { tenure: Tenure { term, stretch }, presence: Mutex::default(), submissions });
-        life.office.send_replace(Some(office.clone()));
-        let logged = life.store.state.lock().stored.time;
-        life.clock.lock().resume(logged);
-        Clerk { life, raft, office: &office, stamped: (Instant::now(), logged), logged }.run(queue).await?;
-        tracing::warn!(group = life.group.number, term = term.number, "the leader has no quorum");
-        life.office.send_replace(None);
+        let leader =
+            Arc::new(Leader { tenure: Tenure { term, stretch }, presence: Mutex::default(), submissions });
+        incarnation.leader.send_replace(Some(leader.clone()));
+        let logged = incarnation.store.state.lock().stored.time;
+        incarnation.clock.lock().resume(logged);
+        Proposer { incarnation, raft, leader: &leader, stamped: (Instant::now(), logged), logged }
+            .run(queue)
+            .await?;
+        tracing::warn!(group = incarnation.group.number, term = term.number, "the leader has no quorum");
+        incarnation.leader.send_replace(None);
     }
     Ok(())
 }
@@ -119,7 +121,7 @@ fn read_index(raft: &Raft) -> Attempt {
 }
 
 fn term_led(metrics: &openraft::metrics::RaftServerMetrics<crate::raft::Types>) -> Option<Term> {
-    (metrics.state == ServerState::Leader).then(|| metrics.vote.leader_id.into())
+    (metrics.state == ServerState::Leader).then(|| term_of(metrics.vote.leader_id))
 }
 
 struct Round {
@@ -154,16 +156,16 @@ impl Round {
 /// A round's answers, or `None` if it has to be tried again.
 type Attempt = BoxFuture<'static, Option<Vec<Answer>>>;
 
-struct Clerk<'a> {
-    life: &'a Life,
+struct Proposer<'a> {
+    incarnation: &'a Incarnation,
     raft: &'a Raft,
-    office: &'a Office,
+    leader: &'a Leader,
     /// When the last entry was made, on both clocks, and the latest time that it lets this leader tell.
     stamped: (Instant, LedgerTime),
     logged: LedgerTime,
 }
 
-impl Clerk<'_> {
+impl Proposer<'_> {
     /// Returns when the quorum is lost.
     async fn run(mut self, mut queue: mpsc::UnboundedReceiver<Submission>) -> io::Result<()> {
         let (mut rounds, mut attempts) = (VecDeque::new(), FuturesOrdered::<Attempt>::new());
@@ -184,7 +186,7 @@ impl Clerk<'_> {
                                 return Ok(());
                             }
                             // The entries that failed allow no time.
-                            self.logged = self.life.store.state.lock().stored.time;
+                            self.logged = self.incarnation.store.state.lock().stored.time;
                             for round in &mut rounds {
                                 attempts.push_back(self.attempt(round).await?);
                             }
@@ -197,7 +199,7 @@ impl Clerk<'_> {
                     if stuck && !self.has_quorum().await {
                         return Ok(());
                     }
-                    self.office.presence.lock().tick(if stuck { Duration::ZERO } else { TICK });
+                    self.leader.presence.lock().tick(if stuck { Duration::ZERO } else { TICK });
                     is_time_due = self.stamped.0.elapsed() >= IDLE_ENTRY;
                 }
                 Some(first) = queue.recv(), if !next.is_full() => next.add(first),
@@ -210,7 +212,7 @@ impl Clerk<'_> {
             let is_spaced = rounds.back().is_some_and(|newest| newest.began.elapsed() >= ROUND_GAP);
             let most = if next.is_full() || is_spaced { MAX_ROUNDS } else { USUAL_ROUNDS };
             if (mem::take(&mut is_time_due) || !next.waiting.is_empty()) && rounds.len() < most {
-                let Ok(Some(time)) = timeout(QUORUM_DEADLINE, self.life.current_time()).await else {
+                let Ok(Some(time)) = timeout(QUORUM_DEADLINE, self.incarnation.current_time()).await else {
                     return Ok(());
                 };
                 let mut round =
@@ -234,7 +236,7 @@ impl Clerk<'_> {
             round.time = round.time.min(self.logged);
             return Ok(read_index(self.raft));
         }
-        let (config, now) = (&self.life.group.process.config, Instant::now());
+        let (config, now) = (&self.incarnation.group.process.config, Instant::now());
         let (then, time_then) = self.stamped;
         self.stamped = (now, round.time.max(time_then));
         self.logged = self.logged.max(round.time + LEAD);
@@ -243,7 +245,7 @@ impl Clerk<'_> {
             elapsed: (now - then).min(round.time.since_epoch().saturating_sub(time_then.since_epoch())),
             retention: config.retention,
             volume_bytes: config.volume_bytes,
-            full: self.life.group_is_full(),
+            full: self.incarnation.group_is_full(),
             writes: mem::take(&mut round.writes),
         };
         let encoded = Encoded::of(round.command.insert(Arc::new(command)));
@@ -254,8 +256,8 @@ impl Clerk<'_> {
 
     fn finish(&self, round: Round, answers: Vec<Answer>) {
         let writes = round.command.as_ref().map_or(&[][..], |command| &command.writes);
-        self.life.group.metrics.count(writes, &answers, round.began.elapsed());
-        self.office.presence.lock().note_round(round.began.elapsed());
+        self.incarnation.group.metrics.count(writes, &answers, round.began.elapsed());
+        self.leader.presence.lock().note_round(round.began.elapsed());
         let mut answers = answers.into_iter();
         for (writes, done) in round.waiting {
             drop(done.send((answers.by_ref().take(writes).collect(), round.time)));

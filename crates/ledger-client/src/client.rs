@@ -3,23 +3,18 @@
 //! Every call is queued when it is made, and retried until it is answered or its future is dropped, so
 //! callers add their own time-outs. All the calls to one group share its messages.
 
-mod inquiry;
-mod lane;
-mod link;
-mod outbox;
-
 use std::{sync::Arc, time::Duration};
 
-pub use inquiry::HistoryError;
 use keelbox_chain::{Generation, Head, HostName, Owner, Record, RunId, TenantId, TenantName};
 use keelbox_machine::Machine;
 use keelbox_seal::LedgerLayout;
 use keelbox_wire::Node;
 use tokio::time::Instant;
 
-use self::{inquiry::Inquirer, lane::Lane};
 use crate::{
     Forbidden, HeardTime, HostInfo, Verdict,
+    inquiry::Inquirer,
+    lane::Lane,
     protocol::{Answer, MAX_PAGE_HEADS, Op, Read, Write},
 };
 
@@ -36,12 +31,12 @@ pub struct ClientConfig {
 
 /// Cheap to clone. Its links close when the last clone, and the last future of one, is dropped.
 #[derive(Clone)]
-pub struct Client(Arc<Inner>);
+pub struct Client(pub(crate) Arc<Inner>);
 
-struct Inner {
-    layout: LedgerLayout,
+pub(crate) struct Inner {
+    pub layout: LedgerLayout,
     lanes: Vec<Lane>,
-    inquirer: Inquirer,
+    pub inquirer: Inquirer,
 }
 
 impl Client {

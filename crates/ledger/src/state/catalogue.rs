@@ -13,7 +13,7 @@ use super::MAX_TIME_STEP;
 const OPEN_SHARE: u32 = 8;
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub(crate) struct Shelf {
+pub(crate) struct Catalogue {
     /// Only ever grows, and applies to the records that are already locked too.
     retention: Duration,
     /// The number of the oldest volume that is retained.
@@ -24,7 +24,7 @@ pub(crate) struct Shelf {
     open: Option<(Duration, u64)>,
 }
 
-impl Shelf {
+impl Catalogue {
     /// The numbers of the closed volumes that are retained. The open volume has the next.
     pub fn retained(&self) -> Range<u64> {
         self.first..self.first + self.closed.len() as u64

@@ -6,7 +6,7 @@ use std::{io, sync::atomic::Ordering::Relaxed, time::Duration};
 use tokio::time::{Instant, sleep};
 
 use super::{
-    life::Life,
+    incarnation::Incarnation,
     messages::{CALL_SERVICE, Calls, Reply, Request, unexpected},
 };
 use crate::{
@@ -21,7 +21,7 @@ const FETCH_TIME: Duration = Duration::from_secs(5);
 /// One volume of each tier is read this often.
 const SCRUB_INTERVAL: Duration = Duration::from_secs(10);
 
-pub(super) async fn run(life: &Life) -> io::Result<()> {
+pub(super) async fn run(incarnation: &Incarnation) -> io::Result<()> {
     // Links of its own, so that no heartbeat waits behind a piece of a volume.
     let calls = Calls::new(CALL_SERVICE);
     let (mut scrubbed_at, mut scrubbed, mut fetched) = (Instant::now(), [0; 2], [u64::MAX; 2]);
@@ -29,26 +29,26 @@ pub(super) async fn run(life: &Life) -> io::Result<()> {
         let scrubbing = scrubbed_at.elapsed() >= SCRUB_INTERVAL;
         // Fences come first: there are few, and they are locked for longest.
         for tier in [Tier::Fences, Tier::Anchors] {
-            let retained = life.store.state.lock().shelf(tier).retained();
-            blocking(life, move |store| store.archive.expire(tier, retained.start)).await?;
+            let retained = incarnation.store.state.lock().catalogue(tier).retained();
+            blocking(incarnation, move |store| store.archive.expire(tier, retained.start)).await?;
             if scrubbing && !retained.is_empty() {
                 let number = &mut scrubbed[tier as usize];
                 *number = Some(*number + 1).filter(|next| retained.contains(next)).unwrap_or(retained.start);
                 let volume = (tier, *number);
                 // The archive notes what it finds.
-                drop(blocking(life, move |store| store.archive.scrub(volume)).await);
+                drop(blocking(incarnation, move |store| store.archive.scrub(volume)).await);
                 scrubbed_at = Instant::now();
             }
             // Newest first, going on from the last try, so that a volume which nobody has starves no other.
             let (missing, last_tried) =
-                (life.store.archive.missing(tier, retained), &mut fetched[tier as usize]);
+                (incarnation.store.archive.missing(tier, retained), &mut fetched[tier as usize]);
             let began = Instant::now();
             for &number in missing.range(..*last_tried).rev().chain(missing.range(*last_tried..).rev()) {
-                if began.elapsed() >= FETCH_TIME || life.full.load(Relaxed) {
+                if began.elapsed() >= FETCH_TIME || incarnation.full.load(Relaxed) {
                     break;
                 }
                 *last_tried = number;
-                refill(life, &calls, (tier, number)).await;
+                refill(incarnation, &calls, (tier, number)).await;
             }
         }
         sleep(ROUND_INTERVAL).await;
@@ -56,37 +56,44 @@ pub(super) async fn run(life: &Life) -> io::Result<()> {
 }
 
 async fn blocking(
-    life: &Life,
+    incarnation: &Incarnation,
     job: impl FnOnce(&Store) -> io::Result<()> + Send + 'static,
 ) -> io::Result<()> {
-    let store = life.store.clone();
-    life.store.folder.blocking(move || job(&store)).await
+    let store = incarnation.store.clone();
+    incarnation.store.folder.blocking(move || job(&store)).await
 }
 
-async fn refill(life: &Life, calls: &Calls, volume: VolumeId) {
-    let leader = usize::from(life.store.log.report().vote.member);
+async fn refill(incarnation: &Incarnation, calls: &Calls, volume: VolumeId) {
+    let leader = usize::from(incarnation.store.log.report().vote.member);
     let mut sources: Vec<_> =
-        life.group.peers().filter(|&peer| life.peers.lock()[peer].health.is_some()).collect();
+        incarnation.group.peers().filter(|&peer| incarnation.peers.lock()[peer].health.is_some()).collect();
     sources.sort_by_key(|&peer| peer == leader);
     for peer in sources {
-        let refilled = match fetch(life, calls, peer, volume).await {
-            Ok(file) => blocking(life, move |store| store.archive.refill(volume, &file)).await,
+        let refilled = match fetch(incarnation, calls, peer, volume).await {
+            Ok(file) => blocking(incarnation, move |store| store.archive.refill(volume, &file)).await,
             Err(error) => Err(error),
         };
         match refilled {
             Ok(()) => return,
             Err(error) => {
-                tracing::debug!(group = life.group.number, ?volume, peer, %error, "cannot fetch a volume")
+                tracing::debug!(group = incarnation.group.number, ?volume, peer, %error, "cannot fetch a volume")
             }
         }
     }
 }
 
-async fn fetch(life: &Life, calls: &Calls, peer: usize, volume: VolumeId) -> io::Result<Vec<u8>> {
+async fn fetch(
+    incarnation: &Incarnation,
+    calls: &Calls,
+    peer: usize,
+    volume: VolumeId,
+) -> io::Result<Vec<u8>> {
     let mut file = Vec::new();
     loop {
         let request = Request::Fetch { volume, offset: file.len() as u64 };
-        let Reply::Piece(piece) = life.call(calls, peer, request).await? else { return Err(unexpected()) };
+        let Reply::Piece(piece) = incarnation.call(calls, peer, request).await? else {
+            return Err(unexpected());
+        };
         file.extend_from_slice(&piece);
         if (piece.len() as u64) < FETCH_BYTES {
             return Ok(file);

@@ -10,7 +10,7 @@ use keelbox_wire::{Link, Node, rpc};
 use parking_lot::Mutex;
 use serde::{Serialize, de::DeserializeOwned};
 
-pub(crate) struct Directory {
+pub struct Directory {
     node: Node,
     groups: Vec<Vec<String>>,
     places: Mutex<BTreeMap<String, Place>>,
@@ -89,7 +89,7 @@ fn replica(name: &str) -> Peer {
 }
 
 /// Calls one service of any replica, at its present address.
-pub(crate) struct Caller<Req, Resp> {
+pub struct Caller<Req, Resp> {
     service: &'static str,
     clients: Mutex<BTreeMap<(String, String), rpc::Client<Req, Resp>>>,
 }

@@ -1,0 +1,18 @@
+//! The link to the ledger, and the protocol that it speaks.
+//!
+//! The ledger keeps one chain of records for each tenant, in the Raft group that the tenant's name picks. A
+//! [`Client`] is one process's way in. Nothing of the replica is in this crate, so an enclave does not link it.
+
+mod client;
+pub mod directory;
+mod inquiry;
+mod lane;
+mod link;
+mod outbox;
+pub mod protocol;
+mod time;
+
+pub use client::{Client, ClientConfig};
+pub use inquiry::HistoryError;
+pub use protocol::{Forbidden, GroupStatus, HostInfo, ReplicaState, ReplicaStatus, Verdict};
+pub use time::{HeardTime, LedgerTime};
