@@ -168,6 +168,8 @@ impl<'a> Boot<'a> {
             replies: Arc::new(Replies::new(head.version().number, env.ledger.heard_time(group).clone())),
             head: Mutex::new(head),
             admitting: RwLock::new(true),
+            long_transaction: Arc::default(),
+            unpublished: Default::default(),
             work: Notify::new(),
             published: Notify::new(),
             retired: CancellationToken::new(),

@@ -4,6 +4,17 @@ use std::{collections::BTreeMap, path::PathBuf, time::Duration};
 
 use keelbox_seal::Bundle;
 
+/// Memory besides the cache.
+const DEFAULT_WORKING_BYTES: u64 = 768 << 20;
+const LEAST_WORKING_BYTES: u64 = 384 << 20;
+/// What no share counts: the code, the links, the host's log and what the allocator has yet to give back.
+const UNCHARGED_BYTES: u64 = 80 << 20;
+
+/// A third is for commits that no checkpoint has folded yet.
+fn client_memory_bytes(working_bytes: u64) -> usize {
+    (working_bytes - working_bytes / 3 - UNCHARGED_BYTES) as usize
+}
+
 pub struct Config {
     /// The unsealed identity, ledger layout and fleet key.
     pub bundle: Bundle,
@@ -38,11 +49,29 @@ impl Config {
             limits: Limits::default(),
         }
     }
+
+    /// Divides a cap on the process's memory between the cache, the regions and the tenants' shares. Without one,
+    /// the cap is 768 MiB more than the cache.
+    pub fn limit_memory(&mut self, cap_bytes: Option<u64>) -> Result<(), String> {
+        let bytes =
+            cap_bytes.map_or(DEFAULT_WORKING_BYTES, |cap| cap.saturating_sub(self.region.cache_bytes));
+        if bytes < LEAST_WORKING_BYTES {
+            return Err(format!(
+                "the memory must be at least {} MiB more than the cache",
+                LEAST_WORKING_BYTES >> 20
+            ));
+        }
+        self.region.unfolded_bytes = bytes / 3;
+        self.limits.client_memory_bytes = client_memory_bytes(bytes);
+        Ok(())
+    }
 }
 
 /// Sizes and time-outs. None of them decides safety.
 #[derive(Clone, Debug)]
 pub struct Limits {
+    /// Memory for all tenants' connections, requests, transactions and replies, and for strangers.
+    pub client_memory_bytes: usize,
     /// Sessions, and so authenticated connections, of one tenant.
     pub sessions_per_tenant: usize,
     /// Blocking reads and uploads of one tenant, so that a hung region holds few threads.
@@ -74,6 +103,7 @@ pub struct Limits {
 impl Default for Limits {
     fn default() -> Self {
         Self {
+            client_memory_bytes: client_memory_bytes(DEFAULT_WORKING_BYTES),
             sessions_per_tenant: 4096,
             disk_jobs_per_tenant: 16,
             unwritten_bytes_per_tenant: 16 << 20,

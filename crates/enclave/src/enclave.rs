@@ -90,6 +90,7 @@ impl Enclave {
         let groups = bundle.ledger.groups.len();
         let env = Arc::new(Env {
             metrics: Metrics::register(registry),
+            shares: keelbox_shares::Shares::new(machine.clone(), limits.client_memory_bytes),
             boots: Semaphore::new(limits.boots_at_once),
             chores: Semaphore::new(limits.chores_at_once),
             turns: Turns::new(limits.commits_per_second, limits.commit_wait),

@@ -37,6 +37,7 @@ pub struct Env {
     pub copies: usize,
     pub limits: Limits,
     pub usage: Arc<Usage>,
+    pub shares: keelbox_shares::Shares,
     /// Cancelled when the process begins to shut down.
     pub stopping: CancellationToken,
     pub(crate) verify_full: bool,

@@ -1,5 +1,6 @@
 //! What a request can be told, named by what the caller does next.
 
+use keelbox_shares::{Exhausted, Panicked};
 use serde::{Deserialize, Serialize};
 
 /// Why a request failed. A write that failed took no effect, unless the error is [`Error::Unknown`].
@@ -27,6 +28,18 @@ pub enum Error {
     /// The request is past a stated limit.
     #[error("{0}")]
     TooLarge(String),
+}
+
+impl From<Exhausted> for Error {
+    fn from(exhausted: Exhausted) -> Self {
+        Self::try_again(exhausted)
+    }
+}
+
+impl From<Panicked> for Error {
+    fn from(panicked: Panicked) -> Self {
+        Self::try_again(panicked)
+    }
 }
 
 impl Error {

@@ -256,6 +256,7 @@ impl Pipeline {
         let serving = &self.serving;
         serving.head.lock().advance(record);
         serving.replies.advance(|gate| gate.anchored(operation, commit.version.number));
+        serving.unpublished.release(commit.version.number);
         serving.published.notify_one();
         let next = self.anchors.front().map(|anchor| &anchor.commit).or(self.unmirrored.front());
         serving.marks.lock().oldest_pending = next.map(|commit| commit.applied);

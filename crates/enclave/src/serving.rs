@@ -43,6 +43,9 @@ pub(crate) struct Serving {
     pub head: Mutex<Head>,
     /// A request holds this from before it is applied until it has its ticket, so a drain misses none.
     pub admitting: RwLock<bool>,
+    /// A long transaction holds this for writing, and all others for reading.
+    pub long_transaction: Arc<tokio::sync::RwLock<()>>,
+    pub unpublished: crate::unpublished::Unpublished,
     /// Wakes the pipeline.
     pub work: Notify,
     /// Wakes the chores.

@@ -1,5 +1,7 @@
 //! The tenant API: transactions whose results wait at the gate.
 
+mod submit;
+
 use std::{
     cell::Cell,
     sync::{Arc, Weak},
@@ -7,18 +9,19 @@ use std::{
 };
 
 use bytes::Bytes;
-use futures::future::try_join_all;
 use keelbox_chain::{Head, TenantName};
 use keelbox_ledger_client::{HeardTime, LedgerTime};
 use keelbox_machine::Machine;
 use keelbox_region::{Blob, Error as RegionError, Pins, Txn};
 use keelbox_seal::Secret;
+use keelbox_shares::{Share, contain};
 use tokio::{
     sync::OwnedSemaphorePermit,
     task::yield_now,
-    time::{Instant, sleep, timeout},
+    time::{sleep, timeout},
 };
 
+pub use self::submit::SLICE_WORK;
 use crate::{
     Error, Pending, Tenant,
     gate::{Arrival, Gate},
@@ -40,6 +43,7 @@ const MAX_DISK_TRIPS: usize = 64;
 pub struct Session {
     tenant: Tenant,
     access: Arc<Access>,
+    share: Share,
     time: HeardTime,
     meter: Arc<Meter>,
     _seat: Arc<OwnedSemaphorePermit>,
@@ -53,14 +57,6 @@ pub struct Arrived {
     arrival: Arrival,
 }
 
-enum Attempt<T> {
-    Applied(Pending<T>),
-    /// The generation is draining.
-    Retired,
-    Held(&'static str),
-    NeedsDisk,
-}
-
 impl Session {
     pub(crate) fn new(
         tenant: Tenant,
@@ -70,7 +66,8 @@ impl Session {
     ) -> Self {
         let ledger = &tenant.0.env.ledger;
         let time = ledger.heard_time(ledger.group_of(tenant.name())).clone();
-        Self { tenant, access, time, meter, _seat: Arc::new(seat) }
+        let share = tenant.0.env.shares.of(tenant.name().as_str());
+        Self { tenant, access, share, time, meter, _seat: Arc::new(seat) }
     }
 
     pub fn name(&self) -> &TenantName {
@@ -84,6 +81,11 @@ impl Session {
     /// Adds to what the tenant is billed for. Front ends call it for their clients' requests.
     pub fn count(&self, traffic: Traffic) {
         self.meter.add(traffic);
+    }
+
+    /// The tenant's share of the host, for what a front end holds outside transactions.
+    pub fn share(&self) -> &Share {
+        &self.share
     }
 
     pub fn machine(&self) -> &Machine {
@@ -111,6 +113,7 @@ impl Session {
     /// last run counts, so it should do nothing but use `txn`, and must pass on the errors that it gets.
     pub async fn transact<T, F>(&self, body: F) -> Result<T, Error>
     where
+        T: Send + 'static,
         F: Fn(&mut Txn) -> Result<T, RegionError> + Send + Sync + 'static,
     {
         self.submit(body).await.await
@@ -120,6 +123,7 @@ impl Session {
     /// taken its place in the tenant's order, and the next one can be submitted.
     pub async fn submit<T, F>(&self, body: F) -> Pending<T>
     where
+        T: Send + 'static,
         F: Fn(&mut Txn) -> Result<T, RegionError> + Send + Sync + 'static,
     {
         self.submit_many(body, None, Vec::<fn(&mut Txn) -> _>::new).await
@@ -135,85 +139,6 @@ impl Session {
         // The task that asks is next on this thread.
         yield_now().await;
         arrived
-    }
-
-    /// [`submit`](Self::submit) for a body that reads many keys, which it would fetch from the disk one after
-    /// another. If it cannot run at once, the `rehearsals` first run side by side, only to fill the cache.
-    ///
-    /// `arrived` must have been made after the request arrived, or the answer may be stale.
-    pub async fn submit_many<T, F, R>(
-        &self,
-        body: F,
-        arrived: Option<&Arrived>,
-        rehearsals: impl FnOnce() -> Vec<R>,
-    ) -> Pending<T>
-    where
-        F: Fn(&mut Txn) -> Result<T, RegionError> + Send + Sync + 'static,
-        R: Fn(&mut Txn) -> Result<(), RegionError> + Send + 'static,
-    {
-        let first = self.if_serving(|serving| match attempt(serving, &Pins::default(), &body, arrived) {
-            Attempt::Applied(pending) => Ok(pending),
-            Attempt::NeedsDisk => Err(Some(serving.clone())),
-            Attempt::Retired | Attempt::Held(_) => Err(None),
-        });
-        let cold = match first.unwrap_or(Err(None)) {
-            Ok(pending) => return pending,
-            Err(cold) => cold,
-        };
-        let slowly = async move {
-            if let Some(serving) = cold {
-                let rehearse =
-                    |part: R| self.on_disk(&serving, move |it| it.region.warm(&part, &mut Pins::default()));
-                // The body meets any bad block again, and deals with it.
-                try_join_all(rehearsals().into_iter().map(rehearse)).await?;
-            }
-            self.submit_slowly(Arc::new(body), arrived).await
-        };
-        // Boxed, so that the common case above stays a small future.
-        Box::pin(slowly).await.unwrap_or_else(Pending::failed)
-    }
-
-    async fn submit_slowly<T, F>(&self, body: Arc<F>, arrived: Option<&Arrived>) -> Result<Pending<T>, Error>
-    where
-        F: Fn(&mut Txn) -> Result<T, RegionError> + Send + Sync + 'static,
-    {
-        let mut pins = Pins::default();
-        let mut trips = 0;
-        let mut generation = None;
-        loop {
-            let serving = self.serving().await?;
-            if generation.replace(serving.generation) != Some(serving.generation) {
-                pins = Pins::default();
-            }
-            match attempt(&serving, &pins, &*body, arrived) {
-                Attempt::Applied(pending) => return Ok(pending),
-                Attempt::Retired => sleep(HOLD_POLL).await,
-                Attempt::Held(why) => {
-                    serving.gauge_load();
-                    let since = *serving.marks.lock().held_since.get_or_insert_with(Instant::now);
-                    if since.elapsed() > serving.env.limits.hold_wait {
-                        return Err(Error::try_again(why));
-                    }
-                    sleep(HOLD_POLL).await;
-                }
-                Attempt::NeedsDisk if trips == MAX_DISK_TRIPS => {
-                    return Err(Error::try_again("the transaction's data keeps changing while it is read"));
-                }
-                Attempt::NeedsDisk => {
-                    trips += 1;
-                    let body = body.clone();
-                    let warm = move |serving: &Serving| (serving.region.warm(&*body, &mut pins), pins);
-                    let warmed;
-                    (warmed, pins) = self.on_disk(&serving, warm).await?;
-                    // A quota is for the real run to report, through the gate.
-                    if let Err(error) = warmed
-                        && !matches!(error, RegionError::Quota { .. })
-                    {
-                        heal_or_await_boot(&serving, error).await?;
-                    }
-                }
-            }
-        }
     }
 
     /// Runs `body`, drops its writes, and asks the ledger nothing. The result may be stale, torn or never come
@@ -322,11 +247,12 @@ impl Session {
         let done = async {
             let share = self.tenant.0.disk_jobs.clone().acquire_owned().await;
             let serving = serving.clone();
-            self.machine().blocking(move || (job(&serving), drop(share)).0).await
+            self.machine().blocking(move || (contain(|| job(&serving)), drop(share)).0).await
         };
         // Longer than a commit may stall, as a large transaction reads many blocks.
         let limit = serving.env.limits.stall * 4;
-        timeout(limit, done).await.map_err(|_| Error::try_again("the disk is not answering"))
+        let done = timeout(limit, done).await.map_err(|_| Error::try_again("the disk is not answering"))?;
+        done.map_err(|panicked| serving.failed(panicked.into()))
     }
 }
 
@@ -343,48 +269,4 @@ async fn heal_or_await_boot(serving: &Serving, error: RegionError) -> Result<(),
 
 fn rebooted() -> Error {
     Error::try_again("the tenant booted again during the transfer")
-}
-
-/// Applies a transaction from memory alone, and gives it a place at the gate.
-fn attempt<T>(
-    serving: &Serving,
-    pins: &Pins,
-    body: &impl Fn(&mut Txn) -> Result<T, RegionError>,
-    arrived: Option<&Arrived>,
-) -> Attempt<T> {
-    let admitting = serving.admitting.read();
-    if !*admitting {
-        return Attempt::Retired;
-    }
-    let obstacle = serving.obstacle();
-    let applied = serving.region.transact(pins, &|txn: &mut Txn| {
-        let value = body(txn)?;
-        Ok(match obstacle.filter(|_| txn.wrote()) {
-            Some(why) => {
-                txn.rollback();
-                Err(why)
-            }
-            None => Ok(value),
-        })
-    });
-    let (reply, saw, wrote) = match applied {
-        Ok(applied) => match applied.value {
-            Ok(value) => (Ok(value), applied.saw, applied.wrote),
-            Err(why) => return Attempt::Held(why),
-        },
-        Err(RegionError::Cold) => return Attempt::NeedsDisk,
-        // It depends on the tenant's state, so it waits like any other answer.
-        Err(RegionError::Quota { saw }) => (Err(Error::Quota), saw, false),
-        Err(other) => return Attempt::Applied(Pending::failed(plain(other))),
-    };
-    let (ticket, wants_check) = match arrived {
-        Some(Arrived { replies, arrival }) if !wrote && replies.as_ptr() == Arc::as_ptr(&serving.replies) => {
-            (arrival.ticket(saw), false)
-        }
-        _ => serving.replies.with(|gate| (gate.admit(saw, wrote), gate.wants_check())),
-    };
-    if if wrote { serving.note_write(saw) } else { wants_check } {
-        serving.work.notify_one();
-    }
-    Attempt::Applied(Pending::at_gate(serving.replies.clone(), ticket, reply))
 }

@@ -46,12 +46,16 @@ pub struct Args {
     /// The size of the block cache that all tenants share [default: 256MiB]
     #[arg(long, value_name = "SIZE", value_parser = parse_size)]
     cache: Option<u64>,
+    /// The most memory that the enclave uses, the cache included [default: 768MiB more than --cache]
+    #[arg(long, value_name = "SIZE", value_parser = parse_size)]
+    memory: Option<u64>,
     /// For trials: add this much to every round trip to the ledger
     #[arg(long, value_name = "TIME", value_parser = humantime::parse_duration)]
     ledger_rtt: Option<Duration>,
 }
 
 pub fn run(args: Args) -> Result<()> {
+    keelbox_enclave::abort_on_uncontained_panic();
     args.common.run(serve(&args))
 }
 
@@ -77,6 +81,7 @@ async fn serve(args: &Args) -> Result<()> {
     config.verify_full = args.verify == Verify::Full;
     config.ledger_rtt = args.ledger_rtt.unwrap_or_default();
     config.region.cache_bytes = args.cache.unwrap_or(config.region.cache_bytes);
+    config.limit_memory(args.memory).map_err(anyhow::Error::msg).context("--memory is too small")?;
     let (enclave, _) = crate::start(Machine::os(), config, &mut registry).await?;
     if let Some(listener) = records {
         tokio::spawn(keelbox_resp::serve(enclave.clone(), listener, tls.clone()));

@@ -28,6 +28,12 @@ pub fn main(command: impl FnOnce() -> Result<ExitCode>) -> ! {
     // The usual limit of 1,024 is less than one host's connections.
     let limit = getrlimit(Resource::Nofile);
     let _ = setrlimit(Resource::Nofile, Rlimit { current: limit.maximum, ..limit });
+    // Only the enclave has work that can fail by itself, and it sets a hook of its own.
+    let report = std::panic::take_hook();
+    std::panic::set_hook(Box::new(move |panic| {
+        report(panic);
+        std::process::abort()
+    }));
     exit(command().unwrap_or_else(|error| {
         let _ = writeln!(io::stderr(), "error: {error:#}");
         ExitCode::FAILURE

@@ -5,16 +5,21 @@
 
 mod access;
 mod ahead;
+mod meter;
 mod scan;
 mod totals;
 mod watch;
 
 use bytes::Bytes;
 
-pub use self::watch::{Watch, Watches};
 use self::{
     access::{Access, Mode},
     ahead::Ahead,
+    meter::Meter,
+};
+pub use self::{
+    meter::{Allowance, Grant, KEY_WORK, Shortage},
+    watch::{Watch, Watches},
 };
 use crate::{
     Blob, Error, MAX_KEY_BYTES, Pins, Region, Space,
@@ -45,6 +50,7 @@ pub struct Txn<'a> {
     source: Source<'a>,
     writes: Changes,
     ahead: Option<Ahead>,
+    meter: Meter,
     /// The room under the quota that it was promised before it began.
     promised_bytes: Option<i64>,
 }
@@ -96,7 +102,7 @@ impl<'a> Txn<'a> {
     fn new(region: &'a Region, mode: Mode, source: Source<'a>) -> Self {
         let access = Access::new(&region.0.state, mode);
         let writes = Changes::new(region.folder().store().hasher.clone());
-        Self { region, access, source, writes, ahead: None, promised_bytes: None }
+        Self { region, access, source, writes, ahead: None, meter: Meter::default(), promised_bytes: None }
     }
 
     fn apply<T>(&mut self, value: T) -> Result<Applied<T>, Error> {
@@ -123,6 +129,7 @@ impl<'a> Txn<'a> {
         if !self.wrote()
             && let Some(value) = self.ahead.as_mut().and_then(|ahead| ahead.take(&key))
         {
+            self.spend_reading(KEY_WORK, value.as_ref().map_or(0, Bytes::len) as u64)?;
             return Ok(value);
         }
         self.find(&key, Purpose::Value)?.map(|blob| self.read(&blob)).transpose()
@@ -139,6 +146,7 @@ impl<'a> Txn<'a> {
     }
 
     pub fn read(&mut self, blob: &Blob) -> Result<Bytes, Error> {
+        self.spend_reading(0, blob.len() as u64)?;
         if matches!(blob.0, Location::Disk(..)) {
             self.access.let_go();
         }
@@ -162,7 +170,9 @@ impl<'a> Txn<'a> {
             return Err(Error::ForeignBlob);
         }
         self.access.keep();
+        let before = self.writes.bytes;
         self.writes.insert(space.key(key), Change { value: Some(blob), replaced: None });
+        self.spend(KEY_WORK + self.writes.bytes - before)?;
         self.check_size()
     }
 
@@ -199,6 +209,7 @@ impl<'a> Txn<'a> {
     }
 
     fn find(&mut self, key: &[u8], purpose: Purpose) -> Result<Option<Blob>, Error> {
+        self.spend(KEY_WORK)?;
         match self.writes.map.get(key) {
             Some(change) => Ok(change.value.clone()),
             None => self.find_below(key, 0, purpose),

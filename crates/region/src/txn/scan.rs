@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 
-use super::{Mode, Txn};
+use super::{KEY_WORK, Mode, Txn, meter::ROW_WORK};
 use crate::{
     Blob, Error, Space,
     format::entry::Key,
@@ -35,6 +35,9 @@ impl Txn<'_> {
         while found.len() < limit {
             round_rows = round_rows.min(ROUND_ROWS);
             let layers = self.layers(&from, &to, round_rows)?;
+            let rows = layers.iter().flatten();
+            let key_bytes = rows.clone().map(|(key, _)| key.len() as u64).sum();
+            self.spend_reading(KEY_WORK + ROW_WORK * rows.count() as u64, key_bytes)?;
             // Past the last row of a layer that was cut short, that layer might hide or add something.
             let cut_short = layers.iter().filter(|rows| rows.len() == round_rows);
             let horizon = cut_short.filter_map(|rows| rows.last()).map(|(key, _)| key).min().cloned();

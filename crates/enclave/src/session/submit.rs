@@ -1,0 +1,319 @@
+//! Getting a transaction applied, within its tenant's share.
+//!
+//! It is first tried on the caller's thread, from memory, for one slice of work. Nearly all end there. The rest wait
+//! for whatever they lack: a block from the disk, room in memory, a mirror, or a turn at long work. A long
+//! transaction runs on another thread, and its tenant's other transactions wait for it without holding one.
+
+use std::sync::Arc;
+
+use futures::future::try_join_all;
+use keelbox_region::{Allowance, Error as RegionError, Grant, KEY_WORK, Pins, Shortage, Txn};
+use keelbox_shares::{Charge, Exhausted, LongTurn, contain};
+use parking_lot::Mutex;
+use tokio::time::{Instant, sleep, timeout};
+
+use super::{Arrived, HOLD_POLL, MAX_DISK_TRIPS, Session, heal_or_await_boot};
+use crate::{
+    Error, Pending,
+    serving::{Serving, plain},
+};
+
+/// The work of a transaction that runs on the caller's thread: a millisecond or two.
+pub const SLICE_WORK: u64 = 2048 * KEY_WORK;
+/// The work of the longest transaction: a second or two.
+const MAX_WORK: u64 = 1024 * SLICE_WORK;
+
+/// Why a transaction was not applied.
+enum Obstacle {
+    /// The generation is draining.
+    Retired,
+    Held(&'static str),
+    Disk,
+    Short(Shortage),
+}
+
+/// What a transaction keeps from one attempt to the next.
+struct Attempts {
+    pins: Pins,
+    memory: Arc<Memory>,
+    /// It has run out of work once.
+    long_turn: Option<Arc<LongTurn>>,
+}
+
+struct Memory(Mutex<Charge>);
+
+impl Grant for Memory {
+    fn hold(&self, bytes: u64) -> bool {
+        let charge = &mut *self.0.lock();
+        charge.try_resize(charge.bytes().max(bytes as usize)).is_ok()
+    }
+}
+
+impl Memory {
+    fn take(&self) -> Charge {
+        let charge = &mut *self.0.lock();
+        std::mem::replace(charge, charge.share().transaction_charge())
+    }
+}
+
+impl Attempts {
+    fn allowance(&self) -> Allowance {
+        let is_alone = self.long_turn.is_some();
+        Allowance {
+            work: if is_alone { MAX_WORK } else { SLICE_WORK },
+            memory: Some(self.memory.clone()),
+            is_alone,
+        }
+    }
+}
+
+impl Session {
+    /// [`submit`](Self::submit) for a body that reads many keys, which it would fetch from the disk one after
+    /// another. If it cannot run at once, the `prefetches` first run side by side, only to fill the cache.
+    ///
+    /// `arrived` must have been made after the request arrived, or the answer may be stale.
+    pub async fn submit_many<T, F, R>(
+        &self,
+        body: F,
+        arrived: Option<&Arrived>,
+        prefetches: impl FnOnce() -> Vec<R>,
+    ) -> Pending<T>
+    where
+        T: Send + 'static,
+        F: Fn(&mut Txn) -> Result<T, RegionError> + Send + Sync + 'static,
+        R: Fn(&mut Txn) -> Result<(), RegionError> + Send + 'static,
+    {
+        let first = self.if_serving(|serving| {
+            let _shared = serving.long_transaction.try_read().map_err(|_| None)?;
+            let allowance = Allowance { work: SLICE_WORK, memory: None, is_alone: false };
+            let charge = || self.share.transaction_charge();
+            attempt(serving, &Pins::default(), &allowance, charge, &body, arrived)
+                .map_err(|obstacle| Some((serving.clone(), obstacle)))
+        });
+        let failed = match first.unwrap_or(Err(None)) {
+            Ok(pending) => return pending,
+            Err(failed) => failed,
+        };
+        let slowly = async move {
+            let mut attempts = self.new_attempts();
+            match failed {
+                Some((serving, Obstacle::Disk)) => {
+                    // The body meets any bad block again, and deals with it.
+                    try_join_all(prefetches().into_iter().map(|part| self.prefetch(&serving, part))).await?;
+                }
+                Some((serving, Obstacle::Short(shortage))) => {
+                    self.make_up(&serving, &mut attempts, shortage).await?;
+                }
+                _ => {}
+            }
+            self.submit_slowly(Arc::new(body), arrived, attempts).await
+        };
+        // Boxed, so that the common case above stays a small future.
+        Box::pin(slowly).await.unwrap_or_else(Pending::failed)
+    }
+
+    fn new_attempts(&self) -> Attempts {
+        let memory = Arc::new(Memory(Mutex::new(self.share.transaction_charge())));
+        Attempts { pins: Pins::default(), memory, long_turn: None }
+    }
+
+    async fn prefetch(
+        &self,
+        serving: &Arc<Serving>,
+        part: impl Fn(&mut Txn) -> Result<(), RegionError> + Send + 'static,
+    ) -> Result<(), Error> {
+        let mut attempts = self.new_attempts();
+        self.on_disk(serving, move |serving| drop(warm(serving, &mut attempts, &part))).await
+    }
+
+    async fn submit_slowly<T, F>(
+        &self,
+        body: Arc<F>,
+        arrived: Option<&Arrived>,
+        mut attempts: Attempts,
+    ) -> Result<Pending<T>, Error>
+    where
+        T: Send + 'static,
+        F: Fn(&mut Txn) -> Result<T, RegionError> + Send + Sync + 'static,
+    {
+        let mut trips = 0;
+        let mut generation = None;
+        loop {
+            let serving = self.serving().await?;
+            if generation.replace(serving.generation) != Some(serving.generation) {
+                attempts.pins = Pins::default();
+            }
+            let outcome;
+            (outcome, attempts) = attempt_in_turn(&serving, attempts, body.clone(), arrived.cloned()).await?;
+            match outcome {
+                Ok(pending) => return Ok(pending),
+                Err(Obstacle::Retired) => sleep(HOLD_POLL).await,
+                Err(Obstacle::Held(why)) => {
+                    // Waiting here costs less than running the body again and again.
+                    while !serving.retired.is_cancelled() {
+                        serving.gauge_load();
+                        if serving.obstacle().is_none() {
+                            break;
+                        }
+                        let since = *serving.marks.lock().held_since.get_or_insert_with(Instant::now);
+                        if since.elapsed() > serving.env.limits.hold_wait {
+                            return Err(Error::try_again(why));
+                        }
+                        sleep(HOLD_POLL).await;
+                    }
+                }
+                Err(Obstacle::Short(_)) if trips == MAX_DISK_TRIPS => return Err(Exhausted.into()),
+                Err(Obstacle::Short(shortage)) => {
+                    trips += 1;
+                    self.make_up(&serving, &mut attempts, shortage).await?;
+                }
+                Err(Obstacle::Disk) if trips == MAX_DISK_TRIPS => {
+                    return Err(Error::try_again("the transaction's data keeps changing while it is read"));
+                }
+                Err(Obstacle::Disk) => {
+                    trips += 1;
+                    let warmed;
+                    let body = body.clone();
+                    let job = move |serving: &Serving| (warm(serving, &mut attempts, &*body), attempts);
+                    (warmed, attempts) = self.on_disk(&serving, job).await?;
+                    match warmed {
+                        Ok(Some(shortage)) => self.make_up(&serving, &mut attempts, shortage).await?,
+                        Ok(None) => {}
+                        Err(error) => heal_or_await_boot(&serving, error).await?,
+                    }
+                }
+            }
+        }
+    }
+
+    /// Waits for what an attempt ran short of.
+    async fn make_up(&self, serving: &Serving, attempts: &mut Attempts, lack: Shortage) -> Result<(), Error> {
+        match lack {
+            Shortage::Work if attempts.long_turn.is_some() => {
+                let keys = MAX_WORK / KEY_WORK;
+                Err(Error::TooLarge(format!(
+                    "the transaction is over its limit of work: {keys} lookups, or {MAX_WORK} bytes read or matched"
+                )))
+            }
+            Shortage::Work => {
+                // It holds nothing while it waits behind the tenant's other long work.
+                *attempts = self.new_attempts();
+                let turn = timeout(serving.env.limits.stall, self.share.long_turn()).await;
+                let turn =
+                    turn.map_err(|_| Error::try_again("overloaded: the tenant has too much long work"))?;
+                attempts.long_turn = Some(Arc::new(turn));
+                Ok(())
+            }
+            Shortage::Memory(bytes) => {
+                // Transactions that each held a part of what they need could wait for one another.
+                attempts.pins = Pins::default();
+                drop(attempts.memory.take());
+                let mut charge = self.share.transaction_charge();
+                charge.resize(bytes as usize).await?;
+                *attempts.memory.0.lock() = charge;
+                Ok(())
+            }
+        }
+    }
+}
+
+/// A long transaction runs alone and on another thread. The others run here, between long ones.
+async fn attempt_in_turn<T: Send + 'static>(
+    serving: &Arc<Serving>,
+    attempts: Attempts,
+    body: Arc<impl Fn(&mut Txn) -> Result<T, RegionError> + Send + Sync + 'static>,
+    arrived: Option<Arrived>,
+) -> Result<(Result<Pending<T>, Obstacle>, Attempts), Error> {
+    let (long_turn, owned) = (attempts.long_turn.clone(), serving.clone());
+    let run = move || {
+        let (allowance, charge) = (attempts.allowance(), || attempts.memory.take());
+        (attempt(&owned, &attempts.pins, &allowance, charge, &*body, arrived.as_ref()), attempts)
+    };
+    let Some(turn) = long_turn else {
+        let _shared = serving.long_transaction.read().await;
+        return Ok(run());
+    };
+    let alone = serving.long_transaction.clone().write_owned().await;
+    Ok(turn.compute(move || (run(), drop(alone)).0).await?)
+}
+
+/// Blocking. Reads what `body` needs from the disk, as far as its allowance goes.
+fn warm<T>(
+    serving: &Serving,
+    attempts: &mut Attempts,
+    body: &impl Fn(&mut Txn) -> Result<T, RegionError>,
+) -> Result<Option<Shortage>, RegionError> {
+    let (allowance, shortage) = (attempts.allowance(), std::cell::Cell::new(None));
+    let metered = |txn: &mut Txn| {
+        txn.allow(allowance.clone());
+        let result = body(txn);
+        shortage.set(txn.shortage());
+        result
+    };
+    serving.region.warm(&metered, &mut attempts.pins).map(|()| shortage.get())
+}
+
+/// Applies a transaction from memory alone, and gives it a place at the gate. `charge` pays for its commit.
+fn attempt<T>(
+    serving: &Serving,
+    pins: &Pins,
+    allowance: &Allowance,
+    charge: impl Fn() -> Charge,
+    body: &impl Fn(&mut Txn) -> Result<T, RegionError>,
+    arrived: Option<&Arrived>,
+) -> Result<Pending<T>, Obstacle> {
+    let admitting = serving.admitting.read();
+    if !*admitting {
+        return Err(Obstacle::Retired);
+    }
+    let held = serving.obstacle();
+    let commit_charge = std::cell::Cell::new(None);
+    let metered = |txn: &mut Txn| {
+        txn.allow(allowance.clone());
+        let result = body(txn);
+        let obstacle = match (txn.shortage(), result) {
+            (Some(shortage), _) => Obstacle::Short(shortage),
+            (None, Err(error)) => return Err(error),
+            (None, Ok(value)) if !txn.wrote() => return Ok(Ok(value)),
+            (None, Ok(value)) => match held {
+                Some(why) => Obstacle::Held(why),
+                None => {
+                    let mut charge = commit_charge.take().unwrap_or_else(&charge);
+                    if charge.try_resize(txn.commit_bytes() as usize).is_ok() {
+                        commit_charge.set(Some(charge));
+                        return Ok(Ok(value));
+                    }
+                    Obstacle::Short(Shortage::Memory(txn.commit_bytes()))
+                }
+            },
+        };
+        txn.rollback();
+        Ok(Err(obstacle))
+    };
+    let (reply, saw, wrote) = match contain(|| serving.region.transact(pins, &metered)) {
+        Ok(Ok(applied)) => (Ok(applied.value?), applied.saw, applied.wrote),
+        Ok(Err(RegionError::Cold)) => return Err(Obstacle::Disk),
+        // It depends on the tenant's state, so it waits like any other answer.
+        Ok(Err(RegionError::Quota { saw })) => (Err(Error::Quota), saw, false),
+        Ok(Err(other)) => return Ok(Pending::failed(plain(other))),
+        Err(panicked) => {
+            drop(admitting);
+            serving.fail(panicked.into());
+            // It may have come after the writes were applied.
+            return Ok(Pending::failed(Error::Unknown(panicked.to_string())));
+        }
+    };
+    if let Some(charge) = commit_charge.take().filter(|_| wrote) {
+        serving.unpublished.hold(saw, charge);
+    }
+    let (ticket, wants_check) = match arrived {
+        Some(Arrived { replies, arrival }) if !wrote && replies.as_ptr() == Arc::as_ptr(&serving.replies) => {
+            (arrival.ticket(saw), false)
+        }
+        _ => serving.replies.with(|gate| (gate.admit(saw, wrote), gate.wants_check())),
+    };
+    if if wrote { serving.note_write(saw) } else { wants_check } {
+        serving.work.notify_one();
+    }
+    Ok(Pending::at_gate(serving.replies.clone(), ticket, reply))
+}

@@ -1,0 +1,103 @@
+//! Transactions keep to their tenant's share, whatever their bodies do.
+
+#[path = "../examples/support/mod.rs"]
+mod support;
+
+use std::{sync::mpsc, time::Duration};
+
+use bytes::Bytes;
+use futures::FutureExt;
+use keelbox_enclave::{Error, SLICE_WORK, Session, Space::Records, Txn};
+use keelbox_seal::Secret;
+use parking_lot::Mutex;
+
+const MIB: usize = 1 << 20;
+
+async fn neighbour(fleet: &support::Fleet) -> Session {
+    let (name, secret) = ("neighbour".parse().unwrap(), Secret::generate(fleet.enclave.machine()));
+    fleet.enclave.create(&name, &secret, 1 << 30, Vec::new()).await.unwrap();
+    fleet.enclave.tenant(&name).await.unwrap().session().await.unwrap()
+}
+
+async fn put(session: &Session, value: &'static str) -> Result<(), Error> {
+    session.transact(move |txn| txn.put(Records, b"key", value.into())).await
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+async fn a_long_transaction_holds_up_its_own_tenant_and_no_other() {
+    let folder = tempfile::tempdir().unwrap();
+    let fleet = support::start(folder.path()).await.unwrap();
+    let neighbour = neighbour(&fleet).await;
+    let ((finish, finished), (began, mut has_begun)) = (mpsc::channel(), tokio::sync::mpsc::channel(1));
+    let (session, finished) = (fleet.session.clone(), Mutex::new(finished));
+    let body = move |txn: &mut Txn| {
+        txn.get(Records, b"key")?;
+        txn.spend(SLICE_WORK)?;
+        began.try_send(()).unwrap();
+        Ok(finished.lock().recv_timeout(Duration::from_secs(60)))
+    };
+    let long = tokio::spawn(async move { session.transact(body).await });
+    has_begun.recv().await;
+    assert!(fleet.session.submit(|_| Ok(())).now_or_never().is_none());
+    put(&neighbour, "served").await.unwrap();
+    finish.send(()).unwrap();
+    assert_eq!(long.await.unwrap(), Ok(Ok(())));
+    put(&fleet.session, "served too").await.unwrap();
+}
+
+#[tokio::test]
+async fn endless_work_is_stopped_and_takes_no_effect() {
+    let folder = tempfile::tempdir().unwrap();
+    let fleet = support::start(folder.path()).await.unwrap();
+    let endless = fleet.session.transact::<(), _>(|txn| {
+        txn.put(Records, b"key", "lost".into())?;
+        loop {
+            txn.spend(SLICE_WORK)?;
+        }
+    });
+    assert!(matches!(endless.await, Err(Error::TooLarge(_))));
+    assert_eq!(fleet.session.transact(|txn| txn.get(Records, b"key")).await, Ok(None));
+}
+
+#[tokio::test]
+async fn a_write_stays_charged_until_it_is_anchored_though_its_client_has_gone() {
+    let folder = tempfile::tempdir().unwrap();
+    let fleet = support::start(folder.path()).await.unwrap();
+    let value = Bytes::from(vec![7; MIB]);
+    drop(fleet.session.submit(move |txn| txn.put(Records, b"key", value.clone())).await);
+    assert!(fleet.session.share().held_bytes() >= MIB);
+    fleet.session.confirm().await.unwrap();
+    assert_eq!(fleet.session.share().held_bytes(), 0);
+}
+
+#[tokio::test]
+async fn a_transaction_stops_where_its_tenant_runs_out_of_memory() {
+    let folder = tempfile::tempdir().unwrap();
+    let fleet = support::start(folder.path()).await.unwrap();
+    let neighbour = neighbour(&fleet).await;
+    let mut hoard = fleet.session.share().transaction_charge();
+    while hoard.try_resize(hoard.bytes() + MIB).is_ok() {}
+    let large = |txn: &mut Txn| (0..60).try_for_each(|key| txn.put(Records, &[key], vec![0; MIB].into()));
+    assert!(matches!(fleet.session.transact(large).await, Err(Error::TryAgain(_))));
+    put(&neighbour, "served").await.unwrap();
+    drop(hoard);
+    assert_eq!(fleet.session.transact(|txn| txn.count(Records)).await, Ok(0));
+    fleet.session.transact(large).await.unwrap();
+}
+
+#[tokio::test]
+async fn a_panic_ends_one_generation_of_one_tenant() {
+    let folder = tempfile::tempdir().unwrap();
+    let fleet = support::start(folder.path()).await.unwrap();
+    let neighbour = neighbour(&fleet).await;
+    let generation = async |session: &Session| session.receipt().await.unwrap().generation().number;
+    let before = (generation(&fleet.session).await, generation(&neighbour).await);
+    put(&fleet.session, "kept").await.unwrap();
+    let buggy = fleet.session.transact::<(), _>(|txn| {
+        txn.put(Records, b"key", "lost".into())?;
+        panic!("a bug")
+    });
+    assert!(matches!(buggy.await, Err(Error::Unknown(_))));
+    assert_eq!(fleet.session.transact(|txn| txn.get(Records, b"key")).await, Ok(Some("kept".into())));
+    assert_eq!((generation(&fleet.session).await, generation(&neighbour).await), (before.0 + 1, before.1));
+}

@@ -1,0 +1,256 @@
+//! The way in for every client's connection, whatever protocol it speaks.
+
+use std::{
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering::Relaxed},
+    },
+    time::Duration,
+};
+
+use futures::future::{AbortHandle, Abortable};
+use keelbox_machine::{Listener, Stream};
+use parking_lot::Mutex;
+use rustls::ServerConfig;
+use tokio::time::{sleep, timeout};
+use tokio_rustls::TlsAcceptor;
+
+use crate::{Charge, Exhausted, Share, Shares, processor::in_slices, socket::Socket};
+
+/// Requests and replies that a connection may hold without a charge of their own.
+pub const FREE_BYTES: usize = 8 << 10;
+/// A connection's task and TLS state, with [`FREE_BYTES`].
+const CONNECTION_BYTES: usize = 32 << 10;
+/// A stranger is charged in steps of this, from one step at the start.
+const STRANGER_STEP_BYTES: usize = 16 << 10;
+/// No front end keeps more than this of what a stranger sends.
+const MAX_STRANGER_BYTES: usize = 512 << 10;
+const HANDSHAKE_LIMIT: Duration = Duration::from_secs(10);
+/// The pause after `accept` fails, which it does when the process is out of descriptors.
+const ACCEPT_RETRY: Duration = Duration::from_millis(20);
+
+/// A connection's standing: a stranger's, or a tenant's. Cheap to clone.
+#[derive(Clone)]
+pub struct Client(Arc<Connection>);
+
+struct Connection {
+    shares: Shares,
+    number: u64,
+    is_relayed: bool,
+    close: AbortHandle,
+    received_bytes: AtomicU64,
+    payer: Mutex<Payer>,
+}
+
+enum Payer {
+    Stranger { received_bytes: usize },
+    Tenant(Charge),
+    Closed,
+}
+
+impl Payer {
+    /// A buffer that grows by doubling holds up to twice what was put in it.
+    fn strangers_bytes(&self) -> usize {
+        let Self::Stranger { received_bytes } = self else { return 0 };
+        let steps = 1 + received_bytes.saturating_mul(2) / STRANGER_STEP_BYTES;
+        steps.saturating_mul(STRANGER_STEP_BYTES).min(MAX_STRANGER_BYTES)
+    }
+}
+
+impl Client {
+    /// The client has proved that it is this tenant's, which pays for the connection from now on.
+    pub fn admit(&self, share: &Share) -> Result<(), Exhausted> {
+        if self.tenant().is_none_or(|current| current.0.id != share.0.id) {
+            let charge = share.try_charge(CONNECTION_BYTES)?;
+            self.change_payer(&mut self.0.payer.lock(), Payer::Tenant(charge));
+        }
+        Ok(())
+    }
+
+    /// No tenant answers for the connection any more, so it is a stranger again.
+    pub fn lapse(&self) {
+        self.change_payer(&mut self.0.payer.lock(), Payer::Stranger { received_bytes: 0 });
+    }
+
+    /// It came through another host, and so must not be relayed again.
+    pub fn is_relayed(&self) -> bool {
+        self.0.is_relayed
+    }
+
+    /// Counts from one, in the order in which this host's clients connected.
+    pub fn number(&self) -> u64 {
+        self.0.number
+    }
+
+    /// All that has been read from the socket.
+    pub fn received_bytes(&self) -> u64 {
+        self.0.received_bytes.load(Relaxed)
+    }
+
+    pub(crate) fn tenant(&self) -> Option<Share> {
+        match &*self.0.payer.lock() {
+            Payer::Tenant(charge) => Some(charge.share().clone()),
+            _ => None,
+        }
+    }
+
+    pub(crate) fn note_received(&self, bytes: usize) {
+        self.0.received_bytes.fetch_add(bytes as u64, Relaxed);
+        let payer = &mut *self.0.payer.lock();
+        if let Payer::Stranger { received_bytes } = *payer {
+            self.change_payer(
+                payer,
+                Payer::Stranger { received_bytes: received_bytes.saturating_add(bytes) },
+            );
+        }
+    }
+
+    fn change_payer(&self, payer: &mut Payer, next: Payer) {
+        if matches!(payer, Payer::Closed) {
+            return;
+        }
+        let (from, to) = (payer.strangers_bytes(), next.strangers_bytes());
+        if from != to {
+            self.0.shares.0.strangers.resize(self.0.number, &self.0.close, from, to);
+        }
+        for (payer, change) in [(&*payer, usize::MAX), (&next, 1)] {
+            if let Payer::Tenant(charge) = payer {
+                charge.share().0.connections.fetch_add(change, Relaxed);
+            }
+        }
+        *payer = next;
+    }
+}
+
+/// Ends a connection's charge with its task, whoever still holds its [`Client`].
+struct Closing(Client);
+
+impl Drop for Closing {
+    fn drop(&mut self) {
+        self.0.change_payer(&mut self.0.0.payer.lock(), Payer::Closed);
+    }
+}
+
+impl Share {
+    /// The tenant's connections to this host, in every protocol.
+    pub fn connections(&self) -> usize {
+        self.0.connections.load(Relaxed)
+    }
+}
+
+impl Shares {
+    /// Accepts TLS clients forever, and runs `handler` for each in a task of its own. Until the handler calls
+    /// [`Client::admit`], it may be dropped at any await. Dropping this future closes the port, and leaves open
+    /// connections running.
+    pub async fn accept<H, F>(&self, listener: Box<dyn Listener>, tls: Arc<ServerConfig>, handler: H)
+    where
+        H: Fn(Stream, Client) -> F + Clone + Send + 'static,
+        F: Future<Output = ()> + Send + 'static,
+    {
+        let acceptor = TlsAcceptor::from(tls);
+        loop {
+            let stream = match listener.accept().await {
+                Ok(stream) => stream,
+                Err(error) => {
+                    tracing::warn!(%error, address = listener.address(), "cannot accept a connection");
+                    self.0.strangers.close_one();
+                    sleep(ACCEPT_RETRY).await;
+                    continue;
+                }
+            };
+            let (acceptor, handler) = (acceptor.clone(), handler.clone());
+            self.start(stream, false, move |socket, client| async move {
+                // Boxed, so that neither takes room in the task while the other runs.
+                match Box::pin(timeout(HANDSHAKE_LIMIT, acceptor.accept(socket))).await {
+                    Ok(Ok(stream)) => Box::pin(handler(Box::new(stream), client)).await,
+                    Ok(Err(error)) => tracing::debug!(%error, "a TLS handshake failed"),
+                    Err(_) => tracing::debug!("a TLS handshake timed out"),
+                }
+            });
+        }
+    }
+
+    /// [`Shares::accept`] for one client that another host relays.
+    pub fn accept_relayed<F>(&self, stream: Stream, handler: impl FnOnce(Stream, Client) -> F)
+    where
+        F: Future<Output = ()> + Send + 'static,
+    {
+        self.start(stream, true, |socket, client| Box::pin(handler(socket, client)));
+    }
+
+    fn start<F>(&self, stream: Stream, is_relayed: bool, handler: impl FnOnce(Stream, Client) -> F)
+    where
+        F: Future<Output = ()> + Send + 'static,
+    {
+        let (close, closed) = AbortHandle::new_pair();
+        let (number, payer) =
+            (self.0.clients.fetch_add(1, Relaxed) + 1, Payer::Stranger { received_bytes: 0 });
+        self.0.strangers.resize(number, &close, 0, payer.strangers_bytes());
+        let client = Client(Arc::new(Connection {
+            shares: self.clone(),
+            number,
+            is_relayed,
+            close,
+            received_bytes: AtomicU64::new(0),
+            payer: Mutex::new(payer),
+        }));
+        let work = handler(Box::new(Socket::new(stream, client.clone())), client.clone());
+        let closing = Closing(client);
+        let payer = move || {
+            let Closing(client) = &closing;
+            client.tenant().unwrap_or_else(|| client.0.shares.0.strangers_share.clone())
+        };
+        tokio::spawn(Abortable::new(in_slices(payer, work), closed));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use keelbox_machine::Machine;
+    use tokio::io::{AsyncReadExt, AsyncWriteExt, DuplexStream};
+
+    use super::*;
+
+    /// A connection that logs in if its first byte is `T`, and answers each `?`.
+    async fn connect(shares: &Shares, says: &[u8]) -> DuplexStream {
+        let (mut ours, theirs) = tokio::io::duplex(1 << 20);
+        let share = shares.of("tenant");
+        shares.accept_relayed(Box::new(theirs), |mut stream, client| async move {
+            while let Ok(byte) = stream.read_u8().await {
+                match byte {
+                    b'T' => client.admit(&share).unwrap(),
+                    b'?' => stream.write_u8(b'!').await.unwrap(),
+                    _ => {}
+                }
+            }
+        });
+        ours.write_all(says).await.unwrap();
+        is_open(&mut ours).await;
+        ours
+    }
+
+    async fn is_open(stream: &mut DuplexStream) -> bool {
+        stream.write_u8(b'?').await.is_ok() && stream.read_u8().await.is_ok()
+    }
+
+    #[tokio::test]
+    async fn strangers_make_room_largest_and_oldest_first_and_never_close_a_tenant() {
+        let shares = Shares::new(Machine::os(), 9 * 8 * STRANGER_STEP_BYTES);
+        let mut tenant = connect(&shares, b"T").await;
+        let mut oldest = connect(&shares, b"").await;
+        let mut large = connect(&shares, &[0; 2 * STRANGER_STEP_BYTES]).await;
+        let mut crowd = Vec::new();
+        for _ in 0..7 {
+            crowd.push(connect(&shares, b"").await);
+        }
+        assert!(!is_open(&mut large).await && is_open(&mut oldest).await);
+        crowd.push(connect(&shares, b"").await);
+        assert!(!is_open(&mut oldest).await && is_open(&mut crowd[0]).await && is_open(&mut tenant).await);
+        assert_eq!(shares.held_bytes(), (CONNECTION_BYTES, 8 * STRANGER_STEP_BYTES));
+        assert_eq!(shares.of("tenant").connections(), 1);
+        drop((tenant, crowd));
+        while shares.held_bytes() != (0, 0) {
+            tokio::task::yield_now().await;
+        }
+    }
+}

@@ -1,0 +1,253 @@
+//! Memory, charged before it is taken.
+//!
+//! The more a tenant holds, the emptier the host's pool must be for it to take more. So a lone tenant can use
+//! half of the pool, the busiest tenants are the first to be held back, and the last of the pool is kept for
+//! tenants that hold next to nothing.
+
+use std::{
+    pin::pin,
+    sync::atomic::{AtomicUsize, Ordering::SeqCst},
+    time::Duration,
+};
+
+use bytes::Bytes;
+use tokio::{sync::Notify, time::timeout};
+
+use crate::Share;
+
+/// How long a charge waits for room.
+const PATIENCE: Duration = Duration::from_secs(2);
+
+/// A tenant has no room for a charge. Nothing was charged.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("overloaded: the tenant's requests and unread replies fill its share of the host's memory")]
+pub struct Exhausted;
+
+/// The two are counted apart, so that a tenant whose requests fill its share can still run them.
+#[derive(Clone, Copy)]
+pub(crate) enum Use {
+    /// Connections, requests and replies: a client decides when they end.
+    Clients,
+    /// What transactions read and write, which ends by itself.
+    Transactions,
+}
+
+pub(crate) struct Pool {
+    bytes: usize,
+    used: AtomicUsize,
+    released: Notify,
+    waiters: AtomicUsize,
+}
+
+impl Pool {
+    pub fn new(bytes: usize) -> Self {
+        Self { bytes, used: AtomicUsize::new(0), released: Notify::new(), waiters: AtomicUsize::new(0) }
+    }
+
+    pub fn used_bytes(&self) -> usize {
+        self.used.load(SeqCst)
+    }
+
+    /// How full the pool may become through a tenant that then holds `held` bytes.
+    fn ceiling(&self, held: usize, of: Use) -> usize {
+        let eighths = match of {
+            _ if held <= self.bytes / 768 => 8,
+            _ if held <= self.bytes / 64 => 7,
+            Use::Transactions => 6,
+            Use::Clients if held <= self.bytes / 2 => 5,
+            Use::Clients => 0,
+        };
+        self.bytes / 8 * eighths
+    }
+}
+
+/// Memory that counts against a tenant's share until this is dropped.
+#[must_use = "the memory is released when this is dropped"]
+pub struct Charge {
+    share: Share,
+    of: Use,
+    bytes: usize,
+}
+
+impl Share {
+    /// A charge of no bytes yet, for a connection's requests and replies.
+    pub fn empty_charge(&self) -> Charge {
+        Charge { share: self.clone(), of: Use::Clients, bytes: 0 }
+    }
+
+    /// A charge of no bytes yet, for what a transaction reads and writes.
+    pub fn transaction_charge(&self) -> Charge {
+        Charge { share: self.clone(), of: Use::Transactions, bytes: 0 }
+    }
+
+    pub fn try_charge(&self, bytes: usize) -> Result<Charge, Exhausted> {
+        let mut charge = self.empty_charge();
+        charge.try_resize(bytes).map(|()| charge)
+    }
+
+    /// Waits a short while for room.
+    pub async fn charge(&self, bytes: usize) -> Result<Charge, Exhausted> {
+        let mut charge = self.empty_charge();
+        charge.resize(bytes).await.map(|()| charge)
+    }
+
+    /// All the memory that is charged to the tenant.
+    pub fn held_bytes(&self) -> usize {
+        self.0.held.iter().map(|held| held.load(SeqCst)).sum()
+    }
+}
+
+impl Charge {
+    pub fn bytes(&self) -> usize {
+        self.bytes
+    }
+
+    pub fn share(&self) -> &Share {
+        &self.share
+    }
+
+    /// Shrinking always succeeds. After a failure the charge is as it was.
+    pub fn try_resize(&mut self, bytes: usize) -> Result<(), Exhausted> {
+        let Some(more @ 1..) = bytes.checked_sub(self.bytes) else {
+            self.force(bytes);
+            return Ok(());
+        };
+        let (held, pool) = (&self.share.0.held[self.of as usize], &self.share.0.host.pool);
+        let ceiling = pool.ceiling(held.load(SeqCst).saturating_add(more), self.of);
+        let take = |used: usize| used.checked_add(more).filter(|used| *used <= ceiling);
+        pool.used.fetch_update(SeqCst, SeqCst, take).map_err(|_| Exhausted)?;
+        held.fetch_add(more, SeqCst);
+        self.bytes = bytes;
+        Ok(())
+    }
+
+    /// [`Charge::try_resize`], after a short wait for room if need be.
+    pub async fn resize(&mut self, bytes: usize) -> Result<(), Exhausted> {
+        if self.try_resize(bytes).is_ok() {
+            return Ok(());
+        }
+        let account = self.share.0.clone();
+        let pool = &account.host.pool;
+        if bytes > pool.ceiling(bytes, self.of) {
+            return Err(Exhausted);
+        }
+        let wait = async {
+            // Only the first of a tenant's waiters is woken by a release.
+            let _first = account.memory_queue.lock().await;
+            let _waiting = Waiting::new(pool);
+            loop {
+                let released = pin!(pool.released.notified());
+                if self.try_resize(bytes).is_ok() {
+                    return;
+                }
+                released.await;
+            }
+        };
+        Box::pin(timeout(PATIENCE, wait)).await.map_err(|_| Exhausted)
+    }
+
+    /// Resizes whatever the share says. It is for memory that exists already and must be kept, such as the
+    /// reply to a write. The tenant's next charges then fail until it is back within its share.
+    pub fn force(&mut self, bytes: usize) {
+        let before = std::mem::replace(&mut self.bytes, bytes);
+        if before == bytes {
+            return;
+        }
+        let pool = &self.share.0.host.pool;
+        self.share.0.held[self.of as usize].fetch_add(bytes.wrapping_sub(before), SeqCst);
+        pool.used.fetch_add(bytes.wrapping_sub(before), SeqCst);
+        if bytes < before && pool.waiters.load(SeqCst) > 0 {
+            pool.released.notify_waiters();
+        }
+    }
+
+    /// Takes over another charge of the same share and kind.
+    pub fn merge(&mut self, mut other: Charge) {
+        assert!(self.share.0.id == other.share.0.id && self.of as usize == other.of as usize);
+        self.bytes += std::mem::take(&mut other.bytes);
+    }
+
+    /// The same bytes, which keep this charge until their last clone is dropped.
+    pub fn attach(self, bytes: Bytes) -> Bytes {
+        struct Charged(Bytes, #[expect(dead_code, reason = "held to be dropped")] Charge);
+        impl AsRef<[u8]> for Charged {
+            fn as_ref(&self) -> &[u8] {
+                &self.0
+            }
+        }
+        Bytes::from_owner(Charged(bytes, self))
+    }
+}
+
+impl Drop for Charge {
+    fn drop(&mut self) {
+        self.force(0);
+    }
+}
+
+struct Waiting<'a>(&'a Pool);
+
+impl<'a> Waiting<'a> {
+    fn new(pool: &'a Pool) -> Self {
+        pool.waiters.fetch_add(1, SeqCst);
+        Self(pool)
+    }
+}
+
+impl Drop for Waiting<'_> {
+    fn drop(&mut self) {
+        self.0.waiters.fetch_sub(1, SeqCst);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use futures::FutureExt;
+    use keelbox_machine::Machine;
+
+    use super::*;
+    use crate::Shares;
+
+    const MIB: usize = 1 << 20;
+
+    fn shares() -> Shares {
+        Shares::new(Machine::os(), 432 * MIB)
+    }
+
+    fn take_all(share: &Share) -> Charge {
+        let mut charge = share.empty_charge();
+        while charge.try_resize(charge.bytes() + (64 << 10)).is_ok() {}
+        charge
+    }
+
+    #[tokio::test]
+    async fn a_hundred_greedy_tenants_leave_room_for_a_quiet_one() {
+        let shares = shares();
+        let greedy: Vec<_> = (0..100).map(|number| take_all(&shares.of(&number.to_string()))).collect();
+        assert_eq!([0, 1, 2, 99].map(|index| greedy[index].bytes()), [192 * MIB, 48 * MIB, 6 * MIB, MIB / 2]);
+        assert_eq!(take_all(&shares.of("quiet")).bytes(), MIB / 2);
+        assert!(shares.held_bytes().0 <= 384 * MIB);
+        drop(greedy);
+        assert_eq!(shares.held_bytes().0, 0);
+    }
+
+    #[tokio::test]
+    async fn a_tenant_whose_requests_fill_its_share_can_still_run_them() {
+        let share = shares().of("full");
+        let _requests = take_all(&share);
+        assert_eq!(share.transaction_charge().try_resize(64 * MIB), Ok(()));
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_charge_waits_for_room_but_not_for_long_and_not_in_vain() {
+        let share = shares().of("busy");
+        assert!(share.charge(200 * MIB).now_or_never().is_some_and(|charged| charged.is_err()));
+        let all = take_all(&share).attach(Bytes::new());
+        assert!(share.charge(MIB).await.is_err());
+        let release = async {
+            tokio::time::sleep(PATIENCE / 2).await;
+            drop(all);
+        };
+        assert!(tokio::join!(share.charge(MIB), release).0.is_ok());
+    }
+}

@@ -1,0 +1,83 @@
+//! A client's socket, under its TLS.
+
+use std::{
+    io,
+    pin::Pin,
+    task::{Context, Poll, ready},
+};
+
+use bytes::{Buf, BytesMut};
+use keelbox_machine::Stream;
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, ReadBuf};
+
+use crate::{Charge, Client};
+
+/// rustls reads 4 KiB at a time, so a buffer under it saves most system calls of a large transfer.
+const READ_AHEAD_BYTES: usize = 64 << 10;
+
+/// Counts what a stranger sends, and reads ahead for a tenant that sends in bulk and has room for it.
+pub(crate) struct Socket {
+    stream: Stream,
+    client: Client,
+    ahead: Option<(BytesMut, Charge)>,
+}
+
+impl Socket {
+    pub fn new(stream: Stream, client: Client) -> Self {
+        Self { stream, client, ahead: None }
+    }
+}
+
+impl AsyncRead for Socket {
+    fn poll_read(self: Pin<&mut Self>, context: &mut Context, into: &mut ReadBuf) -> Poll<io::Result<()>> {
+        let Self { stream, client, ahead } = self.get_mut();
+        if let Some((buffer, _)) = ahead {
+            if buffer.is_empty() {
+                buffer.reserve(READ_AHEAD_BYTES);
+                let Poll::Ready(read) = std::pin::pin!(stream.read_buf(buffer)).poll(context) else {
+                    *ahead = None;
+                    return Poll::Pending;
+                };
+                client.note_received(read?);
+            }
+            let count = buffer.len().min(into.remaining());
+            into.put_slice(&buffer[..count]);
+            buffer.advance(count);
+            return Poll::Ready(Ok(()));
+        }
+        let room = into.remaining();
+        ready!(Pin::new(stream).poll_read(context, into))?;
+        client.note_received(room - into.remaining());
+        if into.remaining() == 0 && !client.is_relayed() {
+            let charge = client.tenant().and_then(|share| share.try_charge(READ_AHEAD_BYTES).ok());
+            *ahead = charge.map(|charge| (BytesMut::new(), charge));
+        }
+        Poll::Ready(Ok(()))
+    }
+}
+
+impl AsyncWrite for Socket {
+    fn poll_write(mut self: Pin<&mut Self>, context: &mut Context, bytes: &[u8]) -> Poll<io::Result<usize>> {
+        Pin::new(&mut self.stream).poll_write(context, bytes)
+    }
+
+    fn poll_write_vectored(
+        mut self: Pin<&mut Self>,
+        context: &mut Context,
+        slices: &[io::IoSlice],
+    ) -> Poll<io::Result<usize>> {
+        Pin::new(&mut self.stream).poll_write_vectored(context, slices)
+    }
+
+    fn is_write_vectored(&self) -> bool {
+        self.stream.is_write_vectored()
+    }
+
+    fn poll_flush(mut self: Pin<&mut Self>, context: &mut Context) -> Poll<io::Result<()>> {
+        Pin::new(&mut self.stream).poll_flush(context)
+    }
+
+    fn poll_shutdown(mut self: Pin<&mut Self>, context: &mut Context) -> Poll<io::Result<()>> {
+        Pin::new(&mut self.stream).poll_shutdown(context)
+    }
+}
