@@ -65,7 +65,10 @@ async fn scrub(serving: &Arc<Serving>) {
                 Ok(()) => longest_gap / 100,
                 Err(_) => longest_gap,
             },
-            Err(_) => longest_gap,
+            Err(error) => {
+                tracing::warn!(tenant = %serving.head.lock().descriptor().name, %error, "the scrub cannot read");
+                longest_gap
+            }
         };
         sleep(gap.saturating_sub(began.elapsed())).await;
     }

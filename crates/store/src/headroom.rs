@@ -13,7 +13,7 @@ use std::{
     },
 };
 
-use keelbox_machine::{Disk, Open};
+use keelbox_machine::{Disk, Open, is_out_of_space};
 
 use crate::{Config, Error};
 
@@ -121,7 +121,7 @@ impl Headroom {
 
     /// Blocking. The error for a failed write.
     pub fn explain(&self, error: io::Error) -> Error {
-        if matches!(error.kind(), io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded) {
+        if is_out_of_space(&error) {
             self.refresh();
             return Error::DiskFull;
         }

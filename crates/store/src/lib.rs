@@ -3,6 +3,7 @@
 //! A store knows frames and where they lie, and nothing of what is in them. Calls marked *blocking* touch the disk
 //! and belong in `Machine::blocking`.
 
+mod blocks;
 mod config;
 mod error;
 mod folder;
@@ -10,9 +11,10 @@ pub mod frame;
 mod headroom;
 mod store;
 
+pub use blocks::{bad_block_reads, read_exact};
 pub use config::{Config, MAX_BODY_BYTES, MAX_CHUNK_BYTES};
 pub use error::{Error, Mismatch, MismatchKind, Want};
-pub use folder::{Chunk, Folder, ScrubCursor, Scrubbed, SetAside, read_exact};
+pub use folder::{Chunk, Folder, ScrubCursor, Scrubbed, SetAside};
 pub use headroom::Headroom;
 pub use keelbox_chain::Extent;
 pub use store::Store;

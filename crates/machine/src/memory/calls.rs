@@ -13,7 +13,7 @@ use rustix::io::Errno;
 use super::{
     MemoryDisk, ROOMY_BYTES, State,
     held::Caught,
-    tree::{Change, Contents, Luck, Node, names},
+    tree::{BLOCK_BYTES, Change, Contents, Luck, Node, names},
 };
 use crate::{Disk, File, Open, Space};
 
@@ -204,7 +204,9 @@ impl File for Handle {
     fn write_at(&self, bytes: &[u8], offset: u64) -> io::Result<()> {
         let end = offset.saturating_add(bytes.len() as u64);
         let mut state = self.growing_step(end)?;
-        if self.contents.lock().bad_within(offset..end).any(|block| block.start < offset || block.end > end) {
+        // An append also changes a part of the file's last block.
+        let touched = offset - offset % BLOCK_BYTES..end;
+        if self.contents.lock().bad_within(touched).any(|block| block.start < offset || block.end > end) {
             return Err(Errno::IO.into());
         }
         let chance = state.faults.write;

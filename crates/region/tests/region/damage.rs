@@ -33,13 +33,13 @@ pub fn mismatch<T>(result: Result<T, Error>) -> Mismatch {
     }
 }
 
-fn scrub(region: &Region) -> Result<(), Error> {
+pub fn scrub(region: &Region) -> Result<(), Error> {
     let mut cursor = ScrubCursor::default();
     while !region.scrub(&mut cursor, 700)?.done {}
     Ok(())
 }
 
-fn heal(folder: &Folder, from: &Folder, mismatch: &Mismatch) {
+pub fn heal(folder: &Folder, from: &Folder, mismatch: &Mismatch) {
     for want in &mismatch.wants {
         let mut offset = want.offset;
         while offset < want.end {

@@ -10,8 +10,12 @@ use keelbox_chain::SegmentId;
 use keelbox_machine::{File, Open};
 use tokio::time::Instant;
 
-use super::{Chunk, Extent, Folder, names, read_exact};
-use crate::{Error, store::unless_absent};
+use super::{Chunk, Extent, Folder, names};
+use crate::{
+    Error,
+    blocks::{read_exact, write_over},
+    store::unless_absent,
+};
 
 const NOTE_VERSION: u8 = 1;
 const MAX_NOTE_BYTES: u64 = 4 << 20;
@@ -196,7 +200,10 @@ impl Folder {
         let open = self.0.holdings.lock().unsynced.get(&chunk.segment).map(|put| put.file.clone());
         let file = open.map_or_else(|| self.create(chunk.segment), Ok)?;
         self.distrust_if_shorter(chunk.segment, || file.size())?;
-        file.write_at(&chunk.bytes, chunk.offset)?;
+        if write_over(&*file, &chunk.bytes, chunk.offset)? {
+            let good = self.authentic_until(chunk.segment, 0, chunk.offset).unwrap_or(0);
+            self.distrust(chunk.segment, good)?;
+        }
         let mut holdings = self.0.holdings.lock();
         let put = holdings.unsynced.entry(chunk.segment).or_insert(Unsynced { file, ranges: Vec::new() });
         match put.ranges.last_mut() {
@@ -278,7 +285,7 @@ impl Folder {
         let path = self.0.dir.join(names::note(self.0.id));
         if let Some(file) = unless_absent(self.store().disk().open(&path, Open::OrCreate))? {
             let is_new = file.size()? == 0;
-            file.write_at(&note, 0)?;
+            write_over(&*file, &note, 0)?;
             file.sync()?;
             if is_new {
                 self.sync_names()?;

@@ -24,6 +24,7 @@ pub use self::{
 };
 use crate::{
     Error, Extent, MAX_CHUNK_BYTES, Mismatch, MismatchKind, Want,
+    blocks::read_exact,
     frame::{self, Cipher, HEADER_BYTES, MAX_FRAME_BYTES},
     store::{self, unless_absent},
 };
@@ -257,13 +258,4 @@ impl Folder {
 
 fn unreadable(kind: MismatchKind, segment: SegmentId, offset: u64, bytes: usize) -> Mismatch {
     Mismatch::new(kind, segment, offset, offset.saturating_add(bytes.max(1) as u64))
-}
-
-/// `None` if the file ends first. The caller bounds `len`.
-pub fn read_exact(file: &dyn File, offset: u64, len: usize) -> io::Result<Option<Vec<u8>>> {
-    let mut bytes = vec![0; len];
-    match file.read_at(&mut bytes, offset) {
-        Err(error) if error.kind() == io::ErrorKind::UnexpectedEof => Ok(None),
-        result => result.map(|()| Some(bytes)),
-    }
 }
