@@ -6,6 +6,7 @@
 pub mod chain;
 pub mod mirrors;
 pub mod replicas;
+pub mod volumes;
 
 use std::{fmt::Debug, hash::Hash};
 

@@ -8,9 +8,10 @@ use keelbox_model::{
     mirrors::{self, Mirrors},
     replicas::{self, Replicas},
     search,
+    volumes::{self, Volumes},
 };
 
-const MODELS: [&str; 3] = ["chain", "mirrors", "replicas"];
+const MODELS: [&str; 4] = ["chain", "mirrors", "replicas", "volumes"];
 
 fn main() -> ExitCode {
     let threads = thread::available_parallelism().map_or(1, usize::from);
@@ -45,6 +46,15 @@ fn main() -> ExitCode {
             "replicas" => {
                 let budget = replicas::Budget { campaigns: 2, entries: 2, restarts: 2 };
                 report(format!("replicas {budget:?}"), search(Replicas { budget, flaw: None }, threads));
+            }
+            "volumes" => {
+                for (programs, reconnects, failovers, writes, fetches, barriers) in
+                    [(1, 2, 1, 2, 1, 2), (2, 1, 1, 2, 1, 1)]
+                {
+                    let budget =
+                        volumes::Budget { programs, reconnects, failovers, writes, fetches, barriers };
+                    report(format!("volumes {budget:?}"), search(Volumes { budget, flaw: None }, threads));
+                }
             }
             _ => {
                 eprintln!("the models are {}", MODELS.join(", "));

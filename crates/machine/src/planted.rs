@@ -13,6 +13,9 @@ pub enum Bug {
     DeleteBeforePublication,
     RollTailForward,
     ReplicaTrustsItsDisk,
+    ChangeAppliedTwice,
+    StaleOwnerAnswersFetch,
+    BarrierSkipsConfirmation,
 }
 
 const HAS_SWITCH: bool = cfg!(feature = "planted-bugs");

@@ -1,5 +1,7 @@
 //! One open volume: its link to the fleet, its cache, and the filesystem on top of them.
 
+pub mod client;
+
 use std::{
     io,
     os::fd::OwnedFd,

@@ -1,0 +1,273 @@
+//! The messages between `keelbox run` and a tenant's owner.
+//!
+//! A client logs in on the `records` port and sends `KEELBOX.VOLUMES 1`. After the `+OK`, each side sends frames:
+//! a length in four bytes, big-endian, and one message in postcard. Every reply but [`Reply::Fetched`] waits at the
+//! tenant's gate, and they come in the order of the requests.
+
+use std::{fmt, marker::PhantomData, ops::Range};
+
+use bytes::Bytes;
+use serde::{
+    Deserialize, Deserializer, Serialize,
+    de::{self, DeserializeOwned, SeqAccess, Visitor},
+};
+
+use crate::holder::SessionId;
+
+/// The argument of `KEELBOX.VOLUMES`.
+pub const VERSION: &str = "1";
+
+pub const MAX_FRAME_BYTES: usize = 4 << 20;
+pub const MAX_NAME_BYTES: usize = 64;
+/// Volumes of one tenant.
+pub const MAX_VOLUMES: usize = 1024;
+pub const MAX_KEY_BYTES: usize = 512;
+pub const MAX_ROW_BYTES: usize = 64 << 10;
+/// The most that one edit writes, and that one fetch reads.
+pub const MAX_RUN_BYTES: usize = 1 << 20;
+pub const MAX_FILE_BYTES: u64 = i64::MAX as u64;
+pub const MAX_FETCH_ROWS: u16 = 256;
+/// A change is one transaction, and these three bound its work: its rows and its edits, how many of the edits
+/// truncate, and how much they punch.
+pub const MAX_STEPS: usize = 2048;
+pub const MAX_TRUNCATIONS: usize = 256;
+pub const MAX_PUNCH_BYTES: u64 = 64 << 20;
+/// What a client may have changed that is not anchored yet. It allows 1 GB/s with anchors 90 ms behind.
+pub const WINDOW_BYTES: u64 = 96 << 20;
+/// Room under the quota is reported exactly only below this.
+pub const AMPLE_BYTES: u64 = 2 * WINDOW_BYTES;
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Request {
+    /// Starts a session, and makes the volume if need be. It binds the connection to both.
+    Open {
+        name: String,
+        session: SessionId,
+        replaces: Option<SessionId>,
+    },
+    /// Binds the connection to a session that has been opened.
+    Resume {
+        name: String,
+        session: SessionId,
+    },
+    Change {
+        number: u64,
+        change: Change,
+    },
+    /// Asks whether the session still holds the volume, with every change up to `number`.
+    Confirm {
+        number: u64,
+    },
+    /// Reads from a state that has every change up to `needs`.
+    Fetch {
+        id: u64,
+        needs: u64,
+        fetch: Fetch,
+    },
+    List,
+    Delete {
+        name: String,
+    },
+}
+
+/// Applied whole or not at all.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Change {
+    /// Keys with their new values. `None` deletes.
+    #[serde(deserialize_with = "steps")]
+    pub rows: Vec<(Bytes, Option<Bytes>)>,
+    /// Applied in order, each to the file with that number.
+    #[serde(deserialize_with = "steps")]
+    pub edits: Vec<(u64, Edit)>,
+}
+
+/// A file has no length here. It reads as zeros wherever nothing has been written.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Edit {
+    /// Frees everything from this offset on.
+    Truncate(u64),
+    Punch(Range<u64>),
+    Write(u64, Bytes),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Fetch {
+    /// The first rows at or after a key: at least one, if there is one.
+    Rows {
+        from: Bytes,
+        limit: u16,
+    },
+    Bytes {
+        file: u64,
+        range: Range<u64>,
+    },
+    Usage,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Fetched {
+    /// With whether there are no more.
+    Rows {
+        rows: Vec<(Bytes, Bytes)>,
+        is_end: bool,
+    },
+    Bytes(Bytes),
+    Usage(Usage),
+}
+
+/// Of the whole tenant.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Usage {
+    pub used_bytes: u64,
+    pub quota_bytes: u64,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Reply {
+    /// The session holds the volume, its changes up to `applied` are anchored, and it may add `room_bytes` more.
+    Anchored {
+        applied: u64,
+        room_bytes: u64,
+    },
+    /// The volume was not opened, as this is its session.
+    HeldBy(Option<SessionId>),
+    Fetched {
+        id: u64,
+        fetched: Fetched,
+    },
+    Volumes(Vec<String>),
+    /// Whether there was such a volume.
+    Deleted(bool),
+    /// The last reply on a connection. Connect again, and resume.
+    TryAgain(String),
+    /// The last reply on a connection. Trying again will not help.
+    Failed(Failure),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+pub enum Failure {
+    #[error("another `keelbox run` has taken the volume over")]
+    TakenOver,
+    #[error("the tenant has been restored from a backup")]
+    Restored,
+    #[error("the volume has been deleted, or its tenant restored from a backup that lacks it")]
+    Deleted,
+    #[error("the tenant's quota is used up")]
+    Quota,
+    #[error("the tenant has reached its limit of {MAX_VOLUMES} volumes")]
+    TooManyVolumes,
+    #[error("the volume is stored in a format that this version of Keelbox cannot read")]
+    UnknownFormat,
+    #[error("{0}")]
+    BadRequest(String),
+}
+
+/// A whole frame.
+pub fn encode(message: &impl Serialize) -> Vec<u8> {
+    let len = postcard::experimental::serialized_size(message).expect("messages are plain data");
+    let mut frame = Vec::with_capacity(4 + len);
+    frame.extend_from_slice(&(len as u32).to_be_bytes());
+    postcard::to_io(message, frame).expect("messages are plain data")
+}
+
+/// The message in a frame's body.
+pub fn decode<T: DeserializeOwned>(body: &[u8]) -> Result<T, Failure> {
+    match postcard::take_from_bytes(body) {
+        Ok((message, [])) => Ok(message),
+        _ => Err(Failure::BadRequest(format!("a message is malformed, or has over {MAX_STEPS} steps"))),
+    }
+}
+
+pub fn check_name(name: &str) -> Result<(), Failure> {
+    let is_plain = name.bytes().all(|byte| byte.is_ascii_alphanumeric() || b"._-".contains(&byte));
+    if is_plain && (1..=MAX_NAME_BYTES).contains(&name.len()) {
+        return Ok(());
+    }
+    Err(Failure::BadRequest(format!(
+        "a volume's name is 1 to {MAX_NAME_BYTES} letters, digits, '.', '_' or '-'"
+    )))
+}
+
+impl Request {
+    /// Decodes a frame's body, and checks the request against every limit.
+    pub fn parse(body: &[u8]) -> Result<Self, Failure> {
+        let request = decode(body)?;
+        match &request {
+            Self::Open { name, .. } | Self::Resume { name, .. } | Self::Delete { name } => check_name(name)?,
+            Self::Change { change, .. } => change.check()?,
+            Self::Fetch { fetch: Fetch::Rows { from, limit }, .. } => {
+                at_most(from.len(), MAX_KEY_BYTES + 1, "a key's length")?;
+                at_most(limit.wrapping_sub(1), MAX_FETCH_ROWS - 1, "a fetch's rows after the first")?;
+            }
+            Self::Fetch { fetch: Fetch::Bytes { range, .. }, .. } => {
+                at_most(span(range)?, MAX_RUN_BYTES as u64, "a fetch's length")?;
+            }
+            Self::Fetch { fetch: Fetch::Usage, .. } | Self::Confirm { .. } | Self::List => {}
+        }
+        Ok(request)
+    }
+}
+
+impl Change {
+    fn check(&self) -> Result<(), Failure> {
+        for (key, value) in &self.rows {
+            at_most(key.len(), MAX_KEY_BYTES, "a key's length")?;
+            at_most(value.as_ref().map_or(0, Bytes::len), MAX_ROW_BYTES, "a row's length")?;
+        }
+        let (mut truncations, mut punched_bytes) = (0, 0_u64);
+        for (_, edit) in &self.edits {
+            match edit {
+                Edit::Truncate(len) => {
+                    at_most(*len, MAX_FILE_BYTES, "an offset")?;
+                    truncations += 1;
+                }
+                Edit::Punch(range) => punched_bytes = punched_bytes.saturating_add(span(range)?),
+                Edit::Write(offset, bytes) => {
+                    let len = span(&(*offset..offset.saturating_add(bytes.len() as u64)))?;
+                    at_most(len, MAX_RUN_BYTES as u64, "a write's length")?;
+                }
+            }
+        }
+        at_most(truncations, MAX_TRUNCATIONS, "a change's truncations")?;
+        at_most(punched_bytes, MAX_PUNCH_BYTES, "the bytes that a change punches")
+    }
+}
+
+fn span(range: &Range<u64>) -> Result<u64, Failure> {
+    at_most(range.end, MAX_FILE_BYTES, "an offset")?;
+    if range.is_empty() {
+        Err(Failure::BadRequest("a range is empty".into()))
+    } else {
+        Ok(range.end - range.start)
+    }
+}
+
+fn at_most<N: PartialOrd + fmt::Display>(found: N, limit: N, what: &str) -> Result<(), Failure> {
+    if found <= limit { Ok(()) } else { Err(Failure::BadRequest(format!("{what} is limited to {limit}"))) }
+}
+
+/// Stops at the limit, as a step of two bytes in a frame takes sixty in memory.
+fn steps<'de, D: Deserializer<'de>, T: Deserialize<'de>>(deserializer: D) -> Result<Vec<T>, D::Error> {
+    struct Steps<T>(PhantomData<T>);
+
+    impl<'de, T: Deserialize<'de>> Visitor<'de> for Steps<T> {
+        type Value = Vec<T>;
+
+        fn expecting(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
+            write!(formatter, "at most {MAX_STEPS} steps")
+        }
+
+        fn visit_seq<A: SeqAccess<'de>>(self, mut sequence: A) -> Result<Vec<T>, A::Error> {
+            let mut steps = Vec::new();
+            while let Some(step) = sequence.next_element()? {
+                if steps.len() == MAX_STEPS {
+                    return Err(de::Error::invalid_length(MAX_STEPS + 1, &self));
+                }
+                steps.push(step);
+            }
+            Ok(steps)
+        }
+    }
+
+    deserializer.deserialize_seq(Steps(PhantomData))
+}
