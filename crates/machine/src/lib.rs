@@ -10,6 +10,7 @@ mod os;
 mod overlap;
 pub mod planted;
 mod reaper;
+mod steps;
 
 use std::{sync::Arc, time::Duration};
 
@@ -18,12 +19,17 @@ use futures::future::BoxFuture;
 pub use net::{Io, Listener, Net, Stream};
 pub use os::{LIFELINE, Os};
 pub use overlap::{Append, Overlap};
+pub use steps::{next_step, spawn_paused_steps};
 use tokio::{sync::oneshot, time::Instant};
 
 /// Threads, clocks and randomness.
 pub trait System: Send + Sync + 'static {
     /// Runs `job` where it may block.
     fn spawn_blocking(&self, job: Box<dyn FnOnce() + Send>);
+    /// Runs `job` where it may block. The simulator lets other jobs, and faults, come between its steps.
+    fn spawn_steps(&self, job: BoxFuture<'static, ()>) {
+        self.spawn_blocking(Box::new(|| futures::executor::block_on(job)));
+    }
     /// Fills `bytes` with secret-grade randomness.
     fn fill_random(&self, bytes: &mut [u8]);
     /// Time since the Unix epoch. It can jump either way, so it never decides safety.

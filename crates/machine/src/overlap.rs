@@ -8,8 +8,10 @@
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
-use parking_lot::{Condvar, Mutex};
-use tokio::time::Instant;
+use parking_lot::Mutex;
+use tokio::{sync::Notify, time::Instant};
+
+use crate::next_step;
 
 /// Behind a quicker sync than this, waiting costs less than the extra syncs would.
 const SLOW_SYNC: Duration = Duration::from_millis(1);
@@ -26,7 +28,7 @@ pub struct Overlap(Arc<Shared>);
 struct Shared {
     is_allowed: bool,
     state: Mutex<State>,
-    ended: Condvar,
+    ended: Notify,
 }
 
 #[derive(Default)]
@@ -47,6 +49,9 @@ pub struct Append {
 }
 
 impl Overlap {
+    /// The most appends that are under way at once. After a crash, only so many can be readable and not durable.
+    pub const MAX_APPENDS: usize = STAGGERED_SYNCS as usize + 1;
+
     pub fn allowed() -> Self {
         Self(Arc::new(Shared { is_allowed: true, ..Shared::default() }))
     }
@@ -59,7 +64,7 @@ impl Overlap {
             if !self.0.is_allowed
                 || state.last_sync < SLOW_SYNC
                 || state.doubts > 0
-                || state.under_way.len() > STAGGERED_SYNCS as usize
+                || state.under_way.len() >= Self::MAX_APPENDS
             {
                 return Err(None);
             } else if now < newest + gap {
@@ -85,15 +90,41 @@ impl Append {
     /// Blocking. Call it once the bytes are written. It lets the next append begin, runs `sync`, and then waits
     /// until all earlier ones have ended. Those are on their own threads already, so this needs no free one.
     pub fn sync<T>(&self, sync: impl FnOnce() -> T) -> T {
-        self.shared.state.lock().writing.take_if(|writing| *writing == self.number);
-        let began = Instant::now();
+        let began = self.written();
         let result = sync();
-        let mut state = self.shared.state.lock();
-        state.last_sync = began.elapsed();
-        state.doubts =
-            if state.last_sync < SLOW_SYNC { DOUBTED_SYNCS } else { state.doubts.saturating_sub(1) };
-        self.shared.ended.wait_while(&mut state, |state| state.under_way.keys().next() != Some(&self.number));
+        futures::executor::block_on(self.synced(began));
         result
+    }
+
+    /// [`sync`](Self::sync), for a job that comes in steps.
+    pub async fn sync_in_steps<T>(&self, sync: impl FnOnce() -> T) -> T {
+        let began = self.written();
+        next_step().await;
+        let result = sync();
+        next_step().await;
+        self.synced(began).await;
+        result
+    }
+
+    fn written(&self) -> Instant {
+        self.shared.state.lock().writing.take_if(|writing| *writing == self.number);
+        Instant::now()
+    }
+
+    async fn synced(&self, began: Instant) {
+        {
+            let mut state = self.shared.state.lock();
+            state.last_sync = began.elapsed();
+            state.doubts =
+                if state.last_sync < SLOW_SYNC { DOUBTED_SYNCS } else { state.doubts.saturating_sub(1) };
+        }
+        loop {
+            let ended = self.shared.ended.notified();
+            if self.shared.state.lock().under_way.keys().next() == Some(&self.number) {
+                return;
+            }
+            ended.await;
+        }
     }
 }
 
@@ -102,6 +133,6 @@ impl Drop for Append {
         let mut state = self.shared.state.lock();
         state.under_way.remove(&self.number);
         state.writing.take_if(|writing| *writing == self.number);
-        self.shared.ended.notify_all();
+        self.shared.ended.notify_waiters();
     }
 }

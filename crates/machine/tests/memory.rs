@@ -129,3 +129,27 @@ fn a_quota_stops_writes_and_does_not_show_in_the_free_space() {
     assert!(is_out_of_space(&file.write_at(b"abc", 3).unwrap_err()));
     assert!(disk.space(path("/d")).unwrap().free_bytes > 1 << 30);
 }
+
+#[test]
+fn a_failed_sync_is_heard_by_each_file_that_was_open_and_by_no_other() {
+    let (disk, first) = disk_with_file(0);
+    let open = || disk.open(path("/d/f"), Open::Existing).unwrap();
+    let second = open();
+    disk.set_faults(Faults { sync: 1.0, ..Faults::default() });
+    first.sync().unwrap_err();
+    disk.set_faults(Faults::default());
+    assert_eq!(
+        [&first, &second, &second, &open()].map(|file| file.sync().is_ok()),
+        [true, false, true, true]
+    );
+}
+
+#[test]
+fn bytes_that_are_unsynced_at_the_last_close_can_be_lost_in_silence() {
+    let (disk, file) = disk_with_file(0);
+    disk.lose_unsynced_on_close();
+    file.write_at(b"new", 0).unwrap();
+    drop(file);
+    disk.open(path("/d/f"), Open::Existing).unwrap().sync().unwrap();
+    assert_eq!(read(&disk.copy_after_power_cut(Loss::All), "/d/f").unwrap(), b"old");
+}

@@ -9,7 +9,7 @@ use std::{
 };
 
 use futures::{FutureExt, future::BoxFuture};
-use keelbox_machine::System;
+use keelbox_machine::{System, spawn_paused_steps};
 use parking_lot::Mutex;
 use rand::{Rng, RngCore, SeedableRng, rngs::SmallRng};
 use tokio::{
@@ -98,13 +98,21 @@ impl Process {
     }
 }
 
+/// How long a job waits for its thread or its disk, if that is usually at most `usual`.
+fn job_wait(rng: &mut SmallRng, least: Millis, usual: Millis) -> Duration {
+    let most = if rng.random_bool(SLOW_JOBS) { usual.max(SLOW_JOB_MILLIS) } else { usual };
+    Duration::from_millis(rng.random_range(least..=most))
+}
+
 impl System for Kernel {
+    fn spawn_steps(&self, job: BoxFuture<'static, ()>) {
+        let (mut rng, usual) = (SmallRng::from_rng(&mut *self.rng.lock()), self.job_millis.load(Relaxed));
+        // Syncs overlap only on a disk that is never quick.
+        spawn_paused_steps(job, move || job_wait(&mut rng, usual.min(1), usual));
+    }
+
     fn spawn_blocking(&self, job: Box<dyn FnOnce() + Send>) {
-        let mut rng = self.rng.lock();
-        let usual = self.job_millis.load(Relaxed);
-        let most = if rng.random_bool(SLOW_JOBS) { usual.max(SLOW_JOB_MILLIS) } else { usual };
-        let wait = Duration::from_millis(rng.random_range(0..=most));
-        drop(rng);
+        let wait = job_wait(&mut self.rng.lock(), 0, self.job_millis.load(Relaxed));
         tokio::spawn(async move {
             if !wait.is_zero() {
                 sleep(wait).await;

@@ -13,7 +13,7 @@ use std::{
 };
 
 use keelbox_chain::Digest;
-use keelbox_machine::{File, Machine, Open, Space};
+use keelbox_machine::{File, Machine, Open, Space, is_bad_block};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use tokio_util::task::TaskTracker;
 
@@ -21,6 +21,8 @@ use tokio_util::task::TaskTracker;
 const VERSION: u32 = 2;
 const CHECK_BYTES: usize = 16;
 const PREFIX_BYTES: usize = 4 + CHECK_BYTES;
+/// The piece of a file that a disk can read or not as one.
+const BLOCK_BYTES: usize = 4096;
 /// Marks a file that is still being written.
 const UNFINISHED: &str = ".new";
 /// A large file is synced after each piece of this size, so that the log's syncs never queue behind much.
@@ -74,6 +76,16 @@ impl Folder {
         })
     }
 
+    /// [`blocking`](Self::blocking) for a job that comes in steps, and has no result.
+    pub fn spawn_steps(&self, job: impl Future<Output = ()> + Send + 'static) {
+        let running = self.0.jobs.token();
+        self.0.machine.system.spawn_steps(Box::pin(async move {
+            if !running.task_tracker().is_closed() {
+                job.await;
+            }
+        }));
+    }
+
     /// Waits for the jobs that have begun and lets no more begin, so that the folder can be opened again.
     pub async fn close(&self) {
         self.0.jobs.close();
@@ -112,6 +124,29 @@ impl Folder {
     pub fn read(&self, name: &str) -> io::Result<Vec<u8>> {
         let file = self.open(name, Open::Existing)?;
         read_range(&*file, 0, file.size()?)
+    }
+
+    /// A file as far as its first bad block, and whether that is all of it.
+    pub fn read_good_part(&self, name: &str) -> io::Result<(Vec<u8>, bool)> {
+        match self.read(name) {
+            Err(error) if is_bad_block(&error) => {
+                tracing::warn!(folder = %self, name, %error, "a file has a bad block")
+            }
+            read => return Ok((read?, true)),
+        }
+        let mut good = Vec::new();
+        let mut read = || -> io::Result<()> {
+            let file = self.open(name, Open::Existing)?;
+            let size = file.size()?;
+            for from in (0..size).step_by(BLOCK_BYTES) {
+                good.extend(read_range(&*file, from, size.min(from + BLOCK_BYTES as u64))?);
+            }
+            Ok(())
+        };
+        match read() {
+            Err(error) if !is_bad_block(&error) => Err(error),
+            read => Ok((good, read.is_ok())),
+        }
     }
 
     /// Puts a whole file in place of any with that name, durably and all at once.
@@ -251,5 +286,5 @@ impl Frames {
 /// Whether reading failed because the bytes are gone or bad, rather than for a cause that may pass.
 pub(super) fn is_lost(error: &io::Error) -> bool {
     use io::ErrorKind::{InvalidData, NotFound, UnexpectedEof};
-    matches!(error.kind(), InvalidData | NotFound | UnexpectedEof)
+    matches!(error.kind(), InvalidData | NotFound | UnexpectedEof) || is_bad_block(error)
 }

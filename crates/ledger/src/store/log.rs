@@ -80,6 +80,7 @@ impl Memory {
     fn apply(&mut self, change: &Change) {
         match change {
             Change::Truncate(index) => self.entries.truncate(self.before(*index)),
+            Change::Follows(_) => {}
             Change::Append(at, command) => {
                 // Entries that do not follow on were written after a snapshot had replaced the log.
                 if self.entries.back().is_some_and(|last| last.log_id.index + 1 != at.index) {
@@ -89,6 +90,19 @@ impl Memory {
                 self.entries.push_back(Entry { log_id: (*at).into(), payload });
             }
         }
+    }
+
+    /// Whether `frame` skips entries that no snapshot at `base` covers. In format 1, only this shows a short file.
+    fn is_gap_before(&self, frame: &Frame, base: Option<Position>) -> bool {
+        let (Some(Change::Append(at, _)), Some(last)) = (frame.changes.first(), self.entries.back()) else {
+            return false;
+        };
+        at.index > last.log_id.index + 1 && base.is_some_and(|base| at.index > base.index + 1)
+    }
+
+    fn fail(&mut self, folder: &Folder, error: &io::Error) {
+        self.failure
+            .get_or_insert_with(|| (error.kind(), format!("cannot write the log in {folder}: {error}")));
     }
 
     fn record(&mut self, change: Change) {
@@ -120,6 +134,9 @@ impl Memory {
 
 impl Log {
     /// Reads the log that follows a snapshot at `base`. Blocks.
+    ///
+    /// If the disk takes no writes, the log opens as one that has failed. The replica can then still answer its
+    /// peers, and learn from them which volumes it may drop to make room.
     pub(super) fn open(
         folder: &Folder,
         names: &[String],
@@ -129,28 +146,37 @@ impl Log {
         syncs: Histogram,
     ) -> io::Result<Self> {
         let mut memory = Memory::default();
-        let mut segments = Segments::open(folder, names, alone, segment_bytes, |frame| {
-            (memory.vote, memory.elected) = (frame.vote, frame.elected);
-            frame.changes.iter().for_each(|change| memory.apply(change));
+        let (mut segments, repair) = Segments::read(folder, names, alone, segment_bytes, |frame| {
+            let follows = !memory.is_gap_before(frame, base);
+            if follows {
+                (memory.vote, memory.elected) = (frame.vote, frame.elected);
+                frame.changes.iter().for_each(|change| memory.apply(change));
+            }
+            follows
         })?;
         let last_known = memory.last().max(base).unwrap_or_default();
         if last_known.term > memory.vote {
             (memory.vote, memory.elected) = (last_known.term, false);
         }
-        if !memory.continues(base) {
-            if alone && Some(last_known) > base {
-                let cause =
-                    format!("the snapshot in {folder} is old or damaged, and its group has no other replica");
-                return Err(io::Error::new(io::ErrorKind::Unsupported, cause));
-            }
+        let continues = memory.continues(base);
+        if !continues && alone && Some(last_known) > base {
+            let cause =
+                format!("the snapshot in {folder} is old or damaged, and its group has no other replica");
+            return Err(io::Error::new(io::ErrorKind::Unsupported, cause));
+        }
+        let mut written = segments.repair(repair);
+        if !continues {
             memory.entries.clear();
             memory.unsynced.push(Change::Truncate(0));
-            segments.append(&memory.frame())?()?;
+            written = written.and_then(|()| segments.append(memory.frame())?());
         }
         if let Some(base) = base {
             memory.purge(base);
         }
-        memory.durable = memory.last();
+        match written {
+            Ok(()) => memory.durable = memory.last(),
+            Err(error) => memory.fail(folder, &error),
+        }
         // A replica that is alone takes an intact frame behind a torn one for damage, so it syncs one at a time.
         let overlap = if alone { Overlap::default() } else { Overlap::allowed() };
         let (folder, memory, segments) = (folder.clone(), Mutex::new(memory), Mutex::new(segments));
@@ -214,43 +240,43 @@ impl Log {
         memory.waiting.push(synced);
         if let Ok(append) = self.0.overlap.begin() {
             drop(memory);
-            let shared = self.0.clone();
-            drop(self.0.folder.blocking(move || {
-                shared.write_all(append);
-                Ok(())
-            }));
+            self.0.folder.spawn_steps(self.0.clone().write_all(append));
         }
     }
 }
 
 impl Shared {
     /// Blocking. Writes and syncs until nobody is waiting, or another job will see to them.
-    fn write_all(&self, first: Append) {
+    async fn write_all(self: Arc<Self>, first: Append) {
         let mut next = Some(first);
         while let Some(append) = next {
-            self.write(append);
+            self.write(append).await;
             let memory = self.memory.lock();
             next = if memory.waiting.is_empty() { None } else { self.overlap.begin().ok() };
         }
     }
 
-    fn write(&self, append: Append) {
-        let mut memory = self.memory.lock();
-        if memory.failure.is_some() {
-            return;
-        }
-        let (frame, last, released) = (memory.frame(), memory.last(), memory.released);
-        let mut waiting = mem::take(&mut memory.waiting);
-        drop(memory);
-        let (began, mut segments) = (Instant::now(), self.segments.lock());
-        let (written, needless) = (segments.append(&frame), segments.release(released));
-        drop(segments);
-        let synced = written.and_then(|sync| append.sync(sync));
+    async fn write(&self, append: Append) {
+        let (frame, last, released, mut waiting) = {
+            let mut memory = self.memory.lock();
+            if memory.failure.is_some() {
+                return;
+            }
+            (memory.frame(), memory.last(), memory.released, mem::take(&mut memory.waiting))
+        };
+        let began = Instant::now();
+        let (written, needless) = {
+            let mut segments = self.segments.lock();
+            (segments.append(frame), segments.release(released))
+        };
+        let synced = match written {
+            Ok(sync) => append.sync_in_steps(sync).await,
+            Err(error) => Err(error),
+        };
         self.syncs.observe(began.elapsed().as_secs_f64());
         let mut memory = self.memory.lock();
         if let Err(error) = synced {
-            let cause = format!("cannot write the log in {}: {error}", self.folder);
-            memory.failure.get_or_insert((error.kind(), cause));
+            memory.fail(&self.folder, &error);
         }
         let failure = memory.failure.clone();
         if failure.is_some() {

@@ -1,14 +1,15 @@
 //! The Raft log on disk: numbered files that are only appended to.
 //!
-//! Each sync adds one frame, with the vote and the changes since the last. Reading stops at the first bad frame
-//! or missing file, and drops all that follows, so what is left is always the log as it once was.
+//! Each sync adds one frame, with the vote and the changes since the last. Reading stops at the first bad frame,
+//! bad block or gap, and drops all that follows, so what is left is always the log as it once was. Syncs overlap,
+//! so a file can be durable before the end of the one before it: each file therefore says how long that one is.
 //!
 //! The last file is written ahead with zeros, so that the sync of a short frame changes no metadata. They never
 //! reach past the size at which a file is closed, so in any other file zeros are damage.
 
 use std::{collections::VecDeque, io};
 
-use keelbox_machine::Open;
+use keelbox_machine::{Open, Overlap};
 use serde::{Deserialize, Serialize};
 
 use super::folder::{Folder, Frames, is_lost, number_in, numbered};
@@ -37,6 +38,8 @@ pub(super) enum Change {
     Append(Position, Option<Encoded>),
     /// Removes the entries from this index on.
     Truncate(u64),
+    /// Opens a file, with the length of the file before it. Format 1 has none.
+    Follows(u64),
 }
 
 impl Frame {
@@ -62,34 +65,51 @@ struct Tail {
     ahead: u64,
 }
 
+/// What reading has found, and what must be done before any of it counts as durable.
+#[must_use]
+pub(super) struct Repair {
+    /// The files after the intact log.
+    dropped: Vec<u64>,
+    /// The last frames, each with its file and offset. Their syncs may have failed, or never have run.
+    unsure: VecDeque<(u64, u64, Vec<u8>)>,
+}
+
 impl Segments {
-    /// Gives each intact frame to `replay`. A replica that is `alone` in its group has nobody to make good a
-    /// loss, so it refuses damage that no power cut can explain.
-    pub fn open(
+    /// Gives each intact frame to `replay`, until that says that one does not follow on. Changes nothing. A replica
+    /// that is `alone` in its group has nobody to make good a loss, so it refuses damage that no power cut can explain.
+    pub fn read(
         folder: &Folder,
         names: &[String],
         alone: bool,
         segment_bytes: u64,
-        mut replay: impl FnMut(Frame),
-    ) -> io::Result<Self> {
+        mut replay: impl FnMut(&Frame) -> bool,
+    ) -> io::Result<(Self, Repair)> {
         let numbers: Vec<_> = names.iter().filter_map(|name| number_in(name, KIND)).collect();
         let mut segments = Self { folder: folder.clone(), segment_bytes, files: VecDeque::new(), tail: None };
-        let (mut tail_bytes, mut damaged) = (Vec::new(), false);
+        let (mut unsure, mut damaged) = (VecDeque::new(), false);
         for (read, &number) in numbers.iter().enumerate() {
             if number != numbers[0] + read as u64 {
                 damaged = true;
                 break;
             }
-            let name = numbered(KIND, number);
-            let (frames, mut bytes) = (folder.frames(&name), folder.read(&name)?);
-            let (end, last_index) = scan(&frames, &bytes, &mut replay)?;
-            let whole = end == bytes.len() && last_index.is_some();
-            damaged = !whole
-                && (read + 1 < numbers.len() || end > 0 && frames.intact_after(&bytes[end..], end as u64));
-            if let Some(last_index) = last_index {
+            let (mut file, before) = (segments.tail(number), segments.tail.as_ref().map(|tail| tail.size));
+            let (bytes, is_readable) = folder.read_good_part(&file.name)?;
+            let is_short = |change: &Change| matches!(change, Change::Follows(size) if before.is_some_and(|found| found != *size));
+            let follows = |frame: &Frame| !frame.changes.first().is_some_and(is_short) && replay(frame);
+            let Scan { ends, last_index, has_gap } = scan(&file.frames, &bytes, follows)?;
+            let end = *ends.last().expect("it starts with zero");
+            let whole = is_readable && end == bytes.len() && end > 0;
+            let next = if end > 0 { Some(end) } else { file.frames.intact(&bytes, 0) };
+            let torn_inside = next.is_some_and(|next| file.frames.intact_after(&bytes[next..], next as u64));
+            damaged = !whole && (!is_readable || has_gap || torn_inside || read + 1 < numbers.len());
+            for frame in ends.windows(2).rev().take(Overlap::MAX_APPENDS).rev() {
+                unsure.push_back((number, frame[0] as u64, bytes[frame[0]..frame[1]].to_vec()));
+            }
+            unsure.drain(..unsure.len().saturating_sub(Overlap::MAX_APPENDS));
+            if end > 0 {
                 segments.files.push_back((number, last_index));
-                bytes.truncate(end);
-                tail_bytes = bytes;
+                file.size = end as u64;
+                segments.tail = Some(file);
             }
             if !whole {
                 break;
@@ -101,25 +121,26 @@ impl Segments {
         } else if damaged {
             tracing::warn!(%folder, "the log is damaged; its later part will come from the other replicas");
         }
-        segments.cut(&numbers[segments.files.len()..], &tail_bytes)?;
-        Ok(segments)
+        let dropped = numbers[segments.files.len()..].to_vec();
+        Ok((segments, Repair { dropped, unsure }))
     }
 
     /// Removes what follows the intact log, and makes the rest durable.
-    fn cut(&mut self, dropped: &[u64], tail_bytes: &[u8]) -> io::Result<()> {
+    pub fn repair(&self, Repair { dropped, mut unsure }: Repair) -> io::Result<()> {
         for &number in dropped.iter().rev() {
             self.folder.remove(&numbered(KIND, number))?;
             self.folder.sync()?;
         }
-        let Some(&(number, _)) = self.files.back() else { return Ok(()) };
-        let mut tail = self.tail(number);
-        let file = self.folder.open(&tail.name, Open::Existing)?;
-        tail.size = tail_bytes.len() as u64;
-        file.truncate(tail.size)?;
-        // After a failed sync, bytes can be read back that no later sync will save unless they are written again.
-        file.write_at(tail_bytes, 0)?;
-        file.sync()?;
-        self.tail = Some(tail);
+        for frames in unsure.make_contiguous().chunk_by(|a, b| a.0 == b.0) {
+            let name = numbered(KIND, frames[0].0);
+            let file = self.folder.open(&name, Open::Existing)?;
+            if let Some(tail) = self.tail.as_ref().filter(|tail| tail.name == name) {
+                file.truncate(tail.size)?;
+            }
+            // After a failed sync, bytes can be read back that no later sync will save unless they are written again.
+            frames.iter().try_for_each(|(_, offset, bytes)| file.write_at(bytes, *offset))?;
+            file.sync()?;
+        }
         Ok(())
     }
 
@@ -129,10 +150,12 @@ impl Segments {
     }
 
     /// Writes `frame`, and returns the sync that makes it durable. After an error the log must be opened again.
-    pub fn append(&mut self, frame: &Frame) -> io::Result<impl FnOnce() -> io::Result<()> + use<>> {
+    pub fn append(&mut self, mut frame: Frame) -> io::Result<impl FnOnce() -> io::Result<()> + use<>> {
         if self.tail.as_ref().is_none_or(|tail| tail.size >= self.segment_bytes) {
             let number = self.files.back().map_or(0, |(number, _)| number + 1);
-            self.tail = Some(self.tail(number));
+            if let Some(full) = self.tail.replace(self.tail(number)) {
+                frame.changes.insert(0, Change::Follows(full.size));
+            }
             self.files.push_back((number, 0));
         }
         let tail = self.tail.as_mut().expect("there is a tail");
@@ -140,7 +163,7 @@ impl Segments {
         // Opened each time, so that syncs that overlap each hear of a failure.
         let file = self.folder.open(&tail.name, if is_new { Open::OrCreate } else { Open::Existing })?;
         let mut bytes = if is_new { tail.frames.header() } else { Vec::new() };
-        tail.frames.push(&mut bytes, tail.size, frame);
+        tail.frames.push(&mut bytes, tail.size, &frame);
         let end = tail.size + bytes.len() as u64;
         if end > tail.ahead && bytes.len() <= SHORT_FRAME_BYTES {
             tail.ahead = (end + AHEAD_BYTES).min(self.segment_bytes).max(end);
@@ -162,20 +185,33 @@ impl Segments {
     }
 }
 
-/// Replays a file's intact frames. Returns where they end, and their highest index if there is a frame.
-fn scan(frames: &Frames, bytes: &[u8], replay: &mut impl FnMut(Frame)) -> io::Result<(usize, Option<u64>)> {
-    let (mut end, mut last_index) = (0, None);
+/// The frames of one file that belong to the log.
+struct Scan {
+    /// Zero, and then where each frame ends. The header counts as part of the first.
+    ends: Vec<usize>,
+    last_index: u64,
+    /// The next frame is intact, and does not follow on.
+    has_gap: bool,
+}
+
+fn scan(frames: &Frames, bytes: &[u8], mut follows: impl FnMut(&Frame) -> bool) -> io::Result<Scan> {
+    let mut scan = Scan { ends: vec![0], last_index: 0, has_gap: false };
     let mut read = || -> io::Result<()> {
-        end = frames.check_header(bytes)?;
+        let mut end = frames.check_header(bytes)?;
         while end < bytes.len() {
             let (frame, size) = frames.take::<Frame>(&bytes[end..], end as u64)?;
-            (end, last_index) = (end + size, last_index.max(Some(frame.last_index())));
-            replay(frame);
+            if !follows(&frame) {
+                scan.has_gap = true;
+                break;
+            }
+            end += size;
+            scan.ends.push(end);
+            scan.last_index = scan.last_index.max(frame.last_index());
         }
         Ok(())
     };
     match read() {
         Err(error) if !is_lost(&error) => Err(error),
-        _ => Ok((end, last_index)),
+        _ => Ok(scan),
     }
 }

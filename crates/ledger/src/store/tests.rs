@@ -1,3 +1,5 @@
+mod bad_disks;
+mod interleaved;
 mod overlap;
 
 use std::{fs, path::Path, time::Duration};
@@ -38,6 +40,7 @@ fn open(disk: &MemoryDisk) -> io::Result<Arc<Store>> {
 
 fn formatted(seed: u64) -> MemoryDisk {
     let disk = MemoryDisk::new(seed);
+    disk.lose_unsynced_on_close();
     Store::format(&folder(&disk)).unwrap();
     disk
 }

@@ -86,8 +86,16 @@ impl Disk for MemoryDisk {
             Open::Existing => self.running()?.root.find(path)?,
             Open::OrCreate => self.find_or_link(path, || Node::File(Arc::default()))?,
         };
-        let power_cuts = self.0.lock().power_cuts;
-        Ok(Arc::new(Handle { disk: self.clone(), path: path.to_owned(), contents: node.file()?, power_cuts }))
+        let (power_cuts, contents) = (self.0.lock().power_cuts, node.file()?);
+        contents.lock().open_files += 1;
+        let failures_heard = contents.lock().failed_syncs.into();
+        Ok(Arc::new(Handle {
+            disk: self.clone(),
+            path: path.to_owned(),
+            contents,
+            power_cuts,
+            failures_heard,
+        }))
     }
 
     fn size(&self, path: &Path) -> io::Result<u64> {
@@ -153,6 +161,17 @@ struct Handle {
     path: PathBuf,
     contents: Arc<Mutex<Contents>>,
     power_cuts: u64,
+    failures_heard: Mutex<u64>,
+}
+
+impl Drop for Handle {
+    fn drop(&mut self) {
+        let (mut state, mut contents) = (self.disk.0.lock(), self.contents.lock());
+        contents.open_files -= 1;
+        if contents.open_files == 0 && state.loses_on_close {
+            contents.fail_sync(&mut Luck { keep: 0.0, rng: &mut state.rng });
+        }
+    }
 }
 
 impl Handle {
@@ -244,8 +263,10 @@ impl File for Handle {
             Ok(()) => self.contents.lock().sync(),
             Err(_) => self.contents.lock().fail_sync(&mut Luck { keep, rng: &mut state.rng }),
         }
+        let failures = self.contents.lock().failed_syncs;
+        let is_news = std::mem::replace(&mut *self.failures_heard.lock(), failures) != failures;
         drop(state);
         held.into_iter().for_each(Caught::wait);
-        result
+        if is_news { Err(injected()) } else { result }
     }
 }

@@ -19,7 +19,7 @@ use std::{
 pub use held::{HeldSync, HeldSyncs};
 use parking_lot::Mutex;
 use rand::{Rng, SeedableRng, rngs::SmallRng};
-use tree::{BLOCK_BYTES, Contents, Luck, Node};
+use tree::{BLOCK_BYTES, Luck, Node};
 
 use crate::Machine;
 
@@ -32,7 +32,8 @@ pub struct Faults {
     pub read: f64,
     /// Any change to a file or a folder. A failed write may leave a prefix of its bytes.
     pub write: f64,
-    /// A failed sync leaves the file's bytes readable, but some may never become durable.
+    /// A failed sync leaves the file's bytes readable, but some may never become durable. As on Linux, each
+    /// descriptor that was open at the time hears of it once.
     pub sync: f64,
 }
 
@@ -73,6 +74,7 @@ struct State {
     faults: Faults,
     capacity_bytes: u64,
     quota_bytes: Option<u64>,
+    loses_on_close: bool,
     /// The count of steps from which every call fails.
     stops_at: Option<u64>,
     counts: Counts,
@@ -100,6 +102,7 @@ impl MemoryDisk {
             faults: Faults::default(),
             capacity_bytes: ROOMY_BYTES,
             quota_bytes: None,
+            loses_on_close: false,
             stops_at: None,
             counts: Counts::default(),
             before_step: None,
@@ -124,6 +127,12 @@ impl MemoryDisk {
     /// Like a user's quota: writes past it fail with `QuotaExceeded`, while [`crate::Disk::space`] still shows room.
     pub fn set_quota(&self, bytes: Option<u64>) {
         self.0.lock().quota_bytes = bytes;
+    }
+
+    /// Bytes that are unsynced when a file's last descriptor closes never become durable, and no later sync says so.
+    /// Linux does that if their write-back fails, and it then drops the file from memory.
+    pub fn lose_unsynced_on_close(&self) {
+        self.0.lock().loses_on_close = true;
     }
 
     /// Makes the 4 KiB blocks that hold these bytes bad, through power cuts too. Reading one fails with `EIO`, and so
@@ -223,7 +232,7 @@ impl MemoryDisk {
             let fresh = || if bytes.is_some() { Node::File(Arc::default()) } else { Node::new_folder() };
             let node = root.find(at).unwrap_or_else(|_| fresh());
             if let (Node::File(file), Some(bytes)) = (&node, bytes) {
-                *file.lock() = Contents::synced(bytes.clone());
+                file.lock().overwrite(bytes.clone());
             }
             folder.lock().force(name, Some(node));
         }
@@ -234,7 +243,7 @@ impl MemoryDisk {
         let file = self.0.lock().root.find(path)?.file()?;
         let mut bytes = file.lock().visible.clone();
         edit(Arc::make_mut(&mut bytes));
-        *file.lock() = Contents::synced(bytes);
+        file.lock().overwrite(bytes);
         Ok(())
     }
 }

@@ -69,11 +69,18 @@ pub(super) struct Contents {
     unsynced: Vec<Change>,
     /// The numbers of the blocks that cannot be read.
     pub bad_blocks: BTreeSet<u64>,
+    pub open_files: usize,
+    pub failed_syncs: u64,
 }
 
 impl Contents {
     pub fn synced(bytes: Arc<Vec<u8>>) -> Self {
         Self { visible: bytes.clone(), durable: bytes, ..Self::default() }
+    }
+
+    /// Changes the bytes durably, under whoever has the file open.
+    pub fn overwrite(&mut self, bytes: Arc<Vec<u8>>) {
+        *self = Self { open_files: self.open_files, failed_syncs: self.failed_syncs, ..Self::synced(bytes) };
     }
 
     /// The extent of each bad block that overlaps `bytes`.
@@ -104,6 +111,7 @@ impl Contents {
     pub fn fail_sync(&mut self, luck: &mut Luck) {
         self.durable = self.survivors(luck);
         self.unsynced.clear();
+        self.failed_syncs += 1;
     }
 
     fn survivors(&self, luck: &mut Luck) -> Arc<Vec<u8>> {

@@ -87,3 +87,33 @@ async fn an_append_whose_sync_failed_is_not_saved_by_the_one_before_it() {
         assert_eq!(outcome, ([true, false], 2, 2), "{bytes} bytes, {order:?}");
     }
 }
+
+/// The last frame of one file and the first of the next are synced at once, and the power goes when only the second is down.
+#[tokio::test(start_paused = true)]
+async fn a_power_cut_at_a_file_boundary_keeps_what_was_acknowledged() {
+    // The production sizes. 20 KiB is an entry of about a hundred anchors, too long for zeros to be written ahead.
+    const ENTRY_BYTES: usize = 20 << 10;
+    let open = |disk: &MemoryDisk| Store::open(folder(disk), 3, 32 << 20, Histogram::new([])).unwrap();
+    let disk = formatted(0);
+    let store = open(&disk);
+    let held = disk.hold_syncs(Path::new("/disk"));
+    let size = || disk.machine().disk.size(Path::new("/disk/group-0/log-0000000000")).unwrap_or(0);
+    let mut acknowledged = 0;
+    while size() + (ENTRY_BYTES as u64) < 8 << 20 {
+        acknowledged += 1;
+        let (append, sync) = (start(&store, acknowledged, ENTRY_BYTES), held.next().await);
+        advance(SLOW_SYNC).await;
+        drop(sync);
+        append.await.unwrap().unwrap();
+    }
+    // `doom_next` stands for a sync that has not reached the disk yet: it never returns before the cut.
+    held.doom_next();
+    let (_earlier, _first) = (start(&store, acknowledged + 1, ENTRY_BYTES), held.next().await);
+    advance(SLOW_SYNC).await;
+    let (_later, second) = (start(&store, acknowledged + 2, ENTRY_BYTES), held.next().await);
+    drop(second);
+    thread::sleep(Duration::from_millis(100));
+    let after = disk.copy_after_power_cut(Loss::All);
+    let left = open(&after).log.durable().unwrap().index;
+    assert!(left >= acknowledged, "acknowledged {acknowledged} entries; {left} are left after the cut");
+}
