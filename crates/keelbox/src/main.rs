@@ -40,6 +40,8 @@ enum Command {
     Demo,
     /// Start a whole fleet on this machine
     Dev(dev::Args),
+    /// Run a program on a tenant's volume, and hold its output until its changes are anchored
+    Run(keelbox_run::Args),
     /// Put a fleet under load, check every answer, and report the waits
     Bench(Box<keelbox_bench::Args>),
     /// Attack a fleet under load as a hostile host would, and check every promise
@@ -68,13 +70,19 @@ Examples:
 }
 
 fn main() {
-    keelbox_node::process::main(|| run(Cli::parse()))
+    let cli = Cli::parse();
+    if let Command::Run(args) = &cli.command {
+        let run = keelbox_run::prepare(args);
+        keelbox_node::process::main(|| Ok(run()))
+    }
+    keelbox_node::process::main(|| run(cli))
 }
 
 fn run(cli: Cli) -> Result<ExitCode> {
     match cli.command {
         Command::Bench(args) => return keelbox_bench::run(*args),
         Command::Hostile(args) => return keelbox_hostile::run(args),
+        Command::Run(_) => unreachable!("it starts before the process is set up"),
         Command::Demo => keelbox_hostile::demo::run()?,
         Command::Operate(command) => return operate::run(&cli.fleet, command),
         Command::Dev(args) => dev::run(&args)?,

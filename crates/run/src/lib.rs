@@ -1,3 +1,35 @@
 //! `keelbox run`: the mount, the sandbox and the output gate. It runs in the customer's own enclave.
 
+mod cli;
+#[allow(clippy::disallowed_methods, reason = "the simulator runs only the volume")]
+mod gate;
+mod sandbox;
+#[allow(clippy::disallowed_methods, reason = "the simulator runs only the volume")]
+mod supervisor;
+mod sys;
+mod terminal;
 pub mod volume;
+
+pub use cli::Args;
+
+use std::io::Write;
+use std::process::ExitCode;
+
+const SECRET_VARIABLE: &str = "KEELBOX_SECRET";
+/// `EX_TEMPFAIL`: starting again may work.
+const LOST: u8 = 75;
+/// Our own failure, as with `env` and `timeout`.
+const FAILED: u8 = 125;
+
+/// Builds the sandbox, and gives a function that runs the command in it. This forks, and the command inherits
+/// our limits, so call it first thing in `main`.
+pub fn prepare(args: &Args) -> impl FnOnce() -> ExitCode {
+    let prepared = supervisor::prepare(args);
+    || prepared.and_then(|prepared| supervisor::run(args, prepared)).unwrap_or_else(report).into()
+}
+
+fn report(error: anyhow::Error) -> u8 {
+    let (status, what) = if error.is::<volume::Lost>() { (LOST, "lost the volume: ") } else { (FAILED, "") };
+    let _ = writeln!(std::io::stderr(), "keelbox run: {what}{error:#}");
+    status
+}

@@ -1,0 +1,143 @@
+//! Holding one stream's bytes behind barriers.
+
+use crate::volume::{Barrier, Lost, Volume};
+use futures::FutureExt;
+use rustix::io::Errno;
+use std::cell::RefCell;
+use std::io;
+use std::os::fd::OwnedFd;
+use std::sync::Arc;
+use tokio::io::{Interest, unix::AsyncFd};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
+use tokio_util::task::AbortOnDropHandle;
+
+/// The most that one read takes.
+const CHUNK_BYTES: usize = 64 << 10;
+/// What a chunk counts for beyond its bytes, so that tiny ones are bounded too.
+const CHUNK_OVERHEAD_BYTES: usize = 256;
+/// A stream moves at most this much in a round trip: a gigabyte a second at 30 ms.
+const MAX_HELD_BYTES_PER_STREAM: usize = 32 << 20;
+/// Shared by all streams. Each may hold two chunks besides, so that stalled readers cannot stop the others.
+const MAX_HELD_BYTES: usize = 128 << 20;
+
+/// A non-blocking pipe, terminal or socket.
+pub type Source = Arc<AsyncFd<OwnedFd>>;
+
+#[derive(Clone)]
+pub struct Gate {
+    volume: Volume,
+    room: Arc<Semaphore>,
+}
+
+/// What the command did with a stream.
+pub enum Output {
+    Bytes(Vec<u8>),
+    Closed,
+    /// It reset a connection.
+    Aborted,
+}
+
+struct Chunk {
+    output: Output,
+    barrier: Barrier,
+    _room: [OwnedSemaphorePermit; 2],
+}
+
+/// The only way to a stream's bytes. Reading stops when this is dropped.
+pub struct Held {
+    /// Bounded by the room that each chunk holds.
+    chunks: mpsc::UnboundedReceiver<Chunk>,
+    waiting: Option<Chunk>,
+    _reader: AbortOnDropHandle<()>,
+}
+
+impl Gate {
+    pub fn new(volume: Volume) -> Self {
+        Self { volume, room: Arc::new(Semaphore::new(MAX_HELD_BYTES)) }
+    }
+
+    /// Waits until whatever has been seen of the command so far may be revealed.
+    pub fn pass(&self) -> Barrier {
+        self.volume.barrier()
+    }
+
+    pub fn hold(&self, source: Source) -> Held {
+        let (queue, chunks) = mpsc::unbounded_channel();
+        let reader = tokio::spawn(self.clone().read_all(source, queue));
+        Held { chunks, waiting: None, _reader: AbortOnDropHandle::new(reader) }
+    }
+
+    async fn read_all(self, source: Source, queue: mpsc::UnboundedSender<Chunk>) {
+        let (window, reserve) =
+            (Arc::new(Semaphore::new(MAX_HELD_BYTES_PER_STREAM)), Arc::new(Semaphore::new(1)));
+        loop {
+            let (output, bytes) = match read(&source).await {
+                Ok(bytes) if bytes.is_empty() => (Output::Closed, 0),
+                Ok(bytes) => {
+                    let length = bytes.len();
+                    (Output::Bytes(bytes), length)
+                }
+                Err(_) => (Output::Aborted, 0),
+            };
+            let (barrier, cost) = (self.pass(), (bytes + CHUNK_OVERHEAD_BYTES) as u32);
+            let own = window.clone().acquire_many_owned(cost).await;
+            let shared = tokio::select! {
+                biased;
+                reserve = reserve.clone().acquire_owned() => reserve,
+                shared = self.room.clone().acquire_many_owned(cost) => shared,
+            };
+            let _room = [own, shared].map(|room| room.expect("no semaphore is closed"));
+            if queue.send(Chunk { output, barrier, _room }).is_err() || bytes == 0 {
+                return;
+            }
+        }
+    }
+}
+
+impl Held {
+    /// The next output, once it may leave. Small chunks that have passed together are joined.
+    pub async fn release(&mut self) -> Result<Output, Lost> {
+        let chunk = match self.waiting.take() {
+            Some(chunk) => chunk,
+            None => self.chunks.recv().await.expect("nothing is released after a stream's end"),
+        };
+        chunk.barrier.await?;
+        let Output::Bytes(mut bytes) = chunk.output else { return Ok(chunk.output) };
+        while bytes.len() < CHUNK_BYTES
+            && let Ok(mut next) = self.chunks.try_recv()
+        {
+            if let Output::Bytes(more) = &next.output
+                && let Some(passed) = (&mut next.barrier).now_or_never()
+            {
+                passed?;
+                bytes.extend(more);
+            } else {
+                self.waiting = Some(next);
+                break;
+            }
+        }
+        Ok(Output::Bytes(bytes))
+    }
+}
+
+/// Reads what there is, or nothing at the end. An idle stream holds no buffer.
+pub async fn read(source: &AsyncFd<OwnedFd>) -> io::Result<Vec<u8>> {
+    thread_local!(static BUFFER: RefCell<Vec<u8>> = RefCell::new(vec![0; CHUNK_BYTES]));
+    let once = |source: &OwnedFd| {
+        BUFFER.with_borrow_mut(|buffer| match rustix::io::read(source, &mut buffer[..]) {
+            Ok(length) => Ok(buffer[..length].to_vec()),
+            // This is how a terminal ends.
+            Err(Errno::IO) => Ok(Vec::new()),
+            Err(error) => Err(error.into()),
+        })
+    };
+    source.async_io(Interest::READABLE, once).await
+}
+
+pub async fn write(sink: &AsyncFd<OwnedFd>, mut bytes: &[u8]) -> io::Result<()> {
+    while !bytes.is_empty() {
+        let written = sink.async_io(Interest::WRITABLE, |sink| Ok(rustix::io::write(sink, bytes)?)).await?;
+        bytes = &bytes[written..];
+    }
+    Ok(())
+}

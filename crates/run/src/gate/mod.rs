@@ -1,0 +1,13 @@
+//! The output gate. A byte, a close or an outgoing connection leaves the sandbox only once a barrier has passed
+//! that was made *after* it was seen. By then, everything that the command did before it is anchored.
+//!
+//! Each stream keeps reading while its barriers are under way, so it is delayed by one round trip but not
+//! slowed. When too much is held, reading stops, and the command blocks as it would on any slow reader.
+
+mod hold;
+mod ports;
+mod stdio;
+
+pub use hold::Gate;
+pub use ports::{BACKLOG, Ports};
+pub use stdio::{feed_input, pass_output};

@@ -1,0 +1,83 @@
+//! Messages, each with at most one descriptor, between `keelbox run` and the sandbox's first process.
+
+use rustix::io::retry_on_intr;
+use rustix::net::{
+    self, AddressFamily, RecvAncillaryBuffer, RecvAncillaryMessage, RecvFlags, SendAncillaryBuffer,
+    SendAncillaryMessage, SendFlags, SocketFlags, SocketType,
+};
+use serde::{Deserialize, Serialize, de::DeserializeOwned};
+use std::io::{self, IoSlice, IoSliceMut};
+use std::mem::MaybeUninit;
+use std::os::fd::{BorrowedFd, OwnedFd};
+
+const MAX_COMPLAINT_BYTES: usize = 4000;
+const MAX_MESSAGE_BYTES: usize = MAX_COMPLAINT_BYTES + 16;
+
+#[derive(Serialize, Deserialize)]
+pub enum Order {
+    /// The first says to build the sandbox, and the second to run the command.
+    Proceed,
+    Signal {
+        number: i32,
+        group: bool,
+    },
+    Socket,
+}
+
+#[derive(Serialize, Deserialize)]
+pub enum Event {
+    /// The id of the first process, as seen from outside.
+    Forked(i32),
+    Descriptor,
+    /// The command was suspended, as by Ctrl-Z.
+    Suspended,
+    /// Text for the user.
+    Complaint(String),
+}
+
+impl Event {
+    pub fn complaint(text: impl std::fmt::Display) -> Self {
+        let mut text = format!("{text:#}");
+        text.truncate(text.floor_char_boundary(MAX_COMPLAINT_BYTES));
+        Self::Complaint(text)
+    }
+}
+
+pub struct Channel(OwnedFd);
+
+impl Channel {
+    pub fn pair() -> io::Result<(Self, Self)> {
+        let (one, other) =
+            net::socketpair(AddressFamily::UNIX, SocketType::SEQPACKET, SocketFlags::CLOEXEC, None)?;
+        Ok((Self(one), Self(other)))
+    }
+
+    pub fn send(&self, message: &impl Serialize, descriptor: Option<BorrowedFd>) -> io::Result<()> {
+        let bytes = postcard::to_stdvec(message).map_err(io::Error::other)?;
+        let mut space = [MaybeUninit::uninit(); rustix::cmsg_space!(ScmRights(1))];
+        let mut control = SendAncillaryBuffer::new(&mut space);
+        if descriptor.is_some() {
+            control.push(SendAncillaryMessage::ScmRights(descriptor.as_slice()));
+        }
+        retry_on_intr(|| net::sendmsg(&self.0, &[IoSlice::new(&bytes)], &mut control, SendFlags::NOSIGNAL))?;
+        Ok(())
+    }
+
+    /// Gives `None` once the other end is closed.
+    pub fn receive<T: DeserializeOwned>(&self) -> io::Result<Option<(T, Option<OwnedFd>)>> {
+        let mut bytes = [0; MAX_MESSAGE_BYTES];
+        let mut space = [MaybeUninit::uninit(); rustix::cmsg_space!(ScmRights(1))];
+        let mut control = RecvAncillaryBuffer::new(&mut space);
+        let received = retry_on_intr(|| {
+            net::recvmsg(&self.0, &mut [IoSliceMut::new(&mut bytes)], &mut control, RecvFlags::CMSG_CLOEXEC)
+        })?;
+        if received.bytes == 0 {
+            return Ok(None);
+        }
+        let descriptor = control.drain().find_map(|message| match message {
+            RecvAncillaryMessage::ScmRights(mut descriptors) => descriptors.next(),
+            _ => None,
+        });
+        Ok(Some((postcard::from_bytes(&bytes[..received.bytes]).map_err(io::Error::other)?, descriptor)))
+    }
+}

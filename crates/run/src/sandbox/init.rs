@@ -1,0 +1,132 @@
+//! The sandbox's first process. When it ends, the kernel kills every other one inside.
+
+use super::channel::{Channel, Event, Order};
+use super::{Plan, VOLUME, network, privileges, root, streams};
+use crate::SECRET_VARIABLE;
+use crate::sys;
+use anyhow::{Context, Result, bail, ensure};
+use rustix::process::{self, DumpableBehavior, Pid, Signal, WaitOptions};
+use std::io::ErrorKind;
+use std::os::fd::{AsFd, OwnedFd};
+use std::os::unix::process::CommandExt;
+use std::path::Path;
+use std::process::Command;
+use std::thread;
+
+const CANNOT_RUN: u8 = 126;
+const NOT_FOUND: u8 = 127;
+
+pub fn killed_by(signal: i32) -> u8 {
+    128 + signal as u8
+}
+
+/// Runs in a fork of `keelbox run`.
+pub fn enter(plan: &Plan, orders: Channel, events: Channel) -> ! {
+    let ended = privileges::enter_namespaces().and_then(|()| match sys::fork()? {
+        Some(init) => Ok(events.send(&Event::Forked(init.as_raw_pid()), None).map(|()| 0)?),
+        None => run(plan, orders, &events),
+    });
+    sys::exit(ended.unwrap_or_else(|error| {
+        let _ = events.send(&Event::complaint(error), None);
+        crate::FAILED
+    }))
+}
+
+fn run(plan: &Plan, orders: Channel, events: &Channel) -> Result<u8> {
+    let proceed = || {
+        ensure!(matches!(orders.receive()?, Some((Order::Proceed, _))), "keelbox run has ended");
+        Ok(())
+    };
+    let hand_out = |descriptor: OwnedFd| Ok(events.send(&Event::Descriptor, Some(descriptor.as_fd()))?);
+    // After the first order, our parent is `keelbox run`. The second shows that it had not died by this line.
+    proceed()?;
+    process::set_parent_process_death_signal(Some(Signal::KILL))?;
+    // Our memory and environment hold the secret.
+    process::set_dumpable_behavior(DumpableBehavior::NotDumpable)?;
+    process::setsid()?;
+    sys::close_all_on_exec().context("it needs Linux 5.12 or later")?;
+    let callers_folder = std::env::current_dir().unwrap_or_default();
+
+    let (fuse, machine) = root::build()?;
+    let left_out = machine.keep_fresh()?;
+    let listeners = network::set_up(&plan.listen)?;
+    let mut command = Command::new(&plan.command[0]);
+    let streams = streams::create(&plan.wiring, &mut command)?;
+    privileges::drop_for_good()?;
+    [fuse].into_iter().chain(listeners).chain(streams).try_for_each::<_, Result<()>>(hand_out)?;
+
+    proceed()?;
+    std::env::set_current_dir(VOLUME).context("cannot enter the volume")?;
+    command.args(&plan.command[1..]).env_remove(SECRET_VARIABLE).env("PWD", VOLUME).process_group(0);
+    let spawned = command.spawn();
+    // The command must be alone in holding its streams, so that its closing them is seen.
+    drop(command);
+    let status = match spawned {
+        Ok(child) => {
+            let command = Pid::from_child(&child);
+            thread::Builder::new().spawn(move || obey(&orders, command))?;
+            reap(command, events)?
+        }
+        Err(error) => {
+            let name = plan.command[0].display();
+            events.send(&Event::complaint(format!("cannot run {name}: {error}{left_out}")), None)?;
+            if error.kind() == ErrorKind::NotFound { NOT_FOUND } else { CANNOT_RUN }
+        }
+    };
+    if status != 0
+        && let Some(hint) = misplaced_file(plan, &callers_folder)
+    {
+        events.send(&Event::complaint(hint), None)?;
+    }
+    Ok(status)
+}
+
+fn obey(orders: &Channel, command: Pid) {
+    while let Ok(Some((order, _))) = orders.receive() {
+        match order {
+            Order::Signal { number, group } => {
+                let kill = if group { process::kill_process_group } else { process::kill_process };
+                // It may have ended just now.
+                let _ = Signal::from_named_raw(number).map(|signal| kill(command, signal));
+            }
+            Order::Socket => {
+                let _ = match network::socket() {
+                    Ok(socket) => orders.send(&Event::Descriptor, Some(socket.as_fd())),
+                    Err(error) => orders.send(&Event::complaint(error), None),
+                };
+            }
+            Order::Proceed => {}
+        }
+    }
+}
+
+/// Reaps orphans until the command ends, and gives its status.
+fn reap(command: Pid, events: &Channel) -> Result<u8> {
+    loop {
+        let Some((pid, status)) = rustix::io::retry_on_intr(|| process::wait(WaitOptions::UNTRACED))? else {
+            bail!("the command has vanished")
+        };
+        if pid != command {
+            continue;
+        } else if let Some(code) = status.exit_status() {
+            return Ok(code as u8);
+        } else if let Some(signal) = status.terminating_signal() {
+            return Ok(killed_by(signal));
+        } else if status.stopping_signal() == Some(Signal::TSTP.as_raw()) {
+            events.send(&Event::Suspended, None)?;
+        }
+    }
+}
+
+/// `keelbox run -- python app.py` looks for `app.py` in the volume, which is seldom what a new user meant.
+fn misplaced_file(plan: &Plan, callers_folder: &Path) -> Option<String> {
+    let program = plan.command.iter().take(1).filter(|name| name.as_encoded_bytes().contains(&b'/'));
+    let mut paths = program.chain(&plan.command[1..]).map(Path::new);
+    let path = paths.find(|path| callers_folder.join(path).is_file() && !path.exists())?;
+    let full = callers_folder.join(path);
+    Some(format!(
+        "the command ran in the volume, which has no {}; did you mean {}?",
+        path.display(),
+        full.display()
+    ))
+}

@@ -1,0 +1,140 @@
+//! The sandbox leaves a program no way out but the gate: namespaces of its own, a read-only view of the machine
+//! without its sockets, and no privilege that could undo either.
+//!
+//! Its first process is a fork of ours, which builds it, starts the command and reaps orphans. This module is
+//! the handle that stays outside.
+
+mod channel;
+mod init;
+mod machine;
+mod mounts;
+mod network;
+mod privileges;
+mod root;
+mod streams;
+
+pub use channel::Event;
+pub use streams::{Streams, Wiring};
+
+use crate::sys;
+use anyhow::{Context, Result, bail};
+use channel::{Channel, Order};
+use parking_lot::Mutex;
+use rustix::process::{self, Pid, PidfdFlags, Signal, WaitId, WaitIdOptions, WaitOptions};
+use std::ffi::OsString;
+use std::io;
+use std::os::fd::{AsFd, OwnedFd};
+
+/// Where the command finds its volume.
+pub const VOLUME: &str = "/volume";
+
+pub struct Plan {
+    pub command: Vec<OsString>,
+    /// Loopback ports inside the sandbox on which the gate listens.
+    pub listen: Vec<u16>,
+    pub wiring: Wiring,
+}
+
+/// The outer ends of everything that crosses the sandbox's wall.
+pub struct Ends {
+    /// `/dev/fuse`, mounted at [`VOLUME`].
+    pub fuse: OwnedFd,
+    /// In the order of [`Plan::listen`].
+    pub listeners: Vec<OwnedFd>,
+    pub streams: Streams,
+}
+
+/// Every process inside dies when this is dropped, or with this process.
+pub struct Sandbox {
+    init: OwnedFd,
+    orders: Mutex<Channel>,
+    events: Channel,
+}
+
+impl Sandbox {
+    /// Builds the sandbox, and leaves the command waiting for [`Self::start`].
+    ///
+    /// This forks, so call it on the main thread before any other is started.
+    pub fn build(plan: &Plan) -> Result<(Self, Ends)> {
+        let ((orders, inner_orders), (events, inner_events)) = (Channel::pair()?, Channel::pair()?);
+        // A new PID namespace starts with a child's child, which becomes ours when its parent ends.
+        process::set_child_subreaper(Some(process::getpid()))?;
+        let Some(middle) = sys::fork()? else {
+            drop((orders, events));
+            init::enter(plan, inner_orders, inner_events)
+        };
+        drop((inner_orders, inner_events));
+        process::waitpid(Some(middle), WaitOptions::empty())?;
+        let pid = match events.receive()? {
+            Some((Event::Forked(pid), _)) => Pid::from_raw(pid).context("the sandbox has no process")?,
+            other => return Err(failure(other)),
+        };
+        let init = process::pidfd_open(pid, PidfdFlags::empty()).context("it needs Linux 5.12 or later")?;
+        let sandbox = Self { init, orders: orders.into(), events };
+        sandbox.orders.lock().send(&Order::Proceed, None)?;
+        let mut next = || match sandbox.events.receive()? {
+            Some((Event::Descriptor, Some(descriptor))) => Ok(descriptor),
+            other => Err(failure(other)),
+        };
+        let fuse = next()?;
+        let listeners = plan.listen.iter().map(|_| next()).collect::<Result<_>>()?;
+        let streams = Streams::receive(&plan.wiring, &mut next)?;
+        Ok((sandbox, Ends { fuse, listeners, streams }))
+    }
+
+    /// Runs the command. The volume must be served by now.
+    pub fn start(&self) -> io::Result<()> {
+        self.orders.lock().send(&Order::Proceed, None)
+    }
+
+    /// Signals the command, or its whole process group as a terminal would.
+    pub fn signal(&self, signal: Signal, group: bool) {
+        // It fails only if the command has ended.
+        let _ = self.orders.lock().send(&Order::Signal { number: signal.as_raw(), group }, None);
+    }
+
+    /// A fresh, non-blocking TCP socket in the sandbox's network.
+    pub fn socket(&self) -> Result<OwnedFd> {
+        let orders = self.orders.lock();
+        orders.send(&Order::Socket, None)?;
+        match orders.receive()? {
+            Some((Event::Descriptor, Some(socket))) => Ok(socket),
+            other => Err(failure(other)),
+        }
+    }
+
+    /// Blocks until there is news of the command. Gives `None` once it has ended.
+    pub fn event(&self) -> Option<Event> {
+        Some(self.events.receive().ok()??.0)
+    }
+
+    /// Blocks until every process inside has ended, and gives the command's status as a shell would.
+    pub fn wait(&self) -> Result<u8> {
+        let ended = rustix::io::retry_on_intr(|| {
+            process::waitid(WaitId::PidFd(self.init.as_fd()), WaitIdOptions::EXITED)
+        })?;
+        match ended.map(|ended| (ended.exit_status(), ended.terminating_signal())) {
+            Some((Some(code), _)) => Ok(code as u8),
+            Some((_, Some(signal))) => Ok(init::killed_by(signal)),
+            _ => bail!("the sandbox ended without a status"),
+        }
+    }
+
+    pub fn kill(&self) {
+        let _ = process::pidfd_send_signal(&self.init, Signal::KILL);
+    }
+}
+
+impl Drop for Sandbox {
+    fn drop(&mut self) {
+        self.kill();
+    }
+}
+
+fn failure(message: Option<(Event, Option<OwnedFd>)>) -> anyhow::Error {
+    match message {
+        Some((Event::Complaint(why), _)) => anyhow::anyhow!(why),
+        Some(_) => anyhow::anyhow!("too many open files"),
+        None => anyhow::anyhow!("its first process has ended"),
+    }
+}

@@ -1,0 +1,71 @@
+//! Making mounts, and listing the machine's.
+
+use crate::sys;
+use rustix::fs::CWD;
+use rustix::mount::{self, FsMountFlags, FsOpenFlags, MountAttrFlags, MoveMountFlags, OpenTreeFlags};
+use std::collections::BTreeSet;
+use std::ffi::OsString;
+use std::os::fd::{AsFd, AsRawFd, OwnedFd};
+use std::os::unix::ffi::OsStringExt;
+use std::path::{Path, PathBuf};
+use std::{fs, io};
+
+pub const DEVICES: MountAttrFlags = MountAttrFlags::MOUNT_ATTR_NOSUID;
+pub const WRITABLE: MountAttrFlags = DEVICES.union(MountAttrFlags::MOUNT_ATTR_NODEV);
+pub const READ_ONLY: MountAttrFlags = WRITABLE.union(MountAttrFlags::MOUNT_ATTR_RDONLY);
+
+pub struct Mount {
+    pub root: OwnedFd,
+    /// Reconfigures the filesystem.
+    pub settings: OwnedFd,
+}
+
+/// Mounts a new filesystem. An option with an empty value is a flag.
+pub fn create(kind: &str, options: &[(&str, &str)], flags: MountAttrFlags, at: &Path) -> io::Result<Mount> {
+    let settings = mount::fsopen(kind, FsOpenFlags::FSOPEN_CLOEXEC)?;
+    for &(key, value) in options {
+        match value {
+            "" => mount::fsconfig_set_flag(&settings, key)?,
+            _ => mount::fsconfig_set_string(&settings, key, value)?,
+        }
+    }
+    mount::fsconfig_create(&settings)?;
+    let root = mount::fsmount(&settings, FsMountFlags::FSMOUNT_CLOEXEC, flags)?;
+    attach(&root, at)?;
+    Ok(Mount { root, settings })
+}
+
+/// Shows a file, or a folder with the mounts below it, in a second place.
+pub fn bind(source: &Path, flags: MountAttrFlags, at: &Path) -> io::Result<()> {
+    let how = OpenTreeFlags::OPEN_TREE_CLONE | OpenTreeFlags::OPEN_TREE_CLOEXEC | OpenTreeFlags::AT_RECURSIVE;
+    let tree = mount::open_tree(CWD, source, how)?;
+    sys::restrict_mount(tree.as_fd(), flags, true)?;
+    attach(&tree, at)
+}
+
+fn attach(root: &OwnedFd, at: &Path) -> io::Result<()> {
+    Ok(mount::move_mount(root, "", CWD, at, MoveMountFlags::MOVE_MOUNT_F_EMPTY_PATH)?)
+}
+
+/// A short name for an open file, which needs no escaping in a mount option.
+pub fn path_of(file: &impl AsRawFd) -> String {
+    format!("/proc/self/fd/{}", file.as_raw_fd())
+}
+
+pub fn mount_points() -> io::Result<BTreeSet<PathBuf>> {
+    let table = fs::read("/proc/self/mountinfo")?;
+    let fields =
+        table.split(|&byte| byte == b'\n').filter_map(|line| line.split(|&byte| byte == b' ').nth(4));
+    Ok(fields.map(unescape).collect())
+}
+
+/// The table writes a space, tab, newline or backslash as a backslash and three octal digits.
+fn unescape(field: &[u8]) -> PathBuf {
+    let mut parts = field.split(|&byte| byte == b'\\');
+    let mut path = parts.next().unwrap_or_default().to_vec();
+    for (digits, rest) in parts.filter_map(|part| part.split_at_checked(3)) {
+        path.push(digits.iter().fold(0, |byte, digit| byte << 3 | digit & 7));
+        path.extend(rest);
+    }
+    OsString::from_vec(path).into()
+}

@@ -1,0 +1,96 @@
+//! The sandbox's root folder.
+
+use super::VOLUME;
+use super::machine::Machine;
+use super::mounts::{self, DEVICES, READ_ONLY, WRITABLE, path_of};
+use crate::sys;
+use anyhow::{Context, Result};
+use rustix::mount::{self, MountAttrFlags, MountPropagationFlags, UnmountFlags};
+use rustix::process::{self, getegid, geteuid};
+use std::os::fd::{AsFd, AsRawFd, OwnedFd};
+use std::os::unix::fs::symlink;
+use std::path::{Path, PathBuf};
+use std::{fs, io};
+
+/// These are not the machine's.
+const OWN_FOLDERS: [&str; 5] = ["/dev", "/proc", "/sys", "/tmp", VOLUME];
+const HARMLESS_DEVICES: [&str; 6] = ["null", "zero", "full", "random", "urandom", "tty"];
+const DEVICE_LINKS: [(&str, &str); 5] = [
+    ("fd", "/proc/self/fd"),
+    ("stdin", "/proc/self/fd/0"),
+    ("stdout", "/proc/self/fd/1"),
+    ("stderr", "/proc/self/fd/2"),
+    ("ptmx", "pts/ptmx"),
+];
+
+/// Builds a new root and moves into it. Gives the volume's `/dev/fuse`, which nobody serves yet.
+pub fn build() -> Result<(OwnedFd, Machine)> {
+    // Only a descriptor that was opened in this user namespace can be mounted in it.
+    let fuse = fs::File::options().read(true).write(true).open("/dev/fuse");
+    let fuse = fuse.context("it needs FUSE, and cannot open /dev/fuse")?;
+    mount::mount_change("/", MountPropagationFlags::PRIVATE | MountPropagationFlags::REC)
+        .context("this machine allows no mounts in a new namespace")?;
+    let mount_points = mounts::mount_points().context("cannot read /proc/self/mountinfo")?;
+    // Mounted over `/`, it hides nothing: paths start below it until we move in.
+    let top = mounts::create("tmpfs", &[("mode", "755")], WRITABLE, Path::new("/"))
+        .context("cannot mount a tmpfs; it needs Linux 5.12 or later")?
+        .root;
+    let root = PathBuf::from(path_of(&top));
+    let inside = |path: &str| root.join(&path[1..]);
+    OWN_FOLDERS.iter().try_for_each(|folder| fs::create_dir(inside(folder)))?;
+
+    // The overlays keep their layers when the volume takes this place.
+    mounts::create("tmpfs", &[], WRITABLE, &inside(VOLUME))?;
+    let mut machine = Machine::new(mount_points, &root, &inside(VOLUME))?;
+    for entry in fs::read_dir("/")? {
+        let path = entry?.path();
+        if !OWN_FOLDERS.iter().any(|own| path == Path::new(own)) {
+            machine.show(&path)?;
+        }
+    }
+    mounts::create("tmpfs", &[], WRITABLE, &inside("/tmp"))?;
+    machine.show_folder(Path::new("/tmp"), true)?;
+    mount::unmount(inside(VOLUME), UnmountFlags::DETACH)?;
+
+    devices(&inside("/dev")).context("cannot make its /dev")?;
+    mounts::create("proc", &[], READ_ONLY, &inside("/proc"))
+        .context("cannot mount its /proc; a container must not mask parts of its own")?;
+    mounts::bind(Path::new("/sys"), READ_ONLY, &inside("/sys")).context("cannot show /sys")?;
+    volume(&fuse, &inside(VOLUME)).context("this machine refuses a FUSE mount")?;
+
+    sys::restrict_mount(top.as_fd(), READ_ONLY, false).context("it needs Linux 5.12 or later")?;
+    process::fchdir(&top)?;
+    process::pivot_root(".", ".").context("cannot change to its root")?;
+    mount::unmount(".", UnmountFlags::DETACH)?;
+    Ok((fuse.into(), machine))
+}
+
+fn devices(dev: &Path) -> io::Result<()> {
+    let folder = mounts::create("tmpfs", &[("mode", "755")], WRITABLE, dev)?;
+    for name in HARMLESS_DEVICES {
+        fs::File::create(dev.join(name))?;
+        let flags = DEVICES | MountAttrFlags::MOUNT_ATTR_RDONLY;
+        mounts::bind(&Path::new("/dev").join(name), flags, &dev.join(name))?;
+    }
+    DEVICE_LINKS.iter().try_for_each(|(name, target)| symlink(target, dev.join(name)))?;
+    ["pts", "shm"].iter().try_for_each(|name| fs::create_dir(dev.join(name)))?;
+    mounts::create("devpts", &[("ptmxmode", "666")], DEVICES, &dev.join("pts"))?;
+    mounts::create("tmpfs", &[], WRITABLE, &dev.join("shm"))?;
+    sys::restrict_mount(folder.root.as_fd(), READ_ONLY, false)
+}
+
+fn volume(fuse: &fs::File, at: &Path) -> io::Result<()> {
+    let [fuse, user, group] =
+        [fuse.as_raw_fd() as u32, geteuid().as_raw(), getegid().as_raw()].map(|number| number.to_string());
+    let options = [
+        ("source", "keelbox"),
+        ("subtype", "keelbox"),
+        ("fd", &fuse),
+        ("rootmode", "40000"),
+        ("user_id", &user),
+        ("group_id", &group),
+        ("default_permissions", ""),
+        ("allow_other", ""),
+    ];
+    mounts::create("fuse", &options, WRITABLE | MountAttrFlags::MOUNT_ATTR_NOATIME, at).map(drop)
+}

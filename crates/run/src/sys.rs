@@ -1,0 +1,80 @@
+//! The system calls that have no safe wrapper. All of the crate's unsafe code is here.
+#![allow(unsafe_code)]
+
+use rustix::mount::MountAttrFlags;
+use rustix::process::Pid;
+use rustix::thread::UnshareFlags;
+use std::io;
+use std::os::fd::{AsRawFd, BorrowedFd, OwnedFd};
+use std::os::unix::process::CommandExt;
+use std::process::Command;
+use tokio::io::unix::AsyncFd;
+
+fn check(result: impl Into<i64>) -> io::Result<()> {
+    if result.into() < 0 { Err(io::Error::last_os_error()) } else { Ok(()) }
+}
+
+/// Gives the child's id in the parent, and `None` in the child. The caller must have started no thread.
+pub fn fork() -> io::Result<Option<Pid>> {
+    // SAFETY: the only other threads are the allocator's, which resets its locks in the child.
+    let pid = unsafe { libc::fork() };
+    check(pid).map(|()| Pid::from_raw(pid))
+}
+
+/// Ends a forked process without running its parent's exit handlers.
+pub fn exit(status: u8) -> ! {
+    // SAFETY: it has no preconditions.
+    unsafe { libc::_exit(status.into()) }
+}
+
+pub fn unshare(namespaces: UnshareFlags) -> io::Result<()> {
+    assert!(!namespaces.contains(UnshareFlags::FILES));
+    // SAFETY: only unsharing the table of descriptors can invalidate one.
+    Ok(unsafe { rustix::thread::unshare_unsafe(namespaces) }?)
+}
+
+/// Keeps whatever our caller left open from the command, for which it would be a way around the gate.
+pub fn close_all_on_exec() -> io::Result<()> {
+    // SAFETY: with this flag nothing is closed in this process.
+    check(unsafe { libc::syscall(libc::SYS_close_range, 3, u32::MAX, libc::CLOSE_RANGE_CLOEXEC) })
+}
+
+/// Adds restrictions to a mount, and with `recursive` to those below it.
+pub fn restrict_mount(mount: BorrowedFd, restrictions: MountAttrFlags, recursive: bool) -> io::Result<()> {
+    let change =
+        libc::mount_attr { attr_set: restrictions.bits().into(), attr_clr: 0, propagation: 0, userns_fd: 0 };
+    let flags = libc::AT_EMPTY_PATH | if recursive { libc::AT_RECURSIVE } else { 0 };
+    let (mount, bytes) = (mount.as_raw_fd(), size_of_val(&change));
+    // SAFETY: the kernel only reads the path, and `bytes` of `change`.
+    check(unsafe { libc::syscall(libc::SYS_mount_setattr, mount, c"".as_ptr(), flags, &change, bytes) })
+}
+
+/// Brings up the loopback interface of this socket's network.
+pub fn raise_loopback(socket: BorrowedFd) -> io::Result<()> {
+    let mut ifr_name = [0; libc::IFNAMSIZ];
+    ifr_name[..2].copy_from_slice(&b"lo".map(|letter| letter as libc::c_char));
+    let request =
+        libc::ifreq { ifr_name, ifr_ifru: libc::__c_anonymous_ifr_ifru { ifru_flags: libc::IFF_UP as _ } };
+    // SAFETY: this request only reads an `ifreq`.
+    check(unsafe { libc::ioctl(socket.as_raw_fd(), libc::SIOCSIFFLAGS as _, &request) })
+}
+
+/// Makes the command's own process group the foreground one of the terminal that is its standard input.
+pub fn take_foreground(command: &mut Command) {
+    // SAFETY: between fork and exec, this calls only async-signal-safe functions.
+    unsafe {
+        command.pre_exec(|| {
+            // A background group is stopped for asking, unless it ignores the signal.
+            let before = libc::signal(libc::SIGTTOU, libc::SIG_IGN);
+            check(libc::tcsetpgrp(libc::STDIN_FILENO, libc::getpid()))?;
+            libc::signal(libc::SIGTTOU, before);
+            Ok(())
+        });
+    }
+}
+
+/// Has the runtime watch a descriptor, which must be non-blocking.
+pub fn watch(descriptor: OwnedFd) -> io::Result<AsyncFd<OwnedFd>> {
+    // SAFETY: an `OwnedFd` stays open until it is dropped, and nothing here swaps it for another.
+    Ok(unsafe { AsyncFd::register(descriptor) }?)
+}
