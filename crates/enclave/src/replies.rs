@@ -139,6 +139,14 @@ impl<T> Pending<T> {
         }
     }
 
+    /// See [`crate::Session::read_ungated`].
+    pub(crate) fn skip_gate(self) -> Result<T, Error> {
+        match self.0.expect("a reply is not taken after it is ready") {
+            Held::AtGate { reply, .. } => reply,
+            Held::Failed(error) => Err(error),
+        }
+    }
+
     fn release(&mut self, _proof: Cleared) -> Result<T, Error> {
         match self.0.take() {
             Some(Held::AtGate { reply, .. }) => reply,

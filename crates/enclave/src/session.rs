@@ -1,6 +1,7 @@
 //! The tenant API: transactions whose results wait at the gate.
 
 mod submit;
+mod ungated;
 
 use std::{
     cell::Cell,

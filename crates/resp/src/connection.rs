@@ -57,6 +57,7 @@ struct Bound {
 enum End {
     Close,
     Relay(Tunnel),
+    Volumes(Session),
 }
 
 struct Connection {
@@ -88,8 +89,10 @@ pub async fn serve(server: Arc<Server>, stream: Stream, origin: Origin) {
     connection.converse().await;
     let Some((mut stream, unread)) = connection.channel.finish().await else { return };
     drop(connection.bound);
-    if let Some(End::Relay(tunnel)) = connection.end {
-        Box::pin(tunnel.run(&mut stream, &unread)).await;
+    match connection.end {
+        Some(End::Relay(tunnel)) => Box::pin(tunnel.run(&mut stream, &unread)).await,
+        Some(End::Volumes(session)) => Box::pin(keelbox_volume::serve(session, &mut stream, &unread)).await,
+        Some(End::Close) | None => {}
     }
     channel::close(stream).await;
 }

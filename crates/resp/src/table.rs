@@ -53,6 +53,7 @@ pub static COMMANDS: &[Spec] = &[
     spec("dbsize", 1, Keys::None, "Counts the tenant's keys."),
     spec("type", 2, Keys::First, "Gives a key's type."),
     spec("keelbox.receipt", 1, Keys::None, "Gives the signed record that covers the writes so far."),
+    spec("keelbox.volumes", 2, Keys::None, "Turns the connection over to the protocol of `keelbox run`."),
     spec("ping", -1, Keys::None, "Tests the connection."),
     spec("echo", 2, Keys::None, "Repeats its argument."),
     spec("auth", -2, Keys::None, "Binds the connection to a tenant."),

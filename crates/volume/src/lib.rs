@@ -4,5 +4,22 @@
 //! may change them. What the rows mean, inodes and directories, is known only to the client in `keelbox run`:
 //! it is the only writer, and can spoil nothing but its own volume.
 
+mod catalog;
+mod changes;
+mod connection;
 pub mod holder;
+mod layout;
 pub mod protocol;
+
+pub use connection::serve;
+use keelbox_enclave::{Txn, TxnError, files::FileError};
+
+/// Makes `body` a transaction. The region's errors go to the region, and any other undoes the writes.
+fn transact<T>(
+    body: impl Fn(&mut Txn) -> Result<T, FileError>,
+) -> impl Fn(&mut Txn) -> Result<Result<T, FileError>, TxnError> {
+    move |txn| match body(txn) {
+        Err(FileError::Region(error)) => Err(error),
+        result => Ok(result.inspect_err(|_| txn.rollback())),
+    }
+}

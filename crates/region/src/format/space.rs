@@ -17,11 +17,22 @@ pub enum Space {
     Buckets = 3,
     Uploads = 4,
     System = 5,
+    Volumes = 10,
+    /// Which session holds each volume. A restore leaves this space out, and so ends them all.
+    Holders = 11,
 }
 
 impl Space {
-    pub const ALL: &[Self] =
-        &[Self::Records, Self::Files, Self::Extents, Self::Buckets, Self::Uploads, Self::System];
+    pub const ALL: &[Self] = &[
+        Self::Records,
+        Self::Files,
+        Self::Extents,
+        Self::Buckets,
+        Self::Uploads,
+        Self::System,
+        Self::Volumes,
+        Self::Holders,
+    ];
 
     /// Spaces of bulk values, which stay where they were written unless they are very short. The others hold
     /// metadata, which listings read with the key, so their values of up to 1 KiB stay in the leaves.

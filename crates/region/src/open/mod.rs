@@ -145,6 +145,9 @@ impl Opened {
             };
             let space = Space::ALL.iter().copied().find(|&space| space as u8 == entry.key[0]);
             let space = space.ok_or_else(|| Error::Io("the region was written by a later release".into()))?;
+            if space == Space::Holders {
+                return Ok(());
+            }
             let put = |txn: &mut crate::Txn<'_>| txn.put(space, &entry.key[1..], value.clone());
             // A put looks at the tree only when the disk is full.
             copy.transact(&Pins::default(), &put)

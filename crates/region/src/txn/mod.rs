@@ -53,6 +53,7 @@ pub struct Txn<'a> {
     meter: Meter,
     /// The room under the quota that it was promised before it began.
     promised_bytes: Option<i64>,
+    is_quota_waived: bool,
 }
 
 impl Region {
@@ -102,7 +103,16 @@ impl<'a> Txn<'a> {
     fn new(region: &'a Region, mode: Mode, source: Source<'a>) -> Self {
         let access = Access::new(&region.0.state, mode);
         let writes = Changes::new(region.folder().store().hasher.clone());
-        Self { region, access, source, writes, ahead: None, meter: Meter::default(), promised_bytes: None }
+        Self {
+            region,
+            access,
+            source,
+            writes,
+            ahead: None,
+            meter: Meter::default(),
+            promised_bytes: None,
+            is_quota_waived: false,
+        }
     }
 
     fn apply<T>(&mut self, value: T) -> Result<Applied<T>, Error> {

@@ -40,6 +40,11 @@ impl Txn<'_> {
         true
     }
 
+    /// Lets this transaction take the tenant past its quota. The caller must bound how far.
+    pub fn waive_quota(&mut self) {
+        self.is_quota_waived = true;
+    }
+
     /// A run that was promised room that is not there counts for nothing.
     pub(super) fn check_promise(&mut self) {
         if self.promised_bytes.is_some_and(|bytes| !self.fits(bytes)) {
@@ -69,7 +74,8 @@ impl Txn<'_> {
         if is_full && (growth > 0 || self.writes.map.values().all(|change| change.value.is_some())) {
             return Err(Error::DiskFull);
         }
-        if growth > 0 && bound + growth > quota_bytes && self.totals()?.bytes > quota_bytes {
+        let may_exceed = growth > 0 && bound + growth > quota_bytes && !self.is_quota_waived;
+        if may_exceed && self.totals()?.bytes > quota_bytes {
             return Err(Error::Quota { saw: self.access.saw });
         }
         Ok(())

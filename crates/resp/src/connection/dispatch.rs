@@ -26,7 +26,7 @@ impl Connection {
         match (name, self.multi.is_open()) {
             ("quit", _) => return self.last_words(Reply::OK).await,
             ("auth" | "hello", false) => return Box::pin(self.log_in(name, &words)).await,
-            ("auth" | "hello" | "multi" | "watch" | "keelbox.receipt", true) => {
+            ("auth" | "hello" | "multi" | "watch" | "keelbox.receipt" | "keelbox.volumes", true) => {
                 let error = format!("ERR Command '{name}' not allowed inside a transaction");
                 return self.refuse(Reply::error(error)).await;
             }
@@ -57,6 +57,12 @@ impl Connection {
                 Reply::error(format_args!("ERR {} without MULTI", name.to_uppercase()))
             }
             ("watch", _) => Box::pin(self.watch(words.split_off(1), bytes)).await,
+            ("keelbox.volumes", _) if words[1] == keelbox_volume::protocol::VERSION => {
+                let end = super::End::Volumes(bound.session.clone());
+                self.last_words(Reply::OK).await;
+                return self.end = Some(end);
+            }
+            ("keelbox.volumes", _) => Reply::error("ERR unsupported version of the volume protocol"),
             ("keelbox.receipt", _) => Box::pin(self.receipt()).await,
             (_, is_queued) => {
                 let command = match Command::parse(name, &mut words, &bound.shared.cursors) {

@@ -77,6 +77,10 @@ impl<Change: Default, Fetch> Client<Change, Fetch> {
         self.open.get_or_insert_default()
     }
 
+    pub fn open(&self) -> Option<&Change> {
+        self.open.as_ref()
+    }
+
     /// Gives the open change its number, so that it is sent.
     pub fn seal(&mut self) {
         self.sealed.extend(self.open.take());

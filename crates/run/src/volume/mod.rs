@@ -1,12 +1,40 @@
 //! One open volume: its link to the fleet, its cache, and the filesystem on top of them.
+//!
+//! ```text
+//! fuse -> tree (POSIX) -> store (caches, batches) -> client (numbers, barriers) -> link -> dial
+//! ```
 
 pub mod client;
+mod dial;
+mod fuse;
+mod link;
+pub mod store;
+pub mod tree;
 
 use std::{
+    collections::VecDeque,
     io,
     os::fd::OwnedFd,
     pin::Pin,
+    sync::Arc,
     task::{Context, Poll},
+};
+
+use keelbox_machine::Machine;
+use keelbox_volume::protocol::{Failure, Reply, Request, check_name};
+use parking_lot::Mutex;
+use rustix::{io::Errno, process};
+use tokio::{
+    runtime::Handle,
+    sync::{Notify, oneshot, watch},
+};
+use tokio_util::task::AbortOnDropHandle;
+
+use self::{
+    dial::Dialer,
+    link::Link,
+    store::{Limits, Stop, Store},
+    tree::{Mounted, Tree},
 };
 
 /// How to reach a tenant.
@@ -25,40 +53,187 @@ pub struct Login {
 #[error("{0}")]
 pub struct Lost(pub String);
 
+impl From<Failure> for Lost {
+    fn from(failure: Failure) -> Self {
+        Self(failure.to_string())
+    }
+}
+
 /// An open volume. Cheap to clone.
 #[derive(Clone)]
-pub struct Volume(());
+pub struct Volume {
+    shared: Arc<Shared>,
+    _link: Arc<AbortOnDropHandle<()>>,
+}
+
+struct Shared {
+    machine: Machine,
+    runtime: Handle,
+    state: Mutex<State>,
+    /// Wakes the link.
+    has_news: Notify,
+    lost: watch::Sender<Option<Lost>>,
+}
+
+struct State {
+    store: Store,
+    mounted: Mounted,
+    /// Each with its number, in order. Their holders bound them.
+    barriers: VecDeque<(u64, oneshot::Sender<Result<(), Lost>>)>,
+    lost: Option<Lost>,
+}
 
 impl Volume {
     /// Takes the volume over, or makes it. Its tasks run on the current tokio runtime.
-    pub async fn open(_login: Login, _name: &str) -> Result<Self, Lost> {
-        Err(Lost("this build has no volumes".into()))
+    pub async fn open(login: Login, name: &str) -> Result<Self, Lost> {
+        Self::open_on(Machine::os(), login, name, Limits::default()).await
+    }
+
+    pub async fn open_on(machine: Machine, login: Login, name: &str, limits: Limits) -> Result<Self, Lost> {
+        check_name(name)?;
+        let dialer = Dialer::new(machine.clone(), login)?;
+        let (store, mounted) = (Store::new(limits), Mounted::new(machine.random()));
+        let state = Mutex::new(State { store, mounted, barriers: VecDeque::new(), lost: None });
+        let (has_news, lost) = Default::default();
+        let shared = Arc::new(Shared { machine, runtime: Handle::current(), state, has_news, lost });
+        let (link, connection) = Link::open(shared.clone(), dialer, name).await?;
+        let volume =
+            Self { shared, _link: Arc::new(AbortOnDropHandle::new(tokio::spawn(link.run(connection)))) };
+        let (uid, gid) = (process::geteuid().as_raw(), process::getegid().as_raw());
+        if volume.call(|tree| tree.mount(uid, gid)).await.is_err() {
+            return Err(volume.shared.lost.borrow().clone().unwrap_or(Failure::UnknownFormat.into()));
+        }
+        tokio::spawn(volume.clone().reap_orphans());
+        Ok(volume)
     }
 
     /// Serves a mounted `/dev/fuse` descriptor on threads of its own, until it is unmounted.
-    pub fn serve(&self, _fuse: OwnedFd) -> io::Result<()> {
-        Err(io::ErrorKind::Unsupported.into())
+    pub fn serve(&self, fuse: OwnedFd) -> io::Result<()> {
+        fuse::serve(self.clone(), fuse)
     }
 
     /// Starts a barrier now, whether or not the result is polled. Barriers pass in the order made.
     pub fn barrier(&self) -> Barrier {
-        Barrier(())
+        let (pass, passed) = oneshot::channel();
+        let mut state = self.shared.state.lock();
+        if let Some(lost) = &state.lost {
+            let _ = pass.send(Err(lost.clone()));
+        } else {
+            let number = state.store.client.barrier();
+            state.barriers.push_back((number, pass));
+            state.pass_barriers();
+        }
+        drop(state);
+        self.shared.has_news.notify_one();
+        Barrier(passed)
     }
 
     /// Resolves when the volume is gone. No barrier passes after that.
     pub async fn lost(&self) -> Lost {
-        Lost("this build has no volumes".into())
+        let mut changes = self.shared.lost.subscribe();
+        let lost = changes.wait_for(Option::is_some).await.ok().and_then(|lost| lost.clone());
+        lost.expect("this handle keeps the sender")
+    }
+
+    /// Runs one call of the filesystem, again and again until it has all that it needs. Like anything that the
+    /// program learns, its result may leave only after a barrier.
+    pub async fn call<T>(&self, mut body: impl FnMut(&mut Tree) -> Result<T, Stop>) -> Result<T, Errno> {
+        // The first reply may have been made before the owner had freed what a delete left as garbage.
+        let mut barriers_due = 2_u8;
+        loop {
+            match self.shared.attempt(&mut body) {
+                Ok(value) => return Ok(value),
+                Err(Stop::Failed(errno)) => return Err(errno),
+                Err(Stop::Wait(until)) => until.cancelled().await,
+                Err(Stop::NoRoom { is_certain: true }) if barriers_due == 0 => return Err(Errno::NOSPC),
+                Err(Stop::NoRoom { .. }) => {
+                    self.barrier().await.map_err(|_| Errno::IO)?;
+                    barriers_due = barriers_due.saturating_sub(1);
+                }
+            }
+        }
+    }
+
+    async fn reap_orphans(self) -> Result<(), Errno> {
+        let mut last = 0;
+        while let Some(orphan) = self.call(|tree| tree.next_orphan(last)).await? {
+            self.call(|tree| tree.reap(orphan)).await?;
+            last = orphan;
+        }
+        Ok(())
+    }
+}
+
+impl Shared {
+    fn attempt<T>(&self, body: impl FnOnce(&mut Tree) -> Result<T, Stop>) -> Result<T, Stop> {
+        let mut state = self.state.lock();
+        let State { store, mounted, lost: None, .. } = &mut *state else { return Err(Errno::IO.into()) };
+        let result = body(&mut Tree { store, mounted, now: self.machine.wall_time().into() });
+        store.end_call();
+        let has_news = std::mem::take(&mut store.has_news);
+        drop(state);
+        if has_news {
+            self.has_news.notify_one();
+        }
+        result
+    }
+
+    fn lose(&self, lost: Lost) {
+        let mut state = self.state.lock();
+        state.lost = Some(lost.clone());
+        self.lost.send_replace(Some(lost.clone()));
+        state.barriers.drain(..).for_each(|(_, pass)| drop(pass.send(Err(lost.clone()))));
+        state.store.abandon();
+    }
+}
+
+impl State {
+    fn pass_barriers(&mut self) {
+        let passed = self.store.client.barriers_passed();
+        while let Some((_, pass)) = self.barriers.pop_front_if(|(number, _)| *number <= passed) {
+            let _ = pass.send(Ok(()));
+        }
     }
 }
 
 /// Resolves once every change made before it is anchored, and a ledger operation sent after it has confirmed
 /// the generation and the session.
-pub struct Barrier(());
+pub struct Barrier(oneshot::Receiver<Result<(), Lost>>);
 
 impl Future for Barrier {
     type Output = Result<(), Lost>;
 
-    fn poll(self: Pin<&mut Self>, _: &mut Context<'_>) -> Poll<Self::Output> {
-        Poll::Ready(Err(Lost("this build has no volumes".into())))
+    fn poll(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<Self::Output> {
+        let closed = |_| Err(Lost("the volume has been closed".into()));
+        Pin::new(&mut self.0).poll(context).map(|passed| passed.unwrap_or_else(closed))
     }
+}
+
+/// The names of the tenant's volumes, in order.
+pub async fn list(login: Login) -> Result<Vec<String>, Lost> {
+    match Dialer::new(Machine::os(), login)?.connect(|_| Request::List).await? {
+        (_, Reply::Volumes(names)) => Ok(names),
+        _ => Err(unexpected()),
+    }
+}
+
+/// Deletes a volume, and says whether there was one. A program that is running on it is ended.
+pub async fn delete(login: Login, name: &str) -> Result<bool, Lost> {
+    check_name(name)?;
+    let mut dialer = Dialer::new(Machine::os(), login)?;
+    // It is sent once: a second would delete a volume that somebody has made since.
+    let (mut connection, _) = dialer.connect(|_| Request::List).await?;
+    let request = Request::Delete { name: name.into() };
+    match tokio::time::timeout(10 * dialer.patience(), connection.ask(&request)).await {
+        Ok(Ok(Reply::Deleted(existed))) => Ok(existed),
+        Ok(Ok(_)) => Err(unexpected()),
+        failed => {
+            let why = dialer.note_end(failed.ok().and_then(Result::err).unwrap_or(dial::End::Silent))?;
+            Err(Lost(format!("the volume may or may not have been deleted: {why}")))
+        }
+    }
+}
+
+fn unexpected() -> Lost {
+    Lost("the owner's answer does not fit the request".into())
 }

@@ -1,0 +1,24 @@
+//! The one kind of read that does not wait at the gate.
+
+use keelbox_region::{Error as RegionError, Txn};
+
+use super::{Arrived, Session};
+use crate::Error;
+
+impl Session {
+    /// Reads one consistent state of the tenant at once, and drops any writes. That state may be stale, or may never
+    /// be anchored.
+    ///
+    /// It is for a reader that can tell from the state itself whether it will do, and whose own output waits for
+    /// the gate: a volume's only writer.
+    ///
+    /// `arrived` may be of any age. With it the read does not ask the ledger for a confirmation that nobody awaits.
+    pub async fn read_ungated<T, F>(&self, arrived: Option<&Arrived>, body: F) -> Result<T, Error>
+    where
+        T: Send + 'static,
+        F: Fn(&mut Txn) -> Result<T, RegionError> + Send + Sync + 'static,
+    {
+        let read = move |txn: &mut Txn| body(txn).inspect(|_| txn.rollback());
+        self.submit_many(read, arrived, Vec::<fn(&mut Txn) -> _>::new).await.skip_gate()
+    }
+}

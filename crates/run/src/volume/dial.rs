@@ -1,0 +1,218 @@
+//! Connections to a tenant's owner, through any host that answers.
+
+use std::{io, sync::Arc, time::Duration};
+
+use futures::StreamExt;
+use keelbox_machine::{Machine, Stream};
+use keelbox_volume::protocol::{self, MAX_FRAME_BYTES, Reply, Request, VERSION};
+use rustls::{
+    ClientConfig, RootCertStore,
+    pki_types::{CertificateDer, ServerName, pem::PemObject},
+};
+use tokio::{
+    io::{AsyncReadExt, AsyncWriteExt, ReadHalf, WriteHalf},
+    time::{Instant, sleep, timeout},
+};
+use tokio_rustls::TlsConnector;
+use tokio_util::codec::{FramedRead, LengthDelimitedCodec};
+
+use super::{Login, Lost};
+
+/// How long a host may be silent before the next is tried. It doubles when no host has answered within it.
+const LEAST_PATIENCE: Duration = Duration::from_secs(3);
+const MOST_PATIENCE: Duration = Duration::from_secs(60);
+const LEAST_PAUSE: Duration = Duration::from_millis(10);
+const MOST_PAUSE: Duration = Duration::from_millis(250);
+/// How long the fleet is tried by a command that has not reached it yet. A failover takes less.
+const FIRST_CONTACT_LIMIT: Duration = Duration::from_secs(15);
+const MAX_LINE_BYTES: usize = 16 << 10;
+
+/// Why a connection ended.
+pub enum End {
+    Retry(String),
+    Silent,
+    /// The host did not prove that it is one of the fleet's.
+    Untrusted(String),
+    Lost(Lost),
+}
+
+impl From<io::Error> for End {
+    fn from(error: io::Error) -> Self {
+        match error.get_ref().and_then(|inner| inner.downcast_ref()) {
+            Some(rustls::Error::InvalidCertificate(_)) => Self::Untrusted(error.to_string()),
+            _ => Self::Retry(error.to_string()),
+        }
+    }
+}
+
+pub struct Connection {
+    pub replies: Replies,
+    pub requests: WriteHalf<Stream>,
+}
+
+pub struct Replies(FramedRead<ReadHalf<Stream>, LengthDelimitedCodec>);
+
+impl Replies {
+    pub async fn next(&mut self) -> Result<Reply, End> {
+        let frame = self.0.next().await.ok_or(End::Retry("the host closed the connection".into()))??;
+        match protocol::decode(&frame) {
+            Ok(Reply::TryAgain(why)) => Err(End::Retry(why)),
+            Ok(Reply::Failed(failure)) | Err(failure) => Err(End::Lost(Lost(failure.to_string()))),
+            Ok(reply) => Ok(reply),
+        }
+    }
+}
+
+impl Connection {
+    pub async fn ask(&mut self, request: &Request) -> Result<Reply, End> {
+        self.requests.write_all(&protocol::encode(request)).await?;
+        self.requests.flush().await?;
+        self.replies.next().await
+    }
+}
+
+pub struct Dialer {
+    pub machine: Machine,
+    login: Login,
+    tls: TlsConnector,
+    /// Attempts that have failed. It picks the address.
+    failures: usize,
+    has_connected: bool,
+    /// Hosts that were silent, since the last connection that made progress.
+    silences: usize,
+}
+
+impl Dialer {
+    pub fn new(machine: Machine, login: Login) -> Result<Self, Lost> {
+        let mut roots = RootCertStore::empty();
+        roots.add_parsable_certificates(CertificateDer::pem_slice_iter(&login.ca).flatten());
+        if roots.is_empty() {
+            return Err(Lost("the certificate authority's file has no certificate in PEM".into()));
+        }
+        if login.addresses.is_empty() {
+            return Err(Lost("no address was given".into()));
+        }
+        let config =
+            ClientConfig::builder_with_provider(Arc::new(rustls::crypto::aws_lc_rs::default_provider()))
+                .with_protocol_versions(&[&rustls::version::TLS13])
+                .expect("the provider has TLS 1.3")
+                .with_root_certificates(roots)
+                .with_no_client_auth();
+        Ok(Self {
+            machine,
+            login,
+            tls: Arc::new(config).into(),
+            failures: 0,
+            has_connected: false,
+            silences: 0,
+        })
+    }
+
+    pub fn patience(&self) -> Duration {
+        let doublings = (self.silences / self.login.addresses.len()).min(8);
+        MOST_PATIENCE.min(LEAST_PATIENCE * (1 << doublings))
+    }
+
+    /// A connection has made progress well within the least patience.
+    pub fn note_prompt(&mut self) {
+        self.silences = 0;
+    }
+
+    /// Moves on to the next address. Returns why, unless the volume is lost.
+    pub fn note_end(&mut self, end: End) -> Result<String, Lost> {
+        let why = match end {
+            End::Lost(lost) => return Err(lost),
+            End::Retry(why) | End::Untrusted(why) => why,
+            End::Silent => {
+                let patience = self.patience();
+                self.silences += 1;
+                format!("no answer within {patience:?}")
+            }
+        };
+        let why = format!("{}: {why}", self.address());
+        self.failures += 1;
+        Ok(why)
+    }
+
+    /// Connects and sends `request`, on one host after another until it has a reply. Once the fleet has been
+    /// reached, this never gives up.
+    pub async fn connect(
+        &mut self,
+        request: impl Fn(&Machine) -> Request,
+    ) -> Result<(Connection, Reply), Lost> {
+        let (began, mut pause, mut untrusted, mut has_warned) = (Instant::now(), LEAST_PAUSE, 0, false);
+        loop {
+            let attempt = async {
+                let mut connection = self.log_in().await?;
+                let reply = connection.ask(&request(&self.machine)).await?;
+                Ok((connection, reply))
+            };
+            let end = match timeout(self.patience(), attempt).await.unwrap_or(Err(End::Silent)) {
+                Ok(connected) => return Ok(connected),
+                Err(end) => end,
+            };
+            untrusted += usize::from(matches!(end, End::Untrusted(_)));
+            let why = self.note_end(end)?;
+            if !self.has_connected {
+                if untrusted == self.login.addresses.len() {
+                    return Err(Lost(format!("{why}; check the certificate authority and the host's name")));
+                }
+                if began.elapsed() > FIRST_CONTACT_LIMIT {
+                    return Err(Lost(format!("the fleet is out of reach: {why}")));
+                }
+            } else if began.elapsed() > FIRST_CONTACT_LIMIT && !std::mem::replace(&mut has_warned, true) {
+                tracing::warn!("the fleet is out of reach, so output waits: {why}");
+            }
+            sleep(self.machine.jitter(pause)).await;
+            pause = MOST_PAUSE.min(pause * 2);
+        }
+    }
+
+    /// The program has started, so from now on the fleet is waited for.
+    pub fn never_give_up(&mut self) {
+        self.has_connected = true;
+    }
+
+    fn address(&self) -> &str {
+        &self.login.addresses[self.failures % self.login.addresses.len()]
+    }
+
+    async fn log_in(&self) -> Result<Connection, End> {
+        let address = self.address();
+        let host = address.rsplit_once(':').map(|(host, _)| host.trim_matches(['[', ']']).to_owned());
+        let name = host.and_then(|host| ServerName::try_from(host).ok());
+        let name =
+            name.ok_or_else(|| End::Lost(Lost(format!("the address {address:?} is not HOST:PORT"))))?;
+        let mut stream: Stream =
+            Box::new(self.tls.connect(name, self.machine.net.connect(address).await?).await?);
+        command(&mut stream, &["AUTH", &self.login.tenant, &self.login.secret]).await?;
+        command(&mut stream, &["KEELBOX.VOLUMES", VERSION]).await?;
+        let (replies, requests) = tokio::io::split(stream);
+        let replies =
+            Replies(LengthDelimitedCodec::builder().max_frame_length(MAX_FRAME_BYTES).new_read(replies));
+        Ok(Connection { replies, requests })
+    }
+}
+
+/// Runs a command of the Redis protocol whose reply is one line.
+async fn command(stream: &mut Stream, words: &[&str]) -> Result<(), End> {
+    let request: String = words.iter().map(|word| format!("${}\r\n{word}\r\n", word.len())).collect();
+    stream.write_all(format!("*{}\r\n{request}", words.len()).as_bytes()).await?;
+    stream.flush().await?;
+    let mut line = Vec::new();
+    while !line.ends_with(b"\r\n") && line.len() < MAX_LINE_BYTES {
+        line.push(stream.read_u8().await?);
+    }
+    let line = String::from_utf8_lossy(&line);
+    let lost = |why: String| Err(End::Lost(Lost(why)));
+    match line.trim_end().split_once(' ').unwrap_or((line.trim_end(), "")) {
+        ("+OK", _) => Ok(()),
+        ("-WRONGPASS", _) => {
+            lost("the secret is wrong or has been replaced, or there is no such tenant".into())
+        }
+        ("-REFUSED", why) => lost(format!("the tenant is refused: {why}")),
+        ("-ERR", why) => lost(format!("the host does not serve this version of volumes: {why}")),
+        ("-TRYAGAIN" | "-FENCED" | "-UNKNOWN", why) => Err(End::Retry(why.into())),
+        _ => Err(End::Retry("this is not a `records` port".into())),
+    }
+}

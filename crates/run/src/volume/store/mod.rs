@@ -1,0 +1,284 @@
+//! A volume's rows and bytes at local speed: caches in front of the [`Client`]. There is no I/O here.
+//!
+//! A call either completes from memory or returns a [`Stop`] that says what to wait for, and is then run again. So it
+//! must read all that it needs, and be admitted, before its first write.
+
+mod batch;
+mod byte_cache;
+mod read_ahead;
+mod row_cache;
+mod runs;
+
+use std::ops::Range;
+
+pub use batch::{Batch, MAX_CALL_PUNCH_BYTES, MAX_CALL_STEPS};
+use bytes::Bytes;
+use keelbox_volume::protocol::{Fetch, Fetched, Usage, WINDOW_BYTES};
+use rustix::io::Errno;
+use tokio_util::sync::CancellationToken;
+
+use self::{
+    byte_cache::ByteCache,
+    read_ahead::ReadAhead,
+    row_cache::{Miss, RowCache},
+};
+use super::client::{Client, Diverged};
+
+/// Rows that one miss brings in. Files that were made together are neighbours, and are often used together.
+const FETCH_ROWS: u16 = 128;
+
+/// The memory of one open volume.
+#[derive(Clone, Copy, Debug)]
+pub struct Limits {
+    pub row_cache_bytes: usize,
+    /// A quarter of it may be read ahead.
+    pub byte_cache_bytes: u64,
+    /// Past this much that is not anchored, calls that change the volume wait.
+    pub window_bytes: u64,
+}
+
+impl Default for Limits {
+    fn default() -> Self {
+        Self { row_cache_bytes: 96 << 20, byte_cache_bytes: 64 << 20, window_bytes: WINDOW_BYTES }
+    }
+}
+
+/// Why a call did not complete.
+#[derive(Debug)]
+pub enum Stop {
+    Failed(Errno),
+    /// Run it again once this is cancelled.
+    Wait(CancellationToken),
+    /// The quota may be used up. Run it again after a barrier, which brings news of the room that is left.
+    NoRoom {
+        is_certain: bool,
+    },
+}
+
+impl From<Errno> for Stop {
+    fn from(errno: Errno) -> Self {
+        Self::Failed(errno)
+    }
+}
+
+/// A fetch under way.
+pub struct Wanted {
+    pub fetch: Fetch,
+    /// The row cache's name for it.
+    ticket: u64,
+    /// Its bytes have been changed since it began.
+    is_outdated: bool,
+    done: CancellationToken,
+}
+
+pub struct Store {
+    pub client: Client<Batch, Wanted>,
+    rows: RowCache,
+    bytes: ByteCache,
+    read_ahead: ReadAhead,
+    window_bytes: u64,
+    /// Of all the changes that are not anchored.
+    held_bytes: u64,
+    growth_bytes: u64,
+    /// Under the quota, after the last anchored change.
+    room_bytes: u64,
+    usage: Option<Usage>,
+    window_moved: CancellationToken,
+    /// The link has something new to send.
+    pub has_news: bool,
+}
+
+impl Store {
+    pub fn new(limits: Limits) -> Self {
+        Self {
+            client: Client::default(),
+            rows: RowCache::new(limits.row_cache_bytes),
+            bytes: ByteCache::new(limits.byte_cache_bytes),
+            read_ahead: ReadAhead::new(limits.byte_cache_bytes / 4),
+            window_bytes: limits.window_bytes,
+            held_bytes: 0,
+            growth_bytes: 0,
+            room_bytes: 0,
+            usage: None,
+            window_moved: CancellationToken::new(),
+            has_news: false,
+        }
+    }
+
+    pub fn get(&mut self, key: &[u8]) -> Result<Option<Bytes>, Stop> {
+        self.rows.get(key).map_err(|miss| self.fetch_rows(miss))
+    }
+
+    /// The first row in `from..until`.
+    pub fn first(&mut self, from: &[u8], until: &[u8]) -> Result<Option<(Bytes, Bytes)>, Stop> {
+        self.rows.first(from, until).map_err(|miss| self.fetch_rows(miss))
+    }
+
+    /// Adds the bytes of `range` to `parts`.
+    pub fn read(&mut self, file: u64, mut range: Range<u64>, parts: &mut Vec<Bytes>) -> Result<(), Stop> {
+        while !range.is_empty() {
+            let Some(part) = self.bytes.first(file, &range) else {
+                return Err(Stop::Wait(self.fetch_bytes(file, range)));
+            };
+            range.start += part.len() as u64;
+            parts.push(part);
+        }
+        Ok(())
+    }
+
+    /// Notes a read of a file that is `len` long, and fetches what is likely to be read next.
+    pub fn read_ahead(&mut self, file: u64, read: &Range<u64>, len: u64) {
+        for range in self.read_ahead.note(file, read, len) {
+            if self.bytes.first(file, &range).is_none() {
+                self.fetch_bytes(file, range);
+            }
+        }
+    }
+
+    /// The tenant's usage, as of some moment since the call began. `has_asked` must last through its runs.
+    pub fn usage(&mut self, has_asked: &mut bool) -> Result<Usage, Stop> {
+        match self.usage {
+            Some(usage) if *has_asked => Ok(usage),
+            _ => {
+                *has_asked = true;
+                Err(Stop::Wait(self.begin(Fetch::Usage, 0)))
+            }
+        }
+    }
+
+    /// Whether this many bytes more are sure to fit under the quota.
+    pub fn has_room_for(&self, bytes: u64) -> bool {
+        bytes.saturating_add(self.growth_bytes) <= self.room_bytes
+    }
+
+    /// Lets a call change the volume, and add `new_bytes` to it. After this nothing can fail it, so the program
+    /// never learns of an error too late.
+    pub fn admit(&mut self, new_bytes: usize) -> Result<(), Stop> {
+        if self.held_bytes >= self.window_bytes {
+            self.seal();
+            return Err(Stop::Wait(self.window_moved.clone()));
+        }
+        let growth = batch::growth(new_bytes);
+        if new_bytes > 0 && !self.has_room_for(growth) {
+            return Err(Stop::NoRoom { is_certain: growth > self.room_bytes });
+        }
+        Ok(())
+    }
+
+    /// Writes a row, or deletes it.
+    pub fn set(&mut self, key: Bytes, value: Option<Bytes>) {
+        let is_new = self.rows.set(&key, value.clone());
+        self.change(|batch| batch.set(key, value, is_new));
+    }
+
+    /// Notes that no row has ever been written in `from..=last`.
+    pub fn set_empty(&mut self, from: Bytes, last: Bytes) {
+        self.rows.set_empty(from, last);
+    }
+
+    pub fn write(&mut self, file: u64, offset: u64, bytes: Bytes, was_empty: bool) {
+        self.outdate(file, offset..offset + bytes.len() as u64);
+        self.bytes.insert(file, offset, bytes.clone());
+        self.change(|batch| batch.write(file, offset, bytes, was_empty));
+    }
+
+    pub fn truncate(&mut self, file: u64, len: u64) {
+        self.outdate(file, len..u64::MAX);
+        self.bytes.remove(file, len..u64::MAX);
+        self.change(|batch| batch.truncate(file, len));
+    }
+
+    pub fn punch(&mut self, file: u64, range: Range<u64>) {
+        self.outdate(file, range.clone());
+        self.bytes.remove(file, range.clone());
+        self.change(|batch| batch.punch(file, range));
+    }
+
+    /// Ends a call. Its writes all went into one change, so a crash leaves all of them or none.
+    pub fn end_call(&mut self) {
+        if self.client.open().is_some_and(Batch::is_full) {
+            self.seal();
+        }
+    }
+
+    pub fn seal(&mut self) {
+        self.has_news |= self.client.open().is_some();
+        self.client.seal();
+    }
+
+    /// `batches` are anchored, and leave `room_bytes` under the quota.
+    pub fn handle_anchored(&mut self, batches: &[Batch], room_bytes: u64) {
+        for batch in batches {
+            self.held_bytes -= batch.held_bytes;
+            self.growth_bytes -= batch.growth_bytes;
+        }
+        self.room_bytes = room_bytes;
+        std::mem::take(&mut self.window_moved).cancel();
+    }
+
+    pub fn handle_fetched(&mut self, id: u64, fetched: Fetched) -> Result<(), Diverged> {
+        let Wanted { fetch, ticket, is_outdated, done } = self.client.handle_fetched(id)?;
+        done.cancel();
+        match (fetch, fetched) {
+            (Fetch::Rows { from, .. }, Fetched::Rows { rows, is_end }) => {
+                self.rows.end_fetch(ticket, from, rows, is_end);
+            }
+            (Fetch::Bytes { .. }, Fetched::Bytes(_)) if is_outdated => {}
+            (Fetch::Bytes { file, range }, Fetched::Bytes(bytes))
+                if bytes.len() as u64 == range.end - range.start =>
+            {
+                self.bytes.insert(file, range.start, bytes);
+            }
+            (Fetch::Usage, Fetched::Usage(usage)) => self.usage = Some(usage),
+            _ => return Err(Diverged),
+        }
+        Ok(())
+    }
+
+    /// Wakes every call that waits, as no answer will come.
+    pub fn abandon(&mut self) {
+        self.window_moved.cancel();
+        self.client.fetches().for_each(|wanted| wanted.done.cancel());
+    }
+
+    fn change(&mut self, step: impl FnOnce(&mut Batch)) {
+        let batch = self.client.change();
+        let before = (batch.held_bytes, batch.growth_bytes);
+        step(batch);
+        self.held_bytes += batch.held_bytes - before.0;
+        self.growth_bytes += batch.growth_bytes - before.1;
+    }
+
+    fn outdate(&mut self, changed: u64, by: Range<u64>) {
+        for wanted in self.client.fetches() {
+            if let Fetch::Bytes { file, range } = &wanted.fetch {
+                wanted.is_outdated |= *file == changed && range.start < by.end && by.start < range.end;
+            }
+        }
+    }
+
+    fn fetch_rows(&mut self, Miss(from): Miss) -> Stop {
+        let fetch = Fetch::Rows { from, limit: FETCH_ROWS };
+        let running = self.client.fetches().find(|it| it.fetch == fetch).map(|it| it.done.clone());
+        Stop::Wait(running.unwrap_or_else(|| {
+            let ticket = self.rows.begin_fetch();
+            self.begin(fetch, ticket)
+        }))
+    }
+
+    fn fetch_bytes(&mut self, wanted: u64, part: Range<u64>) -> CancellationToken {
+        let running = self.client.fetches().find(|it| {
+            matches!(&it.fetch, Fetch::Bytes { file, range } if *file == wanted && range.contains(&part.start))
+                && !it.is_outdated
+        });
+        let running = running.map(|it| it.done.clone());
+        running.unwrap_or_else(|| self.begin(Fetch::Bytes { file: wanted, range: part }, 0))
+    }
+
+    fn begin(&mut self, fetch: Fetch, ticket: u64) -> CancellationToken {
+        let done = CancellationToken::new();
+        self.client.fetch(Wanted { fetch, ticket, is_outdated: false, done: done.clone() });
+        self.has_news = true;
+        done
+    }
+}

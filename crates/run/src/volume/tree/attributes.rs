@@ -1,0 +1,150 @@
+//! Modes, owners, times and extended attributes.
+
+use bytes::Bytes;
+use keelbox_volume::protocol::MAX_ROW_BYTES;
+use rustix::{
+    fs::{Mode, XattrFlags},
+    io::Errno,
+};
+
+use super::{
+    MAX_NAME_BYTES, Tree,
+    contents::within_limit,
+    format::{self, Inode, Part, Time, key, key_after},
+};
+use crate::volume::store::{MAX_CALL_STEPS, Stop};
+
+/// Of one inode. They are all freed with it, in one call.
+const MAX_ATTRIBUTES: u16 = MAX_CALL_STEPS as u16 / 2;
+/// Access control lists, in `system.`, would be stored but not enforced. So they are refused.
+const NAMESPACES: [&[u8]; 3] = [b"user.", b"trusted.", b"security."];
+const PERMISSION_BITS: u32 = 0o7777;
+
+/// `None` leaves a field as it is.
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+pub struct SetInode {
+    pub permissions: Option<u32>,
+    pub uid: Option<u32>,
+    pub gid: Option<u32>,
+    pub size: Option<u64>,
+    /// `Some(None)` is now.
+    pub accessed: Option<Option<Time>>,
+    pub modified: Option<Option<Time>>,
+    pub drops_set_id: bool,
+}
+
+/// What a file loses when its bytes or its owner change.
+pub(super) struct Privileges {
+    set_id: bool,
+    capabilities: Option<Bytes>,
+}
+
+impl Tree<'_> {
+    pub fn set_inode(&mut self, number: u64, set: SetInode) -> Result<Inode, Stop> {
+        let mut inode = self.inode(number)?;
+        set.size.map(within_limit).transpose()?;
+        let privileges = self.privileges(number, &inode, set.drops_set_id)?;
+        self.store.admit(0)?;
+        if !inode.is_directory() && (set.drops_set_id || set.size.is_some() || set.uid.or(set.gid).is_some())
+        {
+            self.drop_privileges(&mut inode, privileges);
+        }
+        if let Some(size) = set.size {
+            self.resize(number, &mut inode, size);
+            inode.modified = self.now;
+        }
+        let time = |new: Option<Option<Time>>, old| new.map_or(old, |new| new.unwrap_or(self.now));
+        let permissions = set.permissions.unwrap_or(inode.mode) & PERMISSION_BITS;
+        let mut inode = Inode {
+            mode: inode.mode & !PERMISSION_BITS | permissions,
+            uid: set.uid.unwrap_or(inode.uid),
+            gid: set.gid.unwrap_or(inode.gid),
+            accessed: time(set.accessed, inode.accessed),
+            modified: time(set.modified, inode.modified),
+            ..inode
+        };
+        self.put_inode(number, &mut inode);
+        Ok(inode)
+    }
+
+    pub fn attribute(&mut self, number: u64, name: &[u8]) -> Result<Bytes, Stop> {
+        Ok(self.store.get(&attribute_key(number, name)?)?.ok_or(Errno::NODATA)?)
+    }
+
+    /// The names, each with a zero byte after it.
+    pub fn attribute_names(&mut self, number: u64) -> Result<Vec<u8>, Stop> {
+        let inode = self.inode(number)?;
+        let keys = self.attribute_keys(number, &inode)?;
+        Ok(keys.iter().flat_map(|key| [format::rest(key), &[0]]).flatten().copied().collect())
+    }
+
+    /// Sets an extended attribute, or removes it.
+    pub fn set_attribute(
+        &mut self,
+        number: u64,
+        name: &[u8],
+        value: Option<&Bytes>,
+        flags: XattrFlags,
+    ) -> Result<(), Stop> {
+        let (mut inode, key) = (self.inode(number)?, attribute_key(number, name)?);
+        let exists = self.store.get(&key)?.is_some();
+        inode.attributes = inode.attributes + u16::from(value.is_some()) - u16::from(exists);
+        match value {
+            Some(_) if exists && flags.contains(XattrFlags::CREATE) => Err(Errno::EXIST),
+            _ if !exists && (value.is_none() || flags.contains(XattrFlags::REPLACE)) => Err(Errno::NODATA),
+            Some(value) if value.len() > MAX_ROW_BYTES => Err(Errno::TOOBIG),
+            _ if inode.attributes > MAX_ATTRIBUTES => Err(Errno::NOSPC),
+            _ => Ok(()),
+        }?;
+        self.store.admit(value.map_or(0, |value| name.len() + value.len()))?;
+        self.store.set(key, value.cloned());
+        self.put_inode(number, &mut inode);
+        Ok(())
+    }
+
+    pub(super) fn attribute_keys(&mut self, number: u64, inode: &Inode) -> Result<Vec<Bytes>, Stop> {
+        let (mut keys, mut from) = (Vec::new(), key(number, Part::Attribute, &[]));
+        while keys.len() < usize::from(inode.attributes)
+            && let Some((key, _)) = self.store.first(&from, &key_after(number, Part::Attribute))?
+        {
+            from = [&key[..], &[0]].concat().into();
+            keys.push(key);
+        }
+        Ok(keys)
+    }
+
+    pub(super) fn privileges(
+        &mut self,
+        number: u64,
+        inode: &Inode,
+        set_id: bool,
+    ) -> Result<Privileges, Stop> {
+        let capabilities =
+            match (inode.attributes > 0).then(|| key(number, Part::Attribute, b"security.capability")) {
+                Some(key) => self.store.get(&key)?.map(|_| key),
+                None => None,
+            };
+        Ok(Privileges { set_id, capabilities })
+    }
+
+    pub(super) fn drop_privileges(&mut self, inode: &mut Inode, privileges: Privileges) {
+        if privileges.set_id {
+            let is_group_executable = inode.mode & Mode::XGRP.bits() != 0;
+            inode.mode &= !if is_group_executable { Mode::SUID | Mode::SGID } else { Mode::SUID }.bits();
+        }
+        if let Some(key) = privileges.capabilities {
+            inode.attributes -= 1;
+            self.store.set(key, None);
+        }
+    }
+}
+
+fn attribute_key(number: u64, name: &[u8]) -> Result<Bytes, Errno> {
+    if name.len() > MAX_NAME_BYTES {
+        Err(Errno::RANGE)
+    } else if NAMESPACES.iter().any(|namespace| name.starts_with(namespace)) {
+        Ok(key(number, Part::Attribute, name))
+    } else {
+        Err(Errno::OPNOTSUPP)
+    }
+}

@@ -1,0 +1,136 @@
+//! The bytes of regular files. Nothing is stored past a file's size, so growing it leaves a hole.
+
+use std::ops::Range;
+
+use bytes::Bytes;
+use keelbox_volume::protocol::{MAX_FILE_BYTES, MAX_RUN_BYTES, Usage};
+use rustix::io::Errno;
+
+use super::{Tree, format::Inode};
+use crate::volume::store::{MAX_CALL_PUNCH_BYTES, Stop};
+
+static ZEROS: [u8; 64 << 10] = [0; _];
+
+/// An `fallocate` under way. It is done when `range` is empty.
+pub struct Allocate {
+    pub range: Range<u64>,
+    /// The range is to read as zeros.
+    pub punches: bool,
+    pub keeps_size: bool,
+    pub has_asked_usage: bool,
+}
+
+impl Tree<'_> {
+    /// Up to `len` bytes, which is at most [`MAX_RUN_BYTES`]. Fewer only at the end of the file.
+    pub fn read(&mut self, number: u64, offset: u64, len: usize) -> Result<Vec<Bytes>, Stop> {
+        let inode = self.inode(number)?;
+        let range = offset..inode.size.min(offset.saturating_add(len as u64));
+        if range.is_empty() {
+            return Ok(Vec::new());
+        }
+        let parts = self.gather(number, &inode, range.clone());
+        let data_end = inode.holes.next(range.end).map_or(inode.size, |hole| hole.start);
+        self.store.read_ahead(number, &range, data_end);
+        parts
+    }
+
+    /// Writes at most [`MAX_RUN_BYTES`].
+    pub fn write(&mut self, number: u64, offset: u64, bytes: &Bytes, drops_set_id: bool) -> Result<(), Stop> {
+        assert!(bytes.len() <= MAX_RUN_BYTES);
+        let mut inode = self.inode(number)?;
+        let range = offset..within_limit(offset.saturating_add(bytes.len() as u64))?;
+        if range.is_empty() {
+            return Ok(());
+        }
+        let privileges = self.privileges(number, &inode, drops_set_id)?;
+        self.store.admit(bytes.len())?;
+        self.drop_privileges(&mut inode, privileges);
+        self.store.write(number, offset, bytes.clone(), inode.size == 0);
+        inode.holes.add(inode.size..offset);
+        inode.holes.fill(&range);
+        self.put_inode(number, &mut Inode { size: inode.size.max(range.end), modified: self.now, ..inode });
+        Ok(())
+    }
+
+    /// Does a bounded part of an `fallocate`.
+    ///
+    /// As on other copy-on-write filesystems, space is checked for and not set aside: an overwrite needs room anyway.
+    pub fn allocate(&mut self, number: u64, job: &mut Allocate) -> Result<(), Stop> {
+        let mut inode = self.inode(number)?;
+        let Range { start, end } = job.range;
+        within_limit(end)?;
+        let needed = inode.holes.bytes_within(&job.range) + end.saturating_sub(start.max(inode.size));
+        if !job.punches && needed > 0 && !self.store.has_room_for(needed) {
+            let Usage { used_bytes, quota_bytes } = self.store.usage(&mut job.has_asked_usage)?;
+            if needed > quota_bytes.saturating_sub(used_bytes) {
+                return Err(Errno::NOSPC.into());
+            }
+        }
+        self.store.admit(0)?;
+        let data = next_data(&inode, start);
+        let punched = data..end.min(inode.size).min(data.saturating_add(MAX_CALL_PUNCH_BYTES));
+        job.range.start = end;
+        if job.punches && !punched.is_empty() {
+            job.range.start = punched.end;
+            self.store.punch(number, punched.clone());
+            inode.holes.add(punched);
+        }
+        if !job.keeps_size && end > inode.size {
+            self.resize(number, &mut inode, end);
+        }
+        self.put_inode(number, &mut Inode { modified: self.now, ..inode });
+        Ok(())
+    }
+
+    /// `SEEK_DATA`, or `SEEK_HOLE`.
+    pub fn seek(&mut self, number: u64, offset: u64, wants_data: bool) -> Result<u64, Stop> {
+        let inode = self.inode(number)?;
+        let data = next_data(&inode, offset);
+        match wants_data {
+            true if data < inode.size => Ok(data),
+            false if offset < inode.size => {
+                Ok(inode.holes.next(offset).map_or(inode.size, |hole| hole.start.max(offset)))
+            }
+            _ => Err(Errno::NXIO.into()),
+        }
+    }
+
+    /// See [`crate::volume::store::Store::usage`].
+    pub fn usage(&mut self, has_asked: &mut bool) -> Result<Usage, Stop> {
+        self.store.usage(has_asked)
+    }
+
+    pub(super) fn resize(&mut self, number: u64, inode: &mut Inode, size: u64) {
+        if size < inode.size {
+            self.store.truncate(number, size);
+            inode.holes.fill(&(size..u64::MAX));
+        }
+        inode.holes.add(inode.size..size);
+        inode.size = size;
+    }
+
+    fn gather(&mut self, number: u64, inode: &Inode, mut range: Range<u64>) -> Result<Vec<Bytes>, Stop> {
+        let mut parts = Vec::new();
+        while !range.is_empty() {
+            let hole = inode.holes.next(range.start).unwrap_or(range.end..range.end);
+            let end = if hole.start > range.start {
+                self.store.read(number, range.start..hole.start.min(range.end), &mut parts)?;
+                hole.start
+            } else {
+                let end = hole.end.min(range.end).min(range.start + ZEROS.len() as u64);
+                parts.push(Bytes::from_static(&ZEROS[..(end - range.start) as usize]));
+                end
+            };
+            range.start = end;
+        }
+        Ok(parts)
+    }
+}
+
+fn next_data(inode: &Inode, offset: u64) -> u64 {
+    inode.holes.next(offset).filter(|hole| hole.start <= offset).map_or(offset, |hole| hole.end)
+}
+
+pub(super) fn within_limit(size: u64) -> Result<u64, Errno> {
+    if size <= MAX_FILE_BYTES { Ok(size) } else { Err(Errno::FBIG) }
+}

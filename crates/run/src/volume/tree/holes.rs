@@ -1,0 +1,54 @@
+//! The largest holes of a sparse file, for `st_blocks` and `SEEK_HOLE`, and to read them without a fetch.
+//!
+//! A hole that is left out still takes no room and reads as zeros. It only counts as data, as POSIX allows.
+
+use std::ops::Range;
+
+use serde::{Deserialize, Serialize};
+
+/// They are stored in the inode, which every write rewrites.
+const MAX_HOLES: usize = 16;
+
+/// In order, with data between any two.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Holes(Vec<Range<u64>>);
+
+impl Holes {
+    pub fn add(&mut self, mut new: Range<u64>) {
+        if new.is_empty() {
+            return;
+        }
+        for old in
+            self.0.extract_if(.., |old| old.start <= new.end && new.start <= old.end).collect::<Vec<_>>()
+        {
+            new = new.start.min(old.start)..new.end.max(old.end);
+        }
+        self.0.insert(self.0.partition_point(|old| old.start < new.start), new);
+        self.trim();
+    }
+
+    pub fn fill(&mut self, data: &Range<u64>) {
+        let sides =
+            |hole: &Range<u64>| [hole.start..hole.end.min(data.start), hole.start.max(data.end)..hole.end];
+        self.0 = self.0.iter().flat_map(sides).filter(|side| !side.is_empty()).collect();
+        self.trim();
+    }
+
+    /// The first hole that ends after `offset`.
+    pub fn next(&self, offset: u64) -> Option<Range<u64>> {
+        self.0.iter().find(|hole| hole.end > offset).cloned()
+    }
+
+    pub fn bytes_within(&self, range: &Range<u64>) -> u64 {
+        self.0.iter().map(|hole| hole.end.min(range.end).saturating_sub(hole.start.max(range.start))).sum()
+    }
+
+    fn trim(&mut self) {
+        if self.0.len() > MAX_HOLES
+            && let Some(smallest) =
+                (0..self.0.len()).min_by_key(|&index| self.0[index].end - self.0[index].start)
+        {
+            self.0.remove(smallest);
+        }
+    }
+}

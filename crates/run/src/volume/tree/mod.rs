@@ -1,0 +1,120 @@
+//! A POSIX tree on a [`Store`]: inodes and their lifetimes here, names, contents and attributes beside it.
+//!
+//! Permissions, locks, paths and the loops that a rename could make are the kernel's business. With one writer it
+//! knows all that it needs for them.
+
+mod attributes;
+mod contents;
+pub mod format;
+mod holes;
+mod names;
+
+use std::collections::HashMap;
+
+pub use attributes::SetInode;
+pub use contents::Allocate;
+pub use names::{MAX_NAME_BYTES, NewInode};
+use rustix::{fs::FileType, io::Errno};
+
+use self::format::{FORMAT, Inode, Part, ROOT, Superblock, Time, VOLUME, decode, encode, key, key_after};
+use super::store::{Stop, Store};
+
+/// What lasts from call to call.
+pub struct Mounted {
+    superblock: Superblock,
+    /// How many references the kernel holds to each inode. One with no links lives until it has none.
+    references: HashMap<u64, u64>,
+}
+
+/// One call's view of the volume.
+pub struct Tree<'a> {
+    pub(super) store: &'a mut Store,
+    pub(super) mounted: &'a mut Mounted,
+    pub(super) now: Time,
+}
+
+impl Mounted {
+    /// The state of a volume that is new, until [`Tree::mount`] finds otherwise.
+    pub fn new(seed: [u8; 32]) -> Self {
+        Self { superblock: Superblock { format: FORMAT, next_inode: ROOT, seed }, references: HashMap::new() }
+    }
+}
+
+impl Tree<'_> {
+    /// Reads the superblock, or makes a root with this owner.
+    pub(super) fn mount(&mut self, uid: u32, gid: u32) -> Result<(), Stop> {
+        match self.store.get(&key(VOLUME, Part::Inode, &[]))? {
+            Some(row) if row.first() == Some(&FORMAT) => self.mounted.superblock = decode(&row)?,
+            Some(_) => return Err(Errno::UCLEAN.into()),
+            None => {
+                let mode = FileType::Directory.as_raw_mode() | 0o755;
+                self.add_inode(&Inode { mode, uid, gid, links: 2, parent: ROOT, ..self.blank_inode() });
+            }
+        }
+        Ok(())
+    }
+
+    pub fn inode(&mut self, number: u64) -> Result<Inode, Stop> {
+        Ok(decode(&self.store.get(&key(number, Part::Inode, &[]))?.ok_or(Errno::STALE)?)?)
+    }
+
+    /// Notes that the kernel has been given the inode.
+    pub fn reference(&mut self, number: u64) {
+        *self.mounted.references.entry(number).or_default() += 1;
+    }
+
+    /// Notes that the kernel has dropped references. If they were the last, [`Self::reap`] must follow.
+    pub fn forget(&mut self, number: u64, count: u64) -> bool {
+        let Some(left) = self.mounted.references.get_mut(&number) else { return false };
+        *left = left.saturating_sub(count);
+        *left == 0 && self.mounted.references.remove(&number).is_some()
+    }
+
+    /// Frees the inode if it has neither links nor references.
+    pub fn reap(&mut self, number: u64) -> Result<(), Stop> {
+        let orphan = key(VOLUME, Part::Orphan, &number.to_be_bytes());
+        if self.mounted.references.contains_key(&number) || self.store.get(&orphan)?.is_none() {
+            return Ok(());
+        }
+        let inode = self.inode(number)?;
+        let attributes = self.attribute_keys(number, &inode)?;
+        self.store.admit(0)?;
+        let target = (inode.kind() == FileType::Symlink).then(|| key(number, Part::Target, &[]));
+        for key in [orphan, key(number, Part::Inode, &[])].into_iter().chain(target).chain(attributes) {
+            self.store.set(key, None);
+        }
+        if inode.kind() == FileType::RegularFile && inode.size > 0 {
+            self.store.truncate(number, 0);
+        }
+        Ok(())
+    }
+
+    /// The first inode after `after` that has no links. A program that was killed leaves those that it had open.
+    pub(super) fn next_orphan(&mut self, after: u64) -> Result<Option<u64>, Stop> {
+        let from = key(VOLUME, Part::Orphan, &(after + 1).to_be_bytes());
+        let found = self.store.first(&from, &key_after(VOLUME, Part::Orphan))?;
+        Ok(found.map(|(key, _)| format::rest_number(&key)).transpose()?)
+    }
+
+    fn blank_inode(&self) -> Inode {
+        Inode { accessed: self.now, modified: self.now, changed: self.now, ..Inode::default() }
+    }
+
+    fn add_inode(&mut self, inode: &Inode) -> u64 {
+        let number = self.mounted.superblock.next_inode;
+        self.mounted.superblock.next_inode += 1;
+        self.store.set(key(VOLUME, Part::Inode, &[]), Some(encode(&self.mounted.superblock)));
+        self.store.set_empty(key(number, Part::Inode, &[]), key(number, Part::End, &[]));
+        self.put_inode(number, &mut inode.clone());
+        number
+    }
+
+    /// Stores an inode that has changed now.
+    fn put_inode(&mut self, number: u64, inode: &mut Inode) {
+        inode.changed = self.now;
+        self.store.set(key(number, Part::Inode, &[]), Some(encode(inode)));
+        if inode.links == 0 {
+            self.store.set(key(VOLUME, Part::Orphan, &number.to_be_bytes()), Some(Default::default()));
+        }
+    }
+}

@@ -1,0 +1,304 @@
+//! One client, from its first frame to its last reply.
+//!
+//! ```text
+//! receive -> apply, in order -> wait at the gate, in order -> send
+//!   \-> stage large writes      \-> fetch, side by side ------^
+//! ```
+//!
+//! Any failure is the last reply. The client then connects again and resumes, which mends everything that can be.
+
+use std::{convert::Infallible, io, sync::Arc, time::Duration};
+
+use futures::{
+    FutureExt, StreamExt,
+    future::{BoxFuture, MaybeDone, maybe_done},
+    stream,
+};
+use keelbox_enclave::{Arrived, Charge, Error, Pending, Session, Traffic, Txn, files::FileError};
+use keelbox_machine::Stream;
+use tokio::{
+    io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt},
+    sync::mpsc,
+    time::timeout,
+};
+use tokio_util::task::AbortOnDropHandle;
+
+use crate::{
+    catalog,
+    changes::{Bound, Staged, fetched_bytes},
+    protocol::{self, AMPLE_BYTES, Failure, Fetch, MAX_FRAME_BYTES, MAX_STEPS, Reply, Request},
+    transact,
+};
+
+/// Requests that have been read and not applied. Their large writes are being staged.
+const READ_AHEAD_REQUESTS: usize = 8;
+/// Replies at the gate. At 30 ms to the ledger it allows 130,000 changes a second.
+const GATED_REPLIES: usize = 4096;
+const FETCHES_AT_ONCE: usize = 16;
+/// A client asks something every second, so one that is quiet or takes no replies for this long is gone.
+const STALL_LIMIT: Duration = Duration::from_secs(60);
+/// What a row or an edit takes in memory, besides its bytes.
+const STEP_BYTES: usize = 256;
+
+enum Work {
+    Change(u64, BoxFuture<'static, Result<Staged, FileError>>),
+    Other(Request),
+}
+
+/// With whether the request has left garbage.
+type Gated = Pending<Result<(Reply, bool), FileError>>;
+
+/// The last reply on a connection.
+struct Last(Reply);
+
+impl From<Failure> for Last {
+    fn from(failure: Failure) -> Self {
+        Self(Reply::Failed(failure))
+    }
+}
+
+impl From<Error> for Last {
+    fn from(error: Error) -> Self {
+        match error {
+            Error::Quota => Failure::Quota.into(),
+            Error::TooLarge(why) => Failure::BadRequest(why).into(),
+            // If it is final, as a refusal is, the next login says so.
+            other => Self(Reply::TryAgain(other.to_string())),
+        }
+    }
+}
+
+impl From<FileError> for Last {
+    fn from(error: FileError) -> Self {
+        match error {
+            FileError::Tenant(error) => error.into(),
+            FileError::UnknownFormat => Failure::UnknownFormat.into(),
+            other => Self(Reply::TryAgain(other.to_string())),
+        }
+    }
+}
+
+impl From<io::Error> for Last {
+    fn from(error: io::Error) -> Self {
+        Self(Reply::TryAgain(error.to_string()))
+    }
+}
+
+/// Serves a client that has logged in as `session` and has asked for volumes. `unread` has been read from `stream`.
+pub async fn serve(session: Session, stream: &mut Stream, unread: &[u8]) {
+    let (input, output) = tokio::io::split(stream);
+    let (to_apply, received) = mpsc::channel(READ_AHEAD_REQUESTS);
+    let (to_gate, gated) = mpsc::channel(GATED_REPLIES);
+    let (to_fetch, mut fetches) = mpsc::channel(1);
+    let (to_send, replies) = mpsc::channel(FETCHES_AT_ONCE);
+    let (has_garbage, garbage) = mpsc::channel(1);
+    session.share().spawn(collect(session.clone(), garbage));
+    let session = &session;
+    let requests = async {
+        let Err(last) = tokio::select! {
+            biased;
+            last = receive(session, unread.chain(input), to_apply) => last,
+            last = apply(session, received, &to_gate, to_fetch) => last,
+            () = session.closed() => Err(Error::Fenced("the tenant has moved, or has a new secret".into()).into()),
+        };
+        // It follows the replies that are owed.
+        let _ = to_gate.send(Err(last)).await;
+        std::future::pending().await
+    };
+    let fetch = async {
+        let arrived = session.arrived().await;
+        let jobs = stream::poll_fn(|context| fetches.poll_recv(context));
+        let started = jobs.map(|job| spawn(session, fetch(session.clone(), arrived.clone(), job)));
+        let mut fetched = started.buffer_unordered(FETCHES_AT_ONCE);
+        while let Some(reply) = fetched.next().await {
+            let _ = to_send.send(reply.unwrap_or_else(|error| (Last::from(error).0, None))).await;
+        }
+        std::future::pending().await
+    };
+    tokio::select! {
+        biased;
+        () = requests => {}
+        () = release(session, gated, &to_send, has_garbage) => {}
+        () = fetch => {}
+        _ = send(session, output, replies) => {}
+    }
+}
+
+async fn receive(
+    session: &Session,
+    mut input: impl AsyncRead + Unpin,
+    to_apply: mpsc::Sender<(Work, Charge)>,
+) -> Result<Infallible, Last> {
+    loop {
+        let place = to_apply.reserve().await.expect("the receiver lives as long");
+        let len = within_limit(input.read_u32()).await? as usize;
+        if len > MAX_FRAME_BYTES {
+            return Err(Failure::BadRequest(format!("a frame is limited to {MAX_FRAME_BYTES} bytes")).into());
+        }
+        // The frame, and then the request beside it.
+        let request_bytes = len + STEP_BYTES * (len / 2).min(2 * MAX_STEPS);
+        let mut charge = session.share().charge(len + request_bytes).await.map_err(Error::from)?;
+        let mut frame = Vec::with_capacity(len);
+        within_limit((&mut input).take(len as u64).read_to_end(&mut frame)).await?;
+        if frame.len() < len {
+            return Err(io::Error::from(io::ErrorKind::UnexpectedEof).into());
+        }
+        session.count(Traffic { requests: 1, received_bytes: 4 + len as u64, sent_bytes: 0 });
+        let work = match Request::parse(&frame)? {
+            Request::Change { number, change } => {
+                charge.force(len + STEP_BYTES * (change.rows.len() + change.edits.len()));
+                let (starts_now, staged) =
+                    (Staged::is_worthwhile(&change), Staged::new(session.clone(), change));
+                Work::Change(number, if starts_now { spawn(session, staged).boxed() } else { staged.boxed() })
+            }
+            other => Work::Other(other),
+        };
+        place.send((work, charge));
+    }
+}
+
+async fn apply(
+    session: &Session,
+    mut received: mpsc::Receiver<(Work, Charge)>,
+    to_gate: &mpsc::Sender<Result<MaybeDone<Gated>, Last>>,
+    to_fetch: mpsc::Sender<(Arc<Bound>, u64, u64, Fetch)>,
+) -> Result<Infallible, Last> {
+    let mut bound: Option<Arc<Bound>> = None;
+    loop {
+        let (work, _charge) = received.recv().await.expect("the sender lives as long");
+        let unbound = || Failure::BadRequest("open a volume once, before anything else".into());
+        let volume = bound.clone().ok_or_else(unbound);
+        let gated = match work {
+            Work::Change(number, staged) => submit_change(session, volume?, number, staged.await?).await?,
+            Work::Other(Request::Confirm { number }) => {
+                let volume = volume?;
+                let confirm = move |txn: &mut Txn| Ok((volume.confirm(txn, number)?, false));
+                maybe_done(session.submit(transact(confirm)).await)
+            }
+            Work::Other(Request::Fetch { id, needs, fetch }) => {
+                let _ = to_fetch.send((volume?, id, needs, fetch)).await;
+                continue;
+            }
+            Work::Other(_) if bound.is_some() => return Err(unbound().into()),
+            Work::Other(request) => {
+                let (reply, volume) = manage(session, request).await?;
+                bound = volume.map(Arc::new);
+                // A crash may have cut the last collection short.
+                MaybeDone::Done(Ok(Ok((reply, bound.is_some()))))
+            }
+        };
+        let _ = to_gate.send(Ok(gated)).await;
+        keelbox_enclave::pause().await;
+    }
+}
+
+async fn submit_change(
+    session: &Session,
+    volume: Arc<Bound>,
+    number: u64,
+    staged: Staged,
+) -> Result<MaybeDone<Gated>, Last> {
+    let apply = Arc::new(move |txn: &mut Txn| volume.apply(txn, number, &staged));
+    let again = apply.clone();
+    let mut gated = maybe_done(session.submit(transact(move |txn| apply(txn))).await);
+    let _ = futures::poll!(&mut gated);
+    // A write into a huge file that has just been truncated would have to delete all its garbage at once.
+    if matches!(gated, MaybeDone::Done(Err(Error::TooLarge(_)))) {
+        session.files().collect_garbage().await?;
+        gated = maybe_done(session.submit(transact(move |txn| again(txn))).await);
+    }
+    Ok(gated)
+}
+
+/// A request that needs no session. Its reply has passed the gate.
+async fn manage(session: &Session, request: Request) -> Result<(Reply, Option<Bound>), Last> {
+    let deletes = matches!(request, Request::Delete { .. });
+    let body = move |txn: &mut Txn| match &request {
+        Request::Open { name, session, replaces } => catalog::open(txn, name, *session, *replaces),
+        Request::Resume { name, session } => catalog::resume(txn, name, *session),
+        Request::Delete { name } => Ok((Reply::Deleted(catalog::delete(txn, name)?), None)),
+        _ => Ok((Reply::Volumes(catalog::names(txn)?), None)),
+    };
+    let managed = session.transact(transact(body)).await??;
+    if deletes {
+        catalog::collect_deleted(session).await?;
+    }
+    Ok(managed)
+}
+
+async fn release(
+    session: &Session,
+    mut gated: mpsc::Receiver<Result<MaybeDone<Gated>, Last>>,
+    to_send: &mpsc::Sender<(Reply, Option<Charge>)>,
+    has_garbage: mpsc::Sender<()>,
+) {
+    while let Some(next) = gated.recv().await {
+        let released = async {
+            let mut gated = next?;
+            (&mut gated).await;
+            let (reply, left_garbage) =
+                std::pin::Pin::new(&mut gated).take_output().expect("it is done")??;
+            if left_garbage {
+                // The next reply must show the room that a delete has made.
+                if matches!(reply, Reply::Anchored { room_bytes, .. } if room_bytes < AMPLE_BYTES) {
+                    session.files().collect_garbage().await?;
+                }
+                let _ = has_garbage.try_send(());
+            }
+            Ok(reply)
+        };
+        let reply = released.await.unwrap_or_else(|Last(reply)| reply);
+        let _ = to_send.send((reply, None)).await;
+    }
+}
+
+/// Outlives the connection, until it has done what was asked. Whatever fails is collected another time.
+async fn collect(session: Session, mut garbage: mpsc::Receiver<()>) {
+    while garbage.recv().await.is_some() {
+        let _ = session.files().collect_garbage().await;
+        let _ = catalog::collect_deleted(&session).await;
+    }
+}
+
+async fn fetch(
+    session: Session,
+    arrived: Option<Arrived>,
+    (volume, id, needs, fetch): (Arc<Bound>, u64, u64, Fetch),
+) -> Result<(Reply, Option<Charge>), FileError> {
+    // The answer, and then its frame beside it.
+    let charge = session.share().charge(2 * fetched_bytes(&fetch)).await.map_err(Error::from)?;
+    let fetched = volume.fetch(&session, arrived.as_ref(), needs, fetch).await?;
+    Ok((Reply::Fetched { id, fetched }, Some(charge)))
+}
+
+/// Returns after the last reply.
+async fn send(
+    session: &Session,
+    mut output: impl AsyncWrite + Unpin,
+    mut replies: mpsc::Receiver<(Reply, Option<Charge>)>,
+) -> io::Result<()> {
+    while let Some((reply, _charge)) = replies.recv().await {
+        let frame = protocol::encode(&reply);
+        session.count(Traffic { requests: 0, received_bytes: 0, sent_bytes: frame.len() as u64 });
+        within_limit(output.write_all(&frame)).await?;
+        if matches!(reply, Reply::TryAgain(_) | Reply::Failed(_)) {
+            break;
+        }
+        if replies.is_empty() {
+            within_limit(output.flush()).await?;
+        }
+    }
+    within_limit(output.flush()).await
+}
+
+fn spawn<T: Send + 'static, W: Future<Output = Result<T, FileError>> + Send + 'static>(
+    session: &Session,
+    work: W,
+) -> impl Future<Output = Result<T, FileError>> + use<T, W> {
+    AbortOnDropHandle::new(session.share().spawn(work))
+        .map(|done| done.ok().and_then(Result::ok).unwrap_or(Err(FileError::Interrupted)))
+}
+
+async fn within_limit<T>(work: impl Future<Output = io::Result<T>>) -> io::Result<T> {
+    timeout(STALL_LIMIT, work).await?
+}
