@@ -5,27 +5,27 @@
 
 use std::{sync::Arc, time::Duration};
 
-use keelbox_chain::{Generation, Head, HostName, Owner, Record, RunId, TenantId, TenantName};
+use keelbox_chain::{Generation, Head, HostName, Owner, Record, TenantId, TenantName};
 use keelbox_machine::Machine;
 use keelbox_seal::LedgerLayout;
 use keelbox_wire::Node;
+use parking_lot::Mutex;
 use tokio::time::Instant;
 
 use crate::{
-    Forbidden, HeardTime, HostInfo, Verdict,
+    Forbidden, HeardTime, LedgerTime, Verdict,
+    directory::Directory,
+    group::{Group, Surroundings},
+    hosts::HostList,
     inquiry::Inquirer,
-    lane::Lane,
     protocol::{Answer, MAX_PAGE_HEADS, Op, Read, Write},
 };
-
-/// The group that knows which hosts are draining.
-const HOSTS_GROUP: usize = 0;
 
 #[derive(Clone, Debug, Default)]
 pub struct ClientConfig {
     /// Delays every message by half of this, each way.
     pub added_rtt: Duration,
-    /// An enclave says here who it is, and every group then hears from it several times a second.
+    /// An enclave says here who it is, and each group that it attends then hears from it several times a second.
     pub presence: Option<Owner>,
 }
 
@@ -35,17 +35,20 @@ pub struct Client(pub(crate) Arc<Inner>);
 
 pub(crate) struct Inner {
     pub layout: LedgerLayout,
-    lanes: Vec<Lane>,
-    pub inquirer: Inquirer,
+    pub around: Arc<Surroundings>,
+    pub groups: Vec<Group>,
+    pub hosts: Mutex<HostList>,
 }
 
 impl Client {
-    /// Starts dialling every replica. Needs a tokio runtime.
+    /// Starts dialling the first group. Needs a tokio runtime.
     pub fn start(machine: Machine, node: Node, layout: LedgerLayout, config: ClientConfig) -> Self {
-        let directory = Arc::new(crate::directory::Directory::new(node, &layout));
-        let lane = |group| Lane::start(&machine, &directory, group, &config);
-        let lanes = (0..layout.groups.len()).map(lane).collect();
-        Self(Arc::new(Inner { layout, lanes, inquirer: Inquirer::new(machine, directory, config.added_rtt) }))
+        let directory = Arc::new(Directory::new(node, &layout));
+        let inquirer = Inquirer::new(machine.clone(), directory.clone(), config.added_rtt);
+        let around =
+            Arc::new(Surroundings { machine, config, directory, inquirer, revoked: Default::default() });
+        let groups = (0..layout.groups.len()).map(|number| Group::start(&around, number)).collect();
+        Self(Arc::new(Inner { layout, around, groups, hosts: Mutex::default() }))
     }
 
     pub fn layout(&self) -> &LedgerLayout {
@@ -54,7 +57,7 @@ impl Client {
 
     /// The number of groups.
     pub fn groups(&self) -> usize {
-        self.0.lanes.len()
+        self.0.groups.len()
     }
 
     pub fn group_of(&self, name: &TenantName) -> usize {
@@ -64,15 +67,17 @@ impl Client {
     /// Appends `record` to its chain. Records reach the ledger in the order of the calls, so a caller may
     /// send an anchor while the one before it is still under way.
     pub fn append(&self, group: usize, record: Record) -> impl Future<Output = Verdict> + Send + use<> {
-        let answer = self.0.lanes[group].submit(Op::Write(Write::Append(record.clone())));
+        let answer = self.0.groups[group].submit(Op::Write(Write::Append(record.clone())));
         let client = self.clone();
-        async move {
-            match answer.await {
-                Answer::Verdict(verdict) => verdict,
-                Answer::Behind(head) => Box::pin(client.look_up(group, record, head)).await,
-                Answer::Forbidden => Verdict::Forbidden,
-                other => unanswered(other).await,
-            }
+        async move { client.verdict(group, record, answer.await).await }
+    }
+
+    pub(crate) async fn verdict(self, group: usize, record: Record, answer: Answer) -> Verdict {
+        match answer {
+            Answer::Verdict(verdict) => verdict,
+            Answer::Behind(head) => Box::pin(self.look_up(group, record, head)).await,
+            Answer::Forbidden => Verdict::Forbidden,
+            other => unanswered(other).await,
         }
     }
 
@@ -93,6 +98,19 @@ impl Client {
     pub fn head(&self, name: &TenantName) -> impl Future<Output = Option<Head>> + Send + use<> {
         self.read(self.group_of(name), Read::Head(name.clone()), |answer| match answer {
             Answer::Head(head) => Ok(head),
+            other => Err(other),
+        })
+    }
+
+    /// A time by which every anchor from before the tenant's newest fence had been published, if it has a chain.
+    /// It is at most 40 ms late, unless the leader has only a snapshot to go by. Linearizable.
+    pub fn inherited_time(
+        &self,
+        group: usize,
+        tenant: TenantId,
+    ) -> impl Future<Output = Option<LedgerTime>> + Send + use<> {
+        self.read(group, Read::InheritedTime(tenant), |answer| match answer {
+            Answer::Time(time) => Ok(time),
             other => Err(other),
         })
     }
@@ -151,45 +169,8 @@ impl Client {
     }
 
     async fn head_or_forbidden(&self, group: usize, op: Op) -> Result<Option<Head>, Forbidden> {
-        match self.0.lanes[group].submit(op).await {
+        match self.0.groups[group].submit(op).await {
             Answer::Head(head) => Ok(head),
-            Answer::Forbidden => Err(Forbidden),
-            other => unanswered(other).await,
-        }
-    }
-
-    /// For how long the group's leader has been listening without hearing from each run. A new leader starts
-    /// at zero, and time during which it was stalled or had no quorum does not count.
-    pub fn silence(
-        &self,
-        group: usize,
-        runs: &[RunId],
-    ) -> impl Future<Output = Vec<Duration>> + Send + use<> {
-        self.read(group, Read::RunSilence(runs.to_vec()), silence_in)
-    }
-
-    /// As [`silence`](Self::silence), for any run of each host.
-    pub fn host_silence(
-        &self,
-        group: usize,
-        hosts: &[HostName],
-    ) -> impl Future<Output = Vec<Duration>> + Send + use<> {
-        self.read(group, Read::HostSilence(hosts.to_vec()), silence_in)
-    }
-
-    /// The hosts that the first group's present leader has heard from, in the order of their names. Just
-    /// after an election some live hosts may be missing.
-    pub fn hosts(&self) -> impl Future<Output = Vec<HostInfo>> + Send + use<> {
-        self.read(HOSTS_GROUP, Read::Hosts, |answer| match answer {
-            Answer::Hosts(hosts) => Ok(hosts),
-            other => Err(other),
-        })
-    }
-
-    /// Durably marks a host as one that should give its tenants away, or clears the mark.
-    pub async fn set_draining(&self, host: &HostName, draining: bool) -> Result<(), Forbidden> {
-        match self.0.lanes[HOSTS_GROUP].submit(Op::Write(Write::SetDraining(host.clone(), draining))).await {
-            Answer::Flag(_) => Ok(()),
             Answer::Forbidden => Err(Forbidden),
             other => unanswered(other).await,
         }
@@ -197,21 +178,33 @@ impl Client {
 
     /// The newest time heard from `group`. Every answer brings one, which is noted before the answer is given out.
     pub fn heard_time(&self, group: usize) -> &HeardTime {
-        &self.0.lanes[group].time
+        &self.0.groups[group].shared.time
     }
 
-    /// When a leader of `group` with a quorum last answered this client, or else when the client started.
+    /// When a leader of `group` with a quorum last answered this client, or else when the client began to attend
+    /// it. For a group that is not attended, nothing is missed, so it is now.
     pub fn last_heard(&self, group: usize) -> Instant {
-        self.0.lanes[group].last_heard()
+        self.0.groups[group].shared.last_heard.lock().unwrap_or_else(Instant::now)
     }
 
-    fn read<T: Send, F: FnOnce(Answer) -> Result<T, Answer> + Send>(
+    /// Whether this client keeps links to `group`. It does so for the first group, for each that names this host in
+    /// a tenant, and for a few seconds after any call.
+    pub fn attends(&self, group: usize) -> bool {
+        self.0.groups[group].shared.last_heard.lock().is_some()
+    }
+
+    /// The mean time that `group` has lately taken to answer.
+    pub fn round_trip(&self, group: usize) -> Option<Duration> {
+        self.0.groups[group].shared.round_trip.lock().mean()
+    }
+
+    pub(crate) fn read<T: Send, F: FnOnce(Answer) -> Result<T, Answer> + Send>(
         &self,
         group: usize,
         read: Read,
         expected: F,
     ) -> impl Future<Output = T> + Send + use<T, F> {
-        let (answer, client) = (self.0.lanes[group].submit(Op::Read(read)), self.clone());
+        let (answer, client) = (self.0.groups[group].submit(Op::Read(read)), self.clone());
         async move {
             let _keeps_the_links_open = client;
             match expected(answer.await) {
@@ -222,15 +215,8 @@ impl Client {
     }
 }
 
-fn silence_in(answer: Answer) -> Result<Vec<Duration>, Answer> {
-    match answer {
-        Answer::Silence(silence) => Ok(silence),
-        other => Err(other),
-    }
-}
-
 /// An auditor has made a call that only the fleet may make. Any value would be a lie, so none comes.
-async fn unanswered<T>(answer: Answer) -> T {
+pub(crate) async fn unanswered<T>(answer: Answer) -> T {
     tracing::error!(?answer, "the ledger does not answer this call");
     std::future::pending().await
 }

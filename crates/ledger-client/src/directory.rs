@@ -38,6 +38,14 @@ impl Directory {
         &self.groups[group]
     }
 
+    pub fn groups(&self) -> usize {
+        self.groups.len()
+    }
+
+    pub fn is_member(&self, name: &str) -> bool {
+        self.places.lock().contains_key(name)
+    }
+
     fn with_place<T>(&self, name: &str, job: impl FnOnce(&mut Place) -> T) -> T {
         job(self.places.lock().get_mut(name).expect("the name is a member's"))
     }

@@ -7,11 +7,11 @@ use keelbox_chain::{Head, Record, Rejection};
 use keelbox_machine::Machine;
 use tokio::time::{Instant, sleep};
 
-use super::Client;
 use crate::{
-    GroupStatus, ReplicaState, Verdict,
+    Client, GroupStatus, ReplicaState, Verdict,
     directory::{Caller, Directory},
-    protocol::{Cursor, Finding, INQUIRY_SERVICE, Inquiry, Tier},
+    group::Request,
+    protocol::{Cursor, FIRST_GROUP, Finding, INQUIRY_SERVICE, Inquiry, Tier},
 };
 
 const STATUS_DEADLINE: Duration = Duration::from_secs(1);
@@ -30,7 +30,7 @@ pub enum HistoryError {
     Missing,
 }
 
-pub(super) struct Inquirer {
+pub(crate) struct Inquirer {
     machine: Machine,
     directory: Arc<Directory>,
     added_rtt: Duration,
@@ -50,6 +50,20 @@ impl Inquirer {
         let finding = self.caller.call(&self.directory, replica, inquiry, deadline).await.ok()?;
         self.machine.sleep_exact(Instant::now() + self.added_rtt / 2).await;
         Some(finding)
+    }
+
+    /// Learns from the first group where the replicas of `group` are. It takes a while, so that it can be repeated.
+    pub async fn locate(&self, group: usize) {
+        for member in self.directory.members(FIRST_GROUP) {
+            let inquiry = Inquiry::Addresses { group, mine: None };
+            if let Some(Finding::Addresses(addresses)) = self.ask(member, inquiry, STATUS_DEADLINE).await {
+                self.directory.learn_all(group, &addresses);
+                if addresses.iter().any(Option::is_some) {
+                    break;
+                }
+            }
+        }
+        sleep(self.machine.jitter(STATUS_DEADLINE)).await;
     }
 
     /// Asks the members in turn until one knows. `Missing` means that every member said so.
@@ -92,8 +106,10 @@ impl Client {
     }
 
     async fn group_status(&self, group: usize) -> GroupStatus {
+        self.0.groups[group].request(Request::Attend);
         let ask = async |name: &String| match self
             .0
+            .around
             .inquirer
             .ask(name, Inquiry::Status { group }, STATUS_DEADLINE)
             .await
@@ -134,8 +150,9 @@ impl Client {
 
     async fn read_on(&self, head: &Head, reading: &mut Reading) -> Result<(), HistoryError> {
         let (group, tenant, tier) = (self.group_of(&head.descriptor().name), head.tenant(), reading.tier);
+        self.0.groups[group].request(Request::Attend);
         let inquiry = Inquiry::History { group, tenant, tier, cursor: reading.cursor, until: head.slot() };
-        let (records, next) = match self.0.inquirer.ask_any(group, inquiry).await {
+        let (records, next) = match self.0.around.inquirer.ask_any(group, inquiry).await {
             Finding::History { records, next } => (records, next),
             Finding::Forbidden => return Err(HistoryError::Forbidden),
             Finding::Expired => return Err(HistoryError::Expired),
@@ -150,10 +167,10 @@ impl Client {
     }
 
     /// The verdict on a record whose slot was taken long ago.
-    pub(super) async fn look_up(&self, group: usize, record: Record, head: Head) -> Verdict {
+    pub(crate) async fn look_up(&self, group: usize, record: Record, head: Head) -> Verdict {
         let (tenant, slot, generation) = (record.tenant(), record.slot(), record.generation());
         let inquiry = Inquiry::Holder { group, tenant, slot, generation };
-        match self.0.inquirer.ask_any(group, inquiry).await {
+        match self.0.around.inquirer.ask_any(group, inquiry).await {
             Finding::Holder(holder) if holder == record => Verdict::Published,
             Finding::Holder(_) => Verdict::Rejected { head: Some(head), why: Rejection::SlotTaken },
             _ => Verdict::Unknown { head },

@@ -5,14 +5,19 @@
 
 mod client;
 pub mod directory;
+mod exchange;
+mod group;
+mod hosts;
 mod inquiry;
-mod lane;
 mod link;
 mod outbox;
+mod pacer;
+mod pipe;
 pub mod protocol;
 mod time;
 
 pub use client::{Client, ClientConfig};
 pub use inquiry::HistoryError;
-pub use protocol::{Forbidden, GroupStatus, HostInfo, ReplicaState, ReplicaStatus, Verdict};
+pub use pipe::{Outcome, Pipe};
+pub use protocol::{Forbidden, GroupStatus, HostInfo, ReplicaState, ReplicaStatus, RunState, Verdict};
 pub use time::{HeardTime, LedgerTime};

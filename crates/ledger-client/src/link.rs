@@ -1,131 +1,133 @@
 //! Keeps a link open to one replica of one group, and delays its messages if asked to.
 
-use std::{io, sync::Arc, time::Duration};
-
-use keelbox_machine::Machine;
-use keelbox_wire::Link;
-use tokio::{
-    sync::mpsc,
-    time::{Instant, sleep},
+use std::{
+    collections::VecDeque,
+    pin::pin,
+    sync::Arc,
+    task::{Context, Poll},
+    time::Duration,
 };
 
-use super::ClientConfig;
+use futures::{FutureExt, future::BoxFuture};
+use keelbox_wire::{Link, Receiver, Sender};
+use tokio::time::{Instant, sleep};
+
 use crate::{
-    directory::Directory,
-    protocol::{BATCH_SERVICE, Batch, NOTICE_INTERVAL, ToClient, ToReplica},
+    exchange::Event,
+    group::Surroundings,
+    protocol::{BATCH_SERVICE, ToClient, ToReplica},
 };
 
 /// The first and the longest pause between dials.
 const REDIAL: (Duration, Duration) = (Duration::from_millis(10), Duration::from_millis(200));
-/// Notices in a row that may fail to come before the link is given up.
-const MISSED_NOTICES: u32 = 6;
 
-/// Takes batches, each with the time at which it was sent.
-pub(super) type Outgoing = mpsc::UnboundedSender<(Instant, Batch)>;
-type Events = mpsc::UnboundedSender<(usize, Event)>;
-
-pub(super) enum Event {
-    Opened(Outgoing),
-    Message(ToClient),
-    Closed,
+enum State {
+    Dialling(BoxFuture<'static, Link>),
+    Open(Sender<ToReplica>, Receiver<ToClient>),
+    /// It is dialled again once the news is out, so that nothing meant for the old link goes on a new one.
+    Ended,
 }
 
-pub(super) async fn keep(
-    machine: Machine,
-    directory: Arc<Directory>,
+pub(crate) struct ReplicaLink {
+    around: Arc<Surroundings>,
     group: usize,
     member: usize,
-    config: ClientConfig,
-    events: Events,
-) {
-    let keeper = Keeper { machine, directory, group, member, config, events };
-    let name = &keeper.directory.members(group)[member];
-    let mut pause = REDIAL.0;
+    state: State,
+    opened_at: Instant,
+    /// Each with the time at which it has been on its way for half of the added round trip. The protocol's
+    /// window bounds both.
+    outgoing: VecDeque<(Instant, ToReplica)>,
+    incoming: VecDeque<(Instant, Event)>,
+    needs_flush: bool,
+}
+
+impl ReplicaLink {
+    pub fn new(around: Arc<Surroundings>, group: usize, member: usize) -> Self {
+        let (outgoing, incoming, needs_flush) = Default::default();
+        let state = State::Dialling(dial(around.clone(), group, member, Duration::ZERO).boxed());
+        Self { around, group, member, state, opened_at: Instant::now(), outgoing, incoming, needs_flush }
+    }
+
+    /// Drops the connection and all that is under way on it, and dials again.
+    pub fn redial(&mut self) {
+        // A replica that closes each link at once is not dialled any quicker than one that is down.
+        let pause = if self.opened_at.elapsed() > REDIAL.1 { REDIAL.0 } else { REDIAL.1 };
+        self.state = State::Dialling(dial(self.around.clone(), self.group, self.member, pause).boxed());
+        self.outgoing.clear();
+        self.incoming.clear();
+    }
+
+    pub fn send(&mut self, message: ToReplica, now: Instant) {
+        self.outgoing.push_back((now + self.around.config.added_rtt / 2, message));
+    }
+
+    /// When a delayed message is due.
+    pub fn deadline(&self) -> Option<Instant> {
+        let outgoing = self.outgoing.front().map(|(due, _)| *due);
+        outgoing.into_iter().chain(self.incoming.front().map(|(due, _)| *due)).min()
+    }
+
+    pub fn poll_event(&mut self, context: &mut Context, now: Instant) -> Option<Event> {
+        if let State::Dialling(dialling) = &mut self.state {
+            let Poll::Ready(link) = dialling.poll_unpin(context) else { return None };
+            let (sender, receiver) = link.split();
+            (self.state, self.opened_at) = (State::Open(sender, receiver), now);
+            let presence = self.around.config.presence.clone();
+            self.outgoing.push_back((now, ToReplica::Open { group: self.group, presence }));
+            return Some(Event::Opened);
+        }
+        let due = now + self.around.config.added_rtt / 2;
+        while self.incoming.front().is_none_or(|(due, _)| now < *due)
+            && let State::Open(_, receiver) = &mut self.state
+        {
+            let Poll::Ready(received) = pin!(receiver.recv()).poll(context) else { break };
+            let event = received.map_or_else(
+                |error| {
+                    tracing::debug!(%error, self.group, self.member, "a link to the ledger closed");
+                    self.state = State::Ended;
+                    Event::Closed
+                },
+                Event::Message,
+            );
+            self.incoming.push_back((due, event));
+        }
+        let (_, event) = self.incoming.pop_front_if(|(due, _)| *due <= now)?;
+        if matches!(event, Event::Closed) {
+            self.redial();
+        }
+        Some(event)
+    }
+
+    /// Writes what is due, in one piece.
+    pub fn poll_flush(&mut self, context: &mut Context, now: Instant) {
+        let State::Open(sender, _) = &mut self.state else { return self.outgoing.clear() };
+        let mut written = Ok(());
+        while let Some((_, message)) = self.outgoing.pop_front_if(|(due, _)| *due <= now) {
+            (written, self.needs_flush) = (written.and_then(|()| sender.feed(&message)), true);
+        }
+        if self.needs_flush
+            && let Poll::Ready(flushed) = pin!(sender.flush()).poll(context)
+        {
+            (written, self.needs_flush) = (written.and(flushed), false);
+        }
+        if let Err(error) = written {
+            tracing::debug!(%error, self.group, self.member, "a link to the ledger broke");
+            self.state = State::Ended;
+            self.incoming.push_back((now, Event::Closed));
+            context.waker().wake_by_ref();
+        }
+    }
+}
+
+async fn dial(around: Arc<Surroundings>, group: usize, member: usize, mut pause: Duration) -> Link {
     loop {
-        let began = Instant::now();
-        match keeper.directory.connect(name, BATCH_SERVICE).await {
-            Ok(link) => {
-                let ended = keeper.converse(link).await;
-                tracing::debug!(?ended, replica = name, group, "a link to the ledger closed");
-                keeper.report(Event::Closed);
-                if began.elapsed() > REDIAL.1 {
-                    pause = REDIAL.0;
-                }
-            }
+        if !pause.is_zero() {
+            sleep(around.machine.jitter(pause)).await;
+        }
+        match around.directory.connect(&around.directory.members(group)[member], BATCH_SERVICE).await {
+            Ok(link) => return link,
             Err(error) => tracing::debug!(%error, group, "cannot reach a ledger replica"),
         }
-        sleep(keeper.machine.jitter(pause)).await;
-        pause = (pause * 2).min(REDIAL.1);
-    }
-}
-
-struct Keeper {
-    machine: Machine,
-    directory: Arc<Directory>,
-    group: usize,
-    member: usize,
-    config: ClientConfig,
-    events: Events,
-}
-
-impl Keeper {
-    fn report(&self, event: Event) {
-        drop(self.events.send((self.member, event)));
-    }
-
-    /// Waits until a message that set out at `sent` has been on its way for half of the added round trip.
-    async fn travel(&self, sent: Instant) {
-        let due = sent + self.config.added_rtt / 2;
-        if due > Instant::now() {
-            self.machine.sleep_exact(due).await;
-        }
-    }
-
-    async fn converse(&self, link: Link) -> io::Result<()> {
-        let (mut sender, mut receiver) = link.split::<ToReplica, ToClient>();
-        sender.send(&ToReplica::Open { group: self.group, presence: self.config.presence.clone() }).await?;
-        let (outgoing, mut batches) = mpsc::unbounded_channel();
-        self.report(Event::Opened(outgoing));
-        let send = async {
-            while let Some((sent, batch)) = batches.recv().await {
-                self.travel(sent).await;
-                sender.send(&ToReplica::Batch(batch)).await?;
-            }
-            Ok(())
-        };
-        let (arrived, mut travelling) = mpsc::unbounded_channel();
-        let receive = async {
-            // Missed notices are counted, not timed, so that a pause of this process closes no link.
-            let mut notices = tokio::time::interval(NOTICE_INTERVAL);
-            notices.set_missed_tick_behavior(tokio::time::MissedTickBehavior::Delay);
-            let mut missed = 0;
-            while missed <= MISSED_NOTICES {
-                tokio::select! {
-                    biased;
-                    message = receiver.recv() => {
-                        missed = 0;
-                        drop(arrived.send((Instant::now(), message?)));
-                    }
-                    _ = notices.tick() => missed += 1,
-                }
-            }
-            Err(io::ErrorKind::TimedOut.into())
-        };
-        let deliver = async {
-            while let Some((sent, message)) = travelling.recv().await {
-                self.travel(sent).await;
-                if let ToClient::Notice(notice) = &message {
-                    self.directory.learn_all(self.group, &notice.addresses);
-                }
-                self.report(Event::Message(message));
-            }
-            Ok(())
-        };
-        tokio::select! {
-            biased;
-            ended = send => ended,
-            ended = receive => ended,
-            ended = deliver => ended,
-        }
+        pause = (pause * 2).clamp(REDIAL.0, REDIAL.1);
     }
 }

@@ -1,25 +1,57 @@
 //! A group's unanswered calls, in order.
 //!
-//! A call stays here until it is answered or its caller has gone. When the leader changes, the calls that were
-//! under way go back to the front of the queue, so the ledger always meets a chain's records in their order.
+//! A call stays here until it is answered or its caller has gone, so the callers bound its size. When the leader
+//! changes, the calls that were under way go back to the front of the queue, so the ledger always meets a chain's
+//! records in their order.
 
 use std::collections::VecDeque;
 
-use tokio::sync::oneshot;
+use tokio::{
+    sync::{mpsc, oneshot},
+    time::Instant,
+};
 
-use crate::protocol::{Answer, MAX_BATCH_OPS, Op, Read};
+use crate::protocol::{Answer, MAX_BATCH_OPS, MAX_BATCHES, Op, Read};
 
-pub(super) struct Call {
+/// The most operations under way, which bounds what one link costs the leader.
+const MAX_SENT_OPS: usize = 64 * MAX_BATCH_OPS;
+
+/// Takes a pipe's answers from one reply, each with its call's number and operation.
+pub(crate) type Mailbox = mpsc::UnboundedSender<Vec<(u64, Op, Answer)>>;
+
+pub(crate) struct Call {
     pub op: Op,
-    pub answer: oneshot::Sender<Answer>,
+    pub caller: Caller,
+}
+
+pub(crate) enum Caller {
+    Future(oneshot::Sender<Answer>),
+    Pipe(Mailbox, u64),
+    Gone,
+}
+
+impl Caller {
+    fn is_waiting(&self) -> bool {
+        match self {
+            Self::Future(answer) => !answer.is_closed(),
+            Self::Pipe(mailbox, _) => !mailbox.is_closed(),
+            Self::Gone => false,
+        }
+    }
+}
+
+struct Sent {
+    id: u64,
+    at: Instant,
+    calls: Vec<Call>,
 }
 
 #[derive(Default)]
-pub(super) struct Outbox {
+pub(crate) struct Outbox {
     queued: VecDeque<Call>,
-    /// Batches by their ids, oldest first.
-    sent: VecDeque<(u64, Vec<Call>)>,
-    batches: u64,
+    /// Oldest first.
+    sent: VecDeque<Sent>,
+    sent_ops: usize,
 }
 
 impl Outbox {
@@ -27,44 +59,77 @@ impl Outbox {
         self.queued.push_back(call);
     }
 
-    pub fn has_queued(&self) -> bool {
-        !self.queued.is_empty()
+    pub fn is_empty(&self) -> bool {
+        self.queued.is_empty() && self.sent.is_empty()
     }
 
-    pub fn has_only_fences(&self) -> bool {
-        self.queued.iter().rev().all(|call| call.op.fence().is_some())
+    pub fn has_sent(&self) -> bool {
+        !self.sent.is_empty()
     }
 
-    pub fn sent_batches(&self) -> usize {
-        self.sent.len()
+    /// Whether something is queued, and the leader would read it at once.
+    pub fn can_send(&self) -> bool {
+        !self.queued.is_empty() && self.sent.len() < MAX_BATCHES && self.sent_ops < MAX_SENT_OPS
     }
 
-    /// The next batch and its id. It is empty if nothing is queued.
-    pub fn next_batch(&mut self) -> (u64, Vec<Op>) {
+    pub fn next_batch(&mut self, id: u64, at: Instant) -> Vec<Op> {
         let fitting = self.queued.iter().take(MAX_BATCH_OPS);
         let page = fitting.clone().position(|call| matches!(call.op, Op::Read(Read::Heads { .. })));
         let count = page.map_or(fitting.len(), |position| position + 1);
         let calls: Vec<_> = self.queued.drain(..count).collect();
         let ops = calls.iter().map(|call| call.op.clone()).collect();
-        self.batches += 1;
-        self.sent.push_back((self.batches, calls));
-        (self.batches, ops)
+        self.sent_ops += count;
+        self.sent.push_back(Sent { id, at, calls });
+        ops
     }
 
-    /// Hands out a batch's answers. Returns false for a late reply to a batch that was taken back.
-    pub fn answer(&mut self, id: u64, answers: Vec<Answer>) -> bool {
-        let Some((_, calls)) = self.sent.pop_front_if(|(oldest, _)| *oldest == id) else { return false };
-        for (call, answer) in calls.into_iter().zip(answers) {
-            drop(call.answer.send(answer));
+    /// Hands out a batch's answers, and returns when it was sent. `None` for a batch that was taken back.
+    pub fn answer(&mut self, id: u64, answers: Vec<Answer>) -> Option<Instant> {
+        let Sent { at, calls, .. } = self.sent.pop_front_if(|oldest| oldest.id == id)?;
+        self.sent_ops -= calls.len();
+        let (mut mail, count) = (Vec::<(Mailbox, Vec<_>)>::new(), calls.len());
+        for (Call { op, caller }, answer) in calls.into_iter().zip(answers) {
+            match caller {
+                Caller::Future(caller) => drop(caller.send(answer)),
+                Caller::Pipe(mailbox, number) => {
+                    let known = mail.iter().position(|(known, _)| known.same_channel(&mailbox));
+                    let place = known.unwrap_or_else(|| {
+                        mail.push((mailbox, Vec::with_capacity(count)));
+                        mail.len() - 1
+                    });
+                    mail[place].1.push((number, op, answer));
+                }
+                Caller::Gone => {}
+            }
         }
-        true
+        mail.into_iter().for_each(|(mailbox, answers)| drop(mailbox.send(answers)));
+        Some(at)
     }
 
-    /// Queues again all that was sent, and forgets the calls that nobody waits for.
+    /// Forgets some calls of one pipe. `numbers` are in order.
+    pub fn cancel(&mut self, pipe: &Mailbox, numbers: &[u64]) {
+        for call in self.sent.iter_mut().flat_map(|sent| &mut sent.calls).chain(&mut self.queued) {
+            if let Caller::Pipe(mailbox, number) = &call.caller
+                && mailbox.same_channel(pipe)
+                && numbers.binary_search(number).is_ok()
+            {
+                call.caller = Caller::Gone;
+            }
+        }
+        self.queued.retain(|call| !matches!(call.caller, Caller::Gone));
+    }
+
+    /// Queues again all that was sent.
     pub fn take_back(&mut self) {
-        for call in self.sent.drain(..).flat_map(|(_, calls)| calls).rev() {
+        for call in self.sent.drain(..).flat_map(|sent| sent.calls).rev() {
             self.queued.push_front(call);
         }
-        self.queued.retain(|call| !call.answer.is_closed());
+        self.sent_ops = 0;
+        self.forget_abandoned();
+    }
+
+    /// Forgets the queued calls that nobody waits for.
+    pub fn forget_abandoned(&mut self) {
+        self.queued.retain(|call| call.caller.is_waiting());
     }
 }

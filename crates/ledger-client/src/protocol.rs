@@ -1,10 +1,10 @@
 //! What clients and replicas say to each other.
 //!
-//! A client keeps a link to every replica of every group. Each replica tells it, in a [`Notice`], whether it
+//! A client keeps a link to every replica of each group that it attends. Each replica tells it, in a [`Notice`], whether it
 //! leads, and the client sends its [`Batch`]es to the one that leads in the highest term. A leader answers a
 //! link's batches in order, and answers none once its [`Tenure`] has ended.
 
-use std::time::Duration;
+use std::{collections::BTreeSet, time::Duration};
 
 use keelbox_chain::{
     Generation, Head, HostName, Owner, Record, Rejection, RunId, Slot, TenantId, TenantName,
@@ -22,8 +22,14 @@ pub const INQUIRY_SERVICE: &str = "ledger-inquiry";
 pub const MAX_BATCH_OPS: usize = 1024;
 /// The most heads in one answer. A batch asks for at most one such page.
 pub const MAX_PAGE_HEADS: usize = 1024;
-/// How often a replica repeats its notice, so that a client can tell a dead link from a quiet one.
-pub const NOTICE_INTERVAL: Duration = Duration::from_millis(500);
+/// One link's batches that may be under way.
+pub const MAX_BATCHES: usize = 256;
+/// How often a leader hears from an enclave that has nothing to send.
+pub const HEARTBEAT: Duration = Duration::from_millis(100);
+/// A host's silence is news in the list of hosts once it is this long.
+pub const QUIET_HOST: Duration = Duration::from_secs(1);
+/// The group that every host attends. It knows the hosts, and where the other groups' replicas are.
+pub const FIRST_GROUP: usize = 0;
 
 /// What became of a record.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -50,10 +56,55 @@ pub struct Forbidden;
 /// A host that the present leader has heard from.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct HostInfo {
-    /// Of the host's runs, the one that was heard last.
+    /// Its run. Of two, the one that was heard first, for as long as it is heard.
     pub owner: Owner,
+    /// Under a second, it only means that the host is alive.
     pub silence: Duration,
+    /// It should give its tenants away, as a revoked host should too.
     pub draining: bool,
+    pub revoked: bool,
+    /// Two runs of it are heard at once.
+    pub cloned: bool,
+}
+
+/// What a leader knows of one run of an enclave. It only suggests a takeover: the fence decides it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RunState {
+    /// For how long the leader has been listening without hearing it.
+    pub silence: Duration,
+    /// Its link was working, was closed from its end and has not come back, as when a process is killed.
+    pub hung_up: bool,
+}
+
+/// One state of one leader's list of hosts. A later one compares greater.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct HostsVersion {
+    pub tenure: Tenure,
+    pub changes: u64,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct HostChanges {
+    pub version: HostsVersion,
+    /// All of them, if the version that was known is of another tenure.
+    pub changed: Vec<HostInfo>,
+    pub draining: BTreeSet<HostName>,
+}
+
+/// Some of a group's members, by their positions.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Members(u32);
+
+impl Members {
+    pub fn contains(self, member: usize) -> bool {
+        self.0 >> member & 1 == 1
+    }
+}
+
+impl FromIterator<usize> for Members {
+    fn from_iter<I: IntoIterator<Item = usize>>(members: I) -> Self {
+        Self(members.into_iter().fold(0, |bits, member| bits | 1 << member))
+    }
 }
 
 /// One group, as its replicas describe themselves.
@@ -89,9 +140,15 @@ pub struct ReplicaStatus {
     pub history_bytes: u64,
     /// Files of locked history that it has yet to fetch from its peers.
     pub missing_volumes: u64,
+    /// Those of them that no peer could give, though all answered.
+    pub lost_volumes: u64,
     pub disk_free_bytes: u64,
     /// Whether its disk is down to the reserve.
     pub full: bool,
+    /// The members that their peers reach and most of the group's hosts do not.
+    pub cut_off: Vec<String>,
+    /// Its release.
+    pub version: String,
 }
 
 /// One leadership. A later one compares greater.
@@ -117,32 +174,48 @@ pub enum ToReplica {
         presence: Option<Owner>,
     },
     Batch(Batch),
+    /// Asks for a [`Pong`](ToClient::Pong), which waits for nothing. Probes and batches share their numbers.
+    Probe {
+        id: u64,
+        unreachable: Members,
+    },
 }
 
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Batch {
     pub id: u64,
     pub tenure: Tenure,
+    /// The members that do not answer this client.
+    pub unreachable: Members,
     pub ops: Vec<Op>,
 }
 
 #[derive(Debug, Serialize, Deserialize)]
 pub enum ToClient {
     Notice(Notice),
-    /// One answer for each of the batch's operations, and the gap that the leader wants between batches.
+    /// One answer for each of the batch's operations, and for how long the leader had the batch.
     Reply {
         id: u64,
         answers: Vec<Answer>,
-        pace: Duration,
         time: LedgerTime,
+        held: Duration,
+    },
+    /// A leader says how long ago it last knew that it could serve, and the last time that it told.
+    Pong {
+        id: u64,
+        serving: Option<(Duration, LedgerTime)>,
     },
 }
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+/// Sent when a link opens, and whenever it changes.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Notice {
     pub leading: Option<Tenure>,
     /// For each member, the address that it has advertised, if any.
     pub addresses: Vec<Option<String>>,
+    /// A living tenant of the group has a copy on the client's host.
+    pub is_holder: bool,
+    pub revoked: BTreeSet<HostName>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -172,15 +245,18 @@ pub enum Write {
 pub enum Read {
     Confirm(TenantId, Generation),
     Head(TenantName),
+    InheritedTime(TenantId),
     /// A page of heads in the order of their names: all, or those that `host` keeps a copy of.
     Heads {
         host: Option<HostName>,
         after: Option<TenantName>,
         limit: usize,
     },
-    RunSilence(Vec<RunId>),
+    Runs(Vec<RunId>),
     HostSilence(Vec<HostName>),
-    Hosts,
+    Hosts {
+        known: Option<HostsVersion>,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -191,8 +267,10 @@ pub enum Answer {
     Flag(bool),
     Head(Option<Head>),
     Heads(Vec<Head>),
+    Time(Option<LedgerTime>),
     Silence(Vec<Duration>),
-    Hosts(Vec<HostInfo>),
+    Runs(Vec<RunState>),
+    Hosts(Box<HostChanges>),
     Forbidden,
 }
 
@@ -216,6 +294,11 @@ impl Tier {
 pub enum Inquiry {
     Status {
         group: usize,
+    },
+    /// Where the members of `group` are. A replica that asks the first group also says where it is itself.
+    Addresses {
+        group: usize,
+        mine: Option<String>,
     },
     /// A chain's retained records of one tier, up to slot `until`, from `cursor` or else the oldest.
     History {
@@ -245,6 +328,7 @@ pub struct Cursor {
 #[derive(Debug, Serialize, Deserialize)]
 pub enum Finding {
     Status(ReplicaStatus),
+    Addresses(Vec<Option<String>>),
     History {
         records: Vec<Record>,
         next: Option<Cursor>,

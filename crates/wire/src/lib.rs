@@ -9,9 +9,11 @@ mod accept;
 mod auditors;
 mod link;
 mod node;
+mod round_trip;
 pub mod rpc;
 mod tls;
 
 pub use accept::{Admission, Limits, accept_clients};
 pub use link::{Link, MAX_FRAME_BYTES, Receiver, Sender};
 pub use node::{Node, Services};
+pub use round_trip::RoundTrip;

@@ -1,7 +1,9 @@
 //! Requests and replies, many at once, on one link.
 //!
 //! A request is sent at most once. A server that is working on one says so every second, so a client can
-//! tell a slow answer from a dead connection, and dials again only for the second.
+//! tell a slow answer from a dead connection, and dials again only for the second. A client whose reply is late
+//! sends a probe, which is answered at once: TCP finds a lost packet by the one behind it, and otherwise only
+//! after 200 ms.
 
 use std::{collections::BTreeMap, io, sync::Arc, time::Duration};
 
@@ -14,16 +16,20 @@ use tokio::{
     time::{Instant, sleep, timeout_at},
 };
 
-use crate::{Link, Node};
+use crate::{Link, Node, RoundTrip};
 
 /// Requests that a server works on at once for one link. It reads no more until one is answered.
 const MAX_REQUESTS_IN_PROGRESS: usize = 4096;
 /// The most that is gathered into one write.
 const FLUSH_BYTES: usize = 256 << 10;
 const HEARTBEAT: Duration = Duration::from_secs(1);
+/// Probes get rarer, and end when TCP's own time-out would be as quick.
+const PROBE_UNTIL: Duration = Duration::from_millis(200);
 /// Heartbeats that a client with unanswered requests misses before it gives the connection up.
 const MISSED_HEARTBEATS: u32 = 4;
 
+/// A request and its number, or `None` as a probe.
+type Question<Req> = Option<(u64, Req)>;
 /// A request's number and its reply, or `None` as a heartbeat.
 type Answer<Resp> = Option<(u64, Resp)>;
 
@@ -138,23 +144,36 @@ async fn converse<Req: Serialize, Resp: DeserializeOwned>(
     first: (Req, Reply<Resp>),
     queue: &mut Calls<Req, Resp>,
 ) -> io::Result<()> {
-    let (mut sender, mut receiver) = link.split::<(u64, Req), Answer<Resp>>();
-    let unanswered = Mutex::new(BTreeMap::<u64, Reply<Resp>>::new());
+    let (mut sender, mut receiver) = link.split::<Question<Req>, Answer<Resp>>();
+    let unanswered = Mutex::new(BTreeMap::<u64, (Instant, Reply<Resp>)>::new());
+    let round_trip = Mutex::new(RoundTrip::default());
     let missed = Mutex::new(0);
     let send = async {
         let (mut next, mut number) = (Some(first), 0);
         while let Some((request, reply)) = next {
             number += 1;
             if !reply.is_closed() {
-                match sender.feed(&(number, request)) {
-                    Ok(()) => drop(unanswered.lock().insert(number, reply)),
+                match sender.feed(&Some((number, request))) {
+                    Ok(()) => drop(unanswered.lock().insert(number, (Instant::now(), reply))),
                     Err(error) => drop(reply.send(Err(Error::NotSent(Arc::new(error))))),
                 }
             }
             next = if sender.buffered_bytes() < FLUSH_BYTES { queue.try_recv().ok() } else { None };
             if next.is_none() {
                 sender.flush().await?;
-                next = queue.recv().await;
+                let mut patience = round_trip.lock().timeout();
+                next = loop {
+                    let is_waiting = patience < PROBE_UNTIL && !unanswered.lock().is_empty();
+                    tokio::select! {
+                        biased;
+                        call = queue.recv() => break call,
+                        () = sleep(patience), if is_waiting => patience *= 4,
+                    }
+                    if !unanswered.lock().is_empty() {
+                        sender.feed(&None)?;
+                        sender.flush().await?;
+                    }
+                };
             }
         }
         Ok(())
@@ -164,8 +183,9 @@ async fn converse<Req: Serialize, Resp: DeserializeOwned>(
             let answer = receiver.recv().await?;
             *missed.lock() = 0;
             if let Some((number, response)) = answer
-                && let Some(reply) = unanswered.lock().remove(&number)
+                && let Some((sent, reply)) = unanswered.lock().remove(&number)
             {
+                round_trip.lock().note(sent.elapsed());
                 drop(reply.send(Ok(response)));
             }
         }
@@ -194,7 +214,7 @@ where
     Resp: Serialize + Send + 'static,
     F: Future<Output = Resp> + Send + 'static,
 {
-    let (mut sender, mut receiver) = link.split::<Answer<Resp>, (u64, Req)>();
+    let (mut sender, mut receiver) = link.split::<Answer<Resp>, Question<Req>>();
     let mut working = JoinSet::new();
     let mut heartbeat = tokio::time::interval_at(Instant::now() + HEARTBEAT, HEARTBEAT);
     heartbeat.set_missed_tick_behavior(tokio::time::MissedTickBehavior::Delay);
@@ -211,7 +231,10 @@ where
                 }
                 _ = heartbeat.tick(), if !working.is_empty() => sender.send(&None).await?,
                 request = receiver.recv(), if working.len() < MAX_REQUESTS_IN_PROGRESS => {
-                    let (number, request) = request?;
+                    let Some((number, request)) = request? else {
+                        sender.send(&None).await?;
+                        continue;
+                    };
                     let response = handler(request);
                     working.spawn(async move { (number, response.await) });
                 }

@@ -135,8 +135,9 @@ async fn calls_arrive_in_order_and_run_at_once() {
 async fn a_client_says_whether_a_call_was_sent_and_dials_again() {
     let mut services = Services::new();
     services.add("fragile", &[Role::Enclave], |_, link| async move {
-        let (mut sender, mut receiver) = link.split::<Option<(u64, ())>, (u64, String)>();
-        while let Ok((number, request)) = receiver.recv().await {
+        let (mut sender, mut receiver) = link.split::<Option<(u64, ())>, Option<(u64, String)>>();
+        while let Ok(question) = receiver.recv().await {
+            let Some((number, request)) = question else { continue };
             match request.as_str() {
                 "close" => return,
                 "hang" => std::future::pending().await,

@@ -1,6 +1,14 @@
 //! One client's link to one group: checks its batches, hands them to the leader, and replies in order.
+//!
+//! A client that keeps to its window is always read, and its probes are answered at once. So neither end takes a
+//! slow disk or a storm of boots for the other's silence.
 
-use std::{io, pin::Pin, sync::Arc, time::Duration};
+use std::{
+    io,
+    pin::Pin,
+    sync::{Arc, atomic::Ordering::Relaxed},
+    time::Duration,
+};
 
 use futures::{
     FutureExt,
@@ -10,30 +18,30 @@ use keelbox_chain::{Owner, Record, Rejection};
 use keelbox_seal::{Peer, Role};
 use keelbox_wire::{Link, Receiver, Sender};
 use tokio::{
-    sync::{mpsc, oneshot},
-    time::{sleep, timeout},
+    sync::{mpsc, oneshot, watch},
+    time::{Instant, MissedTickBehavior, sleep, timeout},
 };
 
 use super::{
     Groups,
     incarnation::Incarnation,
     leader::{Leader, Written},
-    presence::Visits,
+    reads,
 };
 use crate::{
     Verdict,
     protocol::{
-        Answer, Batch, HostInfo, MAX_BATCH_OPS, MAX_PAGE_HEADS, NOTICE_INTERVAL, Notice, Op, Read, ToClient,
+        Answer, Batch, HEARTBEAT, MAX_BATCH_OPS, MAX_BATCHES, Members, Notice, Op, Read, Tenure, ToClient,
         ToReplica, Write,
     },
-    state::State,
 };
 
-/// One link's batches that may be under way. The link is not read while there are more.
-const MAX_BATCHES: usize = 64;
 /// The time that a client has to name its group, and that group to read its disk.
 const OPEN_DEADLINE: Duration = Duration::from_secs(10);
-/// What each read of an auditor waits, so that a tenant cannot keep the leader busy.
+/// How often a link's notice is looked at, and after how many looks without a message the link is closed.
+const REVIEW: Duration = Duration::from_secs(1);
+const SILENT_REVIEWS: u32 = 10;
+/// What each message and each read of an auditor waits, so that a tenant cannot keep the leader busy.
 const AUDITOR_PAUSE: Duration = Duration::from_millis(10);
 /// Replies are gathered into one write up to this size.
 const FLUSH_BYTES: usize = 64 << 10;
@@ -46,11 +54,17 @@ enum Step {
     Refused(Answer),
 }
 
+struct Arrival {
+    batch: Batch,
+    at: Instant,
+    leader: Arc<Leader>,
+}
+
 struct Pending {
     id: u64,
+    arrived: Instant,
     leader: Arc<Leader>,
     steps: Vec<Step>,
-    pace: Duration,
     written: MaybeDone<oneshot::Receiver<Written>>,
 }
 
@@ -62,18 +76,20 @@ pub(super) async fn serve(groups: Groups, peer: Peer, link: Link) -> io::Result<
     let group =
         groups.get(&group).ok_or_else(|| io::Error::other("a client named another replica's group"))?;
     let mut incarnations = group.incarnation.subscribe();
-    let incarnation = timeout(OPEN_DEADLINE, incarnations.wait_for(Option::is_some))
-        .await?
-        .map_err(io::Error::other)?
-        .clone();
-    let incarnation = incarnation.expect("it was waited for");
+    let opened = timeout(OPEN_DEADLINE, incarnations.wait_for(Option::is_some));
+    let incarnation = opened.await?.map_err(io::Error::other)?.clone().expect("it was waited for");
     let owner = presence.filter(|owner| peer.role == Role::Enclave && owner.host.as_str() == peer.name);
-    let connection = Connection { incarnation: &incarnation, peer, owner };
-    let (pending, queue) = mpsc::channel(MAX_BATCHES);
+    let number = group.process.links.fetch_add(1, Relaxed);
+    let connection =
+        Connection { incarnation: &incarnation, peer, owner, number, probes: watch::Sender::new(0) };
+    let ((arrivals, unchecked), (pending, unanswered)) =
+        (mpsc::channel(MAX_BATCHES), mpsc::channel(MAX_BATCHES));
+    // Replying comes first, so that a revoked host's first batch is never read.
     tokio::select! {
         biased;
-        ended = connection.reply(sender, queue) => ended,
-        ended = connection.receive(receiver, pending) => ended,
+        ended = connection.reply(sender, unanswered) => ended,
+        ended = connection.receive(receiver, arrivals) => ended,
+        ended = connection.submit(unchecked, pending) => ended,
         () = incarnation.ended.child_token().cancelled_owned() => Ok(()),
     }
 }
@@ -82,34 +98,88 @@ struct Connection<'a> {
     incarnation: &'a Incarnation,
     peer: Peer,
     owner: Option<Owner>,
+    number: u64,
+    /// The newest probe.
+    probes: watch::Sender<u64>,
 }
 
 impl Connection<'_> {
     async fn receive(
         &self,
         mut receiver: Receiver<ToReplica>,
+        arrivals: mpsc::Sender<Arrival>,
+    ) -> io::Result<()> {
+        let mut reviews = tokio::time::interval(REVIEW);
+        reviews.set_missed_tick_behavior(MissedTickBehavior::Delay);
+        let (mut silent, mut noted) = (0, None);
+        while silent < SILENT_REVIEWS {
+            let message = tokio::select! {
+                biased;
+                message = receiver.recv() => message,
+                _ = reviews.tick() => {
+                    silent += 1;
+                    continue;
+                }
+            };
+            let (at, leader) = (Instant::now(), self.incarnation.leader.borrow().clone());
+            silent = 0;
+            let (batch, unreachable) = match message {
+                Ok(ToReplica::Open { .. }) => return Err(io::Error::other("a client opened its link twice")),
+                Ok(ToReplica::Batch(batch)) if batch.ops.len() > MAX_BATCH_OPS => {
+                    return Err(io::Error::other(format!(
+                        "a batch has more than {MAX_BATCH_OPS} operations"
+                    )));
+                }
+                Ok(ToReplica::Batch(batch @ Batch { unreachable, .. })) => (Some(batch), unreachable),
+                Ok(ToReplica::Probe { id, unreachable }) => {
+                    self.probes.send_replace(id);
+                    (None, unreachable)
+                }
+                Err(error) => {
+                    // A client that cannot reach this replica closes the link, and lives on.
+                    let was_well =
+                        noted.is_some_and(|(_, (it, _)): Noted| !it.contains(self.incarnation.group.me));
+                    if let (Some(leader), Some(owner), true) = (leader, &self.owner, was_well) {
+                        leader.presence.lock().hung_up(&owner.run, self.number);
+                    }
+                    return Err(error);
+                }
+            };
+            self.note(at, unreachable, leader.as_deref(), &mut noted);
+            if self.peer.role == Role::Auditor {
+                sleep(AUDITOR_PAUSE * batch.as_ref().map_or(1, |it| it.ops.len().max(1)) as u32).await;
+            }
+            // Otherwise the client will hear that the tenure is over, and send the batch again.
+            if let Some((batch, leader)) = batch.zip(leader).filter(|(batch, it)| it.tenure == batch.tenure) {
+                arrivals.send(Arrival { batch, at, leader }).await.map_err(io::Error::other)?;
+            }
+        }
+        Err(io::ErrorKind::TimedOut.into())
+    }
+
+    /// Notes that a host was heard, unless it said the same a moment ago.
+    fn note(&self, at: Instant, unreachable: Members, leader: Option<&Leader>, noted: &mut Option<Noted>) {
+        let news = (unreachable, leader.map(|leader| leader.tenure));
+        if self.peer.role != Role::Enclave
+            || noted.is_some_and(|(then, it)| it == news && at - then < HEARTBEAT / 4)
+        {
+            return;
+        }
+        *noted = Some((at, news));
+        self.incarnation.words.lock().hear(&self.peer.name, unreachable, at);
+        if let Some((leader, owner)) = leader.zip(self.owner.as_ref()) {
+            leader.presence.lock().hear(owner, self.number);
+        }
+    }
+
+    async fn submit(
+        &self,
+        mut arrivals: mpsc::Receiver<Arrival>,
         pending: mpsc::Sender<Pending>,
     ) -> io::Result<()> {
-        let (mut visits, mut serving) = (Visits::default(), false);
-        loop {
-            let ToReplica::Batch(Batch { id, tenure, ops }) = receiver.recv().await? else {
-                return Err(io::Error::other("a client opened its link twice"));
-            };
-            if self.peer.role == Role::Auditor {
-                sleep(AUDITOR_PAUSE * ops.len().max(1) as u32).await;
-            }
-            if ops.len() > MAX_BATCH_OPS {
-                return Err(io::Error::other(format!("a batch has more than {MAX_BATCH_OPS} operations")));
-            }
-            // The client will hear that the tenure is over, and send the batch again.
-            let Some(leader) =
-                self.incarnation.leader.borrow().clone().filter(|leader| leader.tenure == tenure)
-            else {
-                continue;
-            };
-            self.incarnation.group.metrics.batches.inc_by((!ops.is_empty()).into());
-            let is_busy = !ops.is_empty() && self.peer.role != Role::Auditor;
-            let pace = leader.presence.lock().hear(self.owner.as_ref(), is_busy, &mut visits);
+        let mut serving = false;
+        while let Some(Arrival { batch: Batch { id, ops, .. }, at, leader }) = arrivals.recv().await {
+            self.incarnation.group.metrics.batches.inc();
             serving = serving || ops.iter().any(is_live_traffic);
             let mut forged = self.check_fences(&ops, serving).await.into_iter();
             let mut writes = Vec::with_capacity(ops.len());
@@ -121,11 +191,17 @@ impl Connection<'_> {
                     Step::Written
                 }
             };
-            let steps: Vec<_> = ops.into_iter().map(plan).collect();
+            let steps = ops.into_iter().map(plan).collect();
             let place = pending.reserve().await.map_err(io::Error::other)?;
-            let written = maybe_done(leader.submit(writes, steps.is_empty()));
-            place.send(Pending { id, steps, pace, written, leader });
+            place.send(Pending {
+                id,
+                arrived: at,
+                steps,
+                written: maybe_done(leader.submit(writes)),
+                leader,
+            });
         }
+        Ok(())
     }
 
     /// For each fence, whether its signature is bad. Its chain's head checks that it names the right key.
@@ -145,7 +221,7 @@ impl Connection<'_> {
     /// The answer to an operation that must not go ahead.
     fn refusal(&self, op: &Op, forged: &mut impl Iterator<Item = bool>) -> Option<Answer> {
         let allowed = match (self.peer.role, op) {
-            (Role::Enclave, _) => true,
+            (Role::Enclave, op) => !matches!(op, Op::Write(Write::Revoke(_))),
             (Role::Administrator, op) => !matches!(op, Op::Write(Write::Append(_))),
             (Role::Auditor, Op::Read(Read::Head(name))) => name.as_str() == self.peer.name,
             _ => false,
@@ -171,14 +247,31 @@ impl Connection<'_> {
         mut sender: Sender<ToClient>,
         mut queue: mpsc::Receiver<Pending>,
     ) -> io::Result<()> {
-        let mut leaders = self.incarnation.leader.subscribe();
-        let mut notices = tokio::time::interval(NOTICE_INTERVAL);
-        notices.set_missed_tick_behavior(tokio::time::MissedTickBehavior::Delay);
-        let mut oldest = None;
+        let (mut leaders, mut probes) = (self.incarnation.leader.subscribe(), self.probes.subscribe());
+        let mut reviews = tokio::time::interval(REVIEW);
+        reviews.set_missed_tick_behavior(MissedTickBehavior::Delay);
+        let (mut oldest, mut told, mut is_review_due) = (None, None, true);
         loop {
-            let noticed = tokio::select! {
+            if std::mem::take(&mut is_review_due) {
+                let notice = self.notice(leaders.borrow_and_update().as_ref().map(|leader| leader.tenure));
+                if told.as_ref() != Some(&notice) {
+                    sender.feed(&ToClient::Notice(told.insert(notice).clone()))?;
+                }
+                if self.incarnation.has_revoked(&self.peer) {
+                    drop(sender.flush().now_or_never());
+                    return Err(io::Error::other("the host is revoked"));
+                }
+            }
+            sender.flush().await?;
+            tokio::select! {
                 biased;
-                _ = notices.tick() => true,
+                _ = reviews.tick() => is_review_due = true,
+                _ = leaders.changed() => is_review_due = true,
+                _ = probes.changed() => {
+                    let (leader, raft) = (self.incarnation.leader.borrow().clone(), self.incarnation.raft.get());
+                    let serving = leader.zip(raft).and_then(|(leader, raft)| leader.serving(raft));
+                    sender.feed(&ToClient::Pong { id: *probes.borrow_and_update(), serving })?;
+                }
                 reply = self.next_reply(&mut queue, &mut oldest) => {
                     sender.feed(&reply)?;
                     while sender.buffered_bytes() < FLUSH_BYTES
@@ -186,18 +279,18 @@ impl Connection<'_> {
                     {
                         sender.feed(&reply)?;
                     }
-                    false
                 }
-                _ = leaders.changed() => true,
-            };
-            if noticed {
-                let leading = leaders.borrow_and_update().as_ref().map(|leader| leader.tenure);
-                let addresses =
-                    self.incarnation.group.process.directory.advertised(self.incarnation.group.number);
-                sender.feed(&ToClient::Notice(Notice { leading, addresses }))?;
             }
-            sender.flush().await?;
         }
+    }
+
+    fn notice(&self, leading: Option<Tenure>) -> Notice {
+        let (group, state) = (&self.incarnation.group, self.incarnation.store.state.lock());
+        let is_holder = self.owner.as_ref().is_some_and(|owner| state.has_copy_on(&owner.host));
+        let revoked =
+            if self.peer.role == Role::Auditor { Default::default() } else { state.stored.revoked.clone() };
+        drop(state);
+        Notice { leading, addresses: group.process.directory.advertised(group.number), is_holder, revoked }
     }
 
     /// Cancelling loses nothing, since the batch that is waited for stays in `oldest`.
@@ -217,18 +310,24 @@ impl Connection<'_> {
                 _turn = Some(self.incarnation.group.process.paging.acquire().await);
                 tokio::task::yield_now().await;
             }
-            let Pending { id, leader, steps, pace, mut written } = oldest.take().expect("it was waited for");
+            let Pending { id, arrived, leader, steps, mut written } =
+                oldest.take().expect("it was waited for");
             let Some(Ok((written, time))) = Pin::new(&mut written).take_output() else { continue };
             if written.len() == steps.len() {
-                return ToClient::Reply { id, answers: written, pace, time };
+                return ToClient::Reply { id, answers: written, time, held: arrived.elapsed() };
             }
             let (state, mut written) = (self.incarnation.store.state.lock(), written.into_iter());
             let answer = |step| match step {
                 Step::Written => written.next().expect("each write has an answer"),
-                Step::Read(asked) => read(&state, &leader, asked),
+                Step::Read(asked) => reads::answer(&state, &leader, asked),
                 Step::Refused(answer) => answer,
             };
-            return ToClient::Reply { id, answers: steps.into_iter().map(answer).collect(), pace, time };
+            return ToClient::Reply {
+                id,
+                answers: steps.into_iter().map(answer).collect(),
+                time,
+                held: arrived.elapsed(),
+            };
         }
     }
 }
@@ -237,30 +336,5 @@ fn is_live_traffic(op: &Op) -> bool {
     matches!(op, Op::Read(Read::Confirm(..)) | Op::Write(Write::Append(_))) && op.fence().is_none()
 }
 
-fn read(state: &State, leader: &Leader, read: Read) -> Answer {
-    match read {
-        Read::Confirm(tenant, generation) => {
-            Answer::Flag(state.chain(tenant).is_some_and(|chain| chain.head.generation() == generation))
-        }
-        Read::Head(name) => Answer::Head(state.head(&name).cloned()),
-        Read::Heads { host, after, limit } => {
-            Answer::Heads(state.heads(host.as_ref(), after.as_ref(), limit.min(MAX_PAGE_HEADS)))
-        }
-        Read::RunSilence(runs) => {
-            let presence = leader.presence.lock();
-            Answer::Silence(runs.iter().map(|run| presence.run_silence(run)).collect())
-        }
-        Read::HostSilence(hosts) => {
-            let presence = leader.presence.lock();
-            Answer::Silence(hosts.iter().map(|host| presence.host_silence(host)).collect())
-        }
-        Read::Hosts => {
-            let info = |(owner, silence): (&Owner, _)| HostInfo {
-                owner: owner.clone(),
-                silence,
-                draining: state.is_draining(&owner.host),
-            };
-            Answer::Hosts(leader.presence.lock().hosts().map(info).collect())
-        }
-    }
-}
+/// When a host's message was last noted, what it said, and under which tenure.
+type Noted = (Instant, (Members, Option<Tenure>));

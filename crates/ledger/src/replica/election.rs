@@ -10,18 +10,16 @@ use keelbox_seal::LedgerLayout;
 use crate::protocol::Term;
 
 pub(super) const TICK: Duration = Duration::from_millis(20);
-pub(super) const HEARTBEAT: Duration = Duration::from_millis(25);
-/// A replica helps no candidate for this long after it has heard from its leader.
+pub(super) const HEARTBEAT: Duration = Duration::from_millis(20);
+/// openraft helps no candidate for this long after it has heard from its leader, unless the watchdog says so.
 pub(super) const LOYALTY: Duration = Duration::from_millis(120);
-/// The silence that starts a campaign if the leader's link has closed, which is how a killed process looks.
-const AFTER_HANG_UP: Duration = LOYALTY.saturating_add(TICK);
-/// The silence that starts a campaign if the link is still open: the leader may only be short of a processor.
-const AFTER_SILENCE: Duration = Duration::from_millis(300);
+/// The silence that starts a campaign is twice the longest that a leader has lately come back from, within these.
+const PATIENCE: (Duration, Duration) = (HEARTBEAT.saturating_mul(4), Duration::from_millis(300));
 /// What each place in the order of candidates adds, so that two seldom campaign at once.
 const STAGGER: Duration = Duration::from_millis(40);
 /// The pause between pre-votes.
-const RETRY: Duration = Duration::from_millis(100);
-/// Each term that began within this time, after the first two, makes a replica wait that much longer again.
+const RETRY: Duration = Duration::from_millis(60);
+/// Silences and terms are remembered for this long. Each term after the first two multiplies the patience.
 const MEMORY: Duration = Duration::from_secs(10);
 const MAX_PATIENCE_FACTOR: usize = 10;
 
@@ -33,7 +31,6 @@ pub(super) struct Seen {
     pub elected: bool,
     /// It leads, or has heard from its leader.
     pub led: bool,
-    pub hung_up: bool,
 }
 
 pub(super) struct Watchdog {
@@ -41,51 +38,81 @@ pub(super) struct Watchdog {
     members: usize,
     /// The member that is first in the order of candidates.
     favourite: usize,
-    vote: Option<Term>,
+    /// `None` until the first tick.
+    seen: Option<Seen>,
     now: Duration,
     quiet: Duration,
-    hung_up: bool,
+    /// The leader has been heard in this term.
+    was_led: bool,
+    /// The silence at which the leader was found dead.
+    dead_at: Option<Duration>,
     tried: Option<Duration>,
     /// When each recent term began.
     terms: Vec<Duration>,
+    /// The longest recent silence that a leader came back from, and when.
+    longest: (Duration, Duration),
 }
 
 impl Watchdog {
     pub fn new(me: usize, members: usize, favourite: usize) -> Self {
-        let (now, quiet) = Default::default();
-        // There is no link from a leader yet.
-        Self { me, members, favourite, vote: None, now, quiet, hung_up: true, tried: None, terms: Vec::new() }
+        let (seen, now, quiet, was_led, dead_at, tried, terms, longest) = Default::default();
+        Self { me, members, favourite, seen, now, quiet, was_led, dead_at, tried, terms, longest }
     }
 
-    /// Returns whether to campaign now.
-    pub fn tick(&mut self, seen: Seen) -> bool {
+    pub fn tick(&mut self, seen: Seen) {
         self.now += TICK;
         self.quiet += TICK;
-        let voted = self.vote.replace(seen.vote).is_some_and(|earlier| earlier != seen.vote);
+        let voted = self.seen.replace(seen).is_some_and(|earlier| earlier.vote != seen.vote);
         if voted {
             self.terms.push(self.now);
+            self.was_led = false;
         }
         self.terms.retain(|&began| self.now - began < MEMORY);
-        if voted || seen.led {
-            (self.quiet, self.hung_up, self.tried) = (Duration::ZERO, false, None);
+        if seen.led && self.was_led && (self.quiet >= self.longest.0 || self.now - self.longest.1 >= MEMORY) {
+            self.longest = (self.quiet, self.now);
         }
-        // An old leader's links close during an election too, and that says nothing of the candidate.
-        self.hung_up |= seen.hung_up && seen.elected;
-        let strain = self.terms.len().saturating_sub(1).clamp(1, MAX_PATIENCE_FACTOR) as u32;
-        let patience = if self.hung_up { AFTER_HANG_UP } else { AFTER_SILENCE * strain };
-        let due = self.quiet >= patience + STAGGER * self.place(seen)
+        if voted || seen.led {
+            (self.quiet, self.was_led, self.dead_at, self.tried) = (Duration::ZERO, seen.led, None, None);
+        }
+    }
+
+    /// The holder of `vote` has closed its link and answers no call, which is how a killed process looks.
+    pub fn found_dead(&mut self, vote: Term) {
+        if self.seen.is_some_and(|seen| seen.vote == vote) {
+            self.dead_at.get_or_insert(self.quiet);
+        }
+    }
+
+    /// Whether it would help a candidate.
+    pub fn doubts_leader(&self) -> bool {
+        self.dead_at.is_some()
+            || !self.seen.is_some_and(|seen| seen.elected)
+            || self.quiet >= self.patience() * 3 / 4
+    }
+
+    /// Whether to campaign now. It goes `out_of_turn` when the candidate before it has a shorter log.
+    pub fn campaigns(&mut self, out_of_turn: bool) -> bool {
+        let turn = self.dead_at.unwrap_or(self.patience()) + STAGGER * self.place();
+        let is_due = if out_of_turn { self.doubts_leader() } else { self.quiet >= turn }
             && self.tried.is_none_or(|tried| self.now - tried >= RETRY);
-        if due {
+        if is_due {
             self.tried = Some(self.now);
         }
-        due
+        is_due
+    }
+
+    fn patience(&self) -> Duration {
+        let strain = self.terms.len().saturating_sub(1).clamp(1, MAX_PATIENCE_FACTOR) as u32;
+        // A candidate needs a few syncs before it is heard as a leader.
+        let is_electing = !self.was_led && !self.terms.is_empty();
+        strain * if is_electing { PATIENCE.1 } else { (self.longest.0 * 2).clamp(PATIENCE.0, PATIENCE.1) }
     }
 
     /// How many members come before this one, leaving out a leader that has gone silent.
-    fn place(&self, seen: Seen) -> u32 {
+    fn place(&self) -> u32 {
+        let leader = self.seen.filter(|seen| seen.elected).map(|seen| usize::from(seen.vote.member));
         let order = (self.favourite..).map(|member| member % self.members);
-        let before = order.take_while(|&member| member != self.me);
-        before.filter(|&member| !seen.elected || member != usize::from(seen.vote.member)).count() as u32
+        order.take_while(|&member| member != self.me).filter(|&member| Some(member) != leader).count() as u32
     }
 }
 
@@ -105,30 +132,61 @@ mod tests {
     use super::*;
 
     fn following(number: u64) -> Seen {
-        Seen { vote: Term { number, member: 0 }, elected: true, led: true, hung_up: false }
+        Seen { vote: Term { number, member: 0 }, elected: true, led: true }
     }
 
-    fn time_to_campaign(watchdog: &mut Watchdog, last: Seen) -> Duration {
-        assert!(!watchdog.tick(last));
-        let silent = Seen { led: false, hung_up: false, ..last };
-        TICK * (1..).find(|_| watchdog.tick(silent)).unwrap()
+    fn follower(me: usize) -> Watchdog {
+        let mut watchdog = Watchdog::new(me, 3, 0);
+        follow(&mut watchdog, 1, TICK);
+        watchdog
+    }
+
+    fn follow(watchdog: &mut Watchdog, term: u64, time: Duration) {
+        for _ in 0..time.div_duration_f64(TICK).round() as u32 {
+            watchdog.tick(following(term));
+            assert!(!watchdog.doubts_leader() && !watchdog.campaigns(true));
+        }
+    }
+
+    fn time_to_campaign(watchdog: &mut Watchdog) -> Duration {
+        let (silent, mut waited) = (Seen { led: false, ..watchdog.seen.unwrap() }, Duration::ZERO);
+        while !watchdog.campaigns(false) {
+            watchdog.tick(silent);
+            waited += TICK;
+        }
+        waited
     }
 
     #[test]
-    fn a_closed_link_shortens_the_wait_and_the_second_candidate_goes_later() {
-        let killed = Seen { hung_up: true, ..following(1) };
-        assert_eq!(time_to_campaign(&mut Watchdog::new(1, 3, 0), killed), AFTER_HANG_UP);
-        assert_eq!(time_to_campaign(&mut Watchdog::new(1, 3, 0), following(1)), AFTER_SILENCE);
-        assert_eq!(time_to_campaign(&mut Watchdog::new(2, 3, 0), following(1)), AFTER_SILENCE + STAGGER);
+    fn a_dead_leader_is_not_waited_for_and_the_second_candidate_goes_later() {
+        for (me, later) in [(1, Duration::ZERO), (2, STAGGER)] {
+            let mut watchdog = follower(me);
+            watchdog.found_dead(following(0).vote);
+            assert_eq!(time_to_campaign(&mut watchdog), PATIENCE.0 + later);
+            let mut watchdog = follower(me);
+            watchdog.found_dead(following(1).vote);
+            assert_eq!(time_to_campaign(&mut watchdog), later);
+        }
+    }
+
+    #[test]
+    fn a_leader_that_came_back_is_given_twice_as_long_for_a_while() {
+        let mut watchdog = follower(1);
+        assert_eq!(time_to_campaign(&mut watchdog), PATIENCE.0);
+        follow(&mut watchdog, 1, MEMORY / 2);
+        assert_eq!(time_to_campaign(&mut watchdog), (PATIENCE.0 + TICK) * 2);
+        follow(&mut watchdog, 1, MEMORY + TICK);
+        assert_eq!(time_to_campaign(&mut watchdog), PATIENCE.0);
     }
 
     #[test]
     fn elections_in_quick_succession_make_it_patient_for_a_while() {
-        let mut watchdog = Watchdog::new(1, 3, 0);
-        (1..5).for_each(|number| assert!(!watchdog.tick(following(number))));
-        assert_eq!(time_to_campaign(&mut watchdog, following(5)), AFTER_SILENCE * 3);
-        (0..MEMORY.div_duration_f64(TICK) as u32).for_each(|_| assert!(!watchdog.tick(following(5))));
-        assert_eq!(time_to_campaign(&mut watchdog, following(5)), AFTER_SILENCE);
+        for (calm, factor) in [(Duration::ZERO, 3), (MEMORY, 1)] {
+            let mut watchdog = follower(1);
+            (2..=5).for_each(|term| follow(&mut watchdog, term, TICK));
+            follow(&mut watchdog, 5, calm);
+            assert_eq!(time_to_campaign(&mut watchdog), PATIENCE.0 * factor);
+        }
     }
 
     #[test]

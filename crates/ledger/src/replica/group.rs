@@ -1,7 +1,9 @@
 //! This process's place in one group, across the failures of its disk.
 
 use std::{
+    collections::BTreeSet,
     io,
+    ops::Range,
     path::Path,
     sync::{Arc, atomic::Ordering::Relaxed},
     time::Duration,
@@ -43,6 +45,7 @@ pub(super) fn folder(machine: &Machine, bundle: &Bundle, disk: &Path, number: us
 
 impl Group {
     pub fn new(process: Arc<Process>, number: usize, me: usize, metrics: GroupMetrics) -> Self {
+        metrics.members.set(process.directory.members(number).len() as i64);
         Self { process, number, me, metrics, incarnation: watch::Sender::new(None) }
     }
 
@@ -73,7 +76,7 @@ impl Group {
                 incarnation.end().await;
             }
             folder.close().await;
-            self.metrics.show(&self.status());
+            self.metrics.show(&self.status(), &self.members()[self.me]);
             match ended {
                 Some(error) if error.kind() != io::ErrorKind::Unsupported => {
                     tracing::warn!(group = self.number, %folder, %error, "the group starts again")
@@ -104,7 +107,9 @@ impl Group {
     }
 
     pub fn status(&self) -> ReplicaStatus {
-        let Some(incarnation) = self.incarnation() else { return ReplicaStatus::default() };
+        let Some(incarnation) = self.incarnation() else {
+            return ReplicaStatus { version: env!("CARGO_PKG_VERSION").to_owned(), ..Default::default() };
+        };
         let state = match incarnation.running().ok() {
             None => ReplicaState::Starting,
             Some(_) if incarnation.leader.borrow().is_some() => ReplicaState::Leader,
@@ -116,16 +121,26 @@ impl Group {
             let catalogue = |tier| (tier, state.catalogue(tier).retained(), state.catalogue(tier).bytes());
             (state.stored.applied.unwrap_or_default().index, state.chains() as u64, Tier::BOTH.map(catalogue))
         };
-        let missing = catalogues
-            .iter()
-            .map(|(tier, retained, _)| incarnation.store.archive.missing(*tier, retained.clone()));
+        let missing = |(tier, retained, _): &(Tier, Range<u64>, u64)| {
+            let tier = *tier;
+            incarnation
+                .store
+                .archive
+                .missing(tier, retained.clone())
+                .into_iter()
+                .map(move |number| (tier, number))
+        };
+        let missing: BTreeSet<_> = catalogues.iter().flat_map(missing).collect();
         ReplicaStatus {
             state,
             term: incarnation.store.log.report().vote.number,
             applied,
             chains,
             history_bytes: catalogues.iter().map(|(_, _, bytes)| bytes).sum(),
-            missing_volumes: missing.map(|numbers| numbers.len() as u64).sum(),
+            missing_volumes: missing.len() as u64,
+            lost_volumes: incarnation.lost_volumes.lock().intersection(&missing).count() as u64,
+            cut_off: incarnation.cut_off().into_iter().map(|member| self.members()[member].clone()).collect(),
+            version: env!("CARGO_PKG_VERSION").to_owned(),
             disk_free_bytes: incarnation.free_bytes.load(Relaxed),
             full: incarnation.full.load(Relaxed),
         }

@@ -1,6 +1,7 @@
 //! One start of one group's replica, from the reading of its disk until it stops or fails.
 
 use std::{
+    collections::BTreeSet,
     io,
     sync::{
         Arc, OnceLock,
@@ -10,6 +11,7 @@ use std::{
 };
 
 use futures::{StreamExt, future::join_all, stream::FuturesUnordered};
+use keelbox_seal::{Peer, Role};
 use openraft::{Config, SnapshotPolicy};
 use parking_lot::Mutex;
 use tokio::{
@@ -19,6 +21,7 @@ use tokio::{
 use tokio_util::{sync::CancellationToken, task::AbortOnDropHandle};
 
 use super::{
+    campaign::Elections,
     clock::Clock,
     duties,
     election::{HEARTBEAT, LOYALTY},
@@ -26,6 +29,7 @@ use super::{
     leader::{self, Leader},
     messages::{self, Health, Reply, Request, StartId},
     network::Network,
+    reach::{self, Reach, Words},
     volumes,
 };
 use crate::{
@@ -33,6 +37,7 @@ use crate::{
     directory::Caller,
     protocol::{Term, Tier},
     raft::{Position, Raft},
+    state::VolumeId,
     store::{StateMachine, Store},
 };
 
@@ -58,10 +63,12 @@ pub(super) struct Incarnation {
     /// What is known of each member.
     pub peers: Mutex<Vec<PeerView>>,
     pub calls: messages::Calls,
-    /// A leader has been heard since the watchdog last looked.
-    pub heard: AtomicBool,
-    /// A link from the leader has closed since the watchdog last looked.
-    pub hung_up: AtomicBool,
+    pub elections: Elections,
+    /// When it last led or heard a leader.
+    pub led_at: Mutex<Option<Instant>>,
+    pub words: Mutex<Words>,
+    /// Retained volumes that it lacks, and that every peer has said it lacks too.
+    pub lost_volumes: Mutex<BTreeSet<VolumeId>>,
     pub free_bytes: AtomicU64,
     pub full: AtomicBool,
     /// Cancelled when this start is over, or a peer has seen a later start of this replica.
@@ -87,8 +94,10 @@ impl Incarnation {
             leader: watch::Sender::new(None),
             peers: Mutex::new(vec![PeerView::default(); members]),
             calls: Caller::new(messages::CALL_SERVICE),
-            heard: false.into(),
-            hung_up: false.into(),
+            elections: Elections::default(),
+            led_at: Mutex::default(),
+            words: Mutex::default(),
+            lost_volumes: Mutex::default(),
             free_bytes: 0.into(),
             full: false.into(),
             ended: CancellationToken::new(),
@@ -191,8 +200,25 @@ impl Incarnation {
     /// The least that a follower which answers has applied, if this replica leads.
     fn slowest_follower(&self) -> u64 {
         let leading = self.leader.borrow().is_some();
-        let applied = self.peers.lock().iter().filter_map(|peer| Some(peer.health?.applied)).min();
+        let applied = self.peers.lock().iter().filter_map(|peer| Some(peer.health.as_ref()?.applied)).min();
         applied.filter(|_| leading).unwrap_or(u64::MAX)
+    }
+
+    pub fn has_revoked(&self, peer: &Peer) -> bool {
+        peer.role == Role::Enclave && self.store.state.lock().stored.revoked.contains(peer.name.as_str())
+    }
+
+    pub fn reach(&self) -> Reach {
+        self.words.lock().sum(self.group.members().len(), Instant::now())
+    }
+
+    /// The members that answer this replica, itself included, and are out of most hosts' reach.
+    pub fn cut_off(&self) -> Vec<usize> {
+        let peers = self.peers.lock().clone();
+        let of_peers = peers.iter().filter_map(|peer| Some(peer.health.as_ref()?.reach.clone()));
+        let reaches: Vec<_> = of_peers.chain([self.reach()]).collect();
+        let answering = (0..peers.len()).filter(|&it| it == self.group.me || peers[it].health.is_some());
+        answering.filter(|&member| reach::is_cut_off(member, &reaches)).collect()
     }
 
     /// Whether it could lead well.
@@ -203,7 +229,7 @@ impl Incarnation {
     /// Whether some disk is full, and the replicas that answer and have room are no majority.
     pub fn group_is_full(&self) -> bool {
         let peers = self.peers.lock();
-        let healths = || peers.iter().filter_map(|peer| peer.health);
+        let healths = || peers.iter().filter_map(|peer| peer.health.as_ref());
         let full = healths().filter(|health| health.full).count() + usize::from(self.full.load(Relaxed));
         full > 0 && healths().count() + 1 - full <= peers.len() / 2
     }
@@ -220,7 +246,10 @@ impl Incarnation {
 fn raft_config() -> Arc<Config> {
     let config = Config {
         heartbeat_interval: HEARTBEAT.as_millis() as u64,
-        // The watchdog starts elections. openraft takes from these only how long it stays loyal to a leader.
+        // An acknowledged entry does as well as a heartbeat.
+        heartbeat_min_interval: Some(HEARTBEAT.as_millis() as u64 / 2),
+        // The watchdog starts elections. openraft takes from these only how long it stays loyal to a leader
+        // unless it is told otherwise, and how long a leader writes without hearing from a quorum.
         enable_elect: false,
         election_timeout_min: LOYALTY.as_millis() as u64 - 1,
         election_timeout_max: LOYALTY.as_millis() as u64,

@@ -1,18 +1,41 @@
-//! Answers what any replica can: its status, and locked history.
+//! Answers what any replica can: its status, locked history, and where other replicas are.
 
-use std::{io, sync::Arc};
+use std::{io, sync::Arc, time::Duration};
 
 use futures::future::OptionFuture;
 use keelbox_chain::{TenantId, TenantName};
 use keelbox_seal::{Peer, Role};
 use keelbox_wire::{Link, rpc};
-use tokio::sync::Mutex;
+use tokio::{sync::Mutex, time::sleep};
 
-use super::Groups;
+use super::{Groups, Process, incarnation::Incarnation};
 use crate::{
-    protocol::{Finding, Inquiry},
+    directory::Caller,
+    protocol::{FIRST_GROUP, Finding, INQUIRY_SERVICE, Inquiry},
     store::Store,
 };
+
+const ADVERTISE_INTERVAL: Duration = Duration::from_secs(1);
+
+/// Keeps telling the first group where this replica is. A host that does not attend a group hears nothing from its
+/// members, so it asks there when all of them have moved.
+pub(super) async fn advertise(process: Arc<Process>) {
+    let (directory, me) = (&process.directory, &process.config.bundle.identity.peer.name);
+    let Some(address) = &process.config.advertise else { return };
+    directory.learn(me, address);
+    let caller = Caller::new(INQUIRY_SERVICE);
+    while !directory.members(FIRST_GROUP).contains(me) {
+        for member in directory.members(FIRST_GROUP) {
+            let inquiry = Inquiry::Addresses { group: FIRST_GROUP, mine: Some(address.clone()) };
+            if let Ok(Finding::Addresses(addresses)) =
+                caller.call(directory, member, inquiry, ADVERTISE_INTERVAL).await
+            {
+                directory.learn_all(FIRST_GROUP, &addresses);
+            }
+        }
+        sleep(ADVERTISE_INTERVAL).await;
+    }
+}
 
 pub(super) async fn serve(groups: Groups, peer: Peer, link: Link) -> io::Result<()> {
     let (peer, one_at_a_time) = (Arc::new(peer), Arc::new(Mutex::new(())));
@@ -30,8 +53,22 @@ pub(super) async fn serve(groups: Groups, peer: Peer, link: Link) -> io::Result<
 }
 
 async fn answer(groups: &Groups, peer: &Peer, inquiry: Inquiry) -> Option<Finding> {
+    let is_revoked = |incarnation: Arc<Incarnation>| incarnation.has_revoked(peer);
+    if groups.values().filter_map(|group| group.incarnation()).any(is_revoked) {
+        return Some(Finding::Forbidden);
+    }
     match inquiry {
         Inquiry::Status { group } => Some(Finding::Status(groups.get(&group)?.status())),
+        Inquiry::Addresses { group, mine } => {
+            let directory = &groups.values().next()?.process.directory;
+            if let Some(address) =
+                mine.filter(|_| peer.role == Role::Ledger && directory.is_member(&peer.name))
+            {
+                directory.learn(&peer.name, &address);
+            }
+            (group < directory.groups()).then(|| Finding::Addresses(directory.advertised(group)))
+        }
+        _ if peer.role == Role::Ledger => Some(Finding::Forbidden),
         Inquiry::History { group, tenant, tier, cursor, until } => {
             search(groups, peer, group, tenant, move |store| store.history(tenant, tier, cursor, until)).await
         }

@@ -17,7 +17,11 @@ use tokio::{
     time::{Instant, MissedTickBehavior, sleep, timeout},
 };
 
-use super::{clock::LEAD, incarnation::Incarnation, presence::Presence};
+use super::{
+    clock::LEAD,
+    incarnation::Incarnation,
+    presence::{MAX_GRACE, Presence},
+};
 use crate::{
     LedgerTime,
     protocol::{Answer, Tenure, Term, Write},
@@ -43,12 +47,21 @@ const RETRY: Duration = Duration::from_millis(5);
 pub(super) struct Leader {
     pub tenure: Tenure,
     pub presence: Mutex<Presence>,
+    pub began: Instant,
+    progress: Mutex<Progress>,
+    /// Each link has only so many batches under way.
     submissions: mpsc::UnboundedSender<Submission>,
+}
+
+#[derive(Clone, Copy, Default)]
+struct Progress {
+    /// When the oldest round under way began.
+    oldest: Option<Instant>,
+    told: LedgerTime,
 }
 
 struct Submission {
     writes: Vec<Write>,
-    is_heartbeat: bool,
     done: oneshot::Sender<Written>,
 }
 
@@ -57,10 +70,17 @@ pub(super) type Written = (Vec<Answer>, LedgerTime);
 
 impl Leader {
     /// Gives the answers to `writes` once reads may be answered too, or nothing if the tenure ends first.
-    pub fn submit(&self, writes: Vec<Write>, is_heartbeat: bool) -> oneshot::Receiver<Written> {
+    pub fn submit(&self, writes: Vec<Write>) -> oneshot::Receiver<Written> {
         let (done, answers) = oneshot::channel();
-        drop(self.submissions.send(Submission { writes, is_heartbeat, done }));
+        drop(self.submissions.send(Submission { writes, done }));
         answers
+    }
+
+    /// How long ago it last knew that it could serve, and the last time that it told.
+    pub fn serving(&self, raft: &Raft) -> Option<(Duration, LedgerTime)> {
+        let (progress, quorum) = (*self.progress.lock(), raft.metrics().borrow_watched().last_quorum_acked?);
+        let waited = progress.oldest.map_or(Duration::ZERO, |oldest| oldest.elapsed());
+        Some((waited.max(openraft::Instant::elapsed(&*quorum)), progress.told))
     }
 }
 
@@ -94,8 +114,15 @@ async fn lead(incarnation: &Incarnation, raft: &Raft, term: Term) -> io::Result<
         await_quorum(raft).await;
         tracing::info!(group = incarnation.group.number, term = term.number, "leading");
         let (submissions, queue) = mpsc::unbounded_channel();
-        let leader =
-            Arc::new(Leader { tenure: Tenure { term, stretch }, presence: Mutex::default(), submissions });
+        let outage = incarnation.led_at.lock().map_or(MAX_GRACE, |at| at.elapsed());
+        let (tenure, presence) = (Tenure { term, stretch }, Mutex::new(Presence::new(outage)));
+        let leader = Arc::new(Leader {
+            tenure,
+            presence,
+            began: Instant::now(),
+            progress: Mutex::default(),
+            submissions,
+        });
         incarnation.leader.send_replace(Some(leader.clone()));
         let logged = incarnation.store.state.lock().stored.time;
         incarnation.clock.lock().resume(logged);
@@ -130,24 +157,21 @@ struct Round {
     command: Option<Arc<Command>>,
     /// Each submission's number of writes, and where its answers go.
     waiting: Vec<(usize, oneshot::Sender<Written>)>,
-    /// Its answers need the present time, where a heartbeat makes do with an earlier one.
-    has_calls: bool,
     time: LedgerTime,
     began: Instant,
 }
 
 impl Round {
     fn new() -> Self {
-        let (writes, command, waiting, has_calls, time) = Default::default();
-        Self { writes, command, waiting, has_calls, time, began: Instant::now() }
+        let (writes, command, waiting, time) = Default::default();
+        Self { writes, command, waiting, time, began: Instant::now() }
     }
 
     fn is_full(&self) -> bool {
         self.writes.len() >= ROUND_WRITES
     }
 
-    fn add(&mut self, Submission { writes, is_heartbeat, done }: Submission) {
-        self.has_calls |= !is_heartbeat;
+    fn add(&mut self, Submission { writes, done }: Submission) {
         self.waiting.push((writes.len(), done));
         self.writes.extend(writes);
     }
@@ -194,12 +218,11 @@ impl Proposer<'_> {
                     }
                 }
                 _ = ticks.tick() => {
-                    // While a round is stuck, so are the hosts' heartbeats, and their silence means nothing.
                     let stuck = rounds.front().is_some_and(|oldest: &Round| oldest.began.elapsed() > STUCK);
                     if stuck && !self.has_quorum().await {
                         return Ok(());
                     }
-                    self.leader.presence.lock().tick(if stuck { Duration::ZERO } else { TICK });
+                    self.leader.presence.lock().tick(TICK);
                     is_time_due = self.stamped.0.elapsed() >= IDLE_ENTRY;
                 }
                 Some(first) = queue.recv(), if !next.is_full() => next.add(first),
@@ -220,6 +243,7 @@ impl Proposer<'_> {
                 attempts.push_back(self.attempt(&mut round).await?);
                 rounds.push_back(round);
             }
+            self.leader.progress.lock().oldest = rounds.front().map(|oldest| oldest.began);
         }
     }
 
@@ -231,9 +255,8 @@ impl Proposer<'_> {
         if let Some(failed) = round.command.take() {
             round.writes = failed.writes.clone();
         }
-        let is_covered = round.time <= self.logged || !round.has_calls;
+        let is_covered = round.time <= self.logged;
         if round.writes.is_empty() && is_covered && self.stamped.0.elapsed() < IDLE_ENTRY {
-            round.time = round.time.min(self.logged);
             return Ok(read_index(self.raft));
         }
         let (config, now) = (&self.incarnation.group.process.config, Instant::now());
@@ -257,7 +280,12 @@ impl Proposer<'_> {
     fn finish(&self, round: Round, answers: Vec<Answer>) {
         let writes = round.command.as_ref().map_or(&[][..], |command| &command.writes);
         self.incarnation.group.metrics.count(writes, &answers, round.began.elapsed());
-        self.leader.presence.lock().note_round(round.began.elapsed());
+        self.leader.progress.lock().told = round.time;
+        *self.incarnation.led_at.lock() = Some(round.began);
+        if writes.iter().any(|write| matches!(write, Write::Revoke(_))) {
+            // Every link looks at its notice again.
+            self.incarnation.leader.send_modify(|_| ());
+        }
         let mut answers = answers.into_iter();
         for (writes, done) in round.waiting {
             drop(done.send((answers.by_ref().take(writes).collect(), round.time)));

@@ -9,6 +9,7 @@ use openraft::raft::{
 };
 use serde::{Deserialize, Serialize};
 
+use super::reach::Reach;
 use crate::{
     Report,
     directory::Caller,
@@ -45,6 +46,8 @@ pub(super) enum Refusal {
     Superseded,
     #[error("its log or the candidate's is behind what its peers had when it started")]
     BelowFloor,
+    #[error("it hears its leader")]
+    Loyal,
     #[error("it lacks that volume")]
     NoVolume,
 }
@@ -81,12 +84,13 @@ pub(super) enum Reply {
     Transferred(TransferLeaderResponse<Types>),
 }
 
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub(super) struct Health {
     /// It could lead.
     pub fit: bool,
     pub full: bool,
     pub applied: u64,
+    pub reach: Reach,
 }
 
 /// What a leader sends on a link of its own.

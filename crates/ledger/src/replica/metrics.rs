@@ -65,6 +65,9 @@ metrics! {
     chains: Gauge, Gauges = Family::default(), "Chains, those of deleted tenants included";
     history_bytes: Gauge, Gauges = Family::default(), "The size of the locked history";
     missing_volumes: Gauge, Gauges = Family::default(), "Files of history that have yet to be fetched";
+    lost_volumes: Gauge, Gauges = Family::default(), "Files of history that no replica has";
+    members: Gauge, Gauges = Family::default(), "The size of the group";
+    cut_off: Gauge, Gauges = Family::default(), "1 if its peers reach this replica and most hosts do not";
     disk_free_bytes: Gauge, Gauges = Family::default(), "Free space on the disk";
     disk_full: Gauge, Gauges = Family::default(), "1 if the disk is down to its reserve";
     restarts: Counter, Counters = Family::default(), "Times that the group failed here and started again";
@@ -79,7 +82,9 @@ metrics! {
 }
 
 impl GroupMetrics {
-    pub fn show(&self, status: &ReplicaStatus) {
+    pub fn show(&self, status: &ReplicaStatus, me: &String) {
+        self.lost_volumes.set(status.lost_volumes as i64);
+        self.cut_off.set(status.cut_off.contains(me).into());
         self.leading.set((status.state == ReplicaState::Leader).into());
         self.voting.set(matches!(status.state, ReplicaState::Leader | ReplicaState::Follower).into());
         self.term.set(status.term as i64);

@@ -1,5 +1,6 @@
 //! One process of the ledger: a replica of each group that names it.
 
+mod campaign;
 mod clients;
 mod clock;
 mod config;
@@ -14,10 +15,17 @@ mod metrics;
 mod network;
 mod peers;
 mod presence;
+mod reach;
+mod reads;
 mod stream;
 mod volumes;
 
-use std::{collections::BTreeMap, io, path::Path, sync::Arc};
+use std::{
+    collections::BTreeMap,
+    io,
+    path::Path,
+    sync::{Arc, atomic::AtomicU64},
+};
 
 pub use config::{ReplicaConfig, Retention};
 use futures::future::join_all;
@@ -55,6 +63,8 @@ struct Process {
     /// The one turn at building a page of heads, so that hundreds of them do not fill the runtime's queue.
     paging: Semaphore,
     reading: Semaphore,
+    /// Numbers the clients' links.
+    links: AtomicU64,
     stopping: CancellationToken,
 }
 
@@ -91,6 +101,7 @@ impl Replica {
             serving: Semaphore::new(VERIFYING_THREADS),
             paging: Semaphore::new(1),
             reading: Semaphore::new(READING_THREADS),
+            links: 0.into(),
             stopping: CancellationToken::new(),
         });
         let metrics = Metrics::register(registry);
@@ -105,6 +116,8 @@ impl Replica {
         }
         let serving = node.serve(listener, services(&groups, &process.stopping));
         tasks.spawn(process.stopping.clone().run_until_cancelled_owned(serving));
+        tasks
+            .spawn(process.stopping.clone().run_until_cancelled_owned(inquiries::advertise(process.clone())));
         tasks.close();
         Ok(Self { groups, failures: failures.into(), tasks, running: process.stopping.clone().drop_guard() })
     }
@@ -162,7 +175,11 @@ fn services(groups: &Groups, stopping: &CancellationToken) -> Services {
         };
     }
     serve!(BATCH_SERVICE, CLIENTS, clients::serve);
-    serve!(INQUIRY_SERVICE, CLIENTS, inquiries::serve);
+    serve!(
+        INQUIRY_SERVICE,
+        &[Role::Enclave, Role::Administrator, Role::Auditor, Role::Ledger],
+        inquiries::serve
+    );
     serve!(messages::CALL_SERVICE, &[Role::Ledger], peers::serve);
     serve!(messages::STREAM_SERVICE, &[Role::Ledger], stream::serve);
     services

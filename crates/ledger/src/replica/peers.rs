@@ -17,7 +17,7 @@ use openraft::raft::{AppendError, AppendResult, VoteRequest};
 use tokio::time::Instant;
 
 use super::{
-    Groups,
+    Groups, campaign,
     incarnation::Incarnation,
     messages::{Calls, Envelope, Health, Outcome, Refusal, Reply, Request, StartId},
 };
@@ -69,7 +69,7 @@ impl Incarnation {
 
     pub fn note(&self, result: &AppendResult<Types>) {
         if !matches!(result, Err(AppendError::HigherVote(_))) {
-            self.heard.store(true, Relaxed);
+            self.elections.heard();
         }
     }
 
@@ -89,7 +89,12 @@ impl Incarnation {
             Request::Poll => {
                 self.running()?;
                 let applied = self.store.state.lock().stored.applied.unwrap_or_default().index;
-                Reply::Health(Health { fit: self.is_fit(), full: self.full.load(Relaxed), applied })
+                Reply::Health(Health {
+                    fit: self.is_fit(),
+                    full: self.full.load(Relaxed),
+                    applied,
+                    reach: self.reach(),
+                })
             }
             Request::Fetch { volume, offset } => {
                 let store = self.store.clone();
@@ -102,6 +107,8 @@ impl Incarnation {
                 Reply::Appended(result.into())
             }
             Request::PreVote(request) => {
+                let raft = self.running()?;
+                campaign::consider(self, raft, &request).await?;
                 Reply::Voted(self.may_vote(&request)?.pre_vote(request).await.map_err(stopped)?)
             }
             Request::Vote(request) => {

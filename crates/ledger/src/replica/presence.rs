@@ -1,82 +1,149 @@
 //! Whom a leader has heard from during its tenure. No I/O.
 //!
-//! Its clock runs only while the leader is really listening, so a stall or an election makes no host look
-//! silent. Silence only suggests a takeover: the fence decides it.
+//! Silence only suggests a takeover: the fence decides it. But a wrong suggestion moves tenants for nothing, so:
+//!
+//! - The clock runs only while the leader is really listening.
+//! - An **outage** is a time in which the group had no leader, or its leader heard no host at all. Hosts come back
+//!   from one at different moments, the later the longer it was. So no silence from before it counts, and none
+//!   after it until as long again has passed.
 
 use std::{collections::BTreeMap, time::Duration};
 
 use keelbox_chain::{HostName, Owner, RunId};
+use keelbox_ledger_client::{HostInfo, RunState};
 
-/// The gap between batches that is asked of each client, for each link that is busy, and its least and most.
-/// It holds a group to about 40,000 messages a second.
-const PACE_PER_LINK: Duration = Duration::from_micros(25);
-const PACE: (Duration, Duration) = (Duration::from_micros(200), Duration::from_millis(15));
-/// Slow rounds mean that the leader or its network is swamped. This many busy links then each leave a round's
-/// time between batches on top, which frees more than it costs. A few links swamp nobody, and get next to nothing.
-const LINKS_PER_ROUND_OF_PACE: u32 = 200;
+use crate::protocol::{HEARTBEAT, QUIET_HOST};
+
+/// A host that is well is heard more often than this.
+const LONGEST_QUIET: Duration = HEARTBEAT.saturating_mul(3);
+/// By this long after an outage, every host has given up its stalled link or has been heard on it.
+pub(super) const MAX_GRACE: Duration = Duration::from_secs(3);
+/// A host counts as cloned for this long after two of its runs were heard together.
+const CLONED_FOR: Duration = Duration::from_secs(1);
 /// A run that has been silent for this long is forgotten, and then counts as silent for the whole tenure.
 const FORGET_AFTER: Duration = Duration::from_secs(3600);
 
-#[derive(Default)]
 pub(super) struct Presence {
     now: Duration,
-    /// When each run was last heard.
-    runs: BTreeMap<RunId, Duration>,
-    /// Each host's run that was heard last.
-    hosts: BTreeMap<HostName, (Owner, Duration)>,
-    /// The number of this tick, and the links that had sent work in the tick before and have in this one.
-    ticks: u64,
-    busy_links: (u32, u32),
-    /// A moving average of the time that a round takes.
-    round: Duration,
+    /// When any host was last heard, when the last outage ended, and when its grace does.
+    heard: Duration,
+    resumed: Duration,
+    grace_ends: Duration,
+    runs: BTreeMap<RunId, Run>,
+    hosts: BTreeMap<HostName, Host>,
+    /// Counts the changes to the list of hosts.
+    changes: u64,
 }
 
-/// The last ticks in which one link was heard at all, and with work. It spares the maps most updates.
-#[derive(Clone, Copy, Default)]
-pub(super) struct Visits {
-    heard: Option<u64>,
-    busy: Option<u64>,
+struct Run {
+    heard: Duration,
+    /// The link on which it was last heard, until that is hung up.
+    link: Option<u64>,
+}
+
+struct Host {
+    owner: Owner,
+    heard: Duration,
+    /// When another run than the owner was last heard, and until when the two count as running together.
+    other_heard: Option<Duration>,
+    cloned_until: Duration,
+    /// Whether it is quiet and whether cloned, as of change number `changed`.
+    shown: (bool, bool),
+    changed: u64,
 }
 
 impl Presence {
+    /// `outage` is for how long the group had no leader.
+    pub fn new(outage: Duration) -> Self {
+        let (now, grace_ends) = (MAX_GRACE, MAX_GRACE + outage.min(MAX_GRACE));
+        let (runs, hosts) = Default::default();
+        Self { now, heard: now, resumed: now, grace_ends, runs, hosts, changes: 0 }
+    }
+
     /// Ends a tick, during which the leader listened for `listened`.
     pub fn tick(&mut self, listened: Duration) {
+        let before = self.now;
         self.now += listened;
-        self.ticks += 1;
-        self.busy_links = (self.busy_links.1, 0);
-        if self.ticks.is_multiple_of(1024) {
-            self.runs.retain(|_, heard| self.now - *heard < FORGET_AFTER);
+        if self.now.as_secs() / 60 != before.as_secs() / 60 {
+            self.runs.retain(|_, run| self.now - run.heard < FORGET_AFTER);
+        }
+        for host in self.hosts.values_mut() {
+            let state = (self.now - host.heard >= QUIET_HOST, self.now < host.cloned_until);
+            if host.shown != state {
+                self.changes += 1;
+                (host.shown, host.changed) = (state, self.changes);
+            }
         }
     }
 
-    pub fn note_round(&mut self, took: Duration) {
-        self.round = (self.round * 63 + took.min(PACE.1)) / 64;
+    pub fn hear(&mut self, owner: &Owner, link: u64) {
+        let now = self.now;
+        if self.is_outage() {
+            self.grace_ends = self.grace_ends.max(now) + (now - self.heard);
+            (self.grace_ends, self.resumed) = (self.grace_ends.min(now + MAX_GRACE), now);
+        }
+        self.heard = now;
+        self.runs.insert(owner.run, Run { heard: now, link: Some(link) });
+        let is_alive = |run: &Run| run.link.is_some() && now - run.heard <= LONGEST_QUIET;
+        match self.hosts.get_mut(&owner.host) {
+            Some(host) if host.owner.run == owner.run => {
+                if host.other_heard.take().is_some_and(|heard| now - heard <= LONGEST_QUIET) {
+                    host.cloned_until = now + CLONED_FOR;
+                }
+                host.heard = now;
+            }
+            Some(host) if self.runs.get(&host.owner.run).is_some_and(is_alive) => {
+                (host.heard, host.other_heard) = (now, Some(now));
+            }
+            _ => {
+                self.changes += 1;
+                let (other_heard, cloned_until, shown) = Default::default();
+                let (name, owner, changed) = (owner.host.clone(), owner.clone(), self.changes);
+                self.hosts
+                    .insert(name, Host { owner, heard: now, other_heard, cloned_until, shown, changed });
+            }
+        }
     }
 
-    /// Notes a batch, and returns the pace for its sender.
-    pub fn hear(&mut self, owner: Option<&Owner>, busy: bool, visits: &mut Visits) -> Duration {
-        if visits.heard.replace(self.ticks) != Some(self.ticks)
-            && let Some(owner) = owner
-        {
-            self.runs.insert(owner.run, self.now);
-            self.hosts.insert(owner.host.clone(), (owner.clone(), self.now));
+    /// The run's end has closed `link`. After a silence that proves nothing: it may have given the link up.
+    pub fn hung_up(&mut self, run: &RunId, link: u64) {
+        if let Some(run) = self.runs.get_mut(run).filter(|run| self.now - run.heard <= LONGEST_QUIET) {
+            run.link.take_if(|last| *last == link);
         }
-        if busy && visits.busy.replace(self.ticks) != Some(self.ticks) {
-            self.busy_links.1 += 1;
-        }
-        let per_link = PACE_PER_LINK + self.round / LINKS_PER_ROUND_OF_PACE;
-        (per_link * self.busy_links.0).clamp(PACE.0, PACE.1)
     }
 
-    pub fn run_silence(&self, run: &RunId) -> Duration {
-        self.now - self.runs.get(run).copied().unwrap_or_default()
+    pub fn run_state(&self, run: &RunId) -> RunState {
+        let run = self.runs.get(run);
+        RunState {
+            silence: self.silence(run.map(|run| run.heard)),
+            hung_up: run.is_some_and(|run| run.link.is_none()),
+        }
     }
 
     pub fn host_silence(&self, host: &HostName) -> Duration {
-        self.now - self.hosts.get(host).map(|(_, heard)| *heard).unwrap_or_default()
+        self.silence(self.hosts.get(host).map(|host| host.heard))
     }
 
-    pub fn hosts(&self) -> impl Iterator<Item = (&Owner, Duration)> {
-        self.hosts.values().map(|(owner, heard)| (owner, self.now - *heard))
+    fn is_outage(&self) -> bool {
+        self.now - self.heard > LONGEST_QUIET
+    }
+
+    fn silence(&self, heard: Option<Duration>) -> Duration {
+        let since = heard.filter(|&heard| heard >= self.resumed).unwrap_or(self.grace_ends);
+        if self.is_outage() { Duration::ZERO } else { self.now.saturating_sub(since) }
+    }
+
+    /// The number of the newest change, and the hosts that have changed since number `known`. Their silence is
+    /// plain, with no grace, and the state's marks are left to the reader.
+    pub fn hosts_since(&self, known: u64) -> (u64, Vec<HostInfo>) {
+        let info = |host: &Host| HostInfo {
+            owner: host.owner.clone(),
+            silence: self.now - host.heard,
+            draining: false,
+            revoked: false,
+            cloned: host.shown.1,
+        };
+        let hosts = self.hosts.values().take(if known < self.changes { usize::MAX } else { 0 });
+        (self.changes, hosts.filter(|host| host.changed > known).map(info).collect())
     }
 }

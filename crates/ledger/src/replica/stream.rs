@@ -1,6 +1,6 @@
 //! The link that carries a leader's entries, or one snapshot, and the follower's end of it.
 
-use std::{io, pin::pin, sync::atomic::Ordering::Relaxed, time::Duration};
+use std::{io, pin::pin, time::Duration};
 
 use futures::{Stream, StreamExt, stream};
 use keelbox_seal::Peer;
@@ -75,7 +75,7 @@ pub(super) async fn serve(groups: Groups, from: Peer, link: Link) -> io::Result<
         }
     };
     let ended = incarnation.ended.run_until_cancelled(following).await;
-    incarnation.hung_up.store(true, Relaxed);
+    incarnation.elections.hung_up();
     ended.unwrap_or(Ok(()))
 }
 

@@ -7,7 +7,7 @@ use tokio::time::{Instant, sleep};
 
 use super::{
     incarnation::Incarnation,
-    messages::{CALL_SERVICE, Calls, Reply, Request, unexpected},
+    messages::{CALL_SERVICE, Calls, Refusal, Reply, Request, unexpected},
 };
 use crate::{
     protocol::Tier,
@@ -31,6 +31,7 @@ pub(super) async fn run(incarnation: &Incarnation) -> io::Result<()> {
         for tier in [Tier::Fences, Tier::Anchors] {
             let retained = incarnation.store.state.lock().catalogue(tier).retained();
             blocking(incarnation, move |store| store.archive.expire(tier, retained.start)).await?;
+            incarnation.lost_volumes.lock().retain(|&(of, number)| of != tier || number >= retained.start);
             if scrubbing && !retained.is_empty() {
                 let number = &mut scrubbed[tier as usize];
                 *number = Some(*number + 1).filter(|next| retained.contains(next)).unwrap_or(retained.start);
@@ -68,17 +69,27 @@ async fn refill(incarnation: &Incarnation, calls: &Calls, volume: VolumeId) {
     let mut sources: Vec<_> =
         incarnation.group.peers().filter(|&peer| incarnation.peers.lock()[peer].health.is_some()).collect();
     sources.sort_by_key(|&peer| peer == leader);
+    let mut lacking = 0;
     for peer in sources {
         let refilled = match fetch(incarnation, calls, peer, volume).await {
             Ok(file) => blocking(incarnation, move |store| store.archive.refill(volume, &file)).await,
             Err(error) => Err(error),
         };
         match refilled {
-            Ok(()) => return,
+            Ok(()) => {
+                incarnation.lost_volumes.lock().remove(&volume);
+                return;
+            }
             Err(error) => {
+                let refusal = error.get_ref().and_then(|cause| cause.downcast_ref());
+                let is_damaged = error.kind() == io::ErrorKind::InvalidData;
+                lacking += usize::from(is_damaged || matches!(refusal, Some(Refusal::NoVolume)));
                 tracing::debug!(group = incarnation.group.number, ?volume, peer, %error, "cannot fetch a volume")
             }
         }
+    }
+    if lacking == incarnation.group.peers().count() {
+        incarnation.lost_volumes.lock().insert(volume);
     }
 }
 

@@ -66,7 +66,7 @@ pub(crate) struct Stored {
     /// For how long the history has aged.
     age: Duration,
     catalogues: [Catalogue; 2],
-    draining: BTreeSet<HostName>,
+    pub draining: BTreeSet<HostName>,
     /// In the order of their creation.
     chains: Vec<Chain>,
     /// No leader has told a later time.
@@ -88,6 +88,9 @@ impl Stored {
 pub(crate) struct State {
     pub stored: Stored,
     by_id: HashMap<TenantId, usize>,
+    /// For each chain, by when its last anchor was published, and its last before its newest fence. A snapshot
+    /// does not keep these, since its own time is such a bound too.
+    anchored_by: Vec<(LedgerTime, LedgerTime)>,
     /// Each name's newest chain.
     by_name: BTreeMap<TenantName, usize>,
     /// The names whose heads list each host.
@@ -105,6 +108,10 @@ impl From<Stored> for State {
 impl State {
     pub fn chain(&self, tenant: TenantId) -> Option<&Chain> {
         self.by_id.get(&tenant).map(|&place| &self.stored.chains[place])
+    }
+
+    pub fn inherited_time(&self, tenant: TenantId) -> Option<LedgerTime> {
+        self.by_id.get(&tenant).map(|&place| self.anchored_by[place].1)
     }
 
     pub fn chains(&self) -> usize {
@@ -125,8 +132,13 @@ impl State {
         names.take(limit).filter_map(|name| self.head(name).cloned()).collect()
     }
 
-    pub fn is_draining(&self, host: &HostName) -> bool {
-        self.stored.draining.contains(host)
+    /// Whether a living tenant names `host` as its owner, a mirror or a former holder.
+    pub fn has_copy_on(&self, host: &HostName) -> bool {
+        self.by_host
+            .get(host)
+            .into_iter()
+            .flatten()
+            .any(|name| self.head(name).is_some_and(|head| !head.is_deleted()))
     }
 
     pub fn catalogue(&self, tier: Tier) -> &Catalogue {
@@ -173,6 +185,11 @@ impl State {
             Some(&place) => self.extend(place, record, full).map(|()| place)?,
             None => self.create(record)?,
         };
+        let (last, inherited) = &mut self.anchored_by[place];
+        match Tier::of(record) {
+            Tier::Anchors => *last = self.stored.time,
+            Tier::Fences => *inherited = *last,
+        }
         let tier = Tier::of(record) as usize;
         self.stored.chains[place].open[tier].push(record.clone());
         self.stored.catalogues[tier].add(self.stored.age, record.bytes().len());
@@ -211,6 +228,7 @@ impl State {
     /// Indexes a chain that is newer than all those that are indexed.
     fn index(&mut self, place: usize) {
         let head = &self.stored.chains[place].head;
+        self.anchored_by.push((self.stored.time, self.stored.time));
         self.by_id.insert(head.tenant(), place);
         if let Some(earlier) = self.by_name.insert(head.descriptor().name.clone(), place) {
             self.unlist(&self.stored.chains[earlier].head.clone());

@@ -270,7 +270,10 @@ async fn check_golden(files: &str, millis: [u64; 2]) {
         assert_eq!(&replayed, head);
     }
     let state = store.state.lock();
-    assert!(state.is_draining(&"host".parse().unwrap()) && state.chain(chains[0].0.tenant()).unwrap().barred);
+    assert!(
+        state.stored.draining.iter().map(|host| host.as_str()).eq(["host"])
+            && state.chain(chains[0].0.tenant()).unwrap().barred
+    );
     assert!(chains[1].0.is_deleted());
     assert_eq!(state.stored.time.as_millis(), millis[1]);
     assert_eq!(state.stored.revoked.len(), if files == GOLDEN_V1 { 0 } else { 2 });

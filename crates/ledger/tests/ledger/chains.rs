@@ -209,21 +209,17 @@ async fn the_added_round_trip_delays_every_call_and_holds_none_behind_another() 
 }
 
 #[tokio::test(start_paused = true)]
-async fn fences_that_trickle_in_share_messages_and_hold_no_other_call_back() {
+async fn an_idle_link_sends_each_fence_and_anchor_at_once() {
     let cluster = Cluster::new().await;
-    let mut serving = cluster.create("serving").await;
-    let messages = || cluster.metric(cluster.roles()[0], "batches_total");
+    let mut writer = cluster.create("a").await;
     sleep(millis(100)).await;
-    let (before, mut verdicts) = (messages(), Vec::new());
-    for number in 0..40 {
-        let name = format!("t{number}").parse().unwrap();
-        let writer = Writer::create(&Machine::os(), name, "host".parse().unwrap(), Vec::new());
-        verdicts.push(cluster.client.append(0, writer.head.fence.clone()));
+    for step in 0..40 {
+        let (record, began) = (if step % 4 == 0 { writer.anchor() } else { writer.boot() }, Instant::now());
+        assert_eq!(
+            (cluster.client.append(0, record).await, began.elapsed()),
+            (Verdict::Published, millis(0)),
+            "step {step}"
+        );
         sleep(millis(1)).await;
     }
-    let began = Instant::now();
-    assert_eq!(cluster.client.append(0, serving.anchor()).await, Verdict::Published);
-    assert_eq!(began.elapsed(), millis(0));
-    assert!(join_all(verdicts).await.into_iter().all(|verdict| verdict == Verdict::Published));
-    assert_eq!(messages() - before, 3.0);
 }

@@ -8,7 +8,7 @@ use std::{
 };
 
 use futures::{TryStreamExt, future::join_all};
-use keelbox_chain::{Head, Record, Rejection};
+use keelbox_chain::{Head, Owner, Record, Rejection, RunId};
 use keelbox_ledger::{Replica, ReplicaConfig, Writer};
 use keelbox_ledger_client::{Client, ClientConfig, ReplicaState, ReplicaStatus, Verdict};
 use keelbox_machine::{
@@ -84,6 +84,15 @@ impl Cluster {
     }
 
     pub async fn with(replicas: usize, groups: usize, edit: impl Fn(&mut ReplicaConfig)) -> Self {
+        Self::laid_out(replicas, groups, replicas, edit).await
+    }
+
+    pub async fn laid_out(
+        replicas: usize,
+        groups: usize,
+        group_size: usize,
+        edit: impl Fn(&mut ReplicaConfig),
+    ) -> Self {
         drop(
             tracing_subscriber::fmt()
                 .with_env_filter(tracing_subscriber::EnvFilter::from_default_env())
@@ -93,7 +102,7 @@ impl Cluster {
         let (machine, net) = (Machine::os(), Network::default());
         let place =
             |number| ReplicaAddress { name: format!("ledger-{number}"), address: format!("at-{number}:1") };
-        let layout = LedgerLayout::spread((0..replicas).map(place).collect(), groups, replicas);
+        let layout = LedgerLayout::spread((0..replicas).map(place).collect(), groups, group_size);
         let authority = Authority::generate(&machine);
         let member = |(seed, place): (u64, &ReplicaAddress)| {
             let peer = Peer::new(Role::Ledger, &place.name);
@@ -116,6 +125,13 @@ impl Cluster {
 
     pub fn connect(&self, role: Role, name: &str, config: ClientConfig) -> Client {
         connect(&self.net, &self.authority, &self.layout, Peer::new(role, name), config)
+    }
+
+    /// A run of an enclave.
+    pub fn host(&self, name: &str, run: u8) -> (Owner, Client) {
+        let owner = Owner { host: name.parse().unwrap(), address: String::new(), run: RunId([run; 16]) };
+        let config = ClientConfig { presence: Some(owner.clone()), ..Default::default() };
+        (owner, self.connect(Role::Enclave, name, config))
     }
 
     pub async fn start(&mut self, member: usize) {
@@ -190,7 +206,8 @@ impl Cluster {
 
     pub fn status(&self, member: usize, group: usize) -> ReplicaStatus {
         let running = self.members[member].running.as_ref();
-        running.map(|running| running.replica.status()[group].1.clone()).unwrap_or_default()
+        let mut groups = running.into_iter().flat_map(|running| running.replica.status());
+        groups.find(|(number, _)| *number == group).unwrap_or_default().1
     }
 
     pub fn leader(&self, group: usize) -> Option<usize> {
@@ -212,6 +229,7 @@ impl Cluster {
                 return false;
             };
             let up = (0..self.members.len()).filter(|&member| self.members[member].running.is_some());
+            let up = up.filter(|&member| self.layout.groups[group].contains(&self.members[member].name));
             up.map(|member| self.status(member, group)).all(|status| {
                 matches!(status.state, ReplicaState::Leader | ReplicaState::Follower)
                     && (status.applied, status.missing_volumes) == (leader.applied, 0)

@@ -1,5 +1,7 @@
 //! Replicas that crash, hang, are cut off or have a failing disk. Times are on the paused clock.
 
+use std::collections::BTreeSet;
+
 use futures::future::join_all;
 use keelbox_ledger_client::{ReplicaState, Verdict};
 use keelbox_machine::memory::{Faults, Loss};
@@ -25,7 +27,7 @@ async fn what_was_published_survives_a_power_cut_to_every_replica() {
 
 #[tokio::test(start_paused = true)]
 async fn a_leader_that_dies_or_hangs_stalls_writes_briefly_and_fails_none() {
-    for (hangs, longest) in [(false, millis(250)), (true, millis(420))] {
+    for (hangs, longest) in [(false, millis(20)), (true, millis(130))] {
         let mut cluster = Cluster::new().await;
         let (mut writer, [leader, ..]) = (cluster.create("a").await, cluster.roles());
         *cluster.members[leader].threads.delay.lock() = millis(2);
@@ -49,6 +51,46 @@ async fn a_leader_that_dies_or_hangs_stalls_writes_briefly_and_fails_none() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_leader_that_reaches_its_peers_but_no_host_hands_over_and_is_named() {
+    for (inward, outward) in [(true, true), (true, false), (false, true)] {
+        // With several groups, the favourite would be handed the lead back if it looked fit.
+        let cluster = Cluster::with(3, 2, |_| ()).await;
+        let hosts = [("a", 1), ("b", 2), ("c", 3)].map(|(name, run)| cluster.host(name, run));
+        sleep(seconds(5)).await;
+        let (runs, [leader, ..]) = (hosts.each_ref().map(|(owner, _)| owner.run), cluster.roles());
+        let name = cluster.members[leader].name.clone();
+        for host in ["a", "b", "c", "host"] {
+            inward.then(|| cluster.net.hold(host, &name));
+            outward.then(|| cluster.net.hold(&name, host));
+        }
+        let mut terms = BTreeSet::new();
+        for _ in 0..200 {
+            let (began, silence) = (Instant::now(), soon(hosts[0].1.silence(0, &runs)).await);
+            assert!(began.elapsed() <= millis(600), "{:?}", began.elapsed());
+            assert!(silence.iter().all(|&it| it <= millis(150)), "{silence:?}");
+            terms.insert(cluster.status(leader, 0).term);
+            sleep(millis(50)).await;
+        }
+        assert_eq!(terms.len(), 1);
+        (0..3).for_each(|member| assert_eq!(cluster.status(member, 0).cut_off, std::slice::from_ref(&name)));
+        assert_eq!(cluster.metric(leader, "cut_off"), 1.0);
+        cluster.net.heal();
+        until(|| cluster.leader(0) == Some(leader) && cluster.status(leader, 0).cut_off.is_empty()).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn one_host_that_cannot_reach_the_leader_does_not_move_it() {
+    let cluster = Cluster::new().await;
+    let _hosts = [("a", 1), ("b", 2), ("c", 3)].map(|(name, run)| cluster.host(name, run));
+    let [leader, ..] = cluster.roles();
+    let term = cluster.status(leader, 0).term;
+    cluster.net.cut("a", &cluster.members[leader].name);
+    sleep(seconds(20)).await;
+    assert_eq!((cluster.status(leader, 0).term, cluster.status(leader, 0).cut_off), (term, vec![]));
+}
+
+#[tokio::test(start_paused = true)]
 async fn slow_disks_a_stray_follower_and_short_stalls_cause_no_election() {
     let cluster = Cluster::new().await;
     let (mut writer, [leader, follower, _]) = (cluster.create("a").await, cluster.roles());
@@ -57,15 +99,19 @@ async fn slow_disks_a_stray_follower_and_short_stalls_cause_no_election() {
     sleep(seconds(3)).await;
     cluster.net.heal();
     cluster.settled().await;
-    // Longer than openraft lets a leader write without hearing from a quorum.
-    cluster.isolate(leader);
-    let mut sent = Vec::new();
-    for _ in 0..25 {
-        sent.push(cluster.client.append(0, writer.anchor()));
-        sleep(millis(10)).await;
+    // Each stall makes the followers more patient. The last two are longer than openraft lets a leader write
+    // without hearing from a quorum.
+    for stall_steps in [5, 9, 15, 25] {
+        sleep(millis(100)).await;
+        cluster.isolate(leader);
+        let mut sent = Vec::new();
+        for _ in 0..stall_steps {
+            sent.push(cluster.client.append(0, writer.anchor()));
+            sleep(millis(10)).await;
+        }
+        cluster.net.heal();
+        assert!(soon(join_all(sent)).await.iter().all(|verdict| *verdict == Verdict::Published));
     }
-    cluster.net.heal();
-    assert!(soon(join_all(sent)).await.iter().all(|verdict| *verdict == Verdict::Published));
     cluster.members.iter().for_each(|member| *member.threads.delay.lock() = millis(700));
     cluster.write(&mut writer, 100).await;
     assert_eq!((cluster.leader(0), cluster.status(follower, 0).term), (Some(leader), term));

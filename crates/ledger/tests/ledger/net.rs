@@ -28,6 +28,8 @@ pub struct Network {
     listeners: Arc<Mutex<BTreeMap<String, Listening>>>,
     /// Bytes from the first node to the second are held up.
     held: watch::Sender<BTreeSet<Pair>>,
+    /// What each node has sent and received.
+    bytes: Arc<Mutex<BTreeMap<String, usize>>>,
     /// The time that each pipeful takes to reach a node.
     pub throttles: Arc<Mutex<BTreeMap<String, Duration>>>,
 }
@@ -62,6 +64,10 @@ impl Network {
         });
     }
 
+    pub fn bytes_of(&self, node: &str) -> usize {
+        self.bytes.lock()[node]
+    }
+
     pub fn heal(&self) {
         self.held.send_replace(BTreeSet::new());
     }
@@ -70,6 +76,9 @@ impl Network {
         let (mut held, mut buffer) = (self.held.subscribe(), vec![0; PIPE_BYTES]);
         loop {
             let read = from.read(&mut buffer).await.unwrap_or(0);
+            for node in [&pair.0, &pair.1] {
+                *self.bytes.lock().entry(node.clone()).or_default() += read;
+            }
             drop(held.wait_for(|held| !held.contains(&pair)).await);
             let throttle = self.throttles.lock().get(&pair.1).filter(|_| read == PIPE_BYTES).copied();
             if let Some(throttle) = throttle {

@@ -1,9 +1,7 @@
 //! Groups, moves, presence and status.
 
-use keelbox_chain::{Owner, RunId};
-use keelbox_ledger_client::{Client, ClientConfig, ReplicaState};
+use keelbox_ledger_client::ReplicaState;
 use keelbox_machine::memory::MemoryDisk;
-use keelbox_seal::Role;
 use tokio::time::{Instant, sleep};
 
 use crate::cluster::{Cluster, millis, seconds, soon, until};
@@ -86,19 +84,10 @@ async fn a_replica_that_was_left_running_is_shut_out_by_its_replacement() {
     assert_eq!(cluster.history(&writer).await.len(), 501);
 }
 
-fn host(cluster: &Cluster, name: &str, run: u8) -> (Owner, Client) {
-    let owner = Owner { host: name.parse().unwrap(), address: String::new(), run: RunId([run; 16]) };
-    (
-        owner.clone(),
-        cluster.connect(Role::Enclave, name, ClientConfig { presence: Some(owner), ..Default::default() }),
-    )
-}
-
 #[tokio::test(start_paused = true)]
 async fn silence_counts_only_under_one_leader_that_is_listening() {
     let mut cluster = Cluster::new().await;
-    let ((alive, alive_client), (dead, dead_client)) =
-        (host(&cluster, "alive", 1), host(&cluster, "dead", 2));
+    let ((alive, alive_client), (dead, dead_client)) = (cluster.host("alive", 1), cluster.host("dead", 2));
     soon(cluster.client.set_draining(&alive.host, true)).await.unwrap();
     sleep(seconds(1)).await;
     drop(dead_client);

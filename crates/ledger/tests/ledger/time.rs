@@ -97,3 +97,20 @@ async fn no_jump_of_every_clock_ends_a_lock_early() {
     sleep(seconds(80)).await;
     assert_eq!(cluster.history(&writer).await.len(), 2);
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_successor_learns_by_when_the_anchors_before_its_fence_were_published() {
+    let mut cluster = Cluster::new().await;
+    let mut writer = cluster.create("a").await;
+    sleep(seconds(5)).await;
+    cluster.write(&mut writer, 1).await;
+    let published = true_time();
+    for _ in 0..2 {
+        sleep(seconds(5)).await;
+        cluster.publish(&writer.clone(), [writer.boot()]).await;
+    }
+    cluster.write(&mut writer, 1).await;
+    cluster.kill(cluster.roles()[0]);
+    let inherited = soon(cluster.client.inherited_time(0, writer.head.tenant())).await.unwrap().since_epoch();
+    assert!((published..=published + millis(40)).contains(&inherited), "{inherited:?} for {published:?}");
+}

@@ -1,0 +1,265 @@
+//! A client's side of the protocol with one group. No I/O: it takes events and the time, and yields messages.
+//!
+//! - Calls go to the replica that leads in the highest term, in order, and again whenever that changes.
+//! - A batch is also a heartbeat. Only a link that has nothing to carry sends a probe instead.
+//! - A late answer gets one probe at once. TCP finds a lost packet by the one behind it, and otherwise only after
+//!   200 ms.
+//! - Every message names the replicas that do not answer. While the leader is one of them, the others are told
+//!   often, so that it can hand over.
+//!
+//! Silence is counted in ticks that really ran, so a pause of this process blames no replica.
+
+use std::{collections::VecDeque, sync::Arc, time::Duration};
+
+use keelbox_wire::RoundTrip;
+use parking_lot::Mutex;
+use tokio::time::Instant;
+
+use crate::{
+    HeardTime,
+    outbox::Outbox,
+    pacer::Pacer,
+    protocol::{Batch, HEARTBEAT, MAX_BATCHES, Members, Tenure, ToClient, ToReplica},
+};
+
+/// How often a link that has nothing else to say is probed.
+const KEEPALIVE: Duration = Duration::from_secs(1);
+/// Ticks without an answer after which a link is dialled afresh.
+const TICKS_TO_HANG_UP: u32 = 30;
+/// Ticks without a call after which a group that names this host in no tenant is left.
+const TICKS_TO_LEAVE: u32 = 50;
+
+/// What callers may read of an exchange.
+#[derive(Default)]
+pub(crate) struct Shared {
+    pub time: HeardTime,
+    /// When a leader last had a quorum and answered. `None` while the group is not attended.
+    pub last_heard: Mutex<Option<Instant>>,
+    pub round_trip: Mutex<RoundTrip>,
+}
+
+pub(crate) enum Event {
+    Opened,
+    Message(ToClient),
+    Closed,
+}
+
+pub(crate) enum Action {
+    Send(ToReplica),
+    HangUp,
+}
+
+#[derive(Default)]
+struct Member {
+    link: Option<Link>,
+    /// Ticks in a row at which it had no link, or an answer was late.
+    missed: u32,
+}
+
+struct Link {
+    leading: Option<Tenure>,
+    /// The newest message.
+    sent_id: u64,
+    sent_at: Instant,
+    /// Since when nothing has been answered, if the newest message has not been.
+    waiting_since: Option<Instant>,
+    /// The newest message is a probe for a late answer.
+    has_retried: bool,
+}
+
+pub(crate) struct Exchange {
+    pub outbox: Outbox,
+    shared: Arc<Shared>,
+    /// It stands for a run of an enclave, which the leader must hear often.
+    is_present: bool,
+    members: Vec<Member>,
+    /// Whom the batches under way were sent to.
+    leader: Option<Tenure>,
+    is_holder: bool,
+    idle_ticks: u32,
+    messages: u64,
+    last_batch: Instant,
+    round_trip: RoundTrip,
+    pacer: Pacer,
+    actions: VecDeque<(usize, Action)>,
+}
+
+impl Exchange {
+    pub fn new(members: usize, is_present: bool, shared: Arc<Shared>, now: Instant) -> Self {
+        *shared.last_heard.lock() = Some(now);
+        Self {
+            outbox: Outbox::default(),
+            shared,
+            is_present,
+            members: (0..members).map(|_| Member::default()).collect(),
+            leader: None,
+            is_holder: false,
+            idle_ticks: 0,
+            messages: 0,
+            last_batch: now,
+            round_trip: RoundTrip::default(),
+            pacer: Pacer::new(now),
+            actions: VecDeque::new(),
+        }
+    }
+
+    /// Keeps the group attended, as a call does.
+    pub fn attend(&mut self) {
+        self.idle_ticks = 0;
+    }
+
+    /// Whether nothing needs this group's links any more.
+    pub fn is_over(&self) -> bool {
+        !self.is_holder && self.idle_ticks >= TICKS_TO_LEAVE && self.outbox.is_empty()
+    }
+
+    /// Whether no replica answers, as when all have moved.
+    pub fn is_cut_off(&self) -> bool {
+        (0..self.members.len()).all(|member| self.unreachable().contains(member))
+    }
+
+    pub fn handle(&mut self, member: usize, event: Event, now: Instant) {
+        match event {
+            Event::Opened => {
+                let link =
+                    Link { leading: None, sent_id: 0, sent_at: now, waiting_since: None, has_retried: false };
+                self.members[member].link = Some(link);
+                self.probe(member, now);
+            }
+            Event::Closed => self.members[member].link = None,
+            Event::Message(ToClient::Notice(notice)) => {
+                let Some(link) = &mut self.members[member].link else { return };
+                link.leading = notice.leading.filter(|tenure| usize::from(tenure.term.member) == member);
+                if link.leading.is_some() && link.leading >= self.leader {
+                    self.is_holder = notice.is_holder;
+                }
+            }
+            Event::Message(ToClient::Reply { id, answers, time, held }) => {
+                self.shared.time.note(time);
+                self.answered(member, id, now);
+                if let Some(sent) = self.outbox.answer(id, answers) {
+                    *self.shared.last_heard.lock() = Some(now);
+                    self.round_trip.note(now - sent);
+                    self.pacer.note((now - sent).saturating_sub(held), now);
+                }
+                return;
+            }
+            Event::Message(ToClient::Pong { id, serving }) => {
+                if let Some(link) = self.members[member].link.as_ref().filter(|link| link.sent_id == id)
+                    && self.leader.is_none_or(|_| self.leads(member))
+                {
+                    self.round_trip.note(now - link.sent_at);
+                }
+                self.answered(member, id, now);
+                if let Some((ago, time)) = serving {
+                    self.shared.time.note(time);
+                    let mut last_heard = self.shared.last_heard.lock();
+                    *last_heard = (*last_heard).max(now.checked_sub(ago));
+                }
+                return;
+            }
+        }
+        self.follow_leader(now);
+    }
+
+    /// To be called every [`HEARTBEAT`].
+    pub fn tick(&mut self, now: Instant) {
+        self.idle_ticks = if self.outbox.is_empty() { self.idle_ticks.saturating_add(1) } else { 0 };
+        self.outbox.forget_abandoned();
+        *self.shared.round_trip.lock() = self.round_trip;
+        let late = self.round_trip.timeout();
+        for (number, member) in self.members.iter_mut().enumerate() {
+            let is_late = |link: &Link| link.waiting_since.is_some_and(|since| now - since > late);
+            if member.link.as_ref().is_none_or(is_late) {
+                member.missed = member.missed.saturating_add(1);
+                if member.missed.is_multiple_of(TICKS_TO_HANG_UP) && member.link.take().is_some() {
+                    self.actions.push_back((number, Action::HangUp));
+                }
+            }
+        }
+        self.follow_leader(now);
+        let is_served = self.leader.is_some_and(|it| !self.unreachable().contains(it.term.member.into()));
+        for number in 0..self.members.len() {
+            let Member { link: Some(link), missed } = &self.members[number] else { continue };
+            let quiet = if self.is_present && self.leads(number) { HEARTBEAT / 2 } else { KEEPALIVE };
+            if *missed > 0 || !is_served || now - link.sent_at >= quiet {
+                self.probe(number, now);
+            }
+        }
+    }
+
+    /// The next thing to do on a member's link.
+    pub fn poll(&mut self, now: Instant) -> Option<(usize, Action)> {
+        if let Some(tenure) = self.leader
+            && self.outbox.can_send()
+            && self.paused_until(now).is_none()
+        {
+            (self.last_batch, self.idle_ticks) = (now, 0);
+            while self.outbox.can_send() {
+                let (id, unreachable) = (self.messages + 1, self.unreachable());
+                let batch = Batch { id, tenure, unreachable, ops: self.outbox.next_batch(id, now) };
+                self.send(tenure.term.member.into(), ToReplica::Batch(batch), now);
+            }
+        }
+        if let Some(tenure) = self.leader.filter(|_| self.retry_at().is_some_and(|at| at <= now)) {
+            let member = usize::from(tenure.term.member);
+            self.probe(member, now);
+            self.members[member].link.as_mut().expect("a leader has a link").has_retried = true;
+        }
+        self.actions.pop_front()
+    }
+
+    /// When the queued calls may leave, if not yet.
+    pub fn paused_until(&self, now: Instant) -> Option<Instant> {
+        // A round trip's batches must fit the window with room to spare, or they would leave in bursts.
+        let least = self.round_trip.mean().unwrap_or_default().min(HEARTBEAT) / (MAX_BATCHES as u32 / 2);
+        let due = self.last_batch + self.pacer.gap().max(least);
+        (self.outbox.has_sent() && self.outbox.can_send() && now < due).then_some(due)
+    }
+
+    /// When the leader's answer to the newest message will be late.
+    pub fn retry_at(&self) -> Option<Instant> {
+        let link = self.members[usize::from(self.leader?.term.member)].link.as_ref()?;
+        (self.outbox.has_sent() && link.waiting_since.is_some() && !link.has_retried)
+            .then(|| link.sent_at + self.round_trip.timeout())
+    }
+
+    fn leads(&self, member: usize) -> bool {
+        self.leader.is_some_and(|tenure| usize::from(tenure.term.member) == member)
+    }
+
+    fn follow_leader(&mut self, now: Instant) {
+        let leader = self.members.iter().filter_map(|member| member.link.as_ref()?.leading).max();
+        if leader != self.leader {
+            (self.leader, self.pacer) = (leader, Pacer::new(now));
+            self.outbox.take_back();
+            if let Some(tenure) = leader.filter(|_| self.is_present && self.outbox.is_empty()) {
+                self.probe(tenure.term.member.into(), now);
+            }
+        }
+    }
+
+    /// The members that have had a probe and the time to answer it, or have had no link for as long.
+    fn unreachable(&self) -> Members {
+        let ticks = 2 + self.round_trip.mean().unwrap_or(HEARTBEAT).div_duration_f32(HEARTBEAT) as u32;
+        (0..self.members.len()).filter(|&member| self.members[member].missed >= ticks).collect()
+    }
+
+    fn probe(&mut self, member: usize, now: Instant) {
+        self.send(member, ToReplica::Probe { id: self.messages + 1, unreachable: self.unreachable() }, now);
+    }
+
+    fn send(&mut self, member: usize, message: ToReplica, now: Instant) {
+        let link = self.members[member].link.as_mut().expect("messages go on open links");
+        self.messages += 1;
+        (link.sent_id, link.sent_at, link.has_retried) = (self.messages, now, false);
+        link.waiting_since.get_or_insert(now);
+        self.actions.push_back((member, Action::Send(message)));
+    }
+
+    fn answered(&mut self, member: usize, id: u64, now: Instant) {
+        let Member { link: Some(link), missed } = &mut self.members[member] else { return };
+        *missed = 0;
+        link.waiting_since = link.waiting_since.filter(|_| id != link.sent_id).map(|_| now);
+    }
+}

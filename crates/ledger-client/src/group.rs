@@ -1,0 +1,216 @@
+//! The one task that runs a client's [`Exchange`] with one group, on its links and timers.
+//!
+//! A group has links only while it is **attended**: the first group always, and another while it has calls or
+//! names this host in a tenant. So a host's links and idle traffic do not grow with the number of groups.
+
+use std::{
+    collections::BTreeSet,
+    future::poll_fn,
+    sync::Arc,
+    task::{Context, Poll},
+};
+
+use futures::{FutureExt, future::BoxFuture};
+use keelbox_chain::HostName;
+use keelbox_machine::Machine;
+use tokio::{
+    sync::{mpsc, oneshot, watch},
+    time::{Instant, Interval, MissedTickBehavior, interval_at, sleep_until},
+};
+
+use crate::{
+    ClientConfig,
+    directory::Directory,
+    exchange::{Action, Event, Exchange, Shared},
+    inquiry::Inquirer,
+    link::ReplicaLink,
+    outbox::{Call, Caller, Mailbox},
+    protocol::{Answer, FIRST_GROUP, HEARTBEAT, Op, ToClient},
+};
+
+/// What a client's groups share.
+pub(crate) struct Surroundings {
+    pub machine: Machine,
+    pub config: ClientConfig,
+    pub directory: Arc<Directory>,
+    pub inquirer: Inquirer,
+    pub revoked: watch::Sender<BTreeSet<HostName>>,
+}
+
+pub(crate) enum Request {
+    Call(Call),
+    Calls(Vec<Call>),
+    Cancel(Mailbox, Vec<u64>),
+    /// Opens the links, on which the group's present addresses come.
+    Attend,
+}
+
+pub(crate) struct Group {
+    /// It holds only what its callers are waiting for, and is emptied at least every tick.
+    requests: mpsc::UnboundedSender<Request>,
+    pub shared: Arc<Shared>,
+}
+
+impl Group {
+    pub fn start(around: &Arc<Surroundings>, number: usize) -> Self {
+        let (requests, queue) = mpsc::unbounded_channel();
+        let group = Self { requests, shared: Arc::default() };
+        if number == FIRST_GROUP {
+            group.request(Request::Attend);
+        }
+        tokio::spawn(run(around.clone(), number, group.shared.clone(), queue));
+        group
+    }
+
+    pub fn request(&self, request: Request) {
+        drop(self.requests.send(request));
+    }
+
+    pub fn submit(&self, op: Op) -> impl Future<Output = Answer> + Send + use<> {
+        let (answer, answered) = oneshot::channel();
+        self.request(Request::Call(Call { op, caller: Caller::Future(answer) }));
+        async move {
+            match answered.await {
+                Ok(answer) => answer,
+                // The runtime is shutting down.
+                Err(_) => std::future::pending().await,
+            }
+        }
+    }
+}
+
+async fn run(
+    around: Arc<Surroundings>,
+    number: usize,
+    shared: Arc<Shared>,
+    mut requests: mpsc::UnboundedReceiver<Request>,
+) {
+    while let Some(first) = requests.recv().await {
+        let (members, now) = (around.directory.members(number).len(), Instant::now());
+        let mut ticks = interval_at(now + HEARTBEAT, HEARTBEAT);
+        ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
+        let mut driver = Driver {
+            around: &around,
+            number,
+            exchange: Exchange::new(members, around.config.presence.is_some(), shared.clone(), now),
+            links: (0..members).map(|member| ReplicaLink::new(around.clone(), number, member)).collect(),
+            ticks,
+            exact: Alarm::default(),
+            coarse: Alarm::default(),
+            locating: None,
+        };
+        driver.take(first);
+        poll_fn(|context| driver.poll(context, &mut requests)).await;
+        *shared.last_heard.lock() = None;
+    }
+}
+
+struct Driver<'a> {
+    around: &'a Surroundings,
+    number: usize,
+    exchange: Exchange,
+    links: Vec<ReplicaLink>,
+    ticks: Interval,
+    /// For what delays a write, and for what may be a millisecond late.
+    exact: Alarm,
+    coarse: Alarm,
+    /// Asks the first group where this one's replicas are.
+    locating: Option<BoxFuture<'a, ()>>,
+}
+
+impl Driver<'_> {
+    fn take(&mut self, request: Request) {
+        match request {
+            Request::Call(call) => self.exchange.outbox.push(call),
+            Request::Calls(calls) => calls.into_iter().for_each(|call| self.exchange.outbox.push(call)),
+            Request::Cancel(pipe, numbers) => self.exchange.outbox.cancel(&pipe, &numbers),
+            Request::Attend => self.exchange.attend(),
+        }
+    }
+
+    /// Ends when the group is no longer attended, or the client is gone.
+    fn poll(&mut self, context: &mut Context, requests: &mut mpsc::UnboundedReceiver<Request>) -> Poll<()> {
+        loop {
+            let now = Instant::now();
+            self.receive(context, now);
+            while let Ok(request) = requests.try_recv() {
+                self.take(request);
+            }
+            while self.ticks.poll_tick(context).is_ready() {
+                self.exchange.tick(now);
+                if self.number != FIRST_GROUP && self.exchange.is_over() {
+                    return Poll::Ready(());
+                } else if self.number != FIRST_GROUP && self.exchange.is_cut_off() {
+                    self.locating.get_or_insert_with(|| self.around.inquirer.locate(self.number).boxed());
+                }
+            }
+            self.locating.take_if(|locating| locating.poll_unpin(context).is_ready());
+            self.transmit(context, now);
+            // During a pause, calls gather in their channel without waking this task.
+            let paused = self.exchange.paused_until(now);
+            if paused.is_none() {
+                match requests.poll_recv(context) {
+                    Poll::Ready(Some(request)) => {
+                        self.take(request);
+                        continue;
+                    }
+                    Poll::Ready(None) => return Poll::Ready(()),
+                    Poll::Pending => {}
+                }
+            }
+            let exact = self.links.iter().filter_map(ReplicaLink::deadline).chain(paused).min();
+            if !self.exact.has_rung(context, exact, |at| self.around.machine.sleep_exact(at))
+                && !self.coarse.has_rung(context, self.exchange.retry_at(), |at| sleep_until(at).boxed())
+            {
+                return Poll::Pending;
+            }
+        }
+    }
+
+    fn receive(&mut self, context: &mut Context, now: Instant) {
+        for (member, link) in self.links.iter_mut().enumerate() {
+            while let Some(event) = link.poll_event(context, now) {
+                if let Event::Message(ToClient::Notice(notice)) = &event {
+                    self.around.directory.learn_all(self.number, &notice.addresses);
+                    self.around.revoked.send_if_modified(|revoked| {
+                        let known = revoked.len();
+                        revoked.extend(notice.revoked.iter().cloned());
+                        revoked.len() > known
+                    });
+                }
+                self.exchange.handle(member, event, now);
+            }
+        }
+    }
+
+    fn transmit(&mut self, context: &mut Context, now: Instant) {
+        while let Some((member, action)) = self.exchange.poll(now) {
+            match action {
+                Action::Send(message) => self.links[member].send(message, now),
+                Action::HangUp => {
+                    self.links[member].redial();
+                    context.waker().wake_by_ref();
+                }
+            }
+        }
+        self.links.iter_mut().for_each(|link| link.poll_flush(context, now));
+    }
+}
+
+/// A timer that is set anew only for an earlier time. One that rings too early costs less than setting it would.
+#[derive(Default)]
+struct Alarm(Option<(Instant, BoxFuture<'static, ()>)>);
+
+impl Alarm {
+    fn has_rung(
+        &mut self,
+        context: &mut Context,
+        at: Option<Instant>,
+        set: impl FnOnce(Instant) -> BoxFuture<'static, ()>,
+    ) -> bool {
+        if let Some(at) = at.filter(|&at| self.0.as_ref().is_none_or(|(set_for, _)| at < *set_for)) {
+            self.0 = Some((at, set(at)));
+        }
+        self.0.take_if(|(_, timer)| timer.poll_unpin(context).is_ready()).is_some()
+    }
+}

@@ -1,0 +1,129 @@
+//! What the ledger knows of the fleet's hosts.
+//!
+//! The list of all hosts is kept here, and each reading fetches only what has changed. So following it costs a
+//! host nothing that grows with the fleet.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
+
+use futures::future::try_join_all;
+use keelbox_chain::{HostName, RunId};
+use tokio::{sync::watch, time::Instant};
+
+use crate::{
+    Client, Forbidden, HostInfo, RunState,
+    client::unanswered,
+    protocol::{Answer, FIRST_GROUP, HostChanges, HostsVersion, Op, QUIET_HOST, Read, Write},
+};
+
+#[derive(Default)]
+pub(crate) struct HostList {
+    version: Option<HostsVersion>,
+    /// Each with when it was read.
+    hosts: BTreeMap<HostName, (HostInfo, Instant)>,
+    draining: BTreeSet<HostName>,
+}
+
+impl HostList {
+    fn update(&mut self, HostChanges { version, changed, draining }: HostChanges, now: Instant) {
+        if Some(version) < self.version {
+            return;
+        }
+        if self.version.replace(version).is_none_or(|known| known.tenure != version.tenure) {
+            self.hosts.clear();
+        }
+        self.hosts.extend(changed.into_iter().map(|info| (info.owner.host.clone(), (info, now))));
+        self.draining = draining;
+    }
+
+    fn all(&self, revoked: &BTreeSet<HostName>, now: Instant) -> Vec<HostInfo> {
+        let present = |(name, (info, read)): (&HostName, &(HostInfo, Instant))| HostInfo {
+            silence: info.silence + if info.silence < QUIET_HOST { Duration::ZERO } else { now - *read },
+            draining: self.draining.contains(name) || revoked.contains(name),
+            revoked: revoked.contains(name),
+            ..info.clone()
+        };
+        self.hosts.iter().map(present).collect()
+    }
+}
+
+impl Client {
+    /// What the group's leader knows of each run. It holds no silence against a run until that has had the time
+    /// to come back after an election, or after the leader heard no host at all.
+    pub fn run_states(
+        &self,
+        group: usize,
+        runs: &[RunId],
+    ) -> impl Future<Output = Vec<RunState>> + Send + use<> {
+        self.read(group, Read::Runs(runs.to_vec()), |answer| match answer {
+            Answer::Runs(states) => Ok(states),
+            other => Err(other),
+        })
+    }
+
+    /// The silences of [`run_states`](Self::run_states).
+    pub fn silence(
+        &self,
+        group: usize,
+        runs: &[RunId],
+    ) -> impl Future<Output = Vec<Duration>> + Send + use<> {
+        let states = self.run_states(group, runs);
+        async { states.await.iter().map(|state| state.silence).collect() }
+    }
+
+    /// As [`silence`](Self::silence), for any run of each host.
+    pub fn host_silence(
+        &self,
+        group: usize,
+        hosts: &[HostName],
+    ) -> impl Future<Output = Vec<Duration>> + Send + use<> {
+        self.read(group, Read::HostSilence(hosts.to_vec()), |answer| match answer {
+            Answer::Silence(silence) => Ok(silence),
+            other => Err(other),
+        })
+    }
+
+    /// The hosts that the first group's present leader has heard from, in the order of their names. Just
+    /// after an election some live hosts may be missing.
+    pub fn hosts(&self) -> impl Future<Output = Vec<HostInfo>> + Send + use<> {
+        let (known, client) = (self.0.hosts.lock().version, self.clone());
+        let changes = self.read(FIRST_GROUP, Read::Hosts { known }, |answer| match answer {
+            Answer::Hosts(changes) => Ok(changes),
+            other => Err(other),
+        });
+        async move {
+            let changes = changes.await;
+            let (mut hosts, now) = (client.0.hosts.lock(), Instant::now());
+            hosts.update(*changes, now);
+            hosts.all(&client.0.around.revoked.borrow(), now)
+        }
+    }
+
+    /// Durably marks a host as one that should give its tenants away, or clears the mark.
+    pub async fn set_draining(&self, host: &HostName, draining: bool) -> Result<(), Forbidden> {
+        self.mark(FIRST_GROUP, Write::SetDraining(host.clone(), draining)).await
+    }
+
+    /// Shuts a host out of every group, for good. Only the administrator may.
+    pub async fn revoke(&self, host: &HostName) -> Result<(), Forbidden> {
+        try_join_all((0..self.groups()).map(|group| self.mark(group, Write::Revoke(host.clone())))).await?;
+        self.0.around.revoked.send_if_modified(|revoked| revoked.insert(host.clone()));
+        Ok(())
+    }
+
+    /// The hosts that are known to be revoked. Replicas announce them unasked, before their first answer and
+    /// within a second of a change. It only grows.
+    pub fn revoked(&self) -> watch::Receiver<BTreeSet<HostName>> {
+        self.0.around.revoked.subscribe()
+    }
+
+    async fn mark(&self, group: usize, write: Write) -> Result<(), Forbidden> {
+        match self.0.groups[group].submit(Op::Write(write)).await {
+            Answer::Flag(_) => Ok(()),
+            Answer::Forbidden => Err(Forbidden),
+            other => unanswered(other).await,
+        }
+    }
+}

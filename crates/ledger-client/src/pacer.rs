@@ -1,0 +1,72 @@
+//! How long a busy link leaves between batches. No I/O.
+//!
+//! Many small messages queue in the network and for the leader's threads, and fewer, larger ones do not. That
+//! queue shows as a path delay above the least one seen. The gap is twice the queue, so that a call waits on
+//! average as long here as there. With no queue there is no gap. The time for which the leader held a batch is
+//! left out, since no pace makes its disk quicker.
+
+use std::time::Duration;
+
+use tokio::time::Instant;
+
+/// The least of this many delays is a queue that stands, and not jitter.
+const STANDING_SAMPLES: usize = 8;
+/// The path's own delay is the least in the last one or two periods of this length.
+const BASE_PERIOD: Duration = Duration::from_secs(10);
+/// A longer queue is a stall, which no pace mends.
+const MAX_GAP: Duration = Duration::from_millis(15);
+
+pub(crate) struct Pacer {
+    recent: [Duration; STANDING_SAMPLES],
+    samples: usize,
+    /// The least delay in the period before and in this one, and when this one began.
+    base: [Duration; 2],
+    period_began: Instant,
+    gap: Duration,
+}
+
+impl Pacer {
+    pub fn new(now: Instant) -> Self {
+        let (recent, samples, gap) = Default::default();
+        Self { recent, samples, base: [Duration::MAX; 2], period_began: now, gap }
+    }
+
+    pub fn note(&mut self, delay: Duration, now: Instant) {
+        if now - self.period_began >= BASE_PERIOD {
+            (self.base, self.period_began) = ([self.base[1], delay], now);
+        }
+        self.base[1] = self.base[1].min(delay);
+        self.recent[self.samples % STANDING_SAMPLES] = delay;
+        self.samples += 1;
+        let standing = self.recent.into_iter().min().unwrap_or_default();
+        let queue = standing.saturating_sub(self.base[0].min(self.base[1]));
+        self.gap = (self.gap * 7 + (queue * 2).min(MAX_GAP)) / 8;
+    }
+
+    pub fn gap(&self) -> Duration {
+        self.gap
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_a_standing_queue_makes_a_gap() {
+        let mut now = Instant::now();
+        let mut pacer = Pacer::new(now);
+        let mut gap_after = |millis: &[u64], count: usize| {
+            for &delay in millis.iter().cycle().take(count) {
+                now += Duration::from_millis(10);
+                pacer.note(Duration::from_millis(delay), now);
+            }
+            pacer.gap().as_secs_f64() * 1e3
+        };
+        assert_eq!(gap_after(&[30, 45, 33, 90], 200), 0.0, "jitter");
+        assert!((3.99..=4.0).contains(&gap_after(&[32, 40], 200)), "a queue of 2 ms");
+        assert!(gap_after(&[30], 200) < 0.01, "it has drained");
+        assert!((14.99..=15.0).contains(&gap_after(&[80], 200)));
+        assert!(gap_after(&[80], 2200) < 0.01, "the path has become longer");
+    }
+}

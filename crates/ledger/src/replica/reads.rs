@@ -1,0 +1,34 @@
+//! Answers a read from the state, once its round has proved that this replica still leads.
+
+use super::leader::Leader;
+use crate::{
+    protocol::{Answer, HostChanges, HostsVersion, MAX_PAGE_HEADS, Read},
+    state::State,
+};
+
+pub(super) fn answer(state: &State, leader: &Leader, read: Read) -> Answer {
+    match read {
+        Read::Confirm(tenant, generation) => {
+            Answer::Flag(state.chain(tenant).is_some_and(|chain| chain.head.generation() == generation))
+        }
+        Read::Head(name) => Answer::Head(state.head(&name).cloned()),
+        Read::InheritedTime(tenant) => Answer::Time(state.inherited_time(tenant)),
+        Read::Heads { host, after, limit } => {
+            Answer::Heads(state.heads(host.as_ref(), after.as_ref(), limit.min(MAX_PAGE_HEADS)))
+        }
+        Read::Runs(runs) => {
+            let presence = leader.presence.lock();
+            Answer::Runs(runs.iter().map(|run| presence.run_state(run)).collect())
+        }
+        Read::HostSilence(hosts) => {
+            let presence = leader.presence.lock();
+            Answer::Silence(hosts.iter().map(|host| presence.host_silence(host)).collect())
+        }
+        Read::Hosts { known } => {
+            let known = known.filter(|known| known.tenure == leader.tenure).map_or(0, |known| known.changes);
+            let (changes, changed) = leader.presence.lock().hosts_since(known);
+            let version = HostsVersion { tenure: leader.tenure, changes };
+            Answer::Hosts(Box::new(HostChanges { version, changed, draining: state.stored.draining.clone() }))
+        }
+    }
+}
