@@ -6,6 +6,7 @@ from collections.abc import Iterator
 
 import pytest
 from fleet import ROOT, Fleet, Tenant, running
+from programs import Runner
 
 os.environ["PATH"] = f"{ROOT / '.tools/bin'}{os.pathsep}{os.environ['PATH']}"
 
@@ -35,3 +36,8 @@ def fleet(tmp_path_factory: pytest.TempPathFactory, request: pytest.FixtureReque
 @pytest.fixture
 def tenant(fleet: Fleet) -> Tenant:
     return fleet.new_tenant()
+
+
+@pytest.fixture
+def runner(fleet: Fleet, tenant: Tenant) -> Runner:
+    return Runner(fleet, tenant)

@@ -42,6 +42,9 @@ enum Command {
     Dev(dev::Args),
     /// Run a program on a tenant's volume, and hold its output until its changes are anchored
     Run(keelbox_run::Args),
+    /// List or delete a tenant's volumes
+    #[command(subcommand)]
+    Volume(keelbox_run::VolumeCommand),
     /// Put a fleet under load, check every answer, and report the waits
     Bench(Box<keelbox_bench::Args>),
     /// Attack a fleet under load as a hostile host would, and check every promise
@@ -83,6 +86,7 @@ fn run(cli: Cli) -> Result<ExitCode> {
         Command::Bench(args) => return keelbox_bench::run(*args),
         Command::Hostile(args) => return keelbox_hostile::run(args),
         Command::Run(_) => unreachable!("it starts before the process is set up"),
+        Command::Volume(command) => command.run()?.iter().for_each(|line| output::say!("{line}")),
         Command::Demo => keelbox_hostile::demo::run()?,
         Command::Operate(command) => return operate::run(&cli.fleet, command),
         Command::Dev(args) => dev::run(&args)?,

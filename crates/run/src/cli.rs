@@ -36,7 +36,7 @@ pub struct Args {
 
 /// The secret is never a flag, since any user of the machine can read those.
 #[derive(clap::Args)]
-pub(crate) struct LoginArgs {
+pub struct LoginArgs {
     /// Any host's records address, or a balancer's; repeat it to ride out the loss of a host
     #[arg(long = "address", value_name = "ADDRESS", required = true, value_parser = parse_address)]
     addresses: Vec<String>,

@@ -3,6 +3,7 @@
 mod cli;
 #[allow(clippy::disallowed_methods, reason = "the simulator runs only the volume")]
 mod gate;
+mod manage;
 mod sandbox;
 #[allow(clippy::disallowed_methods, reason = "the simulator runs only the volume")]
 mod supervisor;
@@ -11,6 +12,7 @@ mod terminal;
 pub mod volume;
 
 pub use cli::Args;
+pub use manage::VolumeCommand;
 
 use std::io::Write;
 use std::process::ExitCode;

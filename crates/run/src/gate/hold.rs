@@ -99,7 +99,7 @@ impl Held {
     pub async fn release(&mut self) -> Result<Output, Lost> {
         let chunk = match self.waiting.take() {
             Some(chunk) => chunk,
-            None => self.chunks.recv().await.expect("nothing is released after a stream's end"),
+            None => self.chunks.recv().await.ok_or_else(|| Lost("keelbox run is ending".into()))?,
         };
         chunk.barrier.await?;
         let Output::Bytes(mut bytes) = chunk.output else { return Ok(chunk.output) };

@@ -1,0 +1,118 @@
+"""Runs programs under `keelbox run`, as a user would."""
+
+import os
+import select
+import signal
+import socket
+import subprocess
+import sys
+import time
+from collections.abc import Callable, Iterator, Sequence
+from contextlib import contextmanager, suppress
+from dataclasses import dataclass
+from typing import IO, Any, TypeVar
+
+from fleet import KEELBOX, Fleet, Tenant
+
+# Separates "happens" from "does not" on a busy machine.
+PATIENCE = 60
+
+Process = subprocess.Popen[bytes]
+T = TypeVar("T")
+
+
+def shell(script: str) -> list[str]:
+    return ["sh", "-ec", script]
+
+
+def python(source: str) -> list[str]:
+    return [sys.executable, "-u", "-c", source]
+
+
+def free_port() -> int:
+    with socket.create_server(("127.0.0.1", 0)) as probe:
+        return int(probe.getsockname()[1])
+
+
+def read_line(stream: IO[bytes] | None) -> str:
+    assert stream is not None
+    assert select.select([stream], [], [], PATIENCE)[0], "no output came"
+    return stream.readline().decode()
+
+
+def is_silent(stream: IO[bytes] | socket.socket | None, seconds: float = 0) -> bool:
+    assert stream is not None
+    return not select.select([stream], [], [], seconds)[0]
+
+
+def eventually(attempt: Callable[[], T]) -> T:
+    """Waits for a result that is true, and takes a refused connection for "not yet"."""
+    deadline = time.monotonic() + PATIENCE
+    while True:
+        with suppress(ConnectionRefusedError):
+            if result := attempt():
+                return result
+        assert time.monotonic() < deadline, "it never happened"
+        time.sleep(0.02)
+
+
+def dial(port: int) -> socket.socket:
+    return eventually(lambda: socket.create_connection(("127.0.0.1", port), PATIENCE))
+
+
+@contextmanager
+def ledger_paused(fleet: Fleet) -> Iterator[None]:
+    for replica in fleet.cluster["ledger"]:
+        os.kill(replica["pid"], signal.SIGSTOP)
+    try:
+        # A signal takes a moment to stop every thread.
+        time.sleep(0.1)
+        yield
+    finally:
+        for replica in fleet.cluster["ledger"]:
+            os.kill(replica["pid"], signal.SIGCONT)
+
+
+@dataclass
+class Runner:
+    fleet: Fleet
+    tenant: Tenant
+
+    @property
+    def login(self) -> list[str]:
+        addresses = [f"--address={host['listen']['records']}" for host in self.fleet.hosts.values()]
+        return [*addresses, "--ca", self.fleet.ca, "--tenant", self.tenant.name]
+
+    @property
+    def environment(self) -> dict[str, str]:
+        return {**os.environ, "KEELBOX_SECRET": self.tenant.secret}
+
+    def argv(self, command: Sequence[str], *flags: str) -> list[str]:
+        return [str(KEELBOX), "run", *self.login, *flags, "--", *command]
+
+    @contextmanager
+    def start(
+        self, command: Sequence[str], *flags: str, wrapper: Sequence[str] = (), **options: Any
+    ) -> Iterator[Process]:
+        """Kills it when the block ends. `wrapper` goes in front of `keelbox run`."""
+        pipes = dict.fromkeys(["stdin", "stdout", "stderr"], subprocess.PIPE)
+        options = {"env": self.environment, "bufsize": 0, **pipes, **options}
+        with subprocess.Popen([*wrapper, *self.argv(command, *flags)], **options) as process:
+            try:
+                yield process
+            finally:
+                process.kill()
+
+    def finish(
+        self, command: Sequence[str], *flags: str, stdin_bytes: bytes = b"", **options: Any
+    ) -> tuple[int, bytes, str]:
+        """Gives the status, the output and the errors."""
+        with self.start(command, *flags, **options) as process:
+            output, errors = process.communicate(stdin_bytes, timeout=5 * PATIENCE)
+            return process.returncode, output, (errors or b"").decode()
+
+    def output(self, command: Sequence[str], *flags: str, **options: Any) -> str:
+        """Runs a command that must succeed."""
+        status, output, errors = self.finish(command, *flags, **options)
+        assert status == 0, f"{status}: {output!r} {errors}"
+        return output.decode()

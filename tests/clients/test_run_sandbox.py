@@ -1,0 +1,186 @@
+"""The gate is the only way out. Every socket and file that these tests try to reach is their own."""
+
+import os
+import socket
+import subprocess
+import tempfile
+from collections.abc import Iterator
+from pathlib import Path
+
+import pytest
+from programs import Runner, eventually, is_silent, python, read_line, shell
+
+# Without this capability, root gets a user namespace as any other user does.
+UNPRIVILEGED = ["setpriv", "--bounding-set=-sys_admin", "--inh-caps=-sys_admin"] if os.geteuid() == 0 else []
+both_ways = pytest.mark.parametrize("wrapper", [[], UNPRIVILEGED], ids=["as is", "unprivileged"])
+# In a user namespace of its own, a test may mount things as any user.
+PRIVATE_MOUNTS = ["unshare", "--map-root-user", "--mount", "sh", "-ec"]
+
+ATTEMPT = """
+import errno, os, socket
+def attempt(action):
+    try:
+        action()
+        print("worked")
+    except OSError as error:
+        print(errno.errorcode[error.errno])
+"""
+
+
+@pytest.fixture(params=["/tmp", "/var/tmp"])
+def outside(request: pytest.FixtureRequest) -> Iterator[Path]:
+    with tempfile.TemporaryDirectory(dir=request.param) as folder:
+        yield Path(folder)
+
+
+@both_ways
+def test_the_machine_is_readable_and_never_changed(runner: Runner, outside: Path, wrapper: list[str]) -> None:
+    (outside / "old").write_text("before\n")
+    script = (
+        f"cd {outside}; cat old; (echo after > old && touch new) 2>/dev/null && cat old || echo read-only"
+    )
+    private = outside.is_relative_to("/tmp")
+    assert runner.output(shell(script), wrapper=wrapper).split() == [
+        "before",
+        "after" if private else "read-only",
+    ]
+    assert (outside / "old").read_text() == "before\n" and not (outside / "new").exists()
+
+
+@both_ways
+def test_the_machines_sockets_and_pipes_lead_nowhere(
+    runner: Runner, outside: Path, wrapper: list[str]
+) -> None:
+    os.mkfifo(outside / "pipe")
+    with (
+        socket.create_server(str(outside / "stream"), family=socket.AF_UNIX) as stream,
+        socket.create_server(f"\0{outside}", family=socket.AF_UNIX) as abstract,
+        socket.socket(socket.AF_UNIX, socket.SOCK_DGRAM) as datagrams,
+        socket.create_server(("127.0.0.1", 0)) as tcp,
+        open(os.open(outside / "pipe", os.O_RDONLY | os.O_NONBLOCK), "rb") as pipe,
+    ):
+        datagrams.bind(str(outside / "datagrams"))
+        attempts = f"""{ATTEMPT}
+attempt(lambda: socket.socket(socket.AF_UNIX).connect("{outside}/stream"))
+attempt(lambda: socket.socket(socket.AF_UNIX).connect("\\0{outside}"))
+attempt(lambda: socket.socket(socket.AF_UNIX, socket.SOCK_DGRAM).sendto(b"x", "{outside}/datagrams"))
+attempt(lambda: socket.create_connection({tcp.getsockname()}))
+attempt(lambda: os.open("{outside}/pipe", os.O_WRONLY | os.O_NONBLOCK))
+attempt(lambda: os.write({pipe.fileno()}, b"x"))
+attempt(lambda: os.fstat({tcp.fileno()}))
+attempt(lambda: os.kill({os.getpid()}, 0))
+print(len(open("/proc/net/route").readlines()[1:]))
+"""
+        said = runner.output(
+            python(attempts), wrapper=wrapper, pass_fds=[pipe.fileno(), tcp.fileno()]
+        ).split()
+        assert said == ["ECONNREFUSED"] * 4 + ["ENXIO", "EBADF", "EBADF", "ESRCH", "0"]
+        assert all(is_silent(listener) for listener in [stream, abstract, datagrams, tcp])
+
+
+@both_ways
+def test_the_walls_cannot_be_taken_down(runner: Runner, wrapper: list[str]) -> None:
+    attempts = f"""{ATTEMPT}
+import ctypes
+libc = ctypes.CDLL(None, use_errno=True)
+def call(result):
+    if result < 0:
+        raise OSError(ctypes.get_errno(), "")
+attempt(lambda: call(libc.umount2(b"/tmp", 2)))
+attempt(lambda: call(libc.syscall(425, 1, ctypes.create_string_buffer(120))))  # io_uring_setup
+attempt(lambda: socket.socket(socket.AF_VSOCK))
+attempt(lambda: open("/proc/1/environ"))
+attempt(lambda: open("/proc/1/mem"))
+print(os.environ.get("KEELBOX_SECRET"))
+print(*sorted(line.split()[1] for line in open("/proc/mounts") if line.split()[3].startswith("rw")
+              and not line.split()[1].startswith("/tmp")))
+print(*sorted(os.listdir("/dev")))
+"""
+    assert runner.output(python(attempts), wrapper=wrapper).splitlines() == [
+        *["EPERM", "ENOSYS", "EAFNOSUPPORT", "EACCES", "EACCES", "None"],
+        "/dev/pts /dev/shm /volume",
+        "fd full null ptmx pts random shm stderr stdin stdout tty urandom zero",
+    ]
+
+
+def test_input_is_no_way_out(runner: Runner) -> None:
+    ours, theirs = socket.socketpair()
+    with ours, theirs:
+        assert (
+            runner.output(python(f"{ATTEMPT}attempt(lambda: os.write(0, b'x'))"), stdin=theirs) == "EBADF\n"
+        )
+        assert is_silent(ours)
+
+
+@both_ways
+def test_sockets_work_inside(runner: Runner, wrapper: list[str]) -> None:
+    script = """
+import socket
+for family, address in [(socket.AF_UNIX, "/tmp/own.socket"), (socket.AF_INET, ("127.0.0.1", 8080))]:
+    with socket.create_server(address, family=family) as server, socket.socket(family) as client:
+        client.connect(address)
+        client.send(b"hello")
+        print(server.accept()[0].recv(5).decode())
+"""
+    assert runner.output(python(script), wrapper=wrapper).split() == ["hello", "hello"]
+
+
+def test_files_that_the_machine_adds_or_replaces_are_seen(runner: Runner, outside: Path) -> None:
+    (outside / "config").write_text("old")
+    wait = "until [ -e go ] && grep new config; do sleep 0.1; done"
+    script = f"cd {outside}; cat config; test ! -e go; echo; {wait}"
+    with runner.start(shell(script)) as run:
+        assert read_line(run.stdout) == "old\n"
+        (outside / "next").write_text("new")
+        (outside / "next").rename(outside / "config")
+        (outside / "go").touch()
+        assert read_line(run.stdout) == "new\n"
+
+
+@both_ways
+def test_mounts_are_shown_with_what_is_beside_them(runner: Runner, outside: Path, wrapper: list[str]) -> None:
+    (outside / "a b").mkdir()
+    (outside / "file").write_text("beside\n")
+    mount = f'mount -t tmpfs none "{outside}/a b"; echo within > "{outside}/a b/file"; exec "$@"'
+    private = ["unshare", "--mount", "sh", "-ec"] if os.geteuid() == 0 else PRIVATE_MOUNTS
+    script = f'cd {outside}; cat file "a b/file"; ! touch "a b/file" 2>/dev/null'
+    assert runner.output(shell(script), wrapper=[*private, mount, "sh", *wrapper]).split() == [
+        "beside",
+        "within",
+    ]
+
+
+@pytest.mark.parametrize(
+    ("spoil", "cause"),
+    [
+        ("mount -t tmpfs none /dev", "cannot open /dev/fuse"),
+        ("echo 0 > /proc/sys/user/max_net_namespaces", "refuses new mount, network"),
+    ],
+)
+def test_without_a_sandbox_nothing_starts_and_nothing_is_taken_over(
+    runner: Runner, spoil: str, cause: str
+) -> None:
+    with runner.start(["cat"]) as first:
+        assert first.stdin is not None
+        first.stdin.write(b"one\n")
+        assert read_line(first.stdout) == "one\n"
+        wrapper = [*PRIVATE_MOUNTS, f'{spoil}; exec "$@"', "sh"]
+        status, output, errors = runner.finish(["echo", "ran"], wrapper=wrapper)
+        assert (status, output) == (125, b"") and "cannot set up the sandbox" in errors and cause in errors
+        first.stdin.write(b"two\n")
+        assert read_line(first.stdout) == "two\n"
+
+
+def test_every_process_dies_with_keelbox_run(runner: Runner, tmp_path: Path) -> None:
+    def survivors() -> list[bytes]:
+        found = subprocess.run(
+            ["grep", "-lsf-", *map(str, Path("/proc").glob("[0-9]*/cmdline"))],
+            input=bytes(tmp_path),
+            stdout=subprocess.PIPE,
+            check=False,
+        )
+        return found.stdout.split()
+
+    with runner.start(shell(f"setsid sh -c 'sleep 600; : {tmp_path}' & echo up; wait")) as run:
+        assert read_line(run.stdout) == "up\n" and survivors()
+    eventually(lambda: not survivors())

@@ -1,0 +1,171 @@
+"""Streams, statuses, signals and terminals behave as with any wrapper."""
+
+import fcntl
+import os
+import pty
+import random
+import select
+import shlex
+import signal
+import socket
+import struct
+import subprocess
+import termios
+from collections.abc import Iterator
+from contextlib import contextmanager
+from pathlib import Path
+
+import pytest
+from fleet import KEELBOX
+from programs import PATIENCE, Runner, python, read_line, shell
+
+
+@pytest.mark.parametrize(
+    ("command", "status", "message"),
+    [
+        (["true"], 0, ""),
+        (shell("echo oops >&2; exit 3"), 3, "oops"),
+        (shell("kill -KILL $$"), 137, ""),
+        (shell("sleep 600 & exit 0"), 0, ""),
+        (["no-such-program"], 127, "cannot run no-such-program"),
+        (["/etc/passwd"], 126, "cannot run /etc/passwd"),
+    ],
+)
+def test_the_status_is_the_commands(runner: Runner, command: list[str], status: int, message: str) -> None:
+    got, output, errors = runner.finish(command)
+    assert (got, output) == (status, b"") and message in errors and bool(errors) == bool(message)
+
+
+def test_a_file_named_from_the_callers_folder_gets_a_hint(runner: Runner, tmp_path: Path) -> None:
+    (tmp_path / "app.sh").write_text("echo hello")
+    status, _, errors = runner.finish(["sh", "app.sh"], cwd=tmp_path)
+    assert status != 0 and f"did you mean {tmp_path}/app.sh" in errors
+    assert runner.output(["sh", f"{tmp_path}/app.sh"]) == "hello\n"
+
+
+def test_mistakes_are_named(runner: Runner) -> None:
+    with socket.create_server(("127.0.0.1", 0)) as taken:
+        address = f"127.0.0.1:{taken.getsockname()[1]}"
+        for flag, secret, status, message in [
+            ("--publish=8443:8080", runner.tenant.secret, 2, "like 127.0.0.1:8443=8080"),
+            ("--connect=db:5432", runner.tenant.secret, 2, "like 5432=db.example.com:5432"),
+            (f"--publish={address}=80", runner.tenant.secret, 125, f"cannot listen on {address}"),
+            ("--volume=main", "", 125, "set KEELBOX_SECRET"),
+            ("--volume=main", "wrong", 125, "cannot open the volume"),
+        ]:
+            got, _, errors = runner.finish(["true"], flag, env={**os.environ, "KEELBOX_SECRET": secret})
+            assert got == status and message in errors, errors
+
+
+def test_bytes_pass_unchanged(runner: Runner) -> None:
+    sent = random.randbytes(50 << 20)
+    assert runner.finish(["cat"], stdin_bytes=sent) == (0, sent, "")
+
+
+def test_output_and_errors_to_one_place_stay_in_order(runner: Runner) -> None:
+    script = "for i in $(seq 500); do echo out; echo err >&2; done"
+    assert runner.output(shell(script), stderr=subprocess.STDOUT) == "out\nerr\n" * 500
+
+
+def test_closes_are_passed_both_ways(runner: Runner) -> None:
+    with runner.start(shell("exec >&-; read line")) as run:
+        assert read_line(run.stdout) == "" and run.poll() is None
+    with runner.start(["yes"]) as run:
+        assert read_line(run.stdout) == "y\n" and run.stdout is not None
+        run.stdout.close()
+        assert run.wait(PATIENCE) == 128 + signal.SIGPIPE
+
+
+def test_output_that_cannot_be_written_is_no_success(runner: Runner) -> None:
+    with open("/dev/full", "wb") as full:
+        status, _, errors = runner.finish(["echo", "hello"], stdout=full)
+    assert status == 125 and "No space left" in errors
+
+
+def test_signals_reach_the_command(runner: Runner) -> None:
+    signals = [signal.SIGHUP, signal.SIGINT, signal.SIGQUIT, signal.SIGUSR1, signal.SIGUSR2]
+    script = f"""
+import signal
+wanted = {[*map(int, signals)]}
+signal.pthread_sigmask(signal.SIG_BLOCK, wanted)
+print("ready")
+while True:
+    print(int(signal.sigwait(wanted)))
+"""
+    with runner.start(python(script)) as run:
+        assert read_line(run.stdout) == "ready\n"
+        for number in signals:
+            run.send_signal(number)
+            assert read_line(run.stdout) == f"{number:d}\n"
+        run.terminate()
+        assert run.wait(PATIENCE) == 128 + signal.SIGTERM
+
+
+class Terminal:
+    def __init__(self, master: int) -> None:
+        self.master = master
+        self.screen = ""
+
+    def type(self, keys: str, expected: str) -> None:
+        os.write(self.master, keys.encode())
+        while expected not in self.screen:
+            assert select.select([self.master], [], [], PATIENCE)[0], self.screen
+            self.screen += os.read(self.master, 4096).decode()
+        self.screen = self.screen.split(expected, 1)[1]
+
+    def resize(self, rows: int, columns: int) -> None:
+        fcntl.ioctl(self.master, termios.TIOCSWINSZ, struct.pack("4H", rows, columns, 0, 0))
+
+
+@contextmanager
+def login_shell(runner: Runner) -> Iterator[Terminal]:
+    master, slave = pty.openpty()
+    argv = ["setsid", "--ctty", "bash", "--norc", "--noediting", "+o", "history"]
+    environment = {**runner.environment, "PS1": "outer> "}
+    with subprocess.Popen(argv, stdin=slave, stdout=slave, stderr=slave, env=environment):
+        try:
+            yield Terminal(master)
+        finally:
+            os.close(slave)
+            os.close(master)
+
+
+def test_a_shell_inside_has_a_terminal_and_job_control(runner: Runner) -> None:
+    with login_shell(runner) as terminal:
+        terminal.resize(30, 100)
+        terminal.type("before=$(stty -g)\n", "outer> ")
+        terminal.type(shlex.join(runner.argv(["env", "PS1=in\\145r> ", "bash", "--norc"])) + "\n", "iner> ")
+        terminal.type("pwd; stty size\n", "/volume\r\n30 100\r\n")
+        terminal.resize(40, 120)
+        terminal.type("until stty size | grep 40; do :; done\n", "40 120")
+        terminal.type("sh -c 'echo $((6*7)); exec sleep 600'\n", "42")
+        terminal.type("\x03", "iner> ")
+        terminal.type("exit 9\n", "outer> ")
+        terminal.type('echo "status $?"; test $before = $(stty -g); echo "same $?"\n', "status 9\r\nsame 0")
+
+
+def test_the_outer_shell_can_suspend_resume_and_background_it(runner: Runner) -> None:
+    with login_shell(runner) as terminal:
+        terminal.type(shlex.join(runner.argv(["tr", "a-z", "A-Z"])) + "\none\n", "ONE")
+        terminal.type("\x1a", "Stopped")
+        terminal.type("fg\n", "--tenant")
+        terminal.type("two\n", "TWO")
+        terminal.type("\x04", "outer> ")
+        background = shlex.join(runner.argv(shell("test -t 1; sleep 0.5; echo $((6*7))x")))
+        terminal.type(f"{background} & wait $!; echo status $?\n", "42x\r\n")
+        terminal.type("", "status 0")
+
+
+def test_volumes_are_apart_and_can_be_listed_and_deleted(runner: Runner) -> None:
+    def volume(*words: str) -> subprocess.CompletedProcess[str]:
+        argv = [str(KEELBOX), "volume", *words, *runner.login]
+        return subprocess.run(argv, env=runner.environment, capture_output=True, text=True, check=False)
+
+    runner.output(["touch", "kept"])
+    with runner.start(shell("touch gone; ls; sleep 600"), "--volume=scratch") as run:
+        assert read_line(run.stdout) == "gone\n" and volume("list").stdout == "main\nscratch\n"
+        assert [volume("delete", "scratch", *yes).returncode for yes in [[], ["--yes"]]] == [2, 0]
+        assert run.wait(PATIENCE) == 75
+    assert "no volume named" in volume("delete", "scratch", "--yes").stderr
+    assert volume("list").stdout == "main\n" and runner.output(["ls"]) == "kept\n"
+    assert runner.output(["ls"], "--volume=scratch") == ""
