@@ -1,10 +1,11 @@
 //! Rounds of faults, each against a fresh fleet.
 
-use crate::faults::{Fault, Stage};
+use crate::faults::{Fault, Notes, Stage};
 use crate::host::processes::{Fleet, Node};
 use crate::host::search::search;
 use crate::load::{Load, check_listings, read_back};
 use crate::operator::Operator;
+use crate::programs::{self, Programs};
 use crate::recorder::Recorder;
 use crate::wait::PATIENCE;
 use crate::{Args, summary};
@@ -89,8 +90,17 @@ async fn play_round(args: &Args, dir: &Path, seed: u64, copies: usize, duration:
     let recorder = Arc::new(Recorder::new(&fleet.cluster, &fleet.cluster.tenants, ledger_rtt)?);
     let (operator, load) =
         (Operator::new(&fleet.cluster.admin_config)?, Load::start(&recorder, args.rate.get(), seed));
-    let stage =
-        Stage { fleet, operator, recorder, load, copies, scratch: dir.into(), notes: Default::default() };
+    let (mut notes, mut gated) = (Notes::default(), recorder.tenants());
+    // Those that doze stay idle.
+    gated.retain(|tenant| tenant % 3 != 2);
+    gated.truncate(fleet.hosts.len());
+    if let Some(why) = programs::why_not_here(&fleet.cluster)? {
+        notes.skipped.insert(format!("gated programs, since the sandbox cannot be set up: {why}"));
+        gated.clear();
+    }
+    let (programs, keeper) = Programs::start(&recorder, &fleet.cluster, &gated, seed)?;
+    let (scratch, notes) = (dir.into(), notes.into());
+    let stage = Stage { fleet, operator, recorder, load, programs, copies, scratch, notes };
     stage.say(format!("the time is {}", humantime::format_rfc3339_millis(std::time::SystemTime::now())));
 
     let mut deck = Vec::new();
@@ -105,8 +115,8 @@ async fn play_round(args: &Args, dir: &Path, seed: u64, copies: usize, duration:
         whole = fault.play(&stage, rng.random()).await?;
     }
 
-    let Stage { fleet, operator, recorder, load, notes, .. } = stage;
-    let most_in_flight = load.stop().await;
+    let Stage { fleet, operator, recorder, load, programs, notes, .. } = stage;
+    let (most_in_flight, ()) = tokio::join!(load.stop(), programs.stop_load());
     if whole {
         // What is read back then comes from the disks, and not from an enclave's memory.
         fleet.nodes().for_each(Node::kill);
@@ -116,12 +126,14 @@ async fn play_round(args: &Args, dir: &Path, seed: u64, copies: usize, duration:
     read_back(&recorder, if whole { PATIENCE } else { PATIENCE / 10 }).await;
     recorder.expect(&recorder.tenants(), from, Expect::NotRefused, "in the final read-back");
     if whole {
+        programs.read_back().await;
         check_listings(&recorder, from).await;
         operator.read_chains(&recorder).await;
         for account in &recorder.accounts {
             recorder.require(Promise::Anchored, operator.run(&["audit", &account.name]).await);
         }
     }
+    drop(keeper);
     fleet.nodes().for_each(Node::kill);
     search(&fleet, &recorder);
     drop(fleet);
@@ -132,5 +144,7 @@ async fn play_round(args: &Args, dir: &Path, seed: u64, copies: usize, duration:
     println!("{} faults: {}", notes.played.values().sum::<u32>(), played.join(", "));
     notes.skipped.iter().for_each(|skipped| println!("skipped: {skipped}"));
     summary::print(&recorder, most_in_flight);
-    Ok(recorder.check())
+    let mut report = recorder.check();
+    report.merge(programs.check());
+    Ok(report)
 }

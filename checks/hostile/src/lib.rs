@@ -9,6 +9,7 @@ mod faults;
 mod host;
 mod load;
 mod operator;
+mod programs;
 mod recorder;
 mod summary;
 mod wait;
@@ -59,10 +60,14 @@ pub struct Args {
     /// Only load and check this running fleet, until the time is up or SIGINT; leaves its test data there
     #[arg(long, value_name = "CLUSTER.JSON", conflicts_with_all = ["copies", "only", "dir"])]
     cluster: Option<PathBuf>,
+    /// Be the program that a round runs behind the gate
+    #[arg(long, hide = true)]
+    gated_program: bool,
 }
 
 pub fn run(args: Args) -> Result<ExitCode> {
     let passed = match &args.cluster {
+        _ if args.gated_program => Ok(programs::server::serve().map(|()| true)?),
         Some(cluster) => block_on(watch::run(&args, cluster)),
         None => block_on(wait::unless_interrupted(attack::run(&args))),
     };

@@ -10,11 +10,12 @@ mod greedy;
 mod hosts;
 mod ledger;
 mod links;
+mod programs;
 mod space;
 mod stage;
 mod tenants;
 
-pub use stage::Stage;
+pub use stage::{Notes, Stage};
 
 use crate::load::millis;
 use anyhow::Result;
@@ -64,6 +65,8 @@ pub enum Fault {
     Storm,
     WrongClock,
     Greedy,
+    KillProgram,
+    CloneProgram,
 }
 
 impl Fault {
@@ -82,6 +85,7 @@ impl Fault {
         let processes =
             matches!(self, Kill | Pause | KillDuringBoot | CloneOnCopiedDisk | CloneOnSameDisk | CutOffHost);
         let data = matches!(self, Rewind | Damage | EmptyDisk | Move | RotateSecret);
+        let program = matches!(self, KillProgram | CloneProgram);
         let others = [
             ReplicaOutage,
             ReplicaDiskLoss,
@@ -96,7 +100,7 @@ impl Fault {
         ];
         // With one copy, undoing a fault needs the tenant to stay where it is.
         let other = others.choose(rng).copied().filter(|&other| copies > 1 || other != Move);
-        other.filter(|&other| (processes || data) && other != self && rng.random_ratio(2, 3))
+        other.filter(|&other| (processes || data || program) && other != self && rng.random_ratio(2, 3))
     }
 
     async fn inject(self, episode: &mut Episode<'_>) -> Result<()> {
@@ -134,6 +138,8 @@ impl Fault {
             Fault::Storm => Box::pin(storm(episode)).await,
             Fault::WrongClock => clocks::set_wrong(episode).await,
             Fault::Greedy => greedy::play(episode).await,
+            Fault::KillProgram => programs::kill(episode).await,
+            Fault::CloneProgram => programs::clone(episode).await,
             Fault::Restore => tenants::restore(episode).await,
         }
     }

@@ -5,6 +5,7 @@ use crate::client::Endpoint;
 use crate::host::processes::{Fleet, Node};
 use crate::load::{Load, millis};
 use crate::operator::Operator;
+use crate::programs::Programs;
 use crate::recorder::Recorder;
 use crate::wait::{PATIENCE, persist};
 use anyhow::{Context, Result, ensure};
@@ -21,6 +22,7 @@ pub struct Stage {
     pub operator: Operator,
     pub recorder: Arc<Recorder>,
     pub load: Load,
+    pub programs: Arc<Programs>,
     pub copies: usize,
     /// Holds snapshots, on the same file system as the disks.
     pub scratch: PathBuf,
@@ -72,6 +74,9 @@ impl Stage {
             return false;
         }
         let served = self.recorder.now() - start;
+        if !self.programs.served(cause).await {
+            return false;
+        }
         let whole = persist(PATIENCE, async || {
             let leader = self.operator.ledger_whole().await?;
             let owners = self

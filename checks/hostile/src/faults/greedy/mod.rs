@@ -51,6 +51,11 @@ pub async fn play(episode: &mut Episode<'_>) -> Result<()> {
     let names: Vec<_> = abuses.iter().step_by(count).map(Abuse::to_string).collect();
     let what = format!("{count} on {} through {}: {}", host.name(), entry.name(), names.join("; "));
 
+    // A tenant that was moved by hand stays put unless its host seems dead, which others need not.
+    let mut pinned = guests.clone();
+    if entry.place != host.place {
+        pinned.push(admit(stage, entry).await?);
+    }
     let before = generations(stage).await?;
     episode.strike(&what).await;
     let (duration, mut most_memory) = (millis(&mut episode.rng, 4000..8000), 0);
@@ -72,13 +77,13 @@ pub async fn play(episode: &mut Episode<'_>) -> Result<()> {
         Some(node) => node.start()?,
         None => {
             let after = generations(stage).await?;
-            let rebooted = before.iter().filter(|(name, generation)| after.get(*name) != Some(generation));
-            let rebooted: Vec<_> = rebooted.map(|(name, _)| name).collect();
+            let names = pinned.iter().map(|guest| &guest.name);
+            let rebooted: Vec<_> = names.filter(|&name| after.get(name) != before.get(name)).collect();
             let otherwise = || format!("{rebooted:?} failed over or booted again under {what}");
             recorder.verify(Promise::Isolated, rebooted.is_empty(), otherwise);
         }
     }
-    for Login { name, .. } in &guests {
+    for Login { name, .. } in &pinned {
         let deleted =
             persist(PATIENCE, async || stage.operator.run(&["tenant", "delete", name, "--yes"]).await);
         recorder.require(Promise::Live, deleted.await);
