@@ -1,0 +1,210 @@
+"""Times real programs under `keelbox run`, on gocryptfs and on the bare disk.
+
+The ledger is 30 ms away, and there are three copies. Each case starts empty, and checks its answers.
+"""
+
+import argparse
+import asyncio
+import io
+import os
+import random
+import signal
+import subprocess
+import sys
+import tarfile
+import tempfile
+import time
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager, suppress
+from pathlib import Path
+
+from local_fleet import proc_field, running
+from places import Disk, Gocryptfs, Volume
+
+PROGRAMS = Path(__file__).resolve().parent / "workloads"
+BEGIN = "date +%s.%N"
+Options = argparse.Namespace
+Figures = dict[str, float]
+
+
+async def browse(port: int, clients: int, seconds: float) -> list[float]:
+    """Each client sends its next request when it has an answer. Gives the waits, in order of size."""
+    waits: list[float] = []
+    counts: list[int] = []
+
+    async def client(seconds: float) -> None:
+        reader, writer = await asyncio.open_connection("127.0.0.1", port)
+        end = time.monotonic() + seconds
+        while (sent := time.monotonic()) < end:
+            writer.write(b"POST /%d HTTP/1.1\r\nHost: test\r\n\r\n" % random.getrandbits(20))
+            await reader.readuntil(b"\r\n\r\n")
+            counts.append(int(await reader.readexactly(10)))
+            waits.append(time.monotonic() - sent)
+        writer.close()
+
+    await client(0.2)
+    waits.clear()
+    await asyncio.gather(*(client(seconds) for _ in range(clients)))
+    assert sorted(counts) == list(range(min(counts), min(counts) + len(counts)))
+    return sorted(waits)
+
+
+def web(place: Disk, options: Options) -> Figures:
+    figures = {}
+    for mode in ["DELETE", "WAL"]:
+        with place.serve(f"rm -f web.db*; exec {sys.executable} {PROGRAMS}/web.py $PORT {mode}") as port:
+            waits = asyncio.run(browse(port, 1, 2 * options.seconds))
+            figures[f"one client, {mode}: p50 ms"] = 1000 * waits[len(waits) // 2]
+            figures[f"one client, {mode}: p99 ms"] = 1000 * waits[len(waits) * 99 // 100]
+            waits = asyncio.run(browse(port, 200, options.seconds))
+            # Every client is always waiting, so the waits add up to 200 times the length of the load.
+            figures[f"200 clients, {mode}: requests/s"] = 200 * len(waits) / sum(waits)
+    return figures
+
+
+def failover(place: Disk, options: Options) -> Figures:
+    if not isinstance(place, Volume):
+        return {}
+
+    async def kill_under_load(port: int) -> list[float]:
+        asyncio.get_running_loop().call_later(2, os.kill, place.fleet.host["pid"], signal.SIGKILL)
+        return await browse(port, 8, 2 + options.seconds)
+
+    with place.serve(f"exec {sys.executable} {PROGRAMS}/web.py $PORT WAL") as port:
+        return {"longest wait, s": asyncio.run(kill_under_load(port))[-1]}
+
+
+def sqlite(place: Disk, options: Options) -> Figures:
+    figures = {}
+    for mode in ["DELETE", "WAL"]:
+        seconds, [count] = place.run(
+            f"rm -f inserts.db*; {sys.executable} {PROGRAMS}/inserts.py {mode} {options.seconds}"
+        )
+        figures[f"{mode}: commits/s"] = int(count) / seconds
+    return figures
+
+
+def valkey(place: Disk, options: Options) -> Figures:
+    server = "exec valkey-server --port $PORT --appendonly yes --appendfsync always --save '' >/dev/null"
+    count = 200_000 * options.seconds
+    with place.serve(server) as port:
+        while (
+            subprocess.run(["valkey-cli", "-p", str(port), "ping"], capture_output=True).stdout != b"PONG\n"
+        ):
+            time.sleep(0.05)
+        load = f"valkey-benchmark -p {port} -t set -d 256 -r 1000000 -c 100 -P 256 -n {count} --csv"
+        rate = subprocess.check_output(load.split(), text=True).split('"SET","')[1].split('"')[0]
+        keys = int(subprocess.check_output(["valkey-cli", "-p", str(port), "dbsize"]))
+    assert keys > 0.98 * 1e6 * (1 - (1 - 1e-6) ** count)
+    return {"SETs/s": float(rate)}
+
+
+def pgbench(place: Disk, options: Options) -> Figures:
+    # PostgreSQL refuses to run as root.
+    user = "setpriv --reuid=nobody --regid=65534 --clear-groups" if os.geteuid() == 0 else ""
+    script = f"{BEGIN}; chmod 777 .; {user} sh -es {options.seconds} < {PROGRAMS}/pgbench.sh"
+    one, eight, balanced = place.run(script)[1]
+    assert balanced == "t"
+    return {"one client: transactions/s": float(one), "8 clients: transactions/s": float(eight)}
+
+
+def archive(options: Options) -> Path:
+    """Small files of text, 50 to a folder, with sizes as uneven as in a source tree."""
+    path, rng = Path(options.scratch) / "files.tar", random.Random()
+    if not path.exists():
+        with tarfile.open(path, "w") as tar:
+            for number in range(options.files):
+                body = rng.randbytes(min(int(rng.lognormvariate(6.5, 1.2)), 100_000)).hex("\n", 30).encode()
+                entry = tarfile.TarInfo(f"files/{number // 2500}/{number // 50}/{number}.txt")
+                entry.size, entry.uid, entry.gid = len(body), os.geteuid(), os.getegid()
+                tar.addfile(entry, io.BytesIO(body))
+    return path
+
+
+def untar(place: Disk, options: Options) -> Figures:
+    unpacked, _ = place.run(f"{BEGIN}; tar xf {archive(options)}")
+    compared, _ = place.run(f"{BEGIN}; tar df {archive(options)}")
+    return {"unpack, s": unpacked, "read back after a new start, s": compared}
+
+
+def git(place: Disk, options: Options) -> Figures:
+    origin = Path(options.scratch) / "files"
+    if not origin.exists():
+        commit = "git -c user.name=test -c user.email=test@example.com -c gc.auto=0 commit -qm files"
+        script = f"tar xf {archive(options)}; cd files; git init -q; git add .; {commit}; git gc -q"
+        subprocess.run(["sh", "-ec", script], cwd=options.scratch, check=True)
+    clean = 'test -z "$(git -C clone status --porcelain 2>&1)"'
+    cloned, _ = place.run(f"{BEGIN}; git clone -q --no-hardlinks {origin} clone")
+    return {
+        "clone, s": cloned,
+        "status after a new start, s": place.run(f"{BEGIN}; {clean}")[0],
+        "status again, s": place.run(f"{clean}; {BEGIN}; {clean}")[0],
+    }
+
+
+def large_file(place: Disk, options: Options) -> Figures:
+    blocks = "import os, random; block = random.Random(1).randbytes(1 << 20)\n"
+    each = f"for n in range({options.megabytes * 10**6 >> 20}): "
+    write = f"file = open('large', 'wb', 0)\n{each}file.write(n.to_bytes(8) + block[8:])\nos.fsync(file)"
+    read = f"file = open('large', 'rb', 0)\n{each}assert file.read(1 << 20) == n.to_bytes(8) + block[8:]"
+    figures, peak_kib = {}, 0
+    for name, work in [("write", write), ("cold read", read)]:
+        place.drop_from_page_cache()
+        with place.start(f'{BEGIN}; exec {sys.executable} -c "{blocks}{work}"') as process:
+            while process.poll() is None:
+                with suppress(OSError, StopIteration):
+                    peak_kib = max(peak_kib, proc_field(process.pid, "status", "VmHWM"))
+                time.sleep(0.005)
+            figures[f"{name}, MB/s"] = options.megabytes / (time.time() - float(process.communicate()[0]))
+            assert process.returncode == 0
+    return figures | ({"peak MiB of keelbox run": peak_kib / 1024} if isinstance(place, Volume) else {})
+
+
+CASES: dict[str, Callable[[Disk, Options], Figures]] = {
+    case.__name__.replace("_", "-"): case
+    for case in [web, sqlite, valkey, pgbench, untar, git, large_file, failover]
+}
+PLACES = ["keelbox", "gocryptfs", "disk"]
+
+
+@contextmanager
+def empty(place: str, options: Options) -> Iterator[Disk]:
+    if place == "keelbox":
+        with running(
+            os.path.abspath(os.environ["KEELBOX_BIN"]), options.scratch, ["--tenants", "1"]
+        ) as fleet:
+            yield Volume(fleet)
+    else:
+        with tempfile.TemporaryDirectory(dir=options.scratch) as folder:
+            os.chmod(folder, 0o755)
+            yield Disk(Path(folder)) if place == "disk" else Gocryptfs(Path(folder))
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("cases", nargs="*", metavar="CASE", help=f"any of {', '.join(CASES)} [default: all]")
+    parser.add_argument("--on", action="append", choices=PLACES, help="only this place; may be repeated")
+    parser.add_argument("--dir", default="/var/tmp", help="a folder on the disk to measure")
+    parser.add_argument("--seconds", type=int, default=5, help="the length of each timed load")
+    parser.add_argument("--files", type=int, default=50_000, help="how many small files")
+    parser.add_argument("--megabytes", type=int, default=4000, help="the size of the large file")
+    options = parser.parse_args()
+    if unknown := set(options.cases) - set(CASES):
+        parser.error(f"there is no case {unknown.pop()}")
+    places = options.on or PLACES
+    print(f"{'':46}", *(f"{place:>9}" for place in places))
+    with tempfile.TemporaryDirectory(dir=os.path.abspath(options.dir)) as options.scratch:
+        os.chmod(options.scratch, 0o755)
+        for name in options.cases or CASES:
+            columns = []
+            for kind in places:
+                with empty(kind, options) as place:
+                    columns.append(CASES[name](place, options))
+            for figure in dict.fromkeys(figure for column in columns for figure in column):
+                values = [column.get(figure) for column in columns]
+                cells = ["" if it is None else f"{it:.{0 if it >= 100 else 2}f}" for it in values]
+                print(f"{f'{name}: {figure}':46}", *(f"{cell:>9}" for cell in cells), flush=True)
+
+
+if __name__ == "__main__":
+    main()
