@@ -1,7 +1,7 @@
 """Measures a write's wait and a host's rate, with the ledger 30 ms away. Every answer is checked.
 
 Each line gives waits in ms, as p50/p99/p99.9. In brackets is what the load cost one host: the mean wait in
-each stage of a commit (queue+sync+mirror+publish), commits a second, busy cores, peak memory, the whole
+each stage of a commit (queue+sync+publish), commits a second, busy cores, peak memory, the whole
 fleet's disk bytes written for each byte stored, and the time to boot after a kill at the end of the load.
 """
 
@@ -60,7 +60,7 @@ def measure(label: str, fleet: Fleet, seconds: int, *flags: str, one_host: bool 
     figures.append(f"lag {report['generator_lag']['p99_ms']:.1f}")
     stored_mb_per_s = sum(it["written_mb_per_s"] for it in (report, bulk) if it)
     costs = [
-        "+".join(f"{mean(f'wait_{it}_seconds') * 1e3:.2f}" for it in ("queue", "sync", "mirror", "publish")),
+        "+".join(f"{mean(f'wait_{it}_seconds') * 1e3:.2f}" for it in ("queue", "sync", "publish")),
         f"{spent['commit_bytes_count'] / seconds:.0f} commits/s",
         f"{spent['cpu_seconds'] / seconds:.2f} cores",
         f"{proc_field(fleet.host['pid'], 'status', 'VmHWM') // 1024} MiB",
@@ -99,6 +99,14 @@ def on_eight_cores(options: Options, copies: int, rate: int) -> float:
 def rates(options: Options, copies: int) -> None:
     for rate in options.rates:
         on_eight_cores(options, copies, rate)
+
+
+def all_hosts(options: Options, *flags: str) -> None:
+    """The default fleet, with each of its three hosts at the rate."""
+    for rate in options.rates:
+        with running(options.keelbox, options.dir, shape(3, 3)) as fleet:
+            load = ["--rate", str(rate), "--threads", str(max(4, rate // 12_500)), *flags]
+            measure(f"3 x {rate}", fleet, options.seconds, *load)
 
 
 def curve(options: Options) -> None:
@@ -161,6 +169,8 @@ CASES: dict[str, Callable[[Options], None]] = {
     "bulk": beside_bulk,
     "rate": lambda options: rates(options, copies=1),
     "rate-mirrored": lambda options: rates(options, copies=3),
+    "hosts": all_hosts,
+    "hosts-steady": lambda options: all_hosts(options, "--burst", "1"),
     "idle": idle,
     "soak": soak,
     "curve": curve,
@@ -179,7 +189,7 @@ def main() -> None:
         "--rates",
         type=lambda text: [int(rate) for rate in text.split(",")],
         default="100000,250000",
-        help="writes a second, for the two rate cases (default: %(default)s)",
+        help="writes a second, for the cases of rates and of hosts (default: %(default)s)",
     )
     parser.add_argument("--plot", default=SCRIPTS.parent / "docs/latency.svg", help="where curve draws")
     options = parser.parse_args()

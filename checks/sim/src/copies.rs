@@ -2,11 +2,12 @@
 
 use std::path::{Path, PathBuf};
 
-use keelbox_chain::Head;
+use keelbox_chain::{Head, RunId};
 use keelbox_enclave::Error;
 use keelbox_history::Promise;
 use keelbox_machine::{Disk, memory::Loss};
 use keelbox_region::Store;
+use keelbox_store::Log;
 
 use crate::{
     Fleet,
@@ -29,6 +30,7 @@ impl Fleet {
             .expect("it is this fleet's tenant");
         let machine = self.world.disk(site).copy_after_power_cut(Loss::All).machine();
         let store = Store::new(machine, Path::new(DISK), self.shape.region.clone());
+        Log::new(store.files(), self.authority.fleet_key().clone(), RunId([0xff; 16])).replay_into_folders();
         store.folder(&descriptor.name, id, &key).open(&head.version())?.verify_all()
     }
 

@@ -141,7 +141,7 @@ impl Version {
 }
 
 /// The first `len` bytes of a segment.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Extent {
     pub segment: SegmentId,
     pub len: u64,

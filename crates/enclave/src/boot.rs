@@ -101,6 +101,7 @@ impl<'a> Boot<'a> {
 
     async fn open(&self, head: &Head, fully: bool, healed: bool) -> Result<Opened, RegionError> {
         let env = &self.entry.env;
+        env.log.first_replay().await;
         let turn = tokio::select! {
             biased;
             turn = env.boots.acquire() => turn.ok(),
@@ -153,7 +154,10 @@ impl<'a> Boot<'a> {
             .cloned()
             .unwrap_or_else(|| Arc::new(Access { tenant, secret, closed: CancellationToken::new() }));
         let first_needs = opened.needs();
-        let shipper = env.mirrors.ship(&head, self.folder.files(), first_needs.clone());
+        let signal = env.signals.issue();
+        let on_durable = signal.clone();
+        let shipper =
+            env.mirrors.ship(&head, self.folder.files(), first_needs.clone(), move || on_durable.raise());
         let group = env.layout.group_of(&self.entry.name);
         Ok(Serving {
             env: env.clone(),
@@ -170,7 +174,7 @@ impl<'a> Boot<'a> {
             admitting: RwLock::new(true),
             long_transaction: Arc::default(),
             unpublished: Default::default(),
-            work: Notify::new(),
+            signal,
             published: Notify::new(),
             retired: CancellationToken::new(),
             began: Instant::now(),

@@ -5,7 +5,7 @@ use std::fmt;
 use prometheus_client::{
     collector::Collector,
     encoding::{DescriptorEncoder, EncodeMetric},
-    metrics::{MetricType, gauge::ConstGauge},
+    metrics::{MetricType, counter::ConstCounter, gauge::ConstGauge},
     registry::Registry,
 };
 
@@ -39,7 +39,29 @@ impl Collector for Census {
             sum(|it| it.head.descriptor().mirrors.len().saturating_sub(it.whole_mirrors.len()) as u64);
         let oldest = served().filter_map(|it| it.oldest_pending).max().unwrap_or_default();
         let store = self.0.env.store.stats();
+        let (log, buffered_bytes) = (&self.0.env.log, self.0.env.store.buffered_bytes());
+        let logged = log.stats();
+        let counters = [
+            ("log_syncs", "Records that the host's log has synced.", logged.syncs),
+            ("log_bytes", "The size of those records.", logged.written_bytes),
+            ("log_failures", "Records that the log could not take.", logged.failures),
+            (
+                "log_damaged_places",
+                "Torn or damaged places in the log files that were replayed.",
+                logged.damaged_places,
+            ),
+        ];
+        for (name, help, value) in counters {
+            ConstCounter::new(value).encode(encoder.encode_descriptor(
+                name,
+                help,
+                None,
+                MetricType::Counter,
+            )?)?;
+        }
         let gauges = [
+            ("log_lag_seconds", "How long the host's log is taking to sync.", log.lag().as_secs_f64()),
+            ("buffered_bytes", "Commits that have yet to be synced in their folders.", buffered_bytes as f64),
             (
                 "oldest_pending_write_seconds",
                 "The age of the oldest unacknowledged write.",

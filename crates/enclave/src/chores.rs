@@ -37,7 +37,7 @@ pub(crate) async fn run(serving: Arc<Serving>) {
                 chore.sweep_to_the_end();
             }
             match perform(&serving, chore).await {
-                Ok(()) => serving.work.notify_one(),
+                Ok(()) => serving.signal.raise(),
                 Err(RegionError::DiskFull) => sleep(FULL_DISK_PAUSE).await,
                 Err(error @ RegionError::Io(_)) => serving.fail(Error::disk(error)),
                 Err(error) => drop(serving.recover(error).await),

@@ -82,10 +82,6 @@ pub struct Limits {
     pub boots_at_once: usize,
     /// Steps of checkpoints and cleaning that run at once on the host.
     pub chores_at_once: usize,
-    /// The host's commits a second, past which they wait their turns and so hold more writes each.
-    pub commits_per_second: u32,
-    /// The longest wait for such a turn.
-    pub commit_wait: Duration,
     /// How long into a boot requests wait for it, rather than being told to try again.
     pub boot_wait: Duration,
     /// How long writes wait for a mirror or a checkpoint, rather than being told to try again.
@@ -109,8 +105,6 @@ impl Default for Limits {
             unwritten_bytes_per_tenant: 16 << 20,
             boots_at_once: 32,
             chores_at_once: 3,
-            commits_per_second: 10_000,
-            commit_wait: Duration::from_millis(10),
             boot_wait: Duration::from_secs(3),
             hold_wait: Duration::from_secs(2),
             stall: Duration::from_secs(5),

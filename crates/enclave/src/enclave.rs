@@ -7,6 +7,7 @@ use keelbox_ledger_client::{Client, ClientConfig};
 use keelbox_machine::Machine;
 use keelbox_mirror::Mirrors;
 use keelbox_region::Store;
+use keelbox_store::Log;
 use keelbox_wire::{Node, Services};
 use parking_lot::{Mutex, RwLock};
 use prometheus_client::registry::Registry;
@@ -18,11 +19,11 @@ use tokio_util::sync::CancellationToken;
 
 use crate::{
     Config, Tenant,
+    committer::Committer,
     env::{EVENT_QUEUE_EVENTS, Env},
     lifecycle::Order,
     metrics::Metrics,
     relay::Relays,
-    turns::Turns,
 };
 
 /// A dead predecessor's last fence can land after the first read of the heads, so they are soon read again.
@@ -37,6 +38,7 @@ const MAX_ADDRESS_BYTES: usize = 260;
 #[derive(Clone)]
 pub struct Enclave {
     pub(crate) env: Arc<Env>,
+    committer: Committer,
     pub(crate) relays: Arc<Relays>,
     /// An entry stays when its tenant leaves, as it remembers not to fight for it.
     tenants: Arc<RwLock<BTreeMap<TenantName, Tenant>>>,
@@ -78,11 +80,13 @@ impl Enclave {
         let store = Store::new(machine.clone(), &config.disk, config.region);
         check_space(&machine, &store).await;
         tokio::spawn(watch_space(machine.clone(), store.clone()));
+        let log = Log::new(store.files(), keys.clone(), me.run);
+        tokio::spawn(log.clone().run());
         let mirrors = Mirrors::new(
             machine.clone(),
             node.clone(),
             ledger.clone(),
-            store.files(),
+            log.clone(),
             keys.clone(),
             me.clone(),
             registry,
@@ -93,7 +97,7 @@ impl Enclave {
             shares: keelbox_shares::Shares::new(machine.clone(), limits.client_memory_bytes),
             boots: Semaphore::new(limits.boots_at_once),
             chores: Semaphore::new(limits.chores_at_once),
-            turns: Turns::new(limits.commits_per_second, limits.commit_wait),
+            signals: Arc::default(),
             stopping: CancellationToken::new(),
             events: broadcast::Sender::new(EVENT_QUEUE_EVENTS),
             ledger_full_until: Mutex::default(),
@@ -106,12 +110,14 @@ impl Enclave {
             node,
             ledger,
             store,
+            log,
             mirrors,
             keys,
             limits,
         });
         let enclave = Self {
             env: env.clone(),
+            committer: Committer::start(env.clone()),
             relays: Arc::default(),
             tenants: Arc::default(),
             unread_groups: watch::Sender::new(groups),
@@ -161,6 +167,8 @@ impl Enclave {
         let _ = timeout(self.env.limits.stall + Duration::from_secs(1), stopped).await;
         self.env.usage.save().await;
         self.env.mirrors.stop();
+        // What a hung disk keeps from the folders is in the log, which the next start replays.
+        let _ = timeout(self.env.limits.stall, self.env.log.empty()).await;
     }
 
     /// The tenant's entry, if this enclave has ever had to do with it.
@@ -170,7 +178,11 @@ impl Enclave {
 
     /// The tenant's entry, made at rest if there is none.
     pub(crate) fn entry(&self, name: &TenantName) -> Tenant {
-        self.tenants.write().entry(name.clone()).or_insert_with(|| Tenant::start(&self.env, name)).clone()
+        self.tenants
+            .write()
+            .entry(name.clone())
+            .or_insert_with(|| Tenant::start(&self.env, &self.committer, name))
+            .clone()
     }
 
     /// Reads one group's heads now and then, and takes up whatever they give this host to do.

@@ -8,6 +8,7 @@ use keelbox_machine::Machine;
 use keelbox_mirror::Mirrors;
 use keelbox_region::Store;
 use keelbox_seal::{FleetKey, LedgerLayout};
+use keelbox_store::Log;
 use keelbox_wire::Node;
 use parking_lot::Mutex;
 use tokio::{
@@ -16,7 +17,7 @@ use tokio::{
 };
 use tokio_util::sync::CancellationToken;
 
-use crate::{Error, Limits, metrics::Metrics, turns::Turns, usage::Usage};
+use crate::{Error, Limits, metrics::Metrics, signal::Signals, usage::Usage};
 
 /// How long writes are turned away after the ledger has said that it is full.
 const LEDGER_FULL_PAUSE: Duration = Duration::from_secs(15);
@@ -31,6 +32,7 @@ pub struct Env {
     pub ledger: Client,
     pub layout: LedgerLayout,
     pub store: Store,
+    pub log: Log,
     pub mirrors: Mirrors,
     pub keys: FleetKey,
     /// How many hosts keep each new tenant's region.
@@ -44,7 +46,7 @@ pub struct Env {
     pub(crate) metrics: Metrics,
     pub(crate) boots: Semaphore,
     pub(crate) chores: Semaphore,
-    pub(crate) turns: Turns,
+    pub(crate) signals: Arc<Signals>,
     pub(crate) events: broadcast::Sender<Event>,
     pub(crate) ledger_full_until: Mutex<BTreeMap<usize, Instant>>,
 }

@@ -1,5 +1,7 @@
 //! The enclave's Prometheus metrics. The host reads them, so they hold only counts, sizes and times.
 
+use std::time::Instant;
+
 use prometheus_client::{
     metrics::{
         counter::Counter,
@@ -7,19 +9,17 @@ use prometheus_client::{
     },
     registry::Registry,
 };
-use tokio::time::Instant;
 
-const STAGES: [(&str, &str); 4] = [
+const STAGES: [(&str, &str); 3] = [
     ("queue", "from a commit's first write until it is sealed"),
-    ("sync", "from sealing until the commit is on this disk"),
-    ("mirror", "from then until a mirror has it too"),
+    ("sync", "from sealing until the commit is durable on enough holders"),
     ("publish", "from sending its anchor until the ledger's verdict"),
 ];
 
 pub(crate) struct Metrics {
     pub fences: Counter,
     pub refusals: Counter,
-    stages: [Histogram; 4],
+    stages: [Histogram; 3],
     commit_bytes: Histogram,
     commit_writes: Histogram,
 }
@@ -43,13 +43,13 @@ impl Metrics {
         metrics
     }
 
-    pub fn committed(&self, bytes: usize, writes: u32) {
+    pub fn committed(&self, bytes: u64, writes: u32) {
         self.commit_bytes.observe(bytes as f64);
         self.commit_writes.observe(writes.into());
     }
 
     /// Takes the times at which a commit entered each stage, and left the last.
-    pub fn waited(&self, times: [Instant; 5]) {
+    pub fn waited(&self, times: [Instant; 4]) {
         for (stage, span) in self.stages.iter().zip(times.windows(2)) {
             stage.observe(span[1].duration_since(span[0]).as_secs_f64());
         }

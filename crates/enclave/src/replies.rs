@@ -7,13 +7,11 @@ use std::{
     task::{Context, Poll, Waker},
 };
 
+use keelbox_commit::{Gate, Operation, Outcome, Published, Ticket};
 use keelbox_ledger_client::{HeardTime, LedgerTime};
 use parking_lot::Mutex;
 
-use crate::{
-    Error,
-    gate::{Cleared, Gate, Operation, Outcome, Ticket},
-};
+use crate::Error;
 
 /// A generation's gate, and the tasks to wake when it moves.
 pub(crate) struct Replies(Mutex<Waiting>, HeardTime);
@@ -42,10 +40,17 @@ impl Replies {
 
     /// Moves the gate, and wakes the replies that it has decided.
     pub fn advance(&self, step: impl FnOnce(&mut Gate)) {
+        self.decide(|gate| (step(gate), None).1);
+    }
+
+    /// [`advance`](Self::advance) by a step that may close the gate, and then says why.
+    pub fn decide(&self, step: impl FnOnce(&mut Gate) -> Option<Error>) {
         let mut woken = Vec::new();
         {
             let waiting = &mut *self.0.lock();
-            step(&mut waiting.gate);
+            if let Some(cause) = step(&mut waiting.gate) {
+                waiting.cause.get_or_insert(cause);
+            }
             let (version, operation) = waiting.gate.progress();
             let live = waiting.gate.is_live();
             take_until(&mut waiting.for_version, live.then_some(version), &mut woken);
@@ -55,15 +60,14 @@ impl Replies {
     }
 
     pub fn close(&self, cause: Error) {
-        self.0.lock().cause.get_or_insert(cause);
-        self.advance(Gate::close);
+        self.decide(|gate| (gate.close(), Some(cause)).1);
     }
 
     pub fn cause(&self) -> Option<Error> {
         self.0.lock().cause.clone()
     }
 
-    fn poll(&self, ticket: Ticket, waker: &Waker) -> Poll<Result<Cleared, Error>> {
+    fn poll(&self, ticket: Ticket, waker: &Waker) -> Poll<Result<Published, Error>> {
         let mut waiting = self.0.lock();
         let cause = |waiting: &Waiting| waiting.cause.clone().expect("a gate closes with a cause");
         let wakers = match waiting.gate.outcome(ticket) {
@@ -147,7 +151,7 @@ impl<T> Pending<T> {
         }
     }
 
-    fn release(&mut self, _proof: Cleared) -> Result<T, Error> {
+    fn release(&mut self, _proof: Published) -> Result<T, Error> {
         match self.0.take() {
             Some(Held::AtGate { reply, .. }) => reply,
             _ => unreachable!("only a reply at the gate is cleared"),

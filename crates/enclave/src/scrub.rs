@@ -10,22 +10,7 @@ use crate::{Error, serving::Serving};
 const STEP_BYTES: u64 = 1 << 20;
 
 pub(crate) async fn run(serving: Arc<Serving>) {
-    tokio::join!(check_presence(&serving), scrub(&serving), secure(&serving));
-}
-
-/// An earlier boot may have healed bytes and died before it synced them. Until now the mirrors have kept them.
-async fn secure(serving: &Serving) {
-    let env = &serving.env;
-    if serving.head.lock().descriptor().holders().count() == 1 {
-        return;
-    }
-    loop {
-        sleep(env.machine.jitter(env.limits.presence_interval)).await;
-        let (folder, generation) = (serving.folder.clone(), serving.generation.number);
-        if env.machine.blocking(move || folder.secure_older_than(generation)).await.is_ok() {
-            return;
-        }
-    }
+    tokio::join!(check_presence(&serving), scrub(&serving));
 }
 
 async fn check_presence(serving: &Arc<Serving>) {
@@ -34,7 +19,8 @@ async fn check_presence(serving: &Arc<Serving>) {
         sleep(env.machine.jitter(env.limits.presence_interval)).await;
         let region = serving.region.clone();
         // Open files may no longer be the ones in the folder, so only a new generation is sure of its bytes.
-        if let Err(error) = env.machine.blocking(move || region.check_presence()).await {
+        let present = env.machine.blocking(move || region.check_presence()).await;
+        if let Err(error) = present.and_then(|()| Ok(serving.shipper.check_faults()?)) {
             serving.fail(Error::TryAgain(format!("the region changed under the enclave: {error}")));
         }
     }

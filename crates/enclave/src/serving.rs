@@ -16,10 +16,7 @@ use tokio::{
 };
 use tokio_util::sync::CancellationToken;
 
-use crate::{Error, env::Env, replies::Replies};
-
-/// A commit that grows by this many transactions has its size looked at again.
-const WRITES_PER_LOAD_CHECK: u32 = 32;
+use crate::{Error, env::Env, replies::Replies, signal::Signal};
 
 /// What sessions are bound to. It lasts through reboots, until the secret changes or the tenant leaves.
 pub(crate) struct Access {
@@ -46,8 +43,8 @@ pub(crate) struct Serving {
     /// A long transaction holds this for writing, and all others for reading.
     pub long_transaction: Arc<tokio::sync::RwLock<()>>,
     pub unpublished: crate::unpublished::Unpublished,
-    /// Wakes the pipeline.
-    pub work: Notify,
+    /// Wakes the committer.
+    pub signal: Signal,
     /// Wakes the chores.
     pub published: Notify,
     /// Cancelled when the generation takes no more requests.
@@ -73,11 +70,11 @@ pub(crate) struct Marks {
 }
 
 impl Serving {
-    /// Takes no more requests. The pipeline ends once those taken have their replies.
+    /// Takes no more requests. The generation ends once those taken have their replies.
     pub fn drain(&self) {
         *self.admitting.write() = false;
         self.retired.cancel();
-        self.work.notify_one();
+        self.signal.raise();
     }
 
     /// Ends the generation: whatever has not been sent to the ledger never will be.
@@ -86,14 +83,14 @@ impl Serving {
         self.drain();
     }
 
-    /// Notes a write into commit `number`, and says whether the pipeline should look at it now.
+    /// Notes a write into commit `number`, and says whether it is the first, which the committer must hear of.
     pub fn note_write(&self, number: u64) -> bool {
         let mut marks = self.marks.lock();
         marks.held_since = None;
         match &mut marks.open {
             Some((open, writes, _)) if *open >= number => {
                 *writes += 1;
-                *writes % WRITES_PER_LOAD_CHECK == 0
+                false
             }
             open => {
                 *open = Some((number, 1, Instant::now()));
@@ -102,11 +99,19 @@ impl Serving {
         }
     }
 
+    /// Notes that commit `number` was sealed `now`. Returns how many transactions it has, and when the first was applied.
+    pub fn note_sealed(&self, number: u64, now: Instant) -> (u32, Instant) {
+        let mut marks = self.marks.lock();
+        let (_, writes, applied) = marks.open.filter(|open| open.0 == number).unwrap_or((0, 0, now));
+        marks.oldest_pending.get_or_insert(applied);
+        (writes, applied)
+    }
+
     /// Decides whether writes are held back for the disk or a checkpoint.
     pub fn gauge_load(&self) {
-        let stats = self.region.stats();
-        let behind = stats.unwritten_bytes > self.env.limits.unwritten_bytes_per_tenant;
-        self.overloaded.store(stats.hold_writers || behind, Relaxed);
+        let is_behind = self.folder.buffered_bytes() > self.env.limits.unwritten_bytes_per_tenant
+            || self.folder.is_over_its_share();
+        self.overloaded.store(is_behind || self.region.holds_writers(), Relaxed);
     }
 
     pub fn can_publish(&self) -> bool {

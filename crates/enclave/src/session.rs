@@ -11,6 +11,7 @@ use std::{
 
 use bytes::Bytes;
 use keelbox_chain::{Head, TenantName};
+use keelbox_commit::{Arrival, Gate};
 use keelbox_ledger_client::{HeardTime, LedgerTime};
 use keelbox_machine::Machine;
 use keelbox_region::{Blob, Error as RegionError, Pins, Txn};
@@ -25,7 +26,6 @@ use tokio::{
 pub use self::submit::SLICE_WORK;
 use crate::{
     Error, Pending, Tenant,
-    gate::{Arrival, Gate},
     phase::Phase,
     replies::Replies,
     serving::{Access, Serving, plain},
@@ -134,7 +134,7 @@ impl Session {
     pub async fn arrived(&self) -> Option<Arrived> {
         let arrived = self.if_serving(|serving| {
             let arrival = serving.replies.with(Gate::arrive);
-            serving.work.notify_one();
+            serving.signal.raise();
             Arrived { replies: Arc::downgrade(&serving.replies), arrival }
         });
         // The task that asks is next on this thread.

@@ -10,6 +10,7 @@ use tokio::{
 
 use crate::{
     Error, Session,
+    committer::Committer,
     env::Env,
     lifecycle::{Lifecycle, Order},
     phase::{Entry, Phase},
@@ -21,7 +22,7 @@ use crate::{
 pub struct Tenant(pub(crate) Arc<Entry>, mpsc::UnboundedSender<Order>);
 
 impl Tenant {
-    pub(crate) fn start(env: &Arc<Env>, name: &TenantName) -> Self {
+    pub(crate) fn start(env: &Arc<Env>, committer: &Committer, name: &TenantName) -> Self {
         let (orders, inbox) = mpsc::unbounded_channel();
         let tenant = Self(
             Arc::new(Entry {
@@ -34,7 +35,7 @@ impl Tenant {
             }),
             orders,
         );
-        tokio::spawn(Lifecycle::new(tenant.0.clone(), inbox).run());
+        tokio::spawn(Lifecycle::new(tenant.0.clone(), committer.clone(), inbox).run());
         tenant
     }
 

@@ -90,7 +90,10 @@ async fn a_hung_region_on(host: usize) {
     let hang = Hang::on(&disks[host]);
     let piece = Bytes::from(vec![7; 64 << 10]);
     let (flooder, flood) = (hung.clone(), piece.clone());
-    let write = hung.submit(|txn| txn.put(Space::Records, b"key", "lost".into())).await;
+    // A small write is durable in the host's log. One that is too long for the log waits for the folder.
+    assert_eq!(put(&hung).await, Ok(()));
+    let long = Bytes::from(vec![8; 256 << 10]);
+    let write = hung.submit(move |txn| txn.put(Space::Records, b"key", long.clone())).await;
     tokio::spawn(async move { join_all((0..400).map(|_| flooder.stage(flood.clone()))).await });
     while hang.threads() < 2 {
         sleep(Duration::from_millis(10)).await;

@@ -94,16 +94,28 @@ impl Healer {
     }
 
     pub async fn heal(&self, head: &Head, folder: &Folder, mismatch: &Mismatch) -> Result<(), HealError> {
+        // The bytes may be on this disk after all: in the log of a clone, or set aside.
+        let is_replayed = self.host.log.replay().await;
         let (own, wants) = (folder.clone(), mismatch.wants.clone());
-        if self
-            .host
-            .machine
-            .blocking(move || own.take_back(&wants))
-            .await
-            .map_err(|_| HealError::Unreachable)?
-        {
+        let look = move || {
+            let has_come = wants.iter().any(|want| own.read(want.segment, want.offset, 0).is_ok());
+            if has_come { Ok(true) } else { own.take_back(&wants) }
+        };
+        if self.host.machine.blocking(look).await.map_err(|_| HealError::Unreachable)? {
             return Ok(());
         }
+        match self.heal_from_others(head, folder, mismatch).await {
+            Err(HealError::NobodyHasIt) if !is_replayed => Err(HealError::Unreachable),
+            healed => healed,
+        }
+    }
+
+    async fn heal_from_others(
+        &self,
+        head: &Head,
+        folder: &Folder,
+        mismatch: &Mismatch,
+    ) -> Result<(), HealError> {
         let bytes = mismatch.wanted_bytes().min(LARGE_BYTES + 1);
         let (others, _wanting) =
             (self.wanted_bytes.fetch_add(bytes, Relaxed), Wanting(&self.wanted_bytes, bytes));

@@ -1,17 +1,17 @@
 //! What shipping, holding and healing share.
 
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 
 use futures::FutureExt;
 use keelbox_chain::{Head, Owner};
 use keelbox_ledger_client::Client;
 use keelbox_machine::Machine;
 use keelbox_seal::FleetKey;
-use keelbox_store::{Folder, Store};
+use keelbox_store::{Folder, Log};
 use keelbox_wire::Node;
 use parking_lot::Mutex;
 use prometheus_client::registry::Registry;
-use tokio::sync::Semaphore;
+use tokio::{sync::Semaphore, time::timeout};
 use tokio_util::sync::CancellationToken;
 
 use crate::{directory::Directory, metrics::Metrics, pace::Pace};
@@ -20,17 +20,19 @@ use crate::{directory::Directory, metrics::Metrics, pace::Pace};
 const BACKGROUND_BYTES_PER_SECOND: u64 = 260_000_000;
 /// After a restart every copy is compared at once, which must not take a thread each.
 const COMPARISONS_AT_ONCE: usize = 8;
+/// A folder that is busy or hung for this long gives its turn to the next comparison.
+const COMPARISON_TURN: Duration = Duration::from_millis(100);
 
 pub(crate) struct Host {
     pub machine: Machine,
     pub me: Owner,
     pub ledger: Client,
-    pub store: Store,
+    pub log: Log,
     pub directory: Directory,
     pub metrics: Metrics,
     pub outgoing: Pace,
     pub incoming: Pace,
-    pub comparisons: Semaphore,
+    comparisons: Semaphore,
     /// Heads that have superseded generations of this host, until the enclave takes them.
     pub successors: Mutex<Vec<Head>>,
     pub keys: FleetKey,
@@ -42,7 +44,7 @@ impl Host {
         machine: Machine,
         node: Node,
         ledger: Client,
-        store: Store,
+        log: Log,
         keys: FleetKey,
         me: Owner,
         registry: &mut Registry,
@@ -51,7 +53,7 @@ impl Host {
             machine,
             me,
             ledger,
-            store,
+            log,
             directory: Directory::new(node),
             metrics: Metrics::register(registry),
             outgoing: Pace::new(BACKGROUND_BYTES_PER_SECOND),
@@ -70,12 +72,23 @@ impl Host {
     pub fn folder(&self, head: &Head) -> Option<Folder> {
         let descriptor = head.descriptor();
         let key = self.keys.unseal_key(head.tenant(), &descriptor.sealed_key).ok()?;
-        Some(self.store.folder(&descriptor.name, head.tenant(), &key))
+        Some(self.log.store().folder(&descriptor.name, head.tenant(), &key))
     }
 
     /// Whether `head` gives this host a copy to keep.
     pub fn keeps(&self, head: &Head) -> bool {
         !head.is_deleted() && head.descriptor().holders().any(|holder| *holder == self.me.host)
+    }
+
+    /// Runs a blocking job that compares a folder, when its turn has come.
+    pub async fn compare<T: Send + 'static>(&self, job: impl FnOnce() -> T + Send + 'static) -> T {
+        let turn = self.comparisons.acquire().await;
+        let mut job = std::pin::pin!(self.machine.blocking(job));
+        if let Ok(done) = timeout(COMPARISON_TURN, &mut job).await {
+            return done;
+        }
+        drop(turn);
+        job.await
     }
 
     pub fn until_stopped<F: Future<Output = ()>>(&self, work: F) -> impl Future<Output = ()> + use<F> {

@@ -12,11 +12,9 @@ mod directory;
 mod heal;
 mod hold;
 mod host;
-mod journal;
 mod metrics;
 mod pace;
 mod protocol;
-mod ranges;
 mod seed;
 mod ship;
 
@@ -24,15 +22,14 @@ use std::{io, sync::Arc, time::Duration};
 
 pub use heal::HealError;
 pub use hold::Held;
-pub use journal::{Replayed, replay};
 use keelbox_chain::{Head, HostName, Owner, TenantId, TenantName};
 use keelbox_ledger_client::Client;
 use keelbox_machine::Machine;
 use keelbox_seal::{FleetKey, Role};
-use keelbox_store::{Extent, Folder, Mismatch, Store};
+use keelbox_store::{Extent, Folder, Log, Mismatch};
 use keelbox_wire::{Node, Services};
 use prometheus_client::registry::Registry;
-pub use ship::{Progress, Shipper, Tally};
+pub use ship::{Progress, Shipper};
 
 use crate::{heal::Healer, hold::Holder, host::Host, ship::Shipping};
 
@@ -51,12 +48,12 @@ impl Mirrors {
         machine: Machine,
         node: Node,
         ledger: Client,
-        store: Store,
+        log: Log,
         keys: FleetKey,
         me: Owner,
         registry: &mut Registry,
     ) -> Self {
-        let host = Host::start(machine, node, ledger, store, keys, me, registry);
+        let host = Host::start(machine, node, ledger, log, keys, me, registry);
         let healer = Healer::new(&host);
         Self {
             holder: Holder::start(&host, &healer),
@@ -118,9 +115,16 @@ impl Mirrors {
     }
 
     /// Starts shipping a generation whose fence is `head`. `needs` is what the head's version needs.
-    pub fn ship(&self, head: &Head, folder: Folder, needs: Vec<Extent>) -> Shipper {
+    /// `on_durable` is called whenever [`Shipper::durable`] has moved, and must not block.
+    pub fn ship(
+        &self,
+        head: &Head,
+        folder: Folder,
+        needs: Vec<Extent>,
+        on_durable: impl Fn() + Send + Sync + 'static,
+    ) -> Shipper {
         self.holder.learn(head);
-        self.shipping.ship(head, folder, &needs)
+        self.shipping.ship(head, folder, needs, Box::new(on_durable))
     }
 
     /// Makes `needs` durable on `to`. They are of the generation after `head`'s, so no copy drops them before that.

@@ -10,7 +10,6 @@ pub(crate) struct Metrics {
     pub shipped_bytes: Counter,
     pub caught_up_bytes: Counter,
     pub healed_bytes: Counter,
-    pub syncs: Counter,
     pub scrubbed_bytes: Counter,
     pub faults: Counter,
     pub missing_copies: Gauge,
@@ -29,7 +28,6 @@ impl Metrics {
                 &metrics.caught_up_bytes,
             ),
             ("healed_bytes", "Bytes fetched from other hosts to repair this one", &metrics.healed_bytes),
-            ("syncs", "Syncs of commits held for other hosts", &metrics.syncs),
             ("scrubbed_bytes", "Bytes of held copies that the scrub has checked", &metrics.scrubbed_bytes),
             ("faults", "Times that a held copy was found damaged, missing or unwritable", &metrics.faults),
         ] {

@@ -21,7 +21,7 @@ pub(crate) const PIECE_BYTES: u64 = 1 << 20;
 pub(crate) struct Ticket(pub [u8; 12]);
 
 /// Where a chunk lies.
-pub(crate) type Span = (SegmentId, Range<u64>);
+pub type Span = (SegmentId, Range<u64>);
 
 pub(crate) fn span(chunk: &Chunk) -> Span {
     (chunk.segment, chunk.offset..chunk.end())
@@ -58,7 +58,7 @@ pub(crate) enum Notice {
 }
 
 /// A call on the bulk link.
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 pub(crate) enum Request {
     /// Puts and syncs chunks. No write waits for a refill, so the mirror paces those of all its owners together.
     Put { ticket: Ticket, chunks: Vec<Chunk>, is_refill: bool },

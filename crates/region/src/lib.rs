@@ -6,7 +6,7 @@
 //! ```text
 //! Store::folder -> Folder::open -> Opened::begin -> Region
 //!
-//! Region::transact -> seal -> persist -> (the caller anchors it) -> published
+//! Region::transact -> seal -> (the caller makes it durable, and anchors it) -> published
 //! Region::chore -> Chore::step ... -> finish -> seal ...
 //! ```
 //!

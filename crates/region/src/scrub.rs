@@ -25,7 +25,7 @@ impl Region {
         let (version, number, _kept) = {
             let state = self.0.state.lock();
             let number = state.table.all().find(|it| it.id == segment).map(|it| it.number);
-            (state.persisted, number, state.table.all().cloned().collect::<Vec<_>>())
+            (state.head, number, state.table.all().cloned().collect::<Vec<_>>())
         };
         let Some(number) = number else { return Ok(()) };
         let opened = Opened::read(self.folder(), version).map_err(|it| self.folder().widen(it, &[]))?;

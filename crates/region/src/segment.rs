@@ -8,7 +8,7 @@ use std::sync::{
 use bytes::Bytes;
 use keelbox_chain::{Digest, SegmentId, Version};
 use keelbox_machine::File;
-use keelbox_store::read_exact;
+use keelbox_store::{Buffered, read_exact};
 use parking_lot::Mutex;
 
 use crate::{
@@ -29,12 +29,16 @@ pub struct Segment {
     serial: u64,
     folder: Folder,
     cipher: OnceLock<Cipher>,
-    /// The gap-free prefix that is in the file.
+    /// The gap-free prefix that is in the file, or in the folder's buffer.
     written: AtomicU64,
     synced: AtomicU64,
     /// Bytes that an earlier generation left after the prefix.
     pub trailing_bytes: u64,
     closed: AtomicBool,
+    /// It takes this generation's commits, which go by the folder's buffer.
+    is_buffered: AtomicBool,
+    /// Kept open while bytes are unsynced, or the system could forget that it failed to write them.
+    unsynced_file: Mutex<Option<Arc<dyn File>>>,
     /// Held through a sync, because only one of two concurrent syncs may be told of a failure.
     sync_failure: Mutex<Option<Error>>,
 }
@@ -57,6 +61,8 @@ impl Segment {
             synced: AtomicU64::new(extent.len),
             trailing_bytes,
             closed: AtomicBool::new(extent.len > 0),
+            is_buffered: AtomicBool::new(false),
+            unsynced_file: Mutex::new(None),
             sync_failure: Mutex::new(None),
         })
     }
@@ -110,6 +116,10 @@ impl Segment {
 
     /// Blocking. The body that `place` points at, from the disk.
     pub fn read(&self, place: &Place) -> Result<Bytes, Error> {
+        // The buffer first: bytes leave it only once they are in the file.
+        if let Some(body) = self.read_buffered(place) {
+            return Ok(body);
+        }
         if let Some(file) = self.cache().files.get(&self.serial)
             && let Ok(Some(body)) = self.read_from(&*file, place)
         {
@@ -133,9 +143,36 @@ impl Segment {
 
     /// A short body, if the system has it in memory. That takes less time than handing it to another thread.
     pub fn read_without_waiting(&self, place: &Place) -> Option<Bytes> {
-        let file = (place.len <= MAX_QUICK_BYTES).then(|| self.cache().files.get(&self.serial))??;
+        if place.len > MAX_QUICK_BYTES {
+            return None;
+        }
+        if let Some(body) = self.read_buffered(place) {
+            return Some(body);
+        }
+        let file = self.cache().files.get(&self.serial)?;
         let mut frame = vec![0; place.frame_bytes() as usize];
         file.read_without_waiting(&mut frame, place.offset.into()).then(|| self.verify(place, frame))?
+    }
+
+    fn read_buffered(&self, place: &Place) -> Option<Bytes> {
+        self.verify(
+            place,
+            self.folder.read_buffered(self.id, place.offset.into(), place.frame_bytes() as usize)?,
+        )
+    }
+
+    /// Hands a commit's chunks to the folder's buffer. No I/O.
+    pub fn buffer(&self, chunks: Vec<Chunk>) -> Buffered {
+        let end = chunks.last().expect("a commit has a frame").end();
+        let buffered = self.folder.buffer(chunks);
+        self.is_buffered.store(true, SeqCst);
+        self.written.store(end, SeqCst);
+        buffered
+    }
+
+    /// Whether `generation` writes this segment's file itself, as it does for bulk bytes.
+    pub fn is_bulk_of(&self, generation: u64) -> bool {
+        self.id.generation == generation && !self.is_buffered.load(SeqCst)
     }
 
     fn verify(&self, place: &Place, frame: Vec<u8>) -> Option<Bytes> {
@@ -161,7 +198,7 @@ impl Segment {
     }
 
     /// Blocking. Appends chunks without a sync, and returns the newly opened file that they went through.
-    pub fn append<'a>(&self, chunks: impl IntoIterator<Item = &'a Chunk>) -> Result<Arc<dyn File>, Error> {
+    fn append<'a>(&self, chunks: impl IntoIterator<Item = &'a Chunk>) -> Result<Arc<dyn File>, Error> {
         let headroom = &self.folder.store().headroom;
         let file = self.open_for_writing()?;
         for chunk in chunks {
@@ -169,6 +206,7 @@ impl Segment {
             file.write_at(&chunk.bytes, chunk.offset).map_err(|error| headroom.explain(error))?;
             self.written.store(chunk.end(), SeqCst);
         }
+        self.unsynced_file.lock().get_or_insert_with(|| file.clone());
         Ok(file)
     }
 
@@ -202,21 +240,17 @@ impl Segment {
         let (synced, written) = (self.synced.load(SeqCst), self.written());
         if synced < written {
             self.flush(file).map_err(|error| failure.insert(error).clone())?;
-            self.mark_synced(written);
+            self.synced.store(written, SeqCst);
+            self.folder.add_own(self.id, written);
         }
+        self.unsynced_file.lock().take_if(|_| self.unsynced_bytes() == 0);
         Ok(())
     }
 
     /// Blocking. Syncs the file, and its name unless that is known to be durable.
-    pub fn flush(&self, file: &dyn File) -> Result<(), Error> {
+    fn flush(&self, file: &dyn File) -> Result<(), Error> {
         file.sync()?;
         if self.synced.load(SeqCst) == 0 { Ok(self.folder.sync_names()?) } else { Ok(()) }
-    }
-
-    /// Every sync of the first `len` bytes has succeeded.
-    pub fn mark_synced(&self, len: u64) {
-        self.synced.store(len, SeqCst);
-        self.folder.add_own(self.id, len);
     }
 }
 

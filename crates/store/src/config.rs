@@ -21,3 +21,29 @@ pub struct Config {
     /// The most that background work syncs at once. The log's sizes follow it.
     pub sync_bytes: u64,
 }
+
+impl Config {
+    /// A longer commit is not worth writing twice, and would keep other tenants' commits waiting in the log.
+    pub(crate) fn logged_bytes(&self) -> u64 {
+        (self.sync_bytes / 8).min(64 << 10)
+    }
+
+    /// The step by which a file of the log grows.
+    pub(crate) fn log_step_bytes(&self) -> u64 {
+        self.sync_bytes / 16
+    }
+
+    pub(crate) fn log_file_bytes(&self) -> u64 {
+        self.sync_bytes * 16
+    }
+
+    /// A folder that has buffered this much is synced without waiting for its turn.
+    pub(crate) fn folder_buffer_bytes(&self) -> u64 {
+        self.sync_bytes / 4
+    }
+
+    /// The most that all folders buffer before the largest buffers hold their writers back.
+    pub fn buffer_bytes(&self) -> u64 {
+        self.log_file_bytes() * 2
+    }
+}

@@ -66,6 +66,10 @@ impl Headroom {
         self.least_ballast_bytes() + self.chore_bytes()
     }
 
+    pub fn total_bytes(&self) -> u64 {
+        self.total_bytes.load(Relaxed)
+    }
+
     pub fn free_bytes(&self) -> u64 {
         self.free_bytes.load(Relaxed)
     }

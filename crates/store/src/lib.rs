@@ -1,4 +1,9 @@
-//! A host's disk: one folder of segments for each tenant, on its owner and its mirrors alike.
+//! A host's disk: one folder of segments for each tenant, on its owner and its mirrors alike, and one log.
+//!
+//! ```text
+//! Folder::buffer -> Persister::push -> the log, one sync for many tenants -> durable
+//!                \-> seconds later, in large writes: the folder's own files -> the log's file is used again
+//! ```
 //!
 //! A store knows frames and where they lie, and nothing of what is in them. Calls marked *blocking* touch the disk
 //! and belong in `Machine::blocking`.
@@ -9,12 +14,16 @@ mod error;
 mod folder;
 pub mod frame;
 mod headroom;
+mod log;
+mod persister;
 mod store;
 
 pub use blocks::{bad_block_reads, read_exact};
 pub use config::{Config, MAX_BODY_BYTES, MAX_CHUNK_BYTES};
 pub use error::{Error, Mismatch, MismatchKind, Want};
-pub use folder::{Chunk, Folder, ScrubCursor, Scrubbed, SetAside};
+pub use folder::{Buffered, Chunk, Faults, Folder, ScrubCursor, Scrubbed, SetAside};
 pub use headroom::Headroom;
 pub use keelbox_chain::Extent;
+pub use log::{Log, LogStats};
+pub use persister::Persister;
 pub use store::Store;

@@ -4,7 +4,10 @@ use std::{
     collections::{BTreeMap, BTreeSet},
     io,
     path::{Path, PathBuf},
-    sync::{Arc, Weak},
+    sync::{
+        Arc, Weak,
+        atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed},
+    },
 };
 
 use keelbox_chain::{TenantId, TenantName};
@@ -26,6 +29,9 @@ pub(crate) struct Shared {
     pub config: Config,
     pub tenants_dir: PathBuf,
     pub headroom: Arc<Headroom>,
+    /// What all the folders have in their write buffers.
+    pub buffered_bytes: AtomicU64,
+    pub serials: AtomicUsize,
     pub folders: Mutex<BTreeMap<(TenantName, TenantId), Weak<folder::Shared>>>,
     /// Folders whose entries are durable. `None` until the folders above them have been synced.
     rooted: Mutex<Option<BTreeSet<String>>>,
@@ -37,6 +43,8 @@ impl Store {
         Self(Arc::new(Shared {
             tenants_dir: disk.join("tenants"),
             headroom: Arc::new(Headroom::new(machine.disk.clone(), disk, &config)),
+            buffered_bytes: AtomicU64::new(0),
+            serials: AtomicUsize::new(0),
             folders: Mutex::default(),
             rooted: Mutex::default(),
             machine,
@@ -68,6 +76,15 @@ impl Store {
         self.0.sync_upwards(dir, usize::MAX)
     }
 
+    pub fn machine(&self) -> &Machine {
+        &self.0.machine
+    }
+
+    /// The commits that are in memory and in the log, and not yet synced in their folders.
+    pub fn buffered_bytes(&self) -> u64 {
+        self.0.buffered_bytes.load(Relaxed)
+    }
+
     pub fn config(&self) -> &Config {
         &self.0.config
     }
@@ -82,6 +99,8 @@ impl Store {
 
     /// Blocking. Removes every file that carries the id of a deleted tenant, and then its folder if that is empty.
     pub fn destroy(&self, name: &TenantName, id: TenantId) -> Result<(), Error> {
+        let open = self.0.folders.lock().get(&(name.clone(), id)).and_then(Weak::upgrade);
+        open.map(Folder).inspect(|folder| folder.unbuffer(|_| true));
         let dir = self.0.dir(name);
         for file in self.0.list(&dir)?.iter().filter(|file| names::owner(file) == Some(id)) {
             self.0.remove(&dir.join(file))?;

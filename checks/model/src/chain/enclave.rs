@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 
 use keelbox_chain::{Head, Record, Version};
-use keelbox_enclave::gate::{Arrival, Gate, Operation, Outcome, Ticket};
+use keelbox_commit::{Arrival, Gate, Operation, Outcome, Quorum, Tally, Ticket};
 use keelbox_machine::planted::Bug;
 
 use super::{Chain, Disk, Flaw, State, Step, needs_of, writes_of};
@@ -145,7 +145,9 @@ impl Serving {
                     state.disk.synced |= needs_of(version) & state.disk.present;
                 }
                 let anchor = self.tip.anchor(version, &model.key);
-                self.anchors.push_back((self.gate.begin_anchor(version.number)?, anchor.clone()));
+                // The mirrors model checks what makes a commit durable.
+                let durable = Tally::new(version.number, &[], 0, Quorum::Owner).durable();
+                self.anchors.push_back((self.gate.begin_anchor(durable)?, anchor.clone()));
                 state.in_flight.push(anchor.clone());
                 self.tip.advance(anchor);
             }

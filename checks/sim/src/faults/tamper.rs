@@ -29,7 +29,7 @@ pub fn wipe(disk: &MemoryDisk, path: &Path) {
 pub fn damage(disk: &MemoryDisk, rng: &mut SmallRng) -> Option<PathBuf> {
     let path = disk.files(Path::new(DISK)).choose(rng)?.clone();
     let edit = |bytes: &mut Vec<u8>| {
-        // Logs and journals end in zeros that hold nothing.
+        // Logs end in zeros that hold nothing.
         let written = bytes.iter().rposition(|&byte| byte != 0).map_or(0, |last| last + 1);
         let at = rng.random_range(0..=written);
         match bytes.get_mut(at).filter(|_| rng.random_ratio(2, 3)) {
@@ -43,9 +43,13 @@ pub fn damage(disk: &MemoryDisk, rng: &mut SmallRng) -> Option<PathBuf> {
 }
 
 /// Lays the bytes of `good` over the disk. Each position of a segment has one legal value, so nothing that was
-/// written since is harmed.
+/// written since is harmed. A log file is used again and again, so it comes back under a name that is not in use.
 pub fn mend(disk: &MemoryDisk, good: &Snapshot) {
+    let log = Path::new(DISK).join("log");
     for (path, good) in &good.0 {
+        let unused =
+            || (0..).map(|number| log.join(format!("mended-{number}"))).find(|it| disk.size(it).is_err());
+        let path = &(path.parent() == Some(&log)).then(unused).flatten().unwrap_or(path.clone());
         let Some(good) = good else {
             disk.create_dir(path).expect("the disk works");
             continue;

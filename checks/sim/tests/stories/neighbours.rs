@@ -170,18 +170,25 @@ fn reads_deletes_and_a_restart_work_on_a_full_disk() {
 
 #[test]
 fn a_blank_disk_is_refused_and_changes_nothing() {
+    // Just after a write it is in the log, and a few seconds later in the tenant's folder alone.
+    blank_is_refused(0, &["/disk/tenants", "/disk/log"]);
+    blank_is_refused(6000, &["/disk/tenants"]);
+}
+
+fn blank_is_refused(age_millis: u64, blanked: &[&str]) {
     play(one_host(), |fleet, host| {
+        fleet.run_for(age_millis);
         fleet.world.kill(host);
         let (disk, root) = (fleet.world.disk(host).clone(), Path::new("/disk/tenants"));
         fleet.run_for(100);
         let (good, head) = (disk.snapshot(), fleet.head(0));
-        disk.rewind(&Snapshot::default(), root);
+        blanked.iter().for_each(|path| disk.rewind(&Snapshot::default(), Path::new(path)));
         fleet.exposed.extend(fleet.names.clone());
         fleet.restart(host);
         assert!(matches!(fleet.ask(host, 0, Request::Get(0)), Err(Error::Refused(_))));
         fleet.run_for(2000);
         assert_eq!((fleet.head(0), disk.files(root)), (head, vec![]));
-        disk.rewind(&good, root);
+        blanked.iter().for_each(|path| disk.rewind(&good, Path::new(path)));
         insist(fleet, host, Request::Get(0));
     });
 }

@@ -150,6 +150,7 @@ fn a_slow_clone_does_not_remove_a_tenant_that_has_come_back_to_its_disk() {
 fn leftovers_go_after(hinder: impl Fn(&mut Fleet, Site)) {
     play(one_host(), |fleet, host| {
         let (disk, tenants) = (fleet.world.disk(host).clone(), "/disk/tenants".as_ref());
+        assert!(fleet.run_until(|_| !disk.files(tenants).is_empty()));
         let (leftovers, before) = (disk.files(tenants), disk.snapshot());
         delete(fleet);
         let created = create(fleet, host);

@@ -10,8 +10,7 @@ use std::{sync::Arc, time::Duration};
 
 use keelbox_chain::{Descriptor, FenceKind, Head, TenantId};
 use tokio::{
-    sync::mpsc,
-    task::JoinHandle,
+    sync::{mpsc, oneshot},
     time::{Instant, sleep},
 };
 
@@ -19,9 +18,9 @@ pub(crate) use self::orders::{Answer, Order};
 use crate::{
     Error,
     boot::{Boot, BootError},
+    committer::Committer,
     env::{Env, checked},
     phase::{Entry, Phase},
-    pipeline::Pipeline,
     serving::{Access, Serving},
 };
 
@@ -41,13 +40,14 @@ enum Next {
 
 struct Running {
     serving: Arc<Serving>,
-    pipeline: JoinHandle<Result<(), Error>>,
+    ended: oneshot::Receiver<Result<(), Error>>,
     began: Instant,
 }
 
 pub(crate) struct Lifecycle {
     entry: Arc<Entry>,
     env: Arc<Env>,
+    committer: Committer,
     orders: mpsc::UnboundedReceiver<Order>,
     /// The tenant of this name that this process has served, if any.
     served: Option<TenantId>,
@@ -58,9 +58,18 @@ pub(crate) struct Lifecycle {
 }
 
 impl Lifecycle {
-    pub fn new(entry: Arc<Entry>, orders: mpsc::UnboundedReceiver<Order>) -> Self {
+    pub fn new(entry: Arc<Entry>, committer: Committer, orders: mpsc::UnboundedReceiver<Order>) -> Self {
         let env = entry.env.clone();
-        Self { entry, env, orders, served: None, access: None, damaged: false, backoff: FIRST_BACKOFF }
+        Self {
+            entry,
+            env,
+            committer,
+            orders,
+            served: None,
+            access: None,
+            damaged: false,
+            backoff: FIRST_BACKOFF,
+        }
     }
 
     pub async fn run(mut self) {
@@ -117,7 +126,9 @@ impl Lifecycle {
             serving.replies.cause().map_or("starting the next generation".into(), |why| why.to_string());
         self.entry.phase.send_replace(self.entry.booting(why));
         serving.drain();
-        let drained = (&mut running.pipeline).await.expect("the pipeline does not panic");
+        let drained = (&mut running.ended)
+            .await
+            .unwrap_or_else(|_| Err(Error::try_again("the enclave is shutting down")));
         if drained.is_ok() {
             serving.shipper.level().await;
         }
@@ -198,12 +209,12 @@ impl Lifecycle {
         }
         (self.access, self.served, self.damaged) =
             (Some(serving.access.clone()), Some(serving.tenant), false);
-        let pipeline = tokio::spawn(Pipeline::new(serving.clone(), key).run());
+        let ended = self.committer.run(serving.clone(), key);
         tokio::spawn(serving.retired.clone().run_until_cancelled_owned(crate::chores::run(serving.clone())));
         tokio::spawn(serving.retired.clone().run_until_cancelled_owned(crate::scrub::run(serving.clone())));
         tracing::debug!(tenant = %self.entry.name, generation = serving.generation.number, "serving");
         self.entry.phase.send_replace(Phase::Serving(serving.clone()));
-        Ok(Next::Serve(Running { serving, pipeline, began: Instant::now() }))
+        Ok(Next::Serve(Running { serving, ended, began: Instant::now() }))
     }
 
     fn is_mine(&self, head: &Head) -> bool {

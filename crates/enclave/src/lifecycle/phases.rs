@@ -42,11 +42,11 @@ impl Lifecycle {
     }
 
     pub(super) fn stand_down(&mut self, head: &Head) -> Next {
+        // The folder is a mirror's business from here on: it is kept current and its owner watched, or it is removed.
+        self.env.mirrors.hold(head);
         if !head.is_deleted() && head.descriptor().owner.host == self.env.me.host {
             return self.leave(Phase::Fenced(owned_by(head)));
         }
-        // The folder is a mirror's business from here on: it is kept current, or removed.
-        self.env.mirrors.hold(head);
         self.leave(Phase::Elsewhere)
     }
 

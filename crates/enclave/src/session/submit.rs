@@ -313,7 +313,7 @@ fn attempt<T>(
         _ => serving.replies.with(|gate| (gate.admit(saw, wrote), gate.wants_check())),
     };
     if if wrote { serving.note_write(saw) } else { wants_check } {
-        serving.work.notify_one();
+        serving.signal.raise();
     }
     Ok(Pending::at_gate(serving.replies.clone(), ticket, reply))
 }

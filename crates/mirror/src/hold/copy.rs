@@ -1,26 +1,23 @@
 //! One tenant's copy on this host, and the queue of disk work on it.
 //!
-//! The jobs of a copy run in order, and the copies run side by side, so a slow folder holds up no other. Small
-//! commits go by the journal instead. A copy has at most one claim. Any fault ends the claim,
+//! The jobs of a copy run in order, and the copies run side by side, so a slow folder holds up no other. Once the
+//! folder has been compared, commits go by its buffer and the log instead. A copy has at most one claim. Any fault ends the claim,
 //! and the owner then compares afresh.
 
 use std::{collections::VecDeque, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use keelbox_chain::{Head, SegmentId, TenantId, TenantName};
-use keelbox_store::{Chunk, Error, Extent, Folder, SetAside};
+use keelbox_commit::Ranges;
+use keelbox_store::{Buffered, Chunk, Error, Extent, Faults, Folder, SetAside};
 use parking_lot::Mutex;
-use tokio::time::{Instant, timeout};
+use tokio::time::Instant;
 
 use super::{Held, serve::Line, threads::Threads};
 use crate::{
     host::Host,
     protocol::{Notice, Span, Ticket, span},
-    ranges::Ranges,
 };
-
-/// A folder that is busy or hung for this long gives its turn to the next comparison.
-const COMPARISON_TURN: Duration = Duration::from_millis(100);
 
 pub(crate) struct Copy {
     host: Arc<Host>,
@@ -39,13 +36,11 @@ struct State {
     claim: Option<Claim>,
     last_claimed: Instant,
     was_claimed: bool,
-    /// The claim has been told what the folder holds.
-    is_compared: bool,
-    /// The bytes that have been put or found for the claim. They are durable, here or in the journal, by the
+    /// The folder's faults when the claim was told what it holds, once it has been.
+    compared: Option<Faults>,
+    /// The bytes that have been put or found for the claim. They are durable, here or in the log, by the
     /// time that it is told.
     promised: Ranges,
-    /// Put since the last sync began.
-    unsynced_bytes: u64,
     jobs: VecDeque<Job>,
     working: bool,
 }
@@ -60,7 +55,6 @@ pub(crate) struct Claim {
 enum Job {
     Compare { claim: Claim, generation: u64, keep: Vec<Extent> },
     Put(Claim, Vec<Chunk>),
-    Sync,
     Remove(Vec<SegmentId>),
     Destroy,
 }
@@ -86,9 +80,8 @@ impl Copy {
             claim: None,
             last_claimed: Instant::now(),
             was_claimed: false,
-            is_compared: false,
+            compared: None,
             promised: Ranges::default(),
-            unsynced_bytes: 0,
             jobs: VecDeque::new(),
             working: false,
         };
@@ -109,6 +102,7 @@ impl Copy {
         if seen < known {
             return;
         }
+        self.folder.set_has_other_copies(head.descriptor().holders().count() > 1);
         if seen > known {
             if let Some(Claim { ticket, line }) = state.claim.take() {
                 line.tell(Notice::Superseded(ticket, head.clone()));
@@ -167,7 +161,7 @@ impl Copy {
         }
         state.end_claim("the owner has attached again");
         (state.claim, state.was_claimed) = (Some(claim.clone()), true);
-        (state.is_compared, state.promised) = (false, Ranges::default());
+        (state.compared, state.promised) = (None, Ranges::default());
         state.jobs.push_back(Job::Compare { claim, generation: head.generation().number, keep });
         true
     }
@@ -188,7 +182,7 @@ impl Copy {
 
     pub(super) fn is_compared(&self, ticket: Ticket) -> bool {
         let state = self.state.lock();
-        state.is_compared && state.is_claimed_by(ticket)
+        state.compared.is_some() && state.is_claimed_by(ticket)
     }
 
     /// Queues a chunk to be put and synced in the folder itself, if the claim `ticket` still stands.
@@ -198,17 +192,6 @@ impl Copy {
         match state.jobs.back_mut() {
             Some(Job::Put(earlier, batch)) if earlier.ticket == ticket => batch.push(chunk),
             _ => state.jobs.push_back(Job::Put(claim.clone(), vec![chunk])),
-        }
-    }
-
-    /// Starts a sync once the folder has `bytes` unsynced, so that no later one holds the disk up for long.
-    pub fn sync_after(self: &Arc<Self>, bytes: u64) {
-        let mut state = self.state.lock();
-        if state.unsynced_bytes >= bytes {
-            state.unsynced_bytes = 0;
-            state.jobs.push_back(Job::Sync);
-            drop(state);
-            self.work();
         }
     }
 
@@ -238,10 +221,7 @@ impl Copy {
             return self.host.machine.system.spawn_blocking(Box::new(drain));
         }
         let host = self.host.clone();
-        self.host.spawn(async move {
-            let _turn = host.comparisons.acquire().await;
-            let _ = timeout(COMPARISON_TURN, host.machine.blocking(drain)).await;
-        });
+        self.host.spawn(async move { host.compare(drain).await });
     }
 
     fn next_job(&self) -> Option<Job> {
@@ -254,7 +234,7 @@ impl Copy {
         match job {
             Job::Compare { claim, generation, keep } => {
                 self.folder.remove_strays(generation, &keep)?;
-                let mut holdings = self.folder.holdings()?;
+                let (mut holdings, faults) = self.folder.compare(u64::MAX)?;
                 // A replay can bring back the end of a released segment, which the owner must hear of to remove.
                 let mut headless = self.folder.segments()?;
                 headless.retain(|&segment| !self.folder.holds(Extent { segment, len: 1 }));
@@ -264,16 +244,14 @@ impl Copy {
                 if let Some(mut state) =
                     Some(self.state.lock()).filter(|state| state.is_claimed_by(claim.ticket))
                 {
-                    (state.is_compared, state.promised) = (true, promised);
+                    (state.compared, state.promised) = (Some(faults), promised);
                 }
                 claim.line.tell(Notice::Attached(claim.ticket, holdings));
             }
             Job::Put(claim, chunks) => {
                 let spans = self.store(claim.ticket, &chunks)?;
-                self.host.metrics.syncs.inc();
                 claim.line.tell(Notice::Synced(claim.ticket, spans));
             }
-            Job::Sync => self.sync()?,
             Job::Remove(segments) => {
                 // Before, so that no check misses them; and after, for a put that came in between.
                 let forget =
@@ -308,37 +286,46 @@ impl Copy {
 
     /// Blocking. Puts and syncs chunks, and returns where they lie.
     pub(super) fn store(&self, ticket: Ticket, chunks: &[Chunk]) -> Result<Vec<Span>, Error> {
-        chunks.iter().try_for_each(|chunk| self.put(ticket, chunk))?;
+        chunks.iter().try_for_each(|chunk| self.promise(ticket, span(chunk), || self.folder.put(chunk)))?;
         self.sync().map(|()| chunks.iter().map(span).collect())
     }
 
-    /// Blocking. Writes a chunk even if its claim has ended: it may be anchored, and the next owner may want it.
-    pub fn put(&self, ticket: Ticket, chunk: &Chunk) -> Result<(), Error> {
-        self.put_unclaimed(chunk)?;
-        let mut state = self.state.lock();
-        state.unsynced_bytes += chunk.bytes.len() as u64;
-        if state.is_claimed_by(ticket) {
-            state.promised.add(chunk.segment, chunk.offset..chunk.end());
+    /// Takes a chunk into the folder's buffer, even if its claim has ended: it may be anchored, and the next owner may
+    /// want it. No I/O.
+    pub(super) fn accept(&self, ticket: Ticket, chunk: Chunk) -> Result<Buffered, Error> {
+        if chunk.bytes.len() as u64 > self.host.log.store().headroom().spare_bytes() {
+            return Err(Error::DiskFull);
         }
-        Ok(())
+        self.promise(ticket, span(&chunk), || self.folder.accept(chunk))
     }
 
-    /// Blocking. Writes a chunk that no claim is to be told of.
-    pub fn put_unclaimed(&self, chunk: &Chunk) -> Result<(), Error> {
+    fn promise<T>(
+        &self,
+        ticket: Ticket,
+        (segment, range): Span,
+        put: impl FnOnce() -> Result<T, Error>,
+    ) -> Result<T, Error> {
         if !self.is_wanted() {
             return Err(Error::Io("this host keeps no copy of the tenant".to_owned()));
         }
-        self.folder.put(chunk)
+        let done = put()?;
+        let mut state = self.state.lock();
+        if state.is_claimed_by(ticket) {
+            state.promised.add(segment, range);
+        }
+        Ok(done)
+    }
+
+    /// Fails if the folder has lost bytes since it was compared for the claim. No I/O.
+    pub(super) fn check_faults(&self) -> Result<(), Error> {
+        let state = self.state.lock();
+        state.claim.as_ref().and(state.compared).map_or(Ok(()), |faults| self.folder.check_faults(faults))
     }
 
     /// Blocking. Syncs the folder, and checks that it then holds all that was promised: a file that was rewound and
     /// then written to is long enough again, with a hole in it.
-    pub fn sync(&self) -> Result<(), Error> {
-        let mut lacking = {
-            let mut state = self.state.lock();
-            state.unsynced_bytes = 0;
-            state.promised.prefixes()
-        };
+    fn sync(&self) -> Result<(), Error> {
+        let mut lacking = self.state.lock().promised.prefixes();
         self.folder.sync()?;
         lacking.retain(|&extent| !self.folder.holds(extent));
         let state = self.state.lock();

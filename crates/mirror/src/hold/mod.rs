@@ -11,8 +11,8 @@ use keelbox_chain::{Head, TenantId, TenantName};
 use parking_lot::Mutex;
 use tokio::time::Instant;
 
-pub(crate) use self::copy::{Claim, Copy};
-use crate::{heal::Healer, host::Host, journal::Journal, protocol::Ticket};
+use self::copy::Copy;
+use crate::{heal::Healer, host::Host, protocol::Ticket};
 
 /// A copy that this host keeps.
 #[derive(Clone, Debug)]
@@ -27,7 +27,6 @@ pub struct Held {
 
 pub(crate) struct Holder {
     pub host: Arc<Host>,
-    journal: Arc<Journal>,
     copies: Mutex<BTreeMap<TenantId, Arc<Copy>>>,
     /// The attachments of all live links, for the bulk links to find.
     tickets: Mutex<BTreeMap<Ticket, Arc<Copy>>>,
@@ -35,12 +34,8 @@ pub(crate) struct Holder {
 
 impl Holder {
     pub fn start(host: &Arc<Host>, healer: &Arc<Healer>) -> Arc<Self> {
-        let holder = Arc::new(Self {
-            host: host.clone(),
-            journal: Journal::start(host),
-            copies: Mutex::default(),
-            tickets: Mutex::default(),
-        });
+        let holder =
+            Arc::new(Self { host: host.clone(), copies: Mutex::default(), tickets: Mutex::default() });
         host.spawn(holder.clone().scrub(healer.clone()));
         host.spawn(holder.clone().check_presence());
         holder

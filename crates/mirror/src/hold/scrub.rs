@@ -81,7 +81,7 @@ impl Copy {
     fn check_presence(&self) {
         let check = || self.promised().map_or(Ok(()), |(_, extents)| self.folder.check_presence(&extents));
         // The first look can race with the removal of a segment.
-        if let Err(error) = check().or_else(|_| check()) {
+        if let Err(error) = check().or_else(|_| check()).and_then(|()| self.check_faults()) {
             self.fault(&error);
         }
     }

@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeMap, io, sync::Arc, time::Duration};
 
-use keelbox_store::Error;
+use keelbox_store::{Error, Persister};
 use keelbox_wire::{Link, Receiver, rpc};
 use parking_lot::Mutex;
 use tokio::{
@@ -14,7 +14,7 @@ use super::{
     Holder,
     copy::{Claim, Copy},
 };
-use crate::protocol::{Notice, Order, PIECE_BYTES, Request, Response, Ticket};
+use crate::protocol::{Notice, Order, PIECE_BYTES, Request, Response, Span, Ticket, span};
 
 /// How long a live link may carry nothing, not even a ping, before it is closed.
 const SILENCE: Duration = Duration::from_secs(10);
@@ -23,6 +23,7 @@ const NOTICES_AT_ONCE: usize = 1024;
 
 /// The way back to one owner.
 pub(crate) struct Line {
+    /// Each answers an order, and an owner has a bounded number of those under way.
     notices: mpsc::UnboundedSender<Notice>,
     last_heard: Mutex<Instant>,
 }
@@ -42,21 +43,34 @@ struct Session {
     holder: Arc<Holder>,
     line: Arc<Line>,
     copies: BTreeMap<Ticket, Arc<Copy>>,
+    persister: Persister<(Arc<Copy>, Ticket, Span)>,
 }
 
 impl Session {
     async fn listen(&mut self, mut receiver: Receiver<Order>) -> io::Result<()> {
-        let mut touched = Vec::new();
+        let (mut touched, mut ended) = (Vec::new(), Vec::new());
         loop {
-            let mut next = Some(receiver.recv().await?);
-            *self.line.last_heard.lock() = Instant::now();
+            let mut next = tokio::select! {
+                biased;
+                () = self.persister.next(&mut ended) => None,
+                order = receiver.recv() => Some(order?),
+            };
+            for ((copy, ticket, span), outcome) in ended.drain(..) {
+                match outcome.and_then(|()| copy.check_faults()) {
+                    Ok(()) => self.line.tell(Notice::Synced(ticket, vec![span])),
+                    Err(error) => copy.fault(&error),
+                }
+            }
+            if next.is_some() {
+                *self.line.last_heard.lock() = Instant::now();
+            }
             // All that has arrived is queued before any work starts, so that it shares a sync.
             while let Some(order) = next {
                 touched.extend(self.obey(order));
                 next = receiver.try_recv().unwrap_or_default();
             }
             touched.drain(..).for_each(|copy: Arc<Copy>| copy.work());
-            self.holder.journal.work();
+            self.persister.submit();
         }
     }
 
@@ -71,14 +85,20 @@ impl Session {
                 Some(copy)
             }
             Order::Put(ticket, chunk) => {
-                let (copy, journal) = (self.copies.get(&ticket)?.clone(), &self.holder.journal);
+                let copy = self.copies.get(&ticket)?.clone();
                 // Until the comparison is done, a put must wait behind whatever else is queued for the folder.
-                if journal.takes(&chunk) && copy.is_compared(ticket) {
-                    journal.push(copy, Claim { ticket, line: self.line.clone() }, chunk);
-                    return None;
+                if !copy.is_compared(ticket) {
+                    copy.queue_put(ticket, chunk);
+                    return Some(copy);
                 }
-                copy.queue_put(ticket, chunk);
-                Some(copy)
+                let span = span(&chunk);
+                match copy.accept(ticket, chunk) {
+                    Ok(buffered) => {
+                        self.persister.push(buffered, &copy.sealed_key, (copy.clone(), ticket, span))
+                    }
+                    Err(error) => copy.fault(&error),
+                }
+                None
             }
             Order::Remove(ticket, segments) => {
                 self.copies.get(&ticket).inspect(|copy| copy.queue_removal(ticket, segments)).cloned()
@@ -106,11 +126,12 @@ impl Drop for Session {
 
 impl Holder {
     pub async fn serve_live(self: Arc<Self>, link: Link) {
-        self.journal.replayed().await;
+        self.host.log.first_replay().await;
         let (mut sender, receiver) = link.split::<Notice, Order>();
         let (notices, mut outbox) = mpsc::unbounded_channel();
         let line = Arc::new(Line { notices, last_heard: Mutex::new(Instant::now()) });
-        let mut session = Session { holder: self, line: line.clone(), copies: BTreeMap::new() };
+        let persister = Persister::new(self.host.log.clone());
+        let mut session = Session { holder: self, persister, line: line.clone(), copies: BTreeMap::new() };
         let answer = async {
             let mut batch = Vec::new();
             while outbox.recv_many(&mut batch, NOTICES_AT_ONCE).await > 0 {
@@ -135,8 +156,20 @@ impl Holder {
     }
 
     pub async fn serve_bulk(self: Arc<Self>, link: Link) {
-        self.journal.replayed().await;
-        rpc::serve(link, |request| self.clone().answer_in_turn(request)).await;
+        self.host.log.first_replay().await;
+        rpc::serve(link, |request| self.clone().answer_fully(request)).await;
+    }
+
+    /// Denies having bytes only once the log of every other process on this disk has been looked through too.
+    async fn answer_fully(self: Arc<Self>, request: Request) -> Response {
+        let again = matches!(request, Request::Read { .. }).then(|| request.clone());
+        match (self.clone().answer_in_turn(request).await, again) {
+            (Response::Absent, Some(request)) if self.host.log.replay().await => {
+                self.answer_in_turn(request).await
+            }
+            (Response::Absent, _) => Response::Failed,
+            (response, _) => response,
+        }
     }
 
     async fn answer_in_turn(self: Arc<Self>, request: Request) -> Response {
@@ -167,10 +200,9 @@ impl Holder {
             }
             Request::Read { head, segment, offset, max_bytes } => {
                 let Some(folder) = self.host.folder(&head) else { return Response::Absent };
-                let is_replayed = self.journal.is_replayed();
                 match folder.read(segment, offset, max_bytes.min(PIECE_BYTES) as usize) {
                     Ok(chunk) => Response::Chunk(chunk),
-                    Err(Error::Mismatch(_)) if is_replayed => Response::Absent,
+                    Err(Error::Mismatch(_)) => Response::Absent,
                     Err(_) => Response::Failed,
                 }
             }

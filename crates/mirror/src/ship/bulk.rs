@@ -18,8 +18,7 @@ use crate::protocol::{PIECE_BYTES, Request, Response, Span, Ticket, span};
 const PUT_DEADLINE: Duration = Duration::from_secs(30);
 /// A gap this small is filled at once, ahead of refills.
 const SMALL_GAP_BYTES: u64 = 128 << 10;
-/// The first and the longest pause after a gap could not be read. A commit is shipped before it is written, so
-/// a first failure is ordinary.
+/// The first and the longest pause after a gap could not be read.
 const REREAD: (Duration, Duration) = (Duration::from_millis(1), Duration::from_secs(1));
 
 impl Shipment {

@@ -1,10 +1,10 @@
 //! The owner's side: sending each generation's bytes to its mirrors.
 
 mod bulk;
+mod own;
 mod peer;
 mod rhythm;
 mod shipment;
-mod tally;
 
 use std::{
     collections::BTreeMap,
@@ -13,17 +13,19 @@ use std::{
 };
 
 use keelbox_chain::{Head, HostName, SegmentId, TenantId};
-use keelbox_region::Sealed;
-use keelbox_store::{Chunk, Extent, Folder};
+use keelbox_commit::Durable;
+use keelbox_store::{Chunk, Error, Extent, Folder};
 use parking_lot::Mutex;
-pub use tally::Tally;
 use tokio::{
     sync::watch,
     time::{Instant, sleep, timeout},
 };
 
-use self::{peer::Peer, shipment::Shipment};
-use crate::{heal::Healer, host::Host};
+use self::{
+    peer::Peer,
+    shipment::{OnDurable, Shipment},
+};
+use crate::{heal::Healer, host::Host, protocol::Span};
 
 /// How often shipments look for something to retry.
 const TICK: Duration = Duration::from_millis(250);
@@ -33,12 +35,10 @@ const LEVELLING: Duration = Duration::from_millis(100);
 /// How a tenant's copies stand.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Progress {
-    /// The newest commit that is on a whole mirror, and so may be anchored.
-    pub durable: u64,
     /// False once no mirror has been whole for a second. New writes should then be turned away.
     pub writable: bool,
     /// The other hosts whose copies are whole, or less than a second behind. Once the shipper is closed, exactly
-    /// those that have all of `durable`.
+    /// those that have all that is durable.
     pub whole: Vec<HostName>,
     /// Those that are being sent what they lack.
     pub catching_up: Vec<HostName>,
@@ -66,8 +66,23 @@ impl Drop for Open {
 impl Shipper {
     /// Sends a sealed commit, and never waits. Commits come in order. A mirror that cannot take one now is sent
     /// the bytes from disk later.
-    pub fn commit(&self, sealed: &Sealed) {
-        self.0.0.commit(sealed);
+    pub fn commit(&self, number: u64, chunks: &[Chunk], needs: &[Extent], dropped: &[SegmentId]) {
+        self.0.0.commit(number, chunks, needs, dropped);
+    }
+
+    /// Counts bytes that this host has made durable. It fails if the folder has lost any since the generation began.
+    pub fn persisted(&self, spans: Vec<Span>) -> Result<(), Error> {
+        self.0.0.persisted(spans)
+    }
+
+    /// Fails if this host's folder has lost bytes since the generation began. No I/O.
+    pub fn check_faults(&self) -> Result<(), Error> {
+        self.0.0.folder.check_faults(self.0.0.faults)
+    }
+
+    /// The newest commit that enough whole holders have had, and so may be anchored.
+    pub fn durable(&self) -> Durable {
+        self.0.0.state.lock().tally.durable()
     }
 
     /// Sends bytes that are in the folder and that a later commit will need. Waits while the fastest mirror
@@ -135,24 +150,29 @@ impl Shipping {
         shipping
     }
 
-    pub fn ship(self: &Arc<Self>, head: &Head, folder: Folder, needs: &[Extent]) -> Shipper {
+    pub fn ship(
+        self: &Arc<Self>,
+        head: &Head,
+        folder: Folder,
+        needs: Vec<Extent>,
+        on_durable: OnDurable,
+    ) -> Shipper {
         let others = head.descriptor().holders().filter(|holder| **holder != self.host.me.host);
         let writable_until = self.unmirrored.lock().get(&head.tenant()).copied();
         let mut peers = self.peers.lock();
         let peer =
             |name: &HostName| peers.entry(name.clone()).or_insert_with(|| Peer::start(self, name)).used();
-        let shipment = Shipment::new(
-            &self.host,
-            &self.healer,
-            head,
-            folder,
-            needs,
-            others.map(peer).collect(),
-            writable_until,
-        );
+        let others = others.map(peer).collect();
+        let shipment = Shipment::new(self, head, folder, &needs, others, writable_until, on_durable);
         drop(peers);
         self.shipments.lock().insert(head.tenant(), Arc::downgrade(&shipment));
         shipment.tend();
+        if shipment.peers.is_empty() || needs.is_empty() {
+            // With no other holder, no version was ever anchored without this one.
+            shipment.count_own(needs.iter(), &[]);
+        } else {
+            self.host.spawn(shipment.clone().compare_own(needs));
+        }
         Shipper(Arc::new(Open(shipment)))
     }
 

@@ -6,15 +6,15 @@
 use std::{sync::Arc, time::Duration};
 
 use keelbox_chain::{Head, SegmentId};
-use keelbox_region::Sealed;
-use keelbox_store::{Extent, Folder};
+use keelbox_commit::{Durable, Quorum, Tally};
+use keelbox_store::{Chunk, Extent, Faults, Folder};
 use parking_lot::Mutex;
 use tokio::{
     sync::{Notify, watch},
     time::Instant,
 };
 
-use super::{Progress, Tally, peer::Used};
+use super::{Progress, Shipping, peer::Used};
 use crate::{
     directory::BulkClient,
     heal::Healer,
@@ -31,11 +31,16 @@ const STUCK: Duration = Duration::from_secs(15);
 /// The pause before asking again a mirror that gave an attachment up.
 const REATTACH: Duration = Duration::from_millis(500);
 
+pub(super) type OnDurable = Box<dyn Fn() + Send + Sync>;
+
 pub(super) struct Shipment {
     pub host: Arc<Host>,
     pub healer: Arc<Healer>,
     pub head: Head,
     pub folder: Folder,
+    /// The folder's, when the generation began.
+    pub faults: Faults,
+    on_durable: OnDurable,
     pub peers: Vec<Used>,
     pub state: Mutex<State>,
     pub progress: watch::Sender<Progress>,
@@ -45,6 +50,8 @@ pub(super) struct Shipment {
 
 pub(super) struct State {
     pub tally: Tally,
+    /// What [`Shipment::on_durable`] was last called for.
+    announced: Durable,
     /// One for each peer.
     pub mirrors: Vec<Mirror>,
     /// Segments that no host can read, and that are all that a mirror lacks.
@@ -120,16 +127,17 @@ pub(super) fn attachments(mirrors: &mut [Mirror]) -> impl Iterator<Item = (usize
 
 impl Shipment {
     pub fn new(
-        host: &Arc<Host>,
-        healer: &Arc<Healer>,
+        Shipping { host, healer, .. }: &Shipping,
         head: &Head,
         folder: Folder,
         needs: &[Extent],
         peers: Vec<Used>,
         writable_until: Option<Instant>,
+        on_durable: OnDurable,
     ) -> Arc<Self> {
-        let (now, durable) = (Instant::now(), head.version().number);
-        let tally = Tally::new(durable, needs, peers.len(), !head.descriptor().mirrors.is_empty());
+        let (now, quorum) = (Instant::now(), Quorum::with_mirrors(head.descriptor().mirrors.len()));
+        let tally = Tally::new(head.version().number, needs, peers.len(), quorum);
+        let announced = tally.durable();
         let mirrors =
             peers.iter().map(|_| Mirror { attachment: None, retry_at: now, dismissed: false }).collect();
         let writable_until = writable_until.unwrap_or(now + WRITABLE_GRACE);
@@ -138,10 +146,19 @@ impl Shipment {
             host: host.clone(),
             healer: healer.clone(),
             head: head.clone(),
+            faults: folder.faults(),
+            on_durable,
             folder,
             peers,
-            state: Mutex::new(State { tally, mirrors, unreadable: Vec::new(), open: true, writable_until }),
-            progress: watch::Sender::new(Progress { durable, writable, ..Progress::default() }),
+            state: Mutex::new(State {
+                tally,
+                announced,
+                mirrors,
+                unreadable: Vec::new(),
+                open: true,
+                writable_until,
+            }),
+            progress: watch::Sender::new(Progress { writable, ..Progress::default() }),
             changed: Notify::new(),
         })
     }
@@ -150,10 +167,10 @@ impl Shipment {
         self.state.lock().open
     }
 
-    pub fn commit(self: &Arc<Self>, Sealed { version, chunks, needs, dropped, .. }: &Sealed) {
+    pub fn commit(self: &Arc<Self>, number: u64, chunks: &[Chunk], needs: &[Extent], dropped: &[SegmentId]) {
         let bytes = chunks.iter().map(|chunk| chunk.bytes.len() as u64).sum();
         let state = &mut *self.state.lock();
-        state.tally.commit(version.number, needs, dropped);
+        state.tally.commit(number, needs, dropped);
         let chosen = self.likeliest_first(state);
         for (index, attachment) in attachments(&mut state.mirrors) {
             let is_urgent = chosen.is_none_or(|chosen| chosen == index);
@@ -168,6 +185,11 @@ impl Shipment {
 
     /// The mirror that a commit should wait for, if any is keeping up.
     fn likeliest_first(&self, state: &State) -> Option<usize> {
+        static BOTH: std::sync::LazyLock<bool> =
+            std::sync::LazyLock::new(|| std::env::var("KEELBOX_TRIAL_HEDGE").is_err());
+        if *BOTH || self.host.log.lag() > Duration::from_millis(2) {
+            return None;
+        }
         let (now, mirrors) = (Instant::now(), state.mirrors.iter().enumerate());
         let fit =
             mirrors.filter(|(_, it)| it.attachment.as_ref().is_some_and(|it| it.current && !it.catching_up));
@@ -213,7 +235,7 @@ impl Shipment {
         let level =
             attachments(&mut state.mirrors).filter(|(index, it)| it.compared && state.tally.is_whole(*index));
         let whole = level.map(|(index, _)| self.peers[index].name.clone()).collect();
-        self.progress.send_replace(Progress { durable: state.tally.durable(), whole, ..Progress::default() });
+        self.progress.send_replace(Progress { whole, ..Progress::default() });
         (0..self.peers.len()).for_each(|index| self.end_attachment(state, index));
         self.changed.notify_waiters();
     }
@@ -314,7 +336,7 @@ impl Shipment {
 
     /// Brings [`Progress`] up to date. Unless `review` is set or a mirror has become whole, only the durable
     /// commit can have changed.
-    fn publish(&self, state: &mut State, mut review: bool) {
+    pub fn publish(&self, state: &mut State, mut review: bool) {
         if !state.open {
             return;
         }
@@ -330,7 +352,9 @@ impl Shipment {
                 (attachment.current, review) = (true, true);
             }
         }
-        let durable = state.tally.durable();
+        if std::mem::replace(&mut state.announced, state.tally.durable()) != state.announced {
+            (self.on_durable)();
+        }
         if review {
             let now = Instant::now();
             if state.has_current() || self.head.descriptor().mirrors.is_empty() {
@@ -341,7 +365,6 @@ impl Shipment {
                 picked.map(|(_, peer)| peer.name.clone()).collect()
             };
             let new = Progress {
-                durable,
                 writable: now < state.writable_until,
                 whole: those(Mirror::is_current),
                 catching_up: those(|mirror| {
@@ -351,8 +374,6 @@ impl Shipment {
             if *self.progress.borrow() != new {
                 self.progress.send_replace(new);
             }
-        } else {
-            self.progress.send_if_modified(|old| std::mem::replace(&mut old.durable, durable) != durable);
         }
         self.changed.notify_waiters();
     }

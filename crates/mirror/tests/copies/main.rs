@@ -17,6 +17,8 @@ use support::{DISK, Fleet, KEY, TENANT, Writer, name};
 use tokio::time::sleep;
 
 const A_WHILE: Duration = Duration::from_secs(15);
+/// After this long, what the log held is in the folders alone.
+const LOG_LEAD: Duration = Duration::from_secs(5);
 
 /// A tenant of a few dozen segments, whole on all three hosts.
 async fn filled() -> (Fleet, Writer) {
@@ -27,11 +29,20 @@ async fn filled() -> (Fleet, Writer) {
     }
     sleep(Duration::from_secs(1)).await;
     assert!((0..3).all(|host| fleet.survives_on(host)));
+    sleep(LOG_LEAD).await;
     (fleet, writer)
 }
 
 fn wipe(fleet: &Fleet, host: usize) {
     fleet.disks[host].rewind(&Snapshot::default(), &Path::new(DISK).join("tenants"));
+    fleet.disks[host].rewind(&Snapshot::default(), &Path::new(DISK).join("log"));
+}
+
+/// Restarts a host on an empty disk, so that nothing is left in its memory either.
+async fn lose_disk(fleet: &mut Fleet, host: usize) {
+    fleet.cut_power(host).await;
+    wipe(fleet, host);
+    fleet.boot(host).await;
 }
 
 #[tokio::test(start_paused = true)]
@@ -56,13 +67,14 @@ async fn one_mirror_is_enough_and_with_none_nothing_is_durable() {
 
     fleet.cut_power(2).await;
     writer.put(1, 10);
-    let version = writer.commit().unwrap();
+    let version = writer.commit().await.unwrap();
     sleep(A_WHILE).await;
     let progress = writer.shipper.progress().borrow().clone();
-    assert!(progress.durable < version.number && !progress.writable && progress.whole.is_empty());
+    assert!(!writer.is_durable(version) && !progress.writable && progress.whole.is_empty());
 
     fleet.boot(1).await;
-    writer.until(|progress| progress.durable == version.number && progress.writable).await;
+    writer.until_durable(version).await;
+    writer.until(|progress| progress.writable).await;
 }
 
 #[tokio::test(start_paused = true)]
@@ -134,10 +146,10 @@ async fn a_mirror_whose_sync_failed_counts_only_after_the_bytes_are_written_agai
     fleet.cut_power(2).await;
     fleet.disks[1].set_faults(Faults { sync: 1.0, ..Faults::default() });
     writer.put(0, 10);
-    let version = writer.commit().unwrap();
+    let version = writer.commit().await.unwrap();
     sleep(A_WHILE).await;
     let progress = writer.shipper.progress().borrow().clone();
-    assert!(progress.durable < version.number && !progress.writable);
+    assert!(!writer.is_durable(version) && !progress.writable);
     fleet.disks[1].set_faults(Faults::default());
     fleet.write(&writer, 1, 10).await;
     assert!(fleet.survives_on(1));
@@ -145,10 +157,10 @@ async fn a_mirror_whose_sync_failed_counts_only_after_the_bytes_are_written_agai
 
 #[tokio::test(start_paused = true)]
 async fn healing_takes_each_piece_from_whoever_has_it() {
-    let (fleet, writer) = filled().await;
+    let (mut fleet, writer) = filled().await;
     drop(writer);
     sleep(Duration::from_secs(1)).await;
-    wipe(&fleet, 0);
+    lose_disk(&mut fleet, 0).await;
     for (number, segment) in fleet.segments(1).iter().enumerate() {
         fleet.disks[1 + number % 2].tamper(segment, |bytes| bytes[40] ^= 1).unwrap();
     }
@@ -194,7 +206,7 @@ async fn a_large_loss_is_left_to_a_mirror_and_fetched_if_none_takes_over() {
         fleet.write(&writer, key, 1 << 20).await;
     }
     drop(writer);
-    wipe(&fleet, 0);
+    lose_disk(&mut fleet, 0).await;
     assert_eq!(fleet.heal(0).await, Err(HealError::Large));
     assert_eq!(fleet.host(0).mirrors.better_elsewhere(), [fleet.head.clone()]);
     sleep(A_WHILE).await;
@@ -222,8 +234,8 @@ async fn a_copy_goes_only_for_a_newer_head_that_does_not_want_it() {
     assert!(fleet.host(0).mirrors.successors().contains(&fleet.head));
 }
 
-/// Only the journal of host 1 has the last commits durably.
-async fn journalled() -> (Fleet, Writer) {
+/// Only the log of host 1 has the last commits durably.
+async fn logged() -> (Fleet, Writer) {
     let mut fleet = Fleet::start(Config::default()).await;
     fleet.cut_power(2).await;
     let writer = fleet.begin();
@@ -234,17 +246,17 @@ async fn journalled() -> (Fleet, Writer) {
     (fleet, writer)
 }
 
-fn journal_files(fleet: &Fleet) -> Vec<std::path::PathBuf> {
-    fleet.disks[1].files(&Path::new(DISK).join("journal"))
+fn log_files(fleet: &Fleet) -> Vec<std::path::PathBuf> {
+    fleet.disks[1].files(&Path::new(DISK).join("log"))
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_mirror_replays_its_journal_before_it_answers_and_is_rid_of_it_when_idle() {
-    let (mut fleet, writer) = journalled().await;
+async fn a_mirror_replays_its_log_before_it_answers_and_is_rid_of_it_when_idle() {
+    let (mut fleet, writer) = logged().await;
     drop(writer);
     fleet.cut_power(1).await;
     assert!(fleet.segments(1).is_empty());
-    wipe(&fleet, 0);
+    lose_disk(&mut fleet, 0).await;
     fleet.boot(1).await;
     fleet.heal(0).await.unwrap();
 
@@ -252,19 +264,19 @@ async fn a_mirror_replays_its_journal_before_it_answers_and_is_rid_of_it_when_id
     for key in 0..50 {
         fleet.write(&writer, key, 100).await;
         sleep(Duration::from_millis(500)).await;
-        assert!(fleet.survives_on(1) && journal_files(&fleet).len() <= 2, "key {key}");
+        assert!(fleet.survives_on(1) && log_files(&fleet).len() <= 2, "key {key}");
     }
     sleep(2 * A_WHILE).await;
     let left = fleet.disks[1].snapshot().0;
-    assert!(journal_files(&fleet).iter().all(|file| left[file].as_ref().unwrap().is_empty()));
+    assert!(log_files(&fleet).iter().all(|file| left[file].as_ref().unwrap().is_empty()));
     assert!(fleet.survives_on(1));
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_mirror_whose_journal_a_clone_has_taken_over_still_acknowledges_only_what_is_durable() {
-    let (mut fleet, writer) = journalled().await;
+async fn a_mirror_whose_log_a_clone_has_taken_over_still_acknowledges_only_what_is_durable() {
+    let (mut fleet, writer) = logged().await;
     fleet.replay_on(&fleet.disks[1]);
-    assert!(journal_files(&fleet).is_empty());
+    assert!(log_files(&fleet).is_empty());
     for key in 0..30 {
         fleet.write(&writer, key, 100).await;
         assert!(fleet.survives_on(1), "key {key}");
@@ -273,11 +285,11 @@ async fn a_mirror_whose_journal_a_clone_has_taken_over_still_acknowledges_only_w
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_damaged_journal_costs_only_a_catching_up() {
+async fn a_damaged_log_costs_only_a_catching_up() {
     for at in (0..120).chain((120..6000).step_by(397)) {
-        let (mut fleet, writer) = journalled().await;
+        let (mut fleet, writer) = logged().await;
         fleet.cut_power(1).await;
-        fleet.disks[1].tamper(&journal_files(&fleet)[0], |bytes| bytes[at] ^= 0x81).unwrap();
+        fleet.disks[1].tamper(&log_files(&fleet)[0], |bytes| bytes[at] ^= 0x81).unwrap();
         fleet.boot(1).await;
         fleet.write(&writer, 0, 100).await;
         assert!(fleet.survives_on(1), "byte {at}");
@@ -286,9 +298,9 @@ async fn a_damaged_journal_costs_only_a_catching_up() {
 
 #[tokio::test(start_paused = true)]
 async fn healing_goes_on_past_a_range_that_nobody_has() {
-    let (fleet, writer) = filled().await;
+    let (mut fleet, writer) = filled().await;
     drop(writer);
-    wipe(&fleet, 0);
+    lose_disk(&mut fleet, 0).await;
     let owner = fleet.host(0);
     let Err(Error::Mismatch(mut mismatch)) = owner.folder.open(&fleet.head.version()) else {
         panic!("it opens")
@@ -325,18 +337,18 @@ fn a_journal_of_version_1_replays() {
     machine.disk.open(Path::new("/disk/journal/any"), Open::OrCreate).unwrap().write_at(&journal, 0).unwrap();
     let store = Store::new(machine.clone(), Path::new(DISK), Config::default());
     store.check_space();
-    keelbox_mirror::replay(&machine, &store, &keys, Default::default()).finish();
+    keelbox_store::Log::new(store.files(), keys, Default::default()).replay_into_folders();
     let folder = store.folder(&"tenant".parse().unwrap(), TENANT, &TenantKey::from_bytes(KEY));
     assert_eq!(version.number, 50);
     folder.open(&version).unwrap().verify_all().unwrap();
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_mirror_that_could_not_replay_its_journal_does_not_deny_having_the_bytes() {
-    let (mut fleet, writer) = journalled().await;
+async fn a_mirror_that_could_not_replay_its_log_does_not_deny_having_the_bytes() {
+    let (mut fleet, writer) = logged().await;
     drop(writer);
     fleet.cut_power(1).await;
-    wipe(&fleet, 0);
+    lose_disk(&mut fleet, 0).await;
     fleet.boot(2).await;
     fleet.disks[1].set_faults(Faults { read: 1.0, ..Faults::default() });
     fleet.boot(1).await;
@@ -347,11 +359,11 @@ async fn a_mirror_that_could_not_replay_its_journal_does_not_deny_having_the_byt
     fleet.heal(0).await.unwrap();
 }
 
-/// The folder's sync fails, at the journal's turn or before it. The owner is gone, so nothing is sent again.
+/// The folder's sync fails, at the log's turn or before it. The owner is gone, so nothing is sent again.
 #[tokio::test(start_paused = true)]
-async fn a_journal_file_is_kept_until_what_a_failed_sync_lost_is_durable_in_its_folder() {
+async fn a_log_file_is_kept_until_what_a_failed_sync_lost_is_durable_in_its_folder() {
     for fails_at_the_turn in [true, false] {
-        let (mut fleet, writer) = journalled().await;
+        let (mut fleet, writer) = logged().await;
         drop(writer);
         fleet.disks[1].set_faults(Faults { sync: 1.0, ..Faults::default() });
         if fails_at_the_turn {
@@ -371,7 +383,7 @@ async fn a_journal_file_is_kept_until_what_a_failed_sync_lost_is_durable_in_its_
         let _writer = fleet.begin();
         sleep(2 * A_WHILE).await;
         let left = fleet.disks[1].snapshot().0;
-        assert!(journal_files(&fleet).iter().all(|file| left[file].as_ref().unwrap().is_empty()));
+        assert!(log_files(&fleet).iter().all(|file| left[file].as_ref().unwrap().is_empty()));
         assert!(fleet.survives_on(1));
     }
 }
@@ -395,34 +407,34 @@ async fn files_that_are_healed_after_a_copy_was_removed_go_when_the_head_is_seen
 
 /// The disk works for each comparison and commit, and fails at each turn, which so has one more file to keep.
 #[tokio::test(start_paused = true)]
-async fn a_disk_whose_syncs_keep_failing_does_not_fill_with_kept_journal_files() {
-    let (mut fleet, mut writer) = journalled().await;
+async fn a_disk_whose_syncs_keep_failing_does_not_fill_with_kept_log_files() {
+    let (mut fleet, mut writer) = logged().await;
     let mut most = 0;
     for key in 0..30 {
         drop(writer);
         for sync in [1.0, 0.0] {
             fleet.disks[1].set_faults(Faults { sync, ..Faults::default() });
             sleep(A_WHILE).await;
-            most = most.max(journal_files(&fleet).len());
+            most = most.max(log_files(&fleet).len());
         }
         writer = fleet.begin();
         writer.until(|progress| progress.whole == [name(1)]).await;
         fleet.write(&writer, key, 100).await;
         assert!(fleet.survives_on(1), "key {key}");
     }
-    assert!((4..=7).contains(&most), "{most} files");
+    assert!(most <= 7, "{most} files");
 
     sleep(2 * A_WHILE).await;
-    assert!(journal_files(&fleet).len() <= 2 && fleet.survives_on(1));
+    assert!(log_files(&fleet).len() <= 2 && fleet.survives_on(1));
     fleet.write(&writer, 0, 100).await;
     let files = fleet.disks[1].snapshot().0;
     let is_used = |file| !files[file].as_ref().unwrap().is_empty();
-    assert!(journal_files(&fleet).iter().any(is_used), "the journal takes commits again");
+    assert!(log_files(&fleet).iter().any(is_used), "the log takes commits again");
 }
 
-/// The folder has all earlier commits, so the harm itself loses nothing. Only the journal has the later ones.
+/// The folder has all earlier commits, so the harm itself loses nothing. Only the log has the later ones.
 #[tokio::test(start_paused = true)]
-async fn harm_to_a_journal_file_in_use_does_not_hide_the_records_that_follow() {
+async fn harm_to_a_log_file_in_use_does_not_hide_the_records_that_follow() {
     #[derive(Clone, Copy, Debug)]
     enum Harm {
         Rewind,
@@ -432,8 +444,8 @@ async fn harm_to_a_journal_file_in_use_does_not_hide_the_records_that_follow() {
     // The file's header, then the first record's, then the tenant's id, name and key, and then chunks.
     let flips = [0, 4, 10, 17, 18, 20, 21, 25, 40, 60, 300, 2000].map(Harm::Flip);
     for harm in [Harm::Rewind, Harm::Cut(0), Harm::Cut(1000)].into_iter().chain(flips) {
-        let (mut fleet, writer) = journalled().await;
-        let (disk, files) = (fleet.disks[1].clone(), journal_files(&fleet));
+        let (mut fleet, writer) = logged().await;
+        let (disk, files) = (fleet.disks[1].clone(), log_files(&fleet));
         let earlier = disk.snapshot();
         fleet.write(&writer, 50, 100).await;
         fleet.host(1).folder.sync().unwrap();

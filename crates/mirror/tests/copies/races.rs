@@ -1,4 +1,4 @@
-//! Races in a mirror's journal: between its own syncs, and with a clone that replays it too.
+//! Races in a mirror's log: between its own syncs, and with a clone that replays it too.
 
 use std::{
     path::Path,
@@ -15,14 +15,13 @@ use keelbox_region::Config;
 use tokio::time::{advance, sleep};
 
 use crate::{
-    A_WHILE, journalled,
+    A_WHILE, logged, lose_disk,
     support::{DISK, Fleet, name},
-    wipe,
 };
 
 const SLOW_SYNC: Duration = Duration::from_millis(10);
 
-/// The neighbour's commit goes into the journal just before the tenant's, and their syncs return in `order`. The
+/// The neighbour's commit goes into the log just before the tenant's, and their syncs return in `order`. The
 /// failure cannot be the tenant's own: that would have its whole folder synced, and hide a false claim.
 async fn overlap(earlier_fails: bool, order: [usize; 2]) {
     let mut fleet = Fleet::start(Config::default()).await;
@@ -31,10 +30,10 @@ async fn overlap(earlier_fails: bool, order: [usize; 2]) {
     for writer in [&writer, &neighbour] {
         writer.until(|progress| progress.whole == [name(1)]).await;
     }
-    let held = fleet.disks[1].hold_syncs(&Path::new(DISK).join("journal"));
+    let held = fleet.disks[1].hold_syncs(&Path::new(DISK).join("log"));
     let commit = async |writer: &crate::Writer| {
         writer.put(0, 100);
-        let (version, sync) = (writer.commit().unwrap(), held.next().await);
+        let (version, sync) = (writer.commit().await.unwrap(), held.next().await);
         advance(SLOW_SYNC).await;
         (version, Some(sync))
     };
@@ -57,7 +56,7 @@ async fn overlap(earlier_fails: bool, order: [usize; 2]) {
     fleet.anchor_when_mirrored(&writer, later.0).await;
     assert!(fleet.survives_on(1), "{order:?}");
 
-    neighbour.until(|progress| progress.durable >= earlier.0.number).await;
+    neighbour.until_durable(earlier.0).await;
     fleet.write(&writer, 1, 100).await;
     assert!(fleet.survives_on(1), "{order:?}, the next commit");
 }
@@ -74,13 +73,13 @@ async fn a_record_behind_a_failed_sync_is_not_claimed_though_its_own_sync_succee
     overlap(true, [1, 0]).await;
 }
 
-/// Host 1 starts, and its journal has the only copy. Before its step `at` in replaying that, a clone starts on the
+/// Host 1 starts, and its log has the only copy. Before its step `at` in replaying that, a clone starts on the
 /// same disk, and dies after `clone_steps`. Returns false if the replay has no such step.
 async fn replay_beside_a_clone(at: u64, clone_steps: u64) -> bool {
-    let (mut fleet, writer) = journalled().await;
+    let (mut fleet, writer) = logged().await;
     drop(writer);
     fleet.cut_power(1).await;
-    wipe(&fleet, 0);
+    lose_disk(&mut fleet, 0).await;
     fleet.boot(2).await;
     fleet.boot(1).await;
     let (steps, replay) = (Arc::new(AtomicU64::new(0)), fleet.replayer());
@@ -105,13 +104,13 @@ async fn replay_beside_a_clone(at: u64, clone_steps: u64) -> bool {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_mirror_whose_clone_replays_the_journal_too_neither_loses_nor_denies_its_bytes() {
-    // The clone has only renamed the file, has put half of it, or has finished.
-    for clone_steps in [1, 25, 1000] {
+async fn a_mirror_whose_clone_replays_the_log_too_neither_loses_nor_denies_its_bytes() {
+    // The clone dies at each of its steps, or has finished.
+    for clone_steps in (1..12).chain([1000]) {
         let mut at = 0;
         while replay_beside_a_clone(at, clone_steps).await {
             at += 1;
         }
-        assert!(at > 50, "the clone met every step of the replay");
+        assert!(at > 8, "the clone met every step of the replay");
     }
 }

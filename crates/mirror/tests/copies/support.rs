@@ -17,12 +17,17 @@ use keelbox_machine::{
     memory::{Loss, MemoryDisk},
 };
 use keelbox_mirror::{Mirrors, Progress, Shipper};
-use keelbox_region::{Config, Error, Folder, Pins, Region, Space, Store};
+use keelbox_region::{Config, Error, Folder, Pins, Region, Sealed, Space, Store};
 use keelbox_seal::{Authority, LedgerLayout, Peer, ReplicaAddress, Role, TenantKey};
+use keelbox_store::{Log, Persister};
 use keelbox_wire::{Node, Services};
 use parking_lot::Mutex;
 use prometheus_client::registry::Registry;
-use tokio::{sync::mpsc, task::JoinHandle, time::timeout};
+use tokio::{
+    sync::{Notify, mpsc},
+    task::JoinHandle,
+    time::timeout,
+};
 
 pub const DISK: &str = "/disk";
 pub const TENANT: TenantId = TenantId([7; 16]);
@@ -89,17 +94,28 @@ pub struct Process {
     pub folder: Folder,
     store: Store,
     registry: Registry,
-    port: JoinHandle<()>,
+    log: Log,
+    tasks: [JoinHandle<()>; 2],
 }
 
 impl Drop for Process {
     fn drop(&mut self) {
-        self.port.abort();
+        self.tasks.iter().for_each(JoinHandle::abort);
         self.mirrors.stop();
     }
 }
 
 impl Process {
+    fn begin(&self, head: &Head, folder: &Folder) -> Writer {
+        let (opened, moved) = (folder.open(&head.version()).unwrap(), Arc::new(Notify::new()));
+        let on_durable = moved.clone();
+        let shipper =
+            self.mirrors.ship(head, folder.files(), opened.needs(), move || on_durable.notify_one());
+        let (region, sealed_key) =
+            (opened.begin(head.generation().number, u64::MAX), head.descriptor().sealed_key.clone());
+        Writer { region, shipper, moved, log: self.log.clone(), sealed_key }
+    }
+
     pub fn counter(&self, name: &str) -> u64 {
         let mut text = String::new();
         prometheus_client::encoding::text::encode(&mut text, &self.registry).unwrap();
@@ -177,15 +193,10 @@ impl Fleet {
         store.check_space();
         let folder = store.folder(&self.head.descriptor().name, self.head.tenant(), &self.key);
         let (keys, mut registry) = (self.authority.fleet_key().clone(), Registry::default());
-        let mirrors = Mirrors::new(
-            machine.clone(),
-            node.clone(),
-            ledger,
-            store.files(),
-            keys,
-            owner(host),
-            &mut registry,
-        );
+        let me = owner(host);
+        let log = Log::new(store.files(), keys.clone(), me.run);
+        let mirrors =
+            Mirrors::new(machine.clone(), node.clone(), ledger, log.clone(), keys, me, &mut registry);
         // With no ledger, addresses come only from fences: here, those of another tenant.
         for other in 0..3 {
             let descriptor = Descriptor { owner: owner(other), ..self.head.descriptor().clone() };
@@ -196,7 +207,8 @@ impl Fleet {
         mirrors.register(&mut services);
         let port =
             tokio::spawn(node.serve(machine.net.listen(&owner(host).address).await.unwrap(), services));
-        self.processes[host] = Some(Process { mirrors, folder, store, registry, port });
+        let tasks = [port, tokio::spawn(log.clone().run())];
+        self.processes[host] = Some(Process { mirrors, folder, store, registry, log, tasks });
     }
 
     pub fn fence(&mut self, kind: FenceKind, edit: impl FnOnce(&mut Descriptor)) {
@@ -208,23 +220,17 @@ impl Fleet {
     /// Starts a generation on host 0.
     pub fn begin(&mut self) -> Writer {
         self.fence(FenceKind::Boot, |_| ());
-        let Process { mirrors, folder, .. } = self.host(0);
-        let opened = folder.open(&self.head.version()).unwrap();
-        let shipper = mirrors.ship(&self.head, folder.files(), opened.needs());
-        Writer { region: opened.begin(self.head.generation().number, u64::MAX), shipper }
+        self.host(0).begin(&self.head, &self.host(0).folder)
     }
 
     /// Starts another tenant on host 0, which is never anchored.
     pub fn begin_neighbour(&self) -> Writer {
-        let (id, Process { mirrors, store, .. }) = (TenantId([8; 16]), self.host(0));
+        let (id, owner) = (TenantId([8; 16]), self.host(0));
         let sealed_key = self.authority.fleet_key().seal_key(&Machine::os(), id, &self.key);
         let descriptor =
             Descriptor { name: "neighbour".parse().unwrap(), sealed_key, ..self.head.descriptor().clone() };
         let head = Head::start(Record::create(id, descriptor, [0; 16], &self.key.signing_key())).unwrap();
-        let folder = store.folder(&head.descriptor().name, id, &self.key);
-        let opened = folder.open(&head.version()).unwrap();
-        let shipper = mirrors.ship(&head, folder.files(), opened.needs());
-        Writer { region: opened.begin(head.generation().number, u64::MAX), shipper }
+        owner.begin(&head, &owner.store.folder(&head.descriptor().name, id, &self.key))
     }
 
     /// Writes, waits for a mirror, anchors, and does the upkeep that follows.
@@ -246,20 +252,20 @@ impl Fleet {
     }
 
     async fn anchor(&mut self, writer: &Writer) {
-        if let Some(version) = writer.commit() {
+        if let Some(version) = writer.commit().await {
             self.anchor_when_mirrored(writer, version).await;
         }
     }
 
     pub async fn anchor_when_mirrored(&mut self, writer: &Writer, version: Version) {
-        writer.until(|progress| progress.durable >= version.number).await;
+        writer.until_durable(version).await;
         self.head.advance(self.head.anchor(version, &self.key.signing_key()));
         let dead = writer.region.published(version.number);
         writer.region.folder().remove(&dead).unwrap();
         writer.shipper.release(&dead);
     }
 
-    /// Replays the journal on `disk`, as any process that starts on it does.
+    /// Replays the log on `disk`, as any process that starts on it does.
     pub fn replay_on(&self, disk: &MemoryDisk) -> Store {
         self.replayer()(disk)
     }
@@ -269,7 +275,7 @@ impl Fleet {
         move |disk| {
             let store = Store::new(disk.machine(), Path::new(DISK), config.clone());
             store.check_space();
-            keelbox_mirror::replay(&disk.machine(), &store, &keys, RunId([0xff; 16])).finish();
+            Log::new(store.files(), keys.clone(), RunId([0xff; 16])).replay_into_folders();
             store
         }
     }
@@ -303,6 +309,9 @@ impl Fleet {
 pub struct Writer {
     pub region: Region,
     pub shipper: Shipper,
+    moved: Arc<Notify>,
+    log: Log,
+    sealed_key: Bytes,
 }
 
 impl Writer {
@@ -313,11 +322,37 @@ impl Writer {
             .unwrap();
     }
 
-    pub fn commit(&self) -> Option<Version> {
-        let sealed = self.region.seal()?;
-        self.shipper.commit(&sealed);
-        self.region.persist(std::slice::from_ref(&sealed)).unwrap();
+    /// Seals a commit and ships it, and makes it durable on the owner as its committer does.
+    pub async fn commit(&self) -> Option<Version> {
+        let sealed = self.ship()?;
+        let (mut persister, mut ended) = (Persister::new(self.log.clone()), Vec::new());
+        persister.push(sealed.buffered.clone(), &self.sealed_key, ());
+        persister.submit();
+        persister.next(&mut ended).await;
+        assert_eq!(ended, [((), Ok(()))]);
+        self.region.sync_bulk(&sealed).unwrap();
+        let own = sealed.chunks().iter().map(|chunk| (chunk.segment, chunk.offset..chunk.end()));
+        let bulk = sealed.bulk.iter().map(|extent| (extent.segment, 0..extent.len));
+        self.shipper.persisted(own.chain(bulk).collect()).unwrap();
         Some(sealed.version)
+    }
+
+    /// As [`commit`](Self::commit) on an owner whose disk does not answer.
+    pub fn ship(&self) -> Option<Sealed> {
+        let sealed = self.region.seal()?;
+        self.shipper.commit(sealed.version.number, sealed.chunks(), &sealed.needs, &sealed.dropped);
+        Some(sealed)
+    }
+
+    pub fn is_durable(&self, version: Version) -> bool {
+        self.shipper.durable().number() >= version.number
+    }
+
+    pub async fn until_durable(&self, version: Version) {
+        while !self.is_durable(version) {
+            let moved = timeout(PATIENCE, self.moved.notified()).await.is_ok();
+            assert!(moved, "stuck at {:?}", self.shipper.progress().borrow());
+        }
     }
 
     pub async fn until(&self, wanted: impl FnMut(&Progress) -> bool) {

@@ -87,7 +87,7 @@ fn transact<T>(region: &Region, body: impl Fn(&mut Txn<'_>) -> Result<T, Error>)
 fn commit(region: &Region) -> Option<(Version, u64)> {
     let sealed = region.seal()?;
     region.persist(std::slice::from_ref(&sealed)).unwrap();
-    Some((sealed.version, sealed.chunks.iter().map(|chunk| chunk.bytes.len() as u64).sum()))
+    Some((sealed.version, sealed.chunks().iter().map(|chunk| chunk.bytes.len() as u64).sum()))
 }
 
 /// Runs a chore if one is due, and returns the bytes that it wrote.

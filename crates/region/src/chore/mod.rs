@@ -39,7 +39,7 @@ impl Region {
         }
         let (tail, folded) = state.folding.get_or_insert_with(|| {
             let next = state.tail.successor();
-            (mem::replace(&mut state.tail, next), state.persisted.number)
+            (mem::replace(&mut state.tail, next), state.head.number)
         });
         let (runs, folded) = (tail.runs.clone(), *folded);
         state.tail_was_read = false;

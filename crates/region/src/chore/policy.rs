@@ -120,7 +120,7 @@ pub fn plan(state: &mut State, idle: bool) -> bool {
     }
     let upkeep = &state.upkeep;
     // A checkpoint must be in the tail before the next one folds past it.
-    let is_settling = state.checkpoint.is_some() || state.unwritten.iter().any(|it| it.map.is_empty());
+    let is_settling = state.checkpoint.is_some() || state.sealing.iter().any(|it| it.map.is_empty());
     if upkeep.is_running || is_settling || state.failure.is_some() || upkeep.not_before > Some(Instant::now())
     {
         return false;

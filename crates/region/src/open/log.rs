@@ -72,7 +72,7 @@ impl<'a> LogReader<'a> {
         let window = match self.window.take().filter(|window| window.segment == segment) {
             Some(window) => window,
             None => {
-                let file = self.folder.existing(segment)?.ok_or_else(|| mismatch(MismatchKind::Missing))?;
+                let file = self.folder.view(segment)?.ok_or_else(|| mismatch(MismatchKind::Missing))?;
                 let cipher = self.folder.new_cipher(segment);
                 Window { segment, file, cipher, start: 0, bytes: Vec::new(), last_offset: u64::MAX }
             }

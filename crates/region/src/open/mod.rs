@@ -159,7 +159,7 @@ impl Opened {
             }
         })?;
         settle(&copy, true)?;
-        Ok(copy.0.state.lock().persisted)
+        Ok(copy.0.state.lock().head)
     }
 
     /// No I/O: segments are created by the first write. Call it only after this generation's fence.
@@ -167,7 +167,7 @@ impl Opened {
         let Self { folder, version, tree, table, tail } = self;
 
         let state = Mutex::new(State::new(folder.store().clone(), version, tree, table, tail));
-        Region(Arc::new(region::Shared { folder, generation, quota_bytes, state }))
+        Region(Arc::new(region::Shared { faults: folder.faults(), folder, generation, quota_bytes, state }))
     }
 }
 

@@ -1,13 +1,10 @@
-//! Closing commits and making them durable.
+//! Closing commits.
 
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use keelbox_chain::{SegmentId, Version};
-use keelbox_machine::{
-    Append, Overlap,
-    planted::{self, Bug},
-};
+use keelbox_store::Buffered;
 
 use super::{Region, changes::Changes};
 use crate::{
@@ -22,24 +19,34 @@ use crate::{
     store::cache::{Block, MAX_CACHED_BYTES},
 };
 
-/// A closed commit.
+/// Waiting this long for the lock costs about as much as handing the commit to another thread.
+const SHORT_TRANSACTION: Duration = Duration::from_micros(100);
+
+/// A closed commit. It can be read from the folder's buffer, and is not yet durable.
 #[derive(Clone)]
 pub struct Sealed {
     pub version: Version,
-    pub chunks: Vec<Chunk>,
+    /// Its own bytes, for a [`keelbox_store::Persister`] and for the mirrors.
+    pub buffered: Buffered,
     /// Prefixes that this version needs and the one before may not have, its own chunks included.
     pub needs: Vec<Extent>,
+    /// Those of `needs` that this generation wrote ahead. They are durable once [`Region::sync_bulk`] has returned.
+    pub bulk: Vec<Extent>,
     /// Segments that the version before needed and this one does not. A later `needs` can name one again.
     pub dropped: Vec<SegmentId>,
-    unwritten: Arc<Unwritten>,
+    /// The staged values among `bulk`. A chore syncs its own bytes.
+    staged: Vec<(Arc<Segment>, u64)>,
 }
 
-struct Unwritten {
-    log: Arc<Segment>,
-    chunks: Vec<Chunk>,
-    changes: Arc<Changes>,
-    /// The entries of `changes`, in the same order.
-    run: Bytes,
+impl Sealed {
+    pub fn chunks(&self) -> &[Chunk] {
+        self.buffered.chunks()
+    }
+
+    /// Whether [`Region::sync_bulk`] has anything to do.
+    pub fn has_staged_values(&self) -> bool {
+        !self.staged.is_empty()
+    }
 }
 
 impl Region {
@@ -55,7 +62,7 @@ impl Region {
         state.exact_commits = state.exact_commits.saturating_sub(1);
         let number = state.sealed;
         let changes = Arc::new(state.open.take());
-        state.unwritten.push_back(changes.clone());
+        state.sealing = Some(changes.clone());
 
         let mut log =
             state.log.take().and_then(Appender::if_open).unwrap_or_else(|| self.new_appender(&mut state));
@@ -63,28 +70,46 @@ impl Region {
         let link = |(segment, len): &(Arc<Segment>, u64)| state.table.list(segment, *len, number).link();
         let links: Vec<Link> = changes.links.values().map(link).collect();
         let mut needs: Vec<_> = links.iter().map(|link| Extent { segment: link.id, len: link.len }).collect();
+        let staged = changes.links.values().filter(|(segment, _)| segment.is_bulk_of(self.0.generation));
+        let staged: Vec<_> = staged.cloned().collect();
+        let mut bulk: Vec<_> = staged.iter().map(|(it, len)| Extent { segment: it.id, len: *len }).collect();
         let mut dropped = Vec::new();
         let checkpoint = state.checkpoint.take().map(|added| {
             let tree = state.tree;
             dropped = state.table.drop_unused(tree.folded, number);
-            needs.extend(added.into_iter().filter(|extent| !dropped.contains(&extent.segment)));
+            let added = added.into_iter().filter(|extent| !dropped.contains(&extent.segment));
+            bulk.extend(added.inspect(|&extent| needs.push(extent)));
             Checkpoint { tree, segments: state.table.listing() }
         });
-        let previous = Previous::new(&state.head, log.segment.id);
+        let (previous, is_read) = (Previous::new(&state.head, log.segment.id), state.tail_was_read);
         drop(state);
 
         let run = self.append_values(&mut log, &changes);
         let header = Header { number, segment: log.segment.number, previous, links, checkpoint };
         let version = append_commit(&mut log, &header, &run);
         let chunks = log.take();
+        let buffered = log.segment.buffer(chunks);
         needs.retain(|extent| extent.segment != log.segment.id);
         needs.push(Extent { segment: log.segment.id, len: log.end() });
-        let unwritten = Unwritten { log: log.segment.clone(), chunks: chunks.clone(), changes, run };
+        if is_read {
+            cache_values(&log.segment, &run, &changes);
+        }
 
         let mut state = self.0.state.lock();
         state.table.list(&log.segment, log.end(), number);
-        (state.head, state.log) = (version, Some(log));
-        Some(Sealed { version, chunks, needs, dropped, unwritten: Arc::new(unwritten) })
+        (state.head, state.log, state.sealing) = (version, Some(log), None);
+        let before = state.tail.disk_bytes;
+        state.tail.push(run, changes.map.values().map(|change| change.replaced));
+        let bytes = state.tail.disk_bytes - before;
+        state.upkeep.record_commit(self.config(), bytes);
+        state.charge();
+        Some(Sealed { version, buffered, needs, bulk, dropped, staged })
+    }
+
+    /// The size of the open commit, which is 0 only if there is nothing to seal. `None` if a long transaction is running.
+    pub fn open_bytes(&self) -> Option<u64> {
+        let state = self.0.state.try_lock_for(SHORT_TRANSACTION)?;
+        Some(state.open.bytes.max(state.is_dirty().into()))
     }
 
     /// Gives each value that is too long for a leaf its own frame, and returns the commit's entries.
@@ -108,67 +133,29 @@ impl Region {
         run.into_boxed_slice().into()
     }
 
-    /// Blocking. Makes all that the commits need durable. One caller at a time passes every sealed commit once,
-    /// in order. After an error the region persists nothing more.
-    pub fn persist(&self, commits: &[Sealed]) -> Result<(), Error> {
-        self.persist_as(Overlap::default().begin().expect("none is under way"), commits)
+    /// Blocking. Makes durable the values that a commit names and that were staged ahead of it.
+    pub fn sync_bulk(&self, commit: &Sealed) -> Result<(), Error> {
+        self.unless_failed(|| commit.staged.iter().try_for_each(|(segment, len)| segment.sync_prefix(*len)))
     }
 
-    /// [`Region::persist`], for callers that take their appends from one [`Overlap`].
-    pub fn persist_as(&self, append: Append, commits: &[Sealed]) -> Result<(), Error> {
-        let is_read = {
-            let state = self.0.state.lock();
-            state.failure.clone().map_or(Ok(()), Err)?;
-            state.tail_was_read
-        };
-        if let Err(error) = self.write(&append, commits) {
+    /// Blocking. Makes all that the commits need durable in the folder itself, for a region that has no host's log.
+    pub fn persist(&self, commits: &[Sealed]) -> Result<(), Error> {
+        commits.iter().try_for_each(|commit| self.sync_bulk(commit))?;
+        self.unless_failed(|| {
+            self.0.folder.sync()?;
+            Ok(self.0.folder.check_faults(self.0.faults)?)
+        })
+    }
+
+    /// After a failed write or sync nobody knows what the disk holds, so the region tries no other.
+    fn unless_failed(&self, write: impl FnOnce() -> Result<(), Error>) -> Result<(), Error> {
+        self.0.state.lock().failure.clone().map_or(Ok(()), Err)?;
+        write().map_err(|error| {
             // A full disk is an error that callers may carry on after, and this is not one.
             let error =
                 if error == Error::DiskFull { Error::Io("no space left for a commit".into()) } else { error };
-            return Err(self.0.state.lock().failure.get_or_insert(error).clone());
-        }
-        for Sealed { version, unwritten, .. } in commits {
-            if is_read {
-                unwritten.cache_values();
-            }
-            let mut state = self.0.state.lock();
-            let oldest = state.unwritten.pop_front();
-            assert!(
-                oldest.is_some_and(|it| Arc::ptr_eq(&it, &unwritten.changes)),
-                "commits persist in order"
-            );
-            let before = state.tail.disk_bytes;
-            state
-                .tail
-                .push(unwritten.run.clone(), unwritten.changes.map.values().map(|change| change.replaced));
-            state.persisted = *version;
-            let bytes = state.tail.disk_bytes - before;
-            state.upkeep.record_commit(self.config(), bytes);
-            state.charge();
-        }
-        if planted::is_on(Bug::DeleteBeforePublication) {
-            self.0.folder.remove(&self.published(u64::MAX))?;
-        }
-        Ok(())
-    }
-
-    fn write(&self, append: &Append, commits: &[Sealed]) -> Result<(), Error> {
-        let mut logs = Vec::new();
-        for group in commits.chunk_by(|a, b| a.version.segment == b.version.segment) {
-            let chunks = || group.iter().flat_map(|commit| &commit.unwritten.chunks);
-            self.0.folder.store().headroom.expect(chunks().map(|chunk| chunk.bytes.len() as u64).sum());
-            let log = &group[0].unwritten.log;
-            logs.push((log, log.append(chunks())?, log.written()));
-        }
-        append.sync(|| {
-            logs.iter().try_for_each(|(log, file, _)| log.flush(&**file))?;
-            let mut links = commits.iter().flat_map(|commit| commit.unwritten.changes.links.values());
-            links.try_for_each(|(segment, len)| segment.sync_prefix(*len))
-        })?;
-        // An earlier commit may have failed meanwhile.
-        self.0.state.lock().failure.clone().map_or(Ok(()), Err)?;
-        logs.iter().for_each(|(log, _, len)| log.mark_synced(*len));
-        Ok(())
+            self.0.state.lock().failure.get_or_insert(error).clone()
+        })
     }
 }
 
@@ -180,16 +167,14 @@ fn append_commit(log: &mut Appender, header: &Header, run: &[u8]) -> Version {
     log.append_commit(header.number, &commit::encode_ending(&earlier, last))
 }
 
-impl Unwritten {
-    fn cache_values(&self) {
-        for ((_, entry), change) in entry::entries(&self.run).zip(self.changes.map.values()) {
-            if let (Some(place), Some(Location::Memory(value, _))) =
-                (entry.pointer(), change.value.as_ref().map(|it| &it.0))
-                && value.len() <= MAX_CACHED_BYTES
-            {
-                // A copy, because the value may be a slice of a much larger network buffer.
-                self.log.remember(&place, Block::Value(Bytes::copy_from_slice(value)));
-            }
+fn cache_values(log: &Segment, run: &[u8], changes: &Changes) {
+    for ((_, entry), change) in entry::entries(run).zip(changes.map.values()) {
+        if let (Some(place), Some(Location::Memory(value, _))) =
+            (entry.pointer(), change.value.as_ref().map(|it| &it.0))
+            && value.len() <= MAX_CACHED_BYTES
+        {
+            // A copy, because the value may be a slice of a much larger network buffer.
+            log.remember(&place, Block::Value(Bytes::copy_from_slice(value)));
         }
     }
 }

@@ -11,6 +11,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use keelbox_chain::SegmentId;
 use keelbox_machine::planted::{self, Bug};
+use keelbox_store::Faults;
 use parking_lot::Mutex;
 
 pub use self::commit::Sealed;
@@ -32,6 +33,8 @@ pub struct Region(pub(crate) Arc<Shared>);
 pub(crate) struct Shared {
     pub folder: Folder,
     pub generation: u64,
+    /// The folder's, when the generation began.
+    pub faults: Faults,
     pub quota_bytes: u64,
     pub state: Mutex<State>,
 }
@@ -53,7 +56,7 @@ pub struct Stats {
     pub unfolded_bytes: u64,
     /// Dead bytes beyond what the region may keep.
     pub debt_bytes: u64,
-    /// Bytes applied but not yet persisted.
+    /// Bytes that are applied, and not yet in the folder's files.
     pub unwritten_bytes: u64,
     /// See [`Region::holds_writers`].
     pub hold_writers: bool,
@@ -183,7 +186,7 @@ impl Region {
             segments: state.table.rows.len(),
             unfolded_bytes: state.tails().map(|tail| tail.disk_bytes).sum(),
             debt_bytes: policy::debt_bytes(&state),
-            unwritten_bytes: state.unwritten_bytes(),
+            unwritten_bytes: state.unwritten_bytes() + self.0.folder.buffered_bytes(),
             hold_writers: policy::holds_writers(&state),
         }
     }

@@ -4,8 +4,8 @@
 //!
 //! ```text
 //! open        applied, not sealed
-//! unwritten   sealed, not persisted; newest first
-//! tail        persisted
+//! sealing     closed, and being encrypted
+//! tail        sealed
 //! folding     the tail as it was when the running checkpoint began
 //! tree
 //! ```
@@ -13,10 +13,7 @@
 //! Entries only ever move down, and no move changes what lies below a layer as a whole. So what a layer has
 //! learned about the values that it replaced stays true.
 
-use std::{
-    collections::VecDeque,
-    sync::{Arc, atomic::Ordering::Relaxed},
-};
+use std::sync::{Arc, atomic::Ordering::Relaxed};
 
 use keelbox_chain::Version;
 
@@ -36,8 +33,7 @@ pub struct State {
     /// How many transactions have written.
     pub writes: u64,
     pub open: Changes,
-    /// Oldest first.
-    pub unwritten: VecDeque<Arc<Changes>>,
+    pub sealing: Option<Arc<Changes>>,
     pub tail: Tail,
     /// With the number of its newest commit.
     pub folding: Option<(Tail, u64)>,
@@ -47,7 +43,6 @@ pub struct State {
     pub sealed: u64,
     /// The newest commit that has been encoded. While one is being sealed, this is the one before.
     pub head: Version,
-    pub persisted: Version,
     /// The tree has changed, and the next commit must say so. These are the prefixes that it newly needs.
     pub checkpoint: Option<Vec<Extent>>,
     pub log: Option<Appender>,
@@ -85,14 +80,13 @@ impl State {
             open: Changes::new(store.hasher.clone()),
             store,
             writes: 0,
-            unwritten: VecDeque::new(),
+            sealing: None,
             tail,
             folding: None,
             tree,
             table,
             sealed: version.number,
             head: version,
-            persisted: version,
             checkpoint: None,
             log: None,
             stagers: Vec::new(),
@@ -123,7 +117,7 @@ impl State {
 
     /// The commits that are only in memory, newest first.
     pub fn changes(&self) -> impl Iterator<Item = &Changes> {
-        std::iter::once(&self.open).chain(self.unwritten.iter().rev().map(|changes| &**changes))
+        std::iter::once(&self.open).chain(self.sealing.as_deref())
     }
 
     /// Newest first.

@@ -200,7 +200,8 @@ fn a_file_swapped_under_a_running_region_stops_its_next_commit() {
     assert_eq!(mismatch(rig.region.check_presence()).kind, MismatchKind::Rewound);
     assert_eq!(mismatch(scrub(&rig.region)).kind, MismatchKind::Rewound);
     rig.put("c", vec![3; 100].into());
-    assert_eq!(mismatch(rig.region.persist(rig.region.seal().as_slice())).kind, MismatchKind::Rewound);
+    let gone = Error::Io("bytes that were written have gone".into());
+    assert_eq!(rig.region.persist(rig.region.seal().as_slice()), Err(gone));
 }
 
 #[test]

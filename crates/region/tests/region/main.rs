@@ -5,7 +5,6 @@ mod damage;
 mod golden;
 mod mirroring;
 mod model;
-mod overlap;
 mod rig;
 mod space;
 mod transactions;

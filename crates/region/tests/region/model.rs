@@ -273,7 +273,7 @@ impl World {
             *len = extent.len.max(*len);
         }
         assert_eq!(running.needs, running.region.needs().iter().map(|it| (it.segment, it.len)).collect());
-        self.ship(&sealed.chunks);
+        self.ship(sealed.chunks());
         running.sealed.push((sealed, running.contents.clone()));
     }
 

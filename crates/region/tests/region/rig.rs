@@ -164,7 +164,7 @@ impl Rig {
         if let Some(sealed) = self.region.seal() {
             self.region.persist(std::slice::from_ref(&sealed)).unwrap();
             self.anchored = sealed.version;
-            self.shipped.extend(sealed.chunks);
+            self.shipped.extend(sealed.chunks().to_vec());
         }
         self.region.folder().remove(&self.region.published(self.anchored.number)).unwrap();
     }

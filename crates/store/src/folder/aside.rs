@@ -7,7 +7,7 @@
 use keelbox_chain::SegmentId;
 use keelbox_machine::Open;
 
-use super::{Folder, holdings::Holdings, names};
+use super::{Folder, names};
 use crate::{Error, Want, store::unless_absent};
 
 /// Files that were already set aside when [`Folder::set_aside`] returned.
@@ -15,13 +15,17 @@ pub struct SetAside(Vec<String>);
 
 impl Folder {
     /// Renames every segment out of use, or none if one is of a generation after `newest`. `mark` must be fresh and
-    /// random.
+    /// random. With `u64::MAX`, for a deleted tenant, it needs no room on the disk.
     pub fn set_aside(&self, newest: u64, mark: [u8; 8]) -> Result<SetAside, Error> {
         let (dir, segments) = (&self.0.dir, self.segments()?);
         if segments.iter().any(|segment| segment.generation > newest) {
             return Ok(SetAside(Vec::new()));
         }
-        *self.0.holdings.lock() = Holdings::default();
+        if newest == u64::MAX {
+            self.unbuffer(|_| true);
+        }
+        self.write_back()?;
+        self.0.holdings.lock().clear();
         self.store().remove(&dir.join(names::note(self.0.id)))?;
         for segment in segments {
             let aside = dir.join(names::aside(self.0.id, segment, mark));

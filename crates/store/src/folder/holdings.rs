@@ -33,7 +33,12 @@ pub struct Holdings {
     /// Reported by every sync until the caller starts over, since it may have lost anybody's bytes.
     failure: Option<Error>,
     failed_syncs: u64,
+    faults: Faults,
 }
+
+/// How often a folder has been found to have lost bytes. What it said that it held stands only while this does.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Faults(u64);
 
 #[derive(Default)]
 struct Prefix {
@@ -88,11 +93,22 @@ impl Holdings {
     /// A sync of the segment has failed, and taken with it whatever had been put: the next would find nothing dirty.
     fn lose_unsynced(&mut self, segment: SegmentId, error: io::Error) -> Error {
         let error = Error::from(error);
-        self.failed_syncs += 1;
+        self.note_failed_sync();
         if self.unsynced.remove(&segment).is_some() {
             self.failure = Some(error.clone());
         }
         error
+    }
+
+    fn note_failed_sync(&mut self) {
+        self.failed_syncs += 1;
+        self.faults.0 += 1;
+    }
+
+    /// Forgets all that the folder held.
+    pub fn clear(&mut self) {
+        *self =
+            Self { failed_syncs: self.failed_syncs, faults: Faults(self.faults.0 + 1), ..Self::default() };
     }
 
     fn extents(&self) -> Vec<Extent> {
@@ -102,13 +118,21 @@ impl Holdings {
 }
 
 impl Folder {
-    /// Makes durable all that was put before this call, directory entries too. After a failure it keeps
-    /// failing until [`Folder::holdings`] or [`Folder::open`] has said what is really there.
+    /// Makes durable all that was put or buffered before this call, directory entries too. After a failure it
+    /// keeps failing until [`Folder::holdings`] or a boot has said what is really there.
     pub fn sync(&self) -> Result<(), Error> {
+        let failure = || self.0.holdings.lock().failure.clone().map_or(Ok(()), Err);
+        failure()?;
+        self.write_back()?;
+        self.sync_written()?;
+        // Another caller's sync may have taken these bytes, and failed.
+        failure()
+    }
+
+    pub(super) fn sync_written(&self) -> Result<(), Error> {
         let syncing = self.0.syncing.lock();
         let (unsynced, has_new_names) = {
             let mut holdings = self.0.holdings.lock();
-            holdings.failure.clone().map_or(Ok(()), Err)?;
             let has_new_names = holdings.unsynced.keys().any(|&segment| holdings.len(segment) == 0);
             (mem::take(&mut holdings.unsynced), has_new_names)
         };
@@ -118,7 +142,7 @@ impl Folder {
         }
         let mut holdings = self.0.holdings.lock();
         if let Err(error) = result {
-            holdings.failed_syncs += 1;
+            holdings.note_failed_sync();
             return Err(holdings.failure.insert(error.into()).clone());
         }
         for (segment, put) in unsynced {
@@ -137,15 +161,35 @@ impl Folder {
     /// The synced, gap-free, authentic prefix of each segment that is here now. It reads only what was
     /// written since the last note, and makes that durable.
     pub fn holdings(&self) -> Result<Vec<Extent>, Error> {
+        Ok(self.compare(u64::MAX)?.0)
+    }
+
+    /// [`Folder::holdings`], looking only at the segments of the generations before `generation`.
+    pub fn compare(&self, generation: u64) -> Result<(Vec<Extent>, Faults), Error> {
         self.start_over();
-        self.secure_older_than(u64::MAX)?;
+        self.secure_older_than(generation)?;
         let mut holdings = self.0.holdings.lock();
-        holdings.listed = true;
-        Ok(holdings.extents())
+        holdings.listed |= generation == u64::MAX;
+        Ok((holdings.extents(), holdings.faults))
+    }
+
+    /// No I/O.
+    pub fn faults(&self) -> Faults {
+        self.0.holdings.lock().faults
+    }
+
+    /// Fails if a sync has failed, or a file has been found shortened, since the count was `then`. No I/O.
+    pub fn check_faults(&self, then: Faults) -> Result<(), Error> {
+        let holdings = self.0.holdings.lock();
+        if holdings.faults == then {
+            return Ok(());
+        }
+        Err(holdings.failure.clone().unwrap_or_else(|| Error::Io("bytes that were written have gone".into())))
     }
 
     /// Makes durable what earlier processes left in the segments of the generations before this one.
-    pub fn secure_older_than(&self, generation: u64) -> Result<(), Error> {
+    fn secure_older_than(&self, generation: u64) -> Result<(), Error> {
+        self.write_back()?;
         self.load_note()?;
         let mut segments: Vec<_> = self.0.holdings.lock().prefixes.keys().copied().collect();
         segments.extend(self.segments()?);
@@ -154,9 +198,7 @@ impl Folder {
         segments.dedup();
         let mut found = Vec::new();
         for segment in segments {
-            let size = self.distrust_if_shorter(segment, || {
-                Ok(unless_absent(self.store().disk().size(&self.path(segment)))?.unwrap_or(0))
-            })?;
+            let size = self.distrust_if_shorter(segment, || Ok(self.file_size(segment)?.unwrap_or(0)))?;
             let start = self.0.holdings.lock().len(segment);
             if size <= start {
                 continue;
@@ -195,12 +237,16 @@ impl Folder {
         self.0.holdings.lock().failure = None;
     }
 
-    pub(super) fn write(&self, chunk: &Chunk) -> io::Result<()> {
+    pub(super) fn write(&self, chunk: &Chunk, is_append: bool, has_other_copies: bool) -> io::Result<()> {
         self.load_note()?;
         let open = self.0.holdings.lock().unsynced.get(&chunk.segment).map(|put| put.file.clone());
         let file = open.map_or_else(|| self.create(chunk.segment), Ok)?;
-        self.distrust_if_shorter(chunk.segment, || file.size())?;
-        if write_over(&*file, &chunk.bytes, chunk.offset)? {
+        let size = self.distrust_if_shorter(chunk.segment, || file.size())?;
+        self.0.holdings.lock().faults.0 += u64::from(is_append && size < chunk.offset);
+        if !has_other_copies {
+            file.write_at(&chunk.bytes, chunk.offset)?;
+        } else if write_over(&*file, &chunk.bytes, chunk.offset)? {
+            self.0.holdings.lock().faults.0 += 1;
             let good = self.authentic_until(chunk.segment, 0, chunk.offset).unwrap_or(0);
             self.distrust(chunk.segment, good)?;
         }
@@ -228,7 +274,10 @@ impl Folder {
         let claimed = self.0.holdings.lock().written(segment);
         let size = size()?;
         if size < claimed {
-            self.0.holdings.lock().unsynced.remove(&segment);
+            let mut holdings = self.0.holdings.lock();
+            holdings.unsynced.remove(&segment);
+            holdings.faults.0 += 1;
+            drop(holdings);
             self.distrust(segment, 0)?;
         }
         Ok(size)

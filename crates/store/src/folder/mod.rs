@@ -4,11 +4,16 @@
 //! any number of processes can share a folder without harming each other.
 
 mod aside;
+mod buffer;
 mod holdings;
 pub mod names;
 mod scrub;
 
-use std::{io, path::PathBuf, sync::Arc};
+use std::{
+    io,
+    path::PathBuf,
+    sync::{Arc, atomic::Ordering::Relaxed},
+};
 
 use bytes::Bytes;
 use keelbox_chain::{SegmentId, TenantId, TenantName};
@@ -17,10 +22,14 @@ use keelbox_seal::TenantKey;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
-use self::holdings::Holdings;
 pub use self::{
     aside::SetAside,
     scrub::{ScrubCursor, Scrubbed},
+};
+use self::{buffer::Buffer, holdings::Holdings};
+pub use self::{
+    buffer::{Buffered, Mark},
+    holdings::Faults,
 };
 use crate::{
     Error, Extent, MAX_CHUNK_BYTES, Mismatch, MismatchKind, Want,
@@ -43,7 +52,8 @@ impl Chunk {
     }
 }
 
-/// One tenant's files, on its owner or a mirror. Cheap to clone. Every call is blocking.
+/// One tenant's files, on its owner or a mirror. Cheap to clone. A call is blocking unless it says
+/// otherwise.
 #[derive(Clone)]
 pub struct Folder(pub(crate) Arc<Shared>);
 
@@ -53,6 +63,13 @@ pub(crate) struct Shared {
     id: TenantId,
     key: TenantKey,
     dir: PathBuf,
+    /// Tells the folders of one process apart.
+    serial: usize,
+    buffer: Mutex<Buffer>,
+    /// Held while the buffer is written back, or bytes are dropped from it.
+    writing_back: Mutex<()>,
+    /// What async callers queue on for that, so that they take no thread each.
+    turn: Arc<tokio::sync::Mutex<()>>,
     holdings: Mutex<Holdings>,
     /// Held through a whole sync, so that a second caller waits for the bytes that the first one took.
     syncing: Mutex<()>,
@@ -64,6 +81,7 @@ pub(crate) struct Shared {
 
 impl Drop for Shared {
     fn drop(&mut self) {
+        self.release_buffer();
         let (mut folders, key) = (self.store.folders.lock(), (self.name.clone(), self.id));
         if folders.get(&key).is_some_and(|folder| folder.strong_count() == 0) {
             folders.remove(&key);
@@ -75,10 +93,14 @@ impl Folder {
     pub(crate) fn new(store: Arc<store::Shared>, name: &TenantName, id: TenantId, key: &TenantKey) -> Self {
         Self(Arc::new(Shared {
             dir: store.dir(name),
+            serial: store.serials.fetch_add(1, Relaxed),
             store,
             name: name.clone(),
             id,
             key: key.clone(),
+            buffer: Mutex::default(),
+            writing_back: Mutex::default(),
+            turn: Arc::default(),
             holdings: Mutex::default(),
             syncing: Mutex::default(),
             noting: Mutex::default(),
@@ -86,23 +108,39 @@ impl Folder {
         }))
     }
 
+    /// No I/O.
+    pub fn id(&self) -> TenantId {
+        self.0.id
+    }
+
+    /// No I/O.
+    pub fn name(&self) -> &TenantName {
+        &self.0.name
+    }
+
+    pub(crate) fn serial(&self) -> usize {
+        self.0.serial
+    }
+
+    fn authenticate(&self, Chunk { segment, offset, bytes }: &Chunk) -> Result<(), Error> {
+        let is_authentic = (1..=MAX_CHUNK_BYTES).contains(&bytes.len())
+            && self.cipher(*segment).authentic_len(*offset, bytes) == bytes.len();
+        if is_authentic { Ok(()) } else { Err(Error::Forged) }
+    }
+
     /// Authenticates the chunk, or fails with `Error::Forged`, and then writes it at its offset.
     pub fn put(&self, chunk: &Chunk) -> Result<(), Error> {
+        self.authenticate(chunk)?;
         let len = chunk.bytes.len();
-        if !(1..=MAX_CHUNK_BYTES).contains(&len)
-            || self.cipher(chunk.segment).authentic_len(chunk.offset, &chunk.bytes) != len
-        {
-            return Err(Error::Forged);
-        }
         let headroom = &self.store().headroom;
         headroom.claim(len as u64)?;
-        self.write(chunk).map_err(|error| headroom.explain(error))
+        self.write(chunk, false, true).map_err(|error| headroom.explain(error))
     }
 
     /// Authentic frames from `offset`: at least one, and more while they fit in `max_bytes`. A `Mismatch` if
     /// there is none.
     pub fn read(&self, segment: SegmentId, offset: u64, max_bytes: usize) -> Result<Chunk, Error> {
-        match self.existing(segment)? {
+        match self.view(segment)? {
             Some(file) => self.read_from(&*file, segment, offset, max_bytes),
             None => Err(unreadable(MismatchKind::Missing, segment, offset, max_bytes).into()),
         }
@@ -139,6 +177,7 @@ impl Folder {
     }
 
     pub fn remove(&self, segments: &[SegmentId]) -> Result<(), Error> {
+        self.unbuffer(|segment| segments.contains(&segment));
         for &segment in segments {
             self.0.holdings.lock().forget(segment);
             self.store().remove(&self.path(segment))?;
@@ -181,12 +220,22 @@ impl Folder {
         self.0.dir.join(names::segment(self.0.id, segment))
     }
 
-    /// The segments that have a file here, whatever it holds.
+    /// The segments that have a file or buffered bytes here, whatever those hold.
     pub fn segments(&self) -> io::Result<Vec<SegmentId>> {
-        let files = self.store().list(&self.0.dir)?;
-        Ok(files.iter().filter_map(|file| names::parse_segment(self.0.id, file)).collect())
+        let mut segments = self.buffered_segments();
+        segments.extend(
+            self.store().list(&self.0.dir)?.iter().filter_map(|file| names::parse_segment(self.0.id, file)),
+        );
+        segments.sort_unstable();
+        segments.dedup();
+        Ok(segments)
     }
 
+    fn file_size(&self, segment: SegmentId) -> io::Result<Option<u64>> {
+        unless_absent(self.store().disk().size(&self.path(segment)))
+    }
+
+    /// A segment's own file, without what is buffered.
     pub fn existing(&self, segment: SegmentId) -> io::Result<Option<Arc<dyn File>>> {
         unless_absent(self.store().disk().open(&self.path(segment), Open::Existing))
     }
@@ -210,7 +259,7 @@ impl Folder {
     pub fn sizes(&self, extents: &[Extent]) -> Result<Vec<u64>, Error> {
         let (mut sizes, mut wants, mut kind) = (Vec::new(), Vec::new(), MismatchKind::Rewound);
         for &Extent { segment, len } in extents {
-            match unless_absent(self.store().disk().size(&self.path(segment)))? {
+            match self.size(segment)? {
                 Some(size) if size >= len => sizes.push(size),
                 Some(_) => {
                     wants.push(Want { segment, offset: self.authentic_until(segment, 0, len)?, end: len })

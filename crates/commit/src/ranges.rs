@@ -2,12 +2,11 @@
 
 use std::{collections::BTreeMap, ops::Range};
 
-use keelbox_chain::SegmentId;
-use keelbox_store::Extent;
+use keelbox_chain::{Extent, SegmentId};
 use rangemap::RangeSet;
 
-#[derive(Clone, Debug, Default, PartialEq, Eq)]
-pub(crate) struct Ranges(BTreeMap<SegmentId, RangeSet<u64>>);
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
+pub struct Ranges(BTreeMap<SegmentId, RangeSet<u64>>);
 
 impl Ranges {
     pub fn add(&mut self, segment: SegmentId, range: Range<u64>) {

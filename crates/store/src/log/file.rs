@@ -1,4 +1,4 @@
-//! One file of the journal.
+//! One file of the log.
 //!
 //! ```text
 //! file   = version:u8 epoch:[u8; 8] record* zeros
@@ -11,7 +11,6 @@
 //! is authenticated when it is put.
 
 use std::{
-    fmt::Display,
     io,
     path::{Path, PathBuf},
     sync::{
@@ -20,37 +19,43 @@ use std::{
     },
 };
 
-use bytes::Bytes;
-use keelbox_chain::{RunId, TenantId, TenantName};
+use keelbox_chain::{RunId, SegmentId, TenantId, TenantName};
 use keelbox_machine::{Append, File, Machine, Open};
-use keelbox_store::{Chunk, Store};
 use serde::{Deserialize, Serialize};
+
+use crate::Store;
 
 const VERSION: u8 = 1;
 const FILE_HEADER_BYTES: usize = 9;
 const RECORD_HEADER_BYTES: usize = 12;
 pub(super) const MAX_RECORD_BYTES: usize = 16 << 20;
-const SEARCH_BYTES: usize = 256 << 10;
-/// A file that is damaged in more places is given up, as a header of zeros would have the search stop at every byte.
-const MAX_DAMAGED_PLACES: usize = 64;
+/// A window of the file is read at once, and has room for a whole record from anywhere in its first half.
+const WINDOW_BYTES: usize = 2 * (RECORD_HEADER_BYTES + MAX_RECORD_BYTES);
+/// What is given up around a place that cannot be read.
+const BLOCK_BYTES: usize = 4096;
 
 type Epoch = [u8; 8];
 
 #[derive(Serialize, Deserialize)]
-pub(super) enum Entry {
+pub(super) enum Entry<'a> {
     /// Comes before the tenant's first chunk in each record, so that a replay needs no ledger.
-    Tenant {
+    Tenant { id: TenantId, name: TenantName, sealed_key: &'a [u8] },
+    Chunk {
         id: TenantId,
-        name: TenantName,
-        sealed_key: Bytes,
+        segment: SegmentId,
+        offset: u64,
+        #[serde(serialize_with = "as_bytes")]
+        bytes: &'a [u8],
     },
-    Chunk(TenantId, Chunk),
 }
 
-pub(super) struct Page {
+fn as_bytes<S: serde::Serializer>(bytes: &&[u8], serializer: S) -> Result<S::Ok, S::Error> {
+    serializer.serialize_bytes(bytes)
+}
+
+pub(super) struct LogFile {
     pub path: PathBuf,
-    file: Arc<dyn File>,
-    pub file_bytes: u64,
+    file_bytes: u64,
     epoch: Epoch,
     /// Where the next record goes, or 0 if the epoch has none yet.
     pub used_bytes: u64,
@@ -62,13 +67,14 @@ pub(super) struct Page {
 pub(super) struct Unsynced {
     path: PathBuf,
     file: Arc<dyn File>,
+    bytes: u64,
     end: u64,
     broken: Arc<AtomicBool>,
 }
 
 impl Unsynced {
-    /// Blocking. Makes the record durable, and all before it.
-    pub fn sync(self, machine: &Machine, append: &Append) -> io::Result<()> {
+    /// Blocking. Makes the record durable, and all before it. Returns its length.
+    pub fn sync(self, machine: &Machine, append: &Append) -> io::Result<u64> {
         let sync = || {
             self.file.sync()?;
             // A clone on this disk renames a file before it replays it, and so has seen this record if the name
@@ -77,21 +83,24 @@ impl Unsynced {
         };
         let synced: io::Result<bool> = append.sync(sync);
         let is_broken = self.broken.fetch_or(!matches!(synced, Ok(true)), SeqCst);
-        if synced? && !is_broken { Ok(()) } else { Err(io::Error::other("its file is cut short or broken")) }
+        if synced? && !is_broken {
+            Ok(self.bytes)
+        } else {
+            Err(io::Error::other("its file is cut short or broken"))
+        }
     }
 }
 
-impl Page {
+impl LogFile {
     /// Blocking. Makes an empty file with a name of its own, durably.
-    pub fn create(machine: &Machine, store: &Store, run: RunId) -> io::Result<Self> {
-        let dir = super::dir(store);
-        let (disk, path) = (&machine.disk, fresh_path(machine, &dir, run));
-        disk.create_dir(&dir)?;
-        let file = disk.open(&path, Open::OrCreate)?;
-        let synced = store.sync_dir(&dir);
+    pub fn create(store: &Store, dir: &Path, run: RunId) -> io::Result<Self> {
+        let machine = store.machine();
+        let (disk, path) = (&machine.disk, fresh_path(machine, dir, run));
+        disk.create_dir(dir)?;
+        disk.open(&path, Open::OrCreate)?;
+        let synced = store.sync_dir(dir);
         Ok(Self {
             path,
-            file,
             file_bytes: 0,
             epoch: machine.random(),
             used_bytes: 0,
@@ -103,13 +112,9 @@ impl Page {
         self.broken.load(SeqCst)
     }
 
-    /// Blocking. Writes `entries`. When the file is too short it grows by `growth_bytes` more.
-    pub fn append(
-        &mut self,
-        machine: &Machine,
-        entries: &[Entry],
-        growth_bytes: u64,
-    ) -> io::Result<Unsynced> {
+    /// Blocking. Writes `entries`. When the file is too short it grows by a step more.
+    pub fn append(&mut self, store: &Store, entries: &[Entry]) -> io::Result<Unsynced> {
+        let (machine, growth_bytes) = (store.machine(), store.config().log_step_bytes());
         let mut bytes = Vec::new();
         if self.used_bytes == 0 {
             bytes.push(VERSION);
@@ -123,6 +128,7 @@ impl Page {
         let end = self.used_bytes + bytes.len() as u64;
         if end > self.file_bytes {
             bytes.resize(bytes.len() + growth_bytes as usize, 0);
+            store.headroom().expect(end + growth_bytes - self.file_bytes);
             self.file_bytes = end + growth_bytes;
         }
         // Opened each time, so that syncs that overlap each hear of a failure.
@@ -133,19 +139,24 @@ impl Page {
         });
         let file = written.inspect_err(|_| self.broken.store(true, SeqCst))?;
         self.used_bytes = end;
-        Ok(Unsynced { path: self.path.clone(), file, end, broken: self.broken.clone() })
+        Ok(Unsynced { path: self.path.clone(), file, bytes: length.into(), end, broken: self.broken.clone() })
     }
 
-    /// Blocking. Starts a new epoch, once the folders have all that this one held.
-    pub fn reuse(&mut self, machine: &Machine) -> io::Result<()> {
-        (self.epoch, self.used_bytes) = (machine.random(), 0);
+    /// Blocking. Starts a new epoch, once the folders have all that this one held. False if the file should go
+    /// instead: it is broken, or takes space that an idle host has no use for.
+    pub fn reuse(&mut self, store: &Store) -> bool {
+        if self.is_broken() || self.used_bytes == 0 {
+            return !self.is_broken() && self.file_bytes == 0;
+        }
+        (self.epoch, self.used_bytes) = (store.machine().random(), 0);
         // Unsynced: replaying old records would be needless, but never wrong.
-        self.file.write_at(&[0; FILE_HEADER_BYTES], 0)
+        let file = store.machine().disk.open(&self.path, Open::Existing);
+        file.and_then(|file| file.write_at(&[0; FILE_HEADER_BYTES], 0)).is_ok()
     }
 }
 
-pub(super) fn fresh_path(machine: &Machine, dir: &Path, writer: impl Display) -> PathBuf {
-    dir.join(format!("{writer}-{:016x}.log", u64::from_le_bytes(machine.random())))
+pub(super) fn fresh_path(machine: &Machine, dir: &Path, run: RunId) -> PathBuf {
+    dir.join(format!("{run}-{:016x}.log", u64::from_le_bytes(machine.random())))
 }
 
 /// Blocking. `None` if the file is empty. A file of a later version is an error, so that it is kept.
@@ -164,39 +175,64 @@ fn epoch_of(file: &dyn File) -> io::Result<Option<Epoch>> {
     }
 }
 
-/// Blocking. Passes on each entry of each whole record that has the file's epoch.
-pub(super) fn read(file: &dyn File, mut each: impl FnMut(Entry)) -> io::Result<()> {
-    let Some(epoch) = epoch_of(file)? else { return Ok(()) };
-    let size = file.size()?;
-    let up_to = |len: usize, offset: u64| {
-        let mut bytes = vec![0; size.saturating_sub(offset).min(len as u64) as usize];
-        if bytes.is_empty() { Ok(bytes) } else { file.read_at(&mut bytes, offset).map(|()| bytes) }
-    };
-    let record_at = |offset: u64| -> io::Result<Option<(Vec<Entry>, usize)>> {
-        let header = up_to(RECORD_HEADER_BYTES, offset)?;
-        let length = header.strip_prefix(&epoch).and_then(<[u8]>::first_chunk);
-        let length = length.map(|length| u32::from_le_bytes(*length) as usize);
-        let Some(length) = length.filter(|&length| length <= MAX_RECORD_BYTES) else { return Ok(None) };
-        let body = up_to(length, offset + RECORD_HEADER_BYTES as u64)?;
-        let parsed = postcard::take_from_bytes(&body).ok().filter(|(_, rest)| rest.is_empty());
-        Ok(parsed.map(|(entries, _)| (entries, RECORD_HEADER_BYTES + body.len())))
-    };
-    let (mut offset, mut damaged_places) = (FILE_HEADER_BYTES as u64, 0);
-    while offset < size && damaged_places <= MAX_DAMAGED_PLACES {
-        offset += match record_at(offset)? {
-            Some((entries, len)) => {
+/// What was wrong with a file that has been read.
+#[derive(Default)]
+pub(super) struct Harm {
+    pub damaged_places: u64,
+    /// Some blocks could not be read, so the file may hold more.
+    pub read_error: Option<io::Error>,
+}
+
+/// Blocking. Passes on each entry of each whole record that has the file's epoch, wherever it lies.
+pub(super) fn read(file: &dyn File, mut each: impl FnMut(Entry)) -> io::Result<Harm> {
+    let mut harm = Harm::default();
+    let Some(epoch) = epoch_of(file)? else { return Ok(harm) };
+    let (size, finder) = (file.size()?, memchr::memmem::Finder::new(&epoch));
+    // Where the search goes on, and where the next record lies if nothing is damaged.
+    let (mut offset, mut expected) = (FILE_HEADER_BYTES as u64, FILE_HEADER_BYTES as u64);
+    while offset < size {
+        let window = read_window(file, offset, (size - offset).min(WINDOW_BYTES as u64) as usize, &mut harm);
+        let searched = if window.len() < WINDOW_BYTES { window.len() } else { WINDOW_BYTES / 2 };
+        let mut at = 0;
+        while let Some(found) = finder.find(&window[at..]).map(|ahead| at + ahead).filter(|&at| at < searched)
+        {
+            at = found + 1;
+            if let Some((entries, len)) = parse_record(&window[found..]) {
                 entries.into_iter().for_each(&mut each);
-                len
+                harm.damaged_places += u64::from(offset + found as u64 != expected);
+                at = found + len;
+                expected = offset + at as u64;
             }
-            None => {
-                let ahead = up_to(SEARCH_BYTES + epoch.len(), offset + 1)?;
-                let next = memchr::memmem::find(&ahead, &epoch);
-                damaged_places += usize::from(next.is_some());
-                1 + next.unwrap_or(SEARCH_BYTES)
-            }
-        } as u64;
+        }
+        offset += at.max(searched) as u64;
     }
-    Ok(())
+    Ok(harm)
+}
+
+/// Blocks that cannot be read are taken as zeros, so that a bad sector hides only the records that it is in.
+fn read_window(file: &dyn File, offset: u64, len: usize, harm: &mut Harm) -> Vec<u8> {
+    let mut window = vec![0; len];
+    if file.read_at(&mut window, offset).is_err() {
+        let mut at = 0;
+        while at < len {
+            let position = offset + at as u64;
+            let end = len.min(at + BLOCK_BYTES - (position % BLOCK_BYTES as u64) as usize);
+            if let Err(error) = file.read_at(&mut window[at..end], position) {
+                window[at..end].fill(0);
+                harm.read_error = Some(error);
+            }
+            at = end;
+        }
+    }
+    window
+}
+
+/// The entries and the length of the record that `bytes` start with, after its epoch.
+fn parse_record(bytes: &[u8]) -> Option<(Vec<Entry<'_>>, usize)> {
+    let length = u32::from_le_bytes(*bytes.get(size_of::<Epoch>()..)?.first_chunk()?) as usize;
+    let body = bytes[RECORD_HEADER_BYTES..].get(..length).filter(|_| length <= MAX_RECORD_BYTES)?;
+    let (entries, rest) = postcard::take_from_bytes(body).ok()?;
+    rest.is_empty().then_some((entries, RECORD_HEADER_BYTES + length))
 }
 
 #[cfg(test)]

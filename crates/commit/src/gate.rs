@@ -10,6 +10,8 @@
 
 use keelbox_machine::planted::{self, Bug};
 
+use crate::Durable;
+
 /// A ledger operation of this generation, an anchor or a head check, numbered in the order begun.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct Operation(u64);
@@ -35,11 +37,11 @@ impl Arrival {
 
 /// Proof that a reply may leave. Only the gate makes one.
 #[derive(Debug, PartialEq, Eq)]
-pub struct Cleared(());
+pub struct Published(());
 
 #[derive(Debug, PartialEq, Eq)]
 pub enum Outcome {
-    Open(Cleared),
+    Open(Published),
     AwaitVersion(u64),
     AwaitConfirmation(Operation),
     /// The request had no effect and never will.
@@ -101,9 +103,9 @@ impl Gate {
         Arrival(Operation(self.begun.0 + 1))
     }
 
-    /// Permission to send `version`'s anchor for the first time. `None` once closed.
-    pub fn begin_anchor(&mut self, version: u64) -> Option<Operation> {
-        let operation = self.begin()?;
+    /// Permission to send a durable version's anchor for the first time. `None` once closed.
+    pub fn begin_anchor(&mut self, durable: Durable) -> Option<Operation> {
+        let (version, operation) = (durable.number(), self.begin()?);
         assert!(version > self.sent, "anchors are sent in order");
         self.sent = version;
         if planted::is_on(Bug::AckBeforePublication) {
@@ -137,7 +139,7 @@ impl Gate {
         self.confirmed = self.confirmed.max(operation);
     }
 
-    /// Another record holds the slot of `version`'s anchor, or an earlier slot of ours.
+    /// Another record holds the slot of the first anchor that covers `version`, or an earlier slot of ours.
     pub fn lost(&mut self, version: u64) {
         self.close();
         self.sent = self.sent.min(version - 1);
@@ -159,6 +161,10 @@ impl Gate {
         self.phase == Phase::Live
     }
 
+    pub fn is_abandoned(&self) -> bool {
+        self.phase == Phase::Abandoned
+    }
+
     pub fn wants_check(&self) -> bool {
         self.check_wanted
     }
@@ -173,7 +179,7 @@ impl Gate {
         let waiting = match unconfirmed {
             _ if self.published < ticket.version => Outcome::AwaitVersion(ticket.version),
             Some(operation) => Outcome::AwaitConfirmation(operation),
-            None => return Outcome::Open(Cleared(())),
+            None => return Outcome::Open(Published(())),
         };
         let may_land = ticket.confirmed_by.is_none() && ticket.version <= self.sent;
         match self.phase {
@@ -189,14 +195,14 @@ impl Gate {
 mod tests {
     use super::*;
 
-    const OPEN: Outcome = Outcome::Open(Cleared(()));
+    const OPEN: Outcome = Outcome::Open(Published(()));
 
     #[test]
     fn a_write_waits_for_its_own_anchor() {
         let mut gate = Gate::new(4);
-        let earlier = gate.begin_anchor(5).unwrap();
+        let earlier = gate.begin_anchor(Durable::assumed(5)).unwrap();
         let write = gate.admit(6, true);
-        let own = gate.begin_anchor(6).unwrap();
+        let own = gate.begin_anchor(Durable::assumed(6)).unwrap();
         gate.anchored(earlier, 5);
         assert_eq!(gate.outcome(write), Outcome::AwaitVersion(6));
         gate.anchored(own, 6);
@@ -206,7 +212,7 @@ mod tests {
     #[test]
     fn an_operation_begun_before_a_read_does_not_confirm_it() {
         let mut gate = Gate::new(4);
-        let anchor = gate.begin_anchor(5).unwrap();
+        let anchor = gate.begin_anchor(Durable::assumed(5)).unwrap();
         let read = gate.admit(5, false);
         gate.anchored(anchor, 5);
         assert!(matches!(gate.outcome(read), Outcome::AwaitConfirmation(_)));
@@ -235,7 +241,7 @@ mod tests {
         let mut gate = Gate::new(4);
         let read = gate.admit(5, false);
         assert_eq!(gate.begin_check(), None);
-        let anchor = gate.begin_anchor(5).unwrap();
+        let anchor = gate.begin_anchor(Durable::assumed(5)).unwrap();
         gate.anchored(anchor, 5);
         assert_eq!(gate.outcome(read), OPEN);
     }
@@ -244,10 +250,10 @@ mod tests {
     fn only_proof_makes_a_sent_write_not_applied() {
         let mut gate = Gate::new(0);
         let writes = [1, 2, 3].map(|version| gate.admit(version, true));
-        gate.begin_anchor(1).unwrap();
-        gate.begin_anchor(2).unwrap();
+        gate.begin_anchor(Durable::assumed(1)).unwrap();
+        gate.begin_anchor(Durable::assumed(2)).unwrap();
         gate.lost(2);
-        assert_eq!(gate.begin_anchor(3), None);
+        assert_eq!(gate.begin_anchor(Durable::assumed(3)), None);
         gate.abandon();
         let outcomes = writes.map(|write| gate.outcome(write));
         assert_eq!(outcomes, [Outcome::Unknown, Outcome::NotApplied, Outcome::NotApplied]);

@@ -1,0 +1,40 @@
+//! The rules of the write path, as plain state machines with no I/O and no clock.
+//!
+//! ```text
+//! sealed -> Tally: two holders have the whole version -> Durable
+//!        -> Pipeline: sign and send its anchor, and take the ledger's verdict
+//!        -> Gate: the version is anchored, and ownership confirmed -> Published -> the reply leaves
+//! ```
+//!
+//! Each arrow holds by types. Only a [`Tally`] makes a [`Durable`], and an anchor needs one:
+//!
+//! ```
+//! use keelbox_commit::{Gate, Quorum, Tally};
+//! let mut tally = Tally::new(0, &[], 0, Quorum::Owner);
+//! tally.commit(1, &[], &[]);
+//! assert!(Gate::new(0).begin_anchor(tally.durable()).is_some());
+//! ```
+//!
+//! ```compile_fail,E0308
+//! keelbox_commit::Gate::new(0).begin_anchor(1);
+//! ```
+//!
+//! ```compile_fail,E0423
+//! keelbox_commit::Gate::new(0).begin_anchor(keelbox_commit::Durable(1));
+//! ```
+//!
+//! Only a [`Gate`] makes a [`Published`], and a reply needs one:
+//!
+//! ```compile_fail,E0423
+//! let proof = keelbox_commit::Published(());
+//! ```
+
+mod gate;
+mod pipeline;
+mod ranges;
+mod tally;
+
+pub use gate::{Arrival, Gate, Operation, Outcome, Published, Ticket};
+pub use pipeline::{Anchored, Failure, Pipeline, Stage, Verdict};
+pub use ranges::Ranges;
+pub use tally::{Durable, Quorum, Tally};

@@ -1,0 +1,264 @@
+//! One generation's part in the committer's turns. A write goes through this file from top to bottom.
+
+use std::{collections::VecDeque, ops::Range, sync::Arc};
+
+use bytes::Bytes;
+use futures::{FutureExt, future::BoxFuture, stream::FuturesUnordered};
+use keelbox_chain::{SegmentId, SigningKey, TenantName};
+use keelbox_commit::{Anchored, Failure, Gate, Pipeline, Stage};
+use keelbox_ledger_client::Verdict;
+use keelbox_machine::planted::{self, Bug};
+use keelbox_region::{Error as RegionError, Sealed};
+use keelbox_shares::contain;
+use keelbox_store::Persister;
+use tokio::{sync::oneshot, time::Instant};
+
+use super::pipe::{Outcome, Pipe};
+use crate::{
+    Error,
+    env::{Env, ledger_out_of_reach},
+    serving::Serving,
+    signal::SignalId,
+};
+
+/// A larger commit is sealed on another thread, so that the other tenants' commits do not wait for it.
+const INLINE_SEAL_BYTES: u64 = 64 << 10;
+
+/// The bytes that one job makes durable on this host, and the job's number in its generation.
+pub(super) struct Spans(u64, Vec<(SegmentId, Range<u64>)>);
+
+/// What has ended away from the committer's task.
+pub(super) enum Job {
+    Sealed(Result<Option<Sealed>, Error>),
+    Persisted(Spans, Result<(), RegionError>),
+}
+
+/// Where a turn's output gathers.
+pub(super) struct Io {
+    pub env: Arc<Env>,
+    pub persister: Persister<(SignalId, Spans)>,
+    pub ledger: Pipe<SignalId>,
+    pub jobs: FuturesUnordered<BoxFuture<'static, (SignalId, Job)>>,
+}
+
+impl Io {
+    pub fn new(env: Arc<Env>) -> Self {
+        let (persister, ledger) = (Persister::new(env.log.clone()), Pipe::new(env.ledger.clone()));
+        Self { env, persister, ledger, jobs: FuturesUnordered::new() }
+    }
+}
+
+pub(super) struct Generation {
+    serving: Arc<Serving>,
+    name: TenantName,
+    sealed_key: Bytes,
+    pipeline: Pipeline,
+    is_sealing: bool,
+    /// This host's syncs that are under way, oldest first, each with its number and when it began.
+    syncs: VecDeque<(u64, Instant)>,
+    syncs_begun: u64,
+    done: oneshot::Sender<Result<(), Error>>,
+}
+
+impl Generation {
+    pub fn new(serving: Arc<Serving>, key: SigningKey, done: oneshot::Sender<Result<(), Error>>) -> Self {
+        let fence = serving.head.lock().clone();
+        let (name, sealed_key) = (fence.descriptor().name.clone(), fence.descriptor().sealed_key.clone());
+        let (pipeline, syncs) = (Pipeline::new(fence, key), VecDeque::new());
+        Self { serving, name, sealed_key, pipeline, is_sealing: false, syncs, syncs_begun: 0, done }
+    }
+
+    pub fn id(&self) -> SignalId {
+        self.serving.signal.id()
+    }
+
+    /// Seals the open commit, if it may. True if the generation has nothing left to wait for, and should [end](Self::end).
+    pub fn seal_or_finish(&mut self, io: &mut Io) -> bool {
+        // Read first: whatever was admitted before the drain is then seen by the steps below.
+        let is_draining = !*self.serving.admitting.read();
+        let (is_live, is_abandoned, wants_check) =
+            self.serving.replies.with(|gate| (gate.is_live(), gate.is_abandoned(), gate.wants_check()));
+        if !is_live {
+            return is_abandoned || !self.pipeline.awaits_verdicts();
+        }
+        if !self.is_sealing && self.pipeline.may_seal() {
+            match self.serving.region.open_bytes() {
+                Some(0) => {}
+                Some(..=INLINE_SEAL_BYTES) => self.on_job(Job::Sealed(seal(&self.serving)), io),
+                _ => {
+                    let serving = self.serving.clone();
+                    self.spawn(io, move || Job::Sealed(seal(&serving)));
+                    self.is_sealing = true;
+                }
+            }
+        }
+        is_draining && !wants_check && !self.is_sealing && self.pipeline.oldest().is_none()
+    }
+
+    pub fn on_job(&mut self, job: Job, io: &mut Io) {
+        match job {
+            Job::Sealed(sealed) => {
+                self.is_sealing = false;
+                match sealed {
+                    Ok(sealed) => sealed.into_iter().for_each(|sealed| self.persist(sealed, io)),
+                    Err(panicked) => self.serving.fail(panicked),
+                }
+            }
+            Job::Persisted(Spans(number, spans), outcome) => {
+                self.syncs.retain(|(under_way, _)| *under_way != number);
+                let outcome = outcome.and_then(|()| Ok(self.serving.shipper.persisted(spans)?));
+                // After a failed sync nobody knows what the disk holds, so the tenant boots again.
+                if let Err(error) = outcome {
+                    io.env.note_disk_fault(&self.name);
+                    self.serving.fail(Error::disk(error));
+                }
+            }
+        }
+    }
+
+    /// Starts a commit on its way to the mirrors and to this host's disk, side by side.
+    fn persist(&mut self, sealed: Sealed, io: &mut Io) {
+        let (serving, now) = (self.serving.clone(), Instant::now());
+        let (writes, applied) = serving.note_sealed(sealed.version.number, now);
+        io.env.metrics.committed(sealed.buffered.bytes(), writes);
+        self.pipeline.sealed(sealed.version, applied.into_std(), now.into_std());
+        serving.shipper.commit(sealed.version.number, sealed.chunks(), &sealed.needs, &sealed.dropped);
+
+        let mut spans: Vec<_> = sealed.chunks().iter().map(|it| (it.segment, it.offset..it.end())).collect();
+        let bulk = sealed.bulk.iter().map(|extent| (extent.segment, 0..extent.len));
+        if sealed.has_staged_values() {
+            let (spans, serving, sealed) =
+                (self.begin_sync(bulk.collect(), now), serving.clone(), sealed.clone());
+            self.spawn(io, move || Job::Persisted(spans, serving.region.sync_bulk(&sealed)));
+        } else {
+            spans.extend(bulk);
+        }
+        let tag = (self.id(), self.begin_sync(spans, now));
+        io.persister.push(sealed.buffered, &self.sealed_key, tag);
+        if planted::is_on(Bug::DeleteBeforePublication) {
+            drop(serving.folder.remove(&serving.region.published(u64::MAX)));
+        }
+    }
+
+    /// Sends the anchor of whatever has become durable, and a check of the head if a reply still needs one.
+    pub fn send_to_ledger(&mut self, io: &mut Io) {
+        let Serving { signal, shipper, replies, group, tenant, generation, .. } = &*self.serving;
+        signal.lower();
+        let (durable, now) = (shipper.durable(), Instant::now().into_std());
+        let (anchor, check) =
+            replies.with(|gate| (self.pipeline.anchor(gate, durable, now), self.pipeline.check(gate, now)));
+        if let Some(anchor) = anchor {
+            io.ledger.append(*group, anchor, signal.id());
+            if planted::is_on(Bug::AckBeforePublication) {
+                replies.advance(|_| ());
+            }
+        }
+        if check {
+            io.ledger.confirm(*group, *tenant, *generation, signal.id());
+        }
+    }
+
+    /// Takes the ledger's answer to the oldest anchor or check, and releases the replies that it decides.
+    pub fn on_ledger(&mut self, outcome: Outcome) {
+        let serving = self.serving.clone();
+        let verdict = match outcome {
+            Outcome::Verdict(verdict) => verdict,
+            Outcome::Confirmed(is_newest) => {
+                if !is_newest {
+                    serving.fail(serving.fenced());
+                }
+                return serving.replies.advance(|gate| self.pipeline.confirmation(gate, is_newest));
+            }
+        };
+        let (verdict, rejection) = match verdict {
+            Verdict::Published => (keelbox_commit::Verdict::Published, None),
+            Verdict::Rejected { head, why } => (
+                keelbox_commit::Verdict::Rejected(head),
+                Some(format!("the ledger rejected an anchor: {why}")),
+            ),
+            Verdict::Full => {
+                serving.env.note_ledger_full(serving.group);
+                (keelbox_commit::Verdict::Rejected(None), Some("the ledger's disk is full".into()))
+            }
+            Verdict::Unknown { .. } | Verdict::Forbidden => (
+                keelbox_commit::Verdict::Rejected(None),
+                Some("the ledger gave no verdict on an anchor".into()),
+            ),
+        };
+        let has_failed = rejection.is_some();
+        serving.replies.decide(|gate| {
+            let (anchored, failure) = self.pipeline.verdict(gate, verdict);
+            // Before any reply leaves, so that a receipt asked for after it covers the write.
+            anchored.into_iter().for_each(|anchored| self.on_anchored(anchored));
+            failure.map(|failure| match failure {
+                Failure::Fenced => serving.fenced(),
+                Failure::Rejected => Error::TryAgain(rejection.unwrap_or_default()),
+            })
+        });
+        if has_failed {
+            serving.drain();
+        }
+    }
+
+    fn on_anchored(&self, Anchored { record, applied, sealed, sent }: Anchored) {
+        let serving = &self.serving;
+        let number = record.version().number;
+        serving.head.lock().advance(record);
+        serving.unpublished.release(number);
+        serving.published.notify_one();
+        serving.marks.lock().oldest_pending = self.pipeline.oldest_write().map(Instant::from_std);
+        serving.env.metrics.waited([applied, sealed, sent, Instant::now().into_std()]);
+    }
+
+    pub fn is_waiting(&self) -> bool {
+        self.pipeline.oldest().is_some() || !self.syncs.is_empty()
+    }
+
+    /// Fails the generation if its disk, its mirrors or the ledger have taken too long.
+    pub fn fail_if_stalled(&self, now: Instant) -> bool {
+        let env = &self.serving.env;
+        let is_late = |since: Instant| now.saturating_duration_since(since) >= env.limits.stall;
+        let is_disk_late = self.syncs.front().is_some_and(|&(_, began)| is_late(began));
+        if is_disk_late {
+            env.note_disk_fault(&self.name);
+        }
+        let cause = match self.pipeline.oldest().filter(|&(since, _)| is_late(Instant::from_std(since))) {
+            // Two mirrors can carry the tenant past a disk that hangs, until it has moved or its buffer is full.
+            None => return false,
+            Some((_, Stage::Ledger)) => ledger_out_of_reach(),
+            Some((_, Stage::Holders)) if is_disk_late => Error::try_again("the disk is not answering"),
+            Some((_, Stage::Holders)) => Error::try_again("too few copies: no mirror is answering"),
+        };
+        self.serving.fail(cause);
+        true
+    }
+
+    /// Decides every reply that is still waiting.
+    pub fn end(self, io: &mut Io) {
+        let Serving { replies, tenant, generation, .. } = &*self.serving;
+        if self.pipeline.oldest().is_some() {
+            io.ledger.cancel(*tenant, *generation);
+        }
+        let failure = replies.cause();
+        replies.close(Error::try_again("the generation has ended"));
+        replies.advance(Gate::abandon);
+        // Nobody waits for this in a process that is shutting down.
+        let _ = self.done.send(failure.map_or(Ok(()), Err));
+    }
+
+    fn begin_sync(&mut self, spans: Vec<(SegmentId, Range<u64>)>, now: Instant) -> Spans {
+        self.syncs_begun += 1;
+        self.syncs.push_back((self.syncs_begun, now));
+        Spans(self.syncs_begun, spans)
+    }
+
+    fn spawn(&self, io: &mut Io, job: impl FnOnce() -> Job + Send + 'static) {
+        let id = self.id();
+        io.jobs.push(io.env.machine.blocking(job).map(move |job| (id, job)).boxed());
+    }
+}
+
+/// Closes and encrypts the open commit, and sees whether writers must now be held back.
+fn seal(serving: &Serving) -> Result<Option<Sealed>, Error> {
+    contain(|| serving.region.seal().inspect(|_| serving.gauge_load())).map_err(Error::try_again)
+}

@@ -1,0 +1,64 @@
+//! The owner as one of the holders.
+//!
+//! Two mirrors can make a commit durable without it, so an owner that starts a generation may lack bytes that its
+//! boot did not read. Like a mirror, it counts only once its folder has been compared, and what it lacks fetched.
+
+use std::{sync::Arc, time::Duration};
+
+use keelbox_store::{Error, Extent, Want};
+use tokio::time::sleep;
+
+use super::shipment::Shipment;
+use crate::protocol::Span;
+
+/// The first and the longest pause before comparing again.
+const RETRY: (Duration, Duration) = (Duration::from_millis(20), Duration::from_secs(2));
+
+impl Shipment {
+    /// This host has made these bytes durable. It fails if the folder has lost any since the generation began.
+    pub(super) fn persisted(&self, spans: impl IntoIterator<Item = Span>) -> Result<(), Error> {
+        self.folder.check_faults(self.faults)?;
+        let state = &mut *self.state.lock();
+        state.tally.synced(state.tally.owner(), spans);
+        self.publish(state, false);
+        Ok(())
+    }
+
+    /// Runs until the folder is known to hold `needs`, which is what the fence's version needs.
+    pub(super) async fn compare_own(self: Arc<Self>, needs: Vec<Extent>) {
+        let (mut pause, generation) = (RETRY.0, self.head.generation().number);
+        while self.is_open() {
+            let folder = self.folder.clone();
+            if let Ok((held, _)) = self.host.compare(move || folder.compare(generation)).await {
+                let held = held.iter().filter(|extent| extent.segment.generation < generation);
+                let wants = self.count_own(held, &needs);
+                if wants.is_empty() {
+                    return;
+                }
+                if self.healer.repair(&self.head, &self.folder, &wants).await.is_ok() && pause == RETRY.0 {
+                    pause *= 2;
+                    continue;
+                }
+            }
+            sleep(pause).await;
+            pause = (pause * 2).min(RETRY.1);
+        }
+    }
+
+    /// Counts what is held, and returns what is still lacking.
+    pub(super) fn count_own<'a>(
+        &self,
+        held: impl Iterator<Item = &'a Extent>,
+        needs: &[Extent],
+    ) -> Vec<Want> {
+        let state = &mut *self.state.lock();
+        let owner = state.tally.owner();
+        state.tally.synced(owner, held.map(|extent| (extent.segment, 0..extent.len)));
+        self.publish(state, false);
+        let want = |need: &Extent| {
+            let offset = state.tally.lacks_from(owner, *need)?;
+            Some(Want { segment: need.segment, offset, end: need.len })
+        };
+        needs.iter().filter_map(want).collect()
+    }
+}

@@ -1,0 +1,333 @@
+//! A folder's write buffer: commits that the folder has taken, and has yet to sync in its own files.
+//!
+//! A commit is readable from the moment that it is buffered, and stays in memory until a sync of its file has
+//! succeeded. So a failed sync loses nothing: the bytes are written again. What makes a commit durable meanwhile is
+//! the host's log.
+
+use std::{
+    collections::BTreeSet,
+    io, mem,
+    sync::{Arc, atomic::Ordering::Relaxed},
+};
+
+use bytes::Bytes;
+use keelbox_chain::SegmentId;
+use keelbox_machine::File;
+use tokio::time::Instant;
+
+use super::{Chunk, Folder};
+use crate::Error;
+
+/// A shorter chunk is copied onto the one before, so that many commits take one write.
+const JOINED_BYTES: usize = 32 << 10;
+
+/// Stands for all that a folder had buffered at some moment.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Mark(u64);
+
+/// Chunks that a folder has buffered, on their way to a [`crate::Persister`].
+#[derive(Clone)]
+pub struct Buffered {
+    pub(crate) folder: Folder,
+    pub(crate) mark: Mark,
+    chunks: Vec<Chunk>,
+}
+
+impl Buffered {
+    pub fn chunks(&self) -> &[Chunk] {
+        &self.chunks
+    }
+
+    pub fn bytes(&self) -> u64 {
+        total_bytes(&self.chunks)
+    }
+}
+
+#[derive(Default)]
+pub(super) struct Buffer {
+    /// Oldest first.
+    closed: Vec<Chunk>,
+    /// The newest bytes, which the next chunk may continue.
+    open: Option<(SegmentId, u64, Vec<u8>)>,
+    /// The segments that this process appends to, which so have no gap.
+    own: BTreeSet<SegmentId>,
+    bytes: u64,
+    taken: Mark,
+    synced: Mark,
+    /// Since when the folder has been trying to write the buffer back.
+    writing_since: Option<Instant>,
+    has_failed: bool,
+    has_other_copies: bool,
+}
+
+impl Buffer {
+    fn push(&mut self, chunk: &Chunk) {
+        self.bytes += chunk.bytes.len() as u64;
+        let is_short = chunk.bytes.len() < JOINED_BYTES;
+        match &mut self.open {
+            Some((segment, offset, bytes))
+                if is_short && (*segment, *offset + bytes.len() as u64) == (chunk.segment, chunk.offset) =>
+            {
+                bytes.extend_from_slice(&chunk.bytes);
+            }
+            _ => {
+                self.close();
+                if is_short {
+                    self.open = Some((chunk.segment, chunk.offset, chunk.bytes.to_vec()));
+                } else {
+                    self.closed.push(chunk.clone());
+                }
+            }
+        }
+    }
+
+    fn close(&mut self) -> &[Chunk] {
+        let open =
+            self.open.take().map(|(segment, offset, bytes)| Chunk { segment, offset, bytes: bytes.into() });
+        self.closed.extend(open);
+        &self.closed
+    }
+
+    /// Each run of bytes of one segment, with its offset.
+    fn runs(&self, of: SegmentId) -> impl Iterator<Item = (u64, &[u8])> {
+        let closed = self.closed.iter().map(|chunk| (chunk.segment, chunk.offset, &chunk.bytes[..]));
+        let open = self.open.iter().map(|(segment, offset, bytes)| (*segment, *offset, &bytes[..]));
+        closed.chain(open).filter(move |run| run.0 == of).map(|(_, offset, bytes)| (offset, bytes))
+    }
+}
+
+impl Folder {
+    /// Takes chunks that this process has just sealed. No I/O.
+    pub fn buffer(&self, chunks: Vec<Chunk>) -> Buffered {
+        self.take(chunks, true)
+    }
+
+    fn take(&self, chunks: Vec<Chunk>, is_own: bool) -> Buffered {
+        let mut buffer = self.0.buffer.lock();
+        buffer.own.extend(chunks.first().filter(|_| is_own).map(|chunk| chunk.segment));
+        chunks.iter().for_each(|chunk| buffer.push(chunk));
+        buffer.taken.0 += 1;
+        self.store().buffered_bytes.fetch_add(total_bytes(&chunks), Relaxed);
+        Buffered { folder: self.clone(), mark: buffer.taken, chunks }
+    }
+
+    /// [`Folder::buffer`] for a chunk from outside, which fails with `Error::Forged` unless it is authentic.
+    pub fn accept(&self, chunk: Chunk) -> Result<Buffered, Error> {
+        self.authenticate(&chunk).map(|()| self.take(vec![chunk], false))
+    }
+
+    /// Says whether other hosts keep the tenant too. If so, a bad block may be replaced to make way for the buffer.
+    pub fn set_has_other_copies(&self, has_other_copies: bool) {
+        self.0.buffer.lock().has_other_copies = has_other_copies;
+    }
+
+    pub fn buffered_bytes(&self) -> u64 {
+        self.0.buffer.lock().bytes
+    }
+
+    /// A copy of `len` bytes, if they are in the buffer. No I/O.
+    pub fn read_buffered(&self, segment: SegmentId, offset: u64, len: usize) -> Option<Vec<u8>> {
+        let buffer = self.0.buffer.lock();
+        let found = buffer.runs(segment).find_map(|(start, run)| within(start, run, offset, len));
+        found.map(<[u8]>::to_vec)
+    }
+
+    /// Whether the host's buffers are full, and this one is among those to blame.
+    pub fn is_over_its_share(&self) -> bool {
+        let store = self.store();
+        let (total, folders) = (store.buffered_bytes.load(Relaxed), || store.folders.lock().len() as u64);
+        total > store.config.buffer_bytes() && self.buffered_bytes() * folders() >= total
+    }
+
+    /// Whether the folder's own files are failing, hung or far behind, so that the log must not run further ahead.
+    pub(crate) fn is_backed_up(&self) -> bool {
+        let (config, buffer) = (&self.store().config, self.0.buffer.lock());
+        let is_hung = buffer.writing_since.is_some_and(|since| since.elapsed() > crate::log::INTERVAL);
+        if buffer.has_failed || is_hung || buffer.bytes > config.sync_bytes {
+            return true;
+        }
+        drop(buffer);
+        self.is_over_its_share()
+    }
+
+    /// Starts to write the buffer back if it is large, so that no one sync holds the disk up for long.
+    pub(crate) fn write_back_if_large(&self) {
+        if self.buffered_bytes() >= self.store().config.folder_buffer_bytes()
+            && let Ok(turn) = self.0.turn.clone().try_lock_owned()
+        {
+            let folder = self.clone();
+            // A failure is kept in the folder, and the bytes in the buffer.
+            self.store().machine.system.spawn_blocking(Box::new(move || drop((folder.write_back(), turn))));
+        }
+    }
+
+    pub(crate) fn has_synced(&self, mark: Mark) -> bool {
+        self.0.buffer.lock().synced >= mark
+    }
+
+    /// Whether a job of [`Folder::sync_to`] is under way.
+    pub(crate) fn is_busy(&self) -> bool {
+        self.0.turn.try_lock().is_err()
+    }
+
+    /// Makes all that was buffered by `mark` durable in the folder's own files. Callers share one sync, and a folder
+    /// that hangs holds one thread.
+    pub(crate) async fn sync_to(self, mark: Mark) -> Result<(), Error> {
+        let turn = self.0.turn.clone().lock_owned().await;
+        if self.has_synced(mark) {
+            return Ok(());
+        }
+        let machine = self.store().machine.clone();
+        machine.blocking(move || (self.write_back(), turn).0).await
+    }
+
+    /// Blocking. Writes and syncs the buffer, and then empties it.
+    pub(crate) fn write_back(&self) -> Result<(), Error> {
+        let _writing_back = self.0.writing_back.lock();
+        let (chunks, mark) = {
+            let mut buffer = self.0.buffer.lock();
+            buffer.writing_since = Some(Instant::now());
+            (buffer.close().to_vec(), buffer.taken)
+        };
+        let written = if chunks.is_empty() { Ok(()) } else { self.write_and_sync(&chunks) };
+        let mut buffer = self.0.buffer.lock();
+        (buffer.writing_since, buffer.has_failed) = (None, written.is_err());
+        written?;
+        buffer.closed = buffer.closed.split_off(chunks.len());
+        buffer.synced = mark;
+        self.release(&mut buffer, total_bytes(&chunks));
+        Ok(())
+    }
+
+    fn write_and_sync(&self, chunks: &[Chunk]) -> Result<(), Error> {
+        let (headroom, failed_syncs) = (&self.store().headroom, self.failed_syncs());
+        headroom.expect(total_bytes(chunks));
+        let (own, has_other_copies) = {
+            let buffer = self.0.buffer.lock();
+            (buffer.own.clone(), buffer.has_other_copies)
+        };
+        chunks
+            .iter()
+            .try_for_each(|chunk| self.write(chunk, own.contains(&chunk.segment), has_other_copies))
+            .map_err(|error| headroom.explain(error))?;
+        self.sync_written()?;
+        if self.failed_syncs() != failed_syncs {
+            return Err(Error::Io("another sync of the folder has failed meanwhile".into()));
+        }
+        Ok(())
+    }
+
+    /// Blocking. Drops the buffered bytes of the segments that `is_gone` picks, which are about to be removed.
+    pub(crate) fn unbuffer(&self, is_gone: impl Fn(SegmentId) -> bool) {
+        let _writing_back = self.0.writing_back.lock();
+        let mut buffer = self.0.buffer.lock();
+        buffer.close();
+        let (gone, kept) =
+            mem::take(&mut buffer.closed).into_iter().partition::<Vec<_>, _>(|it| is_gone(it.segment));
+        buffer.closed = kept;
+        buffer.own.retain(|&segment| !is_gone(segment));
+        self.release(&mut buffer, total_bytes(&gone));
+    }
+
+    fn release(&self, buffer: &mut Buffer, bytes: u64) {
+        buffer.bytes -= bytes;
+        self.store().buffered_bytes.fetch_sub(bytes, Relaxed);
+    }
+
+    pub(super) fn buffered_segments(&self) -> Vec<SegmentId> {
+        self.0.buffer.lock().close().iter().map(|chunk| chunk.segment).collect()
+    }
+
+    /// Blocking. The length of a segment: its file's, and what the buffer adds with no gap.
+    pub(super) fn size(&self, segment: SegmentId) -> io::Result<Option<u64>> {
+        // The buffer first: bytes leave it only once they are in the file.
+        let mut runs: Vec<_> = self
+            .0
+            .buffer
+            .lock()
+            .runs(segment)
+            .map(|(start, run)| (start, start + run.len() as u64))
+            .collect();
+        runs.sort_unstable();
+        let extend = |size: Option<u64>, (start, end): (u64, u64)| {
+            if start <= size.unwrap_or(0) { size.max(Some(end)) } else { size }
+        };
+        Ok(runs.into_iter().fold(self.file_size(segment)?, extend))
+    }
+
+    /// Blocking. A segment for reading: its file, with what the buffer holds of it now.
+    pub fn view(&self, segment: SegmentId) -> io::Result<Option<Arc<dyn File>>> {
+        let chunks: Vec<_> =
+            self.0.buffer.lock().close().iter().filter(|chunk| chunk.segment == segment).cloned().collect();
+        let file = self.existing(segment)?;
+        Ok(if chunks.is_empty() { file } else { Some(Arc::new(View { file, chunks })) })
+    }
+}
+
+impl super::Shared {
+    pub(super) fn release_buffer(&mut self) {
+        self.store.buffered_bytes.fetch_sub(self.buffer.get_mut().bytes, Relaxed);
+    }
+}
+
+struct View {
+    file: Option<Arc<dyn File>>,
+    chunks: Vec<Chunk>,
+}
+
+impl View {
+    fn file_size(&self) -> io::Result<u64> {
+        self.file.as_ref().map_or(Ok(0), |file| file.size())
+    }
+}
+
+impl File for View {
+    fn read_at(&self, buffer: &mut [u8], offset: u64) -> io::Result<()> {
+        let len = buffer.len();
+        if let Some(bytes) = self.chunks.iter().find_map(|it| within(it.offset, &it.bytes, offset, len)) {
+            buffer.copy_from_slice(bytes);
+            return Ok(());
+        }
+        let end = offset.saturating_add(len as u64);
+        if end > self.size()? {
+            return Err(io::ErrorKind::UnexpectedEof.into());
+        }
+        let (in_file, gap) =
+            buffer.split_at_mut(self.file_size()?.saturating_sub(offset).min(len as u64) as usize);
+        gap.fill(0);
+        self.file.iter().filter(|_| len > gap.len()).try_for_each(|file| file.read_at(in_file, offset))?;
+        for chunk in self.chunks.iter().filter(|chunk| chunk.offset < end && offset < chunk.end()) {
+            let start = chunk.offset.max(offset);
+            let bytes: Bytes = chunk
+                .bytes
+                .slice((start - chunk.offset) as usize..(end.min(chunk.end()) - chunk.offset) as usize);
+            buffer[(start - offset) as usize..][..bytes.len()].copy_from_slice(&bytes);
+        }
+        Ok(())
+    }
+
+    fn size(&self) -> io::Result<u64> {
+        Ok(self.chunks.iter().map(Chunk::end).fold(self.file_size()?, u64::max))
+    }
+
+    fn write_at(&self, _: &[u8], _: u64) -> io::Result<()> {
+        Err(io::ErrorKind::Unsupported.into())
+    }
+
+    fn truncate(&self, _: u64) -> io::Result<()> {
+        Err(io::ErrorKind::Unsupported.into())
+    }
+
+    fn sync(&self) -> io::Result<()> {
+        Err(io::ErrorKind::Unsupported.into())
+    }
+}
+
+/// The `len` bytes at `offset`, if `run`, which begins at `start`, has them all.
+fn within(start: u64, run: &[u8], offset: u64, len: usize) -> Option<&[u8]> {
+    run.get(usize::try_from(offset.checked_sub(start)?).ok()?..)?.get(..len)
+}
+
+fn total_bytes(chunks: &[Chunk]) -> u64 {
+    chunks.iter().map(|chunk| chunk.bytes.len() as u64).sum()
+}

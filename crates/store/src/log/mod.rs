@@ -1,0 +1,278 @@
+//! The host's log: one sync for all the small commits that a host owns or mirrors at a moment.
+//!
+//! The log only brings durability forward. It holds the same ciphertext as the folders, and proves nothing: a replay
+//! authenticates each chunk, and the anchor still decides which version counts. It guarantees that
+//!
+//! - a chunk whose append succeeded is durable in its folder, or in a file that the next start replays;
+//! - a file is used again or removed only once every folder has synced the chunks that the file holds;
+//! - a process that has renamed a file to replay it has seen every record that its writer called durable.
+//!
+//! Nothing here waits for a folder while it holds the log, so a folder that hangs or fails holds up no other.
+
+mod file;
+mod replay;
+mod rotation;
+
+use std::{
+    collections::{BTreeMap, BTreeSet, VecDeque},
+    io,
+    path::PathBuf,
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering::Relaxed},
+    },
+    time::Duration,
+};
+
+use bytes::Bytes;
+use keelbox_chain::{RunId, TenantId, TenantName};
+use keelbox_machine::{Append, Overlap};
+use keelbox_seal::FleetKey;
+use parking_lot::Mutex;
+use tokio::{
+    sync::{Notify, oneshot},
+    time::Instant,
+};
+
+use self::{
+    file::{Entry, LogFile, MAX_RECORD_BYTES, Unsynced},
+    replay::Replays,
+};
+use crate::{Buffered, Folder, Store, folder::Mark};
+
+/// How often the log moves on to another file. The folders are synced within the next such time.
+pub(crate) const INTERVAL: Duration = Duration::from_secs(2);
+/// With this many files waiting for their folders, the log takes nothing more.
+const MAX_CLOSED_FILES: usize = 5;
+/// What a commit takes in a record besides its bytes, at most.
+const ENTRY_BYTES: u64 = 512;
+
+/// A commit for the log, with the sealed key that lets a replay authenticate it without the ledger.
+pub(crate) struct Write {
+    pub buffered: Buffered,
+    pub sealed_key: Bytes,
+}
+
+/// The writes of one caller's turn. A caller has few under way, and their bytes count in the folders' buffers.
+struct Batch {
+    writes: Arc<Vec<Write>>,
+    done: oneshot::Sender<bool>,
+}
+
+/// The folders that have chunks in one file, each with the last of them.
+#[derive(Default)]
+struct Owed(BTreeMap<usize, (Folder, Mark)>);
+
+impl Owed {
+    fn add(&mut self, Buffered { folder, mark, .. }: &Buffered) {
+        let (_, last) = self.0.entry(folder.serial()).or_insert_with(|| (folder.clone(), *mark));
+        *last = (*mark).max(*last);
+    }
+
+    /// Forgets the folders that have synced their chunks, and says whether that is all of them.
+    fn is_settled(&mut self) -> bool {
+        self.0.retain(|_, (folder, mark)| !folder.has_synced(*mark));
+        self.0.is_empty()
+    }
+}
+
+#[derive(Default)]
+struct Current {
+    file: Option<LogFile>,
+    owed: Owed,
+}
+
+/// A file that takes no more records, and waits for its folders.
+struct Closed {
+    /// What to remove then. `None` for a file that has yet to be read in full.
+    path: Option<PathBuf>,
+    /// `None` for a file that another process wrote.
+    file: Option<LogFile>,
+    owed: Owed,
+}
+
+/// What a log has done since it started.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct LogStats {
+    pub syncs: u64,
+    pub written_bytes: u64,
+    /// Appends that failed, whose commits were synced in their folders instead.
+    pub failures: u64,
+    /// Places in replayed files that were torn, damaged or unreadable.
+    pub damaged_places: u64,
+}
+
+/// One process's log. Cheap to clone.
+#[derive(Clone)]
+pub struct Log(Arc<Shared>);
+
+struct Shared {
+    store: Store,
+    keys: FleetKey,
+    /// Starts the name of each file that this process writes or has replayed.
+    run: RunId,
+    queue: Mutex<VecDeque<Batch>>,
+    overlap: Overlap,
+    /// Taken only by blocking jobs, and held while a record is written.
+    current: Mutex<Current>,
+    /// How much of the current file is used.
+    used_bytes: AtomicU64,
+    closed: Mutex<Vec<Closed>>,
+    /// The current file is full, or a replay has left chunks to sync.
+    hurry: Notify,
+    replays: Replays,
+    stats: Mutex<LogStats>,
+    /// When the last append ended, and how long it took.
+    last_append: Mutex<Option<(Instant, Duration)>>,
+}
+
+impl Log {
+    /// No I/O. [`Log::run`] must be running for files to be given back.
+    pub fn new(store: Store, keys: FleetKey, run: RunId) -> Self {
+        let (queue, current, used_bytes, closed, hurry, replays, stats, last_append) = Default::default();
+        let overlap = Overlap::allowed();
+        Self(Arc::new(Shared {
+            store,
+            keys,
+            run,
+            queue,
+            overlap,
+            current,
+            used_bytes,
+            closed,
+            hurry,
+            replays,
+            stats,
+            last_append,
+        }))
+    }
+
+    pub fn store(&self) -> &Store {
+        &self.0.store
+    }
+
+    pub fn stats(&self) -> LogStats {
+        *self.0.stats.lock()
+    }
+
+    /// How long the oldest append that is under way has taken so far, or the last one took if that is longer and recent.
+    pub fn lag(&self) -> Duration {
+        let under_way = self.0.overlap.busy_since().map(|since| since.elapsed());
+        let last = self.0.last_append.lock().filter(|(ended, _)| ended.elapsed() < INTERVAL);
+        under_way.max(last.map(|(_, took)| took)).unwrap_or_default()
+    }
+
+    /// Whether a commit should come here, or be synced in its folder.
+    pub(crate) fn takes(&self, buffered: &Buffered) -> bool {
+        buffered.bytes() <= self.0.store.config().logged_bytes() && !buffered.folder.is_backed_up()
+    }
+
+    /// Appends `writes`, and says whether they are durable. Whatever is queued meanwhile shares the next sync.
+    pub(crate) fn append(&self, writes: Arc<Vec<Write>>) -> impl Future<Output = bool> + Send + use<> {
+        let (done, outcome) = oneshot::channel();
+        self.0.queue.lock().push_back(Batch { writes, done });
+        if let Some(first) = self.0.begin() {
+            let log = self.0.clone();
+            self.0.store.machine().system.spawn_blocking(Box::new(move || {
+                let mut next = Some(first);
+                while let Some(append) = next {
+                    log.write(append);
+                    next = log.begin();
+                }
+            }));
+        }
+        async { outcome.await.unwrap_or(false) }
+    }
+}
+
+impl Shared {
+    fn dir(&self) -> PathBuf {
+        self.store.disk_dir().join("log")
+    }
+
+    /// The size at which the log moves on to another file. On a small disk the files are small too.
+    fn file_bytes(&self) -> u64 {
+        self.store.config().log_file_bytes().min(self.store.headroom().total_bytes() / 128)
+    }
+
+    /// `None` if nothing is waiting, or a job that is under way will see to it.
+    fn begin(&self) -> Option<Append> {
+        let queue = self.queue.lock();
+        if queue.is_empty() { None } else { self.overlap.begin().ok() }
+    }
+
+    /// Blocking. Makes the next batches durable as one record.
+    fn write(&self, append: Append) {
+        let (mut batches, mut bytes) = (Vec::new(), 0);
+        let mut queue = self.queue.lock();
+        while let Some(batch) = queue.pop_front_if(|_| bytes < MAX_RECORD_BYTES as u64 / 2) {
+            bytes += batch.writes.iter().map(Write::record_bytes).sum::<u64>();
+            batches.push(batch);
+        }
+        drop(queue);
+        let began = Instant::now();
+        let written = self.write_record(batches.iter().flat_map(|batch| batch.writes.iter()));
+        let synced = written.and_then(|record| record.sync(self.store.machine(), &append));
+        *self.last_append.lock() = Some((Instant::now(), began.elapsed()));
+        let mut stats = self.stats.lock();
+        match &synced {
+            Ok(bytes) => (stats.syncs, stats.written_bytes) = (stats.syncs + 1, stats.written_bytes + bytes),
+            Err(error) => {
+                stats.failures += 1;
+                tracing::debug!(%error, "the log cannot take a record");
+            }
+        }
+        drop((stats, append));
+        for batch in batches {
+            // Its caller may have stopped.
+            let _ = batch.done.send(synced.is_ok());
+        }
+    }
+
+    fn write_record<'a>(&self, writes: impl Iterator<Item = &'a Write>) -> io::Result<Unsynced> {
+        if self.store.headroom().is_full() {
+            return Err(io::ErrorKind::StorageFull.into());
+        }
+        if self.closed.lock().iter().filter(|closed| closed.file.is_some()).count() >= MAX_CLOSED_FILES {
+            return Err(io::Error::other("too many of its files are waiting for their folders"));
+        }
+        let Current { file, owed } = &mut *self.current.lock();
+        let file = match file {
+            Some(file) => file,
+            none => none.insert(LogFile::create(&self.store, &self.dir(), self.run)?),
+        };
+        if file.used_bytes > self.file_bytes() {
+            self.hurry.notify_one();
+        }
+        if file.is_broken() || file.used_bytes > 2 * self.file_bytes() {
+            return Err(io::Error::other("its file is broken or full"));
+        }
+        let (mut entries, mut named) = (Vec::new(), BTreeSet::new());
+        for Write { buffered, sealed_key } in writes {
+            let (id, name): (TenantId, &TenantName) = (buffered.folder.id(), buffered.folder.name());
+            if named.insert(id) {
+                entries.push(Entry::Tenant { id, name: name.clone(), sealed_key });
+            }
+            let chunks = buffered.chunks().iter();
+            entries.extend(chunks.map(|it| Entry::Chunk {
+                id,
+                segment: it.segment,
+                offset: it.offset,
+                bytes: &it.bytes,
+            }));
+            owed.add(buffered);
+        }
+        let record = file.append(&self.store, &entries)?;
+        self.used_bytes.store(file.used_bytes, Relaxed);
+        Ok(record)
+    }
+}
+
+impl Write {
+    /// A batch must stay below this, so that it fits in a record beside others.
+    pub const MAX_BATCH_BYTES: u64 = MAX_RECORD_BYTES as u64 / 4;
+
+    pub fn record_bytes(&self) -> u64 {
+        self.buffered.bytes() + ENTRY_BYTES
+    }
+}

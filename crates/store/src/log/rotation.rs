@@ -1,0 +1,128 @@
+//! Moving the log on to its next file, syncing the folders behind it, and giving files back.
+
+use std::{
+    collections::BTreeMap,
+    mem,
+    sync::{Arc, atomic::Ordering::Relaxed},
+    time::Duration,
+};
+
+use futures::{StreamExt, stream};
+use tokio::time::{Instant, sleep, timeout, timeout_at};
+
+use super::{Closed, Current, INTERVAL, Log, Shared, file::LogFile};
+use crate::{Folder, folder::Mark};
+
+/// Folders that are synced at once, when the pace asks for more than one at a time can do.
+const FOLDERS_AT_ONCE: usize = 8;
+/// A folder that takes longer than this gives its place to the next.
+const FOLDER_TURN: Duration = Duration::from_millis(250);
+/// The share of a file's time, or of its bytes, in which the folders of the one before are synced.
+const SWEEP_SHARE: f64 = 0.75;
+const PACE_STEP: Duration = Duration::from_millis(4);
+
+impl Log {
+    /// Replays what earlier processes left, and then keeps the folders close behind the log, for good.
+    pub async fn run(self) {
+        let (log, machine) = (&self.0, self.0.store.machine());
+        let (mut spare, mut rotated) = (None, Instant::now());
+        self.replay().await;
+        log.sweep(false).await;
+        loop {
+            let shared = log.clone();
+            spare = machine.blocking(move || shared.give_back(spare)).await;
+            let _ = timeout_at(rotated + INTERVAL, log.hurry.notified()).await;
+            let (shared, next) = (log.clone(), spare.take());
+            machine.blocking(move || shared.rotate(next)).await;
+            rotated = Instant::now();
+            log.sweep(true).await;
+            if !self.is_replayed() {
+                self.replay().await;
+            }
+        }
+    }
+
+    /// For a clean stop: syncs every folder that the log is ahead of, and removes the files that this frees.
+    pub async fn empty(&self) {
+        let (log, machine) = (self.0.clone(), self.0.store.machine());
+        machine.blocking(move || log.rotate(None)).await;
+        let syncs = stream::iter(self.0.owing()).map(|(folder, mark)| folder.sync_to(mark));
+        syncs.buffer_unordered(4 * FOLDERS_AT_ONCE).for_each(async |_| ()).await;
+        let log = self.0.clone();
+        machine.blocking(move || log.take_settled().iter().for_each(|closed| log.remove(closed))).await;
+    }
+}
+
+impl Shared {
+    /// Blocking. Closes the current file, and goes on in `next` or a new one.
+    fn rotate(&self, next: Option<LogFile>) {
+        let mut current = self.current.lock();
+        let Current { file, owed } =
+            mem::replace(&mut *current, Current { file: next, ..Current::default() });
+        self.used_bytes.store(0, Relaxed);
+        self.closed.lock().extend(file.map(|file| Closed {
+            path: Some(file.path.clone()),
+            file: Some(file),
+            owed,
+        }));
+    }
+
+    fn owing(&self) -> Vec<(Folder, Mark)> {
+        let mut owing = BTreeMap::new();
+        for closed in self.closed.lock().iter() {
+            for (serial, (folder, mark)) in &closed.owed.0 {
+                let (_, last) = owing.entry(*serial).or_insert_with(|| (folder.clone(), *mark));
+                *last = (*mark).max(*last);
+            }
+        }
+        owing.into_values().filter(|(folder, mark)| !folder.has_synced(*mark)).collect()
+    }
+
+    /// Syncs the folders that the closed files wait for. Paced, it keeps step with the current file, so that the
+    /// disk sees an even trickle at any load.
+    async fn sweep(self: &Arc<Self>, is_paced: bool) {
+        let (owing, began) = (self.owing(), Instant::now());
+        let count = owing.len() as f64;
+        let progress = move || {
+            let by_bytes = self.used_bytes.load(Relaxed) as f64 / self.file_bytes().max(1) as f64;
+            by_bytes.max(began.elapsed().div_duration_f64(INTERVAL)) / SWEEP_SHARE
+        };
+        let sync = |(place, (folder, mark)): (usize, (Folder, Mark))| async move {
+            while is_paced && progress() < place as f64 / count {
+                sleep(PACE_STEP).await;
+            }
+            // One that is busy may be hung. One that fails keeps its chunks, and is tried again after the next file.
+            if !folder.has_synced(mark) && !folder.is_busy() {
+                let _ = timeout(FOLDER_TURN, folder.sync_to(mark)).await;
+            }
+        };
+        let syncs: Vec<_> = owing.into_iter().enumerate().map(sync).collect();
+        stream::iter(syncs).buffer_unordered(FOLDERS_AT_ONCE).for_each(async |()| ()).await;
+    }
+
+    fn take_settled(&self) -> Vec<Closed> {
+        self.closed.lock().extract_if(.., |closed| closed.owed.is_settled()).collect()
+    }
+
+    /// Blocking. Removes the files that no folder needs, but for one to use next. An idle host keeps an empty one.
+    fn give_back(&self, mut spare: Option<LogFile>) -> Option<LogFile> {
+        let is_full = self.store.headroom().is_full();
+        for mut closed in self.take_settled() {
+            let is_kept = |file: &mut LogFile| spare.is_none() && !is_full && file.reuse(&self.store);
+            match closed.file.take_if(is_kept) {
+                Some(file) => spare = Some(file),
+                None => self.remove(&closed),
+            }
+        }
+        if spare.is_some() || is_full || self.current.lock().file.is_none() {
+            return spare;
+        }
+        // Made now, so that no commit waits for it.
+        LogFile::create(&self.store, &self.dir(), self.run).ok()
+    }
+
+    pub(super) fn remove(&self, closed: &Closed) {
+        // A file that stays is replayed by the next start, which is needless but never wrong.
+        let _ = closed.path.as_ref().map(|path| self.store.machine().disk.remove(path));
+    }
+}
