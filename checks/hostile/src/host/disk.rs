@@ -45,16 +45,16 @@ pub fn copy(from: &Path, to: &Path, part: &Path) -> io::Result<()> {
     Ok(())
 }
 
-/// Where a mirror keeps the newest commits of all its tenants a second time.
-const JOURNAL: &str = "journal";
+/// Where a host keeps the newest commits of all its tenants, until their folders have them.
+const LOG: &str = "log";
+const TENANT_ID_BYTES: usize = 16;
 
-/// Snapshots all that a disk holds of a tenant.
+/// Snapshots a tenant's folder.
 pub fn snapshot_copy(disk: &Path, snapshot: &Path, tenant: &str) -> io::Result<()> {
-    copy(disk, snapshot, &region(tenant))?;
-    copy(disk, snapshot, Path::new(JOURNAL))
+    copy(disk, snapshot, &region(tenant))
 }
 
-/// Takes a tenant back to [`snapshot_copy`]. Undoing restores its folder; the journal stays rewound.
+/// Takes a tenant back to [`snapshot_copy`], and its commits out of the log.
 pub fn rewind_copy(
     disk: &Path,
     snapshot: &Path,
@@ -62,8 +62,9 @@ pub fn rewind_copy(
     scratch: &Path,
     rng: &mut impl Rng,
 ) -> io::Result<Tampering> {
-    Tampering::begin(disk, scratch)?.rewind(Path::new(JOURNAL), snapshot, 1.0, rng)?;
     let mut tampering = Tampering::begin(disk, scratch)?;
+    copy(disk, tampering.originals.path(), Path::new(LOG))?;
+    strike_from_log(disk, tenant)?;
     tampering.rewind(&region(tenant), snapshot, 1.0, rng)?;
     Ok(tampering)
 }
@@ -71,7 +72,20 @@ pub fn rewind_copy(
 /// Removes all that a disk holds of a tenant.
 pub fn lose_copy(disk: &Path, tenant: &str) -> io::Result<()> {
     empty(&disk.join(region(tenant)))?;
-    empty(&disk.join(JOURNAL))
+    strike_from_log(disk, tenant)
+}
+
+/// Spoils the id that stands before the tenant's name in each record, so that a replay passes its commits over.
+fn strike_from_log(disk: &Path, tenant: &str) -> io::Result<()> {
+    let name = [&[tenant.len() as u8], tenant.as_bytes()].concat();
+    for path in files(disk, Path::new(LOG)).into_iter().map(|file| disk.join(file)) {
+        let mut bytes = fs::read(&path)?;
+        let names: Vec<_> =
+            memchr::memmem::find_iter(&bytes, &name).filter(|&at| at >= TENANT_ID_BYTES).collect();
+        names.into_iter().for_each(|at| bytes[at - TENANT_ID_BYTES..at].fill(0));
+        fs::write(path, bytes)?;
+    }
+    Ok(())
 }
 
 pub fn empty(disk: &Path) -> io::Result<()> {
@@ -79,10 +93,19 @@ pub fn empty(disk: &Path) -> io::Result<()> {
     fs::create_dir_all(disk)
 }
 
-/// Gives `to` every byte that `from` has. A zero may be a hole, so it overwrites nothing.
+/// Gives `to` every byte that `from` has. A zero may be a hole, so it overwrites nothing. A log file is used again
+/// and again, so it comes back under a name of its own.
 pub fn merge(from: &Path, to: &Path) -> io::Result<()> {
     for file in files(from, whole()) {
         let (theirs, path) = (fs::read(from.join(&file))?, with_parent(to.join(&file))?);
+        if file.starts_with(LOG) {
+            // Whole at once, as a running enclave may replay it at any moment.
+            let mut whole = tempfile::NamedTempFile::new_in(to)?;
+            whole.write_all(&theirs)?;
+            let name = whole.path().file_name().map(|name| path.with_file_name(name)).unwrap_or(path);
+            whole.persist(name)?;
+            continue;
+        }
         let mut merged = fs::read(&path).unwrap_or_default();
         merged.resize(theirs.len(), 0);
         merged
@@ -171,11 +194,15 @@ impl Tampering {
         let candidates = files(&self.disk, part);
         for _ in 0..bits {
             let Some(name) = candidates.choose(rng) else { break };
+            if name.starts_with(LOG) && !self.originals.path().join(name).exists() {
+                // It may have been replayed and removed by the time that this is undone.
+                self.edit(name)?;
+            }
             let file = File::options().read(true).write(true).open(self.disk.join(name))?;
             let (offset, mut byte) = (place(&file, rng)?, [0]);
             if file.read_at(&mut byte, offset)? == 1 {
                 file.write_all_at(&[byte[0] ^ (1 << rng.random_range(0..8))], offset)?;
-                self.flipped.push((name.clone(), offset, byte[0]));
+                self.flipped.extend((!name.starts_with(LOG)).then(|| (name.clone(), offset, byte[0])));
             }
         }
         Ok(())
@@ -222,7 +249,7 @@ fn place(file: &File, rng: &mut impl Rng) -> io::Result<u64> {
     Ok(length - rng.random_range(reach.min(1)..=reach))
 }
 
-/// A file's length without the zeros that a log or a journal ends in.
+/// A file's length without the zeros that a log ends in.
 fn written_bytes(file: &File) -> io::Result<u64> {
     let (mut end, mut block) = (file.metadata()?.len(), [0; 4096]);
     while end > 0 {

@@ -58,7 +58,7 @@ fn bytes_that_a_boot_healed_and_could_not_sync_become_durable() {
 /// Returns how many blocks are bad. If cleaning has left none to damage, neither disk is changed.
 fn mar_one_and_empty_the_other(fleet: &mut Fleet, marred: Site, emptied: Site) -> usize {
     (0..60).for_each(|write| insist(fleet, fleet.hosts[0], Request::Put(write * write % 23)));
-    // A mirror's newest bytes are in its journal until that has turned.
+    // A mirror's newest bytes are in its log until that has turned.
     fleet.run_for(if marred == fleet.hosts[0] { 0 } else { 6000 });
     let tenants = "/disk/tenants".as_ref();
     [marred, emptied].into_iter().for_each(|site| fleet.world.kill(site));

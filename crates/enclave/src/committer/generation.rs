@@ -6,14 +6,13 @@ use bytes::Bytes;
 use futures::{FutureExt, future::BoxFuture, stream::FuturesUnordered};
 use keelbox_chain::{SegmentId, SigningKey, TenantName};
 use keelbox_commit::{Anchored, Failure, Gate, Pipeline, Stage};
-use keelbox_ledger_client::Verdict;
+use keelbox_ledger_client::{Outcome, Pipe, Verdict};
 use keelbox_machine::planted::{self, Bug};
 use keelbox_region::{Error as RegionError, Sealed};
 use keelbox_shares::contain;
 use keelbox_store::Persister;
 use tokio::{sync::oneshot, time::Instant};
 
-use super::pipe::{Outcome, Pipe};
 use crate::{
     Error,
     env::{Env, ledger_out_of_reach},
@@ -43,7 +42,7 @@ pub(super) struct Io {
 
 impl Io {
     pub fn new(env: Arc<Env>) -> Self {
-        let (persister, ledger) = (Persister::new(env.log.clone()), Pipe::new(env.ledger.clone()));
+        let (persister, ledger) = (Persister::new(env.log.clone()), env.ledger.pipe());
         Self { env, persister, ledger, jobs: FuturesUnordered::new() }
     }
 }

@@ -8,7 +8,6 @@
 //! It decides nothing by itself. The rules are the machines of `keelbox_commit`, and this is their I/O.
 
 mod generation;
-mod pipe;
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 

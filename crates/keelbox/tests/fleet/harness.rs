@@ -193,8 +193,18 @@ impl Fleet {
         eventually("the tenant can log in", || login(&self.cluster, host, tenant, self.secret(tenant)).ok())
     }
 
-    /// A copy of a tenant's folder on a host, which `put_back` rewinds to.
+    /// A copy of a tenant's folder on a host, which `put_back` rewinds to. It waits until the folder has all that is
+    /// in the host's log now.
     pub fn snapshot(&self, host: &str, tenant: &str) -> Snapshot {
+        let in_use = || {
+            let files = fs::read_dir(self.node(host).disk.join("log")).into_iter().flatten().flatten();
+            let epochs = files.filter_map(|file| fs::read(file.path()).ok()?.first_chunk::<9>().copied());
+            epochs.filter(|epoch| epoch[0] != 0).collect::<Vec<_>>()
+        };
+        let now = in_use();
+        eventually("the log is given back", || {
+            in_use().iter().all(|epoch| !now.contains(epoch)).then_some(())
+        });
         let folder = self.node(host).region(tenant);
         let files = fs::read_dir(&folder).unwrap().map(|entry| entry.unwrap().path());
         Snapshot { files: files.filter_map(|path| Some((fs::read(&path).ok()?, path))).collect(), folder }

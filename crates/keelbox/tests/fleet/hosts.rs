@@ -65,7 +65,6 @@ fn each_copy_explains_itself_and_a_restore_brings_all_three_back() {
     let old = fleet.snapshot("host-0", "t00000");
     let () = client.set("k", "new".repeat(1000)).unwrap();
     fleet.stop();
-    // The mirrors' journals hold recent commits too, and would heal the tenant.
     for mirror in ["host-1", "host-2"] {
         fs::remove_dir_all(&fleet.node(mirror).disk).unwrap();
     }
