@@ -15,7 +15,7 @@ use std::{
 
 use keelbox_machine::{Disk, Open, is_out_of_space};
 
-use crate::{Config, Error};
+use crate::{Config, Error, quota::Quota};
 
 pub struct Headroom {
     disk: Arc<dyn Disk>,
@@ -28,6 +28,7 @@ pub struct Headroom {
     free_bytes: AtomicU64,
     /// Written since the last look.
     unseen_bytes: AtomicU64,
+    quota: Quota,
 }
 
 impl Headroom {
@@ -41,6 +42,7 @@ impl Headroom {
             total_bytes: AtomicU64::new(u64::MAX),
             free_bytes: AtomicU64::new(i64::MAX as u64),
             unseen_bytes: AtomicU64::new(0),
+            quota: Quota::default(),
         }
     }
 
@@ -93,7 +95,7 @@ impl Headroom {
 
     fn look(&self) {
         self.unseen_bytes.store(0, Relaxed);
-        if let Ok(space) = self.disk.space(&self.dir) {
+        if let Ok(space) = self.disk.space(&self.dir).map(|shown| self.quota.apply(shown)) {
             self.total_bytes.store(space.total_bytes, Relaxed);
             self.free_bytes.store(space.free_bytes, Relaxed);
         }
@@ -102,9 +104,11 @@ impl Headroom {
     /// Blocking. A failure only means that there is no ballast until the next try.
     pub fn lay_ballast(&self) {
         let (path, bytes) = (self.dir.join("ballast"), self.ballast_bytes());
+        self.quota.try_for(&*self.disk, &self.dir, self.reserve_bytes() + bytes);
         let lacking = bytes.saturating_sub(self.disk.size(&path).unwrap_or(0));
         if lacking > 0 && self.free_bytes() >= self.reserve_bytes() + lacking {
-            let _ = self.disk.open(&path, Open::OrCreate).and_then(|file| file.allocate(bytes));
+            let laid = self.disk.open(&path, Open::OrCreate).and_then(|file| file.allocate(bytes));
+            let _ = laid.map_err(|error| self.explain(error));
         }
     }
 
@@ -126,6 +130,11 @@ impl Headroom {
     /// Blocking. The error for a failed write.
     pub fn explain(&self, error: io::Error) -> Error {
         if is_out_of_space(&error) {
+            if let Ok(shown) = self.disk.space(&self.dir)
+                && (error.kind() == io::ErrorKind::QuotaExceeded || shown.free_bytes > self.reserve_bytes())
+            {
+                self.quota.reached(shown);
+            }
             self.refresh();
             return Error::DiskFull;
         }

@@ -16,6 +16,7 @@ pub mod frame;
 mod headroom;
 mod log;
 mod persister;
+mod quota;
 mod store;
 
 pub use blocks::{bad_block_reads, read_exact};

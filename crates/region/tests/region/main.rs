@@ -5,6 +5,7 @@ mod damage;
 mod golden;
 mod mirroring;
 mod model;
+mod quota;
 mod rig;
 mod space;
 mod transactions;
