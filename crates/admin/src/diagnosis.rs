@@ -53,7 +53,8 @@ impl Admin {
         let answering =
             |host: &HostName| reports.iter().map(|it| &it.me).find(|it| it.host == *host).map(Place::from);
         let claims: Vec<Claim> = claims.collect();
-        let (status, report) = judge(&head, &claims, answering(&descriptor.owner.host).is_some());
+        let (mut status, report) = judge(&head, &claims, answering(&descriptor.owner.host).is_some());
+        status.wanted_copies = status.wanted_copies.max(self.wanted_copies(&reports));
         let holders = descriptor.holders().map(|host| self.holder(&head, host, answering(host), report));
         let holders = join_all(holders).await;
         let served = report.and_then(|report| report.served.as_ref());
@@ -127,6 +128,10 @@ fn advice(status: &TenantStatus, holders: &[Holder]) -> String {
         (State::Serving, Some(silent)) => {
             format!("Start {silent}. A copy whose host stays down is rebuilt elsewhere.")
         }
+        (State::Serving, None) if holders.len() < status.wanted_copies => format!(
+            "It has too few mirrors. If `keelbox status` says that {host} has an old bundle, give it the new one. \
+             Otherwise they are added once enough hosts are up."
+        ),
         (State::Serving, None) => "Wait: the copies are catching up.".into(),
         (State::Booting, _) => {
             format!("Wait. If it lasts, check the ledger in `keelbox status`, and the log of {host}.")

@@ -93,7 +93,28 @@ impl Admin {
     /// Ends a drain, so that the host takes tenants again.
     pub async fn resume(&self, host: &HostName) -> Result<()> {
         self.place_of(host).await?;
+        let heard = self.of_ledger(self.ledger.hosts()).await?;
+        ensure!(
+            !heard.iter().any(|info| info.revoked && info.owner.host == *host),
+            "{host} is revoked for good"
+        );
         Ok(self.of_ledger(self.ledger.set_draining(host, false)).await??)
+    }
+
+    /// Has the ledger and the other hosts refuse a host for good. It need not be running, or in the fleet file.
+    pub async fn revoke(&self, host: &HostName) -> Result<()> {
+        let is_only_copy =
+            |head: &&Head| !head.is_deleted() && head.descriptor().holders().all(|holder| holder == host);
+        if let Some(head) = self.heads_on(host).await?.iter().find(is_only_copy) {
+            let name = &head.descriptor().name;
+            bail!("{host} has the only copy of {name}; move, restore or delete such tenants first");
+        }
+        Ok(self.of_ledger(self.ledger.revoke(host)).await??)
+    }
+
+    async fn heads_on(&self, host: &HostName) -> Result<Vec<Head>> {
+        let groups = (0..self.ledger.groups()).map(|group| self.ledger.heads_of(group, host));
+        Ok(self.of_ledger(join_all(groups)).await?.concat())
     }
 
     async fn other_hosts(&self, host: &HostName) -> Result<usize> {
@@ -103,10 +124,9 @@ impl Admin {
 
     async fn remaining(&self, host: &HostName) -> Result<Remaining> {
         let others = self.other_hosts(host).await?;
-        let groups = (0..self.ledger.groups()).map(|group| self.ledger.heads_of(group, host));
-        let heads = self.of_ledger(join_all(groups)).await?;
+        let heads = self.heads_on(host).await?;
         let mut remaining = Remaining::default();
-        for descriptor in heads.iter().flatten().filter(|head| !head.is_deleted()).map(Head::descriptor) {
+        for descriptor in heads.iter().filter(|head| !head.is_deleted()).map(Head::descriptor) {
             *match () {
                 () if descriptor.owner.host == *host => &mut remaining.owned,
                 () if descriptor.mirrors.contains(host) && others <= descriptor.mirrors.len() => {

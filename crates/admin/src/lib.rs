@@ -12,6 +12,7 @@ mod restore;
 pub mod seating;
 pub mod survey;
 mod tenants;
+pub mod usage;
 
 use std::{collections::BTreeMap, time::Duration};
 
@@ -30,7 +31,10 @@ use keelbox_wire::{Node, rpc};
 use parking_lot::Mutex;
 pub use restore::Restored;
 pub use tenants::{Credentials, DEFAULT_QUOTA_BYTES};
-use tokio::time::{Instant, sleep, timeout};
+use tokio::{
+    sync::OnceCell,
+    time::{Instant, sleep, timeout},
+};
 
 use crate::audit::{Audit, Findings, Signed};
 
@@ -69,6 +73,9 @@ pub struct Admin {
     ledger: keelbox_ledger_client::Client,
     /// The hosts of the fleet file, which are known even without the ledger.
     known: Vec<Place>,
+    /// How many hosts should keep each tenant, if the fleet file is known to say.
+    copies: Option<usize>,
+    sampled_copies: OnceCell<usize>,
     patience: Duration,
     links: Mutex<BTreeMap<Place, OrderLink>>,
 }
@@ -118,7 +125,32 @@ impl Admin {
             layout,
             ClientConfig::default(),
         );
-        Ok(Self { machine, node, ledger, known, patience, links: Mutex::default() })
+        Ok(Self {
+            machine,
+            node,
+            ledger,
+            known,
+            copies: None,
+            sampled_copies: OnceCell::new(),
+            patience,
+            links: Mutex::default(),
+        })
+    }
+
+    /// Without this, the fleet is taken to have the most copies that any host's bundle names.
+    pub fn with_copies(self, copies: Option<usize>) -> Self {
+        Self { copies, ..self }
+    }
+
+    fn wanted_copies<'a>(&self, reports: impl IntoIterator<Item = &'a HostReport>) -> usize {
+        self.copies.or_else(|| reports.into_iter().map(|report| report.copies).max()).unwrap_or(1)
+    }
+
+    fn ledger_out_of_reach(&self) -> anyhow::Error {
+        match self.node.refusals().into_iter().find(|(peer, _)| peer.role == Role::Ledger) {
+            Some((peer, cause)) => anyhow!("{} refuses this command: {cause}", peer.name),
+            None => anyhow!("the ledger does not answer; `keelbox status` shows which replicas are up"),
+        }
     }
 
     fn deadline(&self) -> Deadline {
@@ -126,7 +158,7 @@ impl Admin {
     }
 
     async fn of_ledger<T>(&self, call: impl Future<Output = T>) -> Result<T> {
-        timeout(self.patience, call).await.map_err(|_| ledger_out_of_reach())
+        timeout(self.patience, call).await.map_err(|_| self.ledger_out_of_reach())
     }
 
     /// The newest head of this name, which may be a tombstone.
@@ -158,7 +190,7 @@ impl Admin {
         let mut heads: Vec<Head> = Vec::new();
         loop {
             let page = self.ledger.list(group, heads.last().map(|head| &head.descriptor().name), PAGE_HEADS);
-            let page = timeout(page_deadline, page).await.map_err(|_| ledger_out_of_reach())?;
+            let page = timeout(page_deadline, page).await.map_err(|_| self.ledger_out_of_reach())?;
             let is_last = page.len() < PAGE_HEADS;
             heads.extend(page);
             if is_last {
@@ -253,10 +285,6 @@ impl Admin {
         }
         Ok(audit.finish()?)
     }
-}
-
-fn ledger_out_of_reach() -> anyhow::Error {
-    anyhow!("the ledger does not answer; `keelbox status` shows which replicas are up")
 }
 
 fn no_such_tenant(name: &TenantName) -> anyhow::Error {

@@ -59,8 +59,9 @@ impl Admin {
         // Like a write, a restore is not reported while one disk could undo it.
         let deadline = Deadline { at: Instant::now() + copying, ..self.deadline() };
         loop {
-            let status = self.diagnose(&head.descriptor().name).await?.status;
-            if status.copies >= status.wanted_copies.min(2) {
+            let found = self.diagnose(&head.descriptor().name).await?;
+            let holders = found.holders.iter().filter(|holder| holder.role != "former").count();
+            if found.status.copies >= holders.min(2) {
                 return Ok(Restored { slot, earlier: slot <= head.slot() });
             }
             deadline

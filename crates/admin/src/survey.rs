@@ -77,6 +77,12 @@ pub struct HostStatus {
     pub name: HostName,
     pub reachable: bool,
     pub draining: bool,
+    pub revoked: bool,
+    /// Whether the fleet file has it. One that was retired, and is started again, is not.
+    pub listed: bool,
+    pub version: Option<String>,
+    /// Its bundle names fewer copies than the fleet has.
+    pub has_old_bundle: bool,
     pub tenants: usize,
 }
 
@@ -87,6 +93,8 @@ pub struct Survey {
     pub ledger: Vec<GroupStatus>,
     pub hosts: Vec<HostStatus>,
     pub tenants: Vec<TenantStatus>,
+    /// The nodes that run and refuse this program, each with its cause.
+    pub refusals: BTreeMap<String, String>,
 }
 
 /// What one enclave says of one tenant.
@@ -111,12 +119,13 @@ impl Admin {
         for report in &reports {
             report.tenants.iter().for_each(|it| claims.entry(&it.name).or_default().push((&report.me, it)));
         }
-        let answered: BTreeSet<_> = reports.iter().map(|report| &report.me.host).collect();
+        let answered: BTreeMap<_, _> = reports.iter().map(|report| (&report.me.host, report)).collect();
+        let copies = self.wanted_copies(&reports);
         let mut tenants = Vec::new();
         for head in heads() {
             let claims = claims.remove(&head.descriptor().name).unwrap_or_default();
             if !head.is_deleted() {
-                tenants.push(judge(head, &claims, answered.contains(&head.descriptor().owner.host)).0);
+                tenants.push(judge(head, &claims, answered.contains_key(&head.descriptor().owner.host)).0);
             }
         }
         // What is left is of groups that did not answer, or was created a moment ago.
@@ -129,32 +138,60 @@ impl Admin {
         };
         tenants.extend(claims.into_iter().filter_map(unconfirmed));
         tenants.sort_by(|a, b| a.name.cmp(&b.name));
+        tenants.iter_mut().for_each(|tenant| tenant.wanted_copies = tenant.wanted_copies.max(copies));
 
-        let mut owned = BTreeMap::<&HostName, usize>::new();
-        for host in self.known.iter().map(|place| &place.host).chain(answered.iter().copied()) {
-            owned.insert(host, 0);
-        }
+        let listed: BTreeSet<_> = self.known.iter().map(|place| &place.host).collect();
+        let marks: BTreeMap<_, _> = heard.iter().map(|info| (&info.owner.host, info)).collect();
+        let mut owned: BTreeMap<_, usize> =
+            listed.iter().chain(answered.keys()).map(|&host| (host, 0)).collect();
         tenants.iter().for_each(|tenant| *owned.entry(&tenant.host).or_default() += 1);
         let host = |(name, tenants): (&HostName, usize)| HostStatus {
             name: name.clone(),
-            reachable: answered.contains(name),
-            draining: heard.iter().any(|info| info.draining && info.owner.host == *name),
+            reachable: answered.contains_key(name),
+            draining: marks.get(name).is_some_and(|info| info.draining && !info.revoked),
+            revoked: marks.get(name).is_some_and(|info| info.revoked),
+            listed: listed.contains(name),
+            version: answered.get(name).map(|report| report.version.clone()),
+            has_old_bundle: answered.get(name).is_some_and(|report| report.copies < copies),
             tenants,
         };
         let hosts = owned.into_iter().map(host).collect();
-        Survey { complete: groups.iter().all(Option::is_some), ledger, hosts, tenants }
+        let refusals = self.node.refusals().into_iter().map(|(peer, cause)| (peer.name, cause)).collect();
+        Survey { complete: groups.iter().all(Option::is_some), ledger, hosts, tenants, refusals }
     }
 
-    /// The reports of the `wanted` hosts, from every address that any source has for them.
-    pub(crate) async fn reports(
+    /// The hosts that the ledger hears from, and the fleet file does not have.
+    pub async fn unlisted_hosts(&self) -> Vec<HostName> {
+        let listed: BTreeSet<_> = self.known.iter().map(|place| &place.host).collect();
+        let heard = timeout(QUESTION, self.ledger.hosts()).await.unwrap_or_default().into_iter();
+        let running =
+            heard.filter(|info| info.silence < QUESTION && !info.revoked).map(|info| info.owner.host);
+        running.filter(|host| !listed.contains(host)).collect()
+    }
+
+    /// Every address that any source has for each host. A revoked host's word counts for nothing, so it has none.
+    pub(crate) fn places<'a>(
         &self,
-        heads: impl Iterator<Item = &Head>,
-        heard: &[HostInfo],
+        heads: impl Iterator<Item = &'a Head>,
+        heard: &'a [HostInfo],
+    ) -> BTreeSet<Place> {
+        let owners = heads.map(|head| &head.descriptor().owner).chain(heard.iter().map(|info| &info.owner));
+        let owners: BTreeSet<_> = owners.map(|owner| (&owner.host, &owner.address)).collect();
+        let places =
+            owners.into_iter().map(|(host, address)| Place { host: host.clone(), address: address.clone() });
+        let revoked: BTreeSet<_> =
+            heard.iter().filter(|info| info.revoked).map(|info| &info.owner.host).collect();
+        places.chain(self.known.iter().cloned()).filter(|place| !revoked.contains(&place.host)).collect()
+    }
+
+    /// The reports of the `wanted` hosts.
+    pub(crate) async fn reports<'a>(
+        &self,
+        heads: impl Iterator<Item = &'a Head>,
+        heard: &'a [HostInfo],
         wanted: impl Fn(&HostName) -> bool,
     ) -> Vec<HostReport> {
-        let owners: BTreeSet<_> = heads.map(|head| &head.descriptor().owner).collect();
-        let places = owners.into_iter().chain(heard.iter().map(|info| &info.owner)).map(Place::from);
-        let places: BTreeSet<_> = places.chain(self.known.iter().cloned()).collect();
+        let places = self.places(heads, heard);
         let asked = places.iter().filter(|place| wanted(&place.host)).map(|place| self.report(place));
         join_all(asked).await.into_iter().flatten().collect()
     }

@@ -6,8 +6,8 @@ use anyhow::{Context, Result, ensure};
 use futures::{StreamExt, TryStreamExt, future::join_all, stream};
 use keelbox_chain::{Head, HostName, TenantName, Version};
 use keelbox_enclave::{
-    State,
-    admin::{Change, Order, Outcome},
+    Error, State,
+    admin::{Change, HostReport, Order, Outcome},
 };
 use keelbox_seal::Secret;
 use serde::Serialize;
@@ -92,6 +92,12 @@ impl Admin {
             };
             match attempt {
                 Ok(credentials) => return Ok(credentials),
+                Err(error)
+                    if place.is_some()
+                        && matches!(error.downcast_ref(), Some(Failure::Declined(_, Error::Refused(_)))) =>
+                {
+                    return Err(error);
+                }
                 Err(setback) => deadline.retry_after(setback).await?,
             }
         }
@@ -104,12 +110,15 @@ impl Admin {
         quota_bytes: u64,
         place: Option<&Place>,
     ) -> Result<Credentials> {
-        let place = match place {
-            Some(place) => place.clone(),
-            None => self.emptiest_host(name).await?,
+        let (place, copies) = match (place, self.copies) {
+            (Some(place), Some(copies)) => (place.clone(), copies),
+            (Some(place), None) => {
+                (place.clone(), *self.sampled_copies.get_or_try_init(|| self.sample_copies(name)).await?)
+            }
+            (None, _) => self.emptiest_host(name).await?,
         };
-        self.order(&place, Order::Create { name: name.clone(), secret: secret.clone(), quota_bytes }, ORDER)
-            .await?;
+        let order = Order::Create { name: name.clone(), secret: secret.clone(), quota_bytes, copies };
+        self.order(&place, order, ORDER).await?;
         Ok(Credentials { name: name.clone(), secret: secret.clone(), host: place.host, is_new: true })
     }
 
@@ -126,14 +135,30 @@ impl Admin {
         Ok(self.credentials(&[head]).await?.remove(0))
     }
 
-    async fn emptiest_host(&self, name: &TenantName) -> Result<Place> {
+    /// The hosts that suit a tenant and answer, each with its report.
+    async fn candidates(&self, name: &TenantName) -> Result<Vec<(Place, HostReport)>> {
         let hosts = self.live_hosts().await?;
-        let load = async |place: Place| Some((self.report(&place).await.ok()?.tenants.len(), place));
+        let ask = async |place: &Place| Some((place.clone(), self.report(place).await.ok()?));
         let (group, groups) = (self.ledger.group_of(name), self.ledger.groups());
         let candidates =
             seating::candidates(group, groups, hosts.len(), CANDIDATE_HOSTS, self.random_number());
-        let loads = join_all(candidates.into_iter().map(|at| load(hosts[at].clone()))).await;
-        Ok(loads.into_iter().flatten().min_by_key(|(load, _)| *load).context("no host is running")?.1)
+        let answered: Vec<_> =
+            join_all(candidates.into_iter().map(|at| ask(&hosts[at]))).await.into_iter().flatten().collect();
+        ensure!(!answered.is_empty(), "no host is running");
+        Ok(answered)
+    }
+
+    async fn sample_copies(&self, name: &TenantName) -> Result<usize> {
+        Ok(self.wanted_copies(self.candidates(name).await?.iter().map(|(_, report)| report)))
+    }
+
+    /// A host with an old bundle is chosen last, and then says why it will not do.
+    async fn emptiest_host(&self, name: &TenantName) -> Result<(Place, usize)> {
+        let candidates = self.candidates(name).await?;
+        let copies = self.wanted_copies(candidates.iter().map(|(_, report)| report));
+        let best =
+            candidates.into_iter().min_by_key(|(_, report)| (report.copies < copies, report.tenants.len()));
+        Ok((best.expect("some host has answered").0, copies))
     }
 
     /// Creates tenants, each on its host, and calls `progress` after each.

@@ -19,6 +19,8 @@ pub struct Access {
     pub(crate) version: Version1,
     #[serde(with = "files::packed")]
     pub credential: Identity,
+    /// The fleet file's. A tenant's file has none, and nor has one that the first release wrote.
+    pub copies: Option<usize>,
     /// Only in a tenant's file.
     pub audits: Option<Audited>,
     #[serde(deserialize_with = "usable_layout")]

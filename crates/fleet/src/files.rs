@@ -99,13 +99,54 @@ impl<'a> Source<'a> {
             let span = error.span().unwrap_or_default();
             let line = self.text.lines().nth(line_of(self.text.as_bytes(), span.start) - 1);
             let hint = line.and_then(|line| line.chars().find_map(look_alike)).unwrap_or_default();
-            self.error(span, format!("{}{hint}", error.message().trim_end()))
+            self.error(span, plain_words(error.message().trim_end()) + &hint)
         })
     }
 
     pub fn error(&self, span: Range<usize>, cause: impl Display) -> anyhow::Error {
         anyhow!("{}:{}: {cause}", self.path.display(), line_of(self.text.as_bytes(), span.start))
     }
+}
+
+/// The parser speaks of Rust's types, and of what it guessed a bare word to be.
+fn plain_words(message: &str) -> String {
+    const BARE_WORD: [&str; 4] =
+        ["invalid boolean", "invalid float", "invalid integer", "string values must be quoted"];
+    const WORDS: [(&str, &str); 18] = [
+        ("invalid type: ", "found "),
+        ("invalid value: ", "found "),
+        ("found string", "found the text"),
+        ("found integer", "found the number"),
+        ("found floating point", "found the decimal"),
+        ("found boolean ", "found "),
+        ("found sequence", "found a list"),
+        ("found map", "found one table"),
+        ("expected usize", "expected a whole number such as 3, without quotes"),
+        ("expected u32", "expected a whole number, without quotes"),
+        ("expected a nonzero u16", "expected a port from 1 to 65535, without quotes"),
+        (
+            "expected a sequence",
+            "expected a list: [\"one\", \"two\"], or tables headed with [[double brackets]]",
+        ),
+        ("expected a map", "expected a table such as { files = 9000 }"),
+        ("expected a string", "expected text in quotes"),
+        ("expected path string", "expected a path in quotes"),
+        ("invalid IP address syntax", "expected an IP address such as \"0.0.0.0\""),
+        (" field `", " key `"),
+        ("duplicate key", "this key or table is given twice"),
+    ];
+    if BARE_WORD.iter().any(|start| message.starts_with(start)) {
+        return "expected text in quotes, or a number".to_owned();
+    }
+    if let Some(table @ ("replica" | "host")) =
+        message.strip_prefix("missing field `").and_then(|rest| rest.strip_suffix('`'))
+    {
+        return format!("a fleet needs at least one [[{table}]]");
+    }
+    let message = message
+        .split_once("expected struct ")
+        .map_or(message.to_owned(), |(found, _)| format!("{found}expected a table"));
+    WORDS.iter().fold(message, |message, (theirs, ours)| message.replace(theirs, ours))
 }
 
 /// A file's text, less the byte order mark that Windows may put first.

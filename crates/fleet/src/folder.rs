@@ -155,8 +155,13 @@ impl FleetFolder {
         files::write_public(&self.ca(), root.authority.ca_pem().as_bytes())?;
         files::remove(&self.unfinished_mark())?;
         let access = Self::access(&root, Peer::new(Role::Administrator, "admin"));
-        Access { replicas: plan.replicas.clone(), hosts: plan.hosts.clone(), ..access }
-            .write(&self.admin_config())?;
+        Access {
+            copies: Some(plan.copies),
+            replicas: plan.replicas.clone(),
+            hosts: plan.hosts.clone(),
+            ..access
+        }
+        .write(&self.admin_config())?;
         root.applied = true;
         self.save(&root)?;
         Ok(changed.iter().map(|(_, node)| node.name.clone()).collect())
@@ -180,6 +185,7 @@ impl FleetFolder {
         Access {
             version: Version1,
             credential: root.authority.identity(&Machine::os(), peer),
+            copies: None,
             audits: None,
             ledger: root.plan.layout(),
             replicas: Vec::new(),

@@ -2,9 +2,10 @@
 
 use std::time::Duration;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use keelbox_enclave::Config;
 use keelbox_machine::Machine;
+use keelbox_placement::Placer;
 use keelbox_seal::Role;
 
 use crate::{Common, listen_if_given, monitor, parse_size, process, registry};
@@ -82,19 +83,31 @@ async fn serve(args: &Args) -> Result<()> {
     config.ledger_rtt = args.ledger_rtt.unwrap_or_default();
     config.region.cache_bytes = args.cache.unwrap_or(config.region.cache_bytes);
     config.limit_memory(args.memory).map_err(anyhow::Error::msg).context("--memory is too small")?;
-    let (enclave, _) = crate::start(Machine::os(), config, &mut registry).await?;
+    let (enclave, placer) = crate::start(Machine::os(), config, &mut registry).await?;
     if let Some(listener) = records {
         tokio::spawn(keelbox_resp::serve(enclave.clone(), listener, tls.clone()));
     }
     if let Some(listener) = s3 {
         tokio::spawn(keelbox_s3::serve(enclave.clone(), listener, tls.clone()));
     }
-    let watched = enclave.clone();
-    tokio::spawn(monitor::serve(metrics, tls, registry, move || watched.health().map_err(Into::into)));
+    let watched = placer.clone();
+    tokio::spawn(monitor::serve(metrics, tls, registry, move || health(&watched).map_err(Into::into)));
     tracing::info!(host = %enclave.me().host, run = %enclave.me().run, peers, "the enclave has started");
-    stop.await;
+    let (host, mut revoked) = (&enclave.me().host, enclave.env().ledger.revoked());
+    tokio::select! {
+        () = stop => {}
+        Ok(_) = revoked.wait_for(|revoked| revoked.contains(host)) => {
+            bail!("{host} has been revoked; a host that rejoins the fleet needs a new name")
+        }
+    }
     tracing::info!("draining");
     enclave.drain().await;
     tokio::time::sleep(LAST_REPLIES).await;
     Ok(())
+}
+
+/// Why a balancer should send this host no clients, if there is a reason.
+fn health(placer: &Placer) -> Result<(), &'static str> {
+    let enclave = placer.enclave();
+    if placer.is_draining(&enclave.me().host) { Err("drained") } else { enclave.health() }
 }

@@ -28,10 +28,19 @@ pub async fn start(
     let disk = config.disk.clone();
     Enclave::start_with(machine, config, registry, |enclave, services, registry| {
         let placer = Placer::start(enclave, services, registry);
+        tokio::spawn(refuse_revoked_hosts(enclave.clone()));
         admin::register(&placer, &disk, services);
         placer
     })
     .await
+}
+
+async fn refuse_revoked_hosts(enclave: Enclave) {
+    let mut revoked = enclave.env().ledger.revoked();
+    revoked.mark_changed();
+    while revoked.changed().await.is_ok() {
+        revoked.borrow().iter().for_each(|host| enclave.env().node.revoke(host.as_str()));
+    }
 }
 
 /// The files of a node.

@@ -119,7 +119,8 @@ impl Placer {
         eligible.map(|info| info.owner.host.clone()).collect()
     }
 
-    fn is_draining(&self, host: &HostName) -> bool {
+    /// By the last list from the ledger.
+    pub fn is_draining(&self, host: &HostName) -> bool {
         let hosts = self.hosts.lock();
         hosts.binary_search_by(|info| info.owner.host.cmp(host)).is_ok_and(|at| hosts[at].draining)
     }

@@ -9,6 +9,7 @@ mod accept;
 mod auditors;
 mod link;
 mod node;
+mod refusals;
 mod round_trip;
 pub mod rpc;
 mod tls;

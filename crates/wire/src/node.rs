@@ -14,6 +14,7 @@ use crate::{
     accept::{Limits, SOCKET_BUFFER_BYTES, accept},
     auditors::{Allowance, Auditors},
     link::{Link, read_one, write_one},
+    refusals::Refusals,
     tls,
 };
 
@@ -61,7 +62,10 @@ impl Services {
 
     fn find(&self, peer: &Peer, hello: &Hello) -> Result<&Handler, String> {
         if hello.version != VERSION {
-            return Err(format!("it speaks version {VERSION} of the links, not {}", hello.version));
+            let theirs = hello.version;
+            return Err(format!(
+                "it speaks version {VERSION} of the links, not {theirs}: run one release on all nodes"
+            ));
         }
         match self.by_name.get(&hello.service) {
             Some((roles, handler)) if roles.contains(&peer.role) => Ok(handler),
@@ -70,10 +74,20 @@ impl Services {
         }
     }
 
-    async fn greet(&self, peer: &Peer, stream: &mut Stream) -> io::Result<(&Handler, Allowance)> {
-        let found = self.find(peer, &read_one(stream, MAX_GREETING_BYTES).await?);
+    async fn greet(
+        &self,
+        peer: &Peer,
+        stream: &mut Stream,
+        refusals: &Refusals,
+    ) -> io::Result<(&Handler, Allowance)> {
+        let hello = read_one(stream, MAX_GREETING_BYTES).await?;
+        let found = refusals.admit(peer).and_then(|()| self.find(peer, &hello));
         let found = found.and_then(|handler| Ok((handler, self.auditors.allow(peer)?)));
         let welcome: Welcome = found.as_ref().map(drop).map_err(String::clone);
+        // Tenants hold the auditors' credentials, and must not fill the log.
+        if peer.role != Role::Auditor {
+            refusals.note(peer, welcome.as_ref().copied());
+        }
         write_one(stream, &welcome).await?;
         found.map_err(io::Error::other)
     }
@@ -89,6 +103,7 @@ struct Inner {
     connector: TlsConnector,
     server: Arc<ServerConfig>,
     via: BTreeMap<String, String>,
+    refusals: Arc<Refusals>,
 }
 
 impl Node {
@@ -97,7 +112,14 @@ impl Node {
     pub fn new(machine: Machine, identity: &Identity, via: BTreeMap<String, String>) -> io::Result<Self> {
         let (client, server) = tls::mutual(identity).map_err(io::Error::other)?;
         let (connector, server) = (TlsConnector::from(Arc::new(client)), Arc::new(server));
-        Ok(Self(Arc::new(Inner { machine, me: identity.peer.clone(), connector, server, via })))
+        Ok(Self(Arc::new(Inner {
+            machine,
+            me: identity.peer.clone(),
+            connector,
+            server,
+            via,
+            refusals: Arc::default(),
+        })))
     }
 
     /// Who this node is to its peers.
@@ -107,6 +129,16 @@ impl Node {
 
     pub fn machine(&self) -> &Machine {
         &self.0.machine
+    }
+
+    /// Refuses this host's links from now on, in both directions. Those that are open carry nothing more.
+    pub fn revoke(&self, host: &str) {
+        self.0.refusals.revoke(host);
+    }
+
+    /// The peers with which the last try at a link was refused, and why.
+    pub fn refusals(&self) -> BTreeMap<Peer, String> {
+        self.0.refusals.causes()
     }
 
     /// Opens a link to `service` at `address`, where `peer` and nobody else must answer. Gives up after
@@ -125,13 +157,17 @@ impl Node {
     }
 
     async fn dial(&self, address: &str, peer: &Peer, service: &str) -> io::Result<Link> {
+        let (refusals, denied) =
+            (&self.0.refusals, |why| io::Error::new(io::ErrorKind::PermissionDenied, why));
+        refusals.admit(peer).map_err(denied)?;
         let socket =
             BufReader::with_capacity(SOCKET_BUFFER_BYTES, self.0.machine.net.connect(address).await?);
         let mut stream: Stream = Box::new(self.0.connector.connect(peer.server_name(), socket).await?);
         write_one(&mut stream, &Hello { version: VERSION, service: service.to_owned() }).await?;
         let welcome: Welcome = read_one(&mut stream, MAX_GREETING_BYTES).await?;
-        welcome.map_err(|why| io::Error::new(io::ErrorKind::PermissionDenied, why))?;
-        Ok(Link::new(stream))
+        refusals.note(peer, welcome.as_ref().copied());
+        welcome.map_err(denied)?;
+        Ok(Link::new(refusals.guard(peer, stream)))
     }
 
     /// Serves `services` until the future is dropped, which leaves open links running.
@@ -141,15 +177,16 @@ impl Node {
         services: Services,
     ) -> impl Future<Output = ()> + Send + use<> {
         listener.tune_for_links();
-        let services = Arc::new(services);
+        let (services, refusals) = (Arc::new(services), self.0.refusals.clone());
         accept(listener, self.0.server.clone(), Limits::default(), move |stream, admission| {
-            let services = services.clone();
+            let (services, refusals) = (services.clone(), refusals.clone());
             async move {
                 let Some(peer) = tls::peer_of(stream.get_ref().1) else { return };
                 let mut stream: Stream = Box::new(stream);
-                match timeout(CONNECT_DEADLINE, services.greet(&peer, &mut stream)).await {
+                match timeout(CONNECT_DEADLINE, services.greet(&peer, &mut stream, &refusals)).await {
                     Ok(Ok((handler, allowance))) => {
                         admission.authenticated();
+                        let stream = refusals.guard(&peer, stream);
                         handler(peer, Link::new(stream).receiving_at_most(allowance.frame_bytes)).await;
                     }
                     Ok(Err(error)) => tracing::debug!(?peer, %error, "a link was not opened"),

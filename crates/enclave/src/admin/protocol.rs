@@ -5,7 +5,7 @@ use keelbox_region::{Chunk, Mismatch};
 use keelbox_seal::Secret;
 use serde::{Deserialize, Serialize};
 
-use crate::{Report, State};
+use crate::{Report, State, Totals};
 
 /// Answers each [`Order`] with a `Result` of an [`Outcome`].
 pub const ORDERS_SERVICE: &str = "admin";
@@ -19,10 +19,14 @@ const RESTORE_PREFIX: &[u8] = b"restore 1";
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Order {
     Report,
+    /// The report, and the traffic that this host has served.
+    Usage,
+    /// Refused if the host would keep fewer than `copies`.
     Create {
         name: TenantName,
         secret: Secret,
         quota_bytes: u64,
+        copies: usize,
     },
     /// The secrets that these heads' fences seal.
     Secrets(Vec<Head>),
@@ -53,6 +57,7 @@ pub enum Change {
 pub enum Outcome {
     Done,
     Report(HostReport),
+    Usage(HostReport, Totals),
     Secrets(Vec<Secret>),
     Copy(CopyState),
 }
@@ -60,6 +65,9 @@ pub enum Outcome {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct HostReport {
     pub me: Owner,
+    pub version: String,
+    /// What its bundle says. The host may have kept an old one.
+    pub copies: usize,
     /// False until the ledger has said which tenants this host owns.
     pub knows_its_tenants: bool,
     pub tenants: Vec<TenantReport>,

@@ -1,6 +1,6 @@
 //! `keelbox host`.
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use keelbox_admin::{Admin, Remaining};
 use keelbox_chain::HostName;
 
@@ -18,6 +18,14 @@ pub enum Command {
     /// Let a drained host take tenants again
     #[command(after_help = "Example:\n  keelbox --config admin.toml host resume host-2")]
     Resume { name: HostName },
+    /// Shut a retired or stolen host out for good; it does not take back the keys that the host had
+    #[command(after_help = "Example:\n  keelbox --config admin.toml host revoke host-2 --yes")]
+    Revoke {
+        name: HostName,
+        /// Confirm; no host can ever have this name again
+        #[arg(long)]
+        yes: bool,
+    },
 }
 
 pub async fn run(admin: &Admin, command: Command) -> Result<()> {
@@ -42,6 +50,13 @@ pub async fn run(admin: &Admin, command: Command) -> Result<()> {
         Command::Resume { name } => {
             admin.resume(&name).await?;
             say!("{name} takes tenants again.");
+        }
+        Command::Revoke { name, yes } => {
+            ensure!(yes, "no host can ever be named {name} again; add --yes to revoke it");
+            admin.revoke(&name).await?;
+            say!(
+                "{name} is revoked. Its bundle still holds the fleet's key: destroy it, and its platform key."
+            );
         }
     }
     Ok(())

@@ -7,6 +7,7 @@ mod host;
 mod status;
 mod tenant;
 mod top;
+mod usage;
 
 use std::{path::PathBuf, process::ExitCode, time::Duration};
 
@@ -53,7 +54,8 @@ impl Fleet {
 
 pub fn connect(access: &Access, patience: Duration) -> Result<Admin> {
     let known = access.hosts.iter().map(place_of).collect();
-    Admin::connect(Machine::os(), &access.credential, access.ledger.clone(), known, patience)
+    let admin = Admin::connect(Machine::os(), &access.credential, access.ledger.clone(), known, patience)?;
+    Ok(admin.with_copies(access.copies))
 }
 
 fn place_of(host: &Node) -> Place {
@@ -70,10 +72,12 @@ pub enum Command {
     Status(status::Args),
     /// Watch every host's load and waits, live
     Top(top::Args),
+    /// Show every tenant's stored bytes, requests and traffic, for billing
+    Usage(usage::Args),
     /// Create, inspect, change, move, back up and delete tenants
     #[command(subcommand)]
     Tenant(tenant::Command),
-    /// Drain a host, or bring it back
+    /// Drain a host, bring it back, or revoke it
     #[command(subcommand)]
     Host(host::Command),
     /// Verify a tenant's chain, and whether it still holds a receipt
@@ -89,6 +93,7 @@ pub fn run(fleet: &Fleet, command: Command) -> Result<ExitCode> {
         match command {
             Command::Audit(args) => return audit::run(fleet, args).await,
             Command::Tenant(command) => return tenant::run(fleet, command).await,
+            Command::Usage(args) => return usage::run(&fleet.as_administrator()?.0, &args).await,
             Command::Status(args) => status::run(&fleet.as_administrator()?.0, &args).await?,
             Command::Top(args) => {
                 let (admin, access) = fleet.as_administrator()?;

@@ -1,11 +1,11 @@
 //! `keelbox status`.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::Result;
 use keelbox_admin::{
     Admin,
-    survey::{State, Survey, TenantStatus},
+    survey::{HostStatus, State, Survey, TenantStatus},
 };
 use keelbox_ledger_client::{GroupStatus, ReplicaState, ReplicaStatus};
 
@@ -14,6 +14,8 @@ use crate::output::{self, say};
 /// Without `--all`, the table is cut here.
 const SHOWN_TENANTS: usize = 40;
 const SHOWN_NODES: usize = 8;
+const VERSION: &str = env!("CARGO_PKG_VERSION");
+pub const UNLISTED: &str = "running, and not in the fleet file";
 const BLANK_LEDGER: &str = "\
 No replica's disk holds the ledger. If this fleet has ever had a tenant, put those disks back, and format nothing.
 If it is new, stop the replicas, empty their folders, run `keelbox format-ledger` on each, and start them.";
@@ -92,17 +94,46 @@ fn summary(survey: &Survey) -> String {
         tenants.push("by the hosts' own word, since the ledger does not answer".to_owned());
     }
 
-    let hosts = || survey.hosts.iter();
-    let down: Vec<_> = hosts().filter(|host| !host.reachable).map(|host| host.name.as_str()).collect();
-    let draining =
-        names("draining", hosts().filter(|host| host.draining).map(|host| host.name.as_str()).collect());
-    let hosts =
-        format!("{} of {} up{}{draining}", hosts().len() - down.len(), hosts().len(), names("down", down));
-
-    format!("Tenants  {}\nHosts    {hosts}\nLedger   {}", tenants.join(", "), ledger_summary(&survey.ledger))
+    let (tenants, hosts, ledger) =
+        (tenants.join(", "), hosts_summary(&survey.hosts), ledger_summary(&survey.ledger));
+    format!("Tenants  {tenants}\nHosts    {hosts}\nLedger   {ledger}\nVersion  {}", versions(survey))
 }
 
-fn names(label: &str, names: Vec<&str>) -> String {
+fn hosts_summary(hosts: &[HostStatus]) -> String {
+    let those = |label, is: fn(&HostStatus) -> bool| {
+        names(label, hosts.iter().filter(|host| is(host)).map(|host| host.name.as_str()).collect())
+    };
+    let troubles = [
+        those("down", |host| !host.reachable && !host.revoked),
+        those("draining", |host| host.draining),
+        those("revoked", |host| host.revoked),
+        those(UNLISTED, |host| host.reachable && !host.listed),
+        those("old bundle, with too few copies", |host| host.has_old_bundle),
+    ];
+    let up = hosts.iter().filter(|host| host.reachable).count();
+    format!("{up} of {} up{}", hosts.iter().filter(|host| !host.revoked).count(), troubles.concat())
+}
+
+/// This program's version, and the nodes that have another.
+fn versions(survey: &Survey) -> String {
+    let hosts = survey.hosts.iter().filter_map(|host| Some((host.name.as_str(), host.version.as_deref()?)));
+    let replicas = survey.ledger.iter().flat_map(|group| &group.replicas);
+    let replicas =
+        replicas.filter_map(|(name, status)| Some((name.as_str(), status.as_ref()?.version.as_str())));
+    let mut others = BTreeMap::<_, BTreeSet<_>>::new();
+    for (name, version) in
+        hosts.chain(replicas).filter(|&(_, version)| version != VERSION && !version.is_empty())
+    {
+        others.entry(version.to_owned()).or_default().insert(name);
+    }
+    for (name, cause) in &survey.refusals {
+        others.entry(format!("refusing this command ({cause})")).or_default().insert(name);
+    }
+    let others = others.into_iter().map(|(label, nodes)| names(&label, nodes.into_iter().collect()));
+    VERSION.to_owned() + &others.collect::<String>()
+}
+
+pub fn names(label: &str, names: Vec<&str>) -> String {
     match names.len() {
         0 => String::new(),
         1..=SHOWN_NODES => format!("; {label}: {}", names.join(", ")),
@@ -124,8 +155,9 @@ fn replica_troubles(groups: &[GroupStatus]) -> BTreeMap<&'static str, Vec<&str>>
             None => "down",
             Some(status) if status.state == ReplicaState::Starting => "waiting for all their peers",
             Some(status) if status.state == ReplicaState::CatchingUp => "catching up",
+            Some(status) if status.lost_volumes > 0 => "locked history lost on every replica",
             Some(status) if status.full => "disk full",
-            Some(status) if status.missing_volumes > 1 => "refilling history",
+            Some(status) if status.missing_volumes > 0 => "refilling history",
             Some(_) => continue,
         };
         let replicas = troubles.entry(trouble).or_default();

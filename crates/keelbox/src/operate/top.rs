@@ -64,9 +64,14 @@ pub async fn run(admin: &Admin, access: &Access, args: &Args) -> Result<()> {
     let (terminal, mut before) = (Term::stdout(), scrape_all().await);
     for _ in 0..args.frames.map_or(usize::MAX, NonZeroUsize::get) {
         tokio::time::sleep(args.interval).await;
-        let (now, ledger) = tokio::join!(scrape_all(), admin.ledger_status());
-        let frame =
-            format!("Ledger   {}\n{}", status::ledger_summary(&ledger), frame(&access.hosts, &before, &now));
+        let (now, ledger, unlisted) =
+            tokio::join!(scrape_all(), admin.ledger_status(), admin.unlisted_hosts());
+        let unlisted = status::names(status::UNLISTED, unlisted.iter().map(|host| host.as_str()).collect());
+        let frame = format!(
+            "Ledger   {}\n{}",
+            status::ledger_summary(&ledger),
+            frame(&access.hosts, &before, &now, &unlisted)
+        );
         match terminal.size_checked() {
             Some((rows, _)) => {
                 terminal.clear_screen()?;
@@ -95,7 +100,7 @@ async fn scrape(tls: &TlsConnector, host: &Node) -> Result<Scrape> {
     Ok(Scrape { at: Instant::now(), samples: str::from_utf8(&body)?.lines().filter_map(sample).collect() })
 }
 
-fn frame(hosts: &[Node], before: &[Option<Scrape>], now: &[Option<Scrape>]) -> String {
+fn frame(hosts: &[Node], before: &[Option<Scrape>], now: &[Option<Scrape>], unlisted: &str) -> String {
     let mut rows = Vec::new();
     let mut total_writes = 0.0;
     for ((host, before), now) in hosts.iter().zip(before).zip(now) {
@@ -152,5 +157,5 @@ fn frame(hosts: &[Node], before: &[Option<Scrape>], now: &[Option<Scrape>]) -> S
     ];
     let (up, table) =
         (now.iter().flatten().count(), output::table(header, rows.into_iter().map(|row| row.1)));
-    format!("Hosts    {up} of {} up, taking {total_writes:.0} writes/s\n\n{table}", hosts.len())
+    format!("Hosts    {up} of {} up, taking {total_writes:.0} writes/s{unlisted}\n\n{table}", hosts.len())
 }

@@ -30,7 +30,16 @@ fn a_mistake_in_a_file_is_named_with_its_line() {
     assert_eq!(init(&format!("\u{feff}{}", SMALLEST.replace('\n', "\r\n"))).json(), clean);
     for (text, cause) in [
         (format!("copies = 2\n{SMALLEST}"), "f.toml:1: in this fleet, copies must be from 1 to 1"),
-        (format!("{SMALLEST}adress = 1"), "f.toml:8: unknown field `adress`"),
+        (format!("{SMALLEST}adress = 1"), "f.toml:8: unknown key `adress`"),
+        (format!("copies = '1'\n{SMALLEST}"), "f.toml:1: found the text \"1\", expected a whole number"),
+        (format!("copies = three\n{SMALLEST}"), "f.toml:1: expected text in quotes, or a number"),
+        (
+            format!("{SMALLEST}ports.files = 70000"),
+            "found the number `70000`, expected a port from 1 to 65535",
+        ),
+        (SMALLEST.replace("[[host]]", "[host]"), "found one table, expected a list"),
+        (SMALLEST.replace("\"10.0.0.1\"", "10.0.0.1"), "f.toml:3: expected text in quotes"),
+        (String::new(), "f.toml:1: a fleet needs at least one [[replica]]"),
         (format!("{SMALLEST}ports.redis = 1"), "f.toml:8: unknown port \"redis\""),
         (format!("{SMALLEST}ports.files = 6379"), "f.toml:6: host-0.example.com:6379 is used twice"),
         (format!("{SMALLEST}disk = \"data\""), "f.toml:8: disk must be an absolute path"),

@@ -2,6 +2,7 @@
 #![allow(clippy::disallowed_methods)]
 
 mod backup;
+mod bundles;
 mod dev;
 mod golden;
 mod harness;

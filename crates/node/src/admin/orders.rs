@@ -7,7 +7,7 @@ use keelbox_seal::Secret;
 
 use super::unsealable;
 use keelbox_enclave::{
-    Env, Error,
+    Enclave, Env, Error,
     admin::{Change, CopyState, HostReport, Order, Outcome},
     checked,
 };
@@ -16,10 +16,10 @@ use keelbox_placement::Placer;
 pub(super) async fn obey(placer: Placer, order: Order) -> Result<Outcome, Error> {
     let (enclave, env) = (placer.enclave(), placer.enclave().env());
     match order {
-        Order::Report => {
-            let (me, knows_its_tenants) = (env.me.clone(), enclave.knows_its_tenants());
-            let tenants = enclave.report().into_iter().map(Into::into).collect();
-            return Ok(Outcome::Report(HostReport { me, knows_its_tenants, tenants }));
+        Order::Report => return Ok(Outcome::Report(report(enclave))),
+        Order::Usage => {
+            let totals = env.usage.save().await;
+            return Ok(Outcome::Usage(report(enclave), totals));
         }
         Order::Secrets(heads) => {
             let unseal =
@@ -32,7 +32,13 @@ pub(super) async fn obey(placer: Placer, order: Order) -> Result<Outcome, Error>
                 .map_err(unsealable);
         }
         Order::Inspect(head) => return inspect(env, head).await.map(Outcome::Copy),
-        Order::Create { name, secret, quota_bytes } => {
+        Order::Create { copies, .. } if env.copies < copies => {
+            let own = env.copies;
+            return Err(Error::Refused(format!(
+                "its bundle has copies = {own}, and the fleet has copies = {copies}; give it its new bundle"
+            )));
+        }
+        Order::Create { name, secret, quota_bytes, .. } => {
             enclave.create(&name, &secret, quota_bytes, placer.pick_mirrors(&name).await?).await?;
         }
         Order::Amend { name, generation, change, from_outside } => {
@@ -50,6 +56,16 @@ pub(super) async fn obey(placer: Placer, order: Order) -> Result<Outcome, Error>
         Order::Notice(name) => enclave.take_up(env.head(&name).await?),
     }
     Ok(Outcome::Done)
+}
+
+fn report(enclave: &Enclave) -> HostReport {
+    HostReport {
+        me: enclave.me().clone(),
+        version: env!("CARGO_PKG_VERSION").into(),
+        copies: enclave.env().copies,
+        knows_its_tenants: enclave.knows_its_tenants(),
+        tenants: enclave.report().into_iter().map(Into::into).collect(),
+    }
 }
 
 fn kind_of(change: &Change) -> FenceKind {
