@@ -1,0 +1,262 @@
+"""A fleet on real filesystems, each on a loop device of its own. Run it with scripts/test-filesystems."""
+
+import fcntl
+import itertools
+import json
+import os
+import random
+import shutil
+import signal
+import struct
+import subprocess
+import threading
+import time
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager, suppress
+from pathlib import Path
+from typing import Any
+
+import pytest
+import redis
+from fleet import KEELBOX, Fleet, Tenant, running
+from redis.backoff import NoBackoff
+from redis.retry import Retry
+
+MIB = 1 << 20
+# The smallest that XFS allows.
+DISK_BYTES = 320 * MIB
+MKFS = {"ext4": ["-O", "has_journal", "-m", "0"], "xfs": [], "btrfs": []}
+# Stops a filesystem at once, without writing its journal or any other unsynced byte.
+SHUTDOWN, WITHOUT_FLUSHING = 0x8004587D, 2
+# Only ends a test that would otherwise hang.
+PATIENCE_SECONDS = 120
+
+
+def run(*command: str | Path) -> None:
+    subprocess.run(command, check=True, stdout=subprocess.DEVNULL)
+
+
+def eventually(what: str, holds: Callable[[], object]) -> None:
+    deadline = time.monotonic() + PATIENCE_SECONDS
+    while not holds():
+        assert time.monotonic() < deadline, f"it never happened that {what}"
+        time.sleep(0.1)
+
+
+class Disk:
+    def __init__(self, folder: Path, kind: str) -> None:
+        self.image, self.path = folder / "image", folder / "mount"
+        self.path.mkdir()
+        with self.image.open("wb") as image:
+            image.truncate(DISK_BYTES)
+        run(f"mkfs.{kind}", "-q", *MKFS[kind], self.image)
+
+    def mount(self) -> None:
+        run("mount", "-o", "loop", self.image, self.path)
+
+    def unmount(self) -> None:
+        eventually("it unmounts", lambda: subprocess.run(["umount", "-q", self.path]).returncode == 0)
+
+    def cut_power(self) -> None:
+        root = os.open(self.path, os.O_RDONLY)
+        fcntl.ioctl(root, SHUTDOWN, struct.pack("I", WITHOUT_FLUSHING))
+        os.close(root)
+
+    def fill(self) -> None:
+        """Takes every free byte, as another program might."""
+        with (self.path / "filler").open("ab", buffering=0) as filler:
+            for size in [MIB, 4096, 4096]:
+                with suppress(OSError):
+                    while True:
+                        filler.write(bytes(size))
+                with suppress(OSError):
+                    os.fsync(filler.fileno())
+
+    def flip_a_bit(self, file: Path) -> None:
+        """Damages the middle of a file beneath the filesystem, which on btrfs makes it unreadable."""
+        content = file.read_bytes().rstrip(b"\0")
+        middle = len(content) // 2 // 4096 * 4096
+        self.unmount()
+        image, sought = self.image.read_bytes(), content[middle : middle + 512]
+        assert sought in image
+        self.image.write_bytes(image.replace(sought, bytes([sought[0] ^ 1]) + sought[1:]))
+        self.mount()
+
+
+@pytest.fixture(params=MKFS)
+def disk(request: pytest.FixtureRequest, tmp_path: Path) -> Iterator[Disk]:
+    made = Disk(tmp_path, request.param)
+    made.mount()
+    yield made
+    made.unmount()
+    made.image.unlink()
+
+
+@contextmanager
+def fleet_on(disk: Disk, nodes: list[str], *flags: str) -> Iterator[Fleet]:
+    """A fleet whose `nodes` have their folders on `disk`. A second call starts the same one again."""
+    folder = disk.path.with_name("fleet")
+    if not folder.exists():
+        folder.mkdir()
+        with running(folder, *flags):
+            pass
+        for node in nodes:
+            shutil.move(folder / node, disk.path)
+            (folder / node).symlink_to(disk.path / node)
+        run("sync", "-f", disk.path)
+    with running(folder, "--threads", "2", *flags) as fleet:
+        yield fleet
+
+
+def client(fleet: Fleet, tenant: Tenant) -> Any:
+    return fleet.redis(tenant, retry=Retry(NoBackoff(), 0))
+
+
+def is_taken(command: Callable[[], object]) -> bool:
+    try:
+        command()
+    except (redis.ConnectionError, redis.exceptions.TryAgainError):
+        return False
+    except redis.ResponseError as error:
+        assert str(error).startswith("UNKNOWN"), error
+        return False
+    return True
+
+
+def insist(command: Callable[..., object], *arguments: object) -> None:
+    eventually(f"{command.__name__} is taken", lambda: is_taken(lambda: command(*arguments)))
+
+
+def batch(number: int) -> dict[bytes, bytes]:
+    """Small records with random keys, which spread over the whole tree."""
+    rng = random.Random(number)
+    return {rng.randbytes(16): rng.randbytes(100) for _ in range(2000)}
+
+
+def fill_with_records(records: Any) -> int:
+    """Writes batches until the host has no room, and returns how many it took."""
+    for number in itertools.count():
+        for _ in range(30):
+            if is_taken(lambda: records.mset(batch(number))):  # noqa: B023
+                break
+            time.sleep(0.1)
+        else:
+            return number
+    raise AssertionError
+
+
+def replicas(fleet: Fleet) -> dict[str, Any]:
+    return dict(json.loads(fleet.admin("status", "--json"))["ledger"][0]["replicas"])
+
+
+def votes(fleet: Fleet, replica: str) -> bool:
+    return (replicas(fleet)[replica] or {}).get("state") in ("leader", "follower")
+
+
+def test_power_cuts_under_load_lose_no_acknowledged_write(disk: Disk) -> None:
+    nodes = [f"{kind}-{number}" for kind in ["host", "ledger"] for number in range(3)]
+    acknowledged: dict[str, dict[bytes, bytes]] = {}
+
+    def write(fleet: Fleet, tenant: Tenant, seed: str) -> None:
+        records, rng = client(fleet, tenant), random.Random(seed)
+        with suppress(redis.RedisError):
+            while True:
+                key, value = rng.randbytes(16), rng.randbytes(rng.choice([10, 1000, 40_000]))
+                records.set(key, value)
+                acknowledged[tenant.name][key] = value
+
+    for cut in range(5):
+        with fleet_on(disk, nodes) as fleet:
+            for tenant in fleet.tenants:
+                written = acknowledged.setdefault(tenant.name, {})
+                assert not written or client(fleet, tenant).mget(list(written)) == list(written.values())
+            writers = [
+                threading.Thread(target=write, args=(fleet, tenant, f"{cut} {tenant.name} {number}"))
+                for tenant in fleet.tenants
+                for number in range(3)
+            ]
+            for writer in writers:
+                writer.start()
+            eventually("writes are taken", lambda: sum(map(len, acknowledged.values())) > 300 * (cut + 1))  # noqa: B023
+            disk.cut_power()
+            for node in fleet.cluster["hosts"] + fleet.cluster["ledger"]:
+                os.kill(node["pid"], signal.SIGKILL)
+            for writer in writers:
+                writer.join()
+        disk.unmount()
+        disk.mount()
+
+
+def test_a_flipped_bit_is_healed_on_a_host_and_on_a_replica(disk: Disk) -> None:
+    nodes, values = (
+        ["host-0", "ledger-0"],
+        {b"%d" % n: random.Random(n).randbytes(10_000) for n in range(300)},
+    )
+    with fleet_on(disk, nodes) as fleet:
+        records = client(fleet, fleet.tenants[0])
+        for key, value in values.items():
+            records.set(key, value)
+    segment = max(disk.path.glob("host-0/tenants/t00000/*.seg"), key=lambda path: path.stat().st_size)
+    intact = segment.read_bytes()
+    disk.flip_a_bit(segment)
+    disk.flip_a_bit(min(disk.path.glob("ledger-0/group-0/log-*")))
+    with fleet_on(disk, nodes, "--verify", "full") as fleet:
+        assert client(fleet, fleet.tenants[0]).mget(list(values)) == list(values.values())
+        eventually("the replica votes", lambda: votes(fleet, "ledger-0"))
+        assert not segment.exists() or segment.read_bytes() == intact
+
+
+@pytest.mark.parametrize("limit", ["size", "quota"])
+def test_a_tenant_that_fills_the_disk_gives_it_back_by_deleting(
+    disk: Disk, limit: str, request: pytest.FixtureRequest
+) -> None:
+    if limit == "quota":
+        if "btrfs" not in request.node.name:
+            pytest.skip("only btrfs has a quota that holds for root")
+        run("btrfs", "quota", "enable", disk.path)
+        run("btrfs", "qgroup", "limit", "120M", disk.path)
+    with fleet_on(disk, ["host-0"], "--hosts", "1", "--tenants", "2") as fleet:
+        greedy, neighbour = (client(fleet, tenant) for tenant in fleet.tenants)
+        neighbour.set("early", 1)
+        batches = fill_with_records(greedy)
+        assert batches > 50
+        insist(neighbour.get, "early")
+        for number in range(batches + 1):
+            insist(greedy.delete, *batch(number))
+        for number in range(batches // 4):
+            insist(neighbour.mset, batch(number))
+        assert (greedy.dbsize(), neighbour.get("early")) == (0, b"1")
+
+
+def test_a_host_that_something_else_has_filled_still_reads_and_deletes(disk: Disk) -> None:
+    with fleet_on(disk, ["host-0"], "--hosts", "1", "--tenants", "1") as fleet:
+        records, value = client(fleet, fleet.tenants[0]), random.Random(0).randbytes(MIB)
+        for key in range(100):
+            insist(records.set, key, value)
+        disk.fill()
+        for key in range(1, 100):
+            insist(records.delete, key)
+        insist(records.set, "new", value)
+        assert records.mget(0, 1, "new") == [value, None, value]
+
+
+def test_a_full_replica_drops_what_has_expired_and_comes_back(disk: Disk) -> None:
+    with fleet_on(
+        disk, ["ledger-0"], "--tenants", "300", "--copies", "1", "--anchor-retention", "20s"
+    ) as fleet:
+        bench = [KEELBOX, "bench", "--cluster", fleet.cluster_file, "--total-rate", "15000", "--reads", "0"]
+        with subprocess.Popen([*map(str, bench), "--duration", "10m"], stdout=subprocess.DEVNULL) as load:
+            try:
+                eventually("a volume closes", lambda: any(disk.path.glob("ledger-0/*/anchors-*[0-9]")))
+            finally:
+                load.kill()
+        volume = min(disk.path.glob("ledger-0/*/anchors-*[0-9]"))
+        disk.fill()
+        records = client(fleet, fleet.tenants[0])
+        eventually("it is dropped", lambda: is_taken(lambda: records.incr("count")) and not volume.exists())
+        (disk.path / "filler").unlink()
+        applied = max(status["applied"] for status in replicas(fleet).values() if status)
+        eventually(
+            "it catches up",
+            lambda: votes(fleet, "ledger-0") and replicas(fleet)["ledger-0"]["applied"] >= applied,
+        )
