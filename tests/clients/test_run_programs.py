@@ -14,7 +14,7 @@ from pathlib import Path
 
 import pytest
 import redis
-from fleet import ROOT, running
+from fleet import KEELBOX, ROOT, Fleet, running
 from programs import PATIENCE, Runner, dial, eventually, free_port, python, read_line, shell
 from redis.backoff import NoBackoff
 from redis.retry import Retry
@@ -194,3 +194,24 @@ def test_the_example_sees_no_error_when_its_tenants_host_is_killed(tmp_path: Pat
         assert sorted(balances) == list(range(1, len(balances) + 1))
         with runner.start(BANK, flag):
             assert deposit(port, bool) == [len(balances) + 1]
+
+
+def test_the_command_that_dev_prints_works(fleet: Fleet) -> None:
+    log = fleet.cluster_file.with_name("dev.log")
+    [command] = eventually(lambda: [part for part in log.read_text().split("\n\n") if " run " in part])
+    visits = [subprocess.check_output(command, shell=True, stdin=subprocess.DEVNULL) for _ in range(2)]
+    assert visits[1].startswith(visits[0]) and visits[1].count(b"\n") == 2
+
+
+def test_the_demo_carries_on_without_fuse() -> None:
+    demo = [
+        "unshare",
+        "--map-root-user",
+        "--mount",
+        "sh",
+        "-ec",
+        'mount --bind /dev/null /dev/fuse; exec "$0" demo',
+        str(KEELBOX),
+    ]
+    printed = subprocess.check_output(demo, text=True)
+    assert "Skipped" in printed and "FUSE" in printed and "No acknowledged write was lost" in printed

@@ -38,6 +38,11 @@ fn one_copy_keeps_every_promise() {
 }
 
 #[test]
+fn gated_programs_keep_every_promise() {
+    attack("--seed 3 --copies 3 --duration 12s --only kill-program,clone-program,cut-off-ledger");
+}
+
+#[test]
 fn a_running_fleet_is_checked_and_a_broken_claim_fails() {
     let dir = tempfile::tempdir().unwrap();
     let options = DevOptions { tenants: Some(20), ..DevOptions::default() };
@@ -59,4 +64,5 @@ fn the_demo_shows_a_refusal_and_no_stale_value() {
     let dir = tempfile::tempdir().unwrap();
     let printed = keelbox(dir.path(), "demo", true);
     assert!(printed.contains("REFUSED rewound") && printed.contains("\"250\""), "{printed}");
+    assert!(printed.contains("no output; exit status: 75") || printed.contains("Skipped"), "{printed}");
 }

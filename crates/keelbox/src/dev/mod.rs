@@ -190,6 +190,14 @@ fn announce(cluster: &Cluster, took: Duration) {
     aws --ca-bundle {ca} --endpoint-url https://{} s3 mb s3://notes\n",
             host.address(port::FILES)
         );
+        let hosts =
+            cluster.hosts.iter().take(3).map(|host| format!(" --address {}", host.address(port::RECORDS)));
+        say!(
+            "  KEELBOX_SECRET={secret} {keelbox} run \\
+   {} \\
+    --ca {ca} --tenant {name} -- sh -c 'date >> visits; cat visits'\n",
+            hosts.collect::<String>()
+        );
     }
     say!("  {keelbox} --config {config} status\n\nCtrl-C stops the fleet.");
 }

@@ -1,4 +1,6 @@
-//! `keelbox demo`: a crash, a rewind, a fork and healing, with what a client really got each time.
+//! `keelbox demo`: a crash, a rewind, a fork, a cloned program and healing, with what a client really got each time.
+
+mod program;
 
 use crate::client::Dialler;
 use crate::client::records::{Connection, show};
@@ -46,6 +48,7 @@ async fn tell(scratch: &Path) -> Result<()> {
     demo.crash().await?;
     demo.rewind().await?;
     demo.fork().await?;
+    program::fork(&demo.fleet.cluster, &demo.neighbour).await?;
     demo.lose_host().await?;
     println!(
         "\nNo acknowledged write was lost, and no stale value was served. That took {:.0?}.",
@@ -129,7 +132,7 @@ impl Demo<'_> {
     async fn lose_host(&self) -> Result<()> {
         let owner = self.owner().await?;
         println!(
-            "\n6. {} dies, and its disk with it. A mirror takes over; the client tries another host.",
+            "\n7. {} dies, and its disk with it. A mirror takes over; the client tries another host.",
             owner.name()
         );
         owner.kill();
@@ -173,6 +176,9 @@ impl Demo<'_> {
 }
 
 fn print_exchange(host: &Node, tenant: &str, command: &str, reply: &str, start: Instant) {
-    let prompt = format!("{tenant}@{}> {command}", host.name());
-    println!("     {prompt:36} {:5} ms  {reply}", start.elapsed().as_millis());
+    print_line(&format!("{tenant}@{}> {command}", host.name()), reply, start);
+}
+
+fn print_line(prompt: &str, reply: &str, start: Instant) {
+    println!("     {prompt:42} {:5} ms  {reply}", start.elapsed().as_millis());
 }
