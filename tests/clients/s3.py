@@ -4,8 +4,11 @@ import http.client
 import os
 import ssl
 from collections.abc import Iterator
-from contextlib import contextmanager
+from contextlib import contextmanager, nullcontext
+from datetime import UTC, datetime
+from pathlib import Path
 from typing import Any
+from unittest import mock
 
 import boto3
 import pytest
@@ -84,11 +87,20 @@ class Store:
         context = ssl.create_default_context(cafile=self.fleet.ca)
         return http.client.HTTPSConnection("127.0.0.1", self.port, context=context, timeout=30)
 
-    def signed(self, method: str, target: str, headers: dict[str, str] | None = None) -> dict[str, str]:
+    def signed(
+        self,
+        method: str,
+        target: str,
+        headers: dict[str, str] | None = None,
+        region: str = "anywhere-1",
+        at: float | None = None,
+    ) -> dict[str, str]:
         """The headers of a signed request. `target` must need no escaping."""
         headers = {"X-Amz-Content-SHA256": "UNSIGNED-PAYLOAD", **(headers or {})}
         request = AWSRequest(method, self.endpoint + target, headers=headers)
-        SigV4Auth(Credentials(self.tenant.name, self.tenant.secret), "s3", "anywhere-1").add_auth(request)
+        clock = mock.patch("botocore.auth.get_current_datetime", lambda: datetime.fromtimestamp(at or 0, UTC))
+        with clock if at else nullcontext():
+            SigV4Auth(Credentials(self.tenant.name, self.tenant.secret), "s3", region).add_auth(request)
         return dict(request.headers.items())
 
     def send(
@@ -114,3 +126,13 @@ def refused(code: str) -> Iterator[None]:
     with pytest.raises(ClientError) as caught:
         yield
     assert caught.value.response["Error"]["Code"] == code, caught.value
+
+
+def bytes_under(folder: Path) -> int:
+    total = 0
+    for path in folder.glob("*"):
+        try:
+            total += path.stat().st_size
+        except FileNotFoundError:
+            continue
+    return total

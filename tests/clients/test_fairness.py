@@ -10,12 +10,10 @@ from pathlib import Path
 import pytest
 from fleet import Fleet, Tenant, running
 from raw import Raw, encode
-from s3 import BUCKET, Store
+from s3 import Store
 
 MIB = 1 << 20
 UNAUTHENTICATED_CONNECTIONS = 4096
-TRANSFER_BYTES = 512 * MIB
-DOCUMENT_BYTES = 8 * MIB
 
 
 def resident_mib(pid: int) -> int:
@@ -108,25 +106,6 @@ def test_a_connection_that_no_tenant_answers_for_makes_room(
         assert lapsed.sock.recv(1) == b""
         kept.request("GET", "/", headers=store.signed("GET", "/"))
         assert kept.getresponse().status == 200
-
-
-def test_unfinished_documents_and_large_listings_count_as_transfers(fleet: Fleet, tenant: Tenant) -> None:
-    store, neighbour = Store.with_bucket(fleet, tenant), Store.with_bucket(fleet, fleet.new_tenant())
-    for number in range(20):
-        store.put(f"{number:02}" + "&" * 1000)
-    assert store.send_signed("GET", f"/{BUCKET}")[0] == 200
-    with contextlib.ExitStack() as unfinished:
-        for _ in range(TRANSFER_BYTES // DOCUMENT_BYTES):
-            connection = unfinished.enter_context(contextlib.closing(store.connect()))
-            headers = {"Content-Length": str(DOCUMENT_BYTES), "Expect": "100-continue"}
-            connection.request(
-                "POST", f"/{BUCKET}?delete=", headers=store.signed("POST", f"/{BUCKET}?delete=", headers)
-            )
-            assert connection.sock.recv(100).startswith(b"HTTP/1.1 100")
-        status, body = store.send_signed("GET", f"/{BUCKET}")
-        assert status == 503 and b"TRYAGAIN" in body
-        store.put("small", b"still works")
-        neighbour.put("large", os.urandom(MIB))
 
 
 def test_a_transaction_cannot_count_keys_for_ever(fleet: Fleet, tenant: Tenant) -> None:

@@ -81,7 +81,9 @@ def test_presigned_urls(fleet: Fleet, tenant: Tenant, config: Config | None) -> 
 
 def test_the_log_holds_no_keys_or_metadata(fleet: Fleet, tenant: Tenant) -> None:
     store = Store.with_bucket(fleet, tenant)
-    assert store.send_signed("GET", f"/{BUCKET}/confidential", {"Range": "confidential"})[0] == 400
+    assert (
+        store.send_signed("GET", f"/{BUCKET}/confidential", {"If-Unmodified-Since": "confidential"})[0] == 400
+    )
     assert store.send_signed("GET", f"/{BUCKET}?confidential=")[0] == 501
     assert "confidential" not in Path(fleet.hosts[tenant.host]["log"]).read_text()
 

@@ -239,14 +239,12 @@ def test_what_is_not_supported_says_so_and_changes_nothing(store: Store) -> None
         {"SSECustomerAlgorithm": "AES256", "SSECustomerKey": "k" * 32},
         {"ObjectLockLegalHoldStatus": "ON"},
         {"WriteOffsetBytes": 5},
-        {"WebsiteRedirectLocation": "/other"},
     ]
     for options in unsupported:
         with refused("NotImplemented"):
             store.put("key", b"second", **options)
     requests: list[Callable[[], object]] = [
         lambda: store.get("key", VersionId="3"),
-        lambda: store.get("key", PartNumber=2),
         lambda: store.s3.delete_object(Bucket=BUCKET, Key="key", VersionId="3"),
         lambda: store.s3.put_bucket_versioning(Bucket=BUCKET, VersioningConfiguration={"Status": "Enabled"}),
         lambda: store.s3.list_object_versions(Bucket=BUCKET),
@@ -269,8 +267,8 @@ def test_a_key_in_a_cdata_section_deletes_no_other_key(store: Store) -> None:
         store.put(key)
     deletion = b"<Delete><Object><Key>report<![CDATA[&old]]></Key></Object></Delete>"
     status, answer = store.send_signed("POST", f"/{BUCKET}?delete=", body=deletion)
-    assert store.keys() == keys
-    assert status == 501 and b"CDATA" in answer
+    assert store.keys() == ["report"]
+    assert status == 200 and b"<Key>report&amp;old</Key>" in answer
 
 
 def test_more_buckets_than_a_page_must_be_listed_in_pages(store: Store) -> None:

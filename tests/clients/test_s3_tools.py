@@ -1,12 +1,15 @@
-"""The aws CLI and rclone, with their default settings."""
+"""Tools and libraries that speak S3, with their default settings."""
 
 import os
 import random
+import shutil
 import subprocess
+import sys
+import time
 from pathlib import Path
 
 import pytest
-from fleet import Fleet, Tenant
+from fleet import ROOT, Fleet, Tenant
 from s3 import AWKWARD_NAMES, BUCKET, MIB, Store
 
 
@@ -32,11 +35,7 @@ def run(environment: dict[str, str], *command: str | Path) -> str:
 
 def test_aws_cli(fleet: Fleet, tenant: Tenant, source: Path, tmp_path: Path) -> None:
     store = Store(fleet, tenant)
-    environment = {
-        "AWS_ACCESS_KEY_ID": tenant.name,
-        "AWS_SECRET_ACCESS_KEY": tenant.secret,
-        "AWS_CA_BUNDLE": fleet.ca,
-    }
+    environment = client_environment(store)
 
     def aws(*arguments: str | Path) -> str:
         return run(environment, "aws", "--endpoint-url", store.endpoint, "s3", *arguments)
@@ -93,3 +92,73 @@ def test_rclone(fleet: Fleet, tenant: Tenant, source: Path, tmp_path: Path) -> N
     assert store.head("streamed")["ETag"].endswith('-4"')
     rclone("purge", f"box:{BUCKET}")
     assert store.s3.list_buckets()["Buckets"] == []
+
+
+def test_s3cmd(fleet: Fleet, tenant: Tenant, source: Path, tmp_path: Path) -> None:
+    store, settings = Store(fleet, tenant), tmp_path / "s3cfg"
+    address = f"localhost:{store.port}"
+    settings.write_text(
+        f"[default]\naccess_key = {tenant.name}\nsecret_key = {tenant.secret}\n"
+        f"host_base = {address}\nhost_bucket = {address}\nca_certs_file = {fleet.ca}\n"
+    )
+
+    def s3cmd(*arguments: str | Path) -> str:
+        return run({}, sys.executable, Path(sys.executable).with_name("s3cmd"), "-c", settings, *arguments)
+
+    s3cmd("mb", f"s3://{BUCKET}")
+    s3cmd("sync", f"{source}/", f"s3://{BUCKET}/first/")
+    assert s3cmd("sync", f"{source}/", f"s3://{BUCKET}/first/") == ""
+    s3cmd("mv", "--recursive", f"s3://{BUCKET}/first/", f"s3://{BUCKET}/second/")
+    s3cmd("modify", "--add-header=Cache-Control:no-store", f"s3://{BUCKET}/second/plain.txt")
+    assert "FULL_CONTROL" in s3cmd("info", f"s3://{BUCKET}/second/plain.txt")
+    s3cmd("sync", f"s3://{BUCKET}/second/", f"{tmp_path}/back/")
+    assert contents(tmp_path / "back") == contents(source)
+    s3cmd("rb", "--recursive", f"s3://{BUCKET}")
+    assert store.s3.list_buckets()["Buckets"] == []
+
+
+def test_pyarrow(fleet: Fleet, tenant: Tenant) -> None:
+    environment = client_environment(Store(fleet, tenant))
+    assert run(environment, sys.executable, Path(__file__).parent / "programs/with_pyarrow.py") == "done\n"
+
+
+@pytest.mark.needs("node")
+def test_the_javascript_sdk(fleet: Fleet, tenant: Tenant) -> None:
+    environment = client_environment(Store(fleet, tenant, relayed=True))
+    environment |= {"NODE_PATH": str(ROOT / ".tools/node_modules"), "NODE_EXTRA_CA_CERTS": fleet.ca}
+    assert run(environment, "node", Path(__file__).parent / "programs/with_s3_sdk.js") == "done\n"
+
+
+@pytest.mark.needs("s3fs")
+def test_s3fs(fleet: Fleet, tenant: Tenant, source: Path, tmp_path: Path) -> None:
+    store, mount = Store.with_bucket(fleet, tenant), tmp_path / "mount"
+    mount.mkdir()
+    keys = {"AWSACCESSKEYID": tenant.name, "AWSSECRETACCESSKEY": tenant.secret, "CURL_CA_BUNDLE": fleet.ca}
+    command = ["s3fs", BUCKET, str(mount), "-f", "-o", f"url={store.endpoint},use_path_request_style"]
+    with subprocess.Popen(command, env=os.environ | keys, stdout=subprocess.DEVNULL) as daemon:
+        try:
+            while not mount.is_mount():
+                assert daemon.poll() is None
+                time.sleep(0.02)
+            shutil.copytree(source, mount / "first")
+            (mount / "first").rename(mount / "second")
+            assert contents(mount / "second") == contents(source)
+            with (mount / "second/deep/er/large.bin").open("ab") as large:
+                large.write(b"more")
+            assert (
+                store.get("second/deep/er/large.bin") == (source / "deep/er/large.bin").read_bytes() + b"more"
+            )
+            shutil.rmtree(mount / "second")
+            assert store.keys() == []
+        finally:
+            daemon.terminate()
+
+
+def client_environment(store: Store) -> dict[str, str]:
+    return {
+        "AWS_ACCESS_KEY_ID": store.tenant.name,
+        "AWS_SECRET_ACCESS_KEY": store.tenant.secret,
+        "AWS_ENDPOINT_URL": store.endpoint,
+        "AWS_REGION": "us-east-1",
+        "AWS_CA_BUNDLE": store.fleet.ca,
+    }

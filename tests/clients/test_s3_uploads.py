@@ -12,7 +12,7 @@ from typing import Any
 
 import pytest
 from fleet import Fleet, Tenant
-from s3 import BUCKET, MIB, Store, refused
+from s3 import BUCKET, MIB, Store, bytes_under, refused
 
 KEY = {"Bucket": BUCKET, "Key": "key"}
 TARGET = f"/{BUCKET}/key"
@@ -211,16 +211,6 @@ def test_signed_chunks(store: Store) -> None:
     assert store.keys() == []
     assert store.send("PUT", TARGET, headers, body)[0] == 200
     assert store.get("key") == b"".join(pieces)
-
-
-def bytes_under(folder: Path) -> int:
-    total = 0
-    for path in folder.glob("*"):
-        try:
-            total += path.stat().st_size
-        except FileNotFoundError:
-            continue
-    return total
 
 
 def test_a_cut_off_upload_stores_nothing_and_leaks_no_space(fleet: Fleet) -> None:

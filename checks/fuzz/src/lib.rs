@@ -6,4 +6,5 @@
 pub mod blocks;
 pub mod records;
 pub mod requests;
+pub mod s3;
 pub mod segments;

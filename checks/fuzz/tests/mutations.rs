@@ -47,3 +47,8 @@ fn edited_segments() {
 fn decrypted_blocks() {
     fuzz(&blocks::examples(), blocks::check, 200_000);
 }
+
+#[test]
+fn s3_requests() {
+    fuzz(&keelbox_fuzz::s3::examples(), keelbox_fuzz::s3::check, 100_000);
+}

@@ -49,7 +49,9 @@ pub use env::{Env, Event, checked, ledger_out_of_reach};
 pub use error::Error;
 pub use keelbox_ledger_client::LedgerTime;
 pub use keelbox_region::{Blob, Error as TxnError, KEY_WORK, Space, Txn, Watch};
-pub use keelbox_shares::{Charge, Client, Exhausted, FREE_BYTES, Share, abort_on_uncontained_panic, pause};
+pub use keelbox_shares::{
+    Charge, Client, Exhausted, FREE_BYTES, Panicked, Share, abort_on_uncontained_panic, pause,
+};
 pub use relay::{Protocol, Route};
 pub use replies::Pending;
 pub use report::{Report, Served, State};

@@ -4,7 +4,6 @@ mod submit;
 mod ungated;
 
 use std::{
-    cell::Cell,
     sync::{Arc, Weak},
     time::Duration,
 };
@@ -14,7 +13,7 @@ use keelbox_chain::{Head, TenantName};
 use keelbox_commit::{Arrival, Gate};
 use keelbox_ledger_client::{HeardTime, LedgerTime};
 use keelbox_machine::Machine;
-use keelbox_region::{Blob, Error as RegionError, Pins, Txn};
+use keelbox_region::{Blob, Error as RegionError, Txn};
 use keelbox_seal::Secret;
 use keelbox_shares::{Share, contain};
 use tokio::{
@@ -142,26 +141,6 @@ impl Session {
         arrived
     }
 
-    /// Runs `body`, drops its writes, and asks the ledger nothing. The result may be stale, torn or never come
-    /// true, so it must not reach a client: it is only for deciding whether a real transaction is needed.
-    pub async fn dry_run<T, F>(&self, body: F) -> Result<T, Error>
-    where
-        T: Send + 'static,
-        F: Fn(&mut Txn) -> Result<T, RegionError> + Send + 'static,
-    {
-        let run = move |serving: &Serving| {
-            let result = Cell::new(Err(RegionError::Cold));
-            let keep = |txn: &mut Txn| {
-                result.set(body(txn));
-                Ok(())
-            };
-            serving.region.warm(&keep, &mut Pins::default()).and(result.into_inner())
-        };
-        let result = self.on_disk(&self.serving().await?, run).await?;
-        // A torn view proves nothing against the disk or the tenant.
-        result.map_err(|error| Error::TryAgain(format!("a dry run failed: {error}")))
-    }
-
     /// Succeeds once the ledger has confirmed that this session still stands.
     pub async fn confirm(&self) -> Result<(), Error> {
         self.transact(|_| Ok(())).await
@@ -220,6 +199,11 @@ impl Session {
             }
         }
         Err(Error::try_again("healing: the disk keeps returning bad bytes"))
+    }
+
+    /// Whether a reader of these values keeps too much on disk that has been deleted.
+    pub(crate) fn overstay<'a>(&self, blobs: impl Iterator<Item = &'a Blob>) -> bool {
+        self.if_serving(|serving| serving.region.overstay(blobs)).unwrap_or(false)
     }
 
     /// Uses the generation that takes this session's requests, if there is one right now.

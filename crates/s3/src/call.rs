@@ -1,114 +1,140 @@
-//! One request's way to its tenant.
+//! One request's way to its tenant, and the only ways to a [`Reply`].
+//!
+//! A reply that depends on the tenant's state needs a [`Passed`], and only a transaction that has been through the
+//! reply gate gives one. Nothing here shows what a transaction found before then.
 
-use std::sync::{
-    Arc,
-    atomic::{AtomicBool, Ordering},
-};
+use std::{sync::OnceLock, time::Duration};
 
-use bytes::Bytes;
-use hyper::HeaderMap;
+use hyper::StatusCode;
 use keelbox_enclave::{
-    Pending, Session,
+    LedgerTime, Session,
     files::{FileError, FileTxn},
 };
-use parking_lot::Mutex;
+use s3s::S3Error;
 
 use crate::{
-    checksum::{Claims, Hashers},
-    error::{Failure, Result, refuse},
-    transfers::{Permit, Transfers},
+    error::{Failure, Result, of_tenant},
+    reply::Response,
+    signature::Validity,
 };
 
-const CDATA: &[u8] = b"<![CDATA[";
+/// A request that is dated up to this far past the last time heard from the ledger shows that time to be recent.
+const RECENT: Duration = Duration::from_secs(2);
+/// A signature older than this may be near its end, so a write asks the ledger for the time first.
+const YOUNG: Duration = Duration::from_secs(60);
 
+/// Proof that a transaction of this request has been through the reply gate.
+pub struct Passed(());
+
+/// An answer that may be sent.
+pub struct Reply(std::result::Result<Response, S3Error>);
+
+/// A refusal that a transaction has brought through the reply gate.
+#[derive(Debug, thiserror::Error)]
+#[error(transparent)]
+pub struct Verdict(S3Error);
+
+impl Passed {
+    pub fn reply(self, response: Response) -> Reply {
+        Reply(Ok(response))
+    }
+}
+
+impl Reply {
+    /// Lets a failure out, once the ledger has confirmed that this session still stands. Even a bad signature
+    /// is a verdict on the tenant's secret, which a fenced copy must not give.
+    pub async fn of_failure(session: &Session, failure: Failure) -> Self {
+        let error = match failure {
+            Failure::Verdict(Verdict(error)) => return Self(Err(error)),
+            other => S3Error::from(other),
+        };
+        if error.status_code() == Some(StatusCode::SERVICE_UNAVAILABLE) {
+            return Self(Err(error));
+        }
+        Self(Err(session.confirm().await.map_or_else(of_tenant, |()| error)))
+    }
+
+    pub fn into_inner(self) -> std::result::Result<Response, S3Error> {
+        self.0
+    }
+}
+
+impl From<Verdict> for S3Error {
+    fn from(Verdict(error): Verdict) -> Self {
+        error
+    }
+}
+
+/// A request whose signature matches its session's secret. The session ends when that secret is replaced.
 pub struct Call {
-    /// The signature is checked against this session's secret, and the session ends when that is replaced.
     pub session: Session,
-    /// The body of a request that `s3s` parses, which it does without checking its checksums.
-    pub document: Arc<Mutex<Vec<Bytes>>>,
-    /// The room that the document takes.
-    pub document_permit: Mutex<Permit>,
-    /// Set once the signature has been found good.
-    pub is_authentic: AtomicBool,
-    transfers: Arc<Transfers>,
-    has_passed_gate: AtomicBool,
+    validity: Validity,
+    /// A time at which the signature holds, and that is no earlier than the request was sent, to the second.
+    accepted_at: OnceLock<LedgerTime>,
 }
 
 impl Call {
-    pub fn new(session: Session, transfers: Arc<Transfers>) -> Self {
-        let (document, document_permit, is_authentic, has_passed_gate) = Default::default();
-        Self { session, transfers, document, document_permit, is_authentic, has_passed_gate }
+    pub fn new(session: Session, validity: Validity) -> Self {
+        // The host can keep the ledger's time from us, so what was last heard says nothing by itself. But it cannot
+        // forge the client's date, and if the two agree, a write need not spend a round trip on asking.
+        let (heard, accepted_at) = (session.time(), OnceLock::new());
+        if let Validity::SentAt(sent) = validity
+            && (heard.since_epoch().saturating_sub(YOUNG)..=heard.since_epoch() + RECENT).contains(&sent)
+        {
+            accepted_at.get_or_init(|| heard.max(LedgerTime::from_millis(sent.as_millis() as u64)));
+        }
+        Self { session, validity, accepted_at }
     }
 
-    /// Runs one transaction, and waits for the reply gate whether it succeeds or not.
-    pub async fn transact<T: Send + 'static>(
-        &self,
-        work: impl Fn(&mut FileTxn) -> Result<T> + Send + Sync + 'static,
-    ) -> Result<T> {
-        let verdict = self.session.files().transact(move |txn| settle(txn, &work)).await;
-        self.has_passed_gate.store(true, Ordering::Relaxed);
-        verdict?
+    /// Whether [`Call::change`] can do without a round trip of its own for the time.
+    pub fn knows_the_time(&self) -> bool {
+        self.accepted_at.get().is_some()
     }
 
-    /// Looks at the tenant's files without waiting for the ledger, to prepare for a transaction that checks
-    /// again. What it finds must not reach the client, so a failure does wait for the gate.
-    pub async fn glance<T: Clone + Send + 'static>(
+    /// The ledger's time, for a request that is about to write.
+    pub async fn now(&self) -> Result<LedgerTime> {
+        if !self.knows_the_time() {
+            self.read(|_| Ok(())).await?;
+        }
+        Ok(self.session.time().max(*self.accepted_at.get().expect("a read has found the time")))
+    }
+
+    /// Runs a transaction that only reads. The signature's age is judged by the time that comes with its answer.
+    pub async fn read<T: Send + 'static>(
         &self,
         work: impl Fn(&mut FileTxn) -> Result<T> + Send + Sync + 'static,
-    ) -> Result<T> {
-        let now = self.session.machine().wall_time();
-        let pending = self.session.submit(move |txn| FileTxn::run(txn, now, |txn| settle(txn, &work))).await;
-        match pending.peek_unconfirmed() {
-            Some(Ok(Ok(found))) => Ok(found.clone()),
-            _ => {
-                let verdict = pending.await;
-                self.has_passed_gate.store(true, Ordering::Relaxed);
-                verdict??
+    ) -> Result<(T, Passed)> {
+        let found = self.transact(self.session.time(), work).await?;
+        if !self.knows_the_time() {
+            let now = self.session.time();
+            self.validity.check(now).map_err(|refusal| Verdict(refusal.into()))?;
+            self.accepted_at.get_or_init(|| now);
+        }
+        Ok((found?, Passed(())))
+    }
+
+    /// Runs a transaction that may write. That cannot be undone, so the signature's age is judged first.
+    pub async fn change<T: Send + 'static>(
+        &self,
+        work: impl Fn(&mut FileTxn) -> Result<T> + Send + Sync + 'static,
+    ) -> Result<(T, Passed)> {
+        Ok((self.transact(self.now().await?, work).await??, Passed(())))
+    }
+
+    /// A refusal by the rules of S3 becomes the result of a transaction that changes nothing.
+    async fn transact<T: Send + 'static>(
+        &self,
+        now: LedgerTime,
+        work: impl Fn(&mut FileTxn) -> Result<T> + Send + Sync + 'static,
+    ) -> std::result::Result<std::result::Result<T, Verdict>, FileError> {
+        let settle = move |txn: &mut FileTxn| match work(txn) {
+            Ok(value) => Ok(Ok(value)),
+            Err(Failure::Files(error @ FileError::Region(_))) => Err(error),
+            Err(refusal) => {
+                txn.records().rollback();
+                Ok(Err(S3Error::from(refusal)))
             }
-        }
-    }
-
-    /// If no transaction has been through the reply gate, as with a bad signature, a place there for the answer.
-    pub async fn confirmation(&self) -> Option<Pending<()>> {
-        if self.has_passed_gate.load(Ordering::Relaxed) {
-            return None;
-        }
-        Some(self.session.submit(|_| Ok(())).await)
-    }
-
-    pub async fn admit_transfer(&self, len: u64) -> Result<Permit> {
-        self.transfers.admit(self.session.name(), len).await
-    }
-
-    /// Checks the XML document in the request's body against what `claims` finds in `headers`.
-    pub fn verify_document(
-        &self,
-        headers: &HeaderMap,
-        claims: fn(&HeaderMap) -> Result<Claims>,
-    ) -> Result<()> {
-        let claims = claims(headers)?;
-        let mut hashers = Hashers::new(claims.algorithm);
-        let document = std::mem::take(&mut *self.document.lock()).concat();
-        // `s3s` drops such text, and what is left of a key may name another object.
-        if document.windows(CDATA.len()).any(|text| text == CDATA) {
-            refuse!(NotImplemented, "a CDATA section is not supported; escape the text instead");
-        }
-        hashers.update(&document);
-        claims.verify(&hashers.finish(), None)
-    }
-}
-
-/// Makes a refusal by the rules of S3 the result of a transaction that changes nothing.
-fn settle<T>(
-    txn: &mut FileTxn,
-    work: &impl Fn(&mut FileTxn) -> Result<T>,
-) -> std::result::Result<Result<T>, FileError> {
-    match work(txn) {
-        Err(Failure::Files(error)) => Err(error),
-        Err(refusal) => {
-            txn.records().rollback();
-            Ok(Err(refusal))
-        }
-        done => Ok(done),
+        };
+        Ok(self.session.files().transact_at(now, settle).await?.map_err(Verdict))
     }
 }

@@ -4,7 +4,6 @@ use base64::{Engine, prelude::BASE64_STANDARD};
 use crc_fast::CrcAlgorithm;
 use hyper::HeaderMap;
 use s3s::{
-    TrailingHeaders,
     crypto::{self, Checksum as _},
     dto::{ChecksumAlgorithm, ChecksumType},
 };
@@ -13,6 +12,8 @@ use serde::{Deserialize, Serialize};
 use crate::{
     crc::Polynomial,
     error::{Result, header, header_value, refuse},
+    payload::Trailers,
+    request::Request,
 };
 
 /// Stored with objects: add variants only at the end.
@@ -44,7 +45,7 @@ impl Algorithm {
 
     /// The algorithm that the header `name` asks for, by its own name or by that of its header.
     pub fn asked_in(headers: &HeaderMap, name: &str) -> Result<Option<Self>> {
-        let Some(asked) = header(headers, name)? else { return Ok(None) };
+        let Some(asked) = header(headers, name)?.filter(|asked| !asked.is_empty()) else { return Ok(None) };
         let is_asked = |known: &Self| {
             asked.eq_ignore_ascii_case(known.header()) || asked.eq_ignore_ascii_case(known.name().as_str())
         };
@@ -195,6 +196,15 @@ impl Hashers {
         self.1.iter_mut().for_each(|hasher| hasher.update(data));
     }
 
+    /// [`Hashers::update`], with chances for other work to run.
+    pub async fn update_in_steps(&mut self, data: &[u8]) {
+        const STEP_BYTES: usize = 64 << 10;
+        for step in data.chunks(STEP_BYTES) {
+            self.update(step);
+            keelbox_enclave::pause().await;
+        }
+    }
+
     pub fn finish(self) -> Digests {
         Digests { md5: self.0.finalize(), checksum: self.1.map(Hasher::finish) }
     }
@@ -210,8 +220,12 @@ pub struct Claims {
 }
 
 impl Claims {
-    pub fn md5_only(headers: &HeaderMap) -> Result<Self> {
-        let md5 = match header(headers, "content-md5")?.map(|text| BASE64_STANDARD.decode(text)) {
+    pub fn md5_only(request: &Request) -> Result<Self> {
+        let md5 = match request
+            .header("content-md5")?
+            .filter(|text| !text.is_empty())
+            .map(|text| BASE64_STANDARD.decode(text))
+        {
             None => None,
             Some(Ok(md5)) if md5.len() == 16 => Some(md5),
             Some(_) => refuse!(InvalidDigest, "Content-MD5 must be 16 bytes in base64"),
@@ -219,8 +233,8 @@ impl Claims {
         Ok(Self { md5, ..Self::default() })
     }
 
-    pub fn of(headers: &HeaderMap) -> Result<Self> {
-        let mut claims = Self::md5_only(headers)?;
+    pub fn of(request: &Request) -> Result<Self> {
+        let (mut claims, headers) = (Self::md5_only(request)?, &request.headers);
         claims.is_in_trailer = headers.contains_key("x-amz-trailer");
         for name in ["x-amz-trailer", "x-amz-sdk-checksum-algorithm", "x-amz-checksum-algorithm"] {
             claims.require(Algorithm::asked_in(headers, name)?)?;
@@ -228,14 +242,21 @@ impl Claims {
         for algorithm in Algorithm::ALL {
             if let Some(value) = header(headers, algorithm.header())? {
                 claims.require(Some(algorithm))?;
-                claims.value = Some(value.into());
+                // The JavaScript SDK presigns the checksum of a body that it has not seen, and S3 ignores it.
+                let is_of_nothing = || Hasher::new(algorithm).finish().text() == value;
+                let is_placeholder = request.parameter(algorithm.header()).is_some() && is_of_nothing();
+                claims.value = (!is_placeholder).then(|| value.into());
             }
         }
         Ok(claims)
     }
 
+    pub fn into_claimed(self) -> Option<(Algorithm, String)> {
+        self.algorithm.zip(self.value)
+    }
+
     /// Has `algorithm` computed, unless the request has already named another.
-    pub fn require(&mut self, algorithm: Option<Algorithm>) -> Result<()> {
+    fn require(&mut self, algorithm: Option<Algorithm>) -> Result<()> {
         if let (Some(one), Some(other)) = (self.algorithm, algorithm)
             && one != other
         {
@@ -245,11 +266,10 @@ impl Claims {
         Ok(())
     }
 
-    pub fn verify(&self, digests: &Digests, trailers: Option<&TrailingHeaders>) -> Result<()> {
+    pub fn verify(&self, digests: &Digests, trailers: &Trailers) -> Result<()> {
         if self.md5.as_ref().is_some_and(|md5| *md5 != digests.md5) {
             refuse!(BadDigest, "the data does not match its Content-MD5");
         }
-        let trailers = trailers.and_then(TrailingHeaders::take).unwrap_or_default();
         if trailers.len() != usize::from(self.is_in_trailer) {
             refuse!(
                 InvalidRequest,
@@ -257,8 +277,8 @@ impl Claims {
             );
         }
         let Some(checksum) = &digests.checksum else { return Ok(()) };
-        if self.is_in_trailer {
-            checksum.verify(header(&trailers, checksum.algorithm.header())?.unwrap_or_default())?;
+        for (name, value) in trailers {
+            checksum.verify(if name == checksum.algorithm.header() { value } else { "" })?;
         }
         self.value.as_deref().map_or(Ok(()), |value| checksum.verify(value))
     }

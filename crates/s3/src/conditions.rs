@@ -1,8 +1,7 @@
 //! `If-Match` and its kin. They are checked inside the transaction that acts on them, so races cannot pass.
 
 use hyper::HeaderMap;
-use s3s::dto::{Timestamp, TimestampFormat};
-use time::OffsetDateTime;
+use time::{OffsetDateTime, format_description::well_known::Rfc2822};
 
 use crate::{
     error::{Result, header, refuse},
@@ -23,6 +22,11 @@ impl Conditions {
         Self::with_prefix(headers, "")
     }
 
+    /// The same for a write, on which `If-Modified-Since` has no meaning.
+    pub fn of_write(headers: &HeaderMap) -> Result<Self> {
+        Ok(Self { modified_since: None, ..Self::of(headers)? })
+    }
+
     pub fn of_copy_source(headers: &HeaderMap) -> Result<Self> {
         Self::with_prefix(headers, "x-amz-copy-source-")
     }
@@ -33,17 +37,16 @@ impl Conditions {
 
     fn with_prefix(headers: &HeaderMap, prefix: &str) -> Result<Self> {
         let text = |name: &str| header(headers, &[prefix, name].concat());
-        let date = |name| -> Result<_> {
-            match text(name)?.map(|text| Timestamp::parse(TimestampFormat::HttpDate, text)) {
-                Some(Err(_)) => refuse!(InvalidArgument, "{prefix}{name} must be an HTTP date"),
-                date => Ok(date.and_then(|date| date.ok()).map(OffsetDateTime::from)),
-            }
+        let unmodified_since = match text("if-unmodified-since")?.map(http_date) {
+            Some(None) => refuse!(InvalidArgument, "{prefix}if-unmodified-since must be an HTTP date"),
+            date => date.flatten(),
         };
         Ok(Self {
             if_match: text("if-match")?.map(String::from),
             if_none_match: text("if-none-match")?.map(String::from),
-            modified_since: date("if-modified-since")?,
-            unmodified_since: date("if-unmodified-since")?,
+            // HTTP has a bad date ignored. Here that can only cost a download.
+            modified_since: text("if-modified-since")?.and_then(http_date),
+            unmodified_since,
         })
     }
 
@@ -73,6 +76,10 @@ impl Conditions {
             _ => Ok(()),
         }
     }
+}
+
+pub fn http_date(text: &str) -> Option<OffsetDateTime> {
+    OffsetDateTime::parse(text, &Rfc2822).ok()
 }
 
 /// Whether a list of entity tags, quoted or not, includes the object's.

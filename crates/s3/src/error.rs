@@ -1,12 +1,11 @@
 //! Failures, as S3 clients are told of them.
 
-use hyper::{
-    HeaderMap, StatusCode,
-    header::{CONTENT_TYPE, HeaderValue},
-};
-use keelbox_enclave::{Error, files::FileError};
+use hyper::{HeaderMap, StatusCode, header::HeaderValue};
+use keelbox_enclave::{Error, Exhausted, Panicked, files::FileError};
 use percent_encoding::{CONTROLS, utf8_percent_encode};
 use s3s::{S3Error, S3ErrorCode, s3_error};
+
+use crate::call::Verdict;
 
 /// Repeats the cause of a 503, since the answer to `HEAD` has no body.
 const CAUSE_HEADER: &str = "x-keelbox-error";
@@ -18,6 +17,8 @@ pub enum Failure {
     Files(#[from] FileError),
     #[error(transparent)]
     S3(#[from] S3Error),
+    #[error(transparent)]
+    Verdict(#[from] Verdict),
 }
 
 pub type Result<T> = std::result::Result<T, Failure>;
@@ -36,10 +37,23 @@ impl From<Error> for Failure {
     }
 }
 
+impl From<Exhausted> for Failure {
+    fn from(exhausted: Exhausted) -> Self {
+        Error::from(exhausted).into()
+    }
+}
+
+impl From<Panicked> for Failure {
+    fn from(panicked: Panicked) -> Self {
+        s3_error!(InternalError, "{panicked}").into()
+    }
+}
+
 impl From<Failure> for S3Error {
     fn from(failure: Failure) -> Self {
         match failure {
             Failure::S3(error) => error,
+            Failure::Verdict(verdict) => verdict.into(),
             Failure::Files(FileError::Tenant(error)) => of_tenant(error),
             Failure::Files(FileError::NotFound) => s3_error!(NoSuchKey, "no such key"),
             Failure::Files(error @ FileError::BadName) => s3_error!(KeyTooLongError, "{error}"),
@@ -80,9 +94,7 @@ pub fn custom(code: &'static str, status: StatusCode, message: String) -> S3Erro
 }
 
 pub fn set_header(error: &mut S3Error, name: &'static str, value: &str) {
-    // `s3s` sends these headers in place of its own.
     let mut headers = HeaderMap::new();
-    headers.insert(CONTENT_TYPE, HeaderValue::from_static("application/xml"));
     headers.insert(name, header_value(value));
     error.set_headers(headers);
 }
@@ -92,12 +104,12 @@ pub fn header_value(text: &str) -> HeaderValue {
     HeaderValue::try_from(utf8_percent_encode(text, CONTROLS).to_string()).expect("it is printable ASCII")
 }
 
-/// A header's value, if it is there. One that is repeated or is not text is refused, never skipped.
+/// A header's value, if it is there. One that is repeated is refused, never skipped.
 pub fn header<'a>(headers: &'a HeaderMap, name: &str) -> Result<Option<&'a str>> {
     let mut values = headers.get_all(name).iter();
     match (values.next().map(|value| str::from_utf8(value.as_bytes())), values.next()) {
         (None, _) => Ok(None),
         (Some(Ok(value)), None) => Ok(Some(value)),
-        _ => refuse!(InvalidArgument, "the header {name} must be UTF-8, and appear once"),
+        _ => refuse!(InvalidArgument, "the header {name} must appear once"),
     }
 }

@@ -32,6 +32,12 @@ pub fn id_of_upload(name: &[u8]) -> String {
     String::from_utf8_lossy(&name[name.len().saturating_sub(UPLOAD_ID_BYTES)..]).into()
 }
 
+/// The bucket at the start of an upload's name.
+pub fn bucket_of_upload(name: &[u8]) -> String {
+    let bucket = name[UPLOADS.len()..].split(|byte| *byte == b'/').next();
+    String::from_utf8_lossy(bucket.unwrap_or_default()).into()
+}
+
 /// The prefix of an upload's parts.
 pub fn parts(id: &str) -> Vec<u8> {
     format!(".s3/parts/{id}/").into()

@@ -1,19 +1,23 @@
 //! What S3 keeps in a file's labels.
 
-use std::{collections::BTreeMap, time::UNIX_EPOCH};
+use std::{
+    collections::BTreeMap,
+    time::{Duration, UNIX_EPOCH},
+};
 
+use base64::{Engine, prelude::BASE64_STANDARD};
 use bytes::Bytes;
 use hyper::{
     HeaderMap,
     header::{CONTENT_TYPE, HeaderName, HeaderValue},
 };
 use keelbox_enclave::files::{FileTxn, Labels, Metadata};
-use s3s::dto::{ETag, Timestamp};
+use s3s::dto::{ETag, Timestamp, TimestampFormat};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
 use crate::{
     checksum::{Checksum, Digests},
-    error::{Result, header, refuse},
+    error::{Result, refuse},
     names,
 };
 
@@ -21,14 +25,18 @@ use crate::{
 const FORMAT: &[u8] = b"s3\x01";
 /// All the headers kept with an object, names included.
 const MAX_HEADER_BYTES: usize = 8 << 10;
+const METADATA: &str = "x-amz-meta-";
+/// No time that the ledger has given a file is this far past the ledger's own.
+const MAX_AHEAD: Duration = Duration::from_secs(60);
 /// The headers that are given back with an object, beside `x-amz-meta-*`.
-pub const KEPT_HEADERS: [&str; 6] = [
+pub const KEPT_HEADERS: [&str; 7] = [
     "cache-control",
     "content-disposition",
     "content-encoding",
     "content-language",
     "content-type",
     "expires",
+    "x-amz-website-redirect-location",
 ];
 
 pub fn encode_label(value: &impl Serialize) -> Bytes {
@@ -49,8 +57,8 @@ impl Headers {
         for name in request.keys().map(HeaderName::as_str) {
             let value = match name {
                 "content-encoding" => stored_encodings(request),
-                _ if name.starts_with("x-amz-meta-") || KEPT_HEADERS.contains(&name) => {
-                    header(request, name)?.map(String::from)
+                _ if name.starts_with(METADATA) || KEPT_HEADERS.contains(&name) => {
+                    Some(joined(request, name))
                 }
                 _ => None,
             };
@@ -66,7 +74,11 @@ impl Headers {
         let mut headers = HeaderMap::new();
         headers.insert(CONTENT_TYPE, HeaderValue::from_static("binary/octet-stream"));
         for (name, value) in &self.0 {
-            if let (Ok(name), Ok(value)) = (HeaderName::try_from(name), HeaderValue::try_from(value)) {
+            // As S3 does, since clients disagree on what a header's bytes above ASCII mean.
+            let encoded = (name.starts_with(METADATA) && !value.is_ascii())
+                .then(|| format!("=?UTF-8?B?{}?=", BASE64_STANDARD.encode(value)));
+            let value = HeaderValue::from_bytes(encoded.as_ref().unwrap_or(value).as_bytes());
+            if let (Ok(name), Ok(value)) = (HeaderName::try_from(name), value) {
                 headers.insert(name, value);
             }
         }
@@ -74,13 +86,15 @@ impl Headers {
     }
 }
 
+fn joined(request: &HeaderMap, name: &str) -> String {
+    let values = request.get_all(name).iter().map(|value| String::from_utf8_lossy(value.as_bytes()));
+    values.collect::<Vec<_>>().join(",")
+}
+
 /// `Content-Encoding` less `aws-chunked`, which describes the upload and not the object.
 fn stored_encodings(request: &HeaderMap) -> Option<String> {
-    let values = request.get_all("content-encoding").iter().filter_map(|value| value.to_str().ok());
-    let encodings: Vec<_> = values
-        .flat_map(|value| value.split(','))
-        .filter(|encoding| encoding.trim() != "aws-chunked")
-        .collect();
+    let all = joined(request, "content-encoding");
+    let encodings: Vec<_> = all.split(',').filter(|encoding| encoding.trim() != "aws-chunked").collect();
     Some(encodings.join(",").trim().to_owned()).filter(|encodings| !encodings.is_empty())
 }
 
@@ -112,6 +126,12 @@ impl Summary {
     }
 }
 
+/// The labels of an object that was uploaded in parts. The size follows the summary, where the first release wrote
+/// nothing and reads nothing.
+pub fn multipart_labels(summary: &Summary, part_bytes: Option<u64>, headers: &Headers) -> Labels {
+    Labels { summary: encode_label(&(summary, part_bytes)), ..summary.labels(headers) }
+}
+
 /// A file, as S3 sees it.
 pub struct Object {
     pub file: Metadata,
@@ -119,17 +139,16 @@ pub struct Object {
     pub summary: Option<Summary>,
 }
 
-impl From<Metadata> for Object {
-    fn from(file: Metadata) -> Self {
+impl Object {
+    pub fn new(txn: &FileTxn, mut file: Metadata) -> Self {
+        file.modified = credible(file.modified, txn.now());
         Self { summary: decode_label(&file.labels.summary), file }
     }
-}
 
-impl Object {
     /// Looks an object up in a bucket, which must exist.
     pub fn find(txn: &mut FileTxn, bucket: &str, key: &str) -> Result<Option<Self>> {
         require_bucket(txn, bucket)?;
-        Ok(txn.metadata(&names::object(bucket, key))?.map(Self::from))
+        Ok(txn.metadata(&names::object(bucket, key))?.map(|file| Self::new(txn, file)))
     }
 
     pub fn existing(txn: &mut FileTxn, bucket: &str, key: &str) -> Result<Self> {
@@ -148,8 +167,17 @@ impl Object {
         })
     }
 
+    pub fn etag_header(&self) -> HeaderValue {
+        self.etag().to_http_header().expect("it is made of hex digits")
+    }
+
     pub fn checksum(&self) -> Option<&Checksum> {
         self.summary.as_ref()?.checksum.as_ref()
+    }
+
+    /// The size of each part but the last, if they had one size and it was kept.
+    pub fn part_bytes(&self) -> Option<u64> {
+        decode_label::<(Summary, Option<u64>)>(&self.file.labels.summary)?.1
     }
 
     pub fn headers(&self) -> Headers {
@@ -157,13 +185,26 @@ impl Object {
     }
 
     pub fn modified(&self) -> Timestamp {
-        modified(&self.file)
+        timestamp(self.file.modified)
     }
 }
 
+/// A stored time, or `now` if it lies in the future. The first release took times from the host's clock, and one
+/// that is ahead would make every later version look older, or be too large to write as a date.
+pub fn credible(stored: Duration, now: Duration) -> Duration {
+    if stored > now + MAX_AHEAD { now } else { stored }
+}
+
 /// In whole seconds, as HTTP dates are, so that a listing and a `HEAD` agree.
-pub fn modified(file: &Metadata) -> Timestamp {
-    (UNIX_EPOCH + std::time::Duration::from_secs(file.modified.as_secs())).into()
+pub fn timestamp(time: Duration) -> Timestamp {
+    (UNIX_EPOCH + Duration::from_secs(time.min(keelbox_enclave::LedgerTime::MAX.since_epoch()).as_secs()))
+        .into()
+}
+
+pub fn date_header(time: Duration) -> HeaderValue {
+    let mut date = Vec::new();
+    timestamp(time).format(TimestampFormat::HttpDate, &mut date).expect("the year has four digits");
+    HeaderValue::try_from(date).expect("a date is ASCII")
 }
 
 pub fn require_bucket(txn: &mut FileTxn, bucket: &str) -> Result<()> {

@@ -1,64 +1,118 @@
-//! Turns a stream of bytes into checked content that a transaction can name.
+//! Turns a request's body into checked content that a transaction can name.
+
+use std::pin::pin;
 
 use bytes::Bytes;
-use futures::{Stream, StreamExt, TryStreamExt};
-use hyper::{HeaderMap, StatusCode};
+use futures::{
+    Stream, StreamExt, TryStreamExt,
+    future::{Either, select},
+};
+use http_body_util::BodyExt;
 use keelbox_enclave::{
     Error,
-    files::{Content, Cutter, EXTENT_BYTES, FileTxn, MAX_FILE_BYTES},
+    files::{Content, FileError, FileTxn, MAX_FILE_BYTES, View, Writer},
+    pause,
 };
-use s3s::{StdError, TrailingHeaders, dto::StreamingBlob, s3_error};
 use tokio::sync::mpsc;
 
 use crate::{
     call::Call,
     checksum::{Algorithm, Claims, Digests, Hashers},
-    error::{Failure, Result, custom, header, refuse},
+    error::{Failure, Result, refuse, unavailable},
+    http::RequestBody,
+    payload::{Decoder, Trailers},
+    request::Request,
 };
 
-/// Up to this size a body is hashed where it arrives. A larger one is worth a thread, and a look at the
-/// tenant's files before it is read.
-pub const SMALL_BODY_BYTES: u64 = 128 << 10;
-/// MD5 is the slowest stage, so a queue of blocks keeps its thread from ever waiting for the network.
+/// Up to this size a body is hashed where it arrives, and is read whether or not it can be kept.
+const SMALL_BODY_BYTES: u64 = 128 << 10;
+/// A body this large is not asked for until it is known that it can be kept. That costs a round trip to the ledger,
+/// but most clients listen for a refusal only before they send a body, or after all of it.
+const LARGE_BODY_BYTES: u64 = 64 << 20;
+/// MD5 is the slowest stage, so a queue of blocks keeps it from ever waiting for the network.
 const HASH_QUEUE_BLOCKS: usize = 4;
-/// After this many, the hashing thread is given back, so that other jobs get their turn.
-const HASH_TURN_BLOCKS: usize = 16;
+
+/// The data in a request's body.
+pub struct Payload {
+    body: RequestBody,
+    decoder: Decoder,
+    input: Bytes,
+}
+
+impl Payload {
+    pub fn new(body: RequestBody, decoder: Decoder) -> Self {
+        Self { body, decoder, input: Bytes::new() }
+    }
+
+    pub fn len(&self) -> Option<u64> {
+        self.decoder.len
+    }
+
+    /// The data counts for nothing until [`Payload::finish`] has succeeded.
+    pub async fn next(&mut self) -> Result<Option<Bytes>> {
+        loop {
+            pause().await;
+            if let Some(data) = self.decoder.next(&mut self.input)? {
+                return Ok(Some(data));
+            }
+            self.input = match self.body.frame().await {
+                None => return Ok(None),
+                Some(Ok(frame)) => frame.into_data().unwrap_or_default(),
+                Some(Err(error)) => refuse!(IncompleteBody, "the body could not be read: {error}"),
+            };
+        }
+    }
+
+    pub fn finish(self) -> Result<Trailers> {
+        self.decoder.finish()
+    }
+}
 
 /// The body of a `PutObject` or an `UploadPart`, not yet read.
 pub struct Upload {
     pub len: u64,
-    pub claims: Claims,
-    body: Option<StreamingBlob>,
-    trailers: Option<TrailingHeaders>,
+    claims: Claims,
+    payload: Payload,
 }
 
 impl Upload {
-    pub fn new(
-        headers: &HeaderMap,
-        body: Option<StreamingBlob>,
-        trailers: Option<TrailingHeaders>,
-    ) -> Result<Self> {
-        // `s3s` offers trailers exactly when it has removed the `aws-chunked` framing.
-        let length_header =
-            if trailers.is_some() { "x-amz-decoded-content-length" } else { "content-length" };
-        if trailers.is_none()
-            && header(headers, "content-encoding")?.is_some_and(|e| e.contains("aws-chunked"))
-        {
-            refuse!(InvalidRequest, "an aws-chunked body needs a STREAMING x-amz-content-sha256");
-        }
-        let Some(len) = header(headers, length_header)?.and_then(|len| len.parse().ok()) else {
-            refuse!(MissingContentLength, "an upload needs {length_header}")
+    pub fn new(request: &Request, payload: Payload) -> Result<Self> {
+        let Some(len) = payload.len() else {
+            refuse!(MissingContentLength, "an upload must declare its length")
         };
         if len > MAX_FILE_BYTES {
             refuse!(EntityTooLarge, "an object is limited to {MAX_FILE_BYTES} bytes");
         }
-        Ok(Self { len, claims: Claims::of(headers)?, body, trailers })
+        Ok(Self { len, claims: Claims::of(request)?, payload })
     }
 
-    pub async fn receive(self, call: &Call) -> Result<(Content, Digests)> {
-        let body = futures::stream::iter(self.body).flatten().map_err(broken_body);
-        let (content, digests) = store(call, body, self.len, self.claims.algorithm).await?;
-        self.claims.verify(&digests, self.trailers.as_ref())?;
+    /// Stores the body. `foresee` fails if the transaction that names it would, which ends the upload early.
+    pub async fn receive(
+        self,
+        call: &Call,
+        foresee: impl Fn(&mut FileTxn) -> Result<()> + Send + Sync + 'static,
+    ) -> Result<(Content, Digests)> {
+        let len = self.len;
+        let (foreseen, received) = (pin!(call.read(foresee)), pin!(self.store(call)));
+        if len <= SMALL_BODY_BYTES && call.knows_the_time() {
+            return received.await;
+        } else if len >= LARGE_BODY_BYTES {
+            foreseen.await?;
+            return received.await;
+        }
+        match select(foreseen, received).await {
+            Either::Left((foreseen, received)) => foreseen.map(|_| received)?.await,
+            Either::Right((received, _)) if call.knows_the_time() => received,
+            Either::Right((received, foreseen)) => foreseen.await.and(received),
+        }
+    }
+
+    async fn store(mut self, call: &Call) -> Result<(Content, Digests)> {
+        let data = futures::stream::try_unfold(&mut self.payload, |payload| async move {
+            Ok(payload.next().await?.map(|data| (data, payload)))
+        });
+        let (content, digests) = store(call, data, self.len, self.claims.algorithm).await?;
+        self.claims.verify(&digests, &self.payload.finish()?)?;
         Ok((content, digests))
     }
 }
@@ -76,69 +130,50 @@ pub fn require_room(txn: &mut FileTxn, len: u64, replaced_bytes: u64) -> Result<
     Ok(())
 }
 
-/// Writes and hashes a stream that must have exactly `len` bytes.
-pub async fn store(
+/// Reads what a transaction saw, and stores and hashes it again.
+pub async fn rewrite(call: &Call, view: View, algorithm: Option<Algorithm>) -> Result<(Content, Digests)> {
+    let len = view.len();
+    store(call, call.session.files().reader(view).map_err(Failure::from), len, algorithm).await
+}
+
+/// Writes and hashes a stream of at most `len` bytes.
+async fn store(
     call: &Call,
-    mut body: impl Stream<Item = Result<Bytes>> + Unpin,
+    data: impl Stream<Item = Result<Bytes>>,
     len: u64,
     algorithm: Option<Algorithm>,
 ) -> Result<(Content, Digests)> {
-    let _permit = call.admit_transfer(len).await?;
-    let (queue, blocks) = mpsc::channel(HASH_QUEUE_BLOCKS);
-    let write = async move {
-        let (mut cutter, mut writer) = (Cutter::new(EXTENT_BYTES), call.session.files().writer());
-        let mut received = 0;
-        while let Some(mut piece) = body.try_next().await? {
-            received += piece.len() as u64;
-            if received > len {
-                refuse!(InvalidRequest, "the body is longer than the {len} bytes that it declares");
-            }
-            while let Some(block) = cutter.next_block(&mut piece) {
-                queue.send(block.clone()).await.expect("hashing ends after writing");
-                writer.write(block).await?;
-            }
-        }
-        if received < len {
-            refuse!(IncompleteBody, "the body ended after {received} of {len} bytes");
-        }
-        let rest = cutter.take_rest();
-        queue.send(rest.clone()).await.expect("hashing ends after writing");
-        drop(queue);
-        writer.write(rest).await?;
-        Ok::<_, Failure>(writer.finish().await?)
-    };
-    tokio::try_join!(write, async { Ok(hash(call, blocks, len, algorithm).await) })
-}
-
-async fn hash(
-    call: &Call,
-    mut blocks: mpsc::Receiver<Bytes>,
-    len: u64,
-    algorithm: Option<Algorithm>,
-) -> Digests {
-    let mut hashers = Hashers::new(algorithm);
-    while let Some(first) = blocks.recv().await {
-        let turn = move || {
-            let waiting = std::iter::from_fn(|| blocks.try_recv().ok());
-            let turn = std::iter::once(first).chain(waiting).take(HASH_TURN_BLOCKS);
-            turn.for_each(|block| hashers.update(&block));
-            (hashers, blocks)
-        };
-        (hashers, blocks) =
-            if len <= SMALL_BODY_BYTES { turn() } else { call.session.machine().blocking(turn).await };
+    let (writer, mut hashers) = (call.session.files().writer().with_len(len), Hashers::new(algorithm));
+    if len <= SMALL_BODY_BYTES {
+        let content = write(writer, data.inspect_ok(|data| hashers.update(data))).await?;
+        return Ok((content, hashers.finish()));
     }
-    hashers.finish()
+    let (queue, mut blocks) = mpsc::channel::<Bytes>(HASH_QUEUE_BLOCKS);
+    let digests = call.session.share().spawn(async move {
+        while let Some(block) = blocks.recv().await {
+            hashers.update_in_steps(&block).await;
+        }
+        hashers.finish()
+    });
+    let content = write(writer.with_copies_to(queue), data).await?;
+    Ok((content, digests.await.ok().and_then(|digests| digests.ok()).ok_or(FileError::Interrupted)?))
 }
 
-/// `s3s` keeps the types of these errors private, so only their text tells them apart.
-fn broken_body(error: StdError) -> Failure {
-    let cause = error.to_string();
-    Failure::S3(if cause.ends_with("Sha256Mismatch") {
-        let message = "the data does not match its x-amz-content-sha256".into();
-        custom("XAmzContentSHA256Mismatch", StatusCode::BAD_REQUEST, message)
-    } else if cause.ends_with("SignatureMismatch") {
-        s3_error!(SignatureDoesNotMatch, "a chunk of the body does not match its signature")
-    } else {
-        s3_error!(IncompleteBody, "the body could not be read: {cause}")
-    })
+async fn write(mut writer: Writer, data: impl Stream<Item = Result<Bytes>>) -> Result<Content> {
+    let mut data = pin!(data);
+    while let Some(piece) = data.next().await {
+        writer.write(piece?).await.map_err(of_staging)?;
+    }
+    writer.finish().await.map_err(of_staging)
+}
+
+/// An upload that cannot fit is refused by a transaction. One that is refused here is crowded out by others, such as
+/// an earlier try whose connection is dead and not yet known to be.
+fn of_staging(error: FileError) -> Failure {
+    match error {
+        FileError::Tenant(Error::Quota) => {
+            unavailable("TRYAGAIN", "the tenant's unfinished uploads fill its quota").into()
+        }
+        other => other.into(),
+    }
 }

@@ -1,13 +1,13 @@
-//! Frees multipart uploads that their clients have abandoned.
+//! Frees what no request will: multipart uploads that their clients have abandoned, and garbage that a crash left.
 
 use std::time::Duration;
 
 use keelbox_enclave::{
-    Enclave, Session,
-    files::{FileError, FileTxn},
+    Enclave, LedgerTime, Session,
+    files::{Content, Entry, FileError, FileTxn},
 };
 
-use crate::{names, ops::multipart::remove_upload};
+use crate::{names, object::credible, ops::multipart::remove_upload};
 
 /// An upload that has had no new part for this long is abandoned.
 pub const ABANDONED_AFTER: Duration = Duration::from_secs(7 * 24 * 3600);
@@ -21,7 +21,8 @@ pub async fn run(enclave: &Enclave) {
         for tenant in enclave.tenants() {
             // A tenant that is unavailable now is swept next time.
             let Ok(session) = tenant.session().await else { continue };
-            if let Ok(removed @ 1..) = sweep(&session, session.machine().wall_time()).await {
+            // The last time heard is a lower bound, which is enough to say that an upload is abandoned.
+            if let Ok(removed @ 1..) = sweep(&session, session.time()).await {
                 tracing::info!(tenant = %session.name(), removed, "removed abandoned multipart uploads");
             }
         }
@@ -29,23 +30,60 @@ pub async fn run(enclave: &Enclave) {
     }
 }
 
-/// Removes the tenant's uploads that are abandoned at the time `now`, and counts them.
-pub async fn sweep(session: &Session, now: Duration) -> Result<usize, FileError> {
-    let is_abandoned = move |touched: Duration| now.saturating_sub(touched) > ABANDONED_AFTER;
-    let (mut from, mut removed) = (Vec::new(), 0);
+/// Removes the tenant's uploads that are abandoned at the time `now`, and counts them. A tenant with nothing to
+/// remove costs one look at the ledger, and writes nothing.
+pub async fn sweep(session: &Session, now: LedgerTime) -> Result<usize, FileError> {
+    let (files, mut from, mut removed) = (session.files(), Vec::new(), 0);
     loop {
-        let look = move |txn: &mut FileTxn| txn.list(names::UPLOADS.as_bytes(), &from, UPLOADS_PER_LOOK);
-        // Nobody is told what the look finds, and a removal checks again, so the ledger need not confirm it.
-        let uploads = session.dry_run(move |txn| FileTxn::run(txn, now, &look)).await??;
-        let Some(last) = uploads.last() else { return Ok(removed) };
-        from = [&last.name[..], &[0]].concat();
-        for upload in uploads.into_iter().filter(|upload| is_abandoned(upload.metadata.modified)) {
-            let remove = move |txn: &mut FileTxn| match txn.metadata(&upload.name)? {
-                Some(file) if is_abandoned(file.modified) => remove_upload(txn, &upload.name).map(|()| 1),
-                _ => Ok(0),
-            };
-            removed += session.files().transact(remove).await?;
+        let look = move |txn: &mut FileTxn| {
+            let uploads = txn.list(names::UPLOADS.as_bytes(), &from, UPLOADS_PER_LOOK)?;
+            let next = uploads.get(UPLOADS_PER_LOOK - 1).map(|last| [&last.name[..], &[0]].concat());
+            let mut due = Vec::new();
+            for upload in uploads {
+                due.extend((fate(txn, &upload)? != Fate::Keep).then_some(upload.name));
+            }
+            Ok((due, next, txn.has_garbage()?))
+        };
+        let (due, next, has_garbage) = files.transact_at(now, look).await?;
+        if has_garbage {
+            files.collect_garbage().await?;
         }
+        for name in due {
+            removed += files.transact_at(now.max(session.time()), move |txn| settle(txn, &name)).await?;
+        }
+        let Some(next) = next else { return Ok(removed) };
+        from = next;
+    }
+}
+
+#[derive(PartialEq)]
+enum Fate {
+    Keep,
+    Remove,
+    /// Its time came from a host's clock that was ahead, so it would never be abandoned.
+    Redate,
+}
+
+fn fate(txn: &mut FileTxn, upload: &Entry) -> Result<Fate, FileError> {
+    let touched = upload.metadata.modified;
+    let has_bucket = txn.metadata(&names::bucket(&names::bucket_of_upload(&upload.name)))?.is_some();
+    Ok(if !has_bucket || txn.now().saturating_sub(touched) > ABANDONED_AFTER {
+        Fate::Remove
+    } else if credible(touched, txn.now()) != touched {
+        Fate::Redate
+    } else {
+        Fate::Keep
+    })
+}
+
+/// Returns how many uploads it has removed.
+fn settle(txn: &mut FileTxn, name: &bytes::Bytes) -> Result<usize, FileError> {
+    let Some(metadata) = txn.metadata(name)? else { return Ok(0) };
+    let upload = Entry { name: name.clone(), metadata };
+    match fate(txn, &upload)? {
+        Fate::Keep => Ok(0),
+        Fate::Remove => remove_upload(txn, name).map(|_| 1),
+        Fate::Redate => txn.put(name, &Content::default(), upload.metadata.labels).map(|_| 0),
     }
 }
 
@@ -56,48 +94,56 @@ mod tests {
     use super::*;
     use crate::support;
 
-    #[tokio::test(flavor = "multi_thread")]
-    async fn a_sweep_that_removes_nothing_asks_the_ledger_nothing() {
-        let folder = tempfile::tempdir().unwrap();
-        let support::Fleet { session, metrics, .. } = &support::start(folder.path()).await.unwrap();
-        let batches = || {
-            let mut text = String::new();
-            prometheus_client::encoding::text::encode(&mut text, metrics).unwrap();
-            let line = text.lines().find(|line| line.starts_with("ledger_batches_total")).unwrap();
-            line.rsplit(' ').next().unwrap().parse::<u64>().unwrap()
-        };
-        let upload = names::upload("bucket", "key", &"1".repeat(32));
-        session.files().put(&upload, bytes::Bytes::new().into()).await.unwrap();
+    const DAY: Duration = Duration::from_secs(24 * 3600);
 
-        // The host sends a few messages of its own, such as for its presence.
-        let (sweeps, before) = (200, batches());
-        for _ in 0..sweeps {
-            assert_eq!(sweep(session, session.machine().wall_time()).await.unwrap(), 0);
-        }
-        assert!(batches() - before < sweeps / 4);
+    async fn store(session: &Session, touched: Duration, names: Vec<Vec<u8>>) {
+        let content = bytes::Bytes::from("data").into();
+        let put = move |txn: &mut FileTxn| {
+            names.iter().try_for_each(|name| txn.put(name, &content, Labels::default()).map(drop))
+        };
+        session.transact(move |txn| FileTxn::run(txn, touched, &put)).await.unwrap().unwrap();
+    }
+
+    fn upload(bucket: &str, number: u32) -> Vec<Vec<u8>> {
+        let id = format!("{number:032}");
+        vec![names::part(&id, 1), names::upload(bucket, "key", &id)]
     }
 
     #[tokio::test(flavor = "multi_thread")]
-    async fn only_uploads_untouched_for_a_week_go_and_take_their_parts() {
+    async fn a_sweep_that_removes_nothing_writes_nothing() {
         let folder = tempfile::tempdir().unwrap();
         let support::Fleet { session, .. } = &support::start(folder.path()).await.unwrap();
-        let day = Duration::from_secs(24 * 3600);
-        let id = |number: u32| format!("{number:032}");
-        let store = async |touched: Duration, names: Vec<Vec<u8>>| {
-            let content = bytes::Bytes::from("data").into();
-            let put = move |txn: &mut FileTxn| {
-                names.iter().try_for_each(|name| txn.put(name, &content, Labels::default()).map(drop))
-            };
-            session.transact(move |txn| FileTxn::run(txn, touched, &put)).await.unwrap().unwrap();
-        };
-        let upload = |number| vec![names::part(&id(number), 1), names::upload("bucket", "key", &id(number))];
-        store(day, (0..300).flat_map(upload).chain([names::object("bucket", "key")]).collect()).await;
-        store(3 * day, upload(300)).await;
+        store(
+            session,
+            session.time().since_epoch(),
+            [vec![names::bucket("bucket")], upload("bucket", 1)].concat(),
+        )
+        .await;
+        let before = session.receipt().await.unwrap().version();
+        assert_eq!(sweep(session, session.time()).await.unwrap(), 0);
+        assert_eq!(session.receipt().await.unwrap().version(), before);
+    }
 
-        assert_eq!(sweep(session, 8 * day).await.unwrap(), 0);
-        assert_eq!(sweep(session, 9 * day).await.unwrap(), 300);
+    #[tokio::test(flavor = "multi_thread")]
+    async fn only_uploads_untouched_for_a_week_or_without_a_bucket_go_and_take_their_parts() {
+        let folder = tempfile::tempdir().unwrap();
+        let support::Fleet { session, .. } = &support::start(folder.path()).await.unwrap();
+        let start = session.now().await.unwrap();
+        let (bucket, object) = (vec![names::bucket("bucket")], vec![names::object("bucket", "key")]);
+        let old = (0..300).flat_map(|number| upload("bucket", number)).collect();
+        store(session, start.since_epoch(), [old, bucket.clone(), object.clone()].concat()).await;
+        store(session, start.since_epoch() + 2 * DAY, upload("bucket", 300)).await;
+        store(session, start.since_epoch() + 2 * DAY, upload("deleted", 301)).await;
+        store(session, 9000 * 366 * DAY, upload("bucket", 302)).await;
+
+        assert_eq!(sweep(session, start + 7 * DAY).await.unwrap(), 1);
+        assert_eq!(sweep(session, start + 8 * DAY).await.unwrap(), 300);
+        assert_eq!(sweep(session, start + 10 * DAY).await.unwrap(), 1);
+        assert_eq!(sweep(session, start + 15 * DAY).await.unwrap(), 1);
         let left = session.files().list(b"", b"", 1000).await.unwrap();
-        let left: Vec<_> = left.iter().map(|entry| entry.name.to_vec()).collect();
-        assert_eq!(left, [upload(300), vec![names::object("bucket", "key")]].concat());
+        assert_eq!(
+            left.iter().map(|entry| entry.name.to_vec()).collect::<Vec<_>>(),
+            [bucket, object].concat()
+        );
     }
 }

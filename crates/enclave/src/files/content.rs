@@ -1,9 +1,10 @@
 //! Handles on a file's bytes that outlive the transaction that made them.
 
-use std::ops::Range;
+use std::{ops::Range, sync::Arc};
 
 use bytes::Bytes;
 use keelbox_region::{Blob, Txn};
+use keelbox_shares::Charge;
 
 use super::{EXTENT_BYTES, FileError};
 
@@ -48,6 +49,8 @@ pub(super) struct Layers {
 pub struct Content {
     pub(super) len: u64,
     pub(super) layers: Layers,
+    /// For the bytes that it has in memory.
+    pub(super) charges: Vec<Arc<Charge>>,
 }
 
 impl Content {
@@ -66,6 +69,7 @@ impl Content {
             |extent: Extent| Extent { range: extent.range.start + by..extent.range.end + by, ..extent };
         self.layers.base.extend(other.layers.base.into_iter().map(shift));
         self.layers.patches.extend(other.layers.patches.into_iter().map(shift));
+        self.charges.extend(other.charges);
         self.len += other.len;
     }
 
@@ -94,15 +98,24 @@ impl From<Bytes> for Content {
 }
 
 /// A range of a file as one transaction saw it, for [`super::Files::reader`].
+#[derive(Default)]
 pub struct View {
     pub(super) range: Range<u64>,
     pub(super) layers: Layers,
 }
 
 impl View {
-    /// Splits off the view's first extent if that is large, and otherwise a run of small ones and holes, with the
-    /// patches over them.
-    pub(super) fn next_window(&mut self) -> Option<View> {
+    pub fn len(&self) -> u64 {
+        self.range.end - self.range.start
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.range.is_empty()
+    }
+
+    /// The view's first extent if that is large, and otherwise a run of small ones and holes, with the patches
+    /// over them.
+    pub(super) fn first_window(&self) -> Option<View> {
         let start = self.range.start;
         if self.range.is_empty() {
             return None;
@@ -115,12 +128,41 @@ impl View {
             _ => aim,
         };
         let range = start..end.min(self.range.end);
-        self.range.start = range.end;
         let layers = Layers {
             base: overlapping(&self.layers.base, &range),
             patches: overlapping(&self.layers.patches, &range),
         };
         Some(View { range, layers })
+    }
+
+    /// Lets go of what lies before `offset`, now and then.
+    pub(super) fn skip_to(&mut self, offset: u64) {
+        self.range.start = offset;
+        for layer in [&mut self.layers.base, &mut self.layers.patches] {
+            let passed = layer.partition_point(|extent| extent.range.end <= offset);
+            if passed > layer.len() / 8 {
+                layer.drain(..passed);
+            }
+        }
+    }
+
+    /// The memory that reading all of it takes.
+    pub(super) fn reading_bytes(&self) -> usize {
+        match &self.layers.base[..] {
+            [only] if only.range == self.range && self.layers.patches.is_empty() => self.len() as usize,
+            _ => self.len() as usize + self.blobs().map(Blob::len).sum::<usize>(),
+        }
+    }
+
+    pub(super) fn handle_bytes(&self) -> usize {
+        (self.layers.base.capacity() + self.layers.patches.capacity()) * size_of::<Extent>()
+    }
+
+    pub(super) fn blobs(&self) -> impl Iterator<Item = &Blob> {
+        self.layers.base.iter().chain(&self.layers.patches).filter_map(|extent| match &extent.source {
+            Source::Stored(blob) => Some(blob),
+            Source::Memory(_) => None,
+        })
     }
 }
 
@@ -136,8 +178,11 @@ pub(super) fn compose(range: Range<u64>, pieces: &[(u64, Bytes)]) -> Bytes {
         let (start, end) = (range.start.max(*offset), range.end.min(offset + bytes.len() as u64));
         ((start - range.start) as usize, bytes.slice((start - offset) as usize..(end - offset) as usize))
     };
-    if let Some((_, whole)) = pieces.last().map(clip).filter(|(_, bytes)| bytes.len() == len) {
-        return whole;
+    // Anything less than a whole piece is copied, since a slice would keep all of it in memory.
+    if let Some((_, whole)) =
+        pieces.last().filter(|(offset, bytes)| (*offset, bytes.len()) == (range.start, len))
+    {
+        return whole.clone();
     }
     let mut composed = vec![0; len];
     for (at, bytes) in pieces.iter().map(clip) {

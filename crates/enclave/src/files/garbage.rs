@@ -1,5 +1,6 @@
 //! Deletes the extents that truncations and removals have marked as garbage, in small transactions.
 
+use bytes::Bytes;
 use futures::future::try_join_all;
 use keelbox_region::{Space, Txn};
 
@@ -35,12 +36,21 @@ impl Files {
     }
 }
 
+impl FileTxn<'_, '_> {
+    /// Whether [`Files::collect_garbage`] has anything to do.
+    pub fn has_garbage(&mut self) -> Result<bool, FileError> {
+        Ok(first_mark(self.records())?.is_some())
+    }
+}
+
+fn first_mark(txn: &mut Txn) -> Result<Option<Bytes>, FileError> {
+    let (from, until) = ([&MARKS[..], &[0]].concat(), (u64::from_be_bytes(MARKS) + 1).to_be_bytes());
+    Ok(txn.scan_range(Space::Extents, &from, Some(&until), 1)?.pop().map(|(mark, _)| mark))
+}
+
 /// Whether there was garbage.
 fn step(txn: &mut Txn) -> Result<bool, FileError> {
-    let (from, until) = ([&MARKS[..], &[0]].concat(), (u64::from_be_bytes(MARKS) + 1).to_be_bytes());
-    let Some((mark, _)) = txn.scan_range(Space::Extents, &from, Some(&until), 1)?.pop() else {
-        return Ok(false);
-    };
+    let Some(mark) = first_mark(txn)? else { return Ok(false) };
     Extents::open(txn, &mark[MARKS.len()..], EXTENT_BYTES)?.collect(STEP_EXTENTS)?;
     Ok(true)
 }

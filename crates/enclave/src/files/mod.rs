@@ -21,7 +21,6 @@
 //! ```
 
 mod content;
-mod cutter;
 mod extents;
 mod garbage;
 mod layer;
@@ -34,14 +33,13 @@ use std::ops::Range;
 
 use bytes::Bytes;
 pub use content::{Content, View};
-pub use cutter::Cutter;
 pub use extents::{EXTENT_BYTES, Extents};
 pub use metadata::{Entry, Labels, Metadata};
 pub use reader::Reader;
 pub use txn::FileTxn;
 pub use writer::Writer;
 
-use crate::{Error, Session};
+use crate::{Charge, Error, LedgerTime, Session, Share};
 
 pub const MAX_NAME_BYTES: usize = 1536;
 pub const MAX_LABEL_BYTES: usize = 16 << 10;
@@ -74,6 +72,12 @@ fn at_most(bytes: u64, limit_bytes: u64, what: &'static str) -> Result<(), FileE
     if bytes > limit_bytes { Err(FileError::TooLarge { what, limit_bytes }) } else { Ok(()) }
 }
 
+/// Memory for a stream to work ahead with. A tenant that holds much already keeps the rest for more streams.
+fn charge_ahead(share: &Share, bytes: usize) -> Option<Charge> {
+    const AHEAD_BYTES: usize = 64 * EXTENT_BYTES;
+    (share.held_bytes() < AHEAD_BYTES).then(|| share.try_charge(bytes).ok())?
+}
+
 /// The files of one tenant. Cheap to clone. Each method is one transaction, answered once it is anchored.
 #[derive(Clone)]
 pub struct Files {
@@ -95,7 +99,16 @@ impl Files {
         T: Send + 'static,
         F: Fn(&mut FileTxn) -> Result<T, FileError> + Send + Sync + 'static,
     {
-        let now = self.session.machine().wall_time();
+        self.transact_at(self.session.time(), work).await
+    }
+
+    /// [`Files::transact`] with the time for changed files, such as one from [`Session::now`].
+    pub async fn transact_at<T, F>(&self, now: LedgerTime, work: F) -> Result<T, FileError>
+    where
+        T: Send + 'static,
+        F: Fn(&mut FileTxn) -> Result<T, FileError> + Send + Sync + 'static,
+    {
+        let now = now.since_epoch();
         let work = move |txn: &mut FileTxn| Ok((work(txn)?, txn.leaves_garbage));
         let (value, leaves_garbage) =
             self.session.transact(move |txn| FileTxn::run(txn, now, &work)).await??;

@@ -1,34 +1,85 @@
 //! Streams one version of a file.
+//!
+//! Each piece is charged to the tenant from before it is read until its consumer drops it. A version that has been
+//! deleted stays on disk for its readers, but only up to about the tenant's quota; past that they are cut off.
 
 use std::{
     collections::VecDeque,
     pin::Pin,
+    sync::Arc,
     task::{Context, Poll, ready},
+    time::Duration,
 };
 
 use bytes::Bytes;
-use futures::{FutureExt, Stream};
+use futures::{FutureExt, Stream, future::BoxFuture};
+use keelbox_shares::{Charge, pause};
+use parking_lot::Mutex;
 use tokio_util::task::AbortOnDropHandle;
 
 use super::{
-    FileError, View,
+    FileError, View, charge_ahead,
     content::{Source, compose},
 };
 use crate::{Error, Session};
 
-/// Windows that are being read and checked ahead of the consumer. It bounds a stream's memory.
+/// Windows that are being read and checked ahead of the consumer.
 const READ_AHEAD_WINDOWS: usize = 4;
+/// A stream that has begun waits this many times as long for memory, since it cannot be told to try again.
+const PATIENCE: usize = 30;
+const OVERSTAY_CHECK: Duration = Duration::from_millis(250);
 
 /// The bytes of a [`View`], in order. It yields all of them, or ends with an error.
 pub struct Reader {
     session: Session,
-    unread: View,
-    ahead: VecDeque<AbortOnDropHandle<Result<Bytes, Error>>>,
+    /// `None` once the stream has been cut off.
+    unread: Arc<Mutex<Option<View>>>,
+    ahead: VecDeque<Mutex<BoxFuture<'static, Result<Bytes, FileError>>>>,
+    /// The view's own memory, and what cuts it off. A stream of one window has neither.
+    upkeep: Option<(Charge, AbortOnDropHandle<()>)>,
 }
 
 impl Reader {
     pub(super) fn new(session: Session, view: View) -> Self {
-        Self { session, unread: view, ahead: VecDeque::new() }
+        Self { session, unread: Arc::new(Mutex::new(Some(view))), ahead: VecDeque::new(), upkeep: None }
+    }
+
+    fn read_ahead(&mut self) -> Result<(), FileError> {
+        let unread = &mut *self.unread.lock();
+        let unread = unread.as_mut().ok_or(FileError::Interrupted)?;
+        let (session, share) = (&self.session, self.session.share());
+        while self.ahead.len() < READ_AHEAD_WINDOWS
+            && let Some(window) = unread.first_window()
+        {
+            let charge = charge_ahead(share, window.reading_bytes());
+            if charge.is_none() && !self.ahead.is_empty() {
+                break;
+            }
+            let tries = if self.upkeep.is_some() { PATIENCE } else { 1 };
+            unread.skip_to(window.range.end);
+            let read = read(session.clone(), window, charge, tries);
+            if unread.is_empty() && self.ahead.is_empty() {
+                self.ahead.push_back(Mutex::new(read.boxed()));
+                break;
+            }
+            if self.upkeep.is_none() {
+                let charge = share.try_charge(unread.handle_bytes()).map_err(Error::from)?;
+                let watch = tokio::spawn(cut_off_if_overstaying(session.clone(), self.unread.clone()));
+                self.upkeep = Some((charge, AbortOnDropHandle::new(watch)));
+            }
+            let task = AbortOnDropHandle::new(share.spawn(read));
+            let done = task.map(|done| done.ok().and_then(Result::ok).unwrap_or(Err(FileError::Interrupted)));
+            self.ahead.push_back(Mutex::new(done.boxed()));
+        }
+        Ok(())
+    }
+
+    fn poll_window(&mut self, context: &mut Context<'_>) -> Poll<Result<Option<Bytes>, FileError>> {
+        self.read_ahead()?;
+        let Some(oldest) = self.ahead.front_mut() else { return Poll::Ready(Ok(None)) };
+        let window = ready!(oldest.get_mut().poll_unpin(context));
+        self.ahead.pop_front();
+        Poll::Ready(window.map(Some))
     }
 }
 
@@ -36,25 +87,40 @@ impl Stream for Reader {
     type Item = Result<Bytes, FileError>;
 
     fn poll_next(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<Option<Self::Item>> {
-        while self.ahead.len() < READ_AHEAD_WINDOWS
-            && let Some(window) = self.unread.next_window()
-        {
-            let task = tokio::spawn(read(self.session.clone(), window));
-            self.ahead.push_back(AbortOnDropHandle::new(task));
-        }
-        let Some(oldest) = self.ahead.front_mut() else { return Poll::Ready(None) };
-        let item = ready!(oldest.poll_unpin(context)).map_or(Err(FileError::Interrupted), |read| Ok(read?));
-        self.ahead.pop_front();
+        let item = ready!(self.poll_window(context));
         if item.is_err() {
             // Bytes from beyond a gap could be taken for the ones that are missing.
             self.ahead.clear();
-            self.unread.range.start = self.unread.range.end;
+            *self.unread.lock() = Some(View::default());
         }
-        Poll::Ready(Some(item))
+        Poll::Ready(item.transpose())
     }
 }
 
-async fn read(session: Session, window: View) -> Result<Bytes, Error> {
+/// A consumer that does not read never polls its stream, so this is a task of its own.
+async fn cut_off_if_overstaying(session: Session, unread: Arc<Mutex<Option<View>>>) {
+    loop {
+        tokio::time::sleep(OVERSTAY_CHECK).await;
+        unread.lock().take_if(|view| session.overstay(view.blobs()));
+    }
+}
+
+async fn read(
+    session: Session,
+    window: View,
+    mut charge: Option<Charge>,
+    mut tries: usize,
+) -> Result<Bytes, FileError> {
+    let mut charge = loop {
+        tries -= 1;
+        match charge.take() {
+            Some(charge) => break charge,
+            None => match session.share().charge(window.reading_bytes()).await {
+                Err(_) if tries > 0 => {}
+                charged => break charged.map_err(Error::from)?,
+            },
+        }
+    };
     let mut pieces = Vec::new();
     for extent in window.layers.base.into_iter().chain(window.layers.patches) {
         let bytes = match extent.source {
@@ -62,6 +128,9 @@ async fn read(session: Session, window: View) -> Result<Bytes, Error> {
             Source::Memory(bytes) => bytes,
         };
         pieces.push((extent.range.start, bytes));
+        pause().await;
     }
-    Ok(compose(window.range, &pieces))
+    let bytes = compose(window.range, &pieces);
+    charge.force(bytes.len());
+    Ok(charge.attach(bytes))
 }

@@ -41,6 +41,11 @@ impl<'a, 'txn> FileTxn<'a, 'txn> {
         }
     }
 
+    /// The time that changed files get, since the Unix epoch.
+    pub fn now(&self) -> Duration {
+        self.now
+    }
+
     /// The underlying transaction, for all that records and quotas offer. Only `Space::Records` is yours.
     pub fn records(&mut self) -> &mut Txn<'txn> {
         self.txn
@@ -80,7 +85,7 @@ impl<'a, 'txn> FileTxn<'a, 'txn> {
     /// The file's content by reference. Putting it under another name copies the file without reading it.
     pub fn content(&mut self, name: &[u8]) -> Result<Content, FileError> {
         let view = self.view(name, 0..u64::MAX)?;
-        Ok(Content { len: view.range.end, layers: view.layers })
+        Ok(Content { len: view.range.end, layers: view.layers, charges: Vec::new() })
     }
 
     /// The part of `range` that lies in the file, to be streamed after the transaction.

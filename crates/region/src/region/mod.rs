@@ -94,8 +94,9 @@ impl Region {
             return Err(Error::DiskFull);
         }
         let mut appender = {
-            let mut state = self.0.state.lock();
+            let state = &mut *self.0.state.lock();
             state.failure.clone().map_or(Ok(()), Err)?;
+            state.stagers.retain(|stager| !state.table.is_abandoned(stager));
             // Staged bytes count toward the quota only once they are named, so they need a limit of their own.
             if state.table.unlinked_bytes()
                 > self.0.quota_bytes.saturating_add(self.config().max_segment_bytes)
@@ -103,7 +104,7 @@ impl Region {
                 return Err(Error::Quota { saw: state.visible() });
             }
             let idle = std::iter::from_fn(|| state.stagers.pop()).find_map(Appender::if_open);
-            idle.unwrap_or_else(|| self.new_appender(&mut state))
+            idle.unwrap_or_else(|| self.new_appender(state))
         };
         let pieces = value.len().div_ceil(piece_bytes).max(1);
         appender.expect(value.len() + pieces * OVERHEAD_BYTES);
@@ -122,6 +123,14 @@ impl Region {
         self.0.state.lock().stagers.extend(appender.if_open());
         self.0.folder.note_if_due();
         Ok((blobs, chunks))
+    }
+
+    /// Whether a reader should give these up: readers keep more deleted bytes on disk than the quota, and a quarter
+    /// for what shares their segments, and some of those bytes are these.
+    pub fn overstay<'a>(&self, mut blobs: impl Iterator<Item = &'a Blob>) -> bool {
+        let table = &self.0.state.lock().table;
+        table.lingering_bytes() / 5 * 4 > self.0.quota_bytes
+            && blobs.any(|blob| matches!(&blob.0, Location::Disk(segment, _) if table.is_dropped(segment)))
     }
 
     /// Whether a transaction of this region may link the blob.

@@ -115,9 +115,23 @@ impl Table {
         self.all().map(|segment| segment.disk_bytes()).sum()
     }
 
-    /// Bytes in segments that no commit has listed yet.
+    /// Bytes in segments that no commit has listed yet, and that one still may.
     pub fn unlinked_bytes(&self) -> u64 {
-        self.unlisted.values().filter(|it| it.dropped_by == 0).map(|it| it.segment.written()).sum()
+        self.held_bytes(|it| it.dropped_by == 0)
+    }
+
+    /// Bytes in segments that a commit has dropped, and that stay only for their readers.
+    pub fn lingering_bytes(&self) -> u64 {
+        self.held_bytes(|it| it.dropped_by != 0)
+    }
+
+    pub fn is_dropped(&self, segment: &Segment) -> bool {
+        self.unlisted.get(&segment.number).is_some_and(|it| it.dropped_by != 0 && it.segment.id == segment.id)
+    }
+
+    fn held_bytes(&self, is_counted: impl Fn(&Unlisted) -> bool) -> u64 {
+        let held = self.unlisted.values().filter(|it| Arc::strong_count(&it.segment) > 1 && is_counted(it));
+        held.map(|it| it.segment.written()).sum()
     }
 
     pub fn live_bytes(&self) -> u64 {

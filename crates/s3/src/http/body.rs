@@ -5,7 +5,7 @@ use std::{
     pin::Pin,
     sync::{
         Arc,
-        atomic::{AtomicBool, Ordering},
+        atomic::{AtomicBool, AtomicU64, Ordering},
     },
     task::{Context, Poll, ready},
     time::Duration,
@@ -22,13 +22,21 @@ use crate::SILENCE;
 /// connection, and it would never see why it was refused.
 const DRAIN: Duration = Duration::from_secs(10);
 
-/// Tells whether a body has been read from, which is when its client is told to continue.
-#[derive(Clone, Default)]
-pub struct Progress(Arc<AtomicBool>);
+/// How far a body has been read.
+#[derive(Default)]
+pub struct Progress {
+    was_asked_for: AtomicBool,
+    received_bytes: AtomicU64,
+}
 
 impl Progress {
+    /// Its client is told to continue when it is first read from.
     pub fn was_asked_for(&self) -> bool {
-        self.0.load(Ordering::Relaxed)
+        self.was_asked_for.load(Ordering::Relaxed)
+    }
+
+    pub fn received_bytes(&self) -> u64 {
+        self.received_bytes.load(Ordering::Relaxed)
     }
 }
 
@@ -36,7 +44,7 @@ pub struct RequestBody {
     /// `None` once it has ended.
     unread: Option<Incoming>,
     expects_continue: bool,
-    progress: Progress,
+    progress: Arc<Progress>,
     deadline: Option<Pin<Box<Sleep>>>,
     is_waiting: bool,
 }
@@ -44,10 +52,10 @@ pub struct RequestBody {
 impl RequestBody {
     pub fn new(body: Incoming, expects_continue: bool) -> Self {
         let unread = Some(body).filter(|body| !body.is_end_stream());
-        Self { unread, expects_continue, progress: Progress::default(), deadline: None, is_waiting: false }
+        Self { unread, expects_continue, progress: Arc::default(), deadline: None, is_waiting: false }
     }
 
-    pub fn progress(&self) -> Progress {
+    pub fn progress(&self) -> Arc<Progress> {
         self.progress.clone()
     }
 
@@ -67,7 +75,7 @@ impl Body for RequestBody {
     fn poll_frame(self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<Option<io::Result<Frame<Bytes>>>> {
         let this = self.get_mut();
         let Some(unread) = &mut this.unread else { return Poll::Ready(None) };
-        this.progress.0.store(true, Ordering::Relaxed);
+        this.progress.was_asked_for.store(true, Ordering::Relaxed);
         let frame = match Pin::new(unread).poll_frame(context) {
             Poll::Ready(frame) => frame.map(|frame| frame.map_err(io::Error::other)),
             Poll::Pending => {
@@ -76,8 +84,12 @@ impl Body for RequestBody {
             }
         };
         this.is_waiting = false;
-        if !matches!(frame, Some(Ok(_))) {
-            this.unread = None;
+        match &frame {
+            Some(Ok(frame)) => {
+                let len = frame.data_ref().map_or(0, Bytes::len);
+                this.progress.received_bytes.fetch_add(len as u64, Ordering::Relaxed);
+            }
+            _ => this.unread = None,
         }
         Poll::Ready(frame)
     }

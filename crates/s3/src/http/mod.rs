@@ -1,17 +1,15 @@
 //! Connections: finds each request's tenant, and answers here or through the host that owns it.
 
 mod body;
-mod chunks;
 mod link;
 mod local;
 mod relay;
 #[cfg(test)]
 mod tests;
 
-use std::{convert::Infallible, sync::Arc};
+use std::{convert::Infallible, sync::Arc, time::Duration};
 
 use hyper::{
-    Request, Response,
     body::Incoming,
     header::{CONNECTION, EXPECT, HeaderValue},
     server::conn::http1,
@@ -19,96 +17,110 @@ use hyper::{
 };
 use hyper_util::rt::{TokioIo, TokioTimer};
 use keelbox_chain::TenantName;
-use keelbox_enclave::{Enclave, Error, Protocol, Route, Session};
+use keelbox_enclave::{Charge, Client, Enclave, Error, Protocol, Route, Session, Share};
 use keelbox_machine::Stream;
-use keelbox_wire::Admission;
-use s3s::{Body, S3Error, s3_error};
 use tokio::sync::Mutex;
 use tokio_io_timeout::TimeoutWriter;
 
-use self::{body::RequestBody, local::Local, relay::Relay};
+pub use self::body::RequestBody;
+use self::relay::Relay;
 use crate::{
     SILENCE,
-    error::{of_tenant, unavailable},
-    screen,
+    error::{Result, header_value, refuse, unavailable},
+    reply::{self, Response},
+    request::Request,
+    signature::Claim,
 };
 
 /// How long what a relay still sends is read and dropped after the last answer.
-const LINGER: std::time::Duration = std::time::Duration::from_secs(2);
+const LINGER: Duration = Duration::from_secs(2);
 /// The most that a connection buffers, and so the limit on a request's line and headers.
-const BUFFER_BYTES: usize = 128 << 10;
-
-/// Who is at the other end of a connection.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub enum Origin {
-    Client,
-    /// Another host. Its requests are not relayed again, so none can go round in a circle.
-    Relay,
-}
-
-pub struct Server {
-    enclave: Enclave,
-    local: Local,
-}
+const BUFFER_BYTES: usize = 32 << 10;
+const MAX_HEADERS: usize = 256;
+const REQUEST_ID: &str = "x-amz-request-id";
 
 struct Connection {
-    server: Arc<Server>,
-    admission: Admission,
-    origin: Origin,
+    enclave: Enclave,
     kept: Mutex<Kept>,
 }
 
 /// What the last request left for the next, which is most likely for the same tenant.
-#[derive(Default)]
 struct Kept {
+    payer: Payer,
     relay: Option<Relay>,
+    /// Kept only after an authentic request. So idle connections count toward their tenant's limit, and strangers'
+    /// do not.
     session: Option<Session>,
 }
 
-impl Kept {
-    /// Whether some tenant's limit counts this connection, here or at the end of the relay.
-    fn is_counted(&self) -> bool {
-        self.session.is_some() || self.relay.as_ref().is_some_and(Relay::is_counted)
+/// Who pays for a connection: the tenant whose signature its last request had, or else the strangers' budget.
+#[derive(Clone)]
+struct Payer {
+    client: Client,
+    buffers: Arc<parking_lot::Mutex<Option<Charge>>>,
+}
+
+impl Payer {
+    fn admit(&self, share: &Share, buffer_bytes: usize) -> Result<()> {
+        let mut buffers = self.buffers.lock();
+        *buffers = None;
+        *buffers = Some(share.try_charge(buffer_bytes)?);
+        Ok(self.client.admit(share)?)
+    }
+
+    fn lapse(&self) {
+        self.client.lapse();
+        *self.buffers.lock() = None;
     }
 }
 
-impl Server {
-    pub fn new(enclave: Enclave) -> Self {
-        Self { enclave, local: Local::new() }
-    }
-
-    pub async fn serve(self: Arc<Self>, stream: Stream, admission: Admission, origin: Origin) {
-        let connection = Arc::new(Connection { server: self, admission, origin, kept: Mutex::default() });
-        let service = service_fn(move |request| connection.clone().respond(request));
-        let mut stream = TimeoutWriter::new(stream);
-        stream.set_timeout(Some(SILENCE));
-        // The relaying host closes an idle link first, so it never sends a request into one that is closing.
-        let idle = if origin == Origin::Relay { 2 * SILENCE } else { SILENCE };
-        let mut stream = Box::pin(stream);
-        let served = http1::Builder::new()
-            .timer(TokioTimer::new())
-            .header_read_timeout(idle)
-            .max_buf_size(BUFFER_BYTES)
-            .max_headers(256)
-            .serve_connection(TokioIo::new(&mut stream), service);
-        // Clients break connections off as they please, and there is nobody left to tell.
-        let _ = served.await;
-        // Closing on a body that is still coming would reset the link, which can drop the answer on its way.
-        if origin == Origin::Relay {
-            let _ = tokio::time::timeout(LINGER, tokio::io::copy(&mut stream, &mut tokio::io::sink())).await;
-        }
+pub async fn serve(enclave: Enclave, stream: Stream, client: Client) {
+    let is_relayed = client.is_relayed();
+    let kept = Kept { payer: Payer { client, buffers: Arc::default() }, relay: None, session: None };
+    let connection = Arc::new(Connection { enclave, kept: Mutex::new(kept) });
+    // Boxed, so that an idle connection holds none of a request's state.
+    let service = service_fn(move |request| Box::pin(connection.clone().respond(request)));
+    let mut stream = TimeoutWriter::new(stream);
+    stream.set_timeout(Some(SILENCE));
+    // The relaying host closes an idle link first, so it never sends a request into one that is closing.
+    let idle = if is_relayed { 2 * SILENCE } else { SILENCE };
+    let mut stream = Box::pin(stream);
+    let served = http1::Builder::new()
+        .timer(TokioTimer::new())
+        .header_read_timeout(idle)
+        .max_buf_size(BUFFER_BYTES)
+        .max_headers(MAX_HEADERS)
+        // Otherwise a body is copied into a buffer that nobody is charged for.
+        .writev(true)
+        // It would be the host's, and clients set their clocks by it.
+        .auto_date_header(false)
+        .serve_connection(TokioIo::new(&mut stream), service);
+    // Clients break connections off as they please, and there is nobody left to tell.
+    let _ = served.await;
+    // Closing on a body that is still coming would reset the link, which can drop the answer on its way.
+    if is_relayed {
+        let _ = tokio::time::timeout(LINGER, tokio::io::copy(&mut stream, &mut tokio::io::sink())).await;
     }
 }
 
 impl Connection {
-    async fn respond(self: Arc<Self>, request: Request<Incoming>) -> Result<Response<Body>, Infallible> {
+    async fn respond(
+        self: Arc<Self>,
+        request: hyper::Request<Incoming>,
+    ) -> std::result::Result<Response, Infallible> {
         let expects_continue = request.headers().contains_key(EXPECT);
         let request = request.map(|body| RequestBody::new(body, expects_continue));
         let progress = request.body().progress();
-        let mut response = self.dispatch(request).await.unwrap_or_else(error_response);
-        if !self.kept.lock().await.is_counted() {
-            self.admission.lapse();
+        let id = hex::encode_upper(self.enclave.machine().random::<8>());
+        let kept = &mut *self.kept.lock().await;
+        let mut response = self.dispatch(request, &id, kept).await.unwrap_or_else(|failure| {
+            (kept.relay, kept.session) = (None, None);
+            reply::of_error(failure.into(), &id)
+        });
+        if kept.session.is_none() && kept.relay.is_none() {
+            kept.payer.lapse();
         }
+        response.headers_mut().entry(REQUEST_ID).or_insert_with(|| header_value(&id));
         // A client that was never told to continue may or may not send its body, and botocore misreads the
         // next response on such a connection.
         if expects_continue && !progress.was_asked_for() {
@@ -117,42 +129,43 @@ impl Connection {
         Ok(response)
     }
 
-    async fn dispatch(&self, request: Request<RequestBody>) -> Result<Response<Body>, S3Error> {
-        if is_form_upload(&request) {
-            return Err(s3_error!(NotImplemented, "uploads from HTML forms are not supported"));
+    /// A failure here says nothing of any tenant's data or secret: no session has been reached.
+    async fn dispatch(
+        &self,
+        sent: hyper::Request<RequestBody>,
+        id: &str,
+        kept: &mut Kept,
+    ) -> Result<Response> {
+        let (head, body) = sent.into_parts();
+        let mut request = Request::parse(&head)?;
+        let is_form = |value: &HeaderValue| value.as_bytes().starts_with(b"multipart/form-data");
+        if request.method == hyper::Method::POST
+            && request.parameters.is_empty()
+            && request.headers.get("content-type").is_some_and(is_form)
+        {
+            refuse!(NotImplemented, "uploads from HTML forms are not supported");
         }
-        let name: TenantName = screen::access_key(request.uri(), request.headers())
-            .ok_or_else(|| s3_error!(AccessDenied, "requests must be signed"))?
-            .parse()
-            .map_err(|_| of_tenant(Error::NoSuchTenant))?;
-        let mut kept = self.kept.lock().await;
+        let claim = Claim::take_from(&mut request)?;
+        let name: TenantName = claim.access_key.parse().map_err(|_| Error::NoSuchTenant)?;
+        let seat = kept.session.take().filter(|session| *session.name() == name && !session.is_closed());
         let relay = match Relay::reuse(kept.relay.take(), &name).await {
             Some(relay) => relay,
-            None => match self.server.enclave.route(&name, Protocol::Files).await.map_err(of_tenant)? {
+            None => match self.enclave.route(&name, Protocol::Files).await? {
                 Route::Local(tenant) => {
-                    return self
-                        .server
-                        .local
-                        .answer(&tenant, request, &self.admission, &mut kept.session)
-                        .await;
+                    let session = match seat {
+                        Some(session) => session,
+                        None => tenant.session().await?,
+                    };
+                    drop(head);
+                    return Ok(local::answer(session, request, claim, body, id, kept).await);
                 }
-                Route::Relay(_) if self.origin == Origin::Relay => {
-                    return Err(unavailable("TRYAGAIN", "the tenant has just moved to another host"));
+                Route::Relay(_) if kept.payer.client.is_relayed() => {
+                    return Err(unavailable("TRYAGAIN", "the tenant has just moved to another host").into());
                 }
-                Route::Relay(stream) => Relay::over(stream, name).await?,
+                Route::Relay(stream) => Relay::over(stream, self.enclave.share(&name), name).await?,
             },
         };
-        relay.forward(request, &self.admission, &mut kept.relay).await
+        drop((request, claim));
+        relay.forward(hyper::Request::from_parts(head, body), &kept.payer, &mut kept.relay).await
     }
-}
-
-/// `s3s` would read the whole of such a body into memory.
-fn is_form_upload(request: &Request<RequestBody>) -> bool {
-    let mut types = request.headers().get_all("content-type").iter();
-    request.method() == hyper::Method::POST
-        && types.any(|value| value.as_bytes().to_ascii_lowercase().starts_with(b"multipart/form-data"))
-}
-
-fn error_response(error: S3Error) -> Response<Body> {
-    error.to_http_response().expect("an error can be written to memory")
 }

@@ -1,39 +1,44 @@
-//! Passes requests, unchanged, to the host that owns their tenant. None is ever sent twice.
+//! Passes requests to the host that owns their tenant. None is ever sent twice.
 
 use hyper::{
-    Request, Response, StatusCode,
+    Request, StatusCode,
+    body::Body as _,
     client::conn::http1::{self, SendRequest},
+    header::{EXPECT, HeaderValue},
 };
 use hyper_util::rt::TokioIo;
 use keelbox_chain::TenantName;
+use keelbox_enclave::{FREE_BYTES, Share};
 use keelbox_machine::Stream;
-use keelbox_wire::Admission;
-use s3s::{Body, S3Error};
+use s3s::Body;
 
-use super::{BUFFER_BYTES, body::RequestBody, link::Link};
-use crate::error::unavailable;
+use super::{BUFFER_BYTES, MAX_HEADERS, Payer, RequestBody, link::Link};
+use crate::{
+    error::{Result, unavailable},
+    reply::Response,
+};
+
+/// The owner's word to the relay that the request had the tenant's signature. The client never sees it.
+pub const AUTHENTIC: &str = "x-keelbox-authentic";
+/// The buffers of the client's connection, and those of the link with its TLS.
+const RELAY_BYTES: usize = 4 * BUFFER_BYTES;
 
 pub struct Relay {
     tenant: TenantName,
+    share: Share,
     sender: SendRequest<RequestBody>,
-    was_authentic: bool,
 }
 
 impl Relay {
-    pub async fn over(stream: Stream, tenant: TenantName) -> Result<Self, S3Error> {
+    pub async fn over(stream: Stream, share: Share, tenant: TenantName) -> Result<Self> {
         let (sender, connection) = http1::Builder::new()
             .max_buf_size(BUFFER_BYTES)
-            .max_headers(256)
+            .max_headers(MAX_HEADERS)
             .handshake(TokioIo::new(Link::new(stream)))
             .await
             .map_err(|error| unavailable("TRYAGAIN", &format!("cannot reach the tenant's host: {error}")))?;
-        tokio::spawn(connection);
-        Ok(Self { tenant, sender, was_authentic: false })
-    }
-
-    /// Whether the owner counts this connection toward the tenant's limit, as it does after an authentic request.
-    pub fn is_counted(&self) -> bool {
-        self.was_authentic && !self.sender.is_closed()
+        share.spawn(connection);
+        Ok(Self { tenant, share, sender })
     }
 
     /// The relay of the last request, if it leads to `tenant` and is still open.
@@ -42,26 +47,30 @@ impl Relay {
         relay.sender.ready().await.ok().map(|()| relay)
     }
 
-    /// Sends the request, and leaves this relay in `kept` unless the tenant may be elsewhere by now.
-    pub async fn forward(
+    /// Sends the request. Leaves this relay in `kept` if the tenant pays for it, and is likely still there.
+    pub(super) async fn forward(
         mut self,
         mut request: Request<RequestBody>,
-        admission: &Admission,
+        payer: &Payer,
         kept: &mut Option<Self>,
-    ) -> Result<Response<Body>, S3Error> {
+    ) -> Result<Response> {
         let word = if request.method().is_safe() { "TRYAGAIN" } else { "UNKNOWN" };
-        // The owner asks for a body, or answers with these statuses, only if the signature is good.
-        let continued = admission.clone();
-        hyper::ext::on_informational(&mut request, move |_| continued.authenticated());
-        let response = self.sender.send_request(request).await;
-        let response =
-            response.map_err(|error| unavailable(word, &format!("lost the tenant's host: {error}")))?;
-        let status = response.status();
-        self.was_authentic = status.is_success() || matches!(status.as_u16(), 304 | 404 | 409 | 412 | 416);
-        if self.was_authentic {
-            admission.authenticated();
+        // The owner asks for a body only if the signature is good, so a long upload is no stranger for long.
+        if request.body().size_hint().upper().is_none_or(|len| len > FREE_BYTES as u64) {
+            request.headers_mut().entry(EXPECT).or_insert(HeaderValue::from_static("100-continue"));
         }
-        if status != StatusCode::SERVICE_UNAVAILABLE {
+        // A tenant with no room goes on as a stranger: the request is under way.
+        let admit = {
+            let (payer, share) = (payer.clone(), self.share.clone());
+            move || payer.admit(&share, RELAY_BYTES).is_ok()
+        };
+        let continued = admit.clone();
+        hyper::ext::on_informational(&mut request, move |_| _ = continued());
+        let response = self.sender.send_request(request).await;
+        let mut response =
+            response.map_err(|error| unavailable(word, &format!("lost the tenant's host: {error}")))?;
+        let is_paid_for = response.headers_mut().remove(AUTHENTIC).is_some() && admit();
+        if is_paid_for && response.status() != StatusCode::SERVICE_UNAVAILABLE {
             *kept = Some(self);
         }
         Ok(response.map(Body::from))

@@ -1,27 +1,38 @@
-//! A refusal that is still on its way to the relay while the relay sends the body.
+//! Connections, in cases that a real fleet cannot be brought to: an answer that is held back, and old data.
 
 use tokio::io::{AsyncReadExt, AsyncWriteExt, DuplexStream, duplex, join};
 
+use aws_lc_rs::hmac;
+use base64::{Engine, prelude::BASE64_STANDARD};
+use hyper::Request;
+use keelbox_enclave::files::FileTxn;
+
+use keelbox_shares::Shares;
+
 use super::*;
-use crate::support;
+use crate::{names, support};
 
 const BODY_BYTES: usize = 3 << 20;
 const PIPE_BYTES: usize = 64 << 10;
 
 /// Serves one client, and passes its request on over `link`.
-fn relay_over(link: Stream) -> DuplexStream {
+fn relay_over(link: Stream, shares: &Shares) -> DuplexStream {
     let (client, front) = duplex(PIPE_BYTES);
-    let link = parking_lot::Mutex::new(Some(link));
-    let service = service_fn(move |request: Request<Incoming>| {
-        let link = link.lock().take().expect("there is one request");
-        async move {
-            let relay = Relay::over(link, "demo".parse().unwrap()).await.unwrap();
-            let request = request.map(|body| RequestBody::new(body, true));
-            let response = relay.forward(request, &Admission::exempt(), &mut None).await;
-            Ok::<_, Infallible>(response.unwrap_or_else(error_response))
-        }
+    let (link, share) = (parking_lot::Mutex::new(Some(link)), shares.of("demo"));
+    shares.accept_relayed(Box::new(front), |front, client| async move {
+        let payer = Payer { client, buffers: Arc::default() };
+        let service = service_fn(move |request: Request<Incoming>| {
+            let (link, share, payer) =
+                (link.lock().take().expect("there is one request"), share.clone(), payer.clone());
+            async move {
+                let relay = Relay::over(link, share, "demo".parse().unwrap()).await.unwrap();
+                let request = request.map(|body| RequestBody::new(body, true));
+                let response = relay.forward(request, &payer, &mut None).await;
+                Ok::<_, Infallible>(response.unwrap_or_else(|failure| reply::of_error(failure.into(), "")))
+            }
+        });
+        _ = http1::Builder::new().keep_alive(false).serve_connection(TokioIo::new(front), service).await;
     });
-    tokio::spawn(http1::Builder::new().keep_alive(false).serve_connection(TokioIo::new(front), service));
     client
 }
 
@@ -32,10 +43,14 @@ async fn upload(after_the_owner_has_closed: bool, share: fn(&[u8]) -> &[u8]) -> 
     let fleet = support::start(folder.path()).await.unwrap();
     let [(relay_out, owner_in), (owner_out, mut answers), (mut late_answers, relay_in)] =
         [PIPE_BYTES; 3].map(duplex);
-    let server = Arc::new(Server::new(fleet.enclave.clone()));
-    let owner =
-        tokio::spawn(server.serve(Box::new(join(owner_in, owner_out)), Admission::exempt(), Origin::Relay));
-    let mut client = relay_over(Box::new(join(relay_in, relay_out)));
+    let shares = Shares::new(fleet.enclave.machine().clone(), 256 << 20);
+    let (serving, has_ended) = tokio::sync::oneshot::channel::<()>();
+    shares.accept_relayed(Box::new(join(owner_in, owner_out)), |stream, client| {
+        let served = serve(fleet.enclave.clone(), stream, client);
+        async move { (served.await, drop(serving)).0 }
+    });
+    let owner = tokio::spawn(async { _ = has_ended.await });
+    let mut client = relay_over(Box::new(join(relay_in, relay_out)), &shares);
 
     let head = format!(
         "PUT /bucket/key?AWSAccessKeyId=demo&Expires=9000000000&Signature=AAAA HTTP/1.1\r\n\
@@ -75,4 +90,42 @@ async fn a_relay_whose_write_fails_still_passes_the_refusal_on() {
 async fn a_relay_whose_write_fails_and_that_gets_no_answer_says_unknown() {
     let heard = upload(true, |_| &[]).await;
     assert!(heard.contains("HTTP/1.1 503") && heard.contains("UNKNOWN"), "{heard}");
+}
+
+#[tokio::test]
+async fn an_object_that_a_hosts_clock_once_dated_past_9999_is_listed_read_and_deleted() {
+    let folder = tempfile::tempdir().unwrap();
+    let support::Fleet { enclave, session, .. } = &support::start(folder.path()).await.unwrap();
+    let names =
+        [names::bucket("old"), names::object("old", "key"), names::upload("old", "key", &"f".repeat(32))];
+    let put = move |txn: &mut FileTxn| {
+        names.iter().try_for_each(|name| txn.put(name, &Default::default(), Default::default()).map(drop))
+    };
+    session
+        .transact(move |txn| FileTxn::run(txn, Duration::from_secs(1 << 50), &put))
+        .await
+        .unwrap()
+        .unwrap();
+
+    let shares = Shares::new(enclave.machine().clone(), 256 << 20);
+    let key = hmac::Key::new(hmac::HMAC_SHA1_FOR_LEGACY_USE_ONLY, session.secret().as_str().as_bytes());
+    let expires = session.now().await.unwrap().since_epoch().as_secs() + 600;
+    let requests =
+        [("GET", "/"), ("GET", "/old"), ("GET", "/old?uploads"), ("GET", "/old/key"), ("DELETE", "/old/key")];
+    for (method, target) in requests {
+        let signature = hmac::sign(&key, format!("{method}\n\n\n{expires}\n{target}").as_bytes());
+        let signature = BASE64_STANDARD.encode(signature).replace('+', "%2B");
+        let joint = if target.contains('?') { '&' } else { '?' };
+        let query = format!("{joint}AWSAccessKeyId=demo&Expires={expires}&Signature={signature}");
+        let (mut client, stream) = duplex(PIPE_BYTES);
+        shares.accept_relayed(Box::new(stream), |stream, client| serve(enclave.clone(), stream, client));
+        let head = format!("{method} {target}{query} HTTP/1.1\r\nHost: a\r\nConnection: close\r\n\r\n");
+        client.write_all(head.as_bytes()).await.unwrap();
+        let mut heard = String::new();
+        client.read_to_string(&mut heard).await.unwrap();
+        assert!(
+            heard.starts_with("HTTP/1.1 20") && !heard.contains("9999-") && !heard.contains(" 9999 "),
+            "{heard}"
+        );
+    }
 }

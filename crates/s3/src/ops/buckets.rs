@@ -1,76 +1,124 @@
 //! Creating, checking and deleting buckets.
 
-use keelbox_enclave::files::{Content, Labels};
-use s3s::{S3Request, S3Response, dto::*};
+use hyper::header::{HeaderValue, LOCATION};
+use keelbox_enclave::files::{Content, FileError, FileTxn, Labels};
+use s3s::dto::*;
 
-use super::{Answer, multipart::remove_upload};
-use crate::{call::Call, checksum::Claims, error::refuse, names, object::require_bucket};
+use super::{multipart::remove_upload, owner};
+use crate::{
+    call::{Call, Reply},
+    checksum::Claims,
+    document,
+    error::{Result, header_value, refuse},
+    names,
+    object::{Object, require_bucket},
+    receive::Payload,
+    reply::{self, Response},
+    request::Request,
+};
 
-/// Deleting a bucket aborts its unfinished uploads, if it has no more than this.
-const MAX_ABORTED_UPLOADS: usize = 1000;
+/// A transaction stops aborting a deleted bucket's uploads once it has removed this many files.
+const STEP_FILES: usize = 1000;
+/// A bucket's configuration has a few children.
+const MAX_SETTINGS: usize = 8;
 
-pub async fn create_bucket(call: &Call, request: S3Request<CreateBucketInput>) -> Answer<CreateBucketOutput> {
-    call.verify_document(&request.headers, Claims::of)?;
-    let CreateBucketInput { bucket, create_bucket_configuration: configuration, .. } = request.input;
-    if configuration
-        .is_some_and(|configuration| configuration.bucket.is_some() || configuration.location.is_some())
-    {
+pub async fn create_bucket(call: &Call, request: &Request, body: Payload) -> Result<Reply> {
+    let document =
+        document::read::<CreateBucketConfiguration>(call, body, Claims::of(request)?, MAX_SETTINGS).await?;
+    if document.root.is_some_and(|settings| settings.bucket.is_some() || settings.location.is_some()) {
         refuse!(NotImplemented, "directory buckets are not supported");
     }
-    let name = names::bucket(&bucket);
-    call.transact(move |txn| {
-        if txn.metadata(&name)?.is_some() {
-            refuse!(BucketAlreadyOwnedByYou, "the tenant already has this bucket");
+    loop {
+        let bucket = request.bucket.clone();
+        let create = move |txn: &mut FileTxn| {
+            if txn.metadata(&names::bucket(&bucket))?.is_some() {
+                refuse!(BucketAlreadyOwnedByYou, "the tenant already has this bucket");
+            }
+            // The deletion of an earlier bucket of this name may have been cut short.
+            let is_clear = abort_some_uploads(txn, &bucket)?;
+            if is_clear {
+                txn.put(&names::bucket(&bucket), &Content::default(), Labels::default())?;
+            }
+            Ok(is_clear)
+        };
+        if let (true, passed) = call.change(create).await? {
+            let mut response = reply::empty();
+            response.headers_mut().insert(LOCATION, header_value(&format!("/{}", request.bucket)));
+            return Ok(passed.reply(response));
         }
-        Ok(txn.put(&name, &Content::default(), Labels::default())?)
-    })
-    .await?;
-    Ok(S3Response::new(CreateBucketOutput { location: Some(format!("/{bucket}")) }))
+    }
 }
 
-pub async fn delete_bucket(call: &Call, request: S3Request<DeleteBucketInput>) -> Answer<DeleteBucketOutput> {
-    let bucket = request.input.bucket;
-    call.transact(move |txn| {
+/// The bucket goes in one transaction, and its uploads are out of reach from then on. Freeing them may take more.
+pub async fn delete_bucket(call: &Call, request: &Request) -> Result<Reply> {
+    let bucket = request.bucket.clone();
+    let delete = move |txn: &mut FileTxn| {
         require_bucket(txn, &bucket)?;
         if !txn.list(&names::object(&bucket, ""), b"", 1)?.is_empty() {
             refuse!(BucketNotEmpty, "the bucket still has objects");
         }
-        let uploads = txn.list(&names::uploads(&bucket), b"", MAX_ABORTED_UPLOADS + 1)?;
-        if uploads.len() > MAX_ABORTED_UPLOADS {
-            refuse!(
-                BucketNotEmpty,
-                "the bucket has over {MAX_ABORTED_UPLOADS} unfinished uploads; abort them"
-            );
-        }
-        for upload in uploads {
-            remove_upload(txn, &upload.name)?;
-        }
         txn.remove(&names::bucket(&bucket))?;
-        Ok(S3Response::new(DeleteBucketOutput {}))
-    })
-    .await
+        Ok(abort_some_uploads(txn, &bucket)?)
+    };
+    let (mut is_clear, passed) = call.change(delete).await?;
+    while !is_clear {
+        let bucket = request.bucket.clone();
+        let step = move |txn: &mut FileTxn| {
+            Ok(txn.metadata(&names::bucket(&bucket))?.is_some() || abort_some_uploads(txn, &bucket)?)
+        };
+        // The deletion has taken effect, and the sweep frees what is left.
+        is_clear = call.change(step).await.map_or(true, |(is_clear, _)| is_clear);
+    }
+    Ok(passed.reply(reply::no_content()))
 }
 
-pub async fn head_bucket(call: &Call, request: S3Request<HeadBucketInput>) -> Answer<HeadBucketOutput> {
-    default_if_exists(call, request.input.bucket).await
+/// Whether the bucket has no uploads left.
+fn abort_some_uploads(txn: &mut FileTxn, bucket: &str) -> std::result::Result<bool, FileError> {
+    let mut removed = 0;
+    for upload in txn.list(&names::uploads(bucket), b"", STEP_FILES)? {
+        removed += remove_upload(txn, &upload.name)?;
+        if removed >= STEP_FILES {
+            return Ok(false);
+        }
+    }
+    Ok(true)
 }
 
-pub async fn get_bucket_location(
-    call: &Call,
-    request: S3Request<GetBucketLocationInput>,
-) -> Answer<GetBucketLocationOutput> {
-    default_if_exists(call, request.input.bucket).await
+pub async fn head_bucket(call: &Call, request: &Request) -> Result<Reply> {
+    let mut response = reply::empty();
+    // It is what an empty location stands for. Any region's signature works.
+    response.headers_mut().insert("x-amz-bucket-region", HeaderValue::from_static("us-east-1"));
+    if_exists(call, request, response).await
+}
+
+pub async fn get_bucket_location(call: &Call, request: &Request) -> Result<Reply> {
+    if_exists(call, request, reply::xml(&GetBucketLocationOutput::default())).await
 }
 
 /// The empty answer says that versioning has never been on.
-pub async fn get_bucket_versioning(
-    call: &Call,
-    request: S3Request<GetBucketVersioningInput>,
-) -> Answer<GetBucketVersioningOutput> {
-    default_if_exists(call, request.input.bucket).await
+pub async fn get_bucket_versioning(call: &Call, request: &Request) -> Result<Reply> {
+    if_exists(call, request, reply::xml(&GetBucketVersioningOutput::default())).await
 }
 
-async fn default_if_exists<T: Default>(call: &Call, bucket: String) -> Answer<T> {
-    call.transact(move |txn| require_bucket(txn, &bucket)).await?;
-    Ok(S3Response::new(T::default()))
+/// Every bucket and object is private.
+pub async fn get_acl(call: &Call, request: &Request) -> Result<Reply> {
+    let Owner { display_name, id } = owner(call);
+    let type_ = Type::from_static(Type::CANONICAL_USER);
+    let grantee = Some(Grantee { display_name, id, type_, email_address: None, uri: None });
+    let grant = Grant { grantee, permission: Some(Permission::from_static(Permission::FULL_CONTROL)) };
+    let policy = AccessControlPolicy { grants: Some(vec![grant]), owner: Some(owner(call)) };
+    if_exists(call, request, reply::xml(&policy)).await
+}
+
+/// Answers with `response` if the bucket or the object that the request names exists.
+pub async fn if_exists(call: &Call, request: &Request, response: Response) -> Result<Reply> {
+    let (bucket, key) = (request.bucket.clone(), request.key.clone());
+    let look = move |txn: &mut FileTxn| {
+        if key.is_empty() {
+            require_bucket(txn, &bucket)
+        } else {
+            Object::existing(txn, &bucket, &key).map(drop)
+        }
+    };
+    Ok(call.read(look).await?.1.reply(response))
 }

@@ -1,20 +1,22 @@
 //! Completing a multipart upload: one transaction joins the parts by reference, and no byte is copied.
 
-use hyper::HeaderMap;
 use keelbox_enclave::files::{Content, FileTxn};
-use s3s::{S3Request, S3Response, dto::*};
+use s3s::dto::*;
 
 use super::{
-    Answer,
     multipart::{MAX_PARTS, Plan, UploadName, remove_upload},
     write::Target,
 };
 use crate::{
-    call::Call,
+    call::{Call, Reply},
     checksum::{Algorithm, Checksum, Claims, Hashers, checksum_field, with_checksum},
-    error::{Result, header, refuse},
+    document,
+    error::{Result, refuse},
     names,
-    object::{Multipart, Object, Summary},
+    object::{Multipart, Object, Summary, multipart_labels},
+    receive::Payload,
+    reply::{self, legible},
+    request::Request,
 };
 
 /// S3's least size for all parts but the last.
@@ -27,7 +29,7 @@ struct Completion {
     parts: Vec<ListedPart>,
     checksum: Option<(Algorithm, String)>,
     kind: Option<ChecksumType>,
-    len: Option<i64>,
+    len: Option<u64>,
 }
 
 struct ListedPart {
@@ -36,37 +38,32 @@ struct ListedPart {
     checksums: Vec<(Algorithm, String)>,
 }
 
-pub async fn complete_multipart_upload(
-    call: &Call,
-    request: S3Request<CompleteMultipartUploadInput>,
-) -> Answer<CompleteMultipartUploadOutput> {
-    let S3Request { input, headers, .. } = request;
+pub async fn complete_multipart_upload(call: &Call, request: &Request, body: Payload) -> Result<Reply> {
     // Any other checksum in the headers is the object's, not the document's.
-    call.verify_document(&headers, Claims::md5_only)?;
-    let (bucket, key) = (input.bucket, input.key);
+    let claims = Claims::md5_only(request)?;
+    let document = document::read::<CompletedMultipartUpload>(call, body, claims, MAX_PARTS as usize).await?;
     let completion = Completion {
-        upload: UploadName::new(&bucket, &key, input.upload_id)?,
-        target: Target::new(bucket.clone(), key.clone(), &headers)?,
-        parts: listed_parts(input.multipart_upload.and_then(|upload| upload.parts).unwrap_or_default())?,
-        checksum: claimed_checksum(&headers)?,
-        kind: input.checksum_type,
-        len: input.mpu_object_size,
+        upload: UploadName::of(request)?,
+        target: Target::of(request)?,
+        parts: listed_parts(document.root.and_then(|upload| upload.parts).unwrap_or_default())?,
+        checksum: Claims::of(request)?.into_claimed(),
+        kind: request.header("x-amz-checksum-type")?.map(|kind| kind.to_owned().into()),
+        len: request.header_number("x-amz-mp-object-size")?,
     };
-    let object = call.transact(move |txn| completion.apply(txn)).await?;
+    let (object, passed) = call.change(move |txn| completion.apply(txn)).await?;
     let output = CompleteMultipartUploadOutput {
-        location: Some(request.uri.path().into()),
-        bucket: Some(bucket),
-        key: Some(key),
+        location: Some(format!(
+            "https://{}{}",
+            request.header("host").ok().flatten().unwrap_or_default(),
+            request.raw_path
+        )),
+        bucket: Some(request.bucket.clone()),
+        key: Some(legible(&request.key)),
         e_tag: Some(object.etag()),
         checksum_type: object.checksum().map(Checksum::kind),
         ..Default::default()
     };
-    Ok(S3Response::new(with_checksum!(output, object.checksum())))
-}
-
-fn claimed_checksum(headers: &HeaderMap) -> Result<Option<(Algorithm, String)>> {
-    let Some(algorithm) = Claims::of(headers)?.algorithm else { return Ok(None) };
-    Ok(header(headers, algorithm.header())?.map(|value| (algorithm, value.to_owned())))
+    Ok(passed.reply(reply::xml(&with_checksum!(output, object.checksum()))))
 }
 
 fn listed_parts(parts: Vec<CompletedPart>) -> Result<Vec<ListedPart>> {
@@ -96,8 +93,8 @@ impl Completion {
         let (mut content, mut parts) = (Content::default(), Vec::new());
         for (index, listed) in self.parts.iter().enumerate() {
             let name = names::part(&self.upload.id, listed.number);
-            let Some(part) = txn.metadata(&name)?.map(Object::from).filter(|part| listed.describes(part))
-            else {
+            let part = txn.metadata(&name)?.map(|file| Object::new(txn, file));
+            let Some(part) = part.filter(|part| listed.describes(part)) else {
                 refuse!(InvalidPart, "part {} is missing, or has another ETag or checksum", listed.number)
             };
             if part.file.len < MIN_PART_BYTES && index + 1 < self.parts.len() {
@@ -106,7 +103,7 @@ impl Completion {
             content.append(txn.content(&name)?);
             parts.push(part);
         }
-        if self.len.is_some_and(|len| len as u64 != content.len()) {
+        if self.len.is_some_and(|len| len != content.len()) {
             refuse!(InvalidRequest, "the parts hold {} bytes, not x-amz-mp-object-size", content.len());
         }
         let summary = Summary {
@@ -115,7 +112,12 @@ impl Completion {
             multipart: Some(Multipart { id: self.upload.id.clone(), parts: parts.len() }),
         };
         remove_upload(txn, &self.upload.file)?;
-        self.target.put(txn, &content, summary.labels(&plan.headers))
+        let is_even = parts[..parts.len() - 1].iter().all(|part| part.file.len == parts[0].file.len);
+        self.target.put(
+            txn,
+            &content,
+            multipart_labels(&summary, is_even.then_some(parts[0].file.len), &plan.headers),
+        )
     }
 
     /// Clients send this request again when its answer is lost, and must then be told that it worked.

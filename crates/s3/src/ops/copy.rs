@@ -2,20 +2,20 @@
 
 use std::ops;
 
-use futures::TryStreamExt;
-use hyper::HeaderMap;
-use keelbox_enclave::files::{Content, FileTxn, Labels, View};
-use s3s::{S3Request, S3Response, dto::*};
+use keelbox_enclave::files::{FileTxn, Labels};
+use s3s::dto::*;
 
-use super::{Answer, multipart::PartTarget, write::Target};
+use super::{multipart::PartTarget, write::Target};
 use crate::{
-    call::Call,
+    call::{Call, Passed, Reply},
     checksum::{Algorithm, Checksum, with_checksum},
     conditions::Conditions,
-    error::{Failure, Result, refuse},
+    error::{Result, refuse, unavailable},
     names,
     object::{Headers, Object, Summary, encode_label},
-    receive::store,
+    receive::rewrite,
+    reply,
+    request::Request,
 };
 
 struct Source {
@@ -25,7 +25,10 @@ struct Source {
 }
 
 impl Source {
-    fn new(source: CopySource, headers: &HeaderMap) -> Result<Self> {
+    fn of(request: &Request) -> Result<Self> {
+        let Ok(source) = CopySource::parse(request.header("x-amz-copy-source")?.unwrap_or_default()) else {
+            refuse!(InvalidArgument, "x-amz-copy-source must be a bucket and a key, escaped as in a URL")
+        };
         match source {
             CopySource::Bucket { bucket, key, version_id }
                 if version_id.as_deref().is_none_or(|id| id == "null") =>
@@ -33,7 +36,7 @@ impl Source {
                 Ok(Self {
                     bucket: bucket.into(),
                     key: key.into(),
-                    conditions: Conditions::of_copy_source(headers)?,
+                    conditions: Conditions::of_copy_source(&request.headers)?,
                 })
             }
             _ => refuse!(NotImplemented, "the source of a copy must be a bucket and a key, with no version"),
@@ -51,25 +54,26 @@ impl Source {
     }
 }
 
-pub async fn copy_object(call: &Call, request: S3Request<CopyObjectInput>) -> Answer<CopyObjectOutput> {
-    let S3Request { input, headers, .. } = request;
-    let source = Source::new(input.copy_source, &headers)?;
-    let target = Target::new(input.bucket, input.key, &headers)?;
-    let replaces =
-        input.metadata_directive.is_some_and(|directive| directive.as_str() == MetadataDirective::REPLACE);
-    let attributes = if replaces { Some(encode_label(&Headers::of(&headers)?)) } else { None };
-    let algorithm = Algorithm::asked_in(&headers, "x-amz-checksum-algorithm")?;
-    if (&source.bucket, &source.key) == (&target.bucket, &target.key) && !replaces && algorithm.is_none() {
+pub async fn copy_object(call: &Call, request: &Request) -> Result<Reply> {
+    let (source, target, headers) = (Source::of(request)?, Target::of(request)?, &request.headers);
+    let replaces = request.header("x-amz-metadata-directive")? == Some(MetadataDirective::REPLACE);
+    let attributes = if replaces { Some(encode_label(&Headers::of(headers)?)) } else { None };
+    let algorithm = Algorithm::asked_in(headers, "x-amz-checksum-algorithm")?;
+    let asks_for_storage = ["x-amz-storage-class", "x-amz-server-side-encryption"]
+        .iter()
+        .any(|name| headers.contains_key(*name));
+    let is_a_change = replaces || algorithm.is_some() || asks_for_storage;
+    if (&source.bucket, &source.key) == (&target.bucket, &target.key) && !is_a_change {
         refuse!(InvalidRequest, "copying an object to itself must replace its metadata or its checksum");
     }
     let relabel = move |labels: Labels| Labels {
         attributes: attributes.clone().unwrap_or(labels.attributes),
         ..labels
     };
-    let copy = if algorithm.is_some() {
+    let (copy, passed) = if algorithm.is_some() {
         copy_with_new_checksum(call, source, target, algorithm, relabel).await?
     } else {
-        call.transact(move |txn| {
+        call.change(move |txn| {
             let labels = relabel(source.find(txn)?.file.labels);
             let content = txn.content(&source.name())?;
             target.put(txn, &content, labels)
@@ -82,8 +86,7 @@ pub async fn copy_object(call: &Call, request: S3Request<CopyObjectInput>) -> An
         checksum_type: copy.checksum().map(Checksum::kind),
         ..Default::default()
     };
-    let copy_object_result = Some(with_checksum!(result, copy.checksum()));
-    Ok(S3Response::new(CopyObjectOutput { copy_object_result, ..Default::default() }))
+    Ok(passed.reply(reply::xml(&with_checksum!(result, copy.checksum()))))
 }
 
 /// Reads the source to hash it, and stores what it read if the source is still the same.
@@ -93,10 +96,10 @@ async fn copy_with_new_checksum(
     target: Target,
     algorithm: Option<Algorithm>,
     relabel: impl Fn(Labels) -> Labels + Send + Sync + 'static,
-) -> Result<Object> {
+) -> Result<(Object, Passed)> {
     let source = std::sync::Arc::new(source);
-    let (hashed, view) = call
-        .transact({
+    let ((hashed, view), _) = call
+        .read({
             let (source, target) = (source.clone(), target.clone());
             move |txn| {
                 let file = source.find(txn)?.file;
@@ -105,45 +108,36 @@ async fn copy_with_new_checksum(
             }
         })
         .await?;
-    let (content, summary) = rewrite(call, view, hashed.len, algorithm).await?;
-    call.transact(move |txn| {
+    let (content, digests) = rewrite(call, view, algorithm).await?;
+    let summary = Summary::from(digests);
+    call.change(move |txn| {
         let file = source.find(txn)?.file;
         // Otherwise an object copied to itself could undo a write that was acknowledged meanwhile.
         if (file.id, file.revision) != (hashed.id, hashed.revision) {
-            return Err(crate::error::unavailable("TRYAGAIN", "the source changed during the copy").into());
+            return Err(unavailable("TRYAGAIN", "the source changed during the copy").into());
         }
         target.put(txn, &content, relabel(Labels { summary: encode_label(&summary), ..file.labels }))
     })
     .await
 }
 
-pub async fn upload_part_copy(
-    call: &Call,
-    request: S3Request<UploadPartCopyInput>,
-) -> Answer<UploadPartCopyOutput> {
-    let S3Request { input, headers, .. } = request;
-    let source = Source::new(input.copy_source, &headers)?;
-    let target = PartTarget::new(&input.bucket, &input.key, input.upload_id, input.part_number)?;
-    let range = input.copy_source_range;
-    let (view, len, algorithm) = call
-        .transact({
-            let target = target.clone();
-            move |txn| {
-                let range = source_range(range.as_deref(), source.find(txn)?.file.len)?;
-                let len = range.end - range.start;
-                Ok((txn.view(&source.name(), range)?, len, target.foresee(txn, len)?))
-            }
-        })
-        .await?;
-    let (content, summary) = rewrite(call, view, len, algorithm).await?;
-    let part = target.put(call, content, summary).await?;
+pub async fn upload_part_copy(call: &Call, request: &Request) -> Result<Reply> {
+    let (source, target) = (Source::of(request)?, PartTarget::of(request)?);
+    let (range, foreseen) = (request.header("x-amz-copy-source-range")?.map(String::from), target.clone());
+    let look = move |txn: &mut FileTxn| {
+        let range = source_range(range.as_deref(), source.find(txn)?.file.len)?;
+        let view = txn.view(&source.name(), range)?;
+        Ok((foreseen.foresee(txn, view.len())?, view))
+    };
+    let ((algorithm, view), _) = call.read(look).await?;
+    let (content, digests) = rewrite(call, view, algorithm).await?;
+    let (part, passed) = target.put(call, content, digests).await?;
     let result = CopyPartResult {
         e_tag: Some(part.etag()),
         last_modified: Some(part.modified()),
         ..Default::default()
     };
-    let copy_part_result = Some(with_checksum!(result, part.checksum()));
-    Ok(S3Response::new(UploadPartCopyOutput { copy_part_result, ..Default::default() }))
+    Ok(passed.reply(reply::xml(&with_checksum!(result, part.checksum()))))
 }
 
 fn source_range(asked: Option<&str>, len: u64) -> Result<ops::Range<u64>> {
@@ -156,15 +150,4 @@ fn source_range(asked: Option<&str>, len: u64) -> Result<ops::Range<u64>> {
             refuse!(InvalidArgument, "the range must be bytes=first-last, within the source's {len} bytes")
         }
     }
-}
-
-async fn rewrite(
-    call: &Call,
-    view: View,
-    len: u64,
-    algorithm: Option<Algorithm>,
-) -> Result<(Content, Summary)> {
-    let bytes = call.session.files().reader(view).map_err(Failure::from);
-    let (content, digests) = store(call, bytes, len, algorithm).await?;
-    Ok((content, digests.into()))
 }

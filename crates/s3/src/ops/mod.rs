@@ -5,53 +5,46 @@ mod complete;
 mod copy;
 mod listing;
 pub mod multipart;
+mod page;
 mod read;
 mod write;
 
-use std::sync::Arc;
+use s3s::dto::Owner;
 
-use s3s::{S3, S3Request, S3Response, S3Result, dto::*};
+use crate::{
+    call::{Call, Reply},
+    error::Result,
+    operation::Operation,
+    receive::Payload,
+    request::Request,
+};
 
-use crate::{call::Call, error::Result};
-
-type Answer<T> = Result<S3Response<T>>;
-
-pub struct Operations(pub Arc<Call>);
-
-macro_rules! operations {
-    ($($module:ident::$name:ident($input:ty) -> $output:ty;)*) => {
-        #[async_trait::async_trait]
-        impl S3 for Operations {
-            $(async fn $name(&self, request: S3Request<$input>) -> S3Result<S3Response<$output>> {
-                Ok($module::$name(&self.0, request).await?)
-            })*
-        }
-    };
-}
-
-operations! {
-    buckets::create_bucket(CreateBucketInput) -> CreateBucketOutput;
-    buckets::delete_bucket(DeleteBucketInput) -> DeleteBucketOutput;
-    buckets::head_bucket(HeadBucketInput) -> HeadBucketOutput;
-    buckets::get_bucket_location(GetBucketLocationInput) -> GetBucketLocationOutput;
-    buckets::get_bucket_versioning(GetBucketVersioningInput) -> GetBucketVersioningOutput;
-    listing::list_buckets(ListBucketsInput) -> ListBucketsOutput;
-    listing::list_objects(ListObjectsInput) -> ListObjectsOutput;
-    listing::list_objects_v2(ListObjectsV2Input) -> ListObjectsV2Output;
-    listing::list_multipart_uploads(ListMultipartUploadsInput) -> ListMultipartUploadsOutput;
-    read::get_object(GetObjectInput) -> GetObjectOutput;
-    read::head_object(HeadObjectInput) -> HeadObjectOutput;
-    read::get_object_tagging(GetObjectTaggingInput) -> GetObjectTaggingOutput;
-    write::put_object(PutObjectInput) -> PutObjectOutput;
-    write::delete_object(DeleteObjectInput) -> DeleteObjectOutput;
-    write::delete_objects(DeleteObjectsInput) -> DeleteObjectsOutput;
-    copy::copy_object(CopyObjectInput) -> CopyObjectOutput;
-    copy::upload_part_copy(UploadPartCopyInput) -> UploadPartCopyOutput;
-    multipart::create_multipart_upload(CreateMultipartUploadInput) -> CreateMultipartUploadOutput;
-    multipart::upload_part(UploadPartInput) -> UploadPartOutput;
-    multipart::list_parts(ListPartsInput) -> ListPartsOutput;
-    multipart::abort_multipart_upload(AbortMultipartUploadInput) -> AbortMultipartUploadOutput;
-    complete::complete_multipart_upload(CompleteMultipartUploadInput) -> CompleteMultipartUploadOutput;
+pub async fn run(operation: Operation, call: &Call, request: &Request, body: Payload) -> Result<Reply> {
+    match operation {
+        Operation::ListBuckets => listing::list_buckets(call, request).await,
+        Operation::CreateBucket => buckets::create_bucket(call, request, body).await,
+        Operation::DeleteBucket => buckets::delete_bucket(call, request).await,
+        Operation::HeadBucket => buckets::head_bucket(call, request).await,
+        Operation::GetBucketLocation => buckets::get_bucket_location(call, request).await,
+        Operation::GetBucketVersioning => buckets::get_bucket_versioning(call, request).await,
+        Operation::GetBucketAcl | Operation::GetObjectAcl => buckets::get_acl(call, request).await,
+        Operation::ListObjects => listing::list_objects(call, request).await,
+        Operation::ListObjectsV2 => listing::list_objects_v2(call, request).await,
+        Operation::ListMultipartUploads => listing::list_multipart_uploads(call, request).await,
+        Operation::DeleteObjects => write::delete_objects(call, request, body).await,
+        Operation::GetObject => read::get_object(call, request).await,
+        Operation::HeadObject => read::head_object(call, request).await,
+        Operation::GetObjectTagging => read::get_object_tagging(call, request).await,
+        Operation::PutObject => write::put_object(call, request, body).await,
+        Operation::CopyObject => copy::copy_object(call, request).await,
+        Operation::DeleteObject => write::delete_object(call, request).await,
+        Operation::CreateMultipartUpload => multipart::create_multipart_upload(call, request).await,
+        Operation::UploadPart => multipart::upload_part(call, request, body).await,
+        Operation::UploadPartCopy => copy::upload_part_copy(call, request).await,
+        Operation::ListParts => multipart::list_parts(call, request).await,
+        Operation::CompleteMultipartUpload => complete::complete_multipart_upload(call, request, body).await,
+        Operation::AbortMultipartUpload => multipart::abort_multipart_upload(call, request).await,
+    }
 }
 
 /// The tenant owns everything in it.

@@ -1,20 +1,27 @@
 //! Multipart uploads, up to their completion. Each part is a file, kept like any other once acknowledged.
 
-use keelbox_enclave::files::{Content, FileError, FileTxn, Labels};
-use s3s::{S3Request, S3Response, dto::*};
+use std::time::Duration;
+
+use futures::TryStreamExt;
+use keelbox_enclave::files::{Content, Entry, FileError, FileTxn, Labels};
+use s3s::dto::*;
 use serde::{Deserialize, Serialize};
 
-use super::{Answer, listing::page_size, owner, write::with_checksum_headers};
+use super::{owner, page::page_size, write::stored};
 use crate::{
-    call::Call,
-    checksum::{self, Algorithm, with_checksum},
-    error::{Result, refuse},
+    call::{Call, Passed, Reply},
+    checksum::{self, Algorithm, Digests, Hashers, with_checksum},
+    error::{Result, header_value, refuse},
     names,
-    object::{Headers, Object, Summary, decode_label, encode_label, require_bucket},
-    receive::{Upload, require_room},
+    object::{Headers, Object, Summary, credible, decode_label, encode_label, require_bucket},
+    receive::{Payload, Upload, require_room},
+    reply::{self, legible},
+    request::Request,
 };
 
 pub const MAX_PARTS: i32 = 10_000;
+/// How many uploads are searched for the one whose key a listing could not spell.
+const MAX_LOOKALIKES: usize = 10_000;
 
 /// What an upload will make, kept in the attributes of its file.
 #[derive(Serialize, Deserialize)]
@@ -40,7 +47,11 @@ pub struct UploadName {
 }
 
 impl UploadName {
-    pub fn new(bucket: &str, key: &str, id: String) -> Result<Self> {
+    pub fn of(request: &Request) -> Result<Self> {
+        Self::new(&request.bucket, &request.key, request.parameter("uploadId").unwrap_or_default().to_owned())
+    }
+
+    fn new(bucket: &str, key: &str, id: String) -> Result<Self> {
         if id.len() != names::UPLOAD_ID_BYTES || !id.bytes().all(|byte| byte.is_ascii_hexdigit()) {
             refuse!(NoSuchUpload, "no such upload");
         }
@@ -66,13 +77,24 @@ impl UploadName {
     }
 }
 
-/// Removes the upload whose file has this name, with its parts.
-pub fn remove_upload(txn: &mut FileTxn, name: &[u8]) -> std::result::Result<(), FileError> {
-    let parts = names::parts(&names::id_of_upload(name));
-    for part in txn.list(&parts, b"", MAX_PARTS as usize)? {
+/// The key of the upload with this id, which a listing has shown as `shown`. They differ if the key has a character
+/// that XML cannot carry.
+pub fn key_shown_as(txn: &mut FileTxn, bucket: &str, shown: &str, id: &str) -> Result<String> {
+    let Some((start, _)) = shown.split_once(char::REPLACEMENT_CHARACTER) else { return Ok(shown.into()) };
+    let (root, suffix) = (names::uploads(bucket), format!("\0{id}"));
+    let uploads = txn.list(&[&root, start.as_bytes()].concat(), b"", MAX_LOOKALIKES)?;
+    let mut keys =
+        uploads.iter().filter_map(|it| str::from_utf8(&it.name[root.len()..]).ok()?.strip_suffix(&suffix));
+    Ok(keys.find(|key| legible(key) == shown).unwrap_or(shown).into())
+}
+
+/// Removes the upload whose file has this name, with its parts, and counts those files.
+pub fn remove_upload(txn: &mut FileTxn, name: &[u8]) -> std::result::Result<usize, FileError> {
+    let parts = txn.list(&names::parts(&names::id_of_upload(name)), b"", MAX_PARTS as usize)?;
+    for part in &parts {
         txn.remove(&part.name)?;
     }
-    txn.remove(name).map(drop)
+    txn.remove(name).map(|_| parts.len() + 1)
 }
 
 /// The part that a request writes.
@@ -83,11 +105,11 @@ pub struct PartTarget {
 }
 
 impl PartTarget {
-    pub fn new(bucket: &str, key: &str, id: String, number: i32) -> Result<Self> {
-        if !(1..=MAX_PARTS).contains(&number) {
-            refuse!(InvalidArgument, "a part's number must be from 1 to {MAX_PARTS}");
-        }
-        Ok(Self { file: names::part(&id, number), upload: UploadName::new(bucket, key, id)? })
+    pub fn of(request: &Request) -> Result<Self> {
+        let Some(number @ 1..=MAX_PARTS) = request.number("partNumber")? else {
+            refuse!(InvalidArgument, "a part's number must be from 1 to {MAX_PARTS}")
+        };
+        UploadName::of(request).map(|upload| Self { file: names::part(&upload.id, number), upload })
     }
 
     /// Fails now, before `len` bytes are stored, if putting them would. Returns the checksum that they need.
@@ -98,25 +120,42 @@ impl PartTarget {
         Ok(algorithm)
     }
 
-    pub async fn put(self, call: &Call, content: Content, summary: Summary) -> Result<Object> {
-        let labels = Labels { summary: encode_label(&summary), ..Labels::default() };
-        call.transact(move |txn| {
-            let plan = self.upload.plan(txn)?;
-            self.upload.touch(txn, &plan)?;
-            Ok(txn.put(&self.file, &content, labels.clone())?.into())
-        })
-        .await
+    pub async fn put(self, call: &Call, content: Content, mut digests: Digests) -> Result<(Object, Passed)> {
+        loop {
+            let computed = digests.checksum.as_ref().map(|checksum| checksum.algorithm);
+            let labels = Labels { summary: encode_label(&Summary::from(digests)), ..Labels::default() };
+            let (target, bytes) = (self.clone(), content.clone());
+            let put = move |txn: &mut FileTxn| {
+                let plan = target.upload.plan(txn)?;
+                match (plan.algorithm, computed) {
+                    (Some(needed), None) => return Ok(Err(needed)),
+                    (Some(needed), Some(sent)) if needed != sent => {
+                        refuse!(InvalidRequest, "the upload was created with {}", needed.header())
+                    }
+                    _ => target.upload.touch(txn, &plan)?,
+                }
+                let file = txn.put(&target.file, &bytes, labels.clone())?;
+                Ok(Ok(Object::new(txn, file)))
+            };
+            // A client that asks for a checksum nearly always names it again with each part.
+            let mut hashers = match call.change(put).await? {
+                (Ok(part), passed) => return Ok((part, passed)),
+                (Err(needed), _) => Hashers::new(Some(needed)),
+            };
+            let mut reader = call.session.files().reader(content.view());
+            while let Some(piece) = reader.try_next().await? {
+                hashers.update_in_steps(&piece).await;
+            }
+            digests = hashers.finish();
+        }
     }
 }
 
-pub async fn create_multipart_upload(
-    call: &Call,
-    request: S3Request<CreateMultipartUploadInput>,
-) -> Answer<CreateMultipartUploadOutput> {
-    let CreateMultipartUploadInput { bucket, key, checksum_type, .. } = request.input;
+pub async fn create_multipart_upload(call: &Call, request: &Request) -> Result<Reply> {
     let algorithm = Algorithm::asked_in(&request.headers, "x-amz-checksum-algorithm")?;
+    let checksum_type = request.header("x-amz-checksum-type")?;
     let is_of_whole = match checksum_type {
-        Some(kind) => kind.as_str() == ChecksumType::FULL_OBJECT,
+        Some(kind) => kind == ChecksumType::FULL_OBJECT,
         None => algorithm == Some(Algorithm::Crc64Nvme),
     };
     if is_of_whole && algorithm.and_then(Algorithm::crc).is_none() {
@@ -124,68 +163,61 @@ pub async fn create_multipart_upload(
     }
     let plan = Plan { headers: Headers::of(&request.headers)?, algorithm, is_of_whole };
     // The time comes first, so that a key's uploads are listed in the order in which they began.
-    let machine = call.session.machine();
-    let id = format!("{:012x}{}", machine.wall_time().as_millis(), hex::encode(machine.random::<10>()));
-    let upload = UploadName::new(&bucket, &key, id.clone())?;
-    let output = CreateMultipartUploadOutput {
-        bucket: Some(bucket),
-        key: Some(key),
-        upload_id: Some(id),
-        checksum_algorithm: algorithm.map(Algorithm::name),
-        checksum_type: plan.kind(),
-        ..Default::default()
-    };
-    call.transact(move |txn| {
-        require_bucket(txn, &upload.bucket)?;
-        upload.touch(txn, &plan)
-    })
-    .await?;
-    Ok(S3Response::new(output))
+    let random = hex::encode(call.session.machine().random::<10>());
+    let id = format!("{:012x}{random}", call.now().await?.as_millis());
+    let upload = UploadName::new(&request.bucket, &request.key, id.clone())?;
+    let (bucket, key) = (Some(request.bucket.clone()), Some(legible(&request.key)));
+    let mut response =
+        reply::xml(&CreateMultipartUploadOutput { bucket, key, upload_id: Some(id), ..Default::default() });
+    if let Some((algorithm, kind)) = algorithm.zip(plan.kind()) {
+        response.headers_mut().insert("x-amz-checksum-algorithm", header_value(algorithm.name().as_str()));
+        response.headers_mut().insert("x-amz-checksum-type", header_value(kind.as_str()));
+    }
+    let create =
+        move |txn: &mut FileTxn| require_bucket(txn, &upload.bucket).and_then(|()| upload.touch(txn, &plan));
+    Ok(call.change(create).await?.1.reply(response))
 }
 
 /// When the upload with this id began.
-pub fn initiated(id: &str) -> Option<Timestamp> {
+pub fn initiated(id: &str, now: Duration) -> Option<Timestamp> {
     let millis = u64::from_str_radix(id.get(..12)?, 16).ok()?;
-    Some((std::time::UNIX_EPOCH + std::time::Duration::from_millis(millis)).into())
+    Some((std::time::UNIX_EPOCH + credible(Duration::from_millis(millis), now)).into())
 }
 
-pub async fn upload_part(call: &Call, request: S3Request<UploadPartInput>) -> Answer<UploadPartOutput> {
-    let S3Request { input, headers, trailing_headers, .. } = request;
-    let target = PartTarget::new(&input.bucket, &input.key, input.upload_id, input.part_number)?;
-    let mut upload = Upload::new(&headers, input.body, trailing_headers)?;
+pub async fn upload_part(call: &Call, request: &Request, body: Payload) -> Result<Reply> {
+    let (target, upload) = (PartTarget::of(request)?, Upload::new(request, body)?);
     let (foreseen, len) = (target.clone(), upload.len);
-    upload.claims.require(call.glance(move |txn| foreseen.foresee(txn, len)).await?)?;
-    let (content, digests) = upload.receive(call).await?;
-    let part = target.put(call, content, digests.into()).await?;
-    Ok(with_checksum_headers(UploadPartOutput { e_tag: Some(part.etag()), ..Default::default() }, &part))
+    let (content, digests) = upload.receive(call, move |txn| foreseen.foresee(txn, len).map(drop)).await?;
+    let (part, passed) = target.put(call, content, digests).await?;
+    Ok(passed.reply(stored(&part)))
 }
 
-pub async fn abort_multipart_upload(
-    call: &Call,
-    request: S3Request<AbortMultipartUploadInput>,
-) -> Answer<AbortMultipartUploadOutput> {
-    let upload = UploadName::new(&request.input.bucket, &request.input.key, request.input.upload_id)?;
-    call.transact(move |txn| {
+pub async fn abort_multipart_upload(call: &Call, request: &Request) -> Result<Reply> {
+    let (UploadName { bucket, id, .. }, key) = (UploadName::of(request)?, request.key.clone());
+    let abort = move |txn: &mut FileTxn| {
+        let upload = UploadName::new(&bucket, &key_shown_as(txn, &bucket, &key, &id)?, id.clone())?;
         upload.plan(txn)?;
         Ok(remove_upload(txn, &upload.file)?)
-    })
-    .await?;
-    Ok(S3Response::new(AbortMultipartUploadOutput::default()))
+    };
+    Ok(call.change(abort).await?.1.reply(reply::no_content()))
 }
 
-pub async fn list_parts(call: &Call, request: S3Request<ListPartsInput>) -> Answer<ListPartsOutput> {
-    let ListPartsInput { bucket, key, upload_id, max_parts, part_number_marker, .. } = request.input;
-    let upload = UploadName::new(&bucket, &key, upload_id.clone())?;
-    let limit = page_size(max_parts)?;
+pub async fn list_parts(call: &Call, request: &Request) -> Result<Reply> {
+    let (upload, limit) = (UploadName::of(request)?, page_size(request, "max-parts")?);
+    let (upload_id, part_number_marker) = (upload.id.clone(), request.number::<i32>("part-number-marker")?);
     let prefix = names::parts(&upload_id);
-    let prefix_bytes = prefix.len();
     let from = names::part(&upload_id, part_number_marker.unwrap_or(0).clamp(0, MAX_PARTS) + 1);
-    let (plan, entries) =
-        call.transact(move |txn| Ok((upload.plan(txn)?, txn.list(&prefix, &from, limit + 1)?))).await?;
+    let look = move |txn: &mut FileTxn| {
+        let (plan, entries) = (upload.plan(txn)?, txn.list(&prefix, &from, limit + 1)?);
+        let number = |entry: &Entry| String::from_utf8_lossy(&entry.name[prefix.len()..]).parse().ok();
+        Ok((
+            plan,
+            entries.into_iter().map(|it| (number(&it), Object::new(txn, it.metadata))).collect::<Vec<_>>(),
+        ))
+    };
+    let ((plan, entries), passed) = call.read(look).await?;
     let is_truncated = entries.len() > limit;
-    let describe = |entry: keelbox_enclave::files::Entry| {
-        let part_number = String::from_utf8_lossy(&entry.name[prefix_bytes..]).parse().ok();
-        let part = Object::from(entry.metadata);
+    let describe = |(part_number, part): (Option<i32>, Object)| {
         let (e_tag, last_modified, size) =
             (Some(part.etag()), Some(part.modified()), Some(part.file.len as i64));
         with_checksum!(
@@ -194,9 +226,11 @@ pub async fn list_parts(call: &Call, request: S3Request<ListPartsInput>) -> Answ
         )
     };
     let parts: Vec<Part> = entries.into_iter().take(limit).map(describe).collect();
-    Ok(S3Response::new(ListPartsOutput {
-        bucket: Some(bucket),
-        key: Some(key),
+    Ok(passed.reply(reply::xml(&ListPartsOutput {
+        bucket: Some(request.bucket.clone()),
+        key: Some(legible(&request.key)),
+        initiator: Some(Initiator { display_name: owner(call).display_name, id: owner(call).id }),
+        storage_class: Some(StorageClass::from_static(StorageClass::STANDARD)),
         upload_id: Some(upload_id),
         owner: Some(owner(call)),
         checksum_algorithm: plan.algorithm.map(Algorithm::name),
@@ -207,5 +241,5 @@ pub async fn list_parts(call: &Call, request: S3Request<ListPartsInput>) -> Answ
         is_truncated: Some(is_truncated),
         parts: Some(parts),
         ..Default::default()
-    }))
+    })))
 }

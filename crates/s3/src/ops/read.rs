@@ -2,39 +2,49 @@
 
 use std::ops;
 
-use futures::StreamExt;
+use futures::{StreamExt, TryStreamExt};
+use http_body_util::StreamBody;
 use hyper::{
-    HeaderMap,
+    HeaderMap, StatusCode,
+    body::Frame,
     header::{ACCEPT_RANGES, CONTENT_LENGTH, CONTENT_RANGE, ETAG, HeaderValue, LAST_MODIFIED},
 };
-use s3s::{S3Error, S3ErrorCode, S3Request, S3Response, dto::*, s3_error};
+use keelbox_enclave::{Traffic, files::FileTxn};
+use s3s::{Body, S3Error, S3ErrorCode, dto::*, s3_error};
 
-use super::Answer;
+use super::buckets::if_exists;
 use crate::{
-    call::Call,
+    call::{Call, Reply},
     conditions::{self, Conditions},
-    error::{Result, header, header_value, set_header},
+    error::{Result, custom, header_value, refuse, set_header},
     names,
-    object::Object,
-    screen,
+    object::{KEPT_HEADERS, Object, date_header},
+    reply::{self, Response},
+    request::Request,
 };
 
 /// What `GET` and `HEAD` ask for.
 struct Query {
     conditions: Conditions,
     range: Option<Range>,
+    part: Option<u32>,
     if_range: Option<String>,
     wants_checksum: bool,
 }
 
 impl Query {
-    fn of<T>(request: &S3Request<T>, range: Option<Range>) -> Result<Self> {
+    fn of(request: &Request) -> Result<Self> {
+        let (range, part) = (request.header("range")?, request.number("partNumber")?);
+        if range.is_some() && part.is_some() {
+            refuse!(InvalidRequest, "a read can have a Range or a partNumber, but not both");
+        }
         Ok(Self {
             conditions: Conditions::of(&request.headers)?,
-            range,
-            if_range: header(&request.headers, "if-range")?.map(String::from),
-            wants_checksum: request.headers.contains_key("x-amz-checksum-mode")
-                || screen::parameter(&request.uri, "x-amz-checksum-mode").is_some(),
+            // As in S3, several ranges or a bad one get the whole object, with a status that says so.
+            range: range.and_then(|range| Range::parse(range).ok()),
+            part,
+            if_range: request.header("if-range")?.map(String::from),
+            wants_checksum: request.headers.contains_key("x-amz-checksum-mode"),
         })
     }
 
@@ -44,6 +54,9 @@ impl Query {
             let mut not_modified = S3Error::new(S3ErrorCode::NotModified);
             not_modified.set_headers(validators(object));
             return Err(not_modified.into());
+        }
+        if let Some(number) = self.part {
+            return part(object, number);
         }
         // A date is too coarse to prove that nothing has changed, so it gets the whole object.
         let is_unchanged = self.if_range.as_ref().is_none_or(|tag| conditions::names(tag, object));
@@ -64,6 +77,11 @@ impl Query {
         headers.extend(validators(object));
         headers.insert(ACCEPT_RANGES, HeaderValue::from_static("bytes"));
         headers.insert(CONTENT_LENGTH, part.map_or(object.file.len, |part| part.end - part.start).into());
+        if let Some(upload) =
+            object.summary.as_ref().and_then(|it| it.multipart.as_ref()).filter(|_| self.part.is_some())
+        {
+            headers.insert("x-amz-mp-parts-count", upload.parts.into());
+        }
         if let Some(part) = part {
             let range = format!("bytes {}-{}/{}", part.start, part.end - 1, object.file.len);
             headers.insert(CONTENT_RANGE, header_value(&range));
@@ -74,74 +92,87 @@ impl Query {
     }
 }
 
-fn validators(object: &Object) -> HeaderMap {
-    let mut date = Vec::new();
-    let modified = object.modified().format(TimestampFormat::HttpDate, &mut date);
-    let modified = modified.ok().and_then(|()| HeaderValue::try_from(date).ok());
-    [(ETAG, object.etag().to_http_header().ok()), (LAST_MODIFIED, modified)]
-        .into_iter()
-        .filter_map(|(name, value)| Some((name, value?)))
-        .collect()
-}
-
-/// Lets the `response-*` parameters of a request replace the object's own headers.
-fn apply_overrides<T>(request: &S3Request<T>, headers: &mut HeaderMap) {
-    for name in crate::object::KEPT_HEADERS {
-        let value = screen::parameter(&request.uri, &["response-", name].concat());
-        if let Some(value) = value.and_then(|value| HeaderValue::try_from(&*value).ok()) {
-            headers.insert(name, value);
-        }
+/// Where a part lies. An object that was not uploaded in parts has one.
+fn part(object: &Object, number: u32) -> Result<Option<ops::Range<u64>>> {
+    let upload = object.summary.as_ref().and_then(|summary| summary.multipart.as_ref());
+    let (parts, len) = (upload.map_or(1, |upload| upload.parts) as u64, object.file.len);
+    if !(1..=parts).contains(&number.into()) {
+        let message = format!("the object's parts are 1 to {parts}");
+        return Err(custom("InvalidPartNumber", StatusCode::RANGE_NOT_SATISFIABLE, message).into());
+    }
+    let Some(part_bytes) = object.part_bytes().or((parts == 1).then_some(len)) else {
+        refuse!(NotImplemented, "the sizes of this object's parts were not kept; read it by Range")
+    };
+    let start = u64::from(number - 1) * part_bytes;
+    match start..if u64::from(number) == parts { len } else { start + part_bytes } {
+        _ if len == 0 => Ok(None),
+        range if range.is_empty() => refuse!(InvalidRange, "the part is empty"),
+        range => Ok(Some(range)),
     }
 }
 
-pub async fn get_object(call: &Call, request: S3Request<GetObjectInput>) -> Answer<GetObjectOutput> {
-    let query = Query::of(&request, request.input.range)?;
-    let (bucket, key) = (request.input.bucket.clone(), request.input.key.clone());
-    let (mut headers, len, view) = call
-        .transact(move |txn| {
-            let object = Object::existing(txn, &bucket, &key)?;
-            let part = query.select(&object)?;
-            let headers = query.headers(&object, part.as_ref());
-            let range = part.unwrap_or(0..object.file.len);
-            Ok((headers, range.end - range.start, txn.view(&names::object(&bucket, &key), range)?))
-        })
-        .await?;
-    apply_overrides(&request, &mut headers);
-    let permit = call.admit_transfer(len).await?;
-    // A failure in the first piece, and so in any small object, can still be told as a status. A later one
-    // breaks the connection off short of its `Content-Length`.
-    let mut reader = call.session.files().reader(view);
-    let first = reader.next().await.transpose()?;
-    let body = futures::stream::iter(first.map(Ok)).chain(reader).inspect(move |_| {
-        let _held = &permit;
-    });
-    let output = GetObjectOutput {
-        body: Some(StreamingBlob::wrap(body)),
-        content_range: header(&headers, "content-range")?.map(String::from),
-        ..Default::default()
-    };
-    Ok(S3Response::with_headers(output, headers))
+fn validators(object: &Object) -> HeaderMap {
+    HeaderMap::from_iter([(ETAG, object.etag_header()), (LAST_MODIFIED, date_header(object.file.modified))])
 }
 
-pub async fn head_object(call: &Call, request: S3Request<HeadObjectInput>) -> Answer<HeadObjectOutput> {
-    let query = Query::of(&request, request.input.range)?;
-    let (bucket, key) = (request.input.bucket.clone(), request.input.key.clone());
-    let mut headers = call
-        .transact(move |txn| {
-            let object = Object::existing(txn, &bucket, &key)?;
-            Ok(query.headers(&object, query.select(&object)?.as_ref()))
-        })
-        .await?;
-    apply_overrides(&request, &mut headers);
-    Ok(S3Response::with_headers(HeadObjectOutput::default(), headers))
+/// The `response-*` parameters of a request, which replace the object's own headers.
+fn overrides(request: &Request) -> Result<HeaderMap> {
+    let mut headers = HeaderMap::new();
+    for name in
+        KEPT_HEADERS.into_iter().filter(|name| !name.starts_with("x-amz-") && !request.parameters.is_empty())
+    {
+        let Some(value) = request.option(&["response-", name].concat()) else { continue };
+        let Ok(value) = HeaderValue::from_bytes(value.as_bytes()) else {
+            refuse!(InvalidArgument, "response-{name} cannot have a control character")
+        };
+        headers.insert(name, value);
+    }
+    Ok(headers)
+}
+
+fn response(mut headers: HeaderMap, overrides: HeaderMap, body: Body) -> Response {
+    let mut response = Response::new(body);
+    if headers.contains_key(CONTENT_RANGE) {
+        *response.status_mut() = StatusCode::PARTIAL_CONTENT;
+    }
+    headers.extend(overrides);
+    *response.headers_mut() = headers;
+    response
+}
+
+pub async fn get_object(call: &Call, request: &Request) -> Result<Reply> {
+    let (query, overrides) = (Query::of(request)?, overrides(request)?);
+    let (bucket, key) = (request.bucket.clone(), request.key.clone());
+    let look = move |txn: &mut FileTxn| {
+        let object = Object::existing(txn, &bucket, &key)?;
+        let part = query.select(&object)?;
+        let headers = query.headers(&object, part.as_ref());
+        Ok((headers, txn.view(&names::object(&bucket, &key), part.unwrap_or(0..object.file.len))?))
+    };
+    let ((headers, view), passed) = call.read(look).await?;
+    // A failure in the first piece, and so in any small object, can still be told as a status. A later one
+    // breaks the connection off short of its `Content-Length`.
+    let (session, mut reader) = (call.session.clone(), call.session.files().reader(view));
+    let first = reader.next().await.transpose()?;
+    let frames = futures::stream::iter(first.map(Ok)).chain(reader).map_ok(move |piece| {
+        session.count(Traffic { sent_bytes: piece.len() as u64, ..Traffic::default() });
+        Frame::data(piece)
+    });
+    Ok(passed.reply(response(headers, overrides, Body::http_body(StreamBody::new(frames)))))
+}
+
+pub async fn head_object(call: &Call, request: &Request) -> Result<Reply> {
+    let (query, overrides) = (Query::of(request)?, overrides(request)?);
+    let (bucket, key) = (request.bucket.clone(), request.key.clone());
+    let look = move |txn: &mut FileTxn| {
+        let object = Object::existing(txn, &bucket, &key)?;
+        Ok(query.headers(&object, query.select(&object)?.as_ref()))
+    };
+    let (headers, passed) = call.read(look).await?;
+    Ok(passed.reply(response(headers, overrides, Body::empty())))
 }
 
 /// No object has tags, since setting them is refused. The aws CLI asks before a large copy.
-pub async fn get_object_tagging(
-    call: &Call,
-    request: S3Request<GetObjectTaggingInput>,
-) -> Answer<GetObjectTaggingOutput> {
-    let GetObjectTaggingInput { bucket, key, .. } = request.input;
-    call.transact(move |txn| Object::existing(txn, &bucket, &key)).await?;
-    Ok(S3Response::new(GetObjectTaggingOutput::default()))
+pub async fn get_object_tagging(call: &Call, request: &Request) -> Result<Reply> {
+    if_exists(call, request, reply::xml(&GetObjectTaggingOutput::default())).await
 }

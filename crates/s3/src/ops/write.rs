@@ -1,18 +1,20 @@
 //! Putting and deleting objects.
 
-use hyper::HeaderMap;
+use hyper::header::ETAG;
 use keelbox_enclave::files::{Content, FileTxn, Labels};
-use s3s::{S3Error, S3Request, S3Response, dto::*};
+use s3s::{S3Error, dto::*};
 
-use super::Answer;
 use crate::{
-    call::Call,
+    call::{Call, Reply},
     checksum::Claims,
     conditions::Conditions,
+    document,
     error::{Failure, Result, refuse},
     names::{self, MAX_KEY_BYTES},
     object::{Headers, Object, Summary, require_bucket},
-    receive::{SMALL_BODY_BYTES, Upload, require_room},
+    receive::{Payload, Upload, require_room},
+    reply::{self, Response, legible},
+    request::Request,
 };
 
 const MAX_DELETED_KEYS: usize = 1000;
@@ -26,8 +28,9 @@ pub struct Target {
 }
 
 impl Target {
-    pub fn new(bucket: String, key: String, headers: &HeaderMap) -> Result<Self> {
-        Ok(Self { bucket, key, conditions: Conditions::of(headers)? })
+    pub fn of(request: &Request) -> Result<Self> {
+        let (bucket, key) = (request.bucket.clone(), request.key.clone());
+        Ok(Self { bucket, key, conditions: Conditions::of_write(&request.headers)? })
     }
 
     /// The object that would be replaced, if the conditions allow it.
@@ -45,7 +48,8 @@ impl Target {
 
     pub fn put(&self, txn: &mut FileTxn, content: &Content, labels: Labels) -> Result<Object> {
         self.check(txn)?;
-        Ok(txn.put(&names::object(&self.bucket, &self.key), content, labels)?.into())
+        let file = txn.put(&names::object(&self.bucket, &self.key), content, labels)?;
+        Ok(Object::new(txn, file))
     }
 
     fn delete(&self, txn: &mut FileTxn) -> Result<()> {
@@ -56,49 +60,45 @@ impl Target {
     }
 }
 
-pub async fn put_object(call: &Call, request: S3Request<PutObjectInput>) -> Answer<PutObjectOutput> {
-    let S3Request { input, headers, trailing_headers, .. } = request;
-    let target = Target::new(input.bucket, input.key, &headers)?;
-    let kept = Headers::of(&headers)?;
-    let upload = Upload::new(&headers, input.body, trailing_headers)?;
-    if upload.len > SMALL_BODY_BYTES {
-        let (target, len) = (target.clone(), upload.len);
-        call.glance(move |txn| target.foresee(txn, len)).await?;
-    }
-    let (content, digests) = upload.receive(call).await?;
+pub async fn put_object(call: &Call, request: &Request, body: Payload) -> Result<Reply> {
+    let (target, kept, upload) =
+        (Target::of(request)?, Headers::of(&request.headers)?, Upload::new(request, body)?);
+    let (foreseen, len) = (target.clone(), upload.len);
+    let (content, digests) = upload.receive(call, move |txn| foreseen.foresee(txn, len)).await?;
     let labels = Summary::from(digests).labels(&kept);
-    let object = call.transact(move |txn| target.put(txn, &content, labels.clone())).await?;
-    Ok(with_checksum_headers(PutObjectOutput { e_tag: Some(object.etag()), ..Default::default() }, &object))
+    let (object, passed) = call.change(move |txn| target.put(txn, &content, labels.clone())).await?;
+    Ok(passed.reply(stored(&object)))
 }
 
-pub fn with_checksum_headers<T>(output: T, object: &Object) -> S3Response<T> {
-    let mut response = S3Response::new(output);
+/// The answer to an upload of an object or a part.
+pub fn stored(object: &Object) -> Response {
+    let mut response = reply::empty();
+    response.headers_mut().insert(ETAG, object.etag_header());
     if let Some(checksum) = object.checksum() {
-        checksum.add_to(&mut response.headers);
+        checksum.add_to(response.headers_mut());
     }
     response
 }
 
-pub async fn delete_object(call: &Call, request: S3Request<DeleteObjectInput>) -> Answer<DeleteObjectOutput> {
-    let target = Target::new(request.input.bucket, request.input.key, &request.headers)?;
-    call.transact(move |txn| target.delete(txn)).await?;
-    Ok(S3Response::new(DeleteObjectOutput::default()))
+pub async fn delete_object(call: &Call, request: &Request) -> Result<Reply> {
+    let target = Target::of(request)?;
+    Ok(call.change(move |txn| target.delete(txn)).await?.1.reply(reply::no_content()))
 }
 
-pub async fn delete_objects(
-    call: &Call,
-    request: S3Request<DeleteObjectsInput>,
-) -> Answer<DeleteObjectsOutput> {
-    call.verify_document(&request.headers, Claims::of)?;
-    let DeleteObjectsInput { bucket, delete: Delete { objects, quiet }, .. } = request.input;
-    if objects.len() > MAX_DELETED_KEYS {
-        refuse!(MalformedXML, "one request can delete at most {MAX_DELETED_KEYS} keys");
-    }
-    call.transact(move |txn| {
+pub async fn delete_objects(call: &Call, request: &Request, body: Payload) -> Result<Reply> {
+    // One more child says whether to be quiet.
+    let document = document::read::<Delete>(call, body, Claims::of(request)?, MAX_DELETED_KEYS + 1).await?;
+    let Some(Delete { objects, quiet }) = document.root.filter(|root| root.objects.len() <= MAX_DELETED_KEYS)
+    else {
+        refuse!(MalformedXML, "the body must list at most {MAX_DELETED_KEYS} keys")
+    };
+    let bucket = request.bucket.clone();
+    let delete = move |txn: &mut FileTxn| {
         require_bucket(txn, &bucket)?;
         let (mut deleted, mut errors) = (Vec::new(), Vec::new());
         for object in &objects {
-            let key = Some(object.key.clone());
+            // An answer that does not parse would say that the whole request had failed.
+            let key = Some(legible(&object.key));
             match delete_listed(txn, &bucket, object) {
                 Ok(()) if quiet == Some(true) => {}
                 Ok(()) => deleted.push(DeletedObject { key, ..Default::default() }),
@@ -106,10 +106,10 @@ pub async fn delete_objects(
                 Err(failure) => return Err(failure),
             }
         }
-        let (deleted, errors) = (Some(deleted), Some(errors));
-        Ok(S3Response::new(DeleteObjectsOutput { deleted, errors, ..Default::default() }))
-    })
-    .await
+        Ok(DeleteObjectsOutput { deleted: Some(deleted), errors: Some(errors), ..Default::default() })
+    };
+    let (outcome, passed) = call.change(delete).await?;
+    Ok(passed.reply(reply::xml(&outcome)))
 }
 
 fn delete_listed(txn: &mut FileTxn, bucket: &str, object: &ObjectIdentifier) -> Result<()> {

@@ -1,0 +1,105 @@
+//! The XML documents in requests' bodies.
+
+use quick_xml::{
+    Reader, Writer,
+    events::{BytesText, Event},
+};
+use s3s::xml::{Deserialize, Deserializer};
+
+use crate::{
+    call::Call,
+    checksum::{Claims, Hashers},
+    error::{Result, refuse},
+    receive::Payload,
+};
+
+/// Enough for 1,000 keys to delete, each escaped throughout.
+const MAX_DOCUMENT_BYTES: u64 = 8 << 20;
+/// Up to this size a document is parsed where it arrives.
+const SHORT_BYTES: usize = 16 << 10;
+/// What the parsed form of one child of the root takes, beside its text.
+const ITEM_BYTES: usize = 512;
+
+/// A parsed document. It holds the tenant's memory for what is made of it, until the request ends.
+pub struct Document<T> {
+    /// `None` for an empty body.
+    pub root: Option<T>,
+    pub _charge: keelbox_enclave::Charge,
+}
+
+/// Reads a document whose root has at most `max_items` children.
+pub async fn read<T>(
+    call: &Call,
+    mut payload: Payload,
+    claims: Claims,
+    max_items: usize,
+) -> Result<Document<T>>
+where
+    T: for<'xml> Deserialize<'xml> + Send + 'static,
+{
+    let too_long =
+        || refuse!(MaxMessageLengthExceeded, "an XML body is limited to {MAX_DOCUMENT_BYTES} bytes");
+    if payload.len().is_some_and(|len| len > MAX_DOCUMENT_BYTES) {
+        return too_long();
+    }
+    // The text, its tidied copy and the parsed strings, and the items, of which none is shorter than a tag.
+    let cost = |len: usize| 3 * len + ITEM_BYTES * max_items.min(len / 4);
+    let share = call.session.share();
+    let declared = payload.len().unwrap_or(0) as usize;
+    let (mut charge, mut text) = (share.charge(cost(declared)).await?, Vec::with_capacity(declared));
+    while let Some(data) = payload.next().await? {
+        let len = text.len() + data.len();
+        if len as u64 > MAX_DOCUMENT_BYTES {
+            return too_long();
+        } else if len > declared {
+            charge.resize(cost(len) + len).await?;
+        }
+        text.extend_from_slice(&data);
+    }
+    let (trailers, is_short) = (payload.finish()?, text.len() <= SHORT_BYTES);
+    let job = move || {
+        let mut hashers = Hashers::new(claims.algorithm);
+        hashers.update(&text);
+        claims.verify(&hashers.finish(), &trailers)?;
+        let root = (!text.is_empty()).then(|| parse(&text, max_items)).transpose()?;
+        Ok(Document { root, _charge: charge })
+    };
+    if is_short { job() } else { share.compute(job).await? }
+}
+
+pub fn parse<T: for<'xml> Deserialize<'xml>>(text: &[u8], max_items: usize) -> Result<T> {
+    let text = tidy(text, max_items)?;
+    let mut deserializer = Deserializer::new(&text);
+    match T::deserialize(&mut deserializer).and_then(|root| deserializer.expect_eof().map(|()| root)) {
+        Ok(root) => Ok(root),
+        Err(error) => refuse!(MalformedXML, "the body is not the XML that this operation takes: {error}"),
+    }
+}
+
+/// Bounds the document's shape, and turns its CDATA sections into text. `s3s` would drop them, and what is left
+/// of a key may name another object.
+fn tidy(text: &[u8], max_items: usize) -> Result<Vec<u8>> {
+    const MAX_DEPTH: usize = 8;
+    let (mut reader, mut writer) = (Reader::from_reader(text), Writer::new(Vec::with_capacity(text.len())));
+    let (mut depth, mut items) = (0, 0);
+    loop {
+        let Ok(event) = reader.read_event() else { refuse!(MalformedXML, "the body is not well-formed XML") };
+        items += usize::from(depth == 1 && matches!(event, Event::Start(_) | Event::Empty(_)));
+        depth = depth + usize::from(matches!(event, Event::Start(_)))
+            - usize::from(matches!(event, Event::End(_)));
+        let written = match event {
+            _ if items > max_items => refuse!(MalformedXML, "the body lists more items than one request can"),
+            _ if depth > MAX_DEPTH => refuse!(MalformedXML, "the body is nested too deeply"),
+            Event::Eof => return Ok(writer.into_inner()),
+            Event::CData(data) => match str::from_utf8(&data) {
+                Ok(data) => writer.write_event(Event::Text(BytesText::new(data))),
+                Err(_) => refuse!(MalformedXML, "the body must be UTF-8"),
+            },
+            other => writer.write_event(other),
+        };
+        written.expect("a vector takes any bytes");
+        if writer.get_ref().len() > text.len() + SHORT_BYTES {
+            refuse!(MalformedXML, "too much of the body is in CDATA sections; escape the text instead");
+        }
+    }
+}

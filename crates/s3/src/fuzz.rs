@@ -1,0 +1,56 @@
+//! The parsers of requests, with no server around them. Public only so that they can be fuzzed.
+
+use bytes::Bytes;
+use s3s::dto::{CompletedMultipartUpload, CreateBucketConfiguration, Delete};
+
+use crate::{
+    document, error::Result, operation::Operation, payload::Decoder, request::Request, signature::Claim,
+};
+
+/// What a request is understood as.
+#[derive(Debug, PartialEq, Eq)]
+pub struct Understood {
+    /// The operation, bucket and key.
+    pub target: String,
+    /// Their names, with those that came in the URL. Anybody may add the hash of a body, so that is left out.
+    pub amz_headers: Vec<String>,
+    pub data: Vec<u8>,
+}
+
+/// Takes a request as a connection would, with its body in pieces. `None` is any refusal.
+pub fn understand(request: hyper::Request<&[u8]>, secret: &str, piece_bytes: usize) -> Option<Understood> {
+    let (head, body) = request.into_parts();
+    let understand = || -> Result<Understood> {
+        let mut request = Request::parse(&head)?;
+        let verified = Claim::take_from(&mut request)?.verify(&request, secret)?;
+        let _ = verified.validity.check(keelbox_enclave::LedgerTime::MAX);
+        let target = format!("{:?} {} {}", Operation::of(&request)?, request.bucket, request.key);
+        let (mut decoder, mut data) = (Decoder::new(&request, verified.chunks)?, Vec::new());
+        for mut piece in body.chunks(piece_bytes).map(Bytes::copy_from_slice) {
+            while let Some(next) = decoder.next(&mut piece)? {
+                data.extend_from_slice(&next);
+            }
+        }
+        decoder.finish()?;
+        let amz = request
+            .headers
+            .iter()
+            .filter(|(name, _)| name.as_str().starts_with("x-amz-") && *name != "x-amz-content-sha256");
+        let mut amz_headers: Vec<_> = amz.map(|(name, _)| name.to_string()).collect();
+        amz_headers.sort();
+        amz_headers.dedup();
+        Ok(Understood { target, amz_headers, data })
+    };
+    understand().ok()
+}
+
+/// How many items each kind of document has, if the text is one.
+pub fn count_items(text: &[u8], max_items: usize) -> [Option<usize>; 3] {
+    [
+        document::parse::<Delete>(text, max_items).ok().map(|root| root.objects.len()),
+        document::parse::<CompletedMultipartUpload>(text, max_items)
+            .ok()
+            .map(|root| root.parts.map_or(0, |it| it.len())),
+        document::parse::<CreateBucketConfiguration>(text, max_items).ok().map(|_| 0),
+    ]
+}

@@ -1,0 +1,92 @@
+"""What a signature covers, and the ways in which clients make one."""
+
+import email.utils
+import os
+from contextlib import closing
+from typing import Any
+
+import pytest
+from botocore.config import Config
+from fleet import Fleet, Tenant
+from s3 import BUCKET, MIB, Store
+
+TARGET = f"/{BUCKET}/key"
+SIGNERS = pytest.mark.parametrize("config", [None, Config(signature_version="s3v4")], ids=["default", "v4"])
+
+
+@pytest.fixture
+def store(fleet: Fleet, tenant: Tenant) -> Store:
+    return Store.with_bucket(fleet, tenant)
+
+
+def test_no_spelling_of_the_authorization_lets_an_unsigned_header_in(store: Store) -> None:
+    store.put("private", b"private")
+    signed = store.signed("PUT", TARGET)
+    fields, decoy = (
+        signed["Authorization"].split(" ", 1)[1],
+        "SignedHeaders=host;x-amz-copy-source;x-amz-date",
+    )
+    for spelling in [f" {fields}", f",{decoy} {fields}", f" {decoy}, {fields}", f" {fields}, {decoy}"]:
+        headers = {"Authorization": f"AWS4-HMAC-SHA256{spelling}", "x-amz-copy-source": f"{BUCKET}/private"}
+        assert store.send("PUT", TARGET, signed | headers, b"")[0] in (400, 403)
+    assert store.send("PUT", f"{TARGET}?x-amz-copy-source={BUCKET}/private", signed, b"")[0] == 403
+    assert store.keys() == ["private"]
+
+
+def test_an_escaped_slash_is_the_same_request_and_its_one_chunk_is_streamed(store: Store) -> None:
+    body = os.urandom(20 * MIB)
+    framing = {
+        "X-Amz-Content-SHA256": "STREAMING-UNSIGNED-PAYLOAD-TRAILER",
+        "X-Amz-Decoded-Content-Length": str(len(body)),
+    }
+    signed = store.signed("PUT", TARGET, framing)
+    assert (
+        store.send("PUT", f"/{BUCKET}%2Fkey", signed, b"%x\r\n%b\r\n0\r\n\r\n" % (len(body), body))[0] == 200
+    )
+    assert store.get("key") == body
+    # More than was declared is refused as it comes, and is never waited for.
+    with closing(store.connect()) as connection:
+        endless = store.signed("PUT", TARGET, framing | {"X-Amz-Decoded-Content-Length": "10"})
+        connection.request(
+            "PUT", f"/{BUCKET}%2Fkey", b"40000000\r\n" + bytes(11), endless | {"Content-Length": str(1 << 31)}
+        )
+        assert connection.getresponse().status == 400
+
+
+def test_the_date_can_be_in_the_standard_header_and_the_region_can_be_any_word(store: Store) -> None:
+    signed = store.signed("GET", "/", {"Date": email.utils.formatdate(usegmt=True)}, region="US")
+    assert "X-Amz-Date" not in signed
+    assert store.send("GET", "/", signed)[0] == 200
+
+
+@SIGNERS
+def test_presigned_urls_for_every_kind_of_operation(
+    fleet: Fleet, tenant: Tenant, config: Config | None
+) -> None:
+    store = Store(fleet, tenant, config=config)
+
+    def send(method: str, operation: str, body: bytes | None = None, **options: Any) -> tuple[int, bytes]:
+        url = store.s3.generate_presigned_url(operation, {"Bucket": BUCKET, **options})
+        return store.send(method, url, body=body)
+
+    assert send("PUT", "create_bucket")[0] == send("HEAD", "head_bucket")[0] == 200
+    assert send("PUT", "put_object", b"data", Key="a/b")[0] == 200
+    for listing in ["list_objects", "list_objects_v2"]:
+        assert b"<Key>a/b</Key>" in send("GET", listing, Prefix="a")[1]
+    assert b"LocationConstraint" in send("GET", "get_bucket_location")[1]
+    assert send("POST", "create_multipart_upload", Key="key")[0] == 200
+    assert b"<Key>key</Key>" in send("GET", "list_multipart_uploads")[1]
+    upload = store.s3.list_multipart_uploads(Bucket=BUCKET)["Uploads"][0]["UploadId"]
+    assert send("PUT", "upload_part", b"part", Key="key", UploadId=upload, PartNumber=1)[0] == 200
+    assert b"<Size>4</Size>" in send("GET", "list_parts", Key="key", UploadId=upload)[1]
+    assert send("DELETE", "delete_object", Key="a/b")[0] == send("DELETE", "delete_bucket")[0] == 204
+
+
+def test_the_metadata_in_a_default_presigned_url_is_kept_and_cannot_be_changed(store: Store) -> None:
+    options = {"Metadata": {"colour": "deep blue"}, "ContentType": "text/plain"}
+    url = store.s3.generate_presigned_url("put_object", {"Bucket": BUCKET, "Key": "key", **options})
+    for changed in [url.replace("blue", "red"), f"{url}&x-amz-meta-more=1", f"{url}&X-Amz-Copy-Source=a/b"]:
+        assert store.send("PUT", changed, body=b"data")[0] == 403
+    assert store.send("PUT", url, {"x-amz-meta-colour": "red"}, b"data")[0] == 403
+    assert store.send("PUT", url, body=b"data")[0] == 200
+    assert options.items() <= store.head("key").items()
