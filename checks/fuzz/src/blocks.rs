@@ -3,10 +3,11 @@
 use bytes::Bytes;
 use keelbox_chain::{SegmentId, Version};
 use keelbox_region::format::{
-    commit::{self, Commit, Header, Link, Previous},
+    commit::{self, Checkpoint, Commit, Header, Link, Listed, Previous},
     entry::{self, Payload},
+    filter::KeyHash,
     frame::{self, Place},
-    node::Node,
+    node::{Node, Shape},
 };
 
 pub fn examples() -> Vec<Vec<u8>> {
@@ -15,13 +16,24 @@ pub fn examples() -> Vec<Vec<u8>> {
     entry::push(&mut pointers, b"\0a", Payload::Pointer(place));
     let mut run = Vec::clone(&pointers);
     entry::push(&mut run, b"\0b", Payload::Inline(b"value"));
-    Node::encode(0, &run, &mut leaf);
-    Node::encode(1, &pointers, &mut branch);
+    let shape = Shape { height: 0, in_run: false };
+    Node::encode(shape, &run, &mut leaf);
+    Node::encode(shape.parent(), &pointers, &mut branch);
     entry::push(&mut run, b"\x01c", Payload::Deleted);
+    let (shape, mut run_leaf, mut filtered, mut run_branch) =
+        (Shape { in_run: true, ..shape }, vec![], vec![], vec![]);
+    Node::encode(shape, &run, &mut run_leaf);
+    shape.link(&run, place, &mut filtered);
+    Node::encode(shape.parent(), &filtered, &mut run_branch);
     let id = SegmentId::default();
     let (previous, links) = (Previous::new(&Version::EMPTY, id), vec![Link { number: 1, id, len: 9 }]);
-    let header = Header { number: 1, segment: 1, previous, links, checkpoint: None };
-    vec![leaf, branch, Commit::encode(&header, &run), commit::encode_ending(&[place], &run)]
+    let segments = vec![Listed { link: links[0], live_bytes: 9, holds_nodes: true }];
+    let mut header = Header { number: 1, segment: 1, previous, links, checkpoint: None };
+    let plain = Commit::encode(&header, &run);
+    header.checkpoint.insert(Checkpoint { segments, ..Checkpoint::default() }).tree.levels[1].root =
+        Some(place);
+    let ending = commit::encode_ending(&[place], &run);
+    vec![leaf, branch, run_leaf, run_branch, plain, Commit::encode(&header, &run), ending]
 }
 
 pub fn check(input: &[u8]) {
@@ -36,8 +48,14 @@ pub fn check(input: &[u8]) {
     if let Some(node) = Node::parse(bytes) {
         for index in 0..node.count() {
             let entry = node.entry(index);
-            assert!(entry.size().is_some() && node.route(entry.key) < node.count());
-            assert!(node.level == 0 || Some(node.child(index)) == entry.pointer());
+            assert!((entry.size().is_some() || node.shape.in_run) && node.route(entry.key) < node.count());
+            assert!(node.search_from(index, entry.key).unwrap_or_else(|after| after) <= node.count());
+            if !node.is_leaf() {
+                let has_filter = entry.pointer() != Some(node.child(index));
+                assert!(
+                    node.child_may_hold(index, KeyHash::of(entry.key)) || has_filter && node.shape.in_run
+                );
+            }
         }
     }
 }

@@ -30,6 +30,10 @@ pub struct Config {
     pub max_segment_bytes: u64,
     /// The size of a full tree node.
     pub node_bytes: usize,
+    /// A tree up to this size takes every change in place. A larger one takes scattered changes through sorted runs.
+    pub plain_tree_bytes: u64,
+    /// A sorted run is kept this many times smaller than the level below it.
+    pub run_ratio: u64,
     /// Records and file data up to this size live in the tree's leaves. Larger ones stay where they were written.
     pub inline_bytes: usize,
     /// Commits are folded once they add up to this. A busy tenant waits longer, to fold more at once.
@@ -64,6 +68,8 @@ impl Default for Config {
             min_segment_bytes: MIB,
             max_segment_bytes: 64 * MIB,
             node_bytes: 4096,
+            plain_tree_bytes: 512 * KIB,
+            run_ratio: 12,
             inline_bytes: 64,
             checkpoint_bytes: 512 * KIB,
             step_bytes: 256 * KIB,
@@ -101,6 +107,8 @@ impl Config {
             min_segment_bytes: 2 * KIB,
             max_segment_bytes: 16 * KIB,
             node_bytes: 256,
+            plain_tree_bytes: KIB / 2,
+            run_ratio: 2,
             inline_bytes: 16,
             checkpoint_bytes: KIB,
             step_bytes: KIB,

@@ -1,8 +1,8 @@
 //! Keeps room on the disk for deletes and cleaning.
 //!
 //! Tenants' own writes stop at the reserve. If something else takes the rest, the ballast file is removed,
-//! and its space lets deletes and cleaning go on. A chore frees nothing until it has finished, and may rewrite
-//! a whole tree first, so both grow with the largest tree on the host.
+//! and its space lets deletes and cleaning go on. A chore frees nothing until it has finished, and leaves dead
+//! nodes behind, so both grow with the largest tree on the host.
 
 use std::{
     io,
@@ -56,7 +56,7 @@ impl Headroom {
         self.chore_bytes.load(Relaxed).min(self.total_bytes.load(Relaxed) / 4)
     }
 
-    fn reserve_bytes(&self) -> u64 {
+    pub fn reserve_bytes(&self) -> u64 {
         self.max_reserve_bytes.min(self.total_bytes.load(Relaxed) / 16) + self.chore_bytes()
     }
 

@@ -5,6 +5,7 @@
 
 mod boot;
 mod file;
+mod large;
 mod syncs;
 mod writes;
 
@@ -25,6 +26,11 @@ struct Args {
     inline_bytes: usize,
     #[arg(long, default_value_t = Config::default().node_bytes)]
     node_bytes: usize,
+    /// A size above any tree's turns the sorted runs off.
+    #[arg(long, default_value_t = Config::default().plain_tree_bytes)]
+    plain_tree_bytes: u64,
+    #[arg(long, default_value_t = Config::default().run_ratio)]
+    run_ratio: u64,
     /// 0 makes every tenant fold and clean as early as a quiet one.
     #[arg(long, default_value_t = Config::default().busy_window.as_secs_f64())]
     busy_seconds: f64,
@@ -36,6 +42,8 @@ struct Args {
 enum Case {
     /// Blind writes to random keys, with checkpoints and cleaning.
     Writes(writes::Args),
+    /// The bytes that one large tenant takes to load, overwrite and delete.
+    Large(large::Args),
     /// Opening tenants with nothing in the page cache.
     Boot(boot::Args),
     /// Staging, linking, reading and deleting one large file.
@@ -50,12 +58,15 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
     let config = Config {
         inline_bytes: args.inline_bytes,
         node_bytes: args.node_bytes,
+        plain_tree_bytes: args.plain_tree_bytes,
+        run_ratio: args.run_ratio,
         busy_window: std::time::Duration::from_secs_f64(args.busy_seconds),
         ..Config::default()
     };
     let new_store = || Store::new(Machine::os(), dir.path(), config.clone());
     match args.case {
         Case::Writes(case) => writes::run(&case, &new_store()),
+        Case::Large(case) => large::run(&case, &config, &|it| Store::new(Machine::os(), dir.path(), it)),
         Case::Boot(case) => boot::run(&case, dir.path(), &new_store),
         Case::Syncs(case) => syncs::run(&case, dir.path()),
         Case::File(case) => file::run(&case, &new_store()),

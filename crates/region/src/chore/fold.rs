@@ -1,274 +1,199 @@
-//! The pass that makes a new tree from an old one.
+//! Folding changes into the levels.
 //!
-//! Each step goes down from the root, works from a cursor until its budget is spent, and leaves a whole tree.
-//! Changed neighbours are packed together, so nodes stay nearly full.
+//! Changes that are many for their leaf of the base tree go straight into it. Scattered ones would cost a leaf each,
+//! so they go into the newest sorted run. Either way each is looked up first, which keeps the totals and every
+//! segment's live bytes exact, although the entry that it hides stays in its leaf.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::collections::BTreeMap;
 
-use bytes::Bytes;
-
-use super::{output::Output, sorted};
+use super::draft::{Draft, Edits};
 use crate::{
     Error,
     format::{
-        commit::Summary,
-        entry::{self, Entry, Key, Payload},
+        commit::MAX_LEVELS,
+        entry::{self, Entry, Key, Payload, Size},
         frame::Place,
-        node::Node,
     },
-    region::{state::State, tail::Position},
-    store::cache::Block,
-    tree::Segments,
+    tree::cursor::{Finger, is_below},
 };
 
-/// A chore sweeps for at most this many steps, so that the next tail is not kept waiting.
-const SWEEP_STEPS: u32 = 256;
+/// Reading a node takes a step this many times less than writing one.
+pub const READS_PER_WRITE: u64 = 8;
+
+/// Which changes go straight into the base tree.
+#[derive(Clone, Copy)]
+pub enum Direct {
+    All,
+    /// Those that make up at least this fraction of their leaf, as its denominator.
+    Dense(u64),
+    None,
+}
+
+#[derive(Clone, Copy)]
+pub struct Route {
+    pub direct: Direct,
+    /// The level that takes the other changes.
+    pub run: usize,
+}
 
 pub struct Fold {
-    pub tree: Summary,
-    pub output: Output,
-    /// The change in each segment's live bytes.
-    pub live_changes: BTreeMap<u32, i64>,
-    /// Keys from here on have yet to be swept for pointers into doomed segments.
-    pub sweep: Option<Key>,
-    pub sweep_steps_left: u32,
-    /// With their live bytes when the chore began.
-    doomed: BTreeMap<u32, u64>,
-    segments: Segments,
-    runs: Arc<[Bytes]>,
-    /// The entries to fold. `None` until the first step has sorted them.
-    pending: Option<std::vec::IntoIter<Position>>,
-    node_bytes: usize,
-    step_bytes: u64,
-    /// Where this step began: everything before it is done.
-    cursor: Key,
-    spent_bytes: u64,
-    /// Where this step ran out of budget.
-    stopped: Option<Key>,
+    /// No newer level than this has any entries.
+    pub top: usize,
+    /// The segments that are being emptied, with their live bytes when the chore began.
+    pub doomed: BTreeMap<u32, u64>,
+}
+
+/// What is known of the entry that a change replaces.
+#[derive(Clone, Copy)]
+struct Old {
+    size: Size,
+    pointer: Option<Place>,
+    bytes: usize,
 }
 
 impl Fold {
-    pub fn new(state: &State, runs: Vec<Bytes>, folded: u64, output: Output) -> Self {
-        let doomed = state.table.rows.iter().filter(|(_, row)| row.doomed);
-        let config = &state.store.config;
-        // Each step leaves a dead path from the root behind, which a full disk has little room for.
-        let least_step_bytes = if state.store.headroom.is_full() { 64 * config.node_bytes as u64 } else { 0 };
-        Self {
-            tree: Summary { folded, ..state.tree },
-            output,
-            live_changes: BTreeMap::new(),
-            sweep: state.upkeep.sweep.clone(),
-            sweep_steps_left: SWEEP_STEPS,
-            doomed: doomed.map(|(&number, row)| (number, row.live_bytes)).collect(),
-            segments: state.table.segments.clone(),
-            runs: runs.into(),
-            pending: None,
-            node_bytes: config.node_bytes,
-            step_bytes: config.step_bytes.max(least_step_bytes),
-            cursor: Key::new(),
+    /// Blocking. Folds some of `changes`, which are in key order, and at least one. Returns how many.
+    pub fn step<'a>(
+        &self,
+        draft: &mut Draft,
+        changes: impl Iterator<Item = Entry<'a>> + Clone,
+        route: Route,
+        budget_bytes: u64,
+    ) -> Result<usize, Error> {
+        let mut step = Step {
+            fingers: draft.tree.levels.map(|level| Finger::new(level.root)),
+            edits: Default::default(),
+            last_leaves: [None; MAX_LEVELS],
             spent_bytes: 0,
-            stopped: None,
-        }
-    }
-
-    /// Blocking. Whether the pass is done. The output must be flushed before the next step.
-    pub fn step(&mut self) -> Result<bool, Error> {
-        self.pending.get_or_insert_with(|| sorted::newest_in_order(&self.runs).into_iter());
-        self.output.segments().for_each(|segment| self.segments.insert(segment));
-        let is_emptied =
-            |(number, &live): (_, &u64)| self.live_changes.get(number).unwrap_or(&0) + live as i64 == 0;
-        if self.doomed.iter().all(is_emptied) {
-            self.sweep = None;
-        }
-        self.spent_bytes = 0;
-        let changed = match self.tree.levels[0].root {
-            Some(root) => self.visit(root, None)?,
-            None => self.merge_leaf(&[], None)?.map(|run| (0, run)),
+            fold: self,
+            draft,
         };
-        if let Some((level, run)) = changed {
-            self.tree.levels[0].root = self.new_root(level, run);
-        }
-        let stopped = self.stopped.take();
-        if self.sweep_steps_left > 0 {
-            match (&mut self.sweep, &stopped) {
-                (Some(sweep), Some(stopped)) if *sweep < *stopped => {
-                    sweep.clone_from(stopped);
-                    self.sweep_steps_left -= 1;
-                }
-                (_, Some(_)) => {}
-                (sweep, None) => *sweep = None,
-            }
-        }
-        Ok(stopped.map(|stopped| self.cursor = stopped).is_none())
-    }
-
-    fn new_root(&mut self, mut level: u8, mut run: Vec<u8>) -> Option<Place> {
-        loop {
-            let (_, first) = entry::entries(&run).next()?;
-            if level > 0 && first.raw.len() == run.len() {
-                return first.pointer();
-            }
-            let mut parent = Vec::new();
-            self.pack(level, &mut run, &mut parent);
-            (level, run) = (level.checked_add(1).expect("each level takes twice the writes"), parent);
-        }
-    }
-
-    /// Does the work that falls to a node, whose keys are below `upper`. If the node changes, it is given up,
-    /// and its level and new entries are returned.
-    fn visit(&mut self, place: Place, upper: Option<&[u8]>) -> Result<Option<(u8, Vec<u8>)>, Error> {
-        let node = self.load(&place)?;
-        let run = if node.level == 0 {
-            self.merge_leaf(&node.run, upper)?
-        } else {
-            self.merge_branch(&node, upper)?
-        };
-        let run = run.or_else(|| self.doomed.contains_key(&place.segment).then(|| node.run.to_vec()));
-        if run.is_some() {
-            self.count_node(&place, -1);
-        }
-        Ok(run.map(|run| (node.level, run)))
-    }
-
-    fn merge_branch(&mut self, node: &Node, upper: Option<&[u8]>) -> Result<Option<Vec<u8>>, Error> {
-        // `loose` gathers the entries of changed children that are next to each other.
-        let (mut out, mut loose, mut changed) = (Vec::new(), Vec::new(), false);
-        for index in 0..node.count() {
-            let upper = if index + 1 < node.count() { Some(node.entry(index + 1).key) } else { upper };
-            let child = node.child(index);
-            if self.has_work(upper)
-                && let Some((_, run)) = self.visit(child, upper)?
+        let (mut changes, mut count) = (changes.peekable(), 0);
+        let has_budget =
+            |step: &Step<'_>| step.spent_bytes + step.draft.reader.bytes / READS_PER_WRITE < budget_bytes;
+        while let Some(&first) = changes.peek().filter(|_| count == 0 || has_budget(&step)) {
+            let leaf = step.fingers[0].leaf(&mut step.draft.reader, first.key)?;
+            let (upper, leaf_bytes) = (leaf.upper.map(Key::from_slice), leaf.place.map_or(0, |it| it.len));
+            let in_leaf = |change: &Entry<'_>| is_below(change.key, upper.as_deref());
+            let is_direct =
+                route.is_direct(step.draft, changes.clone().take_while(in_leaf), leaf_bytes.into());
+            // The budget may end a leaf's changes early only once they have paid for that leaf.
+            let paid_bytes = budget_bytes.max(step.spent_bytes + 2 * u64::from(leaf_bytes) + 1);
+            while let Some(change) =
+                changes.next_if(|change| in_leaf(change) && step.spent_bytes < paid_bytes)
             {
-                loose.extend_from_slice(&run);
-                changed = true;
-            } else if (1..self.node_bytes / 3).contains(&loose.len()) {
-                loose.extend_from_slice(&self.load(&child)?.run);
-                self.count_node(&child, -1);
-            } else {
-                self.pack(node.level - 1, &mut loose, &mut out);
-                out.extend_from_slice(node.entry(index).raw);
+                step.take(change, if is_direct { 0 } else { route.run })?;
+                count += 1;
             }
         }
-        self.pack(node.level - 1, &mut loose, &mut out);
-        Ok(changed.then_some(out))
+        step.edits.into_iter().enumerate().try_for_each(|(level, edits)| draft.edit(level, edits))?;
+        Ok(count)
     }
+}
 
-    /// Whether there is something to do below `upper`, now that everything before this child is done.
-    fn has_work(&self, upper: Option<&[u8]>) -> bool {
-        let sweeps = |from: &Key| self.sweep_steps_left > 0 && is_below(from, upper);
-        self.stopped.is_none()
-            && (self.sweep.as_ref().is_some_and(sweeps) || self.next(&self.runs, upper).is_some())
+impl Route {
+    fn is_direct<'a>(
+        &self,
+        draft: &Draft,
+        mut changes: impl Iterator<Item = Entry<'a>>,
+        leaf_bytes: u64,
+    ) -> bool {
+        let ratio = match self.direct {
+            Direct::All => return true,
+            Direct::Dense(ratio) => ratio,
+            Direct::None => return false,
+        };
+        // A deletion is short, but changes as much of a leaf as any other entry.
+        let usual_bytes = || draft.tree.node_bytes() / draft.tree.totals.keys().max(1) as u64;
+        let mut bytes = 0;
+        changes.any(|change| {
+            bytes += if change.is_deletion() { usual_bytes() } else { change.raw.len() as u64 };
+            bytes * ratio >= leaf_bytes
+        })
     }
+}
 
-    fn next<'a>(&self, runs: &'a [Bytes], upper: Option<&[u8]>) -> Option<Entry<'a>> {
-        let entry = self.pending.as_ref()?.as_slice().first()?.entry(runs);
-        is_below(entry.key, upper).then_some(entry)
-    }
+struct Step<'a> {
+    fold: &'a Fold,
+    draft: &'a mut Draft,
+    fingers: [Finger; MAX_LEVELS],
+    edits: [Edits; MAX_LEVELS],
+    /// The leaf of each level that was last charged for.
+    last_leaves: [Option<Place>; MAX_LEVELS],
+    spent_bytes: u64,
+}
 
-    fn merge_leaf(&mut self, run: &[u8], upper: Option<&[u8]>) -> Result<Option<Vec<u8>>, Error> {
-        let runs = self.runs.clone();
-        let (mut out, mut changed) = (Vec::with_capacity(run.len() + run.len() / 4), false);
-        let mut olds = entry::entries(run).map(|(_, entry)| entry).peekable();
-        let mut next = self.next(&runs, upper);
-        loop {
-            let (key, takes_old, new) = match (olds.peek(), next) {
-                (None, None) => break,
-                (Some(old), None) => (old.key, true, None),
-                (None, Some(new)) => (new.key, false, Some(new)),
-                (Some(old), Some(new)) => match old.key.cmp(new.key) {
-                    std::cmp::Ordering::Less => (old.key, true, None),
-                    order => (new.key, order.is_eq(), Some(new)),
-                },
-            };
-            if self.spent_bytes >= self.step_bytes && key > &self.cursor[..] {
-                self.stopped = Some(Key::from_slice(key));
-                olds.for_each(|old| out.extend_from_slice(old.raw));
-                break;
+impl Step<'_> {
+    /// Plans for `change` to become the newest entry of its key, in level `target`.
+    fn take(&mut self, change: Entry<'_>, target: usize) -> Result<(), Error> {
+        let (key, mut old) = (change.key, None);
+        for level in (target + 1..=self.fold.top).rev() {
+            if let Some(found) = self.find(level, key)? {
+                old = old.or(Some(found));
+                self.charge(level, key)?;
+                self.edits[level].remove(key);
             }
-            let old = olds.next_if(|_| takes_old);
-            match (old, new) {
-                (Some(old), None) => changed |= self.keep(old, &mut out)?,
-                (_, None) => unreachable!("the key came from one side"),
-                (old, Some(new)) => {
-                    self.replace(old, new, &mut out)?;
-                    changed |= old.is_some() || new.size().is_some();
-                    self.pending.as_mut().and_then(Iterator::next);
-                    next = self.next(&runs, upper);
-                }
+        }
+        let in_target = self.find(target, key)?;
+        old = old.or(in_target);
+        let mut below = None;
+        for level in (0..target).rev() {
+            if below.is_none() && (old.is_none() || change.is_deletion()) {
+                below = self.find(level, key)?;
             }
         }
-        self.spent_bytes += run.len() as u64;
-        Ok(changed.then_some(out))
-    }
-
-    fn replace(&mut self, old: Option<Entry<'_>>, new: Entry<'_>, out: &mut Vec<u8>) -> Result<(), Error> {
-        self.tree.totals.replace(new.key, old.and_then(|old| old.size()), new.size());
-        if let Some(place) = old.and_then(|old| old.pointer()) {
-            self.count(&place, -1);
-        }
-        if let Some(place) = new.pointer() {
-            self.count(&place, 1);
-        }
-        if old.is_none() {
-            self.spent_bytes += new.raw.len() as u64;
-        }
-        if new.size().is_some() {
-            self.keep(new, out)?;
+        self.account(change, old.or(below));
+        if !change.is_deletion() || below.is_some_and(|below| below.size.is_some()) {
+            self.charge(target, key)?;
+            self.put(change, target)?;
+        } else if in_target.is_some() {
+            self.charge(target, key)?;
+            self.edits[target].remove(key);
         }
         Ok(())
     }
 
-    /// Copies a leaf entry, and says whether its value had to move.
-    fn keep(&mut self, entry: Entry<'_>, out: &mut Vec<u8>) -> Result<bool, Error> {
-        let Some(from) = entry.pointer().filter(|place| self.doomed.contains_key(&place.segment)) else {
-            out.extend_from_slice(entry.raw);
-            return Ok(false);
-        };
-        let to = self.output.value(&self.segments.get(&from)?.read(&from)?, &from);
-        self.count(&from, -1);
-        self.count(&to, 1);
-        self.spent_bytes += to.frame_bytes();
-        entry::push(out, entry.key, Payload::Pointer(to));
-        Ok(true)
+    fn find(&mut self, level: usize, key: &[u8]) -> Result<Option<Old>, Error> {
+        let found = self.fingers[level].find(&mut self.draft.reader, key)?;
+        Ok(found.map(|entry| Old { size: entry.size(), pointer: entry.pointer(), bytes: entry.raw.len() }))
     }
 
-    /// Empties `run` into evenly filled nodes, and appends an entry for each to `parent`.
-    fn pack(&mut self, level: u8, run: &mut Vec<u8>, parent: &mut Vec<u8>) {
-        let mut rest = &run[..];
-        while !rest.is_empty() {
-            let target = rest.len().div_ceil(rest.len().div_ceil(self.node_bytes));
-            // Two entries at least on each side of a cut. With fewer before it, a tree of long keys would never
-            // narrow to a root. With fewer after it, every new key could split every level, and add one.
-            let mut starts = entry::entries(rest).skip(2).map(|(at, _)| at as usize);
-            let cut = starts.find(|&at| at >= target).filter(|_| starts.next().is_some());
-            let (node, later) = rest.split_at(cut.unwrap_or(rest.len()));
-            let place = self.output.node(level, node);
-            self.count_node(&place, 1);
-            entry::push(parent, Entry::at(node, 0).key, Payload::Pointer(place));
-            rest = later;
+    /// Counts the leaf that an edit will rewrite.
+    fn charge(&mut self, level: usize, key: &[u8]) -> Result<(), Error> {
+        let place = self.fingers[level].leaf(&mut self.draft.reader, key)?.place;
+        if std::mem::replace(&mut self.last_leaves[level], place) != place {
+            self.spent_bytes += place.map_or(0, |place| place.frame_bytes());
         }
-        run.clear();
+        Ok(())
     }
 
-    fn load(&mut self, place: &Place) -> Result<Arc<Node>, Error> {
-        let segment = self.segments.get(place)?;
-        match segment.cached(place) {
-            Some(Block::Node(node)) => Ok(node),
-            _ => segment.read_node(place),
+    fn account(&mut self, change: Entry<'_>, old: Option<Old>) {
+        let old = old.filter(|old| old.size.is_some());
+        self.draft.tree.totals.replace(change.key, old.and_then(|old| old.size), change.size());
+        let new_bytes = if change.is_deletion() { 0 } else { change.raw.len() };
+        self.draft.hidden_change += old.map_or(0, |old| old.bytes) as i64 - new_bytes as i64;
+        if let Some(place) = old.and_then(|old| old.pointer) {
+            self.draft.count(&place, -1);
         }
     }
 
-    fn count(&mut self, place: &Place, sign: i64) {
-        *self.live_changes.entry(place.segment).or_default() += sign * place.frame_bytes() as i64;
+    /// A value in a doomed segment is moved on the way.
+    fn put(&mut self, change: Entry<'_>, level: usize) -> Result<(), Error> {
+        self.spent_bytes += change.raw.len() as u64;
+        match change.pointer() {
+            Some(from) if self.fold.doomed.contains_key(&from.segment) => {
+                let to = self.draft.output.value(&self.draft.reader.segments.get(&from)?.read(&from)?, &from);
+                self.draft.count(&to, 1);
+                self.spent_bytes += to.frame_bytes();
+                let mut moved = Vec::with_capacity(change.raw.len());
+                entry::push(&mut moved, change.key, Payload::Pointer(to));
+                self.edits[level].put(Entry::at(&moved, 0));
+            }
+            pointer => {
+                pointer.iter().for_each(|place| self.draft.count(place, 1));
+                self.edits[level].put(change);
+            }
+        }
+        Ok(())
     }
-
-    fn count_node(&mut self, place: &Place, sign: i64) {
-        self.count(place, sign);
-        self.tree.levels[0].node_bytes =
-            self.tree.levels[0].node_bytes.saturating_add_signed(sign * place.frame_bytes() as i64);
-    }
-}
-
-fn is_below(key: &[u8], upper: Option<&[u8]>) -> bool {
-    upper.is_none_or(|upper| key < upper)
 }

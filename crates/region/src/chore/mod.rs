@@ -1,18 +1,24 @@
 //! Checkpoints and cleaning.
 //!
-//! Both are one pass over the tree in key order. It folds in the tail, and moves every node and value that it
-//! meets in a doomed segment. So cleaning never reads a dead block, and needs no pointers back from values to
-//! keys. The result takes effect as an ordinary commit.
+//! A chore folds the tail into a draft of the next checkpoint, keeps the sorted runs small, and moves what is live out
+//! of doomed segments. The result takes effect as an ordinary commit.
 
+mod agenda;
+mod draft;
 mod fold;
 mod output;
 pub mod policy;
+mod push;
 mod sorted;
+mod sweep;
 
 use std::{mem, sync::atomic::Ordering::Relaxed};
 
 pub use self::policy::Upkeep;
-use self::{fold::Fold, output::Output};
+use self::{
+    agenda::Agenda,
+    output::{Output, Stream},
+};
 use crate::{Chunk, Error, Extent, Region};
 
 pub struct Step {
@@ -24,7 +30,7 @@ pub struct Step {
 /// A checkpoint, perhaps with cleaning. Dropping it abandons it, and a later one starts over.
 pub struct Chore {
     region: Region,
-    fold: Fold,
+    agenda: Agenda,
     outcome: Option<Result<(), Error>>,
     finished: bool,
 }
@@ -37,17 +43,16 @@ impl Region {
         if !policy::plan(state, idle) {
             return None;
         }
-        let (tail, folded) = state.folding.get_or_insert_with(|| {
+        state.folding.get_or_insert_with(|| {
             let next = state.tail.successor();
             (mem::replace(&mut state.tail, next), state.head.number)
         });
-        let (runs, folded) = (tail.runs.clone(), *folded);
         state.tail_was_read = false;
         state.store.running_chores.fetch_add(1, Relaxed);
         let output = Output::new(self.clone(), state);
         Some(Chore {
             region: self.clone(),
-            fold: Fold::new(state, runs, folded, output),
+            agenda: Agenda::new(state, output),
             outcome: None,
             finished: false,
         })
@@ -58,17 +63,18 @@ impl Region {
         assert!(std::sync::Arc::ptr_eq(&self.0, &chore.region.0), "a chore belongs to one region");
         assert_eq!(chore.outcome, Some(Ok(())), "only a chore that is done can be finished");
         let mut state = self.0.state.lock();
-        let added = chore.fold.output.segments().map(|segment| {
-            state.table.list(segment, segment.written(), 0);
+        let Agenda { draft, progress, .. } = &mut chore.agenda;
+        let added = draft.output.segments().map(|(segment, stream)| {
+            state.table.list(segment, segment.written(), 0).holds_nodes = *stream != Stream::Values;
             Extent { segment: segment.id, len: segment.written() }
         });
         let added = added.collect();
-        for (number, change) in &chore.fold.live_changes {
+        for (number, change) in &draft.live_changes {
             let row = state.table.rows.get_mut(number).expect("only a checkpoint drops a segment");
             row.live_bytes = row.live_bytes.checked_add_signed(*change).expect("every pointer was counted");
         }
-        (state.tree, state.checkpoint) = (chore.fold.tree, Some(added));
-        state.upkeep.record_finish(chore.fold.sweep.take(), chore.fold.output.take_appenders());
+        (state.tree, state.checkpoint) = (draft.tree, Some(added));
+        state.upkeep.record_finish(mem::take(progress), draft.output.take_appenders());
         let folded = state.folding.take();
         state.charge();
         chore.finished = true;
@@ -80,7 +86,7 @@ impl Region {
 impl Chore {
     /// Makes this one chore empty every segment that is being cleaned, however long that takes.
     pub fn sweep_to_the_end(&mut self) {
-        self.fold.sweep_steps_left = u32::MAX;
+        self.agenda.lift_limits();
     }
 
     /// Blocking. After an error, drop the chore; `Error::DiskFull` needs nothing more.
@@ -88,7 +94,10 @@ impl Chore {
         if let Some(outcome) = self.outcome.clone() {
             return outcome.map(|()| Step { chunks: Vec::new(), done: true });
         }
-        let step = self.fold.step().and_then(|done| Ok(Step { chunks: self.fold.output.flush(done)?, done }));
+        let step = self
+            .agenda
+            .step()
+            .and_then(|done| Ok(Step { chunks: self.agenda.draft.output.flush(done)?, done }));
         self.outcome = step.as_ref().map(|step| step.done.then_some(())).map_err(Error::clone).transpose();
         step
     }

@@ -1,4 +1,5 @@
-//! Where a chore writes. Nodes and moved values get separate segments, since nodes die much sooner.
+//! Where a chore writes. Moved values and the nodes of each level get separate segments, since each die at their own
+//! pace.
 
 use std::{collections::BTreeMap, mem, sync::Arc};
 
@@ -8,40 +9,40 @@ use crate::{
     Chunk, Error, Region,
     format::{
         frame::{Kind, Place},
-        node::Node,
+        node::{Node, Shape},
     },
     region::state::State,
     segment::{Appender, Segment},
     store::cache::Block,
 };
 
-#[derive(Default)]
-pub struct Appenders {
-    pub nodes: Option<Appender>,
-    pub values: Option<Appender>,
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Stream {
+    Nodes { level: usize },
+    Values,
 }
+
+pub type Appenders = Vec<(Stream, Appender)>;
 
 pub struct Output {
     region: Region,
     appenders: Appenders,
-    written: BTreeMap<u32, Arc<Segment>>,
+    written: BTreeMap<u32, (Arc<Segment>, Stream)>,
     caches_leaves: bool,
     body: Vec<u8>,
+    /// What has been appended.
+    pub bytes: u64,
 }
 
 impl Output {
     pub fn new(region: Region, state: &mut State) -> Self {
-        let Appenders { nodes, values } = mem::take(&mut state.upkeep.appenders);
-        let appenders = Appenders {
-            nodes: nodes.and_then(Appender::if_open),
-            values: values.and_then(Appender::if_open),
-        };
+        let appenders = still_open(mem::take(&mut state.upkeep.appenders));
         let caches_leaves = mem::take(&mut state.tree_was_read);
-        Self { region, appenders, written: BTreeMap::new(), caches_leaves, body: Vec::new() }
+        Self { region, appenders, written: BTreeMap::new(), caches_leaves, body: Vec::new(), bytes: 0 }
     }
 
     /// The segments that have been written to.
-    pub fn segments(&self) -> impl Iterator<Item = &Arc<Segment>> {
+    pub fn segments(&self) -> impl Iterator<Item = &(Arc<Segment>, Stream)> {
         self.written.values()
     }
 
@@ -49,20 +50,22 @@ impl Output {
         mem::take(&mut self.appenders)
     }
 
-    pub fn node(&mut self, level: u8, run: &[u8]) -> Place {
-        Node::encode(level, run, &mut self.body);
-        let appender = open(&self.region, &mut self.appenders.nodes);
+    pub fn node(&mut self, level: usize, shape: Shape, entries: &[u8]) -> Place {
+        Node::encode(shape, entries, &mut self.body);
+        let appender = open(&self.region, &mut self.appenders, Stream::Nodes { level });
         let place = appender.append(Kind::Node, &self.body);
-        if level > 0 || self.caches_leaves {
+        if shape.height > 0 || self.caches_leaves && !shape.in_run {
             let node = Node::parse(Bytes::copy_from_slice(&self.body)).expect("a chore writes valid nodes");
             appender.segment.remember(&place, Block::Node(Arc::new(node)));
         }
+        self.bytes += place.frame_bytes();
         place
     }
 
     /// Copies a value that has been read from `from`, and so checked against its digest.
     pub fn value(&mut self, value: &[u8], from: &Place) -> Place {
-        open(&self.region, &mut self.appenders.values).append_known(Kind::Value, value, from.digest)
+        self.bytes += from.frame_bytes();
+        open(&self.region, &mut self.appenders, Stream::Values).append_known(Kind::Value, value, from.digest)
     }
 
     /// Blocking. Writes what was appended. After the last flush, all of it is durable.
@@ -72,21 +75,34 @@ impl Output {
         let config = self.region.config();
         let max_unsynced_bytes =
             if self.region.is_pressed() { config.sync_bytes } else { config.step_bytes / 4 };
-        for slot in [&mut self.appenders.nodes, &mut self.appenders.values] {
-            let Some(appender) = slot.as_mut().filter(|it| it.end() > it.segment.written()) else { continue };
+        for (stream, appender) in self.appenders.iter_mut().filter(|(_, it)| it.end() > it.segment.written())
+        {
             folder.store().headroom.claim(appender.end() - appender.segment.written())?;
             chunks.extend(appender.flush(max_unsynced_bytes)?);
-            self.written.insert(appender.segment.number, appender.segment.clone());
-            *slot = slot.take().and_then(Appender::if_open);
+            self.written.insert(appender.segment.number, (appender.segment.clone(), *stream));
         }
+        self.appenders = still_open(mem::take(&mut self.appenders));
         if is_last {
-            self.written.values().try_for_each(|segment| segment.sync_prefix(segment.written()))?;
+            self.written.values().try_for_each(|(segment, _)| segment.sync_prefix(segment.written()))?;
             folder.note_if_due();
         }
         Ok(chunks)
     }
 }
 
-fn open<'a>(region: &Region, slot: &'a mut Option<Appender>) -> &'a mut Appender {
-    slot.get_or_insert_with(|| region.new_appender(&mut region.0.state.lock()))
+fn still_open(appenders: Appenders) -> Appenders {
+    appenders.into_iter().filter_map(|(stream, appender)| Some((stream, appender.if_open()?))).collect()
+}
+
+fn open<'a>(region: &Region, appenders: &'a mut Appenders, stream: Stream) -> &'a mut Appender {
+    let index = appenders.iter().position(|it| it.0 == stream).unwrap_or_else(|| {
+        let state = &mut *region.0.state.lock();
+        let appender = match stream {
+            Stream::Nodes { level } => region.new_appender_for(state, state.tree.levels[level].node_bytes),
+            Stream::Values => region.new_appender(state),
+        };
+        appenders.push((stream, appender));
+        appenders.len() - 1
+    });
+    &mut appenders[index].1
 }

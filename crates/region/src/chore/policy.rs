@@ -8,11 +8,17 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use tokio::time::Instant;
 
-use super::output::Appenders;
+use super::{
+    agenda::{Progress, USUAL_RUNS},
+    output::Appenders,
+};
 use crate::{
     Config,
     format::entry::Key,
-    region::{state::State, table::Row},
+    region::{
+        state::State,
+        table::{self, Row},
+    },
 };
 
 /// A tail is folded once it has written this many times the size of the tree's nodes.
@@ -21,14 +27,16 @@ const TAIL_PER_TREE: u64 = 8;
 const FRUITLESS_ROUNDS: u32 = 4;
 /// A chore hurries once the tail is within this factor of holding writers.
 const PRESSED_FACTOR: u64 = 16;
+/// A chore takes one such share of the spare space, since its output is copied to mirrors that may be on the same
+/// disk, and other hosts' chores may be too.
+const ROOM_SHARES: u64 = 8;
 /// Small closed segments that any region may have. A large one, whose sweeps cost more, may have more.
 const SMALL_SEGMENTS: usize = 5;
 
 /// What a region remembers from one chore to the next.
 pub struct Upkeep {
     pub appenders: Appenders,
-    /// Where the search for pointers into doomed segments goes on.
-    pub sweep: Option<Key>,
+    pub progress: Progress,
     is_running: bool,
     /// Dead bytes come to light only at a checkpoint, so they are reviewed only after one.
     wants_review: bool,
@@ -47,7 +55,7 @@ impl Upkeep {
     pub fn new() -> Self {
         Self {
             appenders: Appenders::default(),
-            sweep: None,
+            progress: Progress::default(),
             is_running: false,
             wants_review: true,
             condemned: Vec::new(),
@@ -79,8 +87,12 @@ impl Upkeep {
         }
     }
 
-    pub fn record_finish(&mut self, sweep: Option<Key>, appenders: Appenders) {
-        (self.sweep, self.appenders) = (sweep, appenders);
+    pub fn record_finish(&mut self, mut progress: Progress, appenders: Appenders) {
+        progress.clutter = progress.clutter.or(self.progress.clutter.take());
+        if progress.has_advanced {
+            (self.fruitless_rounds, self.least_listed_bytes) = (0, u64::MAX);
+        }
+        (self.progress, self.appenders) = (progress, appenders);
         (self.is_running, self.wants_review) = (false, true);
     }
 
@@ -88,10 +100,19 @@ impl Upkeep {
         self.condemned.push(segment);
     }
 
+    /// A scan has passed many deleted keys between these two.
+    pub fn note_clutter(&mut self, first: &[u8], last: &[u8]) {
+        let keys = Key::from_slice(first)..last.iter().copied().chain([0]).collect();
+        self.progress.clutter = Some(Box::new(keys));
+    }
+
     pub fn drop_closed_appenders(&mut self) {
-        for slot in [&mut self.appenders.nodes, &mut self.appenders.values] {
-            slot.take_if(|appender| appender.segment.is_closed());
-        }
+        self.appenders.retain(|(_, appender)| !appender.segment.is_closed());
+    }
+
+    /// The last chore left something for the next.
+    fn has_leftovers(&self) -> bool {
+        self.progress.sweep.is_some() || self.progress.is_cut_short
     }
 }
 
@@ -99,18 +120,28 @@ impl Upkeep {
 pub fn abandon(state: &mut State) {
     state.table.rows.values_mut().for_each(|row| row.doomed = false);
     let upkeep = &mut state.upkeep;
-    (upkeep.is_running, upkeep.sweep) = (false, None);
+    (upkeep.is_running, upkeep.progress.sweep, upkeep.progress.is_cut_short) = (false, None, false);
     upkeep.not_before = Some(Instant::now() + state.store.config.busy_window / 5);
 }
 
-/// What a chore writes if it changes every leaf.
-fn rewrite_bytes(state: &State) -> u64 {
-    (state.tree.levels[0].node_bytes + state.tails().map(|tail| tail.entry_bytes).sum::<u64>()) * 9 / 8
+/// The free space that lets chores fold the tail, empty a few segments, and leave dead nodes that are not yet worth
+/// cleaning.
+pub fn room_bytes(state: &State) -> u64 {
+    let share_bytes = state.tree.totals.bytes as u64 / 16;
+    let segment_bytes = table::segment_bytes(&state.store, share_bytes).min(share_bytes);
+    2 * state.tails().map(|tail| tail.entry_bytes).sum::<u64>()
+        + 2 * segment_bytes
+        + state.tree.node_bytes() / 2
 }
 
-/// The free space that lets a chore rewrite the tree and empty a segment.
-pub fn room_bytes(state: &State) -> u64 {
-    rewrite_bytes(state) + (state.tree.totals.bytes as u64 / 16).min(state.store.config.max_segment_bytes)
+/// What a chore may write to fold its tail, unless the tail itself is larger.
+pub fn fold_bytes(state: &State) -> u64 {
+    state.room().spare_bytes / ROOM_SHARES
+}
+
+/// What a chore may write before it makes a checkpoint, so that what it has replaced can go.
+pub fn chore_bytes(state: &State) -> u64 {
+    fold_bytes(state).min((state.table.live_bytes() / 8).max(state.store.config.busy_bytes / 4))
 }
 
 /// Whether a chore should begin now. If so, the segments to clean have been doomed.
@@ -125,12 +156,15 @@ pub fn plan(state: &mut State, idle: bool) -> bool {
     {
         return false;
     }
-    let is_full = state.store.headroom.is_full();
+    let is_full = state.room().is_full;
     // There may be room for only one.
     if is_full && state.store.running_chores.load(Relaxed) > 0 {
         return false;
     }
-    let is_due = upkeep.sweep.is_some() || state.folding.is_some() || must_fold(state, idle);
+    let is_due = upkeep.has_leftovers()
+        || upkeep.progress.clutter.is_some()
+        || state.folding.is_some()
+        || must_fold(state, idle);
     let is_tight = idle || is_full;
     if !(is_due || is_tight || upkeep.wants_review || !upkeep.condemned.is_empty()) {
         return false;
@@ -138,28 +172,34 @@ pub fn plan(state: &mut State, idle: bool) -> bool {
     state.upkeep.wants_review = false;
     let mut victims = std::mem::take(&mut state.upkeep.condemned);
     let is_wanted = !victims.is_empty();
-    let may_clean = state.upkeep.sweep.is_none()
-        && state.folding.is_none()
-        && state.upkeep.fruitless_rounds < FRUITLESS_ROUNDS;
-    if may_clean {
-        victims.extend(choose_victims(state, is_tight));
+    let may_clean = state.folding.is_none() && state.upkeep.fruitless_rounds < FRUITLESS_ROUNDS;
+    // A sweep for values takes many chores, and leaves dead nodes behind it. Those need not wait for its end.
+    let is_sweeping = state.upkeep.progress.sweep.is_some();
+    if may_clean && !state.table.rows.values().any(|row| row.doomed && row.holds_nodes) {
+        victims.extend(choose_victims(state, Class::Nodes, is_tight));
     }
+    if may_clean && !is_sweeping {
+        victims.extend(choose_victims(state, Class::Values, is_tight));
+    }
+    let has_new_victims = !victims.is_empty();
     for number in victims {
         if let Some(row) = state.table.rows.get_mut(&number) {
             row.doomed = true;
             row.segment.close();
-            state.upkeep.sweep = Some(Key::new());
+            if !row.holds_nodes {
+                state.upkeep.progress.sweep = Some(Key::new());
+            }
         }
     }
-    let has_leftovers = || state.table.rows.values().any(|row| row.doomed) || is_scattered(state);
-    if !(is_due || is_wanted || may_clean && has_leftovers()) {
+    let has_victims = || state.table.rows.values().any(|row| row.doomed) || is_scattered(state);
+    if !(is_due || is_wanted || may_clean && has_victims()) {
         return false;
     }
     let listed_bytes = state.table.rows.values().map(|row| row.segment.disk_bytes()).sum();
     let upkeep = &mut state.upkeep;
     if listed_bytes < upkeep.least_listed_bytes {
         (upkeep.least_listed_bytes, upkeep.fruitless_rounds) = (listed_bytes, 0);
-    } else if may_clean {
+    } else if has_new_victims || may_clean && !upkeep.has_leftovers() {
         upkeep.fruitless_rounds += 1;
     }
     (upkeep.is_running, upkeep.unfolded_since) = (true, None);
@@ -172,11 +212,13 @@ fn must_fold(state: &State, idle: bool) -> bool {
         return false;
     }
     let recent = state.upkeep.recent_bytes(config);
-    let limit = (TAIL_PER_TREE * state.tree.levels[0].node_bytes).clamp(recent / 5, recent);
-    let slack = if state.store.headroom.is_full() { config.idle_slack_bytes } else { config.slack_bytes };
+    let limit = (TAIL_PER_TREE * state.tree.node_bytes()).clamp(recent / 5, recent);
+    let slack = if state.room().is_full { config.idle_slack_bytes } else { config.slack_bytes };
     let is_old = |since: Instant| !config.busy_window.is_zero() && since.elapsed() > 12 * config.busy_window;
     let is_stale = idle || state.upkeep.unfolded_since.is_some_and(is_old);
     tail.disk_bytes >= limit.max(config.checkpoint_bytes)
+        || tail.entry_bytes >= most_tail_bytes(state)
+        || crowds_a_full_disk(state)
         || tail.freed_bytes >= slack + recent + state.tree.totals.bytes as u64 / 16
         || tail.memory_bytes >= config.unfolded_bytes / 4
         || has_more_than_its_share(state, tail.memory_bytes, config.unfolded_bytes / 2)
@@ -190,19 +232,43 @@ fn has_more_than_its_share(state: &State, own_bytes: u64, limit_bytes: u64) -> b
     total > limit_bytes && own_bytes >= total / state.store.regions.load(Relaxed).max(1)
 }
 
-/// Only while a chore is out, whose end is sure to come. Otherwise deletes on a full disk could wait forever.
+/// A fold writes the tail's entries again before it frees anything, so they must fit the reserve of a small disk.
+fn most_tail_bytes(state: &State) -> u64 {
+    (state.store.headroom.total_bytes() / 256).max(state.store.config.checkpoint_bytes)
+}
+
+/// Whether chores have had so little room for pushing that the runs have piled up.
+fn has_too_many_runs(state: &State) -> bool {
+    let (base, runs) = state.tree.levels.split_first().expect("there is a base tree");
+    let run_bytes = state.tree.node_bytes() - base.node_bytes;
+    state.upkeep.progress.is_cut_short
+        && (runs[USUAL_RUNS].root.is_some() || run_bytes * state.store.config.run_ratio > 4 * base.node_bytes)
+}
+
+/// Whether the tail has taken its share of the reserve. A delete takes room, and gives none back until it is folded.
+fn crowds_a_full_disk(state: &State) -> bool {
+    state.room().is_full && !state.tail.is_empty() && state.tail.disk_bytes >= fold_bytes(state) / 4
+}
+
+/// Only for chores that are out or due, and so sure to end. Otherwise deletes on a full disk could wait forever.
 pub fn holds_writers(state: &State) -> bool {
-    state.upkeep.is_running && is_behind(state, 1)
+    let (upkeep, room) = (&state.upkeep, state.room());
+    let is_cleaning = upkeep.is_running || upkeep.has_leftovers();
+    upkeep.is_running && is_behind(state, 1)
+        || crowds_a_full_disk(state)
+        || room.is_scarce && is_cleaning
+        || has_too_many_runs(state)
 }
 
 pub fn is_pressed(state: &State) -> bool {
-    is_behind(state, PRESSED_FACTOR) || state.store.headroom.is_full()
+    is_behind(state, PRESSED_FACTOR) || has_too_many_runs(state) || state.room().is_full
 }
 
 /// Whether the commits that the running chore leaves out would be too many, if they were `factor` times as many.
 fn is_behind(state: &State, factor: u64) -> bool {
     let (config, tail) = (&state.store.config, &state.tail);
     tail.memory_bytes * factor >= config.unfolded_bytes * 3 / 8
+        || tail.entry_bytes * factor >= 2 * most_tail_bytes(state)
         || tail.disk_bytes * factor >= 4 * config.busy_bytes
         || has_more_than_its_share(state, state.unfolded_memory_bytes(), config.unfolded_bytes)
 }
@@ -218,32 +284,51 @@ fn settled_rows(state: &State) -> impl Iterator<Item = &Row> {
         .filter(move |row| !row.doomed && (is_all_folded || row.last_use <= state.tree.folded))
 }
 
+/// Nodes and values are cleaned apart. Nodes mostly die in the order in which they were written, and are cheap to
+/// move. To move values takes a pass over the whole tree, so it pays only in large rounds.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Class {
+    Nodes,
+    Values,
+}
+
+impl Class {
+    fn has(self, row: &Row) -> bool {
+        row.holds_nodes == (self == Self::Nodes)
+    }
+}
+
 /// The dead bytes at which cleaning begins, and those at which it ends.
-fn allowance(state: &State, is_tight: bool) -> (u64, u64) {
-    let config = &state.store.config;
+fn allowance(state: &State, class: Class, is_tight: bool) -> (u64, u64) {
+    let (config, room) = (&state.store.config, state.room());
     let (used, live) = (state.tree.totals.bytes as u64, state.table.live_bytes());
     let slack = if is_tight {
         config.idle_slack_bytes
     } else {
         config.slack_bytes + state.upkeep.recent_bytes(config)
-    };
-    if state.store.headroom.is_full() {
-        let begin = (live / 16).min(state.store.headroom.spare_bytes() / 4);
+    } / 2;
+    if room.is_full {
+        let begin = (live / 32).min(room.spare_bytes / 8);
         return (begin + slack, begin / 2);
     }
-    // Under twice, to leave room for the open segments and for the chore's own copies.
-    // Short records take so much more room than their own bytes that twice those is out of reach.
-    let begin = (used * 17 / 10).saturating_sub(live).max(live / 4) + slack;
-    (begin, begin * 2 / 3 - if is_tight { slack / 2 } else { 0 })
+    let share = match class {
+        Class::Nodes => state.tree.node_bytes() / 2,
+        // Under twice, to leave room for the open segments and for the chore's own copies.
+        // Short records take so much more room than their own bytes that twice those is out of reach.
+        Class::Values => (used * 17 / 10).saturating_sub(live).max(live / 2),
+    };
+    // Cleaning much at once takes more room while it lasts, which is worth it only where the tree is large.
+    let round = (share / 3).max(state.tree.node_bytes()).min(share / 2);
+    (share + slack, share - round + if is_tight { 0 } else { slack * 2 / 3 })
 }
 
 pub fn debt_bytes(state: &State) -> u64 {
-    let doomed = state.table.rows.values().filter(|row| row.doomed);
-    settled_rows(state)
-        .chain(doomed)
-        .map(Row::dead_bytes)
-        .sum::<u64>()
-        .saturating_sub(allowance(state, false).0)
+    let debt = |class: Class| {
+        let rows = settled_rows(state).chain(state.table.rows.values().filter(|row| row.doomed));
+        let dead_bytes = rows.filter(|row| class.has(row)).map(Row::dead_bytes).sum::<u64>();
+        dead_bytes.saturating_sub(allowance(state, class, false).0)
+    };
+    debt(Class::Nodes) + debt(Class::Values)
 }
 
 fn is_small(state: &State, row: &Row) -> bool {
@@ -257,25 +342,33 @@ fn is_scattered(state: &State) -> bool {
 }
 
 /// The emptiest segments first, as far as there is room to move what is in them.
-fn choose_victims(state: &State, is_tight: bool) -> Vec<u32> {
-    let (begin, end) = allowance(state, is_tight);
+fn choose_victims(state: &State, class: Class, is_tight: bool) -> Vec<u32> {
+    let (begin, end) = allowance(state, class, is_tight);
     // Read once, since other threads append to the open segments meanwhile.
-    let mut rows: Vec<_> = settled_rows(state).map(|row| (row, row.dead_bytes())).collect();
+    let mut rows: Vec<_> =
+        settled_rows(state).filter(|row| class.has(row)).map(|row| (row, row.dead_bytes())).collect();
     let mut dead: u64 = rows.iter().map(|(_, dead_bytes)| dead_bytes).sum();
     let (is_wasteful, is_scattered) = (dead > begin, is_scattered(state));
     rows.sort_by_key(|(row, dead_bytes)| {
         u128::from(row.live_bytes) * 1024 / u128::from((row.live_bytes + dead_bytes).max(1))
     });
-    let spare_bytes = state.store.headroom.spare_bytes();
-    let mut room = spare_bytes.saturating_sub(rewrite_bytes(state)).max(spare_bytes / 8);
+    let (mut room, all_dead, mut is_short_of_room) = (fold_bytes(state), dead, false);
     let mut victims = Vec::new();
     for (row, dead_bytes) in rows {
-        let is_worth_it = dead_bytes > row.live_bytes / 8;
+        // Moving a node also rewrites the branches above it.
+        let is_worth_it = dead_bytes > row.live_bytes / if class == Class::Nodes { 2 } else { 8 };
         let is_wanted = is_wasteful && dead > end && is_worth_it || is_scattered && is_small(state, row);
-        if is_wanted && row.live_bytes <= room {
-            (room, dead) = (room - row.live_bytes, dead - dead_bytes);
+        let fits = row.live_bytes <= room || victims.is_empty() && row.live_bytes <= 4 * room;
+        if is_wanted && fits {
+            (room, dead) = (room.saturating_sub(row.live_bytes), dead - dead_bytes);
             victims.push(row.segment.number);
         }
+        is_short_of_room |= is_wanted && !fits;
     }
-    victims
+    // The rest of the dead bytes may be spread too thinly to clean, which is no reason for a round over scraps.
+    if all_dead - dead >= (begin - end) / 2 || is_short_of_room || is_scattered {
+        victims
+    } else {
+        Vec::new()
+    }
 }

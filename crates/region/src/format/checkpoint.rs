@@ -29,6 +29,17 @@ pub struct Summary {
     pub hidden_bytes: u64,
 }
 
+impl Summary {
+    /// Newest first.
+    pub fn roots(&self) -> impl Iterator<Item = Place> {
+        self.levels.iter().rev().filter_map(|level| level.root)
+    }
+
+    pub fn node_bytes(&self) -> u64 {
+        self.levels.iter().map(|level| level.node_bytes).sum()
+    }
+}
+
 #[derive(Clone, Copy, Default, Serialize, Deserialize)]
 pub struct Level {
     pub root: Option<Place>,
@@ -41,6 +52,8 @@ pub struct Listed {
     pub link: Link,
     /// Bytes of nodes, and of the values of entries that are not hidden, counted once for each pointer.
     pub live_bytes: u64,
+    /// It holds nodes and no values. Format 1 does not say.
+    pub holds_nodes: bool,
 }
 
 /// The variant's number is the format's.
@@ -58,7 +71,7 @@ struct Format1 {
     counts: [i64; 8],
     bytes: i64,
     node_bytes: u64,
-    segments: Vec<Listed>,
+    segments: Vec<(Link, u64)>,
 }
 
 impl From<Format1> for Checkpoint {
@@ -67,7 +80,8 @@ impl From<Format1> for Checkpoint {
         tree.levels[0] = Level { root, node_bytes };
         tree.totals.counts[..counts.len()].copy_from_slice(&counts);
         tree.totals.bytes = bytes;
-        Self { tree, segments }
+        let listed = |(link, live_bytes)| Listed { link, live_bytes, holds_nodes: false };
+        Self { tree, segments: segments.into_iter().map(listed).collect() }
     }
 }
 

@@ -8,7 +8,9 @@ use super::{frame::Place, space::SPACES};
 use crate::{MAX_KEY_BYTES, MAX_VALUE_BYTES};
 
 const HEADER_BYTES: usize = 4;
-const POINTER_BYTES: usize = 28;
+pub const POINTER_BYTES: usize = 28;
+/// The most that an entry takes besides the caller's key and value.
+pub const MAX_OVERHEAD_BYTES: usize = HEADER_BYTES + 1 + POINTER_BYTES;
 const DELETED: u16 = 0xffff;
 const POINTER: u16 = 0xfffe;
 pub const MAX_INLINE_BYTES: usize = 1024;
@@ -32,13 +34,23 @@ pub fn push(out: &mut Vec<u8>, key: &[u8], payload: Payload<'_>) {
     match payload {
         Payload::Deleted => {}
         Payload::Inline(value) => out.extend_from_slice(value),
-        Payload::Pointer(place) => {
-            for word in [place.segment, place.offset, place.len] {
-                out.extend_from_slice(&word.to_le_bytes());
-            }
-            out.extend_from_slice(&place.digest);
-        }
+        Payload::Pointer(place) => out.extend_from_slice(&encode_pointer(&place)),
     }
+}
+
+pub fn encode_pointer(place: &Place) -> [u8; POINTER_BYTES] {
+    let mut bytes = [0; POINTER_BYTES];
+    for (to, word) in bytes.chunks_mut(4).zip([place.segment, place.offset, place.len]) {
+        to.copy_from_slice(&word.to_le_bytes());
+    }
+    bytes[12..].copy_from_slice(&place.digest);
+    bytes
+}
+
+pub fn decode_pointer(bytes: &[u8; POINTER_BYTES]) -> Place {
+    let word = |at: usize| u32::from_le_bytes(bytes[at..at + 4].try_into().expect("four bytes"));
+    let digest = bytes[12..].try_into().expect("the rest is the digest");
+    Place { segment: word(0), offset: word(4), len: word(8), digest }
 }
 
 #[derive(Clone, Copy)]
@@ -67,17 +79,27 @@ impl<'a> Entry<'a> {
         Self::parse(&run[at as usize..]).expect("the run was checked")
     }
 
+    /// The key of [`Entry::at`], which takes less to find.
+    pub fn key_at(run: &'a [u8], at: u32) -> &'a [u8] {
+        let bytes = &run[at as usize..];
+        &bytes[HEADER_BYTES..][..usize::from(u16::from_le_bytes([bytes[0], bytes[1]]))]
+    }
+
+    pub fn payload_bytes(&self) -> &'a [u8] {
+        &self.raw[HEADER_BYTES + self.key.len()..]
+    }
+
     pub fn payload(&self) -> Payload<'a> {
-        let bytes = &self.raw[HEADER_BYTES + self.key.len()..];
-        let word = |at: usize| u32::from_le_bytes(bytes[at..at + 4].try_into().expect("four bytes"));
+        let bytes = self.payload_bytes();
         match self.tag {
             DELETED => Payload::Deleted,
-            POINTER => {
-                let digest = bytes[12..].try_into().expect("the rest is the digest");
-                Payload::Pointer(Place { segment: word(0), offset: word(4), len: word(8), digest })
-            }
+            POINTER => Payload::Pointer(decode_pointer(bytes.try_into().expect("it was parsed"))),
             _ => Payload::Inline(bytes),
         }
+    }
+
+    pub fn is_deletion(&self) -> bool {
+        self.tag == DELETED
     }
 
     pub fn pointer(&self) -> Option<Place> {
@@ -136,6 +158,10 @@ pub struct Totals {
 }
 
 impl Totals {
+    pub fn keys(&self) -> i64 {
+        self.counts.iter().sum()
+    }
+
     pub fn replace(&mut self, key: &[u8], old: Size, new: Size) {
         let bytes = |size: Size| size.map_or(0, |size| key.len() as i64 - 1 + i64::from(size));
         self.counts[usize::from(key[0])] += i64::from(new.is_some()) - i64::from(old.is_some());

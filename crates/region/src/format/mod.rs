@@ -3,6 +3,7 @@
 mod checkpoint;
 pub mod commit;
 pub mod entry;
+pub mod filter;
 pub mod node;
 pub mod space;
 

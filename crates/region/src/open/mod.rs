@@ -1,6 +1,6 @@
 //! Opening exactly one version.
 //!
-//! It reads the version's commit, the commits back to the newest tree, and that tree's root, and checks that
+//! It reads the version's commit, the commits back to the newest tree, and its levels' roots, and checks that
 //! every listed segment is there and long enough. Whatever lies past the version is ignored.
 
 mod diagnose;
@@ -86,10 +86,11 @@ impl Opened {
             opened.table.list(&Segment::new(folder, link.number, *extent, trailing_bytes), link.len, *user);
         }
         for listed in segments {
-            opened.table.rows.entry(listed.link.number).and_modify(|row| row.live_bytes = listed.live_bytes);
+            let row = opened.table.rows.get_mut(&listed.link.number).expect("it was just listed");
+            (row.live_bytes, row.holds_nodes) = (listed.live_bytes, listed.holds_nodes);
         }
-        if let Some(root) = &tree.levels[0].root {
-            opened.table.segments.get(root)?.read_node(root)?;
+        for root in tree.roots() {
+            opened.table.segments.get(&root)?.read_node(&root)?;
         }
         runs.into_iter().rev().for_each(|run| opened.tail.push(run, std::iter::repeat(None)));
         Ok(opened)
@@ -125,7 +126,7 @@ impl Opened {
     }
 
     fn for_each_live(&self, mut visit: impl FnMut(Entry<'_>) -> Result<(), Error>) -> Result<(), Error> {
-        let tree = Tree { root: self.tree.levels[0].root, segments: self.table.segments.clone() };
+        let tree = Tree::new(&self.tree, self.table.segments.clone());
         tree.walk(&mut |entry| if self.tail.get(entry.key).is_none() { visit(entry) } else { Ok(()) })?;
         self.tail.newest_entries().filter(|entry| entry.size().is_some()).try_for_each(visit)
     }

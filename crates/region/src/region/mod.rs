@@ -52,6 +52,8 @@ pub struct Stats {
     pub live_bytes: u64,
     pub disk_bytes: u64,
     pub segments: usize,
+    /// Sorted runs above the tree.
+    pub runs: usize,
     /// Bytes of commits that no checkpoint has folded.
     pub unfolded_bytes: u64,
     /// Dead bytes beyond what the region may keep.
@@ -72,10 +74,15 @@ impl Region {
     }
 
     pub(crate) fn new_appender(&self, state: &mut State) -> Appender {
+        self.new_appender_for(state, state.table.disk_bytes())
+    }
+
+    /// For a new segment of something that takes `whole_bytes` in all.
+    pub(crate) fn new_appender_for(&self, state: &mut State, whole_bytes: u64) -> Appender {
         // Making and removing a file holds up other tenants' syncs, so a busy region does it less often.
         let config = self.config();
         let least_bytes = (2 * state.upkeep.recent_bytes(config)).min(8 * config.min_segment_bytes);
-        state.table.create(&self.0.folder, self.0.generation, least_bytes)
+        state.table.create(&self.0.folder, self.0.generation, least_bytes.max(whole_bytes / 16))
     }
 
     /// Blocking. Writes a value ahead of the transaction that will name it, and returns the chunks to mirror.
@@ -193,6 +200,7 @@ impl Region {
             live_bytes: state.table.live_bytes(),
             disk_bytes: state.table.disk_bytes(),
             segments: state.table.rows.len(),
+            runs: state.tree.levels[1..].iter().filter(|run| run.root.is_some()).count(),
             unfolded_bytes: state.tails().map(|tail| tail.disk_bytes).sum(),
             debt_bytes: policy::debt_bytes(&state),
             unwritten_bytes: state.unwritten_bytes() + self.0.folder.buffered_bytes(),

@@ -68,6 +68,17 @@ pub enum Purpose {
     Value,
 }
 
+/// The state of the disk.
+#[derive(Clone, Copy)]
+pub struct Room {
+    /// What cleaning may use.
+    pub spare_bytes: u64,
+    /// Only deletes and cleaning may write.
+    pub is_full: bool,
+    /// A quarter of the reserve has gone too.
+    pub is_scarce: bool,
+}
+
 pub enum Lookup {
     Found(Option<Blob>),
     InTree(Tree),
@@ -107,12 +118,18 @@ impl State {
         self.sealed + u64::from(!self.open.map.is_empty())
     }
 
+    pub fn room(&self) -> Room {
+        let headroom = &self.store.headroom;
+        let is_scarce = headroom.free_bytes() < headroom.reserve_bytes() / 4 * 3;
+        Room { spare_bytes: headroom.spare_bytes(), is_full: headroom.is_full(), is_scarce }
+    }
+
     pub fn is_dirty(&self) -> bool {
         !self.open.map.is_empty() || self.checkpoint.is_some()
     }
 
     pub fn snapshot(&self) -> Tree {
-        Tree { root: self.tree.levels[0].root, segments: self.table.segments.clone() }
+        Tree::new(&self.tree, self.table.segments.clone())
     }
 
     /// The commits that are only in memory, newest first.

@@ -12,6 +12,7 @@ use crate::{
     Extent, Folder,
     format::commit::{Link, Listed},
     segment::{Appender, Segment},
+    store,
     tree::Segments,
 };
 
@@ -23,6 +24,8 @@ pub struct Row {
     pub live_bytes: u64,
     /// The newest commit that lies in the segment or points into it.
     pub last_use: u64,
+    /// It is known to hold nodes, and so no values.
+    pub holds_nodes: bool,
     /// The cleaner is emptying it.
     pub doomed: bool,
 }
@@ -51,13 +54,17 @@ pub struct Table {
     next_number: u32,
 }
 
+/// The size at which a segment is closed. Space comes back a segment at a time, so the reserve of even a small
+/// disk must hold many.
+pub fn segment_bytes(store: &store::Shared, wanted_bytes: u64) -> u64 {
+    let bytes = wanted_bytes.min(store.headroom.total_bytes() / 256);
+    bytes.clamp(store.config.min_segment_bytes, store.config.max_segment_bytes)
+}
+
 impl Table {
     /// A new, unlisted segment. Its file is made by the first write.
-    pub fn create(&mut self, folder: &Folder, generation: u64, least_bytes: u64) -> Appender {
-        let config = &folder.store().config;
-        let limit_bytes = (self.disk_bytes() / 16)
-            .max(least_bytes)
-            .clamp(config.min_segment_bytes, config.max_segment_bytes);
+    pub fn create(&mut self, folder: &Folder, generation: u64, wanted_bytes: u64) -> Appender {
+        let limit_bytes = segment_bytes(folder.store(), wanted_bytes);
         let segment = Segment::fresh(folder, self.next_number, generation);
         self.next_number = self.next_number.checked_add(1).expect("segment numbers last");
         self.unlisted.insert(segment.number, Unlisted { segment: segment.clone(), dropped_by: 0 });
@@ -70,7 +77,14 @@ impl Table {
             self.unlisted.remove(&segment.number);
             self.segments.insert(segment);
             self.next_number = self.next_number.max(segment.number.saturating_add(1));
-            Row { segment: segment.clone(), len: 0, live_bytes: 0, last_use: 0, doomed: false }
+            Row {
+                segment: segment.clone(),
+                len: 0,
+                live_bytes: 0,
+                last_use: 0,
+                holds_nodes: false,
+                doomed: false,
+            }
         });
         (row.len, row.last_use) = (row.len.max(len), row.last_use.max(user));
         row
@@ -139,7 +153,10 @@ impl Table {
     }
 
     pub fn listing(&self) -> Vec<Listed> {
-        self.rows.values().map(|row| Listed { link: row.link(), live_bytes: row.live_bytes }).collect()
+        self.rows
+            .values()
+            .map(|row| Listed { link: row.link(), live_bytes: row.live_bytes, holds_nodes: row.holds_nodes })
+            .collect()
     }
 
     pub fn needs(&self) -> Vec<Extent> {

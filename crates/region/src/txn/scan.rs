@@ -7,7 +7,7 @@ use crate::{
     Blob, Error, Space,
     format::entry::Key,
     region::{changes::Change, state::State},
-    tree::Rows,
+    tree::{Rows, Skipped},
 };
 
 /// Entries put in order in one hold of the lock: by a transaction, and by a dry run.
@@ -15,6 +15,8 @@ const LOCKED_ENTRIES: usize = 8192;
 const DRY_ENTRIES: usize = 512;
 /// The most rows that are taken from each layer at once.
 const ROUND_ROWS: usize = 4096;
+/// A scan that passes this many nodes' worth of deleted keys has the next chore clear them away.
+const CLUTTER_NODES: u64 = 8;
 
 impl Txn<'_> {
     /// Up to `limit` entries with keys at or after `from`, in order. Fewer only at the end of the space.
@@ -94,7 +96,15 @@ impl Txn<'_> {
         })?;
         self.access.let_go();
         layers.iter_mut().for_each(|rows| rows.truncate(rows.partition_point(|(key, _)| key[..] < *to)));
-        layers.push(tree.scan(&mut self.source, from, to, limit)?);
+        let mut skipped = Skipped::default();
+        let rows = tree.scan(&mut self.source, from, to, limit, &mut skipped);
+        if skipped.bytes > CLUTTER_NODES * self.region.config().node_bytes as u64 {
+            self.access.peek(|state| state.upkeep.note_clutter(from, &skipped.last));
+            if let Err(Error::TooLarge { .. }) = rows {
+                return Err(Error::Io("many deleted keys have yet to be cleared out of the way".into()));
+            }
+        }
+        layers.push(rows?);
         Ok(layers)
     }
 }

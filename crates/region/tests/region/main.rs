@@ -2,10 +2,12 @@
 
 mod bad_blocks;
 mod damage;
+mod full_disk;
 mod golden;
 mod mirroring;
 mod model;
 mod quota;
 mod rig;
+mod runs;
 mod space;
 mod transactions;

@@ -12,7 +12,7 @@ use keelbox_machine::{
 use keelbox_region::{Blob, Chore, Chunk, Config, Error, Folder, Region, Sealed, Space, Txn};
 use rand::{Rng, SeedableRng, rngs::SmallRng, seq::IndexedRandom};
 
-use crate::rig::{self, Contents, transact};
+use crate::rig::{self, Contents, Rig, transact};
 
 type Key = (Space, Vec<u8>);
 
@@ -117,6 +117,7 @@ struct World {
     generation: u64,
     anchored: (Version, Contents),
     chores: u32,
+    most_runs: usize,
 }
 
 impl World {
@@ -140,9 +141,29 @@ impl World {
             generation: 0,
             anchored: (Version::EMPTY, Contents::new()),
             chores: 0,
+            most_runs: 0,
             config,
             rng,
         }
+    }
+
+    /// So many keys that few of the changes in a tail are neighbours, and several sorted runs build up.
+    fn large(seed: u64) -> Self {
+        let mut world = Self { keys: 1200, quota_bytes: u64::MAX, ..Self::new(seed) };
+        world.config = Config { node_bytes: 400, checkpoint_bytes: 256, step_bytes: 8192, ..world.config };
+        let region = world.boot().region;
+        world.disk.set_faults(Faults::default());
+        for _ in 0..2 * world.keys {
+            let ((space, key), value) =
+                (world.key(), world.value().iter().copied().take(30).collect::<Bytes>());
+            transact(&region, |txn| txn.put(space, &key, value.clone())).unwrap();
+            world.anchored.1.insert((space, key), value);
+        }
+        let sealed = region.seal().unwrap();
+        region.persist(std::slice::from_ref(&sealed)).unwrap();
+        world.ship(sealed.chunks());
+        world.anchored.0 = sealed.version;
+        world
     }
 
     fn boot(&mut self) -> Running {
@@ -288,6 +309,7 @@ impl World {
             if step.done {
                 running.region.finish(chore);
                 self.chores += 1;
+                self.most_runs = self.most_runs.max(running.region.stats().runs);
                 return Ok(());
             }
         }
@@ -298,7 +320,10 @@ impl World {
 
 /// Returns how many chores were finished.
 fn run(seed: u64) -> u32 {
-    let mut world = World::new(seed);
+    run_in(World::new(seed), seed).chores
+}
+
+fn run_in(mut world: World, seed: u64) -> World {
     let mut running = world.boot();
     for _ in 0..1500 {
         let failed = match world.step(&mut running) {
@@ -317,14 +342,40 @@ fn run(seed: u64) -> u32 {
     world.mirror.sync().unwrap();
     world.mirror_disk.power_cut(Loss::All);
     world.assert_holds_anchored(&world.mirror_disk);
-    world.chores
+    assert_all_is_given_back(&mut world);
+    world
+}
+
+/// A mistake in any segment's live bytes would keep it for good.
+fn assert_all_is_given_back(world: &mut World) {
+    world.faults = Faults::default();
+    let mut rig =
+        Rig { region: world.boot().region, disk: world.disk.clone(), ..Rig::new(world.config.clone()) };
+    for &space in Space::ALL {
+        transact(&rig.region, |txn| txn.delete_range(space, b"", &[0xff], usize::MAX)).unwrap();
+    }
+    rig.settle(true);
+    let stats = rig.region.stats();
+    assert!(stats.live_bytes == 0 || stats.disk_bytes <= world.config.idle_slack_bytes, "{stats:?}");
+}
+
+fn seeds(default: &str) -> std::ops::Range<u64> {
+    let seeds = std::env::var("REGION_SEEDS").unwrap_or(default.into());
+    let (from, to) = seeds.split_once("..").unwrap();
+    from.parse().unwrap()..to.parse().unwrap()
+}
+
+#[test]
+fn behaves_like_a_map_with_several_sorted_runs() {
+    let run = |seed| std::panic::catch_unwind(|| run_in(World::large(seed), seed).most_runs);
+    let runs: Vec<_> =
+        seeds("0..12").map(|it| run(it).unwrap_or_else(|_| panic!("seed {it} failed"))).collect();
+    assert!(runs.iter().all(|&most| most >= 2) && runs.contains(&3), "{runs:?}");
 }
 
 #[test]
 fn behaves_like_a_map_through_faults_and_power_cuts() {
-    let seeds = std::env::var("REGION_SEEDS").unwrap_or("0..150".into());
-    let (from, to) = seeds.split_once("..").unwrap();
-    let seeds = from.parse::<u64>().unwrap()..to.parse().unwrap();
+    let seeds = seeds("0..150");
     let run = |seed| std::panic::catch_unwind(|| run(seed)).unwrap_or_else(|_| panic!("seed {seed} failed"));
     let chores: u32 = seeds.clone().map(run).sum();
     assert!(chores as usize > 10 * seeds.count(), "the runs include checkpoints");

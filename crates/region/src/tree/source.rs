@@ -1,6 +1,6 @@
-//! Reading the B+tree, and the values that it points at.
+//! Where a transaction gets nodes and values from.
 
-use std::{collections::BTreeMap, hint::black_box, sync::Arc};
+use std::{collections::BTreeMap, sync::Arc};
 
 use bytes::Bytes;
 
@@ -27,8 +27,6 @@ pub struct Pins {
 const QUICK_BYTES: u32 = 640 << 10;
 /// A read's system call takes about as long as checking this much.
 const QUICK_CALL_BYTES: u32 = 2 << 10;
-
-const CACHE_LINE_BYTES: usize = 64;
 
 /// Where blocks may come from.
 pub enum Source<'a> {
@@ -86,7 +84,8 @@ impl<'a> Source<'a> {
         }
     }
 
-    fn node(&mut self, segment: &Segment, place: &Place) -> Result<Arc<Node>, Error> {
+    pub fn node(&mut self, segments: &Segments, place: &Place) -> Result<Arc<Node>, Error> {
+        let segment = segments.get(place)?;
         match self.block(segment, place, |body| Node::parse(body).map(|node| Block::Node(Arc::new(node))))? {
             Block::Node(node) => Ok(node),
             Block::Value(_) => Err(segment.damaged(place)),
@@ -135,77 +134,5 @@ impl Segments {
             Payload::Inline(value) => Some(Bytes::copy_from_slice(value).into()),
             Payload::Pointer(place) => Some(Blob(Location::Disk(self.get(&place)?.clone(), place))),
         })
-    }
-}
-
-/// Keys in order, each with its value or `None` for a deletion.
-pub type Rows = Vec<(Bytes, Option<Blob>)>;
-
-/// One checkpoint's tree. It never changes.
-#[derive(Clone)]
-pub struct Tree {
-    pub root: Option<Place>,
-    pub segments: Segments,
-}
-
-impl Tree {
-    pub fn get(&self, source: &mut Source<'_>, key: &[u8]) -> Result<Option<Blob>, Error> {
-        let Some(mut place) = self.root else { return Ok(None) };
-        loop {
-            let node = source.node(self.segments.get(&place)?, &place)?;
-            if node.level == 0 {
-                // A search waits for memory at each step in turn. Asking for all of it at once is quicker.
-                black_box(node.run.iter().step_by(CACHE_LINE_BYTES).fold(0, |sum, byte| sum ^ byte));
-                return node.search(key).map_or(Ok(None), |index| self.segments.blob(node.entry(index)));
-            }
-            place = node.child(node.route(key));
-        }
-    }
-
-    /// Up to `limit` rows at or after `from` and before `to`.
-    pub fn scan(&self, source: &mut Source<'_>, from: &[u8], to: &[u8], limit: usize) -> Result<Rows, Error> {
-        let mut rows = Vec::new();
-        if let Some(root) = self.root {
-            self.scan_below(source, root, from, to, limit, &mut rows)?;
-        }
-        Ok(rows)
-    }
-
-    fn scan_below(
-        &self,
-        source: &mut Source<'_>,
-        place: Place,
-        from: &[u8],
-        to: &[u8],
-        limit: usize,
-        rows: &mut Rows,
-    ) -> Result<(), Error> {
-        let node = source.node(self.segments.get(&place)?, &place)?;
-        let first =
-            if node.level == 0 { node.search(from).unwrap_or_else(|after| after) } else { node.route(from) };
-        for index in first..node.count() {
-            let entry = node.entry(index);
-            if rows.len() == limit || entry.key >= to {
-                break;
-            } else if node.level == 0 {
-                rows.push((Bytes::copy_from_slice(entry.key), self.segments.blob(entry)?));
-            } else {
-                self.scan_below(source, node.child(index), from, to, limit, rows)?;
-            }
-        }
-        Ok(())
-    }
-
-    /// Blocking. Calls `visit` with every leaf entry, reading each node from the disk.
-    pub fn walk(&self, visit: &mut impl FnMut(Entry<'_>) -> Result<(), Error>) -> Result<(), Error> {
-        let mut places = Vec::from_iter(self.root);
-        while let Some(place) = places.pop() {
-            let node = self.segments.get(&place)?.read_node(&place)?;
-            match node.level {
-                0 => (0..node.count()).try_for_each(|index| visit(node.entry(index)))?,
-                _ => places.extend((0..node.count()).rev().map(|index| node.child(index))),
-            }
-        }
-        Ok(())
     }
 }

@@ -1,0 +1,270 @@
+//! What a chore does, step by step.
+//!
+//! It folds the whole tail. Then it does as much as it has room for of the rest: moving nodes out of doomed segments,
+//! pushing down runs that have grown too large, and moving values. A chore frees nothing until its checkpoint is
+//! anchored, so it stops early rather than use up the disk, and the next one goes on.
+
+use std::{mem, ops::Range};
+
+use bytes::Bytes;
+
+use super::{
+    draft::Draft,
+    fold::{Direct, Fold, Route},
+    output::Output,
+    policy, push, sorted, sweep,
+};
+use crate::{
+    Error,
+    format::{
+        commit::{MAX_LEVELS, Summary},
+        entry::{Key, MAX_OVERHEAD_BYTES},
+    },
+    region::{state::State, tail::Position},
+};
+
+/// Each run costs every read a look at a filter. There are more than this only while the disk is short.
+pub const USUAL_RUNS: usize = 3;
+/// A chore sweeps for at most this many steps, so that the next tail is not kept waiting.
+const SWEEP_STEPS: u32 = 256;
+
+/// Where one chore left off.
+#[derive(Clone, Default)]
+pub struct Progress {
+    /// Keys from here on have yet to be swept for pointers into doomed segments.
+    pub sweep: Option<Key>,
+    /// Where each run's next slice begins.
+    slices: Vec<Key>,
+    /// Keys among which a scan met many deleted ones.
+    pub clutter: Option<Box<Range<Key>>>,
+    /// It ran out of room.
+    pub is_cut_short: bool,
+    /// It pushed a run or swept, which leaves dead nodes that are no fault of the cleaner's.
+    pub has_advanced: bool,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Task {
+    MoveNodes,
+    Push(usize),
+    ClearClutter,
+    MoveValues,
+}
+
+pub struct Agenda {
+    pub draft: Draft,
+    pub progress: Progress,
+    fold: Fold,
+    /// For the tail.
+    route: Route,
+    commits: Vec<Bytes>,
+    /// The entries to fold. `None` until the first step has sorted them.
+    pending: Option<std::vec::IntoIter<Position>>,
+    tail_bytes: u64,
+    /// The level and the key that the search for doomed nodes, and the clearing of clutter, have got to.
+    node_sweep: Option<(usize, Key)>,
+    clearing: Option<(usize, Key)>,
+    run_ratio: u64,
+    step_bytes: u64,
+    long_step_bytes: u64,
+    room_bytes: u64,
+    is_full: bool,
+    /// The disk is so short that dead nodes must go before anything makes more of them.
+    only_moves_nodes: bool,
+    sweep_steps_left: u32,
+    /// Each kind of task gets one step even without room, so that none is starved, unless the disk is full.
+    begun: Vec<mem::Discriminant<Task>>,
+}
+
+impl Agenda {
+    pub fn new(state: &mut State, output: Output) -> Self {
+        let (config, room_bytes) = (&state.store.config, policy::chore_bytes(state));
+        let (tail, folded) = state.folding.as_ref().expect("a chore has a tail to fold");
+        let doomed = state.table.rows.iter().filter(|(_, row)| row.doomed);
+        let doomed = doomed.map(|(&number, row)| (number, row.live_bytes)).collect();
+        let route = choose_route(state, tail.entry_bytes);
+        let tree = Summary { folded: *folded, ..state.tree };
+        // Each step leaves a dead path from the root behind. A full disk has little room for that, and moving nodes
+        // must leave far less than it frees.
+        let long_step_bytes = config.step_bytes.max(32 * config.node_bytes as u64);
+        let clutter = state.upkeep.progress.clutter.take();
+        Self {
+            draft: Draft::new(tree, state.table.segments.clone(), output, config.node_bytes),
+            clearing: clutter.as_ref().map(|keys| (MAX_LEVELS - 1, keys.start.clone())),
+            progress: Progress {
+                clutter,
+                is_cut_short: false,
+                has_advanced: false,
+                ..state.upkeep.progress.clone()
+            },
+            fold: Fold { top: route.run, doomed },
+            route,
+            commits: tail.runs.clone(),
+            pending: None,
+            tail_bytes: tail.entry_bytes,
+            node_sweep: Some((0, Key::new())),
+            run_ratio: config.run_ratio,
+            step_bytes: if state.room().is_full { long_step_bytes } else { config.step_bytes },
+            long_step_bytes,
+            room_bytes,
+            is_full: state.room().is_full,
+            only_moves_nodes: state.room().is_scarce
+                && state.table.rows.values().any(|it| it.doomed && it.holds_nodes),
+            sweep_steps_left: SWEEP_STEPS,
+            begun: Vec::new(),
+        }
+    }
+
+    pub fn lift_limits(&mut self) {
+        (self.sweep_steps_left, self.room_bytes, self.only_moves_nodes) = (u32::MAX, u64::MAX, false);
+    }
+
+    /// Blocking. Whether the chore is done. The output must be flushed before the next step.
+    pub fn step(&mut self) -> Result<bool, Error> {
+        self.draft.begin_step();
+        let pending = self.pending.get_or_insert_with(|| sorted::newest_in_order(&self.commits).into_iter());
+        if pending.len() > 0 {
+            let changes = pending.as_slice().iter().map(|position| position.entry(&self.commits));
+            let count = self.fold.step(&mut self.draft, changes, self.route, self.step_bytes)?;
+            pending.nth(count - 1);
+        } else if let Some(task) = self.next_task() {
+            self.begun.extend(Some(mem::discriminant(&task)).filter(|kind| !self.begun.contains(kind)));
+            self.perform(task)?;
+            self.progress.has_advanced |= match task {
+                Task::MoveNodes => false,
+                Task::MoveValues => self.progress.sweep.is_some(),
+                Task::Push(_) | Task::ClearClutter => true,
+            };
+        }
+        self.draft.end_step();
+        let is_done = self.pending.as_ref().is_some_and(|it| it.len() == 0) && self.next_task().is_none();
+        if is_done {
+            self.progress.is_cut_short = self.tasks().any(|task| task != Task::MoveValues);
+            self.close_gaps();
+        }
+        Ok(is_done)
+    }
+
+    fn next_task(&mut self) -> Option<Task> {
+        let change = |number| self.draft.live_changes.get(number).unwrap_or(&0);
+        if self.fold.doomed.iter().all(|(number, &live)| live as i64 + change(number) == 0) {
+            (self.node_sweep, self.progress.sweep) = (None, None);
+        }
+        let is_owed_a_step = |task: &Task| {
+            self.draft.output.bytes == 0 || !self.is_full && !self.begun.contains(&mem::discriminant(task))
+        };
+        self.tasks().find(|task| {
+            let room_bytes = if *task == Task::MoveNodes { self.room_bytes / 2 } else { self.room_bytes };
+            (self.draft.output.bytes < room_bytes || is_owed_a_step(task))
+                && (*task == Task::MoveNodes || !self.only_moves_nodes)
+                && (*task != Task::MoveValues || self.sweep_steps_left > 0)
+        })
+    }
+
+    /// What is left to do, the most urgent first.
+    fn tasks(&self) -> impl Iterator<Item = Task> + use<> {
+        let mut tasks = [
+            self.node_sweep.as_ref().map(|_| Task::MoveNodes),
+            self.run_to_push().map(Task::Push),
+            self.clearing.as_ref().map(|_| Task::ClearClutter),
+            self.progress.sweep.as_ref().map(|_| Task::MoveValues),
+        ];
+        // Sweeping frees more than pushing does.
+        if self.is_full {
+            tasks[1..].rotate_right(1);
+        }
+        tasks.into_iter().flatten()
+    }
+
+    /// The run that is furthest past its size.
+    fn run_to_push(&self) -> Option<usize> {
+        let levels = &self.draft.tree.levels;
+        let runs = (1..MAX_LEVELS).filter(|&level| levels[level].root.is_some());
+        let limit = |level| levels[push::level_below(&self.draft, level)].node_bytes / self.run_ratio;
+        // A run with no room for even one tail only adds a copy.
+        let is_over =
+            |&level: &usize| levels[level].node_bytes > limit(level) || limit(level) < self.tail_bytes;
+        let over = runs
+            .clone()
+            .filter(is_over)
+            .max_by_key(|&level| 64 * levels[level].node_bytes / limit(level).max(1));
+        let largest = || runs.max_by_key(|&level| levels[level].node_bytes);
+        over.or_else(|| largest().filter(|_| self.hides_too_much()))
+    }
+
+    /// Deletions are short, so runs that are small enough may still hide much.
+    fn hides_too_much(&self) -> bool {
+        let Summary { levels, totals, hidden_bytes, .. } = &self.draft.tree;
+        let visible_bytes = totals.bytes + totals.keys() * MAX_OVERHEAD_BYTES as i64;
+        hidden_bytes * self.run_ratio > 2 * levels[0].node_bytes.min(visible_bytes as u64)
+    }
+
+    fn perform(&mut self, task: Task) -> Result<(), Error> {
+        let (draft, progress, budget) = (&mut self.draft, &mut self.progress, self.step_bytes);
+        match task {
+            Task::MoveNodes => {
+                let (level, from) = self.node_sweep.take().expect("the task is due");
+                let next = (level + 1..MAX_LEVELS).find(|&next| draft.tree.levels[next].root.is_some());
+                let stopped = sweep::nodes(draft, &self.fold, level, &from, self.long_step_bytes)?;
+                self.node_sweep = stopped.map(|key| (level, key)).or(next.map(|next| (next, Key::new())));
+            }
+            Task::Push(level) => {
+                progress.slices.resize(progress.slices.len().max(level + 1), Key::new());
+                let slice = &mut progress.slices[level];
+                *slice = push::step(draft, level, slice, None, budget)?.unwrap_or_default();
+            }
+            Task::ClearClutter => {
+                let (level, from) = self.clearing.take().expect("the task is due");
+                let keys = progress.clutter.as_ref().expect("the task is due");
+                let next = Some(push::level_below(draft, level)).filter(|&next| next > 0);
+                let stopped = push::step(draft, level, &from, Some(&keys.end), budget)?;
+                self.clearing =
+                    stopped.map(|key| (level, key)).or(next.map(|next| (next, keys.start.clone())));
+                progress.clutter.take_if(|_| self.clearing.is_none());
+            }
+            Task::MoveValues => {
+                let from = progress.sweep.take().expect("the task is due");
+                // A whole sweep rewrites the oldest run once at most, so the newer ones would save nothing.
+                let route = match self.route.direct {
+                    Direct::All => self.route,
+                    _ => Route { direct: Direct::Dense(self.run_ratio), run: 1 },
+                };
+                progress.sweep = sweep::values(draft, &self.fold, route, &from, budget)?;
+                self.sweep_steps_left -= 1;
+            }
+        }
+        Ok(())
+    }
+
+    /// Leaves the empty levels at the top, where new runs begin.
+    fn close_gaps(&mut self) {
+        let (levels, slices) = (&mut self.draft.tree.levels, &mut self.progress.slices);
+        for level in (1..MAX_LEVELS).rev() {
+            if levels[level].root.is_none() {
+                levels[level..].rotate_left(1);
+                if level < slices.len() {
+                    slices.remove(level);
+                }
+            }
+        }
+        assert!(levels[1].root.is_some() || self.draft.tree.hidden_bytes == 0, "only runs hide entries");
+    }
+}
+
+/// Where a tail of this size goes. Scattered changes rewrite all of the level that takes them, so that one should be
+/// within a few times the tail's size, and must fit the disk.
+fn choose_route(state: &State, tail_bytes: u64) -> Route {
+    let (config, levels, room_bytes) = (&state.store.config, &state.tree.levels, policy::fold_bytes(state));
+    let cheap_bytes = (2 * config.run_ratio * tail_bytes).max(config.plain_tree_bytes).min(room_bytes);
+    let direct = if levels[0].node_bytes <= cheap_bytes {
+        Direct::All
+    } else if state.tree.node_bytes().min(4 * config.run_ratio * tail_bytes) <= room_bytes {
+        Direct::Dense(config.run_ratio)
+    } else {
+        Direct::None
+    };
+    let newest = levels.iter().rposition(|level| level.root.is_some()).unwrap_or(0);
+    let most_runs = if levels[newest].node_bytes > room_bytes { MAX_LEVELS - 1 } else { USUAL_RUNS };
+    let needs_run = newest == 0 || levels[newest].node_bytes > cheap_bytes && newest < most_runs;
+    Route { direct, run: newest + usize::from(needs_run) }
+}
