@@ -124,7 +124,7 @@ impl FleetFolder {
                 ensure!(
                     before.layout().groups == layout.groups,
                     "the replicas' names, ledger_groups and ledger_group_size of the fleet in {} cannot \
-                     change; to replace or move a replica, keep its name",
+                     change; to replace or move a replica, keep its name, and to add a machine, have it take a group",
                     self.0.display()
                 );
                 (authority, applied.then_some(before))
@@ -174,7 +174,7 @@ impl FleetFolder {
             files::write(&paths.platform_key, PlatformKey::generate(machine).to_file_text().as_bytes())?;
         }
         let names = [std::slice::from_ref(&node.address), &plan.client_names].concat();
-        let peer = Peer::new(kind.role(), node.name.as_str());
+        let peer = Peer::new(kind.role(), node.identity().as_str());
         let bundle = authority.bundle(machine, peer, &plan.layout(), plan.copies, &names)?;
         files::write(&paths.bundle, &bundle.seal(machine, &PlatformKey::read(&paths.platform_key)?))?;
         let unit_file = paths.bundle.with_file_name(format!("keelbox-{}.service", node.name));
@@ -224,6 +224,7 @@ impl NodeFiles {
         arguments
             .extend(paths.iter().flat_map(|(flag, path)| [format!("--{flag}"), path.display().to_string()]));
         arguments.extend(node.ports.keys().flat_map(|port| [format!("--{port}"), node.bound(port)]));
+        arguments.extend(node.takes.iter().flat_map(|takes| ["--group".to_owned(), takes.group.to_string()]));
         // Left out when it says nothing new, so that a clone with other ports advertises its own.
         if node.advertised(port::PEERS) != node.bound(port::PEERS) {
             arguments.extend(["--advertise".to_owned(), node.advertised(port::PEERS)]);

@@ -115,6 +115,7 @@ pub fn lock(dir: &Path, rival: &str) -> Result<File> {
 /// The plan for `shape`, in which new ports are 0.
 fn grow(dir: &Path, before: Option<Plan>, shape: Shape) -> Result<Plan> {
     let node = |kind: Kind, name: String| Node {
+        takes: None,
         disk: dir.join(&name),
         name: name.parse().expect("a word and a number make a name"),
         address: Ipv4Addr::LOCALHOST.to_string(),

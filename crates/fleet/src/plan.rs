@@ -75,9 +75,25 @@ pub struct Node {
     pub listen: IpAddr,
     pub disk: PathBuf,
     pub ports: BTreeMap<String, u16>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub takes: Option<Takes>,
+}
+
+/// Makes a node run one group for another replica, under that replica's name, so that groups can spread over more
+/// machines while their members stay the same.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Takes {
+    pub group: usize,
+    pub from: HostName,
 }
 
 impl Node {
+    /// The name in its certificate.
+    pub fn identity(&self) -> &HostName {
+        self.takes.as_ref().map_or(&self.name, |takes| &takes.from)
+    }
+
     /// Where others reach one of its [`port`]s.
     pub fn advertised(&self, port: &str) -> String {
         join(&self.address, self.ports.get(port).copied().unwrap_or_default())
@@ -117,9 +133,34 @@ impl Plan {
             name: node.name.to_string(),
             address: node.advertised(port::PEERS),
         };
-        let mut replicas: Vec<_> = self.replicas.iter().map(address).collect();
+        let mut replicas: Vec<_> =
+            self.replicas.iter().filter(|node| node.takes.is_none()).map(address).collect();
         replicas.sort_by(|a, b| a.name.cmp(&b.name));
-        LedgerLayout::spread(replicas, self.ledger_groups, self.ledger_group_size)
+        let mut layout = LedgerLayout::spread(replicas, self.ledger_groups, self.ledger_group_size);
+        let mut apart: Vec<_> =
+            self.replicas.iter().filter_map(|node| Some((node.takes.as_ref()?, node))).collect();
+        apart.sort_by_key(|(takes, _)| (takes.group, &takes.from));
+        for (takes, node) in apart {
+            layout.set_apart(takes.group, takes.from.as_str(), node.advertised(port::PEERS));
+        }
+        layout
+    }
+
+    /// Why a node cannot take this, if it cannot.
+    fn objection(&self, Takes { group, from }: &Takes) -> Option<String> {
+        let layout = self.layout();
+        let is_member = |members: &Vec<String>| members.iter().any(|name| name == from.as_str());
+        let keeps = |(group, members)| is_member(members) && layout.apart(group, from.as_str()).is_none();
+        match layout.groups.get(*group) {
+            None => Some(format!("this fleet's groups are 0 to {}", layout.groups.len() - 1)),
+            Some(members) if !is_member(members) => {
+                Some(format!("the members of group {group} are {}", members.join(", ")))
+            }
+            Some(_) if !layout.groups.iter().enumerate().any(keeps) => {
+                Some(format!("{from} must keep a group; to move its last one, change its address"))
+            }
+            Some(_) => None,
+        }
     }
 }
 
@@ -149,10 +190,16 @@ struct WrittenNode {
     disk: Option<Spanned<PathBuf>>,
     #[serde(default)]
     ports: BTreeMap<Spanned<String>, NonZeroU16>,
+    takes: Option<Spanned<Takes>>,
 }
 
 impl Written {
     fn check(self) -> Checked<Plan> {
+        let takings: Vec<_> = self.replica.iter().filter_map(|node| node.takes.clone()).collect();
+        let members = self.replica.len() - takings.len();
+        if let (Some(takes), 0) = (takings.first(), members) {
+            return Err((takes.span(), "a fleet needs a [[replica]] without `takes`".to_owned()));
+        }
         let mut taken = BTreeSet::new();
         let mut nodes = |written: Vec<WrittenNode>, kind, table| {
             if written.is_empty() {
@@ -162,10 +209,10 @@ impl Written {
         };
         let replicas = nodes(self.replica, Kind::Replica, "replica")?;
         let hosts = nodes(self.host, Kind::Host, "host")?;
-        let size = count(self.ledger_group_size, "ledger_group_size", DEFAULT_GROUP_SIZE, replicas.len())?;
+        let size = count(self.ledger_group_size, "ledger_group_size", DEFAULT_GROUP_SIZE, members)?;
         let groups_span = self.ledger_groups.as_ref().map(Spanned::span).unwrap_or_default();
-        let least_groups = replicas.len().div_ceil(size);
-        let default_groups = DEFAULT_GROUPS.max(replicas.len());
+        let least_groups = members.div_ceil(size);
+        let default_groups = DEFAULT_GROUPS.max(members);
         let groups = count(self.ledger_groups, "ledger_groups", default_groups, MAX_GROUPS)?;
         if groups < least_groups {
             return Err((
@@ -173,14 +220,17 @@ impl Written {
                 format!("with under {least_groups} groups, a replica would be in none"),
             ));
         }
-        Ok(Plan {
+        let plan = Plan {
             copies: count(self.copies, "copies", DEFAULT_COPIES, hosts.len())?,
             client_names: self.client_names.into_iter().map(server_name).collect::<Checked<_>>()?,
             ledger_groups: groups,
             ledger_group_size: size,
             replicas,
             hosts,
-        })
+        };
+        let objection =
+            takings.iter().find_map(|takes| Some((takes.span(), plan.objection(takes.get_ref())?)));
+        objection.map_or(Ok(plan), Err)
     }
 }
 
@@ -229,8 +279,17 @@ impl WrittenNode {
             Some(disk) => disk.get_ref().components().collect(),
             None => Path::new("/var/lib/keelbox").join(name.as_str()),
         };
+        if let Some(takes) = &self.takes {
+            let Takes { group, from } = takes.get_ref();
+            if kind == Kind::Host {
+                return Err((takes.span(), "only a [[replica]] can take a group".into()));
+            } else if let Some(claim) = taken.replace(format!("group {group} of {from}")) {
+                return Err((takes.span(), format!("{claim} is taken twice")));
+            }
+        }
+        let takes = self.takes.map(Spanned::into_inner);
         let everywhere = if address.contains(':') { IpAddr::from([0u16; 8]) } else { IpAddr::from([0u8; 4]) };
-        let node = Node { name, address, listen: self.listen.unwrap_or(everywhere), disk, ports };
+        let node = Node { name, address, listen: self.listen.unwrap_or(everywhere), disk, ports, takes };
         let own = [format!("the name {}", node.name), format!("{} on {}", node.disk.display(), node.address)];
         for claim in own.into_iter().chain(node.ports.keys().map(|port| node.advertised(port))) {
             if let Some(claim) = taken.replace(claim) {

@@ -22,6 +22,9 @@ pub struct Args {
     /// Where others reach this replica [default: its address in its bundle]
     #[arg(long, value_name = "ADDRESS")]
     advertise: Option<String>,
+    /// Runs only this group, as a node that takes it from another does [default: those that its bundle leaves it]
+    #[arg(long, value_name = "NUMBER")]
+    group: Option<usize>,
     /// How long anchors stay locked; a running ledger can only lengthen it [default: 1h]
     #[arg(long, value_name = "TIME", value_parser = humantime::parse_duration)]
     anchor_retention: Option<Duration>,
@@ -42,9 +45,12 @@ async fn serve(args: &Args) -> Result<()> {
     let (mut registry, tls) = (registry(&bundle), bundle.server.tls_config()?);
     let metrics = listen_if_given("--metrics", metrics).await?;
     // After a move, the other nodes' bundles still hold the old address.
-    let sealed = bundle.ledger.address_of(&bundle.identity.peer.name).map(str::to_owned);
+    let (layout, me) = (&bundle.ledger, &bundle.identity.peer.name);
+    let sealed =
+        args.group.map_or(layout.address_of(me), |group| layout.address_in(group, me)).map(str::to_owned);
     let mut config = ReplicaConfig::new(bundle, &files.disk, peers);
     (config.advertise, config.via) = (args.advertise.clone().or(sealed), args.common.via());
+    config.group = args.group;
     config.retention.anchors = args.anchor_retention.unwrap_or(config.retention.anchors);
     config.retention.fences = args.fence_retention.unwrap_or(config.retention.fences);
     let replica = Replica::start(Machine::os(), config, &mut registry).await;

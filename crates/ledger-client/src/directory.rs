@@ -13,94 +13,111 @@ use serde::{Serialize, de::DeserializeOwned};
 pub struct Directory {
     node: Node,
     groups: Vec<Vec<String>>,
-    places: Mutex<BTreeMap<String, Place>>,
+    /// By group and member, since a replica's groups may run on different machines.
+    places: Mutex<Vec<Vec<Place>>>,
 }
 
 #[derive(Default)]
 struct Place {
-    sealed: String,
     advertised: Option<String>,
-    /// The advertised address has failed more lately than the sealed one.
-    doubted: bool,
+    /// Where it runs this group apart from its others, if it is to, and then where it runs those.
+    sealed: Vec<String>,
+    /// Dials that have failed since the last news. Each failure moves on to the next address.
+    failures: usize,
+}
+
+impl Place {
+    fn address(&self) -> &str {
+        let sealed = self.sealed.iter().filter(|&it| Some(it) != self.advertised.as_ref());
+        let all: Vec<_> = self.advertised.iter().chain(sealed).collect();
+        all.get(self.failures % all.len().max(1)).map_or("", |address| address)
+    }
+}
+
+/// The name under which a process offers `service` for one group. A process that has given the group up then
+/// refuses the link, and its dialler tries elsewhere.
+pub fn service_of(service: &str, group: usize) -> String {
+    format!("{service}/{group}")
 }
 
 impl Directory {
     pub fn new(node: Node, layout: &LedgerLayout) -> Self {
-        let place = |name: &String| {
-            let sealed = layout.address_of(name).unwrap_or_default().to_owned();
-            (name.clone(), Place { sealed, ..Place::default() })
+        let places = |(group, members): (usize, &Vec<String>)| {
+            let sealed = |name: &String| {
+                layout
+                    .apart(group, name)
+                    .into_iter()
+                    .chain(layout.address_of(name))
+                    .map(str::to_owned)
+                    .collect()
+            };
+            members.iter().map(|name| Place { sealed: sealed(name), ..Place::default() }).collect()
         };
-        let places = Mutex::new(layout.groups.iter().flatten().map(place).collect());
+        let places = Mutex::new(layout.groups.iter().enumerate().map(places).collect());
         Self { node, groups: layout.groups.clone(), places }
-    }
-
-    pub fn members(&self, group: usize) -> &[String] {
-        &self.groups[group]
     }
 
     pub fn groups(&self) -> usize {
         self.groups.len()
     }
 
-    pub fn is_member(&self, name: &str) -> bool {
-        self.places.lock().contains_key(name)
+    pub fn members(&self, group: usize) -> &[String] {
+        &self.groups[group]
     }
 
-    fn with_place<T>(&self, name: &str, job: impl FnOnce(&mut Place) -> T) -> T {
-        job(self.places.lock().get_mut(name).expect("the name is a member's"))
-    }
-
-    pub fn learn(&self, name: &str, address: &str) {
-        self.with_place(name, |place| {
-            if place.advertised.as_deref() != Some(address) {
-                (place.advertised, place.doubted) = (Some(address.to_owned()), false);
-            }
-        });
+    /// Notes where `name` runs `group`, if it is a member of such a group.
+    pub fn learn(&self, group: usize, name: &str, address: &str) {
+        let member = self.groups.get(group).and_then(|members| members.iter().position(|it| it == name));
+        let mut places = self.places.lock();
+        if let Some(place) = member.map(|member| &mut places[group][member])
+            && place.advertised.as_deref() != Some(address)
+        {
+            (place.advertised, place.failures) = (Some(address.to_owned()), 0);
+        }
     }
 
     /// Takes in what another node knows as [`advertised`](Self::advertised).
     pub fn learn_all(&self, group: usize, addresses: &[Option<String>]) {
         for (name, address) in self.members(group).iter().zip(addresses) {
             if let Some(address) = address {
-                self.learn(name, address);
+                self.learn(group, name, address);
             }
         }
     }
 
     pub fn advertised(&self, group: usize) -> Vec<Option<String>> {
-        let advertised = |name: &String| self.with_place(name, |place| place.advertised.clone());
-        self.members(group).iter().map(advertised).collect()
+        self.places.lock()[group].iter().map(|place| place.advertised.clone()).collect()
     }
 
-    fn address(&self, name: &str) -> String {
-        self.with_place(name, |place| {
-            place.advertised.as_ref().filter(|_| !place.doubted).unwrap_or(&place.sealed).clone()
-        })
+    fn address(&self, group: usize, member: usize) -> String {
+        self.places.lock()[group][member].address().to_owned()
     }
 
-    /// Makes the next dial try the replica's other address.
-    fn failed(&self, name: &str, address: &str) {
-        self.with_place(name, |place| place.doubted = place.advertised.as_deref() == Some(address));
+    /// Makes the next dial try the member's next address.
+    fn failed(&self, group: usize, member: usize, address: &str) {
+        let place = &mut self.places.lock()[group][member];
+        place.failures += usize::from(place.address() == address);
     }
 
-    pub async fn connect(&self, name: &str, service: &str) -> io::Result<Link> {
-        let address = self.address(name);
-        self.node
-            .connect(&address, &replica(name), service)
-            .await
-            .inspect_err(|_| self.failed(name, &address))
+    fn peer(&self, group: usize, member: usize) -> Peer {
+        Peer::new(Role::Ledger, &self.groups[group][member])
+    }
+
+    pub async fn connect(&self, group: usize, member: usize, service: &str) -> io::Result<Link> {
+        let (address, peer) = (self.address(group, member), self.peer(group, member));
+        let dialled = self.node.connect(&address, &peer, &service_of(service, group)).await;
+        dialled.inspect_err(|_| self.failed(group, member, &address))
     }
 }
 
-fn replica(name: &str) -> Peer {
-    Peer::new(Role::Ledger, name)
-}
-
-/// Calls one service of any replica, at its present address.
+/// Calls one service of any member of any group, at its present address.
 pub struct Caller<Req, Resp> {
     service: &'static str,
-    clients: Mutex<BTreeMap<(String, String), rpc::Client<Req, Resp>>>,
+    clients: Mutex<BTreeMap<Dialled, rpc::Client<Req, Resp>>>,
 }
+
+/// A group, a member and an address.
+type Dialled = (usize, usize, String);
 
 impl<Req: Serialize + Send + 'static, Resp: DeserializeOwned + Send + 'static> Caller<Req, Resp> {
     pub fn new(service: &'static str) -> Self {
@@ -110,19 +127,26 @@ impl<Req: Serialize + Send + 'static, Resp: DeserializeOwned + Send + 'static> C
     pub async fn call(
         &self,
         directory: &Directory,
-        name: &str,
+        (group, member): (usize, usize),
         request: Req,
         deadline: Duration,
     ) -> Result<Resp, rpc::Error> {
-        let address = directory.address(name);
-        let dial = || rpc::Client::new(&directory.node, &address, &replica(name), self.service);
-        let key = (name.to_owned(), address.clone());
+        let address = directory.address(group, member);
+        let dial = || {
+            rpc::Client::new(
+                &directory.node,
+                &address,
+                &directory.peer(group, member),
+                &service_of(self.service, group),
+            )
+        };
+        let key = (group, member, address.clone());
         let call = self.clients.lock().entry(key).or_insert_with(dial).call(request, deadline);
-        call.await.inspect_err(|_| directory.failed(name, &address))
+        call.await.inspect_err(|_| directory.failed(group, member, &address))
     }
 
-    /// Drops the links to `name`, so that the next call dials afresh.
-    pub fn hang_up(&self, name: &str) {
-        self.clients.lock().retain(|(known, _), _| known != name);
+    /// Drops the links to one member, so that the next call dials afresh.
+    pub fn hang_up(&self, group: usize, member: usize) {
+        self.clients.lock().retain(|key, _| (key.0, key.1) != (group, member));
     }
 }

@@ -45,7 +45,7 @@ impl Inquirer {
         Self { machine, directory, added_rtt, caller: Caller::new(INQUIRY_SERVICE), favourite: 1.into() }
     }
 
-    async fn ask(&self, replica: &str, inquiry: Inquiry, deadline: Duration) -> Option<Finding> {
+    async fn ask(&self, replica: (usize, usize), inquiry: Inquiry, deadline: Duration) -> Option<Finding> {
         self.machine.sleep_exact(Instant::now() + self.added_rtt / 2).await;
         let finding = self.caller.call(&self.directory, replica, inquiry, deadline).await.ok()?;
         self.machine.sleep_exact(Instant::now() + self.added_rtt / 2).await;
@@ -54,9 +54,11 @@ impl Inquirer {
 
     /// Learns from the first group where the replicas of `group` are. It takes a while, so that it can be repeated.
     pub async fn locate(&self, group: usize) {
-        for member in self.directory.members(FIRST_GROUP) {
-            let inquiry = Inquiry::Addresses { group, mine: None };
-            if let Some(Finding::Addresses(addresses)) = self.ask(member, inquiry, STATUS_DEADLINE).await {
+        for member in 0..self.directory.members(FIRST_GROUP).len() {
+            let inquiry = Inquiry::Addresses { group, mine: Vec::new() };
+            if let Some(Finding::Addresses(addresses)) =
+                self.ask((FIRST_GROUP, member), inquiry, STATUS_DEADLINE).await
+            {
                 self.directory.learn_all(group, &addresses);
                 if addresses.iter().any(Option::is_some) {
                     break;
@@ -73,7 +75,7 @@ impl Inquirer {
         loop {
             let (first, mut lacking) = (*self.favourite.lock(), 0);
             for member in (first..).take(members.len()).map(|member| member % members.len()) {
-                match self.ask(&members[member], inquiry.clone(), deadline).await {
+                match self.ask((group, member), inquiry.clone(), deadline).await {
                     None | Some(Finding::NotYet) => {}
                     Some(Finding::Missing) => lacking += 1,
                     Some(finding) => {
@@ -107,21 +109,19 @@ impl Client {
 
     async fn group_status(&self, group: usize) -> GroupStatus {
         self.0.groups[group].request(Request::Attend);
-        let ask = async |name: &String| match self
-            .0
-            .around
-            .inquirer
-            .ask(name, Inquiry::Status { group }, STATUS_DEADLINE)
-            .await
-        {
-            Some(Finding::Status(status)) => (name.clone(), Some(status)),
-            _ => (name.clone(), None),
+        let ask = |member| async move {
+            let until = Instant::now() + STATUS_DEADLINE;
+            // One that is moving may be at its second address.
+            let ask = || self.0.around.inquirer.ask((group, member), Inquiry::Status, until - Instant::now());
+            match ask().await {
+                None if Instant::now() < until => ask().await,
+                finding => finding,
+            }
         };
-        let mut asking = Vec::new();
-        for name in &self.0.layout.groups[group] {
-            asking.push(ask(name));
-        }
-        let replicas = join_all(asking).await;
+        let members = &self.0.layout.groups[group];
+        let status = |finding| if let Some(Finding::Status(status)) = finding { Some(status) } else { None };
+        let findings = join_all((0..members.len()).map(ask)).await;
+        let replicas: Vec<_> = members.iter().cloned().zip(findings.into_iter().map(status)).collect();
         let answered = replicas.iter().filter_map(|(name, status)| Some((name, status.as_ref()?)));
         let leaders = answered.filter(|(_, status)| status.state == ReplicaState::Leader);
         let leader = leaders.max_by_key(|(_, status)| status.term).map(|(name, _)| name.clone());
@@ -151,7 +151,7 @@ impl Client {
     async fn read_on(&self, head: &Head, reading: &mut Reading) -> Result<(), HistoryError> {
         let (group, tenant, tier) = (self.group_of(&head.descriptor().name), head.tenant(), reading.tier);
         self.0.groups[group].request(Request::Attend);
-        let inquiry = Inquiry::History { group, tenant, tier, cursor: reading.cursor, until: head.slot() };
+        let inquiry = Inquiry::History { tenant, tier, cursor: reading.cursor, until: head.slot() };
         let (records, next) = match self.0.around.inquirer.ask_any(group, inquiry).await {
             Finding::History { records, next } => (records, next),
             Finding::Forbidden => return Err(HistoryError::Forbidden),
@@ -169,7 +169,7 @@ impl Client {
     /// The verdict on a record whose slot was taken long ago.
     pub(crate) async fn look_up(&self, group: usize, record: Record, head: Head) -> Verdict {
         let (tenant, slot, generation) = (record.tenant(), record.slot(), record.generation());
-        let inquiry = Inquiry::Holder { group, tenant, slot, generation };
+        let inquiry = Inquiry::Holder { tenant, slot, generation };
         match self.0.around.inquirer.ask_any(group, inquiry).await {
             Finding::Holder(holder) if holder == record => Verdict::Published,
             Finding::Holder(_) => Verdict::Rejected { head: Some(head), why: Rejection::SlotTaken },

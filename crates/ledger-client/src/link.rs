@@ -73,7 +73,7 @@ impl ReplicaLink {
             let (sender, receiver) = link.split();
             (self.state, self.opened_at) = (State::Open(sender, receiver), now);
             let presence = self.around.config.presence.clone();
-            self.outgoing.push_back((now, ToReplica::Open { group: self.group, presence }));
+            self.outgoing.push_back((now, ToReplica::Open { presence }));
             return Some(Event::Opened);
         }
         let due = now + self.around.config.added_rtt / 2;
@@ -124,7 +124,7 @@ async fn dial(around: Arc<Surroundings>, group: usize, member: usize, mut pause:
         if !pause.is_zero() {
             sleep(around.machine.jitter(pause)).await;
         }
-        match around.directory.connect(&around.directory.members(group)[member], BATCH_SERVICE).await {
+        match around.directory.connect(group, member, BATCH_SERVICE).await {
             Ok(link) => return link,
             Err(error) => tracing::debug!(%error, group, "cannot reach a ledger replica"),
         }

@@ -170,7 +170,6 @@ pub struct Tenure {
 pub enum ToReplica {
     /// The first message of a link.
     Open {
-        group: usize,
         presence: Option<Owner>,
     },
     Batch(Batch),
@@ -292,17 +291,14 @@ impl Tier {
 /// A question that any replica can answer, since what it asks about never changes or is about that replica.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Inquiry {
-    Status {
-        group: usize,
-    },
-    /// Where the members of `group` are. A replica that asks the first group also says where it is itself.
+    Status,
+    /// Where the members of `group` are. A replica that asks the first group also says where it runs which.
     Addresses {
         group: usize,
-        mine: Option<String>,
+        mine: Vec<(usize, String)>,
     },
     /// A chain's retained records of one tier, up to slot `until`, from `cursor` or else the oldest.
     History {
-        group: usize,
         tenant: TenantId,
         tier: Tier,
         cursor: Option<Cursor>,
@@ -311,7 +307,6 @@ pub enum Inquiry {
     /// The record that holds a slot which is known to be taken, or a fence which shows that it is not of
     /// `generation`.
     Holder {
-        group: usize,
         tenant: TenantId,
         slot: Slot,
         generation: Generation,

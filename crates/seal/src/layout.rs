@@ -13,6 +13,7 @@ pub struct ReplicaAddress {
 /// Sealed into every bundle, so that a host cannot point an enclave at another ledger or the wrong group.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct LedgerLayout {
+    /// Also, as `NAME/GROUP`, where a replica runs one group apart from its others.
     pub replicas: Vec<ReplicaAddress>,
     /// The names of each group's replicas. There is at least one group, and their number never changes.
     pub groups: Vec<Vec<String>>,
@@ -36,6 +37,20 @@ impl LedgerLayout {
         let hash = blake3::derive_key("keelbox ledger group v1", tenant.as_str().as_bytes());
         let number = u64::from_le_bytes(*hash.first_chunk().expect("a hash has 32 bytes"));
         (number % self.groups.len() as u64) as usize
+    }
+
+    /// Notes that `replica` runs `group` at an address of its own.
+    pub fn set_apart(&mut self, group: usize, replica: &str, address: String) {
+        self.replicas.push(ReplicaAddress { name: format!("{replica}/{group}"), address });
+    }
+
+    /// The address at which `replica` runs `group`, if that is apart from its other groups.
+    pub fn apart(&self, group: usize, replica: &str) -> Option<&str> {
+        self.address_of(&format!("{replica}/{group}"))
+    }
+
+    pub fn address_in(&self, group: usize, replica: &str) -> Option<&str> {
+        self.apart(group, replica).or(self.address_of(replica))
     }
 
     pub fn address_of(&self, replica: &str) -> Option<&str> {

@@ -131,7 +131,7 @@ fn only_a_fleet_that_cannot_have_data_is_to_be_formatted() {
 }
 
 /// Runs the `ExecStart` line of a node's unit, with its files where `init` left them.
-fn start(dir: &Path, name: &str) -> Started {
+pub fn start(dir: &Path, name: &str) -> Started {
     let unit = fs::read_to_string(dir.join(format!("out/nodes/{name}/keelbox-{name}.service"))).unwrap();
     let line = unit.lines().find_map(|line| line.strip_prefix("ExecStart=")).unwrap();
     let line = line.replace("/usr/local/bin/keelbox", KEELBOX);

@@ -9,4 +9,5 @@ mod harness;
 mod hosts;
 mod init;
 mod monitoring;
+mod spread;
 mod tenants;

@@ -23,7 +23,7 @@ use tokio::{
 };
 
 use super::{
-    Groups,
+    group::Group,
     incarnation::Incarnation,
     leader::{Leader, Written},
     reads,
@@ -36,7 +36,7 @@ use crate::{
     },
 };
 
-/// The time that a client has to name its group, and that group to read its disk.
+/// The time that a client has to open its link, and the group to read its disk.
 const OPEN_DEADLINE: Duration = Duration::from_secs(10);
 /// How often a link's notice is looked at, and after how many looks without a message the link is closed.
 const REVIEW: Duration = Duration::from_secs(1);
@@ -68,13 +68,11 @@ struct Pending {
     written: MaybeDone<oneshot::Receiver<Written>>,
 }
 
-pub(super) async fn serve(groups: Groups, peer: Peer, link: Link) -> io::Result<()> {
+pub(super) async fn serve(group: Arc<Group>, peer: Peer, link: Link) -> io::Result<()> {
     let (sender, mut receiver) = link.split::<ToClient, ToReplica>();
-    let ToReplica::Open { group, presence } = timeout(OPEN_DEADLINE, receiver.recv()).await?? else {
-        return Err(io::Error::other("a client did not name its group"));
+    let ToReplica::Open { presence } = timeout(OPEN_DEADLINE, receiver.recv()).await?? else {
+        return Err(io::Error::other("a client did not open its link"));
     };
-    let group =
-        groups.get(&group).ok_or_else(|| io::Error::other("a client named another replica's group"))?;
     let mut incarnations = group.incarnation.subscribe();
     let opened = timeout(OPEN_DEADLINE, incarnations.wait_for(Option::is_some));
     let incarnation = opened.await?.map_err(io::Error::other)?.clone().expect("it was waited for");

@@ -21,6 +21,8 @@ impl Default for Retention {
 #[derive(Clone)]
 pub struct ReplicaConfig {
     pub bundle: Bundle,
+    /// The one group to run. Otherwise it runs each that names it, and that its bundle does not set apart.
+    pub group: Option<usize>,
     pub disk: PathBuf,
     pub listen: String,
     /// Where this replica is reached, if it has moved from the address in the layout.
@@ -39,6 +41,7 @@ impl ReplicaConfig {
     pub fn new(bundle: Bundle, disk: impl Into<PathBuf>, listen: impl Into<String>) -> Self {
         Self {
             bundle,
+            group: None,
             disk: disk.into(),
             listen: listen.into(),
             advertise: None,

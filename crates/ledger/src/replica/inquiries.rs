@@ -8,7 +8,7 @@ use keelbox_seal::{Peer, Role};
 use keelbox_wire::{Link, rpc};
 use tokio::{sync::Mutex, time::sleep};
 
-use super::{Groups, Process, incarnation::Incarnation};
+use super::{Process, group::Group};
 use crate::{
     directory::Caller,
     protocol::{FIRST_GROUP, Finding, INQUIRY_SERVICE, Inquiry},
@@ -19,17 +19,21 @@ const ADVERTISE_INTERVAL: Duration = Duration::from_secs(1);
 
 /// Keeps telling the first group where this replica is. A host that does not attend a group hears nothing from its
 /// members, so it asks there when all of them have moved.
-pub(super) async fn advertise(process: Arc<Process>) {
+pub(super) async fn advertise(process: Arc<Process>, groups: Vec<usize>) {
     let (directory, me) = (&process.directory, &process.config.bundle.identity.peer.name);
     let Some(address) = &process.config.advertise else { return };
-    directory.learn(me, address);
+    groups.iter().for_each(|&group| directory.learn(group, me, address));
+    if groups == [FIRST_GROUP] {
+        return;
+    }
+    let mine: Vec<_> = groups.iter().map(|&group| (group, address.clone())).collect();
     let caller = Caller::new(INQUIRY_SERVICE);
-    while !directory.members(FIRST_GROUP).contains(me) {
-        for member in directory.members(FIRST_GROUP) {
-            let inquiry = Inquiry::Addresses { group: FIRST_GROUP, mine: Some(address.clone()) };
-            if let Ok(Finding::Addresses(addresses)) =
-                caller.call(directory, member, inquiry, ADVERTISE_INTERVAL).await
-            {
+    loop {
+        for member in 0..directory.members(FIRST_GROUP).len() {
+            let inquiry = Inquiry::Addresses { group: FIRST_GROUP, mine: mine.clone() };
+            let finding = caller.call(directory, (FIRST_GROUP, member), inquiry, ADVERTISE_INTERVAL).await;
+            // A member of the first group hears from the others themselves.
+            if let (Ok(Finding::Addresses(addresses)), false) = (finding, groups.contains(&FIRST_GROUP)) {
                 directory.learn_all(FIRST_GROUP, &addresses);
             }
         }
@@ -37,55 +41,51 @@ pub(super) async fn advertise(process: Arc<Process>) {
     }
 }
 
-pub(super) async fn serve(groups: Groups, peer: Peer, link: Link) -> io::Result<()> {
+pub(super) async fn serve(group: Arc<Group>, peer: Peer, link: Link) -> io::Result<()> {
     let (peer, one_at_a_time) = (Arc::new(peer), Arc::new(Mutex::new(())));
     rpc::serve(link, |inquiry| {
-        let (groups, peer) = (groups.clone(), peer.clone());
+        let (group, peer) = (group.clone(), peer.clone());
         // Otherwise one tenant could queue thousands of readings ahead of everybody else's.
         let turn = (peer.role == Role::Auditor).then(|| one_at_a_time.clone().lock_owned());
         async move {
             let _turn = OptionFuture::from(turn).await;
-            answer(&groups, &peer, inquiry).await.unwrap_or(Finding::NotYet)
+            answer(&group, &peer, inquiry).await.unwrap_or(Finding::NotYet)
         }
     })
     .await;
     Ok(())
 }
 
-async fn answer(groups: &Groups, peer: &Peer, inquiry: Inquiry) -> Option<Finding> {
-    let is_revoked = |incarnation: Arc<Incarnation>| incarnation.has_revoked(peer);
-    if groups.values().filter_map(|group| group.incarnation()).any(is_revoked) {
+async fn answer(group: &Group, peer: &Peer, inquiry: Inquiry) -> Option<Finding> {
+    if group.incarnation().is_some_and(|incarnation| incarnation.has_revoked(peer)) {
         return Some(Finding::Forbidden);
     }
     match inquiry {
-        Inquiry::Status { group } => Some(Finding::Status(groups.get(&group)?.status())),
-        Inquiry::Addresses { group, mine } => {
-            let directory = &groups.values().next()?.process.directory;
-            if let Some(address) =
-                mine.filter(|_| peer.role == Role::Ledger && directory.is_member(&peer.name))
-            {
-                directory.learn(&peer.name, &address);
+        Inquiry::Status => Some(Finding::Status(group.status())),
+        Inquiry::Addresses { group: asked, mine } => {
+            let directory = &group.process.directory;
+            for (number, address) in mine.iter().filter(|_| peer.role == Role::Ledger) {
+                directory.learn(*number, &peer.name, address);
             }
-            (group < directory.groups()).then(|| Finding::Addresses(directory.advertised(group)))
+            (asked < directory.groups()).then(|| Finding::Addresses(directory.advertised(asked)))
         }
         _ if peer.role == Role::Ledger => Some(Finding::Forbidden),
-        Inquiry::History { group, tenant, tier, cursor, until } => {
-            search(groups, peer, group, tenant, move |store| store.history(tenant, tier, cursor, until)).await
+        Inquiry::History { tenant, tier, cursor, until } => {
+            search(group, peer, tenant, move |store| store.history(tenant, tier, cursor, until)).await
         }
-        Inquiry::Holder { group, tenant, slot, generation } => {
-            search(groups, peer, group, tenant, move |store| store.holder(tenant, slot, generation)).await
+        Inquiry::Holder { tenant, slot, generation } => {
+            search(group, peer, tenant, move |store| store.holder(tenant, slot, generation)).await
         }
     }
 }
 
 async fn search(
-    groups: &Groups,
+    group: &Group,
     peer: &Peer,
-    group: usize,
     tenant: TenantId,
     job: impl FnOnce(&Store) -> Finding + Send + 'static,
 ) -> Option<Finding> {
-    let incarnation = groups.get(&group)?.incarnation()?;
+    let incarnation = group.incarnation()?;
     let name: TenantName = incarnation.store.state.lock().chain(tenant)?.head.descriptor().name.clone();
     if peer.role == Role::Auditor && name.as_str() != peer.name {
         return Some(Finding::Forbidden);

@@ -32,7 +32,6 @@ pub(super) type Outcome<T> = Result<(StartId, T), Refusal>;
 
 #[derive(Serialize, Deserialize)]
 pub(super) struct Envelope<T> {
-    pub group: usize,
     pub start: StartId,
     pub advertised: Option<String>,
     pub body: T,

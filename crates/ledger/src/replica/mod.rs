@@ -42,7 +42,7 @@ use tokio_util::{
 use self::{group::Group, metrics::Metrics};
 use crate::{
     ReplicaStatus,
-    directory::Directory,
+    directory::{Directory, service_of},
     protocol::{BATCH_SERVICE, INQUIRY_SERVICE},
     store::Store,
 };
@@ -68,7 +68,7 @@ struct Process {
     stopping: CancellationToken,
 }
 
-type Groups = Arc<BTreeMap<usize, Arc<Group>>>;
+type Groups = BTreeMap<usize, Arc<Group>>;
 
 /// A running replica of each group that names its bundle. Dropping it stops them.
 pub struct Replica {
@@ -83,12 +83,12 @@ impl Replica {
     /// starts on an empty disk instead. Blocks. Fails with `AlreadyExists` if the disk holds a ledger.
     pub fn format(machine: &Machine, bundle: &Bundle, disk: &Path) -> io::Result<()> {
         let folder = |(number, _)| group::folder(machine, bundle, disk, number);
-        memberships(bundle)?.into_iter().map(folder).try_for_each(|folder| Store::format(&folder))
+        memberships(bundle, None)?.into_iter().map(folder).try_for_each(|folder| Store::format(&folder))
     }
 
     /// Returns once it is listening. Its groups join their peers in the background.
     pub async fn start(machine: Machine, config: ReplicaConfig, registry: &mut Registry) -> io::Result<Self> {
-        let memberships = memberships(&config.bundle)?;
+        let memberships = memberships(&config.bundle, config.group)?;
         let node = Node::new(machine.clone(), &config.bundle.identity, config.via.clone())?;
         let listener = machine.net.listen(&config.listen).await.map_err(|error| {
             io::Error::new(error.kind(), format!("cannot listen on {}: {error}", config.listen))
@@ -107,7 +107,7 @@ impl Replica {
         let metrics = Metrics::register(registry);
         let group =
             |(number, me)| (number, Arc::new(Group::new(process.clone(), number, me, metrics.of(number))));
-        let groups: Groups = Arc::new(memberships.into_iter().map(group).collect());
+        let groups: Groups = memberships.into_iter().map(group).collect();
 
         let (tasks, (failed, failures)) = (TaskTracker::new(), mpsc::unbounded_channel());
         for group in groups.values().cloned() {
@@ -116,8 +116,10 @@ impl Replica {
         }
         let serving = node.serve(listener, services(&groups, &process.stopping));
         tasks.spawn(process.stopping.clone().run_until_cancelled_owned(serving));
-        tasks
-            .spawn(process.stopping.clone().run_until_cancelled_owned(inquiries::advertise(process.clone())));
+        tasks.spawn(process.stopping.clone().run_until_cancelled_owned(inquiries::advertise(
+            process.clone(),
+            groups.keys().copied().collect(),
+        )));
         tasks.close();
         Ok(Self { groups, failures: failures.into(), tasks, running: process.stopping.clone().drop_guard() })
     }
@@ -144,15 +146,22 @@ impl Replica {
     }
 }
 
-/// The groups that name this bundle, and its position in each.
-fn memberships(bundle: &Bundle) -> io::Result<Vec<(usize, usize)>> {
+/// The groups to run with this bundle, and its position in each.
+fn memberships(bundle: &Bundle, only: Option<usize>) -> io::Result<Vec<(usize, usize)>> {
     let me = &bundle.identity.peer;
     let position = |(number, members): (usize, &Vec<String>)| {
+        only.map_or(bundle.ledger.apart(number, &me.name).is_none(), |only| only == number).then_some(())?;
         Some((number, members.iter().position(|name| *name == me.name)?))
     };
     let memberships: Vec<_> = bundle.ledger.groups.iter().enumerate().filter_map(position).collect();
     if me.role != Role::Ledger || memberships.is_empty() {
-        let cause = format!("the bundle is for the {} {}, which no ledger group names", me.role, me.name);
+        let cause = match only {
+            Some(group) => format!(
+                "the bundle is for the {} {}, which ledger group {group} does not name",
+                me.role, me.name
+            ),
+            None => format!("the bundle is for the {} {}, which no ledger group names", me.role, me.name),
+        };
         return Err(io::Error::new(io::ErrorKind::InvalidInput, cause));
     }
     Ok(memberships)
@@ -163,15 +172,17 @@ fn services(groups: &Groups, stopping: &CancellationToken) -> Services {
     let mut services = Services::new();
     macro_rules! serve {
         ($name:expr, $roles:expr, $handler:path) => {
-            let (groups, stopping) = (groups.clone(), stopping.clone());
-            services.add($name, $roles, move |peer, link| {
-                let serving = stopping.clone().run_until_cancelled_owned($handler(groups.clone(), peer, link));
-                async move {
-                    if let Some(Err(error)) = serving.await {
-                        tracing::debug!(%error, service = $name, "a link closed");
+            for (&number, group) in groups {
+                let (group, stopping) = (group.clone(), stopping.clone());
+                services.add(&service_of($name, number), $roles, move |peer, link| {
+                    let serving = stopping.clone().run_until_cancelled_owned($handler(group.clone(), peer, link));
+                    async move {
+                        if let Some(Err(error)) = serving.await {
+                            tracing::debug!(%error, service = $name, "a link closed");
+                        }
                     }
-                }
-            });
+                });
+            }
         };
     }
     serve!(BATCH_SERVICE, CLIENTS, clients::serve);

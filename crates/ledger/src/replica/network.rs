@@ -73,7 +73,7 @@ impl Connection {
 
     async fn open(&self) -> io::Result<(StartId, Sender<Streamed>, Receiver<Acknowledgement>)> {
         let group = &self.incarnation.group;
-        let link = group.process.directory.connect(&group.members()[self.peer], STREAM_SERVICE).await?;
+        let link = group.process.directory.connect(group.number, self.peer, STREAM_SERVICE).await?;
         let (mut sender, mut receiver) = link.split();
         sender.send(&Streamed::Open(self.incarnation.envelope(()))).await?;
         let Acknowledgement::Opened(outcome) = timeout(STREAM_PATIENCE, receiver.recv()).await?? else {

@@ -17,7 +17,8 @@ use openraft::raft::{AppendError, AppendResult, VoteRequest};
 use tokio::time::Instant;
 
 use super::{
-    Groups, campaign,
+    campaign,
+    group::Group,
     incarnation::Incarnation,
     messages::{Calls, Envelope, Health, Outcome, Refusal, Reply, Request, StartId},
 };
@@ -31,7 +32,7 @@ const CALL_DEADLINE: Duration = Duration::from_secs(2);
 impl Incarnation {
     pub fn envelope<T>(&self, body: T) -> Envelope<T> {
         let advertised = self.group.process.config.advertise.clone();
-        Envelope { group: self.group.number, start: self.start, advertised, body }
+        Envelope { start: self.start, advertised, body }
     }
 
     /// Whether `start` is the start of `peer` that this replica talks to.
@@ -55,9 +56,10 @@ impl Incarnation {
     }
 
     pub async fn call(&self, calls: &Calls, peer: usize, request: Request) -> io::Result<Reply> {
-        let (directory, name) = (&self.group.process.directory, &self.group.members()[peer]);
+        let directory = &self.group.process.directory;
         let asked = self.clock.lock().ask(Instant::now());
-        let outcome = calls.call(directory, name, self.envelope(request), CALL_DEADLINE).await;
+        let outcome =
+            calls.call(directory, (self.group.number, peer), self.envelope(request), CALL_DEADLINE).await;
         let (_, (reply, wall)) = self.accept(peer, outcome.map_err(io::Error::other)?)?;
         self.clock.lock().answered(peer, asked, wall, Instant::now());
         Ok(reply)
@@ -129,12 +131,11 @@ fn stopped<E>(_: E) -> Refusal {
 
 /// The start that a message is for, and the sender's position in its group.
 pub(super) fn admit<T>(
-    groups: &Groups,
+    group: &Group,
     from: &Peer,
     envelope: &Envelope<T>,
     new: bool,
 ) -> Result<(Arc<Incarnation>, usize), Refusal> {
-    let group = groups.get(&envelope.group).ok_or(Refusal::Starting)?;
     let peer = group.peers().find(|&peer| group.members()[peer] == from.name).ok_or(Refusal::Starting)?;
     let incarnation = group.incarnation().ok_or(Refusal::Starting)?;
     if new
@@ -143,21 +144,21 @@ pub(super) fn admit<T>(
             .replace(envelope.start)
             .is_some_and(|old| old != envelope.start)
     {
-        incarnation.calls.hang_up(&from.name);
+        incarnation.calls.hang_up(group.number, peer);
     }
     if !incarnation.knows(peer, envelope.start) {
         return Err(Refusal::Superseded);
     }
     if let Some(address) = &envelope.advertised {
-        group.process.directory.learn(&from.name, address);
+        group.process.directory.learn(group.number, &from.name, address);
     }
     Ok((incarnation, peer))
 }
 
-pub(super) async fn serve(groups: Groups, from: Peer, link: Link) -> io::Result<()> {
+pub(super) async fn serve(group: Arc<Group>, from: Peer, link: Link) -> io::Result<()> {
     rpc::serve(link, |envelope: Envelope<Request>| {
         let new = matches!(envelope.body, Request::Probe { nonce } if nonce == envelope.start);
-        let admitted = admit(&groups, &from, &envelope, new);
+        let admitted = admit(&group, &from, &envelope, new);
         async move {
             let (incarnation, peer) = admitted?;
             let reply = (incarnation.answer(envelope.body).await?, incarnation.wall_time());

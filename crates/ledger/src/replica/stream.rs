@@ -1,6 +1,6 @@
 //! The link that carries a leader's entries, or one snapshot, and the follower's end of it.
 
-use std::{io, pin::pin, time::Duration};
+use std::{io, pin::pin, sync::Arc, time::Duration};
 
 use futures::{Stream, StreamExt, stream};
 use keelbox_seal::Peer;
@@ -10,7 +10,7 @@ use serde::Serialize;
 use tokio::time::{Instant, sleep, timeout};
 
 use super::{
-    Groups,
+    group::Group,
     incarnation::Incarnation,
     messages::{Acknowledgement, Streamed, unexpected},
     peers::admit,
@@ -53,10 +53,10 @@ pub(super) async fn forward<T: Serialize>(
     }
 }
 
-pub(super) async fn serve(groups: Groups, from: Peer, link: Link) -> io::Result<()> {
+pub(super) async fn serve(group: Arc<Group>, from: Peer, link: Link) -> io::Result<()> {
     let (mut sender, mut receiver) = link.split::<Acknowledgement, Streamed>();
     let Streamed::Open(envelope) = next(&mut receiver).await? else { return Err(unexpected()) };
-    let admitted = admit(&groups, &from, &envelope, false).and_then(|(incarnation, peer)| {
+    let admitted = admit(&group, &from, &envelope, false).and_then(|(incarnation, peer)| {
         let raft = incarnation.running()?.clone();
         Ok((incarnation, peer, raft))
     });
