@@ -82,6 +82,7 @@ impl Machine {
     }
 
     /// See [`System::wall_time`].
+    #[allow(clippy::disallowed_methods, reason = "its callers are checked instead")]
     pub fn wall_time(&self) -> Duration {
         self.system.wall_time()
     }

@@ -81,7 +81,7 @@ impl System for Delayed {
     }
 
     fn wall_time(&self) -> Duration {
-        Os.wall_time()
+        Duration::ZERO
     }
 
     fn sleep_exact(&self, until: tokio::time::Instant) -> BoxFuture<'static, ()> {

@@ -90,7 +90,7 @@ impl System for Seeded {
     }
 
     fn wall_time(&self) -> Duration {
-        Os.wall_time()
+        Duration::ZERO
     }
 
     fn sleep_exact(&self, until: tokio::time::Instant) -> Pin<Box<dyn Future<Output = ()> + Send>> {

@@ -168,6 +168,10 @@ impl Shared {
     fn attempt<T>(&self, body: impl FnOnce(&mut Tree) -> Result<T, Stop>) -> Result<T, Stop> {
         let mut state = self.state.lock();
         let State { store, mounted, lost: None, .. } = &mut *state else { return Err(Errno::IO.into()) };
+        #[allow(
+            clippy::disallowed_methods,
+            reason = "a program compares its files' times with its own clock"
+        )]
         let result = body(&mut Tree { store, mounted, now: self.machine.wall_time().into() });
         store.end_call();
         let has_news = std::mem::take(&mut store.has_news);
