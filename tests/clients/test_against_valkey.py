@@ -2,6 +2,7 @@
 
 import os
 import random
+import re
 import socket
 import subprocess
 import tempfile
@@ -13,6 +14,11 @@ from fleet import Fleet, Tenant
 from raw import Raw, Word
 
 KEYS = [b"", b"a", b"b", b"n", b"\x00\xff\r\n", b"k" * 1024]
+HASHES = [b"h", b"g\r\n", b"h" * 1024]
+# These may hold either type, so any command on them can fail.
+MIXED = [b"x", b"y", b"z"]
+FIELDS = [b"", b"f", b"g", b"\xff\xff", b"f" * 1024]
+FLOATS = "0.1 0.2 -0.3 1e3 5.0e-3 .5 5. 1e17 1e-17 4e-18 1e300 1e4932 1e5000 1e-5000 inf -inf nan 1e e1 . +2 x".split()
 NUMBERS: list[Word] = [0, 1, -1, 41, 2**63 - 1, -(2**63), 2**63, "007", "+1", " 1", "1 ", "-0", "1.0", ""]
 Command = tuple[Word, ...]
 pytestmark = pytest.mark.needs("valkey-server")
@@ -36,38 +42,122 @@ def valkey() -> Iterator[list[Raw]]:
                 server.terminate()
 
 
+def timing(rng: random.Random) -> tuple[str, int]:
+    """An option of SET, and a time that has long passed or is too far off to pass during the test."""
+    seconds = rng.randrange(1, 10**6) * 1000
+    return rng.choice(
+        [
+            ("EX", seconds),
+            ("px", seconds * 1000),
+            ("EXAT", rng.choice([1000, 4 * 10**9 + seconds % 3000])),
+            ("PXAT", rng.choice([1000, 4 * 10**12 + seconds % 3000])),
+        ]
+    )
+
+
+def string_command(rng: random.Random, among: list[bytes]) -> Command:
+    key, keys = rng.choice(among), rng.choices(among, k=rng.randint(1, 4))
+    value = rng.choice([*NUMBERS, rng.randbytes(rng.choice([1, 100, 5000]))])
+    condition: list[Word] = rng.choice([[], ["NX"], ["xx"], ["IFEQ", str(rng.choice(NUMBERS[:3]))]])
+    lifetime: list[Word] = rng.choice([[], ["KEEPTTL"], [*timing(rng)]])
+    commands: list[Command] = [
+        ("SET", key, value, *condition, *rng.choice([[], ["Get"]]), *lifetime),
+        ("set", key, rng.choice(NUMBERS[:3])),
+        (rng.choice(["SETNX", "APPEND", "GETSET"]), key, value),
+        (rng.choice(["SETEX", "PSETEX"]), key, rng.randrange(1, 10**6) * 10**6, value),
+        ("GETEX", key, *rng.choice([(), ("PERSIST",), timing(rng)])),
+        ("DELIFEQ", key, rng.choice(NUMBERS[:3])),
+        (rng.choice(["GET", "GETDEL", "STRLEN", "ECHO", "PING"]), key),
+        (rng.choice(["GETRANGE", "SUBSTR"]), key, *rng.choices([0, 1, 3, -1, -2, -200, 200, 2**62], k=2)),
+        ("SETRANGE", key, rng.choice([0, 1, 30]), rng.choice(["", "1", "ab"])),
+        (rng.choice(["MSET", "MSETNX"]), *(word for key in keys for word in (key, value))),
+    ]
+    return rng.choice(commands)
+
+
+def hash_command(rng: random.Random, among: list[bytes]) -> Command:
+    key, field, fields = rng.choice(among), rng.choice(FIELDS), rng.choices(FIELDS, k=rng.randint(1, 4))
+    value = rng.choice([*NUMBERS, rng.randbytes(rng.choice([1, 100, 5000]))])
+    commands: list[Command] = [
+        (rng.choice(["HSET", "HSET", "HMSET"]), key, *(word for field in fields for word in (field, value))),
+        ("HSET", key, *(word for number in range(rng.choice([1, 100])) for word in (number, number))),
+        ("HSETNX", key, field, value),
+        (rng.choice(["HGET", "HEXISTS", "HSTRLEN"]), key, field),
+        (rng.choice(["HMGET", "HDEL"]), key, *fields),
+        ("HGETDEL", key, "FIELDS", len(fields), *fields),
+        ("HLEN", key),
+    ]
+    return rng.choice(commands)
+
+
 def sound_command(rng: random.Random) -> Command:
     """One that cannot fail as it runs."""
-    key, keys = rng.choice(KEYS), rng.choices(KEYS, k=rng.randint(1, 4))
-    value = rng.choice([*NUMBERS, rng.randbytes(rng.choice([1, 100, 5000]))])
-    condition = rng.choice([[], ["NX"], ["xx"], ["IFEQ", str(rng.choice(NUMBERS[:3]))]])
-    options: list[Word] = [*condition, *rng.choice([[], ["Get"]])]
+    every = KEYS + HASHES + MIXED
+    key, (option, amount) = rng.choice(every), timing(rng)
+    expire = {"EX": "EXPIRE", "px": "pexpire", "EXAT": "EXPIREAT", "PXAT": "PEXPIREAT"}[option]
+    conditions = rng.choice(["", "", "NX", "xx", "GT", "LT", "XX LT"]).split()
     commands: list[Command] = [
-        ("SET", key, value, *options),
-        ("set", key, rng.choice(NUMBERS[:3])),
-        (rng.choice(["SETNX", "APPEND"]), key, value),
-        (rng.choice(["GET", "GETDEL", "STRLEN", "TYPE", "ECHO", "PING"]), key),
-        (rng.choice(["DEL", "UNLINK", "EXISTS", "MGET"]), *keys),
-        ("MSET", *(word for key in keys for word in (key, value))),
-        (rng.choice(["DBSIZE", "PING", "UNWATCH"]),),
+        *(string_command(rng, KEYS) for _ in range(5)),
+        *(hash_command(rng, HASHES) for _ in range(3)),
+        (expire, key, rng.choice([amount] * 8 + [0, -1]), *conditions),
+        (rng.choice(["TTL", "PTTL", "EXPIRETIME", "PEXPIRETIME", "PERSIST", "TYPE"]), key),
+        (rng.choice(["DEL", "UNLINK", "EXISTS", "MGET", "TOUCH"]), *rng.choices(every, k=rng.randint(1, 3))),
+        ("COPY", *rng.sample(rng.choice([KEYS, HASHES, MIXED]), 2), *rng.choice([[], ["REPLACE"]])),
+        (rng.choice(["DBSIZE", "PING", "UNWATCH"] * 10 + ["FLUSHDB"]),),
     ]
     return rng.choice(commands)
 
 
 def doubtful_command(rng: random.Random) -> Command:
-    key = rng.choice(KEYS)
-    names = "GET SET MSET MGET DEL INCR INCRBY APPEND STRLEN DBSIZE PING ECHO EXEC DISCARD GETDEL nosuch"
+    key, hash_key, field = rng.choice(KEYS + MIXED), rng.choice(HASHES + MIXED), rng.choice(FIELDS)
+    names = (
+        "GET SET MSET MGET DEL INCR INCRBY APPEND STRLEN DBSIZE PING ECHO EXEC DISCARD GETDEL nosuch SETEX GETEX "
+        "MSETNX GETRANGE SETRANGE DELIFEQ RENAME COPY EXPIRE PERSIST HSET HMSET HGET HDEL HINCRBY HGETDEL"
+    )
+    options = "NX XX GET IFEQ KEEPTTL PERSIST EX PX EXAT GT LT 0 -1 9000000000 9223372036854775807".split()
     commands: list[Command] = [
+        string_command(rng, MIXED),
+        hash_command(rng, MIXED),
         (rng.choice(["INCR", "DECR"]), key),
         (rng.choice(["INCRBY", "DECRBY"]), key, rng.choice(NUMBERS)),
-        ("SET", key, 1, *rng.choices(["NX", "XX", "GET", "IFEQ", "1"], k=rng.randint(1, 4))),
-        (rng.choice(names.split()), *rng.choices(["a", "n", "1", "x\r\ny", "z" * 100], k=rng.randint(0, 3))),
-        ("SCAN", *rng.choice(["x", "0 COUNT 0", "0 COUNT x", "0 MATCH", "0 TYPE x"]).split()),
+        ("INCRBYFLOAT", key, rng.choice([*FLOATS, *NUMBERS, repr(rng.uniform(-100, 100))])),
+        ("HINCRBY", hash_key, field, rng.choice(NUMBERS)),
+        ("HINCRBYFLOAT", hash_key, field, rng.choice(FLOATS)),
+        (rng.choice(["HGETALL", "HKEYS", "HVALS"]), hash_key),
+        ("HRANDFIELD", hash_key, *rng.choice(["0", "x", "1000", "1000 WITHVALUES", "1 x", "1 x y"]).split()),
+        (
+            "HSCAN",
+            hash_key,
+            *rng.choice(["x", "0 COUNT 0", "0 COUNT 5000 NOVALUES", "0 COUNT 5000 MATCH 1*"]).split(),
+        ),
+        ("KEYS", rng.choice(["*", "?", "h*", "[a-h]"])),
+        (rng.choice(["RENAME", "RENAMENX", "COPY"]), *rng.choices(rng.choice([KEYS, HASHES, MIXED]), k=2)),
+        ("COPY", "x", "y", *rng.choice(["DB 0", "DB x", "DB", "DB 99", "x"]).split()),
+        ("SET", key, 1, *rng.choices(options, k=rng.randint(1, 4))),
+        (rng.choice(["GETEX", "EXPIRE", "PEXPIREAT"]), key, *rng.choices(options, k=rng.randint(1, 3))),
+        (rng.choice(names.split()), *rng.choices(["x", "y", "-1", "x\r\ny", "z" * 100], k=rng.randint(0, 4))),
+        ("SCAN", *rng.choice(["x", "0 COUNT 0", "0 COUNT x", "0 MATCH", "0 TYPE x", "0 NOVALUES"]).split()),
+        ("SCAN", 0, "COUNT", 5000, "TYPE", rng.choice(["string", "hash", "set"])),
         ("CLIENT", *rng.choice([["GETNAME"], ["SETNAME", rng.choice(["", "a", "a b"])]])),
+        ("CLIENT", "SETINFO", rng.choice(["lib-name", "x"]), rng.choice(["a", "a b"])),
         ("SELECT", rng.choice(["0", "99", "x"])),
         ("HELLO", *rng.choice(["4", "x", "2 nosuch"]).split()),
+        ("FLUSHDB", "x"),
     ]
     return rng.choice(commands)
+
+
+def is_same(command: Command, ours: bytes, theirs: bytes) -> bool:
+    """The same bytes, but for the order of a listing, and for the moments between the two servers' clocks."""
+    name = str(command[0]).upper()
+    if name in ("HGETALL", "HKEYS", "HVALS", "HRANDFIELD", "HSCAN", "KEYS", "SCAN"):
+        return sorted(ours.split(b"\r\n")) == sorted(theirs.split(b"\r\n"))
+    if name not in ("TTL", "PTTL", "EXPIRETIME", "PEXPIRETIME", "EXEC"):
+        return ours == theirs
+    slack = 120 if name in ("TTL", "EXPIRETIME") else 120_000
+    pieces = [re.split(rb"(?m)^:(\d{3,})\r$", reply) for reply in (ours, theirs)]
+    times = zip(pieces[0][1::2], pieces[1][1::2], strict=False)
+    return pieces[0][::2] == pieces[1][::2] and all(abs(int(a) - int(b)) <= slack for a, b in times)
 
 
 def transaction(rng: random.Random) -> list[Command]:
@@ -91,13 +181,13 @@ def test_replies_match(fleet: Fleet, tenant: Tenant, valkey: list[Raw], protocol
             if kind < 0.1:
                 commands += transaction(rng)
             elif kind < 0.15:
-                commands.append(("WATCH", *rng.choices(KEYS, k=2)))
+                commands.append(("WATCH", *rng.choices(KEYS + HASHES + MIXED, k=2)))
             else:
                 commands.append(sound_command(rng) if kind < 0.7 else doubtful_command(rng))
         side = rng.randrange(2)
         expected = list(zip(commands, valkey[side].pipeline(*commands), strict=True))
         for found, (command, reply) in zip(keelbox[side].pipeline(*commands), expected, strict=True):
-            assert found == reply, command
+            assert is_same(command, found, reply), (command, found, reply)
 
 
 def test_patterns_match_the_same_keys(fleet: Fleet, tenant: Tenant, valkey: list[Raw]) -> None:

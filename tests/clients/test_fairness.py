@@ -113,5 +113,5 @@ def test_a_transaction_cannot_count_keys_for_ever(fleet: Fleet, tenant: Tenant) 
     queued = b"".join(encode("SET", f"{number:06}", "") + encode("DBSIZE") for number in range(pairs))
     client.send(encode("MULTI") + queued + encode("EXEC"))
     replies = [client.reply() for _ in range(2 * pairs + 2)]
-    assert replies[-1].startswith(b"-EXECABORT") and b"first second" in replies[-1]
+    assert replies[-1].startswith(b"-ERR the transaction is over its limit of work")
     assert client.call("DBSIZE") == b":0\r\n"

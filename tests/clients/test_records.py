@@ -58,7 +58,8 @@ def test_a_scan_goes_in_key_order_across_connections_and_writes(fleet: Fleet, te
     "failure",
     [
         ("INCR", "text"),
-        ("SET", "b", 1, "EX", 5),
+        ("SET", "b", 1, "EX", 0),
+        ("HSET", "text", "f", 1),
         ("nosuch",),
         ("SET", "b", b"x" * (2 << 20)),
         ("AUTH", "a", "b"),

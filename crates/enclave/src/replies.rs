@@ -134,6 +134,15 @@ impl<T> Pending<T> {
         }
     }
 
+    /// The transaction was turned away, and has had no effect.
+    pub fn is_failed(&self) -> bool {
+        match &self.0 {
+            Some(Held::AtGate { reply, .. }) => reply.is_err(),
+            Some(Held::Failed(error)) => !matches!(error, Error::Unknown(_)),
+            None => false,
+        }
+    }
+
     /// The value, before the gate has cleared it. It may be stale or never come true, so it must not reach a
     /// client: it is only for deciding whether some costly work is worth beginning.
     pub fn peek_unconfirmed(&self) -> Option<&T> {

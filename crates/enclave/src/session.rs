@@ -157,6 +157,14 @@ impl Session {
         self.confirm().await.map(|()| self.time())
     }
 
+    /// The generation that is being served, and a time of the ledger's by which all that it began with had been sent.
+    pub async fn inherited_time(&self) -> Result<(u64, LedgerTime), Error> {
+        let serving = self.serving().await?;
+        let asked = serving.env.ledger.inherited_time(serving.group, serving.tenant);
+        let time = timeout(serving.env.limits.stall, asked).await.ok().flatten();
+        Ok((serving.generation.number, time.ok_or_else(crate::ledger_out_of_reach)?))
+    }
+
     /// The signed fence and record that cover every write submitted before this call.
     pub async fn receipt(&self) -> Result<Head, Error> {
         self.confirm().await?;

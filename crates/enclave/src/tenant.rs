@@ -106,6 +106,14 @@ impl Tenant {
         }
     }
 
+    /// The number of the generation that is being served, if one is.
+    pub fn generation(&self) -> Option<u64> {
+        match &*self.0.phase.borrow() {
+            Phase::Serving(serving) => Some(serving.generation.number),
+            _ => None,
+        }
+    }
+
     pub(crate) fn is_elsewhere(&self) -> bool {
         matches!(*self.0.phase.borrow(), Phase::Elsewhere)
     }

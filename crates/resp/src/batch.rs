@@ -1,48 +1,97 @@
 //! Runs a pipeline's commands many to a transaction, so that they share one turn at the tenant's lock, one place
 //! at the gate and one wake-up.
 
-use std::{ops::Range, sync::Arc};
+use std::{ops::Range, sync::Arc, time::Duration};
 
-use keelbox_enclave::{Session, Space, Txn, TxnError};
+use keelbox_enclave::{Charge, Error, Exhausted, SLICE_WORK, Session, Share, Space, Txn, TxnError};
+use parking_lot::Mutex;
+use tokio::time::{Instant, sleep};
 
 use crate::{
-    budget::{FREE_BYTES, Meter},
-    bulky::Bulky,
-    channel::{Channel, Entry, Writers},
-    records::Command,
-    rehearsal::rehearsals,
-    reply::Reply,
+    channel::{Answers, Channel, Gated, Writers},
+    commands::{Call, Command},
+    keyspace::{Agenda, Keyspace, Moment, Result, Stop, Wait},
+    prefetch,
+    reply::{Dialect, Reply},
+    room::Room,
+    sweeper,
+    tenants::Shared,
 };
 
 const MAX_COMMANDS: usize = Writers::BITS as usize;
 const MAX_REQUEST_BYTES: usize = 256 << 10;
+/// A transaction takes no more commands once it has this much, so that the connection can check its backlog.
 const STEP_REPLY_BYTES: usize = 128 << 10;
+const STEP_WORK: u64 = SLICE_WORK / 4;
 /// Reading this many keys takes long enough to ask the ledger first.
 const LEAST_EARLY_KEYS: usize = 16;
+/// How long a reply waits for memory, and a command for the end of a `FLUSHDB`.
+const ROOM_PATIENCE: Duration = Duration::from_secs(2);
+const FLUSH_PATIENCE: Duration = Duration::from_secs(60);
+const FLUSH_POLL: Duration = Duration::from_millis(20);
 
-/// Commands that have been parsed and have not run, each with its size.
-#[derive(Default)]
+/// Commands that have been parsed and have not run.
 pub struct Batch {
-    commands: Arc<Vec<(Command, usize)>>,
+    job: Arc<Job>,
     /// How many have run.
     done: usize,
     bytes: usize,
-    /// They failed together, so each gets its own verdict: a read is not refused for a neighbour's quota.
-    runs_singly: bool,
+    /// The most that the next transaction takes, after one that failed as a whole. Each command then gets its own
+    /// verdict, so that a read is not refused for a neighbour's quota.
+    limit: Option<usize>,
+    /// Since when the next command has been kept waiting.
+    waiting_since: Option<Instant>,
+}
+
+/// What a transaction's body shares with its connection.
+struct Job {
+    /// Each with its size.
+    commands: Vec<(Command, usize)>,
+    shared: Arc<Shared>,
+    share: Share,
+    server_began: Instant,
+    /// Of the body's last run. It says how far that got, and nothing of what it found.
+    progress: Mutex<Option<Progress>>,
+}
+
+enum Progress {
+    Ran {
+        commands: usize,
+        reply_bytes: usize,
+        agenda: Agenda,
+        charge: Charge,
+    },
+    /// The commands before this one would have run.
+    Waits {
+        at: usize,
+        wait: Wait,
+    },
+}
+
+/// What one transaction runs with.
+#[derive(Clone)]
+struct Step {
+    range: Range<usize>,
+    moment: Moment,
+    dialect: Dialect,
+    free_bytes: usize,
 }
 
 impl Batch {
+    pub fn new(shared: Arc<Shared>, share: Share, server_began: Instant) -> Self {
+        let job = Job { commands: Vec::new(), shared, share, server_began, progress: Mutex::default() };
+        Self { job: Arc::new(job), done: 0, bytes: 0, limit: None, waiting_since: None }
+    }
+
     pub fn is_empty(&self) -> bool {
-        self.done == self.commands.len()
+        self.done == self.job.commands.len()
     }
 
     /// It must run before it takes another command.
     pub fn is_full(&self) -> bool {
-        self.commands.len() == MAX_COMMANDS
+        self.job.commands.len() == MAX_COMMANDS
             || self.bytes >= MAX_REQUEST_BYTES
-            || self.done > 0
-            || self.runs_singly
-            || matches!(self.commands.last(), Some((Command::Exec(..), _)))
+            || matches!(self.job.commands.last(), Some((Command::Exec(..), _)))
     }
 
     pub fn held_bytes(&self) -> usize {
@@ -50,91 +99,168 @@ impl Batch {
     }
 
     pub fn push(&mut self, command: Command, bytes: usize) {
-        self.unshared().push((command, bytes));
+        Arc::get_mut(&mut self.job).expect("no transaction is running").commands.push((command, bytes));
         self.bytes += bytes;
     }
 
-    fn unshared(&mut self) -> &mut Vec<(Command, usize)> {
-        // A read of the disk that timed out may still hold the previous batch, which has run by now.
-        if Arc::strong_count(&self.commands) > 1 {
-            self.commands = Arc::default();
-        }
-        Arc::get_mut(&mut self.commands).expect("it has just been made unique")
-    }
-
-    /// Runs the next commands as one transaction, and queues their replies.
-    pub async fn step(
-        &mut self,
-        session: &Session,
-        bulky: &Bulky,
-        meter: &Arc<Meter>,
-        channel: &mut Channel,
-    ) {
-        let range = self.done..if self.runs_singly { self.done + 1 } else { self.commands.len() };
-        let body = transaction(self.commands.clone(), range.clone(), meter.clone());
-        let commands = || self.commands[range.clone()].iter().map(|(command, _)| command);
-        let keys = commands().map(Command::keys).sum();
-        if keys >= LEAST_EARLY_KEYS && channel.arrived.is_none() && !commands().any(Command::may_write) {
+    /// Runs the next commands as one transaction, and queues their replies. It may instead wait for something that
+    /// they need. `charge` is the connection's.
+    pub async fn step(&mut self, session: &Session, channel: &mut Channel, charge: &mut Charge) {
+        let end = self.limit.map_or(usize::MAX, |limit| self.done + limit).min(self.job.commands.len());
+        let commands = || self.job.commands[self.done..end].iter().map(|(command, _)| command);
+        if channel.arrived.is_none()
+            && !commands().any(Command::may_write)
+            && commands().flat_map(Command::keys).nth(LEAST_EARLY_KEYS - 1).is_some()
+        {
             channel.arrived = channel.sending_during(session.arrived()).await;
         }
-        let arrived = channel.arrived.clone();
-        let submission =
-            bulky.run(keys, session.submit_many(body, arrived.as_ref(), || rehearsals(commands())));
-        let replies = channel.sending_during(submission).await;
-        let (commands, reply_bytes) = match replies.peek_unconfirmed() {
-            Some(replies) => (replies.len(), replies.iter().map(Reply::bytes).sum()),
-            None if range.len() == 1 => (1, 0),
-            None => return self.runs_singly = true,
+        let timeline = &self.job.shared.timeline;
+        let (millis, ticket) = (session.time().as_millis(), timeline.ticket());
+        let step = Step {
+            range: self.done..end,
+            moment: Moment { millis, is_current: channel.is_timed, ticket },
+            dialect: channel.dialect,
+            free_bytes: keelbox_enclave::FREE_BYTES.saturating_sub(channel.backlog_bytes()),
         };
-        let ran = &self.commands[self.done..][..commands];
-        let writers =
-            ran.iter().rfold(0, |writers, (command, _)| writers << 1 | Writers::from(command.may_write()));
-        let request_bytes: usize = ran.iter().map(|(_, bytes)| bytes).sum();
-        channel.push(Entry::AtGate { replies, commands, writers }, request_bytes + reply_bytes);
-        self.done += commands;
-        self.bytes -= request_bytes;
-        if self.is_empty() {
-            self.unshared().clear();
-            (self.done, self.runs_singly) = (0, false);
-        } else {
-            channel.sending_during(tokio::task::yield_now()).await;
+        let (job, arrived) = (self.job.clone(), channel.arrived.clone());
+        let parts = || prefetch::parts(commands(), timeline.has_had_meta());
+        let submission = session.submit_many(move |txn| job.run(txn, &step), arrived.as_ref(), parts);
+        let pending = channel.sending_during(submission).await;
+        // After a failure, a read of the disk that timed out may still be running the body.
+        let progress = self.job.progress.lock().take().filter(|_| !pending.is_failed());
+        match progress {
+            Some(Progress::Ran { commands, reply_bytes, agenda, charge: replies_charge }) => {
+                if !agenda.is_empty() {
+                    sweeper::schedule(&self.job.shared, session, agenda);
+                }
+                let (writers, request_bytes) = self.advance(commands);
+                let ticket = agenda.unstarted.map(|_| ticket);
+                channel.push(Gated { pending, commands, writers, ticket }, request_bytes + reply_bytes);
+                charge.merge(replies_charge);
+            }
+            Some(Progress::Waits { at, wait: Wait::Room(_) }) if at > 0 => self.limit = Some(at),
+            Some(Progress::Waits { wait, .. }) => {
+                if let Err(error) = Box::pin(self.wait(wait, session, channel)).await {
+                    // It had no effect, whatever became of the ledger's answer.
+                    let error = if let Error::Unknown(why) = error { Error::TryAgain(why) } else { error };
+                    let commands = if matches!(wait, Wait::Room(_)) { 1 } else { end - self.done };
+                    self.advance(commands);
+                    (0..commands).for_each(|_| channel.reply(Reply::failure(&error, false)));
+                }
+            }
+            None if end - self.done > 1 && pending.is_failed() => self.limit = Some(1),
+            None => {
+                let commands = end - self.done;
+                let (writers, request_bytes) = self.advance(commands);
+                channel.push(Gated { pending, commands, writers, ticket: None }, request_bytes);
+            }
         }
+    }
+
+    /// Passes over commands that have their replies, and returns which may write and their size.
+    fn advance(&mut self, commands: usize) -> (Writers, usize) {
+        let ran = &self.job.commands[self.done..][..commands];
+        let writers = ran.iter().rfold(0, |all, (command, _)| all << 1 | Writers::from(command.may_write()));
+        let bytes: usize = ran.iter().map(|(_, bytes)| bytes).sum();
+        (self.done, self.bytes, self.waiting_since) = (self.done + commands, self.bytes - bytes, None);
+        if self.is_empty() {
+            (self.done, self.limit) = (0, None);
+            match Arc::get_mut(&mut self.job) {
+                Some(job) => job.commands.clear(),
+                None => {
+                    *self = Self::new(self.job.shared.clone(), self.job.share.clone(), self.job.server_began)
+                }
+            }
+        }
+        (writers, bytes)
+    }
+
+    async fn wait(&mut self, wait: Wait, session: &Session, channel: &mut Channel) -> Result<(), Error> {
+        let timeline = &self.job.shared.timeline;
+        let waited = self.waiting_since.get_or_insert_with(Instant::now).elapsed();
+        match wait {
+            Wait::Nothing => {}
+            Wait::Time => {
+                // One answer serves all the requests that are here by now, and confirms their reads too.
+                channel.read_what_has_come().await;
+                channel.arrived = channel.sending_during(session.arrived()).await;
+                channel.sending_during(timeline.now(session)).await?;
+                channel.is_timed = true;
+            }
+            Wait::InheritedTime => channel.sending_during(timeline.inherit(session)).await?,
+            Wait::Flush if waited > FLUSH_PATIENCE => {
+                return Err(Error::TryAgain("a FLUSHDB is under way".into()));
+            }
+            Wait::Flush => channel.sending_during(sleep(FLUSH_POLL)).await,
+            Wait::Room(_) if waited > ROOM_PATIENCE => return Err(Exhausted.into()),
+            Wait::Room(bytes) => drop(channel.sending_during(session.share().charge(bytes)).await?),
+        }
+        Ok(())
     }
 }
 
-/// It stops early once its replies or its work are large, so that the connection can check its backlog and yield.
-fn transaction(
-    commands: Arc<Vec<(Command, usize)>>,
-    range: Range<usize>,
-    meter: Arc<Meter>,
-) -> impl Fn(&mut Txn) -> Result<Vec<Reply>, TxnError> + Send + Sync + 'static {
-    move |txn| {
-        // Not before the transaction runs: many connections may have waited for the disk side by side.
-        let room = meter.reply_room();
-        let (mut replies, mut bytes) = (Vec::with_capacity(range.len()), 0);
-        let stop_bytes = if meter.has_room() { STEP_REPLY_BYTES } else { FREE_BYTES };
+impl Job {
+    /// The transaction's body.
+    fn run(&self, txn: &mut Txn, step: &Step) -> Result<Answers, TxnError> {
+        loop {
+            let mut call = Call {
+                keys: Keyspace::new(txn, &self.shared.timeline, step.moment),
+                room: Room::new(&self.share, step.free_bytes),
+                cursors: &self.shared.cursors,
+                dialect: step.dialect,
+                server_began: self.server_began,
+            };
+            let mut answers = Answers { replies: Vec::with_capacity(step.range.len()), presumed: Vec::new() };
+            let outcome = self.run_commands(&mut call, step, &mut answers).and_then(|()| call.keys.finish());
+            let commands = answers.replies.len();
+            let progress = match outcome {
+                Ok(()) => {
+                    let reply_bytes = answers.replies.iter().map(Reply::bytes).sum();
+                    Progress::Ran {
+                        commands,
+                        reply_bytes,
+                        agenda: call.keys.agenda,
+                        charge: call.room.charge,
+                    }
+                }
+                Err(Stop::Region(error)) => return Err(error),
+                Err(Stop::Reply(_)) => unreachable!("a command's own error is its reply"),
+                Err(Stop::Wait(wait)) => {
+                    txn.rollback();
+                    if wait == Wait::Nothing {
+                        continue;
+                    }
+                    Progress::Waits { at: commands, wait }
+                }
+            };
+            *self.progress.lock() = Some(progress);
+            return Ok(answers);
+        }
+    }
+
+    fn run_commands(&self, call: &mut Call, step: &Step, answers: &mut Answers) -> Result<()> {
+        let commands = &self.commands[step.range.clone()];
         // Only once, since long values end a transaction after a few of its keys.
-        if range.start == 0 {
-            let gets = commands[range.clone()].iter().map_while(|(command, _)| command.gets());
-            txn.read_ahead(Space::Records, gets.flatten().map(|key| &key[..]))?;
+        if step.range.start == 0 {
+            let gets = commands.iter().map(|(command, _)| command).take_while(|command| command.is_get());
+            call.keys.txn.read_ahead(Space::Records, gets.flat_map(Command::keys).map(|key| &key[..]))?;
         }
         let mut is_alone = false;
-        for (command, request_bytes) in &commands[range.clone()] {
+        for (index, (command, request_bytes)) in commands.iter().enumerate() {
             // The quota judges a transaction as a whole, so a write that might not fit must be alone in one.
-            is_alone = is_alone || command.may_write() && !txn.has_room_for(*request_bytes as u64);
-            if is_alone && !replies.is_empty() {
+            is_alone = is_alone || command.may_write() && !call.keys.txn.has_room_for(*request_bytes as u64);
+            if is_alone && index > 0 {
                 break;
             }
-            let reply = command.run(txn, &mut { room })?;
-            bytes += match (command, &reply) {
-                (Command::Append(..), Reply::Integer(copied)) => *copied as usize,
-                _ => reply.bytes(),
-            };
-            replies.push(reply);
-            if bytes >= stop_bytes || command.is_survey() {
+            answers.replies.push(command.run(call)?);
+            answers.presumed.extend(call.keys.presumed_until.take().map(|until| (index, until)));
+            if call.room.taken_bytes() >= STEP_REPLY_BYTES
+                || call.keys.txn.work() >= STEP_WORK
+                || call.keys.is_flushing()
+            {
                 break;
             }
         }
-        Ok(replies)
+        Ok(())
     }
 }

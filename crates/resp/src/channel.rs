@@ -10,7 +10,7 @@ use std::{
 };
 
 use bytes::{Buf, BytesMut};
-use keelbox_enclave::{Arrived, Pending};
+use keelbox_enclave::{Arrived, Error, Pending, Session, Traffic};
 use keelbox_machine::Stream;
 use tokio::{
     io::{AsyncReadExt, AsyncWrite, AsyncWriteExt},
@@ -18,14 +18,18 @@ use tokio::{
 };
 
 use crate::{
-    budget::FREE_BYTES,
-    reply::{Dialect, Encoder, Reply},
+    reply::{Dialect, Encoder, Output, Reply},
     tenants::Shared,
 };
 
-const LEAST_READ_BYTES: usize = 2 << 10;
+/// The buffers that an idle connection keeps.
+const SMALL_BUFFER_BYTES: usize = 2 << 10;
 /// One TLS record.
 const BULK_READ_BYTES: usize = 16 << 10;
+/// What is handed to TLS at once, which is all that it takes.
+const WRITE_BYTES: usize = 64 << 10;
+/// The most that is read at once to share one question to the ledger.
+const SHARED_WAIT_BYTES: usize = 256 << 10;
 /// A client that takes none of its replies for this long is dropped.
 pub const STALL_LIMIT: Duration = Duration::from_secs(60);
 /// How long a closing connection goes on reading, since unread input would reset it and destroy the last replies.
@@ -34,33 +38,56 @@ const LINGER: Duration = Duration::from_secs(2);
 /// Bit `i` is set if command `i` of a transaction may write.
 pub type Writers = u128;
 
-pub enum Entry {
-    Ready(Reply),
-    /// The replies to `commands` commands that ran as one transaction.
-    AtGate {
-        replies: Pending<Vec<Reply>>,
-        commands: usize,
-        writers: Writers,
-    },
+/// What a transaction gives back.
+pub struct Answers {
+    pub replies: Vec<Reply>,
+    /// The replies that hold only if the ledger's time is no later than this, by their index.
+    pub presumed: Vec<(usize, u64)>,
+}
+
+/// The replies to `commands` commands that ran as one transaction.
+pub struct Gated {
+    pub pending: Pending<Answers>,
+    pub commands: usize,
+    pub writers: Writers,
+    /// It stored lifetimes with this ticket, which begin at the time that comes back with its anchor.
+    pub ticket: Option<u64>,
+}
+
+enum Entry {
+    Ready(Vec<Reply>),
+    Gated(Gated),
 }
 
 pub struct Channel {
     stream: Stream,
     pub input: BytesMut,
+    /// The size of its allocation, which it keeps as it is consumed.
+    input_bytes: usize,
     /// Stands for every request in the bytes read so far. Reading more ends it.
     pub arrived: Option<Arrived>,
+    /// The time heard from the ledger is no earlier than those requests. Reading more ends that too.
+    pub is_timed: bool,
     /// The client has closed its side. It may still be reading.
     pub is_input_ended: bool,
     /// Nothing more can be sent.
     pub is_broken: bool,
     /// Change these only when no reply is waiting.
     pub dialect: Dialect,
-    pub tenant: Option<Arc<Shared>>,
+    pub tenant: Option<(Session, Arc<Shared>)>,
+    /// What has yet to be counted toward the tenant's bill.
+    pub traffic: Traffic,
     /// Each with the memory that it and its request hold.
     waiting: VecDeque<(Entry, usize)>,
+    /// How many of them, from the front, have passed the gate.
+    cleared: usize,
+    encoder: Encoder,
+    /// The memory of the entry that is being encoded.
+    encoding_bytes: usize,
     waiting_bytes: usize,
     output: BytesMut,
-    is_unflushed: bool,
+    /// What TLS has taken and may still hold.
+    unflushed_bytes: usize,
     /// Runs while the client takes nothing.
     stall: Option<Pin<Box<Sleep>>>,
 }
@@ -70,33 +97,56 @@ impl Channel {
         Self {
             stream,
             input: BytesMut::new(),
+            input_bytes: 0,
             arrived: None,
+            is_timed: false,
             is_input_ended: false,
             is_broken: false,
             dialect: Dialect::Resp2,
             tenant: None,
+            traffic: Traffic::default(),
             waiting: VecDeque::new(),
+            cleared: 0,
+            encoder: Encoder::default(),
+            encoding_bytes: 0,
             waiting_bytes: 0,
             output: BytesMut::new(),
-            is_unflushed: false,
+            unflushed_bytes: 0,
             stall: None,
         }
     }
 
-    pub fn push(&mut self, entry: Entry, bytes: usize) {
-        let bytes = bytes + size_of::<Entry>();
-        self.waiting_bytes += bytes;
-        self.waiting.push_back((entry, bytes));
+    pub fn push(&mut self, gated: Gated, bytes: usize) {
+        self.push_entry(Entry::Gated(gated), bytes);
     }
 
     pub fn reply(&mut self, reply: Reply) {
         let bytes = reply.bytes();
-        self.push(Entry::Ready(reply), bytes);
+        self.push_entry(Entry::Ready(vec![reply]), bytes);
+    }
+
+    fn push_entry(&mut self, entry: Entry, bytes: usize) {
+        let bytes = bytes + 2 * size_of::<Entry>();
+        self.waiting_bytes += bytes;
+        self.waiting.push_back((entry, bytes));
     }
 
     /// The memory held by requests that have run and whose replies the client has not taken.
     pub fn backlog_bytes(&self) -> usize {
-        self.waiting_bytes + self.output.len()
+        self.waiting_bytes + self.output.len() + self.unflushed_bytes
+    }
+
+    pub fn input_bytes(&self) -> usize {
+        self.input_bytes
+    }
+
+    /// Whether the tenant has room for more input than has been parsed, which may double the buffer.
+    pub fn may_read_ahead(&self) -> bool {
+        let has_room = |(session, _): &(Session, _)| {
+            self.input.capacity() - self.input.len() >= BULK_READ_BYTES
+                || session.share().try_charge(self.input_bytes + BULK_READ_BYTES).is_ok()
+        };
+        !self.is_input_ended && self.tenant.as_ref().is_some_and(has_room)
     }
 
     /// The client is not taking its replies.
@@ -106,17 +156,23 @@ impl Channel {
 
     /// Sends every reply that may leave, as far as the client takes them.
     pub fn send(&mut self, context: &mut Context) {
+        self.clear(context);
         while !self.is_broken {
-            self.encode(context);
+            self.encode();
             let sent = if !self.output.is_empty() {
                 Pin::new(&mut self.stream).poll_write(context, &self.output).map_ok(|count| {
                     self.output.advance(count);
-                    self.is_unflushed = true;
+                    self.unflushed_bytes = WRITE_BYTES.min(self.unflushed_bytes + count);
+                    self.traffic.sent_bytes += count as u64;
                 })
-            } else if self.is_unflushed {
-                Pin::new(&mut self.stream).poll_flush(context).map_ok(|()| self.is_unflushed = false)
+            } else if self.unflushed_bytes > 0 {
+                Pin::new(&mut self.stream).poll_flush(context).map_ok(|()| {
+                    self.unflushed_bytes = 0;
+                    self.count_traffic();
+                    self.shrink();
+                })
             } else {
-                return release_if_large(&mut self.output);
+                return;
             };
             match sent {
                 Poll::Ready(result) => (self.is_broken, self.stall) = (result.is_err(), None),
@@ -129,32 +185,73 @@ impl Channel {
         }
     }
 
-    fn encode(&mut self, context: &mut Context) {
-        let cursors = self.tenant.as_ref().map(|tenant| &tenant.cursors);
-        let mut encoder = Encoder { out: &mut self.output, dialect: self.dialect, cursors };
-        while encoder.out.len() < FREE_BYTES
-            && let Some((entry, bytes)) = self.waiting.front_mut()
-        {
-            match entry {
-                Entry::Ready(reply) => encoder.reply(std::mem::replace(reply, Reply::OK)),
-                Entry::AtGate { replies, commands, writers } => match Pin::new(replies).poll(context) {
-                    Poll::Pending => return,
-                    Poll::Ready(Ok(replies)) => replies.into_iter().for_each(|reply| encoder.reply(reply)),
-                    Poll::Ready(Err(error)) => (0..*commands)
-                        .for_each(|index| encoder.reply(Reply::failure(&error, *writers >> index & 1 == 1))),
-                },
+    /// Takes replies from the gate as soon as it lets them go, even if the client is slow, since the ledger's time at
+    /// that moment is a part of the answer.
+    fn clear(&mut self, context: &mut Context) {
+        while let Some((entry, _)) = self.waiting.get_mut(self.cleared) {
+            if let Entry::Gated(gated) = entry {
+                let Poll::Ready(outcome) = Pin::new(&mut gated.pending).poll(context) else { return };
+                let (session, shared) = self.tenant.as_ref().expect("only a tenant has transactions");
+                *entry = Entry::Ready(gated.replies(outcome, session, shared));
             }
-            self.waiting_bytes -= *bytes;
-            self.waiting.pop_front();
+            self.cleared += 1;
+        }
+    }
+
+    fn encode(&mut self) {
+        let cursors = self.tenant.as_ref().map(|(_, shared)| &shared.cursors);
+        let mut output = Output { bytes: &mut self.output, dialect: self.dialect, cursors };
+        while self.encoder.write(&mut output, WRITE_BYTES) {
+            self.waiting_bytes -= std::mem::take(&mut self.encoding_bytes);
+            let next = if self.cleared > 0 { self.waiting.pop_front() } else { None };
+            let Some((Entry::Ready(replies), bytes)) = next else { return };
+            self.encoder.begin(replies);
+            (self.cleared, self.encoding_bytes) = (self.cleared - 1, bytes);
+        }
+    }
+
+    /// An empty buffer keeps its whole allocation, which no charge would count.
+    fn shrink(&mut self) {
+        if self.output.try_reclaim(SMALL_BUFFER_BYTES + 1) {
+            self.output = BytesMut::new();
+        }
+        if self.waiting.is_empty() {
+            self.waiting.shrink_to(SMALL_BUFFER_BYTES / size_of::<Entry>());
+        }
+    }
+
+    fn count_traffic(&mut self) {
+        if let Some((session, _)) = &self.tenant {
+            session.count(std::mem::take(&mut self.traffic));
         }
     }
 
     /// Reads once. Ready when there is more input, or its end.
     pub fn poll_receive(&mut self, context: &mut Context, expects_bulk: bool) -> Poll<()> {
-        release_if_large(&mut self.input);
-        self.input.reserve(if expects_bulk { BULK_READ_BYTES } else { LEAST_READ_BYTES });
-        let read = pin!(self.stream.read_buf(&mut self.input)).poll(context);
-        read.map(|count| (self.arrived, self.is_input_ended) = (None, !matches!(count, Ok(1..))))
+        self.input.reserve(if expects_bulk { BULK_READ_BYTES } else { SMALL_BUFFER_BYTES / 2 });
+        self.input_bytes = self.input_bytes.max(self.input.capacity());
+        let Poll::Ready(count) = pin!(self.stream.read_buf(&mut self.input)).poll(context) else {
+            if self.input.len() < SMALL_BUFFER_BYTES && self.input_bytes > SMALL_BUFFER_BYTES {
+                (self.input, self.input_bytes) = (BytesMut::from(&self.input[..]), self.input.len());
+            }
+            return Poll::Pending;
+        };
+        let count = count.unwrap_or(0);
+        self.traffic.received_bytes += count as u64;
+        (self.arrived, self.is_timed, self.is_input_ended) = (None, false, count == 0);
+        Poll::Ready(())
+    }
+
+    /// Reads what takes no waiting, as far as the tenant has room for it.
+    pub async fn read_what_has_come(&mut self) {
+        poll_fn(|context| {
+            while self.input.len() < SHARED_WAIT_BYTES
+                && self.may_read_ahead()
+                && self.poll_receive(context, true).is_ready()
+            {}
+            Poll::Ready(())
+        })
+        .await;
     }
 
     /// Awaits `work`, without holding up the replies that are ahead of it.
@@ -170,9 +267,9 @@ impl Channel {
         .await
     }
 
-    /// Waits until every reply has passed the gate. They may not have left yet.
+    /// Waits until every reply has been encoded. They may not have left yet.
     pub async fn settle(&mut self) {
-        self.send_until(|channel| channel.waiting.is_empty()).await;
+        self.send_until(|channel| channel.waiting_bytes == 0).await;
     }
 
     async fn send_until(&mut self, is_done: impl Fn(&Self) -> bool) {
@@ -185,8 +282,29 @@ impl Channel {
 
     /// Sends every reply, and gives up the stream with what is left of its input.
     pub async fn finish(mut self) -> Option<(Stream, BytesMut)> {
-        self.send_until(|channel| channel.backlog_bytes() == 0 && !channel.is_unflushed).await;
+        self.send_until(|channel| channel.backlog_bytes() == 0).await;
+        self.count_traffic();
         (!self.is_broken).then_some((self.stream, self.input))
+    }
+}
+
+impl Gated {
+    fn replies(&self, outcome: Result<Answers, Error>, session: &Session, shared: &Shared) -> Vec<Reply> {
+        let failure = |error: &Error, index: usize| Reply::failure(error, self.writers >> index & 1 == 1);
+        let Answers { mut replies, presumed } = match outcome {
+            Ok(answers) => answers,
+            Err(error) => return (0..self.commands).map(|index| failure(&error, index)).collect(),
+        };
+        let now = session.time().as_millis();
+        if let Some(ticket) = self.ticket {
+            shared.timeline.note(ticket, now);
+        }
+        for (index, _) in presumed.into_iter().filter(|(_, until)| *until < now) {
+            let late =
+                Error::Unknown("the ledger answered so late that the key may have expired first".into());
+            replies[index] = failure(&late, index);
+        }
+        replies
     }
 }
 
@@ -197,11 +315,4 @@ pub async fn close(mut stream: Stream) {
     };
     // The connection is over either way.
     let _ = timeout(LINGER, linger).await;
-}
-
-/// An empty buffer keeps its whole allocation, which no budget would count.
-fn release_if_large(buffer: &mut BytesMut) {
-    if buffer.is_empty() && buffer.try_reclaim(2 * FREE_BYTES) {
-        *buffer = BytesMut::new();
-    }
 }

@@ -10,45 +10,40 @@ use std::{future::poll_fn, pin::Pin, sync::Arc, task::Poll, time::Duration};
 
 use bytes::Buf;
 use futures::{StreamExt, stream::FuturesUnordered};
-use keelbox_enclave::Session;
+use keelbox_enclave::{Charge, Client, Exhausted, FREE_BYTES, Session, pause};
 use keelbox_machine::Stream;
-use keelbox_wire::Admission;
-use tokio::time::Instant;
+use tokio::time::{Instant, Sleep, sleep};
 
 use crate::{
     Server,
-    about::Client,
     batch::Batch,
-    budget::{self, Budget, FREE_BYTES},
     channel::{self, Channel},
+    commands::about::Profile,
     login::Tunnel,
     multi::Multi,
     parser::{Excess, Limits, Parser, Request},
     reply::Reply,
-    tenants::Shared,
 };
 
 /// The most unanswered work on one connection. At 30 ms to the ledger it allows about 500 MB/s.
 const MAX_BACKLOG_BYTES: usize = 16 << 20;
 /// How much is read ahead from a client that takes no replies. Some send a whole pipeline before they read.
 const MAX_READ_AHEAD_BYTES: usize = 64 << 20;
-/// A deep pipeline lets other connections have the thread after this many requests.
-const REQUESTS_PER_TURN: usize = 256;
+/// A deep pipeline looks this often whether its slice of the processor is over.
+const REQUESTS_PER_LOOK: usize = 32;
+/// How long an unfinished request waits for memory before it is refused.
+const ROOM_PATIENCE: Duration = Duration::from_secs(2);
+const ROOM_POLL: Duration = Duration::from_millis(10);
 /// When the session has ended, requests that keep coming are turned down for this long. A client learns from that
 /// that they had no effect, which it could not from a closed connection.
 const CLOSING_LIMIT: Duration = Duration::from_millis(500);
 
-pub enum Origin {
-    Client(Admission),
-    /// Another host's tunnel. It is never relayed again, so two hosts cannot pass a client back and forth.
-    Relay,
-}
-
 /// What a connection has once it has logged in.
 struct Bound {
     session: Session,
-    shared: Arc<Shared>,
-    budget: Budget,
+    batch: Batch,
+    /// For all that it holds beyond what every connection may.
+    charge: Charge,
     /// One future, which resolves when the session ends. Polling it takes a lock that all the tenant's
     /// connections share, and this container polls it only when it has been woken.
     closed: FuturesUnordered<Pin<Box<dyn Future<Output = ()> + Send + Sync>>>,
@@ -56,45 +51,46 @@ struct Bound {
 
 enum End {
     Close,
-    Relay(Tunnel),
+    /// With the charge for the tunnel's buffers.
+    Relay(Tunnel, Charge),
     Volumes(Session),
 }
 
 struct Connection {
     server: Arc<Server>,
-    origin: Origin,
+    client: Client,
     channel: Channel,
     parser: Parser,
-    client: Client,
+    profile: Profile,
     bound: Option<Bound>,
-    batch: Batch,
     multi: Multi,
-    closed_at: Option<Instant>,
+    /// Runs from the end of the session.
+    closing: Option<Pin<Box<Sleep>>>,
     end: Option<End>,
 }
 
-pub async fn serve(server: Arc<Server>, stream: Stream, origin: Origin) {
+pub async fn serve(server: Arc<Server>, stream: Stream, client: Client) {
     let mut connection = Connection {
-        client: Client { id: server.next_client_id(), name: None },
+        profile: Profile::new(client.number() as i64),
         server,
-        origin,
+        client,
         channel: Channel::new(stream),
         parser: Parser::default(),
         bound: None,
-        batch: Batch::default(),
         multi: Multi::default(),
-        closed_at: None,
+        closing: None,
         end: None,
     };
     connection.converse().await;
     let Some((mut stream, unread)) = connection.channel.finish().await else { return };
-    drop(connection.bound);
+    drop((connection.bound, connection.multi, connection.parser));
     match connection.end {
-        Some(End::Relay(tunnel)) => Box::pin(tunnel.run(&mut stream, &unread)).await,
+        Some(End::Relay(tunnel, _charge)) => Box::pin(tunnel.run(&mut stream, &unread)).await,
         Some(End::Volumes(session)) => Box::pin(keelbox_volume::serve(session, &mut stream, &unread)).await,
         Some(End::Close) | None => {}
     }
-    channel::close(stream).await;
+    drop(unread);
+    Box::pin(channel::close(stream)).await;
 }
 
 impl Connection {
@@ -105,50 +101,53 @@ impl Connection {
                 self.wait_for_room().await;
                 continue;
             }
-            if self.batch.is_full() {
+            if self.bound.as_ref().is_some_and(|bound| bound.batch.is_full()) {
                 self.run_batch().await;
                 continue;
             }
-            let limits = self.limits();
+            let limits = if self.bound.is_some() { Limits::AFTER_AUTH } else { Limits::BEFORE_AUTH };
             let mut input = &self.channel.input[..];
             let parsed = self.parser.next(&mut input, &limits);
             let consumed = self.channel.input.len() - input.len();
             self.channel.input.advance(consumed);
             match parsed {
                 Ok(Some(Request::Words(words))) => self.request(words).await,
-                Ok(Some(Request::TooLarge(excess))) => self.too_large(excess, limits).await,
+                Ok(Some(Request::TooLarge(excess))) => Box::pin(self.too_large(excess, limits)).await,
                 // Running the batch may read ahead, so the input is parsed again before waiting for more.
-                Ok(None) if !self.batch.is_empty() => self.run_batch().await,
+                Ok(None) if self.has_batch() => self.run_batch().await,
+                Ok(None) if self.parser.held_bytes() > FREE_BYTES / 2 && !self.charge() => {
+                    Box::pin(self.wait_to_receive()).await
+                }
                 Ok(None) => self.receive().await,
-                Err(error) => self.last_words(Reply::error(format!("ERR Protocol error: {error}"))).await,
+                Err(error) => {
+                    Box::pin(self.last_words(Reply::error(format!("ERR Protocol error: {error}")))).await
+                }
             }
             requests += 1;
-            if requests.is_multiple_of(REQUESTS_PER_TURN) && !self.channel.input.is_empty() {
-                self.channel.sending_during(tokio::task::yield_now()).await;
+            if requests.is_multiple_of(REQUESTS_PER_LOOK) || consumed > FREE_BYTES {
+                self.channel.sending_during(pause()).await;
             }
         }
     }
 
-    fn limits(&self) -> Limits {
-        match &self.bound {
-            None => Limits::BEFORE_AUTH,
-            Some(bound) if bound.budget.has_room() => Limits::AFTER_AUTH,
-            Some(_) => Limits { request_bytes: FREE_BYTES, ..Limits::AFTER_AUTH },
-        }
+    fn has_batch(&self) -> bool {
+        self.bound.as_ref().is_some_and(|bound| !bound.batch.is_empty())
     }
 
-    /// Charges what the connection holds, and says whether it may hold more than the little that is free.
+    /// Charges what the connection holds, and says whether the tenant has room for that. What a stranger sends is
+    /// charged at the door.
     fn charge(&mut self) -> bool {
-        let Some(Bound { budget, .. }) = &mut self.bound else { return false };
-        let requests = self.parser.held_bytes() + self.batch.held_bytes() + self.multi.held_bytes();
-        budget.hold(self.channel.input.len() + requests + self.channel.backlog_bytes());
-        budget.has_room()
+        let Some(Bound { charge, batch, .. }) = &mut self.bound else { return true };
+        let requests = self.parser.held_bytes() + batch.held_bytes() + self.multi.held_bytes();
+        let held = self.channel.input_bytes() + requests + self.channel.backlog_bytes();
+        charge.force(held.saturating_sub(FREE_BYTES).next_multiple_of(FREE_BYTES));
+        charge.bytes() == 0 || charge.is_within_share()
     }
 
     /// Whether another command may run.
     fn has_room(&mut self) -> bool {
         let backlog = self.channel.backlog_bytes();
-        backlog < FREE_BYTES || (self.charge() && backlog < MAX_BACKLOG_BYTES)
+        backlog < FREE_BYTES / 2 || (self.bound.is_some() && self.charge() && backlog < MAX_BACKLOG_BYTES)
     }
 
     async fn wait_for_room(&mut self) {
@@ -162,9 +161,8 @@ impl Connection {
                     return Poll::Ready(());
                 }
                 let reads_ahead = self.channel.is_stalled()
-                    && !self.channel.is_input_ended
                     && self.channel.input.len() < MAX_READ_AHEAD_BYTES
-                    && self.charge();
+                    && self.channel.may_read_ahead();
                 if !reads_ahead || self.channel.poll_receive(context, true).is_pending() {
                     return Poll::Pending;
                 }
@@ -173,23 +171,39 @@ impl Connection {
         .await;
     }
 
+    /// Reads no more of a request that its tenant has no room for. If none comes, the request is refused.
+    async fn wait_to_receive(&mut self) {
+        let deadline = Instant::now() + ROOM_PATIENCE;
+        // Only earlier requests of its own are sure to make room. Others may be waiting for this one's.
+        while self.channel.backlog_bytes() > 0 && !self.channel.is_broken && Instant::now() < deadline {
+            self.channel.sending_during(sleep(ROOM_POLL)).await;
+            if self.charge() {
+                return;
+            }
+        }
+        self.parser.abandon();
+        self.refuse(overloaded()).await;
+    }
+
     /// Waits for more input, or for the connection's end.
     async fn receive(&mut self) {
         let is_open = poll_fn(|context| {
             self.channel.send(context);
-            self.charge();
             if self.bound.as_mut().is_some_and(|bound| bound.closed.poll_next_unpin(context).is_ready()) {
-                self.closed_at.get_or_insert_with(Instant::now);
+                self.closing.get_or_insert_with(|| Box::pin(sleep(CLOSING_LIMIT)));
             }
-            let is_overdue = self.closed_at.is_some_and(|at| at.elapsed() > CLOSING_LIMIT);
+            let is_overdue =
+                self.closing.as_mut().is_some_and(|limit| limit.as_mut().poll(context).is_ready());
             if is_overdue || self.channel.is_broken || self.channel.is_input_ended {
                 return Poll::Ready(false);
             }
-            match self.channel.poll_receive(context, self.parser.held_bytes() > 0) {
-                Poll::Pending if self.closed_at.is_some() && self.channel.backlog_bytes() == 0 => {
-                    Poll::Ready(false)
+            let expects_bulk = self.bound.is_some() && self.parser.is_within_request();
+            match self.channel.poll_receive(context, expects_bulk) {
+                Poll::Ready(()) => Poll::Ready(true),
+                Poll::Pending => {
+                    self.charge();
+                    Poll::Pending
                 }
-                poll => poll.map(|()| true),
             }
         });
         if !is_open.await {
@@ -198,20 +212,22 @@ impl Connection {
     }
 
     async fn run_batch(&mut self) {
-        while !self.batch.is_empty() && self.end.is_none() {
-            let bound = self.bound.as_ref().expect("commands are batched only after AUTH");
-            self.batch
-                .step(&bound.session, &bound.shared.bulky, &bound.budget.meter, &mut self.channel)
-                .await;
+        while self.has_batch() && self.end.is_none() {
+            self.charge();
+            let Bound { session, batch, charge, .. } = self.bound.as_mut().expect("a batch has a tenant");
+            batch.step(session, &mut self.channel, charge).await;
             if !self.has_room() {
                 self.wait_for_room().await;
             }
+            self.channel.sending_during(pause()).await;
         }
     }
 
     /// Queues a reply that is known already, behind those of all earlier commands.
     async fn reply(&mut self, reply: Reply) {
-        self.run_batch().await;
+        if self.has_batch() {
+            Box::pin(self.run_batch()).await;
+        }
         self.channel.reply(reply);
     }
 
@@ -237,10 +253,10 @@ impl Connection {
                 format!("ERR Protocol error: before AUTH, {what} is over its limit of {limit} {unit}");
             return self.last_words(Reply::error(error)).await;
         }
-        if excess == Excess::RequestBytes && limit < Limits::AFTER_AUTH.request_bytes {
-            self.refuse(budget::overloaded()).await;
-        } else {
-            self.refuse(Reply::error(format!("ERR {what} is over its limit of {limit} {unit}"))).await;
-        }
+        self.refuse(Reply::error(format!("ERR {what} is over its limit of {limit} {unit}"))).await;
     }
+}
+
+fn overloaded() -> Reply {
+    Reply::failure(&Exhausted.into(), false)
 }

@@ -1,23 +1,27 @@
 //! Valkey's patterns: `*`, `?`, `[a-c]`, `[^a]` and `\`. A match costs at most the pattern's length times the text's.
 
-pub fn matches(mut pattern: &[u8], mut text: &[u8]) -> bool {
+/// Whether the text matches, and how many of the pattern's bytes were looked at.
+pub fn matches(mut pattern: &[u8], mut text: &[u8]) -> (bool, u64) {
     // Only the latest star ever needs to take more.
-    let mut after_star = None;
+    let (mut after_star, mut steps) = (None, 0);
     while let [byte, rest @ ..] = text {
-        if let [b'*', tail @ ..] = pattern {
+        let (fits, tail) = step(pattern, *byte);
+        steps += 1 + (pattern.len() - tail.len()) as u64;
+        if pattern.first() == Some(&b'*') {
             if tail.is_empty() {
-                return true;
+                return (true, steps);
             }
             (pattern, after_star) = (tail, Some((tail, rest)));
-        } else if let Some(tail) = step(pattern, *byte) {
+        } else if fits {
             (pattern, text) = (tail, rest);
         } else if let Some((tail, later)) = after_star {
             (pattern, text, after_star) = (tail, later, Some((tail, later.get(1..).unwrap_or_default())));
         } else {
-            return false;
+            return (false, steps);
         }
     }
-    pattern.iter().all(|byte| *byte == b'*')
+    let stars = pattern.iter().take_while(|byte| **byte == b'*').count();
+    (stars == pattern.len(), steps + stars as u64)
 }
 
 /// What every text that matches starts with.
@@ -25,14 +29,17 @@ pub fn prefix(pattern: &[u8]) -> &[u8] {
     pattern.split(|byte| b"*?[\\".contains(byte)).next().unwrap_or_default()
 }
 
-/// The rest of the pattern, if its first element matches `byte`.
-fn step(pattern: &[u8], byte: u8) -> Option<&[u8]> {
+/// Whether the pattern's first element matches `byte`, and the rest of the pattern.
+fn step(pattern: &[u8], byte: u8) -> (bool, &[u8]) {
     match pattern {
-        [] => None,
-        [b'?', rest @ ..] => Some(rest),
-        [b'[', b'^', set @ ..] => Some(in_set(set, byte)).filter(|(found, _)| !found).map(|(_, rest)| rest),
-        [b'[', set @ ..] => Some(in_set(set, byte)).filter(|(found, _)| *found).map(|(_, rest)| rest),
-        [b'\\', literal, rest @ ..] | [literal, rest @ ..] => (*literal == byte).then_some(rest),
+        [] => (false, pattern),
+        [b'?', rest @ ..] => (true, rest),
+        [b'[', b'^', set @ ..] => {
+            let (found, rest) = in_set(set, byte);
+            (!found, rest)
+        }
+        [b'[', set @ ..] => in_set(set, byte),
+        [b'\\', literal, rest @ ..] | [literal, rest @ ..] => (*literal == byte, rest),
     }
 }
 
@@ -69,12 +76,13 @@ mod tests {
         ];
         let no =
             [("", "a"), ("a*c", "abcb"), ("?", ""), ("[^a]", "a"), ("\\*", "a"), ("*ab", "a"), ("[]", "a")];
-        assert!(yes.iter().all(|(pattern, text)| matches(pattern.as_bytes(), text.as_bytes())));
-        assert!(!no.iter().any(|(pattern, text)| matches(pattern.as_bytes(), text.as_bytes())));
+        assert!(yes.iter().all(|(pattern, text)| matches(pattern.as_bytes(), text.as_bytes()).0));
+        assert!(!no.iter().any(|(pattern, text)| matches(pattern.as_bytes(), text.as_bytes()).0));
     }
 
     #[test]
     fn many_stars_do_not_multiply_the_work() {
-        assert!(!matches(&[b"a*".repeat(200), b"b".to_vec()].concat(), &[b'a'; 1000]));
+        let (is_match, steps) = matches(&[b"a*".repeat(200), b"b".to_vec()].concat(), &[b'a'; 1000]);
+        assert!(!is_match && steps < 4000);
     }
 }

@@ -1,62 +1,68 @@
-//! The Redis protocol, as a thin layer over the enclave's tenant API.
+//! The Redis protocol, as a layer over the enclave's tenant API.
 //!
 //! A reply that depends on a tenant's records can only be had from a [`keelbox_enclave::Pending`], so this crate
-//! cannot send one early. Its own duties are order, atomic transactions and bounded memory.
+//! cannot send one early. Its own duties are order, atomic transactions, expiry, and charging what it holds.
+//!
+//! ```text
+//! connection -> parser -> batch -> commands -> keyspace -> the tenant's transaction
+//!            <- channel: replies in order, once they have passed the gate
+//! ```
 
-mod about;
 mod batch;
-mod budget;
-mod bulky;
 mod channel;
+mod commands;
 mod connection;
+mod cursors;
 mod glob;
+mod keyspace;
 mod login;
 mod multi;
 pub mod parser;
-mod records;
-mod rehearsal;
+mod prefetch;
 mod reply;
-mod scan;
-mod table;
+mod room;
+mod sweeper;
 mod tenants;
 
-use std::sync::{
-    Arc,
-    atomic::{AtomicI64, Ordering},
-};
+use std::sync::Arc;
 
-use connection::Origin;
 use keelbox_enclave::{Enclave, Protocol};
-use keelbox_machine::Listener;
-use keelbox_wire::{Limits, accept_clients};
+use keelbox_machine::{Listener, Stream};
 use rustls::ServerConfig;
 use tenants::Tenants;
+use tokio::time::Instant;
 
-struct Server {
+/// The Redis front end of one enclave, which must have no other.
+pub struct Server {
     enclave: Enclave,
     tenants: Tenants,
-    clients: AtomicI64,
+    began: Instant,
 }
 
 impl Server {
-    fn next_client_id(&self) -> i64 {
-        self.clients.fetch_add(1, Ordering::Relaxed) + 1
+    /// Starts the background work, such as deleting expired keys.
+    pub fn start(enclave: Enclave) -> Arc<Self> {
+        let server = Arc::new(Self { enclave, tenants: Tenants::default(), began: Instant::now() });
+        let Self { enclave, .. } = &*server;
+        let (owned, stopping) = (server.clone(), enclave.env().stopping.clone());
+        tokio::spawn(stopping.run_until_cancelled_owned(async move {
+            let Self { enclave, tenants, .. } = &*owned;
+            tokio::join!(biased; tenants.forget_idle_ones(), sweeper::watch_for_new_generations(enclave, tenants))
+        }));
+        server
+    }
+
+    /// Serves one client whose stream needs no TLS, such as one in the same process. It is never relayed.
+    pub fn attach(self: &Arc<Self>, stream: Stream) {
+        let serve = |stream, client| connection::serve(self.clone(), stream, client);
+        self.enclave.env().shares.accept_relayed(stream, serve);
     }
 }
 
 /// Serves the clients of `listener`, and those that other hosts relay, forever.
 /// Dropping the future closes the port, and leaves open connections running.
 pub async fn serve(enclave: Enclave, listener: Box<dyn Listener>, tls: Arc<ServerConfig>) {
-    let mut tunnels = enclave.relayed(Protocol::Records);
-    let server = Arc::new(Server { enclave, tenants: Tenants::default(), clients: AtomicI64::new(0) });
-    let direct = server.clone();
-    let clients = accept_clients(listener, tls, Limits::default(), move |stream, admission| {
-        connection::serve(direct.clone(), stream, Origin::Client(admission))
-    });
-    let relayed = async {
-        while let Some(stream) = tunnels.recv().await {
-            tokio::spawn(connection::serve(server.clone(), stream, Origin::Relay));
-        }
-    };
-    tokio::join!(clients, relayed, server.tenants.forget_idle_ones());
+    let server = Server::start(enclave.clone());
+    let serve = move |stream, client| connection::serve(server.clone(), stream, client);
+    enclave.serve_clients(listener, tls, Protocol::Records, serve).await;
 }

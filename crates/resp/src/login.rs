@@ -13,16 +13,20 @@ use tokio::{
 use tokio_io_timeout::TimeoutWriter;
 
 use crate::{
-    about::client_name,
     channel::STALL_LIMIT,
+    commands::{
+        about::client_name,
+        table::{is, syntax_error},
+    },
     parser::integer,
-    reply::{Dialect, Encoder, Reply, quote},
-    table::{is, syntax_error},
+    reply::{Dialect, Output, Reply, quote},
 };
 
 /// Longer than the owner takes to give up on the ledger, so that its own answer comes first.
 const OWNER_ANSWER_LIMIT: Duration = Duration::from_secs(20);
 const MAX_OWNER_ERROR_BYTES: usize = 64 << 10;
+/// What a tunnel holds besides its client's connection: the link to the owner, and both directions' buffers.
+pub const TUNNEL_BYTES: usize = 96 << 10;
 /// One TLS record, in each direction.
 const TUNNEL_BUFFER_BYTES: usize = 16 << 10;
 
@@ -80,7 +84,7 @@ impl Login {
 
 pub enum Admitted {
     Here(Session),
-    Relayed(Tunnel),
+    Relayed(TenantName, Tunnel),
 }
 
 /// A connection to an owner that has accepted the client.
@@ -113,7 +117,7 @@ pub async fn admit(
                 return answer
                     .unwrap_or_else(|late| Err(late.into()))
                     .unwrap_or_else(lost)
-                    .map(Admitted::Relayed);
+                    .map(|tunnel| Admitted::Relayed(name, tunnel));
             }
         },
     };
@@ -124,8 +128,9 @@ impl Tunnel {
     /// If the owner turns the client away, the client stays with this host and may try another tenant.
     async fn open(mut owner: Stream, request: &[Bytes]) -> io::Result<Result<Self, Reply>> {
         let mut out = BytesMut::new();
-        let request = Reply::Array(request.iter().cloned().map(Reply::string).collect());
-        Encoder { out: &mut out, dialect: Dialect::Resp2, cursors: None }.reply(request);
+        let mut output = Output { bytes: &mut out, dialect: Dialect::Resp2, cursors: None };
+        output.number(b"*", request.len());
+        request.iter().for_each(|word| output.string(word));
         owner.write_all(&out).await?;
         owner.flush().await?;
         let mut heard = Vec::new();

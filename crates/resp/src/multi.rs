@@ -1,8 +1,9 @@
 //! `WATCH`, `MULTI` and `EXEC`: what a connection has gathered for its next transaction.
 
+use bytes::Bytes;
 use keelbox_enclave::Watch;
 
-use crate::{parser::Limits, records::Command, reply::Reply};
+use crate::{commands::Command, parser::Limits, reply::Reply};
 
 /// A transaction, with the keys that it watches, may be as large as one request.
 pub const MAX_TRANSACTION_BYTES: usize = Limits::AFTER_AUTH.request_bytes;
@@ -10,7 +11,7 @@ const MAX_TRANSACTION_WORDS: usize = 2 * Limits::AFTER_AUTH.arguments;
 
 #[derive(Default)]
 pub struct Multi {
-    watches: Vec<Watch>,
+    watches: Vec<(Bytes, Watch)>,
     /// A `WATCH` failed, so nobody knows whether its keys have changed.
     is_watch_lost: bool,
     queue: Queue,
@@ -67,8 +68,8 @@ impl Multi {
         }
     }
 
-    pub fn watch(&mut self, watches: &[Watch]) {
-        self.watches.extend_from_slice(watches);
+    pub fn watch(&mut self, watches: Vec<(Bytes, Watch)>) {
+        self.watches.extend(watches);
     }
 
     pub fn lose_watch(&mut self) {

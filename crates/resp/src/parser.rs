@@ -82,6 +82,11 @@ impl Parser {
         self.held_bytes
     }
 
+    /// Whether a request has begun and not ended.
+    pub fn is_within_request(&self) -> bool {
+        self.strings_left > 0
+    }
+
     /// Consumes `input` up to the end of the next request. After `None`, call again with what is left of
     /// `input` and more bytes behind it.
     pub fn next(&mut self, input: &mut &[u8], limits: &Limits) -> Result<Option<Request>, ProtocolError> {
@@ -161,8 +166,13 @@ impl Parser {
         Ok(true)
     }
 
+    /// Drops the unfinished request. The rest of it is skipped as it arrives.
+    pub fn abandon(&mut self) {
+        (self.words, self.string, self.held_bytes, self.is_skipping) = (Vec::new(), Vec::new(), 0, true);
+    }
+
     fn skip(&mut self, excess: Excess) -> Request {
-        (self.words, self.held_bytes, self.is_skipping) = (Vec::new(), 0, true);
+        self.abandon();
         Request::TooLarge(excess)
     }
 

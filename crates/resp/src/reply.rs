@@ -1,11 +1,11 @@
 //! Replies, and their bytes in RESP2 and RESP3.
 
-use std::fmt::Display;
+use std::{fmt::Display, vec};
 
 use bytes::{BufMut, Bytes, BytesMut};
 use keelbox_enclave::Error;
 
-use crate::scan::{Cursors, Page};
+use crate::cursors::Cursors;
 
 /// How much of a client's own text an error repeats.
 const MAX_QUOTED_BYTES: usize = 128;
@@ -27,14 +27,17 @@ pub enum Reply {
     Text(String),
     Array(Vec<Reply>),
     Map(Vec<(&'static str, Reply)>),
+    /// Names and values in turn.
+    Pairs(Vec<Reply>),
     /// A watched key has changed.
     Aborted,
-    /// It gets its cursor only when it is sent, since a transaction may run more than once.
-    Page(Box<Page>),
+    /// The key that a scan goes on from. It is named only when it is sent, since a transaction may run twice.
+    Cursor(Option<Bytes>),
 }
 
 impl Reply {
     pub const OK: Self = Self::Status("OK");
+    pub const NIL: Self = Self::String(None);
 
     pub fn error(message: impl Display) -> Self {
         Self::Error(message.to_string().replace(['\r', '\n'], " ").into())
@@ -46,6 +49,15 @@ impl Reply {
 
     pub fn count(count: usize) -> Self {
         Self::Integer(count as i64)
+    }
+
+    pub fn truth(holds: bool) -> Self {
+        Self::Integer(holds.into())
+    }
+
+    /// [`Reply::bytes`] of a string of this length.
+    pub fn string_bytes(len: usize) -> usize {
+        size_of::<Self>() + len
     }
 
     /// A read that shared a failed transaction with a write did nothing, so it is never `UNKNOWN`.
@@ -70,13 +82,12 @@ impl Reply {
     pub fn bytes(&self) -> usize {
         size_of::<Self>()
             + match self {
-                Self::Status(_) | Self::Integer(_) | Self::String(None) | Self::Aborted => 0,
+                Self::Status(_) | Self::Integer(_) | Self::Aborted => 0,
                 Self::Error(message) => message.len(),
-                Self::String(Some(value)) => value.len(),
+                Self::String(text) | Self::Cursor(text) => text.as_ref().map_or(0, Bytes::len),
                 Self::Text(text) => text.len(),
-                Self::Array(items) => items.iter().map(Self::bytes).sum(),
+                Self::Array(items) | Self::Pairs(items) => items.iter().map(Self::bytes).sum(),
                 Self::Map(entries) => entries.iter().map(|(name, value)| name.len() + value.bytes()).sum(),
-                Self::Page(page) => page.bytes(),
             }
     }
 }
@@ -86,54 +97,100 @@ pub fn quote(text: &[u8]) -> impl Display {
     String::from_utf8_lossy(&text[..text.len().min(MAX_QUOTED_BYTES)])
 }
 
-pub struct Encoder<'a> {
-    pub out: &'a mut BytesMut,
+/// Turns replies into bytes a piece at a time, so that a large one is neither copied whole nor holds the thread.
+#[derive(Default)]
+pub struct Encoder {
+    /// What is left of each array that has been begun, outermost first.
+    open: Vec<vec::IntoIter<Reply>>,
+    /// What is left of a long string.
+    rest: Bytes,
+}
+
+/// Where an [`Encoder`] writes.
+pub struct Output<'a> {
+    pub bytes: &'a mut BytesMut,
     pub dialect: Dialect,
-    /// Every reply with a [`Page`] has them.
+    /// Every reply with a cursor has them.
     pub cursors: Option<&'a Cursors>,
 }
 
-impl Encoder<'_> {
-    pub fn reply(&mut self, reply: Reply) {
-        match (reply, self.dialect) {
-            (Reply::Status(status), _) => self.line(b"+", status.as_bytes()),
-            (Reply::Error(message), _) => self.line(b"-", message.as_bytes()),
-            (Reply::Integer(number), _) => self.number(b":", number),
-            (Reply::String(Some(value)), _) => self.string(&value),
-            (Reply::String(None), Dialect::Resp2) => self.number(b"$", -1),
-            (Reply::Aborted, Dialect::Resp2) => self.number(b"*", -1),
-            (Reply::String(None) | Reply::Aborted, Dialect::Resp3) => self.line(b"_", b""),
-            (Reply::Text(text), Dialect::Resp2) => self.string(text.as_bytes()),
-            (Reply::Text(text), Dialect::Resp3) => {
-                self.number(b"=", "txt:".len() + text.len());
-                self.line(b"txt:", text.as_bytes());
-            }
-            (Reply::Array(items), _) => {
-                self.number(b"*", items.len());
-                items.into_iter().for_each(|item| self.reply(item));
-            }
-            (Reply::Map(entries), dialect) => {
-                match dialect {
-                    Dialect::Resp2 => self.number(b"*", 2 * entries.len()),
-                    Dialect::Resp3 => self.number(b"%", entries.len()),
+impl Encoder {
+    /// The replies before them must have been written.
+    pub fn begin(&mut self, replies: Vec<Reply>) {
+        self.open.push(replies.into_iter());
+    }
+
+    /// Writes until the output has `limit` bytes, and says whether that has finished the replies.
+    pub fn write(&mut self, out: &mut Output, limit: usize) -> bool {
+        loop {
+            let room = limit.saturating_sub(out.bytes.len());
+            if !self.rest.is_empty() {
+                out.bytes.put_slice(&self.rest.split_to(room.min(self.rest.len())));
+                if !self.rest.is_empty() {
+                    return false;
                 }
-                for (name, value) in entries {
-                    self.string(name.as_bytes());
-                    self.reply(value);
-                }
+                self.rest = Bytes::new();
+                out.bytes.put_slice(b"\r\n");
+                continue;
             }
-            (Reply::Page(page), _) => self.reply(page.into_reply(self.cursors.expect("SCAN needs a tenant"))),
+            let Some(items) = self.open.last_mut() else { return true };
+            if items.len() == 0 {
+                self.open.pop();
+            } else if room == 0 {
+                return false;
+            } else if let Some(reply) = items.next() {
+                self.write_head(reply, out, room);
+            }
         }
     }
 
+    fn write_head(&mut self, reply: Reply, out: &mut Output, room: usize) {
+        match (reply, out.dialect) {
+            (Reply::Status(status), _) => out.line(b"+", status.as_bytes()),
+            (Reply::Error(message), _) => out.line(b"-", message.as_bytes()),
+            (Reply::Integer(number), _) => out.number(b":", number),
+            (Reply::String(Some(value)), _) if value.len() > room => {
+                out.number(b"$", value.len());
+                self.rest = value;
+            }
+            (Reply::String(Some(value)), _) => out.string(&value),
+            (Reply::String(None), Dialect::Resp2) => out.number(b"$", -1),
+            (Reply::Aborted, Dialect::Resp2) => out.number(b"*", -1),
+            (Reply::String(None) | Reply::Aborted, Dialect::Resp3) => out.line(b"_", b""),
+            (Reply::Text(text), Dialect::Resp2) => out.string(text.as_bytes()),
+            (Reply::Text(text), Dialect::Resp3) => {
+                out.number(b"=", "txt:".len() + text.len());
+                out.line(b"txt:", text.as_bytes());
+            }
+            (Reply::Array(items), _) | (Reply::Pairs(items), Dialect::Resp2) => {
+                out.number(b"*", items.len());
+                self.begin(items);
+            }
+            (Reply::Pairs(items), Dialect::Resp3) => {
+                out.number(b"%", items.len() / 2);
+                self.begin(items);
+            }
+            (Reply::Map(entries), _) => {
+                let items = entries.into_iter().flat_map(|(name, value)| [Reply::string(name), value]);
+                self.write_head(Reply::Pairs(items.collect()), out, room);
+            }
+            (Reply::Cursor(next), _) => {
+                let cursor = next.map_or(0, |key| out.cursors.expect("a scan has a tenant").name(&key));
+                out.string(itoa::Buffer::new().format(cursor).as_bytes());
+            }
+        }
+    }
+}
+
+impl Output<'_> {
     fn line(&mut self, start: &[u8], text: &[u8]) {
-        self.out.reserve(start.len() + text.len() + 2);
-        self.out.put_slice(start);
-        self.out.put_slice(text);
-        self.out.put_slice(b"\r\n");
+        self.bytes.reserve(start.len() + text.len() + 2);
+        self.bytes.put_slice(start);
+        self.bytes.put_slice(text);
+        self.bytes.put_slice(b"\r\n");
     }
 
-    fn number(&mut self, kind: &[u8], number: impl itoa::Integer) {
+    pub fn number(&mut self, kind: &[u8], number: impl itoa::Integer) {
         self.line(kind, itoa::Buffer::new().format(number).as_bytes());
     }
 

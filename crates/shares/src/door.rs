@@ -61,7 +61,7 @@ impl Client {
     /// The client has proved that it is this tenant's, which pays for the connection from now on.
     pub fn admit(&self, share: &Share) -> Result<(), Exhausted> {
         if self.tenant().is_none_or(|current| current.0.id != share.0.id) {
-            let charge = share.try_charge(CONNECTION_BYTES)?;
+            let charge = share.connection_charge(CONNECTION_BYTES)?;
             self.change_payer(&mut self.0.payer.lock(), Payer::Tenant(charge));
         }
         Ok(())

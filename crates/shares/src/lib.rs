@@ -68,7 +68,7 @@ struct Account {
     id: u64,
     host: Arc<Resources>,
     /// Bytes charged, for each [`memory::Use`].
-    held: [AtomicUsize; 2],
+    held: [AtomicUsize; 3],
     /// Charges that wait for room do so in turn.
     memory_queue: tokio::sync::Mutex<()>,
     /// Processor time so far, on the scheduler's own clock.

@@ -23,10 +23,11 @@ const PATIENCE: Duration = Duration::from_secs(2);
 #[error("overloaded: the tenant's requests and unread replies fill its share of the host's memory")]
 pub struct Exhausted;
 
-/// The two are counted apart, so that a tenant whose requests fill its share can still run them.
+/// They are counted apart, so that a tenant whose requests fill its share can still run them, and still log in.
 #[derive(Clone, Copy)]
 pub(crate) enum Use {
-    /// Connections, requests and replies: a client decides when they end.
+    Connections,
+    /// Requests and replies: a client decides when they end.
     Clients,
     /// What transactions read and write, which ends by itself.
     Transactions,
@@ -50,14 +51,15 @@ impl Pool {
 
     /// How full the pool may become through a tenant that then holds `held` bytes.
     fn ceiling(&self, held: usize, of: Use) -> usize {
-        let eighths = match of {
-            _ if held <= self.bytes / 768 => 8,
-            _ if held <= self.bytes / 64 => 7,
-            Use::Transactions => 6,
-            Use::Clients if held <= self.bytes / 2 => 5,
-            Use::Clients => 0,
+        let sixteenths = match of {
+            _ if held <= self.bytes / 4096 => 16,
+            _ if held <= self.bytes / 768 => 15,
+            _ if held <= self.bytes / 64 => 13,
+            Use::Transactions => 12,
+            _ if held <= self.bytes / 2 => 10,
+            _ => 0,
         };
-        self.bytes / 8 * eighths
+        self.bytes / 16 * sixteenths
     }
 }
 
@@ -78,6 +80,11 @@ impl Share {
     /// A charge of no bytes yet, for what a transaction reads and writes.
     pub fn transaction_charge(&self) -> Charge {
         Charge { share: self.clone(), of: Use::Transactions, bytes: 0 }
+    }
+
+    pub(crate) fn connection_charge(&self, bytes: usize) -> Result<Charge, Exhausted> {
+        let mut charge = Charge { share: self.clone(), of: Use::Connections, bytes: 0 };
+        charge.try_resize(bytes).map(|()| charge)
     }
 
     pub fn try_charge(&self, bytes: usize) -> Result<Charge, Exhausted> {
@@ -161,6 +168,12 @@ impl Charge {
         }
     }
 
+    /// Whether the share would allow what its tenant now holds.
+    pub fn is_within_share(&self) -> bool {
+        let pool = &self.share.0.host.pool;
+        pool.used_bytes() <= pool.ceiling(self.share.0.held[self.of as usize].load(SeqCst), self.of)
+    }
+
     /// Takes over another charge of the same share and kind.
     pub fn merge(&mut self, mut other: Charge) {
         assert!(self.share.0.id == other.share.0.id && self.of as usize == other.of as usize);
@@ -216,16 +229,16 @@ mod tests {
 
     fn take_all(share: &Share) -> Charge {
         let mut charge = share.empty_charge();
-        while charge.try_resize(charge.bytes() + (64 << 10)).is_ok() {}
+        while charge.try_resize(charge.bytes() + (32 << 10)).is_ok() {}
         charge
     }
 
     #[tokio::test]
-    async fn a_hundred_greedy_tenants_leave_room_for_a_quiet_one() {
+    async fn three_hundred_greedy_tenants_leave_room_for_a_quiet_one() {
         let shares = shares();
-        let greedy: Vec<_> = (0..100).map(|number| take_all(&shares.of(&number.to_string()))).collect();
+        let greedy: Vec<_> = (0..300).map(|number| take_all(&shares.of(&number.to_string()))).collect();
         assert_eq!([0, 1, 2, 99].map(|index| greedy[index].bytes()), [192 * MIB, 48 * MIB, 6 * MIB, MIB / 2]);
-        assert_eq!(take_all(&shares.of("quiet")).bytes(), MIB / 2);
+        assert_eq!(take_all(&shares.of("quiet")).bytes(), 96 << 10);
         assert!(shares.held_bytes().0 <= 384 * MIB);
         drop(greedy);
         assert_eq!(shares.held_bytes().0, 0);

@@ -17,6 +17,14 @@ pub enum Space {
     Buckets = 3,
     Uploads = 4,
     System = 5,
+    /// The type and expiry of each Redis key that is more than a plain string.
+    KeyMeta = 6,
+    /// The fields of hashes.
+    Fields = 7,
+    /// Background work on Redis keys, in the order in which it falls due.
+    Due = 8,
+    /// Empty, unless all Redis keys are being deleted.
+    Flush = 9,
     Volumes = 10,
     /// Which session holds each volume. A restore leaves this space out, and so ends them all.
     Holders = 11,
@@ -30,13 +38,17 @@ impl Space {
         Self::Buckets,
         Self::Uploads,
         Self::System,
+        Self::KeyMeta,
+        Self::Fields,
+        Self::Due,
+        Self::Flush,
         Self::Volumes,
         Self::Holders,
     ];
 
     /// Spaces of bulk values, which stay where they were written unless they are very short. The others hold
     /// metadata, which listings read with the key, so their values of up to 1 KiB stay in the leaves.
-    const BULK: &[Self] = &[Self::Records, Self::Extents];
+    const BULK: &[Self] = &[Self::Records, Self::Extents, Self::Fields];
 
     pub(crate) fn key(self, key: &[u8]) -> Key {
         let mut whole = Key::with_capacity(key.len() + 1);

@@ -51,6 +51,8 @@ pub struct Txn<'a> {
     writes: Changes,
     ahead: Option<Ahead>,
     meter: Meter,
+    /// Keys that count as written for those who watch them.
+    touched: Vec<crate::format::entry::Key>,
     /// The room under the quota that it was promised before it began.
     promised_bytes: Option<i64>,
     is_quota_waived: bool,
@@ -110,6 +112,7 @@ impl<'a> Txn<'a> {
             writes,
             ahead: None,
             meter: Meter::default(),
+            touched: Vec::new(),
             promised_bytes: None,
             is_quota_waived: false,
         }
@@ -129,6 +132,7 @@ impl<'a> Txn<'a> {
                 state.watches.touch(&key);
                 state.open.insert(key, change);
             }
+            self.touched.iter().for_each(|key| state.watches.touch(key));
             state.writes += 1;
             Ok(Applied { value, saw: state.visible(), wrote: true })
         })
@@ -204,6 +208,11 @@ impl<'a> Txn<'a> {
     /// Forgets this transaction's writes so far.
     pub fn rollback(&mut self) {
         self.writes.take();
+        self.touched.clear();
+    }
+
+    pub fn generation(&self) -> u64 {
+        self.region.0.generation
     }
 
     pub fn quota_bytes(&self) -> u64 {

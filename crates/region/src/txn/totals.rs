@@ -3,7 +3,7 @@
 //! A blind write does not know what it replaced, so the running totals are an upper bound. That is enough to
 //! admit a write far from the quota. Exact totals are worked out when they matter, and the work is kept.
 
-use super::{Mode, Txn};
+use super::{KEY_WORK, Mode, Txn};
 use crate::{
     Error, Pins, Space,
     format::entry::{Key, Totals},
@@ -21,6 +21,12 @@ impl Txn<'_> {
     /// How many keys a space has.
     pub fn count(&mut self, space: Space) -> Result<u64, Error> {
         Ok(self.totals()?.counts[space as usize] as u64)
+    }
+
+    /// At least as many keys as each space had before this transaction. Needs no disk.
+    pub fn count_bounds<const N: usize>(&mut self, spaces: [Space; N]) -> [u64; N] {
+        let counts = self.access.peek(|state| state.totals_bound().counts);
+        spaces.map(|space| counts[space as usize].max(0) as u64)
     }
 
     /// Keys plus values, in all spaces: what the quota limits.
@@ -90,6 +96,12 @@ impl Txn<'_> {
     }
 
     fn totals(&mut self) -> Result<Totals, Error> {
+        let in_memory = |changes: &changes::Changes| match changes.blind_writes as u64 {
+            0 => 0,
+            blind => blind * KEY_WORK + changes.map.len() as u64 * (KEY_WORK / 256),
+        };
+        let work = self.access.peek(|state| state.changes().map(in_memory).sum::<u64>());
+        self.spend(KEY_WORK + work + in_memory(&self.writes))?;
         // The layers are named by position below, and a commit would shift them.
         self.access.keep();
         self.settle_writes()?;

@@ -49,6 +49,11 @@ impl Txn<'_> {
         Watch { region: Arc::downgrade(&self.region.0), written }
     }
 
+    /// Makes the key count as written, if this transaction writes anything.
+    pub fn touch(&mut self, space: Space, key: &[u8]) {
+        self.touched.push(space.key(key));
+    }
+
     /// Whether an applied transaction has written the key since the watch began, or the tenant has booted.
     pub fn changed(&mut self, watch: &Watch) -> bool {
         // The flag counts only if no transaction has written since this one began.

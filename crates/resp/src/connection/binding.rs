@@ -3,9 +3,10 @@
 use bytes::Bytes;
 use keelbox_enclave::Session;
 
-use super::{Bound, Connection, End, Origin};
+use super::{Bound, Connection, End, overloaded};
 use crate::{
-    login::{self, Admitted, Login},
+    batch::Batch,
+    login::{self, Admitted, Login, TUNNEL_BYTES},
     reply::Reply,
 };
 
@@ -32,16 +33,17 @@ impl Connection {
                 );
                 return Err(Reply::error(error));
             }
-            let may_relay = self.bound.is_none() && matches!(self.origin, Origin::Client(_));
-            let admitted =
-                login::admit(&self.server.enclave, name, secret, may_relay.then_some(words)).await?;
-            if let Origin::Client(admission) = &self.origin {
-                admission.authenticated();
-            }
-            match admitted {
-                Admitted::Here(session) => self.bind(session),
-                Admitted::Relayed(tunnel) => {
-                    self.end = Some(End::Relay(tunnel));
+            let may_relay = self.bound.is_none() && !self.client.is_relayed();
+            match login::admit(&self.server.enclave, name, secret, may_relay.then_some(words)).await? {
+                Admitted::Here(session) => {
+                    self.client.admit(session.share()).map_err(|_| overloaded())?;
+                    self.bind(session);
+                }
+                Admitted::Relayed(name, tunnel) => {
+                    let share = self.server.enclave.share(&name);
+                    let charge = share.try_charge(TUNNEL_BYTES).map_err(|_| overloaded())?;
+                    self.client.admit(&share).map_err(|_| overloaded())?;
+                    self.end = Some(End::Relay(tunnel, charge));
                     return Ok(None);
                 }
             }
@@ -54,15 +56,17 @@ impl Connection {
             ));
         }
         self.channel.dialect = login.dialect.unwrap_or(self.channel.dialect);
-        self.client.name = login.client_name.unwrap_or(self.client.name.take());
-        Ok(Some(if is_hello { self.client.greeting(self.channel.dialect) } else { Reply::OK }))
+        self.profile.name = login.client_name.unwrap_or(self.profile.name.take());
+        Ok(Some(if is_hello { self.profile.greeting(self.channel.dialect) } else { Reply::OK }))
     }
 
     fn bind(&mut self, session: Session) {
-        let (shared, budget) = self.server.tenants.join(&session);
-        self.channel.tenant = Some(shared.clone());
+        let (shared, share) = (self.server.tenants.shared(&session), session.share());
+        let (batch, charge) =
+            (Batch::new(shared.clone(), share.clone(), self.server.began), share.empty_charge());
+        self.channel.tenant = Some((session.clone(), shared));
         let watched = session.clone();
         let closed = [Box::pin(async move { watched.closed().await }) as _].into_iter().collect();
-        self.bound = Some(Bound { session, shared, budget, closed });
+        self.bound = Some(Bound { session, batch, charge, closed });
     }
 }

@@ -1,28 +1,41 @@
 //! Decides what each request is: batched, queued for `EXEC`, answered at once or refused.
 
-use bytes::Bytes;
-use keelbox_enclave::{Space, Txn};
+use std::sync::Arc;
 
-use super::{Bound, Connection};
+use bytes::Bytes;
+use keelbox_enclave::{FREE_BYTES, KEY_WORK, Space, Txn};
+use parking_lot::Mutex;
+
+use super::{Bound, Connection, overloaded};
 use crate::{
-    budget::{self, FREE_BYTES},
+    commands::{Command, table},
     multi::Multi,
     parser::ARGUMENT_OVERHEAD_BYTES,
-    records::Command,
     reply::Reply,
-    table,
 };
+
+/// What the region keeps for a watched key, besides a copy of it.
+const WATCH_BYTES: usize = 128;
 
 impl Connection {
     pub(super) async fn request(&mut self, mut words: Vec<Bytes>) {
-        let name = match table::find(&words) {
-            Ok(spec) => spec.name,
+        self.channel.traffic.requests += 1;
+        let spec = match table::find(&words) {
+            Ok(spec) => spec,
             Err(_) if table::is(&words[0], "exec") => {
                 self.multi = Multi::default();
                 return self.reply(Reply::error("EXECABORT Transaction discarded because of: wrong number of arguments for 'exec' command")).await;
             }
             Err(error) => return self.refuse(error).await,
         };
+        let (name, count) = (spec.name, words.len());
+        let bytes = words.iter().map(|word| word.len() + ARGUMENT_OVERHEAD_BYTES).sum();
+        if let Some(bound) = self.bound.as_mut().filter(|_| spec.run.is_some()) {
+            return match self.multi.is_open() {
+                true => self.queue(Command::Keys(spec, words), count, bytes).await,
+                false => bound.batch.push(Command::Keys(spec, words), bytes),
+            };
+        }
         match (name, self.multi.is_open()) {
             ("quit", _) => return self.last_words(Reply::OK).await,
             ("auth" | "hello", false) => return Box::pin(self.log_in(name, &words)).await,
@@ -35,8 +48,6 @@ impl Connection {
         let Some(bound) = &self.bound else {
             return self.reply(Reply::error("NOAUTH Authentication required.")).await;
         };
-        let (count, bytes) =
-            (words.len(), words.iter().map(|word| word.len() + ARGUMENT_OVERHEAD_BYTES).sum());
         let reply = match (name, self.multi.is_open()) {
             ("multi", _) => {
                 self.multi.begin();
@@ -44,8 +55,11 @@ impl Connection {
             }
             ("exec", true) => match self.multi.exec() {
                 Ok((command, bytes)) => {
-                    self.run_batch().await;
-                    return self.batch.push(command, bytes);
+                    Box::pin(self.run_batch()).await;
+                    if let Some(bound) = self.bound.as_mut().filter(|_| self.end.is_none()) {
+                        bound.batch.push(command, bytes);
+                    }
+                    return;
                 }
                 Err(reply) => reply,
             },
@@ -56,7 +70,7 @@ impl Connection {
             ("exec" | "discard", false) => {
                 Reply::error(format_args!("ERR {} without MULTI", name.to_uppercase()))
             }
-            ("watch", _) => Box::pin(self.watch(words.split_off(1), bytes)).await,
+            ("watch", _) => Box::pin(self.watch(words.split_off(1), 2 * bytes + count * WATCH_BYTES)).await,
             ("keelbox.volumes", _) if words[1] == keelbox_volume::protocol::VERSION => {
                 let end = super::End::Volumes(bound.session.clone());
                 self.last_words(Reply::OK).await;
@@ -64,20 +78,15 @@ impl Connection {
             }
             ("keelbox.volumes", _) => Reply::error("ERR unsupported version of the volume protocol"),
             ("keelbox.receipt", _) => Box::pin(self.receipt()).await,
+            ("unwatch", true) => return self.queue(Command::Answered(Reply::OK), count, bytes).await,
             (_, is_queued) => {
-                let command = match Command::parse(name, &mut words, &bound.shared.cursors) {
-                    Ok(Some(command)) => command,
-                    Ok(None) if name == "unwatch" => Command::Answered(Reply::OK),
-                    Ok(None) => {
-                        Command::Answered(self.client.answer(name, &words[1..]).unwrap_or_else(|error| error))
-                    }
-                    Err(error) => Command::Answered(error),
-                };
-                match command {
-                    _ if is_queued => return self.queue(command, count, bytes).await,
-                    Command::Answered(reply) => reply,
-                    command => return self.batch.push(command, bytes),
+                let answer =
+                    self.profile.answer(name, &words[1..], bound.session.name(), self.channel.dialect);
+                let reply = answer.unwrap_or_else(|error| error);
+                if is_queued {
+                    return self.queue(Command::Answered(reply), count, bytes).await;
                 }
+                reply
             }
         };
         self.reply(reply).await;
@@ -86,7 +95,7 @@ impl Connection {
     /// Counts a request that the connection keeps for its next transaction.
     fn keep(&mut self, words: usize, bytes: usize) -> Result<(), Reply> {
         self.multi.make_room(words, bytes)?;
-        if self.multi.held_bytes() < FREE_BYTES || self.charge() { Ok(()) } else { Err(budget::overloaded()) }
+        if self.multi.held_bytes() < FREE_BYTES / 2 || self.charge() { Ok(()) } else { Err(overloaded()) }
     }
 
     async fn queue(&mut self, command: Command, words: usize, bytes: usize) {
@@ -102,18 +111,23 @@ impl Connection {
     async fn watch(&mut self, keys: Vec<Bytes>, bytes: usize) -> Reply {
         self.run_batch().await;
         let failure = match (self.keep(keys.len(), bytes), &self.bound) {
-            (Ok(()), Some(Bound { session, shared, .. })) => {
-                let count = keys.len();
+            (Ok(()), Some(Bound { session, .. })) => {
+                // A watch says nothing until a transaction asks it, so it need not pass the gate.
+                let made = Arc::new(Mutex::new(Vec::new()));
+                let noted = made.clone();
                 let watch = move |txn: &mut Txn| {
-                    Ok(keys.iter().map(|key| txn.watch(Space::Records, key)).collect::<Vec<_>>())
+                    let watch = |key: &Bytes| {
+                        txn.spend(KEY_WORK).map(|()| (key.clone(), txn.watch(Space::Records, key)))
+                    };
+                    *noted.lock() = keys.iter().map(watch).collect::<Result<_, _>>()?;
+                    Ok(())
                 };
-                let watches =
-                    self.channel.sending_during(shared.bulky.run(count, session.submit(watch))).await;
-                if let Some(watches) = watches.peek_unconfirmed() {
-                    self.multi.watch(watches);
+                let pending = self.channel.sending_during(session.submit(watch)).await;
+                if !pending.is_failed() {
+                    self.multi.watch(std::mem::take(&mut made.lock()));
                     return Reply::OK;
                 }
-                self.channel.sending_during(watches).await.err().map(|error| Reply::failure(&error, false))
+                self.channel.sending_during(pending).await.err().map(|error| Reply::failure(&error, false))
             }
             (kept, _) => kept.err(),
         };

@@ -1,17 +1,23 @@
 //! Commands about the server and the connection, most of which stock clients send unasked.
 
-use bytes::Bytes;
+use std::fmt::Display;
 
+use bytes::Bytes;
+use keelbox_chain::TenantName;
+use tokio::time::Instant;
+
+use super::{
+    number,
+    table::{self, COMMANDS, Keys, MAX_KEY_BYTES, Spec, is, wrong_arity},
+};
 use crate::{
     glob,
-    records::number,
     reply::{Dialect, Reply, quote},
-    table::{self, COMMANDS, Keys, MAX_KEY_BYTES, Spec, is, wrong_arity},
 };
 
 /// Clients choose their features by these, so they name the releases whose replies are matched.
-const REDIS_VERSION: &str = "7.2.4";
-const VALKEY_VERSION: &str = "8.1.0";
+pub const REDIS_VERSION: &str = "7.2.4";
+pub const VALKEY_VERSION: &str = "8.1.0";
 const SETTINGS: [(&str, &str); 5] = [
     ("appendfsync", "always"),
     ("appendonly", "yes"),
@@ -19,45 +25,75 @@ const SETTINGS: [(&str, &str); 5] = [
     ("maxmemory-policy", "noeviction"),
     ("save", ""),
 ];
-const MAX_SETTING_PATTERNS: usize = 64;
+/// The most settings, sections or commands that one request may ask about.
+pub const MAX_NAMES: usize = 128;
+const MAX_SETTING_PATTERN_BYTES: usize = 256;
 
 /// What a client has said about itself.
-pub struct Client {
+pub struct Profile {
     pub id: i64,
     pub name: Option<Bytes>,
+    /// Its library's name and version.
+    library: [Option<Bytes>; 2],
+    began: Instant,
 }
 
-impl Client {
+impl Profile {
+    pub fn new(id: i64) -> Self {
+        Self { id, name: None, library: Default::default(), began: Instant::now() }
+    }
+
     /// Answers one of this module's commands.
-    pub fn answer(&mut self, name: &str, arguments: &[Bytes]) -> Result<Reply, Reply> {
+    pub fn answer(
+        &mut self,
+        name: &str,
+        arguments: &[Bytes],
+        tenant: &TenantName,
+        dialect: Dialect,
+    ) -> Result<Reply, Reply> {
         Ok(match (name, arguments) {
             ("ping", []) => Reply::Status("PONG"),
             ("ping" | "echo", [text]) => Reply::string(text.clone()),
             ("select", [index]) if number(index)? == 0 => Reply::OK,
             ("select", _) => Reply::error("ERR DB index is out of range"),
             ("readonly", _) => Reply::OK,
-            ("info", sections) => info(sections),
             ("client", [verb]) if is(verb, "id") => Reply::Integer(self.id),
             ("client", [verb]) if is(verb, "getname") => Reply::String(self.name.clone()),
             ("client", [verb, name]) if is(verb, "setname") => {
                 self.name = client_name(name)?;
                 Reply::OK
             }
-            ("client", [verb, field, _])
-                if is(verb, "setinfo") && (is(field, "lib-name") || is(field, "lib-ver")) =>
-            {
+            ("client", [verb, field, text]) if is(verb, "setinfo") => {
+                let index = ["lib-name", "lib-ver"].iter().position(|name| is(field, name));
+                let unknown = || Reply::error(format_args!("ERR Unrecognized option '{}'", quote(field)));
+                let index = index.ok_or_else(unknown)?;
+                self.library[index] = label(text, quote(field))?;
                 Reply::OK
             }
+            ("client", [verb]) if is(verb, "info") => self.describe(tenant, dialect),
             ("config", [verb, patterns @ ..]) if is(verb, "get") => config(patterns)?,
             ("command", []) => Reply::Array(COMMANDS.iter().map(describe).collect()),
             ("command", [verb]) if is(verb, "count") => Reply::count(COMMANDS.len()),
-            ("command", [verb, names @ ..]) if is(verb, "docs") => docs(names),
+            ("command", [verb, names @ ..]) if is(verb, "docs") => docs(names)?,
             ("client" | "config" | "command", [verb, ..]) => Reply::error(format_args!(
                 "ERR unknown subcommand '{}' of '{name}', or wrong arguments for it",
                 quote(verb)
             )),
             _ => wrong_arity(name),
         })
+    }
+
+    /// The host chooses what addresses the enclave sees, so there are none here.
+    fn describe(&self, tenant: &TenantName, dialect: Dialect) -> Reply {
+        let [name, library, version] = [&self.name, &self.library[0], &self.library[1]]
+            .map(|text| String::from_utf8_lossy(text.as_deref().unwrap_or_default()));
+        Reply::Text(format!(
+            "id={} name={name} age={} idle=0 flags=N db=0 sub=0 psub=0 ssub=0 multi=-1 cmd=client|info \
+             user={tenant} redir=-1 resp={} lib-name={library} lib-ver={version}\n",
+            self.id,
+            self.began.elapsed().as_secs(),
+            dialect as u8
+        ))
     }
 
     pub fn greeting(&self, dialect: Dialect) -> Reply {
@@ -75,46 +111,32 @@ impl Client {
 
 /// An empty name removes the name.
 pub fn client_name(name: &Bytes) -> Result<Option<Bytes>, Reply> {
-    if name.len() > MAX_KEY_BYTES {
-        return Err(Reply::error(format_args!(
-            "ERR a client name is over its limit of {MAX_KEY_BYTES} bytes"
-        )));
-    }
-    if !name.iter().all(u8::is_ascii_graphic) {
-        return Err(Reply::error("ERR Client names cannot contain spaces, newlines or special characters."));
-    }
-    Ok((!name.is_empty()).then(|| name.clone()))
+    label(name, "Client names")
 }
 
-/// Nothing here depends on the tenant's data, so it need not wait for the ledger.
-fn info(wanted: &[Bytes]) -> Reply {
-    let server = format!(
-        "redis_version:{REDIS_VERSION}\r\nvalkey_version:{VALKEY_VERSION}\r\nserver_name:keelbox\r\n\
-         keelbox_version:{}\r\nredis_mode:standalone\r\nserver_mode:standalone",
-        env!("CARGO_PKG_VERSION")
-    );
-    let sections = [
-        ("Server", &*server),
-        ("Memory", "maxmemory_policy:noeviction"),
-        ("Persistence", "loading:0"),
-        ("Replication", "role:master"),
-        ("Cluster", "cluster_enabled:0"),
-    ];
-    let is_wanted = |name| {
-        wanted.iter().any(|word| [name, "all", "default", "everything"].iter().any(|name| is(word, name)))
-    };
-    let chosen = sections.iter().filter(|(name, _)| wanted.is_empty() || is_wanted(name));
-    Reply::Text(
-        chosen.map(|(name, lines)| format!("# {name}\r\n{lines}\r\n")).collect::<Vec<_>>().join("\r\n"),
-    )
+fn label(text: &Bytes, what: impl Display) -> Result<Option<Bytes>, Reply> {
+    if text.len() > MAX_KEY_BYTES {
+        return Err(Reply::error(format_args!("ERR the name is over its limit of {MAX_KEY_BYTES} bytes")));
+    }
+    if !text.iter().all(u8::is_ascii_graphic) {
+        return Err(Reply::error(format_args!(
+            "ERR {what} cannot contain spaces, newlines or special characters."
+        )));
+    }
+    Ok((!text.is_empty()).then(|| text.clone()))
 }
 
 fn config(patterns: &[Bytes]) -> Result<Reply, Reply> {
-    if !(1..=MAX_SETTING_PATTERNS).contains(&patterns.len()) {
+    if !(1..=MAX_NAMES).contains(&patterns.len()) {
         return Err(wrong_arity("config|get"));
     }
+    if patterns.iter().any(|pattern| pattern.len() > MAX_SETTING_PATTERN_BYTES) {
+        return Err(Reply::error(format_args!(
+            "ERR a pattern is over its limit of {MAX_SETTING_PATTERN_BYTES} bytes"
+        )));
+    }
     let patterns: Vec<_> = patterns.iter().map(|pattern| pattern.to_ascii_lowercase()).collect();
-    let is_wanted = |name: &str| patterns.iter().any(|pattern| glob::matches(pattern, name.as_bytes()));
+    let is_wanted = |name: &str| patterns.iter().any(|pattern| glob::matches(pattern, name.as_bytes()).0);
     let chosen = SETTINGS.into_iter().filter(|(name, _)| is_wanted(name));
     Ok(Reply::Map(chosen.map(|(name, value)| (name, Reply::string(value))).collect()))
 }
@@ -123,6 +145,7 @@ fn describe(spec: &Spec) -> Reply {
     let (first, last, step) = match spec.keys {
         Keys::None => (0, 0, 0),
         Keys::First => (1, 1, 1),
+        Keys::FirstTwo => (1, 2, 1),
         Keys::All => (1, -1, 1),
         Keys::EveryOther => (1, -1, 2),
     };
@@ -133,13 +156,15 @@ fn describe(spec: &Spec) -> Reply {
     )
 }
 
-fn docs(names: &[Bytes]) -> Reply {
+fn docs(names: &[Bytes]) -> Result<Reply, Reply> {
+    if names.len() > MAX_NAMES {
+        return Err(wrong_arity("command|docs"));
+    }
     let named: Vec<_> = names.iter().filter_map(|name| table::named(name)).map(|spec| spec.name).collect();
     let entry = |spec: &Spec| {
         let fields = vec![("summary", Reply::string(spec.summary)), ("group", Reply::string("keelbox"))];
         (spec.name, Reply::Map(fields))
     };
-    Reply::Map(
-        COMMANDS.iter().filter(|spec| names.is_empty() || named.contains(&spec.name)).map(entry).collect(),
-    )
+    let chosen = COMMANDS.iter().filter(|spec| names.is_empty() || named.contains(&spec.name));
+    Ok(Reply::Map(chosen.map(entry).collect()))
 }

@@ -1,0 +1,244 @@
+//! Commands that go through keys or fields: in order, or at random.
+
+use bytes::Bytes;
+use keelbox_enclave::SLICE_WORK;
+use rand::{Rng, SeedableRng, rngs::SmallRng, seq::SliceRandom};
+
+use super::{
+    Call, error,
+    keys::type_name,
+    number,
+    table::{MAX_KEY_BYTES, is, syntax_error},
+};
+use crate::{
+    glob,
+    keyspace::{Result, after, after_prefix},
+    reply::{Dialect, Reply, quote},
+};
+
+const DEFAULT_PAGE_KEYS: usize = 10;
+const MAX_PAGE_KEYS: usize = 10_000;
+const MAX_PATTERN_BYTES: usize = 2 * MAX_KEY_BYTES;
+/// A page ends early once matching its keys has taken this much work.
+const PAGE_MATCHING_WORK: u64 = SLICE_WORK / 4;
+const MATCHING_STEP_WORK: u64 = 4;
+/// A page of a hash ends early once its values take this much.
+const PAGE_VALUE_BYTES: usize = 1 << 20;
+/// A random choice is made among this many neighbours, or among all if there are no more.
+const SAMPLE_KEYS: usize = 256;
+const TYPES: [&str; 6] = ["string", "hash", "list", "set", "zset", "stream"];
+
+struct Pattern<'a> {
+    text: Option<&'a [u8]>,
+    /// The work of matching it so far.
+    work: u64,
+}
+
+impl<'a> Pattern<'a> {
+    fn new(text: Option<&'a [u8]>) -> Result<Self> {
+        if text.is_some_and(|text| text.len() > MAX_PATTERN_BYTES) {
+            return error(format_args!("ERR a pattern is over its limit of {MAX_PATTERN_BYTES} bytes"));
+        }
+        Ok(Self { text, work: 0 })
+    }
+
+    /// Where the keys that can match begin and end, from `from` on.
+    fn range(&self, from: Bytes) -> (Bytes, Option<Bytes>) {
+        let prefix = self.text.map_or(&[][..], glob::prefix);
+        (from.max(Bytes::copy_from_slice(prefix)), after_prefix(prefix))
+    }
+
+    fn matches(&mut self, call: &mut Call, key: &[u8]) -> Result<bool> {
+        let Some(text) = self.text else { return Ok(true) };
+        let (matches, steps) = glob::matches(text, key);
+        self.work += steps * MATCHING_STEP_WORK;
+        call.keys.txn.spend(steps * MATCHING_STEP_WORK)?;
+        Ok(matches)
+    }
+}
+
+/// The arguments of `SCAN` and `HSCAN`.
+struct Scan<'a> {
+    keys: usize,
+    pattern: Pattern<'a>,
+    kind: Option<&'a [u8]>,
+    wants_values: bool,
+}
+
+impl<'a> Scan<'a> {
+    fn parse(mut options: &'a [Bytes], is_hash: bool) -> Result<Self> {
+        let (mut keys, mut pattern, mut kind, mut wants_values) = (DEFAULT_PAGE_KEYS, None, None, true);
+        while let Some(option) = options.split_off_first() {
+            if is(option, "novalues") {
+                if !is_hash {
+                    return error("ERR NOVALUES option can only be used in HSCAN");
+                }
+                wants_values = false;
+                continue;
+            }
+            match options.split_off_first() {
+                Some(count) if is(option, "count") => {
+                    let count = usize::try_from(number(count)?).ok().filter(|count| *count > 0);
+                    keys = count.ok_or_else(syntax_error)?.min(MAX_PAGE_KEYS);
+                }
+                Some(text) if is(option, "match") => pattern = Some(&text[..]),
+                Some(name) if is(option, "type") && !is_hash => {
+                    if !TYPES.iter().any(|known| is(name, known)) {
+                        return error(format_args!("ERR unknown type name '{}'", quote(name)));
+                    }
+                    kind = Some(&name[..]);
+                }
+                _ => return Err(syntax_error().into()),
+            }
+        }
+        Ok(Self { keys, pattern: Pattern::new(pattern)?, kind, wants_values })
+    }
+}
+
+fn cursor(text: &[u8]) -> Result<u64> {
+    str::from_utf8(text)
+        .ok()
+        .and_then(|text| text.parse().ok())
+        .map_or_else(|| error("ERR invalid cursor"), Ok)
+}
+
+fn page(next: Option<Bytes>, items: Vec<Reply>) -> Reply {
+    Reply::Array(vec![Reply::Cursor(next), Reply::Array(items)])
+}
+
+pub fn scan(call: &mut Call, words: &[Bytes]) -> Result<Reply> {
+    let (cursor, mut scan) = (cursor(&words[1])?, Scan::parse(&words[2..], false)?);
+    let (from, to) = scan.pattern.range(call.cursors.find(cursor)?);
+    let mut items = Vec::new();
+    for (index, (key, meta)) in call.keys.list(&from, to.as_deref(), scan.keys + 1)?.into_iter().enumerate() {
+        if index == scan.keys || scan.pattern.work > PAGE_MATCHING_WORK {
+            return Ok(page(Some(key), items));
+        }
+        let is_wanted = meta.is_some_and(|meta| scan.kind.is_none_or(|kind| is(kind, type_name(meta))));
+        if is_wanted && scan.pattern.matches(call, &key)? {
+            items.push(call.room.take(Reply::string(key))?);
+        }
+    }
+    Ok(page(None, items))
+}
+
+pub fn hscan(call: &mut Call, words: &[Bytes]) -> Result<Reply> {
+    let (cursor, hash) = (cursor(&words[2])?, call.keys.hash(&words[1])?);
+    if hash.len == 0 {
+        return Ok(page(None, Vec::new()));
+    }
+    let mut scan = Scan::parse(&words[3..], true)?;
+    let (from, to) = scan.pattern.range(call.cursors.find(cursor)?);
+    let fields = call.keys.fields(&hash, &from, to.as_deref(), scan.keys + 1)?;
+    let (mut items, mut value_bytes) = (Vec::new(), 0);
+    for (index, (field, value)) in fields.into_iter().enumerate() {
+        if index == scan.keys || scan.pattern.work > PAGE_MATCHING_WORK || value_bytes >= PAGE_VALUE_BYTES {
+            return Ok(page(Some(field), items));
+        }
+        if scan.pattern.matches(call, &field)? {
+            items.push(call.room.take(Reply::string(field))?);
+            if scan.wants_values {
+                value_bytes += value.len();
+                items.push(call.read(Some(&value))?);
+            }
+        }
+    }
+    Ok(page(None, items))
+}
+
+pub fn keys(call: &mut Call, words: &[Bytes]) -> Result<Reply> {
+    let mut pattern = Pattern::new(Some(&words[1]))?;
+    let ((mut from, to), mut items) = (pattern.range(Bytes::new()), Vec::new());
+    loop {
+        let keys = call.keys.list(&from, to.as_deref(), SAMPLE_KEYS * 4)?;
+        let Some((last, _)) = keys.last() else { return Ok(Reply::Array(items)) };
+        from = after(last);
+        for (key, meta) in keys {
+            if meta.is_some() && pattern.matches(call, &key)? {
+                items.push(call.room.take(Reply::string(key))?);
+            }
+        }
+    }
+}
+
+/// At least `least` neighbours, or all that there are. The tree does not count its keys, so the first is found by
+/// taking one random branch after another among the keys' bytes, and the choice is not even.
+fn sample<T>(
+    rng: &mut SmallRng,
+    least: usize,
+    mut list: impl FnMut(&[u8], Option<&[u8]>, usize) -> Result<Vec<(Bytes, T)>>,
+) -> Result<Vec<(Bytes, T)>> {
+    let wanted = least.max(SAMPLE_KEYS);
+    let first = list(b"", None, wanted)?;
+    let [(lowest, _), .., (beyond, _)] = &first[..] else { return Ok(first) };
+    if first.len() < wanted {
+        return Ok(first);
+    }
+    // The first neighbours differ from some place on. Others differ from them before that place.
+    let shared = lowest.iter().zip(beyond).take_while(|(a, b)| a == b).count();
+    let mut from = Bytes::new();
+    for length in 0..=shared.min(32) {
+        let (prefix, mut branches) = (from.slice(..length.min(from.len())), Vec::new());
+        let (mut next, end) = (Some(after(&prefix)), after_prefix(&prefix));
+        while let Some(key) = next.take().filter(|_| branches.len() < 32) {
+            let Some((key, _)) = list(&key, end.as_deref(), 1)?.pop() else { break };
+            next = after_prefix(&key[..=prefix.len()]);
+            branches.push(key);
+        }
+        if branches.is_empty() {
+            break;
+        }
+        from = branches.swap_remove(rng.random_range(0..branches.len()));
+    }
+    let mut rows = list(&from, None, wanted)?;
+    let missing = wanted - rows.len();
+    rows.extend(first.into_iter().filter(|(key, _)| *key < from).take(missing));
+    Ok(rows)
+}
+
+pub fn randomkey(call: &mut Call, _: &[Bytes]) -> Result<Reply> {
+    let rng = &mut SmallRng::seed_from_u64(call.cursors.random());
+    loop {
+        let mut keys = sample(rng, 1, |from, to, limit| call.keys.list(from, to, limit))?;
+        keys.shuffle(rng);
+        match keys.iter().find(|(_, meta)| meta.is_some()) {
+            None if !keys.is_empty() => {}
+            chosen => return call.room.take(Reply::String(chosen.map(|(key, _)| key.clone()))),
+        }
+    }
+}
+
+pub fn hrandfield(call: &mut Call, words: &[Bytes]) -> Result<Reply> {
+    let count = words.get(2).map(|count| number(count)).transpose()?;
+    let wants_values = words.len() > 3;
+    if count == Some(i64::MIN) {
+        return error(format_args!(
+            "ERR value is out of range, value must between {} and {}",
+            -i64::MAX,
+            i64::MAX
+        ));
+    } else if words.len() > 4 || wants_values && !is(&words[3], "withvalues") {
+        return Err(syntax_error().into());
+    } else if wants_values && count.is_some_and(|count| count.abs() > i64::MAX / 2) {
+        return error("ERR value is out of range");
+    }
+    let (hash, may_repeat) = (call.keys.hash(&words[1])?, count < Some(0));
+    let asked = count.map_or(1, i64::unsigned_abs);
+    let wanted = if may_repeat && hash.len > 0 { asked } else { asked.min(hash.len) } as usize;
+    // Before the work, since the count alone can ask for any amount of it.
+    call.room.reserve(wanted.saturating_mul(size_of::<Reply>()))?;
+    call.keys.txn.spend(wanted as u64 * size_of::<Reply>() as u64)?;
+    let rng = &mut SmallRng::seed_from_u64(call.cursors.random());
+    let mut fields = sample(rng, wanted, |from, to, limit| call.keys.fields(&hash, from, to, limit))?;
+    fields.shuffle(rng);
+    let mut items = Vec::new();
+    for index in (0..wanted).take_while(|index| *index < fields.len() || may_repeat && !fields.is_empty()) {
+        let (field, value) = &fields[if may_repeat { rng.random_range(0..fields.len()) } else { index }];
+        let field = call.room.take(Reply::string(field.clone()))?;
+        match wants_values.then(|| call.read(Some(value))).transpose()? {
+            Some(value) if call.dialect == Dialect::Resp3 => items.push(Reply::Array(vec![field, value])),
+            value => items.extend([field].into_iter().chain(value)),
+        }
+    }
+    Ok(if count.is_some() { Reply::Array(items) } else { items.pop().unwrap_or(Reply::NIL) })
+}

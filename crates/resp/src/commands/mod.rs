@@ -1,0 +1,164 @@
+//! The commands: what each does inside a transaction, with Valkey's replies.
+//!
+//! A command checks all that it can before it writes, so one that answers with an error has changed nothing.
+
+pub mod about;
+mod expiry;
+mod float;
+mod hashes;
+mod info;
+mod keys;
+mod listing;
+mod strings;
+pub mod table;
+
+use bytes::Bytes;
+use keelbox_enclave::{Blob, Space::Records, Watch};
+use tokio::time::Instant;
+
+use self::table::{Effect, Spec};
+use crate::{
+    cursors::Cursors,
+    keyspace::{Keyspace, READ_MARGIN_MILLIS, Result, Stop, WRITE_MARGIN_MILLIS},
+    parser::{Limits, integer},
+    reply::{Dialect, Reply},
+    room::Room,
+};
+
+const MAX_VALUE_BYTES: usize = Limits::AFTER_AUTH.argument_bytes;
+
+/// A request that has passed [`table::find`], and is to run in a transaction.
+pub enum Command {
+    /// With all its words, the name included.
+    Keys(&'static Spec, Vec<Bytes>),
+    /// It undoes its whole transaction if it fails, so it never shares one with other commands.
+    Exec(Vec<(Bytes, Watch)>, Vec<Command>),
+    /// A queued command whose reply does not depend on the records.
+    Answered(Reply),
+}
+
+/// What a command runs with.
+pub struct Call<'a, 'txn> {
+    pub keys: Keyspace<'a, 'txn>,
+    pub room: Room,
+    pub cursors: &'a Cursors,
+    pub dialect: Dialect,
+    pub server_began: Instant,
+}
+
+impl Command {
+    pub fn may_write(&self) -> bool {
+        match self {
+            Self::Keys(spec, _) => spec.effect != Effect::Reads,
+            Self::Exec(_, commands) => commands.iter().any(Self::may_write),
+            Self::Answered(_) => false,
+        }
+    }
+
+    /// The keys that it names.
+    pub fn keys(&self) -> impl Iterator<Item = &Bytes> + Clone {
+        let (spec, words) = match self {
+            Self::Keys(spec, words) => (spec.keys, &words[..]),
+            _ => (table::Keys::None, &[][..]),
+        };
+        spec.of(words)
+    }
+
+    /// Whether all that it does is get its keys' values.
+    pub fn is_get(&self) -> bool {
+        matches!(self, Self::Keys(Spec { name: "get" | "mget", .. }, _))
+    }
+
+    /// An error that is the command's own is its reply.
+    pub fn run(&self, call: &mut Call) -> Result<Reply> {
+        call.room.begin_reply();
+        let margin_millis = match self {
+            Self::Keys(Spec { effect: Effect::WritesInPlace, .. }, _) => Some(WRITE_MARGIN_MILLIS),
+            _ if self.may_write() => None,
+            _ => Some(READ_MARGIN_MILLIS),
+        };
+        self.run_with(call, margin_millis)
+    }
+
+    fn run_with(&self, call: &mut Call, margin_millis: Option<u64>) -> Result<Reply> {
+        call.keys.margin_millis = margin_millis;
+        let result = match self {
+            Self::Keys(spec, words) => (spec.run.expect("it is a command on keys"))(call, words),
+            Self::Exec(watches, commands) => exec(call, watches, commands, margin_millis),
+            Self::Answered(reply) => call.room.take(reply.clone()),
+        };
+        match result {
+            Err(Stop::Reply(error)) => Ok(error),
+            result => result,
+        }
+    }
+}
+
+/// Valkey carries on past a failed command. Here the transaction takes effect whole or not at all.
+fn exec(
+    call: &mut Call,
+    watches: &[(Bytes, Watch)],
+    commands: &[Command],
+    margin_millis: Option<u64>,
+) -> Result<Reply> {
+    for (key, watch) in watches {
+        // Looking at a key that has expired deletes it.
+        call.keys.meta(key)?;
+        if call.keys.txn.changed(watch) || call.keys.txn.wrote() {
+            return Ok(Reply::Aborted);
+        }
+    }
+    call.room.reserve(commands.len() * size_of::<Reply>())?;
+    let mut replies = Vec::with_capacity(commands.len());
+    for command in commands {
+        match command.run_with(call, margin_millis)? {
+            Reply::Error(cause) => {
+                call.keys.rollback();
+                let number = replies.len() + 1;
+                return Ok(Reply::error(format_args!(
+                    "EXECABORT Transaction discarded because command {number} failed: {cause}"
+                )));
+            }
+            reply => replies.push(reply),
+        }
+    }
+    Ok(Reply::Array(replies))
+}
+
+impl Call<'_, '_> {
+    /// A value as a part of the reply. There must be room for it before it is read.
+    fn read(&mut self, value: Option<&Blob>) -> Result<Reply> {
+        self.room.reserve(Reply::string_bytes(value.map_or(0, Blob::len)))?;
+        Ok(Reply::String(value.map(|value| self.keys.txn.read(value)).transpose()?))
+    }
+
+    /// The value of a key that has been found to be a string or missing, as a part of the reply.
+    fn value(&mut self, key: &[u8]) -> Result<Reply> {
+        let value = self.keys.txn.get(Records, key)?;
+        self.room.take(Reply::String(value))
+    }
+}
+
+pub fn number(text: &[u8]) -> Result<i64, Reply> {
+    integer(text).ok_or_else(|| Reply::error("ERR value is not an integer or out of range"))
+}
+
+fn add(old: i64, amount: i64) -> Result<(i64, Bytes), Reply> {
+    let new =
+        old.checked_add(amount).ok_or_else(|| Reply::error("ERR increment or decrement would overflow"))?;
+    Ok((new, Bytes::copy_from_slice(itoa::Buffer::new().format(new).as_bytes())))
+}
+
+/// Counts the words of which `holds` is true.
+fn count(words: &[Bytes], mut holds: impl FnMut(&Bytes) -> Result<bool>) -> Result<Reply> {
+    words.iter().map(|word| holds(word).map(usize::from)).sum::<Result<_>>().map(Reply::count)
+}
+
+fn error<T>(message: impl std::fmt::Display) -> Result<T> {
+    Err(Reply::error(message).into())
+}
+
+/// A command's name in lower case, as errors give it.
+fn name(words: &[Bytes]) -> String {
+    String::from_utf8_lossy(&words[0]).to_lowercase()
+}

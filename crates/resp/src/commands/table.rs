@@ -1,0 +1,239 @@
+//! The commands that exist, and the checks that apply before one runs or is queued.
+
+use bytes::Bytes;
+
+use super::{Call, expiry, hashes, info, keys, listing, strings};
+use crate::{
+    keyspace::Result,
+    reply::{Reply, quote},
+};
+
+pub const MAX_KEY_BYTES: usize = 1 << 10;
+
+/// Which arguments are keys.
+#[derive(Clone, Copy)]
+pub enum Keys {
+    None,
+    First,
+    FirstTwo,
+    All,
+    EveryOther,
+}
+
+impl Keys {
+    /// The keys among a request's words.
+    pub fn of(self, words: &[Bytes]) -> impl Iterator<Item = &Bytes> + Clone {
+        let (count, step) = match self {
+            Self::None => (0, 1),
+            Self::First => (1, 1),
+            Self::FirstTwo => (2, 1),
+            Self::All => (usize::MAX, 1),
+            Self::EveryOther => (usize::MAX, 2),
+        };
+        words.iter().skip(1).step_by(step).take(count)
+    }
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Effect {
+    Reads,
+    /// If a key that it took to be alive had expired, what it wrote because of that has expired too.
+    WritesInPlace,
+    Writes,
+}
+
+type Run = fn(&mut Call, &[Bytes]) -> Result<Reply>;
+
+pub struct Spec {
+    pub name: &'static str,
+    /// The number of words, the name included; negative for "at least".
+    pub arity: i8,
+    pub keys: Keys,
+    pub effect: Effect,
+    /// `None` if the connection answers it without a transaction.
+    pub run: Option<Run>,
+    pub summary: &'static str,
+}
+
+const fn other(name: &'static str, arity: i8, keys: Keys, summary: &'static str) -> Spec {
+    Spec { name, arity, keys, effect: Effect::Reads, run: None, summary }
+}
+
+const fn reads(name: &'static str, arity: i8, keys: Keys, run: Run, summary: &'static str) -> Spec {
+    Spec { run: Some(run), ..other(name, arity, keys, summary) }
+}
+
+const fn in_place(name: &'static str, arity: i8, keys: Keys, run: Run, summary: &'static str) -> Spec {
+    Spec { effect: Effect::WritesInPlace, ..reads(name, arity, keys, run, summary) }
+}
+
+const fn writes(name: &'static str, arity: i8, keys: Keys, run: Run, summary: &'static str) -> Spec {
+    Spec { effect: Effect::Writes, ..reads(name, arity, keys, run, summary) }
+}
+
+/// The busiest come first, as this is searched in order.
+#[rustfmt::skip]
+pub static COMMANDS: &[Spec] = &[
+    in_place("set", -3, Keys::First, strings::set, "Stores a value, perhaps on a condition or for a time."),
+    reads("get", 2, Keys::First, strings::get, "Reads a value."),
+    in_place("del", -2, Keys::All, keys::del, "Deletes keys."),
+    in_place("incr", 2, Keys::First, strings::incr, "Adds one to a number."),
+    reads("mget", -2, Keys::All, strings::mget, "Reads several values at one instant."),
+    writes("mset", -3, Keys::EveryOther, strings::mset, "Stores several values, all or none."),
+    in_place("hset", -4, Keys::First, hashes::hset, "Stores fields of a hash."),
+    reads("hget", 3, Keys::First, hashes::hget, "Reads a field of a hash."),
+    writes("setex", 4, Keys::First, strings::setex, "Stores a value for some seconds."),
+    in_place("expire", -3, Keys::First, expiry::expire, "Gives a key some seconds to live."),
+    other("multi", 1, Keys::None, "Begins a transaction."),
+    other("exec", 1, Keys::None, "Runs the transaction, all or none of it."),
+    other("watch", -2, Keys::All, "Makes the next transaction depend on keys staying as they are."),
+    other("unwatch", 1, Keys::None, "Forgets the watched keys."),
+    other("discard", 1, Keys::None, "Drops the transaction."),
+    reads("exists", -2, Keys::All, keys::exists, "Counts how many of the keys exist."),
+    in_place("unlink", -2, Keys::All, keys::del, "Deletes keys."),
+    in_place("setnx", 3, Keys::First, strings::setnx, "Stores a value if the key has none."),
+    writes("psetex", 4, Keys::First, strings::setex, "Stores a value for some milliseconds."),
+    writes("msetnx", -3, Keys::EveryOther, strings::msetnx, "Stores several values if none of the keys exists."),
+    in_place("getset", 3, Keys::First, strings::getset, "Stores a value and gives the old one."),
+    in_place("getex", -2, Keys::First, strings::getex, "Reads a value and changes when it expires."),
+    in_place("getdel", 2, Keys::First, strings::getdel, "Reads a value and deletes it."),
+    in_place("delifeq", 3, Keys::First, strings::delifeq, "Deletes a key if it has this value."),
+    in_place("append", 3, Keys::First, strings::append, "Adds bytes to the end of a value."),
+    reads("strlen", 2, Keys::First, strings::strlen, "Gives a value's length."),
+    reads("getrange", 4, Keys::First, strings::getrange, "Reads a part of a value."),
+    reads("substr", 4, Keys::First, strings::getrange, "Reads a part of a value."),
+    in_place("setrange", 4, Keys::First, strings::setrange, "Overwrites a part of a value."),
+    in_place("incrby", 3, Keys::First, strings::incr, "Adds to a number."),
+    in_place("decr", 2, Keys::First, strings::decr, "Takes one from a number."),
+    in_place("decrby", 3, Keys::First, strings::decr, "Subtracts from a number."),
+    in_place("incrbyfloat", 3, Keys::First, strings::incrbyfloat, "Adds to a decimal number."),
+    in_place("hmset", -4, Keys::First, hashes::hset, "Stores fields of a hash."),
+    in_place("hsetnx", 4, Keys::First, hashes::hsetnx, "Stores a field that a hash does not have."),
+    reads("hmget", -3, Keys::First, hashes::hmget, "Reads several fields of a hash."),
+    reads("hgetall", 2, Keys::First, hashes::hgetall, "Reads a whole hash."),
+    reads("hkeys", 2, Keys::First, hashes::hgetall, "Lists the fields of a hash."),
+    reads("hvals", 2, Keys::First, hashes::hgetall, "Lists the values of a hash."),
+    reads("hlen", 2, Keys::First, hashes::hlen, "Counts the fields of a hash."),
+    reads("hexists", 3, Keys::First, hashes::hexists, "Says whether a hash has a field."),
+    reads("hstrlen", 3, Keys::First, hashes::hstrlen, "Gives the length of a field's value."),
+    in_place("hdel", -3, Keys::First, hashes::hdel, "Deletes fields of a hash."),
+    in_place("hgetdel", -5, Keys::First, hashes::hgetdel, "Reads fields of a hash and deletes them."),
+    in_place("hincrby", 4, Keys::First, hashes::hincrby, "Adds to a number in a hash."),
+    in_place("hincrbyfloat", 4, Keys::First, hashes::hincrbyfloat, "Adds to a decimal number in a hash."),
+    reads("hscan", -3, Keys::First, listing::hscan, "Lists a hash in order, a page at a time."),
+    reads("hrandfield", -2, Keys::First, listing::hrandfield, "Picks fields of a hash."),
+    in_place("pexpire", -3, Keys::First, expiry::expire, "Gives a key some milliseconds to live."),
+    in_place("expireat", -3, Keys::First, expiry::expire, "Makes a key expire at a time in seconds."),
+    in_place("pexpireat", -3, Keys::First, expiry::expire, "Makes a key expire at a time in milliseconds."),
+    writes("persist", 2, Keys::First, expiry::persist, "Stops a key from expiring."),
+    reads("ttl", 2, Keys::First, expiry::ttl, "Gives the seconds that a key has left."),
+    reads("pttl", 2, Keys::First, expiry::ttl, "Gives the milliseconds that a key has left."),
+    reads("expiretime", 2, Keys::First, expiry::ttl, "Gives the second at which a key expires."),
+    reads("pexpiretime", 2, Keys::First, expiry::ttl, "Gives the millisecond at which a key expires."),
+    reads("time", 1, Keys::None, expiry::time, "Gives the ledger's time."),
+    reads("type", 2, Keys::First, keys::type_of, "Gives a key's type."),
+    reads("touch", -2, Keys::All, keys::exists, "Counts how many of the keys exist."),
+    writes("rename", 3, Keys::FirstTwo, keys::rename, "Moves a value to another key."),
+    writes("renamenx", 3, Keys::FirstTwo, keys::rename, "Moves a value to a key that has none."),
+    writes("copy", -3, Keys::FirstTwo, keys::copy, "Copies a value to another key."),
+    reads("scan", -2, Keys::None, listing::scan, "Lists keys in order, a page at a time."),
+    reads("keys", 2, Keys::None, listing::keys, "Lists all the keys that match a pattern."),
+    reads("randomkey", 1, Keys::None, listing::randomkey, "Picks a key."),
+    reads("dbsize", 1, Keys::None, keys::dbsize, "Counts the tenant's keys."),
+    writes("flushdb", -1, Keys::None, keys::flush, "Deletes all the tenant's keys."),
+    writes("flushall", -1, Keys::None, keys::flush, "Deletes all the tenant's keys."),
+    reads("info", -1, Keys::None, info::info, "Describes the server and the tenant."),
+    other("keelbox.receipt", 1, Keys::None, "Gives the signed record that covers the writes so far."),
+    other("keelbox.volumes", 2, Keys::None, "Turns the connection over to the protocol of `keelbox run`."),
+    other("ping", -1, Keys::None, "Tests the connection."),
+    other("echo", 2, Keys::None, "Repeats its argument."),
+    other("auth", -2, Keys::None, "Binds the connection to a tenant."),
+    other("hello", -1, Keys::None, "Chooses RESP2 or RESP3, and may log in."),
+    other("quit", -1, Keys::None, "Closes the connection after its last reply."),
+    other("client", -2, Keys::None, "Names and describes the connection."),
+    other("select", 2, Keys::None, "Selects database 0, the only one."),
+    other("readonly", 1, Keys::None, "Changes nothing: only the owner serves reads."),
+    other("command", -1, Keys::None, "Describes the commands."),
+    other("config", -2, Keys::None, "Reads the settings that tools ask for."),
+];
+
+/// Valkey's commands that stay out of the process that holds the keys.
+const ELSEWHERE: [(&str, &str); 6] = [
+    (
+        "lists",
+        "blmove blmpop blpop brpop brpoplpush lindex linsert llen lmove lmpop lpop lpos lpush lpushx lrange lrem \
+         lset ltrim rpop rpoplpush rpush rpushx sort sort_ro",
+    ),
+    (
+        "sets",
+        "sadd scard sdiff sdiffstore sinter sintercard sinterstore sismember smembers smismember smove spop \
+         srandmember srem sscan sunion sunionstore",
+    ),
+    (
+        "sorted sets",
+        "bzmpop bzpopmax bzpopmin zadd zcard zcount zdiff zdiffstore zincrby zinter zintercard zinterstore \
+         zlexcount zmpop zmscore zpopmax zpopmin zrandmember zrange zrangebylex zrangebyscore zrangestore zrank zrem \
+         zremrangebylex zremrangebyrank zremrangebyscore zrevrange zrevrangebylex zrevrangebyscore zrevrank zscan \
+         zscore zunion zunionstore",
+    ),
+    (
+        "streams",
+        "xack xadd xautoclaim xclaim xdel xgroup xinfo xlen xpending xrange xread xreadgroup xrevrange xsetid xtrim",
+    ),
+    (
+        "pub/sub",
+        "psubscribe publish pubsub punsubscribe spublish ssubscribe subscribe sunsubscribe unsubscribe",
+    ),
+    ("Lua", "eval eval_ro evalsha evalsha_ro fcall fcall_ro function script"),
+];
+
+pub fn named(name: &[u8]) -> Option<&'static Spec> {
+    COMMANDS.iter().find(|spec| spec.name.as_bytes().eq_ignore_ascii_case(name))
+}
+
+/// Finds the request's command, and checks its number of arguments and the length of its keys.
+pub fn find(words: &[Bytes]) -> Result<&'static Spec, Reply> {
+    let spec = named(&words[0]).ok_or_else(|| unknown(words))?;
+    let least = usize::from(spec.arity.unsigned_abs());
+    if words.len() < least || (spec.arity > 0 && words.len() > least) {
+        return Err(wrong_arity(spec.name));
+    }
+    if spec.keys.of(words).any(|key| key.len() > MAX_KEY_BYTES) {
+        return Err(Reply::error(format_args!("ERR a key is over its limit of {MAX_KEY_BYTES} bytes")));
+    }
+    Ok(spec)
+}
+
+pub fn wrong_arity(name: &str) -> Reply {
+    Reply::error(format_args!("ERR wrong number of arguments for '{name}' command"))
+}
+
+pub fn syntax_error() -> Reply {
+    Reply::error("ERR syntax error")
+}
+
+/// Whether `word` is the option or subcommand `name`, in any case.
+pub fn is(word: &[u8], name: &str) -> bool {
+    word.eq_ignore_ascii_case(name.as_bytes())
+}
+
+fn unknown(words: &[Bytes]) -> Reply {
+    if let Some((feature, _)) =
+        ELSEWHERE.iter().find(|(_, names)| names.split(' ').any(|name| is(&words[0], name)))
+    {
+        return Reply::error(format_args!(
+            "ERR unknown command '{}': this port has strings and hashes, and no {feature}. For that, run Valkey \
+             itself under `keelbox run`, which keeps the same promise",
+            quote(&words[0])
+        ));
+    }
+    let mut arguments = String::new();
+    for word in &words[1..] {
+        let Some(room @ 1..) = 128_usize.checked_sub(arguments.len()) else { break };
+        arguments += &format!("'{}' ", quote(&word[..word.len().min(room)]));
+    }
+    Reply::error(format_args!(
+        "ERR unknown command '{}', with args beginning with: {arguments}",
+        quote(&words[0])
+    ))
+}

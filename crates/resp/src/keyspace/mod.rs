@@ -1,0 +1,376 @@
+//! A tenant's keys as Redis sees them: strings and hashes, each perhaps with a time to expire.
+//!
+//! ```text
+//! Records   key -> a string, or a hash's header
+//! KeyMeta   key -> its type and expiry; absent for a string that never expires
+//! Fields    a hash's number, field -> value
+//! Due       what is left to do in the background, in the order in which it falls due
+//! Flush     how far a FLUSHDB has got, while one is under way
+//! ```
+//!
+//! It guarantees that
+//!
+//! - a key expires only by being deleted, after a time that the ledger has reached. So what has been reported as
+//!   expired stays so, whatever happens to the host;
+//! - a key is taken to be alive only against a time of the ledger's that is no earlier than the request. Either that
+//!   time is known beforehand, or the command leaves no trace that outlives the key, and its reply is checked
+//!   against [`Keyspace::presumed_until`] at the gate;
+//! - a tenant that has only plain strings reads and writes nothing but `Records`.
+
+mod hash;
+mod meta;
+mod timeline;
+mod upkeep;
+
+use bytes::Bytes;
+use keelbox_enclave::{
+    Blob,
+    Space::{Due, Flush, KeyMeta, Records},
+    Txn, TxnError,
+};
+
+pub use self::{
+    hash::{Hash, peek_field},
+    meta::{Expiry, Meta},
+    timeline::{Moment, Timeline},
+    upkeep::Agenda,
+};
+use crate::reply::Reply;
+
+/// A key with at least this long to live is presumed alive, if only a reply depends on it. A ledger that takes
+/// longer than this to answer can then cost the request an error.
+pub const READ_MARGIN_MILLIS: u64 = 1000;
+/// The same for a write, whose error would be `UNKNOWN`. A generation gives up on the ledger sooner than this.
+pub const WRITE_MARGIN_MILLIS: u64 = 6000;
+
+/// Why a command stopped.
+pub enum Stop {
+    /// It changed nothing, and this is its reply.
+    Reply(Reply),
+    Region(TxnError),
+    /// The whole transaction must be undone, and run again after this.
+    Wait(Wait),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Wait {
+    /// A time of the ledger's that is no earlier than the request.
+    Time,
+    /// The time by which the lifetimes that earlier generations left unstarted had begun.
+    InheritedTime,
+    /// The end of a `FLUSHDB`.
+    Flush,
+    /// This much memory for the replies.
+    Room(usize),
+    /// Nothing: it took the tenant for one that has only plain strings, and now knows better.
+    Nothing,
+}
+
+impl From<Reply> for Stop {
+    fn from(reply: Reply) -> Self {
+        Self::Reply(reply)
+    }
+}
+
+impl From<TxnError> for Stop {
+    fn from(error: TxnError) -> Self {
+        Self::Region(error)
+    }
+}
+
+impl From<Wait> for Stop {
+    fn from(wait: Wait) -> Self {
+        Self::Wait(wait)
+    }
+}
+
+pub type Result<T, E = Stop> = std::result::Result<T, E>;
+
+/// When a key expires, as far as that is known.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Deadline {
+    Never,
+    /// Milliseconds since 1970. It is alive until the ledger's time is past this.
+    At(u64),
+    /// Its lifetime, which has not begun, since the write that set it has not been acknowledged.
+    After(u64),
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum HasMeta {
+    Unknown,
+    /// Blind writes have gone ahead as if the answer were no.
+    PresumedNot,
+    No,
+    Yes,
+    /// This transaction has left a `FLUSHDB` unfinished.
+    Flushing,
+}
+
+/// The keys, within one transaction.
+pub struct Keyspace<'a, 'txn> {
+    pub txn: &'a mut Txn<'txn>,
+    timeline: &'a Timeline,
+    moment: Moment,
+    has_meta: HasMeta,
+    /// How long a key must have left for the running command to presume that it is alive, if it may at all.
+    pub margin_millis: Option<u64>,
+    /// The replies hold only if the ledger's time at the gate is no later than this.
+    pub presumed_until: Option<u64>,
+    /// What the transaction has left for the background.
+    pub agenda: Agenda,
+}
+
+pub fn wrong_type() -> Reply {
+    Reply::error("WRONGTYPE Operation against a key holding the wrong kind of value")
+}
+
+impl<'a, 'txn> Keyspace<'a, 'txn> {
+    pub fn new(txn: &'a mut Txn<'txn>, timeline: &'a Timeline, moment: Moment) -> Self {
+        Self {
+            txn,
+            timeline,
+            moment,
+            has_meta: HasMeta::Unknown,
+            margin_millis: None,
+            presumed_until: None,
+            agenda: Agenda::default(),
+        }
+    }
+
+    /// Call this last. It checks what blind writes took for granted.
+    pub fn finish(&mut self) -> Result<()> {
+        if self.has_meta == HasMeta::PresumedNot { self.has_meta().map(drop) } else { Ok(()) }
+    }
+
+    /// Forgets the transaction's writes.
+    pub fn rollback(&mut self) {
+        self.txn.rollback();
+        (self.has_meta, self.agenda) = (HasMeta::Unknown, Agenda::default());
+    }
+
+    /// Whether any key may be more than a plain string. Every access to a key begins here.
+    fn has_meta(&mut self) -> Result<bool> {
+        if matches!(self.has_meta, HasMeta::Unknown | HasMeta::PresumedNot) {
+            let [metas, flushes] = self.txn.count_bounds([KeyMeta, Flush]);
+            if flushes > 0 && self.txn.size(Flush, b"")?.is_some() {
+                return Err(Wait::Flush.into());
+            }
+            self.timeline.hint_meta(metas > 0);
+            if metas > 0 && self.has_meta == HasMeta::PresumedNot {
+                return Err(Wait::Nothing.into());
+            }
+            self.has_meta = if metas > 0 { HasMeta::Yes } else { HasMeta::No };
+        }
+        if self.has_meta == HasMeta::Flushing {
+            return Err(
+                Reply::error("ERR in a transaction, a FLUSHDB of this many keys must come last").into()
+            );
+        }
+        Ok(self.has_meta == HasMeta::Yes)
+    }
+
+    /// The key's type and expiry as they are stored, even if it has expired.
+    fn stored_meta(&mut self, key: &[u8]) -> Result<Meta> {
+        let stored = if self.has_meta()? { self.txn.get(KeyMeta, key)? } else { None };
+        stored.map_or(Ok(Meta::PLAIN), |bytes| Meta::decode(&bytes))
+    }
+
+    /// The type and expiry of a key, which is deleted first if it has expired. A missing key has a plain string's.
+    pub fn meta(&mut self, key: &[u8]) -> Result<Meta> {
+        let meta = self.stored_meta(key)?;
+        if self.is_alive(meta.expiry)? {
+            return Ok(meta);
+        }
+        self.remove(key, meta).map(|_| Meta::PLAIN)
+    }
+
+    /// [`Keyspace::meta`], or `None` if the key is missing.
+    pub fn find(&mut self, key: &[u8]) -> Result<Option<Meta>> {
+        let meta = self.meta(key)?;
+        Ok((meta != Meta::PLAIN || self.txn.size(Records, key)?.is_some()).then_some(meta))
+    }
+
+    /// [`Keyspace::meta`] for a key that must not be a hash.
+    pub fn string_meta(&mut self, key: &[u8]) -> Result<Meta> {
+        Some(self.meta(key)?).filter(|meta| !meta.is_hash).ok_or_else(|| wrong_type().into())
+    }
+
+    pub fn string(&mut self, key: &[u8]) -> Result<Option<Bytes>> {
+        self.string_meta(key)?;
+        Ok(self.txn.get(Records, key)?)
+    }
+
+    /// Changes the value of a key that has been found to be a string or missing, and keeps its expiry.
+    pub fn update(&mut self, key: &[u8], value: Bytes) -> Result<()> {
+        Ok(self.txn.put(Records, key, value)?)
+    }
+
+    /// Makes the key a string, whatever it was.
+    pub fn set(&mut self, key: &[u8], value: Bytes, expiry: Expiry) -> Result<()> {
+        let is_unasked = matches!(self.has_meta, HasMeta::Unknown | HasMeta::PresumedNot);
+        // Asking takes the region's lock, which a blind write otherwise needs only for a moment at its end.
+        if is_unasked && expiry == Expiry::Never && !self.timeline.has_had_meta() {
+            self.has_meta = HasMeta::PresumedNot;
+            return Ok(self.txn.put_blob(Records, key, Blob::prepare(value))?);
+        }
+        self.replace(key, Blob::prepare(value), Meta { is_hash: false, expiry })
+    }
+
+    /// Gives the key this stored value and meta, whatever it was.
+    fn replace(&mut self, key: &[u8], value: Blob, meta: Meta) -> Result<()> {
+        let old = self.stored_meta(key)?;
+        if self.has_passed(meta.expiry) {
+            return self.remove(key, old).map(drop);
+        }
+        if old.is_hash {
+            self.drop_fields(key)?;
+        }
+        self.txn.put_blob(Records, key, value)?;
+        self.change_meta(key, old, meta)
+    }
+
+    /// Changes the expiry of a key that has been found with `meta`.
+    pub fn expire(&mut self, key: &[u8], meta: Meta, expiry: Expiry) -> Result<()> {
+        if self.has_passed(expiry) {
+            return self.remove(key, meta).map(drop);
+        }
+        self.txn.touch(Records, key);
+        self.change_meta(key, meta, Meta { expiry, ..meta })
+    }
+
+    /// Deletes a key that has been found with `meta`, and says whether it was there.
+    pub fn remove(&mut self, key: &[u8], meta: Meta) -> Result<bool> {
+        if meta.is_hash {
+            self.drop_fields(key)?;
+        }
+        self.change_meta(key, meta, Meta::PLAIN)?;
+        Ok(self.txn.delete(Records, key)?)
+    }
+
+    /// Gives `to` the value and expiry of `from`, which has been found with `meta`. No value is read.
+    pub fn copy(&mut self, from: &[u8], meta: Meta, to: &[u8]) -> Result<()> {
+        let value = if meta.is_hash { self.copy_fields(from)?.into() } else { self.stored(from)? };
+        self.replace(to, value, meta)
+    }
+
+    /// [`Keyspace::copy`], and deletes `from`. A hash's fields stay where they are.
+    pub fn rename(&mut self, from: &[u8], meta: Meta, to: &[u8]) -> Result<()> {
+        let value = self.stored(from)?;
+        self.replace(to, value, meta)?;
+        self.change_meta(from, meta, Meta::PLAIN)?;
+        Ok(self.txn.delete(Records, from).map(drop)?)
+    }
+
+    fn stored(&mut self, key: &[u8]) -> Result<Blob> {
+        self.txn.blob(Records, key)?.ok_or_else(meta::unreadable)
+    }
+
+    fn change_meta(&mut self, key: &[u8], old: Meta, new: Meta) -> Result<()> {
+        if old == new {
+            return Ok(());
+        }
+        if new == Meta::PLAIN {
+            self.txn.delete(KeyMeta, key)?;
+        } else {
+            self.txn.put(KeyMeta, key, new.encode())?;
+            self.has_meta = HasMeta::Yes;
+        }
+        if old.expiry != new.expiry {
+            if let Some(due) = old.expiry.due_key(key) {
+                self.txn.delete(Due, &due)?;
+            }
+            if let Some(due) = new.expiry.due_key(key) {
+                self.txn.put(Due, &due, Bytes::new())?;
+                self.agenda.note(new.expiry);
+            }
+        }
+        Ok(())
+    }
+
+    /// Up to `limit` keys in order, from `from` and before `to`, each with its type. Those that have expired are
+    /// deleted, and come with `None`.
+    pub fn list(
+        &mut self,
+        from: &[u8],
+        to: Option<&[u8]>,
+        limit: usize,
+    ) -> Result<Vec<(Bytes, Option<Meta>)>> {
+        let has_meta = self.has_meta()?;
+        let rows = self.txn.scan_range(Records, from, to, limit)?;
+        let mut keys: Vec<_> = rows.into_iter().map(|(key, _)| (key, Some(Meta::PLAIN))).collect();
+        let Some((last, _)) = keys.last().filter(|_| has_meta) else { return Ok(keys) };
+        for (key, stored) in self.txn.scan_range(KeyMeta, from, Some(&after(last)), keys.len())? {
+            let meta = Meta::decode(&self.txn.read(&stored)?)?;
+            let is_alive = self.is_alive(meta.expiry)?;
+            if !is_alive {
+                self.remove(&key, meta)?;
+            }
+            if let Ok(index) = keys.binary_search_by(|(listed, _)| listed.cmp(&key)) {
+                keys[index].1 = is_alive.then_some(meta);
+            }
+        }
+        Ok(keys)
+    }
+
+    /// The ledger's time, no earlier than the request.
+    pub fn now(&self) -> Result<u64> {
+        if self.moment.is_current { Ok(self.moment.millis) } else { Err(Wait::Time.into()) }
+    }
+
+    /// A time that the ledger has reached.
+    pub fn heard(&self) -> u64 {
+        self.moment.millis
+    }
+
+    /// The expiry of a key that is to live for `millis` from this request.
+    pub fn lifetime(&self, millis: u64) -> Expiry {
+        match self.now() {
+            Ok(now) => Expiry::At(now.saturating_add(millis)),
+            Err(_) => Expiry::After { generation: self.txn.generation(), ticket: self.moment.ticket, millis },
+        }
+    }
+
+    pub fn deadline(&self, expiry: Expiry) -> Result<Deadline> {
+        Ok(match expiry {
+            Expiry::Never => Deadline::Never,
+            Expiry::At(time) => Deadline::At(time),
+            Expiry::After { generation, ticket, millis } => {
+                match self.timeline.start_of(generation, ticket, self.txn.generation())? {
+                    Some(start) => Deadline::At(start.saturating_add(millis)),
+                    None => Deadline::After(millis),
+                }
+            }
+        })
+    }
+
+    fn has_passed(&self, expiry: Expiry) -> bool {
+        matches!(expiry, Expiry::At(time) if time < self.moment.millis)
+    }
+
+    fn is_alive(&mut self, expiry: Expiry) -> Result<bool> {
+        // A lifetime that has not begun belongs to a write that is still under way, and begins after this request.
+        let Deadline::At(time) = self.deadline(expiry)? else { return Ok(true) };
+        let heard = self.moment.millis;
+        match self.margin_millis {
+            _ if time < heard => return Ok(false),
+            _ if self.moment.is_current => {}
+            Some(margin) if time - heard >= margin => {
+                self.presumed_until = Some(time.min(self.presumed_until.unwrap_or(time)))
+            }
+            _ => return Err(Wait::Time.into()),
+        }
+        Ok(true)
+    }
+}
+
+/// The first key after this one.
+pub fn after(key: &[u8]) -> Bytes {
+    [key, &[0]].concat().into()
+}
+
+/// The first key after all that start with `prefix`, if there is one.
+pub fn after_prefix(prefix: &[u8]) -> Option<Bytes> {
+    let last = prefix.iter().rposition(|byte| *byte != u8::MAX)?;
+    Some([&prefix[..last], &[prefix[last] + 1]].concat().into())
+}

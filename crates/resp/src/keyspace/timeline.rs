@@ -1,0 +1,129 @@
+//! When a tenant's requests arrived, on the ledger's clock.
+//!
+//! The time last heard from the ledger is too early to start a lifetime from, since the host can delay the ledger.
+//! Asking first would double the wait of `SET ... EX`. So the write stores its lifetime with a ticket, and the
+//! time that comes back with its anchor is noted here as that ticket's start, before the write is acknowledged. The
+//! background soon replaces the ticket by a deadline.
+
+use std::{
+    collections::VecDeque,
+    sync::atomic::{AtomicBool, AtomicU64, Ordering::SeqCst},
+};
+
+use keelbox_enclave::{Error, Session};
+use parking_lot::Mutex;
+
+use super::Wait;
+
+/// Several seconds of a busy tenant's. A ticket whose start is forgotten takes the next one, which is later.
+const MAX_STARTS: usize = 2048;
+
+/// What a transaction knows of the ledger's time.
+#[derive(Clone, Copy)]
+pub struct Moment {
+    /// A time that the ledger has reached.
+    pub millis: u64,
+    /// That time is no earlier than the requests.
+    pub is_current: bool,
+    /// Issued after the requests arrived.
+    pub ticket: u64,
+}
+
+#[derive(Default)]
+pub struct Timeline {
+    tickets: AtomicU64,
+    known: Mutex<Known>,
+    has_had_meta: AtomicBool,
+}
+
+#[derive(Default)]
+struct Known {
+    /// Every request with this ticket or an earlier one had arrived by this time. Both rise.
+    starts: VecDeque<(u64, u64)>,
+    /// A generation, and a time by which all that it found in the region had been written.
+    inherited: Option<(u64, u64)>,
+}
+
+impl Timeline {
+    /// For requests that have arrived.
+    pub fn ticket(&self) -> u64 {
+        self.tickets.fetch_add(1, SeqCst) + 1
+    }
+
+    /// `millis` must come from a ledger operation that began after the ticket was issued.
+    pub fn note(&self, ticket: u64, millis: u64) {
+        let starts = &mut self.known.lock().starts;
+        match starts.back_mut() {
+            Some((newest, _)) if ticket <= *newest => {}
+            Some((newest, time)) if millis <= *time => *newest = ticket,
+            _ => starts.push_back((ticket, millis)),
+        }
+        if starts.len() > MAX_STARTS {
+            starts.pop_front();
+        }
+    }
+
+    /// Asks the ledger for a time that is no earlier than this call.
+    pub async fn now(&self, session: &Session) -> Result<u64, Error> {
+        let ticket = self.ticket();
+        let now = session.now().await?.as_millis();
+        self.note(ticket, now);
+        Ok(now)
+    }
+
+    /// Ends a [`Wait::InheritedTime`].
+    pub async fn inherit(&self, session: &Session) -> Result<(), Error> {
+        let (generation, time) = session.inherited_time().await?;
+        let inherited = &mut self.known.lock().inherited;
+        if inherited.is_none_or(|(known, _)| known < generation) {
+            *inherited = Some((generation, time.as_millis()));
+        }
+        Ok(())
+    }
+
+    /// When the lifetime with this ticket of this generation began, if it has. `serving` is the generation that asks.
+    pub(super) fn start_of(&self, generation: u64, ticket: u64, serving: u64) -> Result<Option<u64>, Wait> {
+        let known = self.known.lock();
+        // A backup can bring in the tickets of another tenant's generation with the same number.
+        if generation == serving && ticket <= self.tickets.load(SeqCst) {
+            let first = known.starts.partition_point(|(newest, _)| *newest < ticket);
+            return Ok(known.starts.get(first).map(|(_, time)| *time));
+        }
+        let inherited = known.inherited.filter(|(known, _)| *known >= serving);
+        inherited.map(|(_, time)| Some(time)).ok_or(Wait::InheritedTime)
+    }
+
+    /// Whether the tenant had more than plain strings when somebody last looked. It is only a hint.
+    pub fn has_had_meta(&self) -> bool {
+        self.has_had_meta.load(SeqCst)
+    }
+
+    pub(super) fn hint_meta(&self, has_meta: bool) {
+        if self.has_had_meta() != has_meta {
+            self.has_had_meta.store(has_meta, SeqCst);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_lifetime_starts_at_the_first_time_learned_after_its_ticket() {
+        let timeline = Timeline::default();
+        let [first, second, third, fourth] = [(); 4].map(|()| timeline.ticket());
+        timeline.note(second, 100);
+        timeline.note(first, 105);
+        timeline.note(third, 110);
+        let starts = [first, second, third, fourth].map(|ticket| timeline.start_of(7, ticket, 7));
+        assert_eq!(starts, [Some(100), Some(100), Some(110), None].map(Ok));
+        assert_eq!(timeline.start_of(6, first, 7), Err(Wait::InheritedTime));
+        (0..MAX_STARTS as u64).for_each(|step| timeline.note(timeline.ticket(), 200 + step));
+        assert_eq!(
+            timeline.start_of(7, first, 7),
+            Ok(Some(200)),
+            "what is forgotten starts later, never sooner"
+        );
+    }
+}

@@ -1,0 +1,203 @@
+//! The work that commands leave for later: starting lifetimes, deleting expired keys and the fields of large
+//! hashes, and the rest of a large `FLUSHDB`.
+//!
+//! All of it is listed in the region, so it survives a crash. An [`Agenda`] only says where to look, which saves
+//! passing over what has just been deleted.
+
+use bytes::Bytes;
+use keelbox_enclave::Space::{self, Due, Fields, Flush, KeyMeta, Records};
+
+use super::{
+    Deadline, Expiry, HasMeta, Keyspace, Meta, Result,
+    hash::field_key,
+    meta::{DUE_EXPIRY, DUE_FIELDS, DUE_START, pack, unpack, unreadable},
+};
+
+/// What a `FLUSHDB` empties, in this order.
+const FLUSHED: [Space; 4] = [Due, KeyMeta, Fields, Records];
+/// The entries that `FLUSHDB` deletes by itself. Any more go in the background, while other commands wait.
+const FLUSHED_AT_ONCE: usize = 20_000;
+/// The most due keys that a count of the keys deletes first.
+const TIDIED_BEFORE_COUNT: usize = 4096;
+
+/// The earliest work of each kind that may be left.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Agenda {
+    /// A generation and a ticket.
+    pub unstarted: Option<(u64, u64)>,
+    pub deadline: Option<u64>,
+    /// Fields of deleted hashes, or an unfinished `FLUSHDB`.
+    pub has_garbage: bool,
+}
+
+impl Agenda {
+    pub const EVERYTHING: Self = Self { unstarted: Some((0, 0)), deadline: Some(0), has_garbage: true };
+
+    pub fn is_empty(&self) -> bool {
+        *self == Self::default()
+    }
+
+    pub fn merge(&mut self, other: Self) {
+        self.unstarted = self.unstarted.into_iter().chain(other.unstarted).min();
+        self.deadline = self.deadline.into_iter().chain(other.deadline).min();
+        self.has_garbage |= other.has_garbage;
+    }
+
+    pub(super) fn note(&mut self, expiry: Expiry) {
+        match expiry {
+            Expiry::Never => {}
+            Expiry::At(time) => self.merge(Self { deadline: Some(time), ..Self::default() }),
+            Expiry::After { generation, ticket, .. } => {
+                self.merge(Self { unstarted: Some((generation, ticket)), ..Self::default() })
+            }
+        }
+    }
+}
+
+impl Keyspace<'_, '_> {
+    /// Does up to `limit` items of each kind of work, and says whether more is due already. What is left goes into
+    /// [`Keyspace::agenda`].
+    pub fn tidy(&mut self, agenda: Agenda, limit: usize) -> Result<bool> {
+        if let Some(progress) = self.txn.get(Flush, b"")? {
+            let (space, from) = progress.split_first().ok_or_else(unreadable)?;
+            self.agenda = Agenda::EVERYTHING;
+            return self.flush_from(usize::from(*space), from, 4 * limit).map(|_| true);
+        }
+        let mut has_more = false;
+        if let Some((generation, ticket)) = agenda.unstarted {
+            has_more |= self.start_lifetimes(generation, ticket, limit)?;
+        }
+        if let Some(deadline) = self.agenda.deadline.take().into_iter().chain(agenda.deadline).min() {
+            has_more |= self.delete_expired(deadline, limit)?;
+        }
+        if agenda.has_garbage {
+            self.agenda.has_garbage |= self.delete_garbage(4 * limit)?;
+        }
+        Ok(has_more || self.agenda.has_garbage)
+    }
+
+    fn start_lifetimes(&mut self, generation: u64, ticket: u64, limit: usize) -> Result<bool> {
+        let from = pack(DUE_START, &[generation, ticket], b"");
+        let rows = self.txn.scan_range(Due, &from, Some(&[DUE_START + 1]), limit + 1)?;
+        for (index, (due, _)) in rows.iter().enumerate() {
+            let (_, key) = unpack::<2>(&due[1..])?;
+            let Some(meta) = self.listed_meta(due, key)? else { continue };
+            match self.deadline(meta.expiry)? {
+                Deadline::At(time) if index < limit => {
+                    self.change_meta(key, meta, Meta { expiry: Expiry::At(time), ..meta })?
+                }
+                _ => {
+                    self.agenda.note(meta.expiry);
+                    return Ok(index == limit);
+                }
+            }
+        }
+        if rows.len() > limit {
+            self.agenda.unstarted = Some((generation, ticket));
+        }
+        Ok(rows.len() > limit)
+    }
+
+    fn delete_expired(&mut self, deadline: u64, limit: usize) -> Result<bool> {
+        let due_until = pack(DUE_EXPIRY, &[self.heard().max(deadline)], b"");
+        let mut rows =
+            self.txn.scan_range(Due, &pack(DUE_EXPIRY, &[deadline], b""), Some(&due_until), limit + 1)?;
+        let has_more = rows.len() > limit;
+        let next = if has_more { rows.pop() } else { self.txn.scan(Due, &due_until, 1)?.pop() };
+        if let Some((due, _)) = next {
+            self.agenda.note(unpack(&due[1..]).map(|([time], _)| Expiry::At(time))?);
+        }
+        for (due, _) in rows {
+            let (_, key) = unpack::<1>(&due[1..])?;
+            if let Some(meta) = self.listed_meta(&due, key)? {
+                self.remove(key, meta)?;
+            }
+        }
+        Ok(has_more)
+    }
+
+    /// The meta of a key that is listed at `due`. A listing that it does not bear out is deleted.
+    fn listed_meta(&mut self, due: &[u8], key: &[u8]) -> Result<Option<Meta>> {
+        let meta = self.stored_meta(key)?;
+        if meta.expiry.due_key(key).as_deref() == Some(due) {
+            return Ok(Some(meta));
+        }
+        self.txn.delete(Due, due)?;
+        Ok(None)
+    }
+
+    /// Says whether there may be more.
+    fn delete_garbage(&mut self, mut limit: usize) -> Result<bool> {
+        let marks = self.txn.scan_range(Due, &[DUE_FIELDS], Some(&[DUE_FIELDS + 1]), 16)?;
+        for (mark, progress) in &marks {
+            let ([number], _) = unpack(&mark[1..])?;
+            let (from, to) = (field_key(number, &self.txn.read(progress)?), field_key(number + 1, b""));
+            match self.delete_some(Fields, &from, Some(&to), &mut limit)? {
+                Some(next) => {
+                    return Ok(self.txn.put(Due, mark, next.slice(size_of::<u64>()..)).map(|()| true)?);
+                }
+                None => self.txn.delete(Due, mark)?,
+            };
+        }
+        Ok(!marks.is_empty())
+    }
+
+    /// Deletes entries of a range until `limit` is used up, and returns the first that is left.
+    fn delete_some(
+        &mut self,
+        space: Space,
+        from: &[u8],
+        to: Option<&[u8]>,
+        limit: &mut usize,
+    ) -> Result<Option<Bytes>> {
+        let mut rows = self.txn.scan_range(space, from, to, *limit + 1)?;
+        let next = if rows.len() > *limit { rows.pop().map(|(key, _)| key) } else { None };
+        if let (Some((first, _)), Some((last, _))) = (rows.first(), rows.last()) {
+            *limit -= self.txn.delete_range(space, first, &super::after(last), rows.len())?;
+        }
+        Ok(next)
+    }
+
+    /// Deletes every key. If that is left unfinished, nothing more can be done in this transaction.
+    pub fn flush(&mut self) -> Result<()> {
+        self.has_meta()?;
+        if !self.flush_from(0, b"", FLUSHED_AT_ONCE)? {
+            self.agenda.has_garbage = true;
+            self.has_meta = HasMeta::Flushing;
+        }
+        Ok(())
+    }
+
+    /// Whether this transaction has left a `FLUSHDB` unfinished.
+    pub fn is_flushing(&self) -> bool {
+        self.has_meta == HasMeta::Flushing
+    }
+
+    /// Says whether it has finished.
+    fn flush_from(&mut self, first_space: usize, mut from: &[u8], mut limit: usize) -> Result<bool> {
+        for (index, space) in FLUSHED.into_iter().enumerate().skip(first_space) {
+            if let Some(next) = self.delete_some(space, std::mem::take(&mut from), None, &mut limit)? {
+                self.txn.put(Flush, b"", pack(index as u8, &[], &next).into())?;
+                return Ok(false);
+            }
+        }
+        self.txn.delete(Flush, b"")?;
+        Ok(true)
+    }
+
+    /// How many keys there are, once those that are due have been deleted.
+    pub fn count(&mut self) -> Result<u64> {
+        if self.has_meta()? && self.count_expiring()? > 0 {
+            self.now()?;
+            let left = std::mem::take(&mut self.agenda);
+            self.tidy(Agenda { has_garbage: false, ..Agenda::EVERYTHING }, TIDIED_BEFORE_COUNT)?;
+            self.agenda.merge(left);
+        }
+        Ok(self.txn.count(Records)?)
+    }
+
+    pub fn count_expiring(&mut self) -> Result<u64> {
+        let garbage = self.txn.scan_range(Due, &[DUE_FIELDS], Some(&[DUE_FIELDS + 1]), usize::MAX)?;
+        Ok(self.txn.count(Due)?.saturating_sub(garbage.len() as u64))
+    }
+}

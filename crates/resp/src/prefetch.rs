@@ -1,0 +1,80 @@
+//! Shares out the keys that some commands will read, so that the disk is asked for several at once.
+
+use bytes::Bytes;
+use keelbox_enclave::{
+    Space::{KeyMeta, Records},
+    Txn, TxnError,
+};
+
+use crate::{commands::Command, keyspace};
+
+/// Half of a tenant's disk jobs, so that its other connections are not kept waiting.
+const MAX_PARTS: usize = 8;
+/// Fewer keys are not worth waking a thread for.
+const LEAST_KEYS_PER_PART: usize = 4;
+/// More would not fit in the parts' slices of work.
+const MAX_KEYS: usize = 4096;
+/// Longer values are not cached, so fetching one ahead would read it twice.
+const MAX_VALUE_BYTES: usize = 64 << 10;
+
+/// What is read of a key besides its entry.
+#[derive(Clone, PartialEq, Eq, PartialOrd, Ord)]
+enum Read {
+    Nothing,
+    Value,
+    Field(Bytes),
+}
+
+pub fn parts<'a>(
+    commands: impl Iterator<Item = &'a Command>,
+    has_meta: bool,
+) -> Vec<impl Fn(&mut Txn) -> Result<(), TxnError> + Send + 'static> {
+    let mut reads = Vec::new();
+    commands.for_each(|command| list_reads(command, has_meta, &mut reads));
+    // Neighbours share tree nodes, which two threads would otherwise both fetch.
+    reads.sort_unstable();
+    if reads.len() <= LEAST_KEYS_PER_PART {
+        reads.clear();
+    }
+    let parts = reads.chunks(reads.len().div_ceil(MAX_PARTS).max(LEAST_KEYS_PER_PART));
+    parts.map(<[_]>::to_vec).map(|part| move |txn: &mut Txn| fetch(txn, &part, has_meta)).collect()
+}
+
+fn list_reads(command: &Command, has_meta: bool, reads: &mut Vec<(Bytes, Read)>) {
+    let room = MAX_KEYS - reads.len();
+    let read = match command {
+        Command::Exec(_, commands) => {
+            return commands.iter().take(room).for_each(|command| list_reads(command, has_meta, reads));
+        }
+        Command::Answered(_) => return,
+        Command::Keys(spec, words) => match spec.name {
+            "set" | "mset" if !has_meta && (spec.name == "mset" || words.len() == 3) => return,
+            "get" | "mget" | "getex" | "getdel" | "getset" | "append" | "incr" | "incrby" => Read::Value,
+            "hmget" | "hdel" | "hget" | "hset" | "hincrby" => {
+                let fields =
+                    words[2..].iter().step_by(if matches!(spec.name, "hset" | "hincrby") { 2 } else { 1 });
+                return reads
+                    .extend(fields.take(room).map(|field| (words[1].clone(), Read::Field(field.clone()))));
+            }
+            _ => Read::Nothing,
+        },
+    };
+    reads.extend(command.keys().take(room).map(|key| (key.clone(), read.clone())));
+}
+
+fn fetch(txn: &mut Txn, reads: &[(Bytes, Read)], has_meta: bool) -> Result<(), TxnError> {
+    for (key, read) in reads {
+        if has_meta {
+            txn.size(KeyMeta, key)?;
+        }
+        let value = match (txn.blob(Records, key)?, read) {
+            (Some(header), Read::Field(field)) => keyspace::peek_field(txn, &header, field)?,
+            (value, Read::Value) => value,
+            _ => None,
+        };
+        if let Some(value) = value.filter(|value| value.len() <= MAX_VALUE_BYTES) {
+            txn.read(&value)?;
+        }
+    }
+    Ok(())
+}

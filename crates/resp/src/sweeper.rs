@@ -1,0 +1,166 @@
+//! Runs the keyspace's upkeep, so that expired keys give their space back without being read.
+//!
+//! A tenant has a task here only while it has such work, and the task sleeps until that is due. Each new generation
+//! looks once for what the ones before it left.
+
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
+
+use keelbox_enclave::{Enclave, Error, Session, Txn};
+use parking_lot::Mutex;
+use tokio::{
+    sync::Notify,
+    time::{Instant, sleep, sleep_until},
+};
+
+use crate::{
+    keyspace::{Agenda, Keyspace, Moment, Stop, Wait},
+    tenants::{Shared, Tenants},
+};
+
+/// Work waits this long, so that one commit does much of it. Commands do not depend on it being done.
+const GATHER: Duration = Duration::from_millis(500);
+/// The host's clock may run at another rate than the ledger's, so a long sleep is cut into these.
+const LONGEST_SLEEP: Duration = Duration::from_secs(60);
+const NEW_GENERATION_POLL: Duration = Duration::from_millis(500);
+/// The items of one transaction: at first few enough for a slice, and more while the work outruns the steps.
+const STEP_ITEMS: std::ops::RangeInclusive<usize> = 128..=2048;
+
+#[derive(Default)]
+pub struct Sweeper {
+    state: Mutex<State>,
+    changed: Notify,
+}
+
+#[derive(Default)]
+struct State {
+    agenda: Agenda,
+    is_running: bool,
+}
+
+/// Adds work that an applied transaction has left.
+pub fn schedule(shared: &Arc<Shared>, session: &Session, work: Agenda) {
+    let state = &mut *shared.sweeper.state.lock();
+    let before = state.agenda;
+    state.agenda.merge(work);
+    if !std::mem::replace(&mut state.is_running, true) {
+        session.share().spawn(run(shared.clone(), session.clone()));
+    } else if state.agenda != before {
+        shared.sweeper.changed.notify_one();
+    }
+}
+
+pub async fn watch_for_new_generations(enclave: &Enclave, tenants: &Tenants) {
+    let mut seen = BTreeMap::new();
+    loop {
+        sleep(NEW_GENERATION_POLL).await;
+        let mut serving = BTreeMap::new();
+        for tenant in enclave.tenants() {
+            let Some(generation) = tenant.generation() else { continue };
+            if seen.get(tenant.name()) != Some(&generation) {
+                let Ok(session) = tenant.session().await else { continue };
+                schedule(&tenants.shared(&session), &session, Agenda::EVERYTHING);
+            }
+            serving.insert(tenant.name().clone(), generation);
+        }
+        seen = serving;
+    }
+}
+
+/// Lets the next [`schedule`] start a task, however this one ends.
+struct Running(Option<Arc<Shared>>);
+
+impl Drop for Running {
+    fn drop(&mut self) {
+        if let Some(shared) = self.0.take() {
+            shared.sweeper.state.lock().is_running = false;
+        }
+    }
+}
+
+async fn run(shared: Arc<Shared>, mut session: Session) {
+    let (sweeper, mut running) = (&shared.sweeper, Running(Some(shared.clone())));
+    let mut not_before = Instant::now() + GATHER;
+    loop {
+        if session.is_closed() {
+            // The tenant may have left and come back, and found this task still running.
+            match session.tenant().session().await {
+                Ok(next) if next.secret().as_str() == session.secret().as_str() => session = next,
+                _ => return,
+            }
+        }
+        let wake = {
+            let state = &mut *sweeper.state.lock();
+            match state.agenda {
+                Agenda { has_garbage: true, .. } => Instant::now(),
+                Agenda { unstarted: Some(_), .. } => not_before,
+                Agenda { deadline: Some(time), .. } => {
+                    let left = Duration::from_millis(time.saturating_sub(session.time().as_millis()));
+                    not_before.max(Instant::now() + left.min(LONGEST_SLEEP))
+                }
+                _ => {
+                    (state.is_running, running.0) = (false, None);
+                    return;
+                }
+            }
+        };
+        tokio::select! {
+            biased;
+            () = session.closed() => continue,
+            () = sleep_until(wake) => {}
+            () = sweeper.changed.notified() => {
+                not_before = if not_before < Instant::now() { Instant::now() + GATHER } else { not_before };
+                continue;
+            }
+        }
+        let agenda = sweeper.state.lock().agenda;
+        if !agenda.has_garbage
+            && agenda.unstarted.is_none()
+            && agenda.deadline >= Some(session.time().as_millis())
+        {
+            not_before = Instant::now() + GATHER / 4;
+            continue;
+        }
+        let agenda = std::mem::take(&mut sweeper.state.lock().agenda);
+        let left = sweep(&shared, &session, agenda).await;
+        sweeper.state.lock().agenda.merge(*left.as_ref().unwrap_or(&Agenda::EVERYTHING));
+        if left.is_err() {
+            sleep(2 * GATHER).await;
+        }
+        not_before = Instant::now() + GATHER;
+    }
+}
+
+/// Does all the work that is due, and returns the rest. Steps follow one another without waiting for the ledger.
+async fn sweep(shared: &Arc<Shared>, session: &Session, mut agenda: Agenda) -> Result<Agenda, Error> {
+    let mut items = *STEP_ITEMS.start();
+    loop {
+        let ticket = shared.timeline.ticket();
+        let moment = Moment { millis: session.time().as_millis(), is_current: false, ticket };
+        let outcome = Arc::new(Mutex::new(None));
+        let (owned, noted) = (shared.clone(), outcome.clone());
+        let step = move |txn: &mut Txn| {
+            let mut keys = Keyspace::new(txn, &owned.timeline, moment);
+            *noted.lock() = Some(match keys.tidy(agenda, items) {
+                Ok(has_more) => Ok((keys.agenda, has_more)),
+                Err(Stop::Region(error)) => return Err(error),
+                Err(stop) => {
+                    txn.rollback();
+                    Err(stop)
+                }
+            });
+            Ok(())
+        };
+        let pending = session.submit(step).await;
+        let outcome = outcome.lock().take().filter(|_| !pending.is_failed());
+        match outcome {
+            Some(Ok((left, true))) => (agenda, items) = (left, (2 * items).min(*STEP_ITEMS.end())),
+            Some(Ok((left, false))) => {
+                shared.timeline.note(ticket, pending.timed().await?.1.as_millis());
+                return Ok(left);
+            }
+            Some(Err(Stop::Wait(Wait::InheritedTime))) => shared.timeline.inherit(session).await?,
+            _ => return pending.await.and(Err(Error::TryAgain("the keys' upkeep stopped".into()))),
+        }
+        tokio::task::yield_now().await;
+    }
+}
