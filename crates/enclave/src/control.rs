@@ -73,18 +73,29 @@ impl Enclave {
         kind: FenceKind,
         edit: impl Fn(&Head, &mut Descriptor) -> Result<(), Error> + Send + Sync + 'static,
     ) -> Result<Head, Error> {
-        self.ask(name, |answer| Order::Fence { kind, claim: false, edit: Box::new(edit), answer }).await
+        self.ask(name, |answer| Order::Fence {
+            kind,
+            claim: false,
+            newest: None,
+            edit: Box::new(edit),
+            answer,
+        })
+        .await
     }
 
     /// Takes a tenant from whoever owns it: verifies, heals if need be, fences and serves. `edit` sees each
     /// head before it is fenced, and a descriptor that already names this enclave; it stops the claim by failing.
+    /// If this enclave is the owner, it does not drain: writes that are still waiting for a mirror are turned down.
+    /// The `newest` head, if the caller has just read it, saves a trip to the ledger.
     pub async fn claim(
         &self,
         name: &TenantName,
+        newest: Option<Head>,
         edit: impl Fn(&Head, &mut Descriptor) -> Result<(), Error> + Send + Sync + 'static,
     ) -> Result<Head, Error> {
         let kind = FenceKind::Boot;
-        self.ask(name, |answer| Order::Fence { kind, claim: true, edit: Box::new(edit), answer }).await
+        self.ask(name, |answer| Order::Fence { kind, claim: true, newest, edit: Box::new(edit), answer })
+            .await
     }
 
     /// As the owner: drains, so that another host's fence finds a gap in the chain.

@@ -99,6 +99,7 @@ impl Enclave {
             chores: Semaphore::new(limits.chores_at_once),
             signals: Arc::default(),
             stopping: CancellationToken::new(),
+            conditions: Mutex::default(),
             events: broadcast::Sender::new(EVENT_QUEUE_EVENTS),
             ledger_full_until: Mutex::default(),
             layout: bundle.ledger,
@@ -159,12 +160,19 @@ impl Enclave {
     }
 
     /// Takes no more requests, and returns once those under way have their replies.
-    pub async fn drain(&self) {
+    pub async fn stop_serving(&self) {
         self.env.stopping.cancel();
         let tenants = self.tenants();
         let stopped = futures::future::join_all(tenants.iter().map(Tenant::stopped));
         // A boot that is waiting for the ledger has nobody to answer.
         let _ = timeout(self.env.limits.stall + Duration::from_secs(1), stopped).await;
+    }
+
+    /// Stops serving, and then stops keeping copies for other hosts too.
+    pub async fn drain(&self) {
+        if !self.env.stopping.is_cancelled() {
+            self.stop_serving().await;
+        }
         self.env.usage.save().await;
         self.env.mirrors.stop();
         // What a hung disk keeps from the folders is in the log, which the next start replays.
@@ -187,14 +195,20 @@ impl Enclave {
 
     /// Reads one group's heads now and then, and takes up whatever they give this host to do.
     async fn sweep(self, group: usize) {
+        let (env, groups) = (&self.env, self.env.ledger.groups());
         for round in 0.. {
-            for head in self.env.ledger.heads_of(group, &self.env.me.host).await {
-                self.take_up(head);
+            // Of the groups that named this host in no tenant, one is read each round, so that a larger fleet adds no traffic.
+            if round < 2 || env.ledger.attends(group) || round % groups == group {
+                env.ledger
+                    .heads_of(group, &env.me.host)
+                    .await
+                    .into_iter()
+                    .for_each(|head| self.take_up(head));
             }
             if round == 0 {
                 self.unread_groups.send_modify(|unread| *unread -= 1);
             }
-            sleep(self.env.machine.jitter(if round == 0 { FIRST_SWEEP_GAP } else { SWEEP_GAP })).await;
+            sleep(env.machine.jitter(if round == 0 { FIRST_SWEEP_GAP } else { SWEEP_GAP })).await;
         }
     }
 

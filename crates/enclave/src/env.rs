@@ -17,7 +17,7 @@ use tokio::{
 };
 use tokio_util::sync::CancellationToken;
 
-use crate::{Error, Limits, metrics::Metrics, signal::Signals, usage::Usage};
+use crate::{Condition, Error, Limits, metrics::Metrics, signal::Signals, usage::Usage};
 
 /// How long writes are turned away after the ledger has said that it is full.
 const LEDGER_FULL_PAUSE: Duration = Duration::from_secs(15);
@@ -47,6 +47,7 @@ pub struct Env {
     pub(crate) boots: Semaphore,
     pub(crate) chores: Semaphore,
     pub(crate) signals: Arc<Signals>,
+    pub(crate) conditions: Mutex<Vec<Condition>>,
     pub(crate) events: broadcast::Sender<Event>,
     pub(crate) ledger_full_until: Mutex<BTreeMap<usize, Instant>>,
 }
@@ -63,6 +64,15 @@ pub enum Event {
 impl Env {
     pub fn events(&self) -> broadcast::Receiver<Event> {
         self.events.subscribe()
+    }
+
+    /// What is wrong with this host as a whole.
+    pub fn conditions(&self) -> Vec<Condition> {
+        self.conditions.lock().clone()
+    }
+
+    pub fn set_conditions(&self, conditions: Vec<Condition>) {
+        *self.conditions.lock() = conditions;
     }
 
     pub(crate) fn report(&self, event: Event) {

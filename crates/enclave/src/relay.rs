@@ -2,37 +2,26 @@
 //!
 //! A relay adds nothing and retries nothing. The owner serves the far end like any client's connection.
 
-use std::{
-    collections::BTreeMap,
-    io,
-    pin::Pin,
-    sync::{Arc, Weak},
-    task::{Context, Poll},
-    time::Duration,
-};
+use std::{collections::BTreeMap, io, time::Duration};
 
-use keelbox_chain::{Head, Owner, RunId, TenantName};
+use keelbox_chain::{Head, Owner, TenantName};
 use keelbox_machine::Stream;
 use keelbox_seal::{Peer, Role};
 use keelbox_wire::Services;
 use parking_lot::Mutex;
 use tokio::{
-    io::{AsyncRead, AsyncWrite, ReadBuf},
     sync::mpsc,
     time::{Instant, sleep, timeout_at},
 };
-use tokio_util::sync::{CancellationToken, WaitForCancellationFutureOwned};
 
-use crate::{
-    Enclave, Error, Tenant,
-    env::{Env, Event},
-    phase::Phase,
-};
+use crate::{Condition, Enclave, Error, Tenant, env::Event, phase::Phase, tunnel::Tunnels};
 
-/// A hung owner must not hold a client for longer than its successor takes to appear.
+/// A lost owner must not hold a client for longer than its successor takes to appear.
 const DIAL_LIMIT: Duration = Duration::from_millis(2500);
-const SILENT_OWNER: Duration = Duration::from_millis(2000);
-const WATCH_INTERVAL: Duration = Duration::from_millis(150);
+/// A dial that takes longer than this may be to a hung owner, so its head is watched.
+const SLOW_DIAL: Duration = Duration::from_millis(50);
+/// A mirror's head names the owner if that has claimed the copy this lately.
+const FRESH_CLAIM: Duration = Duration::from_secs(1);
 /// Tunnels that wait for a front end to take them.
 const ARRIVAL_QUEUE_TUNNELS: usize = 1024;
 
@@ -54,14 +43,13 @@ impl Protocol {
 pub enum Route {
     Local(Tenant),
     /// A connection to the owner's front end, on which nothing has been said yet. Writes must be flushed.
-    Relay(Stream),
+    Relay(Stream, Owner),
 }
 
 #[derive(Default)]
 pub(crate) struct Relays {
     arrivals: Mutex<BTreeMap<Protocol, mpsc::Sender<Stream>>>,
-    /// For each owner that tunnels lead to, the token that cuts them.
-    cutters: Mutex<BTreeMap<RunId, Weak<CancellationToken>>>,
+    tunnels: Tunnels,
 }
 
 enum Place {
@@ -70,10 +58,16 @@ enum Place {
     At(Box<Head>),
 }
 
+/// Whether a mirror's own head may say who the owner is, which needs no ledger. An owner that is wrongly chosen refuses.
+enum Hint<'a> {
+    None,
+    Except(Option<&'a Owner>),
+}
+
 impl Enclave {
     /// A tenant that this enclave owns.
     pub async fn tenant(&self, name: &TenantName) -> Result<Tenant, Error> {
-        match self.find(name).await? {
+        match self.find(name, Hint::None).await? {
             Place::Here(tenant) => Ok(tenant),
             Place::At(head) => {
                 Err(Error::Fenced(format!("{} owns the tenant", head.descriptor().owner.host)))
@@ -81,28 +75,47 @@ impl Enclave {
         }
     }
 
-    /// The way to any tenant of the fleet.
+    /// The way to any tenant of the fleet. During a failover it waits for the new owner.
     pub async fn route(&self, name: &TenantName, protocol: Protocol) -> Result<Route, Error> {
-        let deadline = Instant::now() + DIAL_LIMIT;
-        let (owner, link) = loop {
-            let head = match self.find(name).await? {
+        self.route_past(name, protocol, None).await
+    }
+
+    /// As [`route`](Self::route), for a caller that has found the owner in `stale` to be gone or replaced.
+    pub async fn route_past(
+        &self,
+        name: &TenantName,
+        protocol: Protocol,
+        stale: Option<&Owner>,
+    ) -> Result<Route, Error> {
+        let (began, mut stale) = (Instant::now(), stale.cloned());
+        loop {
+            let head = match self.find(name, Hint::Except(stale.as_ref())).await? {
                 Place::Here(tenant) => return Ok(Route::Local(tenant)),
                 Place::At(head) => head,
             };
+            if self.env.conditions().contains(&Condition::CutOffFromHosts) {
+                return Err(Error::Fenced(
+                    "this host is cut off from the tenant's owner: connect to another".into(),
+                ));
+            }
             let owner = head.descriptor().owner.clone();
             let peer = Peer::new(Role::Enclave, owner.host.as_str());
-            let dial = timeout_at(deadline, self.env.node.connect(&owner.address, &peer, protocol.service()));
+            let dial = self.env.node.connect(&owner.address, &peer, protocol.service());
             let dialled = tokio::select! {
                 biased;
-                dialled = dial => dialled.unwrap_or_else(|late| Err(late.into())),
-                () = self.owner_replaced(name, &owner) => continue,
+                dialled = timeout_at(began + DIAL_LIMIT, dial) => dialled.unwrap_or_else(|late| Err(late.into())),
+                () = self.owner_replaced(name, &owner, began) => Err(io::ErrorKind::Interrupted.into()),
             };
             match dialled {
-                Ok(link) => break (owner, link),
-                // A mirror is about to take over. Turned away now, every client would come back again and again.
-                Err(_) if self.env.copies > 1 && Instant::now() + WATCH_INTERVAL < deadline => {
-                    sleep(WATCH_INTERVAL).await
+                Ok(link) => {
+                    return Ok(Route::Relay(
+                        self.relays.tunnels.open(link.into_stream(), name, owner.run),
+                        owner,
+                    ));
                 }
+                Err(error) if error.kind() == io::ErrorKind::Interrupted => {}
+                // A mirror is about to take over. Turned away now, every client would come back again and again.
+                Err(_) if self.env.copies > 1 && began.elapsed() < DIAL_LIMIT => pause_since(began).await,
                 Err(error) => {
                     self.env.report(Event::OwnerUnreachable(head));
                     let host = owner.host;
@@ -111,10 +124,8 @@ impl Enclave {
                     )));
                 }
             }
-        };
-        let cutter = self.relays.cutter(owner.run);
-        let cut = Box::pin(CancellationToken::clone(&cutter).cancelled_owned());
-        Ok(Route::Relay(Box::new(Tunnel { stream: link.into_stream(), cut, _cutter: cutter })))
+            stale = Some(owner);
+        }
     }
 
     /// The far ends of other hosts' tunnels. One front end takes each protocol's.
@@ -125,16 +136,17 @@ impl Enclave {
     }
 
     /// Returns once a fence names another owner, which ends the wait for one that hangs.
-    async fn owner_replaced(&self, name: &TenantName, owner: &Owner) {
-        loop {
-            sleep(WATCH_INTERVAL).await;
-            if self.env.ledger.head(name).await.is_some_and(|head| head.descriptor().owner != *owner) {
-                return;
+    async fn owner_replaced(&self, name: &TenantName, owner: &Owner, began: Instant) {
+        sleep(SLOW_DIAL).await;
+        while let Some(head) = self.env.ledger.head(name).await {
+            if head.descriptor().owner != *owner {
+                return self.env.watch_if_mirror(&head);
             }
+            pause_since(began).await;
         }
     }
 
-    async fn find(&self, name: &TenantName) -> Result<Place, Error> {
+    async fn find(&self, name: &TenantName, hint: Hint<'_>) -> Result<Place, Error> {
         let env = &self.env;
         if let Some(tenant) = self.known(name) {
             // The end of a boot may be that the tenant has moved.
@@ -142,6 +154,15 @@ impl Enclave {
             if waited.is_ok() || !matches!(*tenant.0.phase.borrow(), Phase::Elsewhere | Phase::Fenced(_)) {
                 return Ok(Place::Here(tenant));
             }
+        }
+        if let Hint::Except(stale) = hint
+            && let [held] = &env.mirrors.held(name)[..]
+            && let owner = &held.head.descriptor().owner
+            && held.unclaimed < FRESH_CLAIM
+            && owner.host != env.me.host
+            && Some(owner) != stale
+        {
+            return Ok(Place::At(Box::new(held.head.clone())));
         }
         let head = env.head(name).await?;
         if head.is_deleted() {
@@ -159,6 +180,11 @@ impl Enclave {
     }
 }
 
+/// The pause between two reads of a head: short while a successor is due, and longer as the wait drags on.
+async fn pause_since(began: Instant) {
+    sleep(began.elapsed() / 16).await;
+}
+
 pub(crate) fn register(enclave: &Enclave, services: &mut Services) {
     for protocol in [Protocol::Records, Protocol::Files] {
         let relays = enclave.relays.clone();
@@ -171,83 +197,6 @@ pub(crate) fn register(enclave: &Enclave, services: &mut Services) {
             }
         });
     }
-    tokio::spawn(cut_silent_owners(enclave.env.clone(), enclave.relays.clone()));
-}
-
-impl Relays {
-    fn cutter(&self, run: RunId) -> Arc<CancellationToken> {
-        let mut cutters = self.cutters.lock();
-        let cutter = cutters.get(&run).and_then(Weak::upgrade).filter(|cutter| !cutter.is_cancelled());
-        let cutter = cutter.unwrap_or_default();
-        cutters.insert(run, Arc::downgrade(&cutter));
-        cutter
-    }
-}
-
-/// Closes tunnels to an owner that hangs, so that their clients reconnect and find its successor.
-async fn cut_silent_owners(env: Arc<Env>, relays: Arc<Relays>) {
-    loop {
-        sleep(WATCH_INTERVAL).await;
-        let (runs, cutters): (Vec<RunId>, Vec<_>) = {
-            let mut cutters = relays.cutters.lock();
-            cutters.retain(|_, cutter| cutter.strong_count() > 0);
-            cutters.iter().map(|(run, cutter)| (*run, cutter.clone())).unzip()
-        };
-        if runs.is_empty() {
-            continue;
-        }
-        for (silence, cutter) in env.ledger.silence(0, &runs).await.into_iter().zip(cutters) {
-            if let Some(cutter) = cutter.upgrade().filter(|_| silence > SILENT_OWNER) {
-                cutter.cancel();
-            }
-        }
-    }
-}
-
-struct Tunnel {
-    stream: Stream,
-    cut: Pin<Box<WaitForCancellationFutureOwned>>,
-    _cutter: Arc<CancellationToken>,
-}
-
-impl Tunnel {
-    /// Fails an operation that would have to wait on a tunnel that has been cut.
-    fn unless_cut<T>(&mut self, context: &mut Context<'_>, poll: Poll<io::Result<T>>) -> Poll<io::Result<T>> {
-        if poll.is_pending() && self.cut.as_mut().poll(context).is_ready() {
-            return Poll::Ready(Err(io::Error::new(io::ErrorKind::TimedOut, "the owner has gone silent")));
-        }
-        poll
-    }
-}
-
-impl AsyncRead for Tunnel {
-    fn poll_read(
-        mut self: Pin<&mut Self>,
-        context: &mut Context<'_>,
-        into: &mut ReadBuf<'_>,
-    ) -> Poll<io::Result<()>> {
-        let poll = Pin::new(&mut self.stream).poll_read(context, into);
-        self.unless_cut(context, poll)
-    }
-}
-
-impl AsyncWrite for Tunnel {
-    fn poll_write(
-        mut self: Pin<&mut Self>,
-        context: &mut Context<'_>,
-        bytes: &[u8],
-    ) -> Poll<io::Result<usize>> {
-        let poll = Pin::new(&mut self.stream).poll_write(context, bytes);
-        self.unless_cut(context, poll)
-    }
-
-    fn poll_flush(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {
-        let poll = Pin::new(&mut self.stream).poll_flush(context);
-        self.unless_cut(context, poll)
-    }
-
-    fn poll_shutdown(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {
-        let poll = Pin::new(&mut self.stream).poll_shutdown(context);
-        self.unless_cut(context, poll)
-    }
+    let (relays, env) = (enclave.relays.clone(), enclave.env.clone());
+    tokio::spawn(async move { relays.tunnels.watch(env).await });
 }

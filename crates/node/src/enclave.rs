@@ -101,7 +101,7 @@ async fn serve(args: &Args) -> Result<()> {
         }
     }
     tracing::info!("draining");
-    enclave.drain().await;
+    placer.leave().await;
     tokio::time::sleep(LAST_REPLIES).await;
     Ok(())
 }

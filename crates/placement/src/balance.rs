@@ -11,11 +11,7 @@ use keelbox_chain::{Descriptor, HostName, Placement};
 use tokio::time::sleep;
 
 use crate::Placer;
-use crate::{
-    calls::Status,
-    choose::{peers, replace_mirror},
-    upkeep::SETTLED,
-};
+use crate::{calls::Status, choose::replace_mirror, upkeep::SETTLED};
 
 /// The pause between looks at the peers, and between two steps while there is something to do.
 const LOOK_EVERY: Duration = Duration::from_secs(5);
@@ -72,13 +68,14 @@ impl Placer {
         let env = &self.env;
         let (mine, shipped) = (self.status(), env.mirrors.shipped());
         // Tenants that are away from home will change the counts when they go back.
-        let going_home = |home: &HostName| self.eligible().contains(home);
+        let going_home = |home: &HostName| self.hosts.lock().is_eligible(home);
         let expecting =
             shipped.iter().filter_map(|(head, _)| head.descriptor().placement.home.as_ref()).any(going_home);
         if mine.well_for < SETTLED || shipped.is_empty() || expecting {
             return None;
         }
-        let statuses = self.statuses(peers(&env.me.host, &self.eligible(), env.copies)).await;
+        let peers: Vec<_> = self.hosts.lock().peers().cloned().collect();
+        let statuses = self.statuses(peers).await;
         let settled = statuses.iter().filter(|(_, status)| status.willing && status.well_for >= SETTLED);
         let (emptiest, _) = settled.clone().min_by_key(|(_, status)| status.held)?;
         let (idlest, _) = settled.min_by_key(|(_, status)| status.owned)?;

@@ -23,8 +23,6 @@ pub(crate) enum Request {
     HandOver(TenantName, HostName),
     /// To a mirror: a client cannot reach this tenant's owner.
     Notice(TenantName),
-    /// To another mirror: is this tenant's owner out of your reach too?
-    Misses(TenantName, HostName),
     /// To a host that was sent a restored version: does all of it read back? The head gives the tenant and its key.
     Verify(Head, Version),
 }
@@ -34,7 +32,6 @@ pub(crate) enum Response {
     Status(Status),
     Fenced(Result<Head, Error>),
     Noted,
-    Misses(bool),
     Verified(Result<(), String>),
 }
 
@@ -44,6 +41,8 @@ pub(crate) struct Offer {
     pub name: TenantName,
     /// The offer stands only while this generation is the newest.
     pub generation: Generation,
+    /// The end of the chain, if the owner has drained.
+    pub last: Option<Head>,
     /// The process that gives the tenant up, or `None` if it is taken on an operator's order.
     pub from: Option<RunId>,
     /// Whether the generation may still be sending anchors, and has to be barred.
@@ -54,14 +53,14 @@ pub(crate) struct Offer {
 }
 
 /// How a host is doing.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Status {
     /// It is not draining, stopping or out of disk, and knows which tenants are its own.
     pub willing: bool,
+    /// It has been told to stop.
+    pub leaving: bool,
     /// For how long it has been willing, and had no trouble with its disk or the ledger.
     pub well_for: Duration,
-    /// For how long it has heard each ledger group without a break.
-    pub hearing: Vec<Duration>,
     pub owned: usize,
     /// Copies, those of its own tenants included.
     pub held: usize,
@@ -82,7 +81,6 @@ impl Placer {
                 Response::Noted
             }
             Request::Verify(head, version) => Response::Verified(self.verify_copy(&head, version).await),
-            Request::Misses(name, owner) => Response::Misses(self.misses(&name, &owner).await),
         }
     }
 
@@ -96,7 +94,15 @@ impl Placer {
         }
     }
 
+    /// A neighbour's status by its heartbeats, and any other host's by asking.
     pub(crate) async fn status_of(&self, host: &HostName) -> Option<Status> {
+        match self.heard_status(host) {
+            None if self.missed_for(host).is_none() => self.ask_status(host).await,
+            heard => heard,
+        }
+    }
+
+    pub(crate) async fn ask_status(&self, host: &HostName) -> Option<Status> {
         match self.call(host, None, Request::Status, STATUS_DEADLINE).await? {
             Response::Status(status) => Some(status),
             _ => None,

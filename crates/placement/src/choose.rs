@@ -3,56 +3,57 @@
 //! Hosts stand in a ring, in the order of their names' hashes, and a host's peers are the next few. So each
 //! host mirrors for as many hosts as mirror for it, a failover is shared among the peers, and only three hosts
 //! that stand close together hold all the copies of any tenant.
+//!
+//! Hosts that advertise the same name or IP address share a machine. A tenant's copies are kept on different machines
+//! wherever there are enough.
 
-use keelbox_chain::{Descriptor, Digest, HostName, TenantName};
+use keelbox_chain::{Descriptor, Digest, HostName, Owner, TenantName};
 
 /// The hosts that one host's mirrors are spread over.
 const PEERS: usize = 6;
 
-/// The hosts other than `owner`, starting after it in the ring.
-fn ring_after<'a>(owner: &HostName, hosts: &'a [HostName]) -> Vec<&'a HostName> {
-    let place = |host: &HostName| Digest::of(host.as_str().as_bytes());
-    let (start, mut ring) = (place(owner), Vec::from_iter(hosts.iter().filter(|&host| host != owner)));
-    ring.sort_by_cached_key(|host| {
-        let place = place(host);
-        (place < start, place)
-    });
-    ring.dedup();
-    ring
+fn machine(host: &Owner) -> &str {
+    host.address.rsplit_once(':').map_or(&host.address, |(machine, _port)| machine)
 }
 
 /// The hosts among `hosts` that mirror for `owner`.
-pub(super) fn peers(owner: &HostName, hosts: &[HostName], copies: usize) -> Vec<HostName> {
-    ring_after(owner, hosts).into_iter().take(PEERS.max(copies)).cloned().collect()
+pub(crate) fn peers(owner: &Owner, hosts: &[&Owner], copies: usize) -> Vec<Owner> {
+    let place = |host: &Owner| Digest::of(host.host.as_str().as_bytes());
+    let start = place(owner);
+    let mut ring: Vec<&Owner> = hosts.iter().copied().filter(|host| host.host != owner.host).collect();
+    ring.sort_by_cached_key(|host| {
+        let place = place(host);
+        (machine(host) == machine(owner), place < start, place)
+    });
+    let elsewhere = ring.iter().filter(|host| machine(host) != machine(owner)).count();
+    if elsewhere + 1 >= copies.max(2) {
+        ring.truncate(elsewhere);
+    }
+    ring.into_iter().take(PEERS.max(copies)).cloned().collect()
 }
 
-/// `owner`'s peers, in the order in which this tenant prefers them.
-pub(super) fn preferred(
-    owner: &HostName,
-    tenant: &TenantName,
-    hosts: &[HostName],
-    copies: usize,
-) -> Vec<HostName> {
-    let mut peers = peers(owner, hosts, copies);
-    peers.sort_by_cached_key(|peer| Digest::of(format!("{tenant}/{peer}").as_bytes()));
-    peers
+/// `owner`'s `peers`, in the order in which this tenant prefers them: a host on each other machine, and then the rest.
+pub(crate) fn preferred(owner: &Owner, tenant: &TenantName, peers: &[Owner]) -> Vec<HostName> {
+    let mut peers = Vec::from_iter(peers);
+    peers.sort_by_cached_key(|peer| Digest::of(format!("{tenant}/{}", peer.host).as_bytes()));
+    let mut used = std::collections::BTreeSet::from([machine(owner)]);
+    let (mut apart, mut together): (Vec<_>, Vec<_>) =
+        peers.into_iter().partition(|peer| used.insert(machine(peer)));
+    together.sort_by_key(|peer| machine(peer) == machine(owner));
+    apart.append(&mut together);
+    apart.into_iter().map(|peer| peer.host.clone()).collect()
 }
 
 /// The mirrors that make up `copies` for a tenant of `owner`, or all the other `hosts` if they are too few. The
 /// first is the first to take over. The order of `hosts` does not matter.
-pub fn choose_mirrors(
-    owner: &HostName,
-    tenant: &TenantName,
-    hosts: &[HostName],
-    copies: usize,
-) -> Vec<HostName> {
-    let mut mirrors = preferred(owner, tenant, hosts, copies);
+pub fn choose_mirrors(owner: &Owner, tenant: &TenantName, hosts: &[Owner], copies: usize) -> Vec<HostName> {
+    let mut mirrors = preferred(owner, tenant, &peers(owner, &Vec::from_iter(hosts), copies));
     mirrors.truncate(copies.saturating_sub(1));
     mirrors
 }
 
 /// Finishes a descriptor that names a new owner: `old_owner` keeps its copy, in the new owner's old place.
-pub(super) fn succeed(descriptor: &mut Descriptor, old_owner: &HostName) {
+pub(crate) fn succeed(descriptor: &mut Descriptor, old_owner: &HostName) {
     let Descriptor { owner, mirrors, former, .. } = descriptor;
     if owner.host != *old_owner {
         let place = if mirrors.contains(&owner.host) { mirrors } else { former };
@@ -62,7 +63,7 @@ pub(super) fn succeed(descriptor: &mut Descriptor, old_owner: &HostName) {
 }
 
 /// Makes `new` a mirror. The mirror that it replaces keeps its copy until the new set is whole.
-pub(super) fn replace_mirror(descriptor: &mut Descriptor, old: Option<&HostName>, new: &HostName) {
+pub(crate) fn replace_mirror(descriptor: &mut Descriptor, old: Option<&HostName>, new: &HostName) {
     descriptor.mirrors.retain(|host| Some(host) != old);
     descriptor.mirrors.push(new.clone());
     descriptor.former.retain(|host| host != new);
@@ -75,8 +76,17 @@ mod tests {
 
     use super::*;
 
-    fn hosts(count: usize) -> Vec<HostName> {
-        (0..count).map(|number| format!("host-{number}").parse().unwrap()).collect()
+    fn hosts(count: usize) -> Vec<Owner> {
+        on_machines(count, count)
+    }
+
+    fn on_machines(count: usize, machines: usize) -> Vec<Owner> {
+        let host = |number| Owner {
+            host: format!("host-{number}").parse().unwrap(),
+            address: format!("10.0.0.{}:{number}", number % machines),
+            run: keelbox_chain::RunId([0; 16]),
+        };
+        (0..count).map(host).collect()
     }
 
     fn tenant(number: usize) -> TenantName {
@@ -89,7 +99,7 @@ mod tests {
             let hosts = hosts(count);
             let mirrors = BTreeSet::from_iter(choose_mirrors(&hosts[0], &tenant(0), &hosts, copies));
             assert_eq!(mirrors.len(), expected);
-            assert!(!mirrors.contains(&hosts[0]));
+            assert!(!mirrors.contains(&hosts[0].host));
         }
     }
 
@@ -112,10 +122,28 @@ mod tests {
     }
 
     #[test]
+    fn copies_are_on_as_many_machines_as_there_are() {
+        for (count, machines) in [(300, 75), (12, 3), (8, 2), (4, 2), (5, 1)] {
+            let hosts = on_machines(count, machines);
+            for number in 0..3 * count {
+                let owner = &hosts[number % count];
+                let mirrors = choose_mirrors(owner, &tenant(number), &hosts, 3);
+                let holders = hosts.iter().filter(|host| *host == owner || mirrors.contains(&host.host));
+                assert_eq!(
+                    (mirrors.len(), BTreeSet::from_iter(holders.map(machine)).len()),
+                    (2, machines.min(3))
+                );
+            }
+        }
+    }
+
+    #[test]
     fn one_more_host_changes_the_peers_of_only_its_neighbours() {
         let (before, mut after) = (hosts(50), hosts(51));
         after.reverse();
-        let changed = before.iter().filter(|host| peers(host, &before, 3) != peers(host, &after, 3));
+        let changed = before.iter().filter(|host| {
+            peers(host, &Vec::from_iter(&before), 3) != peers(host, &Vec::from_iter(&after), 3)
+        });
         assert_eq!(changed.count(), PEERS);
     }
 }

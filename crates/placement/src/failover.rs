@@ -1,57 +1,29 @@
-//! Taking over from an owner that has gone silent.
-//!
-//! A holder claims a tenant only when the owner is silent both to it and to the ledger, so a partition between
-//! two hosts moves nothing. The ledger counts silence under one continuous leader, so neither does an election.
-//! Holders take turns in the descriptor's order, so that they seldom race. `isolation` has the one exception: an
-//! owner that the ledger hears and no mirror does.
+//! Looking into tenants whose owners are in doubt, and taking those that `takeover` says to take.
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use futures::future::join_all;
-use keelbox_chain::{Descriptor, Head, HostName, Placement, TenantId};
-use keelbox_mirror::Held;
+use keelbox_chain::{Descriptor, Head, Placement, TenantId};
+use keelbox_enclave::{Error, State, ledger_out_of_reach};
 use parking_lot::Mutex;
-use tokio::{
-    sync::Semaphore,
-    time::{Instant, sleep},
+use tokio::time::{Instant, timeout};
+
+use crate::{
+    Placer,
+    choose::{replace_mirror, succeed},
+    liveness::{HEARTBEAT, Liveness},
+    takeover::{Case, Cause, LedgerView, RECOVERY},
 };
 
-use crate::Placer;
-use crate::{choose::succeed, isolation::Misses};
-use keelbox_enclave::{Error, State};
-
-const TICK: Duration = Duration::from_millis(100);
-/// The ledger is asked about a tenant that no owner has claimed here for this long.
-pub(crate) const UNCLAIMED: Duration = Duration::from_millis(1000);
-/// The silence after which the first holder takes over, and how much longer each later one waits.
-const SILENCE: Duration = Duration::from_millis(1250);
-pub(crate) const TURN: Duration = Duration::from_millis(500);
-/// An owner that the ledger has heard within this is alive.
-const HEARD: Duration = Duration::from_millis(400);
-/// The extra wait for a host that has started again: its new process boots the tenant or hands it over.
-const RESTART_GRACE: Duration = Duration::from_secs(5);
-/// For this long after its own start, a host takes nothing from an owner that it has yet to hear.
-const START_GRACE: Duration = Duration::from_secs(8);
-/// The pause before looking again at a tenant that is not to be taken.
+/// How often the tenants are looked over while a time-out may be about to run out.
+const UNEASY_TICK: Duration = Duration::from_millis(20);
+/// A copy that no owner has claimed for this long may have a newer head, so the ledger is asked.
+const UNCLAIMED: Duration = Duration::from_secs(1);
+/// The longest pause between two looks at a tenant in doubt. It grows from nothing, with the length of the doubt.
 const RECHECK: Duration = Duration::from_secs(1);
-const TAKEOVERS_AT_ONCE: usize = 64;
-
-/// How long the ledger has not heard from a tenant's owner.
-#[derive(Clone, Copy, Debug)]
-struct Silence {
-    /// From the process that the fence names.
-    run: Duration,
-    /// From any process of its host.
-    host: Duration,
-}
-
-/// How much longer the owner must stay silent before `me` takes over. `None` means never.
-fn wait_before_takeover(descriptor: &Descriptor, me: &HostName, silence: Silence) -> Option<Duration> {
-    let turn = descriptor.holders().position(|holder| holder == me)?;
-    let restarted = turn > 0 && silence.host + SILENCE / 2 < silence.run && silence.host < SILENCE;
-    let grace = if restarted { RESTART_GRACE } else { Duration::ZERO };
-    Some((SILENCE + TURN * turn.saturating_sub(1) as u32 + grace).saturating_sub(silence.run))
-}
+/// The pause after a takeover that failed.
+const RETRY: Duration = Duration::from_millis(500);
+const BAR_DEADLINE: Duration = Duration::from_secs(2);
 
 /// Where a tenant belongs after its owner has had to give it up.
 pub(crate) fn placement_after_loss(descriptor: &Descriptor) -> Placement {
@@ -60,116 +32,186 @@ pub(crate) fn placement_after_loss(descriptor: &Descriptor) -> Placement {
     Placement { home: Some(home.unwrap_or(&descriptor.owner.host).clone()), ..descriptor.placement.clone() }
 }
 
-struct Watch {
-    /// When each unclaimed tenant is next looked at. `None` while it is being looked at.
-    due: Mutex<BTreeMap<TenantId, Option<Instant>>>,
-    takeovers: Semaphore,
-    misses: Misses,
+/// A tenant that the ledger should be asked about.
+struct Doubt {
+    known: Head,
+    was_claimed: bool,
+    /// Its owner may be lost. Otherwise only its head may be out of date.
+    is_urgent: bool,
 }
 
-impl Watch {
-    /// Those of `unclaimed` that are due, which are then marked as being looked at.
-    fn take_due(&self, mut unclaimed: Vec<Held>) -> Vec<Held> {
-        let (now, mut due) = (Instant::now(), self.due.lock());
-        due.retain(|_, at| at.is_none_or(|at| at > now));
-        unclaimed.retain(|held| !due.contains_key(&held.head.tenant()));
-        due.extend(unclaimed.iter().map(|held| (held.head.tenant(), None)));
-        unclaimed
-    }
+struct Inquiry {
+    began: Instant,
+    is_urgent: bool,
+    /// `None` while it is being looked at.
+    due: Option<Instant>,
 }
+
+type Inquiries = Arc<Mutex<BTreeMap<TenantId, Inquiry>>>;
 
 impl Placer {
     pub(crate) async fn watch_owners(self) {
-        let env = &self.env;
-        let watch = Arc::new(Watch {
-            due: Mutex::default(),
-            takeovers: Semaphore::new(TAKEOVERS_AT_ONCE),
-            misses: Misses::default(),
-        });
+        let inquiries = Inquiries::default();
         loop {
-            sleep(TICK).await;
-            env.mirrors.successors().into_iter().for_each(|head| self.enclave.take_up(head));
-            let mut unclaimed = env.mirrors.unclaimed(UNCLAIMED);
-            let starting = self.started.elapsed() < START_GRACE;
-            unclaimed.retain(|held| {
-                let Descriptor { name, owner, .. } = held.head.descriptor();
-                if owner.host != env.me.host {
-                    return held.was_claimed || !starting;
-                }
-                // A tenant of this host that has not been lost to a clone is being booted already.
-                owner.run != env.me.run
-                    && self.enclave.report_of(name).is_some_and(|report| report.state == State::Fenced)
-            });
+            self.env.mirrors.successors().into_iter().for_each(|head| self.enclave.take_up(head));
+            let (doubts, now) = (self.doubts(), Instant::now());
             let mut groups = BTreeMap::<_, Vec<_>>::new();
-            for Held { head, .. } in watch.take_due(unclaimed) {
-                groups.entry(env.layout.group_of(&head.descriptor().name)).or_default().push(head);
+            let is_uneasy = {
+                let mut inquiries = inquiries.lock();
+                inquiries.retain(|tenant, inquiry| inquiry.due.is_none() || doubts.contains_key(tenant));
+                for (tenant, doubt) in doubts {
+                    let new = || Inquiry { began: now, is_urgent: doubt.is_urgent, due: Some(now) };
+                    let inquiry = inquiries.entry(tenant).or_insert_with(new);
+                    if inquiry.due.is_some() && doubt.is_urgent != inquiry.is_urgent {
+                        *inquiry = new();
+                    }
+                    if inquiry.due.take_if(|due| *due <= now).is_some() {
+                        groups
+                            .entry(self.env.layout.group_of(&doubt.known.descriptor().name))
+                            .or_default()
+                            .push(doubt);
+                    }
+                }
+                inquiries.values().any(|inquiry| inquiry.is_urgent && now - inquiry.began < 2 * RECHECK)
+            };
+            for (group, doubts) in groups {
+                self.background(self.clone().look_into(inquiries.clone(), group, doubts));
             }
-            for (group, heads) in groups {
-                self.background(self.clone().look_into(watch.clone(), group, heads));
-            }
+            let is_uneasy = is_uneasy || self.liveness.lock().is_uneasy(now);
+            let _ = timeout(if is_uneasy { UNEASY_TICK } else { HEARTBEAT }, self.news.notified()).await;
         }
     }
 
-    /// Asks the ledger about unclaimed tenants of one group, all in one message, and acts on each.
-    async fn look_into(self, watch: Arc<Watch>, group: usize, known: Vec<Head>) {
+    fn doubts(&self) -> BTreeMap<TenantId, Doubt> {
+        let (env, now) = (&self.env, Instant::now());
+        let is_calm = self.liveness.lock().is_calm(now);
+        let mut held = env.mirrors.unclaimed(if is_calm { UNCLAIMED } else { Duration::ZERO });
+        // A tenant of this host that has not been lost to a clone is being booted already.
+        held.retain(|held| {
+            let Descriptor { name, owner, .. } = held.head.descriptor();
+            let is_lost = || self.enclave.report_of(name).is_some_and(|report| report.state == State::Fenced);
+            owner.host != env.me.host || (owner.run != env.me.run && is_lost())
+        });
+        let shipped = if is_calm { Vec::new() } else { env.mirrors.shipped() };
+        let liveness = self.liveness.lock();
+        let mirrored = held.into_iter().filter_map(|held| {
+            let is_urgent = self.case(&liveness, &held.head, held.was_claimed, true).is_suspicious();
+            (is_urgent || held.unclaimed >= UNCLAIMED).then_some(Doubt {
+                known: held.head,
+                was_claimed: held.was_claimed,
+                is_urgent,
+            })
+        });
+        // An owner that reaches no mirror has only the ledger to tell it that it has been replaced.
+        let owned = shipped.into_iter().filter(|(head, _)| {
+            let mirrors = &head.descriptor().mirrors;
+            !mirrors.is_empty()
+                && mirrors.iter().all(|it| liveness.opinion_of_host(it, now).missed_for().is_some())
+        });
+        let owned = owned.map(|(known, _)| Doubt { known, was_claimed: true, is_urgent: true });
+        mirrored.chain(owned).map(|doubt| (doubt.known.tenant(), doubt)).collect()
+    }
+
+    fn case<'a>(
+        &'a self,
+        liveness: &'a Liveness,
+        head: &'a Head,
+        was_claimed: bool,
+        is_willing: bool,
+    ) -> Case<'a> {
+        let descriptor = head.descriptor();
+        let (group, me) = (self.env.layout.group_of(&descriptor.name), &self.env.me.host);
+        Case { descriptor, group, me, is_willing, was_claimed, liveness, now: Instant::now() }
+    }
+
+    /// Asks the ledger about tenants of one group, all in one message, and acts on each.
+    async fn look_into(self, inquiries: Inquiries, group: usize, doubts: Vec<Doubt>) {
         let ledger = &self.env.ledger;
-        let owners = known.iter().map(|head| &head.descriptor().owner);
-        let (runs, hosts): (Vec<_>, Vec<_>) = owners.map(|owner| (owner.run, owner.host.clone())).unzip();
-        let heads = join_all(known.iter().map(|head| ledger.head(&head.descriptor().name)));
-        let (heads, runs, hosts) =
-            tokio::join!(heads, ledger.silence(group, &runs), ledger.host_silence(group, &hosts));
-        for (((known, head), run), host) in known.into_iter().zip(heads).zip(runs).zip(hosts) {
-            let (placer, watch) = (self.clone(), watch.clone());
+        let runs: Vec<_> = doubts.iter().map(|doubt| doubt.known.descriptor().owner.run).collect();
+        let heads = join_all(doubts.iter().map(|doubt| ledger.head(&doubt.known.descriptor().name)));
+        let (heads, runs) = tokio::join!(biased; heads, ledger.run_states(group, &runs));
+        let (heard_for, is_willing) = (self.heard_for(group), self.is_willing());
+        for ((doubt, head), run) in doubts.into_iter().zip(heads).zip(runs) {
+            let view = LedgerView { run_silence: run.silence, hung_up: run.hung_up, heard_for };
+            let (placer, inquiries) = (self.clone(), inquiries.clone());
             self.background(async move {
-                let wait = placer.consider(&watch, &known, head, Silence { run, host }).await;
-                watch.due.lock().insert(known.tenant(), Some(Instant::now() + wait));
+                let wait = placer.consider(&doubt, head, view, is_willing).await;
+                if let Some(inquiry) = inquiries.lock().get_mut(&doubt.known.tenant()) {
+                    let usual =
+                        if doubt.is_urgent { (inquiry.began.elapsed() / 16).min(RECHECK) } else { RECHECK };
+                    inquiry.due = Some(Instant::now() + wait.unwrap_or(usual));
+                }
             });
         }
     }
 
-    /// Takes the tenant over if its time has come. Returns how long to wait before looking again.
-    async fn consider(&self, watch: &Watch, known: &Head, head: Option<Head>, silence: Silence) -> Duration {
-        let env = &self.env;
+    /// Takes the tenant over if its time has come. Returns how long to wait before looking again, if that is unusual.
+    async fn consider(
+        &self,
+        doubt: &Doubt,
+        head: Option<Head>,
+        view: LedgerView,
+        is_willing: bool,
+    ) -> Option<Duration> {
+        let (env, known) = (&self.env, &doubt.known);
         // A ledger that has never heard of the tenant is no reason to remove or take anything.
-        let Some(head) = head else { return START_GRACE };
+        let Some(head) = head else { return Some(RECOVERY) };
         if head.tenant() != known.tenant() {
             env.mirrors.discard(known.tenant());
         }
         if head.generation() != known.generation() {
             self.enclave.take_up(head);
-            return Duration::ZERO;
+            return Some(Duration::ZERO);
         }
         let descriptor = head.descriptor();
-        let asked = Instant::now();
-        let why = match wait_before_takeover(descriptor, &env.me.host, silence) {
-            Some(Duration::ZERO) => "a silent",
-            _ if silence.run < HEARD && self.is_isolated(descriptor, &watch.misses).await => "an isolated",
-            wait => return wait.unwrap_or(RECHECK).min(SILENCE).saturating_sub(asked.elapsed()),
-        };
-        let (Some(_busy), Ok(_turn)) = (self.busy(&descriptor.name), watch.takeovers.acquire().await) else {
-            return TICK;
-        };
-        let (tenant, owner) = (&descriptor.name, &descriptor.owner.host);
-        let placement = if *owner == env.me.host {
+        if descriptor.owner.run == env.me.run || self.is_leaving() {
+            return None;
+        }
+        let cause = self.case(&self.liveness.lock(), &head, doubt.was_claimed, is_willing).decide(view)?;
+        let _busy = self.busy(&descriptor.name)?;
+        let (tenant, from) = (&descriptor.name, &descriptor.owner.host);
+        let placement = if *from == env.me.host {
             descriptor.placement.clone()
         } else {
             placement_after_loss(descriptor)
         };
-        match self.take_over(&head, placement).await {
-            Ok(_) => tracing::info!(%tenant, from = %owner, "took over from {why} owner"),
-            Err(error) => tracing::debug!(%tenant, from = %owner, %error, "could not take over"),
+        let taken = async {
+            // An owner that the ledger still hears may still be sending anchors, which would leave the fence no gap.
+            let is_heard =
+                cause == Cause::CutOffFromLedger && view.run_silence < self.liveness.lock().timeout();
+            let newest = if is_heard { self.bar(&head).await? } else { head.clone() };
+            self.take_over(&head, Some(newest), placement).await
+        };
+        match taken.await {
+            Ok(_) => tracing::info!(%tenant, %from, ?cause, "took over"),
+            Err(error) => tracing::debug!(%tenant, %from, ?cause, %error, "could not take over"),
         }
-        env.machine.jitter(TURN)
+        Some(env.machine.jitter(RETRY))
     }
 
-    /// Claims a tenant that this host holds, unless a newer generation than `head`'s has begun.
-    pub(crate) async fn take_over(&self, head: &Head, placement: Placement) -> Result<Head, Error> {
-        let generation = head.generation();
-        let claimed = self.enclave.claim(&head.descriptor().name, move |head, descriptor| {
+    /// Has the ledger reject the further anchors of `head`'s generation, and returns the newest head.
+    pub(crate) async fn bar(&self, head: &Head) -> Result<Head, Error> {
+        let group = self.env.layout.group_of(&head.descriptor().name);
+        let barred =
+            timeout(BAR_DEADLINE, self.env.ledger.bar(group, head.tenant(), head.generation())).await;
+        barred.ok().and_then(Result::ok).ok_or_else(ledger_out_of_reach)?.ok_or(Error::NoSuchTenant)
+    }
+
+    /// Claims a tenant that this host holds, unless a newer generation than `held`'s has begun. The `newest` head, if
+    /// it is known, saves a trip to the ledger.
+    pub(crate) async fn take_over(
+        &self,
+        held: &Head,
+        newest: Option<Head>,
+        placement: Placement,
+    ) -> Result<Head, Error> {
+        let (generation, placer) = (held.generation(), self.clone());
+        let claimed = self.enclave.claim(&held.descriptor().name, newest, move |head, descriptor| {
             if head.generation() != generation {
                 return Err(Error::try_again("the tenant has changed hands meanwhile"));
             }
             succeed(descriptor, &head.descriptor().owner.host);
+            placer.ensure_a_mirror(descriptor);
             let home = placement.home.clone().filter(|home| *home != descriptor.owner.host);
             descriptor.placement = Placement { home, pinned: placement.pinned };
             Ok(())
@@ -177,5 +219,15 @@ impl Placer {
         let head = claimed.await?;
         self.takeovers.inc();
         Ok(head)
+    }
+
+    /// Puts a spare host in the place of one mirror if all are lost, as no write could be taken without.
+    fn ensure_a_mirror(&self, descriptor: &mut Descriptor) {
+        let Some(lost) = descriptor.mirrors.first().cloned() else { return };
+        if descriptor.mirrors.iter().all(|mirror| self.missed_for(mirror).is_some()) {
+            let spares = self.hosts.lock().preferred(&self.env.me, &descriptor.name);
+            let is_fit = |spare: &&_| self.heard_status(spare).is_some_and(|status| status.willing);
+            spares.iter().find(is_fit).inspect(|spare| replace_mirror(descriptor, Some(&lost), spare));
+        }
     }
 }

@@ -14,7 +14,7 @@ use crate::{
     Busy,
     calls::{Offer, Request},
 };
-use keelbox_enclave::{Error, ledger_out_of_reach};
+use keelbox_enclave::Error;
 
 /// How long a drained tenant waits for its taker.
 pub(crate) const ADOPT_DEADLINE: Duration = Duration::from_secs(2);
@@ -71,8 +71,15 @@ impl Placer {
             }
         }
         let generation = head.generation();
-        let offer =
-            Offer { name: name.clone(), generation, from: None, bar: true, placement: BY_ORDER, limit: None };
+        let offer = Offer {
+            name: name.clone(),
+            generation,
+            last: None,
+            from: None,
+            bar: true,
+            placement: BY_ORDER,
+            limit: None,
+        };
         if descriptor.holders().any(|holder| holder == me) {
             return self.adopt(offer).await;
         }
@@ -113,7 +120,8 @@ impl Placer {
         limit: Option<usize>,
     ) -> Result<Head, Error> {
         let head = self.enclave.tenant(name).await?.served().await?.0;
-        if !self.status_of(to).await.is_some_and(|status| status.willing) {
+        // Asking also opens the link on which the offer will travel, while the tenant is still served.
+        if !self.ask_status(to).await.is_some_and(|status| status.willing) {
             return Err(Error::TryAgain(format!("{to} is draining, starting, out of disk or out of reach")));
         }
         if !head.descriptor().holders().any(|holder| holder == to) {
@@ -128,7 +136,15 @@ impl Placer {
         self.until_whole(name, to).await?;
         let released = self.enclave.release(name).await?;
         let (generation, from) = (released.head.generation(), Some(self.env.me.run));
-        let offer = Offer { name: name.clone(), generation, from, bar: false, placement, limit };
+        let offer = Offer {
+            name: name.clone(),
+            generation,
+            last: Some(released.head.clone()),
+            from,
+            bar: false,
+            placement,
+            limit,
+        };
         let taken = self.ask_for_fence(to, None, Request::Adopt(offer), ADOPT_DEADLINE).await;
         let head =
             taken.unwrap_or_else(|| Err(Error::TryAgain(format!("{to} did not take the tenant in time"))))?;
@@ -156,8 +172,10 @@ impl Placer {
     pub(crate) async fn adopt(&self, offer: Offer) -> Result<Head, Error> {
         let env = &self.env;
         let _busy = self.busy(&offer.name).ok_or_else(|| Error::try_again("it is being taken already"))?;
-        let status = self.status();
-        if offer.limit.is_some_and(|limit| status.owned + self.busy.lock().len() > limit) {
+        if self.is_leaving() {
+            return Err(Error::try_again("it is stopping"));
+        }
+        if offer.limit.is_some_and(|limit| self.status().owned + self.busy.lock().len() > limit) {
             return Err(Error::try_again("it owns enough tenants"));
         }
         let head =
@@ -168,14 +186,7 @@ impl Placer {
         {
             return Err(Error::try_again("the tenant's owner still claims it"));
         }
-        if offer.bar {
-            let bar = env.ledger.bar(env.layout.group_of(&offer.name), held.head.tenant(), offer.generation);
-            tokio::time::timeout(ADOPT_DEADLINE, bar)
-                .await
-                .ok()
-                .and_then(Result::ok)
-                .ok_or_else(ledger_out_of_reach)?;
-        }
-        self.take_over(&held.head, offer.placement).await
+        let newest = if offer.bar { Some(self.bar(&held.head).await?) } else { offer.last };
+        self.take_over(&held.head, newest, offer.placement).await
     }
 }

@@ -1,92 +1,72 @@
-//! An owner that cannot serve its tenants offers them to their mirrors, rather than wait to be found out.
-//!
-//! A mirror is offered a tenant for want of the ledger only if it has heard the ledger all the while. When the
-//! ledger itself is away every host is deaf, and nothing moves.
+//! How this host is doing: what its heartbeats say, and the conditions that it reports to operators.
 
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    time::Duration,
-};
+use std::{collections::BTreeSet, time::Duration};
 
-use keelbox_chain::{Head, HostName, TenantName};
-use tokio::time::{Instant, sleep};
+use keelbox_enclave::Condition;
+use tokio::time::{Instant, sleep, timeout};
 
-use crate::Placer;
 use crate::{
-    calls::{Offer, Request, Status},
-    failover::placement_after_loss,
-    handover::ADOPT_DEADLINE,
+    Placer,
+    calls::Status,
+    liveness::{HEARTBEAT, Heartbeat},
 };
-use keelbox_enclave::State;
 
-const TICK: Duration = Duration::from_millis(100);
-/// A group that has not answered for this long is not being heard.
-const UNHEARD: Duration = Duration::from_millis(600);
-/// The ticks without a group after which its tenants are offered. Ticks, so that a paused process has not counted.
-const DEAF_TICKS: u32 = 25;
 /// A process that has not ticked for this long has hung, and may have lost its tenants meanwhile.
 const HUNG: Duration = Duration::from_secs(1);
-/// How long a mirror must have heard the ledger, to be offered a deaf owner's tenant.
-const HEARING: Duration = Duration::from_secs(3);
-/// A tenant is offered when its disk has failed this often, or has failed and it stays unserved for this long.
-const DISK_FAULTS: u32 = 3;
-const DISK_PATIENCE: Duration = Duration::from_secs(1);
-/// Faults further apart than this have nothing to do with each other.
-const FAULT_MEMORY: Duration = Duration::from_secs(10);
+/// Trouble with a link becomes a condition once it has lasted this long, so that an election is none.
+const LASTING: Duration = Duration::from_secs(1);
 
 pub(crate) struct Health {
     groups: Vec<Hearing>,
-    faults: BTreeMap<TenantName, Faults>,
     well_since: Instant,
     last_tick: Instant,
+    /// It misses every neighbour, and the ledger hears some of them.
+    is_isolated: bool,
 }
 
-#[derive(Clone)]
+/// This host's link to one ledger group. Times are on the listening clock.
+#[derive(Clone, Default)]
 struct Hearing {
-    since: Instant,
-    deaf_ticks: u32,
-}
-
-struct Faults {
-    count: u32,
-    first: Instant,
-    last: Instant,
+    answered: Option<Instant>,
+    heard_at: Duration,
+    /// Since when the group has answered without a break.
+    since: Duration,
 }
 
 impl Health {
     pub fn new(groups: usize) -> Self {
         let now = Instant::now();
-        Self {
-            groups: vec![Hearing { since: now, deaf_ticks: 0 }; groups],
-            faults: BTreeMap::new(),
-            well_since: now,
-            last_tick: now,
-        }
+        Self { groups: vec![Hearing::default(); groups], well_since: now, last_tick: now, is_isolated: false }
     }
 
-    pub fn note_disk_fault(&mut self, name: &TenantName) {
-        let now = Instant::now();
-        let faults = self.faults.entry(name.clone()).or_insert(Faults { count: 0, first: now, last: now });
-        (faults.count, faults.last, self.well_since) = (faults.count + 1, now, now);
+    pub fn note_trouble(&mut self) {
+        self.well_since = Instant::now();
     }
 
-    /// Takes how long ago each group was heard, and returns the groups that this host is deaf to.
-    fn tick(&mut self, unheard: impl Iterator<Item = Duration>, willing: bool) -> BTreeSet<usize> {
-        let now = Instant::now();
-        for (group, unheard) in self.groups.iter_mut().zip(unheard) {
-            group.deaf_ticks = if unheard < UNHEARD { 0 } else { group.deaf_ticks.saturating_add(1) };
-            if group.deaf_ticks > 0 {
-                group.since = now;
+    /// Takes when each group last answered, and returns those that have stopped, with for how long.
+    fn hear(
+        &mut self,
+        answered: impl Iterator<Item = Instant>,
+        clock: Duration,
+        limit: Duration,
+    ) -> Vec<(usize, Duration)> {
+        let mut deaf = Vec::new();
+        for (number, (group, answered)) in self.groups.iter_mut().zip(answered).enumerate() {
+            if group.answered.replace(answered) != Some(answered) {
+                group.heard_at = clock;
+            } else if clock.saturating_sub(group.heard_at) >= limit {
+                group.since = clock;
+                deaf.push((number, clock.saturating_sub(group.heard_at)));
             }
         }
-        self.faults.retain(|_, faults| now - faults.last < FAULT_MEMORY);
-        let deaf: BTreeSet<_> =
-            (0..self.groups.len()).filter(|&at| self.groups[at].deaf_ticks >= DEAF_TICKS).collect();
-        if !willing || !deaf.is_empty() || self.has_hung() {
-            self.well_since = now;
-        }
-        self.last_tick = now;
         deaf
+    }
+
+    fn tick(&mut self, is_well: bool) {
+        if !is_well || self.has_hung() {
+            self.note_trouble();
+        }
+        self.last_tick = Instant::now();
     }
 
     fn has_hung(&self) -> bool {
@@ -99,105 +79,73 @@ impl Health {
     }
 }
 
-/// A tenant that another host should take.
-struct Trouble {
-    head: Head,
-    cause: Cause,
-}
-
-#[derive(Clone, Copy, Debug)]
-enum Cause {
-    FailingDisk,
-    MuchIsMissing,
-    DeafToGroup(usize),
-}
-
 impl Placer {
     pub(crate) fn status(&self) -> Status {
         let (willing, (owned, held)) = (self.is_willing(), self.env.mirrors.counts());
-        let health = self.health.lock();
-        let hearing = health.groups.iter().map(|group| group.since.elapsed()).collect();
-        Status { willing, well_for: health.well_for(), hearing, owned, held }
+        Status { willing, leaving: self.is_leaving(), well_for: self.health.lock().well_for(), owned, held }
     }
 
-    fn is_willing(&self) -> bool {
-        let env = &self.env;
-        let unable =
-            env.stopping.is_cancelled() || env.store.stats().is_full || !self.enclave.knows_its_tenants();
-        !unable && !self.is_draining(&env.me.host)
+    pub(crate) fn is_willing(&self) -> bool {
+        let unable = self.is_leaving() || self.env.store.stats().is_full || !self.enclave.knows_its_tenants();
+        !unable && !self.is_draining(&self.env.me.host)
     }
 
-    pub(crate) async fn watch_own_health(self) {
-        let env = &self.env;
-        let mut offering: Option<tokio::task::JoinHandle<_>> = None;
+    /// For how long this host has heard a ledger group without a break.
+    pub(crate) fn heard_for(&self, group: usize) -> Duration {
+        let clock = self.liveness.lock().clock(Instant::now());
+        clock.saturating_sub(self.health.lock().groups[group].since)
+    }
+
+    /// Ticks the clocks and makes a heartbeat, for as long as the process runs.
+    pub(crate) async fn beat(self) {
+        let ledger = &self.env.ledger;
         loop {
-            sleep(TICK).await;
-            let unheard = (0..env.ledger.groups()).map(|group| env.ledger.last_heard(group).elapsed());
-            let willing = self.is_willing();
-            let deaf = self.health.lock().tick(unheard, willing);
-            if offering.as_ref().is_none_or(|task| task.is_finished()) {
-                let troubles = self.troubles(&deaf);
-                offering = (!troubles.is_empty()).then(|| tokio::spawn(self.clone().offer_all(troubles)));
+            let now = Instant::now();
+            let (clock, limit, misses) = {
+                let mut liveness = self.liveness.lock();
+                liveness.tick(now);
+                (liveness.clock(now), liveness.timeout(), liveness.misses(now))
+            };
+            let answered = (0..ledger.groups()).map(|group| ledger.last_heard(group));
+            let deaf = self.health.lock().hear(answered, clock, limit);
+            let mut conditions = BTreeSet::new();
+            let lasting = deaf.iter().filter(|(_, length)| *length >= LASTING);
+            conditions.extend(lasting.map(|(group, _)| Condition::CutOffFromLedger { group: *group }));
+            if self.health.lock().is_isolated {
+                conditions.insert(Condition::CutOffFromHosts);
             }
+            if self.hosts.lock().is_cloned(&self.env.me.host) {
+                conditions.insert(Condition::Cloned);
+            }
+            let is_well = conditions.is_empty() && self.is_willing();
+            self.health.lock().tick(is_well);
+            let lasting = misses.iter().filter(|(_, length)| *length >= LASTING);
+            conditions.extend(lasting.map(|(port, _)| Condition::Misses { host: port.host.clone() }));
+            self.env.set_conditions(conditions.into_iter().collect());
+            self.heartbeat.send_replace(Heartbeat {
+                run: self.env.me.run,
+                status: self.status(),
+                deaf,
+                misses,
+            });
+            sleep(HEARTBEAT).await;
         }
     }
 
-    fn troubles(&self, deaf: &BTreeSet<usize>) -> Vec<Trouble> {
-        let env = &self.env;
-        let served = |name| self.enclave.report_of(name).is_some_and(|report| report.state == State::Serving);
-        let faults = self
-            .health
-            .lock()
-            .faults
-            .iter()
-            .map(|(name, it)| (name.clone(), it.count, it.first))
-            .collect::<Vec<_>>();
-        let failing = faults.iter().filter(|(name, count, first)| {
-            *count >= DISK_FAULTS || (first.elapsed() > DISK_PATIENCE && !served(name))
-        });
-        let failing = failing.flat_map(|(name, ..)| env.mirrors.held(name));
-        let mut troubles: Vec<_> =
-            failing.map(|held| Trouble { head: held.head, cause: Cause::FailingDisk }).collect();
-        for head in env.mirrors.better_elsewhere() {
-            troubles.push(Trouble { head, cause: Cause::MuchIsMissing });
-        }
-        if !deaf.is_empty() {
-            for held in self.enclave.tenants().iter().flat_map(|tenant| env.mirrors.held(tenant.name())) {
-                let group = env.layout.group_of(&held.head.descriptor().name);
-                troubles.extend(
-                    deaf.get(&group).map(|_| Trouble { head: held.head, cause: Cause::DeafToGroup(group) }),
-                );
+    /// Asks the ledger, while this host misses all its neighbours, whether they are really down.
+    pub(crate) async fn watch_isolation(self) {
+        loop {
+            sleep(HEARTBEAT).await;
+            let (hosts, limit) = {
+                let liveness = self.liveness.lock();
+                (liveness.all_parted(&self.env.me.host, LASTING, Instant::now()), liveness.timeout())
+            };
+            let mut is_isolated = false;
+            if let Some(hosts) = hosts {
+                let silences = timeout(LASTING, self.env.ledger.host_silence(0, &hosts)).await;
+                is_isolated = silences.is_ok_and(|silences| silences.iter().any(|silence| *silence < limit));
             }
-        }
-        troubles.retain(|trouble| trouble.head.descriptor().owner.host == env.me.host);
-        troubles
-    }
-
-    async fn offer_all(self, troubles: Vec<Trouble>) {
-        let holders = troubles.iter().flat_map(|trouble| trouble.head.descriptor().holders().skip(1));
-        let statuses = self.statuses(holders.cloned().collect::<BTreeSet<_>>()).await;
-        futures::future::join_all(troubles.iter().map(|trouble| self.offer(trouble, &statuses))).await;
-    }
-
-    async fn offer(&self, trouble: &Trouble, statuses: &BTreeMap<HostName, Status>) {
-        let (descriptor, generation) = (trouble.head.descriptor(), trouble.head.generation());
-        let Some(_busy) = self.busy(&descriptor.name) else { return };
-        let fit = |status: &Status| match trouble.cause {
-            Cause::DeafToGroup(group) => status.hearing.get(group).is_some_and(|&hearing| hearing >= HEARING),
-            // A host whose own disk is failing would only hand the tenant back.
-            Cause::FailingDisk => status.willing && status.well_for >= FAULT_MEMORY,
-            Cause::MuchIsMissing => status.willing,
-        };
-        let holders = descriptor.holders().skip(1);
-        for holder in holders.filter(|&holder| statuses.get(holder).is_some_and(fit)) {
-            let (name, from) = (descriptor.name.clone(), Some(self.env.me.run));
-            let (placement, bar) =
-                (placement_after_loss(descriptor), descriptor.owner.run == self.env.me.run);
-            let request = Request::Adopt(Offer { name, generation, from, bar, placement, limit: None });
-            if let Some(Ok(head)) = self.ask_for_fence(holder, None, request, ADOPT_DEADLINE).await {
-                tracing::warn!(tenant = %descriptor.name, to = %holder, cause = ?trouble.cause, "handed over a tenant that cannot be served here");
-                return self.enclave.take_up(head);
-            }
+            self.health.lock().is_isolated = is_isolated;
         }
     }
 }

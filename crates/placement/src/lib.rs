@@ -1,7 +1,7 @@
 //! Which hosts own and mirror each tenant, decided with no master.
 //!
 //! Every change here is a fence, so the ledger settles any race, and a wrong guess about who is alive costs
-//! only time. Mirrors take over from a silent or isolated owner. Everything else is the owner's job: it hands over
+//! only time. Mirrors take over from an owner that is dead, hung or cut off. Everything else is the owner's job: it hands over
 //! what it cannot serve, replaces mirrors that stay away, and evens out load. `docs/mirrors.md` has the rules.
 
 mod balance;
@@ -10,34 +10,52 @@ mod choose;
 mod failover;
 mod handover;
 mod health;
-mod isolation;
+mod heartbeats;
+mod hosts;
+mod leave;
 mod leftovers;
+mod liveness;
+mod offers;
 mod restored;
+mod takeover;
 mod upkeep;
 
-use std::{collections::BTreeSet, ops::Deref, sync::Arc, time::Duration};
+use std::{
+    collections::BTreeSet,
+    ops::Deref,
+    sync::{Arc, atomic::AtomicBool},
+    time::Duration,
+};
 
 pub use choose::choose_mirrors;
 use keelbox_chain::{HostName, TenantName};
-use keelbox_ledger_client::HostInfo;
 use keelbox_seal::Role;
 use keelbox_wire::{Services, rpc};
 use parking_lot::Mutex;
 use prometheus_client::{metrics::counter::Counter, registry::Registry};
 use tokio::{
-    sync::broadcast::{self, error::RecvError},
+    sync::{
+        Notify,
+        broadcast::{self, error::RecvError},
+        watch,
+    },
     time::{Instant, sleep, timeout},
 };
 
-use self::{calls::Callers, health::Health};
 use keelbox_enclave::{Enclave, Env, Error, Event, ledger_out_of_reach};
+
+use self::{
+    calls::{Callers, Status},
+    health::Health,
+    hosts::Hosts,
+    liveness::{Heartbeat, Liveness, Opinion},
+    offers::DiskFaults,
+};
 
 /// How often the ledger is asked which hosts there are, and which are draining.
 const HOSTS_EVERY: Duration = Duration::from_secs(2);
 /// The list is read again for a new tenant if it is older than this.
 const HOSTS_FRESH: Duration = Duration::from_millis(100);
-/// A host that the ledger has not heard for this long is given no new copies.
-const ALIVE: Duration = Duration::from_secs(3);
 /// How long creating a tenant waits for enough hosts to make themselves known.
 const PICK_WAIT: Duration = Duration::from_secs(3);
 
@@ -49,9 +67,14 @@ pub struct Placer(Arc<Inner>);
 pub struct Inner {
     enclave: Enclave,
     env: Arc<Env>,
-    started: Instant,
+    liveness: Mutex<Liveness>,
+    /// Says that a neighbour's port has just closed.
+    news: Notify,
+    heartbeat: watch::Sender<Heartbeat>,
+    disk_faults: Mutex<DiskFaults>,
+    leaving: AtomicBool,
     health: Mutex<Health>,
-    hosts: Mutex<Vec<HostInfo>>,
+    hosts: Mutex<Hosts>,
     hosts_read_at: tokio::sync::Mutex<Option<Instant>>,
     callers: Callers,
     /// Tenants that a task is moving, claiming or amending.
@@ -73,7 +96,16 @@ impl Placer {
         let placer = Self(Arc::new(Inner {
             enclave: enclave.clone(),
             env: env.clone(),
-            started: Instant::now(),
+            liveness: Mutex::new(Liveness::new(Instant::now())),
+            news: Notify::new(),
+            heartbeat: watch::Sender::new(Heartbeat {
+                run: env.me.run,
+                status: Status::default(),
+                deaf: Vec::new(),
+                misses: Vec::new(),
+            }),
+            disk_faults: Mutex::default(),
+            leaving: false.into(),
             health: Mutex::new(Health::new(env.ledger.groups())),
             hosts: Mutex::default(),
             hosts_read_at: None.into(),
@@ -87,10 +119,16 @@ impl Placer {
             let placer = answering.clone();
             rpc::serve(link, move |request| placer.clone().answer(request))
         });
+        let beating = placer.clone();
+        services
+            .add(heartbeats::SERVICE, &[Role::Enclave], move |_, link| beating.clone().send_heartbeats(link));
+        tokio::spawn(placer.clone().beat());
         placer.background(placer.clone().follow_events(env.events()));
         placer.background(placer.clone().follow_hosts());
         placer.background(placer.clone().watch_owners());
-        placer.background(placer.clone().watch_own_health());
+        tokio::spawn(placer.clone().watch_neighbours());
+        placer.background(placer.clone().watch_isolation());
+        placer.background(placer.clone().offer_what_fails());
         placer.background(placer.clone().keep_up());
         placer.background(placer.clone().even_out());
         placer.background(placer.clone().clear_leftovers());
@@ -104,7 +142,10 @@ impl Placer {
     async fn follow_events(self, mut events: broadcast::Receiver<Event>) {
         loop {
             match events.recv().await {
-                Ok(Event::DiskFault(name)) => self.health.lock().note_disk_fault(&name),
+                Ok(Event::DiskFault(name)) => {
+                    self.health.lock().note_trouble();
+                    self.disk_faults.lock().note(name);
+                }
                 Ok(Event::OwnerUnreachable(head)) => self.alert_mirrors(&head),
                 Err(RecvError::Lagged(_)) => {}
                 Err(RecvError::Closed) => return,
@@ -112,17 +153,22 @@ impl Placer {
         }
     }
 
-    /// The hosts that may be given copies, by the last list from the ledger.
-    fn eligible(&self) -> Vec<HostName> {
-        let hosts = self.hosts.lock();
-        let eligible = hosts.iter().filter(|info| !info.draining && info.silence < ALIVE);
-        eligible.map(|info| info.owner.host.clone()).collect()
-    }
-
     /// By the last list from the ledger.
     pub fn is_draining(&self, host: &HostName) -> bool {
-        let hosts = self.hosts.lock();
-        hosts.binary_search_by(|info| info.owner.host.cmp(host)).is_ok_and(|at| hosts[at].draining)
+        self.hosts.lock().is_draining(host)
+    }
+
+    /// For how long a neighbour has been out of reach, if it is.
+    fn missed_for(&self, host: &HostName) -> Option<Duration> {
+        self.liveness.lock().opinion_of_host(host, Instant::now()).missed_for()
+    }
+
+    /// What a neighbour's last heartbeat said, if it is alive.
+    fn heard_status(&self, host: &HostName) -> Option<Status> {
+        match self.liveness.lock().opinion_of_host(host, Instant::now()) {
+            Opinion::Alive(heartbeat, _) => Some(heartbeat.status.clone()),
+            _ => None,
+        }
     }
 }
 
@@ -147,7 +193,8 @@ impl Placer {
         }
         loop {
             timeout(PICK_WAIT, self.read_hosts()).await.map_err(|_| ledger_out_of_reach())?;
-            let mirrors = choose_mirrors(&env.me.host, name, &self.eligible(), env.copies);
+            let mut mirrors = self.hosts.lock().preferred(&env.me, name);
+            mirrors.truncate(env.copies - 1);
             // With one mirror a write has its full promise, and the rest are added when hosts appear.
             let late = Instant::now() >= deadline;
             match mirrors.len() + 1 {
@@ -159,19 +206,22 @@ impl Placer {
     }
 
     async fn follow_hosts(self) {
+        // More often at first, as the other hosts may be starting too.
+        let mut pause = HOSTS_FRESH * 2;
         loop {
             self.read_hosts().await;
-            sleep(self.env.machine.jitter(HOSTS_EVERY)).await;
+            sleep(self.env.machine.jitter(pause)).await;
+            pause = (pause * 2).min(HOSTS_EVERY);
         }
     }
 
     /// Brings the list of hosts up to date. Callers that come together share one read.
     async fn read_hosts(&self) {
-        let placer = self;
-        let mut read_at = placer.hosts_read_at.lock().await;
+        let mut read_at = self.hosts_read_at.lock().await;
         if read_at.is_none_or(|at| at.elapsed() > HOSTS_FRESH) {
             let hosts = self.env.ledger.hosts().await;
-            (*placer.hosts.lock(), *read_at) = (hosts, Some(Instant::now()));
+            self.hosts.lock().update(&self.env.me, self.env.copies, hosts);
+            *read_at = Some(Instant::now());
         }
     }
 

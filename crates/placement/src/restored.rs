@@ -1,11 +1,11 @@
 //! The holders of a restored version. Like a commit, it is on a mirror before the ledger names it.
 
-use std::{collections::BTreeSet, time::Duration};
+use std::time::Duration;
 
 use keelbox_chain::{Descriptor, Head, HostName, Version};
 use keelbox_region::{Extent, Folder};
 
-use crate::choose::{preferred, replace_mirror, succeed};
+use crate::choose::{replace_mirror, succeed};
 use crate::{
     Placer,
     calls::{Request, Response},
@@ -31,12 +31,13 @@ impl Placer {
         if next.mirrors.is_empty() {
             return Ok(next);
         }
-        let mut spares = preferred(&env.me.host, &next.name, &self.eligible(), env.copies);
+        let mut spares = self.hosts.lock().preferred(&env.me, &next.name);
         spares.retain(|spare| !next.mirrors.contains(spare));
         let candidates = [next.mirrors.clone(), spares].concat();
-        let answering = self.statuses(BTreeSet::from_iter(candidates.clone())).await;
+        // Heartbeats show only that the way here is open.
+        let statuses = futures::future::join_all(candidates.iter().map(|host| self.ask_status(host))).await;
         let mut why = "no other host answers".to_owned();
-        for mirror in candidates.iter().filter(|&host| answering.contains_key(host)) {
+        for (mirror, _) in candidates.iter().zip(statuses).filter(|(_, status)| status.is_some()) {
             if let Err(error) = self.seed(mirror, head, folder, version, needs.clone()).await {
                 why = format!("{mirror} did not take the restored version: {error}");
                 continue;

@@ -15,19 +15,17 @@ use tokio::{
 };
 
 use crate::Placer;
-use crate::{
-    Busy,
-    calls::Status,
-    choose::{preferred, replace_mirror},
-    failover::placement_after_loss,
-};
+use crate::{Busy, calls::Status, choose::replace_mirror, failover::placement_after_loss};
 use keelbox_enclave::Error;
 
-const TICK: Duration = Duration::from_millis(500);
+const TICK: Duration = Duration::from_millis(250);
 /// A mirror that has been away for this long is replaced.
 const REBUILD_AFTER: Duration = Duration::from_secs(20);
 /// The same, when no mirror is left and writes are being turned away.
 const URGENT_REBUILD_AFTER: Duration = Duration::from_secs(4);
+/// The same, when no mirror is even heard. Mirrors that are only cut off from the owner take over sooner than this,
+/// which needs no copying.
+const LOST_MIRRORS: Duration = Duration::from_millis(1500);
 /// How long a host must have been well before it is given tenants that could stay where they are.
 pub(crate) const SETTLED: Duration = Duration::from_secs(10);
 /// A change that fails may have paused the tenant, so the next try waits.
@@ -43,6 +41,8 @@ struct Outlook<'a> {
     copies: usize,
     /// The owner is draining or out of disk.
     leaving: bool,
+    /// No mirror has been heard for [`LOST_MIRRORS`].
+    misses_all_mirrors: bool,
     is_draining: &'a dyn Fn(&HostName) -> bool,
     /// For how long a holder has taken no bytes.
     absence: &'a dyn Fn(&HostName) -> Duration,
@@ -63,6 +63,7 @@ fn needs(outlook: &Outlook) -> Vec<Need> {
     let Outlook { descriptor, progress, .. } = outlook;
     let patience = if progress.writable { REBUILD_AFTER } else { URGENT_REBUILD_AFTER };
     let lost = descriptor.mirrors.iter().find(|&mirror| (outlook.absence)(mirror) >= patience);
+    let lost = lost.or(descriptor.mirrors.first().filter(|_| outlook.misses_all_mirrors));
     let unwanted = lost.or_else(|| descriptor.mirrors.iter().find(|&mirror| (outlook.is_draining)(mirror)));
     let whole = descriptor.mirrors.iter().all(|mirror| progress.whole.contains(mirror));
     let needs = [
@@ -77,7 +78,6 @@ fn needs(outlook: &Outlook) -> Vec<Need> {
 
 /// One round of upkeep: who is fit, and how much more may be started.
 struct Round<'a> {
-    peers: Vec<HostName>,
     statuses: BTreeMap<HostName, Status>,
     handovers: &'a Arc<Semaphore>,
     amendments: usize,
@@ -115,6 +115,7 @@ impl Placer {
                     progress: &progress,
                     copies: env.copies,
                     leaving,
+                    misses_all_mirrors: self.misses_all_mirrors(descriptor),
                     is_draining: &|holder| self.is_draining(holder),
                     absence: &|holder| {
                         absences.get(&key(holder)).map_or(Duration::ZERO, |&(first, _)| now - first)
@@ -127,21 +128,28 @@ impl Placer {
             if wanting.is_empty() {
                 continue;
             }
-            let peers = crate::choose::peers(&env.me.host, &self.eligible(), env.copies);
+            let peers: Vec<_> = self.hosts.lock().peers().cloned().collect();
             let descriptors = wanting.iter().map(|(head, ..)| head.descriptor());
             let named = descriptors.flat_map(|it| it.mirrors.iter().chain(&it.placement.home));
             let statuses = self.statuses(named.chain(&peers).cloned().collect::<BTreeSet<_>>()).await;
-            let mut round = Round { peers, statuses, handovers: &handovers, amendments: 0 };
+            let mut round = Round { statuses, handovers: &handovers, amendments: 0 };
             for (head, progress, needs) in wanting {
                 needs.into_iter().find_map(|need| self.meet(&mut round, &head, &progress, need));
             }
         }
     }
 
+    fn misses_all_mirrors(&self, Descriptor { mirrors, .. }: &Descriptor) -> bool {
+        // One that has not been heard at all may be about to start, with the rest of the fleet.
+        let is_lost =
+            |mirror| self.missed_for(mirror) >= Some(LOST_MIRRORS) && self.liveness.lock().has_heard(mirror);
+        !mirrors.is_empty() && mirrors.iter().all(is_lost)
+    }
+
     /// Starts meeting a need. `None` means that no host is fit for it.
     fn meet(&self, round: &mut Round, head: &Head, progress: &Progress, need: Need) -> Option<()> {
         let descriptor = head.descriptor();
-        let mut spares = preferred(&self.env.me.host, &descriptor.name, &round.peers, self.env.copies);
+        let mut spares = self.hosts.lock().preferred(&self.env.me, &descriptor.name);
         spares.retain(|peer| round.is_willing(peer) && !descriptor.mirrors.contains(peer));
         // A former holder already has most of the bytes.
         spares.sort_by_key(|spare| !progress.whole.contains(spare));
@@ -205,7 +213,7 @@ impl Placer {
         head: &Head,
         edit: impl Fn(&mut Descriptor) -> Result<(), Error> + Send + Sync + 'static,
     ) {
-        if round.amendments < AMENDMENTS_PER_TICK
+        if (round.amendments < AMENDMENTS_PER_TICK || self.misses_all_mirrors(head.descriptor()))
             && let Some(busy) = self.busy(&head.descriptor().name)
         {
             round.amendments += 1;
@@ -222,13 +230,19 @@ impl Placer {
         edit: impl Fn(&mut Descriptor) -> Result<(), Error> + Send + Sync + 'static,
     ) {
         let generation = seen.generation();
-        let amended = self.enclave.amend(&busy.name, FenceKind::Boot, move |head, descriptor| {
+        let edit = move |head: &Head, descriptor: &mut Descriptor| {
             if head.generation() != generation {
                 return Err(Error::try_again("the tenant has booted since"));
             }
             edit(descriptor)
-        });
-        match amended.await {
+        };
+        // With no mirror to answer them, the writes under way would hold a drain up for seconds.
+        let amended = if self.misses_all_mirrors(seen.descriptor()) {
+            self.enclave.claim(&busy.name, None, edit).await
+        } else {
+            self.enclave.amend(&busy.name, FenceKind::Boot, edit).await
+        };
+        match amended {
             Ok(head) => {
                 let Descriptor { mirrors, former, .. } = head.descriptor();
                 tracing::info!(tenant = %busy.name, ?mirrors, ?former, "changed the holders");

@@ -109,7 +109,7 @@ pub async fn admit(
         None => enclave.tenant(&name).await.map_err(failure)?,
         Some(request) => match enclave.route(&name, Protocol::Records).await.map_err(failure)? {
             Route::Local(tenant) => tenant,
-            Route::Relay(owner) => {
+            Route::Relay(owner, _) => {
                 let answer = timeout(OWNER_ANSWER_LIMIT, Tunnel::open(owner, request)).await;
                 let lost = |error| {
                     Err(Reply::error(format_args!("TRYAGAIN the tenant's owner did not answer: {error}")))

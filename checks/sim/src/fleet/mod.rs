@@ -211,11 +211,11 @@ impl Fleet {
             };
             self.world.spawn(site, async move {
                 match keelbox_node::start(machine, config, &mut Registry::default()).await {
-                    Ok((enclave, _)) => {
+                    Ok((enclave, placer)) => {
                         while let Some(job) = inbox.recv().await {
                             job(&enclave);
                         }
-                        enclave.drain().await;
+                        placer.leave().await;
                     }
                     Err(error) => tracing::warn!(%error, "the enclave exits"),
                 }

@@ -112,7 +112,8 @@ fn a_host_that_reaches_no_other_restores_nothing_so_losing_it_refuses_nobody() {
         fleet.run_for(5000);
         fleet.destroy(hosts[0]);
         assert_eq!(keys(&mut fleet), ["record 0", "record 1", "record 2"]);
-        assert!(fleet.wait(restored).unwrap().unwrap_err().contains("too few copies"));
+        let error = fleet.wait(restored).unwrap().unwrap_err();
+        assert!(error.contains("too few copies"), "{error}");
     }
 }
 

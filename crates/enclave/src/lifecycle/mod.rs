@@ -8,10 +8,11 @@ mod phases;
 
 use std::{sync::Arc, time::Duration};
 
-use keelbox_chain::{Descriptor, FenceKind, Head, TenantId};
+use keelbox_chain::{Descriptor, FenceKind, Head};
+use keelbox_commit::Gate;
 use tokio::{
     sync::{mpsc, oneshot},
-    time::{Instant, sleep},
+    time::{Instant, sleep, timeout},
 };
 
 pub(crate) use self::orders::{Answer, Order};
@@ -28,6 +29,8 @@ const FIRST_BACKOFF: Duration = Duration::from_millis(20);
 const MAX_BACKOFF: Duration = Duration::from_secs(1);
 /// A generation that lasted this long was sound, so the back-off starts over.
 const SOUND_GENERATION: Duration = Duration::from_secs(3);
+/// How long an owner that has been replaced waits to hear the fate of its last anchors.
+const LAST_VERDICTS: Duration = Duration::from_millis(100);
 
 enum Next {
     /// Act on this head, or else on a fresh one.
@@ -49,8 +52,8 @@ pub(crate) struct Lifecycle {
     env: Arc<Env>,
     committer: Committer,
     orders: mpsc::UnboundedReceiver<Order>,
-    /// The tenant of this name that this process has served, if any.
-    served: Option<TenantId>,
+    /// The fence of the last generation that this process has served under this name.
+    served: Option<Head>,
     access: Option<Arc<Access>>,
     /// A live block was bad, so the root alone does not show that the right bytes are back.
     damaged: bool,
@@ -109,9 +112,14 @@ impl Lifecycle {
                 Some(None) => continue,
                 order => order.flatten(),
             };
-            let head = self.retire(&mut running).await;
+            let is_replaced = matches!(&order, Some(Order::Notice(seen)) if !self.is_mine(seen));
+            if is_replaced {
+                serving.fail(serving.fenced());
+            } else if matches!(order, Some(Order::Fence { claim: true, .. })) {
+                serving.fail(Error::try_again("too few copies: no mirror is answering"));
+            }
+            let head = self.retire(&mut running, is_replaced).await;
             return match order {
-                Some(Order::Notice(_)) => Next::Boot(None),
                 Some(order) => self.obey(order, head).await,
                 None if running.began.elapsed() < SOUND_GENERATION => self.retry(Duration::ZERO),
                 None => Next::Boot(None),
@@ -120,15 +128,22 @@ impl Lifecycle {
     }
 
     /// Waits for the generation's last replies. Returns its last record, if it is certain which that is.
-    async fn retire(&mut self, running: &mut Running) -> Option<Head> {
+    async fn retire(&mut self, running: &mut Running, is_replaced: bool) -> Option<Head> {
         let serving = &running.serving;
         let why =
             serving.replies.cause().map_or("starting the next generation".into(), |why| why.to_string());
         self.entry.phase.send_replace(self.entry.booting(why));
         serving.drain();
-        let drained = (&mut running.ended)
-            .await
-            .unwrap_or_else(|_| Err(Error::try_again("the enclave is shutting down")));
+        let limit = if is_replaced { LAST_VERDICTS } else { Duration::MAX };
+        let drained = match timeout(limit, &mut running.ended).await {
+            Ok(drained) => drained,
+            Err(_) => {
+                serving.replies.advance(Gate::abandon);
+                serving.drain();
+                (&mut running.ended).await
+            }
+        };
+        let drained = drained.unwrap_or_else(|_| Err(Error::try_again("the enclave is shutting down")));
         if drained.is_ok() {
             serving.shipper.level().await;
         }
@@ -203,12 +218,11 @@ impl Lifecycle {
 
     fn begin(&mut self, boot: Boot, head: Head, opened: keelbox_region::Opened) -> Result<Next, BootError> {
         let key = boot.key.signing_key();
-        let serving = Arc::new(boot.begin(head, opened, self.access.as_ref())?);
+        let serving = Arc::new(boot.begin(head.clone(), opened, self.access.as_ref())?);
         if !self.access.as_ref().is_some_and(|access| Arc::ptr_eq(access, &serving.access)) {
             self.close_sessions();
         }
-        (self.access, self.served, self.damaged) =
-            (Some(serving.access.clone()), Some(serving.tenant), false);
+        (self.access, self.served, self.damaged) = (Some(serving.access.clone()), Some(head), false);
         let ended = self.committer.run(serving.clone(), key);
         tokio::spawn(serving.retired.clone().run_until_cancelled_owned(crate::chores::run(serving.clone())));
         tokio::spawn(serving.retired.clone().run_until_cancelled_owned(crate::scrub::run(serving.clone())));
@@ -219,7 +233,8 @@ impl Lifecycle {
 
     fn is_mine(&self, head: &Head) -> bool {
         let (owner, me) = (&head.descriptor().owner, &self.env.me);
-        owner.run == me.run || (owner.host == me.host && self.served != Some(head.tenant()))
+        owner.run == me.run
+            || (owner.host == me.host && self.served.as_ref().map(Head::tenant) != Some(head.tenant()))
     }
 
     async fn head(&self, known: Option<Head>) -> Result<Head, Error> {

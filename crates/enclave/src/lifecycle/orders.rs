@@ -21,7 +21,7 @@ pub(crate) enum Order {
     /// A head that somebody read, at some time.
     Notice(Head),
     /// Fence, with an edited descriptor. Unless `claim` is set, only if this enclave is the owner.
-    Fence { kind: FenceKind, claim: bool, edit: Edit, answer: Answer },
+    Fence { kind: FenceKind, claim: bool, newest: Option<Head>, edit: Edit, answer: Answer },
     /// Append this very fence: a creation or a restore.
     Publish { fence: Record, answer: Answer },
     /// Drain, and wait to hear how the handover went.
@@ -34,8 +34,8 @@ impl Lifecycle {
         let head = serving.head.lock().clone();
         let (answer, error) = match order {
             Order::Notice(seen) if !supersedes(&seen, &head) => return None,
-            Order::Fence { kind, claim, edit, answer } => match edited(&self.env, &head, &edit) {
-                Ok(_) => return Some(Order::Fence { kind, claim, edit, answer }),
+            Order::Fence { kind, claim, newest, edit, answer } => match edited(&self.env, &head, &edit) {
+                Ok(_) => return Some(Order::Fence { kind, claim, newest, edit, answer }),
                 Err(error) => (answer, error),
             },
             Order::Publish { fence, answer } if head.admits(&fence).is_err() => {
@@ -51,8 +51,8 @@ impl Lifecycle {
     pub(super) async fn obey(&mut self, order: Order, head: Option<Head>) -> Next {
         let (answer, result) = match order {
             Order::Notice(head) => return self.notice(head),
-            Order::Fence { kind, claim, edit, answer } => {
-                (answer, self.fence(head, kind, claim, &edit).await)
+            Order::Fence { kind, claim, newest, edit, answer } => {
+                (answer, self.fence(head.or(newest), kind, claim, &edit).await)
             }
             Order::Publish { fence, answer } => (answer, self.publish(fence).await),
             Order::Release { answer, outcome } => {
@@ -67,9 +67,13 @@ impl Lifecycle {
         next
     }
 
-    /// A noticed head may be old. Only a first boot trusts it, since its fence will find out.
+    /// A noticed head may be old. A first boot trusts it, since its fence will find out. So does an owner that it
+    /// shows to have been replaced, which may have no way to the ledger.
     fn notice(&mut self, head: Head) -> Next {
-        Next::Boot(Some(head).filter(|head| self.served.is_none() && self.is_mine(head)))
+        let is_replaced =
+            self.served.as_ref().is_some_and(|ours| supersedes(&head, ours)) && !self.is_mine(&head);
+        let is_first = self.served.is_none() && self.is_mine(&head);
+        Next::Boot((is_first || is_replaced).then_some(head))
     }
 
     async fn fence(

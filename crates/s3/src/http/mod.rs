@@ -159,10 +159,10 @@ impl Connection {
                     drop(head);
                     return Ok(local::answer(session, request, claim, body, id, kept).await);
                 }
-                Route::Relay(_) if kept.payer.client.is_relayed() => {
+                Route::Relay(..) if kept.payer.client.is_relayed() => {
                     return Err(unavailable("TRYAGAIN", "the tenant has just moved to another host").into());
                 }
-                Route::Relay(stream) => Relay::over(stream, self.enclave.share(&name), name).await?,
+                Route::Relay(stream, _) => Relay::over(stream, self.enclave.share(&name), name).await?,
             },
         };
         drop((request, claim));

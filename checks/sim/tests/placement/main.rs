@@ -2,9 +2,11 @@
 //!
 //! Every story ends with the same checks as a random seed.
 
+mod failover;
+
 use std::path::Path;
 
-use keelbox_chain::{Head, TenantName};
+use keelbox_chain::{Head, Owner, RunId, TenantName};
 use keelbox_enclave::{Error, State};
 use keelbox_machine::memory::{Faults, Snapshot};
 use keelbox_placement::choose_mirrors;
@@ -12,13 +14,23 @@ use keelbox_sim::{
     Fleet, Request, Shape,
     world::{Millis, Site},
 };
+use tracing_subscriber::EnvFilter;
 
 const SECOND: Millis = 1000;
 
 /// Plays `story` on a fleet in which every tenant has been written to. Tenant `n` starts on host `n`.
 fn play(hosts: usize, copies: usize, tenants: usize, story: impl Fn(&mut Fleet, &[Site])) {
+    play_seed(1, hosts, copies, tenants, story);
+}
+
+fn play_seed(seed: u64, hosts: usize, copies: usize, tenants: usize, story: impl Fn(&mut Fleet, &[Site])) {
     let shape = Shape { hosts, copies, tenants, clients: 1, think: 400, ..Shape::default() };
-    let mut fleet = Fleet::start(1, shape);
+    // With RUST_LOG=info, a story that fails shows what each process did.
+    if let Ok(filter) = EnvFilter::try_from_default_env() {
+        let _ =
+            tracing_subscriber::fmt().with_env_filter(filter).without_time().with_test_writer().try_init();
+    }
+    let mut fleet = Fleet::start(seed, shape);
     for tenant in 0..tenants {
         write(&mut fleet, tenant);
     }
@@ -53,6 +65,11 @@ fn segments(fleet: &Fleet, host: Site) -> usize {
     fleet.world.disk(host).files(Path::new("/disk/tenants")).len()
 }
 
+fn holders(head: &Head) -> String {
+    let (generation, it) = (head.generation().number, head.descriptor());
+    format!("{} {generation}: {} {:?} {:?}", it.name, it.owner.address, it.mirrors, it.former)
+}
+
 /// Runs until `holds`, and returns how long that took.
 #[track_caller]
 fn until(fleet: &mut Fleet, mut holds: impl FnMut(&mut Fleet) -> bool) -> Millis {
@@ -61,7 +78,7 @@ fn until(fleet: &mut Fleet, mut holds: impl FnMut(&mut Fleet) -> bool) -> Millis
         fleet.run_for(50);
         holds(fleet)
     });
-    assert!(held, "it never happened: {:#?}", heads(fleet).iter().map(Head::descriptor).collect::<Vec<_>>());
+    assert!(held, "it never happened: {:#?}", Vec::from_iter(heads(fleet).iter().map(holders)));
     fleet.world.now() - began
 }
 
@@ -131,7 +148,7 @@ fn a_host_that_wakes_from_a_hang_is_not_handed_its_tenants_until_it_has_been_wel
 #[test]
 fn partitions_between_hosts_elections_and_a_ledger_outage_move_nothing() {
     play(3, 3, 3, |fleet, hosts| {
-        cut_both_ways(fleet, hosts[0], hosts);
+        hosts.iter().for_each(|&host| cut_both_ways(fleet, host, hosts));
         fleet.run_for(6 * SECOND);
         assert!(matches!(fleet.ask(hosts[0], 0, Request::Put(0)), Err(Error::TryAgain(_))));
         fleet.world.net.mend_all();
@@ -158,7 +175,7 @@ fn an_owner_that_reaches_the_ledger_and_no_host_loses_its_tenants_until_it_is_ba
             } else {
                 cut_both_ways(fleet, hosts[0], hosts);
             }
-            assert!(loses_its_tenants(fleet, hosts[0]) < if copies == 3 { 15 } else { 20 } * SECOND);
+            assert!(loses_its_tenants(fleet, hosts[0]) < if copies == 3 { 2 } else { 3 } * SECOND);
             // The isolated host misses every owner, and must take nothing for that.
             for _ in 0..30 {
                 fleet.run_for(SECOND);
@@ -403,13 +420,17 @@ fn a_tenant_made_just_after_a_host_starts_may_be_mirrored_there() {
         fleet.run_for(6 * SECOND);
         fleet.restart(hosts[3]);
         fleet.run_for(SECOND / 4);
-        let all: Vec<_> = hosts.iter().map(|&host| fleet.host_name(host)).collect();
+        let all: Vec<_> = hosts
+            .iter()
+            .map(|&host| fleet.host_name(host))
+            .map(|host| Owner { address: format!("{host}:1"), host, run: RunId([0; 16]) })
+            .collect();
         for number in 0..9 {
             let (name, host): (TenantName, _) =
                 (format!("t{number}").parse().unwrap(), all[number % 3].clone());
             let expected = choose_mirrors(&host, &name, &all, 3);
             let created =
-                fleet.administer(async move |admin| admin.create(&name, 1 << 20, Some(&host)).await);
+                fleet.administer(async move |admin| admin.create(&name, 1 << 20, Some(&host.host)).await);
             fleet.wait(created).unwrap().unwrap();
             assert_eq!(heads(fleet)[number].descriptor().mirrors, expected);
         }

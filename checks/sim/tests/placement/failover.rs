@@ -1,0 +1,233 @@
+//! How soon tenants are back after each fault of a host, and the faults that must move none. Times are simulated.
+
+use keelbox_enclave::Condition;
+use keelbox_machine::memory::Loss;
+use keelbox_sim::{
+    Fleet, Request,
+    world::{Millis, Site},
+};
+use rand::Rng;
+
+use crate::{SECOND, cut_both_ways, generations, loses_its_tenants, owner, play_seed, until, write};
+
+/// Plays `story` under several schedules, on hosts that own two tenants each.
+fn play(hosts: usize, story: impl Fn(&mut Fleet, &[Site])) {
+    (1..=3).for_each(|seed| play_seed(seed, hosts, 3, 2 * hosts, &story));
+}
+
+#[track_caller]
+fn within(limit: Millis, took: Millis) {
+    assert!(took <= limit, "it took {took} ms");
+}
+
+fn conditions(fleet: &mut Fleet, host: Site) -> Vec<Condition> {
+    let conditions = fleet.in_enclave(host, async |enclave| enclave.env().conditions());
+    fleet.wait(conditions).flatten().unwrap()
+}
+
+/// Checks that every tenant stays with its first owner for this long. One that moved would not be back so soon.
+#[track_caller]
+fn nothing_moves(fleet: &mut Fleet, hosts: &[Site], seconds: u32) {
+    for _ in 0..seconds {
+        let owners = Vec::from_iter((0..2 * hosts.len()).map(|tenant| owner(fleet, tenant)));
+        assert_eq!(owners, [hosts, hosts].concat());
+        fleet.run_for(SECOND);
+    }
+}
+
+#[test]
+fn a_killed_host_is_replaced_without_waiting_for_a_timeout() {
+    play(3, |fleet, hosts| {
+        fleet.world.kill(hosts[0]);
+        within(400, loses_its_tenants(fleet, hosts[0]));
+        fleet.run_for(SECOND);
+        assert_eq!(conditions(fleet, hosts[1]), [Condition::Misses { host: fleet.host_name(hosts[0]) }]);
+    });
+}
+
+#[test]
+fn a_host_that_hangs_or_loses_power_is_replaced_within_a_second() {
+    for hangs in [false, true] {
+        play(3, |fleet, hosts| {
+            if hangs {
+                fleet.world.pause(hosts[0])
+            } else {
+                fleet.world.cut_power(hosts[0], Loss::All)
+            }
+            within(SECOND, loses_its_tenants(fleet, hosts[0]));
+            fleet.world.resume(hosts[0], true);
+        });
+    }
+}
+
+#[test]
+fn a_clone_does_not_delay_a_failover_whichever_of_the_two_hangs() {
+    for clone_wins in [false, true] {
+        play(3, |fleet, hosts| {
+            let clone = fleet.start_clone(hosts[0], None);
+            fleet.run_for(4 * SECOND);
+            if !clone_wins {
+                fleet.restart(hosts[0]);
+                fleet.run_for(4 * SECOND);
+            }
+            let (hung, twin) = if clone_wins { (clone, hosts[0]) } else { (hosts[0], clone) };
+            assert!(
+                [hung, hosts[1]]
+                    .iter()
+                    .all(|&site| conditions(fleet, site).contains(&Condition::Cloned) == (site == hung))
+            );
+            fleet.world.pause(hung);
+            let takes_a_write = |fleet: &mut Fleet, site| fleet.ask(site, 0, Request::Put(0)).is_ok();
+            within(
+                SECOND,
+                until(fleet, |fleet| {
+                    [twin, hosts[1], hosts[2]].into_iter().any(|it| takes_a_write(fleet, it))
+                }),
+            );
+            fleet.world.resume(hung, true);
+        });
+    }
+}
+
+#[test]
+fn the_last_holder_takes_over_with_a_spare_when_the_owner_and_a_mirror_lose_power() {
+    for lost in 0..2 {
+        play(4, |fleet, hosts| {
+            let mirror = fleet.head(0).unwrap().descriptor().mirrors[lost].clone();
+            for host in [hosts[0], fleet.site_of(&mirror).unwrap()] {
+                fleet.world.cut_power(host, Loss::All);
+            }
+            within(1500, until(fleet, |fleet| owner(fleet, 0) != hosts[0]) + write(fleet, 0));
+        });
+    }
+}
+
+#[test]
+fn an_owner_that_loses_both_mirrors_turns_to_a_spare() {
+    play(4, |fleet, hosts| {
+        for mirror in fleet.head(0).unwrap().descriptor().mirrors.clone() {
+            fleet.world.cut_power(fleet.site_of(&mirror).unwrap(), Loss::All);
+        }
+        let before = generations(fleet)[0];
+        within(3 * SECOND, until(fleet, |fleet| generations(fleet)[0] > before) + write(fleet, 0));
+        assert_eq!(owner(fleet, 0), hosts[0]);
+    });
+}
+
+#[test]
+fn a_host_that_is_cut_off_in_any_direction_loses_its_tenants_and_knows_it() {
+    for from_ledger in [false, true] {
+        for (out, back) in [(true, true), (true, false), (false, true)] {
+            play(3, |fleet, hosts| {
+                for &other in if from_ledger { &fleet.replicas } else { &hosts[1..] } {
+                    let ways = [out.then_some((hosts[0], other)), back.then_some((other, hosts[0]))];
+                    ways.into_iter().flatten().for_each(|(from, to)| fleet.world.net.cut(from, to));
+                }
+                within(2 * SECOND, loses_its_tenants(fleet, hosts[0]));
+                fleet.run_for(SECOND / 2);
+                let left = fleet.in_enclave(hosts[0], async |enclave| enclave.report().len());
+                assert_eq!(fleet.wait(left), Some(Some(0)), "it still keeps clients waiting");
+                let condition = if from_ledger {
+                    Condition::CutOffFromLedger { group: 0 }
+                } else {
+                    Condition::CutOffFromHosts
+                };
+                within(3 * SECOND, until(fleet, |fleet| conditions(fleet, hosts[0]).contains(&condition)));
+                fleet.world.net.mend_all();
+                until(fleet, |fleet| conditions(fleet, hosts[0]).is_empty());
+                fleet.run_for(2 * SECOND);
+                assert_eq!([1, 2].map(|tenant| owner(fleet, tenant)), hosts[1..]);
+            });
+        }
+    }
+}
+
+#[test]
+fn a_host_that_is_stopped_hands_its_tenants_over_and_leaves_no_write_in_doubt() {
+    play(3, |fleet, hosts| {
+        for (tenant, &host) in hosts.iter().enumerate() {
+            let writes: Vec<_> = (0..40).map(|_| fleet.send(host, tenant, Request::Put(0))).collect();
+            fleet.drain(host);
+            within(SECOND, until(fleet, |fleet| !fleet.world.is_up(host)));
+            assert_ne!(owner(fleet, tenant), host);
+            writes.into_iter().for_each(|write| assert_eq!(fleet.answer(write), Ok(())));
+            fleet.restart(host);
+            fleet.run_for(2 * SECOND);
+        }
+    });
+}
+
+#[test]
+fn a_fleet_that_is_stopped_or_killed_and_started_again_moves_nothing() {
+    for is_killed in [false, true] {
+        play(4, |fleet, hosts| {
+            for &host in hosts {
+                if is_killed {
+                    fleet.world.kill(host)
+                } else {
+                    fleet.drain(host)
+                }
+                fleet.run_for(15);
+            }
+            fleet.run_for(2 * SECOND);
+            for &host in hosts {
+                fleet.restart(host);
+                fleet.run_for(SECOND);
+            }
+            nothing_moves(fleet, hosts, 3);
+        });
+    }
+}
+
+#[test]
+fn a_host_that_is_killed_and_started_at_once_keeps_its_tenants() {
+    play(3, |fleet, hosts| {
+        fleet.world.kill(hosts[0]);
+        fleet.run_for(20);
+        fleet.restart(hosts[0]);
+        nothing_moves(fleet, hosts, 7);
+    });
+}
+
+#[test]
+fn an_outage_that_ends_for_one_host_after_another_moves_nothing() {
+    for is_total in [false, true] {
+        play(3, |fleet, hosts| {
+            let others = if is_total { fleet.sites() } else { fleet.replicas.clone() };
+            hosts.iter().for_each(|&host| cut_both_ways(fleet, host, &others));
+            fleet.run_for(10 * SECOND);
+            for (mended, &host) in hosts.iter().enumerate() {
+                for &other in fleet.replicas.iter().chain(&hosts[..mended]) {
+                    fleet.world.net.mend(host, other);
+                    fleet.world.net.mend(other, host);
+                }
+                fleet.run_for(2500);
+            }
+            nothing_moves(fleet, hosts, 3);
+        });
+    }
+}
+
+/// Every node stalls again and again, for up to twice the time-out of a healthy fleet.
+#[test]
+fn a_fleet_that_is_short_of_processor_moves_nothing() {
+    play(4, |fleet, hosts| {
+        let sites = fleet.sites();
+        for round in 0..90 {
+            let longest = (200 + 20 * round).min(800);
+            let mut stalls: Vec<_> =
+                sites.iter().map(|&site| (fleet.world.rng.random_range(1..longest), site)).collect();
+            stalls.sort_unstable();
+            sites.iter().for_each(|&site| fleet.world.pause(site));
+            let began = fleet.world.now();
+            for (length, site) in stalls {
+                fleet.run_for(began + length - fleet.world.now());
+                fleet.world.resume(site, true);
+            }
+            fleet.run_for(100);
+            if round % 10 == 9 {
+                nothing_moves(fleet, hosts, 1);
+            }
+        }
+    });
+}

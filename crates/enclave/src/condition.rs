@@ -1,0 +1,52 @@
+//! Lasting trouble of a whole host, which `status`, `/health` and the metrics name.
+
+use std::fmt;
+
+use keelbox_chain::HostName;
+use serde::{Deserialize, Serialize};
+
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Condition {
+    /// It reaches none of its neighbours, though the ledger hears them.
+    CutOffFromHosts,
+    CutOffFromLedger {
+        group: usize,
+    },
+    /// Its disk is far slower than its neighbours'.
+    SlowDisk,
+    /// Another process runs with this host's identity.
+    Cloned,
+    /// It does not hear this neighbour.
+    Misses {
+        host: HostName,
+    },
+}
+
+impl Condition {
+    /// Every value of [`kind`](Self::kind).
+    pub const KINDS: [&str; 5] =
+        ["cut-off-from-hosts", "cut-off-from-ledger", "slow-disk", "cloned", "misses-host"];
+
+    /// Its name in metrics and JSON.
+    pub fn kind(&self) -> &'static str {
+        Self::KINDS[match self {
+            Self::CutOffFromHosts => 0,
+            Self::CutOffFromLedger { .. } => 1,
+            Self::SlowDisk => 2,
+            Self::Cloned => 3,
+            Self::Misses { .. } => 4,
+        }]
+    }
+}
+
+impl fmt::Display for Condition {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        match self {
+            Self::CutOffFromHosts => f.write_str("cut off from the other hosts"),
+            Self::CutOffFromLedger { group } => write!(f, "cut off from ledger group {group}"),
+            Self::SlowDisk => f.write_str("its disk is slow"),
+            Self::Cloned => f.write_str("a clone of it is running"),
+            Self::Misses { host } => write!(f, "does not hear {host}"),
+        }
+    }
+}

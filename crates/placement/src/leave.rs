@@ -1,0 +1,77 @@
+//! Stopping a host without stopping its tenants: each is handed to a mirror first.
+
+use std::{sync::atomic::Ordering::Relaxed, time::Duration};
+
+use futures::future::join_all;
+use keelbox_chain::{Descriptor, Head, HostName};
+use tokio::time::{Instant, sleep, timeout};
+
+use crate::{Placer, calls::Status, failover::placement_after_loss, liveness::Opinion};
+
+/// When a whole fleet is stopped, its hosts are told at nearly the same time. By now they all refuse tenants.
+const SIGNAL_SPREAD: Duration = Duration::from_millis(100);
+/// A tenant that has not been taken by then is stopped with the host.
+const DEADLINE: Duration = Duration::from_secs(3);
+const NEIGHBOURS_DEADLINE: Duration = Duration::from_secs(1);
+const POLL: Duration = Duration::from_millis(10);
+
+impl Placer {
+    /// Hands over the tenants that another host can take, and then drains the enclave.
+    pub async fn leave(&self) {
+        self.leaving.store(true, Relaxed);
+        self.heartbeat
+            .send_modify(|heartbeat| (heartbeat.status.willing, heartbeat.status.leaving) = (false, true));
+        if self.env.copies > 1 {
+            sleep(SIGNAL_SPREAD).await;
+            let shipped = self.env.mirrors.shipped();
+            let _ = timeout(DEADLINE, join_all(shipped.iter().map(|(head, _)| self.pass_on(head)))).await;
+        }
+        self.enclave.stop_serving().await;
+        // A neighbour that is stopping too needs this host as a mirror for its last writes.
+        let began = Instant::now();
+        while began.elapsed() < NEIGHBOURS_DEADLINE && self.is_a_neighbour_draining() {
+            sleep(POLL).await;
+        }
+        self.enclave.drain().await;
+    }
+
+    fn is_a_neighbour_draining(&self) -> bool {
+        let is_draining = |it: &Status| it.leaving && it.owned > 0;
+        let liveness = self.liveness.lock();
+        liveness
+            .opinions(Instant::now())
+            .any(|(_, it)| matches!(it, Opinion::Alive(it, _) if is_draining(&it.status)))
+    }
+
+    pub(crate) fn is_leaving(&self) -> bool {
+        self.leaving.load(Relaxed) || self.env.stopping.is_cancelled()
+    }
+
+    async fn pass_on(&self, head: &Head) -> Option<()> {
+        let name = &head.descriptor().name;
+        let busy = loop {
+            match self.busy(name) {
+                Some(busy) => break busy,
+                None => sleep(POLL).await,
+            }
+        };
+        let (head, progress) = self.enclave.known(name)?.served().await.ok()?;
+        let descriptor = head.descriptor();
+        for heir in heirs(descriptor).filter(|heir| progress.whole.contains(heir)) {
+            if self.heard_status(heir).is_some_and(|status| status.willing) {
+                match self.hand_over(&busy, heir, placement_after_loss(descriptor), None).await {
+                    Ok(_) => break,
+                    Err(error) => tracing::debug!(tenant = %name, %heir, %error, "could not hand over"),
+                }
+            }
+        }
+        Some(())
+    }
+}
+
+/// The mirrors, with the tenant's home first if it is one of them.
+fn heirs(descriptor: &Descriptor) -> impl Iterator<Item = &HostName> {
+    let mut mirrors = Vec::from_iter(&descriptor.mirrors);
+    mirrors.sort_by_key(|mirror| Some(*mirror) != descriptor.placement.home.as_ref());
+    mirrors.into_iter()
+}

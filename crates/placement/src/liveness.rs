@@ -1,0 +1,282 @@
+//! What this host makes of its neighbours' heartbeats. No I/O.
+//!
+//! Silence is counted only while this process is really listening, so its own pause makes nobody look dead. The
+//! time-out follows the longest gaps that live hosts have lately shown, so a starved machine or a lossy network
+//! stretches it. Nothing here decides safety: a wrong guess costs a fence.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
+
+use keelbox_chain::{HostName, Owner, RunId};
+use serde::{Deserialize, Serialize};
+use tokio::time::Instant;
+
+use crate::calls::Status;
+
+/// How often a host tells its watchers how it is, and the clock of this module ticks.
+pub(crate) const HEARTBEAT: Duration = Duration::from_millis(100);
+/// The least and the most silence that counts as a hang. The least outlasts one lost packet's retransmission.
+const TIMEOUT: (Duration, Duration) = (Duration::from_millis(400), Duration::from_secs(5));
+/// A gap of more than this many time-outs was an outage, and says nothing of how late a live host can be.
+const OUTAGE_TIMEOUTS: u32 = 4;
+/// The longest gap is forgotten by one part in this many each tick, which halves it in 20 s.
+const GAP_MEMORY_TICKS: u32 = 300;
+
+/// A port of a host. A clone has the same name and another address.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) struct Endpoint {
+    pub host: HostName,
+    pub address: String,
+}
+
+impl From<&Owner> for Endpoint {
+    fn from(owner: &Owner) -> Self {
+        Self { host: owner.host.clone(), address: owner.address.clone() }
+    }
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Heartbeat {
+    pub run: RunId,
+    pub status: Status,
+    /// The ledger groups that have stopped answering it, and for how long.
+    pub deaf: Vec<(usize, Duration)>,
+    /// The neighbours that it has stopped hearing, and for how long.
+    pub misses: Vec<(Endpoint, Duration)>,
+}
+
+impl Heartbeat {
+    /// For how long the sender has missed `host`, if it has.
+    pub fn missed(&self, host: &HostName) -> Option<Duration> {
+        self.misses.iter().find(|(port, _)| port.host == *host).map(|(_, length)| *length)
+    }
+}
+
+#[derive(Clone, Copy, Debug)]
+pub(crate) enum Opinion<'a> {
+    /// This run has been heard without a break for this long.
+    Alive(&'a Heartbeat, Duration),
+    /// It has been watched for less than the time-out, and not heard.
+    Unknown,
+    /// Nothing has come for this long, which is past the time-out.
+    Silent(Duration),
+    /// Its port has been refusing connections for this long.
+    Closed(Duration),
+}
+
+impl Opinion<'_> {
+    /// For how long the neighbour has been out of reach, if it is.
+    pub fn missed_for(self) -> Option<Duration> {
+        match self {
+            Self::Silent(length) | Self::Closed(length) => Some(length),
+            Self::Alive(..) | Self::Unknown => None,
+        }
+    }
+}
+
+/// Times are on the listening clock.
+struct Neighbour {
+    last: Option<Heartbeat>,
+    /// When it was last heard, or else first watched.
+    heard_at: Duration,
+    alive_since: Duration,
+    closed_since: Option<Duration>,
+}
+
+pub(crate) struct Liveness {
+    /// The listening clock, as of the last tick.
+    listened: Duration,
+    ticked: Instant,
+    longest_gap: Duration,
+    neighbours: BTreeMap<Endpoint, Neighbour>,
+}
+
+impl Liveness {
+    pub fn new(now: Instant) -> Self {
+        Self {
+            listened: Duration::ZERO,
+            ticked: now,
+            longest_gap: Duration::ZERO,
+            neighbours: BTreeMap::new(),
+        }
+    }
+
+    /// The time for which this process has been listening. A late tick adds little.
+    pub fn clock(&self, now: Instant) -> Duration {
+        self.listened + (now - self.ticked).min(HEARTBEAT * 3 / 2)
+    }
+
+    pub fn tick(&mut self, now: Instant) {
+        self.longest_gap -= self.longest_gap / GAP_MEMORY_TICKS;
+        // If this process runs late, so do others on a machine like it.
+        self.note_gap(now - self.ticked);
+        (self.listened, self.ticked) = (self.clock(now), now);
+    }
+
+    pub fn timeout(&self) -> Duration {
+        (self.longest_gap * 2).clamp(TIMEOUT.0, TIMEOUT.1)
+    }
+
+    fn note_gap(&mut self, gap: Duration) {
+        if gap < self.timeout() * OUTAGE_TIMEOUTS {
+            self.longest_gap = self.longest_gap.max(gap);
+        }
+    }
+
+    /// Keeps track of exactly these neighbours.
+    pub fn watch(&mut self, endpoints: &BTreeSet<Endpoint>, now: Instant) {
+        let at = self.clock(now);
+        self.neighbours.retain(|endpoint, _| endpoints.contains(endpoint));
+        for endpoint in endpoints {
+            let new = Neighbour { last: None, heard_at: at, alive_since: at, closed_since: None };
+            self.neighbours.entry(endpoint.clone()).or_insert(new);
+        }
+    }
+
+    pub fn heard(&mut self, from: &Endpoint, heartbeat: Heartbeat, now: Instant) {
+        let (at, timeout) = (self.clock(now), self.timeout());
+        let Some(neighbour) = self.neighbours.get_mut(from) else { return };
+        let gap = at.saturating_sub(std::mem::replace(&mut neighbour.heard_at, at));
+        let run = heartbeat.run;
+        let is_same_run = neighbour.last.replace(heartbeat).is_some_and(|last| last.run == run);
+        if neighbour.closed_since.take().is_some() || !is_same_run || gap >= timeout {
+            neighbour.alive_since = at;
+        }
+        if is_same_run {
+            self.note_gap(gap);
+        }
+    }
+
+    /// A dial was turned away. Returns whether that is news.
+    pub fn refused(&mut self, by: &Endpoint, now: Instant) -> bool {
+        let at = self.clock(now);
+        self.neighbours.get_mut(by).is_some_and(|neighbour| *neighbour.closed_since.get_or_insert(at) == at)
+    }
+
+    pub fn opinion(&self, of: &Endpoint, now: Instant) -> Opinion<'_> {
+        let (at, Some(neighbour)) = (self.clock(now), self.neighbours.get(of)) else {
+            return Opinion::Unknown;
+        };
+        match (neighbour.closed_since, &neighbour.last) {
+            (Some(since), _) => Opinion::Closed(at.saturating_sub(since)),
+            _ if at.saturating_sub(neighbour.heard_at) >= self.timeout() => {
+                Opinion::Silent(at.saturating_sub(neighbour.heard_at))
+            }
+            (_, Some(heartbeat)) => Opinion::Alive(heartbeat, at.saturating_sub(neighbour.alive_since)),
+            (_, None) => Opinion::Unknown,
+        }
+    }
+
+    /// The opinion of a host's port that is alive, or else of any.
+    pub fn opinion_of_host(&self, host: &HostName, now: Instant) -> Opinion<'_> {
+        let ports = self.neighbours.keys().filter(|endpoint| endpoint.host == *host);
+        let opinions = ports.map(|endpoint| self.opinion(endpoint, now));
+        opinions.min_by_key(|opinion| opinion.missed_for()).unwrap_or(Opinion::Unknown)
+    }
+
+    pub fn opinions(&self, now: Instant) -> impl Iterator<Item = (&Endpoint, Opinion<'_>)> {
+        self.neighbours.keys().map(move |endpoint| (endpoint, self.opinion(endpoint, now)))
+    }
+
+    /// Whether this process has ever heard that host.
+    pub fn has_heard(&self, host: &HostName) -> bool {
+        self.neighbours.iter().any(|(port, neighbour)| port.host == *host && neighbour.last.is_some())
+    }
+
+    pub fn misses(&self, now: Instant) -> Vec<(Endpoint, Duration)> {
+        self.opinions(now).filter_map(|(endpoint, it)| Some((endpoint.clone(), it.missed_for()?))).collect()
+    }
+
+    /// The neighbours, if for `at_least` each has either been out of reach or said that `me` is.
+    pub fn all_parted(&self, me: &HostName, at_least: Duration, now: Instant) -> Option<Vec<HostName>> {
+        let parted = |(port, opinion): (&Endpoint, Opinion)| {
+            let length = match opinion {
+                Opinion::Alive(heartbeat, steady) => heartbeat.missed(me).map(|length| length.min(steady)),
+                other => other.missed_for(),
+            };
+            (length? >= at_least).then(|| port.host.clone())
+        };
+        self.opinions(now).map(parted).collect::<Option<Vec<_>>>().filter(|hosts| !hosts.is_empty())
+    }
+
+    /// Whether every neighbour is heard, and none reports any trouble.
+    pub fn is_calm(&self, now: Instant) -> bool {
+        let is_well = |heartbeat: &Heartbeat| heartbeat.deaf.is_empty() && heartbeat.misses.is_empty();
+        self.opinions(now)
+            .all(|(_, opinion)| matches!(opinion, Opinion::Alive(heartbeat, _) if is_well(heartbeat)))
+    }
+
+    /// Whether any neighbour is late, so that a time-out may be about to run out.
+    pub fn is_uneasy(&self, now: Instant) -> bool {
+        let at = self.clock(now);
+        self.neighbours
+            .values()
+            .any(|it| (HEARTBEAT * 2..self.timeout() * 4).contains(&at.saturating_sub(it.heard_at)))
+    }
+}
+
+#[cfg(test)]
+pub(crate) mod tests {
+    use super::*;
+
+    pub fn endpoint(number: u8) -> Endpoint {
+        Endpoint { host: format!("host-{number}").parse().unwrap(), address: format!("{number}:1") }
+    }
+
+    pub fn heartbeat(run: u8) -> Heartbeat {
+        let status = Status { willing: true, ..Status::default() };
+        Heartbeat { run: RunId([run; 16]), status, deaf: Vec::new(), misses: Vec::new() }
+    }
+
+    /// A host that watches hosts 0 to `count - 1`, and the time.
+    pub struct Watcher(pub Liveness, pub Instant);
+
+    impl Watcher {
+        pub fn new(count: u8) -> Self {
+            let now = Instant::now();
+            let mut liveness = Liveness::new(now);
+            liveness.watch(&(0..count).map(endpoint).collect(), now);
+            Self(liveness, now)
+        }
+
+        /// Passes `ticks`, in each of which these hosts send these heartbeats.
+        pub fn hear(&mut self, ticks: u32, from: &[(u8, Heartbeat)]) {
+            for _ in 0..ticks {
+                self.1 += HEARTBEAT;
+                self.0.tick(self.1);
+                from.iter()
+                    .for_each(|(host, heartbeat)| self.0.heard(&endpoint(*host), heartbeat.clone(), self.1));
+            }
+        }
+
+        fn is_silent(&self) -> bool {
+            matches!(self.0.opinion(&endpoint(0), self.1), Opinion::Silent(_))
+        }
+    }
+
+    #[test]
+    fn a_pause_of_this_process_makes_nobody_silent() {
+        let mut watcher = Watcher::new(1);
+        watcher.hear(10, &[(0, heartbeat(0))]);
+        watcher.1 += Duration::from_secs(60);
+        watcher.hear(1, &[]);
+        assert!(!watcher.is_silent());
+        watcher.hear(3, &[]);
+        assert!(watcher.is_silent());
+    }
+
+    #[test]
+    fn late_heartbeats_stretch_the_timeout_for_a_while_and_an_outage_does_not() {
+        let mut watcher = Watcher::new(1);
+        for (silent_ticks, stretches) in [(50, false), (5, true)] {
+            watcher.hear(10, &[(0, heartbeat(0))]);
+            watcher.hear(silent_ticks, &[]);
+            watcher.hear(1, &[(0, heartbeat(0))]);
+            assert_eq!(watcher.0.timeout() > Duration::from_secs(1), stretches);
+        }
+        watcher.hear(600, &[(0, heartbeat(0))]);
+        assert_eq!(watcher.0.timeout(), TIMEOUT.0);
+    }
+}
