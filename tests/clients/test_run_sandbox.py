@@ -1,6 +1,7 @@
 """The gate is the only way out. Every socket and file that these tests try to reach is their own."""
 
 import os
+import shutil
 import socket
 import subprocess
 import tempfile
@@ -8,6 +9,7 @@ from collections.abc import Iterator
 from pathlib import Path
 
 import pytest
+from fleet import KEELBOX
 from programs import Runner, eventually, is_silent, python, read_line, shell
 
 # Without this capability, root gets a user namespace as any other user does.
@@ -27,7 +29,7 @@ def attempt(action):
 """
 
 
-@pytest.fixture(params=["/tmp", "/var/tmp"])
+@pytest.fixture(params=["/tmp", "/dev/shm", "/var/tmp"])
 def outside(request: pytest.FixtureRequest) -> Iterator[Path]:
     with tempfile.TemporaryDirectory(dir=request.param) as folder:
         yield Path(folder)
@@ -39,7 +41,7 @@ def test_the_machine_is_readable_and_never_changed(runner: Runner, outside: Path
     script = (
         f"cd {outside}; cat old; (echo after > old && touch new) 2>/dev/null && cat old || echo read-only"
     )
-    private = outside.is_relative_to("/tmp")
+    private = not outside.is_relative_to("/var")
     assert runner.output(shell(script), wrapper=wrapper).split() == [
         "before",
         "after" if private else "read-only",
@@ -93,12 +95,12 @@ attempt(lambda: open("/proc/1/environ"))
 attempt(lambda: open("/proc/1/mem"))
 print(os.environ.get("KEELBOX_SECRET"))
 print(*sorted(line.split()[1] for line in open("/proc/mounts") if line.split()[3].startswith("rw")
-              and not line.split()[1].startswith("/tmp")))
+              and not line.split()[1].startswith(("/tmp", "/dev/shm"))))
 print(*sorted(os.listdir("/dev")))
 """
     assert runner.output(python(attempts), wrapper=wrapper).splitlines() == [
         *["EPERM", "ENOSYS", "EAFNOSUPPORT", "EACCES", "EACCES", "None"],
-        "/dev/pts /dev/shm /volume",
+        "/dev/pts /volume",
         "fd full null ptmx pts random shm stderr stdin stdout tty urandom zero",
     ]
 
@@ -153,7 +155,7 @@ def test_mounts_are_shown_with_what_is_beside_them(runner: Runner, outside: Path
 @pytest.mark.parametrize(
     ("spoil", "cause"),
     [
-        ("mount -t tmpfs none /dev", "cannot open /dev/fuse"),
+        ("mount --bind -o nodev /dev/null /dev/fuse", "cannot open /dev/fuse"),
         ("echo 0 > /proc/sys/user/max_net_namespaces", "refuses new mount, network"),
     ],
 )
@@ -184,3 +186,30 @@ def test_every_process_dies_with_keelbox_run(runner: Runner, tmp_path: Path) -> 
     with runner.start(shell(f"setsid sh -c 'sleep 600; : {tmp_path}' & echo up; wait")) as run:
         assert read_line(run.stdout) == "up\n" and survivors()
     eventually(lambda: not survivors())
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="every other test then runs as an ordinary user")
+def test_an_ordinary_user_gets_a_volume_of_its_own(runner: Runner) -> None:
+    with tempfile.TemporaryDirectory() as folder:
+        os.chmod(folder, 0o755)
+        keelbox, ca = shutil.copy(KEELBOX, folder), shutil.copy(runner.fleet.ca, folder)
+        # Most systems let anyone open /dev/fuse. This one need not, so the test makes its own node.
+        os.mkdir(f"{folder}/dev")
+        node = f"mount -t tmpfs none {folder}/dev; mknod -m 666 {folder}/dev/fuse c 10 229"
+        wrapper = [
+            "unshare",
+            "--mount",
+            "sh",
+            "-ec",
+            f'{node}; mount --bind {folder}/dev/fuse /dev/fuse; exec "$@"',
+            "sh",
+        ]
+        wrapper += ["setpriv", "--reuid=1234", "--regid=1234", "--clear-groups"]
+        script = "echo x >> file; touch /tmp/own; stat -c '%u %s' file; grep CapEff /proc/self/status"
+        argv = [
+            {str(KEELBOX): keelbox, runner.fleet.ca: ca}.get(word, word)
+            for word in runner.argv(shell(script))
+        ]
+        for size in ["2", "4"]:
+            said = subprocess.check_output([*wrapper, *argv], env=runner.environment, text=True).split()
+            assert said == ["1234", size, "CapEff:", "0" * 16]

@@ -30,10 +30,7 @@ pub struct Machine {
 
 impl Machine {
     pub fn new(mount_points: BTreeSet<PathBuf>, root: &Path, layers: &Path) -> io::Result<Self> {
-        for layer in ["empty", "upper", "work"] {
-            fs::create_dir(layers.join(layer))?;
-        }
-        rustix::fs::chmod(layers.join("upper"), Mode::from(0o1777))?;
+        fs::create_dir(layers.join("empty"))?;
         Ok(Self {
             mount_points,
             root: root.into(),
@@ -63,9 +60,14 @@ impl Machine {
         Ok(())
     }
 
-    /// Shows a folder that the sandbox already has. With `private`, which only one folder may be, it can be
-    /// written, and the changes stay in the sandbox.
-    pub fn show_folder(&mut self, path: &Path, private: bool) -> Result<()> {
+    /// Shows a folder that anyone may write. The changes stay in the sandbox.
+    pub fn show_private_copy(&mut self, path: &Path) -> Result<()> {
+        // It is empty if the machine has none.
+        mounts::create("tmpfs", &[], WRITABLE, &self.target(path))?;
+        self.show_folder(path, true)
+    }
+
+    fn show_folder(&mut self, path: &Path, private: bool) -> Result<()> {
         let mut below: Vec<PathBuf> = Vec::new();
         for point in self.mount_points.iter().filter(|point| point.starts_with(path) && *point != path) {
             if !below.last().is_some_and(|outer| point.starts_with(outer)) {
@@ -94,9 +96,12 @@ impl Machine {
 
     fn overlay(&mut self, path: &Path, private: bool) -> io::Result<()> {
         let folder = rustix::fs::open(path, OFlags::PATH | OFlags::CLOEXEC, Mode::empty())?;
-        let (lower, layer) = (path_of(&folder), |name| format!("{}/{name}", self.layers.display()));
+        let (lower, layer) = (path_of(&folder), |name: &str| format!("{}/{name}", self.layers.display()));
         let mount = if private {
-            let (upper, work) = (layer("upper"), layer("work"));
+            let [upper, work] =
+                ["upper", "work"].map(|role| layer(&format!("{role}-{}", self.overlays.len())));
+            [&upper, &work].into_iter().try_for_each(fs::create_dir_all)?;
+            rustix::fs::chmod(&upper, Mode::from(0o1777))?;
             let options =
                 [("lowerdir", &*lower), ("upperdir", &upper), ("workdir", &work), ("userxattr", "")];
             mounts::create("overlay", &options, WRITABLE, &self.target(path))?

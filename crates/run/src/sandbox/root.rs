@@ -48,11 +48,11 @@ pub fn build() -> Result<(OwnedFd, Machine)> {
             machine.show(&path)?;
         }
     }
-    mounts::create("tmpfs", &[], WRITABLE, &inside("/tmp"))?;
-    machine.show_folder(Path::new("/tmp"), true)?;
+    devices(&inside("/dev")).context("cannot make its /dev")?;
+    machine.show_private_copy(Path::new("/tmp"))?;
+    machine.show_private_copy(Path::new("/dev/shm"))?;
     mount::unmount(inside(VOLUME), UnmountFlags::DETACH)?;
 
-    devices(&inside("/dev")).context("cannot make its /dev")?;
     mounts::create("proc", &[], READ_ONLY, &inside("/proc"))
         .context("cannot mount its /proc; a container must not mask parts of its own")?;
     mounts::bind(Path::new("/sys"), READ_ONLY, &inside("/sys")).context("cannot show /sys")?;
@@ -75,7 +75,6 @@ fn devices(dev: &Path) -> io::Result<()> {
     DEVICE_LINKS.iter().try_for_each(|(name, target)| symlink(target, dev.join(name)))?;
     ["pts", "shm"].iter().try_for_each(|name| fs::create_dir(dev.join(name)))?;
     mounts::create("devpts", &[("ptmxmode", "666")], DEVICES, &dev.join("pts"))?;
-    mounts::create("tmpfs", &[], WRITABLE, &dev.join("shm"))?;
     sys::restrict_mount(folder.root.as_fd(), READ_ONLY, false)
 }
 
