@@ -45,10 +45,32 @@ move handles, not bytes.
 The cost is a transaction with an entry for each MiB, which is why a file is limited to 64 GiB, and that an upload does
 not survive a boot of its tenant. Multipart uploads do, part by part.
 
+## A file that could not be removed
+
+After 1.9 million scattered small writes, deleting a file's extents was more than one transaction may write, so it could be
+neither removed nor replaced. Well before that, the transaction would hold up its tenant for seconds. Truncation had the same fault.
+
+| Option | Why not, or why |
+|---|---|
+| Bound a file's entries, by packing small patches together | Writes of 4 KiB still make millions of entries within one quota |
+| Delete in several transactions | A crash, or a reader, would see a file that is half truncated |
+| Give the bytes past each large truncation a new id | The list of ids in a file's metadata has no bound |
+| Mark the extents as garbage, and make later writes wait for the collector | A volume truncates and appends in one transaction, and cannot wait |
+| **Mark them, and let a write delete the garbage that is in its way** | Atomic, and an append pays only for its own place |
+
+None of the others was built. The mark is one entry: the offset from which the file's extents are garbage. It is also the
+collector's cursor. A replacement that leaves garbage takes a new id for its extents, which is format 2 of the metadata.
+
+Extents of 256 KiB and more do not count toward a truncation's limit. So a streamed file is still freed by the transaction that
+replaces it, and a tenant at its quota can overwrite a large object. The hourly sweep collects what a crash has left.
+
+Folding wrote a whole window, zeros included, so 256 one-byte writes were charged 1 MiB. It now writes only the runs that hold
+data, and fills holes of up to 64 bytes. Filling up to 4 KiB, as a file system would, charges the whole MiB for the same writes.
+
 ## Scans that ran past the file
 
 The first version found extents only by scanning, and always looked in both layers. A scan cannot stop at a prefix, so it
 walked over the deleted extents of neighbouring files, which would have made the removal of many files in falling order
 quadratic. I found that by reading the region's scan, not by measuring. A file now records whether it may have patches,
-a file of one extent is found by a lookup, and a scan asks for no more extents than the range must have. Aborting an
-upload of 10,000 parts sent in falling order takes 57 ms.
+a file of one extent is found by a lookup, and a scan asked for no more extents than the range must have. Aborting an
+upload of 10,000 parts sent in falling order took 57 ms. Later the region got scans with an upper bound, which replaced that guess.

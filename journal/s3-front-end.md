@@ -1,5 +1,8 @@
 # The S3 front end
 
+This is the first design, in which `s3s` served each request. [One reading of a request](s3-one-parse.md) replaced its guards, its
+signatures and its look ahead of the gate.
+
 ## Every answer goes through the gate
 
 `s3s` answers many requests without calling us: a bad signature, an expired URL, an unknown operation. A verdict on a

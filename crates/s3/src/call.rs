@@ -14,7 +14,7 @@ use s3s::S3Error;
 
 use crate::{
     error::{Failure, Result, of_tenant},
-    reply::Response,
+    reply::{self, Response},
     signature::Validity,
 };
 
@@ -43,7 +43,7 @@ impl Passed {
 impl Reply {
     /// Lets a failure out, once the ledger has confirmed that this session still stands. Even a bad signature
     /// is a verdict on the tenant's secret, which a fenced copy must not give.
-    pub async fn of_failure(session: &Session, failure: Failure) -> Self {
+    pub async fn of_failure(session: Session, failure: Failure) -> Self {
         let error = match failure {
             Failure::Verdict(Verdict(error)) => return Self(Err(error)),
             other => S3Error::from(other),
@@ -51,11 +51,14 @@ impl Reply {
         if error.status_code() == Some(StatusCode::SERVICE_UNAVAILABLE) {
             return Self(Err(error));
         }
-        Self(Err(session.confirm().await.map_or_else(of_tenant, |()| error)))
+        // A stranger must not wait in one of the tenant's seats.
+        let confirmation = session.submit(|_| Ok(())).await;
+        drop(session);
+        Self(Err(confirmation.await.map_or_else(of_tenant, |()| error)))
     }
 
-    pub fn into_inner(self) -> std::result::Result<Response, S3Error> {
-        self.0
+    pub fn into_response(self, request_id: &str) -> Response {
+        self.0.unwrap_or_else(|error| reply::of_error(error, request_id))
     }
 }
 

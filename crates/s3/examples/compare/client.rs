@@ -52,6 +52,8 @@ pub fn trusting(certificate: &Path) -> Result<TlsConnector> {
 pub struct Client {
     account: Account,
     sender: SendRequest<Body>,
+    /// The `Range` of its requests.
+    pub range: Option<String>,
 }
 
 impl Client {
@@ -62,7 +64,7 @@ impl Client {
             account.tls.connect("localhost".try_into()?, BufReader::with_capacity(64 << 10, socket)).await?;
         let (sender, connection) = http1::handshake(TokioIo::new(stream)).await?;
         tokio::spawn(connection);
-        Ok(Self { account: account.clone(), sender })
+        Ok(Self { account: account.clone(), sender, range: None })
     }
 
     /// Sends a request that must succeed. `key` and `query` must already be in their canonical form.
@@ -87,7 +89,7 @@ impl Client {
             tries += 1;
             tokio::time::sleep(Duration::from_millis(rand::random_range(0..10 << tries))).await;
             RETRIES.fetch_add(1, Ordering::Relaxed);
-            *self = Self::connect(&self.account).await?;
+            self.sender = Self::connect(&self.account).await?.sender;
         }
     }
 
@@ -101,7 +103,7 @@ impl Client {
     ) -> Result<Response<Incoming>> {
         let path = format!("/{}{}{key}", self.account.bucket, if key.is_empty() { "" } else { "/" });
         let date = humantime::format_rfc3339_seconds(SystemTime::now()).to_string().replace(['-', ':'], "");
-        let request = Request::builder()
+        let mut request = Request::builder()
             .method(method)
             .uri(if query.is_empty() { path.clone() } else { format!("{path}?{query}") })
             .header("host", &self.account.address)
@@ -110,6 +112,9 @@ impl Client {
             .header("x-amz-date", &date)
             .header("authorization", self.authorization(method, &path, query, &date))
             .body(body)?;
+        if let Some(range) = &self.range {
+            request.headers_mut().insert("range", range.parse()?);
+        }
         self.sender.ready().await?;
         Ok(self.sender.send_request(request).await?)
     }

@@ -20,12 +20,13 @@ use tokio::time::Instant;
 
 use crate::client::{Account, Client};
 
-const BLOCK_BYTES: usize = 1 << 20;
+pub const BLOCK_BYTES: usize = 1 << 20;
 const NOISE_BYTES: usize = 64 << 20;
+const MAX_BODY_BYTES: usize = 16 << 20;
 const WARM_UP: Duration = Duration::from_secs(1);
 
 static NOISE: LazyLock<Bytes> = LazyLock::new(|| {
-    let mut noise = vec![0; NOISE_BYTES + BLOCK_BYTES];
+    let mut noise = vec![0; NOISE_BYTES + MAX_BODY_BYTES];
     rand::rng().fill_bytes(&mut noise);
     noise.into()
 });
@@ -36,7 +37,7 @@ fn scatter(number: u64) -> u64 {
 }
 
 /// The body of object or block `number`.
-fn body(number: u64, len: usize) -> Bytes {
+pub fn body(number: u64, len: usize) -> Bytes {
     let offset = (scatter(number) >> 20) as usize % NOISE_BYTES;
     NOISE.slice(offset..offset + len)
 }
@@ -163,7 +164,7 @@ fn poisson(start: Instant, end: Instant, rate: f64) -> Vec<Instant> {
     std::iter::successors(Some(start), |due| Some(*due + gap())).take_while(|due| *due < end).collect()
 }
 
-async fn connect(accounts: &[Account], count: usize) -> Result<Vec<Client>> {
+pub async fn connect(accounts: &[Account], count: usize) -> Result<Vec<Client>> {
     let clients = stream::iter(accounts.iter().cycle().take(count)).map(Client::connect).buffered(32);
     clients.collect::<Vec<_>>().await.into_iter().collect()
 }

@@ -11,6 +11,7 @@
 mod client;
 mod load;
 mod servers;
+mod sizes;
 
 use std::{path::PathBuf, sync::atomic::Ordering, time::Duration};
 
@@ -28,7 +29,7 @@ const PEAK_RATE: f64 = 1200.0;
 #[derive(Parser)]
 struct Args {
     /// The cases to run
-    #[arg(default_values = ["stream", "small", "listing", "neighbours"])]
+    #[arg(default_values = ["stream", "small", "sizes", "listing", "neighbours"])]
     cases: Vec<Case>,
     /// The keelbox command
     #[arg(long, default_value = "target/release/keelbox")]
@@ -56,6 +57,8 @@ enum Case {
     Stream,
     /// 4 KiB PUTs, at a host's peak rate and flat out
     Small,
+    /// Objects from 150 B to 9 MB, and ranges of a large one
+    Sizes,
     /// A page of a listing, in a thousand files and in many
     Listing,
     /// Small writes beside a tenant that uploads flat out
@@ -70,9 +73,9 @@ async fn main() -> Result<()> {
 
 async fn compare(args: Args) -> Result<()> {
     for case in &args.cases {
-        // A listing is timed without the delay, which would hide the work.
+        // These are timed without the delay, which would hide the work.
         let (tenants, ledger_rtt) = match case {
-            Case::Listing => (1, Duration::ZERO),
+            Case::Listing | Case::Sizes => (1, Duration::ZERO),
             Case::Stream => (1, LEDGER_RTT),
             Case::Small | Case::Neighbours => (TENANTS, LEDGER_RTT),
         };
@@ -116,6 +119,19 @@ impl Args {
                 report("4 KiB PUTs, 20,000/s offered", &at_bar.run(&server.accounts).await?);
                 let flat_out = SmallPuts { connections: 2660, rate: None, ..at_peak };
                 report("4 KiB PUTs, flat out", &flat_out.run(&server.accounts).await?);
+            }
+            Case::Sizes => {
+                for bytes in sizes::TYPICAL_BYTES {
+                    report(
+                        &format!("PUTs of about {bytes} B"),
+                        &sizes::puts(account, self.duration, bytes).await?,
+                    );
+                    report(
+                        &format!("GETs of about {bytes} B"),
+                        &sizes::gets(account, self.duration, bytes).await?,
+                    );
+                }
+                report("ranges of 4,000 B", &sizes::ranges(account, self.duration, 4000).await?);
             }
             Case::Listing => {
                 for (from, count) in [(0, 1000), (1000, self.files)] {

@@ -31,12 +31,22 @@ pub async fn answer(
         verified.validity.check_not_over(session.time())?;
         kept.payer.admit(session.share(), BUFFER_BYTES).map(|()| verified)
     });
-    let is_authentic = verified.is_ok();
-    let (reply, operation) = match async { run(&session, &request, verified?, body).await }.await {
-        Ok((reply, operation)) => (reply, Some(operation)),
-        Err(failure) => (Reply::of_failure(&session, failure).await, None),
+    let verified = match verified {
+        Ok(verified) => verified,
+        Err(failure) => {
+            // Clients whose signature is too old set their clocks by the date.
+            let date = date_header(session.time().since_epoch());
+            drop((request, body));
+            let mut response = Reply::of_failure(session, failure).await.into_response(id);
+            response.headers_mut().insert(DATE, date);
+            return response;
+        }
     };
-    let mut response = reply.into_inner().unwrap_or_else(|error| reply::of_error(error, id));
+    let (reply, operation) = match run(&session, &request, verified, body).await {
+        Ok((reply, operation)) => (reply, Some(operation)),
+        Err(failure) => (Reply::of_failure(session.clone(), failure).await, None),
+    };
+    let mut response = reply.into_response(id);
     if let Err(crowded) = charge(&session, &mut response, request.method.is_safe()) {
         response = reply::of_error(crowded.into(), id);
     }
@@ -46,13 +56,11 @@ pub async fn answer(
     if operation.is_some_and(Operation::reports_encryption) {
         headers.insert("x-amz-server-side-encryption", HeaderValue::from_static("AES256"));
     }
-    if is_authentic {
-        if kept.payer.client.is_relayed() {
-            headers.insert(AUTHENTIC, HeaderValue::from_static("1"));
-        }
-        session.count(Traffic { requests: 1, received_bytes: progress.received_bytes(), sent_bytes });
-        kept.session = Some(session);
+    if kept.payer.client.is_relayed() {
+        headers.insert(AUTHENTIC, HeaderValue::from_static("1"));
     }
+    session.count(Traffic { requests: 1, received_bytes: progress.received_bytes(), sent_bytes });
+    kept.session = Some(session);
     response
 }
 
