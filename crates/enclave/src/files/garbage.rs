@@ -9,10 +9,10 @@ use super::{
     extents::{Extents, MARKS},
 };
 
-/// The work of one transaction, in each layer.
-const STEP_EXTENTS: usize = 1024;
+/// The work of one transaction, in each layer. It fits in one slice of processor time.
+const STEP_EXTENTS: usize = 256;
 /// Steps wait for the ledger together, up to this many.
-const MAX_STEPS_AT_ONCE: usize = 32;
+const MAX_STEPS_AT_ONCE: usize = 64;
 
 impl Files {
     /// Gives back the space of all that [`Extents::truncate`] has left as garbage, and says whether there was any.
