@@ -72,20 +72,62 @@ groups:
         annotations:
           summary: "Cleaning on {{ $labels.instance }} is not keeping up"
           runbook: A disk is filling
+      - alert: KeelboxBadBlocks
+        expr: keelbox_bad_block_reads > 0
+        labels: { severity: ticket }
+        annotations:
+          summary: "The drive of {{ $labels.instance }} has blocks that it cannot read"
+          runbook: A drive is failing
+      - alert: KeelboxHostLogFailing
+        expr: increase(keelbox_log_failures_total[15m]) > 0
+        labels: { severity: ticket }
+        annotations:
+          summary: "The disk of {{ $labels.instance }} is failing its log's writes"
+          runbook: A drive is failing
+      # A replica that is down exports nothing, so the groups and their sizes are remembered for a week.
+      - record: keelbox:ledger_members
+        expr: max by (group) (last_over_time(keelbox_ledger_members[7d]))
       - alert: KeelboxLedgerGroupHasNoLeader
-        expr: sum by (group) (keelbox_ledger_leading) == 0
+        expr: keelbox:ledger_members unless on (group) keelbox_ledger_leading == 1
         for: 15s
         labels: { severity: page }
         annotations:
           summary: "Ledger group {{ $labels.group }} has no leader, so its tenants are unavailable"
           runbook: A ledger replica is down
-      - alert: KeelboxLedgerReplicaLost
-        expr: sum by (group) (keelbox_ledger_voting) < 3
+      - alert: KeelboxLedgerIsGone
+        expr: absent(keelbox_ledger_members)
         for: 1m
         labels: { severity: page }
         annotations:
-          summary: "Ledger group {{ $labels.group }} cannot lose or restart another replica"
+          summary: "No ledger replica answers"
           runbook: A ledger replica is down
+      - alert: KeelboxLedgerReplicaLost
+        expr: sum by (group) (keelbox_ledger_voting) < keelbox:ledger_members
+        for: 1m
+        labels: { severity: page }
+        annotations:
+          summary: "Ledger group {{ $labels.group }} lacks a replica, and another that restarts would wait for it"
+          runbook: A ledger replica is down
+      - alert: KeelboxLedgerReplicaCutOff
+        expr: keelbox_ledger_cut_off == 1
+        for: 1m
+        labels: { severity: ticket }
+        annotations:
+          summary: "Most hosts cannot reach {{ $labels.instance }}"
+          runbook: A ledger replica is down
+      - alert: KeelboxLedgerKeepsRestarting
+        expr: increase(keelbox_ledger_restarts_total[15m]) > 3
+        labels: { severity: ticket }
+        annotations:
+          summary: "The disk of {{ $labels.instance }} keeps failing the ledger's writes"
+          runbook: A drive is failing
+      - alert: KeelboxLedgerHistoryLost
+        expr: max by (group) (keelbox_ledger_lost_volumes) > 0
+        for: 1m
+        labels: { severity: page }
+        annotations:
+          summary: "No replica of ledger group {{ $labels.group }} has {{ $value }} files of its locked history"
+          runbook: Locked history is lost
       - alert: KeelboxLedgerDiskFilling
         expr: predict_linear(keelbox_ledger_disk_free_bytes[1h], 4 * 3600) < 2^31 or keelbox_ledger_disk_full == 1
         for: 5m

@@ -42,6 +42,7 @@ async fn serve(args: &Args) -> Result<()> {
     let Common { files, peers, metrics, .. } = &args.common;
     let bundle = files.unseal(Role::Ledger)?;
     let _lock = keelbox_fleet::lock(&files.disk, "another ledger replica")?;
+    let name = bundle.identity.peer.name.clone();
     let (mut registry, tls) = (registry(&bundle), bundle.server.tls_config()?);
     let metrics = listen_if_given("--metrics", metrics).await?;
     // After a move, the other nodes' bundles still hold the old address.
@@ -56,7 +57,7 @@ async fn serve(args: &Args) -> Result<()> {
     let replica = Replica::start(Machine::os(), config, &mut registry).await;
     let replica = Arc::new(replica.with_context(|| format!("cannot start the replica on {peers}"))?);
     let watched = Arc::downgrade(&replica);
-    let health = move || health(&watched.upgrade().ok_or("stopping")?.status());
+    let health = move || health(&name, &watched.upgrade().ok_or("stopping")?.status());
     tokio::spawn(monitor::serve(metrics, tls, registry, health));
     tracing::info!(peers, "the replica has started");
     tokio::select! {
@@ -69,10 +70,11 @@ async fn serve(args: &Args) -> Result<()> {
     Ok(())
 }
 
-fn health(groups: &[(usize, ReplicaStatus)]) -> Result<(), String> {
+fn health(name: &String, groups: &[(usize, ReplicaStatus)]) -> Result<(), String> {
     groups.iter().try_for_each(|(group, status)| match status.state {
         ReplicaState::Starting => Err(format!("group {group} is waiting to hear from all its replicas")),
         ReplicaState::CatchingUp => Err(format!("group {group} is catching up")),
+        _ if status.cut_off.contains(name) => Err("most hosts cannot reach it".to_owned()),
         _ if status.full => Err("the disk is full".to_owned()),
         ReplicaState::Follower | ReplicaState::Leader => Ok(()),
     })

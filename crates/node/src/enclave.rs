@@ -1,9 +1,10 @@
 //! `keelbox enclave` and `keelbox-enclave`.
 
-use std::time::Duration;
+use std::{pin::pin, time::Duration};
 
 use anyhow::{Context, Result, bail, ensure};
-use keelbox_enclave::Config;
+use futures::FutureExt;
+use keelbox_enclave::{Config, Enclave};
 use keelbox_machine::Machine;
 use keelbox_placement::Placer;
 use keelbox_seal::Role;
@@ -56,11 +57,17 @@ pub struct Args {
 }
 
 pub fn run(args: Args) -> Result<()> {
-    keelbox_enclave::abort_on_uncontained_panic();
-    args.common.run(serve(&args))
+    run_with(args, async |_| std::future::pending().await)
 }
 
-async fn serve(args: &Args) -> Result<()> {
+/// Runs an enclave with `program` inside it, from when the ports are open until the enclave has drained. If
+/// `program` returns first, the enclave drains, and its result is returned.
+pub fn run_with(args: Args, program: impl AsyncFnOnce(Enclave) -> Result<()>) -> Result<()> {
+    keelbox_enclave::abort_on_uncontained_panic();
+    args.common.run(serve(&args, program))
+}
+
+async fn serve(args: &Args, program: impl AsyncFnOnce(Enclave) -> Result<()>) -> Result<()> {
     let stop = process::stop_requested()?;
     let Common { files, peers, metrics, .. } = &args.common;
     let is_wildcard =
@@ -94,16 +101,24 @@ async fn serve(args: &Args) -> Result<()> {
     tokio::spawn(monitor::serve(metrics, tls, registry, move || health(&watched).map_err(Into::into)));
     tracing::info!(host = %enclave.me().host, run = %enclave.me().run, peers, "the enclave has started");
     let (host, mut revoked) = (&enclave.me().host, enclave.env().ledger.revoked());
-    tokio::select! {
-        () = stop => {}
+    let mut program = pin!(program(enclave.clone()).fuse());
+    let outcome = tokio::select! {
+        () = stop => Ok(()),
+        ended = &mut program => ended,
         Ok(_) = revoked.wait_for(|revoked| revoked.contains(host)) => {
             bail!("{host} has been revoked; a host that rejoins the fleet needs a new name")
         }
-    }
+    };
     tracing::info!("draining");
-    placer.leave().await;
-    tokio::time::sleep(LAST_REPLIES).await;
-    Ok(())
+    let drain = async {
+        placer.leave().await;
+        tokio::time::sleep(LAST_REPLIES).await;
+    };
+    // The program runs on meanwhile, so that its requests under way get their replies too.
+    tokio::select! {
+        () = drain => outcome,
+        _ = program.then(|_| std::future::pending::<()>()) => outcome,
+    }
 }
 
 /// Why a balancer should send this host no clients, if there is a reason.

@@ -150,12 +150,16 @@ pub fn ledger_summary(groups: &[GroupStatus]) -> String {
 
 fn replica_troubles(groups: &[GroupStatus]) -> BTreeMap<&'static str, Vec<&str>> {
     let mut troubles = BTreeMap::<_, Vec<_>>::new();
-    for (name, status) in groups.iter().flat_map(|group| &group.replicas) {
+    let replicas = || groups.iter().flat_map(|group| &group.replicas);
+    let cut_off: BTreeSet<_> =
+        replicas().filter_map(|(_, status)| status.as_ref()).flat_map(|it| &it.cut_off).collect();
+    for (name, status) in replicas() {
         let trouble = match status {
             None => "down",
             Some(status) if status.state == ReplicaState::Starting => "waiting for all their peers",
             Some(status) if status.state == ReplicaState::CatchingUp => "catching up",
             Some(status) if status.lost_volumes > 0 => "locked history lost on every replica",
+            Some(_) if cut_off.contains(name) => "out of reach of the hosts",
             Some(status) if status.full => "disk full",
             Some(status) if status.missing_volumes > 0 => "refilling history",
             Some(_) => continue,

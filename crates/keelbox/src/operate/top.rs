@@ -28,7 +28,7 @@ Examples:
   keelbox --config admin.toml top
   keelbox --config admin.toml top --frames 1 --interval 10s
 
-QUEUE, SYNC, MIRROR and PUBLISH are the mean waits of a commit, in milliseconds. Hosts in trouble come first,
+QUEUE, SYNC and PUBLISH are the mean waits of a commit, in milliseconds. Hosts in trouble come first,
 then the busiest.")]
 pub struct Args {
     /// The time between two frames
@@ -94,7 +94,8 @@ async fn scrape(tls: &TlsConnector, host: &Node) -> Result<Scrape> {
     let body = Limited::new(response.into_body(), MAX_METRICS_BYTES).collect().await;
     let body = body.map_err(anyhow::Error::from_boxed)?.to_bytes();
     let sample = |line: &str| {
-        let (name, value) = line.strip_prefix("keelbox_")?.rsplit_once(' ')?;
+        let (name, value) =
+            line.strip_prefix("keelbox_").filter(|it| !it.contains("_bucket{"))?.rsplit_once(' ')?;
         Some((name.to_owned(), value.parse().ok()?))
     };
     Ok(Scrape { at: Instant::now(), samples: str::from_utf8(&body)?.lines().filter_map(sample).collect() })
@@ -104,7 +105,7 @@ fn frame(hosts: &[Node], before: &[Option<Scrape>], now: &[Option<Scrape>], unli
     let mut rows = Vec::new();
     let mut total_writes = 0.0;
     for ((host, before), now) in hosts.iter().zip(before).zip(now) {
-        let mut cells = [const { String::new() }; 13];
+        let mut cells = [const { String::new() }; 12];
         cells[0] = host.name.to_string();
         let Some(now) = now else {
             cells[1] = "down".into();
@@ -131,7 +132,6 @@ fn frame(hosts: &[Node], before: &[Option<Scrape>], now: &[Option<Scrape>], unli
             format!("{:.0}", rate("commit_writes_count")),
             wait("queue"),
             wait("sync"),
-            wait("mirror"),
             wait("publish"),
             format!("{:.0} ms", 1000.0 * now.get("oldest_pending_write_seconds")),
             size(now.get("cleaning_debt_bytes") as u64),
@@ -149,7 +149,6 @@ fn frame(hosts: &[Node], before: &[Option<Scrape>], now: &[Option<Scrape>], unli
         "COMMITS/S",
         "QUEUE",
         "SYNC",
-        "MIRROR",
         "PUBLISH",
         "OLDEST",
         "DEBT",

@@ -11,3 +11,4 @@ mod init;
 mod monitoring;
 mod spread;
 mod tenants;
+mod usage;

@@ -1,0 +1,51 @@
+"""Runs the guide to embedding, and the enclave's own program, on a real fleet."""
+
+import os
+import signal
+import subprocess
+import time
+from collections.abc import Iterator
+from contextlib import contextmanager
+from pathlib import Path
+
+import redis
+from fleet import KEELBOX, ROOT, Fleet, running
+from redis.backoff import ConstantBackoff
+from redis.retry import Retry
+
+
+@contextmanager
+def in_place_of(fleet: Fleet, name: str, program: str) -> Iterator[subprocess.Popen[str]]:
+    host = fleet.hosts[name]
+    os.kill(host["pid"], signal.SIGKILL)
+    while Path(f"/proc/{host['pid']}").exists():
+        time.sleep(0.01)
+    command = [KEELBOX.parent / program, *host["argv"][2:]]
+    with subprocess.Popen(command, stdout=subprocess.PIPE, stderr=subprocess.DEVNULL, text=True) as process:
+        try:
+            yield process
+        finally:
+            process.kill()
+
+
+def test_the_guide_shows_the_whole_example() -> None:
+    source = (ROOT / "crates/node/examples/embedded.rs").read_text()
+    assert source[source.index("use ") :] in (ROOT / "docs/embedding.md").read_text()
+
+
+def test_embedded_code_writes_what_clients_read_and_what_the_plain_enclave_serves(tmp_path: Path) -> None:
+    with running(tmp_path, "--hosts", "2", "--tenants", "2", "--copies", "1") as fleet:
+        tenant = fleet.tenants[0]
+        with (
+            in_place_of(fleet, "host-1", "keelbox-enclave"),
+            in_place_of(fleet, "host-0", "examples/embedded") as embedded,
+        ):
+            assert embedded.stdout
+            shown = [embedded.stdout.readline().split() for _ in range(3)]
+            assert shown == [[tenant.name, str(count)] for count in (1, 2, 3)]
+            fleet.admin("tenant", "move", tenant.name, "--to", "host-1")
+            embedded.terminate()
+            last = [*shown, *map(str.split, embedded.stdout)][-1]
+            assert embedded.wait() == 0
+            patient = Retry(ConstantBackoff(0.1), 100, (redis.ConnectionError,))
+            assert fleet.redis(tenant, relayed=True, retry=patient).get("rounds") == last[1].encode()
