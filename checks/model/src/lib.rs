@@ -4,6 +4,7 @@
 //! sound design has no counterexample, and that each flaw has one.
 
 pub mod chain;
+pub mod large_groups;
 pub mod mirrors;
 pub mod replicas;
 pub mod volumes;

@@ -27,8 +27,15 @@ pub(super) type StartId = u128;
 pub(super) type Calls = Caller<Envelope<Request>, Outcome<(Reply, WallTime)>>;
 /// The answering replica's wall clock.
 pub(super) type WallTime = Duration;
-/// The answering start and its answer.
-pub(super) type Outcome<T> = Result<(StartId, T), Refusal>;
+/// The session in which a replica answers, and its answer.
+pub(super) type Outcome<T> = Result<(Session, T), Refusal>;
+
+/// One start of a replica, and how often that has renewed its session with the asker.
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) struct Session {
+    pub start: StartId,
+    pub renewals: u64,
+}
 
 #[derive(Serialize, Deserialize)]
 pub(super) struct Envelope<T> {
@@ -53,9 +60,10 @@ pub(super) enum Refusal {
 
 #[derive(Serialize, Deserialize)]
 pub(super) enum Request {
-    /// A start's first probe has the start's own id as its nonce.
+    /// A start's first probe has the start's own id as its nonce. A later one may name a peer that is left out.
     Probe {
         nonce: u128,
+        without: Option<usize>,
     },
     Poll,
     Fetch {

@@ -15,6 +15,7 @@ mod metrics;
 mod network;
 mod peers;
 mod presence;
+mod probes;
 mod reach;
 mod reads;
 mod stream;

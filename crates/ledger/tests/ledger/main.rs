@@ -5,6 +5,7 @@ mod cluster;
 mod failures;
 mod history;
 mod hosts;
+mod large_groups;
 mod net;
 mod old_disks;
 mod operation;
