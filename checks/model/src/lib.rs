@@ -4,7 +4,6 @@
 //! sound design has no counterexample, and that each flaw has one.
 
 pub mod chain;
-pub mod large_groups;
 pub mod mirrors;
 pub mod replicas;
 pub mod volumes;

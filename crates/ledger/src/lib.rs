@@ -12,6 +12,6 @@ mod store;
 mod writer;
 
 use keelbox_ledger_client::{LedgerTime, ReplicaState, ReplicaStatus, Verdict, directory, protocol};
-pub use recovery::{Barrier, Recovery, Report};
+pub use recovery::{Recovery, Report};
 pub use replica::{Replica, ReplicaConfig, Retention};
 pub use writer::Writer;

@@ -11,18 +11,9 @@
 //!
 //! The floor may name an entry that never became durable anywhere. So it is kept only in memory, and a replica
 //! that stays below it with no leader asks again.
-//!
-//! In a group of four or more, a majority has two members besides the replica, so it may leave one peer out and
-//! still hear from one of them. That holds only while no other disk is old, so it never does so if it has seen an
-//! empty one. The absent peer may be a leader or candidate that still counts a forgotten answer. So each of the
-//! others first begins a new **session** with it, as a restart does too, and nobody counts a new session's answers
-//! together with earlier ones: see [`Barrier`].
 
 use keelbox_machine::planted::{self, Bug};
 use serde::{Deserialize, Serialize};
-
-/// The smallest group whose replicas may start without one peer.
-pub(crate) const LARGE_GROUP: usize = 4;
 
 /// What a replica has promised and holds. `V` orders votes by term and then node, and `L` orders log ids by
 /// leader and then index. A running replica reports what it has accepted, synced or not.
@@ -47,34 +38,9 @@ struct Round<V, L> {
     nonce: u128,
     waiting_for: Vec<usize>,
     highest: Report<V, L>,
-    has_seen_empty_disk: bool,
-    /// The peers that have begun a new session with the one that is still waited for, one bit each.
-    renewed: u32,
 }
 
-/// What a replica had promised and held when it met a peer's new session. A start that has since died may have
-/// granted that vote or acknowledged that log, and forgotten it.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
-pub struct Barrier<V, L>(Report<V, L>);
-
-impl<V: Ord, L: Ord> Barrier<V, L> {
-    pub fn new(own: Report<V, L>) -> Self {
-        Self(own)
-    }
-
-    /// Whether the session's grant of `vote` may count: only in a later campaign.
-    pub fn passes_grant(&self, vote: V) -> bool {
-        vote > self.0.vote
-    }
-
-    /// Whether its acknowledgements may count: under a later vote, or once that log has been committed without it.
-    pub fn passes_acknowledgement(&self, vote: V, committed: L) -> bool {
-        vote > self.0.vote || committed >= self.0.last_log
-    }
-}
-
-/// The default `L` stands for an empty disk.
-impl<V: Ord + Copy, L: Ord + Copy + Default> Recovery<V, L> {
+impl<V: Ord + Copy, L: Ord + Copy> Recovery<V, L> {
     /// Begins the first round. `nonce` is fresh, and `own` is what the disk says.
     pub fn start(me: usize, members: usize, nonce: u128, own: Report<V, L>) -> Self {
         let mut recovery = Self { me, members, asking: None, floor: None };
@@ -85,9 +51,8 @@ impl<V: Ord + Copy, L: Ord + Copy + Default> Recovery<V, L> {
     /// Begins a round, in place of any other. The floor stays until the round ends.
     pub fn ask(&mut self, nonce: u128, own: Report<V, L>) {
         let asked = |&peer: &usize| peer != self.me && !planted::is_on(Bug::ReplicaTrustsItsDisk);
-        let waiting_for = (0..self.members).filter(asked).collect();
-        let has_seen_empty_disk = self.members >= LARGE_GROUP && own.last_log == L::default();
-        self.asking = Some(Round { nonce, waiting_for, highest: own, has_seen_empty_disk, renewed: 0 });
+        self.asking =
+            Some(Round { nonce, waiting_for: (0..self.members).filter(asked).collect(), highest: own });
     }
 
     /// The peers that have yet to answer the open round.
@@ -101,33 +66,13 @@ impl<V: Ord + Copy, L: Ord + Copy + Default> Recovery<V, L> {
         round.waiting_for.retain(|&waiting| waiting != peer);
         round.highest.vote = round.highest.vote.max(report.vote);
         round.highest.last_log = round.highest.last_log.max(report.last_log);
-        round.has_seen_empty_disk |= self.members >= LARGE_GROUP && report.last_log == L::default();
     }
 
-    /// The one peer that has yet to answer the open round, if the round may end without it.
-    pub fn may_leave_out(&self) -> Option<usize> {
-        let round =
-            self.asking.as_ref().filter(|it| self.members >= LARGE_GROUP && !it.has_seen_empty_disk)?;
-        if let [absent] = round.waiting_for[..] { Some(absent) } else { None }
-    }
-
-    /// Takes the answer that a peer gave after it had begun a new session with the one that may be left out.
-    pub fn left_out(&mut self, peer: usize, nonce: u128, report: Report<V, L>) {
-        self.answered(peer, nonce, report);
-        if let Some(round) = self.asking.as_mut().filter(|round| round.nonce == nonce) {
-            round.renewed |= 1 << peer;
-        }
-    }
-
-    /// Ends the open round if every peer has answered or one is left out, sets the floor, and returns the highest vote. After the
+    /// Ends the open round if every peer has answered, sets the floor, and returns the highest vote. After the
     /// first round the replica makes that vote durable, and only then starts Raft, as a follower. Later rounds
     /// only lower the floor, since the replica has forgotten nothing since the first.
     pub fn conclude(&mut self) -> Option<V> {
-        let others = self.may_leave_out().map(|_| self.members as u32 - 2);
-        let is_over = |round: &mut Round<V, L>| {
-            round.waiting_for.is_empty() || others == Some(round.renewed.count_ones())
-        };
-        let round = self.asking.take_if(is_over)?;
+        let round = self.asking.take_if(|round| round.waiting_for.is_empty())?;
         // Either floor covers all that was forgotten, and a higher one could only block an election.
         self.floor =
             Some(self.floor.map_or(round.highest.last_log, |floor| floor.min(round.highest.last_log)));
@@ -165,22 +110,6 @@ mod tests {
         assert_eq!(recovery.conclude(), Some(5));
         assert!(recovery.is_lost(8) && !recovery.may_vote_for(8));
         assert!(!recovery.is_lost(9) && recovery.may_vote_for(9));
-    }
-
-    #[test]
-    fn one_peer_of_four_is_left_out_once_the_others_have_renewed_unless_a_disk_is_empty() {
-        for (own, other, vote) in [(1, 1, Some(5)), (0, 1, None), (1, 0, None)] {
-            let mut recovery = Recovery::start(0, 5, 7, report(1, own));
-            [1, 2].into_iter().for_each(|peer| recovery.answered(peer, 7, report(1, 1)));
-            assert_eq!(recovery.may_leave_out(), None);
-            recovery.answered(4, 7, report(1, other));
-            assert_eq!(recovery.may_leave_out(), vote.map(|_| 3));
-            for peer in [1, 1, 2, 4] {
-                assert_eq!(recovery.conclude(), None);
-                recovery.left_out(peer, 7, report(5, 9));
-            }
-            assert_eq!(recovery.conclude(), vote);
-        }
     }
 
     #[test]

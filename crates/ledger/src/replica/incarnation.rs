@@ -10,11 +10,14 @@ use std::{
     time::Duration,
 };
 
-use futures::{StreamExt, stream::FuturesUnordered};
+use futures::{StreamExt, future::join_all, stream::FuturesUnordered};
 use keelbox_seal::{Peer, Role};
 use openraft::{Config, SnapshotPolicy};
 use parking_lot::Mutex;
-use tokio::{sync::watch, time::Instant};
+use tokio::{
+    sync::watch,
+    time::{Instant, sleep},
+};
 use tokio_util::{sync::CancellationToken, task::AbortOnDropHandle};
 
 use super::{
@@ -24,19 +27,24 @@ use super::{
     election::{HEARTBEAT, LOYALTY},
     group::Group,
     leader::{self, Leader},
-    messages::{self, Health, Request, Session, StartId},
+    messages::{self, Health, Reply, Request, StartId},
     network::Network,
     reach::{self, Reach, Words},
     volumes,
 };
 use crate::{
-    Barrier, LedgerTime, Recovery,
+    LedgerTime, Recovery,
     directory::Caller,
-    protocol::Term,
+    protocol::{Term, Tier},
     raft::{Position, Raft},
     state::VolumeId,
     store::{StateMachine, Store},
 };
+
+/// The pause before a peer that has not answered is asked again.
+const ASK_AGAIN: Duration = Duration::from_millis(25);
+/// How often a replica says whom it is waiting for.
+const COMPLAINT_INTERVAL: Duration = Duration::from_secs(5);
 
 /// A sync that has taken this long counts as hung.
 const HUNG_DISK: Duration = Duration::from_secs(1);
@@ -48,7 +56,7 @@ pub(super) struct Incarnation {
     pub store: Arc<Store>,
     pub recovery: Mutex<Recovery<Term, Option<Position>>>,
     pub clock: Mutex<Clock>,
-    /// Empty until its peers have answered and the highest vote is durable.
+    /// Empty until every peer has answered and the highest vote is durable.
     pub raft: OnceLock<Raft>,
     /// `Some` while this replica leads.
     pub leader: watch::Sender<Option<Arc<Leader>>>,
@@ -71,10 +79,6 @@ pub(super) struct Incarnation {
 pub(super) struct PeerView {
     /// The only start of that replica that this one talks to.
     pub start: Option<StartId>,
-    /// The session in which it last answered, and the barrier that was raised on meeting that.
-    pub met: Option<(Session, Barrier<Term, Option<Position>>)>,
-    /// How often this replica has renewed its own session with it, and for which round last.
-    pub renewals: (u64, u128),
     /// Its answer to the last poll.
     pub health: Option<Health>,
 }
@@ -103,11 +107,8 @@ impl Incarnation {
     }
 
     pub async fn run(self: &Arc<Self>) -> io::Result<()> {
-        let superseded = || {
-            io::Error::other(
-                "a peer has started without this replica, or has seen a later start of it (is it running twice?)",
-            )
-        };
+        let superseded =
+            || io::Error::other("a peer has seen a later start of this replica; is it running twice?");
         self.ended.run_until_cancelled(self.recover_and_serve()).await.unwrap_or_else(|| Err(superseded()))
     }
 
@@ -120,7 +121,7 @@ impl Incarnation {
         let raft = Raft::new(self.group.me as u8, raft_config(), network, log, state_machine).await;
         let raft = raft.map_err(io::Error::other)?;
         let raft = self.raft.get_or_init(|| raft);
-        tracing::info!(group = self.group.number, lost = self.is_lost(), "its peers have answered");
+        tracing::info!(group = self.group.number, lost = self.is_lost(), "every peer has answered");
         // Leading is busy work, so it has a task to itself.
         let leader = AbortOnDropHandle::new(tokio::spawn(leader::hold(self.clone(), raft.clone())));
         tokio::select! {
@@ -129,6 +130,40 @@ impl Incarnation {
             ended = duties::run(self, raft) => ended,
             ended = volumes::run(self) => ended,
             ended = leader => ended?,
+        }
+    }
+
+    /// Runs the open round of [`Recovery`] to its end, however long that takes.
+    pub async fn ask_peers(&self, nonce: u128) -> Term {
+        let waiting_for = self.recovery.lock().waiting_for().to_vec();
+        join_all(waiting_for.into_iter().map(|peer| self.ask_peer(peer, nonce))).await;
+        self.recovery.lock().conclude().expect("every peer has answered")
+    }
+
+    async fn ask_peer(&self, peer: usize, nonce: u128) {
+        let mut complained = Instant::now();
+        loop {
+            let cause = match self.call(&self.calls, peer, Request::Probe { nonce }).await {
+                Ok(Reply::Report { nonce, report, first_retained, addresses }) => {
+                    self.group.process.directory.learn_all(self.group.number, &addresses);
+                    self.recovery.lock().answered(peer, nonce, report);
+                    // A replica whose disk is too full to follow the log can still drop what has expired.
+                    let store = self.store.clone();
+                    let expire = move |tier: Tier| store.archive.expire(tier, first_retained[tier as usize]);
+                    drop(
+                        self.store.folder.blocking(move || Tier::BOTH.into_iter().try_for_each(expire)).await,
+                    );
+                    return;
+                }
+                Ok(_) => messages::unexpected(),
+                Err(error) => error,
+            };
+            if complained.elapsed() >= COMPLAINT_INTERVAL {
+                let (group, peer) = (self.group.number, &self.group.members()[peer]);
+                tracing::warn!(group, peer, %cause, "waiting for a peer: start it, or an empty replacement");
+                complained = Instant::now();
+            }
+            sleep(self.group.process.machine.jitter(ASK_AGAIN)).await;
         }
     }
 

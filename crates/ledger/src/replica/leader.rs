@@ -111,13 +111,7 @@ pub(super) async fn hold(incarnation: Arc<Incarnation>, raft: Raft) -> io::Resul
 /// Takes batches whenever there is a quorum. Without one, clients keep their calls to themselves.
 async fn lead(incarnation: &Incarnation, raft: &Raft, term: Term) -> io::Result<()> {
     for stretch in 0.. {
-        while timeout(QUORUM_DEADLINE, await_quorum(raft)).await.is_err() {
-            if !incarnation.group.peers().all(|peer| incarnation.counts_acknowledgement(peer)) {
-                return Err(io::Error::other(
-                    "it needs a peer that has restarted, which only a new leader may count",
-                ));
-            }
-        }
+        await_quorum(raft).await;
         tracing::info!(group = incarnation.group.number, term = term.number, "leading");
         let (submissions, queue) = mpsc::unbounded_channel();
         let outage = incarnation.led_at.lock().map_or(MAX_GRACE, |at| at.elapsed());

@@ -27,15 +27,8 @@ pub(super) type StartId = u128;
 pub(super) type Calls = Caller<Envelope<Request>, Outcome<(Reply, WallTime)>>;
 /// The answering replica's wall clock.
 pub(super) type WallTime = Duration;
-/// The session in which a replica answers, and its answer.
-pub(super) type Outcome<T> = Result<(Session, T), Refusal>;
-
-/// One start of a replica, and how often that has renewed its session with the asker.
-#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
-pub(super) struct Session {
-    pub start: StartId,
-    pub renewals: u64,
-}
+/// The answering start and its answer.
+pub(super) type Outcome<T> = Result<(StartId, T), Refusal>;
 
 #[derive(Serialize, Deserialize)]
 pub(super) struct Envelope<T> {
@@ -60,10 +53,9 @@ pub(super) enum Refusal {
 
 #[derive(Serialize, Deserialize)]
 pub(super) enum Request {
-    /// A start's first probe has the start's own id as its nonce. A later one may name a peer that is left out.
+    /// A start's first probe has the start's own id as its nonce.
     Probe {
         nonce: u128,
-        without: Option<usize>,
     },
     Poll,
     Fetch {

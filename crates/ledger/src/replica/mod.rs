@@ -15,7 +15,6 @@ mod metrics;
 mod network;
 mod peers;
 mod presence;
-mod probes;
 mod reach;
 mod reads;
 mod stream;

@@ -28,7 +28,7 @@ use super::{
     messages::{Acknowledgement, Appended, Reply, Request, STREAM_SERVICE, StartId, Streamed, unexpected},
     stream::{STREAM_PATIENCE, forward},
 };
-use crate::raft::{Snapshot, Types, Vote, term_of};
+use crate::raft::{Snapshot, Types, Vote};
 
 const SNAPSHOT_PIECE_BYTES: usize = 1 << 20;
 /// The time that a follower has to make a snapshot durable.
@@ -61,10 +61,6 @@ fn unreachable(error: io::Error) -> RPCError<Types> {
     RPCError::Unreachable(Unreachable::new(&error))
 }
 
-fn barred() -> io::Error {
-    io::Error::other("the peer's new session does not count yet")
-}
-
 impl Connection {
     async fn call(&self, request: Request) -> Rpc<Reply> {
         self.incarnation.call(&self.incarnation.calls, self.peer, request).await.map_err(unreachable)
@@ -83,12 +79,7 @@ impl Connection {
         let Acknowledgement::Opened(outcome) = timeout(STREAM_PATIENCE, receiver.recv()).await?? else {
             return Err(unexpected());
         };
-        let (start, ()) = self.incarnation.accept(self.peer, outcome)?;
-        if self.incarnation.counts_acknowledgement(self.peer) {
-            Ok((start, sender, receiver))
-        } else {
-            Err(barred())
-        }
+        Ok((self.incarnation.accept(self.peer, outcome)?.0, sender, receiver))
     }
 
     async fn replicate<S>(&self, requests: S) -> io::Result<Results<'_>>
@@ -151,10 +142,7 @@ impl RaftNetworkV2<Types> for Connection {
         _: RPCOption,
     ) -> Rpc<AppendResult<Types>> {
         match self.call(Request::Heartbeat(request)).await? {
-            Reply::Appended(result) if self.incarnation.counts_acknowledgement(self.peer) => {
-                Ok(result.result())
-            }
-            Reply::Appended(_) => Err(unreachable(barred())),
+            Reply::Appended(result) => Ok(result.result()),
             _ => Err(unreachable(unexpected())),
         }
     }
@@ -170,10 +158,7 @@ impl RaftNetworkV2<Types> for Connection {
     }
 
     async fn vote(&mut self, request: VoteRequest<Types>, _: RPCOption) -> Rpc<VoteResponse<Types>> {
-        let vote = term_of(request.vote.leader_id);
-        let response = self.ask_for_vote(Request::Vote(request)).await?;
-        let counts = !response.vote_granted || self.incarnation.counts_grant(self.peer, vote);
-        if counts { Ok(response) } else { Err(unreachable(barred())) }
+        self.ask_for_vote(Request::Vote(request)).await
     }
 
     async fn pre_vote(&mut self, request: VoteRequest<Types>, _: RPCOption) -> Rpc<VoteResponse<Types>> {

@@ -2,8 +2,7 @@
 //!
 //! Every exchange names the start of both ends, and a replica talks only to the newest start of each peer. So
 //! nothing that was meant for a dead process reaches its successor, and a replica that was left running after
-//! its replacement began is shut out. In a large group an answer also names its session, and counts for Raft
-//! only once that session's [`Barrier`] lets it pass.
+//! its replacement began is shut out.
 
 use std::{
     io,
@@ -21,13 +20,11 @@ use super::{
     campaign,
     group::Group,
     incarnation::Incarnation,
-    messages::{Calls, Envelope, Health, Outcome, Refusal, Reply, Request, Session, StartId},
+    messages::{Calls, Envelope, Health, Outcome, Refusal, Reply, Request, StartId},
 };
 use crate::{
-    Barrier,
-    protocol::{Term, Tier},
+    protocol::Tier,
     raft::{Raft, Types},
-    recovery::LARGE_GROUP,
 };
 
 const CALL_DEADLINE: Duration = Duration::from_secs(2);
@@ -44,40 +41,10 @@ impl Incarnation {
             || planted::is_on(Bug::ReplicaTrustsItsDisk)
     }
 
-    /// The session in which this replica answers `peer`.
-    pub fn session_with(&self, peer: usize) -> Session {
-        Session { start: self.start, renewals: self.peers.lock()[peer].renewals.0 }
-    }
-
-    fn meet(&self, peer: usize, session: Session) {
-        let met = &mut self.peers.lock()[peer].met;
-        if self.group.members().len() < LARGE_GROUP || met.is_some_and(|(known, _)| known == session) {
-            return;
-        }
-        let earlier = met.replace((session, Barrier::new(self.store.log.report())));
-        // Somebody has started without this replica, which may still be talking to that one's predecessor.
-        if earlier.is_some_and(|(known, _)| known.start == session.start) {
-            self.ended.cancel();
-        }
-    }
-
-    pub fn counts_grant(&self, peer: usize, vote: Term) -> bool {
-        self.peers.lock()[peer].met.is_none_or(|(_, barrier)| barrier.passes_grant(vote))
-    }
-
-    pub fn counts_acknowledgement(&self, peer: usize) -> bool {
-        let Some((_, barrier)) = self.peers.lock()[peer].met else { return true };
-        let applied = self.store.state.lock().stored.applied;
-        barrier.passes_acknowledgement(self.store.log.report().vote, applied)
-    }
-
     /// Unwraps a peer's answer.
     pub fn accept<T>(&self, peer: usize, outcome: Outcome<T>) -> io::Result<(StartId, T)> {
         match outcome {
-            Ok((session, answer)) if self.knows(peer, session.start) => {
-                self.meet(peer, session);
-                Ok((session.start, answer))
-            }
+            Ok((start, answer)) if self.knows(peer, start) => Ok((start, answer)),
             Ok(_) => Err(io::Error::other("a start of the peer answered that has not introduced itself")),
             Err(refusal) => {
                 if matches!(refusal, Refusal::Superseded) {
@@ -115,14 +82,7 @@ impl Incarnation {
 
     async fn answer(&self, request: Request) -> Result<Reply, Refusal> {
         Ok(match request {
-            Request::Probe { nonce, without } => {
-                // First, so that the report covers all that was answered in the old session.
-                if let Some(absent) = without
-                    && let Some(absent) =
-                        self.peers.lock().get_mut(absent).filter(|it| it.renewals.1 != nonce)
-                {
-                    absent.renewals = (absent.renewals.0 + 1, nonce);
-                }
+            Request::Probe { nonce } => {
                 let first_retained =
                     Tier::BOTH.map(|tier| self.store.state.lock().catalogue(tier).retained().start);
                 let addresses = self.group.process.directory.advertised(self.group.number);
@@ -197,14 +157,14 @@ pub(super) fn admit<T>(
 
 pub(super) async fn serve(group: Arc<Group>, from: Peer, link: Link) -> io::Result<()> {
     rpc::serve(link, |envelope: Envelope<Request>| {
-        let new = matches!(envelope.body, Request::Probe { nonce, .. } if nonce == envelope.start);
+        let new = matches!(envelope.body, Request::Probe { nonce } if nonce == envelope.start);
         let admitted = admit(&group, &from, &envelope, new);
         async move {
             let (incarnation, peer) = admitted?;
             let reply = (incarnation.answer(envelope.body).await?, incarnation.wall_time());
             // What this replica has told a later start may not include what it has just done for this one.
             if incarnation.knows(peer, envelope.start) {
-                Ok((incarnation.session_with(peer), reply))
+                Ok((incarnation.start, reply))
             } else {
                 Err(Refusal::Superseded)
             }

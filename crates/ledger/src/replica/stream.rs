@@ -60,15 +60,13 @@ pub(super) async fn serve(group: Arc<Group>, from: Peer, link: Link) -> io::Resu
         let raft = incarnation.running()?.clone();
         Ok((incarnation, peer, raft))
     });
-    let session = admitted.as_ref().map(|(it, peer, _)| it.session_with(*peer)).map_err(|refusal| *refusal);
-    sender.send(&Acknowledgement::Opened(session.map(|session| (session, ())))).await?;
+    let outcome =
+        admitted.as_ref().map(|(incarnation, ..)| (incarnation.start, ())).map_err(|refusal| *refusal);
+    sender.send(&Acknowledgement::Opened(outcome)).await?;
     let (incarnation, peer, raft) = admitted.map_err(io::Error::other)?;
     let current = {
         let incarnation = incarnation.clone();
-        move || {
-            incarnation.knows(peer, envelope.start)
-                && session.is_ok_and(|it| it == incarnation.session_with(peer))
-        }
+        move || incarnation.knows(peer, envelope.start)
     };
     let following = async {
         match next(&mut receiver).await? {

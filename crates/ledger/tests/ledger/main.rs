@@ -5,7 +5,6 @@ mod cluster;
 mod failures;
 mod history;
 mod hosts;
-mod large_groups;
 mod net;
 mod old_disks;
 mod operation;
