@@ -1,0 +1,66 @@
+# The sandbox of `keelbox run`
+
+## The problem
+
+`fsync` returns at once only because nothing that the program says can leave before the gate. A network namespace closes
+TCP. But the program must also read the machine's files, and some files are ways out: a Unix socket of syslog or a
+database, or a named pipe. A program that logs "order accepted" to `/dev/log` has spoken before its anchor.
+
+## Showing the machine
+
+Tried with a socket and a pipe of our own, on Linux 7.3:
+
+| View | `connect` to the socket | Opening the pipe to write | A file added later |
+|---|---|---|---|
+| Read-only bind mount | works | works | seen |
+| Overlay with no upper layer | `ECONNREFUSED` | `ENXIO` | not seen after 2 s, if it had been looked for |
+
+A read-only mount guards regular files only. The overlay wins because the kernel finds a socket or a pipe by its inode,
+and an overlay has inodes of its own.
+
+Three more options were weighed and not built:
+
+- Refusing `AF_UNIX` with seccomp breaks PostgreSQL, and every program whose processes talk to each other that way.
+- Judging each `connect` from outside with seccomp notifications races with the program's own threads, and slows `sendmsg`.
+- Landlock can refuse to resolve socket paths, but only on very new kernels. We would have needed the overlay anyway.
+
+The overlay had two costs.
+
+- **It remembers names.** A renewed certificate, or a flag file that the program polls for, stayed unseen. Reconfiguring a
+  filesystem, even with no change, drops its unused names, so one thread that keeps the right to do so does it twice a second.
+- **In a user namespace it cannot cover a folder that has mounts below it**, since that would uncover what they hide. Such a
+  folder is rebuilt entry by entry, each with an overlay of its own. Root and other users run the same code: try the overlay, and go
+  down a level if it is refused.
+
+## `/tmp` is a private copy, not an empty folder
+
+People keep scripts and certificates in `/tmp`, and the interface says that the machine's files are readable as usual. An overlay
+with an upper layer in memory gives both: the files are there, and no write is seen outside. The first version gave `/dev/shm` an empty tmpfs
+on the guess that nobody keeps files there. Our own benchmark did, within ten minutes. It is a private copy too now.
+
+Nothing else is writable, not even `/run` or `/var/tmp`. A write that succeeds and then vanishes is worse than `EROFS`.
+
+## What namespaces do not close
+
+| Way out | Closed by |
+|---|---|
+| vsock, which is how an enclave usually reaches its host | seccomp allows four socket families. io_uring could open one unseen, so it looks missing |
+| Standard input, if it is a socket or a terminal | The program gets a pipe, or a terminal of its own. The price is that input is read ahead |
+| Descriptors that the caller left open | All are closed on exec |
+| The first process, a fork that has the secret in its memory | It is not dumpable, and nobody inside has `CAP_SYS_PTRACE` |
+| Root remounting, or writing to `/proc/sys` | It keeps twelve capabilities, and `/proc` is read-only |
+
+Root gets no user namespace, so that the program can use every user id, and so that it works where those are switched off.
+
+## A fork, not a second program
+
+The first process is a fork of `keelbox run`, made before any thread. Running a helper program would lose a user namespace's
+capabilities at the exec. Bubblewrap would be one more thing to install, and shows the machine with bind mounts.
+
+The sandbox is built, and the published ports are bound, before the volume is opened. Opening it ends the program that has it
+now, so a mistyped command must fail first.
+
+## `python app.py`
+
+The program starts in the volume, so a file named from the caller's folder is not found. Rewriting such arguments was rejected:
+`sqlite3 data.db` would silently open a stale file of the machine's. When the command fails and an argument fits, we print the full path as a hint.
