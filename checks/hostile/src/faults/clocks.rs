@@ -12,7 +12,8 @@ use std::time::{Duration, SystemTime};
 
 const HOUR: i64 = 3600;
 const YEAR: i64 = 365 * 24 * HOUR;
-const OFFSETS: [i64; 7] = [-50 * YEAR, -8 * 24 * HOUR, -HOUR, HOUR, 8 * 24 * HOUR, 50 * YEAR, 9000 * YEAR];
+const PAST_YEAR_9999: i64 = 9000 * YEAR;
+const OFFSETS: [i64; 7] = [-50 * YEAR, -8 * 24 * HOUR, -HOUR, HOUR, 8 * 24 * HOUR, 50 * YEAR, PAST_YEAR_9999];
 const BUCKET: &str = "clocks";
 /// Far more than a busy machine delays a request, and far less than the least offset.
 const TOLERANCE: Duration = Duration::from_secs(300);
@@ -34,17 +35,28 @@ pub async fn set_wrong(episode: &mut Episode<'_>) -> Result<()> {
         owner.start()?;
     }
     episode.spare_all_but(&[]).await;
-    let endpoint = Endpoint::of(&owner.process);
-    let probed = persist(PATIENCE, async || {
-        let files = probe_files(stage, tenant, &endpoint.files).await?;
-        Ok([files, probe_records(stage, tenant, &endpoint.records).await?].concat())
-    });
-    let probed = probed.await.with_context(|| format!("not served with a clock {what}"));
-    for (holds, otherwise) in stage.recorder.require(Promise::Live, probed).unwrap_or_default() {
-        stage.recorder.verify(Promise::Interface, holds, || format!("{otherwise}, with a clock {what}"));
-    }
+    let (endpoint, when) = (Endpoint::of(&owner.process), format!("with a clock {what}"));
+    judge(stage, &when, async || probe_records(stage, tenant, &endpoint.records).await).await;
+    judge(stage, &when, async || match probe_files(stage, tenant, &endpoint.files).await {
+        // HTTP has no such dates, and its library closes the connection. Any host can do that.
+        Err(_) if ahead == PAST_YEAR_9999 => Ok(Vec::new()),
+        probed => probed,
+    })
+    .await;
     episode.wait(0..2000).await;
-    clocks.iter().try_for_each(|clock| clock.set(0))
+    clocks.iter().try_for_each(|clock| clock.set(0))?;
+    judge(stage, &format!("after a clock {what}"), async || {
+        probe_files(stage, tenant, &endpoint.files).await
+    })
+    .await;
+    Ok(())
+}
+
+async fn judge(stage: &Stage, when: &str, probe: impl AsyncFnMut() -> Result<Verdicts>) {
+    let probed = persist(PATIENCE, probe).await.with_context(|| format!("not served {when}"));
+    for (holds, otherwise) in stage.recorder.require(Promise::Live, probed).unwrap_or_default() {
+        stage.recorder.verify(Promise::Interface, holds, || format!("{otherwise}, {when}"));
+    }
 }
 
 /// Whether each answer was right, and what it was. An error means that there was no answer.

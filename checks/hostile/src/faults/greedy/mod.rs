@@ -27,6 +27,8 @@ const MEMORY_POLL: Duration = Duration::from_millis(20);
 const GREEDY_QUOTA: &str = "96MiB";
 const MAX_GREEDY_TENANTS: usize = 6;
 const MAX_ABUSES_AT_ONCE: usize = 3;
+/// Over all its tenants, so that we do not run out of descriptors ourselves.
+const MAX_CONNECTIONS_PER_ABUSE: usize = 4000;
 
 pub async fn play(episode: &mut Episode<'_>) -> Result<()> {
     let (stage, host) = (episode.stage, episode.any_host());
@@ -34,13 +36,14 @@ pub async fn play(episode: &mut Episode<'_>) -> Result<()> {
     let guests = futures::future::try_join_all((0..=count).map(|_| admit(stage, host))).await?;
     let (quiet, greedy) = guests.split_first().expect("there is a neighbour");
     let (dialler, direct) = (&stage.recorder.dialler, Endpoint::of(&host.process));
-    for login in &guests {
+    let stock = async |login: &Login| {
         let stocked = persist(PATIENCE, async || {
             records::stock(dialler, &direct.records, login).await?;
             files::stock(dialler, &direct.files, login).await
         });
-        stocked.await.with_context(|| format!("cannot fill {}", login.name))?;
-    }
+        stocked.await.with_context(|| format!("cannot fill {}", login.name))
+    };
+    futures::future::try_join_all(guests.iter().map(stock)).await?;
     // Another host relays, and must survive that too.
     let entry = if episode.rng.random_ratio(1, 4) { episode.any_host() } else { host };
     let mut abuses = Vec::new();
@@ -48,6 +51,9 @@ pub async fn play(episode: &mut Episode<'_>) -> Result<()> {
         let seed = episode.rng.random();
         abuses.extend(greedy.iter().map(|login| draw(seed, &Endpoint::of(&entry.process), login)));
     }
+    abuses
+        .iter_mut()
+        .for_each(|abuse| abuse.connections = abuse.connections.min(MAX_CONNECTIONS_PER_ABUSE / count));
     let names: Vec<_> = abuses.iter().step_by(count).map(Abuse::to_string).collect();
     let what = format!("{count} on {} through {}: {}", host.name(), entry.name(), names.join("; "));
 

@@ -3,7 +3,7 @@
 use super::{abuse::Login, files::BUCKET};
 use crate::client::records::{Connection, show};
 use crate::client::{Dialler, Endpoint, files::S3};
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use std::fmt;
 use std::time::{Duration, Instant};
 use tokio::task::JoinSet;
@@ -71,23 +71,27 @@ struct Client {
 impl Client {
     async fn records(&mut self, address: &str) -> Result<()> {
         let Login { name, secret } = &self.login;
-        let (mut connection, answer) = Connection::login(&self.dialler, address, name, secret).await?;
+        let (mut connection, answer) =
+            Connection::login(&self.dialler, address, name, secret).await.context("logging in")?;
         ensure!(show(&answer) == "OK", "AUTH got {}", show(&answer));
         for value in values(&self.stop) {
-            let reply = show(&self.seen.time(connection.say(&["SET", &self.key, &value])).await?);
+            let reply =
+                show(&self.seen.time(connection.say(&["SET", &self.key, &value])).await.context("SET")?);
             ensure!(reply == "OK", "SET got {reply}");
-            let reply = show(&self.seen.time(connection.say(&["GET", &self.key])).await?);
+            let reply = show(&self.seen.time(connection.say(&["GET", &self.key])).await.context("GET")?);
             ensure!(reply.trim_matches('"') == value, "GET got {reply}");
         }
         Ok(())
     }
 
     async fn files(&mut self, address: &str) -> Result<()> {
-        let mut s3 = S3::open(&self.dialler, address, BUCKET, &self.login.name, &self.login.secret).await?;
+        let mut s3 = S3::open(&self.dialler, address, BUCKET, &self.login.name, &self.login.secret)
+            .await
+            .context("connecting to S3")?;
         for value in values(&self.stop) {
-            let put = self.seen.time(s3.put(&self.key, value.clone().into())).await?;
+            let put = self.seen.time(s3.put(&self.key, value.clone().into())).await.context("S3 PUT")?;
             ensure!(put.status().is_success(), "PUT got {} {}", put.status(), put.body().escape_ascii());
-            let got = self.seen.time(s3.get(&self.key)).await?;
+            let got = self.seen.time(s3.get(&self.key)).await.context("S3 GET")?;
             ensure!(got.body() == &value, "GET got {} {}", got.status(), got.body().escape_ascii());
         }
         Ok(())

@@ -63,7 +63,7 @@ fn encode(words: impl IntoIterator<Item = impl AsRef<[u8]>>) -> Vec<u8> {
     let (mut body, mut count) = (Vec::new(), 0);
     for word in words {
         let word = word.as_ref();
-        body.extend([format!("${}\r\n", word.len()).as_bytes(), word, b"\r\n"].into_iter().flatten());
+        body.extend([format!("${}\r\n", word.len()).as_bytes(), word, b"\r\n"].concat());
         count += 1;
     }
     [format!("*{count}\r\n").into_bytes(), body].concat()
