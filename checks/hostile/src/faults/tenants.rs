@@ -116,6 +116,7 @@ pub async fn delete(episode: &mut Episode<'_>) -> Result<()> {
     expect_everywhere(stage, login, &["SET", "probe", "first"], "OK", "once created").await;
     for host in &stage.fleet.hosts {
         disk::copy(host.disk(), &snapshots.path().join(host.name()), &disk::region(&name))?;
+        disk::copy(host.disk(), &snapshots.path().join(host.name()), disk::LOG.as_ref())?;
     }
     let (delete, victim) = (["tenant", "delete", &name, "--yes"], episode.any_host());
     if order(episode, &delete, victim).await?.is_none() {

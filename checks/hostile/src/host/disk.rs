@@ -46,7 +46,7 @@ pub fn copy(from: &Path, to: &Path, part: &Path) -> io::Result<()> {
 }
 
 /// Where a host keeps the newest commits of all its tenants, until their folders have them.
-const LOG: &str = "log";
+pub const LOG: &str = "log";
 const TENANT_ID_BYTES: usize = 16;
 
 /// Snapshots a tenant's folder.

@@ -8,8 +8,14 @@
 //! It decides nothing by itself. The rules are the machines of `keelbox_commit`, and this is their I/O.
 
 mod generation;
+mod turns;
 
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    mem,
+    sync::Arc,
+    time::Duration,
+};
 
 use futures::{FutureExt, StreamExt};
 use keelbox_chain::SigningKey;
@@ -34,7 +40,15 @@ pub(crate) struct Committer {
 impl Committer {
     pub fn start(env: Arc<Env>) -> Self {
         let (begun, arrivals) = mpsc::unbounded_channel();
-        tokio::spawn(Task { io: Io::new(env), generations: BTreeMap::new(), due: Vec::new() }.run(arrivals));
+        tokio::spawn(
+            Task {
+                io: Io::new(env),
+                generations: BTreeMap::new(),
+                due: Vec::new(),
+                unsealed: BTreeSet::new(),
+            }
+            .run(arrivals),
+        );
         Self { begun }
     }
 
@@ -52,6 +66,8 @@ struct Task {
     generations: BTreeMap<SignalId, Generation>,
     /// The generations to look at in this turn.
     due: Vec<SignalId>,
+    /// Those that may have something to seal, once a turn may begin.
+    unsealed: BTreeSet<SignalId>,
 }
 
 impl Task {
@@ -110,6 +126,12 @@ impl Task {
             self.generations.get_mut(id).into_iter().for_each(|it| it.send_to_ledger(&mut self.io));
         }
         self.io.ledger.flush();
+        if self.io.turns.may_begin() {
+            self.due.extend(mem::take(&mut self.unsealed));
+        } else {
+            let is_live = |id: &mut SignalId| self.generations.get(id).is_some_and(Generation::is_live);
+            self.unsealed.extend(self.due.extract_if(.., is_live));
+        }
         for id in self.due.drain(..) {
             let Some(generation) = self.generations.get_mut(&id) else { continue };
             if generation.seal_or_finish(&mut self.io) {
@@ -117,6 +139,9 @@ impl Task {
             }
         }
         self.io.persister.submit();
+        if mem::take(&mut self.io.has_logged) {
+            self.io.turns.begin();
+        }
     }
 
     /// Gives up the generations that have waited too long, and says whether any other is still waiting.
@@ -124,6 +149,8 @@ impl Task {
         let now = Instant::now();
         let stalled: Vec<_> = self.generations.extract_if(.., |_, it| it.fail_if_stalled(now)).collect();
         stalled.into_iter().for_each(|(_, generation)| generation.end(&mut self.io));
-        self.generations.values().any(Generation::is_waiting)
+        // The turns under way may all be of tenants whose mirrors are away, while this host's log hangs.
+        self.io.turns.end(self.io.turns.next());
+        self.generations.values().any(Generation::is_waiting) || !self.unsealed.is_empty()
     }
 }
