@@ -36,7 +36,7 @@ fn main() -> ExitCode {
             }
             "mirrors" => {
                 for (hosts, mirrors, commits, fences, power_cuts, lost_disks) in
-                    [(3, 1, 2, 2, 1, 2), (3, 2, 2, 2, 1, 2), (4, 2, 1, 2, 1, 1)]
+                    [(3, 2, 3, 0, 1, 0), (3, 1, 2, 2, 1, 2), (3, 2, 2, 2, 1, 2), (4, 2, 1, 2, 1, 1)]
                 {
                     let budget = mirrors::Budget { commits, fences, power_cuts, lost_disks };
                     let model = Mirrors { hosts, mirrors, budget, flaw: None };
