@@ -1,238 +1,142 @@
-"""A fleet whose nodes are on machines of their own, and the faults that can be done to those machines.
+"""Runs a fleet on several machines, with several hosts on each. Run each step on every machine at once.
 
-Everything goes through a shell on the machine, so a machine may be a network namespace here or one far away.
+machines.py plan fleet --replicas a b c --hosts d e f   # once; then copy the folder to each machine
+machines.py start fleet --machine d --data /mnt/d
+keelbox --config fleet/admin.toml tenant create-many 1596 --out fleet/cluster.json   # once; copy it too
+machines.py load fleet --machine d --out results -- --duration 60s --start-at 1800000000
+keelbox bench --merge results/*.bench
 """
 
+import argparse
 import json
+import os
+import re
 import shlex
+import signal
+import ssl
 import subprocess
-import sys
 import time
-from collections.abc import Iterable, Iterator
-from contextlib import contextmanager
-from dataclasses import dataclass
+import tomllib
+import urllib.request
+from contextlib import suppress
 from pathlib import Path
-from typing import Any
 
-Json = dict[str, Any]
-TENANTS_PER_HOST = 133
-SUBNET = "192.0.2"
-PORTS = {"records": 6379, "files": 9000, "peers": 7500, "metrics": 7501}
-# Between the ports of two nodes on one machine.
-PORT_STEP = 10
+from local_fleet import Json, cpu_seconds
+
+Options = argparse.Namespace
+HOST_PORTS = ("records", "files", "peers", "metrics")
 
 
-@dataclass(frozen=True)
-class Machine:
-    address: str
-    # Runs one more word as a shell command there.
-    shell: tuple[str, ...]
-
-    def run(self, script: str, given: bytes = b"") -> None:
-        subprocess.run([*self.shell, script], input=given, check=True)
-
-    def drop(self, senders: Iterable["Machine"] | None = None, percent: int = 100) -> None:
-        """Loses packets as they arrive from those machines, or from anywhere."""
-        among = "" if senders is None else f"ip saddr {{ {', '.join(it.address for it in senders)} }}"
-        chance = f"numgen random mod 100 < {percent}" if percent < 100 else ""
-        # A remote shell must still get through.
-        rule = f"tcp dport != 22 {among} {chance} drop"
-        table = f"table ip keelbox {{ chain input {{ type filter hook input priority 0; {rule}; }}; }}"
-        self.run("nft -f -", table.encode())
-
-    def mend(self) -> None:
-        self.run("nft delete table ip keelbox 2>/dev/null; true")
+def plan(options: Options) -> None:
+    lines = ["copies = 3", f"ledger_groups = {options.groups}"]
+    for number, machine in enumerate(options.replicas):
+        lines += ["[[replica]]", f'name = "ledger-{number}"', f'address = "{machine}"']
+    for number in range(len(options.hosts) * options.hosts_each):
+        place, machine = divmod(number, len(options.hosts))
+        ports = ", ".join(f"{name} = {8000 + 4 * place + at}" for at, name in enumerate(HOST_PORTS))
+        lines += ["[[host]]", f'name = "host-{number}"', f'address = "{options.hosts[machine]}"']
+        lines.append(f"ports = {{ {ports} }}")
+    options.fleet.mkdir(parents=True, exist_ok=True)
+    (options.fleet / "fleet.toml").write_text("\n".join(lines) + "\n")
+    init = [options.keelbox, "init", options.fleet / "fleet.toml", "--out", options.fleet]
+    subprocess.run(init, check=True, stdout=subprocess.DEVNULL)
 
 
-@contextmanager
-def namespaces(count: int) -> Iterator[list[Machine]]:
-    """Machines on one bridge. The caller must have network and mount namespaces of its own."""
-    names = [f"m{number}" for number in range(count)]
-    script = [
-        "link add name switch type bridge",
-        f"addr add {SUBNET}.254/24 dev switch",
-        "link set switch up",
+def nodes_here(options: Options, kinds: tuple[str, ...] = ("replica", "host")) -> list[Json]:
+    fleet = tomllib.loads((options.fleet / "fleet.toml").read_text())
+    return [node for kind in kinds for node in fleet[kind] if node["address"] == options.machine]
+
+
+def pid_of(options: Options, node: Json) -> int:
+    return int((options.data / f"{node['name']}.pid").read_text())
+
+
+def start(options: Options) -> None:
+    """Starts this machine's nodes as their systemd units would. A replica with no folder yet is formatted."""
+    options.data.mkdir(parents=True, exist_ok=True)
+    for node in nodes_here(options):
+        name = node["name"]
+        unit = (options.fleet / "nodes" / name / f"keelbox-{name}.service").read_text()
+        command = unit.partition("ExecStart=")[2].splitlines()[0]
+        command = command.replace("/etc/keelbox", str(options.fleet / "nodes"))
+        _, role, *flags = shlex.split(command.replace("/var/lib/keelbox", str(options.data)))
+        if role == "ledger" and not (options.data / name).exists():
+            subprocess.run([options.keelbox, "format-ledger", *flags[:6]], check=True, capture_output=True)
+        with open(options.out / f"{name}.log", "ab") as log:
+            process = subprocess.Popen([options.keelbox, role, *flags, *options.more], stdout=log, stderr=log)
+        (options.data / f"{name}.pid").write_text(str(process.pid))
+
+
+def kill(options: Options) -> None:
+    for node in nodes_here(options):
+        with suppress(ProcessLookupError, FileNotFoundError):
+            os.kill(pid_of(options, node), signal.SIGKILL)
+
+
+def counters(options: Options) -> dict[str, float]:
+    """This machine's packets, and its nodes' processor time and metrics, summed."""
+    tcp = [
+        line.split() for line in Path("/proc/net/snmp").read_text().splitlines() if line.startswith("Tcp:")
     ]
-    for name in names:
-        script += [f"netns add {name}", f"link add name {name} type veth peer name eth0 netns {name}"]
-        script += [f"link set dev {name} master switch up"]
-    subprocess.run(["ip", "-batch", "-"], input="\n".join(script).encode(), check=True)
-    machines = [
-        Machine(f"{SUBNET}.{n + 1}", ("ip", "netns", "exec", it, "sh", "-c")) for n, it in enumerate(names)
-    ]
-    for it in machines:
-        it.run(f"ip addr add {it.address}/24 dev eth0 && ip link set eth0 up && ip link set lo up")
-    try:
-        yield machines
-    finally:
-        script = [f"link delete dev {name}" for name in [*names, "switch"]] + [
-            f"netns delete {it}" for it in names
-        ]
-        subprocess.run(["ip", "-batch", "-"], input="\n".join(script).encode(), check=True)
+    sums = {"tcp_segments": float(dict(zip(*tcp, strict=True))["OutSegs"]), "cpu_seconds": 0.0}
+    tls = ssl.create_default_context(cafile=options.fleet / "ca.pem")
+    for node in nodes_here(options):
+        sums["cpu_seconds"] += cpu_seconds(pid_of(options, node))
+        url = f"https://{options.machine}:{node.get('ports', {}).get('metrics', 7401)}/metrics"
+        with urllib.request.urlopen(url, context=tls) as page:
+            text = page.read().decode()
+        for name, value in re.findall(r"^keelbox_(\w+_(?:sum|count|total))(?:\{.*\})? (\S+)$", text, re.M):
+            sums[name] = sums.get(name, 0) + float(value)
+    return sums
 
 
-@dataclass
-class Node:
-    name: str
-    machine: Machine
-    ports: dict[str, int]
-    folder: Path
-    # Tells a clone's process and log from its original's.
-    suffix: str = ""
-
-    @property
-    def is_host(self) -> bool:
-        return "records" in self.ports
-
-    def path(self, kind: str) -> Path:
-        return self.folder / f"{self.name}{self.suffix}.{kind}"
-
-    def files(self) -> str:
-        keys = self.folder / "keys" / "nodes" / self.name
-        return f"--bundle {keys}/bundle --platform-key {keys}/platform.key --disk {self.folder / self.name}"
-
-    def start_script(self, keelbox: str) -> str:
-        ports = " ".join(f"--{name} {self.machine.address}:{port}" for name, port in self.ports.items())
-        role = "enclave --ledger-rtt 30ms" if self.is_host else "ledger"
-        shim = f"LD_PRELOAD={self.folder}/slow_disk.so SLOW_DISK={self.path('iops')}"
-        command = f"{shim} {shlex.quote(keelbox)} {role} {self.files()} {ports}"
-        return f"{command} </dev/null >>{self.path('log')} 2>&1 & echo $! >{self.path('pid')}"
-
-    def signal_script(self, name: str) -> str:
-        return f"kill -{name} $(cat {self.path('pid')})"
-
-    def stop_script(self, name: str) -> str:
-        """Signals the process, and waits until it has ended."""
-        pid = self.path("pid")
-        is_running = f"grep -qs '^State:.[^Z]' /proc/$(cat {pid})/task/*/status"
-        wait = f"while {is_running}; do sleep 0.005; done"
-        return f"if [ -e {pid} ]; then {self.signal_script(name)} 2>/dev/null; {wait}; rm {pid}; fi"
+def count(options: Options) -> None:
+    """Saves what this machine did in each second of a span."""
+    time.sleep(max(0, options.start_at - time.time()))
+    before = counters(options)
+    time.sleep(options.seconds)
+    rates = {
+        name: (value - before.get(name, 0)) / options.seconds for name, value in counters(options).items()
+    }
+    (options.out / f"{options.machine}.counts").write_text(json.dumps(rates))
 
 
-class Fleet:
-    def __init__(self, keelbox: str, folder: Path, replicas: list[Machine], hosts: list[Machine]) -> None:
-        """A machine that is listed several times gets several nodes."""
-        self.keelbox = keelbox
-        self.folder = folder
-        self.clones: list[Node] = []
-        self.replicas = [
-            Node(f"ledger-{number}", it, {"peers": 7400, "metrics": 7401}, folder)
-            for number, it in enumerate(replicas)
-        ]
-        self.hosts = [
-            Node(
-                f"host-{number}",
-                it,
-                {name: port + PORT_STEP * number for name, port in PORTS.items()},
-                folder,
-            )
-            for number, it in enumerate(hosts)
-        ]
+def load(options: Options) -> None:
+    """Loads the tenants of this machine's hosts, and checks every answer."""
+    cluster = json.loads((options.fleet / "cluster.json").read_text())
+    hosts = {node["name"] for node in nodes_here(options, ("host",))}
+    cluster["tenants"] = [tenant for tenant in cluster["tenants"] if tenant["host"] in hosts]
+    cluster["ca"] = str(options.fleet / "ca.pem")
+    (options.data / "cluster.json").write_text(json.dumps(cluster))
+    files = ["--cluster", options.data / "cluster.json", "--save", options.out / f"{options.machine}.bench"]
+    raise SystemExit(
+        subprocess.run([options.keelbox, "bench", *files, *options.more], check=False).returncode
+    )
 
-    @property
-    def nodes(self) -> list[Node]:
-        return self.replicas + self.hosts + self.clones
 
-    @property
-    def machines(self) -> list[Machine]:
-        return list(dict.fromkeys(node.machine for node in self.nodes))
+def main() -> None:
+    steps = {step.__name__: step for step in (plan, start, kill, count, load)}
+    parser = argparse.ArgumentParser(
+        description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter
+    )
+    parser.add_argument("step", choices=steps)
+    parser.add_argument("fleet", type=lambda text: Path(text).resolve(), help="the folder that plan writes")
+    parser.add_argument("more", nargs="*", help="after --, flags for each node or for the load")
+    parser.add_argument("--keelbox", default="keelbox")
+    parser.add_argument("--replicas", nargs="+", help="plan: the machines of the ledger")
+    parser.add_argument("--groups", type=int, default=1, help="plan: the ledger's groups")
+    parser.add_argument("--hosts", nargs="+", help="plan: the machines of the hosts")
+    parser.add_argument("--hosts-each", type=int, default=4, help="plan: hosts on each of those")
+    parser.add_argument("--machine", help="this machine's name in the plan")
+    parser.add_argument(
+        "--data", type=Path, default=Path("data"), help="where this machine's nodes keep theirs"
+    )
+    parser.add_argument("--out", type=Path, default=Path(), help="where logs and results go")
+    parser.add_argument("--start-at", type=float, default=0, help="count: the Unix time at which to begin")
+    parser.add_argument("--seconds", type=float, default=10, help="count: for how long")
+    options = parser.parse_intermixed_args()
+    steps[options.step](options)
 
-    def create(self) -> None:
-        lines = [f"ledger_group_size = {len(self.replicas)}"]
-        for node in self.nodes:
-            ports = ", ".join(f"{name} = {port}" for name, port in node.ports.items())
-            lines += ["[[host]]" if node.is_host else "[[replica]]", f'name = "{node.name}"']
-            lines += [f'address = "{node.machine.address}"', f"ports = {{ {ports} }}"]
-        (self.folder / "fleet.toml").write_text("\n".join(lines))
-        command = [self.keelbox, "init", str(self.folder / "fleet.toml"), "--out", str(self.folder / "keys")]
-        subprocess.run(command, check=True, stdout=subprocess.DEVNULL)
-        source = Path(__file__).with_name("slow_disk.c")
-        subprocess.run(
-            ["cc", "-O2", "-shared", "-fPIC", "-o", self.folder / "slow_disk.so", source], check=True
-        )
-        files = subprocess.check_output(["tar", "-cC", self.folder, "keys/nodes", "slow_disk.so"])
-        for machine in self.machines:
-            machine.run(f"mkdir -p {self.folder} && tar -xC {self.folder}", files)
-        for node in self.replicas:
-            node.machine.run(f"{shlex.quote(self.keelbox)} format-ledger {node.files()} >/dev/null")
-        self.start(*self.nodes)
-        while sum(host["reachable"] for host in self.status()["hosts"]) < len(self.hosts):
-            time.sleep(0.1)
-        count = TENANTS_PER_HOST * len(self.hosts)
-        self.admin("tenant", "create-many", str(count), "--out", str(self.folder / "load" / "cluster.json"))
 
-    def destroy(self) -> None:
-        self.at_once((node, node.stop_script("KILL")) for node in self.nodes)
-        for machine in self.machines:
-            machine.mend()
-            machine.run(f"rm -rf {self.folder}")
-
-    def at_once(self, scripts: Iterable[tuple[Node, str]]) -> None:
-        for process in [subprocess.Popen([*node.machine.shell, script]) for node, script in scripts]:
-            process.wait()
-
-    def start(self, *nodes: Node) -> None:
-        self.at_once((node, node.start_script(self.keelbox)) for node in nodes)
-
-    def signal(self, name: str, *nodes: Node) -> None:
-        self.at_once((node, node.signal_script(name)) for node in nodes)
-
-    def stop(self, name: str, *nodes: Node) -> None:
-        self.at_once((node, node.stop_script(name)) for node in nodes)
-
-    def restart(self, name: str, *nodes: Node) -> None:
-        self.at_once((node, f"{node.stop_script(name)}; {node.start_script(self.keelbox)}") for node in nodes)
-
-    def clone(self, host: Node) -> Node:
-        """A second process for a host, on its disk. It is not started."""
-        ports = {name: port + PORT_STEP // 2 for name, port in host.ports.items()}
-        self.clones.append(Node(host.name, host.machine, ports, self.folder, "-clone"))
-        return self.clones[-1]
-
-    def cut(self, one: list[Node], other: list[Node]) -> None:
-        for near, far in [(one, other), (other, one)]:
-            for node in near:
-                node.machine.drop(it.machine for it in far)
-
-    def mend(self) -> None:
-        for machine in self.machines:
-            machine.mend()
-
-    def cut_power(self, *nodes: Node) -> None:
-        """The machines fall silent, and close no connection. What their disks had not synced survives."""
-        self.signal("STOP", *nodes)
-        for machine in dict.fromkeys(node.machine for node in nodes):
-            machine.drop()
-
-    def power_on(self, *nodes: Node) -> None:
-        self.stop("KILL", *nodes)
-        for node in nodes:
-            node.machine.mend()
-        self.start(*nodes)
-
-    def admin(self, *words: str) -> str:
-        command = [self.keelbox, "--config", str(self.folder / "keys" / "admin.toml"), *words]
-        done = subprocess.run(command, capture_output=True, text=True, check=False)
-        if not done.stdout and done.returncode != 0 and words[0] != "status":
-            sys.exit(f"{' '.join(words)} failed: {done.stderr}")
-        return done.stdout
-
-    def status(self) -> Json:
-        return dict(json.loads(self.admin("status", "--json") or '{"hosts": [], "tenants": []}'))
-
-    def owners(self) -> dict[str, str]:
-        return {tenant["name"]: tenant["host"] for tenant in self.status()["tenants"]}
-
-    def wait_until_whole(self, patience_seconds: float = 60) -> None:
-        deadline = time.monotonic() + patience_seconds
-        while True:
-            tenants = self.status()["tenants"]
-            if tenants and all(it["state"] == "serving" and it["copies"] >= 3 for it in tenants):
-                return
-            if time.monotonic() > deadline:
-                sys.exit("the fleet did not come to have three copies of every tenant")
-            time.sleep(0.2)
-
-    def leader(self) -> Node:
-        name = self.status()["ledger"][0]["leader"]
-        return next(node for node in self.replicas if node.name == name)
+if __name__ == "__main__":
+    main()
