@@ -46,5 +46,6 @@ caught! {
     a_fence_that_ignores_the_head_is_caught: FenceIgnoresHead,
     deleting_before_publication_is_caught: DeleteBeforePublication,
     rolling_a_tail_forward_is_caught: RollTailForward,
+    reusing_the_log_before_the_folders_are_synced_is_caught: LogReusedBeforeFolderSync,
     a_replica_that_trusts_its_disk_is_caught: ReplicaTrustsItsDisk,
 }

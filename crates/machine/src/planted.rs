@@ -12,6 +12,7 @@ pub enum Bug {
     FenceIgnoresHead,
     DeleteBeforePublication,
     RollTailForward,
+    LogReusedBeforeFolderSync,
     ReplicaTrustsItsDisk,
     ChangeAppliedTwice,
     StaleOwnerAnswersFetch,

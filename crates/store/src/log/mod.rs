@@ -26,7 +26,10 @@ use std::{
 
 use bytes::Bytes;
 use keelbox_chain::{RunId, TenantId, TenantName};
-use keelbox_machine::{Append, Overlap};
+use keelbox_machine::{
+    Append, Overlap,
+    planted::{self, Bug},
+};
 use keelbox_seal::FleetKey;
 use parking_lot::Mutex;
 use tokio::{
@@ -72,7 +75,7 @@ impl Owed {
     /// Forgets the folders that have synced their chunks, and says whether that is all of them.
     fn is_settled(&mut self) -> bool {
         self.0.retain(|_, (folder, mark)| !folder.has_synced(*mark));
-        self.0.is_empty()
+        self.0.is_empty() || planted::is_on(Bug::LogReusedBeforeFolderSync)
     }
 }
 

@@ -8,6 +8,7 @@ use std::{
 };
 
 use futures::{StreamExt, stream};
+use keelbox_machine::planted::{self, Bug};
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use super::{Closed, Current, INTERVAL, Log, Shared, file::LogFile};
@@ -39,7 +40,9 @@ impl Log {
             let (shared, next) = (log.clone(), spare.take());
             machine.blocking(move || shared.rotate(next)).await;
             rotated = Instant::now();
-            log.sweep(true).await;
+            if !planted::is_on(Bug::LogReusedBeforeFolderSync) {
+                log.sweep(true).await;
+            }
             if !self.is_replayed() {
                 self.replay().await;
             }
