@@ -87,31 +87,14 @@ impl Overlap {
 }
 
 impl Append {
-    /// Blocking. Call it once the bytes are written. It lets the next append begin, runs `sync`, and then waits
-    /// until all earlier ones have ended. Those are on their own threads already, so this needs no free one.
-    pub fn sync<T>(&self, sync: impl FnOnce() -> T) -> T {
-        let began = self.written();
-        let result = sync();
-        futures::executor::block_on(self.synced(began));
-        result
-    }
-
-    /// [`sync`](Self::sync), for a job that comes in steps.
-    pub async fn sync_in_steps<T>(&self, sync: impl FnOnce() -> T) -> T {
-        let began = self.written();
-        next_step().await;
-        let result = sync();
-        next_step().await;
-        self.synced(began).await;
-        result
-    }
-
-    fn written(&self) -> Instant {
+    /// For a job from [`crate::System::spawn_steps`], once the bytes are written. It lets the next append begin, runs
+    /// `sync`, and then waits until all earlier ones have ended. Those are running already, so this needs no free thread.
+    pub async fn sync<T>(&self, sync: impl FnOnce() -> T) -> T {
         self.shared.state.lock().writing.take_if(|writing| *writing == self.number);
-        Instant::now()
-    }
-
-    async fn synced(&self, began: Instant) {
+        let began = Instant::now();
+        next_step().await;
+        let result = sync();
+        next_step().await;
         {
             let mut state = self.shared.state.lock();
             state.last_sync = began.elapsed();
@@ -121,7 +104,7 @@ impl Append {
         loop {
             let ended = self.shared.ended.notified();
             if self.shared.state.lock().under_way.keys().next() == Some(&self.number) {
-                return;
+                return result;
             }
             ended.await;
         }

@@ -4,9 +4,19 @@ use std::{sync::mpsc, thread, time::Duration};
 
 use keelbox_machine::{Append, Overlap};
 
+trait SyncHere {
+    fn sync_here<T>(&self, sync: impl FnOnce() -> T) -> T;
+}
+
+impl SyncHere for Append {
+    fn sync_here<T>(&self, sync: impl FnOnce() -> T) -> T {
+        futures::executor::block_on(self.sync(sync))
+    }
+}
+
 /// Shows `overlap` a slow disk.
 fn slow(overlap: Overlap) -> Overlap {
-    overlap.begin().unwrap().sync(|| thread::sleep(Duration::from_millis(2)));
+    overlap.begin().unwrap().sync_here(|| thread::sleep(Duration::from_millis(2)));
     overlap
 }
 
@@ -24,7 +34,7 @@ fn next(overlap: &Overlap) -> Append {
 fn nothing_overlaps_by_default_or_before_a_slow_sync() {
     for overlap in [slow(Overlap::default()), Overlap::allowed()] {
         let first = overlap.begin().unwrap();
-        first.sync(|| assert!(matches!(overlap.begin(), Err(None))));
+        first.sync_here(|| assert!(matches!(overlap.begin(), Err(None))));
         drop(first);
         assert!(overlap.begin().is_ok());
     }
@@ -42,10 +52,10 @@ fn one_append_writes_at_a_time() {
 fn a_sync_that_overtakes_another_learns_its_result_after_it() {
     let (overlap, (said, heard)) = (slow(Overlap::allowed()), mpsc::channel());
     let first = overlap.begin().unwrap();
-    let second = first.sync(|| {
+    let second = first.sync_here(|| {
         let (second, said) = (next(&overlap), said.clone());
         let second = thread::spawn(move || {
-            second.sync(|| said.send("second synced").unwrap());
+            second.sync_here(|| said.send("second synced").unwrap());
             said.send("second ended").unwrap();
         });
         assert_eq!(heard.recv(), Ok("second synced"));

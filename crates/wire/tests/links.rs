@@ -208,3 +208,27 @@ async fn an_auditor_gets_few_links_and_small_frames() {
     assert_eq!(client.call(vec![0; 500].into(), PATIENCE).await.unwrap(), 500);
     assert!(client.call(vec![0; 5000].into(), PATIENCE).await.is_err());
 }
+
+#[tokio::test]
+async fn a_revoked_host_is_refused_in_both_directions_and_on_links_that_are_open() {
+    let authority = Authority::generate(&Machine::os());
+    let serve = async |name| {
+        let (node, mut services) = (node(&authority, Role::Enclave, name, BTreeMap::new()), Services::new());
+        services.add("echo", &[Role::Enclave], |_, link| rpc::serve(link, async |number: u8| number));
+        let listener = node.machine().net.listen("127.0.0.1:0").await.unwrap();
+        let address = listener.address();
+        tokio::spawn(node.serve(listener, services));
+        (node, address)
+    };
+    let (good, gone) = (serve("good").await, serve("gone").await);
+    let calls = [(&good, &gone), (&gone, &good)]
+        .map(|((from, _), (to, address))| rpc::Client::<u8, u8>::new(from, address, to.peer(), "echo"));
+    for client in &calls {
+        assert_eq!(client.call(7, PATIENCE).await.unwrap(), 7);
+    }
+    good.0.revoke("gone");
+    for client in calls.iter().chain(&calls) {
+        client.call(7, PATIENCE).await.unwrap_err();
+    }
+    assert_eq!(gone.0.refusals()[good.0.peer()], "the host is revoked");
+}

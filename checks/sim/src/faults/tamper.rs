@@ -25,9 +25,13 @@ pub fn wipe(disk: &MemoryDisk, path: &Path) {
     disk.rewind(&Snapshot([(DISK.into(), None)].into()), path);
 }
 
-/// Flips a bit in, or truncates, some file that is not empty, and returns its path.
+/// Flips a bit in, spoils a block of, or truncates, some file that is not empty, and returns its path.
 pub fn damage(disk: &MemoryDisk, rng: &mut SmallRng) -> Option<PathBuf> {
     let path = disk.files(Path::new(DISK)).choose(rng)?.clone();
+    if rng.random_ratio(1, 4) {
+        let at = rng.random_range(0..disk.size(&path).ok()?.max(1));
+        return disk.spoil(&path, at..at + 1).ok().map(|()| path);
+    }
     let edit = |bytes: &mut Vec<u8>| {
         // Logs end in zeros that hold nothing.
         let written = bytes.iter().rposition(|&byte| byte != 0).map_or(0, |last| last + 1);

@@ -70,6 +70,7 @@ impl World {
     pub fn add_site(&mut self, name: &str, disk: Option<MemoryDisk>) -> Site {
         let site = self.net.add_site(name);
         let disk = disk.unwrap_or_else(|| MemoryDisk::new(self.rng.random()));
+        disk.lose_unsynced_on_close();
         self.places.push(Place { name: name.to_owned(), machine: site, disk, process: None });
         site
     }

@@ -171,3 +171,23 @@ fn replica_troubles(groups: &[GroupStatus]) -> BTreeMap<&'static str, Vec<&str>>
     }
     troubles
 }
+
+#[test]
+fn a_ledger_that_lacks_any_history_does_not_look_well() {
+    let summary = |missing_volumes, lost_volumes| {
+        let status = ReplicaStatus {
+            state: ReplicaState::Leader,
+            missing_volumes,
+            lost_volumes,
+            ..Default::default()
+        };
+        ledger_summary(&[GroupStatus {
+            group: 0,
+            leader: Some("a".into()),
+            replicas: vec![("a".into(), Some(status))],
+        }])
+    };
+    assert_eq!(summary(0, 0), "1 of 1 groups have a leader");
+    assert!(summary(1, 0).ends_with("; refilling history: a"));
+    assert!(summary(1, 1).ends_with("; locked history lost on every replica: a"));
+}

@@ -270,7 +270,7 @@ impl Shared {
             (segments.append(frame), segments.release(released))
         };
         let synced = match written {
-            Ok(sync) => append.sync_in_steps(sync).await,
+            Ok(sync) => append.sync(sync).await,
             Err(error) => Err(error),
         };
         self.syncs.observe(began.elapsed().as_secs_f64());

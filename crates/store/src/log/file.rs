@@ -74,14 +74,14 @@ pub(super) struct Unsynced {
 
 impl Unsynced {
     /// Blocking. Makes the record durable, and all before it. Returns its length.
-    pub fn sync(self, machine: &Machine, append: &Append) -> io::Result<u64> {
+    pub async fn sync(self, machine: &Machine, append: &Append) -> io::Result<u64> {
         let sync = || {
             self.file.sync()?;
             // A clone on this disk renames a file before it replays it, and so has seen this record if the name
             // stands.
             Ok(keelbox_machine::trial!("NOSTAT", 0) == 1 || machine.disk.size(&self.path)? >= self.end)
         };
-        let synced: io::Result<bool> = append.sync(sync);
+        let synced: io::Result<bool> = append.sync(sync).await;
         let is_broken = self.broken.fetch_or(!matches!(synced, Ok(true)), SeqCst);
         if synced? && !is_broken {
             Ok(self.bytes)

@@ -176,10 +176,10 @@ impl Log {
         self.0.queue.lock().push_back(Batch { writes, done });
         if let Some(first) = self.0.begin() {
             let log = self.0.clone();
-            self.0.store.machine().system.spawn_blocking(Box::new(move || {
+            self.0.store.machine().system.spawn_steps(Box::pin(async move {
                 let mut next = Some(first);
                 while let Some(append) = next {
-                    log.write(append);
+                    log.write(append).await;
                     next = log.begin();
                 }
             }));
@@ -205,17 +205,15 @@ impl Shared {
     }
 
     /// Blocking. Makes the next batches durable as one record.
-    fn write(&self, append: Append) {
+    async fn write(&self, append: Append) {
         let (mut batches, mut bytes) = (Vec::new(), 0);
-        let mut queue = self.queue.lock();
-        while let Some(batch) = queue.pop_front_if(|_| bytes < MAX_RECORD_BYTES as u64 / 2) {
+        while let Some(batch) = self.queue.lock().pop_front_if(|_| bytes < MAX_RECORD_BYTES as u64 / 2) {
             bytes += batch.writes.iter().map(Write::record_bytes).sum::<u64>();
             batches.push(batch);
         }
-        drop(queue);
         let began = Instant::now();
         let written = self.write_record(batches.iter().flat_map(|batch| batch.writes.iter()));
-        let synced = written.and_then(|record| record.sync(self.store.machine(), &append));
+        let synced = async { written?.sync(self.store.machine(), &append).await }.await;
         *self.last_append.lock() = Some((Instant::now(), began.elapsed()));
         let mut stats = self.stats.lock();
         match &synced {
