@@ -64,6 +64,8 @@ fn mar_one_and_empty_the_other(fleet: &mut Fleet, marred: Site, emptied: Site) -
     [marred, emptied].into_iter().for_each(|site| fleet.world.kill(site));
     fleet.run_for(100);
     let (disk, head) = (fleet.world.disk(marred).clone(), fleet.head(0).unwrap());
+    // The copy is judged as a power cut would leave it, which could bring back a log file that the restart will not find.
+    disk.rewind(&disk.snapshot(), "/".as_ref());
     let mut damaged = 0;
     for file in disk.files(tenants).iter().filter(|file| file.extension().is_some()) {
         let flip = |at: usize| disk.tamper(file, |bytes| bytes[at] ^= 1).unwrap();
