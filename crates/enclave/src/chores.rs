@@ -3,7 +3,8 @@
 use std::{sync::Arc, time::Duration};
 
 use keelbox_region::{Chore, Error as RegionError};
-use tokio::time::{sleep, timeout};
+use keelbox_shares::contain;
+use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use crate::{Error, serving::Serving};
 
@@ -15,13 +16,19 @@ const STEP_TURN: Duration = Duration::from_millis(500);
 const FULL_DISK_PAUSE: Duration = Duration::from_secs(1);
 /// The least time between two looks at a busy region.
 const LOOK_GAP: Duration = Duration::from_millis(5);
+/// The most time between two looks at a region whose writers are held or turned away, and so publish nothing.
+const WAITING_GAP: Duration = Duration::from_millis(100);
 
 pub(crate) async fn run(serving: Arc<Serving>) {
     let env = &serving.env;
-    let mut strays = true;
+    let (mut strays, mut is_waiting) = (true, false);
+    let mut idle_at = Instant::now() + env.machine.jitter(env.limits.idle);
     loop {
-        let idle = timeout(env.machine.jitter(env.limits.idle), serving.published.notified()).await.is_err();
+        let look_at = if is_waiting { idle_at.min(Instant::now() + WAITING_GAP) } else { idle_at };
+        let has_published = timeout_at(look_at, serving.published.notified()).await.is_ok();
+        let idle = !has_published && Instant::now() >= idle_at;
         remove_dead(&serving).await;
+        let is_full = serving.region.set_mirror_room(serving.shipper.mirror_room());
         // Not at once, so that a fleet's boot does not share the disks with this.
         if strays && (idle || serving.began.elapsed() > env.limits.idle) {
             strays = false;
@@ -44,7 +51,11 @@ pub(crate) async fn run(serving: Arc<Serving>) {
             }
         }
         serving.gauge_load();
+        is_waiting = is_full || serving.region.holds_writers();
         sleep(LOOK_GAP).await;
+        if has_published || idle {
+            idle_at = Instant::now() + env.machine.jitter(env.limits.idle);
+        }
     }
 }
 
@@ -54,7 +65,7 @@ async fn condemn_unreadable(serving: &Serving) -> bool {
     if segments.is_empty() {
         return false;
     }
-    let condemn = move || segments.into_iter().try_for_each(|segment| region.condemn(segment));
+    let condemn = move || contained(|| segments.into_iter().try_for_each(|segment| region.condemn(segment)));
     let Err(error) = serving.env.machine.blocking(condemn).await else { return true };
     let _ = serving.recover(error).await;
     false
@@ -65,7 +76,8 @@ async fn perform(serving: &Arc<Serving>, mut chore: Chore) -> Result<(), RegionE
     loop {
         let turn = env.chores.acquire().await;
         let step;
-        (step, chore) = in_turn(turn, STEP_TURN, env.machine.blocking(move || (chore.step(), chore))).await;
+        (step, chore) =
+            in_turn(turn, STEP_TURN, env.machine.blocking(move || (contained(|| chore.step()), chore))).await;
         let step = step?;
         let wrote = !step.chunks.is_empty();
         serving.shipper.bulk(step.chunks).await;
@@ -79,8 +91,15 @@ async fn perform(serving: &Arc<Serving>, mut chore: Chore) -> Result<(), RegionE
     }
     // Otherwise the next commit, with its waiting clients, would queue behind these bytes.
     serving.shipper.settle().await;
-    serving.region.finish(chore);
-    Ok(())
+    contained(|| {
+        serving.region.finish(chore);
+        Ok(())
+    })
+}
+
+/// A panic in a region's background work ends that generation, as a failed disk would, and not the process.
+pub(crate) fn contained<T>(work: impl FnOnce() -> Result<T, RegionError>) -> Result<T, RegionError> {
+    contain(work).unwrap_or_else(|panicked| Err(RegionError::Io(panicked.to_string())))
 }
 
 /// Awaits `job`, holding `turn` for no longer than `limit`, so that a hung region delays only itself.

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use keelbox_region::{Error as RegionError, ScrubCursor};
 use tokio::time::{Instant, sleep};
 
-use crate::{Error, serving::Serving};
+use crate::{Error, chores::contained, serving::Serving};
 
 const STEP_BYTES: u64 = 1 << 20;
 
@@ -36,7 +36,7 @@ async fn scrub(serving: &Arc<Serving>) {
         let (region, began) = (serving.region.clone(), Instant::now());
         let scrubbed;
         (scrubbed, cursor) =
-            env.machine.blocking(move || (region.scrub(&mut cursor, STEP_BYTES), cursor)).await;
+            env.machine.blocking(move || (contained(|| region.scrub(&mut cursor, STEP_BYTES)), cursor)).await;
         let gap = match scrubbed {
             Ok(scrubbed) if scrubbed.done => {
                 sleep(period.saturating_sub(pass_began.elapsed())).await;

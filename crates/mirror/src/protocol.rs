@@ -6,7 +6,7 @@
 use std::ops::Range;
 
 use keelbox_chain::{Head, SegmentId};
-use keelbox_store::{Chunk, Extent};
+use keelbox_store::{Chunk, Extent, Room};
 use serde::{Deserialize, Serialize};
 
 pub(crate) const LIVE: &str = "mirror-live";
@@ -54,7 +54,7 @@ pub(crate) enum Notice {
     Detached(Ticket, String),
     /// As `Detached`, because the mirror has seen this newer head.
     Superseded(Ticket, Head),
-    Pong,
+    Pong(Room),
 }
 
 /// A call on the bulk link.

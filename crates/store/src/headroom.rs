@@ -14,8 +14,30 @@ use std::{
 };
 
 use keelbox_machine::{Disk, Open, is_out_of_space};
+use serde::{Deserialize, Serialize};
 
 use crate::{Config, Error, quota::Quota};
+
+/// How much of a disk is left.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Room {
+    pub free_bytes: u64,
+    /// What cleaning may use.
+    pub spare_bytes: u64,
+    pub reserve_bytes: u64,
+}
+
+impl Room {
+    /// Only deletes and cleaning may write.
+    pub fn is_full(&self) -> bool {
+        self.free_bytes < self.reserve_bytes
+    }
+
+    /// A quarter of the reserve has gone too.
+    pub fn is_scarce(&self) -> bool {
+        self.free_bytes < self.reserve_bytes / 4 * 3
+    }
+}
 
 pub struct Headroom {
     disk: Arc<dyn Disk>,
@@ -56,7 +78,7 @@ impl Headroom {
         self.chore_bytes.load(Relaxed).min(self.total_bytes.load(Relaxed) / 4)
     }
 
-    pub fn reserve_bytes(&self) -> u64 {
+    fn reserve_bytes(&self) -> u64 {
         self.max_reserve_bytes.min(self.total_bytes.load(Relaxed) / 16) + self.chore_bytes()
     }
 
@@ -80,9 +102,23 @@ impl Headroom {
         self.free_bytes() < self.reserve_bytes()
     }
 
-    /// What cleaning and mirroring may use. The rest is for the commits that delete.
+    /// What cleaning and healing may use. The rest is for the commits that delete.
     pub fn spare_bytes(&self) -> u64 {
         self.free_bytes().saturating_sub(self.least_ballast_bytes() / 4)
+    }
+
+    pub fn room(&self) -> Room {
+        Room {
+            free_bytes: self.free_bytes(),
+            spare_bytes: self.spare_bytes(),
+            reserve_bytes: self.reserve_bytes(),
+        }
+    }
+
+    /// What other hosts' tenants get. They leave enough for this host's own to clean.
+    pub fn room_for_mirrors(&self) -> Room {
+        let room = self.room();
+        Room { spare_bytes: room.spare_bytes.saturating_sub(room.reserve_bytes / 8), ..room }
     }
 
     /// Blocking.

@@ -293,9 +293,6 @@ impl Copy {
     /// Takes a chunk into the folder's buffer, even if its claim has ended: it may be anchored, and the next owner may
     /// want it. No I/O.
     pub(super) fn accept(&self, ticket: Ticket, chunk: Chunk) -> Result<Buffered, Error> {
-        if chunk.bytes.len() as u64 > self.host.log.store().headroom().spare_bytes() {
-            return Err(Error::DiskFull);
-        }
         self.promise(ticket, span(&chunk), || self.folder.accept(chunk))
     }
 
@@ -307,6 +304,9 @@ impl Copy {
     ) -> Result<T, Error> {
         if !self.is_wanted() {
             return Err(Error::Io("this host keeps no copy of the tenant".to_owned()));
+        }
+        if range.end - range.start > self.host.log.store().headroom().room_for_mirrors().spare_bytes {
+            return Err(Error::DiskFull);
         }
         let done = put()?;
         let mut state = self.state.lock();

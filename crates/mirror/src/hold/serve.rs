@@ -109,7 +109,7 @@ impl Session {
                 None
             }
             Order::Ping => {
-                self.line.tell(Notice::Pong);
+                self.line.tell(Notice::Pong(self.holder.host.log.store().headroom().room_for_mirrors()));
                 None
             }
         }

@@ -114,6 +114,16 @@ impl Shipper {
         std::mem::take(&mut self.0.0.state.lock().unreadable)
     }
 
+    /// The disk of the mirror that has most room, since one mirror is enough for a commit.
+    pub fn mirror_room(&self) -> Option<keelbox_store::Room> {
+        self.0
+            .0
+            .peers
+            .iter()
+            .filter_map(|peer| peer.disk())
+            .max_by_key(|room| (!room.is_full(), room.spare_bytes))
+    }
+
     pub fn progress(&self) -> watch::Receiver<Progress> {
         self.0.0.progress.subscribe()
     }

@@ -71,6 +71,8 @@ struct Connection {
     rhythm: Rhythm,
     tickets: BTreeMap<Ticket, Attachment>,
     unsynced_bytes: u64,
+    /// What the mirror last said of its disk.
+    disk: Option<keelbox_store::Room>,
 }
 
 struct Attachment {
@@ -161,6 +163,10 @@ impl Peer {
         self.state.lock().connection.is_some()
     }
 
+    pub fn disk(&self) -> Option<keelbox_store::Room> {
+        self.state.lock().connection.as_ref()?.disk
+    }
+
     /// Asks for an attachment, if the link is up. The client reaches the same mirror process.
     pub fn attach(
         &self,
@@ -229,7 +235,7 @@ impl Peer {
                 Ok((link, bulk)) => {
                     let (outbox, rhythm, tickets) = Default::default();
                     self.state.lock().connection =
-                        Some(Connection { bulk, outbox, rhythm, tickets, unsynced_bytes: 0 });
+                        Some(Connection { bulk, outbox, rhythm, tickets, unsynced_bytes: 0, disk: None });
                     shipping.open().iter().for_each(Shipment::tend);
                     let Err(error) = self.converse(link).await;
                     tracing::warn!(mirror = %self.name, %error, "the link to a mirror broke");
@@ -310,7 +316,7 @@ impl Peer {
             Notice::Superseded(ticket, head) => {
                 self.shipment(ticket, 0).inspect(|shipment| shipment.superseded(ticket, head));
             }
-            Notice::Pong => {}
+            Notice::Pong(room) => self.state.lock().connection.iter_mut().for_each(|it| it.disk = Some(room)),
         }
     }
 

@@ -104,11 +104,11 @@ impl Agenda {
             tail_bytes: tail.entry_bytes,
             node_sweep: Some((0, Key::new())),
             run_ratio: config.run_ratio,
-            step_bytes: if state.room().is_full { long_step_bytes } else { config.step_bytes },
+            step_bytes: if state.room().is_full() { long_step_bytes } else { config.step_bytes },
             long_step_bytes,
             room_bytes,
-            is_full: state.room().is_full,
-            only_moves_nodes: state.room().is_scarce
+            is_full: state.room().is_full(),
+            only_moves_nodes: state.room().is_scarce()
                 && state.table.rows.values().any(|it| it.doomed && it.holds_nodes),
             sweep_steps_left: SWEEP_STEPS,
             begun: Vec::new(),

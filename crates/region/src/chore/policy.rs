@@ -156,7 +156,7 @@ pub fn plan(state: &mut State, idle: bool) -> bool {
     {
         return false;
     }
-    let is_full = state.room().is_full;
+    let is_full = state.room().is_full();
     // There may be room for only one.
     if is_full && state.store.running_chores.load(Relaxed) > 0 {
         return false;
@@ -213,7 +213,7 @@ fn must_fold(state: &State, idle: bool) -> bool {
     }
     let recent = state.upkeep.recent_bytes(config);
     let limit = (TAIL_PER_TREE * state.tree.node_bytes()).clamp(recent / 5, recent);
-    let slack = if state.room().is_full { config.idle_slack_bytes } else { config.slack_bytes };
+    let slack = if state.room().is_full() { config.idle_slack_bytes } else { config.slack_bytes };
     let is_old = |since: Instant| !config.busy_window.is_zero() && since.elapsed() > 12 * config.busy_window;
     let is_stale = idle || state.upkeep.unfolded_since.is_some_and(is_old);
     tail.disk_bytes >= limit.max(config.checkpoint_bytes)
@@ -247,7 +247,7 @@ fn has_too_many_runs(state: &State) -> bool {
 
 /// Whether the tail has taken its share of the reserve. A delete takes room, and gives none back until it is folded.
 fn crowds_a_full_disk(state: &State) -> bool {
-    state.room().is_full && !state.tail.is_empty() && state.tail.disk_bytes >= fold_bytes(state) / 4
+    state.room().is_full() && !state.tail.is_empty() && state.tail.disk_bytes >= fold_bytes(state) / 4
 }
 
 /// Only for chores that are out or due, and so sure to end. Otherwise deletes on a full disk could wait forever.
@@ -256,12 +256,12 @@ pub fn holds_writers(state: &State) -> bool {
     let is_cleaning = upkeep.is_running || upkeep.has_leftovers();
     upkeep.is_running && is_behind(state, 1)
         || crowds_a_full_disk(state)
-        || room.is_scarce && is_cleaning
+        || room.is_scarce() && is_cleaning
         || has_too_many_runs(state)
 }
 
 pub fn is_pressed(state: &State) -> bool {
-    is_behind(state, PRESSED_FACTOR) || has_too_many_runs(state) || state.room().is_full
+    is_behind(state, PRESSED_FACTOR) || has_too_many_runs(state) || state.room().is_full()
 }
 
 /// Whether the commits that the running chore leaves out would be too many, if they were `factor` times as many.
@@ -307,7 +307,7 @@ fn allowance(state: &State, class: Class, is_tight: bool) -> (u64, u64) {
     } else {
         config.slack_bytes + state.upkeep.recent_bytes(config)
     } / 2;
-    if room.is_full {
+    if room.is_full() {
         let begin = (live / 32).min(room.spare_bytes / 8);
         return (begin + slack, begin / 2);
     }

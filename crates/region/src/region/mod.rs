@@ -12,6 +12,7 @@ use bytes::Bytes;
 use keelbox_chain::SegmentId;
 use keelbox_machine::planted::{self, Bug};
 use keelbox_store::Faults;
+use keelbox_store::Room;
 use parking_lot::Mutex;
 
 pub use self::commit::Sealed;
@@ -97,12 +98,12 @@ impl Region {
         check_value_len(value.len())?;
         let headroom = &self.0.folder.store().headroom;
         headroom.expect(value.len() as u64);
-        if headroom.is_full() {
-            return Err(Error::DiskFull);
-        }
         let mut appender = {
             let state = &mut *self.0.state.lock();
             state.failure.clone().map_or(Ok(()), Err)?;
+            if state.room().is_full() {
+                return Err(Error::DiskFull);
+            }
             state.stagers.retain(|stager| !state.table.is_abandoned(stager));
             // Staged bytes count toward the quota only once they are named, so they need a limit of their own.
             if state.table.unlinked_bytes()
@@ -181,6 +182,18 @@ impl Region {
     /// Whether [`Region::seal`] has something to close.
     pub fn is_dirty(&self) -> bool {
         self.0.state.lock().is_dirty()
+    }
+
+    /// Says how much room the mirrors have, since a commit needs one of them too. Returns whether this disk or
+    /// theirs is full.
+    pub fn set_mirror_room(&self, room: Option<Room>) -> bool {
+        let state = &mut *self.0.state.lock();
+        // A mirror's reserve is made for its own tenants, which may all be smaller.
+        let needed_bytes = |room: Room| {
+            policy::room_bytes(state).clamp(room.reserve_bytes, room.reserve_bytes.saturating_mul(4))
+        };
+        state.mirror_room = room.map(|room| Room { reserve_bytes: needed_bytes(room), ..room });
+        state.room().is_full()
     }
 
     /// Checkpoints are behind, so writers should wait until a chore has finished. Cheaper than [`Region::stats`].

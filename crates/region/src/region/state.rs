@@ -16,6 +16,7 @@
 use std::sync::{Arc, atomic::Ordering::Relaxed};
 
 use keelbox_chain::Version;
+use keelbox_store::Room;
 
 use super::{changes::Changes, table::Table, tail::Tail};
 use crate::{
@@ -49,6 +50,7 @@ pub struct State {
     /// One for each thread that has staged at the same time, and is not doing so now.
     pub stagers: Vec<Appender>,
     pub upkeep: Upkeep,
+    pub mirror_room: Option<Room>,
     pub watches: Watches,
     /// For this many more commits, writes look up what they replace, so that exact totals can catch up.
     pub exact_commits: u32,
@@ -66,17 +68,6 @@ pub struct State {
 pub enum Purpose {
     Size,
     Value,
-}
-
-/// The state of the disk.
-#[derive(Clone, Copy)]
-pub struct Room {
-    /// What cleaning may use.
-    pub spare_bytes: u64,
-    /// Only deletes and cleaning may write.
-    pub is_full: bool,
-    /// A quarter of the reserve has gone too.
-    pub is_scarce: bool,
 }
 
 pub enum Lookup {
@@ -102,6 +93,7 @@ impl State {
             log: None,
             stagers: Vec::new(),
             upkeep: Upkeep::new(),
+            mirror_room: None,
             watches: Watches::default(),
             exact_commits: 0,
             tail_was_read: false,
@@ -118,10 +110,13 @@ impl State {
         self.sealed + u64::from(!self.open.map.is_empty())
     }
 
+    /// Of this disk or the mirrors', whichever is shorter.
     pub fn room(&self) -> Room {
-        let headroom = &self.store.headroom;
-        let is_scarce = headroom.free_bytes() < headroom.reserve_bytes() / 4 * 3;
-        Room { spare_bytes: headroom.spare_bytes(), is_full: headroom.is_full(), is_scarce }
+        let own = self.store.headroom.room();
+        let margin = |room: &Room| i128::from(room.free_bytes) - i128::from(room.reserve_bytes);
+        let Some(mirrors) = self.mirror_room else { return own };
+        let shorter = std::cmp::min_by_key(own, mirrors, margin);
+        Room { spare_bytes: own.spare_bytes.min(mirrors.spare_bytes), ..shorter }
     }
 
     pub fn is_dirty(&self) -> bool {
@@ -167,6 +162,12 @@ impl State {
         self.changes().for_each(|changes| totals += changes.growth);
         self.tails().for_each(|tail| totals += tail.growth);
         totals
+    }
+
+    /// The bytes of [`State::totals_bound`], which every write needs.
+    pub fn used_bytes_bound(&self) -> i64 {
+        let growth = self.changes().map(|it| it.growth.bytes).chain(self.tails().map(|it| it.growth.bytes));
+        self.tree.totals.bytes + growth.sum::<i64>()
     }
 
     pub fn unwritten_bytes(&self) -> u64 {

@@ -59,8 +59,8 @@ impl Txn<'_> {
     }
 
     fn fits(&mut self, bytes: i64) -> bool {
-        let bound = self.access.peek(|state| state.totals_bound().bytes).saturating_add(bytes);
-        !self.region.folder().store().headroom.is_full() && bound.max(0) as u64 <= self.quota_bytes()
+        let (bound, is_full) = self.access.peek(|state| (state.used_bytes_bound(), state.room().is_full()));
+        !is_full && bound.saturating_add(bytes).max(0) as u64 <= self.quota_bytes()
     }
 
     /// Decides whether the writes may be applied.
@@ -69,9 +69,9 @@ impl Txn<'_> {
             return Ok(());
         }
         let quota_bytes = i64::try_from(self.quota_bytes()).unwrap_or(i64::MAX);
-        let is_full = self.region.folder().store().headroom.is_full();
-        let (bound, is_exact) =
-            self.access.with(|state| Ok((state.totals_bound().bytes, state.exact_commits > 0)))?;
+        let (bound, is_exact, is_full) = self
+            .access
+            .with(|state| Ok((state.used_bytes_bound(), state.exact_commits > 0, state.room().is_full())))?;
         if is_full || is_exact || bound + self.writes.growth.bytes > quota_bytes {
             self.settle_writes()?;
         }
