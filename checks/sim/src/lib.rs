@@ -18,6 +18,7 @@ pub mod world;
 use std::{collections::BTreeMap, panic};
 
 pub use clients::Request;
+pub use faults::inject as inject_faults;
 pub use fleet::Fleet;
 use keelbox_history::Report;
 pub use shape::Shape;

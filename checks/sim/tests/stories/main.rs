@@ -6,6 +6,7 @@
 
 mod creation;
 mod first_draft;
+mod large_tenants;
 mod log;
 mod neighbours;
 mod regressions;
