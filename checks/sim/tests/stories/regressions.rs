@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use keelbox_enclave::Error;
-use keelbox_machine::memory::{Faults, Snapshot};
+use keelbox_machine::memory::{Faults, Loss, Snapshot};
 use keelbox_sim::{Fleet, Request, Shape, world::Site};
 
 use crate::{
@@ -62,6 +62,8 @@ fn mar_one_and_empty_the_other(fleet: &mut Fleet, marred: Site, emptied: Site) -
     fleet.run_for(if marred == fleet.hosts[0] { 0 } else { 6000 });
     let tenants = "/disk/tenants".as_ref();
     [marred, emptied].into_iter().for_each(|site| fleet.world.kill(site));
+    // A copy is checked as a power cut would leave it, which can bring back a log that the host has given up.
+    fleet.world.cut_power(marred, Loss::All);
     fleet.run_for(100);
     let (disk, head) = (fleet.world.disk(marred).clone(), fleet.head(0).unwrap());
     // The copy is judged as a power cut would leave it, which could bring back a log file that the restart will not find.
