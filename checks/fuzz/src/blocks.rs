@@ -7,7 +7,7 @@ use keelbox_region::format::{
     entry::{self, Payload},
     filter::KeyHash,
     frame::{self, Place},
-    node::{Node, Shape},
+    node::{self, Node},
 };
 
 pub fn examples() -> Vec<Vec<u8>> {
@@ -16,15 +16,13 @@ pub fn examples() -> Vec<Vec<u8>> {
     entry::push(&mut pointers, b"\0a", Payload::Pointer(place));
     let mut run = Vec::clone(&pointers);
     entry::push(&mut run, b"\0b", Payload::Inline(b"value"));
-    let shape = Shape { height: 0, in_run: false };
-    Node::encode(shape, &run, &mut leaf);
-    Node::encode(shape.parent(), &pointers, &mut branch);
+    Node::encode(0, &run, &mut leaf);
+    Node::encode(1, &pointers, &mut branch);
     entry::push(&mut run, b"\x01c", Payload::Deleted);
-    let (shape, mut run_leaf, mut filtered, mut run_branch) =
-        (Shape { in_run: true, ..shape }, vec![], vec![], vec![]);
-    Node::encode(shape, &run, &mut run_leaf);
-    shape.link(&run, place, &mut filtered);
-    Node::encode(shape.parent(), &filtered, &mut run_branch);
+    let (mut run_leaf, mut filtered, mut run_branch) = (vec![], vec![], vec![]);
+    Node::encode(0, &run, &mut run_leaf);
+    node::link(0, &run, place, &mut filtered);
+    Node::encode(1, &filtered, &mut run_branch);
     let id = SegmentId::default();
     let (previous, links) = (Previous::new(&Version::EMPTY, id), vec![Link { number: 1, id, len: 9 }]);
     let segments = vec![Listed { link: links[0], live_bytes: 9, holds_nodes: true }];
@@ -48,13 +46,11 @@ pub fn check(input: &[u8]) {
     if let Some(node) = Node::parse(bytes) {
         for index in 0..node.count() {
             let entry = node.entry(index);
-            assert!((entry.size().is_some() || node.shape.in_run) && node.route(entry.key) < node.count());
+            assert!(node.route(entry.key) < node.count());
             assert!(node.search_from(index, entry.key).unwrap_or_else(|after| after) <= node.count());
             if !node.is_leaf() {
                 let has_filter = entry.pointer() != Some(node.child(index));
-                assert!(
-                    node.child_may_hold(index, KeyHash::of(entry.key)) || has_filter && node.shape.in_run
-                );
+                assert!(node.child_may_hold(index, KeyHash::of(entry.key)) || has_filter);
             }
         }
     }

@@ -41,7 +41,7 @@ fn a_tenant_with_several_sorted_runs_comes_through_random_faults() {
 #[test]
 fn writes_stop_while_deletes_still_fit_on_the_mirrors() {
     play(Shape { tenants: 1, copies: 3, records: 8000, ..Shape::default() }, |fleet, host| {
-        for mirror in fleet.hosts[1..].to_vec() {
+        for &mirror in &fleet.hosts[1..] {
             let disk = fleet.world.disk(mirror);
             disk.set_capacity(Some(disk.used_bytes() + (384 << 10)));
         }

@@ -41,6 +41,7 @@ pub struct Progress {
     pub is_cut_short: bool,
     /// It pushed a run or swept, which leaves dead nodes that are no fault of the cleaner's.
     pub has_advanced: bool,
+    pub steps: u64,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -95,6 +96,7 @@ impl Agenda {
                 clutter,
                 is_cut_short: false,
                 has_advanced: false,
+                steps: 0,
                 ..state.upkeep.progress.clone()
             },
             fold: Fold { top: route.run, doomed },
@@ -122,6 +124,7 @@ impl Agenda {
     /// Blocking. Whether the chore is done. The output must be flushed before the next step.
     pub fn step(&mut self) -> Result<bool, Error> {
         self.draft.begin_step();
+        self.progress.steps += 1;
         let pending = self.pending.get_or_insert_with(|| sorted::newest_in_order(&self.commits).into_iter());
         if pending.len() > 0 {
             let changes = pending.as_slice().iter().map(|position| position.entry(&self.commits));
@@ -180,7 +183,16 @@ impl Agenda {
     fn run_to_push(&self) -> Option<usize> {
         let levels = &self.draft.tree.levels;
         let runs = (1..MAX_LEVELS).filter(|&level| levels[level].root.is_some());
-        let limit = |level| levels[push::level_below(&self.draft, level)].node_bytes / self.run_ratio;
+        let below_bytes = |level| levels[push::level_below(&self.draft, level)].node_bytes;
+        // Each tail rewrites the newest run, and each round of that run the level below. This size costs least in all.
+        let balanced_bytes = |level| (below_bytes(level) / 2).saturating_mul(self.tail_bytes).isqrt();
+        let limit = |level| {
+            (below_bytes(level) / self.run_ratio).max(if level == self.route.run {
+                balanced_bytes(level)
+            } else {
+                0
+            })
+        };
         // A run with no room for even one tail only adds a copy.
         let is_over =
             |&level: &usize| levels[level].node_bytes > limit(level) || limit(level) < self.tail_bytes;
@@ -255,16 +267,19 @@ impl Agenda {
 /// within a few times the tail's size, and must fit the disk.
 fn choose_route(state: &State, tail_bytes: u64) -> Route {
     let (config, levels, room_bytes) = (&state.store.config, &state.tree.levels, policy::fold_bytes(state));
-    let cheap_bytes = (2 * config.run_ratio * tail_bytes).max(config.plain_tree_bytes).min(room_bytes);
-    let direct = if levels[0].node_bytes <= cheap_bytes {
+    let cheap_bytes = |tails: u64| (tails * tail_bytes).max(config.plain_tree_bytes).min(room_bytes);
+    // About what a byte costs on its way through one run.
+    let cost = config.run_ratio.div_ceil(2);
+    let direct = if levels[0].node_bytes <= cheap_bytes(cost) {
         Direct::All
-    } else if state.tree.node_bytes().min(4 * config.run_ratio * tail_bytes) <= room_bytes {
-        Direct::Dense(config.run_ratio)
+    } else if state.tree.node_bytes().min(4 * cost * tail_bytes) <= room_bytes {
+        Direct::Dense(cost)
     } else {
         Direct::None
     };
     let newest = levels.iter().rposition(|level| level.root.is_some()).unwrap_or(0);
     let most_runs = if levels[newest].node_bytes > room_bytes { MAX_LEVELS - 1 } else { USUAL_RUNS };
-    let needs_run = newest == 0 || levels[newest].node_bytes > cheap_bytes && newest < most_runs;
+    let needs_run =
+        newest == 0 || levels[newest].node_bytes > cheap_bytes(2 * config.run_ratio) && newest < most_runs;
     Route { direct, run: newest + usize::from(needs_run) }
 }

@@ -12,7 +12,7 @@ use crate::{
         commit::Summary,
         entry::{self, Entry, Payload},
         frame::Place,
-        node::{self, Node, Shape},
+        node::{self, Node},
     },
     store::cache::Block,
     tree::{
@@ -126,26 +126,23 @@ impl Draft {
         }
         let changed = match self.tree.levels[level].root {
             Some(root) => self.visit(level, root, &mut edits, None)?,
-            None => {
-                let shape = Shape { height: 0, in_run: level > 0 };
-                self.edit_leaf(None, &mut edits, None).map(|entries| (shape, entries))
-            }
+            None => self.edit_leaf(None, &mut edits, None).map(|entries| (0, entries)),
         };
-        if let Some((shape, entries)) = changed {
-            self.tree.levels[level].root = self.new_root(level, shape, entries);
+        if let Some((height, entries)) = changed {
+            self.tree.levels[level].root = self.new_root(level, height, entries);
         }
         Ok(())
     }
 
-    fn new_root(&mut self, level: usize, mut shape: Shape, mut entries: Vec<u8>) -> Option<Place> {
+    fn new_root(&mut self, level: usize, mut height: u8, mut entries: Vec<u8>) -> Option<Place> {
         loop {
             let (_, first) = entry::entries(&entries).next()?;
-            if shape.height > 0 && first.raw.len() == entries.len() {
+            if height > 0 && first.raw.len() == entries.len() {
                 return Some(node::child(first));
             }
             let mut parent = Vec::new();
-            self.pack(level, shape, &mut entries, &mut parent);
-            (shape, entries) = (shape.parent(), parent);
+            self.pack(level, height, &mut entries, &mut parent);
+            (height, entries) = (height + 1, parent);
         }
     }
 
@@ -157,7 +154,7 @@ impl Draft {
         place: Place,
         edits: &mut Edits,
         upper: Option<&[u8]>,
-    ) -> Result<Option<(Shape, Vec<u8>)>, Error> {
+    ) -> Result<Option<(u8, Vec<u8>)>, Error> {
         let node = self.reader.node(&place)?;
         let entries = if node.is_leaf() {
             self.edit_leaf(Some(&node), edits, upper)
@@ -167,7 +164,7 @@ impl Draft {
         if entries.is_some() {
             self.count_node(level, &place, -1);
         }
-        Ok(entries.map(|entries| (node.shape, entries)))
+        Ok(entries.map(|entries| (node.height, entries)))
     }
 
     fn edit_branch(
@@ -190,11 +187,11 @@ impl Draft {
                 loose.extend_from_slice(&self.reader.node(&node.child(index))?.entries);
                 self.count_node(level, &node.child(index), -1);
             } else {
-                self.pack(level, node.shape.child(), &mut loose, &mut out);
+                self.pack(level, node.height - 1, &mut loose, &mut out);
                 out.extend_from_slice(node.span(index..index + 1));
             }
         }
-        self.pack(level, node.shape.child(), &mut loose, &mut out);
+        self.pack(level, node.height - 1, &mut loose, &mut out);
         Ok(changed.then_some(out))
     }
 
@@ -220,7 +217,7 @@ impl Draft {
     }
 
     /// Empties `entries` into evenly filled nodes, and appends an entry for each to `parent`.
-    fn pack(&mut self, level: usize, shape: Shape, entries: &mut Vec<u8>, parent: &mut Vec<u8>) {
+    fn pack(&mut self, level: usize, height: u8, entries: &mut Vec<u8>, parent: &mut Vec<u8>) {
         let mut rest = &entries[..];
         while !rest.is_empty() {
             let target = rest.len().div_ceil(rest.len().div_ceil(self.node_bytes));
@@ -229,9 +226,9 @@ impl Draft {
             let mut starts = entry::entries(rest).skip(2).map(|(at, _)| at as usize);
             let cut = starts.find(|&at| at >= target).filter(|_| starts.next().is_some());
             let (node, later) = rest.split_at(cut.unwrap_or(rest.len()));
-            let place = self.output.node(level, shape, node);
+            let place = self.output.node(level, height, node);
             self.count_node(level, &place, 1);
-            shape.link(node, place, parent);
+            node::link(height, node, place, parent);
             rest = later;
         }
         entries.clear();

@@ -98,6 +98,7 @@ impl Chore {
             .agenda
             .step()
             .and_then(|done| Ok(Step { chunks: self.agenda.draft.output.flush(done)?, done }));
+        self.region.0.state.lock().upkeep.steps_done = self.agenda.progress.steps;
         self.outcome = step.as_ref().map(|step| step.done.then_some(())).map_err(Error::clone).transpose();
         step
     }

@@ -9,7 +9,7 @@ use crate::{
     Chunk, Error, Region,
     format::{
         frame::{Kind, Place},
-        node::{Node, Shape},
+        node::Node,
     },
     region::state::State,
     segment::{Appender, Segment},
@@ -50,11 +50,11 @@ impl Output {
         mem::take(&mut self.appenders)
     }
 
-    pub fn node(&mut self, level: usize, shape: Shape, entries: &[u8]) -> Place {
-        Node::encode(shape, entries, &mut self.body);
+    pub fn node(&mut self, level: usize, height: u8, entries: &[u8]) -> Place {
+        Node::encode(height, entries, &mut self.body);
         let appender = open(&self.region, &mut self.appenders, Stream::Nodes { level });
         let place = appender.append(Kind::Node, &self.body);
-        if shape.height > 0 || self.caches_leaves && !shape.in_run {
+        if height > 0 || self.caches_leaves && level == 0 {
             let node = Node::parse(Bytes::copy_from_slice(&self.body)).expect("a chore writes valid nodes");
             appender.segment.remember(&place, Block::Node(Arc::new(node)));
         }

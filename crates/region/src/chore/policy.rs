@@ -38,6 +38,8 @@ pub struct Upkeep {
     pub appenders: Appenders,
     pub progress: Progress,
     is_running: bool,
+    /// By the chore that is running.
+    pub steps_done: u64,
     /// Dead bytes come to light only at a checkpoint, so they are reviewed only after one.
     wants_review: bool,
     /// Segments with a damaged dead block, which the next chore dooms.
@@ -57,6 +59,7 @@ impl Upkeep {
             appenders: Appenders::default(),
             progress: Progress::default(),
             is_running: false,
+            steps_done: 0,
             wants_review: true,
             condemned: Vec::new(),
             recent_bytes: 0.0,
@@ -202,7 +205,7 @@ pub fn plan(state: &mut State, idle: bool) -> bool {
     } else if has_new_victims || may_clean && !upkeep.has_leftovers() {
         upkeep.fruitless_rounds += 1;
     }
-    (upkeep.is_running, upkeep.unfolded_since) = (true, None);
+    (upkeep.is_running, upkeep.steps_done, upkeep.unfolded_since) = (true, 0, None);
     true
 }
 
@@ -254,10 +257,20 @@ fn crowds_a_full_disk(state: &State) -> bool {
 pub fn holds_writers(state: &State) -> bool {
     let (upkeep, room) = (&state.upkeep, state.room());
     let is_cleaning = upkeep.is_running || upkeep.has_leftovers();
-    upkeep.is_running && is_behind(state, 1)
+    upkeep.is_running && (is_behind(state, 1) || outruns_chore(state))
         || crowds_a_full_disk(state)
         || room.is_scarce() && is_cleaning
         || has_too_many_runs(state)
+}
+
+/// Whether the next tail has grown further towards its limit than the chore has got, if it takes about as many steps as
+/// the last. Holding writers for that is many short waits, in place of one long one at the limit.
+fn outruns_chore(state: &State) -> bool {
+    let (done, expected) = (state.upkeep.steps_done, state.upkeep.progress.steps * 9 / 8);
+    let limit_bytes = state.store.config.unfolded_bytes * 3 / 8;
+    let allowed_bytes =
+        limit_bytes / 8 + (limit_bytes * done * 7 / 8).checked_div(expected).unwrap_or(limit_bytes);
+    state.tail.memory_bytes >= allowed_bytes
 }
 
 pub fn is_pressed(state: &State) -> bool {

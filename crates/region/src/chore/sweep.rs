@@ -85,8 +85,7 @@ impl Search<'_> {
         if !is_leaf {
             let node = self.draft.reader.node(place)?;
             for index in node.route(self.from)..node.count() {
-                let stopped =
-                    self.visit(&node.child(index), node.shape.height == 1, node.entry(index).key)?;
+                let stopped = self.visit(&node.child(index), node.height == 1, node.entry(index).key)?;
                 if stopped.is_some() {
                     return Ok(stopped);
                 }

@@ -98,6 +98,10 @@ impl<'a> Entry<'a> {
         }
     }
 
+    pub fn is_pointer(&self) -> bool {
+        self.tag == POINTER
+    }
+
     pub fn is_deletion(&self) -> bool {
         self.tag == DELETED
     }
@@ -136,7 +140,9 @@ impl Entry<'_> {
             && self.key.len() <= MAX_KEY_BYTES + 1
             && match self.tag {
                 DELETED => true,
-                POINTER => self.size() <= Some(MAX_VALUE_BYTES as u32),
+                POINTER => self.payload_bytes()[8..]
+                    .first_chunk()
+                    .is_some_and(|len| u32::from_le_bytes(*len) <= MAX_VALUE_BYTES as u32),
                 inline => usize::from(inline) <= MAX_INLINE_BYTES,
             }
     }

@@ -1,11 +1,12 @@
 //! Tree nodes. A branch has one entry for each child, under the least key below that child.
 //!
-//! A sorted run is a tree too. Its leaves may hold deletions, and the entry that points at a leaf holds a filter of
-//! that leaf's keys after the pointer.
+//! The entry that points at a leaf holds a filter of that leaf's keys after the pointer. A sorted run is a tree too,
+//! whose leaves may hold deletions. Format 1 has neither.
 
 use std::ops::Range;
 
 use bytes::Bytes;
+use smallvec::SmallVec;
 
 use super::{
     entry::{self, Entry, POINTER_BYTES, Payload},
@@ -13,46 +14,29 @@ use super::{
     frame::Place,
 };
 
-/// Set in a node's first byte, whose other bits are its height. Format 1 has no such nodes.
-const IN_RUN: u8 = 0x80;
+/// Set in a node's first byte, whose other bits are its height.
+const FORMAT_2: u8 = 0x80;
 
-#[derive(Clone, Copy)]
-pub struct Shape {
-    /// Leaves are at 0.
-    pub height: u8,
-    pub in_run: bool,
+/// Appends to `parent` the entry for a node that has this height and these entries, and lies at `place`.
+pub fn link(height: u8, entries: &[u8], place: Place, parent: &mut Vec<u8>) {
+    let key = Entry::key_at(entries, 0);
+    if height == 0 {
+        let keys: SmallVec<[_; 128]> =
+            entry::entries(entries).map(|(_, entry)| KeyHash::of(entry.key)).collect();
+        let mut payload = entry::encode_pointer(&place).to_vec();
+        filter::build(&keys, &mut payload);
+        entry::push(parent, key, Payload::Inline(&payload));
+    } else {
+        entry::push(parent, key, Payload::Pointer(place));
+    }
 }
 
-impl Shape {
-    pub fn parent(self) -> Self {
-        assert!(self.height + 1 < IN_RUN, "each level of nodes takes twice the writes");
-        Self { height: self.height + 1, ..self }
-    }
-
-    pub fn child(self) -> Self {
-        Self { height: self.height - 1, ..self }
-    }
-
-    /// Appends to `parent` the entry for a node of this shape, which has these entries and lies at `place`.
-    pub fn link(self, entries: &[u8], place: Place, parent: &mut Vec<u8>) {
-        let key = Entry::key_at(entries, 0);
-        if self.in_run && self.height == 0 {
-            let keys: Vec<_> = entry::entries(entries).map(|(_, entry)| KeyHash::of(entry.key)).collect();
-            let mut payload = entry::encode_pointer(&place).to_vec();
-            filter::build(&keys, &mut payload);
-            entry::push(parent, key, Payload::Inline(&payload));
-        } else {
-            entry::push(parent, key, Payload::Pointer(place));
-        }
-    }
-
-    fn admits(self, entry: Entry<'_>) -> bool {
-        match (self.height, entry.payload()) {
-            (0, Payload::Deleted) => self.in_run,
-            (0, _) | (_, Payload::Pointer(_)) => true,
-            (1, Payload::Inline(payload)) => self.in_run && payload.len() >= POINTER_BYTES,
-            _ => false,
-        }
+/// Whether a node that starts with this byte may hold the entry.
+fn admits(first: u8, entry: Entry<'_>) -> bool {
+    match (first & !FORMAT_2, entry.is_pointer()) {
+        (_, true) => true,
+        (0, false) => first == FORMAT_2 || !entry.is_deletion(),
+        _ => first == FORMAT_2 | 1 && entry.payload_bytes().len() >= POINTER_BYTES,
     }
 }
 
@@ -62,35 +46,36 @@ pub fn child(entry: Entry<'_>) -> Place {
 }
 
 pub struct Node {
-    pub shape: Shape,
+    /// Leaves are at 0.
+    pub height: u8,
     pub entries: Bytes,
     starts: Box<[u32]>,
 }
 
 impl Node {
-    pub fn encode(shape: Shape, entries: &[u8], body: &mut Vec<u8>) {
+    pub fn encode(height: u8, entries: &[u8], body: &mut Vec<u8>) {
+        assert!(height < FORMAT_2, "each level of nodes takes twice the writes");
         body.clear();
-        body.push(shape.height | if shape.in_run { IN_RUN } else { 0 });
+        body.push(height | FORMAT_2);
         body.extend_from_slice(entries);
     }
 
     pub fn parse(body: Bytes) -> Option<Self> {
         let first = *body.first()?;
-        let (shape, entries) =
-            (Shape { height: first & !IN_RUN, in_run: first & IN_RUN != 0 }, body.slice(1..));
+        let (height, entries) = (first & !FORMAT_2, body.slice(1..));
         let (mut starts, mut end) = (Vec::with_capacity(entries.len() / 40), 0);
         for (at, entry) in entry::entries(&entries) {
-            if !(shape.admits(entry) && entry.is_valid()) {
+            if !(admits(first, entry) && entry.is_valid()) {
                 return None;
             }
             starts.push(at);
             end += entry.raw.len();
         }
-        (end == entries.len() && end > 0).then(|| Self { shape, entries, starts: starts.into() })
+        (end == entries.len() && end > 0).then(|| Self { height, entries, starts: starts.into() })
     }
 
     pub fn is_leaf(&self) -> bool {
-        self.shape.height == 0
+        self.height == 0
     }
 
     pub fn count(&self) -> usize {

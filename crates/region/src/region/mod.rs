@@ -100,10 +100,10 @@ impl Region {
         headroom.expect(value.len() as u64);
         let mut appender = {
             let state = &mut *self.0.state.lock();
-            state.failure.clone().map_or(Ok(()), Err)?;
             if state.room().is_full() {
                 return Err(Error::DiskFull);
             }
+            state.failure.clone().map_or(Ok(()), Err)?;
             state.stagers.retain(|stager| !state.table.is_abandoned(stager));
             // Staged bytes count toward the quota only once they are named, so they need a limit of their own.
             if state.table.unlinked_bytes()

@@ -46,7 +46,7 @@ impl Finger {
         let mut depth = 0;
         while let Some((node, index)) = self.path.get_mut(depth).filter(|(node, _)| !node.is_leaf()) {
             let (has_moved, is_last) =
-                (node.key(*index + 1).is_some_and(|next| next <= key), node.shape.height == 1);
+                (node.key(*index + 1).is_some_and(|next| next <= key), node.height == 1);
             if has_moved {
                 *index = node.search_from(*index + 1, key).unwrap_or_else(|after| after - 1);
                 self.path.truncate(depth + 1);
@@ -74,7 +74,7 @@ impl Finger {
         let depth = self.route(nodes, key)?;
         if self.path.len() == depth {
             let Some((node, index)) = self.path.last() else { return Ok(None) };
-            if node.shape.in_run && !node.child_may_hold(*index, KeyHash::of(key)) {
+            if !node.child_may_hold(*index, KeyHash::of(key)) {
                 return Ok(None);
             }
             self.path.push((nodes.node(&node.child(*index))?, 0));

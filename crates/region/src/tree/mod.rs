@@ -49,14 +49,12 @@ impl Tree {
     }
 
     pub fn get(&self, source: &mut Source<'_>, key: &[u8]) -> Result<Option<Blob>, Error> {
-        let mut hash = None;
+        let hash = KeyHash::of(key);
         for root in &self.roots {
             let mut node = source.node(&self.segments, root)?;
             while !node.is_leaf() {
                 let index = node.route(key);
-                if node.shape.in_run
-                    && !node.child_may_hold(index, *hash.get_or_insert_with(|| KeyHash::of(key)))
-                {
+                if !node.child_may_hold(index, hash) {
                     break;
                 }
                 node = source.node(&self.segments, &node.child(index))?;

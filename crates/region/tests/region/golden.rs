@@ -59,7 +59,11 @@ fn write_golden_files() {
     for (index, (space, key, value)) in records().enumerate() {
         let blob = if index % 4 == 0 { rig.region.stage(value).unwrap().0 } else { value.into() };
         transact(&rig.region, |txn| txn.put_blob(space, &key, blob.clone())).unwrap();
-        if index < 80 { rig.settle(false) } else { rig.commit() }
+        // A run then has deletions too.
+        if index == 78 {
+            transact(&rig.region, |txn| txn.delete(Space::Records, b"key 30")).unwrap();
+        }
+        if index < 80 { rig.settle(index > 70) } else { rig.commit() }
     }
     rig.reboot(u64::MAX);
     transact(&rig.region, |txn| {
@@ -68,6 +72,7 @@ fn write_golden_files() {
     })
     .unwrap();
     rig.commit();
+    assert!(rig.region.stats().runs > 0);
     rig.region.folder().holdings().unwrap();
 
     let golden = std::path::PathBuf::from(std::env::var("GOLDEN").unwrap());
