@@ -2,7 +2,7 @@
 
 use std::{fs, io, path::Path};
 
-use keelbox_fuzz::{blocks, records, requests, segments};
+use keelbox_fuzz::{blocks, records, requests, segments, volumes};
 
 fn main() -> io::Result<()> {
     for (target, examples) in [
@@ -10,6 +10,7 @@ fn main() -> io::Result<()> {
         ("records", records::examples()),
         ("requests", requests::examples()),
         ("segments", segments::examples()),
+        ("volumes", volumes::examples()),
     ] {
         let folder = Path::new(env!("CARGO_MANIFEST_DIR")).join("corpus").join(target);
         fs::create_dir_all(&folder)?;

@@ -8,3 +8,4 @@ pub mod records;
 pub mod requests;
 pub mod s3;
 pub mod segments;
+pub mod volumes;

@@ -1,6 +1,6 @@
 //! A short run of each target, on seeded mutations of its examples.
 
-use keelbox_fuzz::{blocks, records, requests, segments};
+use keelbox_fuzz::{blocks, records, requests, segments, volumes};
 use rand::{Rng, SeedableRng, rngs::SmallRng, seq::IndexedRandom};
 
 fn mutate(input: &mut Vec<u8>, other: &[u8], rng: &mut SmallRng) {
@@ -51,4 +51,9 @@ fn decrypted_blocks() {
 #[test]
 fn s3_requests() {
     fuzz(&keelbox_fuzz::s3::examples(), keelbox_fuzz::s3::check, 100_000);
+}
+
+#[test]
+fn volume_requests() {
+    fuzz(&volumes::examples(), volumes::check, 50_000);
 }

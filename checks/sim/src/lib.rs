@@ -10,6 +10,7 @@ mod copies;
 mod faults;
 mod fleet;
 mod log;
+mod programs;
 mod recovery;
 mod shape;
 mod values;
@@ -22,6 +23,9 @@ pub use faults::inject as inject_faults;
 pub use fleet::Fleet;
 use keelbox_history::Report;
 pub use shape::Shape;
+
+/// Seeds from this one on also run programs on volumes.
+pub const FIRST_PROGRAM_SEED: u64 = 1_000_000_000;
 
 /// What happened under one seed.
 pub struct Run {
@@ -38,6 +42,9 @@ pub struct Run {
 /// Plays one seed: load and faults, then repair, and then the checks. A panic anywhere is an `Err`.
 pub fn run(seed: u64) -> Result<Run, String> {
     panic::catch_unwind(|| {
+        if seed >= FIRST_PROGRAM_SEED {
+            return programs::run(seed);
+        }
         let mut fleet = Fleet::start(seed, Shape::draw(seed));
         fleet.run_for(fleet.shape.age);
         fleet.start_load();

@@ -60,6 +60,7 @@ pub struct Fleet {
     /// The administrator's link to the ledger.
     pub(crate) ledger: keelbox_ledger_client::Client,
     pub(crate) is_loaded: bool,
+    pub(crate) programs: Option<Arc<crate::programs::Programs>>,
     pub(crate) spoiled_replica: Option<Site>,
     nodes: BTreeMap<Site, Node>,
     office: Site,
@@ -130,6 +131,7 @@ impl Fleet {
             exposed: BTreeSet::new(),
             forfeit: BTreeSet::new(),
             is_loaded: false,
+            programs: None,
             spoiled_replica: None,
             world,
             shape,

@@ -26,6 +26,9 @@ impl Fleet {
     }
 
     pub(super) fn load(&mut self, site: Site) {
+        if let Some(programs) = self.programs.clone() {
+            programs.open_port(self, site);
+        }
         for tenant in 0..self.names.len() {
             for _ in 0..self.shape.clients {
                 let (seed, think, records) = (self.world.rng.random(), self.shape.think, self.shape.records);

@@ -153,6 +153,7 @@ impl Dialer {
             };
             untrusted += usize::from(matches!(end, End::Untrusted(_)));
             let why = self.note_end(end)?;
+            tracing::debug!("cannot connect: {why}");
             if !self.has_connected {
                 if untrusted == self.login.addresses.len() {
                     return Err(Lost(format!("{why}; check the certificate authority and the host's name")));

@@ -223,8 +223,12 @@ pub async fn list(login: Login) -> Result<Vec<String>, Lost> {
 
 /// Deletes a volume, and says whether there was one. A program that is running on it is ended.
 pub async fn delete(login: Login, name: &str) -> Result<bool, Lost> {
+    delete_on(Machine::os(), login, name).await
+}
+
+pub async fn delete_on(machine: Machine, login: Login, name: &str) -> Result<bool, Lost> {
     check_name(name)?;
-    let mut dialer = Dialer::new(Machine::os(), login)?;
+    let mut dialer = Dialer::new(machine, login)?;
     // It is sent once: a second would delete a volume that somebody has made since.
     let (mut connection, _) = dialer.connect(|_| Request::List).await?;
     let request = Request::Delete { name: name.into() };

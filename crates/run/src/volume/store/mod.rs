@@ -114,11 +114,18 @@ impl Store {
         self.rows.first(from, until).map_err(|miss| self.fetch_rows(miss))
     }
 
-    /// Adds the bytes of `range` to `parts`.
-    pub fn read(&mut self, file: u64, mut range: Range<u64>, parts: &mut Vec<Bytes>) -> Result<(), Stop> {
+    /// Adds the bytes of `range` to `parts`. A miss fetches all up to `call_end`: a call that fetched its ranges one
+    /// by one could lose the first to eviction before it had the last, again and again.
+    pub fn read(
+        &mut self,
+        file: u64,
+        mut range: Range<u64>,
+        call_end: u64,
+        parts: &mut Vec<Bytes>,
+    ) -> Result<(), Stop> {
         while !range.is_empty() {
             let Some(part) = self.bytes.first(file, &range) else {
-                return Err(Stop::Wait(self.fetch_bytes(file, range)));
+                return Err(Stop::Wait(self.fetch_bytes(file, range.start..call_end)));
             };
             range.start += part.len() as u64;
             parts.push(part);

@@ -114,7 +114,8 @@ impl RowCache {
 
     /// `rows` are all that there were from `from` to `last`, or to the end.
     fn learn(&mut self, from: Bytes, rows: Vec<(Bytes, Bytes)>, last: Option<Bytes>) {
-        let count = rows.len() + 2;
+        // Evicting first leaves the new rows for the call that waits for them.
+        self.evict(rows.len() + 2);
         let ends = [Some(from.clone()), last.clone()].into_iter().flatten().map(|key| (key, None));
         for (key, value) in rows.into_iter().map(|(key, value)| (key, Some(value))).chain(ends) {
             if self.get(&key).is_err() {
@@ -123,7 +124,6 @@ impl RowCache {
         }
         let range = (Included(from), last.map_or(Unbounded, Excluded));
         self.slots.range_mut(range).for_each(|(_, slot)| slot.is_gap_known = true);
-        self.evict(count);
     }
 
     fn evict(&mut self, added: usize) {

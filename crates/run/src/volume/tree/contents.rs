@@ -114,7 +114,7 @@ impl Tree<'_> {
         while !range.is_empty() {
             let hole = inode.holes.next(range.start).unwrap_or(range.end..range.end);
             let end = if hole.start > range.start {
-                self.store.read(number, range.start..hole.start.min(range.end), &mut parts)?;
+                self.store.read(number, range.start..hole.start.min(range.end), range.end, &mut parts)?;
                 hole.start
             } else {
                 let end = hole.end.min(range.end).min(range.start + ZEROS.len() as u64);

@@ -1,0 +1,47 @@
+//! Seeds with programs on volumes pass, replay exactly, and catch the bugs planted in the volume's protocol.
+
+use std::{ops::Range, process::Command};
+
+use keelbox_machine::planted::{self, Bug};
+use keelbox_sim::{FIRST_PROGRAM_SEED, run};
+
+const SEEDS: Range<u64> = FIRST_PROGRAM_SEED..FIRST_PROGRAM_SEED + 100;
+
+#[test]
+fn seeds_pass() {
+    let range = [SEEDS.start, SEEDS.end - SEEDS.start].map(|number| number.to_string());
+    assert!(Command::new(env!("CARGO_BIN_EXE_keelbox-sim")).args(range).status().unwrap().success());
+}
+
+#[test]
+fn a_seed_replays_exactly() {
+    for seed in SEEDS.take(4) {
+        let [first, again] = [(); 2].map(|()| run(seed).map(|run| (run.fingerprint, run.story)).unwrap());
+        assert_eq!(first, again, "seed {seed}");
+    }
+}
+
+/// Some seed must break a promise in the way that `bug` would. A panic does not count.
+fn assert_caught(bug: Bug, symptoms: &[&str]) {
+    planted::plant(Some(bug));
+    let found = SEEDS.into_iter().find_map(|seed| {
+        let violations = run(seed).ok()?.report.violations.into_iter().map(|violation| violation.what);
+        Some((seed, violations.into_iter().find(|what| symptoms.iter().any(|it| what.contains(it)))?))
+    });
+    println!("{bug:?}: {:?}", found.expect("no seed caught it"));
+}
+
+#[test]
+fn a_change_applied_twice_is_caught() {
+    assert_caught(Bug::ChangeAppliedTwice, &["wrong answer", "no prefix", "lacks calls"]);
+}
+
+#[test]
+fn a_fetch_answered_by_a_stale_owner_is_caught() {
+    assert_caught(Bug::StaleOwnerAnswersFetch, &["wrong answer"]);
+}
+
+#[test]
+fn a_barrier_that_skips_the_confirmation_is_caught() {
+    assert_caught(Bug::BarrierSkipsConfirmation, &["had taken over"]);
+}
