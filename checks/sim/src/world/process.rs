@@ -43,7 +43,7 @@ pub struct Kernel {
     /// A wall time, and the instant at which it was right.
     wall: Mutex<(Duration, Instant)>,
     /// The longest that a blocking job usually waits for its thread and its disk.
-    pub job_millis: AtomicU64,
+    pub job_millis: Arc<AtomicU64>,
 }
 
 impl Process {
@@ -63,7 +63,7 @@ impl Process {
             .expect("a runtime without I/O starts");
         let start = runtime.block_on(async { Instant::now() });
         let mut rng = SmallRng::seed_from_u64(seed);
-        let job_millis = [0, 1, 4][rng.random_range(0..3)].into();
+        let job_millis = Arc::new([0, 1, 4][rng.random_range(0..3)].into());
         let kernel = Arc::new(Kernel { rng: rng.into(), wall: (wall, start).into(), job_millis });
         Self { runtime, kernel, is_paused: false, has_work: true, polls, ran_at: (now, start) }
     }
@@ -106,9 +106,13 @@ fn job_wait(rng: &mut SmallRng, least: Millis, usual: Millis) -> Duration {
 
 impl System for Kernel {
     fn spawn_steps(&self, job: BoxFuture<'static, ()>) {
-        let (mut rng, usual) = (SmallRng::from_rng(&mut *self.rng.lock()), self.job_millis.load(Relaxed));
-        // Syncs overlap only on a disk that is never quick.
-        spawn_paused_steps(job, move || job_wait(&mut rng, usual.min(1), usual));
+        let (mut rng, usual) = (SmallRng::from_rng(&mut *self.rng.lock()), self.job_millis.clone());
+        spawn_paused_steps(job, move || {
+            // A busy writer's job never ends, and must not stay slow once its disk is quick again.
+            let usual = usual.load(Relaxed);
+            // Syncs overlap only on a disk that is never quick.
+            job_wait(&mut rng, usual.min(1), usual)
+        });
     }
 
     fn spawn_blocking(&self, job: Box<dyn FnOnce() + Send>) {
