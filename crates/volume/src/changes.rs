@@ -7,10 +7,10 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use futures::{TryStreamExt, future::try_join_all};
+use futures::future::try_join_all;
 use keelbox_enclave::{
     Arrived, Error, Session, Space, Txn,
-    files::{Content, FileError, View},
+    files::{Content, FileError},
 };
 
 use crate::{
@@ -44,11 +44,6 @@ pub struct Staged {
     change: Change,
     /// One for each edit.
     contents: Vec<Option<Content>>,
-}
-
-enum Found {
-    Whole(Fetched),
-    Bytes(View),
 }
 
 impl Staged {
@@ -119,13 +114,7 @@ impl Bound {
             // Only a reply that has passed the gate may say that the session is over.
             _ => Err(Error::TryAgain("this owner lacks the session's changes".into()).into()),
         };
-        match session.read_ungated(arrived, transact(read)).await?? {
-            Found::Whole(fetched) => Ok(fetched),
-            Found::Bytes(view) => {
-                let mut parts: Vec<Bytes> = session.files().reader(view).try_collect().await?;
-                Ok(Fetched::Bytes(if parts.len() == 1 { parts.remove(0) } else { parts.concat().into() }))
-            }
-        }
+        session.read_ungated(arrived, transact(read)).await?
     }
 
     /// Applies `rule` to the volume's holder. A failure is the reply to give.
@@ -167,11 +156,10 @@ impl Bound {
         Ok(left_garbage)
     }
 
-    fn read(&self, txn: &mut Txn, fetch: &Fetch) -> Result<Found, FileError> {
-        Ok(Found::Whole(match fetch {
-            Fetch::Bytes { file, range } => {
-                return Ok(Found::Bytes(self.id.file(txn, *file)?.view(range.clone())?));
-            }
+    fn read(&self, txn: &mut Txn, fetch: &Fetch) -> Result<Fetched, FileError> {
+        Ok(match fetch {
+            // Inside the transaction, all the extents come from the disk in one job, and not in one each.
+            Fetch::Bytes { file, range } => Fetched::Bytes(self.id.file(txn, *file)?.read(range.clone())?),
             Fetch::Usage => {
                 Fetched::Usage(Usage { used_bytes: txn.used_bytes()?, quota_bytes: txn.quota_bytes() })
             }
@@ -188,7 +176,7 @@ impl Bound {
                 }
                 Fetched::Rows { is_end: rows.len() == found.len() && found.len() < limit, rows }
             }
-        }))
+        })
     }
 }
 
