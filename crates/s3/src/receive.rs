@@ -10,7 +10,7 @@ use futures::{
 use http_body_util::BodyExt;
 use keelbox_enclave::{
     Error,
-    files::{Content, FileError, FileTxn, MAX_FILE_BYTES, View, Writer},
+    files::{Content, EXTENT_BYTES, FileError, FileTxn, MAX_FILE_BYTES, RANGED_EXTENT_BYTES, View, Writer},
     pause,
 };
 use tokio::sync::mpsc;
@@ -29,6 +29,9 @@ const SMALL_BODY_BYTES: u64 = 128 << 10;
 /// A body this large is not asked for until it is known that it can be kept. That costs a round trip to the ledger,
 /// but most clients listen for a refusal only before they send a body, or after all of it.
 const LARGE_BODY_BYTES: u64 = 64 << 20;
+/// Up to about here an object has extents that suit ranged reads. Past it they are large, since one transaction
+/// names them all.
+const RANGED_OBJECT_BYTES: u64 = 4 << 30;
 /// MD5 is the slowest stage, so a queue of blocks keeps it from ever waiting for the network.
 const HASH_QUEUE_BLOCKS: usize = 4;
 
@@ -71,19 +74,22 @@ impl Payload {
 /// The body of a `PutObject` or an `UploadPart`, not yet read.
 pub struct Upload {
     pub len: u64,
+    /// How many bodies like this one the object has up to here.
+    number: u64,
     claims: Claims,
     payload: Payload,
 }
 
 impl Upload {
     pub fn new(request: &Request, payload: Payload) -> Result<Self> {
+        let number = request.number("partNumber")?.unwrap_or(1);
         let Some(len) = payload.len() else {
             refuse!(MissingContentLength, "an upload must declare its length")
         };
         if len > MAX_FILE_BYTES {
             refuse!(EntityTooLarge, "an object is limited to {MAX_FILE_BYTES} bytes");
         }
-        Ok(Self { len, claims: Claims::of(request)?, payload })
+        Ok(Self { len, number, claims: Claims::of(request)?, payload })
     }
 
     /// Stores the body. `foresee` fails if the transaction that names it would, which ends the upload early.
@@ -111,7 +117,7 @@ impl Upload {
         let data = futures::stream::try_unfold(&mut self.payload, |payload| async move {
             Ok(payload.next().await?.map(|data| (data, payload)))
         });
-        let (content, digests) = store(call, data, self.len, self.claims.algorithm).await?;
+        let (content, digests) = store(call, data, self.len, self.number, self.claims.algorithm).await?;
         self.claims.verify(&digests, &self.payload.finish()?)?;
         Ok((content, digests))
     }
@@ -131,16 +137,22 @@ pub fn require_room(txn: &mut FileTxn, len: u64, replaced_bytes: u64) -> Result<
 }
 
 /// Reads what a transaction saw, and stores and hashes it again.
-pub async fn rewrite(call: &Call, view: View, algorithm: Option<Algorithm>) -> Result<(Content, Digests)> {
+pub async fn rewrite(
+    call: &Call,
+    view: View,
+    number: u64,
+    algorithm: Option<Algorithm>,
+) -> Result<(Content, Digests)> {
     let len = view.len();
-    store(call, call.session.files().reader(view).map_err(Failure::from), len, algorithm).await
+    store(call, call.session.files().reader(view).map_err(Failure::from), len, number, algorithm).await
 }
 
-/// Writes and hashes a stream of at most `len` bytes.
+/// Writes and hashes a stream of at most `len` bytes, which is the part of an object with this `number`.
 async fn store(
     call: &Call,
     data: impl Stream<Item = Result<Bytes>>,
     len: u64,
+    number: u64,
     algorithm: Option<Algorithm>,
 ) -> Result<(Content, Digests)> {
     let (writer, mut hashers) = (call.session.files().writer().with_len(len), Hashers::new(algorithm));
@@ -148,6 +160,8 @@ async fn store(
         let content = write(writer, data.inspect_ok(|data| hashers.update(data))).await?;
         return Ok((content, hashers.finish()));
     }
+    let is_ranged = len.saturating_mul(number) <= RANGED_OBJECT_BYTES;
+    let writer = writer.with_extent_bytes(if is_ranged { RANGED_EXTENT_BYTES } else { EXTENT_BYTES });
     let (queue, mut blocks) = mpsc::channel::<Bytes>(HASH_QUEUE_BLOCKS);
     let digests = call.session.share().spawn(async move {
         while let Some(block) = blocks.recv().await {

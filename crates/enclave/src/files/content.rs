@@ -9,7 +9,7 @@ use keelbox_shares::Charge;
 use super::{EXTENT_BYTES, FileError};
 
 /// Small extents are read this much at a time.
-const WINDOW_BYTES: u64 = 256 << 10;
+const WINDOW_BYTES: u64 = super::RANGED_EXTENT_BYTES as u64;
 
 /// The bytes of one extent.
 #[derive(Clone)]

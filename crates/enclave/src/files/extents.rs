@@ -21,6 +21,8 @@ use super::{
 
 /// The largest extent.
 pub const EXTENT_BYTES: usize = 1 << 20;
+/// Extents of this size are as quick to stream as the largest, and a small read from one costs an eighth.
+pub const RANGED_EXTENT_BYTES: usize = 128 << 10;
 /// The largest patch, and so the most that a small write rewrites on each side of itself.
 const PATCH_BYTES: usize = 16 << 10;
 /// A window is folded once it has a patch for each block of this size, or patches over half of it.
@@ -30,7 +32,9 @@ const LEAST_FOLDED_PATCHES: usize = 16;
 const FILLED_HOLE_BYTES: u64 = 64;
 /// A truncation deletes this many small extents at once. Large ones are few, and all go at once.
 const TRUNCATED_EXTENTS: usize = 256;
-const LARGE_EXTENT_BYTES: u64 = EXTENT_BYTES as u64 / 4;
+const LARGE_EXTENT_BYTES: u64 = RANGED_EXTENT_BYTES as u64;
+/// A transaction that has done this much work, such as by removing many large files, deletes no more extents.
+const MAX_DELETING_WORK: u64 = 256 * crate::SLICE_WORK;
 
 /// Starts the key of a garbage mark, which goes on with its file's prefix. No file's prefix starts like this.
 pub(super) const MARKS: [u8; 8] = [0; 8];
@@ -169,7 +173,7 @@ impl<'a, 'txn> Extents<'a, 'txn> {
                 }
                 if extents.len() < limit {
                     break;
-                } else if small >= limit / 2 {
+                } else if small >= limit / 2 || self.txn.work() > MAX_DELETING_WORK {
                     left_from = Some(after.min(left_from.unwrap_or(u64::MAX)));
                     break;
                 }

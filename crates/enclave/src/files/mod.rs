@@ -33,7 +33,7 @@ use std::ops::Range;
 
 use bytes::Bytes;
 pub use content::{Content, View};
-pub use extents::{EXTENT_BYTES, Extents};
+pub use extents::{EXTENT_BYTES, Extents, RANGED_EXTENT_BYTES};
 pub use metadata::{Entry, Labels, Metadata};
 pub use reader::Reader;
 pub use txn::FileTxn;

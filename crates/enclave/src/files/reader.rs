@@ -18,13 +18,14 @@ use parking_lot::Mutex;
 use tokio_util::task::AbortOnDropHandle;
 
 use super::{
-    FileError, View, charge_ahead,
+    EXTENT_BYTES, FileError, View, charge_ahead,
     content::{Source, compose},
 };
 use crate::{Error, Session};
 
-/// Windows that are being read and checked ahead of the consumer.
-const READ_AHEAD_WINDOWS: usize = 4;
+/// How far windows are read and checked ahead of the consumer: four of the largest, or more small ones.
+const READ_AHEAD_BYTES: u64 = 4 * EXTENT_BYTES as u64;
+const READ_AHEAD_WINDOWS: usize = 12;
 /// A stream that has begun waits this many times as long for memory, since it cannot be told to try again.
 const PATIENCE: usize = 30;
 const OVERSTAY_CHECK: Duration = Duration::from_millis(250);
@@ -51,7 +52,8 @@ impl Reader {
         while self.ahead.len() < READ_AHEAD_WINDOWS
             && let Some(window) = unread.first_window()
         {
-            let charge = charge_ahead(share, window.reading_bytes());
+            let is_near = window.len() * (self.ahead.len() as u64) < READ_AHEAD_BYTES;
+            let charge = is_near.then(|| charge_ahead(share, window.reading_bytes())).flatten();
             if charge.is_none() && !self.ahead.is_empty() {
                 break;
             }

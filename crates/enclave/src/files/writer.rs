@@ -17,7 +17,7 @@ use crate::{Error, Session};
 /// Blocks that are being encrypted, written and mirrored at once.
 const STAGING_BLOCKS: usize = 4;
 const MAX_BLOCK_EXTENTS: usize = 256;
-const SMALL_BLOCK_BYTES: usize = 128 << 10;
+const SMALL_BLOCK_BYTES: usize = super::RANGED_EXTENT_BYTES;
 /// A block is in memory twice: as it came, and encrypted.
 const COPIES: usize = 2;
 

@@ -24,14 +24,19 @@ pub async fn answer(
     body: RequestBody,
     id: &str,
     kept: &mut Kept,
+    is_paid_for: bool,
 ) -> Response {
     let progress = body.progress();
-    let verified = claim.verify(&request, session.secret().as_str()).and_then(|verified| {
+    let admitted = async {
+        let verified = claim.verify(&request, session.secret().as_str())?;
         // Whoever finds an expired URL must not take the tenant's connections with it.
         verified.validity.check_not_over(session.time())?;
-        kept.payer.admit(session.share(), BUFFER_BYTES).map(|()| verified)
-    });
-    let verified = match verified {
+        if !is_paid_for {
+            kept.payer.admit_soon(session.share(), BUFFER_BYTES).await?;
+        }
+        Ok(verified)
+    };
+    let verified = match admitted.await {
         Ok(verified) => verified,
         Err(failure) => {
             // Clients whose signature is too old set their clocks by the date.

@@ -68,6 +68,16 @@ impl Payer {
         Ok(self.client.admit(share)?)
     }
 
+    /// [`Payer::admit`], after a short wait for room if need be.
+    async fn admit_soon(&self, share: &Share, buffer_bytes: usize) -> Result<()> {
+        if self.admit(share, buffer_bytes).is_ok() {
+            return Ok(());
+        }
+        // The connection itself takes about as much again.
+        drop(share.charge(2 * buffer_bytes).await?);
+        self.admit(share, buffer_bytes)
+    }
+
     fn lapse(&self) {
         self.client.lapse();
         *self.buffers.lock() = None;
@@ -152,12 +162,13 @@ impl Connection {
             Some(relay) => relay,
             None => match self.enclave.route(&name, Protocol::Files).await? {
                 Route::Local(tenant) => {
+                    let is_paid_for = seat.is_some();
                     let session = match seat {
                         Some(session) => session,
                         None => tenant.session().await?,
                     };
                     drop(head);
-                    return Ok(local::answer(session, request, claim, body, id, kept).await);
+                    return Ok(local::answer(session, request, claim, body, id, kept, is_paid_for).await);
                 }
                 Route::Relay(..) if kept.payer.client.is_relayed() => {
                     return Err(unavailable("TRYAGAIN", "the tenant has just moved to another host").into());

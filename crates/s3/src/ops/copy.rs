@@ -108,7 +108,7 @@ async fn copy_with_new_checksum(
             }
         })
         .await?;
-    let (content, digests) = rewrite(call, view, algorithm).await?;
+    let (content, digests) = rewrite(call, view, 1, algorithm).await?;
     let summary = Summary::from(digests);
     call.change(move |txn| {
         let file = source.find(txn)?.file;
@@ -130,7 +130,8 @@ pub async fn upload_part_copy(call: &Call, request: &Request) -> Result<Reply> {
         Ok((foreseen.foresee(txn, view.len())?, view))
     };
     let ((algorithm, view), _) = call.read(look).await?;
-    let (content, digests) = rewrite(call, view, algorithm).await?;
+    let (content, digests) =
+        rewrite(call, view, request.number("partNumber")?.unwrap_or(1), algorithm).await?;
     let (part, passed) = target.put(call, content, digests).await?;
     let result = CopyPartResult {
         e_tag: Some(part.etag()),
