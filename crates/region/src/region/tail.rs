@@ -199,14 +199,14 @@ impl Tail {
         self.unordered_entries
     }
 
-    /// Up to `limit` rows at or after `from`, in the same space, among the keys that are in order.
-    pub fn scan(&self, segments: &Segments, from: &[u8], limit: usize) -> Result<Rows, Error> {
+    /// Up to `limit` rows at or after `from` and before `to`, among the keys that are in order.
+    pub fn scan(&self, segments: &Segments, from: &[u8], to: &[u8], limit: usize) -> Result<Rows, Error> {
         let keys = self.order.range::<[u8], _>((Bound::Included(from), Bound::Unbounded));
         let row = |key: &Bytes| {
             let (_, entry) = self.get(key).expect("every ordered key is indexed");
             Ok((Bytes::copy_from_slice(key), segments.blob(entry)?))
         };
-        keys.take_while(|key| key[0] == from[0]).take(limit).map(row).collect()
+        keys.take_while(|key| key[..] < *to).take(limit).map(row).collect()
     }
 }
 

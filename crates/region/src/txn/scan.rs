@@ -15,6 +15,7 @@ const LOCKED_ENTRIES: usize = 8192;
 const DRY_ENTRIES: usize = 512;
 /// The most rows that are taken from each layer at once.
 const ROUND_ROWS: usize = 4096;
+const FEW_ROWS: usize = 16;
 /// A scan that passes this many nodes' worth of deleted keys has the next chore clear them away.
 const CLUTTER_NODES: u64 = 8;
 
@@ -34,15 +35,14 @@ impl Txn<'_> {
     ) -> Result<Vec<(Bytes, Blob)>, Error> {
         let to = to.map_or_else(|| Key::from_slice(&[space as u8 + 1]), |to| space.key(to));
         let (mut found, mut from, mut round_rows) = (Vec::new(), space.key(from), limit);
+        // In a large region few of a page's rows are newer than the tree, and the rest would be fetched in vain.
+        let mut recent_rows = limit.min(limit / 8 + FEW_ROWS);
         while found.len() < limit {
             round_rows = round_rows.min(ROUND_ROWS);
-            let layers = self.layers(&from, &to, round_rows)?;
+            let (layers, horizon) = self.layers(&from, &to, recent_rows.min(round_rows), round_rows)?;
             let rows = layers.iter().flatten();
             let key_bytes = rows.clone().map(|(key, _)| key.len() as u64).sum();
             self.spend_reading(KEY_WORK + ROW_WORK * rows.count() as u64, key_bytes)?;
-            // Past the last row of a layer that was cut short, that layer might hide or add something.
-            let cut_short = layers.iter().filter(|rows| rows.len() == round_rows);
-            let horizon = cut_short.filter_map(|rows| rows.last()).map(|(key, _)| key).min().cloned();
             let mut rows: Rows = layers.into_iter().flatten().collect();
             // The sort is stable, so the newest layer's row comes first, and stays.
             rows.sort_by(|a, b| a.0.cmp(&b.0));
@@ -54,7 +54,8 @@ impl Txn<'_> {
             let Some(horizon) = horizon else { break };
             from = Key::from_slice(&horizon);
             from.push(0);
-            round_rows *= 2;
+            round_rows = if recent_rows < round_rows { limit - found.len() } else { round_rows * 2 };
+            recent_rows = usize::MAX;
         }
         Ok(found)
     }
@@ -77,8 +78,15 @@ impl Txn<'_> {
         self.check_size().map(|()| rows.len())
     }
 
-    /// The first rows of each layer, newest layer first.
-    fn layers(&mut self, from: &[u8], to: &[u8], limit: usize) -> Result<Vec<Rows>, Error> {
+    /// The first rows of each layer, newest layer first: `limit` of those above the tree, and `tree_limit` of the tree.
+    /// Also the least last key of a layer that was cut short. Past it, that layer might hide or add something.
+    fn layers(
+        &mut self,
+        from: &[u8],
+        to: &[u8],
+        limit: usize,
+        tree_limit: usize,
+    ) -> Result<(Vec<Rows>, Option<Bytes>), Error> {
         let is_dry = self.access.mode == Mode::Dry;
         while is_dry && self.access.peek(|state| order(state, DRY_ENTRIES)) > 0 {}
         let mut layers = vec![self.writes.scan(from, limit)];
@@ -89,23 +97,35 @@ impl Txn<'_> {
             order(state, LOCKED_ENTRIES);
             layers.extend(state.changes().map(|changes| changes.scan(from, limit)));
             for tail in state.tails() {
-                layers.push(tail.scan(&state.table.segments, from, limit)?);
+                layers.push(tail.scan(&state.table.segments, from, to, limit)?);
             }
             state.tree_was_read = true;
             Ok(state.snapshot())
         })?;
         self.access.let_go();
         layers.iter_mut().for_each(|rows| rows.truncate(rows.partition_point(|(key, _)| key[..] < *to)));
+        let cut_at =
+            |rows: &Rows, limit| rows.last().filter(|_| rows.len() == limit).map(|(key, _)| key.clone());
+        let horizon = layers.iter().filter_map(|rows| cut_at(rows, limit)).min();
+        let past_horizon = horizon.as_ref().map(|key| [&key[..], &[0]].concat());
         let mut skipped = Skipped::default();
-        let rows = tree.scan(&mut self.source, from, to, limit, &mut skipped);
+        let rows = tree.scan(
+            &mut self.source,
+            from,
+            past_horizon.as_deref().unwrap_or(to),
+            tree_limit,
+            &mut skipped,
+        );
         if skipped.bytes > CLUTTER_NODES * self.region.config().node_bytes as u64 {
             self.access.peek(|state| state.upkeep.note_clutter(from, &skipped.last));
             if let Err(Error::TooLarge { .. }) = rows {
                 return Err(Error::Io("many deleted keys have yet to be cleared out of the way".into()));
             }
         }
-        layers.push(rows?);
-        Ok(layers)
+        let rows = rows?;
+        let horizon = cut_at(&rows, tree_limit).or(horizon);
+        layers.push(rows);
+        Ok((layers, horizon))
     }
 }
 
