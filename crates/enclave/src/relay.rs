@@ -1,6 +1,6 @@
 //! Finding a tenant: here, or through a byte tunnel to its owner.
 //!
-//! A relay adds nothing and retries nothing. The owner serves the far end like any client's connection.
+//! A tunnel adds nothing and retries nothing. The owner serves the far end like any client's connection.
 
 use std::{collections::BTreeMap, io, time::Duration};
 
@@ -93,6 +93,9 @@ impl Enclave {
                 Place::Here(tenant) => return Ok(Route::Local(tenant)),
                 Place::At(head) => head,
             };
+            if self.env.stopping.is_cancelled() {
+                return Err(Error::Fenced("this host is stopping: connect to another".into()));
+            }
             if self.env.conditions().contains(&Condition::CutOffFromHosts) {
                 return Err(Error::Fenced(
                     "this host is cut off from the tenant's owner: connect to another".into(),

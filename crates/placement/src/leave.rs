@@ -4,7 +4,7 @@ use std::{sync::atomic::Ordering::Relaxed, time::Duration};
 
 use futures::future::join_all;
 use keelbox_chain::{Descriptor, Head, HostName};
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use crate::{Placer, calls::Status, failover::placement_after_loss, liveness::Opinion};
 
@@ -12,6 +12,9 @@ use crate::{Placer, calls::Status, failover::placement_after_loss, liveness::Opi
 const SIGNAL_SPREAD: Duration = Duration::from_millis(100);
 /// A tenant that has not been taken by then is stopped with the host.
 const DEADLINE: Duration = Duration::from_secs(3);
+/// While the fleet carries on, clients are told for this long to go elsewhere. A write that met a closed
+/// connection instead would have an unknown fate.
+const LINGER: Duration = Duration::from_millis(500);
 const NEIGHBOURS_DEADLINE: Duration = Duration::from_secs(1);
 const POLL: Duration = Duration::from_millis(10);
 
@@ -29,18 +32,18 @@ impl Placer {
         self.enclave.stop_serving().await;
         // A neighbour that is stopping too needs this host as a mirror for its last writes.
         let began = Instant::now();
-        while began.elapsed() < NEIGHBOURS_DEADLINE && self.is_a_neighbour_draining() {
+        while began.elapsed() < NEIGHBOURS_DEADLINE && self.any_neighbour(|it| it.leaving && it.owned > 0) {
             sleep(POLL).await;
+        }
+        if self.any_neighbour(|status| status.willing) {
+            sleep_until(began + LINGER).await;
         }
         self.enclave.drain().await;
     }
 
-    fn is_a_neighbour_draining(&self) -> bool {
-        let is_draining = |it: &Status| it.leaving && it.owned > 0;
+    fn any_neighbour(&self, is: impl Fn(&Status) -> bool) -> bool {
         let liveness = self.liveness.lock();
-        liveness
-            .opinions(Instant::now())
-            .any(|(_, it)| matches!(it, Opinion::Alive(it, _) if is_draining(&it.status)))
+        liveness.opinions(Instant::now()).any(|(_, it)| matches!(it, Opinion::Alive(it, _) if is(&it.status)))
     }
 
     pub(crate) fn is_leaving(&self) -> bool {

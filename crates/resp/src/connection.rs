@@ -19,9 +19,9 @@ use crate::{
     batch::Batch,
     channel::{self, Channel},
     commands::about::Profile,
-    login::Tunnel,
     multi::Multi,
     parser::{Excess, Limits, Parser, Request},
+    relay::Relay,
     reply::Reply,
 };
 
@@ -36,7 +36,7 @@ const ROOM_PATIENCE: Duration = Duration::from_secs(2);
 const ROOM_POLL: Duration = Duration::from_millis(10);
 /// When the session has ended, requests that keep coming are turned down for this long. A client learns from that
 /// that they had no effect, which it could not from a closed connection.
-const CLOSING_LIMIT: Duration = Duration::from_millis(500);
+pub const CLOSING_LIMIT: Duration = Duration::from_millis(500);
 
 /// What a connection has once it has logged in.
 struct Bound {
@@ -51,8 +51,8 @@ struct Bound {
 
 enum End {
     Close,
-    /// With the charge for the tunnel's buffers.
-    Relay(Tunnel, Charge),
+    /// With the charge for the relay's buffers.
+    Relay(Box<Relay>, Charge),
     Volumes(Session),
 }
 
@@ -85,7 +85,9 @@ pub async fn serve(server: Arc<Server>, stream: Stream, client: Client) {
     let Some((mut stream, unread)) = connection.channel.finish().await else { return };
     drop((connection.bound, connection.multi, connection.parser));
     match connection.end {
-        Some(End::Relay(tunnel, _charge)) => Box::pin(tunnel.run(&mut stream, &unread)).await,
+        Some(End::Relay(relay, _charge)) => {
+            Box::pin(relay.run(&connection.server, &mut stream, &unread)).await;
+        }
         Some(End::Volumes(session)) => Box::pin(keelbox_volume::serve(session, &mut stream, &unread)).await,
         Some(End::Close) | None => {}
     }

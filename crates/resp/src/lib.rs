@@ -19,6 +19,7 @@ mod login;
 mod multi;
 pub mod parser;
 mod prefetch;
+mod relay;
 mod reply;
 mod room;
 mod sweeper;

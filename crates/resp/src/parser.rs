@@ -72,6 +72,7 @@ pub struct Parser {
     bytes_left: Option<usize>,
     string: Vec<u8>,
     is_skipping: bool,
+    skipped_name: Option<Bytes>,
     /// How much of an unfinished line is known to hold no newline.
     searched: usize,
 }
@@ -90,14 +91,29 @@ impl Parser {
     /// Consumes `input` up to the end of the next request. After `None`, call again with what is left of
     /// `input` and more bytes behind it.
     pub fn next(&mut self, input: &mut &[u8], limits: &Limits) -> Result<Option<Request>, ProtocolError> {
+        loop {
+            let before = input.len();
+            match self.next_or_end_of_skip(input, limits)? {
+                None if self.is_skipping && !self.is_within_request() && input.len() < before => {}
+                parsed => return Ok(parsed),
+            }
+        }
+    }
+
+    /// As [`next`](Self::next), but it also stops, with `None`, where a request that is being skipped ends.
+    pub(crate) fn next_or_end_of_skip(
+        &mut self,
+        input: &mut &[u8],
+        limits: &Limits,
+    ) -> Result<Option<Request>, ProtocolError> {
         while let Some(&first) = input.first() {
             if let Some(left) = self.bytes_left {
                 if !self.continue_string(input, left)? {
                     break;
                 }
-                if self.strings_left == 0 && !self.is_skipping {
+                if self.strings_left == 0 {
                     self.held_bytes = 0;
-                    return Ok(Some(Request::Words(std::mem::take(&mut self.words))));
+                    return Ok((!self.is_skipping).then(|| Request::Words(std::mem::take(&mut self.words))));
                 }
             } else if self.strings_left > 0 {
                 if first != b'$' {
@@ -172,8 +188,14 @@ impl Parser {
     }
 
     fn skip(&mut self, excess: Excess) -> Request {
+        self.skipped_name = self.words.first().filter(|name| name.len() <= MAX_HEADER_BYTES).cloned();
         self.abandon();
         Request::TooLarge(excess)
+    }
+
+    /// The command of the last array that was too large, if that much had come.
+    pub(crate) fn skipped_name(&self) -> Option<&Bytes> {
+        self.skipped_name.as_ref()
     }
 
     fn line<'a>(&mut self, input: &mut &'a [u8], limits: &Limits) -> Result<Option<&'a [u8]>, ProtocolError> {

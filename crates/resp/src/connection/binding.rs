@@ -6,7 +6,8 @@ use keelbox_enclave::Session;
 use super::{Bound, Connection, End, overloaded};
 use crate::{
     batch::Batch,
-    login::{self, Admitted, Login, TUNNEL_BYTES},
+    login::{self, Admitted, Login},
+    relay::RELAY_BYTES,
     reply::Reply,
 };
 
@@ -39,11 +40,11 @@ impl Connection {
                     self.client.admit(session.share()).map_err(|_| overloaded())?;
                     self.bind(session);
                 }
-                Admitted::Relayed(name, tunnel) => {
+                Admitted::Relayed(name, relay) => {
                     let share = self.server.enclave.share(&name);
-                    let charge = share.try_charge(TUNNEL_BYTES).map_err(|_| overloaded())?;
+                    let charge = share.try_charge(RELAY_BYTES).map_err(|_| overloaded())?;
                     self.client.admit(&share).map_err(|_| overloaded())?;
-                    self.end = Some(End::Relay(tunnel, charge));
+                    self.end = Some(End::Relay(relay, charge));
                     return Ok(None);
                 }
             }

@@ -1,0 +1,296 @@
+//! What a relayed client has asked and not yet been told, so that it can carry on with another owner. No I/O.
+//!
+//! A request is sent again only if it cannot have changed anything: it only reads, or the old owner said that it did not
+//! run it. So must every request after it be, which keeps their order. Any other write is answered `UNKNOWN`. A
+//! transaction or a `WATCH` that the old owner knew of cannot be carried over, and ends the connection.
+
+use std::collections::VecDeque;
+
+use bytes::{Buf, Bytes, BytesMut};
+
+use super::frames::Frames;
+use crate::{
+    commands::table::{self, Effect, Spec},
+    parser::{Limits, Parser, Request},
+};
+
+/// The most that is kept for sending again, in bytes and in requests. The oldest are forgotten first.
+const KEPT_BYTES: usize = 16 << 10;
+const KEPT_REQUESTS: usize = 256;
+/// The login and the later requests that shape the connection. A client that sends more cannot be carried over.
+const SETTINGS_BYTES: usize = 4 << 10;
+/// With more unanswered requests than this, the connection is closed rather than each be answered.
+const MAX_ERRORS: usize = 1024;
+/// The owner's limits, but that a long request is not stored. Its name is all that matters here.
+const LIMITS: Limits = Limits { argument_bytes: 2 << 10, request_bytes: 4 << 10, ..Limits::AFTER_AUTH };
+
+const UNKNOWN: &[u8] = b"-UNKNOWN the tenant's owner was lost before it answered\r\n";
+const TRY_AGAIN: &[u8] = b"-TRYAGAIN the tenant's owner was lost before it answered\r\n";
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Kind {
+    Harmless,
+    /// It changes only the connection, and is said again to each new owner.
+    Setting,
+    MayWrite,
+}
+
+struct Sent {
+    kind: Kind,
+    /// `None` if it is too long to keep.
+    bytes: Option<Vec<u8>>,
+    /// No transaction or `WATCH` was under way before it.
+    starts_afresh: bool,
+    /// The old owner's `FENCED`, which the client gets only if the request is not sent again.
+    refusal: Option<Bytes>,
+}
+
+/// How the connection to an owner ended.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Ending {
+    /// The owner has answered every request that it ran.
+    Orderly,
+    Broken,
+}
+
+/// The client can carry on.
+pub struct Resumption {
+    /// It was told `UNKNOWN`. Later writes must not pass that one, so the old owner must not get them.
+    pub needs_new_owner: bool,
+}
+
+pub struct Transcript {
+    parser: Parser,
+    frames: Frames,
+    /// The request that is arriving, unless it has become too long to keep.
+    partial: Option<Vec<u8>>,
+    /// What the rest of a request that the parser is skipping amounts to.
+    skipped: Option<Option<&'static Spec>>,
+    in_transaction: bool,
+    is_watching: bool,
+    /// Unanswered requests that are older than all of `sent`.
+    forgotten: usize,
+    sent: VecDeque<Sent>,
+    kept_bytes: usize,
+    /// How many of `sent`, from the front, the owner has refused.
+    refused: usize,
+    settings: Vec<u8>,
+    setting_count: usize,
+    /// Bytes are only passed on from here, and the connection ends with this owner's.
+    is_opaque: bool,
+    /// No more is to be sent to this owner.
+    pub is_leaving: bool,
+}
+
+impl Transcript {
+    /// Starts after `login`, whose reply has been dealt with.
+    pub fn new(login: &[u8]) -> Self {
+        Self {
+            parser: Parser::default(),
+            frames: Frames::default(),
+            partial: Some(Vec::new()),
+            skipped: None,
+            in_transaction: false,
+            is_watching: false,
+            forgotten: 0,
+            sent: VecDeque::new(),
+            kept_bytes: 0,
+            refused: 0,
+            settings: login.to_vec(),
+            setting_count: 1,
+            is_opaque: false,
+            is_leaving: false,
+        }
+    }
+
+    /// What a new owner must be told first, and how many requests that is.
+    pub fn settings(&self) -> (Vec<u8>, usize) {
+        (self.settings.clone(), self.setting_count)
+    }
+
+    /// What a new owner must be sent after that.
+    pub fn unanswered(&self) -> Vec<u8> {
+        self.sent.iter().map(|sent| &sent.bytes).chain([&self.partial]).flatten().flatten().copied().collect()
+    }
+
+    /// Whether the owner is being left, and owes nothing more.
+    pub fn has_left(&self) -> bool {
+        self.is_leaving && !self.is_opaque && self.forgotten == 0 && self.refused == self.sent.len()
+    }
+
+    /// Whether requests may be sent to the owner.
+    pub fn is_open(&self) -> bool {
+        !self.is_leaving || self.is_opaque
+    }
+
+    pub fn stop_following(&mut self) {
+        self.is_opaque = true;
+    }
+
+    /// Takes what can be followed of the client's `input`, and returns it for sending.
+    pub fn send(&mut self, input: &mut BytesMut) -> BytesMut {
+        let mut rest = &input[..];
+        while !rest.is_empty() && !self.is_opaque {
+            let before = rest;
+            let parsed = self.parser.next_or_end_of_skip(&mut rest, &LIMITS);
+            let consumed = &before[..before.len() - rest.len()];
+            self.partial.take_if(|partial| partial.len() + consumed.len() > KEPT_BYTES);
+            self.partial.iter_mut().for_each(|partial| partial.extend_from_slice(consumed));
+            match parsed {
+                Ok(Some(Request::Words(words))) => match table::find(&words) {
+                    Ok(spec) => self.note(Some(spec)),
+                    // Even a malformed `EXEC` ends a transaction.
+                    Err(_) if table::is(&words[0], "exec") => self.is_opaque = true,
+                    Err(_) => self.note(None),
+                },
+                Ok(Some(Request::TooLarge(_))) => {
+                    let spec = self.parser.skipped_name().and_then(|name| table::named(name));
+                    self.is_opaque |= spec
+                        .is_some_and(|it| it.run.is_none() && !["watch", "echo", "ping"].contains(&it.name));
+                    self.skipped = Some(spec);
+                }
+                Ok(None) if self.skipped.is_none() || self.parser.is_within_request() => break,
+                Ok(None) => {}
+                Err(_) => self.is_opaque = true,
+            }
+            if let Some(spec) = self.skipped.take_if(|_| !self.parser.is_within_request()) {
+                self.note(spec);
+            }
+        }
+        let len = if self.is_opaque { input.len() } else { input.len() - rest.len() };
+        input.split_to(len)
+    }
+
+    /// Notes a whole request. One with no `spec` will be answered with an error.
+    fn note(&mut self, spec: Option<&Spec>) {
+        let (starts_afresh, was_in_transaction) = (self.is_afresh(), self.in_transaction);
+        let name = spec.map_or("", |spec| spec.name);
+        match name {
+            "multi" => self.in_transaction = true,
+            "watch" => self.is_watching = true,
+            "unwatch" if !self.in_transaction => self.is_watching = false,
+            "exec" | "discard" if self.in_transaction => {
+                (self.in_transaction, self.is_watching) = (false, false)
+            }
+            "quit" | "keelbox.volumes" => self.is_opaque = true,
+            _ => {}
+        }
+        let kind = match name {
+            "auth" | "hello" | "client" if !was_in_transaction => Kind::Setting,
+            "exec" => Kind::MayWrite,
+            _ if spec.is_some_and(|spec| spec.run.is_some() && spec.effect != Effect::Reads) => {
+                Kind::MayWrite
+            }
+            _ => Kind::Harmless,
+        };
+        let bytes = self.partial.replace(Vec::new());
+        self.kept_bytes += bytes.as_ref().map_or(0, Vec::len);
+        self.sent.push_back(Sent { kind, bytes, starts_afresh, refusal: None });
+        while self.refused == 0 && (self.kept_bytes > KEPT_BYTES || self.sent.len() > KEPT_REQUESTS) {
+            self.is_opaque |= self.pop().is_some_and(|oldest| oldest.kind == Kind::Setting);
+            self.forgotten += 1;
+        }
+    }
+
+    fn is_afresh(&self) -> bool {
+        !self.in_transaction && !self.is_watching
+    }
+
+    fn pop(&mut self) -> Option<Sent> {
+        let sent = self.sent.pop_front()?;
+        self.kept_bytes -= sent.bytes.as_ref().map_or(0, Vec::len);
+        Some(sent)
+    }
+
+    /// Moves what can be followed of the owner's `input` to the client's `output`.
+    pub fn hear(&mut self, input: &mut BytesMut, output: &mut BytesMut) {
+        while !self.is_opaque
+            && let Some(piece) = self.frames.next(input)
+        {
+            let bytes = &input[..piece.len];
+            let is_refusal = piece.is_first && bytes.starts_with(b"-FENCED ");
+            self.is_leaving |= is_refusal;
+            if is_refusal
+                && self.forgotten == 0
+                && let Some(sent) = self.sent.get_mut(self.refused)
+            {
+                (sent.refusal, self.refused) = (Some(Bytes::copy_from_slice(bytes)), self.refused + 1);
+            } else {
+                self.pass_refusals_on(output);
+                output.extend_from_slice(bytes);
+                if piece.is_last {
+                    self.answered(piece.is_first && bytes[0] == b'-');
+                }
+            }
+            input.advance(piece.len);
+        }
+        if self.is_opaque {
+            self.pass_refusals_on(output);
+            output.extend_from_slice(&input.split());
+        }
+    }
+
+    fn pass_refusals_on(&mut self, output: &mut BytesMut) {
+        for _ in 0..std::mem::take(&mut self.refused) {
+            output.extend(self.pop().and_then(|sent| sent.refusal));
+        }
+    }
+
+    fn answered(&mut self, is_error: bool) {
+        if self.forgotten > 0 {
+            self.forgotten -= 1;
+            return;
+        }
+        match self.pop() {
+            Some(Sent { kind: Kind::Setting, bytes, .. }) if !is_error => {
+                self.is_opaque |=
+                    bytes.as_ref().is_none_or(|it| self.settings.len() + it.len() > SETTINGS_BYTES);
+                self.settings.extend(bytes.into_iter().flatten());
+                self.setting_count += 1;
+            }
+            Some(_) => {}
+            // The owner refuses a request that is too large before it has ended.
+            None => self.is_opaque = true,
+        }
+    }
+
+    /// The owner is gone. Answers the requests that cannot be sent again, and says whether the client can carry on.
+    pub fn settle(&mut self, ending: Ending, output: &mut BytesMut) -> Option<Resumption> {
+        if self.is_opaque || self.frames.is_within_reply() || self.forgotten > MAX_ERRORS {
+            self.pass_refusals_on(output);
+            return None;
+        }
+        let is_unknown =
+            |sent: &Sent| ending == Ending::Broken && sent.kind == Kind::MayWrite && sent.refusal.is_none();
+        let repeatable =
+            self.sent.iter().rev().take_while(|sent| sent.bytes.is_some() && !is_unknown(sent)).count();
+        let first = (self.sent.len() - repeatable..self.sent.len()).find(|at| self.sent[*at].starts_afresh);
+        let can_resume = self.partial.is_some() && (first.is_some() || self.is_afresh());
+        let lost = first.filter(|_| can_resume).unwrap_or(self.sent.len());
+
+        let mut needs_new_owner = ending == Ending::Broken && self.forgotten > 0;
+        for _ in 0..std::mem::take(&mut self.forgotten) {
+            output.extend_from_slice(if needs_new_owner { UNKNOWN } else { TRY_AGAIN });
+        }
+        for _ in 0..lost {
+            let sent = self.pop()?;
+            needs_new_owner |= is_unknown(&sent);
+            let error = if is_unknown(&sent) { UNKNOWN } else { TRY_AGAIN };
+            output.extend_from_slice(sent.refusal.as_deref().unwrap_or(error));
+        }
+        self.sent.iter_mut().for_each(|sent| sent.refusal = None);
+        (self.refused, self.is_leaving) = (0, false);
+        can_resume.then_some(Resumption { needs_new_owner })
+    }
+
+    /// Answers with `error` the requests that no owner has been sent. Returns whether more can be answered so.
+    pub fn turn_down(&mut self, error: &[u8], output: &mut BytesMut) -> bool {
+        let count = std::mem::take(&mut self.forgotten) + std::mem::take(&mut self.sent).len();
+        self.kept_bytes = 0;
+        (0..count.min(MAX_ERRORS)).for_each(|_| output.extend_from_slice(error));
+        !self.is_opaque && count <= MAX_ERRORS
+    }
+}
+
+#[cfg(test)]
+mod tests;
