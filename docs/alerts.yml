@@ -58,6 +58,20 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} does not answer"
           runbook: A host is down, or has lost its disk
+      - alert: KeelboxHostCutOff
+        expr: keelbox_host_conditions{kind=~"cut-off-.*"} > 0
+        for: 15s
+        labels: { severity: page }
+        annotations:
+          summary: "{{ $labels.instance }} is running, and is {{ $labels.kind }}"
+          runbook: A host reports a condition
+      - alert: KeelboxHostInTrouble
+        expr: keelbox_host_conditions{kind!~"cut-off-.*"} > 0
+        for: 2m
+        labels: { severity: ticket }
+        annotations:
+          summary: "{{ $labels.instance }} reports {{ $labels.kind }}"
+          runbook: A host reports a condition
       - alert: KeelboxHostDiskFilling
         expr: predict_linear(keelbox_disk_free_bytes[1h], 4 * 3600) < 2^30
         for: 10m

@@ -83,6 +83,8 @@ pub struct HostStatus {
     pub version: Option<String>,
     /// Its bundle names fewer copies than the fleet has.
     pub has_old_bundle: bool,
+    /// Lasting trouble that it reports of itself.
+    pub conditions: BTreeSet<String>,
     pub tenants: usize,
 }
 
@@ -145,6 +147,13 @@ impl Admin {
         let mut owned: BTreeMap<_, usize> =
             listed.iter().chain(answered.keys()).map(|&host| (host, 0)).collect();
         tenants.iter().for_each(|tenant| *owned.entry(&tenant.host).or_default() += 1);
+        let mut conditions = BTreeMap::<_, BTreeSet<_>>::new();
+        for report in &reports {
+            conditions
+                .entry(&report.me.host)
+                .or_default()
+                .extend(report.conditions.iter().map(ToString::to_string));
+        }
         let host = |(name, tenants): (&HostName, usize)| HostStatus {
             name: name.clone(),
             reachable: answered.contains_key(name),
@@ -153,6 +162,7 @@ impl Admin {
             listed: listed.contains(name),
             version: answered.get(name).map(|report| report.version.clone()),
             has_old_bundle: answered.get(name).is_some_and(|report| report.copies < copies),
+            conditions: conditions.get(name).cloned().unwrap_or_default(),
             tenants,
         };
         let hosts = owned.into_iter().map(host).collect();

@@ -9,7 +9,7 @@ use prometheus_client::{
     registry::Registry,
 };
 
-use crate::{Enclave, State, report::Served};
+use crate::{Condition, Enclave, State, report::Served};
 
 struct Census(Enclave);
 
@@ -31,6 +31,14 @@ impl Collector for Census {
         for state in State::ALL {
             let count = reports.iter().filter(|report| report.state == state).count();
             ConstGauge::new(count as f64).encode(tenants.encode_family(&[("state", state.as_str())])?)?;
+        }
+
+        let conditions = self.0.env.conditions();
+        let help = "Lasting trouble of the whole host, by kind.";
+        let mut kinds = encoder.encode_descriptor("host_conditions", help, None, MetricType::Gauge)?;
+        for kind in Condition::KINDS {
+            let count = conditions.iter().filter(|condition| condition.kind() == kind).count();
+            ConstGauge::new(count as f64).encode(kinds.encode_family(&[("kind", kind)])?)?;
         }
 
         let served = || reports.iter().filter_map(|report| report.served.as_ref());

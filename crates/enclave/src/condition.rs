@@ -44,9 +44,9 @@ impl fmt::Display for Condition {
         match self {
             Self::CutOffFromHosts => f.write_str("cut off from the other hosts"),
             Self::CutOffFromLedger { group } => write!(f, "cut off from ledger group {group}"),
-            Self::SlowDisk => f.write_str("its disk is slow"),
-            Self::Cloned => f.write_str("a clone of it is running"),
-            Self::Misses { host } => write!(f, "does not hear {host}"),
+            Self::SlowDisk => f.write_str("slow disk"),
+            Self::Cloned => f.write_str("cloned"),
+            Self::Misses { host } => write!(f, "not hearing {host}"),
         }
     }
 }

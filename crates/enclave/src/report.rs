@@ -6,7 +6,7 @@ use keelbox_chain::{Head, HostName, TenantName};
 use keelbox_region::{Mismatch, Stats};
 use serde::{Deserialize, Serialize};
 
-use crate::{Enclave, Tenant, phase::Phase};
+use crate::{Condition, Enclave, Tenant, phase::Phase};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum State {
@@ -62,11 +62,17 @@ impl Enclave {
 
     /// Why a balancer should send this host no clients, if there is a reason. One tenant's trouble is none.
     pub fn health(&self) -> Result<(), &'static str> {
-        let ledger = &self.env.ledger;
-        let is_silent = |group| ledger.last_heard(group).elapsed() > self.env.limits.stall;
+        let (ledger, conditions) = (&self.env.ledger, self.env.conditions());
+        let is_silent = |group| {
+            conditions.contains(&Condition::CutOffFromLedger { group })
+                || ledger.last_heard(group).elapsed() > self.env.limits.stall
+        };
         match () {
             () if self.env.stopping.is_cancelled() => Err("draining"),
-            () if (0..ledger.groups()).all(is_silent) => Err("the ledger is out of reach"),
+            () if (0..ledger.groups()).filter(|group| ledger.attends(*group)).all(is_silent) => {
+                Err("the ledger is out of reach")
+            }
+            () if conditions.contains(&Condition::CutOffFromHosts) => Err("the other hosts are out of reach"),
             () if !self.knows_its_tenants() => Err("booting"),
             () => Ok(()),
         }

@@ -57,7 +57,8 @@ async fn serve(args: &Args) -> Result<()> {
     let replica = Replica::start(Machine::os(), config, &mut registry).await;
     let replica = Arc::new(replica.with_context(|| format!("cannot start the replica on {peers}"))?);
     let watched = Arc::downgrade(&replica);
-    let health = move || health(&name, &watched.upgrade().ok_or("stopping")?.status());
+    let health =
+        move || health(&name, &watched.upgrade().ok_or("stopping")?.status()).map(|()| String::new());
     tokio::spawn(monitor::serve(metrics, tls, registry, health));
     tracing::info!(peers, "the replica has started");
     tokio::select! {

@@ -3,7 +3,10 @@
 
 use std::{
     fs, io,
-    os::{fd::AsFd, unix::fs::FileExt},
+    os::{
+        fd::{AsFd, AsRawFd},
+        unix::fs::FileExt,
+    },
     path::Path,
     sync::Arc,
     time::{Duration, SystemTime},
@@ -146,12 +149,17 @@ impl File for fs::File {
     }
 }
 
+/// What a lost packet costs beyond the round trip. A node acknowledges within its own margin, and a client may take 40 ms.
+const LINK_RETRANSMISSION: Duration = Duration::from_millis(20);
+const CLIENT_RETRANSMISSION: Duration = Duration::from_millis(50);
+
 impl Net for Os {
     fn listen<'a>(&'a self, address: &'a str) -> BoxFuture<'a, io::Result<Box<dyn Listener>>> {
         async move {
             let address = tokio::net::lookup_host(address).await?.next().ok_or(io::ErrorKind::NotFound)?;
             let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
             socket.set_reuseaddr(true)?;
+            retransmit_after(&socket, CLIENT_RETRANSMISSION);
             socket.bind(address)?;
             Ok(Box::new(socket.listen(BACKLOG_CONNECTIONS)?) as Box<dyn Listener>)
         }
@@ -181,7 +189,21 @@ impl Listener for TcpListener {
 /// hold back a burst of small messages. Reno does neither, and every process may choose it.
 fn unpaced(socket: impl AsFd) {
     // Only the tail of the wait depends on it.
-    let _ = rustix::net::sockopt::set_tcp_congestion(socket, "reno");
+    let _ = rustix::net::sockopt::set_tcp_congestion(&socket, "reno");
+    retransmit_after(socket, LINK_RETRANSMISSION);
+}
+
+/// Linux waits 200 ms more than the round trip before it resends a packet that no later one shows to be lost. Kernels
+/// before 6.15 have no such option, and only the tail of the wait depends on it.
+fn retransmit_after(socket: impl AsFd, margin: Duration) {
+    const TCP_RTO_MIN_US: libc::c_int = 45;
+    let micros = margin.as_micros() as libc::c_int;
+    let (value, len) = (std::ptr::from_ref(&micros).cast(), size_of_val(&micros) as libc::socklen_t);
+    // SAFETY: the descriptor is borrowed, and the value is an integer that outlives the call.
+    #[allow(unsafe_code)]
+    let _ = unsafe {
+        libc::setsockopt(socket.as_fd().as_raw_fd(), libc::IPPROTO_TCP, TCP_RTO_MIN_US, value, len)
+    };
 }
 
 fn undelayed(stream: TcpStream) -> io::Result<Stream> {

@@ -29,7 +29,7 @@ Example:
     --disk /var/lib/keelbox/host-0 --records 0.0.0.0:6379 --files 0.0.0.0:9000 \\
     --peers 0.0.0.0:7500 --advertise host-0.example.com:7500 --metrics 0.0.0.0:7501
 
-SIGTERM drains: requests under way are answered, and then the process ends.")]
+SIGTERM hands the tenants to their mirrors, answers the requests under way, and then ends the process.")]
 pub struct Args {
     #[command(flatten)]
     common: Common,
@@ -98,7 +98,7 @@ async fn serve(args: &Args, program: impl AsyncFnOnce(Enclave) -> Result<()>) ->
         tokio::spawn(keelbox_s3::serve(enclave.clone(), listener, tls.clone()));
     }
     let watched = placer.clone();
-    tokio::spawn(monitor::serve(metrics, tls, registry, move || health(&watched).map_err(Into::into)));
+    tokio::spawn(monitor::serve(metrics, tls, registry, move || health(&watched)));
     tracing::info!(host = %enclave.me().host, run = %enclave.me().run, peers, "the enclave has started");
     let (host, mut revoked) = (&enclave.me().host, enclave.env().ledger.revoked());
     let mut program = pin!(program(enclave.clone()).fuse());
@@ -122,7 +122,8 @@ async fn serve(args: &Args, program: impl AsyncFnOnce(Enclave) -> Result<()>) ->
 }
 
 /// Why a balancer should send this host no clients, if there is a reason.
-fn health(placer: &Placer) -> Result<(), &'static str> {
+fn health(placer: &Placer) -> Result<String, String> {
     let enclave = placer.enclave();
-    if placer.is_draining(&enclave.me().host) { Err("drained") } else { enclave.health() }
+    if placer.is_draining(&enclave.me().host) { Err("drained") } else { enclave.health() }?;
+    Ok(enclave.env().conditions().iter().map(|condition| format!("{condition}\n")).collect())
 }

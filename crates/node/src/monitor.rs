@@ -24,12 +24,13 @@ const WRONG_PORT: &str =
 const MAX_REQUEST_BYTES: usize = 16 << 10;
 const IDLE_LIMIT: Duration = Duration::from_secs(90);
 
-/// `health` says why the node should get no clients, if there is a reason.
+/// `health` says why the node should get no clients, if there is a reason. Otherwise it gives any lesser
+/// trouble, a line each.
 pub async fn serve(
     listener: Option<Box<dyn Listener>>,
     tls: Arc<ServerConfig>,
     registry: Registry,
-    health: impl Fn() -> Result<(), String> + Send + Sync + 'static,
+    health: impl Fn() -> Result<String, String> + Send + Sync + 'static,
 ) {
     let Some(listener) = listener else { return };
     let answer = Arc::new(move |request: Request<Incoming>| {
@@ -40,7 +41,7 @@ pub async fn serve(
                 (StatusCode::OK, OPEN_METRICS, text)
             }
             Some("/health") => match health() {
-                Ok(()) => (StatusCode::OK, "text/plain", "ok\n".to_owned()),
+                Ok(troubles) => (StatusCode::OK, "text/plain", format!("ok\n{troubles}")),
                 Err(reason) => (StatusCode::SERVICE_UNAVAILABLE, "text/plain", reason + "\n"),
             },
             _ => (StatusCode::SERVICE_UNAVAILABLE, "text/plain", WRONG_PORT.to_owned()),

@@ -55,12 +55,14 @@ pub(crate) struct Offer {
 /// How a host is doing.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Status {
-    /// It is not draining, stopping or out of disk, and knows which tenants are its own.
+    /// It is not draining, stopping, out of disk or on a slow one, and knows which tenants are its own.
     pub willing: bool,
     /// It has been told to stop.
     pub leaving: bool,
     /// For how long it has been willing, and had no trouble with its disk or the ledger.
     pub well_for: Duration,
+    /// How long its log usually takes to sync.
+    pub disk_lag: Duration,
     pub owned: usize,
     /// Copies, those of its own tenants included.
     pub held: usize,

@@ -8,7 +8,8 @@ use tokio::time::{Instant, sleep, timeout};
 use crate::{
     Placer,
     calls::Status,
-    liveness::{HEARTBEAT, Heartbeat},
+    disk_speed::DiskSpeed,
+    liveness::{HEARTBEAT, Heartbeat, Opinion},
 };
 
 /// A process that has not ticked for this long has hung, and may have lost its tenants meanwhile.
@@ -18,6 +19,7 @@ const LASTING: Duration = Duration::from_secs(1);
 
 pub(crate) struct Health {
     groups: Vec<Hearing>,
+    disk: DiskSpeed,
     well_since: Instant,
     last_tick: Instant,
     /// It misses every neighbour, and the ledger hears some of them.
@@ -36,7 +38,13 @@ struct Hearing {
 impl Health {
     pub fn new(groups: usize) -> Self {
         let now = Instant::now();
-        Self { groups: vec![Hearing::default(); groups], well_since: now, last_tick: now, is_isolated: false }
+        Self {
+            disk: DiskSpeed::default(),
+            groups: vec![Hearing::default(); groups],
+            well_since: now,
+            last_tick: now,
+            is_isolated: false,
+        }
     }
 
     pub fn note_trouble(&mut self) {
@@ -82,12 +90,38 @@ impl Health {
 impl Placer {
     pub(crate) fn status(&self) -> Status {
         let (willing, (owned, held)) = (self.is_willing(), self.env.mirrors.counts());
-        Status { willing, leaving: self.is_leaving(), well_for: self.health.lock().well_for(), owned, held }
+        let health = self.health.lock();
+        Status {
+            willing,
+            leaving: self.is_leaving(),
+            well_for: health.well_for(),
+            disk_lag: health.disk.usual_lag(),
+            owned,
+            held,
+        }
     }
 
     pub(crate) fn is_willing(&self) -> bool {
-        let unable = self.is_leaving() || self.env.store.stats().is_full || !self.enclave.knows_its_tenants();
-        !unable && !self.is_draining(&self.env.me.host)
+        !self.is_leaving() && self.enclave.knows_its_tenants() && !self.should_own_nothing()
+    }
+
+    /// It is draining, or its disk is full or slow.
+    pub(crate) fn should_own_nothing(&self) -> bool {
+        let is_slow = self.health.lock().disk.is_slow();
+        is_slow || self.env.store.stats().is_full || self.is_draining(&self.env.me.host)
+    }
+
+    /// Says whether the disk is slow, with one more sample.
+    fn sample_disk(&self) -> bool {
+        let lag_of = |(_, opinion)| match opinion {
+            Opinion::Alive(heartbeat, _) => Some(heartbeat.status.disk_lag),
+            _ => None,
+        };
+        let neighbours = self.liveness.lock().opinions(Instant::now()).filter_map(lag_of).collect();
+        let mut health = self.health.lock();
+        let lateness = health.last_tick.elapsed().saturating_sub(HEARTBEAT);
+        health.disk.note(self.env.log.lag(), lateness, neighbours);
+        health.disk.is_slow()
     }
 
     /// For how long this host has heard a ledger group without a break.
@@ -117,6 +151,7 @@ impl Placer {
             if self.hosts.lock().is_cloned(&self.env.me.host) {
                 conditions.insert(Condition::Cloned);
             }
+            conditions.extend(self.sample_disk().then_some(Condition::SlowDisk));
             let is_well = conditions.is_empty() && self.is_willing();
             self.health.lock().tick(is_well);
             let lasting = misses.iter().filter(|(_, length)| *length >= LASTING);

@@ -7,6 +7,7 @@
 mod balance;
 mod calls;
 mod choose;
+mod disk_speed;
 mod failover;
 mod handover;
 mod health;

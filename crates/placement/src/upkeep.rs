@@ -1,5 +1,5 @@
 //! What an owner does for the tenants that it serves: it keeps their copies complete, gives them away when it is
-//! draining or full, and gives back those that it took in a failover.
+//! draining or its disk is full or slow, and gives back those that it took in a failover.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -39,7 +39,7 @@ struct Outlook<'a> {
     descriptor: &'a Descriptor,
     progress: &'a Progress,
     copies: usize,
-    /// The owner is draining or out of disk.
+    /// The owner is draining, or its disk is full or slow.
     leaving: bool,
     /// No mirror has been heard for [`LOST_MIRRORS`].
     misses_all_mirrors: bool,
@@ -98,7 +98,7 @@ impl Placer {
             sleep(env.machine.jitter(TICK)).await;
             let now = Instant::now();
             absences.retain(|_, (_, last)| now - *last < REBUILD_AFTER);
-            let leaving = self.is_draining(&env.me.host) || env.store.stats().is_full;
+            let leaving = self.should_own_nothing();
             let mut wanting = Vec::new();
             for (head, progress) in env.mirrors.shipped() {
                 let descriptor = head.descriptor();

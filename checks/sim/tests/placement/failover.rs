@@ -231,3 +231,16 @@ fn a_fleet_that_is_short_of_processor_moves_nothing() {
         }
     });
 }
+
+#[test]
+fn a_slow_disk_loses_its_tenants_unless_every_disk_is_as_slow() {
+    play(3, |fleet, hosts| {
+        hosts.iter().for_each(|&host| fleet.world.set_disk_delay(host, 200));
+        nothing_moves(fleet, hosts, 8);
+        hosts[1..].iter().for_each(|&host| fleet.world.set_disk_delay(host, 1));
+        within(6 * SECOND, loses_its_tenants(fleet, hosts[0]));
+        assert_eq!(conditions(fleet, hosts[0]), [Condition::SlowDisk]);
+        fleet.world.set_disk_delay(hosts[0], 1);
+        until(fleet, |fleet| owner(fleet, 0) == hosts[0]);
+    });
+}

@@ -70,6 +70,7 @@ pub struct HostReport {
     pub copies: usize,
     /// False until the ledger has said which tenants this host owns.
     pub knows_its_tenants: bool,
+    pub conditions: Vec<crate::Condition>,
     pub tenants: Vec<TenantReport>,
 }
 

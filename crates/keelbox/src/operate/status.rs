@@ -110,8 +110,14 @@ fn hosts_summary(hosts: &[HostStatus]) -> String {
         those(UNLISTED, |host| host.reachable && !host.listed),
         those("old bundle, with too few copies", |host| host.has_old_bundle),
     ];
+    let mut conditions = BTreeMap::<_, Vec<_>>::new();
+    for host in hosts {
+        host.conditions.iter().for_each(|it| conditions.entry(it).or_default().push(host.name.as_str()));
+    }
+    let shown = conditions.into_iter().take(SHOWN_NODES).map(|(label, who)| names(label, who));
+    let troubles = troubles.concat() + &shown.collect::<String>();
     let up = hosts.iter().filter(|host| host.reachable).count();
-    format!("{up} of {} up{}", hosts.iter().filter(|host| !host.revoked).count(), troubles.concat())
+    format!("{up} of {} up{troubles}", hosts.iter().filter(|host| !host.revoked).count())
 }
 
 /// This program's version, and the nodes that have another.
