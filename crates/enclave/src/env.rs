@@ -119,3 +119,7 @@ pub fn checked(head: Head) -> Result<Head, Error> {
 pub fn ledger_out_of_reach() -> Error {
     Error::try_again("the ledger is out of reach")
 }
+
+pub(crate) fn stopping() -> Error {
+    Error::Fenced("this host is stopping: connect to another".into())
+}

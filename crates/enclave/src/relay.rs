@@ -14,7 +14,12 @@ use tokio::{
     time::{Instant, sleep, timeout_at},
 };
 
-use crate::{Condition, Enclave, Error, Tenant, env::Event, phase::Phase, tunnel::Tunnels};
+use crate::{
+    Condition, Enclave, Error, Tenant,
+    env::{Event, stopping},
+    phase::Phase,
+    tunnel::Tunnels,
+};
 
 /// A lost owner must not hold a client for longer than its successor takes to appear.
 const DIAL_LIMIT: Duration = Duration::from_millis(2500);
@@ -94,7 +99,7 @@ impl Enclave {
                 Place::At(head) => head,
             };
             if self.env.stopping.is_cancelled() {
-                return Err(Error::Fenced("this host is stopping: connect to another".into()));
+                return Err(stopping());
             }
             if self.env.conditions().contains(&Condition::CutOffFromHosts) {
                 return Err(Error::Fenced(

@@ -11,7 +11,7 @@ use tokio::{
 use crate::{
     Error, Session,
     committer::Committer,
-    env::Env,
+    env::{Env, stopping},
     lifecycle::{Lifecycle, Order},
     phase::{Entry, Phase},
     serving::Serving,
@@ -77,6 +77,8 @@ impl Tenant {
                 Phase::Refused { why, .. } => return Err(Error::Refused(why.clone())),
                 Phase::Fenced(why) => return Err(Error::Fenced(why.clone())),
                 Phase::Elsewhere => return Err(Error::Fenced("the tenant has left this host".into())),
+                // A mirror has the tenant, or is about to, so the client should go elsewhere.
+                Phase::Stopped if self.0.env.copies > 1 => return Err(stopping()),
                 Phase::Stopped => return Err(Error::try_again("the enclave is shutting down")),
             };
             self.0.wanted.notify_one();
