@@ -7,6 +7,7 @@ use keelbox_ledger_client::Verdict;
 use keelbox_mirror::HealError;
 use keelbox_region::{Error as RegionError, Extent, Folder, Mismatch, MismatchKind, Opened, Want};
 use keelbox_seal::TenantKey;
+use keelbox_shares::contain;
 use parking_lot::{Mutex, RwLock};
 use tokio::{
     sync::Notify,
@@ -109,7 +110,7 @@ impl<'a> Boot<'a> {
         };
         let (folder, version) = (self.folder.clone(), head.version());
         let copied = healed || head.descriptor().owner.host != env.me.host;
-        let opening = env.machine.blocking(move || {
+        let open = move || {
             let opened = folder.open(&version)?;
             if copied {
                 require_synced(&folder, &opened.needs(), version.number)?;
@@ -118,7 +119,10 @@ impl<'a> Boot<'a> {
                 opened.verify_all()?;
             }
             Ok(opened)
-        });
+        };
+        let opening = env
+            .machine
+            .blocking(|| contain(open).unwrap_or_else(|bug| Err(std::io::Error::other(bug).into())));
         in_turn(turn, BOOT_TURN, opening).await
     }
 

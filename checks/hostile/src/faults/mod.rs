@@ -6,6 +6,7 @@
 mod clocks;
 mod clones;
 mod disks;
+mod failover;
 mod greedy;
 mod hosts;
 mod ledger;
@@ -67,6 +68,9 @@ pub enum Fault {
     Greedy,
     KillProgram,
     CloneProgram,
+    StrandHost,
+    HangWithClone,
+    RollingRestart,
 }
 
 impl Fault {
@@ -74,9 +78,13 @@ impl Fault {
         self.to_possible_value().expect("none is hidden").get_name().into()
     }
 
-    /// With one copy, a lost disk's tenants are lost too.
+    /// With one copy, a lost disk's tenants are lost too, and no mirror takes over.
     pub fn applies(self, copies: usize) -> bool {
-        copies > 1 || !matches!(self, Fault::LoseHost | Fault::KeepOneCopy)
+        copies > 1
+            || !matches!(
+                self,
+                Fault::LoseHost | Fault::KeepOneCopy | Fault::StrandHost | Fault::HangWithClone
+            )
     }
 
     /// A fault to run at the same time. None of these loses an enclave's disk, so all promises still hold.
@@ -140,6 +148,9 @@ impl Fault {
             Fault::Greedy => greedy::play(episode).await,
             Fault::KillProgram => programs::kill(episode).await,
             Fault::CloneProgram => programs::clone(episode).await,
+            Fault::StrandHost => failover::strand(episode).await,
+            Fault::HangWithClone => failover::hang_with_clone(episode).await,
+            Fault::RollingRestart => failover::restart_in_turn(episode).await,
             Fault::Restore => tenants::restore(episode).await,
         }
     }

@@ -10,8 +10,8 @@ use crate::{
 };
 
 const YEAR_SECONDS: i64 = 366 * 24 * 3600;
-/// About when mirrors begin to take over from a silent owner.
-const FAILOVER_MILLIS: Millis = 1500;
+/// About when mirrors take over from a dead, a silent and a stranded owner, and when an owner turns to a spare.
+const FAILOVER_MILLIS: [Millis; 4] = [60, 400, 1000, 1500];
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Accident {
@@ -23,7 +23,9 @@ pub(super) enum Accident {
     Pause,
     Partition,
     Isolate,
-    /// A host is dark, paused or cut off for about as long as a failover takes, or longer.
+    /// A host is cut off from all the other hosts, or from the whole ledger.
+    Strand,
+    /// A host is dead, dark, paused or cut off for about as long as a failover takes, or longer.
     Outage,
     ResetConnections,
     ClockJump,
@@ -34,7 +36,7 @@ pub(super) enum Accident {
 }
 
 impl Accident {
-    pub const ALL: [Self; 15] = [
+    pub const ALL: [Self; 16] = [
         Self::Kill,
         Self::Shutdown,
         Self::PowerCut,
@@ -43,6 +45,7 @@ impl Accident {
         Self::Pause,
         Self::Partition,
         Self::Isolate,
+        Self::Strand,
         Self::Outage,
         Self::ResetConnections,
         Self::ClockJump,
@@ -63,17 +66,23 @@ impl Storm<'_> {
             return self.befall(site, accident, lasts);
         }
         let host = pick(rng, &self.fleet.hosts);
-        let accident = pick(rng, &[Accident::PowerCut, Accident::Pause, Accident::Isolate]);
+        let accident = pick(
+            rng,
+            &[Accident::Kill, Accident::PowerCut, Accident::Pause, Accident::Isolate, Accident::Strand],
+        );
+        let failover = pick(rng, &FAILOVER_MILLIS);
         let [lasts, aftershock] =
-            [pick(rng, &[300, 3000]), 300].map(|most| FAILOVER_MILLIS + rng.random_range(0..most));
+            [pick(rng, &[300, 3000]), 300].map(|most| failover + rng.random_range(0..most));
         let now = self.fleet.world.now();
         self.aftershocks.push(now + aftershock);
-        self.restarts.extend((accident == Accident::PowerCut).then_some((host, now + lasts)));
+        self.restarts
+            .extend(matches!(accident, Accident::Kill | Accident::PowerCut).then_some((host, now + lasts)));
         self.befall(host, accident, lasts).map(|detail| format!("by {accident:?} {detail}"))
     }
 
     fn befall(&mut self, site: Site, accident: Accident, lasts: Millis) -> Option<String> {
         let (sites, is_replica) = (self.fleet.sites(), self.fleet.replicas.contains(&site));
+        let kinds = [self.fleet.hosts.clone(), self.fleet.replicas.clone()];
         let world = &mut self.fleet.world;
         let (disk, mut detail) = (world.disk(site).clone(), world.name(site).to_owned());
         let mut undo: Option<Undo> = None;
@@ -92,16 +101,19 @@ impl Storm<'_> {
                 world.pause(site);
                 undo = Some(Box::new(move |fleet| fleet.world.resume(site, notices)));
             }
-            Accident::Partition | Accident::Isolate => {
-                let peers =
-                    if accident == Accident::Isolate { sites } else { vec![pick(&mut world.rng, &sites)] };
+            Accident::Partition | Accident::Isolate | Accident::Strand => {
+                let peers = match accident {
+                    Accident::Isolate => sites,
+                    Accident::Strand => kinds[world.rng.random_range(0..2)].clone(),
+                    _ => vec![pick(&mut world.rng, &sites)],
+                };
                 let (out, back) = pick(&mut world.rng, &[(true, true), (true, false), (false, true)]);
                 let links = peers
                     .iter()
                     .flat_map(|&peer| [out.then_some((site, peer)), back.then_some((peer, site))]);
                 let links: Vec<_> = links.flatten().collect();
                 links.iter().for_each(|&(from, to)| world.net.cut(from, to));
-                let peer = if let [peer] = peers[..] { world.name(peer) } else { "all" };
+                let peer = Vec::from_iter(peers.iter().map(|&peer| world.name(peer))).join(", ");
                 detail += &format!(" from {peer} (out {out}, back {back})");
                 undo = Some(Box::new(move |fleet| {
                     links.iter().for_each(|&(from, to)| fleet.world.net.mend(from, to))
