@@ -1,7 +1,8 @@
 //! Keeps room on the disk for deletes and cleaning.
 //!
-//! Tenants' own writes stop at the reserve. If something else takes the rest, the ballast file is removed,
-//! and its space lets deletes and cleaning go on. A chore frees nothing until it has finished, and leaves dead
+//! Tenants' own writes stop at the reserve. If something else takes the rest, the ballast file counts as free,
+//! and its space lets deletes and cleaning go on. It is given up by halves and only just before a write, since whatever
+//! filled the disk would take it too. A chore frees nothing until it has finished, and leaves dead
 //! nodes behind, so both grow with the largest tree on the host.
 
 use std::{
@@ -9,7 +10,7 @@ use std::{
     path::{Path, PathBuf},
     sync::{
         Arc,
-        atomic::{AtomicU64, Ordering::Relaxed},
+        atomic::{AtomicBool, AtomicU64, Ordering::Relaxed},
     },
 };
 
@@ -51,6 +52,8 @@ pub struct Headroom {
     /// Written since the last look.
     unseen_bytes: AtomicU64,
     quota: Quota,
+    /// The ballast counts as free space.
+    is_ballast_lent: AtomicBool,
 }
 
 impl Headroom {
@@ -65,6 +68,7 @@ impl Headroom {
             free_bytes: AtomicU64::new(i64::MAX as u64),
             unseen_bytes: AtomicU64::new(0),
             quota: Quota::default(),
+            is_ballast_lent: AtomicBool::new(false),
         }
     }
 
@@ -123,29 +127,56 @@ impl Headroom {
 
     /// Blocking.
     pub fn refresh(&self) {
-        self.look();
-        if self.free_bytes() < self.ballast_bytes() && self.disk.remove(&self.dir.join("ballast")).is_ok() {
+        if self.look() < self.ballast_bytes() && !self.is_ballast_lent.swap(true, Relaxed) {
             self.look();
         }
     }
 
-    fn look(&self) {
+    /// Returns what is free besides the ballast.
+    fn look(&self) -> u64 {
         self.unseen_bytes.store(0, Relaxed);
-        if let Ok(space) = self.disk.space(&self.dir).map(|shown| self.quota.apply(shown)) {
-            self.total_bytes.store(space.total_bytes, Relaxed);
-            self.free_bytes.store(space.free_bytes, Relaxed);
+        let Ok(space) = self.disk.space(&self.dir).map(|shown| self.quota.apply(shown)) else {
+            return self.free_bytes();
+        };
+        let lent_bytes = if self.is_ballast_lent.load(Relaxed) { self.laid_bytes() } else { 0 };
+        self.total_bytes.store(space.total_bytes, Relaxed);
+        self.free_bytes.store(space.free_bytes.saturating_add(lent_bytes), Relaxed);
+        space.free_bytes
+    }
+
+    fn ballast(&self) -> PathBuf {
+        self.dir.join("ballast")
+    }
+
+    fn laid_bytes(&self) -> u64 {
+        self.disk.size(&self.ballast()).unwrap_or(0)
+    }
+
+    /// Gives up half of the ballast, or `bytes` if that is more.
+    fn shed_ballast(&self, bytes: u64) {
+        let laid_bytes = self.laid_bytes();
+        let kept_bytes = laid_bytes.saturating_sub(bytes).min(laid_bytes / 2);
+        let cut = || self.disk.open(&self.ballast(), Open::Existing)?.truncate(kept_bytes);
+        if laid_bytes > 0 && (kept_bytes < self.least_ballast_bytes() / 16 || cut().is_err()) {
+            let _ = self.disk.remove(&self.ballast());
         }
+        self.look();
     }
 
     /// Blocking. A failure only means that there is no ballast until the next try.
     pub fn lay_ballast(&self) {
-        let (path, bytes) = (self.dir.join("ballast"), self.ballast_bytes());
+        let bytes = self.ballast_bytes();
         self.quota.try_for(&*self.disk, &self.dir, self.reserve_bytes() + bytes);
-        let lacking = bytes.saturating_sub(self.disk.size(&path).unwrap_or(0));
-        if lacking > 0 && self.free_bytes() >= self.reserve_bytes() + lacking {
-            let laid = self.disk.open(&path, Open::OrCreate).and_then(|file| file.allocate(bytes));
+        let lacking = bytes.saturating_sub(self.laid_bytes());
+        if self.look() < self.reserve_bytes() + lacking {
+            return;
+        }
+        self.is_ballast_lent.store(false, Relaxed);
+        if lacking > 0 {
+            let laid = self.disk.open(&self.ballast(), Open::OrCreate).and_then(|file| file.allocate(bytes));
             let _ = laid.map_err(|error| self.explain(error));
         }
+        self.look();
     }
 
     /// Blocking. Call before writing `bytes`.
@@ -154,6 +185,13 @@ impl Headroom {
             || self.is_full()
         {
             self.refresh();
+        }
+        if self.is_ballast_lent.load(Relaxed) {
+            // The rest is for other writes under way, and for the filesystem's own blocks.
+            let lacking = (bytes + self.least_ballast_bytes() / 4).saturating_sub(self.look());
+            if lacking > 0 {
+                self.shed_ballast(lacking);
+            }
         }
     }
 
@@ -172,6 +210,7 @@ impl Headroom {
                 self.quota.reached(shown);
             }
             self.refresh();
+            self.shed_ballast(0);
             return Error::DiskFull;
         }
         error.into()

@@ -1,4 +1,4 @@
-//! A quota on the filesystem, which its free space does not show.
+//! Room that something else takes: a quota, which the free space does not show, or another program.
 
 use std::path::Path;
 
@@ -23,11 +23,11 @@ fn at_a_quota_writes_stop_and_deletes_go_on_until_it_is_raised() {
     // A restart knows nothing of the quota, and finds it when it lays the ballast.
     for restarts in [false, true] {
         if restarts {
-            rig.disk.set_quota(Some(rig.disk.used_bytes() + (100 << 10)));
+            rig.disk.set_quota(Some(rig.disk.used_bytes() + (30 << 10)));
             rig.reboot(u64::MAX);
         }
         (0..30).for_each(|_| rig.store.check_space());
-        assert!(rig.disk.size(&ballast).is_err());
+        assert!(rig.disk.size(&ballast).unwrap_or(0) < 128 << 10);
         assert!(matches!(rig.try_put("new", vec![2; 100].into()), Err(Error::DiskFull)));
         rig.delete("old");
         rig.settle(true);
@@ -35,8 +35,27 @@ fn at_a_quota_writes_stop_and_deletes_go_on_until_it_is_raised() {
 
     rig.disk.set_quota(None);
     (0..30).for_each(|_| rig.store.check_space());
-    assert!(rig.disk.size(&ballast).is_ok());
+    assert!(rig.disk.size(&ballast).unwrap() >= 128 << 10);
     rig.put("new", vec![2; 100].into());
     rig.commit();
+    rig.assert_intact();
+}
+
+#[test]
+fn a_program_that_takes_all_the_room_that_it_finds_does_not_get_the_whole_ballast() {
+    let config = Config { reserve_bytes: 256 << 10, ballast_bytes: 128 << 10, ..Config::default() };
+    let mut rig = Rig::new(config);
+    rig.disk.set_capacity(Some(8 << 20));
+    (0..3).for_each(|key| rig.put(&key.to_string(), vec![1; 100].into()));
+    rig.commit();
+    let other = rig.disk.open(&Path::new(DISK).join("other"), Open::OrCreate).unwrap();
+    for key in 0..3 {
+        for _ in 0..10 {
+            rig.store.check_space();
+            other.truncate(other.size().unwrap() + (8 << 20) - rig.disk.used_bytes()).unwrap();
+        }
+        rig.delete(&key.to_string());
+        rig.commit();
+    }
     rig.assert_intact();
 }
