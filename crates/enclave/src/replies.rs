@@ -143,15 +143,6 @@ impl<T> Pending<T> {
         }
     }
 
-    /// The value, before the gate has cleared it. It may be stale or never come true, so it must not reach a
-    /// client: it is only for deciding whether some costly work is worth beginning.
-    pub fn peek_unconfirmed(&self) -> Option<&T> {
-        match &self.0 {
-            Some(Held::AtGate { reply, .. }) => reply.as_ref().ok(),
-            _ => None,
-        }
-    }
-
     /// See [`crate::Session::read_ungated`].
     pub(crate) fn skip_gate(self) -> Result<T, Error> {
         match self.0.expect("a reply is not taken after it is ready") {
