@@ -18,7 +18,8 @@ HASHES = [b"h", b"g\r\n", b"h" * 1024]
 # These may hold either type, so any command on them can fail.
 MIXED = [b"x", b"y", b"z"]
 FIELDS = [b"", b"f", b"g", b"\xff\xff", b"f" * 1024]
-FLOATS = "0.1 0.2 -0.3 1e3 5.0e-3 .5 5. 1e17 1e-17 4e-18 1e300 1e4932 1e5000 1e-5000 inf -inf nan 1e e1 . +2 x".split()
+FLOATS = "0.1 0.2 -0.3 1e3 5.0e-3 .5 5. 1e17 1e-17 4e-18 1e300 1e4932 1e5000 1e-5000".split()
+FLOATS += "inf -inf nan 1e e1 . +2 x".split()
 NUMBERS: list[Word] = [0, 1, -1, 41, 2**63 - 1, -(2**63), 2**63, "007", "+1", " 1", "1 ", "-0", "1.0", ""]
 Command = tuple[Word, ...]
 pytestmark = pytest.mark.needs("valkey-server")
@@ -111,8 +112,9 @@ def sound_command(rng: random.Random) -> Command:
 def doubtful_command(rng: random.Random) -> Command:
     key, hash_key, field = rng.choice(KEYS + MIXED), rng.choice(HASHES + MIXED), rng.choice(FIELDS)
     names = (
-        "GET SET MSET MGET DEL INCR INCRBY APPEND STRLEN DBSIZE PING ECHO EXEC DISCARD GETDEL nosuch SETEX GETEX "
-        "MSETNX GETRANGE SETRANGE DELIFEQ RENAME COPY EXPIRE PERSIST HSET HMSET HGET HDEL HINCRBY HGETDEL"
+        "GET SET MSET MGET DEL INCR INCRBY APPEND STRLEN DBSIZE PING ECHO EXEC DISCARD GETDEL nosuch "
+        "SETEX GETEX MSETNX GETRANGE SETRANGE DELIFEQ RENAME COPY EXPIRE PERSIST HSET HMSET HGET HDEL HINCRBY "
+        "HGETDEL"
     )
     options = "NX XX GET IFEQ KEEPTTL PERSIST EX PX EXAT GT LT 0 -1 9000000000 9223372036854775807".split()
     commands: list[Command] = [

@@ -11,7 +11,7 @@ import subprocess
 import tempfile
 import time
 from collections.abc import Callable, Iterator
-from contextlib import contextmanager
+from contextlib import AbstractContextManager, contextmanager
 from dataclasses import dataclass
 from pathlib import Path
 
@@ -38,8 +38,13 @@ class Server:
         plain = socket.create_connection(("127.0.0.1", self.port))
         plain.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
         client = Raw(self.tls.wrap_socket(plain, server_hostname="localhost"))
-        assert client.call("AUTH", self.user, self.secret) == OK
+        assert client.call("AUTH", *[self.user] * bool(self.user), self.secret) == OK
         return client
+
+    def login(self) -> list[str]:
+        """The flags of Valkey's tools."""
+        user = ["--user", self.user] if self.user else []
+        return ["--tls", "--cacert", self.ca, "-p", str(self.port), *user, "-a", self.secret]
 
     def cpu_seconds(self) -> float:
         fields = Path(f"/proc/{self.pid}/stat").read_text().rsplit(")", 1)[1].split()
@@ -56,30 +61,46 @@ def keelbox(fleet: Fleet, name: str = "Keelbox", relayed: bool = False) -> Serve
 
 
 @contextmanager
-def fresh_keelbox() -> Iterator[Server]:
-    with tempfile.TemporaryDirectory() as folder, running(Path(folder), "--hosts=1", "--tenants=1") as fleet:
+def fresh_keelbox(*flags: str) -> Iterator[Server]:
+    with (
+        tempfile.TemporaryDirectory() as folder,
+        running(Path(folder), "--hosts=1", "--tenants=1", *flags) as fleet,
+    ):
         yield keelbox(fleet)
 
 
 @contextmanager
-def fresh_valkey() -> Iterator[Server]:
-    """It syncs every write, like Keelbox, but neither encrypts nor anchors them."""
+def fresh_peer(name: str, command: list[str]) -> Iterator[Server]:
+    """Runs `command` in an empty folder, with TLS and a password."""
     with tempfile.TemporaryDirectory() as folder:
         certify = "openssl req -x509 -newkey ec -pkeyopt ec_paramgen_curve:P-256 -nodes -keyout key -out cert"
         certify += " -subj /CN=localhost -addext subjectAltName=DNS:localhost"
         subprocess.run(certify.split(), cwd=folder, check=True, capture_output=True)
-        with socket.create_server(("127.0.0.1", 0)) as probe:
-            port = probe.getsockname()[1]
-        secret = os.urandom(16).hex()
-        flags = f"--bind 127.0.0.1 --port 0 --tls-port {port} --tls-cert-file cert --tls-key-file key"
-        flags += f" --tls-auth-clients no --requirepass {secret} --appendonly yes --appendfsync always"
-        command = ["valkey-server", *flags.split(), "--io-threads", "4", "--save", ""]
-        with subprocess.Popen(command, cwd=folder, stdout=subprocess.DEVNULL) as process:
+        port, secret = free_port(), os.urandom(16).hex()
+        flags = f"--bind 127.0.0.1 --tls-port {port} --tls-cert-file cert --tls-key-file key"
+        flags += f" --tls-auth-clients no --requirepass {secret}"
+        with subprocess.Popen([*command, *flags.split()], cwd=folder, stdout=subprocess.DEVNULL) as process:
             try:
-                time.sleep(1)
-                yield Server("Valkey", port, f"{folder}/cert", "default", secret, process.pid)
+                time.sleep(2)
+                yield Server(name, port, f"{folder}/cert", "", secret, process.pid)
             finally:
                 process.terminate()
+
+
+def free_port() -> int:
+    with socket.create_server(("127.0.0.1", 0)) as probe:
+        return int(probe.getsockname()[1])
+
+
+def fresh_valkey() -> AbstractContextManager[Server]:
+    """It syncs every write, like Keelbox, but neither encrypts nor anchors them."""
+    command = "valkey-server --port 0 --appendonly yes --appendfsync always --io-threads 4 --save"
+    return fresh_peer("Valkey", [*command.split(), ""])
+
+
+def fresh_kvrocks() -> AbstractContextManager[Server]:
+    command = f"kvrocks --port {free_port()} --dir . --workers 8 --rocksdb.write_options.sync yes"
+    return fresh_peer("Kvrocks", command.split())
 
 
 def time_set(runs: int, requests: int, threads: int) -> None:
@@ -87,18 +108,8 @@ def time_set(runs: int, requests: int, threads: int) -> None:
     rates: dict[str, list[float]] = {"Keelbox": [], "Valkey": []}
     for fresh in [fresh_keelbox, fresh_valkey] * runs:
         with fresh() as server:
-            flags = f"-t set -d 256 -r 1000000 -c 1000 -P 4 -n {requests} --threads {threads} --csv --tls"
-            login = [
-                "--cacert",
-                server.ca,
-                "-p",
-                str(server.port),
-                "--user",
-                server.user,
-                "-a",
-                server.secret,
-            ]
-            output = subprocess.check_output(["valkey-benchmark", *flags.split(), *login], text=True)
+            flags = f"-t set -d 256 -r 1000000 -c 1000 -P 4 -n {requests} --threads {threads} --csv"
+            output = subprocess.check_output(["valkey-benchmark", *flags.split(), *server.login()], text=True)
             (row,) = csv.DictReader(output.splitlines())
             cpu = server.cpu_seconds() / requests * 1e6
             keys = int(server.connect().call("DBSIZE")[1:])

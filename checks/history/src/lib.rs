@@ -20,6 +20,7 @@
 //! ```
 
 mod anchors;
+mod expiry;
 mod history;
 mod order;
 mod report;
@@ -27,6 +28,7 @@ mod search;
 mod service;
 mod witness;
 
+pub use expiry::{Act, Term, Timed, Tolerance, check_expiry};
 pub use history::{
     Expect, Expectation, GARBLED, History, Key, Operation, Outcome, Published, Receipt, Step, Tenant, Value,
 };

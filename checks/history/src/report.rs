@@ -17,12 +17,13 @@ pub enum Promise {
     NoEffect,
     WholeTransactions,
     WholeFiles,
+    Expiry,
     Live,
     Interface,
 }
 
 impl Promise {
-    const ALL: [(Promise, &str); 10] = [
+    const ALL: [(Promise, &str); 11] = [
         (Promise::Durable, "1. An acknowledged write survives, and is never served stale"),
         (Promise::OneGeneration, "2. One generation acknowledges at a time"),
         (Promise::Linearizable, "3. Reads are linearizable, and see the client's own writes"),
@@ -31,6 +32,7 @@ impl Promise {
         (Promise::NoEffect, "An error that says \"no effect\" has none"),
         (Promise::WholeTransactions, "Transactions take effect whole or not at all"),
         (Promise::WholeFiles, "Files are read whole, in one version"),
+        (Promise::Expiry, "A key expires neither early nor late, and for good"),
         (Promise::Live, "Tenants are served again, and refused only without a good copy"),
         (Promise::Interface, "Replies, processes and operator commands behave as documented"),
     ];

@@ -166,9 +166,9 @@ pub struct Client {
     pub(crate) may_be_refused: bool,
 }
 
-struct Connection {
-    session: Session,
-    tenant: Tenant,
+pub(crate) struct Connection {
+    pub session: Session,
+    pub tenant: Tenant,
     number: u64,
 }
 
@@ -178,7 +178,7 @@ pub async fn perform(client: Client, request: Request) -> Result<(), Error> {
 }
 
 impl Client {
-    async fn connect(&self) -> Result<Connection, Error> {
+    pub(crate) async fn connect(&self) -> Result<Connection, Error> {
         let session = async { self.enclave.tenant(&self.name).await?.session().await }.await;
         let mut log = self.log.lock();
         let number = log.fresh_number();

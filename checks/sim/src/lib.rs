@@ -7,6 +7,7 @@
 mod chains;
 mod clients;
 mod copies;
+mod expiry;
 mod faults;
 mod fleet;
 mod log;
@@ -41,11 +42,20 @@ pub struct Run {
 
 /// Plays one seed: load and faults, then repair, and then the checks. A panic anywhere is an `Err`.
 pub fn run(seed: u64) -> Result<Run, String> {
+    play(seed, Shape::draw(seed))
+}
+
+/// [`run`] with clients of keys that expire.
+pub fn run_with_expiry(seed: u64) -> Result<Run, String> {
+    play(seed, Shape { has_expiry: true, ..Shape::draw(seed) })
+}
+
+fn play(seed: u64, shape: Shape) -> Result<Run, String> {
     panic::catch_unwind(|| {
         if seed >= FIRST_PROGRAM_SEED {
             return programs::run(seed);
         }
-        let mut fleet = Fleet::start(seed, Shape::draw(seed));
+        let mut fleet = Fleet::start(seed, shape);
         fleet.run_for(fleet.shape.age);
         fleet.start_load();
         faults::inject(&mut fleet);

@@ -19,6 +19,7 @@ pub struct Log(Arc<Mutex<Entries>>);
 pub struct Entries {
     clock: Clock,
     pub operations: Vec<Operation>,
+    pub timed: Vec<keelbox_history::Timed>,
     /// Every tenant that was served, by its number in the history.
     pub tenants: Vec<(TenantName, TenantId)>,
     /// The secrets that each name's sessions have had.

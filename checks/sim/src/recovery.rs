@@ -6,7 +6,9 @@ use std::{
 };
 
 use keelbox_enclave::Error;
-use keelbox_history::{Expect, Expectation, History, Promise, Receipt, check};
+use keelbox_history::{
+    Expect, Expectation, History, Promise, Receipt, Report, Tolerance, check, check_expiry,
+};
 use keelbox_machine::memory::Loss;
 use rand::Rng;
 
@@ -16,6 +18,8 @@ const REQUESTS_AT_ONCE: usize = 256;
 const RETRY_MILLIS: Millis = 100;
 /// A packet takes at least a millisecond.
 const LEAST_ROUND_TRIP: Duration = Duration::from_millis(2);
+/// The ledger's time runs a little ahead after an election.
+const LEDGER_CLOCK_ERROR: Duration = Duration::from_millis(50);
 
 impl Fleet {
     /// Starts whatever is down, checks that every tenant is served, reads everything back, and gives the verdict.
@@ -73,7 +77,15 @@ impl Fleet {
         sent.into_iter().map(|sent| self.answer(sent)).collect::<Vec<_>>().into_iter().collect()
     }
 
+    /// The verdict on the keys that expire. `start` is how long after its acknowledgement a lifetime may begin.
+    pub fn check_expiry(&self, start: Option<Millis>) -> Report {
+        let (mut report, start) = (Report::default(), start.map(Duration::from_millis));
+        check_expiry(&self.log.lock().timed, Tolerance { clock: LEDGER_CLOCK_ERROR, start }, &mut report);
+        report
+    }
+
     fn verdict(self) -> Run {
+        let expiry = self.check_expiry(None);
         let mut log = self.log.lock();
         let (until, operations) = (log.now(), std::mem::take(&mut log.operations));
         let spared = (0..).zip(&log.tenants).filter(|(_, (name, _))| !self.exposed.contains(name));
@@ -95,6 +107,7 @@ impl Fleet {
             chains: log.chains.iter().map(|(tenant, (_, chain))| (*tenant, chain.clone())).collect(),
         };
         let mut report = check(&history);
+        report.merge(expiry);
         log.violations.drain(..).for_each(|violation| report.add(violation));
 
         let mut fingerprint = DefaultHasher::new();

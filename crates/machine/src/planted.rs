@@ -14,6 +14,8 @@ pub enum Bug {
     RollTailForward,
     LogReusedBeforeFolderSync,
     ReplicaTrustsItsDisk,
+    LifetimeStartsAtTimeLastHeard,
+    AliveByTimeLastHeard,
     ChangeAppliedTwice,
     StaleOwnerAnswersFetch,
     BarrierSkipsConfirmation,

@@ -83,6 +83,12 @@ impl Storm<'_> {
     fn befall(&mut self, site: Site, accident: Accident, lasts: Millis) -> Option<String> {
         let (sites, is_replica) = (self.fleet.sites(), self.fleet.replicas.contains(&site));
         let kinds = [self.fleet.hosts.clone(), self.fleet.replicas.clone()];
+        if is_replica
+            && self.fleet.shape.has_expiry
+            && matches!(accident, Accident::ClockJump | Accident::WallClockJump)
+        {
+            return None;
+        }
         let world = &mut self.fleet.world;
         let (disk, mut detail) = (world.disk(site).clone(), world.name(site).to_owned());
         let mut undo: Option<Undo> = None;

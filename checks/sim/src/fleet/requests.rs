@@ -29,11 +29,26 @@ impl Fleet {
         if let Some(programs) = self.programs.clone() {
             programs.open_port(self, site);
         }
+        if self.shape.has_expiry {
+            return self.load_with_expiry(site);
+        }
         for tenant in 0..self.names.len() {
             for _ in 0..self.shape.clients {
                 let (seed, think, records) = (self.world.rng.random(), self.shape.think, self.shape.records);
                 self.as_client(site, tenant, move |client| client.load(seed, think, records));
             }
+        }
+    }
+
+    fn load_with_expiry(&mut self, site: Site) {
+        let (server, think) = (Arc::new(std::sync::OnceLock::new()), self.shape.think / 2);
+        for tenant in (0..self.names.len()).cycle().take(self.names.len() * (self.shape.clients + 1)) {
+            let (seed, server) = (self.world.rng.random(), server.clone());
+            self.as_client(site, tenant, move |client| {
+                let server =
+                    server.get_or_init(|| keelbox_resp::Server::start(client.enclave.clone())).clone();
+                crate::expiry::load(client, server, seed, think)
+            });
         }
     }
 

@@ -28,6 +28,7 @@ use keelbox_enclave::{
     Space::{Due, Flush, KeyMeta, Records},
     Txn, TxnError,
 };
+use keelbox_machine::planted::{self, Bug};
 
 pub use self::{
     hash::{Hash, peek_field},
@@ -327,6 +328,7 @@ impl<'a, 'txn> Keyspace<'a, 'txn> {
     pub fn lifetime(&self, millis: u64) -> Expiry {
         match self.now() {
             Ok(now) => Expiry::At(now.saturating_add(millis)),
+            Err(_) if planted::is_on(Bug::LifetimeStartsAtTimeLastHeard) => Expiry::At(self.heard() + millis),
             Err(_) => Expiry::After { generation: self.txn.generation(), ticket: self.moment.ticket, millis },
         }
     }
@@ -354,7 +356,7 @@ impl<'a, 'txn> Keyspace<'a, 'txn> {
         let heard = self.moment.millis;
         match self.margin_millis {
             _ if time < heard => return Ok(false),
-            _ if self.moment.is_current => {}
+            _ if self.moment.is_current || planted::is_on(Bug::AliveByTimeLastHeard) => {}
             Some(margin) if time - heard >= margin => {
                 self.presumed_until = Some(time.min(self.presumed_until.unwrap_or(time)))
             }

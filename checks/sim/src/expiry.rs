@@ -1,0 +1,105 @@
+//! Clients of keys that expire. They speak the Redis protocol to the front end of the enclave that they run in.
+
+use std::{sync::Arc, time::Duration};
+
+use keelbox_history::{Act, Outcome, Tenant, Term, Timed};
+use keelbox_resp::Server;
+use rand::{Rng, SeedableRng, rngs::SmallRng};
+use tokio::{
+    io::{AsyncBufReadExt, AsyncWriteExt, BufReader, DuplexStream},
+    time::sleep,
+};
+
+use crate::{
+    clients::Client,
+    shape::pick,
+    world::{EPOCH, Millis},
+};
+
+/// On both sides of how long a key must have left to be presumed alive, by a read and by a write.
+const LIFETIMES: [Millis; 7] = [20, 200, 700, 1300, 2000, 3500, 7000];
+/// Requests go to one of the tenant's newest keys.
+const RECENT_KEYS: usize = 40;
+
+struct Connection {
+    client: Client,
+    stream: BufReader<DuplexStream>,
+    tenant: Tenant,
+}
+
+/// Makes random requests until its process dies.
+pub(crate) async fn load(client: Client, server: Arc<Server>, seed: u64, think: Millis) {
+    let rng = &mut SmallRng::seed_from_u64(seed);
+    loop {
+        if let Some(mut connection) = Connection::open(&client, &server).await {
+            while !client.log.lock().is_quiet && connection.request(rng).await == Outcome::Done {
+                sleep(Duration::from_millis(rng.random_range(0..=think))).await;
+            }
+        }
+        sleep(Duration::from_millis(rng.random_range(1..500))).await;
+    }
+}
+
+impl Connection {
+    async fn open(client: &Client, server: &Arc<Server>) -> Option<Self> {
+        let known = client.connect().await.ok()?;
+        let (ours, theirs) = tokio::io::duplex(4096);
+        server.attach(Box::new(theirs));
+        let mut connection =
+            Self { client: client.clone(), stream: BufReader::new(ours), tenant: known.tenant };
+        let login = format!("AUTH {} {}", client.name, known.session.secret().as_str());
+        (connection.call(&login).await? == "+OK").then_some(connection)
+    }
+
+    /// The first line of the reply.
+    async fn call(&mut self, request: &str) -> Option<String> {
+        self.stream.write_all(format!("{request}\r\n").as_bytes()).await.ok()?;
+        let mut line = String::new();
+        self.stream.read_line(&mut line).await.ok().filter(|count| *count > 0)?;
+        if line.starts_with('$') && !line.starts_with("$-1") {
+            self.stream.read_line(&mut String::new()).await.ok()?;
+        }
+        Some(line.trim_end().to_owned())
+    }
+
+    async fn request(&mut self, rng: &mut SmallRng) -> Outcome {
+        let (index, request) = self.begin(rng);
+        let reply = self.call(&request).await;
+        let (outcome, found) = match reply.as_deref().and_then(|reply| reply.split(' ').next()) {
+            None | Some("-UNKNOWN") => (Outcome::Unknown, false),
+            Some("-TRYAGAIN" | "-FENCED" | "-REFUSED" | "-OOM") => (Outcome::Rejected, false),
+            Some(error) if error.starts_with('-') => panic!("{request} got {reply:?}"),
+            Some(reply) => (Outcome::Done, !matches!(reply, ":0" | ":-2" | "$-1")),
+        };
+        let mut log = self.client.log.lock();
+        log.timed[index] = Timed { returned: log.now(), outcome, found, ..log.timed[index] };
+        outcome
+    }
+
+    /// Draws a request, and notes it. Its outcome stays unknown if its process dies.
+    fn begin(&self, rng: &mut SmallRng) -> (usize, String) {
+        let mut log = self.client.log.lock();
+        let (tenant, now, lifetime) = (self.tenant, log.now(), Duration::from_millis(pick(rng, &LIFETIMES)));
+        let (term, option, expire, millis) = if rng.random() {
+            (Term::After(lifetime), "PX", "PEXPIRE", lifetime.as_millis())
+        } else {
+            (Term::At(now + lifetime), "PXAT", "PEXPIREAT", (EPOCH + now + lifetime).as_millis())
+        };
+        let sets = log.timed.iter().rev().filter(|it| it.tenant == tenant && matches!(it.act, Act::Set(_)));
+        let recent: Vec<_> = sets.take(RECENT_KEYS).map(|set| set.key).collect();
+        let is_new = recent.is_empty() || rng.random_ratio(1, 6);
+        let key = if is_new { log.fresh_number() } else { pick(rng, &recent) };
+        let (act, request) = match rng.random_range(0..12) {
+            _ if is_new => (Act::Set(term), format!("SET e{key} 1 {option} {millis}")),
+            0 => (Act::Renew(term), format!("{expire} e{key} {millis}")),
+            1 => (Act::Renew(term), format!("SET e{key} 2 XX {option} {millis}")),
+            2 => (Act::Look, format!("SET e{key} 3 XX KEEPTTL")),
+            3 => (Act::Look, format!("PEXPIRETIME e{key}")),
+            4..8 => (Act::Look, format!("EXISTS e{key}")),
+            _ => (Act::Look, format!("GET e{key}")),
+        };
+        let (outcome, found) = (Outcome::Unknown, false);
+        log.timed.push(Timed { tenant, key, invoked: now, returned: now, act, outcome, found });
+        (log.timed.len() - 1, request)
+    }
+}

@@ -1,0 +1,124 @@
+"""Times expiry and hashes on Keelbox, Valkey and Kvrocks. `scripts/bench-records` runs it."""
+
+import csv
+import os
+import random
+import statistics
+import subprocess
+from collections.abc import Callable
+
+from raw import Raw, Word, encode
+from time_records import (
+    OK,
+    Exchange,
+    Server,
+    exchange,
+    fresh_keelbox,
+    fresh_kvrocks,
+    fresh_valkey,
+    key,
+    string,
+)
+
+FIELDS = 1_000_000
+KEYS = 100_000
+ONE, ZERO = b":1\r\n", b":0\r\n"
+VALUE = os.urandom(100).hex().encode()
+LARGE = os.urandom(1 << 20)
+
+
+def call(reply: bytes, *words: Word) -> Exchange:
+    return encode(*words), [reply]
+
+
+def hset(name: str, numbers: range, added: int) -> Exchange:
+    return call(b":%d\r\n" % added, "HSET", name, *(word for n in numbers for word in (key(n), n)))
+
+
+def hmget(numbers: list[int]) -> Exchange:
+    reply = b"*%d\r\n" % len(numbers) + b"".join(string(b"%d" % n) for n in numbers)
+    return call(reply, "HMGET", "large", *map(key, numbers))
+
+
+def in_order(name: str, numbers: range) -> Exchange:
+    fields = b"".join(string(key(n)) + string(b"%d" % n) for n in numbers)
+    return call(b"*%d\r\n" % (2 * len(numbers)) + fields, "HGETALL", name)
+
+
+# Each gets its turn's number, and is timed so many times.
+SMALL: dict[str, tuple[Callable[[int], Exchange], int]] = {
+    "SET": (lambda n: call(OK, "SET", f"plain{n}", VALUE), 200),
+    "SET EX": (lambda n: call(OK, "SET", key(n), VALUE, "EX", 1000), 200),
+    "GET of a key that expires": (lambda n: call(string(VALUE), "GET", key(n)), 200),
+    "EXPIRE, the first": (lambda n: call(ONE, "EXPIRE", f"plain{n}", 1000), 200),
+    "EXPIRE, again": (lambda n: call(ONE, "EXPIREAT", key(n), 4 * 10**9), 200),
+    "EXPIRETIME": (lambda n: call(b":4000000000\r\n", "EXPIRETIME", key(n)), 200),
+    "INCRBYFLOAT": (lambda n: call(string(b"%d.5" % n), "INCRBYFLOAT", "float", 1 if n else "0.5"), 200),
+    "HSET of 10 fields": (lambda n: hset(f"small{n}", range(10), 10), 200),
+    "HGETALL of 10 fields": (lambda n: in_order(f"small{n}", range(10)), 200),
+}
+BULK: dict[str, tuple[Callable[[int], Exchange], int]] = {
+    "HSET of 10,000 fields": (lambda n: hset("large", range(n * 10_000, (n + 1) * 10_000), 10_000), 100),
+    "HSET of one in a million": (
+        lambda _: hset("large", range(n := random.randrange(FIELDS), n + 1), 0),
+        200,
+    ),
+    "HMGET of 100 in a million": (lambda _: hmget(random.sample(range(FIELDS), 100)), 100),
+    "RENAME of a million fields": (lambda _: call(OK, "RENAME", "large", "renamed"), 1),
+    "UNLINK of a million fields": (lambda _: call(ONE, "UNLINK", "renamed"), 1),
+    "SET EX of 1 MiB": (lambda n: call(OK, "SET", f"big{n}", LARGE, "EX", 1000), 20),
+    "GETRANGE in 1 MiB": (lambda n: call(string(LARGE[n : n + 100]), "GETRANGE", f"big{n}", n, n + 99), 20),
+    "SETRANGE in 1 MiB": (lambda n: call(b":1048576\r\n", "SETRANGE", f"big{n}", n, "x"), 20),
+    "COPY of 1 MiB": (lambda n: call(ONE, "COPY", f"big{n}", f"copy{n}"), 20),
+}
+# For valkey-benchmark, in an order in which each read finds what was written.
+RATES = {
+    "SET": "SET p:__rand_int__ VALUE",
+    "SET EX": "SET e:__rand_int__ VALUE EX 1000",
+    "GET of keys that expire": "GET e:__rand_int__",
+    "SET beside keys that expire": "SET p:__rand_int__ VALUE",
+    "HSET": "HSET h f:__rand_int__ VALUE",
+    "HGET": "HGET h f:__rand_int__",
+}
+
+
+def waits(
+    client: Raw, cases: dict[str, tuple[Callable[[int], Exchange], int]], most: int
+) -> dict[str, float]:
+    def median(make: Callable[[int], Exchange], times: int) -> float:
+        return statistics.median(exchange(client, *make(turn)) for turn in range(min(times, most)))
+
+    return {name: median(*case) for name, case in cases.items()}
+
+
+def rate(server: Server, command: str, requests: int) -> float:
+    flags = f"-r {KEYS} -c 200 -P 4 -n {requests} --threads 8 --csv".split()
+    words = [VALUE.decode() if word == "VALUE" else word for word in command.split()]
+    output = subprocess.check_output(["valkey-benchmark", *flags, *server.login(), *words], text=True)
+    (row,) = csv.DictReader(output.splitlines())
+    return float(row["rps"]) / 1000
+
+
+def table(title: str, columns: dict[str, dict[str, float]]) -> None:
+    print(f"{title:28}", *(f"{name:>8}" for name in columns))
+    for case in columns["Keelbox"]:
+        print(f"{case:28}", *(f"{column[case]:8.2f}" for column in columns.values() if case in column))
+
+
+def main(requests: int) -> None:
+    times, rates = dict[str, dict[str, float]](), dict[str, dict[str, float]]()
+    for fresh in (fresh_keelbox, fresh_valkey, fresh_kvrocks):
+        with fresh() as server:
+            times[server.name] = waits(server.connect(), SMALL | BULK, 200)
+        with fresh() as server:
+            rates[server.name] = {name: rate(server, command, requests) for name, command in RATES.items()}
+            client = server.connect()
+            assert client.call("HLEN", "h") != ZERO and int(client.call("TTL", "e:000000000001")[1:]) != -1
+    with fresh_keelbox("--ledger-rtt=30ms") as server:
+        times["at 30 ms"] = waits(server.connect(), SMALL, 20)
+    table("one client, ms", times)
+    table("200 clients, thousands/s", rates)
+
+
+if __name__ == "__main__":
+    main(int(os.environ.get("REQUESTS", 1_000_000)))
