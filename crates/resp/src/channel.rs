@@ -86,8 +86,7 @@ pub struct Channel {
     encoding_bytes: usize,
     waiting_bytes: usize,
     output: BytesMut,
-    /// What TLS has taken and may still hold.
-    unflushed_bytes: usize,
+    is_unflushed: bool,
     /// Runs while the client takes nothing.
     stall: Option<Pin<Box<Sleep>>>,
 }
@@ -111,7 +110,7 @@ impl Channel {
             encoding_bytes: 0,
             waiting_bytes: 0,
             output: BytesMut::new(),
-            unflushed_bytes: 0,
+            is_unflushed: false,
             stall: None,
         }
     }
@@ -133,7 +132,7 @@ impl Channel {
 
     /// The memory held by requests that have run and whose replies the client has not taken.
     pub fn backlog_bytes(&self) -> usize {
-        self.waiting_bytes + self.output.len() + self.unflushed_bytes
+        self.waiting_bytes + self.output.len()
     }
 
     pub fn input_bytes(&self) -> usize {
@@ -162,12 +161,12 @@ impl Channel {
             let sent = if !self.output.is_empty() {
                 Pin::new(&mut self.stream).poll_write(context, &self.output).map_ok(|count| {
                     self.output.advance(count);
-                    self.unflushed_bytes = WRITE_BYTES.min(self.unflushed_bytes + count);
+                    self.is_unflushed = true;
                     self.traffic.sent_bytes += count as u64;
                 })
-            } else if self.unflushed_bytes > 0 {
+            } else if self.is_unflushed {
                 Pin::new(&mut self.stream).poll_flush(context).map_ok(|()| {
-                    self.unflushed_bytes = 0;
+                    self.is_unflushed = false;
                     self.count_traffic();
                     self.shrink();
                 })
@@ -282,7 +281,7 @@ impl Channel {
 
     /// Sends every reply, and gives up the stream with what is left of its input.
     pub async fn finish(mut self) -> Option<(Stream, BytesMut)> {
-        self.send_until(|channel| channel.backlog_bytes() == 0).await;
+        self.send_until(|channel| channel.backlog_bytes() == 0 && !channel.is_unflushed).await;
         self.count_traffic();
         (!self.is_broken).then_some((self.stream, self.input))
     }

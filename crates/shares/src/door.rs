@@ -96,6 +96,10 @@ impl Client {
 
     pub(crate) fn note_received(&self, bytes: usize) {
         self.0.received_bytes.fetch_add(bytes as u64, Relaxed);
+        self.charge_stranger(bytes);
+    }
+
+    pub(crate) fn charge_stranger(&self, bytes: usize) {
         let payer = &mut *self.0.payer.lock();
         if let Payer::Stranger { received_bytes } = *payer {
             self.change_payer(

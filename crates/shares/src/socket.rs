@@ -14,23 +14,38 @@ use crate::{Charge, Client};
 
 /// rustls reads 4 KiB at a time, so a buffer under it saves most system calls of a large transfer.
 const READ_AHEAD_BYTES: usize = 64 << 10;
+/// The most that rustls keeps for a client that does not read.
+const UNSENT_BYTES: usize = 64 << 10;
 
 /// Counts what a stranger sends, and reads ahead for a tenant that sends in bulk and has room for it.
 pub(crate) struct Socket {
     stream: Stream,
     client: Client,
     ahead: Option<(BytesMut, Charge)>,
+    /// Held from when the socket is full until it has been flushed.
+    unsent: Option<Charge>,
 }
 
 impl Socket {
     pub fn new(stream: Stream, client: Client) -> Self {
-        Self { stream, client, ahead: None }
+        Self { stream, client, ahead: None, unsent: None }
+    }
+
+    /// TLS keeps what a full socket does not take.
+    fn charge_if_full<T>(&mut self, written: Poll<T>) -> Poll<T> {
+        if written.is_pending() && self.unsent.is_none() {
+            match self.client.tenant() {
+                Some(share) => self.unsent.insert(share.empty_charge()).force(UNSENT_BYTES),
+                None => self.client.charge_stranger(UNSENT_BYTES),
+            }
+        }
+        written
     }
 }
 
 impl AsyncRead for Socket {
     fn poll_read(self: Pin<&mut Self>, context: &mut Context, into: &mut ReadBuf) -> Poll<io::Result<()>> {
-        let Self { stream, client, ahead } = self.get_mut();
+        let Self { stream, client, ahead, .. } = self.get_mut();
         if let Some((buffer, _)) = ahead {
             if buffer.is_empty() {
                 buffer.reserve(READ_AHEAD_BYTES);
@@ -58,7 +73,8 @@ impl AsyncRead for Socket {
 
 impl AsyncWrite for Socket {
     fn poll_write(mut self: Pin<&mut Self>, context: &mut Context, bytes: &[u8]) -> Poll<io::Result<usize>> {
-        Pin::new(&mut self.stream).poll_write(context, bytes)
+        let written = Pin::new(&mut self.stream).poll_write(context, bytes);
+        self.charge_if_full(written)
     }
 
     fn poll_write_vectored(
@@ -66,7 +82,8 @@ impl AsyncWrite for Socket {
         context: &mut Context,
         slices: &[io::IoSlice],
     ) -> Poll<io::Result<usize>> {
-        Pin::new(&mut self.stream).poll_write_vectored(context, slices)
+        let written = Pin::new(&mut self.stream).poll_write_vectored(context, slices);
+        self.charge_if_full(written)
     }
 
     fn is_write_vectored(&self) -> bool {
@@ -74,7 +91,9 @@ impl AsyncWrite for Socket {
     }
 
     fn poll_flush(mut self: Pin<&mut Self>, context: &mut Context) -> Poll<io::Result<()>> {
-        Pin::new(&mut self.stream).poll_flush(context)
+        let flushed = Pin::new(&mut self.stream).poll_flush(context);
+        self.unsent.take_if(|_| flushed.is_ready());
+        self.charge_if_full(flushed)
     }
 
     fn poll_shutdown(mut self: Pin<&mut Self>, context: &mut Context) -> Poll<io::Result<()>> {

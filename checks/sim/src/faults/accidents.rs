@@ -83,10 +83,8 @@ impl Storm<'_> {
     fn befall(&mut self, site: Site, accident: Accident, lasts: Millis) -> Option<String> {
         let (sites, is_replica) = (self.fleet.sites(), self.fleet.replicas.contains(&site));
         let kinds = [self.fleet.hosts.clone(), self.fleet.replicas.clone()];
-        if is_replica
-            && self.fleet.shape.has_expiry
-            && matches!(accident, Accident::ClockJump | Accident::WallClockJump)
-        {
+        let keeps_time = is_replica && self.fleet.shape.has_expiry;
+        if keeps_time && matches!(accident, Accident::ClockJump | Accident::WallClockJump) {
             return None;
         }
         let world = &mut self.fleet.world;
@@ -103,7 +101,8 @@ impl Storm<'_> {
             }
             Accident::CrashAtDiskStep if world.is_up(site) => disk.stop_after(world.rng.random_range(0..12)),
             Accident::Pause => {
-                let notices = world.rng.random();
+                // A frozen machine's clock stays behind.
+                let notices = world.rng.random::<bool>() || keeps_time;
                 world.pause(site);
                 undo = Some(Box::new(move |fleet| fleet.world.resume(site, notices)));
             }

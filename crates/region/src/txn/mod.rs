@@ -201,6 +201,25 @@ impl<'a> Txn<'a> {
         self.check_size().map(|()| size.is_some())
     }
 
+    /// Puts or deletes without a lookup, for a caller that knows the length of what the key holds. A wrong length
+    /// would falsify the totals.
+    pub fn replace(
+        &mut self,
+        space: Space,
+        key: &[u8],
+        old_len: Option<usize>,
+        new: Option<Bytes>,
+    ) -> Result<(), Error> {
+        assert!(
+            key.len() <= MAX_KEY_BYTES && new.as_ref().is_none_or(|new| check_value_len(new.len()).is_ok())
+        );
+        self.access.keep();
+        let (before, replaced) = (self.writes.bytes, Some(old_len.map(|len| len as u32)));
+        self.writes.insert(space.key(key), Change { value: new.map(Blob::from), replaced });
+        self.spend(KEY_WORK / 2 + self.writes.bytes - before)?;
+        self.check_size()
+    }
+
     pub fn wrote(&self) -> bool {
         !self.writes.map.is_empty()
     }

@@ -114,7 +114,7 @@ impl Keyspace<'_, '_> {
             self.txn.delete(Records, key)?;
             return self.change_meta(key, hash.meta, Meta::PLAIN);
         }
-        self.txn.put(Records, key, hash.header())?;
+        self.txn.replace(Records, key, hash.meta.is_hash.then_some(HEADER_BYTES), Some(hash.header()))?;
         self.change_meta(key, hash.meta, Meta { is_hash: true, ..hash.meta })
     }
 

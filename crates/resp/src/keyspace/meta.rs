@@ -48,6 +48,15 @@ impl Meta {
         .into()
     }
 
+    pub fn encoded_len(self) -> usize {
+        let numbers = match self.expiry {
+            Expiry::Never => 0,
+            Expiry::At(_) => 1,
+            Expiry::After { .. } => 3,
+        };
+        1 + numbers * size_of::<u64>()
+    }
+
     pub fn decode(bytes: &[u8]) -> Result<Self> {
         let (flags, rest) = bytes.split_first().ok_or_else(unreadable)?;
         let expiry = match flags & !HASH {
@@ -112,7 +121,7 @@ mod tests {
         ];
         for (is_hash, expiry, stored, due) in golden {
             let meta = Meta { is_hash, expiry };
-            assert_eq!(hex::encode(meta.encode()), stored);
+            assert_eq!((hex::encode(meta.encode()).as_str(), meta.encoded_len()), (stored, stored.len() / 2));
             assert_eq!(Meta::decode(&meta.encode()).ok(), Some(meta));
             assert_eq!(expiry.due_key(b"k").map(hex::encode).as_deref(), due);
         }

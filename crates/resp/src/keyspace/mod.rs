@@ -267,22 +267,20 @@ impl<'a, 'txn> Keyspace<'a, 'txn> {
         self.txn.blob(Records, key)?.ok_or_else(meta::unreadable)
     }
 
+    /// `old` must be what is stored.
     fn change_meta(&mut self, key: &[u8], old: Meta, new: Meta) -> Result<()> {
         if old == new {
             return Ok(());
         }
-        if new == Meta::PLAIN {
-            self.txn.delete(KeyMeta, key)?;
-        } else {
-            self.txn.put(KeyMeta, key, new.encode())?;
-            self.has_meta = HasMeta::Yes;
-        }
+        let stored = (new != Meta::PLAIN).then(|| new.encode());
+        self.txn.replace(KeyMeta, key, (old != Meta::PLAIN).then(|| old.encoded_len()), stored)?;
+        self.has_meta = HasMeta::Yes;
         if old.expiry != new.expiry {
             if let Some(due) = old.expiry.due_key(key) {
-                self.txn.delete(Due, &due)?;
+                self.txn.replace(Due, &due, Some(0), None)?;
             }
             if let Some(due) = new.expiry.due_key(key) {
-                self.txn.put(Due, &due, Bytes::new())?;
+                self.txn.replace(Due, &due, None, Some(Bytes::new()))?;
                 self.agenda.note(new.expiry);
             }
         }
