@@ -99,7 +99,11 @@ impl Keyspace<'_, '_> {
     }
 
     fn delete_expired(&mut self, deadline: u64, limit: usize) -> Result<bool> {
-        let due_until = pack(DUE_EXPIRY, &[self.heard().max(deadline)], b"");
+        if deadline >= self.heard() {
+            self.agenda.note(Expiry::At(deadline));
+            return Ok(false);
+        }
+        let due_until = pack(DUE_EXPIRY, &[self.heard()], b"");
         let mut rows =
             self.txn.scan_range(Due, &pack(DUE_EXPIRY, &[deadline], b""), Some(&due_until), limit + 1)?;
         let has_more = rows.len() > limit;
