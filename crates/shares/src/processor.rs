@@ -27,6 +27,9 @@ use crate::{Panicked, Share, contain};
 
 /// How long a task runs before [`pause`] lets others in.
 const SLICE: Duration = Duration::from_micros(500);
+/// Enough for a handshake and a login. A task goes ahead of its tenant's older ones for so long, so that a new
+/// connection does not wait behind strangers who keep trying.
+const YOUNG_POLLS: u32 = 16;
 
 thread_local! {
     /// When the slice that this thread is running began.
@@ -53,8 +56,11 @@ struct State {
     clock_nanos: u64,
     /// The tenants that have tasks waiting, by their time when it was last looked at, and their ids.
     order: BTreeMap<(u64, u64), Share>,
-    waiting: BTreeMap<u64, VecDeque<oneshot::Sender<Slot>>>,
+    waiting: BTreeMap<u64, Queue>,
 }
+
+/// One tenant's waiting tasks: those that have only just begun, and then the others.
+type Queue = [VecDeque<oneshot::Sender<Slot>>; 2];
 
 /// The right to run one poll.
 struct Slot(Option<Share>);
@@ -78,8 +84,8 @@ impl State {
             }
             self.clock_nanos = self.clock_nanos.max(used);
             let queue = self.waiting.get_mut(&id).expect("a tenant in the order has a queue");
-            let task = queue.pop_front().expect("a queue is never empty");
-            if queue.is_empty() {
+            let task = queue.iter_mut().find_map(VecDeque::pop_front).expect("a queue is never empty");
+            if queue.iter().all(VecDeque::is_empty) {
                 self.waiting.remove(&id);
             } else {
                 self.order.insert((used, id), share.clone());
@@ -90,7 +96,7 @@ impl State {
 }
 
 impl Slot {
-    fn take(share: Share) -> Result<Self, oneshot::Receiver<Self>> {
+    fn take(share: Share, is_young: bool) -> Result<Self, oneshot::Receiver<Self>> {
         let mut state = share.0.host.processor.state.lock();
         // A slice behind the clock, so that a quiet tenant goes ahead of all the busy ones.
         let floor = state.clock_nanos.saturating_sub(SLICE.as_nanos() as u64);
@@ -102,8 +108,8 @@ impl Slot {
         }
         let (grant, granted) = oneshot::channel();
         let queue = state.waiting.entry(share.0.id).or_default();
-        queue.push_back(grant);
-        if queue.len() == 1 {
+        queue[usize::from(!is_young)].push_back(grant);
+        if queue.iter().map(VecDeque::len).sum::<usize>() == 1 {
             state.order.insert((used, share.0.id), share.clone());
         }
         Err(granted)
@@ -145,9 +151,9 @@ impl Drop for Slot {
 /// that nobody polls would be lost.
 pub(crate) async fn in_slices<F: Future>(payer: impl Fn() -> Share, work: F) -> Result<F::Output, Panicked> {
     let mut work = pin!(work);
-    let mut queued = None;
+    let (mut queued, mut polls) = (None, 0_u32);
     poll_fn(|context| {
-        let slot = match queued.take().map_or_else(|| Slot::take(payer()), Err) {
+        let slot = match queued.take().map_or_else(|| Slot::take(payer(), polls < YOUNG_POLLS), Err) {
             Ok(slot) => slot,
             Err(granted) => {
                 let slot = ready!(Pin::new(queued.insert(granted)).poll(context));
@@ -155,6 +161,7 @@ pub(crate) async fn in_slices<F: Future>(payer: impl Fn() -> Share, work: F) -> 
                 slot.expect("the scheduler outlives its tasks")
             }
         };
+        polls = polls.saturating_add(1);
         match slot.run(|| work.as_mut().poll(context)) {
             Ok(poll) => poll.map(Ok),
             Err(panicked) => Poll::Ready(Err(panicked)),
@@ -222,27 +229,37 @@ mod tests {
     async fn a_quiet_tenant_goes_ahead_of_a_thousand_tasks_of_a_busy_one() {
         let shares = shares();
         let (busy, quiet) = (shares.of("busy"), shares.of("quiet"));
-        let running = Slot::take(busy.clone()).ok().unwrap();
-        let mut crowd: Vec<_> = (0..1000).map(|_| Slot::take(busy.clone()).err().unwrap()).collect();
-        let mut late = Slot::take(quiet).err().unwrap();
+        let running = Slot::take(busy.clone(), false).ok().unwrap();
+        let mut crowd: Vec<_> = (0..1000).map(|_| Slot::take(busy.clone(), false).err().unwrap()).collect();
+        let mut late = Slot::take(quiet, false).err().unwrap();
         busy.0.used_nanos.fetch_add(1000, Relaxed);
         drop(running);
         assert!(crowd[0].try_recv().is_err());
         drop(late.try_recv().unwrap());
         assert!(crowd[0].try_recv().is_ok());
         drop(crowd);
-        assert!(Slot::take(busy).is_ok(), "the slots of dropped tasks come back");
+        assert!(Slot::take(busy, false).is_ok(), "the slots of dropped tasks come back");
+    }
+
+    #[tokio::test]
+    async fn a_new_connection_goes_ahead_of_strangers_who_keep_trying() {
+        let strangers = shares().of("strangers");
+        let running = Slot::take(strangers.clone(), false).ok().unwrap();
+        let _crowd: Vec<_> = (0..1000).map(|_| Slot::take(strangers.clone(), false)).collect();
+        let mut new = Slot::take(strangers, true).err().unwrap();
+        drop(running);
+        assert!(new.try_recv().is_ok());
     }
 
     #[tokio::test]
     async fn time_that_nobody_else_wanted_is_not_held_against_a_tenant() {
         let shares = shares();
         let (early, late) = (shares.of("early"), shares.of("late"));
-        let alone = Slot::take(early.clone()).ok().unwrap();
+        let alone = Slot::take(early.clone(), false).ok().unwrap();
         early.0.used_nanos.fetch_add(60_000_000_000, Relaxed);
         drop(alone);
-        let running = Slot::take(late.clone()).ok().unwrap();
-        let (_more, mut waiting) = (Slot::take(late.clone()), Slot::take(early).err().unwrap());
+        let running = Slot::take(late.clone(), false).ok().unwrap();
+        let (_more, mut waiting) = (Slot::take(late.clone(), false), Slot::take(early, false).err().unwrap());
         late.0.used_nanos.fetch_add(2 * SLICE.as_nanos() as u64, Relaxed);
         drop(running);
         assert!(waiting.try_recv().is_ok());
