@@ -3,6 +3,7 @@
 import email.utils
 import os
 import signal
+import socket
 import subprocess
 import sys
 import time
@@ -43,8 +44,11 @@ def skewed(tmp_path: Path) -> Iterator[tuple[Store, Callable[[int], None]]]:
         [host], store = fleet.hosts.values(), Store(fleet, fleet.tenants[0], config=NO_RETRIES)
         store.s3.create_bucket(Bucket=BUCKET)
         os.kill(host["pid"], signal.SIGKILL)
-        while Path(f"/proc/{host['pid']}/fd/0").exists():
-            time.sleep(0.02)
+        for address in host["listen"].values():
+            with suppress(ConnectionError):
+                while True:
+                    socket.create_connection(("127.0.0.1", int(address.rsplit(":", 1)[1]))).close()
+                    time.sleep(0.02)
         environment = os.environ | {"LD_PRELOAD": str(library), "KEELBOX_CLOCK_OFFSET": str(offset)}
         with subprocess.Popen(host["argv"], env=environment) as restarted:
             try:
