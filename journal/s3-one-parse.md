@@ -42,8 +42,9 @@ What this leaves: a host can cut a tenant off from the ledger within a minute of
 somebody who saw them, and send them much later. No write of that tenant can be acknowledged in between, so it is no more than
 delaying the request, which a host can always do. A client whose clock is fast can date an object up to 2 s ahead.
 
-My first plan dated objects by the last time heard alone. On a quiet host that is up to a second old, so an overwrite a second later
-could share its date with the first version, and get a wrong 304.
+My first plan dated objects by the last time heard alone. A host can keep that old, so a later overwrite
+could share its date with the first version, and get a wrong 304. With a ledger 300 ms away, a `PUT` took 312 ms, and 315 ms after 8 s of
+silence; a presigned one took 635 ms.
 
 I missed one reader of the clock until the test set it to the year 11,000. `hyper` formats a `Date` on every poll, even with that
 header switched off, and panics past 9999. The panic closes that connection only. That is a host denying service, not a wrong answer.

@@ -93,9 +93,11 @@ def test_a_rewound_tenant_answers_503_with_the_cause(tmp_path: Path) -> None:
     with running(tmp_path, *flags) as fleet:
         tenant = fleet.tenants[0]
         region = Path(fleet.hosts[tenant.host]["disk"]) / "tenants" / tenant.name
-        store = Store.with_bucket(fleet, tenant)
-        shutil.copytree(region, tmp_path / "older")
-        store.put("key", b"acknowledged")
+        Store.with_bucket(fleet, tenant)
+    # A folder has all that was acknowledged only after a clean stop.
+    shutil.copytree(region, tmp_path / "older")
+    with running(tmp_path, *flags) as fleet:
+        Store(fleet, tenant).put("key", b"acknowledged")
     shutil.rmtree(region)
     shutil.copytree(tmp_path / "older", region)
     with running(tmp_path, *flags) as fleet:

@@ -2,13 +2,14 @@
 
 use std::{fs, io, path::Path};
 
-use keelbox_fuzz::{blocks, records, requests, segments, volumes};
+use keelbox_fuzz::{blocks, records, requests, s3, segments, volumes};
 
 fn main() -> io::Result<()> {
     for (target, examples) in [
         ("blocks", blocks::examples()),
         ("records", records::examples()),
         ("requests", requests::examples()),
+        ("s3", s3::examples()),
         ("segments", segments::examples()),
         ("volumes", volumes::examples()),
     ] {
