@@ -1,13 +1,17 @@
 //! Stand-ins for enclaves: each has its own links, and signs real records for its own tenants.
 
-use std::time::Duration;
+use std::{
+    future::poll_fn,
+    task::{Context, Poll},
+    time::Duration,
+};
 
 use anyhow::{Result, ensure};
-use futures::{StreamExt, future::join_all, stream::FuturesUnordered};
+use futures::future::join_all;
 use hdrhistogram::Histogram;
 use keelbox_chain::{Head, HostName, Owner, Record, RunId};
 use keelbox_ledger::Writer;
-use keelbox_ledger_client::{Client, ClientConfig, Verdict};
+use keelbox_ledger_client::{Client, ClientConfig, Outcome, Pipe, Verdict};
 use keelbox_machine::Machine;
 use keelbox_seal::Role;
 use keelbox_wire::Node;
@@ -99,10 +103,10 @@ impl Host {
     }
 
     /// Uneven: the first tenth of the tenants gets nearly half of the anchors.
-    fn anchor(&mut self) -> (usize, impl Future<Output = Verdict> + use<>) {
+    fn anchor(&mut self, pipe: &mut Pipe<(usize, Instant)>, due: Instant) {
         let tenant = (rand::random::<f64>().powi(3) * self.tenants.len() as f64) as usize;
         let (group, writer) = &mut self.tenants[tenant];
-        (*group, self.client.append(*group, writer.anchor()))
+        pipe.append(*group, writer.anchor(), (*group, due));
     }
 }
 
@@ -112,31 +116,46 @@ pub async fn load(hosts: &mut [Host], args: &Args, began: Instant) -> Result<Tal
     let (rate, window) = (args.rate * hosts.len() as f64 / args.hosts as f64, args.window * hosts.len());
     let gap = || Duration::from_secs_f64(if open { -(1.0 - rand::random::<f64>()).ln() / rate } else { 0.0 });
     let mut due = began + gap();
-    let (mut tally, mut under_way) = (Tally::new(args.groups), FuturesUnordered::new());
+    let (mut tally, mut under_way) = (Tally::new(args.groups), 0);
+    let (mut pipes, mut outcomes) =
+        (Vec::from_iter(hosts.iter().map(|host| host.client.pipe())), Vec::<((usize, Instant), _)>::new());
     let mut timer = machine.sleep_exact(due);
-    while due < end || !under_way.is_empty() {
+    while due < end || under_way > 0 {
         tokio::select! {
             biased;
-            Some((group, due, verdict)) = under_way.next() => {
-                ensure!(verdict == Verdict::Published, "an anchor got {verdict:?}");
-                let (group, due): (usize, Instant) = (group, due);
-                tally.waits[group].record(due.elapsed().as_micros() as u64)?;
+            () = poll_fn(|context| poll_all(&mut pipes, context, &mut outcomes)) => {
+                under_way -= outcomes.len();
+                for ((group, due), outcome) in outcomes.drain(..) {
+                    ensure!(outcome == Outcome::Verdict(Verdict::Published), "an anchor got {outcome:?}");
+                    tally.waits[group].record(due.elapsed().as_micros() as u64)?;
+                }
             }
-            () = &mut timer, if due < end && (open || under_way.len() < window) => {
+            () = &mut timer, if due < end && (open || under_way < window) => {
                 let now = Instant::now();
                 due = if open { due } else { now };
                 for _ in 0..BURST_ANCHORS {
                     if due > now || due >= end {
                         break;
                     }
-                    let (group, verdict) = hosts[rand::random_range(0..hosts.len())].anchor();
-                    under_way.push(async move { (group, due, verdict.await) });
+                    let host = rand::random_range(0..hosts.len());
+                    hosts[host].anchor(&mut pipes[host], due);
+                    under_way += 1;
                     due += gap();
                 }
+                pipes.iter_mut().for_each(Pipe::flush);
                 timer = machine.sleep_exact(due);
                 tokio::task::yield_now().await;
             }
         }
     }
     Ok(tally)
+}
+
+fn poll_all<Tag>(
+    pipes: &mut [Pipe<Tag>],
+    context: &mut Context,
+    outcomes: &mut Vec<(Tag, Outcome)>,
+) -> Poll<()> {
+    let ready = pipes.iter_mut().map(|pipe| pipe.poll_recv(context, outcomes)).filter(Poll::is_ready).count();
+    if ready > 0 { Poll::Ready(()) } else { Poll::Pending }
 }

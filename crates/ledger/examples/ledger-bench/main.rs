@@ -138,12 +138,12 @@ async fn measure(args: Args) -> Result<()> {
     });
     let watch = async {
         sleep_until(began).await;
-        let cpu = replicas.cpu_seconds();
+        let (cpu, sent) = (replicas.cpu_seconds(), packets());
         strike(&args, &mut replicas, &admin, restarting).await?;
         sleep_until(began + args.duration).await;
-        Ok((replicas.cpu_seconds() - cpu) / args.duration.as_secs_f64())
+        Ok(((replicas.cpu_seconds() - cpu) / args.duration.as_secs_f64(), packets() - sent))
     };
-    let (loaded, cores) = tokio::try_join!(load, watch)?;
+    let (loaded, (cores, packets)) = tokio::try_join!(load, watch)?;
     let (tallies, took): (Vec<Tally>, Vec<_>) = loaded.into_iter().unzip();
     let took = took.into_iter().max().unwrap_or_default().as_secs_f64();
 
@@ -158,9 +158,17 @@ async fn measure(args: Args) -> Result<()> {
     println!("terms: {terms:?} before, {:?} after", self::terms(&admin).await);
     if args.fault.is_none() {
         println!("replicas: {:.2} cores in all, at most {} MiB each", cores, replicas.peak_mebibytes());
+        println!("{:.2} packets for each anchor", packets as f64 / anchors as f64);
     }
     println!("{:.0} anchors/s, all published, and every head as expected", anchors as f64 / took);
     Ok(())
+}
+
+/// All that the loopback device has carried. They are only ours in a network namespace of our own.
+fn packets() -> u64 {
+    let devices = std::fs::read_to_string("/proc/net/dev").unwrap_or_default();
+    let counters = devices.lines().find_map(|line| line.trim().strip_prefix("lo:")).unwrap_or_default();
+    counters.split_whitespace().nth(1).and_then(|count| count.parse().ok()).unwrap_or(0)
 }
 
 /// Each host dials, reads its heads, and fences its tenants.
