@@ -17,7 +17,7 @@ use tokio::{
 };
 
 use super::{
-    election::{self, Seen, TICK, Watchdog},
+    election::{self, Candidate, RETRY, Seen, TICK, Watchdog},
     incarnation::Incarnation,
     messages::{Refusal, Request},
 };
@@ -31,8 +31,7 @@ use crate::{
 pub(super) struct Elections {
     heard: AtomicBool,
     hung_up: Notify,
-    /// A candidate has asked whose log is shorter.
-    outranks: Notify,
+    candidates: watch::Sender<Option<Candidate>>,
     doubts_leader: watch::Sender<bool>,
 }
 
@@ -70,9 +69,9 @@ async fn watch(incarnation: &Incarnation, raft: &Raft, ask_again: &Notify) -> io
     let mut watchdog = Watchdog::new(group.me, group.members().len(), favourite);
     let mut ticks = tokio::time::interval(TICK);
     ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
+    let mut candidates = elections.candidates.subscribe();
     let mut deaths = Box::pin(stream::repeat(()).then(|()| death(incarnation, raft)));
     loop {
-        let mut out_of_turn = false;
         tokio::select! {
             biased;
             _ = ticks.tick() => watchdog.tick(look(incarnation, raft)?),
@@ -80,11 +79,11 @@ async fn watch(incarnation: &Incarnation, raft: &Raft, ask_again: &Notify) -> io
                 elections.heard.store(false, Relaxed);
                 watchdog.found_dead(vote);
             }
-            () = elections.outranks.notified() => out_of_turn = true,
+            _ = candidates.changed() => candidates.borrow_and_update().into_iter().for_each(|it| watchdog.asked_by(it)),
         }
         let doubts = watchdog.doubts_leader();
         elections.doubts_leader.send_if_modified(|known| std::mem::replace(known, doubts) != doubts);
-        if !watchdog.campaigns(out_of_turn) {
+        if !watchdog.campaigns() {
             continue;
         }
         if incarnation.is_lost() {
@@ -136,12 +135,20 @@ pub(super) async fn consider(
     request: &VoteRequest<Types>,
 ) -> Result<(), Refusal> {
     let mut doubts = incarnation.elections.doubts_leader.subscribe();
-    timeout(TICK, doubts.wait_for(|&doubts| doubts)).await.map(drop).map_err(|_| Refusal::Loyal)?;
-    if request.last_log_id.map(Into::into) < incarnation.store.log.report().last_log {
-        incarnation.elections.outranks.notify_one();
-    }
+    timeout(RETRY, doubts.wait_for(|&doubts| doubts)).await.map(drop).map_err(|_| Refusal::Loyal)?;
+    note_candidate(incarnation, request, None);
     end_loyalty(incarnation, raft).await;
     Ok(())
+}
+
+/// `cast` is the candidate's vote, unless it asks for a pre-vote.
+pub(super) fn note_candidate(incarnation: &Incarnation, request: &VoteRequest<Types>, cast: Option<Term>) {
+    let is_shorter = request.last_log_id.map(Into::into) < incarnation.store.log.report().last_log;
+    incarnation.elections.candidates.send_replace(Some(if is_shorter {
+        Candidate::Shorter(cast)
+    } else {
+        Candidate::Helped
+    }));
 }
 
 /// openraft gives up a leader early only for a hand-over, so it is told of one from that leader to itself. Its

@@ -18,7 +18,7 @@ const PATIENCE: (Duration, Duration) = (HEARTBEAT.saturating_mul(4), Duration::f
 /// What each place in the order of candidates adds, so that two seldom campaign at once.
 const STAGGER: Duration = Duration::from_millis(40);
 /// The pause between pre-votes.
-const RETRY: Duration = Duration::from_millis(60);
+pub(super) const RETRY: Duration = Duration::from_millis(60);
 /// Silences and terms are remembered for this long. Each term after the first two multiplies the patience.
 const MEMORY: Duration = Duration::from_secs(10);
 const MAX_PATIENCE_FACTOR: usize = 10;
@@ -31,6 +31,15 @@ pub(super) struct Seen {
     pub elected: bool,
     /// It leads, or has heard from its leader.
     pub led: bool,
+}
+
+/// A candidate that has asked this replica.
+#[derive(Clone, Copy)]
+pub(super) enum Candidate {
+    /// Its log is as long as this one's, so this one stands back.
+    Helped,
+    /// Its log is shorter, so this one goes out of turn. It has cast this vote, unless it only asked for a pre-vote.
+    Shorter(Option<Term>),
 }
 
 pub(super) struct Watchdog {
@@ -46,7 +55,10 @@ pub(super) struct Watchdog {
     was_led: bool,
     /// The silence at which the leader was found dead.
     dead_at: Option<Duration>,
+    /// When it last campaigned or stood back.
     tried: Option<Duration>,
+    /// It need not wait its turn while its vote is no higher than this.
+    outranks: Option<Term>,
     /// When each recent term began.
     terms: Vec<Duration>,
     /// The longest recent silence that a leader came back from, and when.
@@ -55,8 +67,8 @@ pub(super) struct Watchdog {
 
 impl Watchdog {
     pub fn new(me: usize, members: usize, favourite: usize) -> Self {
-        let (seen, now, quiet, was_led, dead_at, tried, terms, longest) = Default::default();
-        Self { me, members, favourite, seen, now, quiet, was_led, dead_at, tried, terms, longest }
+        let (seen, now, quiet, was_led, dead_at, tried, outranks, terms, longest) = Default::default();
+        Self { me, members, favourite, seen, now, quiet, was_led, dead_at, tried, outranks, terms, longest }
     }
 
     pub fn tick(&mut self, seen: Seen) {
@@ -71,6 +83,7 @@ impl Watchdog {
         if seen.led && self.was_led && (self.quiet >= self.longest.0 || self.now - self.longest.1 >= MEMORY) {
             self.longest = (self.quiet, self.now);
         }
+        self.outranks.take_if(|outranked| seen.led || seen.vote > *outranked);
         if voted || seen.led {
             (self.quiet, self.was_led, self.dead_at, self.tried) = (Duration::ZERO, seen.led, None, None);
         }
@@ -90,10 +103,22 @@ impl Watchdog {
             || self.quiet >= self.patience() * 3 / 4
     }
 
-    /// Whether to campaign now. It goes `out_of_turn` when the candidate before it has a shorter log.
-    pub fn campaigns(&mut self, out_of_turn: bool) -> bool {
+    pub fn asked_by(&mut self, candidate: Candidate) {
+        let is_candidate = |seen: &Seen| !seen.elected && usize::from(seen.vote.member) == self.me;
+        match candidate {
+            // Only once, since a candidate that hears nobody would ask for ever.
+            Candidate::Helped => self.tried = self.tried.or(Some(self.now)),
+            Candidate::Shorter(None) => {
+                self.outranks = self.outranks.max(self.seen.filter(|it| !is_candidate(it)).map(|it| it.vote));
+            }
+            Candidate::Shorter(vote) => self.outranks = self.outranks.max(vote),
+        }
+    }
+
+    /// Whether to campaign now.
+    pub fn campaigns(&mut self) -> bool {
         let turn = self.dead_at.unwrap_or(self.patience()) + STAGGER * self.place();
-        let is_due = if out_of_turn { self.doubts_leader() } else { self.quiet >= turn }
+        let is_due = (self.quiet >= turn || self.outranks.is_some() && self.doubts_leader())
             && self.tried.is_none_or(|tried| self.now - tried >= RETRY);
         if is_due {
             self.tried = Some(self.now);
@@ -144,13 +169,13 @@ mod tests {
     fn follow(watchdog: &mut Watchdog, term: u64, time: Duration) {
         for _ in 0..time.div_duration_f64(TICK).round() as u32 {
             watchdog.tick(following(term));
-            assert!(!watchdog.doubts_leader() && !watchdog.campaigns(true));
+            assert!(!watchdog.doubts_leader() && !watchdog.campaigns());
         }
     }
 
     fn time_to_campaign(watchdog: &mut Watchdog) -> Duration {
         let (silent, mut waited) = (Seen { led: false, ..watchdog.seen.unwrap() }, Duration::ZERO);
-        while !watchdog.campaigns(false) {
+        while !watchdog.campaigns() {
             watchdog.tick(silent);
             waited += TICK;
         }
@@ -167,6 +192,21 @@ mod tests {
             watchdog.found_dead(following(1).vote);
             assert_eq!(time_to_campaign(&mut watchdog), later);
         }
+    }
+
+    #[test]
+    fn it_stands_back_for_a_log_as_long_as_its_own_and_goes_ahead_of_a_shorter_one() {
+        for (candidate, wait) in [(Candidate::Helped, RETRY), (Candidate::Shorter(None), Duration::ZERO)] {
+            let mut watchdog = follower(2);
+            watchdog.found_dead(following(1).vote);
+            watchdog.asked_by(candidate);
+            assert_eq!(time_to_campaign(&mut watchdog), wait);
+        }
+        let (mut watchdog, rival) = (follower(1), Term { number: 2, member: 2 });
+        watchdog.asked_by(Candidate::Shorter(Some(rival)));
+        assert!(!watchdog.campaigns(), "its leader is well");
+        watchdog.tick(Seen { vote: rival, elected: false, led: false });
+        assert!(watchdog.campaigns());
     }
 
     #[test]

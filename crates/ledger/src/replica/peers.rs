@@ -24,7 +24,7 @@ use super::{
 };
 use crate::{
     protocol::Tier,
-    raft::{Raft, Types},
+    raft::{Raft, Types, term_of},
 };
 
 const CALL_DEADLINE: Duration = Duration::from_secs(2);
@@ -114,6 +114,7 @@ impl Incarnation {
                 Reply::Voted(self.may_vote(&request)?.pre_vote(request).await.map_err(stopped)?)
             }
             Request::Vote(request) => {
+                campaign::note_candidate(self, &request, Some(term_of(request.vote.leader_id)));
                 Reply::Voted(self.may_vote(&request)?.vote(request).await.map_err(stopped)?)
             }
             // A transfer starts a campaign, whatever the watchdog thinks.
