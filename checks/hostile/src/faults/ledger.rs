@@ -8,11 +8,12 @@ use rand::{Rng, SeedableRng, rngs::StdRng};
 /// The other two must carry on.
 pub async fn outage(episode: &mut Episode<'_>) -> Result<()> {
     let (fleet, replica, style) =
-        (&episode.stage.fleet, episode.any_replica(), episode.rng.random_range(0..4));
+        (&episode.stage.fleet, episode.any_replica(), episode.rng.random_range(0..5));
     let (how, links) = match style {
         0 => ("killed", Vec::new()),
         1 => ("paused", Vec::new()),
         2 => ("cut off from every node", links::between([replica], fleet.nodes())),
+        3 => ("cut off from the hosts only", links::between([replica], &fleet.hosts)),
         _ => ("cut off from its peers only", links::between([replica], &fleet.replicas)),
     };
     episode.strike(format!("{} is {how}", replica.name())).await;

@@ -25,7 +25,7 @@ use tokio::task::JoinHandle;
 pub type Millis = u64;
 
 /// The true wall time at which every world begins.
-pub(crate) const EPOCH: Duration = Duration::from_secs(1_800_000_000);
+pub const EPOCH: Duration = Duration::from_secs(1_800_000_000);
 
 /// A place on the network, where at most one process runs.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]

@@ -3,6 +3,7 @@
 //! Every story ends with the same checks as a random seed.
 
 mod failover;
+mod ledger;
 
 use std::path::Path;
 

@@ -1,0 +1,90 @@
+//! Faults of the ledger's leader and of any one clock. They cost writes a moment, and move no tenant.
+
+use std::time::Duration;
+
+use keelbox_sim::{
+    Fleet, Request,
+    world::{EPOCH, Millis, Site},
+};
+
+use crate::{SECOND, generations, play_seed};
+
+const YEAR_SECONDS: i64 = 365 * 86_400;
+
+fn leader(fleet: &mut Fleet) -> Site {
+    let status = fleet.administer(async |admin| admin.ledger_status().await);
+    let name = fleet.wait(status).unwrap().remove(0).leader.unwrap();
+    *fleet.replicas.iter().find(|&&replica| fleet.world.name(replica) == name).unwrap()
+}
+
+/// Strikes the leader, and checks that each host's next write succeeds within `limit` and that nothing moves.
+fn strike_leader(limit: Millis, strike: impl Fn(&mut Fleet, Site)) {
+    for seed in 1..=3 {
+        play_seed(seed, 3, 3, 3, |fleet, hosts| {
+            // Followers are more patient for a while after the first election.
+            fleet.run_for(10 * SECOND);
+            let (before, leader) = (generations(fleet), leader(fleet));
+            strike(fleet, leader);
+            let began = fleet.world.now();
+            let sent: Vec<_> = (0..3).map(|it| fleet.send(hosts[it], it, Request::Put(0))).collect();
+            sent.into_iter().for_each(|sent| assert_eq!(fleet.answer(sent), Ok(())));
+            assert!(fleet.world.now() - began <= limit, "seed {seed}: {} ms", fleet.world.now() - began);
+            fleet.run_for(5 * SECOND);
+            assert_eq!(generations(fleet), before);
+            fleet.world.resume(leader, true);
+        });
+    }
+}
+
+// The limits leave room for the simulator's slow packets and disk jobs, and for followers that have learned of them.
+#[test]
+fn a_killed_leader_is_replaced() {
+    strike_leader(400, |fleet, leader| fleet.world.kill(leader));
+}
+
+#[test]
+fn a_hung_leader_is_replaced() {
+    strike_leader(700, |fleet, leader| fleet.world.pause(leader));
+}
+
+#[test]
+fn a_leader_that_reaches_no_host_hands_over() {
+    for (inward, outward) in [(true, true), (true, false), (false, true)] {
+        strike_leader(SECOND, |fleet, leader| {
+            for &host in &fleet.hosts {
+                inward.then(|| fleet.world.net.cut(host, leader));
+                outward.then(|| fleet.world.net.cut(leader, host));
+            }
+        });
+    }
+}
+
+#[test]
+fn no_one_machines_clocks_move_the_time_that_a_tenant_is_told() {
+    play_seed(1, 3, 3, 3, |fleet, hosts| {
+        let mut newest = Duration::ZERO;
+        let sites = [hosts[0]].into_iter().chain(fleet.replicas.clone());
+        for (site, seconds) in sites.flat_map(|site| [(site, -YEAR_SECONDS), (site, YEAR_SECONDS), (site, 0)])
+        {
+            // The world sets a clock to a whole second.
+            fleet.run_for(SECOND - fleet.world.now() % SECOND);
+            if site != hosts[0] {
+                fleet.world.jump_clock(site, 60 * SECOND);
+            }
+            fleet.world.skew_wall_clock(site, seconds);
+            for pause in [0, 50, 300] {
+                fleet.run_for(pause);
+                let (name, asked) = (fleet.names[0].clone(), fleet.world.now());
+                let now = fleet.in_enclave(hosts[0], async move |enclave| {
+                    enclave.tenant(&name).await?.session().await?.now().await
+                });
+                let told = fleet.wait(now).flatten().unwrap().unwrap().since_epoch();
+                // An idle process of the simulator sees its clock up to 10 ms late.
+                let truth = asked - 20..=fleet.world.now() + 60;
+                assert!(truth.contains(&((told - EPOCH).as_millis() as Millis)), "{told:?} in {truth:?}");
+                assert!(told >= newest);
+                newest = told;
+            }
+        }
+    });
+}
