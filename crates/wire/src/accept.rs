@@ -30,7 +30,7 @@ pub struct Limits {
 
 impl Default for Limits {
     fn default() -> Self {
-        Self { handshake: Duration::from_secs(10), unauthenticated_connections: 4096, connections: 50_000 }
+        Self { handshake: Duration::from_secs(10), unauthenticated_connections: 512, connections: 50_000 }
     }
 }
 
@@ -42,29 +42,15 @@ struct Door {
 }
 
 /// A connection's place among the unauthenticated. Dropping it changes nothing.
-#[derive(Clone, Default)]
 pub struct Admission {
-    place: Option<(Arc<Mutex<Door>>, u64, CancellationToken)>,
+    door: Arc<Mutex<Door>>,
+    number: u64,
 }
 
 impl Admission {
-    /// For a stream that came in some other way, such as a relay.
-    pub fn exempt() -> Self {
-        Self::default()
-    }
-
     /// The client has proved who it is, so its connection is no longer closed to make room.
     pub fn authenticated(&self) {
-        if let Some((door, number, _)) = &self.place {
-            door.lock().strangers.remove(number);
-        }
-    }
-
-    /// No tenant's limit counts the connection any more, so it is a stranger again.
-    pub fn lapse(&self) {
-        if let Some((door, number, evicted)) = &self.place {
-            door.lock().strangers.insert(*number, evicted.clone());
-        }
+        self.door.lock().strangers.remove(&self.number);
     }
 }
 
@@ -117,7 +103,7 @@ pub(crate) async fn accept<H, F>(
         };
         let Some(evicted) = door.lock().admit(number, &limits) else { continue };
         let counted = Counted(door.clone(), number);
-        let admission = Admission { place: Some((door.clone(), number, evicted.clone())) };
+        let admission = Admission { door: door.clone(), number };
         let handshake = acceptor.accept(BufReader::with_capacity(SOCKET_BUFFER_BYTES, stream));
         let handler = handler.clone();
         tokio::spawn(evicted.run_until_cancelled_owned(async move {
@@ -133,8 +119,9 @@ pub(crate) async fn accept<H, F>(
 
 impl Door {
     fn admit(&mut self, number: u64, limits: &Limits) -> Option<CancellationToken> {
-        // Lapsed connections can take the strangers past their limit, so more than one may have to go.
-        while self.strangers.len() >= limits.unauthenticated_connections && self.evict() {}
+        if self.strangers.len() >= limits.unauthenticated_connections {
+            self.evict();
+        }
         if self.open >= limits.connections && !self.evict() {
             return None;
         }

@@ -3,7 +3,7 @@
 //! A [`Node`] dials and serves named services. Both ends prove a role and a name with a certificate of the
 //! fleet's authority, so an address is only a hint: a host that redirects a connection can make it fail,
 //! but cannot make another node answer it. A [`Link`] carries bounded frames in order, [`rpc`] pairs
-//! requests with replies on one, and [`accept_clients`] is the door of the ports that clients use.
+//! requests with replies on one, and [`accept_clients`] is the door of a port for metrics.
 
 mod accept;
 mod auditors;

@@ -24,6 +24,9 @@ const MAX_GREETING_BYTES: usize = 1024;
 /// The time allowed for TCP, TLS and the greeting together.
 const CONNECT_DEADLINE: Duration = Duration::from_secs(5);
 
+/// Handshakes that a replica has under way, since every host of a fleet may dial it at once.
+const LEDGER_HANDSHAKES: usize = 4096;
+
 /// The first frame of a link. Its shape never changes, so that any two versions can refuse each other.
 #[derive(Serialize, Deserialize)]
 struct Hello {
@@ -178,7 +181,11 @@ impl Node {
     ) -> impl Future<Output = ()> + Send + use<> {
         listener.tune_for_links();
         let (services, refusals) = (Arc::new(services), self.0.refusals.clone());
-        accept(listener, self.0.server.clone(), Limits::default(), move |stream, admission| {
+        let mut limits = Limits::default();
+        if self.0.me.role == Role::Ledger {
+            limits.unauthenticated_connections = LEDGER_HANDSHAKES;
+        }
+        accept(listener, self.0.server.clone(), limits, move |stream, admission| {
             let (services, refusals) = (services.clone(), refusals.clone());
             async move {
                 let Some(peer) = tls::peer_of(stream.get_ref().1) else { return };
