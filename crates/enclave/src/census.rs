@@ -67,7 +67,14 @@ impl Collector for Census {
                 MetricType::Counter,
             )?)?;
         }
+        let (shares_bytes, strangers_bytes) = self.0.env.shares.held_bytes();
         let gauges = [
+            ("shares_bytes", "Memory charged to tenants.", shares_bytes as f64),
+            (
+                "strangers_bytes",
+                "Memory charged to connections that have not authenticated.",
+                strangers_bytes as f64,
+            ),
             ("log_lag_seconds", "How long the host's log is taking to sync.", log.lag().as_secs_f64()),
             ("buffered_bytes", "Commits that have yet to be synced in their folders.", buffered_bytes as f64),
             (

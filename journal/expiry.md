@@ -1,0 +1,54 @@
+# Expiry on a clock that the host can delay
+
+## The problem
+
+Every stock Redis application begins with `SET ... EX`. An early expiry is a lost write, and the enclave has no clock of its own to
+trust. It has the ledger's time, but only as last heard, and the host can make that as old as it likes. A time that is no earlier than a
+request comes only with the answer to a ledger operation sent after it, which is after the write has been applied.
+
+## Starting a lifetime
+
+| Option | Round trips | Fault |
+|---|---|---|
+| Start from the time last heard | 1 | The host holds the ledger's answers for an hour, and a key set for an hour is born expired. It is a planted bug now, and the simulator catches it |
+| Ask first | 2 | Doubles the wait of the commonest write |
+| Guess a little ahead, and correct the guess if the anchor comes back later | 1 | The host kills the enclave between the two, and the guess stands. `PTTL` also exceeds the lifetime just asked for |
+| Have the ledger reject an anchor that arrives after the guess | 1 | A hiccup of 100 ms ends the generation |
+| Store the lifetime with a ticket, note the time that its anchor brings back, and store the deadline afterwards | 1 | Kept (f7cfb9f). A second write for each key |
+
+If the owner dies before that second write, its successor needs a bound on when the first landed. "Now" is safe, but lets a host stretch
+a lifetime by staying down. So the ledger keeps the time of each chain's last anchor before its newest fence. A host can still stretch
+one by holding the second write back while another lands, but not after the key has been reported gone.
+
+## Finding a key alive
+
+A read can run first and be checked at the gate, against the time that comes with its confirmation. If the check fails it cannot be run
+again, since later commands of its pipeline have taken effect. So it gets `TRYAGAIN`, and keys near their end ask the ledger first, which
+makes that rare.
+
+A write cannot be taken back. But one that keeps the key's deadline, such as `INCR`, writes into a key that is dead anyway, so the same
+check serves, with `UNKNOWN`. One that would let the key outlive its deadline, such as `EXPIRE`, has to ask first. Storing its effect as
+conditional on the anchor's time was worked through and dropped: after a crash the successor has only an upper bound on that time, and so
+must either lose an acknowledged renewal or revive an expired key.
+
+## Finding a key gone
+
+The first idea was that "the deadline has passed" needs no write, as the ledger's time never goes back. It fails between two requests:
+one reads the time, a second reads a later time and reports the key gone, and then the first applies `PERSIST`. So a key expires only by
+being deleted, in the tenant's one order, and that reply waits for the deletion's anchor like any other.
+
+## Where the expiry is kept
+
+Records of the released format are bare values, so there is no room for a tag. Type and expiry are in a space of their own. A plain
+`SET` must clear them, which would cost every blind write a lookup. The region already knows an upper bound on each space's count, so a
+tenant with only plain strings checks that once for each transaction, at the end, when it has to take the lock anyway.
+
+The price is paid by tenants that use expiry: their writes look up the old entry while holding the tenant's lock, so they do not spread
+over cores, and `SET ... EX` writes seven entries in all. An index that lists a key only at a lower bound of its deadline, and a list of
+unstarted keys kept in memory, would halve that. Neither was built.
+
+## What the simulator said
+
+One seed found keys alive 450 ms after their time. The ledger's only replica had been frozen, and the simulated machine's clock stayed
+behind. That is a wrong clock on a majority of the ledger, which is trusted, so runs with expiry now leave the replicas' clocks right.
+300 seeds then passed, with 75,000 answers checked.
