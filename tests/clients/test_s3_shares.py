@@ -4,6 +4,7 @@ import http.client
 import os
 import socket
 import time
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, closing
 from pathlib import Path
 
@@ -56,6 +57,16 @@ def test_unfinished_documents_fill_only_their_own_tenants_share(fleet: Fleet) ->
         assert 0 < statuses.count(b"100") <= 8 and set(statuses) == {b"100", b"503"}
         store.put("small", b"still works")
         neighbour.put("large", os.urandom(MIB))
+
+
+def test_large_pages_of_long_names_are_listed_and_deleted(fleet: Fleet) -> None:
+    store = Store.with_bucket(fleet, fleet.new_tenant())
+    keys = [f"{number:03}" + "&" * 1000 for number in range(300)]
+    with ThreadPoolExecutor(8) as pool:
+        list(pool.map(store.put, keys))
+    assert store.keys() == keys
+    deleted = store.s3.delete_objects(Bucket=BUCKET, Delete={"Objects": [{"Key": key} for key in keys]})
+    assert ([entry["Key"] for entry in deleted["Deleted"]], store.keys()) == (keys, [])
 
 
 def test_slow_downloads_keep_little_that_has_been_deleted(fleet: Fleet) -> None:

@@ -7,7 +7,7 @@ use std::{sync::OnceLock, time::Duration};
 
 use hyper::StatusCode;
 use keelbox_enclave::{
-    LedgerTime, Session,
+    Charge, LedgerTime, Session,
     files::{FileError, FileTxn},
 };
 use s3s::S3Error;
@@ -23,8 +23,15 @@ const RECENT: Duration = Duration::from_secs(2);
 /// A signature older than this may be near its end, so a write asks the ledger for the time first.
 const YOUNG: Duration = Duration::from_secs(60);
 
+/// What a read finds waits at the gate, and is charged by the work that found it. Up to this much is paid for by
+/// the connection, and no more than the second figure is ever kept.
+const FOUND_BYTES: (u64, u64) = (32 << 10, 64 << 20);
+
 /// Proof that a transaction of this request has been through the reply gate.
-pub struct Passed(());
+pub struct Passed {
+    /// For what it found, until that has been made into a reply.
+    _charge: Option<Charge>,
+}
 
 /// An answer that may be sent.
 pub struct Reply(std::result::Result<Response, S3Error>);
@@ -107,13 +114,18 @@ impl Call {
         &self,
         work: impl Fn(&mut FileTxn) -> Result<T> + Send + Sync + 'static,
     ) -> Result<(T, Passed)> {
-        let found = self.transact(self.session.time(), work).await?;
+        let share = self.session.share().clone();
+        let charged = move |txn: &mut FileTxn| {
+            let (found, bytes) = (work(txn)?, txn.records().work().min(FOUND_BYTES.1));
+            Ok((found, (bytes > FOUND_BYTES.0).then(|| share.try_charge(bytes as usize)).transpose()?))
+        };
+        let found = self.transact(self.session.time(), charged).await?;
         if !self.knows_the_time() {
             let now = self.session.time();
             self.validity.check(now).map_err(|refusal| Verdict(refusal.into()))?;
             self.accepted_at.get_or_init(|| now);
         }
-        Ok((found?, Passed(())))
+        Ok(found.map(|(found, _charge)| (found, Passed { _charge }))?)
     }
 
     /// Runs a transaction that may write. That cannot be undone, so the signature's age is judged first.
@@ -121,7 +133,7 @@ impl Call {
         &self,
         work: impl Fn(&mut FileTxn) -> Result<T> + Send + Sync + 'static,
     ) -> Result<(T, Passed)> {
-        Ok((self.transact(self.now().await?, work).await??, Passed(())))
+        Ok((self.transact(self.now().await?, work).await??, Passed { _charge: None }))
     }
 
     /// A refusal by the rules of S3 becomes the result of a transaction that changes nothing.
@@ -139,5 +151,30 @@ impl Call {
             }
         };
         Ok(self.session.files().transact_at(now, settle).await?.map_err(Verdict))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use keelbox_enclave::files::Labels;
+
+    use super::*;
+    use crate::support;
+
+    #[tokio::test(flavor = "multi_thread")]
+    async fn what_a_read_has_found_is_charged_until_it_is_a_reply() {
+        let folder = tempfile::tempdir().unwrap();
+        let support::Fleet { session, .. } = &support::start(folder.path()).await.unwrap();
+        let call = Call::new(session.clone(), Validity::SentAt(session.now().await.unwrap().since_epoch()));
+        let labels = Labels { attributes: vec![0; 8000].into(), ..Labels::default() };
+        let put = move |txn: &mut FileTxn| {
+            Ok((1..=100)
+                .try_for_each(|name| txn.put(&[name], &Default::default(), labels.clone()).map(drop))?)
+        };
+        call.change(put).await.unwrap();
+        let (_, passed) = call.read(|txn| Ok(txn.list(b"", b"", 100)?)).await.unwrap();
+        let held_bytes = session.share().held_bytes();
+        passed.reply(reply::empty());
+        assert!(held_bytes - session.share().held_bytes() >= 100 * 8000);
     }
 }

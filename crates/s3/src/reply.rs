@@ -10,6 +10,8 @@ use s3s::{
     xml::{Serialize, Serializer},
 };
 
+use crate::{call::Call, error::Result};
+
 pub type Response = hyper::Response<Body>;
 
 pub fn empty() -> Response {
@@ -37,6 +39,19 @@ pub fn xml(document: &impl Serialize) -> Response {
     let mut response = Response::new(Bytes::from(text).into());
     response.headers_mut().insert(CONTENT_TYPE, HeaderValue::from_static("application/xml"));
     response
+}
+
+/// [`xml`] for a document with about `text_bytes` of names in it. A large one is written off the workers.
+pub async fn long_xml(
+    call: &Call,
+    text_bytes: usize,
+    document: impl Serialize + Send + 'static,
+) -> Result<Response> {
+    const SLICE_BYTES: usize = 256 << 10;
+    if text_bytes <= SLICE_BYTES {
+        return Ok(xml(&document));
+    }
+    Ok(call.session.share().compute(move || xml(&document)).await?)
 }
 
 pub fn of_error(mut error: S3Error, request_id: &str) -> Response {

@@ -88,7 +88,8 @@ async fn objects_after(
 pub async fn list_objects(call: &Call, request: &Request) -> Result<Reply> {
     let (limit, spelling) = (page_size(request, "max-keys")?, Spelling::asked_by(request)?);
     let (page, passed) = objects_after(call, request, request.option("marker"), limit).await?;
-    Ok(passed.reply(reply::xml(&ListObjectsOutput {
+    let text_bytes = page.text_bytes();
+    let document = ListObjectsOutput {
         name: Some(request.bucket.clone()),
         prefix: Some(spelling.of_parameter(request, "prefix").unwrap_or_default()),
         marker: Some(spelling.of_parameter(request, "marker").unwrap_or_default()),
@@ -100,7 +101,8 @@ pub async fn list_objects(call: &Call, request: &Request) -> Result<Reply> {
         common_prefixes: Some(spelling.prefixes(page.prefixes)),
         encoding_type: spelling.name(),
         ..Default::default()
-    })))
+    };
+    Ok(passed.reply(reply::long_xml(call, text_bytes, document).await?))
 }
 
 pub async fn list_objects_v2(call: &Call, request: &Request) -> Result<Reply> {
@@ -109,7 +111,8 @@ pub async fn list_objects_v2(call: &Call, request: &Request) -> Result<Reply> {
     let (page, passed) =
         objects_after(call, request, after.as_deref().or(request.option("start-after")), limit).await?;
     let wants_owner = request.option("fetch-owner").is_some_and(|wanted| wanted.eq_ignore_ascii_case("true"));
-    Ok(passed.reply(reply::xml(&ListObjectsV2Output {
+    let text_bytes = page.text_bytes();
+    let document = ListObjectsV2Output {
         name: Some(request.bucket.clone()),
         prefix: Some(spelling.of_parameter(request, "prefix").unwrap_or_default()),
         start_after: spelling.of_parameter(request, "start-after"),
@@ -123,7 +126,8 @@ pub async fn list_objects_v2(call: &Call, request: &Request) -> Result<Reply> {
         common_prefixes: Some(spelling.prefixes(page.prefixes)),
         encoding_type: spelling.name(),
         ..Default::default()
-    })))
+    };
+    Ok(passed.reply(reply::long_xml(call, text_bytes, document).await?))
 }
 
 pub async fn list_buckets(call: &Call, request: &Request) -> Result<Reply> {
@@ -143,12 +147,14 @@ pub async fn list_buckets(call: &Call, request: &Request) -> Result<Reply> {
         creation_date: Some(bucket.modified()),
         bucket_region: None,
     };
-    Ok(passed.reply(reply::xml(&ListBucketsOutput {
+    let text_bytes = page.text_bytes();
+    let document = ListBucketsOutput {
         buckets: Some(page.files.into_iter().map(describe).collect()),
         continuation_token: encode_token(page.next),
         owner: Some(owner(call)),
         prefix,
-    })))
+    };
+    Ok(passed.reply(reply::long_xml(call, text_bytes, document).await?))
 }
 
 /// Clients do not ask for this listing to be escaped, so it shows a key that XML cannot carry by a lookalike. With
@@ -191,7 +197,8 @@ pub async fn list_multipart_uploads(call: &Call, request: &Request) -> Result<Re
             checksum_type: plan.as_ref().and_then(Plan::kind),
         }
     };
-    Ok(passed.reply(reply::xml(&ListMultipartUploadsOutput {
+    let text_bytes = page.text_bytes();
+    let document = ListMultipartUploadsOutput {
         bucket: Some(request.bucket.clone()),
         prefix: request.option("prefix").map(show),
         delimiter: request.option("delimiter").map(show),
@@ -207,7 +214,8 @@ pub async fn list_multipart_uploads(call: &Call, request: &Request) -> Result<Re
         ),
         encoding_type: spelling.name(),
         ..Default::default()
-    })))
+    };
+    Ok(passed.reply(reply::long_xml(call, text_bytes, document).await?))
 }
 
 fn encode_token(after: Option<String>) -> Option<String> {

@@ -38,6 +38,15 @@ pub struct Page {
     pub next: Option<String>,
 }
 
+impl Page {
+    /// About how much text the page makes.
+    pub fn text_bytes(&self) -> usize {
+        const ENTRY_BYTES: usize = 64;
+        let names = self.files.iter().map(|(key, ..)| key).chain(&self.prefixes);
+        names.map(|name| name.len() + ENTRY_BYTES).sum()
+    }
+}
+
 impl Query {
     /// The query with the request's prefix and delimiter.
     pub fn of(request: &Request, root: Vec<u8>, after: Option<&str>, limit: usize) -> Result<Self> {

@@ -92,7 +92,7 @@ pub async fn delete_objects(call: &Call, request: &Request, body: Payload) -> Re
     else {
         refuse!(MalformedXML, "the body must list at most {MAX_DELETED_KEYS} keys")
     };
-    let bucket = request.bucket.clone();
+    let (bucket, text_bytes) = (request.bucket.clone(), objects.iter().map(|it| it.key.len()).sum());
     let delete = move |txn: &mut FileTxn| {
         require_bucket(txn, &bucket)?;
         let (mut deleted, mut errors) = (Vec::new(), Vec::new());
@@ -109,7 +109,7 @@ pub async fn delete_objects(call: &Call, request: &Request, body: Payload) -> Re
         Ok(DeleteObjectsOutput { deleted: Some(deleted), errors: Some(errors), ..Default::default() })
     };
     let (outcome, passed) = call.change(delete).await?;
-    Ok(passed.reply(reply::xml(&outcome)))
+    Ok(passed.reply(reply::long_xml(call, text_bytes, outcome).await?))
 }
 
 fn delete_listed(txn: &mut FileTxn, bucket: &str, object: &ObjectIdentifier) -> Result<()> {
