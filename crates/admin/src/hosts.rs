@@ -101,8 +101,15 @@ impl Admin {
         Ok(self.of_ledger(self.ledger.set_draining(host, false)).await??)
     }
 
-    /// Has the ledger and the other hosts refuse a host for good. It need not be running, or in the fleet file.
-    pub async fn revoke(&self, host: &HostName) -> Result<()> {
+    /// Has the ledger and the other hosts refuse a host for good. A mistyped name would leave the real one in, so
+    /// only a host that `is_retired` may be neither running nor in the fleet file.
+    pub async fn revoke(&self, host: &HostName, is_retired: bool) -> Result<()> {
+        let heard = self.of_ledger(self.ledger.hosts()).await?;
+        let is_known = self.places([].into_iter(), &heard).iter().any(|place| place.host == *host);
+        ensure!(
+            is_retired || is_known || self.ledger.revoked().borrow().contains(host),
+            "no host named {host} is running or in the fleet file; for one that has left both, add --retired"
+        );
         let is_only_copy =
             |head: &&Head| !head.is_deleted() && head.descriptor().holders().all(|holder| holder == host);
         if let Some(head) = self.heads_on(host).await?.iter().find(is_only_copy) {

@@ -25,6 +25,9 @@ pub enum Command {
         /// Confirm; no host can ever have this name again
         #[arg(long)]
         yes: bool,
+        /// The host is neither running nor in the fleet file any more
+        #[arg(long)]
+        retired: bool,
     },
 }
 
@@ -51,9 +54,9 @@ pub async fn run(admin: &Admin, command: Command) -> Result<()> {
             admin.resume(&name).await?;
             say!("{name} takes tenants again.");
         }
-        Command::Revoke { name, yes } => {
+        Command::Revoke { name, yes, retired } => {
             ensure!(yes, "no host can ever be named {name} again; add --yes to revoke it");
-            admin.revoke(&name).await?;
+            admin.revoke(&name, retired).await?;
             say!(
                 "{name} is revoked. Its bundle still holds the fleet's key: destroy it, and its platform key."
             );

@@ -68,6 +68,9 @@ fn a_retired_host_is_shown_until_it_is_revoked_and_then_cannot_come_back() {
     let mut relayed = relay(&fleet).unwrap();
 
     fleet.run("host revoke host-3").fails_with("add --yes");
+    fleet.run("host revoke hots-3 --yes").fails_with("no host named hots-3");
+    fleet.run("host revoke host-9 --yes --retired").ok();
+    fleet.run("host revoke host-3 --yes").ok();
     fleet.run("host revoke host-3 --yes").ok();
     eventually("the host stops", || relayed.get::<_, String>("k").err());
     fleet.run("host resume host-3").fails_with("revoked for good");
