@@ -60,7 +60,8 @@ impl Staged {
             if bytes.len() < STAGED_BYTES {
                 return Ok(None);
             }
-            let mut writer = session.files().writer().with_extent_bytes(EXTENT_BYTES);
+            let mut writer =
+                session.files().writer().with_extent_bytes(EXTENT_BYTES).with_len(bytes.len() as u64);
             match async { writer.write(bytes.clone()).await.and(writer.finish().await) }.await {
                 // Only the transaction can overdraw.
                 Err(FileError::Tenant(Error::Quota)) => Ok(None),

@@ -4,7 +4,7 @@
 //! long as it likes, and do locks by itself. It may not keep *writes*: a barrier would miss them.
 //!
 //! Opening, closing and syncing need nothing from us. Answered `ENOSYS` once, the kernel stops asking, and an `fsync`
-//! only writes back the pages of shared mappings.
+//! only writes back the pages of shared mappings. The same goes for `create`: `mknod` does its job, and needs no `release`.
 
 use std::{
     ffi::OsStr,
@@ -25,10 +25,12 @@ use fuser::{
     Whence, WriteFlags, XattrFlags,
 };
 use keelbox_volume::protocol::MAX_RUN_BYTES;
+use parking_lot::Mutex;
 use rustix::{fs, io::Errno};
 
 use super::{
     Volume,
+    spin::Spinner,
     store::Stop,
     tree::{
         Allocate, MAX_NAME_BYTES, NewInode, SetInode, Tree,
@@ -36,7 +38,16 @@ use super::{
     },
 };
 
-const FOREVER: Duration = Duration::from_secs(365 * 24 * 60 * 60);
+static FOREVER: std::sync::LazyLock<Duration> =
+    std::sync::LazyLock::new(|| Duration::from_secs(trial("TTL", 365 * 24 * 60 * 60)));
+pub static SPIN: std::sync::LazyLock<Duration> =
+    std::sync::LazyLock::new(|| Duration::from_micros(trial("SPIN", 0)));
+static ASKS: std::sync::LazyLock<bool> = std::sync::LazyLock::new(|| trial("OPEN", 0) == 1);
+
+/// A design that is on trial, chosen by `KEELBOX_TRY_<name>`.
+pub fn trial(name: &str, default: u64) -> u64 {
+    std::env::var(format!("KEELBOX_TRY_{name}")).ok().and_then(|it| it.parse().ok()).unwrap_or(default)
+}
 const BLOCK_BYTES: u32 = 4096;
 /// Reads ahead and writes of mapped pages that the kernel may have under way.
 const BACKGROUND_CALLS: u16 = 64;
@@ -46,12 +57,18 @@ const MAX_THREADS: usize = 4;
 
 pub fn serve(volume: Volume, device: OwnedFd) -> io::Result<()> {
     let mut config = Config::default();
-    config.n_threads = Some(thread::available_parallelism()?.get().min(MAX_THREADS));
-    let session = Session::from_fd(Mount(volume), device, SessionACL::All, config)?;
+    config.n_threads =
+        Some(thread::available_parallelism()?.get().min(trial("THREADS", MAX_THREADS as u64) as usize));
+    let session = Session::from_fd(
+        Mount(volume, Mutex::new(Spinner::new(device.try_clone()?))),
+        device,
+        SessionACL::All,
+        config,
+    )?;
     thread::Builder::new().name("fuse".into()).spawn(|| session.run()).map(drop)
 }
 
-struct Mount(Volume);
+struct Mount(Volume, Mutex<Spinner>);
 
 impl Mount {
     /// Runs `work` on this thread, and moves it to the runtime if it has to wait. The kernel bounds how many do:
@@ -60,6 +77,10 @@ impl Mount {
         let mut work = Box::pin(work(self.0.clone()));
         if work.as_mut().poll(&mut Context::from_waker(Waker::noop())).is_pending() {
             self.0.shared.runtime.spawn(work);
+        } else if !SPIN.is_zero() {
+            if let Some(mut spinner) = self.1.try_lock() {
+                spinner.wait();
+            }
         }
     }
 
@@ -135,6 +156,8 @@ impl Filesystem for Mount {
             | InitFlags::FUSE_CACHE_SYMLINKS
             // Or the kernel asks for the file's capabilities before every write.
             | InitFlags::FUSE_HANDLE_KILLPRIV_V2;
+        let wanted = wanted
+            | if trial("WRITEBACK", 0) == 1 { InitFlags::FUSE_WRITEBACK_CACHE } else { InitFlags::empty() };
         let is_set = config.add_capabilities(wanted & config.capabilities()).is_ok()
             && config.set_max_write(MAX_RUN_BYTES as u32).is_ok()
             && config.set_max_background(BACKGROUND_CALLS).is_ok();
@@ -243,22 +266,6 @@ impl Filesystem for Mount {
         self.make(reply, parent, Some(name), NewInode { target: Some(bytes(target.as_os_str())), ..link });
     }
 
-    fn create(
-        &self,
-        _: &Request,
-        parent: INodeNo,
-        name: &OsStr,
-        mode: Mode,
-        _umask: Mode,
-        _: OpenFlags,
-        _: bool,
-        owner: Owner,
-        _: &[SecurityContext<'_>],
-        reply: ReplyCreate,
-    ) {
-        self.make(reply, parent, Some(name), new_inode(FileType::RegularFile, mode, owner));
-    }
-
     fn tmpfile(
         &self,
         _: &Request,
@@ -306,7 +313,19 @@ impl Filesystem for Mount {
     }
 
     fn open(&self, _: &Request, _: INodeNo, _: OpenFlags, _: bool, reply: ReplyOpen) {
-        reply.fail(Errno::NOSYS);
+        if *ASKS {
+            reply.opened(FileHandle(0), FopenFlags::FOPEN_KEEP_CACHE)
+        } else {
+            reply.fail(Errno::NOSYS)
+        }
+    }
+
+    fn flush(&self, _: &Request, _: INodeNo, _: FileHandle, _: LockOwner, reply: ReplyEmpty) {
+        if *ASKS { reply.ok() } else { reply.fail(Errno::NOSYS) }
+    }
+
+    fn fsync(&self, _: &Request, _: INodeNo, _: FileHandle, _: bool, reply: ReplyEmpty) {
+        if *ASKS { reply.ok() } else { reply.fail(Errno::NOSYS) }
     }
 
     fn opendir(&self, _: &Request, _: INodeNo, _: OpenFlags, reply: ReplyOpen) {

@@ -8,6 +8,7 @@ pub mod client;
 mod dial;
 mod fuse;
 mod link;
+mod spin;
 pub mod store;
 pub mod tree;
 

@@ -75,7 +75,7 @@ pub struct Store {
     pub client: Client<Batch, Wanted>,
     rows: RowCache,
     bytes: ByteCache,
-    read_ahead: ReadAhead,
+    pub(super) read_ahead: ReadAhead,
     window_bytes: u64,
     /// Of all the changes that are not anchored.
     held_bytes: u64,
@@ -133,12 +133,15 @@ impl Store {
         Ok(())
     }
 
-    /// Notes a read of a file that is `len` long, and fetches what is likely to be read next.
-    pub fn read_ahead(&mut self, file: u64, read: &Range<u64>, len: u64) {
-        for range in self.read_ahead.note(file, read, len) {
-            if self.bytes.first(file, &range).is_none() {
-                self.fetch_bytes(file, range);
-            }
+    /// A row, if it is in the cache.
+    pub fn cached(&mut self, key: &[u8]) -> Option<Bytes> {
+        self.rows.get(key).ok()?
+    }
+
+    /// Starts to fetch bytes that are likely to be read.
+    pub fn prefetch(&mut self, file: u64, range: Range<u64>) {
+        if self.bytes.first(file, &range).is_none() {
+            self.fetch_bytes(file, range);
         }
     }
 
@@ -203,7 +206,9 @@ impl Store {
 
     /// Ends a call. Its writes all went into one change, so a crash leaves all of them or none.
     pub fn end_call(&mut self) {
-        if self.client.open().is_some_and(Batch::is_full) {
+        static EAGER: std::sync::LazyLock<bool> =
+            std::sync::LazyLock::new(|| super::fuse::trial("EAGER", 0) == 1);
+        if *EAGER || self.client.open().is_some_and(Batch::is_full) {
             self.seal();
         }
     }

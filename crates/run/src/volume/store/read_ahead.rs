@@ -1,5 +1,5 @@
-//! Finds files that are being read from front to back. The kernel reads only 128 KiB ahead, which one round trip
-//! to the owner cannot keep filled.
+//! Guesses what will be read next: the rest of a file that is being read from front to back, and the neighbours of
+//! small files. The kernel reads only 128 KiB ahead, and only within a file, so each read would wait for the owner.
 
 use std::{collections::VecDeque, ops::Range};
 
@@ -10,10 +10,15 @@ const MAX_STREAMS: usize = 16;
 /// read as much.
 const SLACK_BYTES: u64 = 256 << 10;
 const STEP_BYTES: u64 = MAX_RUN_BYTES as u64;
+/// Files that were made together have numbers that are close, and tend to be read together, in any order.
+const GROUP_FILES: u64 = 64;
+const MAX_GROUPS: usize = 16;
 
 pub struct ReadAhead {
     /// The most recent last.
     streams: VecDeque<Stream>,
+    /// The latest misses in different groups of small files, each with whether its group has been fetched.
+    groups: VecDeque<(u64, bool)>,
     /// For all streams together.
     limit_bytes: u64,
 }
@@ -27,7 +32,25 @@ struct Stream {
 
 impl ReadAhead {
     pub fn new(limit_bytes: u64) -> Self {
-        Self { streams: VecDeque::new(), limit_bytes }
+        Self { streams: VecDeque::new(), groups: VecDeque::new(), limit_bytes }
+    }
+
+    /// Notes that a small file had to be fetched. The second in a group brings in the others: these.
+    pub fn note_small(&mut self, file: u64) -> Range<u64> {
+        let first = file - file % GROUP_FILES;
+        let group = first..first + GROUP_FILES;
+        match self.groups.iter_mut().find(|(other, _)| group.contains(other)) {
+            Some((other, is_fetched @ false)) if *other != file => {
+                *is_fetched = true;
+                return group;
+            }
+            Some(_) => {}
+            None => {
+                self.groups.truncate(MAX_GROUPS - 1);
+                self.groups.push_front((file, false));
+            }
+        }
+        0..0
     }
 
     /// Notes a read of a file that is `len` long, and returns the ranges to fetch ahead of it.

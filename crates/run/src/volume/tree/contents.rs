@@ -4,10 +4,16 @@ use std::ops::Range;
 
 use bytes::Bytes;
 use keelbox_volume::protocol::{MAX_FILE_BYTES, MAX_RUN_BYTES, Usage};
-use rustix::io::Errno;
+use rustix::{fs::FileType, io::Errno};
 
-use super::{Tree, format::Inode};
+use super::{
+    Tree,
+    format::{Inode, Part, VOLUME, decode, key},
+};
 use crate::volume::store::{MAX_CALL_PUNCH_BYTES, Stop};
+
+/// A file up to this size is fetched along with its neighbours.
+const SMALL_FILE_BYTES: u64 = 64 << 10;
 
 static ZEROS: [u8; 64 << 10] = [0; _];
 
@@ -30,7 +36,13 @@ impl Tree<'_> {
         }
         let parts = self.gather(number, &inode, range.clone());
         let data_end = inode.holes.next(range.end).map_or(inode.size, |hole| hole.start);
-        self.store.read_ahead(number, &range, data_end);
+        for ahead in self.store.read_ahead.note(number, &range, data_end) {
+            self.store.prefetch(number, ahead);
+        }
+        if parts.is_err() && inode.size <= SMALL_FILE_BYTES && super::super::fuse::trial("NEIGHBOURS", 1) == 1
+        {
+            self.prefetch_neighbours(number);
+        }
         parts
     }
 
@@ -107,6 +119,18 @@ impl Tree<'_> {
         }
         inode.holes.add(inode.size..size);
         inode.size = size;
+    }
+
+    fn prefetch_neighbours(&mut self, number: u64) {
+        for other in self.store.read_ahead.note_small(number).filter(|other| *other != VOLUME) {
+            if let Some(row) = self.store.cached(&key(other, Part::Inode, &[]))
+                && let Ok(inode) = decode::<Inode>(&row)
+                && inode.kind() == FileType::RegularFile
+                && (1..=SMALL_FILE_BYTES).contains(&inode.size)
+            {
+                self.store.prefetch(other, 0..inode.size);
+            }
+        }
     }
 
     fn gather(&mut self, number: u64, inode: &Inode, mut range: Range<u64>) -> Result<Vec<Bytes>, Stop> {
