@@ -32,6 +32,9 @@ use crate::{
 
 /// Requests that have been read and not applied. Their large writes are being staged.
 const READ_AHEAD_REQUESTS: usize = 8;
+/// A frame is read ahead only if this many times its memory is free. Frames that took all of a small share would
+/// leave none to apply them with.
+const HEADROOM: usize = 3;
 /// Replies at the gate. At 30 ms to the ledger it allows 130,000 changes a second.
 const GATED_REPLIES: usize = 4096;
 const FETCHES_AT_ONCE: usize = 16;
@@ -137,7 +140,14 @@ async fn receive(
         }
         // The frame, and then the request beside it.
         let request_bytes = len + STEP_BYTES * (len / 2).min(2 * MAX_STEPS);
-        let mut charge = session.share().charge(len + request_bytes).await.map_err(Error::from)?;
+        let mut charge = match session.share().try_charge(HEADROOM * (len + request_bytes)) {
+            Ok(charge) => charge,
+            Err(_) => {
+                drop(to_apply.reserve_many(READ_AHEAD_REQUESTS - 1).await);
+                session.share().charge(len + request_bytes).await.map_err(Error::from)?
+            }
+        };
+        charge.force(len + request_bytes);
         let mut frame = Vec::with_capacity(len);
         within_limit((&mut input).take(len as u64).read_to_end(&mut frame)).await?;
         if frame.len() < len {

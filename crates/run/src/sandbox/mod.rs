@@ -46,6 +46,7 @@ pub struct Ends {
 
 /// Every process inside dies when this is dropped, or with this process.
 pub struct Sandbox {
+    pid: Pid,
     init: OwnedFd,
     orders: Mutex<Channel>,
     events: Channel,
@@ -70,7 +71,7 @@ impl Sandbox {
             other => return Err(failure(other)),
         };
         let init = process::pidfd_open(pid, PidfdFlags::empty()).context("it needs Linux 5.12 or later")?;
-        let sandbox = Self { init, orders: orders.into(), events };
+        let sandbox = Self { pid, init, orders: orders.into(), events };
         sandbox.orders.lock().send(&Order::Proceed, None)?;
         let mut next = || match sandbox.events.receive()? {
             Some((Event::Descriptor, Some(descriptor))) => Ok(descriptor),
@@ -80,6 +81,11 @@ impl Sandbox {
         let listeners = plan.listen.iter().map(|_| next()).collect::<Result<_>>()?;
         let streams = Streams::receive(&plan.wiring, &mut next)?;
         Ok((sandbox, Ends { fuse, listeners, streams }))
+    }
+
+    /// The device number of the volume, which must be served by now.
+    pub fn volume_device(&self) -> io::Result<u64> {
+        Ok(rustix::fs::stat(format!("/proc/{}/root{VOLUME}", self.pid.as_raw_nonzero()))?.st_dev)
     }
 
     /// Runs the command. The volume must be served by now.

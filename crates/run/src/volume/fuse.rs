@@ -4,7 +4,8 @@
 //! long as it likes, and do locks by itself. It may not keep *writes*: a barrier would miss them.
 //!
 //! Opening, closing and syncing need nothing from us. Answered `ENOSYS` once, the kernel stops asking, and an `fsync`
-//! only writes back the pages of shared mappings. The same goes for `create`: `mknod` does its job, and needs no `release`.
+//! only writes back the pages of shared mappings.
+//! The same goes for `create`: `mknod` does its job, and needs no `release`.
 
 use std::{
     ffi::OsStr,
@@ -38,34 +39,29 @@ use super::{
     },
 };
 
-static FOREVER: std::sync::LazyLock<Duration> =
-    std::sync::LazyLock::new(|| Duration::from_secs(trial("TTL", 365 * 24 * 60 * 60)));
-pub static SPIN: std::sync::LazyLock<Duration> =
-    std::sync::LazyLock::new(|| Duration::from_micros(trial("SPIN", 0)));
-static ASKS: std::sync::LazyLock<bool> = std::sync::LazyLock::new(|| trial("OPEN", 0) == 1);
-
-/// A design that is on trial, chosen by `KEELBOX_TRY_<name>`.
-pub fn trial(name: &str, default: u64) -> u64 {
-    std::env::var(format!("KEELBOX_TRY_{name}")).ok().and_then(|it| it.parse().ok()).unwrap_or(default)
-}
+const FOREVER: Duration = Duration::from_secs(365 * 24 * 60 * 60);
 const BLOCK_BYTES: u32 = 4096;
 /// Reads ahead and writes of mapped pages that the kernel may have under way.
 const BACKGROUND_CALLS: u16 = 64;
 /// Numbers are never used again.
 const GENERATION: Generation = Generation(0);
-const MAX_THREADS: usize = 4;
 
+/// One thread takes all calls. None makes it wait, and the kernel would rather wake a second than use one that spins.
 pub fn serve(volume: Volume, device: OwnedFd) -> io::Result<()> {
-    let mut config = Config::default();
-    config.n_threads =
-        Some(thread::available_parallelism()?.get().min(trial("THREADS", MAX_THREADS as u64) as usize));
     let session = Session::from_fd(
         Mount(volume, Mutex::new(Spinner::new(device.try_clone()?))),
         device,
         SessionACL::All,
-        config,
+        Config::default(),
     )?;
     thread::Builder::new().name("fuse".into()).spawn(|| session.run()).map(drop)
+}
+
+/// Lets the kernel read ahead by a whole fetch, and not 128 KiB, on the mount with this device number. Only root may,
+/// and only once the mount is served.
+pub fn widen_read_ahead(device: u64) -> io::Result<()> {
+    let setting = format!("/sys/class/bdi/{}:{}/read_ahead_kb", fs::major(device), fs::minor(device));
+    std::fs::write(setting, (MAX_RUN_BYTES >> 10).to_string())
 }
 
 struct Mount(Volume, Mutex<Spinner>);
@@ -77,10 +73,8 @@ impl Mount {
         let mut work = Box::pin(work(self.0.clone()));
         if work.as_mut().poll(&mut Context::from_waker(Waker::noop())).is_pending() {
             self.0.shared.runtime.spawn(work);
-        } else if !SPIN.is_zero() {
-            if let Some(mut spinner) = self.1.try_lock() {
-                spinner.wait();
-            }
+        } else {
+            self.1.lock().wait();
         }
     }
 
@@ -156,8 +150,6 @@ impl Filesystem for Mount {
             | InitFlags::FUSE_CACHE_SYMLINKS
             // Or the kernel asks for the file's capabilities before every write.
             | InitFlags::FUSE_HANDLE_KILLPRIV_V2;
-        let wanted = wanted
-            | if trial("WRITEBACK", 0) == 1 { InitFlags::FUSE_WRITEBACK_CACHE } else { InitFlags::empty() };
         let is_set = config.add_capabilities(wanted & config.capabilities()).is_ok()
             && config.set_max_write(MAX_RUN_BYTES as u32).is_ok()
             && config.set_max_background(BACKGROUND_CALLS).is_ok();
@@ -313,19 +305,7 @@ impl Filesystem for Mount {
     }
 
     fn open(&self, _: &Request, _: INodeNo, _: OpenFlags, _: bool, reply: ReplyOpen) {
-        if *ASKS {
-            reply.opened(FileHandle(0), FopenFlags::FOPEN_KEEP_CACHE)
-        } else {
-            reply.fail(Errno::NOSYS)
-        }
-    }
-
-    fn flush(&self, _: &Request, _: INodeNo, _: FileHandle, _: LockOwner, reply: ReplyEmpty) {
-        if *ASKS { reply.ok() } else { reply.fail(Errno::NOSYS) }
-    }
-
-    fn fsync(&self, _: &Request, _: INodeNo, _: FileHandle, _: bool, reply: ReplyEmpty) {
-        if *ASKS { reply.ok() } else { reply.fail(Errno::NOSYS) }
+        reply.fail(Errno::NOSYS);
     }
 
     fn opendir(&self, _: &Request, _: INodeNo, _: OpenFlags, reply: ReplyOpen) {

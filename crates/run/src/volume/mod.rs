@@ -31,6 +31,7 @@ use tokio::{
 };
 use tokio_util::task::AbortOnDropHandle;
 
+pub(crate) use self::fuse::widen_read_ahead;
 use self::{
     dial::Dialer,
     link::Link,

@@ -34,11 +34,9 @@ impl Spinner {
             self.skips_left -= 1;
             return;
         }
-        let limit = *super::fuse::SPIN;
-        let _ = LIMIT;
         let (began, mut device) = (Instant::now(), [PollFd::new(device, PollFlags::IN)]);
         while poll(&mut device, Some(&Timespec::default())) == Ok(0) {
-            if began.elapsed() > limit {
+            if began.elapsed() > LIMIT {
                 self.skips_left = self.back_off;
                 self.back_off = MAX_SKIPPED_CALLS.min(2 * self.back_off + 1);
                 return;

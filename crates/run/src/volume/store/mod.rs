@@ -206,9 +206,7 @@ impl Store {
 
     /// Ends a call. Its writes all went into one change, so a crash leaves all of them or none.
     pub fn end_call(&mut self) {
-        static EAGER: std::sync::LazyLock<bool> =
-            std::sync::LazyLock::new(|| super::fuse::trial("EAGER", 0) == 1);
-        if *EAGER || self.client.open().is_some_and(Batch::is_full) {
+        if self.client.open().is_some_and(Batch::is_full) {
             self.seal();
         }
     }

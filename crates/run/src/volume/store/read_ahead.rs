@@ -1,5 +1,5 @@
 //! Guesses what will be read next: the rest of a file that is being read from front to back, and the neighbours of
-//! small files. The kernel reads only 128 KiB ahead, and only within a file, so each read would wait for the owner.
+//! small files. The kernel reads little ahead, and only within a file, so each read would wait for the owner.
 
 use std::{collections::VecDeque, ops::Range};
 

@@ -39,8 +39,7 @@ impl Tree<'_> {
         for ahead in self.store.read_ahead.note(number, &range, data_end) {
             self.store.prefetch(number, ahead);
         }
-        if parts.is_err() && inode.size <= SMALL_FILE_BYTES && super::super::fuse::trial("NEIGHBOURS", 1) == 1
-        {
+        if parts.is_err() && inode.size <= SMALL_FILE_BYTES {
             self.prefetch_neighbours(number);
         }
         parts
