@@ -27,7 +27,7 @@ const POLL_PERIOD: Duration = Duration::from_millis(1);
 /// Under a heavy load, requests that fall due within this time share a wake-up. It counts in their waits.
 const SHORTEST_NAP: Duration = Duration::from_micros(100);
 /// What a pass keeps under way on one thread, and how many keys it takes from a tenant at a turn.
-const PASS_WINDOW_REQUESTS: usize = 8192;
+const PASS_WINDOW_REQUESTS: usize = 16_384;
 const PASS_WINDOW_BYTES: usize = 16 << 20;
 const PASS_TURN_KEYS: usize = 64;
 
