@@ -219,8 +219,14 @@ impl Draft {
     /// Empties `entries` into evenly filled nodes, and appends an entry for each to `parent`.
     fn pack(&mut self, level: usize, height: u8, entries: &mut Vec<u8>, parent: &mut Vec<u8>) {
         let mut rest = &entries[..];
+        // BLAKE3 hashes four whole KiB at once, and fewer one by one. So many nodes are all made a little over size.
+        let mut nodes_left = match rest.len() / self.node_bytes {
+            ..4 => rest.len().div_ceil(self.node_bytes),
+            many => many,
+        };
         while !rest.is_empty() {
-            let target = rest.len().div_ceil(rest.len().div_ceil(self.node_bytes));
+            let target = rest.len().div_ceil(nodes_left.max(1));
+            nodes_left = nodes_left.saturating_sub(1);
             // Two entries at least on each side of a cut. With fewer before it, a tree of long keys would never
             // narrow to a root. With fewer after it, every new key could split every node on its path, and the root.
             let mut starts = entry::entries(rest).skip(2).map(|(at, _)| at as usize);
