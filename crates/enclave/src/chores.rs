@@ -2,6 +2,7 @@
 
 use std::{sync::Arc, time::Duration};
 
+use keelbox_chain::SegmentId;
 use keelbox_region::{Chore, Error as RegionError};
 use keelbox_shares::contain;
 use tokio::time::{Instant, sleep, timeout, timeout_at};
@@ -14,14 +15,14 @@ const STEP_REST: Duration = Duration::from_millis(2);
 const STEP_TURN: Duration = Duration::from_millis(500);
 /// The pause after a chore that found the disk full.
 const FULL_DISK_PAUSE: Duration = Duration::from_secs(1);
-/// The least time between two looks at a busy region.
+/// The least time between two looks at a region that has just had a chore. Others are looked at less often.
 const LOOK_GAP: Duration = Duration::from_millis(5);
 /// The most time between two looks at a region whose writers are held or turned away, and so publish nothing.
 const WAITING_GAP: Duration = Duration::from_millis(100);
 
 pub(crate) async fn run(serving: Arc<Serving>) {
     let env = &serving.env;
-    let (mut strays, mut is_waiting) = (true, false);
+    let (mut strays, mut is_waiting, mut busy_until) = (true, false, Instant::now());
     let mut idle_at = Instant::now() + env.machine.jitter(env.limits.idle);
     loop {
         let look_at = if is_waiting { idle_at.min(Instant::now() + WAITING_GAP) } else { idle_at };
@@ -32,27 +33,26 @@ pub(crate) async fn run(serving: Arc<Serving>) {
         // Not at once, so that a fleet's boot does not share the disks with this.
         if strays && (idle || serving.began.elapsed() > env.limits.idle) {
             strays = false;
-            remove_strays(&serving).await;
+            Box::pin(remove_strays(&serving)).await;
         }
         // Without a mirror, the commit that ends a chore could not be anchored, and reads would wait for it. One
         // that drops all that a mirror lacks can be.
-        let frees_a_mirror = condemn_unreadable(&serving).await;
-        if (frees_a_mirror || serving.can_publish())
-            && let Some(mut chore) = serving.region.chore(idle)
-        {
-            if frees_a_mirror {
-                chore.sweep_to_the_end();
-            }
-            match perform(&serving, chore).await {
-                Ok(()) => serving.signal.raise(),
-                Err(RegionError::DiskFull) => sleep(FULL_DISK_PAUSE).await,
-                Err(error @ RegionError::Io(_)) => serving.fail(Error::disk(error)),
-                Err(error) => drop(serving.recover(error).await),
-            }
+        let unreadable = serving.shipper.take_unreadable();
+        // What is boxed takes no room in the task of an idle tenant.
+        let frees_a_mirror = !unreadable.is_empty() && Box::pin(condemn(&serving, unreadable)).await;
+        let may_begin = frees_a_mirror || serving.can_publish();
+        if let Some(chore) = may_begin.then(|| serving.region.chore(idle).map(Box::new)).flatten() {
+            Box::pin(see_through(&serving, chore, frees_a_mirror)).await;
+            busy_until = Instant::now() + env.limits.idle / 10;
         }
         serving.gauge_load();
         is_waiting = is_full || serving.region.holds_writers();
-        sleep(LOOK_GAP).await;
+        sleep(if is_waiting || Instant::now() < busy_until {
+            LOOK_GAP
+        } else {
+            LOOK_GAP.max(env.limits.idle / 200)
+        })
+        .await;
         if has_published || idle {
             idle_at = Instant::now() + env.machine.jitter(env.limits.idle);
         }
@@ -60,18 +60,27 @@ pub(crate) async fn run(serving: Arc<Serving>) {
 }
 
 /// Whether the next chore will clean away the segments whose bad bytes keep a mirror from becoming whole.
-async fn condemn_unreadable(serving: &Serving) -> bool {
-    let (segments, region) = (serving.shipper.take_unreadable(), serving.region.clone());
-    if segments.is_empty() {
-        return false;
-    }
+async fn condemn(serving: &Serving, segments: Vec<SegmentId>) -> bool {
+    let region = serving.region.clone();
     let condemn = move || contained(|| segments.into_iter().try_for_each(|segment| region.condemn(segment)));
     let Err(error) = serving.env.machine.blocking(condemn).await else { return true };
     let _ = serving.recover(error).await;
     false
 }
 
-async fn perform(serving: &Arc<Serving>, mut chore: Chore) -> Result<(), RegionError> {
+async fn see_through(serving: &Arc<Serving>, mut chore: Box<Chore>, frees_a_mirror: bool) {
+    if frees_a_mirror {
+        chore.sweep_to_the_end();
+    }
+    match perform(serving, chore).await {
+        Ok(()) => serving.signal.raise(),
+        Err(RegionError::DiskFull) => sleep(FULL_DISK_PAUSE).await,
+        Err(error @ RegionError::Io(_)) => serving.fail(Error::disk(error)),
+        Err(error) => drop(serving.recover(error).await),
+    }
+}
+
+async fn perform(serving: &Arc<Serving>, mut chore: Box<Chore>) -> Result<(), RegionError> {
     let env = &serving.env;
     loop {
         let turn = env.chores.acquire().await;
@@ -92,7 +101,7 @@ async fn perform(serving: &Arc<Serving>, mut chore: Chore) -> Result<(), RegionE
     // Otherwise the next commit, with its waiting clients, would queue behind these bytes.
     serving.shipper.settle().await;
     contained(|| {
-        serving.region.finish(chore);
+        serving.region.finish(*chore);
         Ok(())
     })
 }

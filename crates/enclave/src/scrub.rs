@@ -47,7 +47,7 @@ async fn scrub(serving: &Arc<Serving>) {
                 let share = scrubbed.bytes as f64 / serving.region.stats().disk_bytes.max(1) as f64;
                 period.mul_f64(share.min(1.0)).min(longest_gap)
             }
-            Err(error @ RegionError::Mismatch(_)) => match serving.recover(error).await {
+            Err(error @ RegionError::Mismatch(_)) => match Box::pin(serving.recover(error)).await {
                 Ok(()) => longest_gap / 100,
                 Err(_) => longest_gap,
             },

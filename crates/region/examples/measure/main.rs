@@ -6,6 +6,7 @@
 mod boot;
 mod file;
 mod large;
+mod small;
 mod syncs;
 mod writes;
 
@@ -44,6 +45,8 @@ enum Case {
     Writes(writes::Args),
     /// The bytes that one large tenant takes to load, overwrite and delete.
     Large(large::Args),
+    /// The processor time of small transactions and commits.
+    Small,
     /// Opening tenants with nothing in the page cache.
     Boot(boot::Args),
     /// Staging, linking, reading and deleting one large file.
@@ -67,6 +70,7 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
     match args.case {
         Case::Writes(case) => writes::run(&case, &new_store()),
         Case::Large(case) => large::run(&case, &config, &|it| Store::new(Machine::os(), dir.path(), it)),
+        Case::Small => small::run(&new_store()),
         Case::Boot(case) => boot::run(&case, dir.path(), &new_store),
         Case::Syncs(case) => syncs::run(&case, dir.path()),
         Case::File(case) => file::run(&case, &new_store()),

@@ -266,10 +266,15 @@ pub fn holds_writers(state: &State) -> bool {
 /// Whether the next tail has grown further towards its limit than the chore has got, if it takes about as many steps as
 /// the last. Holding writers for that is many short waits, in place of one long one at the limit.
 fn outruns_chore(state: &State) -> bool {
-    let (done, expected) = (state.upkeep.steps_done, state.upkeep.progress.steps * 9 / 8);
+    let (done, expected) = (state.upkeep.steps_done, state.upkeep.progress.steps);
     let limit_bytes = state.store.config.unfolded_bytes * 3 / 8;
-    let allowed_bytes =
-        limit_bytes / 8 + (limit_bytes * done * 7 / 8).checked_div(expected).unwrap_or(limit_bytes);
+    // Three quarters of the limit by the expected end. A chore that takes longer slows writers more and more.
+    let most_bytes = limit_bytes * 5 / 8;
+    let allowed_bytes = match done.checked_sub(expected) {
+        _ if expected == 0 => limit_bytes,
+        None => limit_bytes / 8 + most_bytes * done / expected,
+        Some(late) => limit_bytes * 3 / 4 + limit_bytes / 4 * late / (late + expected / 2 + 1),
+    };
     state.tail.memory_bytes >= allowed_bytes
 }
 
