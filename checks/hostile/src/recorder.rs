@@ -4,13 +4,17 @@ use crate::client::{Dialler, Endpoint, outcome_of};
 use anyhow::Result;
 use keelbox_fleet::Cluster;
 use keelbox_history::{
-    Expect, Expectation, History, Operation, Outcome, Promise, Receipt, Report, Tenant, Violation,
+    Expect, Expectation, History, Operation, Outcome, Promise, Receipt, Report, Tenant, Timed, Tolerance,
+    Violation,
 };
 use parking_lot::Mutex;
 use rand::{Rng, seq::IndexedRandom};
 use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::time::{Duration, Instant};
+
+/// The ledger's clock may be another machine's, and runs a little ahead after an election.
+const EXPIRY_TOLERANCE: Tolerance = Tolerance { clock: Duration::from_millis(200), start: None };
 
 /// A tenant under load. Its number in the history is its place in [`Recorder::accounts`].
 pub struct Account {
@@ -46,6 +50,7 @@ pub struct Recorder {
     start: Instant,
     numbers: AtomicU64,
     history: Mutex<History>,
+    timed: Mutex<Vec<Timed>>,
     findings: Mutex<Report>,
     /// How often each error was seen, with its numbers blanked.
     errors: Mutex<BTreeMap<String, u64>>,
@@ -75,6 +80,7 @@ impl Recorder {
             start: Instant::now(),
             numbers: 1.into(),
             history: History { ledger_round_trip, ..History::default() }.into(),
+            timed: Mutex::default(),
             findings: Mutex::default(),
             errors: Mutex::default(),
         })
@@ -109,6 +115,10 @@ impl Recorder {
             latest.refused = latest.refused.max(operation.invoked);
         }
         self.history.lock().operations.push(operation);
+    }
+
+    pub fn record_timed(&self, request: Timed) {
+        self.timed.lock().push(request);
     }
 
     pub fn receipt(&self, receipt: Receipt) {
@@ -169,6 +179,7 @@ impl Recorder {
 
     pub fn check(&self) -> Report {
         let mut report = keelbox_history::check(&self.history.lock());
+        keelbox_history::check_expiry(&self.timed.lock(), EXPIRY_TOLERANCE, &mut report);
         report.merge(self.findings.lock().clone());
         report
     }

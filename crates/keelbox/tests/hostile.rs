@@ -43,6 +43,16 @@ fn gated_programs_keep_every_promise() {
 }
 
 #[test]
+fn wrong_clocks_decide_no_answer() {
+    attack("--seed 4 --copies 3 --duration 8s --only wrong-clock");
+}
+
+#[test]
+fn a_greedy_tenant_spares_its_neighbours() {
+    attack("--seed 4 --copies 3 --duration 8s --only greedy");
+}
+
+#[test]
 fn a_running_fleet_is_checked_and_a_broken_claim_fails() {
     let dir = tempfile::tempdir().unwrap();
     let options = DevOptions { tenants: Some(20), ..DevOptions::default() };

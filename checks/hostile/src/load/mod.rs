@@ -1,5 +1,6 @@
 //! The workload: pipelined record requests and file transfers, through any host, all recorded.
 
+mod expiry;
 mod files;
 mod listing;
 mod read_back;
@@ -71,6 +72,9 @@ impl Load {
             for _ in (0..FILE_CONNECTIONS_PER_TENANT).filter(|_| tenant < TENANTS_WITH_FILES) {
                 clients.spawn(files::client(workload.clone(), tenant, StdRng::from_rng(&mut seeds)));
             }
+        }
+        for tenant in recorder.tenants() {
+            clients.spawn(expiry::client(workload.clone(), tenant, StdRng::from_rng(&mut seeds)));
         }
         Self { workload, clients }
     }
