@@ -13,6 +13,7 @@ path as here.
 import argparse
 import json
 import os
+import resource
 import shlex
 import subprocess
 import sys
@@ -23,12 +24,15 @@ from contextlib import nullcontext
 from dataclasses import dataclass
 from pathlib import Path
 
-from machines import Fleet, Json, Machine, namespaces
+from testbed import TENANTS_PER_HOST, Fleet, Json, Machine, namespaces
 
-# The load has connected and warmed up by then.
-FAULT_AFTER_SECONDS = 4
+FAULT_AFTER_SECONDS = 1
+# More tenants than this take several generators, which get this long to connect.
+CONNECTIONS_PER_GENERATOR, CONNECTING_SECONDS = 10_000, 12
 # A client on a machine that has hung leaves it only by its own time-out, which is then part of its outage.
 IMPATIENT = ("--timeout", "250ms")
+# Every tenant has a connection, and makes a write about every four seconds.
+LIGHT = ("--total-rate", "10000", "--tenant-skew", "0", "--burst", "1", "--timeout", "5s", "--read-back", "1")
 
 
 @dataclass
@@ -130,6 +134,9 @@ CASES = {
         replicas=5,
     ),
     "all-restart": Case(restart_all_with_clones, victims=0, hosts_per_machine=3),
+    "300-hosts-restart": Case(
+        restart_all_with_clones, seconds=8, flags=LIGHT, victims=0, host_machines=1, hosts_per_machine=300
+    ),
     "machine-dies": Case(
         lambda it: it.cut_power(*it.hosts[:4]), flags=IMPATIENT, victims=4, hosts_per_machine=4
     ),
@@ -142,6 +149,16 @@ CASES = {
 }
 
 
+def measuring_from(generator: subprocess.Popen[str]) -> float:
+    assert generator.stderr
+    said = ""
+    for line in generator.stderr:
+        if line.startswith("measuring for"):
+            return float(line.split()[-1])
+        said += line
+    sys.exit(f"the load did not start: {said}")
+
+
 def load(fleet: Fleet, case: Case) -> Json:
     command = [fleet.keelbox, "bench", "--cluster", str(fleet.folder / "load" / "cluster.json"), "--json"]
     flags = list(case.flags)
@@ -149,11 +166,33 @@ def load(fleet: Fleet, case: Case) -> Json:
         flags += ["--key-space", "kept"]
         subprocess.run([*command, *flags, "--duration", "0s"], check=True, capture_output=True)
         flags[flags.index("--preload")] = "--preloaded"
-    command += [*flags, "--duration", f"{FAULT_AFTER_SECONDS - 2 + case.seconds}s"]
-    with subprocess.Popen(command, stdout=subprocess.PIPE, stderr=subprocess.DEVNULL) as bench:
-        time.sleep(FAULT_AFTER_SECONDS)
+    command += [*flags, "--duration", f"{FAULT_AFTER_SECONDS + case.seconds}s"]
+    shards = -(-TENANTS_PER_HOST * len(fleet.hosts) // CONNECTIONS_PER_GENERATOR)
+    if shards > 1:
+        command += ["--start-at", str(int(time.time()) + CONNECTING_SECONDS)]
+    saved = [str(fleet.folder / f"{shard}.bench") for shard in range(shards)]
+    generators = [
+        subprocess.Popen(
+            [*command, "--shard", f"{shard}/{shards}", "--save", file],
+            stdout=subprocess.DEVNULL,
+            stderr=subprocess.PIPE,
+            text=True,
+        )
+        for shard, file in enumerate(saved)
+    ]
+    try:
+        time.sleep(max(0, max(map(measuring_from, generators)) + FAULT_AFTER_SECONDS - time.time()))
         case.fault(fleet)
-        report = dict(json.loads(bench.communicate()[0]))
+        for generator in generators:
+            generator.communicate()
+    finally:
+        for generator in generators:
+            generator.kill()
+    merged = subprocess.run(
+        [fleet.keelbox, "bench", "--json", "--merge", *saved], stdout=subprocess.PIPE, check=False
+    )
+    (fleet.folder / "report.log").write_bytes(merged.stdout)
+    report = dict(json.loads(merged.stdout))
     if report["wrong"]:
         sys.exit(f"wrong answers: {report['wrong_examples']}")
     return report
@@ -218,6 +257,7 @@ def main() -> None:
         private = 'mount -t tmpfs none /run && ip link set lo up && exec "$@" --inside'
         unshare = ["unshare", "--net", "--mount", *(["--map-root-user"] if os.getuid() else [])]
         os.execvp("unshare", [*unshare, "sh", "-c", private, "sh", sys.executable, *sys.argv])
+    resource.setrlimit(resource.RLIMIT_NOFILE, (resource.getrlimit(resource.RLIMIT_NOFILE)[1],) * 2)
     for name in options.cases or CASES:
         runs = [run(options, CASES[name]) for _ in range(options.runs)]
         print(
