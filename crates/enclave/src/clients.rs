@@ -24,7 +24,8 @@ impl Enclave {
         F: Future<Output = ()> + Send + 'static,
     {
         let (shares, mut tunnels) = (&self.env.shares, self.relayed(protocol));
-        let direct = shares.accept(listener, tls, handler.clone());
+        // A refused connection sends a client, or its balancer, to another host sooner than any error would.
+        let direct = self.env.leaving.run_until_cancelled(shares.accept(listener, tls, handler.clone()));
         let relayed = async move {
             while let Some(stream) = tunnels.recv().await {
                 shares.accept_relayed(stream, &handler);

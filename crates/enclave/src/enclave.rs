@@ -92,13 +92,15 @@ impl Enclave {
             registry,
         );
         let groups = bundle.ledger.groups.len();
+        let stopping = CancellationToken::new();
         let env = Arc::new(Env {
             metrics: Metrics::register(registry),
             shares: keelbox_shares::Shares::new(machine.clone(), limits.client_memory_bytes),
             boots: Semaphore::new(limits.boots_at_once),
             chores: Semaphore::new(limits.chores_at_once),
             signals: Arc::default(),
-            stopping: CancellationToken::new(),
+            leaving: stopping.child_token(),
+            stopping,
             conditions: Mutex::default(),
             events: broadcast::Sender::new(EVENT_QUEUE_EVENTS),
             ledger_full_until: Mutex::default(),

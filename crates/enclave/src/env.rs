@@ -42,6 +42,8 @@ pub struct Env {
     pub shares: keelbox_shares::Shares,
     /// Cancelled when the process begins to shut down.
     pub stopping: CancellationToken,
+    /// Cancelled no later than that, when the host takes no new clients and no more tenants.
+    pub leaving: CancellationToken,
     pub(crate) verify_full: bool,
     pub(crate) metrics: Metrics,
     pub(crate) boots: Semaphore,

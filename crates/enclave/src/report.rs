@@ -68,7 +68,7 @@ impl Enclave {
                 || ledger.last_heard(group).elapsed() > self.env.limits.stall
         };
         match () {
-            () if self.env.stopping.is_cancelled() => Err("draining"),
+            () if self.env.leaving.is_cancelled() => Err("draining"),
             () if (0..ledger.groups()).filter(|group| ledger.attends(*group)).all(is_silent) => {
                 Err("the ledger is out of reach")
             }

@@ -1,6 +1,6 @@
 //! Stopping a host without stopping its tenants: each is handed to a mirror first.
 
-use std::{sync::atomic::Ordering::Relaxed, time::Duration};
+use std::time::Duration;
 
 use futures::future::join_all;
 use keelbox_chain::{Descriptor, Head, HostName};
@@ -21,7 +21,7 @@ const POLL: Duration = Duration::from_millis(10);
 impl Placer {
     /// Hands over the tenants that another host can take, and then drains the enclave.
     pub async fn leave(&self) {
-        self.leaving.store(true, Relaxed);
+        self.env.leaving.cancel();
         self.heartbeat
             .send_modify(|heartbeat| (heartbeat.status.willing, heartbeat.status.leaving) = (false, true));
         if self.env.copies > 1 {
@@ -47,7 +47,7 @@ impl Placer {
     }
 
     pub(crate) fn is_leaving(&self) -> bool {
-        self.leaving.load(Relaxed) || self.env.stopping.is_cancelled()
+        self.env.leaving.is_cancelled()
     }
 
     async fn pass_on(&self, head: &Head) -> Option<()> {

@@ -21,12 +21,7 @@ mod restored;
 mod takeover;
 mod upkeep;
 
-use std::{
-    collections::BTreeSet,
-    ops::Deref,
-    sync::{Arc, atomic::AtomicBool},
-    time::Duration,
-};
+use std::{collections::BTreeSet, ops::Deref, sync::Arc, time::Duration};
 
 pub use choose::choose_mirrors;
 use keelbox_chain::{HostName, TenantName};
@@ -73,7 +68,6 @@ pub struct Inner {
     news: Notify,
     heartbeat: watch::Sender<Heartbeat>,
     disk_faults: Mutex<DiskFaults>,
-    leaving: AtomicBool,
     health: Mutex<Health>,
     hosts: Mutex<Hosts>,
     hosts_read_at: tokio::sync::Mutex<Option<Instant>>,
@@ -106,7 +100,6 @@ impl Placer {
                 misses: Vec::new(),
             }),
             disk_faults: Mutex::default(),
-            leaving: false.into(),
             health: Mutex::new(Health::new(env.ledger.groups())),
             hosts: Mutex::default(),
             hosts_read_at: None.into(),
