@@ -159,7 +159,10 @@ class Fleet:
             sharing = sum(it.machine == host.machine for it in self.hosts)
             host.flags = f"--threads {max(1, 8 // sharing)}"
         self.start(*self.nodes)
+        deadline = time.monotonic() + 60
         while sum(host["reachable"] for host in self.status()["hosts"]) < len(self.hosts):
+            if time.monotonic() > deadline:
+                sys.exit("the fleet did not start; --logs keeps what its nodes said")
             time.sleep(0.1)
         count = TENANTS_PER_HOST * len(self.hosts)
         self.admin("tenant", "create-many", str(count), "--out", str(self.folder / "load" / "cluster.json"))

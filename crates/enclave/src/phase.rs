@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use keelbox_chain::TenantName;
+use keelbox_chain::{Head, TenantName};
 use keelbox_region::Mismatch;
 use tokio::{
     sync::{Notify, Semaphore, watch},
@@ -16,6 +16,8 @@ pub(crate) struct Entry {
     pub name: TenantName,
     pub env: Arc<Env>,
     pub phase: watch::Sender<Phase>,
+    /// The last head that somebody has shown to this enclave, for a wait that it makes pointless.
+    pub noticed: watch::Sender<Option<Head>>,
     /// Tells a boot that a client is waiting for it.
     pub wanted: Notify,
     pub sessions: Arc<Semaphore>,

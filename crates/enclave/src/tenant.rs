@@ -29,6 +29,7 @@ impl Tenant {
                 name: name.clone(),
                 env: env.clone(),
                 phase: watch::Sender::new(Phase::Elsewhere),
+                noticed: watch::Sender::new(None),
                 wanted: Notify::new(),
                 sessions: Arc::new(Semaphore::new(env.limits.sessions_per_tenant)),
                 disk_jobs: Arc::new(Semaphore::new(env.limits.disk_jobs_per_tenant)),
@@ -138,6 +139,9 @@ impl Tenant {
     }
 
     pub(crate) fn order(&self, order: Order) {
+        if let Order::Notice(head) = &order {
+            self.0.noticed.send_replace(Some(head.clone()));
+        }
         // After a shutdown the order is dropped, and whoever waits for its answer is told so.
         let _ = self.1.send(order);
     }

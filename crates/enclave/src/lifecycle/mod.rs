@@ -12,7 +12,7 @@ use keelbox_chain::{Descriptor, FenceKind, Head};
 use keelbox_commit::Gate;
 use tokio::{
     sync::{mpsc, oneshot},
-    time::{Instant, sleep, timeout},
+    time::{Instant, sleep},
 };
 
 pub(crate) use self::orders::{Answer, Order};
@@ -29,7 +29,7 @@ const FIRST_BACKOFF: Duration = Duration::from_millis(20);
 const MAX_BACKOFF: Duration = Duration::from_secs(1);
 /// A generation that lasted this long was sound, so the back-off starts over.
 const SOUND_GENERATION: Duration = Duration::from_secs(3);
-/// How long an owner that has been replaced waits to hear the fate of its last anchors.
+/// How long an owner that has been replaced still waits for the ledger, to hear the fate of its last anchors.
 const LAST_VERDICTS: Duration = Duration::from_millis(100);
 
 enum Next {
@@ -112,13 +112,10 @@ impl Lifecycle {
                 Some(None) => continue,
                 order => order.flatten(),
             };
-            let is_replaced = matches!(&order, Some(Order::Notice(seen)) if !self.is_mine(seen));
-            if is_replaced {
-                serving.fail(serving.fenced());
-            } else if matches!(order, Some(Order::Fence { claim: true, .. })) {
+            if matches!(order, Some(Order::Fence { claim: true, .. })) {
                 serving.fail(Error::try_again("too few copies: no mirror is answering"));
             }
-            let head = self.retire(&mut running, is_replaced).await;
+            let head = self.retire(&mut running).await;
             return match order {
                 Some(order) => self.obey(order, head).await,
                 None if running.began.elapsed() < SOUND_GENERATION => self.retry(Duration::ZERO),
@@ -128,20 +125,24 @@ impl Lifecycle {
     }
 
     /// Waits for the generation's last replies. Returns its last record, if it is certain which that is.
-    async fn retire(&mut self, running: &mut Running, is_replaced: bool) -> Option<Head> {
+    async fn retire(&mut self, running: &mut Running) -> Option<Head> {
         let serving = &running.serving;
         let why =
             serving.replies.cause().map_or("starting the next generation".into(), |why| why.to_string());
         self.entry.phase.send_replace(self.entry.booting(why));
         serving.drain();
-        let limit = if is_replaced { LAST_VERDICTS } else { Duration::MAX };
-        let drained = match timeout(limit, &mut running.ended).await {
-            Ok(drained) => drained,
-            Err(_) => {
-                serving.replies.advance(Gate::abandon);
-                serving.drain();
-                (&mut running.ended).await
-            }
+        let abandon = async {
+            self.successor().await;
+            serving.fail(serving.fenced());
+            sleep(LAST_VERDICTS).await;
+            serving.replies.advance(Gate::abandon);
+            serving.drain();
+            std::future::pending().await
+        };
+        let drained = tokio::select! {
+            biased;
+            never = abandon => never,
+            drained = &mut running.ended => drained,
         };
         let drained = drained.unwrap_or_else(|_| Err(Error::try_again("the enclave is shutting down")));
         if drained.is_ok() {
@@ -159,7 +160,12 @@ impl Lifecycle {
     }
 
     async fn boot(&mut self, head: Option<Head>) -> Next {
-        let head = match self.head(head).await {
+        let read = tokio::select! {
+            biased;
+            head = self.head(head) => head,
+            head = async { sleep(LAST_VERDICTS).await; self.successor().await } => checked(head),
+        };
+        let head = match read {
             Ok(head) => head,
             Err(Error::NoSuchTenant) => return self.leave(Phase::Elsewhere),
             Err(error) => return self.set_back(BootError::Failed(error), Duration::ZERO),
@@ -242,6 +248,23 @@ impl Lifecycle {
             Some(head) => checked(head),
             None => self.env.head(&self.entry.name).await,
         }
+    }
+
+    /// Resolves when a noticed head shows that another process has replaced the last generation served here. An owner
+    /// that is cut off from the ledger has no other way to learn it.
+    async fn successor(&self) -> Head {
+        let mut noticed = self.entry.noticed.subscribe();
+        loop {
+            if let Some(head) = noticed.borrow_and_update().as_ref().filter(|head| self.is_replaced_by(head))
+            {
+                return head.clone();
+            }
+            noticed.changed().await.expect("the entry has the sender");
+        }
+    }
+
+    fn is_replaced_by(&self, head: &Head) -> bool {
+        self.served.as_ref().is_some_and(|ours| orders::supersedes(head, ours)) && !self.is_mine(head)
     }
 
     async fn still_the_head(&self, head: &Head) -> bool {

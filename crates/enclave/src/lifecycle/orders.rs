@@ -70,10 +70,8 @@ impl Lifecycle {
     /// A noticed head may be old. A first boot trusts it, since its fence will find out. So does an owner that it
     /// shows to have been replaced, which may have no way to the ledger.
     fn notice(&mut self, head: Head) -> Next {
-        let is_replaced =
-            self.served.as_ref().is_some_and(|ours| supersedes(&head, ours)) && !self.is_mine(&head);
         let is_first = self.served.is_none() && self.is_mine(&head);
-        Next::Boot((is_first || is_replaced).then_some(head))
+        Next::Boot((is_first || self.is_replaced_by(&head)).then_some(head))
     }
 
     async fn fence(
@@ -126,6 +124,6 @@ fn edited(env: &Env, head: &Head, edit: &Edit) -> Result<Descriptor, Error> {
     edit(head, &mut descriptor).map(|()| descriptor)
 }
 
-fn supersedes(seen: &Head, ours: &Head) -> bool {
+pub(super) fn supersedes(seen: &Head, ours: &Head) -> bool {
     seen.tenant() == ours.tenant() && seen.generation().number > ours.generation().number
 }
