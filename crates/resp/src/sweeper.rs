@@ -22,8 +22,8 @@ const GATHER: Duration = Duration::from_millis(500);
 /// The host's clock may run at another rate than the ledger's, so a long sleep is cut into these.
 const LONGEST_SLEEP: Duration = Duration::from_secs(60);
 const NEW_GENERATION_POLL: Duration = Duration::from_millis(500);
-/// The items of one transaction: at first few enough for a slice, and more while the work outruns the steps.
-const STEP_ITEMS: std::ops::RangeInclusive<usize> = 128..=2048;
+/// The items of each kind in one transaction, which keeps it within a slice of work.
+const STEP_ITEMS: usize = 256;
 
 #[derive(Default)]
 pub struct Sweeper {
@@ -43,7 +43,7 @@ pub fn schedule(shared: &Arc<Shared>, session: &Session, work: Agenda) {
     let before = state.agenda;
     state.agenda.merge(work);
     if !std::mem::replace(&mut state.is_running, true) {
-        session.share().spawn(run(shared.clone(), session.clone()));
+        tokio::spawn(run(shared.clone(), session.clone()));
     } else if state.agenda != before {
         shared.sweeper.changed.notify_one();
     }
@@ -132,7 +132,6 @@ async fn run(shared: Arc<Shared>, mut session: Session) {
 
 /// Does all the work that is due, and returns the rest. Steps follow one another without waiting for the ledger.
 async fn sweep(shared: &Arc<Shared>, session: &Session, mut agenda: Agenda) -> Result<Agenda, Error> {
-    let mut items = *STEP_ITEMS.start();
     loop {
         let ticket = shared.timeline.ticket();
         let moment = Moment { millis: session.time().as_millis(), is_current: false, ticket };
@@ -140,7 +139,7 @@ async fn sweep(shared: &Arc<Shared>, session: &Session, mut agenda: Agenda) -> R
         let (owned, noted) = (shared.clone(), outcome.clone());
         let step = move |txn: &mut Txn| {
             let mut keys = Keyspace::new(txn, &owned.timeline, moment);
-            *noted.lock() = Some(match keys.tidy(agenda, items) {
+            *noted.lock() = Some(match keys.tidy(agenda, STEP_ITEMS) {
                 Ok(has_more) => Ok((keys.agenda, has_more)),
                 Err(Stop::Region(error)) => return Err(error),
                 Err(stop) => {
@@ -150,17 +149,23 @@ async fn sweep(shared: &Arc<Shared>, session: &Session, mut agenda: Agenda) -> R
             });
             Ok(())
         };
-        let pending = session.submit(step).await;
+        // A new task goes ahead of the tenant's connections, which could otherwise make work faster than it is done.
+        let submitter = session.clone();
+        let submitted = session.share().spawn(async move { Some(submitter.submit(step).await) }).await;
+        let Ok(Ok(Some(pending))) = submitted else { return Err(stopped()) };
         let outcome = outcome.lock().take().filter(|_| !pending.is_failed());
         match outcome {
-            Some(Ok((left, true))) => (agenda, items) = (left, (2 * items).min(*STEP_ITEMS.end())),
+            Some(Ok((left, true))) => agenda = left,
             Some(Ok((left, false))) => {
                 shared.timeline.note(ticket, pending.timed().await?.1.as_millis());
                 return Ok(left);
             }
             Some(Err(Stop::Wait(Wait::InheritedTime))) => shared.timeline.inherit(session).await?,
-            _ => return pending.await.and(Err(Error::TryAgain("the keys' upkeep stopped".into()))),
+            _ => return pending.await.and(Err(stopped())),
         }
-        tokio::task::yield_now().await;
     }
+}
+
+fn stopped() -> Error {
+    Error::TryAgain("the keys' upkeep stopped".into())
 }

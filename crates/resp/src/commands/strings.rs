@@ -124,8 +124,8 @@ pub fn getset(call: &mut Call, words: &[Bytes]) -> Result<Reply> {
 }
 
 pub fn get(call: &mut Call, words: &[Bytes]) -> Result<Reply> {
-    call.keys.string_meta(&words[1])?;
-    call.value(&words[1])
+    let value = call.keys.string(&words[1])?;
+    call.room.take(Reply::String(value))
 }
 
 pub fn getex(call: &mut Call, words: &[Bytes]) -> Result<Reply> {

@@ -179,11 +179,16 @@ impl<'a, 'txn> Keyspace<'a, 'txn> {
 
     /// The type and expiry of a key, which is deleted first if it has expired. A missing key has a plain string's.
     pub fn meta(&mut self, key: &[u8]) -> Result<Meta> {
+        Ok(self.live_meta(key)?.unwrap_or(Meta::PLAIN))
+    }
+
+    /// `None` if the key had expired.
+    fn live_meta(&mut self, key: &[u8]) -> Result<Option<Meta>> {
         let meta = self.stored_meta(key)?;
         if self.is_alive(meta.expiry)? {
-            return Ok(meta);
+            return Ok(Some(meta));
         }
-        self.remove(key, meta).map(|_| Meta::PLAIN)
+        self.remove(key, meta).map(|_| None)
     }
 
     /// [`Keyspace::meta`], or `None` if the key is missing.
@@ -198,8 +203,16 @@ impl<'a, 'txn> Keyspace<'a, 'txn> {
     }
 
     pub fn string(&mut self, key: &[u8]) -> Result<Option<Bytes>> {
-        self.string_meta(key)?;
-        Ok(self.txn.get(Records, key)?)
+        if !self.has_meta()? {
+            return Ok(self.txn.get(Records, key)?);
+        }
+        // A key that is missing, as many of a cache's are, has no meta to look for.
+        let Some(value) = self.txn.blob(Records, key)? else { return Ok(None) };
+        match self.live_meta(key)? {
+            Some(meta) if meta.is_hash => Err(wrong_type().into()),
+            Some(_) => Ok(Some(self.txn.read(&value)?)),
+            None => Ok(None),
+        }
     }
 
     /// Changes the value of a key that has been found to be a string or missing, and keeps its expiry.
