@@ -71,6 +71,7 @@ struct Account {
     held: [AtomicUsize; 3],
     /// Charges that wait for room do so in turn.
     memory_queue: tokio::sync::Mutex<()>,
+    sheds_until: Mutex<Option<tokio::time::Instant>>,
     /// Processor time so far, on the scheduler's own clock.
     used_nanos: AtomicU64,
     /// Held by the one piece of long work that a tenant may run at a time.
@@ -126,6 +127,7 @@ impl Share {
             host: host.clone(),
             held: Default::default(),
             memory_queue: Default::default(),
+            sheds_until: Mutex::default(),
             used_nanos: AtomicU64::new(0),
             long_turn: Default::default(),
             connections: AtomicUsize::new(0),

@@ -11,12 +11,18 @@ use std::{
 };
 
 use bytes::Bytes;
-use tokio::{sync::Notify, time::timeout};
+use tokio::{
+    sync::Notify,
+    time::{Instant, timeout},
+};
 
 use crate::Share;
 
 /// How long a charge waits for room.
 const PATIENCE: Duration = Duration::from_secs(2);
+/// After a wait in vain, the tenant's charges do not wait for this long. The requests that have queued up behind it
+/// are then refused promptly, and not one for each wait.
+const SHEDDING: Duration = Duration::from_secs(1);
 
 /// A tenant has no room for a charge. Nothing was charged.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -135,7 +141,8 @@ impl Charge {
         }
         let account = self.share.0.clone();
         let pool = &account.host.pool;
-        if bytes > pool.ceiling(bytes, self.of) {
+        let is_shedding = account.sheds_until.lock().is_some_and(|until| Instant::now() < until);
+        if is_shedding || bytes > pool.ceiling(bytes, self.of) {
             return Err(Exhausted);
         }
         let wait = async {
@@ -150,7 +157,10 @@ impl Charge {
                 released.await;
             }
         };
-        Box::pin(timeout(PATIENCE, wait)).await.map_err(|_| Exhausted)
+        Box::pin(timeout(PATIENCE, wait)).await.map_err(|_| {
+            *account.sheds_until.lock() = Some(Instant::now() + SHEDDING);
+            Exhausted
+        })
     }
 
     /// Resizes whatever the share says. It is for memory that exists already and must be kept, such as the
@@ -257,6 +267,8 @@ mod tests {
         assert!(share.charge(200 * MIB).now_or_never().is_some_and(|charged| charged.is_err()));
         let all = take_all(&share).attach(Bytes::new());
         assert!(share.charge(MIB).await.is_err());
+        assert!(share.charge(MIB).now_or_never().is_some_and(|charged| charged.is_err()));
+        tokio::time::sleep(SHEDDING).await;
         let release = async {
             tokio::time::sleep(PATIENCE / 2).await;
             drop(all);
