@@ -93,7 +93,8 @@ def test_expired_keys_give_their_quota_back_unread(fleet: Fleet, tenant: Tenant)
     for number in range(5000):
         pipeline.set(f"key{number}", os.urandom(200), px=500 + number // 10)
     pipeline.hset("hash", mapping={str(number): number for number in range(5000)})
-    pipeline.pexpire("hash", 700).execute()
+    pipeline.pexpire("hash", 700)
+    pipeline.execute()
     counter_bytes = 8
     eventually(lambda: used_bytes(client) == before + counter_bytes)
     assert client.keys() == [b"kept"]
