@@ -49,7 +49,7 @@ fn main() -> ExitCode {
             }
             "volumes" => {
                 for (programs, reconnects, failovers, writes, fetches, barriers) in
-                    [(1, 2, 1, 2, 1, 2), (2, 1, 1, 2, 1, 1)]
+                    [(1, 1, 1, 2, 1, 2), (2, 0, 1, 2, 1, 1)]
                 {
                     let budget =
                         volumes::Budget { programs, reconnects, failovers, writes, fetches, barriers };

@@ -85,6 +85,18 @@ impl Program {
         self.programs.record.lock().lives[me].lost = Some((now(&self.programs), lost.0));
     }
 
+    /// Records `state` as told to the outside, once a barrier has passed.
+    fn speak(&self, volume: &Volume, me: usize, state: usize) {
+        let (barrier, programs, made) = (volume.barrier(), self.programs.clone(), now(&self.programs));
+        tokio::spawn(async move {
+            if barrier.await.is_ok() {
+                let told = &mut programs.record.lock().lives[me].told;
+                *told = (made, state).max(*told);
+                programs.log.lock().count("barriers passed", 1);
+            }
+        });
+    }
+
     /// Ends with `EIO` when the volume is lost, and with `EBADMSG` when it disagrees with the model.
     async fn work(&self, volume: &Volume, me: usize, rng: &mut SmallRng) -> Result<Infallible, Errno> {
         let mut files = read_all(volume).await?;
@@ -106,18 +118,14 @@ impl Program {
                 states.len() - 1
             };
             if rng.random_ratio(1, 3) {
-                let (barrier, programs, made) =
-                    (volume.barrier(), self.programs.clone(), now(&self.programs));
-                tokio::spawn(async move {
-                    if barrier.await.is_ok() {
-                        let told = &mut programs.record.lock().lives[me].told;
-                        *told = (made, state).max(*told);
-                        programs.log.lock().count("barriers passed", 1);
-                    }
-                });
+                self.speak(volume, me, state);
             }
             if rng.random() {
                 sleep(Duration::from_millis(rng.random_range(0..think))).await;
+                // An answer from the program's own memory.
+                if rng.random_ratio(1, 3) {
+                    self.speak(volume, me, state);
+                }
             }
         }
     }
