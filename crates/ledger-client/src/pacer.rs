@@ -40,7 +40,7 @@ impl Pacer {
         self.samples += 1;
         let standing = self.recent.into_iter().min().unwrap_or_default();
         let queue = standing.saturating_sub(self.base[0].min(self.base[1]));
-        self.gap = (self.gap * 7 + (queue * 2).min(MAX_GAP)) / 8;
+        self.gap = (self.gap * 7 + (queue * keelbox_machine::trial!("PACE", 2) as u32).min(MAX_GAP)) / 8;
     }
 
     pub fn gap(&self) -> Duration {

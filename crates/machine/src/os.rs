@@ -13,6 +13,7 @@ use std::{
 };
 
 use futures::{FutureExt, future::BoxFuture};
+use rustix::fs::{AtFlags, FileType, StatxFlags};
 use rustix::time::{Itimerspec, TimerfdClockId, TimerfdFlags, TimerfdTimerFlags, Timespec};
 use tokio::{
     io::{Interest, unix::AsyncFd},
@@ -28,6 +29,9 @@ const BACKLOG_CONNECTIONS: u32 = 4096;
 /// With this variable set, a node stops when its standard input closes. The parent holds the other end, so even a
 /// parent that is killed leaves nothing running.
 pub const LIFELINE: &str = "KEELBOX_STOP_WITH_STDIN";
+
+/// Once a file's times have been looked at, Linux stamps its next write afresh, and its next sync has an inode to write.
+const WITHOUT_TIMES: StatxFlags = StatxFlags::TYPE.union(StatxFlags::SIZE);
 
 /// The operating system's disk, network and clock.
 pub struct Os;
@@ -79,8 +83,9 @@ impl Disk for Os {
     }
 
     fn size(&self, path: &Path) -> io::Result<u64> {
-        let metadata = fs::metadata(path)?;
-        if metadata.is_file() { Ok(metadata.len()) } else { Err(io::Error::other("not a regular file")) }
+        let stat = rustix::fs::statx(rustix::fs::CWD, path, AtFlags::empty(), WITHOUT_TIMES)?;
+        let is_file = FileType::from_raw_mode(stat.stx_mode.into()).is_file();
+        if is_file { Ok(stat.stx_size) } else { Err(io::Error::other("not a regular file")) }
     }
 
     fn list(&self, dir: &Path) -> io::Result<Vec<String>> {
@@ -133,7 +138,7 @@ impl File for fs::File {
     }
 
     fn size(&self) -> io::Result<u64> {
-        Ok(self.metadata()?.len())
+        Ok(rustix::fs::statx(self, "", AtFlags::EMPTY_PATH, WITHOUT_TIMES)?.stx_size)
     }
 
     fn truncate(&self, size: u64) -> io::Result<()> {

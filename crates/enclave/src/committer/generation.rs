@@ -127,7 +127,9 @@ impl Generation {
                 }
             }
             Job::Persisted(Spans(number, turn, spans), outcome) => {
-                turn.into_iter().for_each(|turn| io.turns.end(turn));
+                turn.into_iter()
+                    .filter(|_| keelbox_machine::trial!("BY_DURABLE", 0) == 0)
+                    .for_each(|turn| io.turns.end(turn));
                 self.syncs.retain(|(under_way, _)| *under_way != number);
                 let outcome = outcome.and_then(|()| Ok(self.serving.shipper.persisted(spans)?));
                 // After a failed sync nobody knows what the disk holds, so the tenant boots again.

@@ -12,8 +12,10 @@ mod turns;
 
 use std::{
     collections::{BTreeMap, BTreeSet},
+    future::poll_fn,
     mem,
     sync::Arc,
+    task::Poll,
     time::Duration,
 };
 
@@ -77,6 +79,7 @@ impl Task {
         let (mut stall_check, mut is_waiting) = (std::pin::pin!(sleep_until(Instant::now())), false);
         loop {
             let Io { persister, ledger, jobs, .. } = &mut self.io;
+            let mut has_waited = false;
             tokio::select! {
                 biased;
                 () = &mut stall_check, if is_waiting => is_waiting = self.end_stalled(),
@@ -88,6 +91,12 @@ impl Task {
                 () = ledger.recv(&mut outcomes) => {}
                 () = persister.next(&mut persisted) => {}
                 () = signals.raised() => {}
+                // Reached only when nothing else is ready, and never ready itself.
+                () = poll_fn(|_| (has_waited = true, Poll::Pending).1) => {}
+            }
+            // The tasks that write the last turn's messages are next on this thread.
+            if !has_waited {
+                tokio::task::yield_now().await;
             }
             // Whatever else is ready shares the turn.
             self.io.ledger.recv(&mut outcomes).now_or_never();
@@ -106,7 +115,6 @@ impl Task {
                 stall_check.as_mut().reset(Instant::now() + STALL_CHECK);
             }
             self.turn();
-            tokio::task::consume_budget().await;
         }
     }
 

@@ -5,7 +5,7 @@
 //! turns and not more of them.
 
 /// With two, the mirrors' next sync is queued by the time that their last has ended.
-const TURNS_AT_ONCE: u64 = 2;
+const TURNS_AT_ONCE: u64 = 4;
 
 /// Numbers the turns that sealed something.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]

@@ -268,7 +268,7 @@ impl Peer {
                 }
                 let is_busy = !batch.is_empty();
                 if is_busy {
-                    wait.as_mut().reset(now + LONGEST_WAIT);
+                    wait.as_mut().reset(now + LONGEST_WAIT * keelbox_machine::trial!("LAZY", 1) as u32);
                 }
                 batch.drain(..).try_for_each(|order| sender.feed(&order))?;
                 sender.flush().await?;
