@@ -218,7 +218,6 @@ impl Exchange {
                 .pacer
                 .gap()
                 .max(least)
-                .max(self.outbox.window_gap(self.last_batch))
                 .max(std::time::Duration::from_micros(keelbox_machine::trial!("GAP", 0)));
         (self.outbox.has_sent() && self.outbox.can_send() && now < due).then_some(due)
     }

@@ -4,7 +4,7 @@
 //! changes, the calls that were under way go back to the front of the queue, so the ledger always meets a chain's
 //! records in their order.
 
-use std::{collections::VecDeque, time::Duration};
+use std::collections::VecDeque;
 
 use tokio::{
     sync::{mpsc, oneshot},
@@ -70,12 +70,6 @@ impl Outbox {
     /// Whether something is queued, and the leader would read it at once.
     pub fn can_send(&self) -> bool {
         !self.queued.is_empty() && self.sent.len() < MAX_BATCHES && self.sent_ops < MAX_SENT_OPS
-    }
-
-    /// The gap between batches that keeps the window from filling. A full one would stall until a round trip is over.
-    pub fn window_gap(&self, now: Instant) -> Duration {
-        let oldest = self.sent.front().filter(|_| self.sent.len() >= MAX_BATCHES / 2);
-        oldest.map_or(Duration::ZERO, |oldest| (now - oldest.at) / (MAX_BATCHES + 1 - self.sent.len()) as u32)
     }
 
     pub fn next_batch(&mut self, id: u64, at: Instant) -> Vec<Op> {

@@ -324,8 +324,8 @@ impl Peer {
     fn shipment(&self, ticket: Ticket, synced_bytes: u64) -> Option<Arc<Shipment>> {
         let mut state = self.state.lock();
         let connection = state.connection.as_mut()?;
-        if synced_bytes > 0 {
-            connection.rhythm.hear();
+        if synced_bytes > 0 && connection.rhythm.hear() {
+            self.queued.notify_one();
         }
         let attachment = connection.tickets.get_mut(&ticket)?;
         let synced_bytes = synced_bytes.min(attachment.unsynced_bytes);

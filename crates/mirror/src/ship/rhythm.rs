@@ -18,6 +18,7 @@ pub(super) struct Rhythm {
     /// The link has written within the longest wait, and will look at its queue again when that is over.
     is_busy: bool,
     has_waiting_commits: bool,
+    unanswered: u64,
     /// Since when commits have been under way with no word of any.
     owed_since: Option<Instant>,
 }
@@ -38,7 +39,7 @@ impl Rhythm {
     /// Notes a queued commit, and says whether the link must be woken for it.
     pub fn queue(&mut self, is_urgent: bool) -> bool {
         self.has_waiting_commits = true;
-        is_urgent || !self.is_busy
+        (is_urgent && self.unanswered < keelbox_machine::trial!("WINDOW", 1000)) || !self.is_busy
     }
 
     /// The link has taken all that was queued, which may be nothing.
@@ -46,12 +47,15 @@ impl Rhythm {
         self.is_busy = is_anything;
         if std::mem::take(&mut self.has_waiting_commits) {
             self.owed_since.get_or_insert(now);
+            self.unanswered += 1;
         }
     }
 
     /// The mirror has synced something.
-    pub fn hear(&mut self) {
+    pub fn hear(&mut self) -> bool {
         self.owed_since = None;
+        let was_full = std::mem::take(&mut self.unanswered) >= keelbox_machine::trial!("WINDOW", 1000);
+        was_full && self.has_waiting_commits
     }
 }
 
