@@ -75,8 +75,7 @@ impl Pipeline {
     }
 
     pub fn may_seal(&self) -> bool {
-        let max: usize = *TRIAL;
-        self.commits.len() < max
+        self.commits.len() < MAX_UNDURABLE_COMMITS
     }
 
     /// A commit was sealed `now`, whose first write was applied at `applied`.
@@ -159,7 +158,3 @@ impl Pipeline {
         self.anchors.front().map(|it| it.anchored.applied).or(self.commits.front().map(|it| it.applied))
     }
 }
-
-static TRIAL: std::sync::LazyLock<usize> = std::sync::LazyLock::new(|| {
-    std::env::var("KEELBOX_TRIAL_UNDURABLE").map_or(MAX_UNDURABLE_COMMITS, |it| it.parse().unwrap())
-});

@@ -40,7 +40,10 @@ impl Pacer {
         self.samples += 1;
         let standing = self.recent.into_iter().min().unwrap_or_default();
         let queue = standing.saturating_sub(self.base[0].min(self.base[1]));
-        self.gap = (self.gap * 7 + (queue * keelbox_machine::trial!("PACE", 2) as u32).min(MAX_GAP)) / 8;
+        let weight = keelbox_machine::trial!("SMOOTH", 8) as u32;
+        self.gap = (self.gap * (weight - 1)
+            + (queue * keelbox_machine::trial!("PACE", 2) as u32).min(MAX_GAP))
+            / weight;
     }
 
     pub fn gap(&self) -> Duration {

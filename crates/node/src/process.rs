@@ -45,10 +45,6 @@ pub fn cores() -> usize {
 }
 
 pub fn block_on<T>(threads: usize, task: impl Future<Output = Result<T>>) -> Result<T> {
-    let threads = match keelbox_machine::trial!("THREADS", 0) as usize {
-        trial @ 1.. if std::env::args().any(|it| it == "enclave") => trial,
-        _ => threads,
-    };
     let runtime = tokio::runtime::Builder::new_multi_thread()
         .worker_threads(threads)
         .max_blocking_threads((threads * BLOCKING_THREADS_PER_WORKER).min(MAX_BLOCKING_THREADS))

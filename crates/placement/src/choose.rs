@@ -35,9 +35,7 @@ pub(crate) fn peers(owner: &Owner, hosts: &[&Owner], copies: usize) -> Vec<Owner
 /// `owner`'s `peers`, in the order in which this tenant prefers them: a host on each other machine, and then the rest.
 pub(crate) fn preferred(owner: &Owner, tenant: &TenantName, peers: &[Owner]) -> Vec<HostName> {
     let mut peers = Vec::from_iter(peers);
-    if keelbox_machine::trial!("PAIR", 0) == 0 {
-        peers.sort_by_cached_key(|peer| Digest::of(format!("{tenant}/{}", peer.host).as_bytes()));
-    }
+    peers.sort_by_cached_key(|peer| Digest::of(format!("{tenant}/{}", peer.host).as_bytes()));
     let mut used = std::collections::BTreeSet::from([machine(owner)]);
     let (mut apart, mut together): (Vec<_>, Vec<_>) =
         peers.into_iter().partition(|peer| used.insert(machine(peer)));

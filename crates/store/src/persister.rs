@@ -37,11 +37,6 @@ impl<T: Send + 'static> Persister<T> {
         }
     }
 
-    /// Whether a commit would go into the log.
-    pub fn logs(&self, buffered: &Buffered) -> bool {
-        self.log.takes(buffered)
-    }
-
     /// Adds a commit to this turn's. `sealed_key` is the tenant's, from its descriptor.
     pub fn push(&mut self, buffered: Buffered, sealed_key: &Bytes, tag: T) {
         if !self.log.takes(&buffered) {

@@ -13,7 +13,6 @@ use keelbox_shares::contain;
 use keelbox_store::Persister;
 use tokio::{sync::oneshot, time::Instant};
 
-use super::turns::{Turn, Turns};
 use crate::{
     Error,
     env::{Env, ledger_out_of_reach},
@@ -24,8 +23,8 @@ use crate::{
 /// A larger commit is sealed on another thread, so that the other tenants' commits do not wait for it.
 const INLINE_SEAL_BYTES: u64 = 64 << 10;
 
-/// The bytes that one job makes durable on this host, with the job's number in its generation and the turn that it ends.
-pub(super) struct Spans(u64, Option<Turn>, Vec<(SegmentId, Range<u64>)>);
+/// The bytes that one job makes durable on this host, and the job's number in its generation.
+pub(super) struct Spans(u64, Vec<(SegmentId, Range<u64>)>);
 
 /// What has ended away from the committer's task.
 pub(super) enum Job {
@@ -38,23 +37,13 @@ pub(super) struct Io {
     pub env: Arc<Env>,
     pub persister: Persister<(SignalId, Spans)>,
     pub ledger: Pipe<SignalId>,
-    pub turns: Turns,
-    /// This turn has a commit for the log.
-    pub has_logged: bool,
     pub jobs: FuturesUnordered<BoxFuture<'static, (SignalId, Job)>>,
 }
 
 impl Io {
     pub fn new(env: Arc<Env>) -> Self {
         let (persister, ledger) = (Persister::new(env.log.clone()), env.ledger.pipe());
-        Self {
-            env,
-            persister,
-            ledger,
-            turns: Turns::default(),
-            has_logged: false,
-            jobs: FuturesUnordered::new(),
-        }
+        Self { env, persister, ledger, jobs: FuturesUnordered::new() }
     }
 }
 
@@ -67,8 +56,6 @@ pub(super) struct Generation {
     /// This host's syncs that are under way, oldest first, each with its number and when it began.
     syncs: VecDeque<(u64, Instant)>,
     syncs_begun: u64,
-    /// The commits that are not yet durable, each with its turn.
-    turns: VecDeque<(u64, Turn)>,
     done: oneshot::Sender<Result<(), Error>>,
 }
 
@@ -77,17 +64,7 @@ impl Generation {
         let fence = serving.head.lock().clone();
         let (name, sealed_key) = (fence.descriptor().name.clone(), fence.descriptor().sealed_key.clone());
         let (pipeline, syncs) = (Pipeline::new(fence, key), VecDeque::new());
-        Self {
-            serving,
-            name,
-            sealed_key,
-            pipeline,
-            is_sealing: false,
-            syncs,
-            syncs_begun: 0,
-            turns: VecDeque::new(),
-            done,
-        }
+        Self { serving, name, sealed_key, pipeline, is_sealing: false, syncs, syncs_begun: 0, done }
     }
 
     pub fn id(&self) -> SignalId {
@@ -126,10 +103,7 @@ impl Generation {
                     Err(panicked) => self.serving.fail(panicked),
                 }
             }
-            Job::Persisted(Spans(number, turn, spans), outcome) => {
-                turn.into_iter()
-                    .filter(|_| keelbox_machine::trial!("BY_DURABLE", 0) == 0)
-                    .for_each(|turn| io.turns.end(turn));
+            Job::Persisted(Spans(number, spans), outcome) => {
                 self.syncs.retain(|(under_way, _)| *under_way != number);
                 let outcome = outcome.and_then(|()| Ok(self.serving.shipper.persisted(spans)?));
                 // After a failed sync nobody knows what the disk holds, so the tenant boots again.
@@ -153,16 +127,13 @@ impl Generation {
         let bulk = sealed.bulk.iter().map(|extent| (extent.segment, 0..extent.len));
         if sealed.has_staged_values() {
             let (spans, serving, sealed) =
-                (self.begin_sync(bulk.collect(), None, now), serving.clone(), sealed.clone());
+                (self.begin_sync(bulk.collect(), now), serving.clone(), sealed.clone());
             self.spawn(io, move || Job::Persisted(spans, serving.region.sync_bulk(&sealed)));
         } else {
             spans.extend(bulk);
         }
-        let turn = io.persister.logs(&sealed.buffered).then(|| io.turns.next());
-        self.turns.extend(turn.map(|turn| (sealed.version.number, turn)));
-        let tag = (self.id(), self.begin_sync(spans, turn, now));
+        let tag = (self.id(), self.begin_sync(spans, now));
         io.persister.push(sealed.buffered, &self.sealed_key, tag);
-        io.has_logged |= turn.is_some();
         if planted::is_on(Bug::DeleteBeforePublication) {
             drop(serving.folder.remove(&serving.region.published(u64::MAX)));
         }
@@ -173,9 +144,6 @@ impl Generation {
         let Serving { signal, shipper, replies, group, tenant, generation, .. } = &*self.serving;
         signal.lower();
         let (durable, now) = (shipper.durable(), Instant::now().into_std());
-        while let Some((_, turn)) = self.turns.pop_front_if(|(number, _)| *number <= durable.number()) {
-            io.turns.end(turn);
-        }
         let (anchor, check) =
             replies.with(|gate| (self.pipeline.anchor(gate, durable, now), self.pipeline.check(gate, now)));
         if let Some(anchor) = anchor {
@@ -241,10 +209,6 @@ impl Generation {
         serving.env.metrics.waited([applied, sealed, sent, Instant::now().into_std()]);
     }
 
-    pub fn is_live(&self) -> bool {
-        self.serving.replies.with(|gate| gate.is_live())
-    }
-
     pub fn is_waiting(&self) -> bool {
         self.pipeline.oldest().is_some() || !self.syncs.is_empty()
     }
@@ -274,7 +238,6 @@ impl Generation {
         if self.pipeline.oldest().is_some() {
             io.ledger.cancel(*tenant, *generation);
         }
-        self.turns.iter().for_each(|&(_, turn)| io.turns.end(turn));
         let failure = replies.cause();
         replies.close(Error::try_again("the generation has ended"));
         replies.advance(Gate::abandon);
@@ -282,10 +245,10 @@ impl Generation {
         let _ = self.done.send(failure.map_or(Ok(()), Err));
     }
 
-    fn begin_sync(&mut self, spans: Vec<(SegmentId, Range<u64>)>, turn: Option<Turn>, now: Instant) -> Spans {
+    fn begin_sync(&mut self, spans: Vec<(SegmentId, Range<u64>)>, now: Instant) -> Spans {
         self.syncs_begun += 1;
         self.syncs.push_back((self.syncs_begun, now));
-        Spans(self.syncs_begun, turn, spans)
+        Spans(self.syncs_begun, spans)
     }
 
     fn spawn(&self, io: &mut Io, job: impl FnOnce() -> Job + Send + 'static) {

@@ -8,16 +8,8 @@
 //! It decides nothing by itself. The rules are the machines of `keelbox_commit`, and this is their I/O.
 
 mod generation;
-mod turns;
 
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    future::poll_fn,
-    mem,
-    sync::Arc,
-    task::Poll,
-    time::Duration,
-};
+use std::{collections::BTreeMap, future::poll_fn, sync::Arc, task::Poll, time::Duration};
 
 use futures::{FutureExt, StreamExt};
 use keelbox_chain::SigningKey;
@@ -42,15 +34,7 @@ pub(crate) struct Committer {
 impl Committer {
     pub fn start(env: Arc<Env>) -> Self {
         let (begun, arrivals) = mpsc::unbounded_channel();
-        tokio::spawn(
-            Task {
-                io: Io::new(env),
-                generations: BTreeMap::new(),
-                due: Vec::new(),
-                unsealed: BTreeSet::new(),
-            }
-            .run(arrivals),
-        );
+        tokio::spawn(Task { io: Io::new(env), generations: BTreeMap::new(), due: Vec::new() }.run(arrivals));
         Self { begun }
     }
 
@@ -68,8 +52,6 @@ struct Task {
     generations: BTreeMap<SignalId, Generation>,
     /// The generations to look at in this turn.
     due: Vec<SignalId>,
-    /// Those that may have something to seal, once a turn may begin.
-    unsealed: BTreeSet<SignalId>,
 }
 
 impl Task {
@@ -134,12 +116,6 @@ impl Task {
             self.generations.get_mut(id).into_iter().for_each(|it| it.send_to_ledger(&mut self.io));
         }
         self.io.ledger.flush();
-        if self.io.turns.may_begin() {
-            self.due.extend(mem::take(&mut self.unsealed));
-        } else {
-            let is_live = |id: &mut SignalId| self.generations.get(id).is_some_and(Generation::is_live);
-            self.unsealed.extend(self.due.extract_if(.., is_live));
-        }
         for id in self.due.drain(..) {
             let Some(generation) = self.generations.get_mut(&id) else { continue };
             if generation.seal_or_finish(&mut self.io) {
@@ -147,9 +123,6 @@ impl Task {
             }
         }
         self.io.persister.submit();
-        if mem::take(&mut self.io.has_logged) {
-            self.io.turns.begin();
-        }
     }
 
     /// Gives up the generations that have waited too long, and says whether any other is still waiting.
@@ -157,8 +130,6 @@ impl Task {
         let now = Instant::now();
         let stalled: Vec<_> = self.generations.extract_if(.., |_, it| it.fail_if_stalled(now)).collect();
         stalled.into_iter().for_each(|(_, generation)| generation.end(&mut self.io));
-        // The turns under way may all be of tenants whose mirrors are away, while this host's log hangs.
-        self.io.turns.end(self.io.turns.next());
-        self.generations.values().any(Generation::is_waiting) || !self.unsealed.is_empty()
+        self.generations.values().any(Generation::is_waiting)
     }
 }

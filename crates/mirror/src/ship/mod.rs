@@ -3,8 +3,8 @@
 mod bulk;
 mod own;
 mod peer;
-mod rhythm;
 mod shipment;
+mod window;
 
 use std::{
     collections::BTreeMap,

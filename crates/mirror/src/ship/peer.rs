@@ -1,8 +1,6 @@
 //! The live link to one mirror host, which all the tenants that it mirrors for this host share.
 //!
-//! Whatever is queued while one write is under way goes out in the next, so a busy link makes one system
-//! call for many commits and an idle one sends at once. A commit that no write waits for keeps to the link's
-//! [`Rhythm`].
+//! Whatever is queued while one message is under way goes out in the next, as the link's [`Window`] says.
 
 use std::{
     collections::BTreeMap,
@@ -24,11 +22,7 @@ use tokio::{
 };
 use tokio_util::sync::CancellationToken;
 
-use super::{
-    Shipping,
-    rhythm::{LONGEST_WAIT, Reluctance, Rhythm},
-    shipment::Shipment,
-};
+use super::{Shipping, shipment::Shipment, window::Window};
 use crate::{
     directory::BulkClient,
     protocol::{Notice, Order, Ticket},
@@ -68,11 +62,23 @@ struct State {
 struct Connection {
     bulk: BulkClient,
     outbox: Vec<Order>,
-    rhythm: Rhythm,
+    window: Window,
     tickets: BTreeMap<Ticket, Attachment>,
     unsynced_bytes: u64,
     /// What the mirror last said of its disk.
     disk: Option<keelbox_store::Room>,
+}
+
+impl Connection {
+    /// Takes the orders that are to be sent now, or says until when they wait.
+    fn take(&mut self, batch: &mut Vec<Order>) -> Option<Instant> {
+        let now = Instant::now();
+        self.window.closed_until(now).or_else(|| {
+            self.window.send(now);
+            std::mem::swap(&mut self.outbox, batch);
+            None
+        })
+    }
 }
 
 struct Attachment {
@@ -182,13 +188,8 @@ impl Peer {
         })
     }
 
-    /// `None` while the link is down.
-    pub fn reluctance(&self, now: Instant) -> Option<Reluctance> {
-        Some(self.state.lock().connection.as_ref()?.rhythm.reluctance(now))
-    }
-
     /// Queues a commit's chunks, unless the mirror is too far behind.
-    pub fn put(&self, ticket: Ticket, chunks: &[Chunk], bytes: u64, is_urgent: bool) -> bool {
+    pub fn put(&self, ticket: Ticket, chunks: &[Chunk], bytes: u64) -> bool {
         let must_wake = self.state.lock().connection.as_mut().and_then(|connection| {
             let unsynced = &mut connection.tickets.get_mut(&ticket)?.unsynced_bytes;
             let crowded =
@@ -199,7 +200,7 @@ impl Peer {
             *unsynced += bytes;
             connection.unsynced_bytes += bytes;
             connection.outbox.extend(chunks.iter().map(|chunk| Order::Put(ticket, chunk.clone())));
-            Some(connection.rhythm.queue(is_urgent))
+            Some(connection.window.queue())
         });
         if must_wake == Some(true) {
             self.queued.notify_one();
@@ -233,9 +234,9 @@ impl Peer {
         loop {
             match shipping.host.directory.connect(&self.name).await {
                 Ok((link, bulk)) => {
-                    let (outbox, rhythm, tickets) = Default::default();
+                    let (outbox, window, tickets) = Default::default();
                     self.state.lock().connection =
-                        Some(Connection { bulk, outbox, rhythm, tickets, unsynced_bytes: 0, disk: None });
+                        Some(Connection { bulk, outbox, window, tickets, unsynced_bytes: 0, disk: None });
                     shipping.open().iter().for_each(Shipment::tend);
                     let Err(error) = self.converse(link).await;
                     tracing::warn!(mirror = %self.name, %error, "the link to a mirror broke");
@@ -261,21 +262,14 @@ impl Peer {
         let send = async {
             let (mut batch, mut wait) = (Vec::new(), std::pin::pin!(sleep_until(Instant::now())));
             loop {
-                let now = Instant::now();
-                if let Some(connection) = &mut self.state.lock().connection {
-                    std::mem::swap(&mut connection.outbox, &mut batch);
-                    connection.rhythm.take(!batch.is_empty(), now);
-                }
-                let is_busy = !batch.is_empty();
-                if is_busy {
-                    wait.as_mut().reset(now + LONGEST_WAIT * keelbox_machine::trial!("LAZY", 1) as u32);
-                }
+                let closed_until = self.state.lock().connection.as_mut().and_then(|it| it.take(&mut batch));
                 batch.drain(..).try_for_each(|order| sender.feed(&order))?;
                 sender.flush().await?;
+                closed_until.inspect(|&until| wait.as_mut().reset(until));
                 tokio::select! {
                     biased;
                     () = self.queued.notified() => {}
-                    () = &mut wait, if is_busy => {}
+                    () = &mut wait, if closed_until.is_some() => {}
                 }
             }
         };
@@ -324,7 +318,7 @@ impl Peer {
     fn shipment(&self, ticket: Ticket, synced_bytes: u64) -> Option<Arc<Shipment>> {
         let mut state = self.state.lock();
         let connection = state.connection.as_mut()?;
-        if synced_bytes > 0 && connection.rhythm.hear() {
+        if synced_bytes > 0 && connection.window.hear() {
             self.queued.notify_one();
         }
         let attachment = connection.tickets.get_mut(&ticket)?;

@@ -171,30 +171,14 @@ impl Shipment {
         let bytes = chunks.iter().map(|chunk| chunk.bytes.len() as u64).sum();
         let state = &mut *self.state.lock();
         state.tally.commit(number, needs, dropped);
-        let chosen = self.likeliest_first(state);
         for (index, attachment) in attachments(&mut state.mirrors) {
-            let is_urgent = chosen.is_none_or(|chosen| chosen == index);
-            if self.peers[index].put(attachment.ticket, chunks, bytes, is_urgent) {
+            if self.peers[index].put(attachment.ticket, chunks, bytes) {
                 chunks.iter().map(span).for_each(|(segment, range)| state.tally.sent(index, segment, range));
                 self.host.metrics.shipped_bytes.inc_by(bytes);
             }
         }
         self.fill_gaps(state);
         self.publish(state, false);
-    }
-
-    /// The mirror that a commit should wait for, if any is keeping up.
-    fn likeliest_first(&self, state: &State) -> Option<usize> {
-        static BOTH: std::sync::LazyLock<bool> =
-            std::sync::LazyLock::new(|| std::env::var("KEELBOX_TRIAL_HEDGE").is_err());
-        if *BOTH || self.host.log.lag() > Duration::from_millis(2) {
-            return None;
-        }
-        let (now, mirrors) = (Instant::now(), state.mirrors.iter().enumerate());
-        let fit =
-            mirrors.filter(|(_, it)| it.attachment.as_ref().is_some_and(|it| it.current && !it.catching_up));
-        let reluctances = fit.filter_map(|(index, _)| Some((self.peers[index].reluctance(now)?, index)));
-        reluctances.min().map(|(_, index)| index)
     }
 
     pub fn release(&self, segments: &[SegmentId]) {

@@ -79,7 +79,7 @@ impl Unsynced {
             self.file.sync()?;
             // A clone on this disk renames a file before it replays it, and so has seen this record if the name
             // stands.
-            Ok(keelbox_machine::trial!("NOSTAT", 0) == 1 || machine.disk.size(&self.path)? >= self.end)
+            Ok(machine.disk.size(&self.path)? >= self.end)
         };
         let synced: io::Result<bool> = append.sync(sync).await;
         let is_broken = self.broken.fetch_or(!matches!(synced, Ok(true)), SeqCst);
@@ -134,8 +134,7 @@ impl LogFile {
         // Opened each time, so that syncs that overlap each hear of a failure.
         let written = machine.disk.open(&self.path, Open::Existing).and_then(|file| {
             file.write_at(&bytes, self.used_bytes)?;
-            let can_be_found =
-                keelbox_machine::trial!("NOSTAT", 0) == 1 || epoch_of(&*file)? == Some(self.epoch);
+            let can_be_found = epoch_of(&*file)? == Some(self.epoch);
             if can_be_found { Ok(file) } else { Err(io::Error::other("its file's header has changed")) }
         });
         let file = written.inspect_err(|_| self.broken.store(true, SeqCst))?;

@@ -32,11 +32,7 @@ impl Log {
         loop {
             let shared = log.clone();
             spare = machine.blocking(move || shared.give_back(spare)).await;
-            let _ = timeout_at(
-                rotated + INTERVAL * keelbox_machine::trial!("SLOW", 1) as u32,
-                log.hurry.notified(),
-            )
-            .await;
+            let _ = timeout_at(rotated + INTERVAL, log.hurry.notified()).await;
             let (shared, next) = (log.clone(), spare.take());
             machine.blocking(move || shared.rotate(next)).await;
             rotated = Instant::now();
@@ -92,9 +88,7 @@ impl Shared {
         let count = owing.len() as f64;
         let progress = move || {
             let by_bytes = self.used_bytes.load(Relaxed) as f64 / self.file_bytes().max(1) as f64;
-            by_bytes
-                .max(began.elapsed().div_duration_f64(INTERVAL * keelbox_machine::trial!("SLOW", 1) as u32))
-                / SWEEP_SHARE
+            by_bytes.max(began.elapsed().div_duration_f64(INTERVAL)) / SWEEP_SHARE
         };
         let sync = |(place, (folder, mark)): (usize, (Folder, Mark))| async move {
             while is_paced && progress() < place as f64 / count {
