@@ -1,5 +1,7 @@
 # Failover and placement with no master
 
+The rules for who is alive, and their waits, have since been replaced: see `failover.md`.
+
 ## Who decides
 
 A dead host's tenants must be back in 3 s, and an election, a restart or a partition must move nothing. A mirror acts

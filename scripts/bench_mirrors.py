@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Measures what mirrors cost, and how soon tenants are back after a host or a disk is lost.
+"""Measures what mirrors cost, and what a rewound disk and a move cost a tenant.
 
 Each case starts a fleet of 3 hosts with the ledger 30 ms away, loads it with `keelbox bench` at 1,200
 writes a second a host, and injects one fault. An outage is the longest that a tenant went without an
@@ -50,9 +50,6 @@ class Fleet:
         command = [self.keelbox, "--config", self.cluster["admin_config"], *words]
         return subprocess.run(command, check=True, stdout=subprocess.PIPE, text=True).stdout
 
-    def tenants(self) -> list[dict[str, Any]]:
-        return list(json.loads(self.admin("status", "--json"))["tenants"])
-
     def load(self, seconds: int, *flags: str) -> subprocess.Popen[bytes]:
         command = [self.keelbox, "bench", "--cluster", str(self.folder / "cluster.json"), "--json"]
         command += ["--duration", f"{seconds}s", *flags]
@@ -74,12 +71,6 @@ class Fleet:
         other_disk.rename(self.disk)
         with (self.folder / "restarted.log").open("w") as log:
             self.started.append(subprocess.Popen(self.victim["argv"], stdout=log, stderr=log))
-
-    def wait_until_whole(self) -> None:
-        while any(tenant["state"] != "serving" or tenant["copies"] < 3 for tenant in self.tenants()):
-            if self.started[-1].poll() is not None:
-                sys.exit(f"the restarted host exited: {(self.folder / 'restarted.log').read_text()}")
-            time.sleep(0.2)
 
 
 @contextmanager
@@ -126,18 +117,6 @@ def copies(options: argparse.Namespace) -> str:
     return "; ".join(figures)
 
 
-def signalled(options: argparse.Namespace, number: signal.Signals) -> str:
-    with running(options) as fleet:
-        load = fleet.load(12)
-        time.sleep(FAULT_AFTER_SECONDS)
-        os.kill(fleet.victim["pid"], number)
-        try:
-            return outage(load)
-        finally:
-            if number == signal.SIGSTOP:
-                os.kill(fleet.victim["pid"], signal.SIGKILL)
-
-
 def rewind(options: argparse.Namespace) -> str:
     with running(options) as fleet:
         keys = fleet.preload("100MB")
@@ -148,21 +127,6 @@ def rewind(options: argparse.Namespace) -> str:
         time.sleep(60)
         fleet.restart_on(earlier)
         return outage(load)
-
-
-def empty(options: argparse.Namespace) -> str:
-    with running(options) as fleet:
-        load = fleet.load(15, *fleet.preload(options.size))
-        time.sleep(FAULT_AFTER_SECONDS)
-        (fleet.folder / "blank").mkdir()
-        fleet.restart_on(fleet.folder / "blank")
-        began = time.monotonic()
-        time.sleep(0.5)
-        fleet.wait_until_whole()
-        seconds = time.monotonic() - began
-        size = subprocess.run(["du", "-sb", fleet.disk], capture_output=True, check=False).stdout
-        megabytes = int(size.split()[0]) / 1e6
-        return f"{outage(load)}; {megabytes:.0f} MB refilled at {megabytes / seconds:.0f} MB/s"
 
 
 def move(options: argparse.Namespace) -> str:
@@ -184,10 +148,7 @@ def move(options: argparse.Namespace) -> str:
 
 CASES: dict[str, Callable[[argparse.Namespace], str]] = {
     "copies": copies,
-    "kill": lambda options: signalled(options, signal.SIGKILL),
-    "hang": lambda options: signalled(options, signal.SIGSTOP),
     "rewind": rewind,
-    "empty": empty,
     "move": move,
 }
 
@@ -197,7 +158,6 @@ def main() -> None:
     parser.add_argument("cases", nargs="*", metavar="CASE", help=f"of {', '.join(CASES)} (default: all)")
     parser.add_argument("--keelbox", default="target/release/keelbox", help="the program to measure")
     parser.add_argument("--dir", help="where to keep the fleets' data")
-    parser.add_argument("--size", default="1GB", help="the data on the disk that is emptied")
     options = parser.parse_args()
     if unknown := set(options.cases) - set(CASES):
         parser.error(f"no such case: {', '.join(sorted(unknown))}")
