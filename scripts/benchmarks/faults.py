@@ -128,8 +128,8 @@ CASES = {
     "rolling-restart": Case(restart_in_turn, seconds=20, victims=0),
     "packet-loss": Case(lambda fleet: None, seconds=10, prepare=lose_packets, victims=0),
     "fleet-loses-power": Case(
-        for_seconds(1, lambda it: it.cut_power(*it.nodes), lambda it: it.power_on(*it.nodes[1:])),
-        seconds=12,
+        for_seconds(1, lambda it: it.cut_power(*it.nodes), lambda it: it.power_on(*it.nodes)),
+        seconds=7,
         victims=0,
         replicas=5,
     ),
