@@ -71,6 +71,12 @@ def test_oversized_requests_fail_and_the_connection_carries_on(fleet: Fleet, ten
     assert client.pipeline(("DBSIZE",), ("STRLEN", "full")) == [b":1\r\n", b":%d\r\n" % MIB]
 
 
+def test_the_largest_request_and_reply_fit_in_a_tenants_share(fleet: Fleet, tenant: Tenant) -> None:
+    client, values = fleet.redis(tenant, retry=None), {str(number): os.urandom(MIB) for number in range(63)}
+    assert client.mset(values)
+    assert client.mget(list(values)) == list(values.values())
+
+
 def test_a_request_sent_while_replies_are_blocked_is_answered(fleet: Fleet, tenant: Tenant) -> None:
     client = Raw.logged_in(fleet, tenant)
     assert client.call("SET", "big", os.urandom(MIB)) == OK

@@ -89,9 +89,10 @@ def test_expired_keys_give_their_quota_back_unread(fleet: Fleet, tenant: Tenant)
     client = fleet.redis(tenant)
     client.set("kept", "value")
     before = used_bytes(client)
-    pipeline = client.pipeline(transaction=False)
+    pipeline, together = client.pipeline(transaction=False), int(time.time() + 3) * 1000
     for number in range(5000):
         pipeline.set(f"key{number}", os.urandom(200), px=500 + number // 10)
+        pipeline.set(f"together{number}", 1, pxat=together)
     pipeline.hset("hash", mapping={str(number): number for number in range(5000)})
     pipeline.pexpire("hash", 700)
     pipeline.execute()

@@ -50,8 +50,8 @@ struct Job {
     shared: Arc<Shared>,
     share: Share,
     server_began: Instant,
-    /// Of the body's last run. It says how far that got, and nothing of what it found.
-    progress: Mutex<Option<Progress>>,
+    /// The ticket of the step under way, and how far its body's last run got. That says nothing of what it found.
+    progress: Mutex<(u64, Option<Progress>)>,
 }
 
 enum Progress {
@@ -122,12 +122,12 @@ impl Batch {
             dialect: channel.dialect,
             free_bytes: keelbox_enclave::FREE_BYTES.saturating_sub(channel.backlog_bytes()),
         };
+        *self.job.progress.lock() = (ticket, None);
         let (job, arrived) = (self.job.clone(), channel.arrived.clone());
         let parts = || prefetch::parts(commands(), timeline.has_had_meta());
         let submission = session.submit_many(move |txn| job.run(txn, &step), arrived.as_ref(), parts);
         let pending = channel.sending_during(submission).await;
-        // After a failure, a read of the disk that timed out may still be running the body.
-        let progress = self.job.progress.lock().take().filter(|_| !pending.is_failed());
+        let progress = self.job.progress.lock().1.take().filter(|_| !pending.is_failed());
         match progress {
             Some(Progress::Ran { commands, reply_bytes, agenda, charge: replies_charge }) => {
                 if !agenda.is_empty() {
@@ -202,6 +202,8 @@ impl Batch {
 impl Job {
     /// The transaction's body.
     fn run(&self, txn: &mut Txn, step: &Step) -> Result<Answers, TxnError> {
+        // An earlier run's replies are gone, and their charge must go too.
+        self.report(step, None);
         loop {
             let mut call = Call {
                 keys: Keyspace::new(txn, &self.shared.timeline, step.moment),
@@ -233,8 +235,16 @@ impl Job {
                     Progress::Waits { at: commands, wait }
                 }
             };
-            *self.progress.lock() = Some(progress);
+            self.report(step, Some(progress));
             return Ok(answers);
+        }
+    }
+
+    /// A read of the disk that timed out may still be running an earlier step's body.
+    fn report(&self, step: &Step, progress: Option<Progress>) {
+        let (ticket, reported) = &mut *self.progress.lock();
+        if *ticket == step.moment.ticket {
+            *reported = progress;
         }
     }
 

@@ -13,7 +13,7 @@ use tokio::{
 };
 
 use crate::{
-    keyspace::{Agenda, Keyspace, Moment, Stop, Wait},
+    keyspace::{Agenda, Bookmarks, Keyspace, Moment, Stop, Wait},
     tenants::{Shared, Tenants},
 };
 
@@ -132,15 +132,16 @@ async fn run(shared: Arc<Shared>, mut session: Session) {
 
 /// Does all the work that is due, and returns the rest. Steps follow one another without waiting for the ledger.
 async fn sweep(shared: &Arc<Shared>, session: &Session, mut agenda: Agenda) -> Result<Agenda, Error> {
+    let mut bookmarks = Bookmarks::default();
     loop {
         let ticket = shared.timeline.ticket();
         let moment = Moment { millis: session.time().as_millis(), is_current: false, ticket };
         let outcome = Arc::new(Mutex::new(None));
-        let (owned, noted) = (shared.clone(), outcome.clone());
+        let (owned, noted, from) = (shared.clone(), outcome.clone(), bookmarks.clone());
         let step = move |txn: &mut Txn| {
-            let mut keys = Keyspace::new(txn, &owned.timeline, moment);
-            *noted.lock() = Some(match keys.tidy(agenda, STEP_ITEMS) {
-                Ok(has_more) => Ok((keys.agenda, has_more)),
+            let (mut keys, mut bookmarks) = (Keyspace::new(txn, &owned.timeline, moment), from.clone());
+            *noted.lock() = Some(match keys.tidy(agenda, &mut bookmarks, STEP_ITEMS) {
+                Ok(has_more) => Ok((keys.agenda, bookmarks, has_more)),
                 Err(Stop::Region(error)) => return Err(error),
                 Err(stop) => {
                     txn.rollback();
@@ -155,8 +156,8 @@ async fn sweep(shared: &Arc<Shared>, session: &Session, mut agenda: Agenda) -> R
         let Ok(Ok(Some(pending))) = submitted else { return Err(stopped()) };
         let outcome = outcome.lock().take().filter(|_| !pending.is_failed());
         match outcome {
-            Some(Ok((left, true))) => agenda = left,
-            Some(Ok((left, false))) => {
+            Some(Ok((left, reached, true))) => (agenda, bookmarks) = (left, reached),
+            Some(Ok((left, _, false))) => {
                 shared.timeline.note(ticket, pending.timed().await?.1.as_millis());
                 return Ok(left);
             }

@@ -34,7 +34,7 @@ pub use self::{
     hash::{Hash, peek_field},
     meta::{Expiry, Meta},
     timeline::{Moment, Timeline},
-    upkeep::Agenda,
+    upkeep::{Agenda, Bookmarks},
 };
 use crate::reply::Reply;
 

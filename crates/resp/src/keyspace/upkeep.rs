@@ -30,6 +30,19 @@ pub struct Agenda {
     pub has_garbage: bool,
 }
 
+/// The keys in `Due` at which the last step stopped. Many can share one ticket or one deadline, and the next step
+/// would otherwise pass over all those that are done.
+#[derive(Clone, Default)]
+pub struct Bookmarks {
+    unstarted: Option<Bytes>,
+    expired: Option<Bytes>,
+}
+
+/// Where to go on among the keys that start with `prefix`.
+fn resume(prefix: Vec<u8>, bookmark: &mut Option<Bytes>) -> Bytes {
+    bookmark.take().filter(|key| key.starts_with(&prefix)).unwrap_or_else(|| prefix.into())
+}
+
 impl Agenda {
     pub const EVERYTHING: Self = Self { unstarted: Some((0, 0)), deadline: Some(0), has_garbage: true };
 
@@ -57,7 +70,7 @@ impl Agenda {
 impl Keyspace<'_, '_> {
     /// Does up to `limit` items of each kind of work, and says whether more is due already. What is left goes into
     /// [`Keyspace::agenda`].
-    pub fn tidy(&mut self, agenda: Agenda, limit: usize) -> Result<bool> {
+    pub fn tidy(&mut self, agenda: Agenda, bookmarks: &mut Bookmarks, limit: usize) -> Result<bool> {
         if let Some(progress) = self.txn.get(Flush, b"")? {
             let (space, from) = progress.split_first().ok_or_else(unreadable)?;
             self.agenda = Agenda::EVERYTHING;
@@ -65,10 +78,12 @@ impl Keyspace<'_, '_> {
         }
         let mut has_more = false;
         if let Some((generation, ticket)) = agenda.unstarted {
-            has_more |= self.start_lifetimes(generation, ticket, limit)?;
+            has_more |= self.start_lifetimes(generation, ticket, &mut bookmarks.unstarted, limit)?;
         }
+        // A lifetime that has just been started may end before the bookmark.
+        bookmarks.expired.take_if(|_| self.agenda.deadline.is_some_and(|new| Some(new) <= agenda.deadline));
         if let Some(deadline) = self.agenda.deadline.take().into_iter().chain(agenda.deadline).min() {
-            has_more |= self.delete_expired(deadline, limit)?;
+            has_more |= self.delete_expired(deadline, &mut bookmarks.expired, limit)?;
         }
         if agenda.has_garbage {
             self.agenda.has_garbage |= self.delete_garbage(4 * limit)?;
@@ -76,8 +91,14 @@ impl Keyspace<'_, '_> {
         Ok(has_more || self.agenda.has_garbage)
     }
 
-    fn start_lifetimes(&mut self, generation: u64, ticket: u64, limit: usize) -> Result<bool> {
-        let from = pack(DUE_START, &[generation, ticket], b"");
+    fn start_lifetimes(
+        &mut self,
+        generation: u64,
+        ticket: u64,
+        bookmark: &mut Option<Bytes>,
+        limit: usize,
+    ) -> Result<bool> {
+        let from = resume(pack(DUE_START, &[generation, ticket], b""), bookmark);
         let rows = self.txn.scan_range(Due, &from, Some(&[DUE_START + 1]), limit + 1)?;
         for (index, (due, _)) in rows.iter().enumerate() {
             let (_, key) = unpack::<2>(&due[1..])?;
@@ -88,6 +109,7 @@ impl Keyspace<'_, '_> {
                 }
                 _ => {
                     self.agenda.note(meta.expiry);
+                    *bookmark = Some(due.clone());
                     return Ok(index == limit);
                 }
             }
@@ -98,18 +120,19 @@ impl Keyspace<'_, '_> {
         Ok(rows.len() > limit)
     }
 
-    fn delete_expired(&mut self, deadline: u64, limit: usize) -> Result<bool> {
+    fn delete_expired(&mut self, deadline: u64, bookmark: &mut Option<Bytes>, limit: usize) -> Result<bool> {
+        let from = resume(pack(DUE_EXPIRY, &[deadline], b""), bookmark);
         if deadline >= self.heard() {
             self.agenda.note(Expiry::At(deadline));
             return Ok(false);
         }
         let due_until = pack(DUE_EXPIRY, &[self.heard()], b"");
-        let mut rows =
-            self.txn.scan_range(Due, &pack(DUE_EXPIRY, &[deadline], b""), Some(&due_until), limit + 1)?;
+        let mut rows = self.txn.scan_range(Due, &from, Some(&due_until), limit + 1)?;
         let has_more = rows.len() > limit;
         let next = if has_more { rows.pop() } else { self.txn.scan(Due, &due_until, 1)?.pop() };
         if let Some((due, _)) = next {
             self.agenda.note(unpack(&due[1..]).map(|([time], _)| Expiry::At(time))?);
+            *bookmark = Some(due);
         }
         for (due, _) in rows {
             let (_, key) = unpack::<1>(&due[1..])?;
@@ -194,7 +217,11 @@ impl Keyspace<'_, '_> {
         if self.has_meta()? && self.count_expiring()? > 0 {
             self.now()?;
             let left = std::mem::take(&mut self.agenda);
-            self.tidy(Agenda { has_garbage: false, ..Agenda::EVERYTHING }, TIDIED_BEFORE_COUNT)?;
+            self.tidy(
+                Agenda { has_garbage: false, ..Agenda::EVERYTHING },
+                &mut Bookmarks::default(),
+                TIDIED_BEFORE_COUNT,
+            )?;
             self.agenda.merge(left);
         }
         Ok(self.txn.count(Records)?)
