@@ -51,6 +51,10 @@ holds, the emptier the pool must be.
 The first version had one count for each tenant's connections and requests. A tenant whose unread replies filled its share could then
 not log in to do anything about it. Connections, requests and transactions are now counted apart.
 
+The smallest steps at first depended on the pool's fullness too. But some memory exists before it can be refused, such as what TLS keeps
+for a full socket, and six greedy tenants were forced past their steps far enough to fail a quiet neighbour's one-byte uploads. The small
+steps are now judged by how much all tenants hold within them.
+
 A write's charge stays with the generation until its anchor is published. Keeping it with the reply would let a client release it by
 hanging up.
 

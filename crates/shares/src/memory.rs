@@ -42,30 +42,56 @@ pub(crate) enum Use {
 pub(crate) struct Pool {
     bytes: usize,
     used: AtomicUsize,
+    /// The same, counting no more than [`Pool::small_bytes`] for each tenant and use.
+    small_used: AtomicUsize,
     released: Notify,
     waiters: AtomicUsize,
 }
 
 impl Pool {
     pub fn new(bytes: usize) -> Self {
-        Self { bytes, used: AtomicUsize::new(0), released: Notify::new(), waiters: AtomicUsize::new(0) }
+        Self {
+            bytes,
+            used: AtomicUsize::new(0),
+            small_used: AtomicUsize::new(0),
+            released: Notify::new(),
+            waiters: AtomicUsize::new(0),
+        }
     }
 
     pub fn used_bytes(&self) -> usize {
         self.used.load(SeqCst)
     }
 
+    /// What a tenant may hold of each use, whatever the others do, unless very many of them hold this much.
+    fn small_bytes(&self) -> usize {
+        self.bytes / 768
+    }
+
     /// How full the pool may become through a tenant that then holds `held` bytes.
     fn ceiling(&self, held: usize, of: Use) -> usize {
         let sixteenths = match of {
-            _ if held <= self.bytes / 4096 => 16,
-            _ if held <= self.bytes / 768 => 15,
+            _ if held <= self.bytes / 4096 => return usize::MAX,
+            // Others can be forced past their ceilings, and must not take this part with them.
+            _ if held <= self.small_bytes() && self.small_used.load(SeqCst) < self.bytes / 8 => {
+                return usize::MAX;
+            }
+            _ if held <= self.small_bytes() => 15,
             _ if held <= self.bytes / 64 => 13,
             Use::Transactions => 12,
             _ if held <= self.bytes / 2 => 10,
             _ => 0,
         };
         self.bytes / 16 * sixteenths
+    }
+
+    /// Adds `change`, which may have wrapped round, to what a tenant holds.
+    fn note(&self, held: &AtomicUsize, change: usize) {
+        let before = held.fetch_add(change, SeqCst);
+        let [before, after] = [before, before.wrapping_add(change)].map(|held| held.min(self.small_bytes()));
+        if before != after {
+            self.small_used.fetch_add(after.wrapping_sub(before), SeqCst);
+        }
     }
 }
 
@@ -129,7 +155,7 @@ impl Charge {
         let ceiling = pool.ceiling(held.load(SeqCst).saturating_add(more), self.of);
         let take = |used: usize| used.checked_add(more).filter(|used| *used <= ceiling);
         pool.used.fetch_update(SeqCst, SeqCst, take).map_err(|_| Exhausted)?;
-        held.fetch_add(more, SeqCst);
+        pool.note(held, more);
         self.bytes = bytes;
         Ok(())
     }
@@ -171,7 +197,7 @@ impl Charge {
             return;
         }
         let pool = &self.share.0.host.pool;
-        self.share.0.held[self.of as usize].fetch_add(bytes.wrapping_sub(before), SeqCst);
+        pool.note(&self.share.0.held[self.of as usize], bytes.wrapping_sub(before));
         pool.used.fetch_add(bytes.wrapping_sub(before), SeqCst);
         if bytes < before && pool.waiters.load(SeqCst) > 0 {
             pool.released.notify_waiters();
@@ -252,6 +278,16 @@ mod tests {
         assert!(shares.held_bytes().0 <= 384 * MIB);
         drop(greedy);
         assert_eq!(shares.held_bytes().0, 0);
+    }
+
+    #[tokio::test]
+    async fn tenants_that_are_forced_past_the_pool_leave_a_quiet_one_its_part() {
+        let shares = shares();
+        let mut greedy: Vec<_> = (0..6).map(|number| take_all(&shares.of(&number.to_string()))).collect();
+        greedy.iter_mut().for_each(|charge| charge.force(charge.bytes() + 50 * MIB));
+        assert!(greedy.iter().all(|charge| !charge.is_within_share()));
+        let quiet = take_all(&shares.of("quiet"));
+        assert!(quiet.bytes() == MIB / 2 && quiet.is_within_share());
     }
 
     #[tokio::test]
