@@ -143,3 +143,35 @@ def test_a_refusal_ends_the_program(tmp_path: Path) -> None:
                 finally:
                     emptied.kill()
             assert "the tenant is refused" in read_line(program.stderr)
+
+
+def test_a_large_file_is_written_and_cut_through_the_loss_of_its_host(tmp_path: Path) -> None:
+    """Cutting leaves garbage for the owner to collect, which must read as zeros and may be written over."""
+    blocks = "import os, random\nblock = lambda n: random.Random(n).randbytes(4096) * 256\n"
+    write = """
+file = os.open('large', os.O_CREAT | os.O_WRONLY)
+for n in range(200):
+    os.write(file, block(n))
+    if n == 20:
+        print('under way', flush=True)
+        input()
+os.ftruncate(file, (100 << 20) + 5)
+for n in range(102, 200, 2):
+    os.pwrite(file, block(1000 + n)[7:], n << 20)
+"""
+    check = """
+file = open('large', 'rb')
+for n in range(199):
+    kept = block(n) if n < 100 else block(n)[:5] if n == 100 else b'' if n % 2 else block(1000 + n)[7:]
+    assert file.read(1 << 20) == (kept.ljust(1 << 20, b'\\0') if n < 198 else kept), n
+"""
+    with running(tmp_path, "--hosts", "3", "--tenants", "1") as fleet:
+        runner = Runner(fleet, fleet.tenants[0])
+        with runner.start(python(blocks + write)) as program:
+            assert read_line(program.stdout) == "under way\n" and program.stdin
+            program.stdin.write(b"\n")
+            time.sleep(0.1)
+            os.kill(fleet.hosts[runner.tenant.host]["pid"], signal.SIGKILL)
+            assert program.wait(2 * PATIENCE) == 0
+        runner.output(python(blocks + check))
+    shutil.rmtree(tmp_path)
