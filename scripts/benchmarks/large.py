@@ -47,13 +47,12 @@ def preload(fleet: Fleet, size: str, *flags: str) -> None:
 
 def peak(label: str, fleet: Fleet, options: Options, *flags: str) -> None:
     pid, times = fleet.host["pid"], ["--duration", f"{options.seconds}s", "--warmup", "0s"]
-    written, cpu = proc_field(pid, "io", "write_bytes"), cpu_seconds(pid)
+    cpu = cpu_seconds(pid)
     report = fleet.load("--preloaded", options.size, *times, "--read-back", "20", *flags)
-    written, cpu = proc_field(pid, "io", "write_bytes") - written, cpu_seconds(pid) - cpu
+    cpu = cpu_seconds(pid) - cpu
     figures = [f"writes {waits(report['writes'])}", f"{report['failed']} failed"]
     if report["reads"]["count"]:
         figures.append(f"reads {waits(report['reads'])}")
-    figures.append(f"{written / report['writes']['count']:.0f} disk bytes a write")
     print(f"{label}: {', '.join(figures)}, {cpu / options.seconds:.2f} cores, {memory(fleet)}", flush=True)
 
 

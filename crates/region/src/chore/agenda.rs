@@ -42,6 +42,8 @@ pub struct Progress {
     /// It pushed a run or swept, which leaves dead nodes that are no fault of the cleaner's.
     pub has_advanced: bool,
     pub steps: u64,
+    /// The largest of the last few tails, so that one short tail in a bulk load does not shrink the newest run.
+    pub usual_tail_bytes: u64,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -97,6 +99,7 @@ impl Agenda {
                 is_cut_short: false,
                 has_advanced: false,
                 steps: 0,
+                usual_tail_bytes: tail.entry_bytes.max(state.upkeep.progress.usual_tail_bytes / 8 * 7),
                 ..state.upkeep.progress.clone()
             },
             fold: Fold { top: route.run, doomed },
@@ -185,7 +188,8 @@ impl Agenda {
         let runs = (1..MAX_LEVELS).filter(|&level| levels[level].root.is_some());
         let below_bytes = |level| levels[push::level_below(&self.draft, level)].node_bytes;
         // Each tail rewrites the newest run, and each round of that run the level below. This size costs least in all.
-        let balanced_bytes = |level| (below_bytes(level) / 2).saturating_mul(self.tail_bytes).isqrt();
+        let balanced_bytes =
+            |level| (below_bytes(level) / 2).saturating_mul(self.progress.usual_tail_bytes).isqrt();
         let limit = |level| {
             (below_bytes(level) / self.run_ratio).max(if level == self.route.run {
                 balanced_bytes(level)

@@ -144,7 +144,10 @@ pub fn fold_bytes(state: &State) -> u64 {
 
 /// What a chore may write before it makes a checkpoint, so that what it has replaced can go.
 pub fn chore_bytes(state: &State) -> u64 {
-    fold_bytes(state).min((state.table.live_bytes() / 8).max(state.store.config.busy_bytes / 4))
+    let (config, tail_bytes) = (&state.store.config, state.tails().map(|tail| tail.entry_bytes).sum::<u64>());
+    let wanted_bytes =
+        (state.table.live_bytes() / 8).max(config.busy_bytes / 4).max(config.run_ratio * tail_bytes);
+    fold_bytes(state).min(wanted_bytes)
 }
 
 /// Whether a chore should begin now. If so, the segments to clean have been doomed.
@@ -245,7 +248,7 @@ fn has_too_many_runs(state: &State) -> bool {
     let (base, runs) = state.tree.levels.split_first().expect("there is a base tree");
     let run_bytes = state.tree.node_bytes() - base.node_bytes;
     state.upkeep.progress.is_cut_short
-        && (runs[USUAL_RUNS].root.is_some() || run_bytes * state.store.config.run_ratio > 4 * base.node_bytes)
+        && (runs[USUAL_RUNS].root.is_some() || run_bytes * state.store.config.run_ratio > 6 * base.node_bytes)
 }
 
 /// Whether the tail has taken its share of the reserve. A delete takes room, and gives none back until it is folded.
