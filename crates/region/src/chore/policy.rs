@@ -184,6 +184,9 @@ pub fn plan(state: &mut State, idle: bool) -> bool {
     if may_clean && !state.table.rows.values().any(|row| row.doomed && row.holds_nodes) {
         victims.extend(choose_victims(state, Class::Nodes, is_tight));
     }
+    if is_sweeping && state.room().is_scarce() {
+        spare_victims(state);
+    }
     if may_clean && !is_sweeping {
         victims.extend(choose_victims(state, Class::Values, is_tight));
     }
@@ -350,6 +353,19 @@ pub fn debt_bytes(state: &State) -> u64 {
         dead_bytes.saturating_sub(allowance(state, class, false).0)
     };
     debt(Class::Nodes) + debt(Class::Values)
+}
+
+/// A sweep frees nothing until its end. If the disk has filled since it began, it goes on with the emptiest of its
+/// segments only, as far as there is room to move what is left in them.
+fn spare_victims(state: &mut State) {
+    let mut room = fold_bytes(state);
+    let mut rows: Vec<_> =
+        state.table.rows.values_mut().filter(|row| row.doomed && !row.holds_nodes).collect();
+    rows.sort_by_key(|row| row.live_bytes);
+    for (index, row) in rows.into_iter().enumerate() {
+        row.doomed = index == 0 || row.live_bytes <= room;
+        room = room.saturating_sub(row.live_bytes);
+    }
 }
 
 fn is_small(state: &State, row: &Row) -> bool {
