@@ -243,6 +243,8 @@ impl Agenda {
                 // A whole sweep rewrites the oldest run once at most, so the newer ones would save nothing.
                 let route = match self.route.direct {
                     Direct::All => self.route,
+                    // Leaves that are rewritten here and there leave dead ones that are spread too thinly to clean.
+                    _ if self.is_full => Route { direct: Direct::None, ..self.route },
                     _ => Route { direct: Direct::Dense(self.run_ratio), run: 1 },
                 };
                 progress.sweep = sweep::values(draft, &self.fold, route, &from, budget)?;

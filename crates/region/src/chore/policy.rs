@@ -132,9 +132,7 @@ pub fn abandon(state: &mut State) {
 pub fn room_bytes(state: &State) -> u64 {
     let share_bytes = state.tree.totals.bytes as u64 / 16;
     let segment_bytes = table::segment_bytes(&state.store, share_bytes).min(share_bytes);
-    2 * state.tails().map(|tail| tail.entry_bytes).sum::<u64>()
-        + 2 * segment_bytes
-        + state.tree.node_bytes() / 2
+    2 * state.tails().map(|tail| tail.entry_bytes).sum::<u64>() + 2 * segment_bytes + state.tree.node_bytes()
 }
 
 /// What a chore may write to fold its tail, unless the tail itself is larger.
