@@ -20,6 +20,10 @@ from steps import WIDTH
 Event = dict[str, Any]
 Violations = Iterator[tuple[str, Event]]
 STATES = {"serving", "booting", "healing", "refused", "fenced", "unreachable"}
+# In seconds. The documents allow 100 ms between the ledger's time and a client's.
+CLOCK_SLACK = 0.1
+# A lifetime may start late if its owner crashes. This only tells "expires" from "does not".
+LATEST_START = 30
 ALWAYS_POSSIBLE = ("TRYAGAIN", "FENCED", "UNKNOWN", "BROKEN")
 POSSIBLE = {
     "log:multi": ("EXECABORT",),
@@ -27,6 +31,9 @@ POSSIBLE = {
     "log:object": ("412 PreconditionFailed",),
     "log:wide": ("EXECABORT",),
     "log:bulk": ("412 PreconditionFailed",),
+    "log:hash": ("EXECABORT",),
+    "expiry": ("EXECABORT",),
+    "set:fields": ("ERR invalid cursor",),
     "set:keys": ("ERR invalid cursor",),
     "quota": ("OOM",),
     "secret": ("WRONGPASS", "403 "),
@@ -117,11 +124,45 @@ def check_set(events: list[Event], final: Event) -> Violations:
             yield "a listing has a write that had no effect, or that this tenant never sent", listing
 
 
+def check_expiry(events: list[Event], _: Event) -> Violations:
+    looks, renewals = defaultdict(list), defaultdict(list)
+    for event in events:
+        if event["outcome"] == "ok":
+            for name, found in event.get("found", {}).items():
+                looks[name].append((found, event))
+        if event["kind"] == "renew" and (event["outcome"] == "maybe" or any(event.get("found", {}).values())):
+            renewals[event["id"]].append(event)
+    for write in (event for event in events if event["kind"] == "write"):
+        name = write["id"]
+        sightings = [look for found, look in looks[name] if found]
+        if sightings and write["outcome"] == "no":
+            yield "a write that was said to have no effect had one", write
+        known = min((e["answered"] for e in [write, *sightings] if e["outcome"] == "ok"), default=math.inf)
+        misses = [look for found, look in looks[name] if not found and look["sent"] > known]
+        gone = min((look["answered"] for look in misses), default=math.inf)
+        earliest = write["sent"] + write["lifetime"]
+        latest = earliest if write["fixed"] else known + write["lifetime"] + LATEST_START
+        if gone < earliest - CLOCK_SLACK:
+            yield f"a key went {earliest - gone:.3f} s early", write
+        if misses and any(renewal["outcome"] == "ok" for renewal in renewals[name]):
+            yield "a key was both renewed and reported gone", write
+        for look in sightings:
+            if look["sent"] > gone:
+                yield f"{name} came back after it was reported gone", look
+            if look["sent"] > latest + CLOCK_SLACK and not any(
+                renewal["sent"] < latest + CLOCK_SLACK for renewal in renewals[name]
+            ):
+                yield f"{name} was found {look['sent'] - latest:.3f} s after its time", look
+
+
 def check_status(events: list[Event]) -> Violations:
     for event in events:
         for row in event["rows"]:
             if row["state"] not in STATES - {"refused"}:
                 yield "status shows a refusal, or an undocumented state", row
+
+
+CHECKERS = {"log": check_log, "counter": check_counter, "set": check_set, "expiry": check_expiry}
 
 
 def check(events: list[Event]) -> Violations:
@@ -137,7 +178,7 @@ def check(events: list[Event]) -> Violations:
         if event["outcome"] == "ok" and (event.get("forbidden") or not event.get("intact", True)):
             yield "a wrong answer, or a success that is forbidden", event
     for (tenant, subject), group in subjects.items():
-        checker = {"log": check_log, "counter": check_counter, "set": check_set}.get(subject.split(":")[0])
+        checker = CHECKERS.get(subject.split(":")[0])
         finals = [event for event in group if event["kind"] == "final" and event["outcome"] == "ok"]
         if checker and finals:
             yield from checker(group, finals[-1])
@@ -164,6 +205,9 @@ def unnoticed_lies(events: list[Event]) -> list[str]:
         "a pipeline from a fork": ("log:wide", "pipeline", {"lengths": [WIDTH << 30]}),
         "a stale large object": ("log:bulk", "read", empty),
         "a backup that lacks writes": ("log:append", "backup", empty),
+        "a stale hash": ("log:hash", "read", empty),
+        "a lost field": ("set:fields", "final", {"ids": []}),
+        "a program's lost write": ("log:sqlite", "final", {"log": "", **empty}),
         "a refusal": ("counter", "write", {"outcome": "no", "error": "REFUSED"}),
     }
     unnoticed = []
@@ -174,7 +218,26 @@ def unnoticed_lies(events: list[Event]) -> list[str]:
         peers = [e for e in events if (e["tenant"], e["subject"]) == (victim["tenant"], subject)]
         if not any(check([event | change if event is victim else event for event in peers])):
             unnoticed.append(name)
-    return unnoticed
+    return unnoticed + unnoticed_lies_about_expiry()
+
+
+def unnoticed_lies_about_expiry() -> list[str]:
+    """Each lie says when a key with a lifetime of 1 s was looked for, and whether it was found."""
+    lies: dict[str, list[tuple[float, bool]]] = {
+        "a key that went early": [(0.5, False)],
+        "a key that came back": [(1.2, False), (1.3, True)],
+        "a key that stayed": [(2 * LATEST_START, True)],
+    }
+
+    def at(time: float, kind: str, **fields: Any) -> Event:
+        return {"sent": time, "answered": time + 0.01, "outcome": "ok", "kind": kind, **fields}
+
+    write = at(0, "write", id="key", lifetime=1, fixed=False)
+    return [
+        name
+        for name, looks in lies.items()
+        if not any(check_expiry([write, *(at(t, "read", found={"key": f}) for t, f in looks)], write))
+    ]
 
 
 def main() -> None:

@@ -1,4 +1,7 @@
-"""Starts a local fleet, and kills, pauses, rewinds, empties and clones its nodes under both checkers."""
+"""Starts a local fleet, and kills, pauses, rewinds, empties and clones its nodes under both checkers.
+
+Each host's wall clock is wrong throughout, and jumps before each fault.
+"""
 
 import argparse
 import json
@@ -6,7 +9,7 @@ import os
 import random
 import shutil
 import signal
-import socket
+import struct
 import subprocess
 import sys
 import time
@@ -14,8 +17,14 @@ from contextlib import ExitStack, suppress
 from pathlib import Path
 from typing import Any
 
+from stock import reserve_address
+
 HERE = Path(__file__).parent
 FAULTS = ["kill", "pause", "rewind", "empty", "clone", "clone on a copy", "kill all"]
+CLOCK_SOURCE = HERE.parents[1] / "checks/hostile/src/host/clock.c"
+YEAR = 365 * 86400
+CLOCK_ERRORS = [-30 * YEAR, -3600, -3, 3, 3600, 30 * YEAR]
+BRIEF = ["clone on a copy", "kill all", "empty"]
 
 
 class Node:
@@ -24,6 +33,19 @@ class Node:
         self.disk, self.listen = Path(entry["disk"]), entry["listen"]
         self.log = (folder / "logs" / f"{self.name}.log").open("a")
         self.child: subprocess.Popen[bytes] | None = None
+        self.env = dict(os.environ)
+        self.clock = folder / f"{self.name}.clock"
+
+    def preload_clock(self, library: Path) -> None:
+        self.clock.write_bytes(bytes(8))
+        self.env |= {"LD_PRELOAD": str(library), "KEELBOX_CLOCK_OFFSET": str(self.clock)}
+        self.kill()
+        self.start()
+        self.move_clock()
+
+    def move_clock(self) -> None:
+        with self.clock.open("r+b") as file:
+            file.write(struct.pack("q", random.choice(CLOCK_ERRORS)))
 
     def kill(self) -> None:
         os.kill(self.pid, signal.SIGKILL)
@@ -32,7 +54,7 @@ class Node:
         time.sleep(0.2)
 
     def start(self) -> None:
-        self.child = subprocess.Popen(self.argv, stderr=self.log)
+        self.child = subprocess.Popen(self.argv, stderr=self.log, env=self.env)
         self.pid = self.child.pid
 
     def snapshot(self) -> Path:
@@ -75,13 +97,6 @@ def inject(fault: str, node: Node, nodes: list[Node], clone_listen: dict[str, st
             victim.start()
 
 
-def reserve_address(stack: ExitStack) -> str:
-    holder = stack.enter_context(socket.socket())
-    holder.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
-    holder.bind(("127.0.0.1", 0))
-    return f"127.0.0.1:{holder.getsockname()[1]}"
-
-
 def await_whole(status: list[str]) -> None:
     """Only one disk may be lost at a time, so the next fault waits for the repair."""
     deadline = time.monotonic() + 60
@@ -99,6 +114,7 @@ def main() -> None:
     parser.add_argument("keelbox", help="the program")
     parser.add_argument("folder", type=Path, help="a new folder for the fleet and the record")
     parser.add_argument("--rounds", type=int, default=2, help="how often each fault is played")
+    parser.add_argument("--brief", action="store_true", help="three faults of hosts, under a light load")
     args = parser.parse_args()
     keelbox, folder = args.keelbox, args.folder.resolve()
     cluster_file, record = folder / "cluster.json", folder / "record"
@@ -118,6 +134,13 @@ def main() -> None:
         hosts, replicas = ([Node(entry, folder) for entry in cluster[kind]] for kind in ("hosts", "ledger"))
         for node in hosts + replicas:
             stack.callback(node.kill)
+        subprocess.run(
+            ["cc", "-shared", "-fPIC", "-o", folder / "clock.so", CLOCK_SOURCE, "-ldl"], check=True
+        )
+        for host in hosts:
+            host.preload_clock(folder / "clock.so")
+        status = [keelbox, "--config", cluster["admin_config"], "status", "--json"]
+        await_whole(status)
         # The recorder also talks to whichever clone is running.
         clone_listen = {service: reserve_address(stack) for service in hosts[0].listen}
         cluster["hosts"].append({"name": "clone", "listen": clone_listen})
@@ -125,14 +148,22 @@ def main() -> None:
         with_clone.write_text(json.dumps(cluster))
         recorder = [sys.executable, HERE / "record.py", with_clone, record, "--keelbox", keelbox]
         hostile = [keelbox, "hostile", "--cluster", cluster_file, "--ledger-rtt", "30ms"]
-        loads = [start(*recorder, "--seconds", 86400), start(*hostile, "--duration", "24h", "--rate", 2000)]
+        loads = [start(*recorder, "--seconds", 86400, "--tenants", 1 if args.brief else 5)]
+        if not args.brief:
+            loads.append(start(*hostile, "--duration", "24h", "--rate", 2000))
+        while not (record / "started").exists():
+            assert loads[0].poll() is None
+            time.sleep(0.1)
         time.sleep(5)
         plan = [(fault, hosts) for fault in FAULTS] + [(fault, replicas) for fault in FAULTS[:4]]
-        for fault, kind in random.sample(plan * args.rounds, len(plan) * args.rounds):
+        plan = [(fault, hosts) for fault in BRIEF] if args.brief else plan * args.rounds
+        for fault, kind in random.sample(plan, len(plan)):
+            for host in hosts:
+                host.move_clock()
             node = random.choice(kind)
             print("fault:", fault, node.name, flush=True)
             inject(fault, node, hosts + replicas, clone_listen)
-            await_whole([keelbox, "--config", cluster["admin_config"], "status", "--json"])
+            await_whole(status)
         for load in loads:
             load.terminate()
         failures = [load.wait() for load in loads]

@@ -20,11 +20,16 @@ from multiprocessing.synchronize import Event as Flag
 from pathlib import Path
 from typing import Any
 
+import expiry
+import greedy
+import hashes
 import steps
+from runs import Programs
 from steps import FAILURES, Step, new_id
 from stock import Client, Login
 
 PATIENCE = 90
+RECORD_STEPS = steps.RECORD_STEPS | hashes.STEPS | expiry.STEPS
 
 
 def insist(client: Client, step: Step, connect: bool = True) -> Any:
@@ -78,14 +83,14 @@ class Run:
         client = self.client(login)
         while not self.stop.is_set():
             try:
-                if choices is steps.RECORD_STEPS:
+                if choices is RECORD_STEPS:
                     client.connect()
                 random.choices(list(choices), list(choices.values()))[0](client)
                 if random.random() < 0.01:
                     client.change_host()
             except FAILURES:
                 client.change_host()
-            time.sleep(random.uniform(0, 0.04 if choices is steps.RECORD_STEPS else 0.2))
+            time.sleep(random.uniform(0, 0.04 if choices is RECORD_STEPS else 0.2))
 
     def load(self, login: Login) -> None:
         client = self.client(login)
@@ -94,17 +99,31 @@ class Run:
         insist(
             client, lambda client: client.s3.put_object(Bucket=steps.BUCKET, Key="bulk", Body=steps.bulk(""))
         )
+        # However short the run, it has a success of each kind for `check.py` to falsify.
+        for step in [*RECORD_STEPS, *steps.FILE_STEPS] * 2:
+            if step is not steps.append_and_fail:
+                insist(client, step)
         with ThreadPoolExecutor(9) as pool:
-            mixes = [steps.RECORD_STEPS] * 6 + [steps.FILE_STEPS] * 3
+            mixes = [RECORD_STEPS] * 6 + [steps.FILE_STEPS] * 3
             list(pool.map(partial(self.repeat, login), mixes))
         for key in ["append", "multi", "swap"]:
             insist(client, partial(steps.read, key=key, kind="final"))
         for final in (steps.read_counter, steps.scan, steps.read_wide, steps.read_object, steps.read_bulk):
             insist(client, partial(final, kind="final"))
+        for last in (*hashes.FINALS, expiry.look_at_all):
+            insist(client, partial(last, kind="final"))
         names = insist(client, partial(steps.list_objects, kind="final"))
         for name in names:
             insist(client, partial(steps.fetch, name=name), connect=False)
         self.audit(client)
+
+    def run_programs(self, login: Login) -> None:
+        Programs(self.keelbox, partial(self.client, login), self.stop).record()
+
+    def be_greedy(self, login: Login) -> None:
+        clients = [self.client(login) for _ in range(30)]
+        while not self.stop.wait(0.3):
+            greedy.feast(clients)
 
     def audit(self, client: Client) -> None:
         lines = [line for path in self.out.glob(f"{client.login.name}-*.jsonl") for line in path.open()]
@@ -239,10 +258,13 @@ def main() -> None:
     logins = [run.create() for _ in range(args.tenants)]
     jobs: list[Callable[[], None]] = [partial(run.load, login) for login in logins]
     jobs += [partial(run.operate, logins[0]), partial(run.watch, logins[0]), run.back_up]
+    jobs += [partial(run.run_programs, login) for login in logins[:2]]
+    jobs.append(partial(run.be_greedy, run.create()))
     workers = [multiprocessing.Process(target=job) for job in jobs]
     for worker in workers:
         worker.start()
     signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGTERM])
+    (args.out / "started").touch()
     signal.sigtimedwait([signal.SIGTERM], args.seconds)
     run.stop.set()
     for worker in workers:

@@ -2,9 +2,10 @@
 
 import json
 import random
+import socket
 import time
 from collections.abc import Iterator
-from contextlib import contextmanager
+from contextlib import ExitStack, contextmanager
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
@@ -25,6 +26,13 @@ Command = tuple[str | int, ...]
 class Login:
     name: str
     secret: str
+
+
+def reserve_address(stack: ExitStack) -> str:
+    holder = stack.enter_context(socket.socket())
+    holder.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
+    holder.bind(("127.0.0.1", 0))
+    return f"127.0.0.1:{holder.getsockname()[1]}"
 
 
 def judge(error: Exception) -> tuple[str, str]:
