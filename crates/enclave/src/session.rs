@@ -209,6 +209,14 @@ impl Session {
         Err(Error::try_again("healing: the disk keeps returning bad bytes"))
     }
 
+    /// Runs a job that reads values, on a thread for the disk. It heals nothing.
+    pub(crate) async fn off_thread<T: Send + 'static>(
+        &self,
+        job: impl FnOnce() -> T + Send + 'static,
+    ) -> Result<T, Error> {
+        self.on_disk(&self.serving().await?, move |_| job()).await
+    }
+
     /// Whether a reader of these values keeps too much on disk that has been deleted.
     pub(crate) fn overstay<'a>(&self, blobs: impl Iterator<Item = &'a Blob>) -> bool {
         self.if_serving(|serving| serving.region.overstay(blobs)).unwrap_or(false)

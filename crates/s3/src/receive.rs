@@ -1,15 +1,15 @@
 //! Turns a request's body into checked content that a transaction can name.
 
-use std::pin::pin;
+use std::{pin::pin, sync::Arc};
 
 use bytes::Bytes;
 use futures::{
-    Stream, StreamExt, TryStreamExt,
+    FutureExt, Stream, StreamExt, TryStreamExt,
     future::{Either, select},
 };
 use http_body_util::BodyExt;
 use keelbox_enclave::{
-    Error,
+    Error, Share,
     files::{Content, EXTENT_BYTES, FileError, FileTxn, MAX_FILE_BYTES, RANGED_EXTENT_BYTES, View, Writer},
     pause,
 };
@@ -34,6 +34,8 @@ const LARGE_BODY_BYTES: u64 = 64 << 20;
 const RANGED_OBJECT_BYTES: u64 = 4 << 30;
 /// MD5 is the slowest stage, so a queue of blocks keeps it from ever waiting for the network.
 const HASH_QUEUE_BLOCKS: usize = 4;
+/// After this many the thread is given back, so that the tenant's other long work gets its turn.
+const HASH_TURN_BLOCKS: usize = 16;
 
 /// The data in a request's body.
 pub struct Payload {
@@ -162,15 +164,38 @@ async fn store(
     }
     let is_ranged = len.saturating_mul(number) <= RANGED_OBJECT_BYTES;
     let writer = writer.with_extent_bytes(if is_ranged { RANGED_EXTENT_BYTES } else { EXTENT_BYTES });
-    let (queue, mut blocks) = mpsc::channel::<Bytes>(HASH_QUEUE_BLOCKS);
-    let digests = call.session.share().spawn(async move {
-        while let Some(block) = blocks.recv().await {
-            hashers.update_in_steps(&block).await;
-        }
-        hashers.finish()
-    });
+    let (queue, blocks) = mpsc::channel(HASH_QUEUE_BLOCKS);
+    let share = call.session.share();
+    let digests = share.spawn(hash(share.clone(), hashers, blocks, len));
     let content = write(writer.with_copies_to(queue), data).await?;
-    Ok((content, digests.await.ok().and_then(|digests| digests.ok()).ok_or(FileError::Interrupted)?))
+    Ok((content, digests.await.map_err(|_| FileError::Interrupted)???))
+}
+
+/// A task that the receiver wakes mostly runs on its worker, in turn with it. So a long stream is hashed on a thread
+/// of its own, whenever the tenant's one turn at that is free.
+async fn hash(
+    share: Share,
+    mut hashers: Hashers,
+    mut blocks: mpsc::Receiver<Bytes>,
+    len: u64,
+) -> Result<Digests> {
+    while let Some(first) = blocks.recv().await {
+        let turn = (len > 2 * EXTENT_BYTES as u64).then(|| share.long_turn().now_or_never()).flatten();
+        let Some(turn) = turn else {
+            hashers.update_in_steps(&first).await;
+            continue;
+        };
+        let job = move || {
+            let waiting = std::iter::from_fn(|| blocks.try_recv().ok());
+            std::iter::once(first)
+                .chain(waiting)
+                .take(HASH_TURN_BLOCKS)
+                .for_each(|block| hashers.update(&block));
+            (hashers, blocks)
+        };
+        (hashers, blocks) = Arc::new(turn).compute(job).await?;
+    }
+    Ok(hashers.finish())
 }
 
 async fn write(mut writer: Writer, data: impl Stream<Item = Result<Bytes>>) -> Result<Content> {

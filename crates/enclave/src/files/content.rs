@@ -8,9 +8,6 @@ use keelbox_shares::Charge;
 
 use super::{EXTENT_BYTES, FileError};
 
-/// Small extents are read this much at a time.
-const WINDOW_BYTES: u64 = super::RANGED_EXTENT_BYTES as u64;
-
 /// The bytes of one extent.
 #[derive(Clone)]
 pub(super) enum Source {
@@ -98,7 +95,7 @@ impl From<Bytes> for Content {
 }
 
 /// A range of a file as one transaction saw it, for [`super::Files::reader`].
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub struct View {
     pub(super) range: Range<u64>,
     pub(super) layers: Layers,
@@ -113,15 +110,15 @@ impl View {
         self.range.is_empty()
     }
 
-    /// The view's first extent if that is large, and otherwise a run of small ones and holes, with the patches
+    /// The view's first extent if that is longer than `window_bytes`, and otherwise a run of small ones and holes, with the patches
     /// over them.
-    pub(super) fn first_window(&self) -> Option<View> {
+    pub(super) fn first_window(&self, window_bytes: usize) -> Option<View> {
         let start = self.range.start;
         if self.range.is_empty() {
             return None;
         }
         // A window ends between extents, so that none is read twice.
-        let aim = start.saturating_add(WINDOW_BYTES);
+        let aim = start.saturating_add(window_bytes as u64);
         let end = match self.layers.base.get(self.layers.base.partition_point(|it| it.range.end < aim)) {
             Some(extent) if extent.range.start <= start => extent.range.end,
             Some(extent) if extent.range.end > aim => extent.range.start.min(aim),
@@ -133,6 +130,14 @@ impl View {
             patches: overlapping(&self.layers.patches, &range),
         };
         Some(View { range, layers })
+    }
+
+    /// Its bytes, with `load` for each extent's.
+    pub(super) fn compose<E>(&self, mut load: impl FnMut(&Extent) -> Result<Bytes, E>) -> Result<Bytes, E> {
+        let extents = self.layers.base.iter().chain(&self.layers.patches);
+        let pieces: Result<Vec<_>, E> =
+            extents.map(|extent| Ok((extent.range.start, load(extent)?))).collect();
+        Ok(compose(self.range.clone(), &pieces?))
     }
 
     /// Lets go of what lies before `offset`, now and then.

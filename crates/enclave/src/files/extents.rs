@@ -15,7 +15,7 @@ use keelbox_region::{Space, Txn};
 
 use super::{
     Content, FileError, View,
-    content::{Extent, Layers, compose},
+    content::{Extent, Layers},
     layer::Layer,
 };
 
@@ -82,10 +82,7 @@ impl<'a, 'txn> Extents<'a, 'txn> {
 
     /// The bytes of `range`, which the caller keeps small.
     pub fn read(&mut self, range: Range<u64>) -> Result<Bytes, FileError> {
-        let View { range, layers } = self.view(range)?;
-        let load = |extent: &Extent| Ok((extent.range.start, extent.load(self.txn)?));
-        let pieces: Result<Vec<_>, FileError> = layers.base.iter().chain(&layers.patches).map(load).collect();
-        Ok(compose(range, &pieces?))
+        self.view(range)?.compose(|extent| extent.load(self.txn))
     }
 
     /// Writes bytes that travel in the commit.

@@ -18,14 +18,13 @@ use parking_lot::Mutex;
 use tokio_util::task::AbortOnDropHandle;
 
 use super::{
-    EXTENT_BYTES, FileError, View, charge_ahead,
-    content::{Source, compose},
+    EXTENT_BYTES, FileError, RANGED_EXTENT_BYTES, View, charge_ahead,
+    content::{Extent, Source, compose},
 };
 use crate::{Error, Session};
 
-/// How far windows are read and checked ahead of the consumer: four of the largest, or more small ones.
-const READ_AHEAD_BYTES: u64 = 4 * EXTENT_BYTES as u64;
-const READ_AHEAD_WINDOWS: usize = 12;
+/// Windows that are being read and checked ahead of the consumer.
+const READ_AHEAD_WINDOWS: usize = 4;
 /// A stream that has begun waits this many times as long for memory, since it cannot be told to try again.
 const PATIENCE: usize = 30;
 const OVERSTAY_CHECK: Duration = Duration::from_millis(250);
@@ -50,12 +49,14 @@ impl Reader {
         let unread = unread.as_mut().ok_or(FileError::Interrupted)?;
         let (session, share) = (&self.session, self.session.share());
         while self.ahead.len() < READ_AHEAD_WINDOWS
-            && let Some(window) = unread.first_window()
+            && let Some(mut window) = unread.first_window(EXTENT_BYTES)
         {
-            let is_near = window.len() * (self.ahead.len() as u64) < READ_AHEAD_BYTES;
-            let charge = is_near.then(|| charge_ahead(share, window.reading_bytes())).flatten();
-            if charge.is_none() && !self.ahead.is_empty() {
-                break;
+            let charge = charge_ahead(share, window.reading_bytes());
+            if charge.is_none() {
+                if !self.ahead.is_empty() {
+                    break;
+                }
+                window = window.first_window(RANGED_EXTENT_BYTES).expect("a window is not empty");
             }
             let tries = if self.upkeep.is_some() { PATIENCE } else { 1 };
             unread.skip_to(window.range.end);
@@ -123,6 +124,19 @@ async fn read(
             },
         }
     };
+    // A task that another has started mostly runs on that one's worker, so only another thread reads beside it.
+    if window.len() > 2 * RANGED_EXTENT_BYTES as u64 {
+        let copy = window.clone();
+        let load = |extent: &Extent| match &extent.source {
+            Source::Stored(blob) => blob.read(),
+            Source::Memory(bytes) => Ok(bytes.clone()),
+        };
+        // A bad block is met again below, and healed.
+        if let Ok(bytes) = session.off_thread(move || copy.compose(load)).await? {
+            charge.force(bytes.len());
+            return Ok(charge.attach(bytes));
+        }
+    }
     let mut pieces = Vec::new();
     for extent in window.layers.base.into_iter().chain(window.layers.patches) {
         let bytes = match extent.source {
