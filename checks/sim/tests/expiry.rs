@@ -35,17 +35,37 @@ fn in_a_healthy_fleet_a_key_goes_within_a_tenth_of_a_second() {
     assert!(report.passed() && report.checks(Promise::Expiry) > 1000, "{report}");
 }
 
-fn is_caught(bug: Bug) -> bool {
-    planted::plant(Some(bug));
-    (0..200).any(|seed| run_with_expiry(seed).is_ok_and(|run| run.report.breaks(Promise::Expiry)))
+/// The host keeps the ledger's answers from its enclave again and again, while many clients come and go. A storm
+/// seldom does that: its few clients are all waiting before the time last heard has grown old.
+fn survives_a_delayed_ledger(bug: Option<Bug>) -> bool {
+    planted::plant(bug);
+    let shape =
+        Shape { hosts: 1, tenants: 1, clients: 40, think: 1600, has_expiry: true, ..Shape::default() };
+    let mut fleet = Fleet::start(0, shape);
+    fleet.start_load();
+    for _ in 0..20 {
+        fleet.run_for(1500);
+        fleet.replicas.iter().for_each(|replica| fleet.world.net.cut(*replica, fleet.hosts[0]));
+        fleet.run_for(700);
+        fleet.world.net.mend_all();
+    }
+    let report = fleet.check_expiry(Some(50));
+    println!("{report}");
+    assert!(report.checks(Promise::Expiry) > 1000);
+    report.passed()
+}
+
+#[test]
+fn delaying_the_ledger_neither_shortens_a_lifetime_nor_stretches_it() {
+    assert!(survives_a_delayed_ledger(None));
 }
 
 #[test]
 fn a_lifetime_that_starts_at_the_time_last_heard_is_caught() {
-    assert!(is_caught(Bug::LifetimeStartsAtTimeLastHeard));
+    assert!(!survives_a_delayed_ledger(Some(Bug::LifetimeStartsAtTimeLastHeard)));
 }
 
 #[test]
 fn a_key_that_is_alive_by_the_time_last_heard_is_caught() {
-    assert!(is_caught(Bug::AliveByTimeLastHeard));
+    assert!(!survives_a_delayed_ledger(Some(Bug::AliveByTimeLastHeard)));
 }
