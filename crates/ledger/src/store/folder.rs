@@ -112,10 +112,6 @@ impl Folder {
         Ok(names)
     }
 
-    pub fn machine(&self) -> &Machine {
-        &self.0.machine
-    }
-
     pub fn space(&self) -> io::Result<Space> {
         self.0.machine.disk.space(&self.0.path)
     }

@@ -59,8 +59,6 @@ struct Memory {
     durable: Option<Position>,
     unsynced: Vec<Change>,
     waiting: Vec<Synced>,
-    /// A timer will begin the next append.
-    is_append_due: bool,
     /// A snapshot covers the log up to here.
     released: u64,
     /// Files that a snapshot has made needless, oldest first.
@@ -240,7 +238,7 @@ impl Log {
         }
         change(&mut memory);
         memory.waiting.push(synced);
-        if let Some(append) = self.0.begin(&mut memory) {
+        if let Ok(append) = self.0.overlap.begin() {
             drop(memory);
             self.0.folder.spawn_steps(self.0.clone().write_all(append));
         }
@@ -248,33 +246,13 @@ impl Log {
 }
 
 impl Shared {
-    /// Begins an append if somebody is waiting for one. One that is only too early begins as soon as it may.
-    fn begin(self: &Arc<Self>, memory: &mut Memory) -> Option<Append> {
-        let due = match (!memory.waiting.is_empty()).then(|| self.overlap.begin())? {
-            Ok(append) => return Some(append),
-            Err(due) => due?,
-        };
-        if !mem::replace(&mut memory.is_append_due, true) {
-            let (shared, pause) = (self.clone(), self.folder.machine().sleep_exact(due));
-            tokio::spawn(async move {
-                pause.await;
-                let mut memory = shared.memory.lock();
-                memory.is_append_due = false;
-                if let Some(append) = shared.begin(&mut memory) {
-                    drop(memory);
-                    shared.folder.spawn_steps(shared.clone().write_all(append));
-                }
-            });
-        }
-        None
-    }
-
     /// Blocking. Writes and syncs until nobody is waiting, or another job will see to them.
     async fn write_all(self: Arc<Self>, first: Append) {
         let mut next = Some(first);
         while let Some(append) = next {
             self.write(append).await;
-            next = self.begin(&mut self.memory.lock());
+            let memory = self.memory.lock();
+            next = if memory.waiting.is_empty() { None } else { self.overlap.begin().ok() };
         }
     }
 
