@@ -48,14 +48,14 @@ waits for. A caller whose answer is late now sends a probe, which is answered at
 
 ## Figures
 
-`ledger-bench --rtt 30ms`, at `b18db54` and after the change, in turn. The machine was very busy, at a load of about 100 on 32 cores, so a write took 40 to 50 ms
-without any fault. The first two rows are from before the duel was mended.
+`ledger-bench --rtt 30ms`, at `b18db54` and after the change, in turn, with 3 hosts at 3,600 anchors/s. The machine was busy, at a load of 50 to 100 on 32 cores.
+A wait includes the round trip.
 
 | Case | Before | After |
 |---|---|---|
-| Killed, 8 hosts at 9,600 anchors/s: longest wait, 3 runs | 268, 287, 303 ms | 122, 168, 151 ms |
-| Hung: longest wait, 2 runs | 484, 464 ms | 256, 226 ms |
-| 1% of packets lost, 3 hosts at 3,600 anchors/s: p99 and longest wait, 1 run | 169 and 244 ms | 48 and 80 ms |
+| Killed: longest wait, 3 runs | 227, 241, 241 ms | 85, 75, 73 ms |
+| Hung: longest wait, 3 runs | 374, 378, 382 ms | 166, 167, 163 ms |
+| 1% of packets lost: p99 and longest wait, 1 run | 169 and 244 ms | 48 and 80 ms |
 
 Packets were dropped on the loopback device with `nft`, and the 30 ms were added above TCP. On a path that really takes 30 ms, mending a loss takes about a round trip
 longer. On a paused clock with no delay, the tests hold the longest wait to 20 ms for a killed leader, 130 ms for a hung one and 600 ms for one that reaches no host.

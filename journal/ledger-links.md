@@ -41,6 +41,15 @@ and a process refuses those that it has given up.
 
 ## Slow syncs
 
-Where a sync takes over 1 ms, the log overlaps them, a quarter of a sync apart. An entry that came too early used to wait for the next entry or the end
-of a sync. A timer now begins it as soon as it may. The gain was not measured. A profile at 7,200 anchors/s was flat, with about half of the time in the kernel,
-waking threads and passing packets.
+Where a sync takes over 1 ms, the log overlaps them, a quarter of a sync apart. An entry that comes too early waits for the next entry or the end
+of a sync. The guess was that this, and the limit on rounds, cost most of a millisecond. Neither showed, with 2 ms syncs, 3 hosts at 7,200 anchors/s and the
+ledger 30 ms away. The machine was busy, at a load of about 50 on 32 cores, and the three ran side by side, three times.
+
+| | p50 | Replicas' cores |
+|---|---|---|
+| As it is | 35.5 to 35.9 ms | 1.3 to 1.4 |
+| A timer begins the sync as soon as it may (`bf7977a`) | 35.6 to 36.0 | 1.4 |
+| And 32 rounds under way, with syncs an eighth apart | 35.5 to 35.8 | 1.6 to 1.7 |
+
+Neither was kept. A quiet machine might still show a gain in the tail. A profile was flat, with about half of the time in the kernel, waking threads and
+passing packets.
