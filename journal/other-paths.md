@@ -98,3 +98,42 @@ That is safe because nobody is told the result, and each removal is a transactio
 A page in a million files costs about 1 ms more than in a thousand, and no more than in 100,000. The small case lists the
 same page every time, from the processor's cache, which may be all of it. At 20,000 `PUT`s a second the p99 is twice the
 floor. Neither was profiled.
+
+## After shares, and the new front end
+
+Timed at cc212a1 on an idle machine, one run each, beside the first release's figures from another machine of the same kind.
+SeaweedFS gave nearly the same on both, so the differences are ours.
+
+| Case | First release | cc212a1 |
+|---|---|---|
+| A 4 GB `PUT` | 591 MB/s | 382 MB/s |
+| Its `GET` | 1,411 MB/s | 889 MB/s |
+| 4 KiB `PUT`s, flat out | 56,000/s | 31,900/s |
+| A page in 1,000 files | 1.2 ms | 2.7 ms |
+| A pipeline of 1,000 `GET`s | 6.1 ms | 12 ms |
+| A stream written in extents of 16 KiB | 207 MB/s | 959 MB/s |
+
+**Streams.** To charge MD5 to its tenant I had moved it from a thread into a sliced task, and expected it to run beside the receiver.
+382 MB/s is about what the two give in turn on one core, and the runtime runs a woken task on its waker's worker. So 76a9fee hashes on
+a thread again, within the tenant's turn at long work, and reads windows of 1 MiB on the disk's threads. Medians of four runs in turn, on a
+busy machine:
+
+| MB/s | First release | Tasks (715a5fb) | Threads (76a9fee) |
+|---|---|---|---|
+| `PUT` | 414 | 339 | 428 |
+| `GET` | 670 | 530 | 585 |
+
+The `PUT` is back. The `GET`'s ranges overlap, and it may still be slower. The connection's buffer also fell from 128 to 32 KiB, which is
+untested as a cause. The fall in small `PUT`s and in pipelines was not profiled. The other figures in the manual are from before 76a9fee.
+
+**Ranges.** Among sizes that nothing had been tuned to, the worst gap was a read of 4,000 B, which decrypted a whole MiB. Small extents
+had been too slow to stream, but only because each was staged by itself; staging a MiB of them in one write cured that. With extents of
+128 KiB (715a5fb), two runs each on a busy machine gave 3,104 and 3,005 ranges a second, against 1,392 and 1,301. They are used for an
+object's first 4 GiB only, so that the transaction which completes 64 GiB stays near its old size.
+
+**Listings.** In a million files, comparing and looking up keys of the unfolded commits led the profile: a scan took 1,000 rows from
+them, of which few lay in the page. It now takes an eighth at first (e6628f1). On a busy machine, side by side, the first release took
+3.5 and 5.3 ms for a page in a thousand and in a million, and this code 2.9 and 4.9. That is no cure. The small case is one page that stays
+in every cache, and the large one meets each node for the first time.
+
+**The sweep** asks the ledger again; [the new front end's notes](s3-one-parse.md) say why.
