@@ -20,6 +20,26 @@ These were settled by argument and in the simulator. Only the old design and the
 A killed host gets 60 ms. That is the whole conflict between "400 ms" and "a fleet restart moves nothing": hosts that are killed within
 it keep their tenants, and so does one that is started again within it. Slower restarts move some tenants, which go home later.
 
+## What it gave
+
+Three fleets on separate machines, at `e86baa0`; the worst of the three. The old figures are from other machines.
+
+| Fault | Before | After | Median of the tenants that waited over 100 ms |
+|---|---|---|---|
+| Killed | 1.6 s | 358 ms | 273 ms |
+| Hung | 1.7 s | 737 ms | 516 ms |
+| Owner and a mirror | 7.2 s | 2.7 s | 860 ms |
+| Cut off from hosts | 13 s | 1.3 s | 1.1 s |
+| Cut off from the ledger | 3.6 s | 1.5 s | 1.3 s |
+| SIGTERM | about 2 s | 355 ms | 138 ms |
+| A machine of four hosts | not measured | 2.3 s | 610 ms |
+
+The tail is far from the median wherever the client must find another host. For the machine of four, the logs show every takeover within 0.6 s.
+The guess is that the rest is the load generator, which dials the dead machine's other hosts and waits 250 ms for each; that was not checked. After
+SIGTERM a client that was connected to the owner pays for a drain, a fence, a login and its write, which is four trips to the ledger, and 25 to 75 ms
+more each time that it dials the closed port. Relaying such a client from the stopping host would hide the handover, but it must still reconnect before that host
+ends. That design was not built.
+
 ## Relayed clients
 
 The relay was a pipe of bytes, so a failover closed the client's connection, and stock clients then resend silently. It now follows the
