@@ -11,6 +11,7 @@ mod log;
 mod neighbours;
 mod regressions;
 mod restores;
+mod runbook;
 
 use keelbox_enclave::Error;
 use keelbox_sim::{Fleet, Request, Shape, world::Site};
