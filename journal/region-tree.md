@@ -1,5 +1,7 @@
 # The plain tree against a write-buffered one
 
+The plain tree won here, and was later given sorted runs: see [region-runs.md](region-runs.md).
+
 ## The problem
 
 A checkpoint rewrites every leaf that has a changed key. With random keys and a large tree that is one 4 KiB leaf for
