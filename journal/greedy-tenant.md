@@ -20,9 +20,11 @@ once, since it may go on to take the whole machine. The neighbour's p99 is print
 |---|---|
 | Before shares | In 4 episodes, 2 passed the memory cap, and the neighbour's p99 reached 15 s |
 | With shares | In 18 episodes, at most 290 MiB. In 3, the neighbour's requests or new connections timed out. All strangers stood in one queue for the processor, so a login waited behind the whole flood. New connections now go first |
-| Later, in a round of every fault | With six tenants filling the host's memory, the neighbour's tiny S3 uploads got `TRYAGAIN` |
+| Later, in a round of every fault | With six tenants filling the host's memory, the neighbour's tiny S3 uploads got `TRYAGAIN`. Charges that cannot be refused had filled the part that is kept for small tenants. That part is now set aside |
 
-The machine was heavily loaded in the later runs, so their waits say little.
+The machine was heavily loaded in those runs, so their waits say little. On a virtual machine of its own, three episodes of seed 1 gave the
+neighbour no error, a p50 of 43 to 47 ms and a p99 of 90 to 109 ms. That misses the bar of 50 ms, and the cause was not found. Each enclave
+there has two threads, the fleet's other load goes on, and that machine's processors often waited for its host's. No run without abuse was made to compare.
 
 ## Wrong guesses
 
