@@ -52,3 +52,12 @@ unstarted keys kept in memory, would halve that. Neither was built.
 One seed found keys alive 450 ms after their time. The ledger's only replica had been frozen, and the simulated machine's clock stayed
 behind. That is a wrong clock on a majority of the ledger, which is trusted, so runs with expiry now leave the replicas' clocks right.
 300 seeds then passed, with 75,000 answers checked.
+
+The planted bug that starts a lifetime at the time last heard was first caught by one of 200 seeds, and after unrelated changes by none.
+A storm's few clients are all waiting before that time has grown old. It is now caught by a story with 40 clients and a delayed ledger.
+
+## Sweeping
+
+The first sweeper kept its place by deadline alone. With 300,000 keys that shared one, each step passed over all that the earlier steps
+had deleted, and the space took 30 s to come back. Keeping the key as well made that 2.6 s. Steps of 2,048 keys on another thread and
+steps of 256 within a slice gave the same rate of `SET EX` within the noise, so the simpler small ones stay.

@@ -35,6 +35,10 @@ processor time with the slots, and 17.2 and 16.9 µs with as many slots as worke
 for work that it then only puts in the queue. Running queued tasks directly from the worker that frees a slot would save part of that,
 and was not built.
 
+With the slots, the new write path and the new region together, one tenant's saturated `SET` went from 414,000 and 603,000 a second at 9
+to 10 µs each to 219,000 and 328,000 at 17 µs, in turn on a busy machine. The slots explain 0.5 to 3 µs of that. The rest was not
+isolated. At 1,200 writes and as many reads a second, the Redis front end's own code is 2.8% of a host's samples, and the shares' 1.2%.
+
 Two rules came from thinking through, and from the hostile host:
 
 - Time that nobody else wanted must not count, or a tenant that was busy on an idle host starves when a second one starts.
