@@ -1,0 +1,105 @@
+# The journal
+
+One page for each design decision: the problem, the options with their numbers, why one won, and the guesses that were wrong. Pages
+are written at the time and kept as they were, so their figures and commits are of that time. [The docs](../README.md#documentation) say
+what is true now, and [the architecture page](../docs/architecture.md#the-rules) states the rules R1 to R25.
+
+## The chain and the write path
+
+| Page | Decision |
+|---|---|
+| [fences-share-slots](fences-share-slots.md) | A fence takes a slot in the chain. Kept beside it, a fence loses writes |
+| [anchors-in-flight](anchors-in-flight.md) | A tenant's anchors do not wait for one another, which keeps the p99 to one round trip |
+| [host-log](host-log.md) | One log and one sync for all the tenants of a host |
+| [two-holders](two-holders.md) | A commit is durable on any two holders, and goes to both mirrors at once |
+| [background-io](background-io.md) | Checkpoints, cleaning and removals work in small steps, so that syncs do not queue behind them |
+| [links-and-memory](links-and-memory.md) | No huge pages, and no paced congestion control between nodes |
+| [region-syncs](region-syncs.md) | A sync for each region, not `syncfs`. Replaced by the host's log |
+
+## The region
+
+| Page | Decision |
+|---|---|
+| [region-tree](region-tree.md) | A plain copy-on-write tree, not a write-buffered one. Later given sorted runs |
+| [region-runs](region-runs.md) | Sorted runs above the tree, so that a random write into a large tenant does not cost a leaf |
+| [region-values](region-values.md) | Leaves hold short values, and point to the others |
+| [real-filesystems](real-filesystems.md) | A quota that the free space does not show is learned from a failed write |
+
+## Mirrors and failover
+
+| Page | Decision |
+|---|---|
+| [mirror-shipping](mirror-shipping.md) | A mirror is sent whatever bytes it lacks, so live commits and catching up are one path. Its journal and lazy second copy have been replaced |
+| [mirror-model](mirror-model.md) | What a model of mirrors, healing and moves showed about their rules |
+| [placement](placement.md) | No master: owners offer tenants, and mirrors are chosen on a ring |
+| [failover](failover.md) | A takeover follows evidence from two witnesses, not a fixed silence |
+
+## The ledger
+
+| Page | Decision |
+|---|---|
+| [ledger-recovery](ledger-recovery.md) | How a replica that distrusts its disk fits on a Raft library that trusts it |
+| [ledger-groups-of-five](ledger-groups-of-five.md) | A starting replica waits for all its peers in a group of five too |
+| [ledger-history](ledger-history.md) | Locked history is kept in sorted files that are written once |
+| [ledger-log-gap](ledger-log-gap.md) | Each file of the Raft log names the length of the one before, and the simulator interleaves syncs |
+| [ledger-time](ledger-time.md) | The fleet's time comes from a majority of the replicas' clocks, and never goes back |
+| [ledger-speed](ledger-speed.md) | How many rounds a leader has under way, and why elections are our own |
+| [ledger-failures](ledger-failures.md) | A leader that is killed, hung or out of the hosts' reach is replaced on evidence |
+| [ledger-links](ledger-links.md) | A host keeps links only to the groups that it needs, and paces them by the queue that it measures |
+
+## Records and files
+
+| Page | Decision |
+|---|---|
+| [redis-semantics](redis-semantics.md) | Where Keelbox differs from Valkey: a failing `EXEC`, cursors, and clients that do not read |
+| [redis-speed](redis-speed.md) | A pipeline's commands share one transaction, and little is done under the tenant's lock |
+| [expiry](expiry.md) | Keys expire by a clock that the host can delay, mostly with no extra round trip |
+| [file-layout](file-layout.md) | Large extents for streams, with small writes as patches over them |
+| [s3-front-end](s3-front-end.md) | Every S3 answer waits at the gate, and options are allowed by name. Partly replaced by the next |
+| [s3-one-parse](s3-one-parse.md) | An S3 request is read once, and its signature is checked on that reading |
+| [shares](shares.md) | A tenant's work and memory are counted as they are used, not predicted from the request |
+
+## Programs
+
+| Page | Decision |
+|---|---|
+| [volume-protocol](volume-protocol.md) | The client runs POSIX and sends numbered changes. The owner keeps only rows and bytes |
+| [volume-mount](volume-mount.md) | FUSE's threads and caches, and the size of an extent |
+| [output-gate](output-gate.md) | Output is delayed but not slowed, and a close counts as output |
+| [sandbox](sandbox.md) | The machine is shown through overlays, so that its sockets and pipes lead nowhere |
+
+## Operating
+
+| Page | Decision |
+|---|---|
+| [operator-commands](operator-commands.md) | A command names the generation that it was asked against, so it is safe to repeat |
+| [restore-and-backup](restore-and-backup.md) | A backup is the region's ciphertext, and a restore needs the tenant's consent and two copies |
+| [wrong-ports-and-old-bundles](wrong-ports-and-old-bundles.md) | What stops a host that swaps its ports, keeps an old bundle, or returns after it is revoked |
+| [usage-counters](usage-counters.md) | Counts for billing are kept in one small file on each host |
+| [local-fleet](local-fleet.md) | How `keelbox dev` reserves ports and leaves no orphans |
+
+## Checking
+
+| Page | Decision |
+|---|---|
+| [simulator](simulator.md) | The production code runs on one thread, with a seeded disk, network and clock |
+| [history-checker](history-checker.md) | How a history of millions of operations is checked, when many have no known outcome |
+| [hostile-host](hostile-host.md) | Planted bugs on real processes show that the hostile host can fail |
+| [greedy-tenant](greedy-tenant.md) | Abuses are generated as data, and judged by a quiet neighbour |
+| [independent-check](independent-check.md) | A second checker, written from the documents alone, and its runs |
+
+## Measuring
+
+| Page | Decision |
+|---|---|
+| [load-generator](load-generator.md) | An open loop that times each request from when it was due, and checks every answer |
+| [baseline](baseline.md) | The commit that later ones are measured against |
+| [write-speed](write-speed.md) | Each trial on a write's wait and a host's rate, with every run |
+| [other-paths](other-paths.md) | The same for S3, the other Redis commands and the Rust API |
+| [fleet-scale](fleet-scale.md) | The steps to 300 hosts, where the limit is packets |
+
+## Bugs
+
+Each lists what was wrong, how it was found, and its regression test: [the region](bugs-region.md), [mirrors](bugs-mirrors.md),
+[the ledger](bugs-ledger.md), [records](bugs-records.md), [files](bugs-files.md), [the operator's tools](bugs-operations.md), and
+[those that the simulator found](bugs-simulation.md).
