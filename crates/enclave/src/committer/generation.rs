@@ -104,7 +104,10 @@ impl Generation {
                 }
             }
             Job::Persisted(Spans(number, spans), outcome) => {
-                self.syncs.retain(|(under_way, _)| *under_way != number);
+                // Many can be waiting behind a log that hangs.
+                if let Ok(place) = self.syncs.binary_search_by_key(&number, |sync| sync.0) {
+                    self.syncs.remove(place);
+                }
                 let outcome = outcome.and_then(|()| Ok(self.serving.shipper.persisted(spans)?));
                 // After a failed sync nobody knows what the disk holds, so the tenant boots again.
                 if let Err(error) = outcome {

@@ -56,7 +56,7 @@ pub(crate) struct Write {
     pub sealed_key: Bytes,
 }
 
-/// The writes of one caller's turn. A caller has few under way, and their bytes count in the folders' buffers.
+/// The writes of one caller's turn.
 struct Batch {
     writes: Arc<Vec<Write>>,
     done: oneshot::Sender<bool>,
@@ -115,6 +115,8 @@ struct Shared {
     /// Starts the name of each file that this process writes or has replayed.
     run: RunId,
     queue: Mutex<VecDeque<Batch>>,
+    /// What is queued or being written. The folders' buffers do not bound it, as they can be synced without the log.
+    unsynced_bytes: AtomicU64,
     overlap: Overlap,
     /// Taken only by blocking jobs, and held while a record is written.
     current: Mutex<Current>,
@@ -139,6 +141,7 @@ impl Log {
             keys,
             run,
             queue,
+            unsynced_bytes: AtomicU64::new(0),
             overlap,
             current,
             used_bytes,
@@ -167,12 +170,16 @@ impl Log {
 
     /// Whether a commit should come here, or be synced in its folder.
     pub(crate) fn takes(&self, buffered: &Buffered) -> bool {
-        buffered.bytes() <= self.0.store.config().logged_bytes() && !buffered.folder.is_backed_up()
+        let config = self.0.store.config();
+        buffered.bytes() <= config.logged_bytes()
+            && self.0.unsynced_bytes.load(Relaxed) < config.buffer_bytes()
+            && !buffered.folder.is_backed_up()
     }
 
     /// Appends `writes`, and says whether they are durable. Whatever is queued meanwhile shares the next sync.
     pub(crate) fn append(&self, writes: Arc<Vec<Write>>) -> impl Future<Output = bool> + Send + use<> {
         let (done, outcome) = oneshot::channel();
+        self.0.unsynced_bytes.fetch_add(writes.iter().map(Write::record_bytes).sum(), Relaxed);
         self.0.queue.lock().push_back(Batch { writes, done });
         if let Some(first) = self.0.begin() {
             let log = self.0.clone();
@@ -224,6 +231,7 @@ impl Shared {
             }
         }
         drop((stats, append));
+        self.unsynced_bytes.fetch_sub(bytes, Relaxed);
         for batch in batches {
             // Its caller may have stopped.
             let _ = batch.done.send(synced.is_ok());
