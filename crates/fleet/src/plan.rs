@@ -24,6 +24,8 @@ use crate::{
 pub(crate) const DEFAULT_COPIES: usize = 3;
 const DEFAULT_GROUPS: usize = 4;
 const DEFAULT_GROUP_SIZE: usize = 3;
+/// A host reports the members that it cannot reach in 32 bits.
+const MAX_GROUP_SIZE: usize = 32;
 pub(crate) const MAX_GROUPS: usize = 256;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -209,7 +211,12 @@ impl Written {
         };
         let replicas = nodes(self.replica, Kind::Replica, "replica")?;
         let hosts = nodes(self.host, Kind::Host, "host")?;
-        let size = count(self.ledger_group_size, "ledger_group_size", DEFAULT_GROUP_SIZE, members)?;
+        let size = count(
+            self.ledger_group_size,
+            "ledger_group_size",
+            DEFAULT_GROUP_SIZE,
+            members.min(MAX_GROUP_SIZE),
+        )?;
         let groups_span = self.ledger_groups.as_ref().map(Spanned::span).unwrap_or_default();
         let least_groups = members.div_ceil(size);
         let default_groups = DEFAULT_GROUPS.max(members);

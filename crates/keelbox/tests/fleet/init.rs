@@ -60,6 +60,9 @@ fn a_mistake_in_a_file_is_named_with_its_line() {
     ] {
         init(&text).fails_with(cause);
     }
+    let replica = |number| format!("[[replica]]\nname = 'ledger-{number}'\naddress = '10.0.1.{number}'\n");
+    init(&format!("ledger_group_size = 33\n{SMALLEST}{}", String::from_iter((1..33).map(replica))))
+        .fails_with("f.toml:1: in this fleet, ledger_group_size must be from 1 to 32");
     check(b"\n# caf\xe9\n", "init f.toml --check").fails_with("f.toml:2: this is not UTF-8");
     check(b"version = 1\ncredential = \"00\"\n", "--config f.toml status")
         .fails_with("f.toml:2: this key is damaged");
