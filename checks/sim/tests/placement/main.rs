@@ -147,6 +147,19 @@ fn a_host_that_wakes_from_a_hang_is_not_handed_its_tenants_until_it_has_been_wel
 }
 
 #[test]
+fn a_partition_between_two_hosts_moves_nothing_and_stops_no_write() {
+    play(3, 3, 3, |fleet, hosts| {
+        cut_both_ways(fleet, hosts[0], &hosts[1..2]);
+        for _ in 0..6 {
+            fleet.run_for(SECOND);
+            (0..3).for_each(|tenant| assert_eq!(fleet.ask(hosts[tenant], tenant, Request::Put(0)), Ok(())));
+            assert_eq!([0, 1, 2].map(|tenant| owner(fleet, tenant)), hosts);
+        }
+        fleet.world.net.mend_all();
+    });
+}
+
+#[test]
 fn partitions_between_hosts_elections_and_a_ledger_outage_move_nothing() {
     play(3, 3, 3, |fleet, hosts| {
         hosts.iter().for_each(|&host| cut_both_ways(fleet, host, hosts));

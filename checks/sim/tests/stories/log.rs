@@ -71,6 +71,28 @@ fn an_only_copy_whose_log_is_lost_or_damaged_is_refused_until_it_is_back() {
     }
 }
 
+/// A commit does not touch its folder's files, so the owner notices only when it writes its buffer back.
+#[test]
+fn an_only_copy_that_is_rewound_while_it_runs_stops_taking_writes() {
+    play(one_host(), |fleet, host| {
+        fleet.run_for(LOG_LEAD_MILLIS);
+        let (disk, past) = (fleet.world.disk(host).clone(), fleet.world.disk(host).snapshot());
+        write_some(fleet, host);
+        fleet.run_for(LOG_LEAD_MILLIS);
+        fleet.exposed.extend(fleet.names.clone());
+        fleet.forfeit.extend(fleet.names.clone());
+        disk.rewind(&past, Path::new(FOLDERS));
+        let began = fleet.world.now();
+        while fleet.ask(host, 0, Request::Put(0)).is_ok() {
+            assert!(fleet.world.now() - began < LOG_LEAD_MILLIS, "it has not noticed");
+            fleet.run_for(100);
+        }
+        assert!(
+            fleet.run_until(|fleet| matches!(fleet.ask(host, 0, Request::Get(1)), Err(Error::Refused(_))))
+        );
+    });
+}
+
 /// Each finds the newest writes only in the other's log, which was begun after its own start.
 #[test]
 fn clones_on_one_disk_read_each_others_logs() {

@@ -90,6 +90,25 @@ async fn one_host_that_cannot_reach_the_leader_does_not_move_it() {
     assert_eq!((cluster.status(leader, 0).term, cluster.status(leader, 0).cut_off), (term, vec![]));
 }
 
+/// Followers that have seen no stall before may elect another leader, which the old one meets when it is back.
+#[tokio::test(start_paused = true)]
+async fn a_first_stall_of_any_length_fails_no_write() {
+    for stall_steps in [5, 9, 15, 25] {
+        let cluster = Cluster::new().await;
+        let (mut writer, [leader, ..]) = (cluster.create("a").await, cluster.roles());
+        cluster.isolate(leader);
+        let mut sent = Vec::new();
+        for _ in 0..stall_steps {
+            sent.push(cluster.client.append(0, writer.anchor()));
+            sleep(millis(10)).await;
+        }
+        cluster.net.heal();
+        assert!(soon(join_all(sent)).await.iter().all(|verdict| *verdict == Verdict::Published));
+        cluster.settled().await;
+        assert_eq!(cluster.head(&writer).await, writer.head);
+    }
+}
+
 #[tokio::test(start_paused = true)]
 async fn slow_disks_a_stray_follower_and_short_stalls_cause_no_election() {
     let cluster = Cluster::new().await;

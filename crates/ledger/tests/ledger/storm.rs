@@ -13,7 +13,10 @@ use rand::{Rng, SeedableRng, rngs::SmallRng};
 use tokio::time::sleep;
 use tokio_util::sync::CancellationToken;
 
-use crate::cluster::{Cluster, millis, soon};
+use crate::{
+    cluster::{Cluster, millis, soon},
+    net::Wall,
+};
 
 /// Writes in bursts, takes the chain over whenever it has lost it, and returns each record with its fate.
 async fn rival(
@@ -93,6 +96,8 @@ async fn every_verdict_is_true_through_random_faults() {
             .members
             .iter()
             .for_each(|member| *member.threads.delay.lock() = millis(random.random_range(0..6)));
+        // No verdict may depend on a calendar.
+        cluster.members.iter().for_each(|member| *member.threads.wall.lock() = Wall::Random);
         let (writer, newest, end) = (cluster.create("a").await, Arc::default(), CancellationToken::new());
         let rivals = ["rival-0", "rival-1", "rival-2"].map(|name| {
             let config = ClientConfig { added_rtt: millis(random.random_range(0..10)), presence: None };

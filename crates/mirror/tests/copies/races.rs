@@ -4,7 +4,7 @@ use std::{
     path::Path,
     sync::{
         Arc,
-        atomic::{AtomicU64, Ordering::SeqCst},
+        atomic::{AtomicBool, AtomicU64, Ordering::SeqCst},
     },
     thread,
     time::Duration,
@@ -74,8 +74,8 @@ async fn a_record_behind_a_failed_sync_is_not_claimed_though_its_own_sync_succee
 }
 
 /// Host 1 starts, and its log has the only copy. Before its step `at` in replaying that, a clone starts on the
-/// same disk, and dies after `clone_steps`. Returns false if the replay has no such step.
-async fn replay_beside_a_clone(at: u64, clone_steps: u64) -> bool {
+/// same disk, and dies after `clone_steps`. Returns whether the clone finished first, unless the replay has no such step.
+async fn replay_beside_a_clone(at: u64, clone_steps: u64) -> Option<bool> {
     let (mut fleet, writer) = logged().await;
     drop(writer);
     fleet.cut_power(1).await;
@@ -83,11 +83,13 @@ async fn replay_beside_a_clone(at: u64, clone_steps: u64) -> bool {
     fleet.boot(2).await;
     fleet.boot(1).await;
     let (steps, replay) = (Arc::new(AtomicU64::new(0)), fleet.replayer());
-    let counted = steps.clone();
+    let (counted, has_finished) = (steps.clone(), Arc::new(AtomicBool::new(false)));
+    let finished = has_finished.clone();
     fleet.disks[1].before_each_step(move |disk, _| {
         if counted.fetch_add(1, SeqCst) == at {
             disk.stop_after(clone_steps);
             replay(disk);
+            finished.store(!disk.has_stopped(), SeqCst);
             disk.carry_on();
         }
     });
@@ -100,17 +102,20 @@ async fn replay_beside_a_clone(at: u64, clone_steps: u64) -> bool {
     sleep(A_WHILE).await;
     assert_eq!(fleet.heal(0).await, Ok(()), "{case}");
     assert!(fleet.survives_on(1), "{case}");
-    steps.load(SeqCst) > at
+    (steps.load(SeqCst) > at).then(|| has_finished.load(SeqCst))
 }
 
 #[tokio::test(start_paused = true)]
 async fn a_mirror_whose_clone_replays_the_log_too_neither_loses_nor_denies_its_bytes() {
     // The clone dies at each of its steps, or has finished.
-    for clone_steps in (1..12).chain([1000]) {
-        let mut at = 0;
-        while replay_beside_a_clone(at, clone_steps).await {
-            at += 1;
+    for clone_steps in 1.. {
+        let (mut at, mut always_finished) = (0, true);
+        while let Some(finished) = replay_beside_a_clone(at, clone_steps).await {
+            (at, always_finished) = (at + 1, always_finished && finished);
         }
         assert!(at > 8, "the clone met every step of the replay");
+        if always_finished {
+            break;
+        }
     }
 }
