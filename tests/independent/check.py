@@ -155,6 +155,14 @@ def check_expiry(events: list[Event], _: Event) -> Violations:
                 yield f"{name} was found {look['sent'] - latest:.3f} s after its time", look
 
 
+def check_lock(events: list[Event]) -> Violations:
+    winners = sorted((event for event in events if event["outcome"] == "ok"), key=lambda e: e["answered"])
+    for pair in pairwise(winners):
+        # A slow answer can hide which came first.
+        if all(b["answered"] < a["sent"] + a["lifetime"] - CLOCK_SLACK for a, b in (pair, pair[::-1])):
+            yield "two clients held one lock", pair[1]
+
+
 def check_status(events: list[Event]) -> Violations:
     for event in events:
         for row in event["rows"]:
@@ -184,6 +192,8 @@ def check(events: list[Event]) -> Violations:
             yield from checker(group, finals[-1])
         elif checker:
             yield "it was never read back", {"tenant": tenant, "subject": subject}
+        elif subject == "lock":
+            yield from check_lock(group)
         elif subject == "status":
             yield from check_status(group)
 
@@ -233,7 +243,8 @@ def unnoticed_lies_about_expiry() -> list[str]:
         return {"sent": time, "answered": time + 0.01, "outcome": "ok", "kind": kind, **fields}
 
     write = at(0, "write", id="key", lifetime=1, fixed=False)
-    return [
+    two_winners = [at(0, "write", lifetime=1), at(0.5, "write", lifetime=1)]
+    return ([] if any(check_lock(two_winners)) else ["a lock with two holders"]) + [
         name
         for name, looks in lies.items()
         if not any(check_expiry([write, *(at(t, "read", found={"key": f}) for t, f in looks)], write))

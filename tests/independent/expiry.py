@@ -4,7 +4,7 @@ import random
 import time
 
 from steps import Step, new_id
-from stock import Client
+from stock import Client, Command
 
 # Longer than any run. Only a wrong clock could end it.
 DAY_MS = 86_400_000
@@ -47,13 +47,23 @@ def look_at_one(client: Client) -> None:
         return
     name = random.choice(names)
     value = ("HGET", name, "name") if name in hashes else ("GET", name)
-    looks = [value, ("EXISTS", name), ("PTTL", name)]
+    looks: list[Command] = [value, ("EXISTS", name), ("PTTL", name)]
+    if name not in hashes:
+        looks.append(("SET", name, name, "XX", "KEEPTTL"))
     command = random.choice([*looks, *looks, ("PEXPIRE", name, DAY_MS), ("PERSIST", name)])
     with client.request("expiry", "read" if command in looks else "renew", id=name) as event:
         reply = client.call(*command)
         found = reply != -2 if command[0] == "PTTL" else bool(reply)
         # PERSIST also answers 0 for a key that was made to persist before.
         event["found"] = {name: found} if found or command[0] != "PERSIST" else {}
+
+
+def lock(client: Client) -> None:
+    """Nobody releases it, so each winner must have waited for the last one's lifetime."""
+    lifetime = random.randrange(200, 1500)
+    with client.request("lock", "write", lifetime=lifetime / 1000) as event:
+        if not client.call("SET", "lock", new_id(), "NX", "PX", lifetime):
+            event["outcome"] = "no"
 
 
 def look_at_all(client: Client, kind: str) -> None:
@@ -64,4 +74,4 @@ def look_at_all(client: Client, kind: str) -> None:
             event["found"] = {name: count == 1 for name, count in zip(hashes, replies, strict=True)}
 
 
-STEPS: dict[Step, float] = {lease: 4, look_at_newest: 4, look_at_one: 4}
+STEPS: dict[Step, float] = {lease: 4, look_at_newest: 4, look_at_one: 4, lock: 3}
