@@ -102,4 +102,5 @@ what is true now, and [the architecture page](../docs/architecture.md#the-rules)
 
 Each lists what was wrong, how it was found, and its regression test: [the region](bugs-region.md), [mirrors](bugs-mirrors.md),
 [the ledger](bugs-ledger.md), [records](bugs-records.md), [files](bugs-files.md), [the operator's tools](bugs-operations.md), and
-[those that the simulator found](bugs-simulation.md).
+[those that the simulator found](bugs-simulation.md). [A review](review-of-the-write-path.md) covers the write path and the changed
+fault tests.

@@ -7,7 +7,7 @@ read.
 
 ## Findings
 
-No way to lose an acknowledged write or to give a wrong answer was found.
+No way to lose an acknowledged write or to serve stale data was found.
 
 **Fixed: the log's queue had no bound.** Its comment said that the folders' buffers bound it.
 
@@ -17,6 +17,16 @@ No way to lose an acknowledged write or to give a wrong answer was found.
 4. The log's queue still holds every chunk, and grows at the host's write rate until the tenants move.
 
 Past 128 MiB, commits are now synced in their folders. `commits_do_not_pile_up_behind_a_log_that_hangs` failed before the fix.
+
+**An out-of-date S3 signature can write.** [The shortcut](s3-one-parse.md) trusts a request's date if that agrees with the last time heard.
+
+1. A host freezes the owner at ledger time T, and no mirror takes over.
+2. A day later it wakes the owner, and delivers a request dated T before any answer of the ledger.
+3. The write is applied, dated T, and acknowledged.
+
+No write of that tenant is acknowledged in between, so nothing is lost or reordered. But headers that have leaked stay usable for as long
+as the tenant is stopped. Closing this costs every small `PUT` a second round trip, so it stays, and the manual now says so. The shortcut
+also skipped the check for reads, where the confirmation brings the time for nothing. That is fixed.
 
 **Not fixed.** Neither has been reproduced, and neither loses a write.
 
@@ -35,6 +45,8 @@ Past 128 MiB, commits are now synced in their folders. `commits_do_not_pile_up_b
 | The ledger's wall clocks are right by default, and were random | The storm no longer showed that verdicts ignore the calendar | The storm has random clocks again. Three tests of expiry do need right ones: with every clock random, locks last longer |
 | The partition that moves nothing now cuts every host off | A lone host rightly loses its tenants now, but no story cut only one pair | One does, and requires that no write fails |
 | Program seeds delete their volumes before the check of folder sizes | The check finds what a deleted volume leaves, but not a leak in a live one. The seeds are new, and the bound was made for records alone | Not strengthened |
+| S3's new clock test accepts a closed connection past the year 9999 | A host may deny service, but the test did not look at the object afterwards | The object must hold the write if that was acknowledged, and otherwise either value |
+| The sweep "asks the ledger nothing" became "writes nothing" | It now reads the ledger once an hour for each tenant, by design. It tested a cost, and no fault | Not strengthened |
 
 ## Changed tests that are as strict
 

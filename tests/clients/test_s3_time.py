@@ -88,9 +88,12 @@ def test_a_hosts_clock_decides_nothing(skewed: tuple[Store, Callable[[int], None
         ] * 2
     # The HTTP library cannot keep such a date, and may close connections. Nothing wrong is stored meanwhile.
     skew(9000 * YEAR)
+    possible = {body, b"late"}
     with suppress(BotoCoreError):
         store.put("key", b"late")
+        possible = {b"late"}
     skew(0)
+    assert store.get("key") in possible
     assert store.head("key")["LastModified"].timestamp() <= time.time() + 1
     store.s3.delete_object(**KEY)
     assert store.keys() == []

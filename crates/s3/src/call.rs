@@ -81,6 +81,8 @@ pub struct Call {
     validity: Validity,
     /// A time at which the signature holds, and that is no earlier than the request was sent, to the second.
     accepted_at: OnceLock<LedgerTime>,
+    /// Set once the signature's age is settled: a long request must not fail for it after it has written.
+    is_judged: OnceLock<()>,
 }
 
 impl Call {
@@ -93,7 +95,7 @@ impl Call {
         {
             accepted_at.get_or_init(|| heard.max(LedgerTime::from_millis(sent.as_millis() as u64)));
         }
-        Self { session, validity, accepted_at }
+        Self { session, validity, accepted_at, is_judged: OnceLock::new() }
     }
 
     /// Whether [`Call::change`] can do without a round trip of its own for the time.
@@ -106,6 +108,7 @@ impl Call {
         if !self.knows_the_time() {
             self.read(|_| Ok(())).await?;
         }
+        self.is_judged.get_or_init(|| ());
         Ok(self.session.time().max(*self.accepted_at.get().expect("a read has found the time")))
     }
 
@@ -120,10 +123,11 @@ impl Call {
             Ok((found, (bytes > FOUND_BYTES.0).then(|| share.try_charge(bytes as usize)).transpose()?))
         };
         let found = self.transact(self.session.time(), charged).await?;
-        if !self.knows_the_time() {
+        if self.is_judged.get().is_none() {
             let now = self.session.time();
             self.validity.check(now).map_err(|refusal| Verdict(refusal.into()))?;
             self.accepted_at.get_or_init(|| now);
+            self.is_judged.get_or_init(|| ());
         }
         Ok(found.map(|(found, _charge)| (found, Passed { _charge }))?)
     }
@@ -176,5 +180,16 @@ mod tests {
         let held_bytes = session.share().held_bytes();
         passed.reply(reply::empty());
         assert!(held_bytes - session.share().held_bytes() >= 100 * 8000);
+    }
+
+    /// The host froze the enclave for an hour, so the request's date agreed with the last time heard.
+    #[tokio::test(flavor = "multi_thread")]
+    async fn a_read_is_judged_by_the_time_of_its_confirmation() {
+        let folder = tempfile::tempdir().unwrap();
+        let support::Fleet { session, .. } = &support::start(folder.path()).await.unwrap();
+        let sent = session.now().await.unwrap().since_epoch() - Duration::from_secs(3600);
+        let call = Call::new(session.clone(), Validity::SentAt(sent));
+        call.accepted_at.set(LedgerTime::from_millis(sent.as_millis() as u64)).unwrap();
+        assert!(matches!(call.read(|_| Ok(())).await, Err(Failure::Verdict(_))));
     }
 }
