@@ -213,12 +213,7 @@ impl Exchange {
     pub fn paused_until(&self, now: Instant) -> Option<Instant> {
         // A round trip's batches must fit the window with room to spare, or they would leave in bursts.
         let least = self.round_trip.mean().unwrap_or_default().min(HEARTBEAT) / (MAX_BATCHES as u32 / 2);
-        let due = self.last_batch
-            + self
-                .pacer
-                .gap()
-                .max(least)
-                .max(std::time::Duration::from_micros(keelbox_machine::trial!("GAP", 0)));
+        let due = self.last_batch + self.pacer.gap().max(least);
         (self.outbox.has_sent() && self.outbox.can_send() && now < due).then_some(due)
     }
 

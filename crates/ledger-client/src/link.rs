@@ -58,7 +58,14 @@ impl ReplicaLink {
     }
 
     pub fn send(&mut self, message: ToReplica, now: Instant) {
-        self.outgoing.push_back((now + self.around.config.added_rtt / 2, message));
+        self.outgoing.push_back((self.due(now), message));
+    }
+
+    /// When a message that is in hand has been on its way long enough. The thread may have slept since `now`, and the
+    /// message have come meanwhile, so a delay runs from the clock.
+    fn due(&self, now: Instant) -> Instant {
+        let delay = self.around.config.added_rtt / 2;
+        if delay.is_zero() { now } else { Instant::now() + delay }
     }
 
     /// When a delayed message is due.
@@ -76,7 +83,6 @@ impl ReplicaLink {
             self.outgoing.push_back((now, ToReplica::Open { presence }));
             return Some(Event::Opened);
         }
-        let due = now + self.around.config.added_rtt / 2;
         while self.incoming.front().is_none_or(|(due, _)| now < *due)
             && let State::Open(_, receiver) = &mut self.state
         {
@@ -89,7 +95,7 @@ impl ReplicaLink {
                 },
                 Event::Message,
             );
-            self.incoming.push_back((due, event));
+            self.incoming.push_back((self.due(now), event));
         }
         let (_, event) = self.incoming.pop_front_if(|(due, _)| *due <= now)?;
         if matches!(event, Event::Closed) {

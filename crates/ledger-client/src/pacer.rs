@@ -16,6 +16,10 @@ const BASE_PERIOD: Duration = Duration::from_secs(10);
 /// A longer queue is a stall, which no pace mends.
 const MAX_GAP: Duration = Duration::from_millis(15);
 
+/// The gap follows the queue this slowly. News of a burst comes a round trip late, so a quick gap would be widest
+/// just when the burst is over.
+const SETTLING: Duration = Duration::from_secs(1);
+
 pub(crate) struct Pacer {
     recent: [Duration; STANDING_SAMPLES],
     samples: usize,
@@ -23,12 +27,13 @@ pub(crate) struct Pacer {
     base: [Duration; 2],
     period_began: Instant,
     gap: Duration,
+    noted: Instant,
 }
 
 impl Pacer {
     pub fn new(now: Instant) -> Self {
         let (recent, samples, gap) = Default::default();
-        Self { recent, samples, base: [Duration::MAX; 2], period_began: now, gap }
+        Self { recent, samples, base: [Duration::MAX; 2], period_began: now, gap, noted: now }
     }
 
     pub fn note(&mut self, delay: Duration, now: Instant) {
@@ -40,10 +45,8 @@ impl Pacer {
         self.samples += 1;
         let standing = self.recent.into_iter().min().unwrap_or_default();
         let queue = standing.saturating_sub(self.base[0].min(self.base[1]));
-        let weight = keelbox_machine::trial!("SMOOTH", 8) as u32;
-        self.gap = (self.gap * (weight - 1)
-            + (queue * keelbox_machine::trial!("PACE", 2) as u32).min(MAX_GAP))
-            / weight;
+        let weight = (now - std::mem::replace(&mut self.noted, now)).div_duration_f64(SETTLING).min(1.0);
+        self.gap = self.gap.mul_f64(1.0 - weight) + (queue * 2).min(MAX_GAP).mul_f64(weight);
     }
 
     pub fn gap(&self) -> Duration {
@@ -67,9 +70,10 @@ mod tests {
             pacer.gap().as_secs_f64() * 1e3
         };
         assert_eq!(gap_after(&[30, 45, 33, 90], 200), 0.0, "jitter");
-        assert!((3.99..=4.0).contains(&gap_after(&[32, 40], 200)), "a queue of 2 ms");
-        assert!(gap_after(&[30], 200) < 0.01, "it has drained");
-        assert!((14.99..=15.0).contains(&gap_after(&[80], 200)));
-        assert!(gap_after(&[80], 2200) < 0.01, "the path has become longer");
+        assert!((3.9..=4.0).contains(&gap_after(&[32, 40], 400)), "a queue of 2 ms");
+        assert!(gap_after(&[30], 400) < 0.1, "it has drained");
+        assert!(gap_after(&[80], 10) < 1.0, "a burst");
+        assert!((14.7..=15.0).contains(&gap_after(&[80], 400)));
+        assert!(gap_after(&[80], 3000) < 0.01, "the path has become longer");
     }
 }

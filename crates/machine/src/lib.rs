@@ -92,14 +92,3 @@ impl Machine {
         self.system.sleep_exact(until)
     }
 }
-
-/// A number from the environment, for trials.
-#[macro_export]
-macro_rules! trial {
-    ($name:literal, $default:expr) => {{
-        static VALUE: std::sync::LazyLock<u64> = std::sync::LazyLock::new(|| {
-            std::env::var(concat!("KEELBOX_TRIAL_", $name)).map_or($default, |it| it.parse().unwrap())
-        });
-        *VALUE
-    }};
-}

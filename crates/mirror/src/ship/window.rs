@@ -27,7 +27,7 @@ impl Window {
     /// Until when the queued commits wait, if they must.
     pub fn closed_until(&self, now: Instant) -> Option<Instant> {
         self.unanswered
-            .map(|sent| sent + LONGEST_WAIT * keelbox_machine::trial!("WAIT", 2) as u32 / 2)
+            .map(|sent| sent + LONGEST_WAIT)
             .filter(|&until| self.has_queued_commits && now < until)
     }
 
