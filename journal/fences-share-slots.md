@@ -27,7 +27,7 @@ ledger: the fence lands. Generation 2 starts from v0, and the write is gone
 ```
 
 Reading the head and fencing are two steps, and the old generation published between them. With shared slots the same
-schedule rejects the fence, and no schedule within the model's bounds loses a write (see `docs/evidence.md`).
+schedule rejects the fence, and no schedule within the model's bounds loses a write (see [its runs](earlier-runs.md#the-models)).
 
 Fencing first and reading the head afterwards closes that gap, and opens another: a stale clone evicts a healthy owner
 before it finds that its own disk is useless. That order was rejected by reasoning, and was not modelled.
