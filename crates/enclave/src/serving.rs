@@ -173,8 +173,7 @@ impl Serving {
 pub(crate) fn plain(error: RegionError) -> Error {
     match error {
         RegionError::Quota { .. } => Error::Quota,
-        RegionError::TooLarge { .. } => Error::TooLarge(error.to_string()),
-
+        RegionError::TooLarge { .. } | RegionError::NotPlain { .. } => Error::TooLarge(error.to_string()),
         other => Error::try_again(other),
     }
 }

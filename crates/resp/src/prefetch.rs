@@ -63,6 +63,7 @@ fn list_reads(command: &Command, has_meta: bool, reads: &mut Vec<(Bytes, Read)>)
 }
 
 fn fetch(txn: &mut Txn, reads: &[(Bytes, Read)], has_meta: bool) -> Result<(), TxnError> {
+    txn.keep_to_plain_records(false);
     for (key, read) in reads {
         if has_meta {
             txn.size(KeyMeta, key)?;

@@ -1,9 +1,10 @@
-//! The entries that hashes and expiry leave in a region never change, and are read as they were meant.
+//! The entries that hashes and expiry leave in a region never change, and are read as they were meant, by the
+//! Rust API too.
 
 #[path = "../../enclave/examples/support/mod.rs"]
 mod support;
 
-use keelbox_enclave::{Space, Txn, TxnError};
+use keelbox_enclave::{Error, Space, Txn, TxnError};
 use keelbox_resp::Server;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 
@@ -29,6 +30,7 @@ async fn commands_write_the_golden_entries() {
     let fleet = support::start(folder.path()).await.unwrap();
     converse(&fleet, WRITES).await;
     let dump = |txn: &mut Txn| -> Result<String, TxnError> {
+        txn.keep_to_plain_records(false);
         let mut lines = String::new();
         for &space in Space::ALL {
             for (key, value) in txn.scan(space, b"", usize::MAX)? {
@@ -59,4 +61,57 @@ async fn the_golden_entries_are_read() {
         converse(&fleet, reads).await,
         "+OK *3 $4 text $4 text $-1 *4 $1 a $1 1 $1 b $1 2 $1 3 :-1 :4102444800000 :4102444800001 +OK "
     );
+}
+
+#[tokio::test]
+async fn the_rust_api_reads_only_plain_records() {
+    let folder = tempfile::tempdir().unwrap();
+    let fleet = support::start(folder.path()).await.unwrap();
+    converse(&fleet, WRITES).await;
+    let get = |key: &'static str| fleet.session.transact(move |txn| txn.get(Space::Records, key.as_bytes()));
+    assert_eq!(get("plain").await, Ok(Some("text".into())));
+    assert_eq!(get("missing").await, Ok(None));
+    for key in ["timed", "hash", "both"] {
+        assert!(matches!(get(key).await, Err(Error::TooLarge(why)) if why.contains("hash or has an expiry")));
+    }
+    let scan = |limit| fleet.session.transact(move |txn| Ok(txn.scan(Space::Records, b"i", limit)?.len()));
+    assert_eq!(scan(1).await, Ok(1));
+    assert!(matches!(scan(2).await, Err(Error::TooLarge(_))));
+}
+
+#[tokio::test]
+async fn a_rust_write_leaves_no_expiry_type_or_fields() {
+    let folder = tempfile::tempdir().unwrap();
+    let fleet = support::start(folder.path()).await.unwrap();
+    for deletes in [false, true] {
+        converse(&fleet, &format!("FLUSHDB\n{WRITES}SET lifetime text EX 1000\n")).await;
+        let write = move |txn: &mut Txn| {
+            for key in ["timed", "hash", "both", "lifetime"].map(str::as_bytes) {
+                if deletes {
+                    assert!(txn.delete(Space::Records, key)?);
+                } else {
+                    txn.put(Space::Records, key, "new".into())?;
+                    assert_eq!(txn.get(Space::Records, key)?, Some("new".into()));
+                }
+            }
+            Ok([txn.count(Space::KeyMeta)?, txn.count(Space::Due)?, txn.count(Space::Fields)?])
+        };
+        // `Fields` keeps the last number given to a hash.
+        assert_eq!(fleet.session.transact(write).await, Ok([0, 0, 1]));
+        let expected =
+            if deletes { "+OK *2 $-1 $-1 :-2 :-2 +OK " } else { "+OK *2 $3 new $3 new :-1 :-1 +OK " };
+        assert_eq!(converse(&fleet, "MGET hash both\nTTL timed\nTTL lifetime\n").await, expected);
+    }
+}
+
+#[tokio::test]
+async fn an_unfinished_flush_takes_no_rust_write_with_it() {
+    let folder = tempfile::tempdir().unwrap();
+    let fleet = support::start(folder.path()).await.unwrap();
+    let put = || fleet.session.transact(|txn| txn.put(Space::Records, b"key", "new".into()));
+    fleet.session.transact(|txn| txn.put(Space::Flush, b"", vec![0].into())).await.unwrap();
+    assert!(matches!(put().await, Err(Error::TryAgain(_))));
+    assert_eq!(converse(&fleet, "DBSIZE\n").await, "+OK :0 +OK ");
+    put().await.unwrap();
+    assert_eq!(converse(&fleet, "GET key\n").await, "+OK $3 new +OK ");
 }

@@ -246,6 +246,7 @@ fn warm<T>(
     let (allowance, shortage) = (attempts.allowance(), std::cell::Cell::new(None));
     let metered = |txn: &mut Txn| {
         txn.allow(allowance.clone());
+        txn.keep_to_plain_records(true);
         let result = body(txn);
         shortage.set(txn.shortage());
         result
@@ -270,6 +271,7 @@ fn attempt<T>(
     let commit_charge = std::cell::Cell::new(None);
     let metered = |txn: &mut Txn| {
         txn.allow(allowance.clone());
+        txn.keep_to_plain_records(true);
         let result = body(txn);
         let obstacle = match (txn.shortage(), result) {
             (Some(shortage), _) => Obstacle::Short(shortage),
@@ -294,7 +296,9 @@ fn attempt<T>(
         Ok(Ok(applied)) => (Ok(applied.value?), applied.saw, applied.wrote),
         Ok(Err(RegionError::Cold)) => return Err(Obstacle::Disk),
         // It depends on the tenant's state, so it waits like any other answer.
-        Ok(Err(RegionError::Quota { saw })) => (Err(Error::Quota), saw, false),
+        Ok(Err(error @ (RegionError::Quota { saw } | RegionError::NotPlain { saw }))) => {
+            (Err(plain(error)), saw, false)
+        }
         Ok(Err(other)) => return Ok(Pending::failed(plain(other))),
         Err(panicked) => {
             drop(admitting);

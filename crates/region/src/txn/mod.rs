@@ -6,6 +6,7 @@
 mod access;
 mod ahead;
 mod meter;
+mod plain;
 mod scan;
 mod totals;
 mod watch;
@@ -56,6 +57,7 @@ pub struct Txn<'a> {
     /// The room under the quota that it was promised before it began.
     promised_bytes: Option<i64>,
     is_quota_waived: bool,
+    is_plain: bool,
 }
 
 impl Region {
@@ -115,6 +117,7 @@ impl<'a> Txn<'a> {
             touched: Vec::new(),
             promised_bytes: None,
             is_quota_waived: false,
+            is_plain: false,
         }
     }
 
@@ -139,6 +142,7 @@ impl<'a> Txn<'a> {
     }
 
     pub fn get(&mut self, space: Space, key: &[u8]) -> Result<Option<Bytes>, Error> {
+        self.require_plain(space, key)?;
         let key = space.key(key);
         if !self.wrote()
             && let Some(value) = self.ahead.as_mut().and_then(|ahead| ahead.take(&key))
@@ -151,11 +155,13 @@ impl<'a> Txn<'a> {
 
     /// The length of a value, which is not read.
     pub fn size(&mut self, space: Space, key: &[u8]) -> Result<Option<usize>, Error> {
+        self.require_plain(space, key)?;
         Ok(self.find(&space.key(key), Purpose::Size)?.map(|blob| blob.len()))
     }
 
     /// A handle on a value, which is not read.
     pub fn blob(&mut self, space: Space, key: &[u8]) -> Result<Option<Blob>, Error> {
+        self.require_plain(space, key)?;
         self.find(&space.key(key), Purpose::Value)
     }
 
@@ -184,6 +190,7 @@ impl<'a> Txn<'a> {
             return Err(Error::ForeignBlob);
         }
         self.access.keep();
+        self.make_plain(space, key)?;
         let before = self.writes.bytes;
         self.writes.insert(space.key(key), Change { value: Some(blob), replaced: None });
         self.spend(KEY_WORK + self.writes.bytes - before)?;
@@ -192,8 +199,9 @@ impl<'a> Txn<'a> {
 
     /// Whether the key was there.
     pub fn delete(&mut self, space: Space, key: &[u8]) -> Result<bool, Error> {
-        let key = space.key(key);
         self.access.keep();
+        self.make_plain(space, key)?;
+        let key = space.key(key);
         let size = changes::size(&self.find(&key, Purpose::Size)?);
         if size.is_some() {
             self.writes.insert(key, Change { value: None, replaced: Some(size) });
@@ -214,6 +222,7 @@ impl<'a> Txn<'a> {
             key.len() <= MAX_KEY_BYTES && new.as_ref().is_none_or(|new| check_value_len(new.len()).is_ok())
         );
         self.access.keep();
+        self.make_plain(space, key)?;
         let (before, replaced) = (self.writes.bytes, Some(old_len.map(|len| len as u32)));
         self.writes.insert(space.key(key), Change { value: new.map(Blob::from), replaced });
         self.spend(KEY_WORK / 2 + self.writes.bytes - before)?;

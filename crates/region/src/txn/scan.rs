@@ -33,6 +33,20 @@ impl Txn<'_> {
         to: Option<&[u8]>,
         limit: usize,
     ) -> Result<Vec<(Bytes, Blob)>, Error> {
+        let rows = self.stored_range(space, from, to, limit)?;
+        if let (Some((first, _)), Some((last, _))) = (rows.first(), rows.last()) {
+            self.require_plain_range(space, first, last)?;
+        }
+        Ok(rows)
+    }
+
+    fn stored_range(
+        &mut self,
+        space: Space,
+        from: &[u8],
+        to: Option<&[u8]>,
+        limit: usize,
+    ) -> Result<Vec<(Bytes, Blob)>, Error> {
         let to = to.map_or_else(|| Key::from_slice(&[space as u8 + 1]), |to| space.key(to));
         let (mut found, mut from, mut round_rows) = (Vec::new(), space.key(from), limit);
         // In a large region few of a page's rows are newer than the tree, and the rest would be fetched in vain.
@@ -70,8 +84,9 @@ impl Txn<'_> {
         limit: usize,
     ) -> Result<usize, Error> {
         self.access.keep();
-        let rows = self.scan_range(space, from, Some(to), limit)?;
+        let rows = self.stored_range(space, from, Some(to), limit)?;
         for (key, blob) in &rows {
+            self.make_plain(space, key)?;
             let replaced = Some(Some(blob.len() as u32));
             self.writes.insert(space.key(key), Change { value: None, replaced });
         }

@@ -20,6 +20,7 @@ const EXACT_COMMITS: u32 = 16;
 impl Txn<'_> {
     /// How many keys a space has.
     pub fn count(&mut self, space: Space) -> Result<u64, Error> {
+        self.is_guarded(space)?;
         Ok(self.totals()?.counts[space as usize] as u64)
     }
 

@@ -128,6 +128,7 @@ pub fn wrong_type() -> Reply {
 
 impl<'a, 'txn> Keyspace<'a, 'txn> {
     pub fn new(txn: &'a mut Txn<'txn>, timeline: &'a Timeline, moment: Moment) -> Self {
+        txn.keep_to_plain_records(false);
         Self {
             txn,
             timeline,
