@@ -3,7 +3,7 @@
 #[path = "../examples/support/mod.rs"]
 mod support;
 
-use std::{collections::BTreeMap, ops::Range, path::Path};
+use std::{collections::BTreeMap, ops::Range, path::Path, time::Duration};
 
 use bytes::Bytes;
 use futures::TryStreamExt;
@@ -343,4 +343,23 @@ async fn small_extents_agree_with_a_model_while_garbage_waits() {
     files.transact(|txn| Extents::open(txn.records(), PREFIX, 4096)?.truncate(0)).await.unwrap();
     files.collect_garbage().await.unwrap();
     assert_eq!(used_bytes(files).await, 0);
+}
+
+#[tokio::test]
+async fn a_file_is_dated_no_earlier_than_the_call() {
+    let folder = tempfile::tempdir().unwrap();
+    let fleet = support::start(folder.path()).await.unwrap();
+    let (files, pause) = (fleet.session.files(), Duration::from_millis(50));
+    for edits in [false, true] {
+        let before = fleet.session.now().await.unwrap().since_epoch();
+        // The time last heard grows old meanwhile.
+        tokio::time::sleep(2 * pause).await;
+        let file = if edits {
+            files.write_at(b"a", 0, "text".into()).await.unwrap()
+        } else {
+            files.put(b"a", Content::default()).await.unwrap()
+        };
+        assert!(file.modified >= before + pause, "{:?} after {before:?}", file.modified);
+        assert_eq!(file.revision, u64::from(edits), "the trial run must leave nothing");
+    }
 }

@@ -29,7 +29,7 @@ mod reader;
 mod txn;
 mod writer;
 
-use std::ops::Range;
+use std::{ops::Range, sync::Arc};
 
 use bytes::Bytes;
 pub use content::{Content, View};
@@ -93,25 +93,54 @@ impl Session {
 impl Files {
     /// Runs `work` as one transaction. If it fails, none of its changes are made.
     ///
-    /// `work` may run more than once, so it must change nothing but the transaction.
+    /// `work` may run more than once, so it must change nothing but the transaction. If it dates a file, or calls
+    /// [`FileTxn::now`], the ledger is first asked for the time, which takes one more round trip.
     pub async fn transact<T, F>(&self, work: F) -> Result<T, FileError>
     where
         T: Send + 'static,
         F: Fn(&mut FileTxn) -> Result<T, FileError> + Send + Sync + 'static,
     {
-        self.transact_at(self.session.time(), work).await
+        let work = Arc::new(work);
+        let trial = work.clone();
+        let undated = move |txn: &mut FileTxn| match trial(txn) {
+            Err(error @ FileError::Region(_)) => Err(error),
+            _ if txn.has_used_time.get() => {
+                txn.records().rollback();
+                txn.leaves_garbage = false;
+                Ok(None)
+            }
+            result => result.map(Some),
+        };
+        if let Some(value) = self.transact_at(self.session.time(), undated).await? {
+            return Ok(value);
+        }
+        // The trial has passed the gate, so the time heard is no earlier than this call. Reading it in each run keeps
+        // it from being earlier than that of a write that has overtaken this one.
+        let session = self.session.clone();
+        self.transact_by(move || session.time(), move |txn| work(txn)).await
     }
 
-    /// [`Files::transact`] with the time for changed files, such as one from [`Session::now`].
+    /// [`Files::transact`] in one round trip, for a caller that has a time for changed files from [`Session::now`].
     pub async fn transact_at<T, F>(&self, now: LedgerTime, work: F) -> Result<T, FileError>
     where
         T: Send + 'static,
         F: Fn(&mut FileTxn) -> Result<T, FileError> + Send + Sync + 'static,
     {
-        let now = now.since_epoch();
+        self.transact_by(move || now, work).await
+    }
+
+    async fn transact_by<T, F>(
+        &self,
+        clock: impl Fn() -> LedgerTime + Send + Sync + 'static,
+        work: F,
+    ) -> Result<T, FileError>
+    where
+        T: Send + 'static,
+        F: Fn(&mut FileTxn) -> Result<T, FileError> + Send + Sync + 'static,
+    {
         let work = move |txn: &mut FileTxn| Ok((work(txn)?, txn.leaves_garbage));
         let (value, leaves_garbage) =
-            self.session.transact(move |txn| FileTxn::run(txn, now, &work)).await??;
+            self.session.transact(move |txn| FileTxn::run(txn, clock().since_epoch(), &work)).await??;
         if leaves_garbage {
             // It goes on if the caller leaves. A failure does not undo the transaction, so it is not reported.
             let files = self.clone();

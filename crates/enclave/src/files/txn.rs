@@ -1,6 +1,6 @@
 //! Transactions over files and records.
 
-use std::{ops::Range, time::Duration};
+use std::{cell::Cell, ops::Range, time::Duration};
 
 use bytes::Bytes;
 use keelbox_region::{Space, Txn};
@@ -17,6 +17,7 @@ const NEWEST_ID: [u8; 8] = [0; 8];
 pub struct FileTxn<'a, 'txn> {
     txn: &'a mut Txn<'txn>,
     now: Duration,
+    pub(super) has_used_time: Cell<bool>,
     pub(super) leaves_garbage: bool,
 }
 
@@ -30,7 +31,7 @@ impl<'a, 'txn> FileTxn<'a, 'txn> {
         now: Duration,
         work: impl FnOnce(&mut FileTxn) -> Result<T, FileError>,
     ) -> Result<Result<T, FileError>, keelbox_region::Error> {
-        let mut files = Self { txn, now, leaves_garbage: false };
+        let mut files = Self { txn, now, has_used_time: Cell::new(false), leaves_garbage: false };
         match work(&mut files) {
             Ok(value) => Ok(Ok(value)),
             Err(FileError::Region(error)) => Err(error),
@@ -43,6 +44,7 @@ impl<'a, 'txn> FileTxn<'a, 'txn> {
 
     /// The time that changed files get, since the Unix epoch.
     pub fn now(&self) -> Duration {
+        self.has_used_time.set(true);
         self.now
     }
 
@@ -77,7 +79,7 @@ impl<'a, 'txn> FileTxn<'a, 'txn> {
         };
         let is_edited = !content.layers.patches.is_empty();
         let file =
-            Metadata { id, revision, len: content.len, modified: self.now, labels, is_edited, extents };
+            Metadata { id, revision, len: content.len, modified: self.now(), labels, is_edited, extents };
         self.extents(&file)?.fill(0, content)?;
         self.store(name, file)
     }
@@ -177,7 +179,7 @@ impl<'a, 'txn> FileTxn<'a, 'txn> {
 
     fn edited(&mut self, name: &[u8], file: Metadata, len: u64) -> Result<Metadata, FileError> {
         let labels = Labels { summary: Bytes::new(), ..file.labels };
-        self.store(name, Metadata { revision: file.revision + 1, len, modified: self.now, labels, ..file })
+        self.store(name, Metadata { revision: file.revision + 1, len, modified: self.now(), labels, ..file })
     }
 
     fn store(&mut self, name: &[u8], file: Metadata) -> Result<Metadata, FileError> {
