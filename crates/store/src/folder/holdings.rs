@@ -4,7 +4,12 @@
 //! carries the prefixes across restarts, so that only what came after it has to be read again. The note may
 //! lag, but it must never claim too much: it is rewritten before anything goes into a file that has shrunk.
 
-use std::{collections::BTreeMap, io, mem, ops::Range, sync::Arc};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    io, mem,
+    ops::Range,
+    sync::Arc,
+};
 
 use keelbox_chain::SegmentId;
 use keelbox_machine::{File, Open};
@@ -26,6 +31,9 @@ pub struct Holdings {
     unsynced: BTreeMap<SegmentId, Unsynced>,
     /// What the note on disk may say. `None` until it has been read.
     noted: Option<BTreeMap<SegmentId, u64>>,
+    /// The segments whose files this process has looked at. Of any other it knows only what the note says, and the
+    /// note may name one that has been removed since.
+    seen: BTreeSet<SegmentId>,
     unnoted_bytes: u64,
     noted_at: Option<Instant>,
     /// The folder has been compared with `prefixes`.
@@ -86,6 +94,7 @@ impl Holdings {
     }
 
     pub fn forget(&mut self, segment: SegmentId) {
+        self.seen.remove(&segment);
         self.prefixes.remove(&segment);
         self.unsynced.remove(&segment);
     }
@@ -261,7 +270,9 @@ impl Folder {
 
     /// The owner has written and synced this prefix itself.
     pub fn add_own(&self, segment: SegmentId, len: u64) {
-        self.0.holdings.lock().add(segment, 0..len);
+        let mut holdings = self.0.holdings.lock();
+        holdings.seen.insert(segment);
+        holdings.add(segment, 0..len);
     }
 
     /// Returns the file's size, and forgets the segment if that is less than was claimed.
@@ -273,10 +284,11 @@ impl Folder {
         // In this order, so that a write and a sync in between cannot look like shrinking.
         let claimed = self.0.holdings.lock().written(segment);
         let size = size()?;
+        let mut holdings = self.0.holdings.lock();
+        let was_seen = !holdings.seen.insert(segment);
         if size < claimed {
-            let mut holdings = self.0.holdings.lock();
             holdings.unsynced.remove(&segment);
-            holdings.faults.0 += 1;
+            holdings.faults.0 += u64::from(was_seen);
             drop(holdings);
             self.distrust(segment, 0)?;
         }
