@@ -142,6 +142,9 @@ impl Relay {
         let (transcript, mut input, mut output) =
             (Mutex::new(transcript), BytesMut::from(unread), BytesMut::new());
         let stopping = &enclave.env().stopping;
+        // The hosts that may yet run a write that was answered `UNKNOWN`, which nothing later may pass. Their runs
+        // would not do: a head names a restarted host's old run until the new one has fenced.
+        let mut in_doubt = Vec::new();
         loop {
             let Upstream { stream, owner, .. } = upstream;
             let (from_owner, to_owner) = tokio::io::split(stream);
@@ -154,12 +157,14 @@ impl Relay {
             let ending = if owner == *enclave.me() { Ending::Broken } else { ending };
             let resumption = transcript.lock().settle(ending, &mut output);
             write(&mut to_client, &output.split()).await.ok()?;
-            let needs_new_owner = resumption?.needs_new_owner;
+            if resumption?.needs_new_owner {
+                in_doubt.push(owner.host.clone());
+            }
             let settings = transcript.lock().settings();
             let next = stopping
                 .run_until_cancelled(reconnect(server, &name, (&settings.0, settings.1), &owner))
                 .await;
-            match next.flatten().filter(|next| !needs_new_owner || next.owner != owner) {
+            match next.flatten().filter(|next| !in_doubt.contains(&next.owner.host)) {
                 Some(next) => upstream = next,
                 None => break,
             }
