@@ -52,6 +52,45 @@ The target of 40 ms is still missed, by 8. A commit crosses the tunnel six times
 was 2.8 ms. A shorter pace queues in the leader's tunnel instead (step 7). More groups would shorten both, but 48 cores allow no more
 machines of 4 cores, and smaller ones had no room for a burst (step 3). Whether a real network meets the target is not known.
 
+Step 11 ran for five minutes, with a p99.9 of 76.5 and 112 million answers checked. A leader was killed near the end: no write failed, and the longest wait was 311.
+An empty replica in its place voted after 0.46 s, but had not refilled 2.2 GB of history 24 s later.
+
+## The log and the committer at fleet size
+
+These machines were slower and noisier than those of step 11: `7cfd10a`, whose p99 had been 48 ms, had 166 on them. Compare only within a table.
+Each figure is one run.
+
+A quarter of the fleet, 76 hosts at 91,000 writes/s, tried the ways of sending to mirrors (`9df9e00`). The hosts' machines were 82% busy, and their
+tunnel's one thread 78%.
+
+| Way | p99, one group | p99, three groups |
+|---|---|---|
+| `7cfd10a` | 75.7 | 68.3, 69.9 |
+| Both mirrors at once | 94.0 | 60.3 |
+| One mirror, and the other after a delay or lazily | 76.9, 75.3 | 81.9, 63.7, 59.6, 59.8 |
+| The same, with 1.5 ms between messages to the ledger | 56.4 | |
+| A turn only when the last is durable | 222.8 | |
+| Both, with commits gathered for a window | | 76.4 |
+| One pair of mirrors for all of a host's tenants | | 55.7 to 76.6 |
+
+Hedging gained nothing that the noise did not cover, and it was the most code, so it went. One pair of mirrors is the only way that cut packets, from
+15.4 TCP segments a write to 11.2. But the balancer fought it, moving about 120 tenants a second, and it ties a host's tenants to two others. It was
+not kept, and is the most promising thing to try again.
+
+The whole fleet, with 12 groups, took 355,000 writes/s for 10 s with each program in turn. No answer of 28 million was wrong.
+
+| Program | p50 | p99 | p99.9 | Segments a write |
+|---|---|---|---|---|
+| `7cfd10a` | 49.6 | 166.0 | 343.8 | 16.0 |
+| `3dcae41` | 44.1 | 83.8 | 121.8 | |
+| **With the link's pace averaged over a second** | 43.9 | 76.5 | 108.2 | 17.4 |
+| With a window of 4 ms for mirrors | | 85.5 | | 15.2 |
+| With a fixed 2 ms between messages to the ledger | | 91.7 | | |
+| With no window; 166 writes failed, in needless takeovers | | 80.5 | | 19.3 |
+
+The wrong guess was that one committer would save packets. At 1,200 writes/s a host, with mirrors spread over the fleet, a message still carries
+about one commit. Longer repeats were run, but their results were lost with the machines.
+
 ## The restart
 
 The fear was a storm at the ledger. It never came: 8,000 tenants were back one second after every enclave was killed.

@@ -44,6 +44,8 @@ way of opening files, which some filesystems refuse.
   destroyed a log file that had been used again since (seeds 185, 243 and 489). They now put log files back under new names, and so must an operator.
 - **A hole that nobody noticed.** After a scrub had distrusted a rewound file, the next write-back made it long enough again. The owner's appends now
   count a fault when the file ends before them.
+- **A fault that was none.** A replay can bring back a note that names a segment which has since been released. Its missing file was taken for a disk that
+  had lost bytes, and a client was told `TRYAGAIN`. A file now counts as shrunk only if this process has looked at it before.
 - **The limit of 64 damaged places** went. The search reads a window once and parses in place, so a false match costs a few instructions.
 
 ## The cost
