@@ -68,3 +68,8 @@ arenas and one second.
 
 What is not done: memory is never taken back. A tenant that does not read keeps its part for the 60 s that a client may stall, and
 meanwhile its neighbours' largest requests wait.
+
+## Which stranger is closed
+
+At first it was the one that had sent the most. The independent check then saw a neighbour's new S3 connections reset, under 4,000 strangers with
+unfinished headers: an honest signed request is longer than a stalled one. All that have sent no more than a login may are now equals, and the oldest goes.
