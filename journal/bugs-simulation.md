@@ -23,3 +23,9 @@ A regression test is in `checks/sim/tests/stories/regressions.rs` unless a crate
 
 Runs of 101,200 fresh seeds passed at `ad033e5` and at `2da2ebe`, though each had a bug that other seeds then found. One clean run of this
 size does not show that none is left.
+
+## An idle lone replica made every host think itself deaf
+
+Seed 20000355 at `3dcae41` left a tenant with no owner for 100 s. A leader tells a host how long ago its quorum last answered. A group of one replica
+has no follower to send heartbeats to, so that time stood still while nothing was written. The mirrors took the ledger for out of reach, and a host
+that does not hear the ledger takes nothing over. A lone voter now counts as its own quorum. The first guess, the two-minute sweep of heads, was wrong.

@@ -78,9 +78,14 @@ impl Leader {
 
     /// How long ago it last knew that it could serve, and the last time that it told.
     pub fn serving(&self, raft: &Raft) -> Option<(Duration, LedgerTime)> {
-        let (progress, quorum) = (*self.progress.lock(), raft.metrics().borrow_watched().last_quorum_acked?);
+        let (progress, metrics) = (*self.progress.lock(), raft.metrics());
+        let metrics = metrics.borrow_watched();
+        // A lone voter is its own quorum, but sends no heartbeat that would renew the time of it.
+        let is_alone = metrics.membership_config.membership().voter_ids().count() == 1;
+        let unconfirmed =
+            if is_alone { Duration::ZERO } else { openraft::Instant::elapsed(&*metrics.last_quorum_acked?) };
         let waited = progress.oldest.map_or(Duration::ZERO, |oldest| oldest.elapsed());
-        Some((waited.max(openraft::Instant::elapsed(&*quorum)), progress.told))
+        Some((waited.max(unconfirmed), progress.told))
     }
 }
 

@@ -113,3 +113,14 @@ async fn silence_counts_only_under_one_leader_that_is_listening() {
         cluster.client.hosts().await.iter().map(|info| (&info.owner, info.draining)).eq([(&alive, true)])
     );
 }
+
+/// A host that thinks itself deaf takes no tenant over.
+#[tokio::test(start_paused = true)]
+async fn a_lone_replica_is_heard_while_nothing_is_written() {
+    let cluster = Cluster::with(1, 1, |_| {}).await;
+    let (_, client) = cluster.host("idle", 1);
+    for _ in 0..10 {
+        sleep(seconds(1)).await;
+        assert!(client.last_heard(0).elapsed() <= millis(250));
+    }
+}
