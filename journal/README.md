@@ -11,6 +11,7 @@ what is true now, and [the architecture page](../docs/architecture.md#the-rules)
 | [fences-share-slots](fences-share-slots.md) | A fence takes a slot in the chain. Kept beside it, a fence loses writes |
 | [anchors-in-flight](anchors-in-flight.md) | A tenant's anchors do not wait for one another, which keeps the p99 to one round trip |
 | [host-log](host-log.md) | One log and one sync for all the tenants of a host |
+| [committer](committer.md) | One task takes all of a host's writes from memory to the ledger, in batches that follow the load |
 | [two-holders](two-holders.md) | A commit is durable on any two holders, and goes to both mirrors at once |
 | [background-io](background-io.md) | Checkpoints, cleaning and removals work in small steps, so that syncs do not queue behind them |
 | [links-and-memory](links-and-memory.md) | No huge pages, and no paced congestion control between nodes |
