@@ -64,6 +64,9 @@ pub struct Channel {
     pub input: BytesMut,
     /// The size of its allocation, which it keeps as it is consumed.
     input_bytes: usize,
+    /// A read has filled the buffer, and none has had to wait since. So a pipeline is coming, even if each read happens
+    /// to end where a request does.
+    pub is_input_deep: bool,
     /// Stands for every request in the bytes read so far. Reading more ends it.
     pub arrived: Option<Arrived>,
     /// The time heard from the ledger is no earlier than those requests. Reading more ends that too.
@@ -97,6 +100,7 @@ impl Channel {
             stream,
             input: BytesMut::new(),
             input_bytes: 0,
+            is_input_deep: false,
             arrived: None,
             is_timed: false,
             is_input_ended: false,
@@ -233,9 +237,11 @@ impl Channel {
             if self.input.len() < SMALL_BUFFER_BYTES && self.input_bytes > SMALL_BUFFER_BYTES {
                 (self.input, self.input_bytes) = (BytesMut::from(&self.input[..]), self.input.len());
             }
+            self.is_input_deep = false;
             return Poll::Pending;
         };
         let count = count.unwrap_or(0);
+        self.is_input_deep |= self.input.len() == self.input.capacity();
         self.traffic.received_bytes += count as u64;
         (self.arrived, self.is_timed, self.is_input_ended) = (None, false, count == 0);
         Poll::Ready(())

@@ -199,7 +199,8 @@ impl Connection {
             if is_overdue || self.channel.is_broken || self.channel.is_input_ended {
                 return Poll::Ready(false);
             }
-            let expects_bulk = self.bound.is_some() && self.parser.is_within_request();
+            let expects_bulk =
+                self.bound.is_some() && (self.parser.is_within_request() || self.channel.is_input_deep);
             match self.channel.poll_receive(context, expects_bulk) {
                 Poll::Ready(()) => Poll::Ready(true),
                 Poll::Pending => {
