@@ -28,6 +28,9 @@ const MAX_STRANGER_BYTES: usize = 512 << 10;
 const HANDSHAKE_LIMIT: Duration = Duration::from_secs(10);
 /// The pause after `accept` fails, which it does when the process is out of descriptors.
 const ACCEPT_RETRY: Duration = Duration::from_millis(20);
+/// After this many connections, the logins that are waiting for the processor go first. Accepting is far cheaper than
+/// a handshake, so a crowd would otherwise fill the strangers' budget and have each login closed before its turn.
+const ACCEPTS_PER_TURN: u64 = 64;
 
 /// A connection's standing: a stranger's, or a tenant's. Cheap to clone.
 #[derive(Clone)]
@@ -152,7 +155,11 @@ impl Shares {
         F: Future<Output = ()> + Send + 'static,
     {
         let acceptor = TlsAcceptor::from(tls);
-        loop {
+        for accepts in 1_u64.. {
+            if accepts.is_multiple_of(ACCEPTS_PER_TURN) {
+                // A new task is the last of the young ones. The rest of the crowd waits in the system's queue.
+                let _ = self.0.strangers_share.spawn(async {}).await;
+            }
             let stream = match listener.accept().await {
                 Ok(stream) => stream,
                 Err(error) => {
@@ -210,7 +217,9 @@ impl Shares {
 
 #[cfg(test)]
 mod tests {
+    use futures::future::BoxFuture;
     use keelbox_machine::Machine;
+    use rustls::server::ResolvesServerCertUsingSni;
     use tokio::io::{AsyncReadExt, AsyncWriteExt, DuplexStream};
 
     use super::*;
@@ -235,6 +244,41 @@ mod tests {
 
     async fn is_open(stream: &mut DuplexStream) -> bool {
         stream.write_u8(b'?').await.is_ok() && stream.read_u8().await.is_ok()
+    }
+
+    /// Connections that are all waiting to be accepted.
+    struct Backlog(Mutex<Vec<DuplexStream>>);
+
+    impl Listener for Backlog {
+        fn accept(&self) -> BoxFuture<'_, std::io::Result<Stream>> {
+            match self.0.lock().pop() {
+                Some(stream) => Box::pin(async { Ok(Box::new(stream) as Stream) }),
+                None => Box::pin(std::future::pending()),
+            }
+        }
+
+        fn address(&self) -> String {
+            String::new()
+        }
+    }
+
+    #[tokio::test]
+    async fn a_crowd_beyond_the_strangers_budget_is_served_and_not_closed_while_it_waits() {
+        let shares = Shares::new(Machine::os(), 9 * 256 * STRANGER_STEP_BYTES);
+        let (mut crowd, backlog): (Vec<_>, _) = (0..2000).map(|_| tokio::io::duplex(64)).unzip();
+        for client in &mut crowd {
+            client.write_all(b"not a greeting").await.unwrap();
+        }
+        let provider = Arc::new(rustls::crypto::aws_lc_rs::default_provider());
+        let tls =
+            ServerConfig::builder_with_provider(provider).with_safe_default_protocol_versions().unwrap();
+        let tls = tls.with_no_client_auth().with_cert_resolver(Arc::new(ResolvesServerCertUsingSni::new()));
+        let listener = Box::new(Backlog(Mutex::new(backlog)));
+        tokio::spawn(async move { shares.accept(listener, Arc::new(tls), |_, _| async {}).await });
+        // One that had its turn is sent an alert. One that was closed to make room is sent nothing.
+        for client in &mut crowd {
+            client.read_u8().await.unwrap();
+        }
     }
 
     #[tokio::test]

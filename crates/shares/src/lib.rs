@@ -32,6 +32,8 @@ use crate::{memory::Pool, processor::Processor, strangers::Strangers};
 
 /// The part of the memory for clients that goes to those who have not authenticated.
 const STRANGERS_FRACTION: usize = 9;
+/// The strangers' account is a host's first.
+const STRANGERS_ID: u64 = 0;
 
 /// All the shares of one host. Cheap to clone.
 #[derive(Clone)]
@@ -41,7 +43,7 @@ struct Table {
     host: Arc<Resources>,
     tenants: Mutex<Tenants>,
     strangers: Arc<Strangers>,
-    /// Strangers take their processor time as one tenant.
+    /// Strangers take their processor time from one account.
     strangers_share: Share,
     clients: AtomicU64,
 }
@@ -88,7 +90,7 @@ impl Shares {
             machine,
             pool: Pool::new(memory_bytes - strangers_bytes),
             processor: Processor::new(workers),
-            accounts: AtomicU64::new(0),
+            accounts: AtomicU64::new(STRANGERS_ID),
         });
         Self(Arc::new(Table {
             tenants: Mutex::default(),
