@@ -28,17 +28,20 @@ use crate::{Panicked, STRANGERS_ID, Share, contain};
 /// How long a task runs before [`pause`] lets others in.
 const SLICE: Duration = Duration::from_micros(500);
 /// Enough for a handshake and a login. A task goes ahead of its tenant's older ones for so long, so that a new
-/// connection does not wait behind strangers who keep trying.
+/// connection does not wait behind strangers who keep trying. One that has had to [`pause`] is no login, and no longer young.
 const YOUNG_POLLS: u32 = 16;
 
 thread_local! {
     /// When the slice that this thread is running began.
     static SLICE_BEGAN: Cell<Option<Instant>> = const { Cell::new(None) };
+    /// The task in that slice has used it up.
+    static HAS_PAUSED: Cell<bool> = const { Cell::new(false) };
 }
 
 /// Lets other tasks run if this one has used up its slice. Call it often in a long loop: it is nearly free.
 pub async fn pause() {
     if SLICE_BEGAN.get().is_some_and(|began| began.elapsed() > SLICE) {
+        HAS_PAUSED.set(true);
         tokio::task::yield_now().await;
     }
 }
@@ -162,8 +165,9 @@ pub(crate) async fn in_slices<F: Future>(payer: impl Fn() -> Share, work: F) -> 
                 slot.expect("the scheduler outlives its tasks")
             }
         };
-        polls = polls.saturating_add(1);
-        match slot.run(is_young, || work.as_mut().poll(context)) {
+        let polled = slot.run(is_young, || work.as_mut().poll(context));
+        polls = if HAS_PAUSED.take() { YOUNG_POLLS } else { polls.saturating_add(1) };
+        match polled {
             Ok(poll) => poll.map(Ok),
             Err(panicked) => Poll::Ready(Err(panicked)),
         }
