@@ -32,8 +32,6 @@ use crate::{memory::Pool, processor::Processor, strangers::Strangers};
 
 /// The part of the memory for clients that goes to those who have not authenticated.
 const STRANGERS_FRACTION: usize = 9;
-/// The strangers' account is a host's first.
-const STRANGERS_ID: u64 = 0;
 
 /// All the shares of one host. Cheap to clone.
 #[derive(Clone)]
@@ -43,7 +41,7 @@ struct Table {
     host: Arc<Resources>,
     tenants: Mutex<Tenants>,
     strangers: Arc<Strangers>,
-    /// Strangers take their processor time from one account.
+    /// Strangers take their processor time as one tenant.
     strangers_share: Share,
     clients: AtomicU64,
 }
@@ -90,7 +88,7 @@ impl Shares {
             machine,
             pool: Pool::new(memory_bytes - strangers_bytes),
             processor: Processor::new(workers),
-            accounts: AtomicU64::new(STRANGERS_ID),
+            accounts: AtomicU64::new(0),
         });
         Self(Arc::new(Table {
             tenants: Mutex::default(),

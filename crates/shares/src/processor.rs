@@ -23,25 +23,22 @@ use tokio::{
     time::Instant,
 };
 
-use crate::{Panicked, STRANGERS_ID, Share, contain};
+use crate::{Panicked, Share, contain};
 
 /// How long a task runs before [`pause`] lets others in.
 const SLICE: Duration = Duration::from_micros(500);
 /// Enough for a handshake and a login. A task goes ahead of its tenant's older ones for so long, so that a new
-/// connection does not wait behind strangers who keep trying. One that has had to [`pause`] is no login, and no longer young.
+/// connection does not wait behind strangers who keep trying.
 const YOUNG_POLLS: u32 = 16;
 
 thread_local! {
     /// When the slice that this thread is running began.
     static SLICE_BEGAN: Cell<Option<Instant>> = const { Cell::new(None) };
-    /// The task in that slice has used it up.
-    static HAS_PAUSED: Cell<bool> = const { Cell::new(false) };
 }
 
 /// Lets other tasks run if this one has used up its slice. Call it often in a long loop: it is nearly free.
 pub async fn pause() {
     if SLICE_BEGAN.get().is_some_and(|began| began.elapsed() > SLICE) {
-        HAS_PAUSED.set(true);
         tokio::task::yield_now().await;
     }
 }
@@ -118,13 +115,13 @@ impl Slot {
         Err(granted)
     }
 
-    fn run<T>(self, is_young: bool, work: impl FnOnce() -> T) -> Result<T, Panicked> {
+    fn run<T>(self, work: impl FnOnce() -> T) -> Result<T, Panicked> {
         let began = Instant::now();
         SLICE_BEGAN.set(Some(began));
         let result = contain(work);
         SLICE_BEGAN.set(None);
         if let Some(share) = &self.0 {
-            share.count_time(began.elapsed(), is_young);
+            share.0.used_nanos.fetch_add(began.elapsed().as_nanos() as u64, Relaxed);
         }
         result
     }
@@ -156,8 +153,7 @@ pub(crate) async fn in_slices<F: Future>(payer: impl Fn() -> Share, work: F) -> 
     let mut work = pin!(work);
     let (mut queued, mut polls) = (None, 0_u32);
     poll_fn(|context| {
-        let is_young = polls < YOUNG_POLLS;
-        let slot = match queued.take().map_or_else(|| Slot::take(payer(), is_young), Err) {
+        let slot = match queued.take().map_or_else(|| Slot::take(payer(), polls < YOUNG_POLLS), Err) {
             Ok(slot) => slot,
             Err(granted) => {
                 let slot = ready!(Pin::new(queued.insert(granted)).poll(context));
@@ -165,9 +161,8 @@ pub(crate) async fn in_slices<F: Future>(payer: impl Fn() -> Share, work: F) -> 
                 slot.expect("the scheduler outlives its tasks")
             }
         };
-        let polled = slot.run(is_young, || work.as_mut().poll(context));
-        polls = if HAS_PAUSED.take() { YOUNG_POLLS } else { polls.saturating_add(1) };
-        match polled {
+        polls = polls.saturating_add(1);
+        match slot.run(|| work.as_mut().poll(context)) {
             Ok(poll) => poll.map(Ok),
             Err(panicked) => Poll::Ready(Err(panicked)),
         }
@@ -182,17 +177,6 @@ pub struct LongTurn {
 }
 
 impl Share {
-    /// Every tenant's new connections begin as strangers. So together they get as much time as all the waiting tenants
-    /// do, and no more. With one tenant's part, each further busy tenant would slow everybody's logins.
-    fn count_time(&self, time: Duration, is_young: bool) {
-        let mut weight = 1;
-        if is_young && self.0.id == STRANGERS_ID {
-            let waiting = &self.0.host.processor.state.lock().waiting;
-            weight = (waiting.len() - usize::from(waiting.contains_key(&STRANGERS_ID))).max(1);
-        }
-        self.0.used_nanos.fetch_add(time.as_nanos() as u64 / weight as u64, Relaxed);
-    }
-
     /// Starts a task whose processor time is this tenant's, and whose panic ends only itself.
     pub fn spawn<F>(&self, work: F) -> JoinHandle<Result<F::Output, Panicked>>
     where
@@ -265,34 +249,6 @@ mod tests {
         let mut new = Slot::take(strangers, true).err().unwrap();
         drop(running);
         assert!(new.try_recv().is_ok());
-    }
-
-    /// How many of 600 slices go to strangers, while they and `tenants` others always have a task waiting.
-    fn strangers_slices(tenants: usize, is_young: bool) -> usize {
-        let shares = shares();
-        let mut all: Vec<_> = (0..tenants).map(|number| shares.of(&number.to_string())).collect();
-        all.push(shares.0.strangers_share.clone());
-        let mut running = Slot::take(shares.of("first"), false).ok();
-        let wait = |share: &Share| Slot::take(share.clone(), is_young).err().unwrap();
-        let mut waiting: Vec<_> = all.iter().map(wait).collect();
-        let next = |_: &usize| {
-            running = None;
-            let granted =
-                |(index, task): (usize, &mut oneshot::Receiver<_>)| Some((index, task.try_recv().ok()?));
-            let (index, slot) = waiting.iter_mut().enumerate().find_map(granted).unwrap();
-            (running, waiting[index]) = (Some(slot), wait(&all[index]));
-            all[index].count_time(SLICE, is_young);
-            index == tenants
-        };
-        (0..600).filter(next).count()
-    }
-
-    #[tokio::test]
-    async fn logins_get_half_of_a_busy_processor_and_older_strangers_one_tenants_part() {
-        for tenants in [1, 5, 29] {
-            assert!(strangers_slices(tenants, true).abs_diff(300) <= tenants);
-            assert!(strangers_slices(tenants, false).abs_diff(600 / (tenants + 1)) <= 1);
-        }
     }
 
     #[tokio::test]

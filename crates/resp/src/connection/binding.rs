@@ -39,8 +39,6 @@ impl Connection {
                 Admitted::Here(session) => {
                     self.client.admit(session.share()).map_err(|_| overloaded())?;
                     self.bind(session);
-                    // This slice is the strangers'. The requests behind the login must wait for one of the tenant's.
-                    tokio::task::yield_now().await;
                 }
                 Admitted::Relayed(name, relay) => {
                     let share = self.server.enclave.share(&name);

@@ -33,8 +33,6 @@ pub async fn answer(
         verified.validity.check_not_over(session.time())?;
         if !is_paid_for {
             kept.payer.admit_soon(session.share(), BUFFER_BYTES).await?;
-            // This slice is the strangers'. The request must wait for one of the tenant's.
-            tokio::task::yield_now().await;
         }
         Ok(verified)
     };
