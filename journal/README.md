@@ -98,6 +98,7 @@ what is true now, and [the architecture page](../docs/architecture.md#the-rules)
 | [baseline](baseline.md) | The commit that later ones are measured against |
 | [write-speed](write-speed.md) | Each trial on a write's wait and a host's rate, with every run |
 | [other-paths](other-paths.md) | The same for S3, the other Redis commands and the Rust API |
+| [regressions-since-the-release](regressions-since-the-release.md) | Why a crowd could not log in and pipelines had slowed, and what is still unexplained |
 | [fleet-scale](fleet-scale.md) | The steps to 300 hosts, where the limit is packets |
 
 ## Bugs
