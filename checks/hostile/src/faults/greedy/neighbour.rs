@@ -4,6 +4,7 @@ use super::{abuse::Login, files::BUCKET};
 use crate::client::records::{Connection, show};
 use crate::client::{Dialler, Endpoint, files::S3};
 use anyhow::{Context, Result, ensure};
+use std::collections::BTreeMap;
 use std::fmt;
 use std::time::{Duration, Instant};
 use tokio::task::JoinSet;
@@ -16,7 +17,8 @@ const PAUSE: Duration = Duration::from_millis(10);
 
 #[derive(Default)]
 pub struct Seen {
-    waits: Vec<Duration>,
+    /// By the kind of request, since they differ in what they must wait for.
+    waits: BTreeMap<&'static str, Vec<Duration>>,
     pub errors: Vec<String>,
 }
 
@@ -52,10 +54,11 @@ impl Watch {
         self.stop.cancel();
         let mut all = Seen::default();
         for seen in self.clients.join_all().await {
-            all.waits.extend(seen.waits);
+            for (kind, waits) in seen.waits {
+                all.waits.entry(kind).or_default().extend(waits);
+            }
             all.errors.extend(seen.errors);
         }
-        all.waits.sort_unstable();
         all
     }
 }
@@ -75,10 +78,12 @@ impl Client {
             Connection::login(&self.dialler, address, name, secret).await.context("logging in")?;
         ensure!(show(&answer) == "OK", "AUTH got {}", show(&answer));
         for value in values(&self.stop) {
-            let reply =
-                show(&self.seen.time(connection.say(&["SET", &self.key, &value])).await.context("SET")?);
+            let reply = show(
+                &self.seen.time("SET", connection.say(&["SET", &self.key, &value])).await.context("SET")?,
+            );
             ensure!(reply == "OK", "SET got {reply}");
-            let reply = show(&self.seen.time(connection.say(&["GET", &self.key])).await.context("GET")?);
+            let reply =
+                show(&self.seen.time("GET", connection.say(&["GET", &self.key])).await.context("GET")?);
             ensure!(reply.trim_matches('"') == value, "GET got {reply}");
         }
         Ok(())
@@ -89,9 +94,10 @@ impl Client {
             .await
             .context("connecting to S3")?;
         for value in values(&self.stop) {
-            let put = self.seen.time(s3.put(&self.key, value.clone().into())).await.context("S3 PUT")?;
+            let put =
+                self.seen.time("S3 PUT", s3.put(&self.key, value.clone().into())).await.context("S3 PUT")?;
             ensure!(put.status().is_success(), "PUT got {} {}", put.status(), put.body().escape_ascii());
-            let got = self.seen.time(s3.get(&self.key)).await.context("S3 GET")?;
+            let got = self.seen.time("S3 GET", s3.get(&self.key)).await.context("S3 GET")?;
             ensure!(got.body() == &value, "GET got {} {}", got.status(), got.body().escape_ascii());
         }
         Ok(())
@@ -103,10 +109,10 @@ fn values(stop: &CancellationToken) -> impl Iterator<Item = String> {
 }
 
 impl Seen {
-    async fn time<T>(&mut self, request: impl Future<Output = T>) -> T {
+    async fn time<T>(&mut self, kind: &'static str, request: impl Future<Output = T>) -> T {
         let start = Instant::now();
         let answer = request.await;
-        self.waits.push(start.elapsed());
+        self.waits.entry(kind).or_default().push(start.elapsed());
         tokio::time::sleep(PAUSE).await;
         answer
     }
@@ -114,14 +120,16 @@ impl Seen {
 
 impl fmt::Display for Seen {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let percentile =
-            |share: usize| self.waits.get(self.waits.len() * share / 100).copied().unwrap_or_default();
-        let (answers, errors) = (self.waits.len(), self.errors.len());
-        write!(
-            f,
-            "{answers} answers, p50 {:.0?}, p99 {:.0?}, {errors} errors",
-            percentile(50),
-            percentile(99)
-        )
+        let all: Vec<_> = self.waits.values().flatten().copied().collect();
+        let (answers, errors) = (all.len(), self.errors.len());
+        let kinds: Vec<_> =
+            self.waits.iter().map(|(kind, waits)| format!("{kind} {}", percentiles(waits.clone()))).collect();
+        write!(f, "{answers} answers, {}, {errors} errors ({})", percentiles(all), kinds.join("; "))
     }
+}
+
+fn percentiles(mut waits: Vec<Duration>) -> String {
+    waits.sort_unstable();
+    let percentile = |share: usize| waits.get(waits.len() * share / 100).copied().unwrap_or_default();
+    format!("p50 {:.0?}, p99 {:.0?}", percentile(50), percentile(99))
 }
