@@ -1,4 +1,4 @@
-//! Bytes that go by the bulk link: staged values, checkpoints, and what a mirror lacks.
+//! Bytes that go by the bulk link: staged values, checkpoints, large commits, and what a mirror lacks.
 //!
 //! Only the fastest mirror holds a writer back. A slower one is skipped, and then has a gap like any other,
 //! which is filled from the owner's disk.
@@ -129,7 +129,7 @@ impl Shipment {
     }
 
     /// Sends chunks by the bulk link, and keeps `room` until they are synced.
-    fn send(
+    pub(super) fn send(
         self: &Arc<Self>,
         state: &mut State,
         ticket: Ticket,

@@ -19,7 +19,7 @@ use crate::{
     directory::BulkClient,
     heal::Healer,
     host::Host,
-    protocol::{Order, Span, Ticket, span},
+    protocol::{Order, PIECE_BYTES, Span, Ticket, span},
 };
 
 /// How long writes are still taken, and wait, with no whole mirror. It covers a boot or a new link.
@@ -171,11 +171,21 @@ impl Shipment {
         let bytes = chunks.iter().map(|chunk| chunk.bytes.len() as u64).sum();
         let state = &mut *self.state.lock();
         state.tally.commit(number, needs, dropped);
+        let mut large = Vec::new();
         for (index, attachment) in attachments(&mut state.mirrors) {
-            if self.peers[index].put(attachment.ticket, chunks, bytes) {
+            // On the live link, every other tenant's commits would wait behind it. Without room, it leaves a gap.
+            if bytes > PIECE_BYTES && attachment.compared {
+                let room =
+                    u32::try_from(bytes).ok().and_then(|bytes| self.peers[index].urgent_room_now(bytes));
+                large.extend(room.map(|room| (attachment.ticket, room)));
+            } else if self.peers[index].put(attachment.ticket, chunks, bytes) {
                 chunks.iter().map(span).for_each(|(segment, range)| state.tally.sent(index, segment, range));
                 self.host.metrics.shipped_bytes.inc_by(bytes);
             }
+        }
+        for (ticket, room) in large {
+            self.host.metrics.shipped_bytes.inc_by(bytes);
+            self.send(state, ticket, chunks.to_vec(), false, room);
         }
         self.fill_gaps(state);
         self.publish(state, false);

@@ -59,6 +59,22 @@ async fn every_durable_commit_survives_a_power_cut_on_a_mirror_and_dead_segments
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_large_commit_and_the_small_one_behind_it_become_durable_on_the_mirrors_alone() {
+    let mut fleet = Fleet::start(Config::default()).await;
+    let writer = fleet.begin();
+    fleet.write(&writer, 0, 10).await;
+    // The first fits the tenant's room on the bulk link, and the second is left to catching up.
+    for mebibytes in [2, 17] {
+        (0..mebibytes).for_each(|key| writer.put(key, 1 << 20));
+        writer.ship().unwrap();
+        writer.put(100, 10);
+        let small = writer.ship().unwrap();
+        fleet.anchor_when_mirrored(&writer, small.version).await;
+        assert!(fleet.survives_on(1) && fleet.survives_on(2), "{mebibytes} MiB");
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn one_mirror_is_enough_and_with_none_nothing_is_durable() {
     let (mut fleet, writer) = filled().await;
     fleet.cut_power(1).await;
