@@ -23,9 +23,10 @@ def small_host(tmp_path: Path) -> Iterator[Fleet]:
     with running(tmp_path, "--hosts=1", "--tenants=5") as fleet:
         host = fleet.hosts["host-0"]
         os.kill(host["pid"], signal.SIGKILL)
-        eventually(lambda: not Path(f"/proc/{host['pid']}/fd/0").exists())
+        # Its ports stay taken until its last thread has ended.
+        eventually(lambda: not Path(f"/proc/{host['pid']}").exists())
         command = [*host["argv"], f"--memory={CAP_MIB}MiB", "--cache=16MiB"]
-        with subprocess.Popen(command, stderr=subprocess.DEVNULL) as restarted:
+        with subprocess.Popen(command) as restarted:
             try:
                 host["pid"] = restarted.pid
                 eventually(lambda: [state for state, _ in states(fleet)] == ["serving"] * 5)

@@ -120,7 +120,8 @@ class Terminal:
 @contextmanager
 def login_shell(runner: Runner) -> Iterator[Terminal]:
     master, slave = pty.openpty()
-    argv = ["setsid", "--ctty", "bash", "--norc", "--noediting", "+o", "history"]
+    # Tests that are started in the background ignore SIGINT, which a shell would pass on.
+    argv = ["env", "--default-signal", "setsid", "--ctty", "bash", "--norc", "--noediting", "+o", "history"]
     environment = {**runner.environment, "PS1": "outer> "}
     with subprocess.Popen(argv, stdin=slave, stdout=slave, stderr=slave, env=environment):
         try:
