@@ -14,7 +14,7 @@ one append to [the log](host-log.md), one message to each mirror concerned and o
 drives those machines. It was written just after them, and not before as had been planned.
 
 All figures here are single runs of 6 to 8 s on an idle 32-core machine, with the ledger 30 ms away, as p50/p99 in ms. They chose between
-designs. docs/performance.md has the current figures, from longer runs.
+designs. docs/performance.md has the current figures, from repeated runs.
 
 | Three hosts, three copies, writes/s on each | On one disk | In memory, with no disk |
 |---|---|---|

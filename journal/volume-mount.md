@@ -69,3 +69,18 @@ The owner's processor time for a file of 600 MiB, with three copies, on a busy m
 Most of the scattered reads at 16 and 64 KiB hit the region's cache, so that column says only that 4 KiB is no quicker. With a cold cache, 16 KiB read
 15.4 kB from disk for each 4 KiB. A write of 4 KiB stored 16.5 kB when it first split an extent, and 4.3 kB from then on. So 16 KiB is the smallest size that costs a stream nothing, and
 a cold read or a first overwrite of 4 KiB pays four times its bytes. The size is no part of the format.
+
+## Earlier runs of the programs
+
+The manual has later runs of these cases. The first four rows are from an idle machine. The others are from a busy one, where `pgbench`
+on a volume was quicker than it later was on an idle one; that is not explained.
+
+| Case | Volume | gocryptfs | Bare disk |
+|---|---|---|---|
+| Web request, one client, rollback journal: p50 and p99, ms | 34.8, 36.4 | 5.4, 7.1 | 1.2, 1.7 |
+| The same with WAL | 33.5, 34.9 | 1.0, 1.8 | 0.5, 0.7 |
+| 200 such clients, rollback journal: requests/s | 745 | 202 | 891 |
+| The same with WAL | 3,467 | 1,187 | 3,289 |
+| `pgbench`, scale 10, one client and eight: transactions/s | 2,889, 7,456 | 332, 2,172 | 502, 3,978 |
+| Untar 10,000 small files, and compare them after a new start: s | 4.1, 4.6 | 44.4, 5.1 | 0.56, 0.12 |
+| The tenant's host is killed under eight clients: the longest wait, s | 0.25, with no error | | |

@@ -163,3 +163,191 @@ the miss. The other cases at `2da2ebe`: the slow disk 39.0, 38.6, 38.7; the hot 
 
 A mistake in the method: at 15,000 writes/s the generator had one thread, which ran 4 to 7 ms late in the bursts. With four, three copies
 went from 56 to 47 ms. Earlier curves are that much too high at middling rates.
+
+## The first release's figures
+
+These were the manual's figures before the write path was rebuilt, with the targets of that time. The cases `hot`, `bulk`, `idle` and
+`rate-mirrored`, the rate of 250,000 and the plot have not been timed since.
+
+### Method
+
+Both machines are 32-core AMD EPYC virtual machines with one virtio disk: ext4 with no journal, mounted with `discard`. A lone
+sync takes about 0.4 ms. **All hosts and all three ledger replicas share that disk.** One has a processor of family 26, and ran
+`2da2ebe`. The other has a slower one of family 25, and ran `0044f7b`. Figures are from family 26 unless they say otherwise.
+
+The load is [`keelbox bench`](../docs/bench.md): Poisson arrivals with threefold bursts, Zipf over tenants and keys, values of 16 B to
+4 KiB, and every answer checked. No answer was wrong and no request failed. Waits are in ms. A figure is the median of three
+runs, with their range. [The last runs](#the-last-runs) lists each.
+
+### Waits
+
+Three copies, 30 s a run, or 20 s on family 25. `peak` ran six times on family 26.
+
+| Case | p50 | p99 | p99.9 | p99 on family 25 | Target p99, and goal | |
+|---|---|---|---|---|---|---|
+| `peak`: 3 hosts of 133 tenants, each with 1,200 writes/s and as many reads | 32.8 | 36.1 (35.3 to 41.6) | 41.3 | 36.8 (36.6 to 37.4) | 36, 33; p99.9 45 | p99 **missed**, just |
+| The reads of `peak` | 31.5 | 34.7 (34.1 to 39.6) | 40.1 | 35.4 (35.2 to 35.9) | 34 | **missed** |
+| `slow-disk`: the same, with every host's and replica's sync slowed to 2 ms | 36.6 | 38.7 (38.6 to 39.0) | 41.4 | 39.6 (39.5 to 40.8) | 42, 38 | met |
+| `hot`: one tenant, 10,000 writes/s on 64 connections | 32.7 | 34.6 (34.4 to 36.7) | 36.3 | 36.6 (36.3 to 36.9) | 40, 35 | met |
+| `bulk`: 132 tenants with 1,200 writes/s, beside one that loads 50 MB/s | 32.6 | 34.5 (34.4 to 35.2) | 35.6 | 36.4 (36.1 to 36.7) | 50, 36 | met |
+
+At the peak the one disk takes the syncs of three owners, their mirrors and the ledger. With one host loaded, and no reads, the
+p99 is 34.3 (the plot's first point). Replies keep a connection's order, so a read behind a write waits for that write. The slow disk
+is a preloaded library that lets syncs overlap.
+
+### One host's rate
+
+The host has 133 tenants and is confined to 8 cores. The target is 100,000 writes/s held for 60 s at a p99 of 50 ms, and the goal
+250,000. The host keeps up with both rates, but **misses** that wait: one run in three met it at 100,000.
+
+| Case | p50 | p99 | p99 on family 25 | Cores | Memory | Disk bytes a byte stored | Boot after a kill |
+|---|---|---|---|---|---|---|---|
+| `rate`, one copy: 100,000 writes/s, 60 s | 40.2 | 53.0 (49.3 to 60.3) | 67 (67 to 78) | 4.8 | 511 MiB | 3.4 | 0.18 s |
+| 250,000 writes/s, 60 s | 46.8 | 119 (110 to 123) | 221 (174 to 422) | 6.1 | 731 MiB | 2.2 | 0.21 s |
+| `rate-mirrored`, three copies: 15,000 writes/s, 30 s | 35.1 | 47.3 (45.7 to 47.5) | | 3.7 | 221 MiB | 21 | 0.19 s |
+| 100,000 writes/s, 30 s | 48.2 | 157 (101 to 163) | 135 (120 to 216) | 5.0 | 482 MiB | 7.2 | 0.19 s |
+
+Disk bytes include the ledger's and the mirrors'. The disk is the limit: it takes about 10,000 commits a second, so a commit on so
+busy a host waits up to 10 ms for its turn. About 15% of the writes come in bursts, at three times these rates.
+
+![Write p99 against load, beside the 30 ms floor](latency-first-release.svg)
+
+The plot is `curve`, one run of 15 s a point. Its highest rates within 50 ms are 40,000 writes/s with one copy and 15,000 with three.
+
+### Beside Valkey
+
+`valkey`: `valkey-benchmark` SET over TLS, 256 B, a million keys, 1,000 connections with 4 requests each, 5 million requests a run.
+Keelbox has one tenant, one copy and no added delay. Valkey 9.1 has `appendfsync always` and `io-threads 4`. They ran in turn.
+
+| | SET/s | p99 | SET/s on family 25 |
+|---|---|---|---|
+| Keelbox | 550,000 (521,000 to 599,000) | 11.2 | 483,000 (450,000 to 507,000) |
+| Valkey | 210,000 (184,000 to 262,000) | 85.1 | 189,000 (187,000 to 211,000) |
+
+That is 2.6 times Valkey on both, and from 2.0 to 3.3 pair by pair. The target is 1 and the goal 2.
+
+### An idle tenant
+
+`idle`: the difference between fleets of 30 and 3,030 tenants, each of which wrote about 20 records of 100 B and then rested for
+35 s. One run.
+
+| | Measured | Target |
+|---|---|---|
+| Memory for each copy, averaged over the owner and two mirrors | 43 KiB | 64 KiB |
+| Disk for each copy | 11 KiB | 64 KiB |
+| Ledger records and messages | under 0.0001 a second | none |
+
+All three copies together take 128 KiB of memory.
+
+## The first release and the host's log, in turn
+
+`7cfd10a` and `5a0a490` ran in turn on one idle machine of family 25, three times each, both under the later commit's scripts. Each case
+held its load for 6 s, where the bars ask for 60. The `SET` case made 2.5 million requests. A figure is the p99 in ms unless it says
+otherwise: the median, and the range.
+
+| Case | Bar | `7cfd10a` | `5a0a490` | |
+|---|---|---|---|---|
+| `peak` | 34 | 37.1 (36.1 to 38.3) | 36.6 (36.4 to 42.8) | no change |
+| Its cores on one host | half | 1.32 (1.29 to 1.44) | 1.26 (1.26 to 1.32) | no change |
+| `slow-disk` | 37 | 39.2 (39.0 to 40.7) | 43.9 and 46.8 | **worse** |
+| Three hosts at 10,000 writes/s | 35 | 416 (359 to 932) | 43.5 (43.1 to 45.1) | better |
+| At 33,000 | 40 | 5,190 and 9,664 failed, in one run | 63.9 (60.1 to 64.5) | better |
+| At 50,000, without bursts | 40 | not run | 75.2 (72.8 to 97.2) | |
+| One copy at 100,000 | 36 | 54.0 (53.7 to 65.0) | 107 (94 to 109) | **worse** |
+| `SET`s a second | | 467,000 (392,000 to 469,000) | 241,000 (220,000 to 247,000) | **worse** |
+| Times Valkey, pair by pair | 2.5 | 2.4 (2.1 to 2.7) | 1.3 (1.2 to 1.5) | **worse** |
+
+So the log cures the collapse with three copies, meets none of the bars, and costs the single-copy cases much. No profile was taken in
+these runs, so the causes are not known. What the counters show:
+
+- A `SET` takes 23 µs of processor time, against 12 to 14.
+- One copy at 100,000 writes/s makes 26,000 commits a second, against 10,000. Its mean sync takes 4.2 ms, against 1.5, and its mean wait
+  for the ledger 35.9 ms, against 33.1. The median wait is about the same.
+- Three of the 20 boots after a kill with three copies took 11, 11 and 18 s until the host served as many tenants as before. The others
+  took at most 0.7 s, and the release's at most 0.33 s. The tenants may have failed over and been brought home later; that was not checked.
+
+"No window" is `KEELBOX_TRIAL_WAIT=0`, under which a link to a mirror sends at once, and does not wait up to 2 ms for its last answer.
+It gave 36.2 (36.1 to 37.0) at the peak and 40.6 (39.6 to 41.0) on the slow disk, where it took 1.38 cores against 1.21. It was not timed at higher rates.
+
+Every run follows, in order. `scripts/bench --help` explains the columns. The release has a further stage, the wait for a mirror, which
+is left out of its three. Each heading says how long the machine's cores waited for its own host.
+
+```text
+== 7cfd10a, run 1 (cores kept waiting 1 s in all)
+peak: 3595 writes/s 33.9/36.1/37.1, reads 32.3/34.9/36.1, lag 0.3 [0.11+0.72+31.97, 1176 commits/s, 1.29 cores, 93 MiB, disk x43.3, boot 0.29 s]
+slow-disk: 3547 writes/s 37.3/39.2/40.1, reads 34.2/38.0/38.8, lag 0.3 [0.09+2.22+33.82, 1171 commits/s, 1.31 cores, 91 MiB, disk x41.1, boot 0.27 s]
+3 x 10000: 30008 writes/s 199.4/415.5/568.8, lag 1.6 [5.46+53.96+112.11, 4054 commits/s, 5.12 cores, 440 MiB, disk x11.5, boot 0.31 s]
+rate x1: 99978 writes/s 41.7/54.0/59.2, lag 0.2 [9.66+1.50+33.07, 10021 commits/s, 5.16 cores, 326 MiB, disk x2.9, boot 0.27 s]
+Keelbox    469,043 SET/s, p50 7.423 ms, p99 13.223 ms, 12.2 µs of CPU each, 249 MiB
+Valkey     194,190 SET/s, p50 16.447 ms, p99 85.183 ms, 20.3 µs of CPU each, 442 MiB
+== 5a0a490, run 1 (23 s)
+peak: 3582 writes/s 35.2/42.8/47.2, reads 33.2/40.2/44.2, lag 0.7 [0.09+1.99+32.62, 1164 commits/s, 1.26 cores, 70 MiB, disk x28.3, boot 0.22 s]
+slow-disk: 3623 writes/s 39.4/46.8/51.2, reads 35.7/43.4/48.5, lag 0.7 [0.13+3.81+35.34, 1181 commits/s, 1.24 cores, 76 MiB, disk x25.0, boot 0.20 s]
+no window, peak: 3557 writes/s 34.4/37.0/38.2, reads 32.9/35.6/37.2, lag 0.6 [0.06+1.35+32.72, 1177 commits/s, 1.30 cores, 74 MiB, disk x29.6, boot 0.22 s]
+no window, slow-disk: 3586 writes/s 37.8/40.6/42.4, reads 34.8/39.0/41.0, lag 0.4 [0.10+3.02+34.18, 1152 commits/s, 1.40 cores, 69 MiB, disk x27.2, boot 0.21 s]
+3 x 10000: 29941 writes/s 37.3/45.1/48.3, lag 0.7 [0.46+3.18+33.23, 7538 commits/s, 2.37 cores, 125 MiB, disk x12.4, boot 0.61 s]
+rate x1: 100101 writes/s 43.5/109.4/126.1, lag 0.3 [2.10+4.58+36.31, 25423 commits/s, 4.26 cores, 207 MiB, disk x3.1, boot 0.62 s]
+Keelbox    241,010 SET/s, p50 15.471 ms, p99 23.983 ms, 22.5 µs of CPU each, 170 MiB
+Valkey     197,769 SET/s, p50 15.943 ms, p99 78.911 ms, 19.9 µs of CPU each, 441 MiB
+3 x 33000: 99280 writes/s 42.1/60.1/67.2, lag 1.1 [1.29+4.95+35.66, 15535 commits/s, 3.71 cores, 178 MiB, disk x9.0, boot 17.65 s]
+steady 3 x 50000: 150019 writes/s 52.1/75.2/99.6, lag 0.7 [2.87+9.12+39.85, 15506 commits/s, 4.33 cores, 173 MiB, disk x8.1, boot 0.58 s]
+== 7cfd10a, run 2 (2 s)
+peak: 3582 writes/s 34.1/37.1/40.2, reads 32.4/35.6/38.1, lag 0.3 [0.11+0.78+32.16, 1182 commits/s, 1.32 cores, 96 MiB, disk x43.1, boot 0.28 s]
+slow-disk: 3570 writes/s 37.3/39.0/40.0, reads 34.3/37.9/38.9, lag 0.3 [0.09+2.22+33.84, 1162 commits/s, 1.32 cores, 100 MiB, disk x40.6, boot 0.29 s]
+3 x 10000: 29996 writes/s 208.1/358.7/441.3, lag 1.9 [6.59+56.22+120.54, 3828 commits/s, 5.17 cores, 422 MiB, disk x10.1, boot 0.30 s]
+rate x1: 100243 writes/s 41.3/53.7/59.0, lag 0.2 [9.67+1.40+32.89, 10028 commits/s, 5.07 cores, 324 MiB, disk x2.9, boot 0.28 s]
+Keelbox    467,028 SET/s, p50 7.615 ms, p99 14.479 ms, 12.2 µs of CPU each, 223 MiB
+Valkey     173,744 SET/s, p50 18.431 ms, p99 87.807 ms, 22.6 µs of CPU each, 441 MiB
+== 5a0a490, run 2 (5 s)
+no window, peak: 3663 writes/s 33.8/36.1/38.5, reads 32.5/35.1/37.4, lag 0.4 [0.06+1.13+32.20, 1209 commits/s, 1.25 cores, 71 MiB, disk x30.7, boot 0.19 s]
+no window, slow-disk: 3611 writes/s 37.7/41.0/42.1, reads 34.8/39.2/41.1, lag 0.3 [0.09+2.96+33.97, 1149 commits/s, 1.33 cores, 74 MiB, disk x27.7, boot 0.19 s]
+peak: 3578 writes/s 34.0/36.6/41.6, reads 32.4/35.1/38.9, lag 0.3 [0.06+1.52+32.20, 1173 commits/s, 1.26 cores, 69 MiB, disk x31.0, boot 0.23 s]
+slow-disk: 3598 writes/s 38.4/43.9/45.6, reads 34.9/41.4/44.0, lag 0.4 [0.10+3.53+34.19, 1161 commits/s, 1.18 cores, 68 MiB, disk x26.6, boot 0.18 s]
+3 x 10000: 30042 writes/s 36.8/43.5/46.5, lag 0.5 [0.42+2.82+32.78, 7731 commits/s, 2.32 cores, 130 MiB, disk x13.2, boot 0.69 s]
+rate x1: 100078 writes/s 42.2/94.3/104.5, lag 0.3 [1.96+4.12+35.77, 26574 commits/s, 4.18 cores, 228 MiB, disk x3.2, boot 0.40 s]
+Keelbox    246,938 SET/s, p50 15.455 ms, p99 22.831 ms, 23.0 µs of CPU each, 171 MiB
+Valkey     164,984 SET/s, p50 19.343 ms, p99 99.903 ms, 23.8 µs of CPU each, 441 MiB
+3 x 33000: 99065 writes/s 42.5/63.9/74.5, lag 0.6 [1.30+5.16+35.18, 15450 commits/s, 3.69 cores, 186 MiB, disk x9.0, boot 0.48 s]
+steady 3 x 50000: 149852 writes/s 50.3/97.2/116.7, lag 0.6 [2.66+8.80+39.36, 16025 commits/s, 4.23 cores, 177 MiB, disk x8.2, boot 0.46 s]
+== 7cfd10a, run 3 (50 s)
+peak: 3627 writes/s 35.1/38.3/39.5, reads 33.0/36.8/38.7, lag 0.5 [0.14+0.97+32.62, 1184 commits/s, 1.44 cores, 82 MiB, disk x40.0, boot 0.32 s]
+slow-disk: 3631 writes/s 37.9/40.7/44.6, reads 34.6/38.9/41.2, lag 0.3 [0.11+2.29+34.16, 1168 commits/s, 1.53 cores, 158 MiB, disk x38.4, boot 0.28 s]
+3 x 10000: 29943 writes/s 396.5/931.8/1133.6, lag 3.2 [16.09+124.58+196.17, 2732 commits/s, 4.74 cores, 424 MiB, disk x8.6, boot 0.30 s]
+rate x1: 100033 writes/s 46.7/65.0/74.6, lag 0.4 [9.49+2.62+36.12, 10026 commits/s, 5.33 cores, 333 MiB, disk x2.8, boot 0.33 s]
+Keelbox    392,341 SET/s, p50 9.087 ms, p99 16.039 ms, 14.2 µs of CPU each, 203 MiB
+Valkey     186,498 SET/s, p50 17.007 ms, p99 78.975 ms, 21.1 µs of CPU each, 438 MiB
+3 x 33000: 97278 writes/s 2242.6/5189.6/5849.1, 9664 FAILED, lag 1.7 [33.03+162.70+1864.48, 2696 commits/s, 5.17 cores, 728 MiB, disk x4.7, boot 0.29 s]
+== 5a0a490, run 3 (22 s)
+peak: 3562 writes/s 34.2/36.4/37.4, reads 32.6/35.2/36.6, lag 0.3 [0.07+1.59+32.05, 1178 commits/s, 1.32 cores, 72 MiB, disk x30.5, boot 11.23 s]
+slow-disk: no result; the 40 s limit on this case and the one before ran out
+no window, peak: 3631 writes/s 34.0/36.2/40.5, reads 32.6/35.1/38.6, lag 0.3 [0.08+1.27+32.29, 1190 commits/s, 1.36 cores, 88 MiB, disk x29.8, boot 0.19 s]
+no window, slow-disk: 3602 writes/s 37.5/39.6/40.4, reads 34.6/38.4/39.7, lag 0.3 [0.10+2.97+33.98, 1175 commits/s, 1.38 cores, 95 MiB, disk x27.4, boot 0.20 s]
+3 x 10000: 30159 writes/s 36.7/43.1/46.3, lag 0.4 [0.40+2.84+33.00, 7777 commits/s, 2.34 cores, 120 MiB, disk x13.2, boot 11.15 s]
+rate x1: 100294 writes/s 42.7/107.4/128.4, lag 0.3 [2.01+4.20+35.88, 26228 commits/s, 4.12 cores, 191 MiB, disk x3.2, boot 0.45 s]
+Keelbox    219,529 SET/s, p50 16.831 ms, p99 29.647 ms, 23.4 µs of CPU each, 197 MiB
+Valkey     167,774 SET/s, p50 18.991 ms, p99 91.839 ms, 23.4 µs of CPU each, 440 MiB
+3 x 33000: 98785 writes/s 43.0/64.5/74.8, lag 0.5 [1.41+5.47+35.58, 14994 commits/s, 3.71 cores, 197 MiB, disk x8.9, boot 0.44 s]
+steady 3 x 50000: 149860 writes/s 52.2/72.8/88.9, lag 1.1 [2.63+8.97+39.58, 15851 commits/s, 4.32 cores, 186 MiB, disk x8.1, boot 0.54 s]
+```
+
+### With the steadier pace on the ledger's link
+
+`e5425df` still has the window. It ran on another idle machine of family 25, with no other commit beside it. Its cores waited under 2 s in each run.
+
+```text
+peak: 3606 writes/s 33.7/35.7/36.7, reads 32.1/34.5/35.6, lag 0.3 [0.06+1.43+31.80, 1199 commits/s, 1.29 cores, 74 MiB, disk x31.6, boot 0.20 s]
+slow-disk: 3583 writes/s 37.9/40.5/41.9, reads 34.4/39.3/40.9, lag 0.3 [0.10+3.50+33.88, 1174 commits/s, 1.18 cores, 67 MiB, disk x27.0, boot 0.19 s]
+peak: 3638 writes/s 33.9/36.1/37.9, reads 32.3/34.9/36.4, lag 0.3 [0.07+1.49+31.88, 1204 commits/s, 1.30 cores, 76 MiB, disk x30.8, boot 0.25 s]
+slow-disk: 3620 writes/s 38.0/40.8/42.0, reads 34.5/39.4/41.1, lag 0.3 [0.11+3.55+33.91, 1182 commits/s, 1.22 cores, 90 MiB, disk x26.8, boot 0.19 s]
+peak: 3579 writes/s 33.9/36.1/37.7, reads 32.3/34.9/36.5, lag 0.3 [0.06+1.53+31.86, 1186 commits/s, 1.31 cores, 73 MiB, disk x30.3, boot 0.16 s]
+slow-disk: 3579 writes/s 37.9/40.5/41.8, reads 34.4/39.2/40.8, lag 0.3 [0.10+3.52+33.89, 1170 commits/s, 1.21 cores, 75 MiB, disk x26.7, boot 0.20 s]
+```
+
+The same machine gave [the programs' figures](../docs/programs.md#speed) for the web server, `pgbench`, `tar` and a failover. It also ran these, once each:
+
+| Run | Result |
+|---|---|
+| `keelbox hostile --only greedy --copies 3 --rate 300 --tenants 4 --duration 30s`, seed 3336085779 | No violation. In three episodes the neighbour had no error, a p50 of 34 ms and a p99 of 71, 71 and 72 ms, against a bar of 50. That [counts uploads that take two round trips](greedy-tenant.md#why-the-neighbours-p99-missed-the-bar). An enclave took at most 306 MiB |
+| `scripts/bench-programs large-file`, 4 GB | No figure: stopped after 70 s, before all three places were done |
+| `scripts/bench-programs --files 20000 git` | No figure: stopped in a clone, at the 110 s that it shared with `untar` |
+| `scripts/bench_commands.py` with 1,000 hosts and 133,000 tenants | No figure: `keelbox dev` was not ready after 84 s, with 31 cores busy, and had printed no error |
