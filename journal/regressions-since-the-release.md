@@ -68,3 +68,10 @@ less also use less processor time, so something is waited for. The one committer
 
 With 20,000 a second offered, the median wait was over 2 s in three runs of four, against one of three for the release. The load moved
 too much between them to say more.
+
+## `SET`, flat out
+
+Reproduced, and not cured. On 1,000 connections with four requests each, an idle machine gives about half the release's rate, at 23 µs of processor
+for each `SET` against 12. The allocator was the first suspect. But on a busy machine, one run each, 128 arenas took 18.6 µs, the default 8 took 16.4,
+and the release 12.5. The profile is flat: 15% is threads going to sleep and being woken, 3% is yielding on locks, and no function of ours has over 2.5%.
+The processor slots, the memory charges and the tenant's lock are each taken for every four requests. Leaving them out one at a time has not been tried.
