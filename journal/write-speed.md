@@ -103,7 +103,7 @@ With background work paced (see `background-io.md`), at 100,000 writes/s for 30 
 
 The best rate is close to the one at which this disk collapses, and a slower disk collapses sooner. 2 ms is not worth that.
 
-## The baseline and the first round, in turn
+## The baseline and the first write path, in turn
 
 `aecb487`, which has no mirrors, against `fe84b02`: one copy, 8 cores, 8 s each, in the order run. This machine's cores were
 often kept waiting by its own host during the first three rows (31 to 67 s in all for each, against 2 to 5 s later).
