@@ -31,6 +31,7 @@ POSSIBLE = {
     "log:object": ("412 PreconditionFailed",),
     "log:wide": ("EXECABORT",),
     "log:bulk": ("412 PreconditionFailed",),
+    "log:large": ("EXECABORT",),
     "log:hash": ("EXECABORT",),
     "expiry": ("EXECABORT",),
     "set:fields": ("ERR invalid cursor",),

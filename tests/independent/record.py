@@ -110,7 +110,7 @@ class Run:
             insist(client, partial(steps.read, key=key, kind="final"))
         for final in (steps.read_counter, steps.scan, steps.read_wide, steps.read_object, steps.read_bulk):
             insist(client, partial(final, kind="final"))
-        for last in (*hashes.FINALS, expiry.look_at_all):
+        for last in (steps.read_large, *hashes.FINALS, expiry.look_at_all):
             insist(client, partial(last, kind="final"))
         names = insist(client, partial(steps.list_objects, kind="final"))
         for name in names:

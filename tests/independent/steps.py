@@ -18,6 +18,7 @@ BUCKET = "recorded"
 MIB = 1 << 20
 # The enclave shares a read of 48 values or more among threads.
 WIDE = [f"wide:{index}" for index in range(64)]
+LARGE = [f"large:{index}" for index in range(3)]
 
 
 def new_id() -> str:
@@ -134,6 +135,29 @@ def read_wide_in_pipeline(client: Client) -> None:
     if errors:
         with client.request("connection", "rest of a pipeline"):
             raise errors[0]
+
+
+def large_values(log: str) -> list[str]:
+    """Together they make a commit of over 1 MiB."""
+    return [hashlib.shake_128((key + log).encode()).hexdigest(300_000) for key in LARGE]
+
+
+def read_large(client: Client, kind: str = "read") -> str:
+    with client.request("log:large", kind) as event:
+        log, *values = client.call("MGET", "large", *LARGE)
+        saw(event, log or "")
+        event["intact"] = values == large_values(log) if log else not any(values)
+    return str(log or "")
+
+
+def write_large(client: Client) -> None:
+    with client.request("connection", "watch"):
+        client.call("WATCH", "large")
+    old = read_large(client)
+    with client.request("log:large", "write", id=new_id()) as event:
+        pairs = [word for pair in zip(LARGE, large_values(old + event["id"]), strict=True) for word in pair]
+        replies = client.transact(("APPEND", "large", event["id"]), ("MSET", *pairs))
+        event |= {"length": replies[0]} if replies else {"outcome": "no"}
 
 
 def increment(client: Client) -> None:
@@ -273,6 +297,7 @@ RECORD_STEPS: dict[Step, float] = {
     scan: 0.3,
     take_receipt: 0.3,
     write_wide: 1.5,
+    write_large: 0.4,
     read_wide: 2,
     read_wide_in_pipeline: 2,
 }
