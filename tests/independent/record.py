@@ -187,6 +187,9 @@ class Run:
                     writers.stop.set()
             for load in loads:
                 load.result()
+            # A timed-out write may still be on its way. A new secret keeps it out of the restored value.
+            login = self.issue("rotate-secret", login.name)
+            client = self.client(login)
             insist(client, partial(steps.read, key="append", kind="final"))
             event["intact"] = self.command("verify-backup", file).returncode == 0
             self.restore(login, file)
