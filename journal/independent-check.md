@@ -142,6 +142,48 @@ a match of the epoch counts as a damaged place, so zeros and an earlier epoch's 
 come after all that was synced. The price is that records after the 65th place are dropped with no log line, and the file is then
 removed. That takes a damaged disk, and so counts as the loss of that one copy.
 
+The last counts on the first write path were:
+
+| Run | Commit | Hostile host: operations, acknowledged writes | Recorder: requests, acknowledged writes | Lost writes | Refused tenants |
+|---|---|---|---|---:|---:|
+| 225 s with ten power cuts, old and empty disks, and a partition | `6b1ddaa` | 1,118,937; 530,088 | 501,232; 280,041 | 0 | 0 |
+| 235 s with ten power cuts, old and empty disks, and a partition | `dc75b43` | 1,166,961; 551,112 | 527,962; 295,107 | 0 | 0 |
+| 270 s of partitions, a pause, and disks lost during restores | `2da2ebe` | 1,306,110; 613,873 | 539,953; 314,409 | 0 | 0 |
+| One fleet on one machine, 5 hosts: 22 kills, pauses, clones, rewound and emptied disks | `2da2ebe` | 266,155; 126,709 | 111,203; 56,861 | 0 | 0 |
+
+## The fifth check, of `a676677`
+
+The write path, failover, expiry, hashes, shares and `keelbox run` were all new. A model that read none of the crates extended the recorder.
+
+- A program's files and a hash are logs that only grow, so the old checker judges them. Each version of the hash has fields of its own.
+- Expiry is judged by bounds on the client's clock, which needs no trust in `TIME`. Each key is written once, so no later write hides a
+  key that came back. The checker allows 100 ms. In the last run no miss was answered before 29 ms after a key's earliest end, and no
+  key was asked for and found more than 25 ms after a fixed time.
+- The greedy tenant's own answers are not judged, and its neighbours may get `TRYAGAIN`, since faults run at the same time.
+
+No run lost a write or refused a tenant. Four objections were raised, the first three by the hostile host:
+
+| Build | Objection | Cause | Afterwards |
+|---|---|---|---|
+| `3dcae41` | Two reads took 25.6 ms with the ledger 30 ms away | The authors found that the added delay ran from a time read before a thread slept | Changed in `5e185fd`. It was one event in about 4 million operations and could not be reproduced, so later clean runs prove little |
+| `3dcae41` | A neighbour's S3 connections were reset beside 4,000 stalled strangers | Probably the rule that closed the stranger who had sent the most | Changed in `a08c620`. The seed passes on `9319b87` and `a676677`, but a shorter replay had passed before the change too |
+| `9319b87`, `a676677` | A neighbour's new S3 connections time out beside six greedy tenants | Not found. Both plays of the seed gave 14 errors in the third episode | **Open** |
+| `a676677` | A restored value was not a prefix of the log | The recorder's mistake, below | The test was replaced |
+
+The restored value had all 212 acknowledged writes, and then one that had timed out. That one was sent through a host that was cut off, which
+delivered it just after the restore. A time-out means that a write may take effect at any later time, so no promise was broken. Letting the
+checker skip such writes would also have excused a backup that held an unanchored one. So the checker is unchanged, and the recorder now gives
+the tenant a new secret before its final read and the restore. The model that wrote this change also judged it; nobody else has yet.
+
+The same faults were then played again, and that run is the one in the evidence. The one before it had 1,072,126 operations of the hostile
+host and 216,198 requests, with 611,535 acknowledged writes and no other objection.
+
+The `greedy` fault once reported that a tenant had "booted again". By reading, that is a race in the check: it notes the generations after a
+move, and does not wait for the later fence that drops the old holder. It did not recur in two plays of the seed.
+
+Hosts and replicas shared machines this time, so no power cut hit all hosts and spared the ledger. Takeovers were not timed, and the search for
+secrets was not repeated.
+
 ## Tests that were changed after they failed
 
 The verdicts are model-labelled. "Draft" means that the failing version was never committed, so only the present test
