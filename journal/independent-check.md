@@ -172,10 +172,12 @@ No run lost a write or refused a tenant. Four objections were raised, the first 
 
 The restored value had all 212 acknowledged writes, and then one that had timed out. That one was sent through a host that was cut off, which
 delivered it just after the restore. A time-out means that a write may take effect at any later time, so no promise was broken. Letting the
-checker skip such writes would also have excused a backup that held an unanchored one. So the checker is unchanged, and the recorder now gives
-the tenant a new secret before its final read and the restore. The model that wrote this change also judged it; nobody else has yet.
+checker skip such writes would also have excused a backup that held an unanchored one. So the recorder was made to give
+the tenant a new secret before the restore (`cd953b2`). A reviewer found that less strict too: it would hide a replayed or refused write that landed after a restore.
+The recorder now restores twice. The first value may end with timed-out writes that the log lacks, each once and in their pipeline's order, which
+a second reviewer found missing. The second value, under a new secret, may not.
 
-The same faults were then played again, and that run is the one in the evidence. The one before it had 1,072,126 operations of the hostile
+The same faults were then played again, with `cd953b2`'s recorder, and that run is the one in the evidence. The one before it had 1,072,126 operations of the hostile
 host and 216,198 requests, with 611,535 acknowledged writes and no other objection.
 
 The `greedy` fault once reported that a tenant had "booted again". By reading, that is a race in the check: it notes the generations after a

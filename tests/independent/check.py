@@ -51,6 +51,14 @@ def in_real_time(placed: list[tuple[float, Event]]) -> Violations:
             yield "it is ordered before something that had already been answered", event
 
 
+def split_late_writes(restored: str, late: dict[str, Event]) -> tuple[str, list[Event]]:
+    """Takes off the end each write of `late`, which may land at any time, once."""
+    late, tail = dict(late), list[Event]()
+    while write := late.pop(restored[-WIDTH:], None):
+        restored, tail = restored[:-WIDTH], [write, *tail]
+    return restored, tail
+
+
 def check_log(events: list[Event], final: Event) -> Violations:
     log = final["log"]
     ids = [log[start : start + WIDTH] for start in range(0, len(log), WIDTH)]
@@ -64,7 +72,14 @@ def check_log(events: list[Event], final: Event) -> Violations:
         digests[(index + 1) * WIDTH] = running.hexdigest()
     placed: list[tuple[float, Event]] = []
     pipelines = defaultdict(list)
+    unknown = (e for e in events if (e["kind"], e["outcome"]) == ("write", "maybe"))
+    late = {write["id"]: write for write in unknown if write["id"] not in ends}
     for event in events:
+        if event["kind"] == "restore":
+            restored, tail = split_late_writes(event["restored"], late)
+            event = event | {"length": len(restored), "digest": hashlib.sha256(restored.encode()).hexdigest()}
+            for later, write in enumerate(tail, len(log) + 1):
+                pipelines[write.get("pipeline", write["id"])].append((write.get("place"), later))
         if event["kind"] == "pipeline":
             if event["outcome"] == "ok":
                 lengths = event["lengths"]
@@ -216,6 +231,7 @@ def unnoticed_lies(events: list[Event]) -> list[str]:
         "a pipeline from a fork": ("log:wide", "pipeline", {"lengths": [WIDTH << 30]}),
         "a stale large object": ("log:bulk", "read", empty),
         "a backup that lacks writes": ("log:append", "backup", empty),
+        "a restore that lacks writes": ("log:append", "restore", {"restored": ""}),
         "a stale hash": ("log:hash", "read", empty),
         "a lost field": ("set:fields", "final", {"ids": []}),
         "a program's lost write": ("log:sqlite", "final", {"log": "", **empty}),
@@ -229,7 +245,32 @@ def unnoticed_lies(events: list[Event]) -> list[str]:
         peers = [e for e in events if (e["tenant"], e["subject"]) == (victim["tenant"], subject)]
         if not any(check([event | change if event is victim else event for event in peers])):
             unnoticed.append(name)
-    return unnoticed + unnoticed_lies_about_expiry()
+    return unnoticed + unnoticed_lies_about_expiry() + unnoticed_lies_about_restores()
+
+
+def unnoticed_lies_about_restores() -> list[str]:
+    """Each lie is a restored value, of writes that were acknowledged, turned down and timed out."""
+    early, ok, no, maybe, last = (letter * WIDTH for letter in "eonml")
+    times = {"sent": 0, "answered": 1, "length": WIDTH}
+    fates = {early: "maybe", ok: "ok", no: "no", maybe: "maybe", last: "maybe"}
+    writes = [
+        {**times, "kind": "write", "id": name, "outcome": fate, "pipeline": "one", "place": place}
+        for place, (name, fate) in enumerate(fates.items())
+    ]
+
+    def objects(restored: str) -> bool:
+        restore = {**times, "kind": "restore", "outcome": "ok", "restored": restored}
+        return any(check_log([*writes, restore], {"log": ok}))
+
+    assert not objects(ok + maybe + last)
+    lies = {
+        "a replayed write": ok + ok,
+        "a late failure": ok + no,
+        "a late write twice": ok + maybe * 2,
+        "late writes out of order": ok + last + maybe,
+        "a late write behind its successor": ok + early,
+    }
+    return [name for name, restored in lies.items() if not objects(restored)]
 
 
 def unnoticed_lies_about_expiry() -> list[str]:

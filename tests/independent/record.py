@@ -187,11 +187,15 @@ class Run:
                     writers.stop.set()
             for load in loads:
                 load.result()
-            # A timed-out write may still be on its way. A new secret keeps it out of the restored value.
-            login = self.issue("rotate-secret", login.name)
-            client = self.client(login)
             insist(client, partial(steps.read, key="append", kind="final"))
             event["intact"] = self.command("verify-backup", file).returncode == 0
+            self.restore(login, file)
+            client.change_host()
+            restored = insist(client, lambda client: client.call("GET", "append")) or ""
+            client.end(event | {"kind": "restore", "restored": restored, "length": len(restored)})
+            # A timed-out write may have landed since. A new secret keeps those out, to show the backup alone.
+            login = self.issue("rotate-secret", login.name)
+            client = self.client(login)
             self.restore(login, file)
             client.change_host()
             steps.saw(event, insist(client, lambda client: client.call("GET", "append")) or "")
