@@ -96,3 +96,10 @@ That build closed the stranger that had sent the most, which can be a login. Wit
 - The committer was suspected of waiting for a greedy tenant's transaction. It waits at most 100 µs for a region's lock, and then seals on
   another thread. Failing a generation does still wait for that tenant's running transaction; that was read in the code, and not measured.
 - The first runs had no control, and showed 200 ms with no abuse running. On a shared machine, a p99 alone proves nothing.
+
+## Still failing at `a676677`
+
+Four rounds of the hostile host ran at once, beside the simulator, at a load of about 60 on 32 cores. Seeds 3659942945 and 3801550330 with three copies, and
+2857371580 with one, broke the fifth promise; each is replayed with `--duration 150s`. In the first two the neighbour's logins timed out beside strangers
+that guess secrets. In the first and third a tenant had "booted again". The logs of the two that were read show changes of holders after the move that sets the episode up,
+and no takeover. Whether the check should allow those has not been settled, so it is unchanged.
