@@ -99,7 +99,8 @@ That build closed the stranger that had sent the most, which can be a login. Wit
 
 ## Still failing at `a676677`
 
-Four rounds of the hostile host ran at once, beside the simulator, at a load of about 60 on 32 cores. Seeds 3659942945 and 3801550330 with three copies, and
+Four runs of the hostile host ran at once, beside the simulator, at a load of about 60 on 32 cores. Seeds 3659942945 and 3801550330 with three copies, and
 2857371580 with one, broke the fifth promise; each is replayed with `--duration 150s`. In the first two the neighbour's logins timed out beside strangers
 that guess secrets. In the first and third a tenant had "booted again". The logs of the two that were read show changes of holders after the move that sets the episode up,
 and no takeover. Whether the check should allow those has not been settled, so it is unchanged.
+The fourth run passed its first round, and in its second, seed 1372123210, one login of the neighbour timed out.
