@@ -1,6 +1,8 @@
 //! Seeds with programs on volumes pass, replay exactly, and catch the bugs planted in the volume's protocol.
 
-use std::{ops::Range, process::Command};
+mod campaign;
+
+use std::ops::Range;
 
 use keelbox_machine::planted::{self, Bug};
 use keelbox_sim::{FIRST_PROGRAM_SEED, run};
@@ -9,16 +11,12 @@ const SEEDS: Range<u64> = FIRST_PROGRAM_SEED..FIRST_PROGRAM_SEED + 100;
 
 #[test]
 fn seeds_pass() {
-    let range = [SEEDS.start, SEEDS.end - SEEDS.start].map(|number| number.to_string());
-    assert!(Command::new(env!("CARGO_BIN_EXE_keelbox-sim")).args(range).status().unwrap().success());
+    campaign::assert_pass(SEEDS);
 }
 
 #[test]
 fn a_seed_replays_exactly() {
-    for seed in SEEDS.take(4) {
-        let [first, again] = [(); 2].map(|()| run(seed).map(|run| (run.fingerprint, run.story)).unwrap());
-        assert_eq!(first, again, "seed {seed}");
-    }
+    campaign::assert_replay_exactly(SEEDS.take(4));
 }
 
 /// Some seed must break a promise in the way that `bug` would. A panic does not count.

@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 
 use futures::future::join_all;
+use keelbox_ledger::Writer;
 use keelbox_ledger_client::{ReplicaState, Verdict};
 use keelbox_machine::memory::{Faults, Loss};
 use tokio::time::{Instant, sleep};
@@ -90,20 +91,25 @@ async fn one_host_that_cannot_reach_the_leader_does_not_move_it() {
     assert_eq!((cluster.status(leader, 0).term, cluster.status(leader, 0).cut_off), (term, vec![]));
 }
 
+/// Cuts `leader` off for `stall_steps` of 10 ms, with a write in each. All must be published.
+async fn publish_through_stall(cluster: &Cluster, writer: &mut Writer, leader: usize, stall_steps: usize) {
+    cluster.isolate(leader);
+    let mut sent = Vec::new();
+    for _ in 0..stall_steps {
+        sent.push(cluster.client.append(0, writer.anchor()));
+        sleep(millis(10)).await;
+    }
+    cluster.net.heal();
+    assert!(soon(join_all(sent)).await.iter().all(|verdict| *verdict == Verdict::Published));
+}
+
 /// Followers that have seen no stall before may elect another leader, which the old one meets when it is back.
 #[tokio::test(start_paused = true)]
 async fn a_first_stall_of_any_length_fails_no_write() {
     for stall_steps in [5, 9, 15, 25] {
         let cluster = Cluster::new().await;
         let (mut writer, [leader, ..]) = (cluster.create("a").await, cluster.roles());
-        cluster.isolate(leader);
-        let mut sent = Vec::new();
-        for _ in 0..stall_steps {
-            sent.push(cluster.client.append(0, writer.anchor()));
-            sleep(millis(10)).await;
-        }
-        cluster.net.heal();
-        assert!(soon(join_all(sent)).await.iter().all(|verdict| *verdict == Verdict::Published));
+        publish_through_stall(&cluster, &mut writer, leader, stall_steps).await;
         cluster.settled().await;
         assert_eq!(cluster.head(&writer).await, writer.head);
     }
@@ -122,14 +128,7 @@ async fn slow_disks_a_stray_follower_and_short_stalls_cause_no_election() {
     // without hearing from a quorum.
     for stall_steps in [5, 9, 15, 25] {
         sleep(millis(100)).await;
-        cluster.isolate(leader);
-        let mut sent = Vec::new();
-        for _ in 0..stall_steps {
-            sent.push(cluster.client.append(0, writer.anchor()));
-            sleep(millis(10)).await;
-        }
-        cluster.net.heal();
-        assert!(soon(join_all(sent)).await.iter().all(|verdict| *verdict == Verdict::Published));
+        publish_through_stall(&cluster, &mut writer, leader, stall_steps).await;
     }
     cluster.members.iter().for_each(|member| *member.threads.delay.lock() = millis(700));
     cluster.write(&mut writer, 100).await;
