@@ -40,6 +40,8 @@ pub enum Rejection {
     BadSignature,
     #[error("the generation is barred from further anchors")]
     Barred,
+    #[error("it came after its deadline")]
+    Late,
 }
 
 /// A chain's newest fence and its last record, which may be that fence.

@@ -35,6 +35,6 @@ mod ranges;
 mod tally;
 
 pub use gate::{Arrival, Gate, Operation, Outcome, Published, Ticket};
-pub use pipeline::{Anchored, Failure, Pipeline, Stage, Verdict};
+pub use pipeline::{Anchored, Failure, Outgoing, Pipeline, Stage, Verdict};
 pub use ranges::Ranges;
 pub use tally::{Durable, Quorum, Tally};

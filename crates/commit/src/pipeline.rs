@@ -18,6 +18,8 @@ pub enum Verdict {
     Published,
     /// With the chain's head, if the ledger gave it.
     Rejected(Option<Head>),
+    /// Its deadline passed before any send of it took its slot, so none will.
+    Late,
 }
 
 /// Why a generation must end. Its gate has been closed.
@@ -27,6 +29,15 @@ pub enum Failure {
     Fenced,
     /// The anchor's fate is open, as an earlier send of it may yet land.
     Rejected,
+    /// The anchor missed its deadline. Neither it nor a later one has taken effect.
+    Late,
+}
+
+/// An anchor to send.
+pub struct Outgoing {
+    pub record: Record,
+    /// The earliest deadline of the commits that it covers, in the ledger's milliseconds.
+    pub deadline: Option<u64>,
 }
 
 /// What a pipeline is waiting for.
@@ -47,6 +58,7 @@ pub struct Anchored {
 
 struct Commit {
     version: Version,
+    deadline: Option<u64>,
     applied: Instant,
     sealed: Instant,
 }
@@ -79,20 +91,21 @@ impl Pipeline {
     }
 
     /// A commit was sealed `now`, whose first write was applied at `applied`.
-    pub fn sealed(&mut self, version: Version, applied: Instant, now: Instant) {
-        self.commits.push_back(Commit { version, applied, sealed: now });
+    pub fn sealed(&mut self, version: Version, deadline: Option<u64>, applied: Instant, now: Instant) {
+        self.commits.push_back(Commit { version, deadline, applied, sealed: now });
     }
 
     /// The anchor to send, if a commit has become durable and the gate is open. One anchor covers all that have.
-    pub fn anchor(&mut self, gate: &mut Gate, durable: Durable, now: Instant) -> Option<Record> {
+    pub fn anchor(&mut self, gate: &mut Gate, durable: Durable, now: Instant) -> Option<Outgoing> {
         let newest = self.commits.iter().position(|commit| commit.version.number == durable.number())?;
         let operation = gate.begin_anchor(durable)?;
         let record = self.tip.anchor(self.commits[newest].version, &self.key);
         self.tip.advance(record.clone());
-        let Commit { version, applied, sealed } = self.commits.drain(..=newest).next()?;
+        let deadline = self.commits.range(..=newest).filter_map(|commit| commit.deadline).min();
+        let Commit { version, applied, sealed, .. } = self.commits.drain(..=newest).next()?;
         let anchored = Anchored { record: record.clone(), applied, sealed, sent: now };
         self.anchors.push_back(Anchor { anchored, first: version.number, operation });
-        Some(record)
+        Some(Outgoing { record, deadline })
     }
 
     /// Whether to send a check of the head, because a reply is waiting for one.
@@ -117,6 +130,11 @@ impl Pipeline {
         let (ours, mut failure) = (self.tip.generation().number, None);
         let holds_its_slot = match verdict {
             Verdict::Published => true,
+            Verdict::Late => {
+                gate.lost(first);
+                failure = Some(Failure::Late);
+                false
+            }
             // A rejection alone proves nothing, as it may answer a resend. Where a successor's fence lies does.
             Verdict::Rejected(head) => {
                 gate.close();

@@ -2,9 +2,10 @@
 
 use std::{
     collections::BTreeMap,
+    future::poll_fn,
     pin::Pin,
     sync::Arc,
-    task::{Context, Poll, Waker},
+    task::{Context, Poll, Waker, ready},
 };
 
 use keelbox_commit::{Gate, Operation, Outcome, Published, Ticket};
@@ -31,6 +32,10 @@ impl Replies {
             Mutex::new(Waiting { gate: Gate::new(version), cause: None, for_version, for_confirmation }),
             time,
         )
+    }
+
+    pub fn time(&self) -> &HeardTime {
+        &self.1
     }
 
     /// Uses the gate in a way that releases nobody.
@@ -124,12 +129,20 @@ impl<T> Pending<T> {
     }
 
     /// The reply, with a time of the ledger's that is no earlier than when the request arrived.
-    pub async fn timed(self) -> Result<(T, LedgerTime), Error> {
-        match self.0.as_ref().expect("a reply is not awaited after it is ready") {
-            Held::Failed(error) => Err(error.clone()),
-            Held::AtGate { replies, .. } => {
-                let replies = replies.clone();
-                Ok((self.await?, replies.1.get()))
+    ///
+    /// Every reply that needs the current time is taken this way. Awaiting a reply promises nothing of the time.
+    pub async fn timed(mut self) -> Result<(T, LedgerTime), Error> {
+        poll_fn(|context| self.poll_timed(context)).await
+    }
+
+    /// [`timed`](Self::timed), for a caller that polls.
+    pub fn poll_timed(&mut self, context: &mut Context<'_>) -> Poll<Result<(T, LedgerTime), Error>> {
+        match self.0.as_ref().expect("a reply is not polled after it is ready") {
+            Held::Failed(error) => Poll::Ready(Err(error.clone())),
+            Held::AtGate { replies, ticket, .. } => {
+                let cleared = ready!(replies.poll(*ticket, context.waker()))?;
+                let now = replies.time().get();
+                Poll::Ready(self.release(cleared).map(|reply| (reply, now)))
             }
         }
     }

@@ -9,6 +9,7 @@ use std::{
 };
 
 use bytes::Bytes;
+use futures::future::BoxFuture;
 use keelbox_chain::{Head, TenantName};
 use keelbox_commit::{Arrival, Gate};
 use keelbox_ledger_client::{HeardTime, LedgerTime};
@@ -152,9 +153,11 @@ impl Session {
         self.time.get()
     }
 
-    /// [`confirm`](Self::confirm), with a time of the ledger's that is no earlier than this call.
-    pub async fn now(&self) -> Result<LedgerTime, Error> {
-        self.confirm().await.map(|()| self.time())
+    /// [`confirm`](Self::confirm), with a time of the ledger's that is no earlier than this call. Only this and
+    /// [`Pending::timed`] give a current time: [`time`](Self::time) is not one, even after another reply.
+    pub fn now(&self) -> BoxFuture<'_, Result<LedgerTime, Error>> {
+        // Boxed, since a transaction may have to ask, and asking is a transaction.
+        Box::pin(async { Ok(self.submit(|_| Ok(())).await.timed().await?.1) })
     }
 
     /// The generation that is being served, and a time of the ledger's by which all that it began with had been sent.

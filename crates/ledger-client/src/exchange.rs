@@ -16,7 +16,7 @@ use parking_lot::Mutex;
 use tokio::time::Instant;
 
 use crate::{
-    HeardTime,
+    HeardTime, LedgerTime,
     outbox::Outbox,
     pacer::Pacer,
     protocol::{Batch, HEARTBEAT, MAX_BATCHES, Members, Tenure, ToClient, ToReplica},
@@ -138,6 +138,7 @@ impl Exchange {
                 self.shared.time.note(time);
                 self.answered(member, id, now);
                 if let Some(sent) = self.outbox.answer(id, answers) {
+                    self.shared.time.note_asked(sent);
                     *self.shared.last_heard.lock() = Some(now);
                     self.round_trip.note(now - sent);
                     self.pacer.note((now - sent).saturating_sub(held), now);
@@ -145,14 +146,22 @@ impl Exchange {
                 return;
             }
             Event::Message(ToClient::Pong { id, serving }) => {
-                if let Some(link) = self.members[member].link.as_ref().filter(|link| link.sent_id == id)
+                let link = self.members[member].link.as_ref();
+                let asked = link.filter(|link| link.sent_id == id).map(|link| link.sent_at);
+                if let Some(asked) = asked
                     && self.leader.is_none_or(|_| self.leads(member))
                 {
-                    self.round_trip.note(now - link.sent_at);
+                    self.round_trip.note(now - asked);
                 }
                 self.answered(member, id, now);
                 if let Some((ago, time)) = serving {
                     self.shared.time.note(time);
+                    // A leader that has just begun has told no time yet.
+                    if let Some(asked) = asked.and_then(|asked| asked.checked_sub(ago))
+                        && time > LedgerTime::default()
+                    {
+                        self.shared.time.note_asked(asked);
+                    }
                     let mut last_heard = self.shared.last_heard.lock();
                     *last_heard = (*last_heard).max(now.checked_sub(ago));
                 }

@@ -16,7 +16,7 @@ use keelbox_chain::{Generation, Record, TenantId};
 use tokio::sync::mpsc;
 
 use crate::{
-    Client, Verdict,
+    Client, LedgerTime, Verdict,
     group::Request,
     outbox::{Call, Caller, Mailbox},
     protocol::{Answer, Op, Read, Write},
@@ -65,6 +65,12 @@ impl<Tag> Pipe<Tag> {
     pub fn append(&mut self, group: usize, record: Record, tag: Tag) {
         let purpose = Purpose { tenant: record.tenant(), generation: record.generation(), tag };
         self.push(group, Op::Write(Write::Append(record)), purpose);
+    }
+
+    /// [`append`](Self::append) for a record that the ledger must reject once its time is past `deadline`.
+    pub fn append_by(&mut self, group: usize, record: Record, deadline: LedgerTime, tag: Tag) {
+        let purpose = Purpose { tenant: record.tenant(), generation: record.generation(), tag };
+        self.push(group, Op::Write(Write::AppendBy(record, deadline)), purpose);
     }
 
     /// As [`Client::confirm`], from the next [`flush`](Self::flush) on.
@@ -140,7 +146,7 @@ impl<Tag> Pipe<Tag> {
         let outcome = match (op, answer) {
             (_, Answer::Verdict(verdict)) => Outcome::Verdict(verdict),
             (_, Answer::Flag(is_newest)) => Outcome::Confirmed(is_newest),
-            (Op::Write(Write::Append(record)), other) => {
+            (Op::Write(Write::Append(record) | Write::AppendBy(record, _)), other) => {
                 let verdict = self.client.clone().verdict(group, record, other);
                 return self.held.push((purpose, MaybeDone::Future(verdict.map(Outcome::Verdict).boxed())));
             }

@@ -37,7 +37,7 @@ pub enum Verdict {
     /// This very record holds its slot, now or since an earlier send.
     Published,
     /// The record does not hold its slot. It never will if `head` has reached that slot or left its
-    /// generation behind, or if `why` is `Barred` or `Deleted`. `head` is that of the record's chain, or for
+    /// generation behind, or if `why` is `Barred`, `Deleted` or `Late`. `head` is that of the record's chain, or for
     /// `NameTaken` that of the tenant that has the name.
     Rejected { head: Option<Head>, why: Rejection },
     /// The ledger is out of disk, and did not take this anchor. That says nothing of later sends.
@@ -224,10 +224,15 @@ pub enum Op {
 }
 
 impl Op {
+    /// The record, if this appends one.
+    pub fn record(&self) -> Option<&Record> {
+        let Self::Write(write) = self else { return None };
+        write.record()
+    }
+
     /// The record, if this appends a fence.
     pub fn fence(&self) -> Option<&Record> {
-        let Self::Write(Write::Append(record)) = self else { return None };
-        record.fence().map(|_| record)
+        self.record().filter(|record| record.fence().is_some())
     }
 }
 
@@ -238,6 +243,18 @@ pub enum Write {
     Bar(TenantId, Generation),
     SetDraining(HostName, bool),
     Revoke(HostName),
+    /// An append that is taken only if its log entry's time is no later than this. A resend must repeat it.
+    AppendBy(Record, LedgerTime),
+}
+
+impl Write {
+    /// The record, if this appends one.
+    pub fn record(&self) -> Option<&Record> {
+        match self {
+            Self::Append(record) | Self::AppendBy(record, _) => Some(record),
+            Self::Bar(..) | Self::SetDraining(..) | Self::Revoke(_) => None,
+        }
+    }
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -9,7 +9,9 @@ use std::{
     time::Duration,
 };
 
+use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
+use tokio::time::Instant;
 
 /// Milliseconds since 1970 on one group's clock, which never goes back, and follows a majority of its replicas.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -47,15 +49,33 @@ impl Add<Duration> for LedgerTime {
 /// It is only a lower bound, since the host can delay the ledger's answers. Read after the answer to a call, it
 /// is no earlier than the group's time when that call was made.
 #[derive(Clone, Debug, Default)]
-pub struct HeardTime(Arc<AtomicU64>);
+pub struct HeardTime(Arc<Heard>);
+
+#[derive(Debug, Default)]
+struct Heard {
+    millis: AtomicU64,
+    asked: Mutex<Option<Instant>>,
+}
 
 impl HeardTime {
     /// Zero until the group has answered.
     pub fn get(&self) -> LedgerTime {
-        LedgerTime(self.0.load(SeqCst))
+        LedgerTime(self.0.millis.load(SeqCst))
+    }
+
+    /// How long ago the newest question was asked that has been answered with a time. It is counted from the question,
+    /// since an answer can lie unread through a pause. The host's clock measures it, so it must not decide safety.
+    pub fn age(&self) -> Duration {
+        self.0.asked.lock().map_or(Duration::MAX, |asked| asked.elapsed())
     }
 
     pub(crate) fn note(&self, time: LedgerTime) {
-        self.0.fetch_max(time.0, SeqCst);
+        self.0.millis.fetch_max(time.0, SeqCst);
+    }
+
+    /// The time that was noted last answers a question that was asked at this moment.
+    pub(crate) fn note_asked(&self, at: Instant) {
+        let asked = &mut *self.0.asked.lock();
+        *asked = (*asked).max(Some(at));
     }
 }

@@ -41,4 +41,4 @@ pub use open::Opened;
 pub use region::{Hold, Region, Sealed, Stats};
 pub use store::{Store, StoreStats};
 pub use tree::Pins;
-pub use txn::{Allowance, Applied, Grant, KEY_WORK, Shortage, Txn, Watch};
+pub use txn::{Allowance, Applied, COMMIT_WINDOW, Grant, KEY_WORK, Shortage, Time, Txn, Watch};

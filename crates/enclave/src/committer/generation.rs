@@ -4,9 +4,9 @@ use std::{collections::VecDeque, ops::Range, sync::Arc};
 
 use bytes::Bytes;
 use futures::{FutureExt, future::BoxFuture, stream::FuturesUnordered};
-use keelbox_chain::{SegmentId, SigningKey, TenantName};
-use keelbox_commit::{Anchored, Failure, Gate, Pipeline, Stage};
-use keelbox_ledger_client::{Outcome, Pipe, Verdict};
+use keelbox_chain::{Rejection, SegmentId, SigningKey, TenantName};
+use keelbox_commit::{Anchored, Failure, Gate, Outgoing, Pipeline, Stage};
+use keelbox_ledger_client::{LedgerTime, Outcome, Pipe, Verdict};
 use keelbox_machine::planted::{self, Bug};
 use keelbox_region::{Error as RegionError, Sealed};
 use keelbox_shares::contain;
@@ -123,7 +123,7 @@ impl Generation {
         let (serving, now) = (self.serving.clone(), Instant::now());
         let (writes, applied) = serving.note_sealed(sealed.version.number, now);
         io.env.metrics.committed(sealed.buffered.bytes(), writes);
-        self.pipeline.sealed(sealed.version, applied.into_std(), now.into_std());
+        self.pipeline.sealed(sealed.version, sealed.deadline, applied.into_std(), now.into_std());
         serving.shipper.commit(sealed.version.number, sealed.chunks(), &sealed.needs, &sealed.dropped);
 
         let mut spans: Vec<_> = sealed.chunks().iter().map(|it| (it.segment, it.offset..it.end())).collect();
@@ -149,8 +149,11 @@ impl Generation {
         let (durable, now) = (shipper.durable(), Instant::now().into_std());
         let (anchor, check) =
             replies.with(|gate| (self.pipeline.anchor(gate, durable, now), self.pipeline.check(gate, now)));
-        if let Some(anchor) = anchor {
-            io.ledger.append(*group, anchor, signal.id());
+        if let Some(Outgoing { record, deadline }) = anchor {
+            match deadline.map(LedgerTime::from_millis) {
+                Some(deadline) => io.ledger.append_by(*group, record, deadline, signal.id()),
+                None => io.ledger.append(*group, record, signal.id()),
+            }
             if planted::is_on(Bug::AckBeforePublication) {
                 replies.advance(|_| ());
             }
@@ -174,6 +177,10 @@ impl Generation {
         };
         let (verdict, rejection) = match verdict {
             Verdict::Published => (keelbox_commit::Verdict::Published, None),
+            Verdict::Rejected { why: Rejection::Late, .. } => (
+                keelbox_commit::Verdict::Late,
+                Some("a write reached the ledger too long after it was dated".into()),
+            ),
             Verdict::Rejected { head, why } => (
                 keelbox_commit::Verdict::Rejected(head),
                 Some(format!("the ledger rejected an anchor: {why}")),
@@ -194,7 +201,7 @@ impl Generation {
             anchored.into_iter().for_each(|anchored| self.on_anchored(anchored));
             failure.map(|failure| match failure {
                 Failure::Fenced => serving.fenced(),
-                Failure::Rejected => Error::TryAgain(rejection.unwrap_or_default()),
+                Failure::Rejected | Failure::Late => Error::TryAgain(rejection.unwrap_or_default()),
             })
         });
         if has_failed {

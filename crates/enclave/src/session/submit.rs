@@ -1,13 +1,13 @@
 //! Getting a transaction applied, within its tenant's share.
 //!
 //! It is first tried on the caller's thread, from memory, for one slice of work. Nearly all end there. The rest wait
-//! for whatever they lack: a block from the disk, room in memory, a mirror, or a turn at long work. A long
-//! transaction runs on another thread, and its tenant's other transactions wait for it without holding one.
+//! for whatever they lack: a block from the disk, room in memory, a mirror, the time, or a turn at long work.
+//! A long transaction runs on another thread, and its tenant's other transactions wait for it without holding one.
 
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 
 use futures::future::try_join_all;
-use keelbox_region::{Allowance, Error as RegionError, Grant, KEY_WORK, Pins, Shortage, Txn};
+use keelbox_region::{Allowance, Error as RegionError, Grant, KEY_WORK, Pins, Shortage, Time, Txn};
 use keelbox_shares::{Charge, Exhausted, LongTurn, contain};
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep, timeout};
@@ -22,6 +22,8 @@ use crate::{
 pub const SLICE_WORK: u64 = 2048 * KEY_WORK;
 /// The work of the longest transaction: a second or two.
 const MAX_WORK: u64 = 1024 * SLICE_WORK;
+/// An older time than this is heard afresh before it dates a write, which would otherwise risk its deadline.
+const RECENT: Duration = Duration::from_secs(1);
 
 /// Why a transaction was not applied.
 enum Obstacle {
@@ -29,6 +31,8 @@ enum Obstacle {
     Retired,
     Held(&'static str),
     Disk,
+    /// It dates its writes, and the time last heard is old.
+    Time,
     Short(Shortage),
 }
 
@@ -38,6 +42,8 @@ struct Attempts {
     memory: Arc<Memory>,
     /// It has run out of work once.
     long_turn: Option<Arc<LongTurn>>,
+    /// When the ledger last told the time for this transaction.
+    timed: Option<Instant>,
 }
 
 struct Memory(Mutex<Charge>);
@@ -87,7 +93,7 @@ impl Session {
             let _shared = serving.long_transaction.try_read().map_err(|_| None)?;
             let allowance = Allowance { work: SLICE_WORK, memory: None, is_alone: false };
             let charge = || self.share.transaction_charge();
-            attempt(serving, &Pins::default(), &allowance, charge, &body, arrived)
+            attempt(serving, &Pins::default(), &allowance, charge, &body, arrived, None)
                 .map_err(|obstacle| Some((serving.clone(), obstacle)))
         });
         let failed = match first.unwrap_or(Err(None)) {
@@ -114,7 +120,7 @@ impl Session {
 
     fn new_attempts(&self) -> Attempts {
         let memory = Arc::new(Memory(Mutex::new(self.share.transaction_charge())));
-        Attempts { pins: Pins::default(), memory, long_turn: None }
+        Attempts { pins: Pins::default(), memory, long_turn: None, timed: None }
     }
 
     async fn prefetch(
@@ -161,6 +167,12 @@ impl Session {
                         }
                         sleep(HOLD_POLL).await;
                     }
+                }
+                Err(Obstacle::Time) if trips == MAX_DISK_TRIPS => return Err(crate::ledger_out_of_reach()),
+                Err(Obstacle::Time) => {
+                    trips += 1;
+                    self.now().await?;
+                    attempts.timed = Some(Instant::now());
                 }
                 Err(Obstacle::Short(_)) if trips == MAX_DISK_TRIPS => return Err(Exhausted.into()),
                 Err(Obstacle::Short(shortage)) => {
@@ -227,7 +239,10 @@ async fn attempt_in_turn<T: Send + 'static>(
     let (long_turn, owned) = (attempts.long_turn.clone(), serving.clone());
     let run = move || {
         let (allowance, charge) = (attempts.allowance(), || attempts.memory.take());
-        (attempt(&owned, &attempts.pins, &allowance, charge, &*body, arrived.as_ref()), attempts)
+        (
+            attempt(&owned, &attempts.pins, &allowance, charge, &*body, arrived.as_ref(), attempts.timed),
+            attempts,
+        )
     };
     let Some(turn) = long_turn else {
         let _shared = serving.long_transaction.read().await;
@@ -247,6 +262,7 @@ fn warm<T>(
     let metered = |txn: &mut Txn| {
         txn.allow(allowance.clone());
         txn.keep_to_plain_records(true);
+        txn.set_time(Time { heard: serving.replies.time().get().as_millis() });
         let result = body(txn);
         shortage.set(txn.shortage());
         result
@@ -262,6 +278,7 @@ fn attempt<T>(
     charge: impl Fn() -> Charge,
     body: &impl Fn(&mut Txn) -> Result<T, RegionError>,
     arrived: Option<&Arrived>,
+    timed: Option<Instant>,
 ) -> Result<Pending<T>, Obstacle> {
     let admitting = serving.admitting.read();
     if !*admitting {
@@ -269,9 +286,15 @@ fn attempt<T>(
     }
     let held = serving.obstacle();
     let commit_charge = std::cell::Cell::new(None);
+    let time = serving.replies.time();
     let metered = |txn: &mut Txn| {
         txn.allow(allowance.clone());
         txn.keep_to_plain_records(true);
+        let was_just_timed = timed.is_some_and(|timed| timed.elapsed() < RECENT);
+        let heard = time.get();
+        // A recent answer that came while the body ran does not make `heard` recent.
+        let is_recent = || was_just_timed || time.age() < RECENT && time.get() < heard + RECENT;
+        txn.set_time(Time { heard: heard.as_millis() });
         let result = body(txn);
         let obstacle = match (txn.shortage(), result) {
             (Some(shortage), _) => Obstacle::Short(shortage),
@@ -279,6 +302,7 @@ fn attempt<T>(
             (None, Ok(value)) if !txn.wrote() => return Ok(Ok(value)),
             (None, Ok(value)) => match held {
                 Some(why) => Obstacle::Held(why),
+                None if txn.deadline().is_some() && !is_recent() => Obstacle::Time,
                 None => {
                     let mut charge = commit_charge.take().unwrap_or_else(&charge);
                     if charge.try_resize(txn.commit_bytes() as usize).is_ok() {

@@ -220,7 +220,7 @@ impl Connection<'_> {
     fn refusal(&self, op: &Op, forged: &mut impl Iterator<Item = bool>) -> Option<Answer> {
         let allowed = match (self.peer.role, op) {
             (Role::Enclave, op) => !matches!(op, Op::Write(Write::Revoke(_))),
-            (Role::Administrator, op) => !matches!(op, Op::Write(Write::Append(_))),
+            (Role::Administrator, op) => op.record().is_none(),
             (Role::Auditor, Op::Read(Read::Head(name))) => name.as_str() == self.peer.name,
             _ => false,
         };
@@ -331,7 +331,7 @@ impl Connection<'_> {
 }
 
 fn is_live_traffic(op: &Op) -> bool {
-    matches!(op, Op::Read(Read::Confirm(..)) | Op::Write(Write::Append(_))) && op.fence().is_none()
+    matches!(op, Op::Read(Read::Confirm(..))) || op.record().is_some_and(|record| record.fence().is_none())
 }
 
 /// When a host's message was last noted, what it said, and under which tenure.

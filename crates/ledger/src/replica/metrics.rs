@@ -103,7 +103,7 @@ impl GroupMetrics {
             self.entry_writes.observe(writes.len() as f64);
         }
         for (write, answer) in writes.iter().zip(answers) {
-            let (Write::Append(record), Answer::Verdict(verdict)) = (write, answer) else { continue };
+            let (Some(record), Answer::Verdict(verdict)) = (write.record(), answer) else { continue };
             match verdict {
                 Verdict::Published if record.fence().is_some() => self.fences.inc(),
                 Verdict::Published => self.anchors.inc(),

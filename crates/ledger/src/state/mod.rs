@@ -31,6 +31,8 @@ pub(crate) const MAX_TIME_STEP: Duration = Duration::from_secs(1);
 /// Volumes of fences are this many times smaller, since every snapshot carries the open one.
 const FENCE_VOLUME_DIVISOR: u64 = 8;
 
+const PUBLISHED: Answer = Answer::Verdict(Verdict::Published);
+
 /// One log entry: many clients' writes, and all that the leader knows and its followers need.
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) struct Command {
@@ -166,9 +168,9 @@ impl State {
 
     fn write(&mut self, write: &Write, full: bool) -> Answer {
         match write {
-            Write::Append(record) => {
-                self.append(record, full).err().unwrap_or(Answer::Verdict(Verdict::Published))
-            }
+            Write::Append(record) => self.append(record, full).err().unwrap_or(PUBLISHED),
+            Write::AppendBy(record, deadline) if self.stored.time > *deadline => self.turn_away_late(record),
+            Write::AppendBy(record, _) => self.append(record, full).err().unwrap_or(PUBLISHED),
             Write::Bar(tenant, generation) => Answer::Head(self.by_id.get(tenant).map(|&place| {
                 let chain = &mut self.stored.chains[place];
                 chain.barred |= chain.head.generation() == *generation;
@@ -178,6 +180,18 @@ impl State {
             Write::SetDraining(host, true) => Answer::Flag(self.stored.draining.insert(host.clone())),
             Write::SetDraining(host, false) => Answer::Flag(self.stored.draining.remove(host)),
         }
+    }
+
+    /// `Late` is final: no earlier send has taken the slot, and the time never goes back for a later one.
+    fn turn_away_late(&self, record: &Record) -> Answer {
+        let chain = self.chain(record.tenant());
+        if let Some(Err(answer)) = chain.map(|chain| chain.admits(record, false)) {
+            return answer;
+        }
+        Answer::Verdict(Verdict::Rejected {
+            head: chain.map(|chain| chain.head.clone()),
+            why: Rejection::Late,
+        })
     }
 
     fn append(&mut self, record: &Record, full: bool) -> Result<(), Answer> {
@@ -258,11 +272,11 @@ fn vouch_for_predecessors(writes: &[Write], answers: &mut [Answer]) {
     let Some(first) = answers.iter().position(|answer| matches!(answer, Answer::Behind(_))) else { return };
     let mut named = BTreeSet::new();
     for (write, answer) in writes[first..].iter().zip(&mut answers[first..]).rev() {
-        let Write::Append(record) = write else { continue };
+        let Some(record) = write.record() else { continue };
         if named.contains(&record.hash()) && matches!(answer, Answer::Behind(_)) {
-            *answer = Answer::Verdict(Verdict::Published);
+            *answer = PUBLISHED;
         }
-        if *answer == Answer::Verdict(Verdict::Published) {
+        if *answer == PUBLISHED {
             named.insert(record.previous());
         }
     }

@@ -4,8 +4,6 @@ use keelbox_machine::Machine;
 use super::*;
 use crate::Writer;
 
-const PUBLISHED: Answer = Answer::Verdict(Verdict::Published);
-
 fn command(records: impl IntoIterator<Item = Record>) -> Command {
     Command {
         elapsed: Duration::ZERO,
@@ -39,6 +37,26 @@ fn pass(state: &mut State, seconds: u32, retention: Retention) {
     for _ in 0..seconds {
         state.apply(&Command { elapsed: Duration::from_secs(1), retention, ..command([]) });
     }
+}
+
+#[test]
+fn an_anchor_is_taken_until_its_deadline_and_never_after_but_its_resend_is_still_known() {
+    let mut state = State::default();
+    let mut writer = created(&mut state, "a", "h");
+    let [timely, late, behind] = [(); 3].map(|()| writer.anchor());
+    let mut send = |millis, records: &[&Record]| {
+        let dated = |record: &&Record| Write::AppendBy((*record).clone(), LedgerTime::from_millis(100));
+        let (time, writes) = (LedgerTime::from_millis(millis), records.iter().map(dated).collect());
+        state.apply(&Command { time, writes, ..command([]) }).0
+    };
+    assert_eq!(send(100, &[&timely]), [PUBLISHED]);
+    // The second is an entry that was dated before the first and tried again after it.
+    for millis in [101, 99] {
+        let answers = send(millis, &[&timely, &late, &behind]);
+        assert_eq!(answers[0], PUBLISHED);
+        assert_eq!([why(&answers[1]), why(&answers[2])], [Rejection::Late, Rejection::SlotAhead].map(Some));
+    }
+    assert_eq!(state.chain(timely.tenant()).unwrap().head.last, timely);
 }
 
 #[test]

@@ -24,7 +24,8 @@ use crate::{
     state::Command,
 };
 
-const GOLDEN: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/golden/v2");
+const GOLDEN: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/golden/v3");
+const GOLDEN_V2: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/golden/v2");
 const GOLDEN_V1: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/golden/v1");
 const GOLDEN_MILLIS: u64 = 1_800_000_000_000;
 const TERM: Term = Term { number: 3, member: 1 };
@@ -246,6 +247,7 @@ async fn a_volume_that_reads_whole_again_is_no_longer_missing() {
 #[tokio::test]
 async fn the_golden_files_open_whole() {
     check_golden(GOLDEN_V1, [0, 0]).await;
+    check_golden(GOLDEN_V2, [GOLDEN_MILLIS + 6, GOLDEN_MILLIS + 9]).await;
     check_golden(GOLDEN, [GOLDEN_MILLIS + 6, GOLDEN_MILLIS + 9]).await;
 }
 
@@ -304,13 +306,17 @@ async fn write_the_golden_files() {
                 _ => records.extend((0..4).map(|_| writer.anchor())),
             }
         }
-        let mut writes: Vec<_> = records.into_iter().map(Write::Append).collect();
+        let time = LedgerTime::from_millis(GOLDEN_MILLIS + index);
+        let write = |record| if index == 8 { Write::AppendBy(record, time) } else { Write::Append(record) };
+        let mut writes: Vec<_> = records.into_iter().map(write).collect();
+        // If this one were taken, the next command's fence would lose its slot.
+        let passed = LedgerTime::from_millis(GOLDEN_MILLIS);
+        writes.extend((index == 8).then(|| Write::AppendBy(a.clone().anchor(), passed)));
         writes.extend((index == 9).then(|| Write::Bar(a.head.tenant(), a.head.generation())));
         writes.push(Write::SetDraining("host".parse().unwrap(), true));
         writes
             .extend([3, 9].contains(&index).then(|| Write::Revoke(format!("gone-{index}").parse().unwrap())));
         let (elapsed, retention) = (Duration::from_millis(5), Retention::default());
-        let time = LedgerTime::from_millis(GOLDEN_MILLIS + index);
         let command = Command { elapsed, retention, volume_bytes: VOLUME_BYTES, full: false, writes, time };
         append(&store, entry(TERM, index, postcard::to_stdvec(&command).unwrap())).await.unwrap();
         if index <= 6 {

@@ -46,6 +46,8 @@ pub struct Changes {
     pub bytes: u64,
     /// The prefixes that linked values lie in, by segment number.
     pub links: BTreeMap<u32, (Arc<Segment>, u64)>,
+    /// The ledger's time, in milliseconds, by which they must be anchored.
+    pub deadline: Option<u64>,
 }
 
 impl Changes {
@@ -58,7 +60,12 @@ impl Changes {
             blind_writes: 0,
             bytes: 0,
             links: BTreeMap::new(),
+            deadline: None,
         }
+    }
+
+    pub fn tighten_deadline(&mut self, deadline: Option<u64>) {
+        self.deadline = self.deadline.into_iter().chain(deadline).min();
     }
 
     /// Leaves an empty successor, which will probably get as many keys.

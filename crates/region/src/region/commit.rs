@@ -34,6 +34,8 @@ pub struct Sealed {
     pub bulk: Vec<Extent>,
     /// Segments that the version before needed and this one does not. A later `needs` can name one again.
     pub dropped: Vec<SegmentId>,
+    /// The earliest that its transactions gave to [`crate::Txn::commit_by`].
+    pub deadline: Option<u64>,
     /// The staged values among `bulk`. A chore syncs its own bytes.
     staged: Vec<(Arc<Segment>, u64)>,
 }
@@ -103,7 +105,7 @@ impl Region {
         let bytes = state.tail.disk_bytes - before;
         state.upkeep.record_commit(self.config(), bytes);
         state.charge();
-        Some(Sealed { version, buffered, needs, bulk, dropped, staged })
+        Some(Sealed { version, buffered, needs, bulk, dropped, deadline: changes.deadline, staged })
     }
 
     /// The size of the open commit, which is 0 only if there is nothing to seal. `None` if a long transaction is running.

@@ -8,6 +8,7 @@ mod ahead;
 mod meter;
 mod plain;
 mod scan;
+mod time;
 mod totals;
 mod watch;
 
@@ -20,6 +21,7 @@ use self::{
 };
 pub use self::{
     meter::{Allowance, Grant, KEY_WORK, Shortage},
+    time::{COMMIT_WINDOW, Time},
     watch::{Watch, Watches},
 };
 use crate::{
@@ -58,6 +60,7 @@ pub struct Txn<'a> {
     promised_bytes: Option<i64>,
     is_quota_waived: bool,
     is_plain: bool,
+    time: Time,
 }
 
 impl Region {
@@ -118,6 +121,7 @@ impl<'a> Txn<'a> {
             promised_bytes: None,
             is_quota_waived: false,
             is_plain: false,
+            time: Time::default(),
         }
     }
 
@@ -135,6 +139,7 @@ impl<'a> Txn<'a> {
                 state.watches.touch(&key);
                 state.open.insert(key, change);
             }
+            state.open.tighten_deadline(self.writes.deadline);
             self.touched.iter().for_each(|key| state.watches.touch(key));
             state.writes += 1;
             Ok(Applied { value, saw: state.visible(), wrote: true })
@@ -233,7 +238,7 @@ impl<'a> Txn<'a> {
         !self.writes.map.is_empty()
     }
 
-    /// Forgets this transaction's writes so far.
+    /// Forgets this transaction's writes so far, and their deadline.
     pub fn rollback(&mut self) {
         self.writes.take();
         self.touched.clear();

@@ -1,0 +1,42 @@
+//! Writes that depend on the time. All times are the ledger's, in milliseconds since 1970.
+//!
+//! The host can hold a write back for as long as it likes between its transaction and its anchor. So a transaction
+//! that assumes a time gives its commit a deadline, after which the ledger rejects the anchor.
+
+use std::time::Duration;
+
+use super::Txn;
+
+/// How long after its date a write may be anchored. A date may be two seconds old, and a generation waits five for
+/// the ledger.
+pub const COMMIT_WINDOW: Duration = Duration::from_secs(8);
+
+/// What a transaction is told of the time.
+#[derive(Clone, Copy, Default)]
+pub struct Time {
+    /// The ledger has reached this.
+    pub heard: u64,
+}
+
+impl Txn<'_> {
+    pub fn set_time(&mut self, time: Time) {
+        self.time = time;
+    }
+
+    /// A time that the ledger has reached. If this transaction writes, it takes effect within [`COMMIT_WINDOW`] of
+    /// that time, or never. It may be earlier than the request, and than the date of the transaction before.
+    pub fn date(&mut self) -> u64 {
+        self.commit_by(self.time.heard + COMMIT_WINDOW.as_millis() as u64);
+        self.time.heard
+    }
+
+    /// This transaction's writes take effect by `deadline`, or never. A missed deadline ends the generation and fails
+    /// its other writes too, so a client should not be able to choose one that is nearer than [`Txn::date`] gives.
+    pub fn commit_by(&mut self, deadline: u64) {
+        self.writes.tighten_deadline(Some(deadline));
+    }
+
+    pub fn deadline(&self) -> Option<u64> {
+        self.writes.deadline
+    }
+}
