@@ -3,14 +3,20 @@
 import http.client
 import os
 import random
+import re
+import shlex
 import signal
+import socket
+import struct
 import subprocess
 import sys
 import time
 from collections.abc import Callable, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing, suppress
+from functools import partial
 from pathlib import Path
+from typing import Any
 
 import pytest
 import redis
@@ -19,15 +25,34 @@ from programs import PATIENCE, Runner, dial, eventually, free_port, python, read
 from redis.backoff import NoBackoff
 from redis.retry import Retry
 from rq import Queue
+from rq.job import Job
 
 KILLS = int(os.environ.get("KEELBOX_TEST_KILLS", "3"))
 BANK = [sys.executable, str(ROOT / "examples/bank.py")]
-VALKEY = ["valkey-server", "--appendonly", "yes", "--appendfsync", "always", "--loglevel", "warning"]
+PAGE = (ROOT / "docs/programs.md").read_text()
 
 
-def last_told_before_a_kill(runner: Runner, command: Sequence[str]) -> int:
+def section(heading: str) -> str:
+    return PAGE.split(f"\n### {heading}\n")[1].split("\n#")[0]
+
+
+def recipes(heading: str, port: int = 0) -> list[list[str]]:
+    """The words of each command under that heading of the manual, with `port` for the published one."""
+    blocks = re.findall(r"```sh\n(.*?)```", section(heading), re.DOTALL)
+    return [shlex.split(re.sub(r"127\.0\.0\.1:\d+", f"127.0.0.1:{port}", block)) for block in blocks]
+
+
+def recipe(heading: str, port: int = 0) -> tuple[list[str], list[str]]:
+    """The command that the manual runs under `keelbox run`, and the flags."""
+    words = recipes(heading, port)[0]
+    assert words[:3] == ["keelbox", "run", "$login"]
+    end = words.index("--")
+    return words[end + 1 :], words[3:end]
+
+
+def last_told_before_a_kill(runner: Runner, command: Sequence[str], *flags: str) -> int:
     """Runs a command that prints a rising number for each commit."""
-    with runner.start(command, stderr=None) as run, ThreadPoolExecutor(1) as reader:
+    with runner.start(command, *flags, stderr=None) as run, ThreadPoolExecutor(1) as reader:
         assert run.stdout is not None
         first, rest = read_line(run.stdout), reader.submit(run.stdout.read)
         time.sleep(random.uniform(0, 0.7))
@@ -36,14 +61,14 @@ def last_told_before_a_kill(runner: Runner, command: Sequence[str]) -> int:
         return int((first + rest.result().decode()).split("\n")[-2])
 
 
-def assert_survives_kills(runner: Runner, work: Sequence[str], check: Sequence[str]) -> None:
+def assert_survives_kills(runner: Runner, work: Sequence[str], check: Sequence[str], *flags: str) -> None:
     """`check` fails on any damage, and prints the number of the last commit."""
     for _ in range(KILLS):
-        told = last_told_before_a_kill(runner, work)
-        assert int(runner.output(check)) >= told > 0
+        told = last_told_before_a_kill(runner, work, *flags)
+        assert int(runner.output(check, *flags)) >= told > 0
 
 
-@pytest.mark.parametrize("mode", ["DELETE", "WAL"])
+@pytest.mark.parametrize("mode", re.findall(r"`(\w+)`", section("SQLite").split(".")[0]))
 def test_sqlite(runner: Runner, mode: str) -> None:
     start = f"""
 import random, sqlite3
@@ -69,10 +94,12 @@ print(last)
 
 @pytest.mark.needs("git")
 def test_git(runner: Runner) -> None:
-    runner.output(shell("git init -q; git config user.name test; git config user.email test@example.com"))
-    # As after a power cut, the locks of a killed git must be removed by hand.
+    command, flags = recipe("git")
+    runner.output(command, *flags)
+    assert command[-2:] == ["git", "status"]
+    prefix = command[:-2]
     work = """
-find .git -name '*.lock' -delete; rm -f .git/gc.pid
+git config user.name test; git config user.email test@example.com
 while :; do
     n=$(($(git rev-list --count --all) + 1))
     mkdir -p $((n % 5)); head -c 3000 /dev/urandom > $((n % 5))/$((n % 23))
@@ -80,33 +107,70 @@ while :; do
     [ $((n % 7)) != 0 ] || git gc -q
 done
 """
-    assert_survives_kills(
-        runner, shell(work), shell("git fsck --full --strict >&2; git rev-list --count HEAD")
-    )
+    check = "git fsck --full --strict >&2; git gc -q; git rev-list --count HEAD"
+    assert_survives_kills(runner, prefix + shell(work), prefix + shell(check), *flags)
+    # A kill seldom lands just where it leaves these.
+    litter = 'touch .git/index.lock .git/packed-refs.new; echo "1 $(uname -n)" > .git/gc.pid'
+    runner.output(shell(litter), *flags)
+    runner.output(prefix + shell(f"git add -A; {check}"), *flags)
+
+
+def postgres_tool(name: str) -> str:
+    return str(Path(subprocess.check_output(["pg_config", "--bindir"], text=True).strip(), name))
+
+
+def first_answer_of_postgres(port: int, source: str) -> bytes:
+    """Asks to log in as the superuser."""
+    with socket.create_connection(("127.0.0.1", port), PATIENCE, (source, 0)) as connection:
+        body = struct.pack("!HH", 3, 0) + b"user\0postgres\0\0"
+        connection.sendall(struct.pack("!I", 4 + len(body)) + body)
+        return connection.recv(4096)
 
 
 @pytest.mark.needs("pg_config")
 def test_postgresql(runner: Runner) -> None:
-    def as_owner(script: str) -> list[str]:
-        """PostgreSQL refuses to run as root."""
-        programs = subprocess.check_output(["pg_config", "--bindir"], text=True).strip()
-        settings = f"export PATH={programs}:$PATH LC_ALL=C PGDATA=data PGHOST=/tmp PGDATABASE=postgres\n"
-        nobody = ["setpriv", "--reuid=nobody", "--regid=65534", "--clear-groups"] if os.geteuid() == 0 else []
-        return [*nobody, "env", "HOME=/tmp", *shell(settings + script)]
+    port, told = free_port(), 0
+    command, flags = recipe("PostgreSQL", port)
+    server = {"PGHOST": "127.0.0.1", "PGPORT": str(port), "PGUSER": "postgres", "PGCONNECT_TIMEOUT": "60"}
+    tools = {**os.environ, **server, "PATH": f"{postgres_tool('')}:{os.environ['PATH']}"}
+    options: dict[str, Any] = {"env": {**runner.environment, "LC_ALL": "C"}, "stdout": None, "stderr": None}
 
-    # Process ids start again in each sandbox, so the old one may name some other process.
-    start = "rm -f data/postmaster.pid; pg_ctl start -s -l /tmp/log -o '-k /tmp' || cat /tmp/log >&2\n"
-    runner.output(["chmod", "777", "."])
-    create = "pgbench -iq 2>/dev/null; psql -qc 'CREATE TABLE told (n int PRIMARY KEY)'; pg_ctl stop -s"
-    runner.output(as_owner(f"initdb --data-checksums >/dev/null\n{start}{create}"))
+    def client(script: str) -> str:
+        return subprocess.run(shell(script), env=tools, stdout=subprocess.PIPE, text=True, check=False).stdout
+
+    # The first start is killed while it makes the database.
+    with runner.start(command, *flags, **{**options, "stdout": subprocess.PIPE}) as run:
+        assert read_line(run.stdout)
+        time.sleep(random.uniform(0, 0.5))
+    create = "pgbench -iq 2>/dev/null; psql -qc 'CREATE TABLE told (n int PRIMARY KEY)'"
     insert = "INSERT INTO told SELECT count(*) + 1 FROM told RETURNING n"
     work = f"pgbench -n -c4 -T600 >/dev/null & while :; do psql -qAtc '{insert}'; psql -qc CHECKPOINT; done"
     balanced = (
         "(SELECT sum(abalance) FROM pgbench_accounts) = (SELECT coalesce(sum(delta), 0) FROM pgbench_history)"
     )
     check = f"""pg_amcheck --install-missing --heapallindexed >&2
-psql -Atc 'SELECT max(n) FROM told WHERE {balanced}'; pg_ctl stop -s; pg_checksums >/dev/null"""
-    assert_survives_kills(runner, as_owner(start + work), as_owner(start + check))
+psql -Atc 'SELECT coalesce(max(n), 0) FROM told HAVING {balanced}'"""
+    for kills in range(KILLS + 1):
+        with ThreadPoolExecutor(1) as pool, runner.start(command, *flags, **options) as run:
+            eventually(lambda: client("pg_isready -q; echo ready"))
+            if kills == 0:
+                client(create)
+                assert first_answer_of_postgres(port, "127.0.0.1").startswith(b"R\0\0\0\x08\0\0\0\0")
+                refusal = first_answer_of_postgres(port, "127.0.0.2")
+                assert b'no pg_hba.conf entry for host "127.0.0.2"' in refusal
+            kept = int(client(check))
+            assert kept >= told
+            if kills == KILLS:
+                run.terminate()
+                assert run.wait(PATIENCE) == 0
+                break
+            working = pool.submit(client, work)
+            # The third row shows that the first two have been told.
+            eventually(partial(client, f"psql -Atc 'SELECT n FROM told WHERE n = {kept + 3}'"))
+            time.sleep(random.uniform(0, 0.7))
+            run.kill()
+            told = int(working.result().split()[-1])
+    runner.output([postgres_tool("pg_checksums"), "data"], *flags)
 
 
 def valkey_client(port: int) -> redis.Redis:
@@ -123,6 +187,7 @@ def valkey_client(port: int) -> redis.Redis:
 @pytest.mark.needs("valkey-server")
 def test_valkey(runner: Runner) -> None:
     port, told = free_port(), 0
+    command, flags = recipe("Valkey", port)
 
     def push(client: redis.Redis, length: int) -> int:
         with suppress(redis.ConnectionError):
@@ -136,7 +201,7 @@ def test_valkey(runner: Runner) -> None:
         return length
 
     for _ in range(KILLS + 1):
-        with runner.start(VALKEY, f"--publish=127.0.0.1:{port}=6379") as run, ThreadPoolExecutor(1) as pusher:
+        with runner.start(command, *flags, stdout=subprocess.DEVNULL) as run, ThreadPoolExecutor(1) as pusher:
             client = valkey_client(port)
             kept = [int(number) for number in client.lrange("list", 0, -1)]
             assert kept == list(range(len(kept))) and len(kept) >= told
@@ -150,20 +215,37 @@ def test_valkey(runner: Runner) -> None:
 @pytest.mark.needs("valkey-server")
 def test_a_job_queue_and_a_lock_on_valkey(runner: Runner) -> None:
     port = free_port()
-    with runner.start(VALKEY, f"--publish=127.0.0.1:{port}=6379"):
+    command, flags = recipe("Valkey", port)
+    jobs: list[Job] = []
+
+    def enqueue(queue: Queue) -> None:
+        with suppress(redis.ConnectionError):
+            while True:
+                jobs.append(queue.enqueue("operator.mul", len(jobs), 2))
+
+    with runner.start(command, *flags, stdout=subprocess.DEVNULL):
         client = valkey_client(port)
-        jobs = [Queue(connection=client).enqueue("operator.mul", number, 2) for number in range(3)]
         lock = client.lock("leader", timeout=600)
         assert lock.acquire(blocking=False)
-    with runner.start(VALKEY, f"--publish=127.0.0.1:{port}=6379"):
+    for _ in range(KILLS):
+        with ThreadPoolExecutor(1) as pool, runner.start(command, *flags, stdout=subprocess.DEVNULL) as run:
+            wanted = len(jobs) + random.randint(1, 3)
+            enqueued = pool.submit(enqueue, Queue(connection=valkey_client(port)))
+            while len(jobs) < wanted and not enqueued.done():
+                time.sleep(0.001)
+            run.kill()
+            enqueued.result()
+    with runner.start(command, *flags, stdout=subprocess.DEVNULL):
         client.connection_pool.disconnect()
         rival = valkey_client(port).lock("leader", timeout=600)
         assert not rival.acquire(blocking=False)
         lock.release()
         assert rival.acquire(blocking=False)
-        worker = [sys.executable, "-m", "rq.cli", "worker", "--burst", "--url", f"redis://127.0.0.1:{port}"]
-        subprocess.run(worker, check=True, timeout=PATIENCE)
-        assert [job.return_value() for job in jobs] == [0, 2, 4]
+        worker = recipes("Valkey", port)[1]
+        assert worker[0] == "rq"
+        subprocess.run([sys.executable, "-m", "rq.cli", *worker[1:], "--burst"], check=True, timeout=PATIENCE)
+        results = [Job.fetch(job.id, client).return_value() for job in jobs]
+        assert len(jobs) >= KILLS and results == [2 * number for number in range(len(jobs))]
 
 
 def deposit(port: int, go_on: Callable[[], bool]) -> list[int]:

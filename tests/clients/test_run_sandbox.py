@@ -173,6 +173,63 @@ def test_without_a_sandbox_nothing_starts_and_nothing_is_taken_over(
         assert read_line(first.stdout) == "two\n"
 
 
+@both_ways
+def test_a_command_that_cannot_be_executed_takes_nothing_over(
+    runner: Runner, tmp_path: Path, wrapper: list[str]
+) -> None:
+    true = Path("/bin/true").read_bytes()
+    programs = {
+        "no-interpreter": (b"#!/no/such/interpreter\n", 127),
+        "no-loader": (true.replace(b"/ld-", b"/no-", 1), 127),
+        "other-machine": (true[:18] + b"\xff\x7f" + true[20:], 126),
+        "no-format": (b"\0\1\2", 126),
+    }
+    cases = {"/no/such/program": 127, "no-such-program": 127, "/etc/passwd": 126, str(tmp_path): 126}
+    for name, (content, status) in programs.items():
+        (tmp_path / name).write_bytes(content)
+        (tmp_path / name).chmod(0o755)
+        cases[str(tmp_path / name)] = status
+    (tmp_path / "dangling").symlink_to("/no/such/program")
+    cases[str(tmp_path / "dangling")] = 127
+    environment = {**runner.environment, "PATH": "/usr/bin:/bin"}
+    with runner.start(["cat"]) as first:
+        assert first.stdin is not None
+        first.stdin.write(b"one\n")
+        assert read_line(first.stdout) == "one\n"
+        for program, expected in cases.items():
+            status, _, errors = runner.finish([program], wrapper=wrapper, env=environment)
+            assert status == expected and f"cannot run {program}" in errors
+            first.stdin.write(b"still\n")
+            assert read_line(first.stdout) == "still\n", program
+
+
+@both_ways
+def test_a_command_in_the_volume_is_found_and_runs_once(
+    runner: Runner, tmp_path: Path, wrapper: list[str]
+) -> None:
+    runner.output(shell("cp /bin/sh own-sh"))
+    (tmp_path / "link").symlink_to("/volume/own-sh")
+    script = "echo ran >> /tmp/runs-of-$0; cat /tmp/runs-of-$0"
+    for name, interpreter in [("absolute", "/volume/own-sh"), ("relative", "own-sh")]:
+        (tmp_path / name).write_text(f"#!{interpreter}\necho ran\n")
+        (tmp_path / name).chmod(0o755)
+        assert runner.output([str(tmp_path / name)], wrapper=wrapper) == "ran\n"
+    environment = {**runner.environment, "PATH": "/usr/bin:/bin:."}
+    for program in ["/bin/sh", "./own-sh", "/volume/own-sh", "own-sh", str(tmp_path / "link")]:
+        said = runner.output([program, "-c", script, tmp_path.name], wrapper=wrapper, env=environment)
+        assert said == "ran\n"
+
+
+def test_attributes_that_root_can_set(runner: Runner) -> None:
+    attempts = f"""{ATTEMPT}
+open("file", "w").close()
+for name in ["user.note", "security.capability", "security.note", "trusted.note"]:
+    attempt(lambda: os.setxattr("file", name, bytes([0, 0, 0, 2, 1]).ljust(20, bytes(1))))
+"""
+    as_root = [] if os.geteuid() == 0 else ["unshare", "--map-root-user"]
+    assert runner.output(python(attempts), wrapper=as_root).split() == ["worked", "worked", "EPERM", "EPERM"]
+
+
 def test_every_process_dies_with_keelbox_run(runner: Runner, tmp_path: Path) -> None:
     def survivors() -> list[bytes]:
         found = subprocess.run(

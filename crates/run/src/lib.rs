@@ -31,7 +31,11 @@ pub fn prepare(args: &Args) -> impl FnOnce() -> ExitCode {
 }
 
 fn report(error: anyhow::Error) -> u8 {
-    let (status, what) = if error.is::<volume::Lost>() { (LOST, "lost the volume: ") } else { (FAILED, "") };
+    let (status, what) = match error.downcast_ref::<sandbox::CannotRun>() {
+        Some(failure) => (failure.status, ""),
+        None if error.is::<volume::Lost>() => (LOST, "lost the volume: "),
+        None => (FAILED, ""),
+    };
     let _ = writeln!(std::io::stderr(), "keelbox run: {what}{error:#}");
     status
 }

@@ -38,8 +38,10 @@ pub struct Prepared {
 pub fn prepare(args: &Args) -> Result<Prepared> {
     let login = args.login.read()?;
     let listen = args.connect.iter().map(|route| route.port).collect();
-    let plan = Plan { command: args.command.clone(), listen, wiring: Wiring::like_ours() };
+    let has_clients = !args.publish.is_empty();
+    let plan = Plan { command: args.command.clone(), listen, has_clients, wiring: Wiring::like_ours() };
     let (sandbox, ends) = Sandbox::build(&plan).context("cannot set up the sandbox")?;
+    sandbox.check_command()?;
     Ok(Prepared { login, plan, sandbox, ends })
 }
 

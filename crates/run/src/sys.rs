@@ -59,6 +59,17 @@ pub fn raise_loopback(socket: BorrowedFd) -> io::Result<()> {
     check(unsafe { libc::ioctl(socket.as_raw_fd(), libc::SIOCSIFFLAGS as _, &request) })
 }
 
+/// Lets an IPv4 socket be bound to an address that is not its network's, and leaves its port for `connect` to pick.
+pub fn allow_any_source(socket: BorrowedFd) -> io::Result<()> {
+    let on: libc::c_int = 1;
+    let (value, bytes) = ((&raw const on).cast(), size_of_val(&on) as libc::socklen_t);
+    for option in [libc::IP_TRANSPARENT, libc::IP_BIND_ADDRESS_NO_PORT] {
+        // SAFETY: the kernel only reads `bytes` of `on`.
+        check(unsafe { libc::setsockopt(socket.as_raw_fd(), libc::SOL_IP, option, value, bytes) })?;
+    }
+    Ok(())
+}
+
 /// Makes the command's own process group the foreground one of the terminal that is its standard input.
 pub fn take_foreground(command: &mut Command) {
     // SAFETY: between fork and exec, this calls only async-signal-safe functions.

@@ -6,7 +6,7 @@ use crate::sys;
 use anyhow::{Context, Result, bail};
 use rustix::net::{self, Shutdown, SocketFlags, sockopt};
 use std::io::{self, ErrorKind};
-use std::net::{Ipv4Addr, SocketAddr, ToSocketAddrs};
+use std::net::{IpAddr, Ipv4Addr, SocketAddr, ToSocketAddrs};
 use std::os::fd::OwnedFd;
 use std::sync::Arc;
 use std::time::Duration;
@@ -52,7 +52,7 @@ impl Ports {
         Ok(socket.listen(BACKLOG)?.into_std()?.into())
     }
 
-    /// Passes each connection from outside to this port of the command's.
+    /// Passes each connection from outside to this port of the command's, from the client's own address.
     pub fn publish(&self, listener: OwnedFd, port: u16) -> io::Result<()> {
         let started = CancellationToken::new();
         let deadline = started.clone();
@@ -63,7 +63,8 @@ impl Ports {
         self.accept(listener, move |ports, outer| {
             let started = started.clone();
             async move {
-                let Ok(inner) = ports.reach_command(port, &started).await else {
+                let client = SocketAddr::try_from(net::getpeername(&outer)?.context("it has no peer")?)?;
+                let Ok(inner) = ports.reach_command(client.ip(), port, &started).await else {
                     // That it does not listen is news of the command too.
                     return Ok(ports.gate.pass().await?);
                 };
@@ -140,10 +141,10 @@ impl Ports {
         }
     }
 
-    async fn reach_command(&self, port: u16, started: &CancellationToken) -> Result<Source> {
+    async fn reach_command(&self, client: IpAddr, port: u16, started: &CancellationToken) -> Result<Source> {
         loop {
             let sandbox = self.sandbox.clone();
-            let socket = tokio::task::spawn_blocking(move || sandbox.socket()).await??;
+            let socket = tokio::task::spawn_blocking(move || sandbox.socket_for(client)).await??;
             let address = SocketAddr::from((Ipv4Addr::LOCALHOST, port));
             match TcpSocket::from_std_stream(socket.into()).connect(address).await {
                 // With nobody listening, the kernel may pick this very port for our end, and connect it to itself.

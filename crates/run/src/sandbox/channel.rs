@@ -29,6 +29,9 @@ pub enum Event {
     /// The id of the first process, as seen from outside.
     Forked(i32),
     Descriptor,
+    /// The command can be started, unless its volume says otherwise.
+    Ready,
+    CannotRun(CannotRun),
     /// The command was suspended, as by Ctrl-Z.
     Suspended,
     /// Text for the user.
@@ -37,10 +40,28 @@ pub enum Event {
 
 impl Event {
     pub fn complaint(text: impl std::fmt::Display) -> Self {
-        let mut text = format!("{text:#}");
-        text.truncate(text.floor_char_boundary(MAX_COMPLAINT_BYTES));
-        Self::Complaint(text)
+        Self::Complaint(shortened(format!("{text:#}")))
     }
+}
+
+/// The command was not found, or cannot be executed.
+#[derive(Debug, Serialize, Deserialize, thiserror::Error)]
+#[error("{why}")]
+pub struct CannotRun {
+    /// As a shell would give it.
+    pub status: u8,
+    why: String,
+}
+
+impl CannotRun {
+    pub fn new(status: u8, why: String) -> Self {
+        Self { status, why: shortened(why) }
+    }
+}
+
+fn shortened(mut text: String) -> String {
+    text.truncate(text.floor_char_boundary(MAX_COMPLAINT_BYTES));
+    text
 }
 
 pub struct Channel(OwnedFd);

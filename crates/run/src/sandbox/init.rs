@@ -1,12 +1,12 @@
 //! The sandbox's first process. When it ends, the kernel kills every other one inside.
 
-use super::channel::{Channel, Event, Order};
-use super::{Plan, VOLUME, network, privileges, root, streams};
+use super::channel::{CannotRun, Channel, Event, Order};
+use super::{Plan, VOLUME, network, privileges, rehearsal, root, streams};
 use crate::SECRET_VARIABLE;
 use crate::sys;
 use anyhow::{Context, Result, bail, ensure};
 use rustix::process::{self, DumpableBehavior, Pid, Signal, WaitOptions};
-use std::io::ErrorKind;
+use std::io::{self, ErrorKind};
 use std::os::fd::{AsFd, OwnedFd};
 use std::os::unix::process::CommandExt;
 use std::path::Path;
@@ -47,17 +47,22 @@ fn run(plan: &Plan, orders: Channel, events: &Channel) -> Result<u8> {
     sys::close_all_on_exec().context("it needs Linux 5.12 or later")?;
     let callers_folder = std::env::current_dir().unwrap_or_default();
 
+    let spare_fuse = root::open_fuse()?;
     let (fuse, machine) = root::build()?;
     let left_out = machine.keep_fresh()?;
-    let listeners = network::set_up(&plan.listen)?;
-    let mut command = Command::new(&plan.command[0]);
+    let verdict = match rehearsal::rehearse(command(plan), spare_fuse)? {
+        Some(error) => Event::CannotRun(cannot_run(plan, &error, &left_out)),
+        None => Event::Ready,
+    };
+    let listeners = network::set_up(plan)?;
+    let mut command = command(plan);
     let streams = streams::create(&plan.wiring, &mut command)?;
     privileges::drop_for_good()?;
     [fuse].into_iter().chain(listeners).chain(streams).try_for_each::<_, Result<()>>(hand_out)?;
+    events.send(&verdict, None)?;
 
     proceed()?;
     std::env::set_current_dir(VOLUME).context("cannot enter the volume")?;
-    command.args(&plan.command[1..]).env_remove(SECRET_VARIABLE).env("PWD", VOLUME).process_group(0);
     let spawned = command.spawn();
     // The command must be alone in holding its streams, so that its closing them is seen.
     drop(command);
@@ -68,9 +73,9 @@ fn run(plan: &Plan, orders: Channel, events: &Channel) -> Result<u8> {
             reap(command, events)?
         }
         Err(error) => {
-            let name = plan.command[0].display();
-            events.send(&Event::complaint(format!("cannot run {name}: {error}{left_out}")), None)?;
-            if error.kind() == ErrorKind::NotFound { NOT_FOUND } else { CANNOT_RUN }
+            let failure = cannot_run(plan, &error, &left_out);
+            events.send(&Event::complaint(&failure), None)?;
+            failure.status
         }
     };
     if status != 0
@@ -79,6 +84,18 @@ fn run(plan: &Plan, orders: Channel, events: &Channel) -> Result<u8> {
         events.send(&Event::complaint(hint), None)?;
     }
     Ok(status)
+}
+
+fn command(plan: &Plan) -> Command {
+    let mut command = Command::new(&plan.command[0]);
+    command.args(&plan.command[1..]).env_remove(SECRET_VARIABLE).process_group(0);
+    command.current_dir(VOLUME).env("PWD", VOLUME);
+    command
+}
+
+fn cannot_run(plan: &Plan, error: &io::Error, left_out: &str) -> CannotRun {
+    let status = if error.kind() == ErrorKind::NotFound { NOT_FOUND } else { CANNOT_RUN };
+    CannotRun::new(status, format!("cannot run {}: {error}{left_out}", plan.command[0].display()))
 }
 
 fn obey(orders: &Channel, command: Pid) {

@@ -5,15 +5,18 @@
 //! the handle that stays outside.
 
 mod channel;
+mod clients;
 mod init;
 mod machine;
 mod mounts;
 mod network;
 mod privileges;
+mod rehearsal;
 mod root;
+mod routes;
 mod streams;
 
-pub use channel::Event;
+pub use channel::{CannotRun, Event};
 pub use streams::{Streams, Wiring};
 
 use crate::sys;
@@ -23,6 +26,7 @@ use parking_lot::Mutex;
 use rustix::process::{self, Pid, PidfdFlags, Signal, WaitId, WaitIdOptions, WaitOptions};
 use std::ffi::OsString;
 use std::io;
+use std::net::{IpAddr, SocketAddrV4};
 use std::os::fd::{AsFd, OwnedFd};
 
 /// Where the command finds its volume.
@@ -32,6 +36,8 @@ pub struct Plan {
     pub command: Vec<OsString>,
     /// Loopback ports inside the sandbox on which the gate listens.
     pub listen: Vec<u16>,
+    /// Whether any port is published.
+    pub has_clients: bool,
     pub wiring: Wiring,
 }
 
@@ -83,6 +89,15 @@ impl Sandbox {
         Ok((sandbox, Ends { fuse, listeners, streams }))
     }
 
+    /// Fails with [`CannotRun`] if the command is sure not to start, whatever its volume holds. Call it once.
+    pub fn check_command(&self) -> Result<()> {
+        match self.events.receive()? {
+            Some((Event::Ready, _)) => Ok(()),
+            Some((Event::CannotRun(failure), _)) => Err(failure.into()),
+            other => Err(failure(other)),
+        }
+    }
+
     /// The device number of the volume, which must be served by now.
     pub fn volume_device(&self) -> io::Result<u64> {
         Ok(rustix::fs::stat(format!("/proc/{}/root{VOLUME}", self.pid.as_raw_nonzero()))?.st_dev)
@@ -99,8 +114,16 @@ impl Sandbox {
         let _ = self.orders.lock().send(&Order::Signal { number: signal.as_raw(), group }, None);
     }
 
-    /// A fresh, non-blocking TCP socket in the sandbox's network.
-    pub fn socket(&self) -> Result<OwnedFd> {
+    /// A fresh, non-blocking TCP socket in the sandbox's network, whose connection will seem to come from `client`.
+    pub fn socket_for(&self, client: IpAddr) -> Result<OwnedFd> {
+        let socket = self.socket()?;
+        // The first process has given up the right to do this. We keep it over the namespaces that we made.
+        sys::allow_any_source(socket.as_fd())?;
+        rustix::net::bind(&socket, &SocketAddrV4::new(clients::seen_as(client), 0))?;
+        Ok(socket)
+    }
+
+    fn socket(&self) -> Result<OwnedFd> {
         let orders = self.orders.lock();
         orders.send(&Order::Socket, None)?;
         match orders.receive()? {

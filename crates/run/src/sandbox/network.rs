@@ -1,5 +1,6 @@
 //! The sandbox's network: a loopback interface, and nothing else.
 
+use super::{Plan, routes};
 use crate::sys;
 use anyhow::{Context, Result};
 use rustix::net::{self, AddressFamily, SocketFlags, SocketType};
@@ -12,16 +13,19 @@ pub fn socket() -> io::Result<OwnedFd> {
     Ok(net::socket_with(AddressFamily::INET, SocketType::STREAM, flags, None)?)
 }
 
-/// Gives a listener for each port.
-pub fn set_up(ports: &[u16]) -> Result<Vec<OwnedFd>> {
+/// Gives a listener for each of [`Plan::listen`].
+pub fn set_up(plan: &Plan) -> Result<Vec<OwnedFd>> {
     sys::raise_loopback(socket()?.as_fd()).context("cannot bring up its loopback interface")?;
+    if plan.has_clients {
+        routes::add_return_route().context("--publish needs policy routing, CONFIG_IP_MULTIPLE_TABLES")?;
+    }
     let listen = |port: u16| {
         let listener = socket()?;
         net::bind(&listener, &SocketAddrV4::new(Ipv4Addr::LOCALHOST, port))?;
         net::listen(&listener, crate::gate::BACKLOG as i32)?;
         io::Result::Ok(listener)
     };
-    ports
+    plan.listen
         .iter()
         .map(|&port| listen(port).with_context(|| format!("cannot listen on its port {port}")))
         .collect()

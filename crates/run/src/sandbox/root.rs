@@ -23,11 +23,15 @@ const DEVICE_LINKS: [(&str, &str); 5] = [
     ("ptmx", "pts/ptmx"),
 ];
 
+/// Only a descriptor that was opened in this user namespace can be mounted in it.
+pub fn open_fuse() -> Result<fs::File> {
+    let fuse = fs::File::options().read(true).write(true).open("/dev/fuse");
+    fuse.context("it needs FUSE, and cannot open /dev/fuse")
+}
+
 /// Builds a new root and moves into it. Gives the volume's `/dev/fuse`, which nobody serves yet.
 pub fn build() -> Result<(OwnedFd, Machine)> {
-    // Only a descriptor that was opened in this user namespace can be mounted in it.
-    let fuse = fs::File::options().read(true).write(true).open("/dev/fuse");
-    let fuse = fuse.context("it needs FUSE, and cannot open /dev/fuse")?;
+    let fuse = open_fuse()?;
     mount::mount_change("/", MountPropagationFlags::PRIVATE | MountPropagationFlags::REC)
         .context("this machine allows no mounts in a new namespace")?;
     let mount_points = mounts::mount_points().context("cannot read /proc/self/mountinfo")?;
@@ -56,7 +60,8 @@ pub fn build() -> Result<(OwnedFd, Machine)> {
     mounts::create("proc", &[], READ_ONLY, &inside("/proc"))
         .context("cannot mount its /proc; a container must not mask parts of its own")?;
     mounts::bind(Path::new("/sys"), READ_ONLY, &inside("/sys")).context("cannot show /sys")?;
-    volume(&fuse, &inside(VOLUME)).context("this machine refuses a FUSE mount")?;
+    mount_fuse(&fuse, &[("default_permissions", "")], &inside(VOLUME))
+        .context("this machine refuses a FUSE mount")?;
 
     sys::restrict_mount(top.as_fd(), READ_ONLY, false).context("it needs Linux 5.12 or later")?;
     process::fchdir(&top)?;
@@ -78,7 +83,7 @@ fn devices(dev: &Path) -> io::Result<()> {
     sys::restrict_mount(folder.root.as_fd(), READ_ONLY, false)
 }
 
-fn volume(fuse: &fs::File, at: &Path) -> io::Result<()> {
+pub fn mount_fuse(fuse: &fs::File, more_options: &[(&str, &str)], at: &Path) -> io::Result<()> {
     let [fuse, user, group] =
         [fuse.as_raw_fd() as u32, geteuid().as_raw(), getegid().as_raw()].map(|number| number.to_string());
     let options = [
@@ -88,8 +93,8 @@ fn volume(fuse: &fs::File, at: &Path) -> io::Result<()> {
         ("rootmode", "40000"),
         ("user_id", &user),
         ("group_id", &group),
-        ("default_permissions", ""),
         ("allow_other", ""),
     ];
+    let options = [&options, more_options].concat();
     mounts::create("fuse", &options, WRITABLE | MountAttrFlags::MOUNT_ATTR_NOATIME, at).map(drop)
 }
