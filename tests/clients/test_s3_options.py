@@ -53,6 +53,25 @@ def test_options_that_change_nothing_are_accepted(store: Store) -> None:
         store.get("key", ExpectedBucketOwner="another")
 
 
+def test_a_safeguard_that_is_sent_empty_stops_the_write(store: Store) -> None:
+    store.put("key", b"kept")
+    for header, code in [
+        ("Content-MD5", b"InvalidDigest"),
+        ("If-None-Match", b"InvalidArgument"),
+        ("x-amz-checksum-crc32", b"InvalidArgument"),
+        ("x-amz-sdk-checksum-algorithm", b"InvalidArgument"),
+        ("x-amz-trailer", b"InvalidArgument"),
+        ("x-amz-server-side-encryption-customer-key", b"InvalidArgument"),
+        ("x-amz-expected-bucket-owner", b"AccessDenied"),
+    ]:
+        assert code in store.send_signed("PUT", TARGET, {header: ""}, b"other")[1], header
+    batch = b"<Delete><Object><Key>key</Key></Object></Delete>"
+    assert b"InvalidDigest" in store.send_signed("POST", f"/{BUCKET}?delete=", {"Content-MD5": ""}, batch)[1]
+    assert store.send_signed("DELETE", f"{TARGET}?versionId=")[0] == 400
+    assert store.send_signed("PUT", f"{TARGET}?partNumber=", body=b"part")[0] == 400
+    assert store.get("key") == b"kept"
+
+
 @pytest.mark.parametrize("relayed", [False, True])
 def test_answers_have_an_id_and_say_how_objects_are_encrypted(
     fleet: Fleet, store: Store, relayed: bool

@@ -72,7 +72,7 @@ def test_presigned_urls_for_every_kind_of_operation(
     assert send("PUT", "create_bucket")[0] == send("HEAD", "head_bucket")[0] == 200
     assert send("PUT", "put_object", b"data", Key="a/b")[0] == 200
     for listing in ["list_objects", "list_objects_v2"]:
-        assert b"<Key>a/b</Key>" in send("GET", listing, Prefix="a")[1]
+        assert b"<Key>a/b</Key>" in send("GET", listing)[1]
     assert b"LocationConstraint" in send("GET", "get_bucket_location")[1]
     assert send("POST", "create_multipart_upload", Key="key")[0] == 200
     assert b"<Key>key</Key>" in send("GET", "list_multipart_uploads")[1]
@@ -90,3 +90,63 @@ def test_the_metadata_in_a_default_presigned_url_is_kept_and_cannot_be_changed(s
     assert store.send("PUT", url, {"x-amz-meta-colour": "red"}, b"data")[0] == 403
     assert store.send("PUT", url, body=b"data")[0] == 200
     assert options.items() <= store.head("key").items()
+
+
+def presign(store: Store, operation: str, version: str | None, **options: Any) -> str:
+    signer = Store(store.fleet, store.tenant, config=Config(signature_version=version))
+    return str(signer.s3.generate_presigned_url(operation, {"Bucket": BUCKET, **options}))
+
+
+def asks_for_version_4(answer: tuple[int, bytes], name: str) -> bool:
+    return answer[0] == 403 and name.encode() in answer[1] and b"s3v4" in answer[1]
+
+
+@pytest.mark.parametrize("listing", ["list_objects", "list_objects_v2", "list_multipart_uploads"])
+def test_a_presigned_listing_works_only_if_its_limits_are_signed(store: Store, listing: str) -> None:
+    for key in ["public/a", "private/b"]:
+        store.put(key)
+        store.s3.create_multipart_upload(Bucket=BUCKET, Key=key)
+    default = presign(store, listing, None, Prefix="public/")
+    for url in [default, default.replace("public", "private")]:
+        assert asks_for_version_4(store.send("GET", url), "prefix")
+    for limit in ["delimiter", "marker", "start-after", "key-marker", "max-keys", "max-uploads"]:
+        assert asks_for_version_4(store.send("GET", f"{presign(store, listing, None)}&{limit}=1"), limit)
+    signed = presign(store, listing, "s3v4", Prefix="public/")
+    status, body = store.send("GET", signed)
+    assert status == 200 and b"public/a" in body and b"private" not in body
+    for url in [signed.replace("public", "private"), signed.replace("prefix=public%2F&", "")]:
+        assert store.send("GET", url)[0] == 403
+
+
+@pytest.mark.parametrize(
+    ("option", "header", "value"),
+    [("IfNoneMatch", "if-none-match", "*"), ("ContentDisposition", "content-disposition", "attachment")],
+)
+def test_a_presigned_write_works_only_if_its_headers_are_signed(
+    store: Store, option: str, header: str, value: str
+) -> None:
+    signed = presign(store, "put_object", "s3v4", Key="key", **{option: value})
+    default = presign(store, "put_object", None, Key="key", **{option: value})
+    for url in [default, presign(store, "put_object", "s3v4", Key="key")]:
+        assert asks_for_version_4(store.send("PUT", url, {header: value}, b"data"), header)
+    assert store.send("PUT", signed, body=b"data")[0] == 403
+    assert store.keys() == []
+    assert store.send("PUT", signed, {header: value}, b"data")[0] == 200
+
+
+@pytest.mark.parametrize("version", [None, "s3v4"])
+def test_a_browser_may_add_a_range_and_conditions_to_a_presigned_read(
+    store: Store, version: str | None
+) -> None:
+    etag, url = store.put("key", b"data")["ETag"], presign(store, "get_object", version, Key="key")
+    assert store.send("GET", url, {"Range": "bytes=1-2"}) == (206, b"at")
+    assert store.send("GET", url, {"If-None-Match": etag})[0] == 304
+
+
+def test_a_signed_parameter_cannot_be_hidden_in_another(store: Store) -> None:
+    store.put("key", b"data")
+    overrides = {"ResponseCacheControl": "a&b", "ResponseContentDisposition": "attachment"}
+    url = presign(store, "get_object", None, Key="key", **overrides)
+    assert store.send("GET", url) == (200, b"data")
+    hidden = url.replace("&response-content-disposition=", "%26response-content-disposition%3D")
+    assert asks_for_version_4(store.send("GET", hidden), "response-content-disposition")

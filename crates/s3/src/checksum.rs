@@ -45,7 +45,7 @@ impl Algorithm {
 
     /// The algorithm that the header `name` asks for, by its own name or by that of its header.
     pub fn asked_in(headers: &HeaderMap, name: &str) -> Result<Option<Self>> {
-        let Some(asked) = header(headers, name)?.filter(|asked| !asked.is_empty()) else { return Ok(None) };
+        let Some(asked) = header(headers, name)? else { return Ok(None) };
         let is_asked = |known: &Self| {
             asked.eq_ignore_ascii_case(known.header()) || asked.eq_ignore_ascii_case(known.name().as_str())
         };
@@ -221,11 +221,7 @@ pub struct Claims {
 
 impl Claims {
     pub fn md5_only(request: &Request) -> Result<Self> {
-        let md5 = match request
-            .header("content-md5")?
-            .filter(|text| !text.is_empty())
-            .map(|text| BASE64_STANDARD.decode(text))
-        {
+        let md5 = match request.header("content-md5")?.map(|text| BASE64_STANDARD.decode(text)) {
             None => None,
             Some(Ok(md5)) if md5.len() == 16 => Some(md5),
             Some(_) => refuse!(InvalidDigest, "Content-MD5 must be 16 bytes in base64"),

@@ -68,6 +68,10 @@ const HARMLESS_HEADERS: &str = "x-amz-content-sha256 x-amz-date x-amz-decoded-co
 const SCREENED_HEADERS: &str = "x-amz-* content-range if-match if-none-match if-unmodified-since";
 /// A read with a customer's key expects to fail without the right one.
 const SCREENED_HEADERS_OF_READS: &str = "x-amz-server-side-encryption-customer-*";
+/// Other headers count as absent when they are empty. An empty one of these is a safeguard that its sender has
+/// failed to fill in, and the write must not go ahead without it.
+const SAFEGUARDS: &str = "if-match if-none-match if-unmodified-since x-amz-copy-source-if-* x-amz-trailer \
+    x-amz-checksum-* x-amz-sdk-checksum-algorithm x-amz-server-side-encryption-customer-*";
 const CONDITIONS: &str = "if-match if-none-match if-unmodified-since";
 const SOURCE: &str = "x-amz-copy-source x-amz-copy-source-if-match x-amz-copy-source-if-none-match \
     x-amz-copy-source-if-modified-since x-amz-copy-source-if-unmodified-since";
@@ -75,6 +79,7 @@ const SOURCE: &str = "x-amz-copy-source x-amz-copy-source-if-match x-amz-copy-so
 impl Operation {
     pub fn of(request: &Request) -> Result<Self> {
         let operation = Self::route(request)?;
+        require_filled_in(request)?;
         operation.screen_headers(request)?;
         operation.screen_parameters(request)?;
         Ok(operation)
@@ -178,6 +183,21 @@ impl Operation {
                 | CompleteMultipartUpload
         )
     }
+}
+
+fn require_filled_in(request: &Request) -> Result<()> {
+    // Without them, the request would be about the whole of the newest object.
+    for name in ["partNumber", "versionId"] {
+        if request.parameter(name) == Some("") {
+            refuse!(InvalidArgument, "the parameter {name} cannot be empty");
+        }
+    }
+    for (name, value) in &request.headers {
+        if value.is_empty() && !request.method.is_safe() && lists(&[SAFEGUARDS], name.as_str(), "") {
+            refuse!(InvalidArgument, "the header {name} cannot be empty");
+        }
+    }
+    Ok(())
 }
 
 fn lists(lists: &[&str], name: &str, value: &str) -> bool {

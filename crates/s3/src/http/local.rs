@@ -77,7 +77,7 @@ async fn run(
 ) -> Result<(Reply, Operation)> {
     let operation = Operation::of(request)?;
     for name in ["x-amz-expected-bucket-owner", "x-amz-source-expected-bucket-owner"] {
-        if request.header(name)?.is_some_and(|owner| !owner.is_empty() && owner != session.name().as_str()) {
+        if request.header(name)?.is_some_and(|owner| owner != session.name().as_str()) {
             refuse!(AccessDenied, "the owner of a bucket is its tenant, which {name} does not name");
         }
     }

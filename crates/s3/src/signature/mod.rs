@@ -3,6 +3,7 @@
 //! `s3s` can check them too, but only against the host's clock, and by a reading of the request that it keeps to
 //! itself. Here a signature is checked with no clock, and its [`Validity`] is judged later, on the ledger's time.
 
+mod coverage;
 mod v2;
 mod v4;
 

@@ -5,7 +5,7 @@ use std::{collections::BTreeSet, time::Duration};
 use aws_lc_rs::hmac;
 use base64::{Engine, prelude::BASE64_STANDARD};
 
-use super::{Claim, Scheme, Validity, joined, mismatch, required};
+use super::{Claim, Scheme, Validity, coverage, joined, mismatch, required};
 use crate::{
     error::{Result, refuse},
     request::Request,
@@ -23,6 +23,9 @@ pub fn claim(request: &mut Request) -> Result<Claim> {
     request.adopt_headers(|name| {
         name.starts_with("x-amz-") || ["content-md5", "content-type"].contains(&name)
     })?;
+    coverage::require_no_listing_parameter(request)?;
+    coverage::require_headers_signed(request, &[])?;
+    require_unambiguous_values(request)?;
     let Ok(expires) = required(request, "Expires")?.parse().map(Duration::from_secs) else {
         refuse!(AuthorizationQueryParametersError, "Expires must be a number of seconds since 1970")
     };
@@ -41,13 +44,28 @@ pub fn verify(request: &Request, signature: &[u8], secret: &str) -> Result<()> {
     let names = request.headers.keys().map(|name| name.as_str()).filter(|name| name.starts_with("x-amz-"));
     text.extend(names.collect::<BTreeSet<_>>().into_iter().map(|name| format!("{name}:{}\n", value(name))));
     let key = hmac::Key::new(hmac::HMAC_SHA1_FOR_LEGACY_USE_ONLY, secret.as_bytes());
-    let is_signed = |resource| hmac::verify(&key, format!("{text}{resource}").as_bytes(), signature).is_ok();
-    if resources(request).iter().any(is_signed) { Ok(()) } else { mismatch() }
+    let matches = |resource| hmac::verify(&key, format!("{text}{resource}").as_bytes(), signature).is_ok();
+    if resources(request).iter().any(matches) { Ok(()) } else { mismatch() }
+}
+
+fn is_signed(name: &str) -> bool {
+    SIGNED_PARAMETERS.split(' ').any(|signed| signed == name)
+}
+
+/// Values are signed unescaped, so a parameter could be taken out of a URL by hiding it in the value before it.
+fn require_unambiguous_values(request: &Request) -> Result<()> {
+    for (_, value) in request.parameters.iter().filter(|(name, _)| is_signed(name)) {
+        let mut names =
+            value.split('&').skip(1).map(|pair| pair.split_once('=').map_or(pair, |(name, _)| name));
+        if let Some(hidden) = names.find(|name| is_signed(name)) {
+            return coverage::uncovered("parameter", hidden);
+        }
+    }
+    Ok(())
 }
 
 /// The ways in which clients spell what the request is about. Each spelling means only this.
 fn resources(request: &Request) -> Vec<String> {
-    let is_signed = |name: &str| SIGNED_PARAMETERS.split(' ').any(|signed| signed == name);
     let signed = request.parameters.iter().filter(|(name, _)| is_signed(name));
     let spell = |(name, value): &(String, String)| {
         if value.is_empty() { name.clone() } else { format!("{name}={value}") }

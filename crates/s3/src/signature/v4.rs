@@ -6,7 +6,7 @@ use aws_lc_rs::{digest, hmac};
 use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, utf8_percent_encode};
 use time::{PrimitiveDateTime, macros::format_description};
 
-use super::{MAX_PRESIGNED_LIFE, Scheme, Validity, joined, mismatch, required, too_long_lived};
+use super::{MAX_PRESIGNED_LIFE, Scheme, Validity, coverage, joined, mismatch, required, too_long_lived};
 use crate::{
     conditions::http_date,
     error::{Result, refuse},
@@ -139,6 +139,9 @@ impl Fields<'_> {
             if signed_headers.binary_search_by(|signed| signed.as_str().cmp(name)).is_err() {
                 refuse!(AccessDenied, "the header {name} must be signed");
             }
+        }
+        if matches!(validity, Validity::Until { .. }) {
+            coverage::require_headers_signed(request, &signed_headers)?;
         }
         let scope = self.credential[access_key.len() + 1..].to_owned();
         let (payload, signature) = (self.payload.to_owned(), self.signature.to_owned());
