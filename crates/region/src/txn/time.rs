@@ -36,6 +36,13 @@ impl Txn<'_> {
         self.writes.tighten_deadline(Some(deadline));
     }
 
+    /// Keeps other transactions out until this one ends. A clock that is read after this call has therefore been read
+    /// later than by any transaction that saw the state before this one's writes.
+    pub fn exclude_others(&mut self) {
+        self.access.keep();
+        self.access.peek(|_| ());
+    }
+
     pub fn deadline(&self) -> Option<u64> {
         self.writes.deadline
     }
