@@ -44,8 +44,10 @@ fn main() -> ExitCode {
                 }
             }
             "replicas" => {
-                let budget = replicas::Budget { campaigns: 2, entries: 2, restarts: 2 };
-                report(format!("replicas {budget:?}"), search(Replicas { budget, flaw: None }, threads));
+                for (campaigns, entries, restarts, twins, late_probes) in [(2, 2, 2, 0, 0), (1, 1, 1, 1, 1)] {
+                    let budget = replicas::Budget { campaigns, entries, restarts, twins, late_probes };
+                    report(format!("replicas {budget:?}"), search(Replicas { budget, flaw: None }, threads));
+                }
             }
             "volumes" => {
                 for (programs, reconnects, failovers, writes, fetches, barriers) in

@@ -1,10 +1,12 @@
-//! A group of three ledger replicas that come back with old, damaged or empty disks, on the real [`Recovery`].
+//! A group of three ledger replicas that come back with old, damaged or empty disks, or run beside their
+//! replacements, on the real [`Recovery`].
 //!
 //! Raft is reduced to its essence, with openraft's order of votes: by term, then by node. With three replicas one
 //! grant elects and one acknowledgement commits, so a request and its answer are one step. What a dead leader had
-//! sent may still arrive. A disk goes bad only while no other replica is still making up for its own.
+//! sent may still arrive, and so may a probe. A disk goes bad only while no other replica is still making up for its
+//! own, or runs twice.
 
-use keelbox_ledger::{Recovery, Report};
+use keelbox_ledger::{Probe, Recovery, Report, StartId};
 use keelbox_machine::planted::Bug;
 use stateright::{Model, Property};
 
@@ -14,15 +16,14 @@ const MEMBERS: usize = 3;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Flaw {
-    /// The planted bug: a replica asks nobody.
-    TrustsItsDisk,
+    Planted(Bug),
     /// A starting replica holds back its vote, but answers a leader.
     OnlyVotesWait,
     /// A replica that adopts its own vote leads on without an election.
     ResumesOwnVote,
     /// A replica adopts the highest vote, but keeps no floor.
     NoFloor,
-    /// A replica starts once one peer, and so a majority, has answered.
+    /// A replica heeds the report of one peer, and so of a majority.
     AsksAMajority,
 }
 
@@ -31,6 +32,9 @@ pub struct Budget {
     pub campaigns: u8,
     pub entries: u8,
     pub restarts: u8,
+    /// Empty replacements that start while the process that they replace still runs.
+    pub twins: u8,
+    pub late_probes: u8,
 }
 
 pub struct Replicas {
@@ -69,20 +73,69 @@ enum Role {
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 struct Replica {
+    member: usize,
+    start: StartId,
     disk: Disk,
     role: Role,
     recovery: Recovery<Vote, LogId>,
     had_bad_disk: bool,
 }
 
+impl Replica {
+    fn starting(member: usize, id: u8, disk: Disk, had_bad_disk: bool) -> Self {
+        let start = StartId([id; 8]);
+        let mut recovery = Recovery::new(member, MEMBERS, start);
+        recovery.ask(0, disk.report());
+        Self { member, start, disk, role: Role::Starting, recovery, had_bad_disk }
+    }
+
+    /// Whether a Raft message and its answer pass between the two.
+    fn talks_to(&self, other: &Self) -> bool {
+        self.member != other.member
+            && self.recovery.knows(other.member, other.start)
+            && other.recovery.knows(self.member, self.start)
+    }
+}
+
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct State {
     left: Budget,
-    replicas: [Replica; MEMBERS],
+    /// The members by position, and then their twins.
+    replicas: Vec<Replica>,
+    /// A probe under way, with the member and the start that sent it.
+    late_probe: Option<(usize, StartId, Probe)>,
     /// The vote and log that a dead leader had sent.
     straggler: Option<Disk>,
     committed: Vec<Entry>,
     forked: bool,
+}
+
+impl State {
+    /// An id that no start has had, once this one has been paid for.
+    fn fresh_id(&self) -> u8 {
+        u8::MAX - self.left.restarts - self.left.twins
+    }
+
+    fn others_are_sound(&self, member: usize) -> bool {
+        let is_sound = |(at, other): (usize, &Replica)| at < MEMBERS && !other.had_bad_disk;
+        self.replicas.iter().enumerate().filter(|(_, other)| other.member != member).all(is_sound)
+    }
+
+    /// One probe and its answer, which brings `report`.
+    fn exchange(&mut self, asker: usize, peer: usize, report: Report<Vote, LogId>) -> Option<()> {
+        let [asker, peer] = self.replicas.get_disjoint_mut([asker, peer]).ok()?;
+        let probe = asker.recovery.probe_for(peer.member)?;
+        peer.recovery.probed(asker.member, asker.start, probe).ok()?;
+        asker.recovery.answered(peer.member, probe.nonce, peer.recovery.starts(), report);
+        Some(())
+    }
+
+    /// An exchange, and a second if the first only told the asker which start to name.
+    fn ask(&mut self, asker: usize, peer: usize, report: Report<Vote, LogId>) -> Option<()> {
+        self.exchange(asker, peer, report)?;
+        self.exchange(asker, peer, report);
+        Some(())
+    }
 }
 
 /// What a replica finds when it starts.
@@ -98,18 +151,38 @@ pub enum Found {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Action {
     Restart(usize, Found),
-    Probe { asker: usize, peer: usize },
+    StartTwin(usize),
+    Probe {
+        asker: usize,
+        peer: usize,
+    },
+    /// The asker learns the peer's start if need be, and its introduction is then held up.
+    ProbeIsLate {
+        asker: usize,
+        peer: usize,
+    },
+    LateProbeArrives(usize),
     AskAgain(usize),
     Campaign(usize),
-    Grant { voter: usize, candidate: usize },
+    Grant {
+        voter: usize,
+        candidate: usize,
+    },
     Propose(usize),
-    Replicate { leader: usize, follower: usize },
+    Replicate {
+        leader: usize,
+        follower: usize,
+    },
     StragglerArrives(usize),
 }
 
 impl Replicas {
     fn has(&self, flaw: Flaw) -> bool {
         self.flaw == Some(flaw)
+    }
+
+    fn plant(&self) {
+        plant(if let Some(Flaw::Planted(bug)) = self.flaw { Some(bug) } else { None });
     }
 
     fn follows(&self, replica: &Replica, leader: Vote) -> bool {
@@ -135,32 +208,37 @@ impl Replicas {
         Some(())
     }
 
-    fn conclude(&self, me: usize, replica: &mut Replica) {
-        if let Some(vote) = replica.recovery.conclude().filter(|_| replica.role == Role::Starting) {
+    /// Ends each round that has all its answers, and begins the next.
+    fn conclude(&self, replica: &mut Replica) {
+        while replica.role == Role::Starting && replica.recovery.waiting_for().is_empty() {
+            let Some(vote) = replica.recovery.conclude() else {
+                replica.recovery.ask(0, replica.disk.report());
+                continue;
+            };
             replica.disk.vote = replica.disk.vote.max(vote);
-            let resumes = self.has(Flaw::ResumesOwnVote) && vote.0 > 0 && usize::from(vote.1) == me;
-            replica.role = if resumes { Role::Leader } else { Role::Follower };
+            let is_own = vote.0 > 0 && usize::from(vote.1) == replica.member;
+            replica.role =
+                if is_own && self.has(Flaw::ResumesOwnVote) { Role::Leader } else { Role::Follower };
         }
+        replica.recovery.conclude();
     }
 
     fn restart(&self, state: &mut State, me: usize, found: Found) -> Option<()> {
         spend(&mut state.left.restarts)?;
-        let others_are_sound = (0..MEMBERS).all(|other| other == me || !state.replicas[other].had_bad_disk);
-        let replica = &mut state.replicas[me];
-        if replica.role == Role::Leader {
-            state.straggler = Some(replica.disk.clone());
+        let Replica { member, mut disk, role, had_bad_disk, .. } = state.replicas[me].clone();
+        if role == Role::Leader {
+            state.straggler = Some(disk.clone());
         }
-        require(found == Found::AllItWrote || others_are_sound)?;
+        require(found == Found::AllItWrote || state.others_are_sound(member))?;
         match found {
             Found::AllItWrote => {}
-            Found::NoLastEntry => drop(replica.disk.log.pop()?),
-            Found::AnOlderVote => replica.disk.vote = replica.disk.report().last_log.0,
-            Found::Nothing => replica.disk = Disk::default(),
+            Found::NoLastEntry => drop(disk.log.pop()?),
+            Found::AnOlderVote => disk.vote = disk.report().last_log.0,
+            Found::Nothing => disk = Disk::default(),
         }
-        replica.had_bad_disk |= found != Found::AllItWrote;
-        (replica.role, replica.recovery) =
-            (Role::Starting, Recovery::start(me, MEMBERS, 0, replica.disk.report()));
-        self.conclude(me, replica);
+        let had_bad_disk = had_bad_disk || found != Found::AllItWrote;
+        state.replicas[me] = Replica::starting(member, state.fresh_id(), disk, had_bad_disk);
+        self.conclude(&mut state.replicas[me]);
         Some(())
     }
 
@@ -168,13 +246,36 @@ impl Replicas {
         let replicas = &mut state.replicas;
         match action {
             Action::Restart(me, found) => self.restart(state, me, found)?,
+            Action::StartTwin(member) => {
+                spend(&mut state.left.twins)?;
+                require(member < MEMBERS && state.others_are_sound(member))?;
+                let mut twin = Replica::starting(member, state.fresh_id(), Disk::default(), true);
+                self.conclude(&mut twin);
+                state.replicas.push(twin);
+            }
             Action::Probe { asker, peer } => {
-                let (report, replica) = (replicas[peer].disk.report(), &mut replicas[asker]);
-                require(replica.recovery.waiting_for().contains(&peer))?;
-                for peer in (0..MEMBERS).filter(|other| *other == peer || self.has(Flaw::AsksAMajority)) {
-                    replica.recovery.answered(peer, 0, report);
+                let report = replicas[peer].disk.report();
+                state.ask(asker, peer, report)?;
+                for other in (0..MEMBERS).filter(|_| self.has(Flaw::AsksAMajority)) {
+                    state.ask(asker, other, report);
                 }
-                self.conclude(asker, replica);
+                self.conclude(&mut state.replicas[asker]);
+            }
+            Action::ProbeIsLate { asker, peer } => {
+                spend(&mut state.left.late_probes)?;
+                let (member, report) = (replicas[peer].member, replicas[peer].disk.report());
+                require(replicas[asker].role == Role::Starting)?;
+                if !replicas[asker].recovery.knows(member, replicas[peer].start) {
+                    state.exchange(asker, peer, report)?;
+                    self.conclude(&mut state.replicas[asker]);
+                }
+                let asker = &state.replicas[asker];
+                state.late_probe = Some((asker.member, asker.start, asker.recovery.probe_for(member)?));
+            }
+            Action::LateProbeArrives(me) => {
+                let (member, start, probe) = state.late_probe.take()?;
+                require(member != replicas[me].member)?;
+                replicas[me].recovery.probed(member, start, probe).ok()?;
             }
             Action::AskAgain(me) => {
                 let replica = &mut replicas[me];
@@ -188,7 +289,8 @@ impl Replicas {
                 spend(&mut state.left.campaigns)?;
                 let replica = &mut replicas[me];
                 require(replica.role != Role::Leader && self.helps(replica, replica.disk.report().last_log))?;
-                (replica.role, replica.disk.vote) = (Role::Candidate, (replica.disk.vote.0 + 1, me as u8));
+                replica.role = Role::Candidate;
+                replica.disk.vote = (replica.disk.vote.0 + 1, replica.member as u8);
             }
             Action::Grant { voter, candidate } => {
                 let (asked, own) = (replicas[candidate].disk.report(), replicas[voter].disk.report());
@@ -196,6 +298,7 @@ impl Replicas {
                     replicas[candidate].role == Role::Candidate
                         && self.helps(&replicas[voter], asked.last_log),
                 )?;
+                require(replicas[candidate].talks_to(&replicas[voter]))?;
                 require(asked.vote >= own.vote && asked.last_log >= own.last_log)?;
                 (replicas[voter].role, replicas[voter].disk.vote) = (Role::Follower, asked.vote);
                 replicas[candidate].role = Role::Leader;
@@ -206,7 +309,9 @@ impl Replicas {
                 disk.log.push((disk.vote, spend(&mut state.left.entries)?));
             }
             Action::Replicate { leader, follower } => {
-                require(replicas[leader].role == Role::Leader)?;
+                require(
+                    replicas[leader].role == Role::Leader && replicas[leader].talks_to(&replicas[follower]),
+                )?;
                 let sent = replicas[leader].disk.clone();
                 self.append(&mut replicas[follower], &sent)?;
                 if sent.report().last_log.0 == sent.vote {
@@ -218,7 +323,8 @@ impl Replicas {
                 }
             }
             Action::StragglerArrives(me) => {
-                let sent = state.straggler.take().filter(|sent| usize::from(sent.vote.1) != me)?;
+                let sent =
+                    state.straggler.take().filter(|sent| usize::from(sent.vote.1) != replicas[me].member)?;
                 self.append(&mut replicas[me], &sent)?;
             }
         }
@@ -232,36 +338,47 @@ impl Model for Replicas {
 
     /// Replica 0 leads the first term.
     fn init_states(&self) -> Vec<State> {
-        let replicas = std::array::from_fn(|me| {
-            let disk = Disk { vote: (1, 0), log: Vec::new() };
-            let mut recovery = Recovery::start(me, MEMBERS, 0, disk.report());
-            (0..MEMBERS).for_each(|peer| recovery.answered(peer, 0, disk.report()));
-            recovery.conclude();
-            Replica {
-                disk,
-                role: if me == 0 { Role::Leader } else { Role::Follower },
-                recovery,
-                had_bad_disk: false,
+        plant(None);
+        let disk = Disk { vote: (1, 0), log: Vec::new() };
+        let replicas = (0..MEMBERS).map(|me| Replica::starting(me, me as u8, disk.clone(), false)).collect();
+        let (straggler, late_probe, committed) = (None, None, Vec::new());
+        let mut state =
+            State { left: self.budget, replicas, late_probe, straggler, committed, forked: false };
+        while state.replicas.iter().any(|replica| replica.role == Role::Starting) {
+            for asker in 0..MEMBERS {
+                (0..MEMBERS).for_each(|peer| _ = self.step(&mut state, Action::Probe { asker, peer }));
             }
-        });
-        vec![State { left: self.budget, replicas, straggler: None, committed: Vec::new(), forked: false }]
+        }
+        state.replicas[0].role = Role::Leader;
+        vec![state]
     }
 
-    fn actions(&self, _: &State, actions: &mut Vec<Action>) {
+    fn actions(&self, state: &State, actions: &mut Vec<Action>) {
         use Action::*;
-        for me in 0..MEMBERS {
+        let replicas = &state.replicas;
+        for me in 0..replicas.len() {
             let disks = [Found::AllItWrote, Found::NoLastEntry, Found::AnOlderVote, Found::Nothing];
-            actions.extend(disks.map(|found| Restart(me, found)));
-            actions.extend([AskAgain(me), Campaign(me), Propose(me), StragglerArrives(me)]);
-            for peer in (0..MEMBERS).filter(|peer| *peer != me) {
-                let grant = Grant { voter: peer, candidate: me };
-                actions.extend([Probe { asker: me, peer }, grant, Replicate { leader: me, follower: peer }]);
+            actions.extend(
+                disks.map(|found| Restart(me, found)).into_iter().filter(|_| state.left.restarts > 0),
+            );
+            actions.extend([StartTwin(me), LateProbeArrives(me), StragglerArrives(me)]);
+            actions.extend([AskAgain(me), Campaign(me), Propose(me)]);
+            for peer in (0..replicas.len()).filter(|peer| replicas[*peer].member != replicas[me].member) {
+                // A step that is not possible still costs a copy of the state.
+                if replicas[me].recovery.probe_for(replicas[peer].member).is_some() {
+                    actions.extend([Probe { asker: me, peer }, ProbeIsLate { asker: me, peer }]);
+                }
+                match replicas[me].role {
+                    Role::Candidate => actions.push(Grant { voter: peer, candidate: me }),
+                    Role::Leader => actions.push(Replicate { leader: me, follower: peer }),
+                    Role::Starting | Role::Follower => {}
+                }
             }
         }
     }
 
     fn next_state(&self, state: &State, action: Action) -> Option<State> {
-        plant(self.has(Flaw::TrustsItsDisk).then_some(Bug::ReplicaTrustsItsDisk));
+        self.plant();
         let mut state = state.clone();
         self.step(&mut state, action)?;
         for replica in &mut state.replicas {
@@ -277,18 +394,21 @@ impl Model for Replicas {
                 "a leader that can confirm a read has every committed entry",
                 |model: &Self, state: &State| {
                     let replicas = &state.replicas;
-                    let confirms = |me: &usize| {
-                        let followed =
-                            |peer| peer != *me && model.follows(&replicas[peer], replicas[*me].disk.vote);
-                        replicas[*me].role == Role::Leader && (0..MEMBERS).any(followed)
+                    model.plant();
+                    let confirms = |leader: &&Replica| {
+                        let follows = |peer| leader.talks_to(peer) && model.follows(peer, leader.disk.vote);
+                        leader.role == Role::Leader && replicas.iter().any(follows)
                     };
-                    (0..MEMBERS)
+                    replicas
+                        .iter()
                         .filter(confirms)
-                        .all(|me| replicas[me].disk.log.starts_with(&state.committed))
+                        .all(|leader| leader.disk.log.starts_with(&state.committed))
                 },
             ),
             Property::sometimes("a later leader commits after every restart", |_, state: &State| {
-                state.left.restarts == 0 && state.committed.last().is_some_and(|(leader, _)| leader.0 > 1)
+                let have_started = state.replicas.iter().all(|replica| replica.role != Role::Starting);
+                let is_spent = state.left.restarts == 0 && state.left.twins == 0;
+                have_started && is_spent && state.committed.last().is_some_and(|(leader, _)| leader.0 > 1)
             }),
         ]
     }

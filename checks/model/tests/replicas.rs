@@ -1,11 +1,14 @@
-//! A ledger group loses nothing to one bad disk at a time, and each flaw is found.
+//! A ledger group loses nothing to one bad disk at a time or to a replica that runs twice, and each flaw is found.
 
+use keelbox_machine::planted::Bug;
 use keelbox_model::{
     replicas::{Budget, Flaw, Replicas},
     search,
 };
 
-const SMALL: Budget = Budget { campaigns: 1, entries: 1, restarts: 2 };
+const SMALL: Budget = Budget { campaigns: 1, entries: 1, restarts: 2, twins: 0, late_probes: 0 };
+const TWINS: Budget = Budget { campaigns: 1, entries: 1, restarts: 1, twins: 1, late_probes: 0 };
+const READS: &str = "a leader that can confirm a read has every committed entry";
 
 #[test]
 fn the_design_is_sound() {
@@ -14,10 +17,25 @@ fn the_design_is_sound() {
 
 #[test]
 fn the_planted_bug_and_the_first_guesses_are_found() {
-    for flaw in
-        [Flaw::TrustsItsDisk, Flaw::OnlyVotesWait, Flaw::ResumesOwnVote, Flaw::NoFloor, Flaw::AsksAMajority]
-    {
-        search(Replicas { budget: SMALL, flaw: Some(flaw) }, 1)
-            .assert_breaks("a leader that can confirm a read has every committed entry");
+    for flaw in [
+        Flaw::Planted(Bug::ReplicaTrustsItsDisk),
+        Flaw::OnlyVotesWait,
+        Flaw::ResumesOwnVote,
+        Flaw::NoFloor,
+        Flaw::AsksAMajority,
+    ] {
+        search(Replicas { budget: SMALL, flaw: Some(flaw) }, 1).assert_breaks(READS);
+    }
+}
+
+#[test]
+fn a_replica_may_run_beside_its_replacement() {
+    search(Replicas { budget: TWINS, flaw: None }, 2).assert_sound();
+}
+
+#[test]
+fn both_shortcuts_of_a_start_are_found() {
+    for bug in [Bug::OneRound, Bug::NoAgreement] {
+        search(Replicas { budget: TWINS, flaw: Some(Flaw::Planted(bug)) }, 1).assert_breaks(READS);
     }
 }

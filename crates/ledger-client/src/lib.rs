@@ -14,10 +14,12 @@ mod outbox;
 mod pacer;
 mod pipe;
 pub mod protocol;
+mod starts;
 mod time;
 
 pub use client::{Client, ClientConfig};
 pub use inquiry::HistoryError;
 pub use pipe::{Outcome, Pipe};
 pub use protocol::{Forbidden, GroupStatus, HostInfo, ReplicaState, ReplicaStatus, RunState, Verdict};
+pub use starts::{StartId, Starts};
 pub use time::{HeardTime, LedgerTime};

@@ -11,7 +11,8 @@ mod state;
 mod store;
 mod writer;
 
+pub use keelbox_ledger_client::StartId;
 use keelbox_ledger_client::{LedgerTime, ReplicaState, ReplicaStatus, Verdict, directory, protocol};
-pub use recovery::{Recovery, Report};
+pub use recovery::{Probe, Recovery, Replaced, Report};
 pub use replica::{Replica, ReplicaConfig, Retention};
 pub use writer::Writer;

@@ -1,8 +1,16 @@
-//! How a replica that has just started comes to trust its disk. No I/O.
+//! How a replica that has just started comes to trust its disk, and which start of each peer it talks to. No I/O.
 //!
 //! A replica cannot tell that its disk is old, damaged or new, so it may have forgotten a vote that it gave or
-//! an entry that it acknowledged. Whoever relied on either still knows of it. So before it answers any Raft
-//! message, the replica asks *all* of its peers for their vote and last log id:
+//! an entry that it acknowledged. Nor can it tell that an earlier start of its own has stopped. So before it
+//! answers any Raft message, it takes two rounds with *all* of its peers:
+//!
+//! 1. It introduces itself. Each side notes the other's start, in place of any other of that replica, and never
+//!    returns to a start that it has replaced.
+//! 2. Every peer must name the same starts as it does, for the whole group. If one does not, it repeats this
+//!    round. So it cannot join a start that a peer has replaced, though it has itself forgotten which those are.
+//!
+//! Whoever relied on what it has forgotten still knows of it, and the round that agrees brings each peer's vote
+//! and last log id:
 //!
 //! - It durably adopts the highest vote, as a follower even if that vote is its own. It can then neither
 //!   help a deposed leader nor resume a leadership whose log it has lost.
@@ -12,6 +20,9 @@
 //! The floor may name an entry that never became durable anywhere. So it is kept only in memory, and a replica
 //! that stays below it with no leader asks again.
 
+use std::collections::BTreeSet;
+
+use keelbox_ledger_client::{StartId, Starts};
 use keelbox_machine::planted::{self, Bug};
 use serde::{Deserialize, Serialize};
 
@@ -23,36 +34,76 @@ pub struct Report<V, L> {
     pub last_log: L,
 }
 
+/// One round's question to one peer. The answer is the peer's [`Starts`] and its [`Report`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Probe {
+    pub nonce: u128,
+    /// The start of the peer that is to note the asker. A probe may arrive very late, and a later start of the peer
+    /// would not know that the asker has been replaced since.
+    pub introduces_to: Option<StartId>,
+}
+
+/// A peer has noted another start of the asker in its place. The asker must start again, under a new id.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Replaced;
+
 /// One start of one replica. Peers are known by their positions in the group.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct Recovery<V, L> {
     me: usize,
-    members: usize,
+    starts: Starts,
+    replaced: BTreeSet<StartId>,
+    stage: Stage<L>,
     asking: Option<Round<V, L>>,
-    /// `None` until the first round has ended.
-    floor: Option<L>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+enum Stage<L> {
+    FirstRound,
+    SecondRound,
+    Agreed { floor: L },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 struct Round<V, L> {
     nonce: u128,
     waiting_for: Vec<usize>,
+    /// The starts that this replica named as the round began, while every answer has named the same.
+    unanimous: Option<Starts>,
     highest: Report<V, L>,
 }
 
 impl<V: Ord + Copy, L: Ord + Copy> Recovery<V, L> {
-    /// Begins the first round. `nonce` is fresh, and `own` is what the disk says.
-    pub fn start(me: usize, members: usize, nonce: u128, own: Report<V, L>) -> Self {
-        let mut recovery = Self { me, members, asking: None, floor: None };
-        recovery.ask(nonce, own);
-        recovery
+    /// `start` is fresh. The replica then runs rounds, from [`ask`](Self::ask) to [`conclude`](Self::conclude), until
+    /// one gives it a vote.
+    pub fn new(me: usize, members: usize, start: StartId) -> Self {
+        let mut starts = Starts::unknown(members);
+        starts.replace(me, start);
+        Self { me, starts, replaced: BTreeSet::new(), stage: Stage::FirstRound, asking: None }
     }
 
-    /// Begins a round, in place of any other. The floor stays until the round ends.
+    /// The start that this one takes for each member.
+    pub fn starts(&self) -> &Starts {
+        &self.starts
+    }
+
+    /// Whether `start` is the start of `peer` that this one talks to.
+    pub fn knows(&self, peer: usize, start: StartId) -> bool {
+        self.starts.of(peer) == Some(start) || planted::is_on(Bug::ReplicaTrustsItsDisk)
+    }
+
+    /// Whether both rounds are done.
+    pub fn has_agreed(&self) -> bool {
+        matches!(self.stage, Stage::Agreed { .. })
+    }
+
+    /// Begins a round, in place of any other. `nonce` is fresh, and `own` is what the disk says. The floor stays
+    /// until the round ends.
     pub fn ask(&mut self, nonce: u128, own: Report<V, L>) {
         let asked = |&peer: &usize| peer != self.me && !planted::is_on(Bug::ReplicaTrustsItsDisk);
-        self.asking =
-            Some(Round { nonce, waiting_for: (0..self.members).filter(asked).collect(), highest: own });
+        let waiting_for = (0..self.starts.members()).filter(asked).collect();
+        let unanimous = (self.stage == Stage::SecondRound).then(|| self.starts.clone());
+        self.asking = Some(Round { nonce, waiting_for, unanimous, highest: own });
     }
 
     /// The peers that have yet to answer the open round.
@@ -60,28 +111,64 @@ impl<V: Ord + Copy, L: Ord + Copy> Recovery<V, L> {
         self.asking.as_ref().map_or(&[], |round| &round.waiting_for)
     }
 
-    /// Takes a peer's answer. One that was given to another round, or another start, counts for nothing.
-    pub fn answered(&mut self, peer: usize, nonce: u128, report: Report<V, L>) {
-        let Some(round) = self.asking.as_mut().filter(|round| round.nonce == nonce) else { return };
+    /// What to ask `peer`, if the open round waits for it. A start that has agreed introduces itself to nobody.
+    pub fn probe_for(&self, peer: usize) -> Option<Probe> {
+        let round = self.asking.as_ref().filter(|round| round.waiting_for.contains(&peer))?;
+        Some(Probe { nonce: round.nonce, introduces_to: self.starts.of(peer).filter(|_| !self.has_agreed()) })
+    }
+
+    /// Takes a probe from the start `asker` of `peer`. The answer is read afterwards.
+    pub fn probed(&mut self, peer: usize, asker: StartId, probe: Probe) -> Result<(), Replaced> {
+        if self.replaced.contains(&asker) {
+            return Err(Replaced);
+        }
+        if probe.introduces_to == self.starts.of(self.me) {
+            self.note(peer, asker);
+        }
+        Ok(())
+    }
+
+    /// Takes a peer's answer. It counts only in the round that asked, and only if the two name each other.
+    pub fn answered(&mut self, peer: usize, nonce: u128, named: &Starts, report: Report<V, L>) {
+        if self.probe_for(peer).is_none_or(|probe| probe.nonce != nonce) {
+            return;
+        }
+        if let Some(start) = named.of(peer).filter(|_| !self.has_agreed()) {
+            self.note(peer, start);
+        }
+        let counts = Starts::name_each_other((self.me, &self.starts), (peer, named));
+        let Some(round) = self.asking.as_mut().filter(|_| counts) else { return };
         round.waiting_for.retain(|&waiting| waiting != peer);
+        round.unanimous.take_if(|starts| starts != named);
         round.highest.vote = round.highest.vote.max(report.vote);
         round.highest.last_log = round.highest.last_log.max(report.last_log);
     }
 
-    /// Ends the open round if every peer has answered, sets the floor, and returns the highest vote. After the
-    /// first round the replica makes that vote durable, and only then starts Raft, as a follower. Later rounds
-    /// only lower the floor, since the replica has forgotten nothing since the first.
+    fn note(&mut self, peer: usize, start: StartId) {
+        if !self.replaced.contains(&start) {
+            self.replaced.extend(self.starts.replace(peer, start).filter(|&before| before != start));
+        }
+    }
+
+    /// Ends the open round if every peer has answered. If both rounds are now done, it sets the floor and returns
+    /// the highest vote. The replica makes that vote durable, and only then starts Raft, as a follower. Later rounds
+    /// only lower the floor, since the replica has forgotten nothing since it agreed.
     pub fn conclude(&mut self) -> Option<V> {
-        let round = self.asking.take_if(|round| round.waiting_for.is_empty())?;
-        // Either floor covers all that was forgotten, and a higher one could only block an election.
-        self.floor =
-            Some(self.floor.map_or(round.highest.last_log, |floor| floor.min(round.highest.last_log)));
-        Some(round.highest.vote)
+        let Round { unanimous, highest, .. } = self.asking.take_if(|round| round.waiting_for.is_empty())?;
+        let agrees = unanimous.as_ref() == Some(&self.starts) || planted::is_on(Bug::NoAgreement);
+        self.stage = match self.stage {
+            Stage::FirstRound if planted::is_on(Bug::OneRound) => Stage::Agreed { floor: highest.last_log },
+            Stage::SecondRound if agrees => Stage::Agreed { floor: highest.last_log },
+            Stage::FirstRound | Stage::SecondRound => Stage::SecondRound,
+            // Either floor covers all that was forgotten, and a higher one could only block an election.
+            Stage::Agreed { floor } => Stage::Agreed { floor: floor.min(highest.last_log) },
+        };
+        self.has_agreed().then_some(highest.vote)
     }
 
     /// Whether this replica may vote for a candidate whose log ends at `last_log`.
     pub fn may_vote_for(&self, last_log: L) -> bool {
-        self.floor.is_some_and(|floor| last_log >= floor)
+        matches!(self.stage, Stage::Agreed { floor } if last_log >= floor)
     }
 
     /// Whether a replica whose synced log ends at `durable` still counts as lost. A lost replica does not
@@ -95,42 +182,131 @@ impl<V: Ord + Copy, L: Ord + Copy> Recovery<V, L> {
 mod tests {
     use super::*;
 
+    type Start = Recovery<u8, u8>;
+
     fn report(vote: u8, last_log: u8) -> Report<u8, u8> {
         Report { vote, last_log }
     }
 
-    #[test]
-    fn it_waits_for_every_peer_and_takes_the_highest_of_each() {
-        let mut recovery = Recovery::start(0, 3, 7, report(1, 1));
-        recovery.answered(1, 7, report(5, 2));
-        recovery.answered(1, 7, report(5, 2));
-        assert_eq!((recovery.conclude(), recovery.waiting_for()), (None, &[2][..]));
-        assert!(!recovery.may_vote_for(u8::MAX));
-        recovery.answered(2, 7, report(3, 9));
-        assert_eq!(recovery.conclude(), Some(5));
-        assert!(recovery.is_lost(8) && !recovery.may_vote_for(8));
-        assert!(!recovery.is_lost(9) && recovery.may_vote_for(9));
+    fn start(me: usize, id: u8) -> Start {
+        Recovery::new(me, 3, StartId([id; 8]))
+    }
+
+    fn id(start: &Start) -> StartId {
+        start.starts.of(start.me).unwrap()
+    }
+
+    /// Asks twice if need be, since a first probe may not name the peer.
+    fn ask(asker: &mut Start, peer: &mut Start, report: Report<u8, u8>) -> Result<(), Replaced> {
+        for _ in 0..2 {
+            if let Some(probe) = asker.probe_for(peer.me) {
+                peer.probed(asker.me, id(asker), probe)?;
+                asker.answered(peer.me, probe.nonce, peer.starts(), report);
+            }
+        }
+        Ok(())
+    }
+
+    fn round(asker: &mut Start, peers: [&mut Start; 2], reports: [Report<u8, u8>; 2]) -> Option<u8> {
+        asker.ask(0, report(0, 0));
+        peers.into_iter().zip(reports).for_each(|(peer, report)| ask(asker, peer, report).unwrap());
+        asker.conclude()
+    }
+
+    fn empty_round(asker: &mut Start, peers: [&mut Start; 2]) -> Option<u8> {
+        round(asker, peers, [report(0, 0); 2])
+    }
+
+    fn group() -> [Start; 3] {
+        let [mut a, mut b, mut c] = [start(0, 0), start(1, 1), start(2, 2)];
+        for _ in 0..2 {
+            empty_round(&mut a, [&mut b, &mut c]);
+            empty_round(&mut b, [&mut a, &mut c]);
+            empty_round(&mut c, [&mut a, &mut b]);
+        }
+        assert!(a.has_agreed() && b.has_agreed() && c.has_agreed());
+        [a, b, c]
     }
 
     #[test]
-    fn an_answer_to_another_start_counts_for_nothing() {
-        let mut recovery = Recovery::start(0, 2, 7, report(0, 0));
-        recovery.answered(1, 6, report(0, 0));
-        assert_eq!(recovery.conclude(), None);
+    fn it_waits_for_every_peer_twice_and_takes_the_highest_of_each() {
+        let ([_, mut b, mut c], mut a) = (group(), start(0, 3));
+        assert_eq!(empty_round(&mut a, [&mut b, &mut c]), None);
+        a.ask(7, report(1, 1));
+        ask(&mut a, &mut b, report(5, 2)).unwrap();
+        assert_eq!((a.conclude(), a.waiting_for()), (None, &[2][..]));
+        assert!(!a.may_vote_for(u8::MAX));
+        ask(&mut a, &mut c, report(3, 9)).unwrap();
+        assert_eq!(a.conclude(), Some(5));
+        assert!(a.is_lost(8) && !a.may_vote_for(8));
+        assert!(!a.is_lost(9) && a.may_vote_for(9));
+    }
+
+    #[test]
+    fn a_group_of_one_agrees_with_itself() {
+        let mut alone = Start::new(0, 1, StartId([0; 8]));
+        let votes = [(); 2].map(|()| {
+            alone.ask(0, report(4, 2));
+            alone.conclude()
+        });
+        assert_eq!(votes, [None, Some(4)]);
+        assert!(!alone.is_lost(2));
+    }
+
+    #[test]
+    fn an_answer_to_another_round_counts_for_nothing() {
+        let [mut a, b, _] = group();
+        a.ask(7, report(0, 0));
+        a.answered(1, 6, b.starts(), report(0, 0));
+        assert_eq!(a.waiting_for(), [1, 2]);
+    }
+
+    #[test]
+    fn a_late_probe_does_not_bring_a_replaced_start_back() {
+        let ([mut a, mut b, old], mut new) = (group(), start(2, 3));
+        let late = Probe { nonce: 0, introduces_to: Some(id(&a)) };
+        empty_round(&mut new, [&mut a, &mut b]);
+        assert_eq!(a.probed(2, id(&old), late), Err(Replaced));
+        assert!(a.knows(2, id(&new)));
+
+        let mut restarted = start(0, 4);
+        empty_round(&mut restarted, [&mut b, &mut new]);
+        assert_eq!(restarted.probed(2, id(&old), late), Ok(()));
+        assert!(restarted.knows(2, id(&new)), "the probe was meant for an earlier start");
+    }
+
+    #[test]
+    fn it_does_not_agree_on_a_start_that_a_peer_has_replaced() {
+        let ([mut a, mut b, mut old], mut new) = (group(), start(2, 3));
+        empty_round(&mut new, [&mut a, &mut b]);
+        let mut restarted = start(0, 4);
+        (0..5).for_each(|_| assert_eq!(empty_round(&mut restarted, [&mut b, &mut old]), None));
+        empty_round(&mut restarted, [&mut b, &mut new]);
+        assert!(empty_round(&mut restarted, [&mut b, &mut new]).is_some());
+    }
+
+    #[test]
+    fn a_start_that_has_agreed_does_not_displace_its_twin_by_asking_again() {
+        let ([mut a, mut b, mut old], mut new) = (group(), start(2, 3));
+        empty_round(&mut new, [&mut a, &mut b]);
+        let mut restarted = start(0, 4);
+        empty_round(&mut restarted, [&mut b, &mut new]);
+        old.probed(0, id(&restarted), Probe { nonce: 0, introduces_to: Some(id(&old)) }).unwrap();
+        old.ask(0, report(0, 0));
+        ask(&mut old, &mut restarted, report(0, 0)).unwrap();
+        assert!(restarted.knows(2, id(&new)) && old.waiting_for() == [0, 1]);
     }
 
     #[test]
     fn a_floor_that_nobody_holds_any_more_falls_only_when_all_have_answered_again() {
-        let mut recovery = Recovery::start(0, 3, 1, report(0, 4));
-        (1..3).for_each(|peer| recovery.answered(peer, 1, report(1, 9)));
-        recovery.conclude();
-        recovery.ask(2, report(1, 4));
-        recovery.answered(1, 2, report(1, 4));
-        assert!(recovery.conclude().is_none() && recovery.is_lost(4));
-        recovery.answered(2, 2, report(1, 3));
-        assert!(recovery.conclude().is_some() && !recovery.is_lost(4));
-        recovery.ask(3, report(1, 4));
-        (1..3).for_each(|peer| recovery.answered(peer, 3, report(1, 9)));
-        assert!(recovery.conclude().is_some() && !recovery.is_lost(4), "and it never rises");
+        let ([_, mut b, mut c], mut a) = (group(), start(0, 3));
+        (0..2).for_each(|_| _ = round(&mut a, [&mut b, &mut c], [report(1, 9); 2]));
+        a.ask(2, report(1, 4));
+        ask(&mut a, &mut b, report(1, 4)).unwrap();
+        assert!(a.conclude().is_none() && a.is_lost(4));
+        ask(&mut a, &mut c, report(1, 3)).unwrap();
+        assert!(a.conclude().is_some() && !a.is_lost(4));
+        assert!(round(&mut a, [&mut b, &mut c], [report(1, 9); 2]).is_some());
+        assert!(!a.is_lost(4), "and it never rises");
     }
 }

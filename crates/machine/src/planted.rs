@@ -14,6 +14,10 @@ pub enum Bug {
     RollTailForward,
     LogReusedBeforeFolderSync,
     ReplicaTrustsItsDisk,
+    /// A starting replica asks each peer once.
+    OneRound,
+    /// A start's second round checks only that each peer still names this start.
+    NoAgreement,
     LifetimeStartsAtTimeLastHeard,
     AliveByTimeLastHeard,
     ChangeAppliedTwice,

@@ -51,9 +51,7 @@ pub(super) async fn run(incarnation: &Incarnation, raft: &Raft) -> io::Result<()
     let asking = async {
         loop {
             ask_again.notified().await;
-            let nonce = u128::from_le_bytes(incarnation.group.process.machine.random());
-            incarnation.recovery.lock().ask(nonce, incarnation.store.log.report());
-            incarnation.ask_peers(nonce).await;
+            incarnation.ask_peers().await;
         }
     };
     tokio::select! {

@@ -10,14 +10,12 @@ use std::{
     time::Duration,
 };
 
-use futures::{StreamExt, future::join_all, stream::FuturesUnordered};
+use futures::{StreamExt, stream::FuturesUnordered};
+use keelbox_ledger_client::{StartId, Starts};
 use keelbox_seal::{Peer, Role};
 use openraft::{Config, SnapshotPolicy};
 use parking_lot::Mutex;
-use tokio::{
-    sync::watch,
-    time::{Instant, sleep},
-};
+use tokio::{sync::watch, time::Instant};
 use tokio_util::{sync::CancellationToken, task::AbortOnDropHandle};
 
 use super::{
@@ -27,7 +25,7 @@ use super::{
     election::{HEARTBEAT, LOYALTY},
     group::Group,
     leader::{self, Leader},
-    messages::{self, Health, Reply, Request, StartId},
+    messages::{self, Health, Request},
     network::Network,
     reach::{self, Reach, Words},
     volumes,
@@ -35,16 +33,11 @@ use super::{
 use crate::{
     LedgerTime, Recovery,
     directory::Caller,
-    protocol::{Term, Tier},
+    protocol::Term,
     raft::{Position, Raft},
     state::VolumeId,
     store::{StateMachine, Store},
 };
-
-/// The pause before a peer that has not answered is asked again.
-const ASK_AGAIN: Duration = Duration::from_millis(25);
-/// How often a replica says whom it is waiting for.
-const COMPLAINT_INTERVAL: Duration = Duration::from_secs(5);
 
 /// A sync that has taken this long counts as hung.
 const HUNG_DISK: Duration = Duration::from_secs(1);
@@ -56,7 +49,7 @@ pub(super) struct Incarnation {
     pub store: Arc<Store>,
     pub recovery: Mutex<Recovery<Term, Option<Position>>>,
     pub clock: Mutex<Clock>,
-    /// Empty until every peer has answered and the highest vote is durable.
+    /// Empty until the peers have agreed and the highest vote is durable.
     pub raft: OnceLock<Raft>,
     /// `Some` while this replica leads.
     pub leader: watch::Sender<Option<Arc<Leader>>>,
@@ -71,24 +64,22 @@ pub(super) struct Incarnation {
     pub lost_volumes: Mutex<BTreeSet<VolumeId>>,
     pub free_bytes: AtomicU64,
     pub full: AtomicBool,
-    /// Cancelled when this start is over, or a peer has seen a later start of this replica.
+    /// Cancelled when this start is over, or a peer names another start of this replica.
     pub ended: CancellationToken,
 }
 
 #[derive(Clone, Default)]
 pub(super) struct PeerView {
-    /// The only start of that replica that this one talks to.
-    pub start: Option<StartId>,
     /// Its answer to the last poll.
     pub health: Option<Health>,
 }
 
 impl Incarnation {
     pub fn new(group: Arc<Group>, store: Arc<Store>) -> Arc<Self> {
-        let (start, members) = (u128::from_le_bytes(group.process.machine.random()), group.members().len());
+        let (start, members) = (StartId(group.process.machine.random()), group.members().len());
         Arc::new(Self {
             start,
-            recovery: Mutex::new(Recovery::start(group.me, members, start, store.log.report())),
+            recovery: Mutex::new(Recovery::new(group.me, members, start)),
             clock: Mutex::new(Clock::new(group.me, members, Instant::now())),
             raft: OnceLock::new(),
             leader: watch::Sender::new(None),
@@ -108,14 +99,14 @@ impl Incarnation {
 
     pub async fn run(self: &Arc<Self>) -> io::Result<()> {
         let superseded =
-            || io::Error::other("a peer has seen a later start of this replica; is it running twice?");
+            || io::Error::other("a peer names another start of this replica; is it running twice?");
         self.ended.run_until_cancelled(self.recover_and_serve()).await.unwrap_or_else(|| Err(superseded()))
     }
 
     async fn recover_and_serve(self: &Arc<Self>) -> io::Result<()> {
         duties::measure_disk(self).await?;
-        let vote = self.ask_peers(self.start).await;
-        self.store.log.adopt(vote).await?;
+        let vote = self.agree_with_peers().await;
+        self.take_over_from_peers(vote).await?;
         let (state_machine, chores) = StateMachine::new(self.store.clone());
         let (network, log) = (Network(self.clone()), self.store.log.clone());
         let raft = Raft::new(self.group.me as u8, raft_config(), network, log, state_machine).await;
@@ -133,38 +124,14 @@ impl Incarnation {
         }
     }
 
-    /// Runs the open round of [`Recovery`] to its end, however long that takes.
-    pub async fn ask_peers(&self, nonce: u128) -> Term {
-        let waiting_for = self.recovery.lock().waiting_for().to_vec();
-        join_all(waiting_for.into_iter().map(|peer| self.ask_peer(peer, nonce))).await;
-        self.recovery.lock().conclude().expect("every peer has answered")
+    /// Makes durable what an earlier start may have promised. The peers have agreed, and Raft has not begun.
+    async fn take_over_from_peers(&self, vote: Term) -> io::Result<()> {
+        self.store.log.adopt(vote).await
     }
 
-    async fn ask_peer(&self, peer: usize, nonce: u128) {
-        let mut complained = Instant::now();
-        loop {
-            let cause = match self.call(&self.calls, peer, Request::Probe { nonce }).await {
-                Ok(Reply::Report { nonce, report, first_retained, addresses }) => {
-                    self.group.process.directory.learn_all(self.group.number, &addresses);
-                    self.recovery.lock().answered(peer, nonce, report);
-                    // A replica whose disk is too full to follow the log can still drop what has expired.
-                    let store = self.store.clone();
-                    let expire = move |tier: Tier| store.archive.expire(tier, first_retained[tier as usize]);
-                    drop(
-                        self.store.folder.blocking(move || Tier::BOTH.into_iter().try_for_each(expire)).await,
-                    );
-                    return;
-                }
-                Ok(_) => messages::unexpected(),
-                Err(error) => error,
-            };
-            if complained.elapsed() >= COMPLAINT_INTERVAL {
-                let (group, peer) = (self.group.number, &self.group.members()[peer]);
-                tracing::warn!(group, peer, %cause, "waiting for a peer: start it, or an empty replacement");
-                complained = Instant::now();
-            }
-            sleep(self.group.process.machine.jitter(ASK_AGAIN)).await;
-        }
+    /// The start that this one takes for each member, at this moment.
+    pub fn starts(&self) -> Starts {
+        self.recovery.lock().starts().clone()
     }
 
     #[allow(clippy::disallowed_methods, reason = "the ledger's time is made of its replicas' wall clocks")]

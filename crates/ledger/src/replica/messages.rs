@@ -3,6 +3,7 @@
 use std::{io, time::Duration};
 
 use bytes::Bytes;
+use keelbox_ledger_client::{StartId, Starts};
 use openraft::raft::{
     AppendEntriesRequest, AppendError, AppendResult, ConflictHint, TransferLeaderRequest,
     TransferLeaderResponse, VoteRequest, VoteResponse,
@@ -11,7 +12,7 @@ use serde::{Deserialize, Serialize};
 
 use super::reach::Reach;
 use crate::{
-    Report,
+    Probe, Report,
     directory::Caller,
     protocol::Term,
     raft::{LogId, Position, Types, Vote},
@@ -23,7 +24,6 @@ pub(super) const CALL_SERVICE: &str = "ledger-peer";
 /// The service that takes a leader's entries, or one snapshot.
 pub(super) const STREAM_SERVICE: &str = "ledger-log";
 
-pub(super) type StartId = u128;
 pub(super) type Calls = Caller<Envelope<Request>, Outcome<(Reply, WallTime)>>;
 /// The answering replica's wall clock.
 pub(super) type WallTime = Duration;
@@ -41,7 +41,7 @@ pub(super) struct Envelope<T> {
 pub(super) enum Refusal {
     #[error("it is starting")]
     Starting,
-    #[error("it has seen a later start of this replica")]
+    #[error("it names another start of this replica")]
     Superseded,
     #[error("its log or the candidate's is behind what its peers had when it started")]
     BelowFloor,
@@ -53,15 +53,9 @@ pub(super) enum Refusal {
 
 #[derive(Serialize, Deserialize)]
 pub(super) enum Request {
-    /// A start's first probe has the start's own id as its nonce.
-    Probe {
-        nonce: u128,
-    },
+    Probe(Probe),
     Poll,
-    Fetch {
-        volume: VolumeId,
-        offset: u64,
-    },
+    Fetch { volume: VolumeId, offset: u64 },
     Heartbeat(AppendEntriesRequest<Types>),
     PreVote(VoteRequest<Types>),
     Vote(VoteRequest<Types>),
@@ -72,6 +66,7 @@ pub(super) enum Request {
 pub(super) enum Reply {
     Report {
         nonce: u128,
+        starts: Starts,
         report: Report<Term, Option<Position>>,
         first_retained: [u64; 2],
         addresses: Vec<Option<String>>,
@@ -138,6 +133,10 @@ impl Appended {
             Self::HigherVote(vote) => Err(AppendError::HigherVote(vote)),
         }
     }
+}
+
+pub(super) fn other_start() -> io::Error {
+    io::Error::other("a start of the peer answered that this replica does not talk to")
 }
 
 pub(super) fn unexpected() -> io::Error {

@@ -17,6 +17,7 @@ mod peers;
 mod presence;
 mod reach;
 mod reads;
+mod rounds;
 mod stream;
 mod volumes;
 

@@ -11,6 +11,7 @@ use futures::{
     future::BoxFuture,
     stream::{self, BoxStream},
 };
+use keelbox_ledger_client::StartId;
 use keelbox_wire::{Receiver, Sender};
 use openraft::{
     EmptyNode, RaftNetworkFactory, RaftNetworkV2,
@@ -25,7 +26,7 @@ use tokio::{sync::mpsc, time::timeout};
 
 use super::{
     incarnation::Incarnation,
-    messages::{Acknowledgement, Appended, Reply, Request, STREAM_SERVICE, StartId, Streamed, unexpected},
+    messages::{Acknowledgement, Appended, Reply, Request, STREAM_SERVICE, Streamed, unexpected},
     stream::{STREAM_PATIENCE, forward},
 };
 use crate::raft::{Snapshot, Types, Vote};

@@ -1,8 +1,11 @@
 //! Calls between a group's replicas.
 //!
-//! Every exchange names the start of both ends, and a replica talks only to the newest start of each peer. So
+//! An exchange counts only if each end names the other's start, both before and after the answer is made. So
 //! nothing that was meant for a dead process reaches its successor, and a replica that was left running after
 //! its replacement began is shut out.
+//!
+//! Two followers' answers need no comparison with each other. The leader or candidate that counts them holds
+//! the entry or vote itself, and every later start of a follower hears from it or from its successor.
 
 use std::{
     io,
@@ -10,7 +13,7 @@ use std::{
     time::Duration,
 };
 
-use keelbox_machine::planted::{self, Bug};
+use keelbox_ledger_client::StartId;
 use keelbox_seal::Peer;
 use keelbox_wire::{Link, rpc};
 use openraft::raft::{AppendError, AppendResult, VoteRequest};
@@ -20,10 +23,10 @@ use super::{
     campaign,
     group::Group,
     incarnation::Incarnation,
-    messages::{Calls, Envelope, Health, Outcome, Refusal, Reply, Request, StartId},
+    messages::{Calls, Envelope, Health, Outcome, Refusal, Reply, Request, WallTime, other_start},
 };
 use crate::{
-    protocol::Tier,
+    Probe, Replaced,
     raft::{Raft, Types, term_of},
 };
 
@@ -37,32 +40,62 @@ impl Incarnation {
 
     /// Whether `start` is the start of `peer` that this replica talks to.
     pub fn knows(&self, peer: usize, start: StartId) -> bool {
-        *self.peers.lock()[peer].start.get_or_insert(start) == start
-            || planted::is_on(Bug::ReplicaTrustsItsDisk)
+        self.recovery.lock().knows(peer, start)
     }
 
-    /// Unwraps a peer's answer.
-    pub fn accept<T>(&self, peer: usize, outcome: Outcome<T>) -> io::Result<(StartId, T)> {
-        match outcome {
-            Ok((start, answer)) if self.knows(peer, start) => Ok((start, answer)),
-            Ok(_) => Err(io::Error::other("a start of the peer answered that has not introduced itself")),
-            Err(refusal) => {
-                if matches!(refusal, Refusal::Superseded) {
-                    self.ended.cancel();
-                }
-                Err(io::Error::other(refusal))
-            }
+    /// Unwraps a peer's answer, whichever of its starts gave it.
+    fn unwrap<T>(&self, outcome: Outcome<T>) -> io::Result<(StartId, T)> {
+        if matches!(outcome, Err(Refusal::Superseded)) {
+            self.ended.cancel();
         }
+        outcome.map_err(io::Error::other)
+    }
+
+    /// Unwraps a peer's answer, if it counts.
+    pub fn accept<T>(&self, peer: usize, outcome: Outcome<T>) -> io::Result<(StartId, T)> {
+        let (start, answer) = self.unwrap(outcome)?;
+        if self.knows(peer, start) { Ok((start, answer)) } else { Err(other_start()) }
+    }
+
+    pub async fn call_any_start(
+        &self,
+        calls: &Calls,
+        peer: usize,
+        request: Request,
+    ) -> io::Result<(StartId, (Reply, WallTime))> {
+        let directory = &self.group.process.directory;
+        let outcome =
+            calls.call(directory, (self.group.number, peer), self.envelope(request), CALL_DEADLINE).await;
+        self.unwrap(outcome.map_err(io::Error::other)?)
     }
 
     pub async fn call(&self, calls: &Calls, peer: usize, request: Request) -> io::Result<Reply> {
-        let directory = &self.group.process.directory;
         let asked = self.clock.lock().ask(Instant::now());
-        let outcome =
-            calls.call(directory, (self.group.number, peer), self.envelope(request), CALL_DEADLINE).await;
-        let (_, (reply, wall)) = self.accept(peer, outcome.map_err(io::Error::other)?)?;
+        let answer = self.call_any_start(calls, peer, request).await?;
+        let (_, (reply, wall)) = self.accept(peer, Ok(answer))?;
         self.clock.lock().answered(peer, asked, wall, Instant::now());
         Ok(reply)
+    }
+
+    /// Lets a message in if this replica talks to the start that sent it.
+    fn check_sender(&self, peer: usize, start: StartId) -> Result<(), Refusal> {
+        let recovery = self.recovery.lock();
+        match recovery.starts().of(peer) {
+            _ if recovery.knows(peer, start) => Ok(()),
+            Some(_) => Err(Refusal::Superseded),
+            None => Err(Refusal::Starting),
+        }
+    }
+
+    /// Lets a probe in unless its sender has been replaced, and notes a start that introduces itself.
+    fn check_probe(&self, peer: usize, start: StartId, probe: Probe) -> Result<(), Refusal> {
+        let mut recovery = self.recovery.lock();
+        let before = recovery.starts().of(peer);
+        recovery.probed(peer, start, probe).map_err(|Replaced| Refusal::Superseded)?;
+        if before.is_some() && before != recovery.starts().of(peer) {
+            self.calls.hang_up(self.group.number, peer);
+        }
+        Ok(())
     }
 
     pub fn running(&self) -> Result<&Raft, Refusal> {
@@ -82,11 +115,12 @@ impl Incarnation {
 
     async fn answer(&self, request: Request) -> Result<Reply, Refusal> {
         Ok(match request {
-            Request::Probe { nonce } => {
-                let first_retained =
-                    Tier::BOTH.map(|tier| self.store.state.lock().catalogue(tier).retained().start);
+            Request::Probe(Probe { nonce, .. }) => {
+                // In this order, the report covers all that was done for the starts that these have replaced.
+                let starts = self.starts();
+                let report = self.store.log.report();
                 let addresses = self.group.process.directory.advertised(self.group.number);
-                Reply::Report { nonce, report: self.store.log.report(), first_retained, addresses }
+                Reply::Report { nonce, starts, report, first_retained: self.first_retained(), addresses }
             }
             Request::Poll => {
                 self.running()?;
@@ -135,22 +169,15 @@ pub(super) fn admit<T>(
     group: &Group,
     from: &Peer,
     envelope: &Envelope<T>,
-    new: bool,
+    probe: Option<Probe>,
 ) -> Result<(Arc<Incarnation>, usize), Refusal> {
     let peer = group.peers().find(|&peer| group.members()[peer] == from.name).ok_or(Refusal::Starting)?;
     let incarnation = group.incarnation().ok_or(Refusal::Starting)?;
-    if new
-        && incarnation.peers.lock()[peer]
-            .start
-            .replace(envelope.start)
-            .is_some_and(|old| old != envelope.start)
-    {
-        incarnation.calls.hang_up(group.number, peer);
+    match probe {
+        Some(probe) => incarnation.check_probe(peer, envelope.start, probe)?,
+        None => incarnation.check_sender(peer, envelope.start)?,
     }
-    if !incarnation.knows(peer, envelope.start) {
-        return Err(Refusal::Superseded);
-    }
-    if let Some(address) = &envelope.advertised {
+    if let Some(address) = envelope.advertised.as_ref().filter(|_| incarnation.knows(peer, envelope.start)) {
         group.process.directory.learn(group.number, &from.name, address);
     }
     Ok((incarnation, peer))
@@ -158,17 +185,16 @@ pub(super) fn admit<T>(
 
 pub(super) async fn serve(group: Arc<Group>, from: Peer, link: Link) -> io::Result<()> {
     rpc::serve(link, |envelope: Envelope<Request>| {
-        let new = matches!(envelope.body, Request::Probe { nonce } if nonce == envelope.start);
-        let admitted = admit(&group, &from, &envelope, new);
+        let probe = if let Request::Probe(probe) = envelope.body { Some(probe) } else { None };
+        let admitted = admit(&group, &from, &envelope, probe);
         async move {
             let (incarnation, peer) = admitted?;
             let reply = (incarnation.answer(envelope.body).await?, incarnation.wall_time());
             // What this replica has told a later start may not include what it has just done for this one.
-            if incarnation.knows(peer, envelope.start) {
-                Ok((incarnation.start, reply))
-            } else {
-                Err(Refusal::Superseded)
+            if probe.is_none() {
+                incarnation.check_sender(peer, envelope.start)?;
             }
+            Outcome::Ok((incarnation.start, reply))
         }
     })
     .await;

@@ -56,7 +56,7 @@ pub(super) async fn forward<T: Serialize>(
 pub(super) async fn serve(group: Arc<Group>, from: Peer, link: Link) -> io::Result<()> {
     let (mut sender, mut receiver) = link.split::<Acknowledgement, Streamed>();
     let Streamed::Open(envelope) = next(&mut receiver).await? else { return Err(unexpected()) };
-    let admitted = admit(&group, &from, &envelope, false).and_then(|(incarnation, peer)| {
+    let admitted = admit(&group, &from, &envelope, None).and_then(|(incarnation, peer)| {
         let raft = incarnation.running()?.clone();
         Ok((incarnation, peer, raft))
     });
