@@ -38,9 +38,8 @@ Asking first doubles a small `PUT`, from one round trip to two. So a write signe
 the host cannot forge, is within 2 s after and 60 s before the last time heard. The object gets the later of the two. A presigned
 write always asks, while its body arrives.
 
-What this leaves: a host can cut a tenant off from the ledger within a minute of a signed request, get that request's headers from
-somebody who saw them, and send them much later. No write of that tenant can be acknowledged in between, so it is no more than
-delaying the request, which a host can always do. A client whose clock is fast can date an object up to 2 s ahead.
+That left a frozen host able to apply an expired write, and dates that came from a client's clock. [The dates of objects](object-dates.md)
+has what replaced it.
 
 My first plan dated objects by the last time heard alone. A host can keep that old, so a later overwrite
 could share its date with the first version, and get a wrong 304. With a ledger 300 ms away, a `PUT` took 312 ms, and 315 ms after 8 s of

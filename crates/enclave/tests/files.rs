@@ -360,6 +360,47 @@ async fn a_file_is_dated_no_earlier_than_the_call() {
             files.put(b"a", Content::default()).await.unwrap()
         };
         assert!(file.modified >= before + pause, "{:?} after {before:?}", file.modified);
-        assert_eq!(file.revision, u64::from(edits), "the trial run must leave nothing");
+        assert_eq!(file.revision, u64::from(edits), "a raised date is no new revision");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_transaction_that_is_held_up_into_the_next_second_has_its_date_raised() {
+    let Setup { files, .. } = &setup().await;
+    let slow = |txn: &mut FileTxn| {
+        let guessed = txn.put(b"a", &Content::default(), Labels::default())?;
+        std::thread::sleep(guessed.modified - txn.heard() + Duration::from_millis(100));
+        Ok(guessed)
+    };
+    let (guessed, now) = files.transact_timed(slow).await.unwrap();
+    let file = files.metadata(b"a").await.unwrap().unwrap();
+    assert!(file.modified > now.since_epoch(), "{:?} at {now:?}", file.modified);
+    assert_eq!((file.id, file.revision), (guessed.id, guessed.revision));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn each_version_of_a_name_is_dated_after_all_that_was_shown_of_the_last() {
+    let Setup { files, .. } = &setup().await;
+    let look = |txn: &mut FileTxn| {
+        let file = txn.metadata(b"a")?.ok_or(FileError::NotFound)?;
+        Ok((file.modified, txn.shown_date(&file)))
+    };
+    files.put(b"older", Content::default()).await.unwrap();
+    files.put(b"a", Content::default()).await.unwrap();
+    for step in 0..5 {
+        let (_, shown_before) = files.transact(look).await.unwrap();
+        let change = move |txn: &mut FileTxn| match step {
+            0 => txn.rename(b"older", b"a"),
+            1 => txn.write_at(b"a", 0, &"text".into()).map(drop),
+            2 => txn.truncate(b"a", 1).map(drop),
+            3 => {
+                txn.remove(b"a").and_then(|_| txn.put(b"a", &Content::default(), Labels::default())).map(drop)
+            }
+            _ => txn.rename(b"a", b"b").and_then(|()| txn.rename(b"b", b"a")),
+        };
+        files.transact(change).await.unwrap();
+        let ((date, shown), now) = files.transact_timed(look).await.unwrap();
+        assert!(date > shown_before && shown >= shown_before, "step {step}");
+        assert!(date <= now.since_epoch() + Duration::from_secs(2), "step {step}");
     }
 }

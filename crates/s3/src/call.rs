@@ -2,26 +2,36 @@
 //!
 //! A reply that depends on the tenant's state needs a [`Passed`], and only a transaction that has been through the
 //! reply gate gives one. Nothing here shows what a transaction found before then.
+//!
+//! A read's signature is judged by the time that comes with its answer. A write cannot be undone, so its commit has
+//! the signature's end as a deadline, which the ledger enforces. A missed deadline ends the tenant's generation, so a
+//! write whose signature is near its end is judged first, and then gets a short grace.
 
-use std::{sync::OnceLock, time::Duration};
+use std::{
+    sync::{
+        Arc,
+        atomic::{AtomicBool, AtomicU64, Ordering::Relaxed},
+    },
+    time::Duration,
+};
 
 use hyper::StatusCode;
 use keelbox_enclave::{
-    Charge, LedgerTime, Session,
+    COMMIT_WINDOW, Charge, LedgerTime, Session,
     files::{FileError, FileTxn},
 };
 use s3s::S3Error;
 
 use crate::{
-    error::{Failure, Result, of_tenant},
+    error::{Failure, Result, of_tenant, refuse},
     reply::{self, Response},
     signature::Validity,
 };
 
-/// A request that is dated up to this far past the last time heard from the ledger shows that time to be recent.
-const RECENT: Duration = Duration::from_secs(2);
-/// A signature older than this may be near its end, so a write asks the ledger for the time first.
-const YOUNG: Duration = Duration::from_secs(60);
+/// How long after its signature's end a write may take effect, if it arrived before. It leaves two seconds to begin.
+const GRACE: Duration = COMMIT_WINDOW.saturating_add(Duration::from_secs(2));
+/// The grace grows by the time that a body takes at this rate. A host that holds one back looks like a slow link.
+const SLOWEST_BYTES_PER_SECOND: u64 = 8 << 10;
 
 /// What a read finds waits at the gate, and is charged by the work that found it. Up to this much is paid for by
 /// the connection, and no more than the second figure is ever kept.
@@ -61,7 +71,8 @@ impl Reply {
         // A stranger must not wait in one of the tenant's seats.
         let confirmation = session.submit(|_| Ok(())).await;
         drop(session);
-        Self(Err(confirmation.await.map_or_else(of_tenant, |()| error)))
+        // The answer's `Date` is what a client sets its clock by.
+        Self(Err(confirmation.timed().await.map_or_else(of_tenant, |_| error)))
     }
 
     pub fn into_response(self, request_id: &str) -> Response {
@@ -79,40 +90,28 @@ impl From<Verdict> for S3Error {
 pub struct Call {
     pub session: Session,
     validity: Validity,
-    /// A time at which the signature holds, and that is no earlier than the request was sent, to the second.
-    accepted_at: OnceLock<LedgerTime>,
-    /// Set once the signature's age is settled: a long request must not fail for it after it has written.
-    is_judged: OnceLock<()>,
+    /// Set once the signature is known to have held: a long request must not fail for its age half-way.
+    is_judged: AtomicBool,
+    /// The size of the body that it stores.
+    body_bytes: AtomicU64,
 }
 
 impl Call {
     pub fn new(session: Session, validity: Validity) -> Self {
-        // The host can keep the ledger's time from us, so what was last heard says nothing by itself. But it cannot
-        // forge the client's date, and if the two agree, a write need not spend a round trip on asking.
-        let (heard, accepted_at) = (session.time(), OnceLock::new());
-        if let Validity::SentAt(sent) = validity
-            && (heard.since_epoch().saturating_sub(YOUNG)..=heard.since_epoch() + RECENT).contains(&sent)
-        {
-            accepted_at.get_or_init(|| heard.max(LedgerTime::from_millis(sent.as_millis() as u64)));
-        }
-        Self { session, validity, accepted_at, is_judged: OnceLock::new() }
+        Self { session, validity, is_judged: AtomicBool::new(false), body_bytes: AtomicU64::new(0) }
     }
 
     /// Whether [`Call::change`] can do without a round trip of its own for the time.
-    pub fn knows_the_time(&self) -> bool {
-        self.accepted_at.get().is_some()
+    pub fn has_time_to_spare(&self) -> bool {
+        self.validity.holds_for(self.session.time().since_epoch(), COMMIT_WINDOW)
     }
 
-    /// The ledger's time, for a request that is about to write.
-    pub async fn now(&self) -> Result<LedgerTime> {
-        if !self.knows_the_time() {
-            self.read(|_| Ok(())).await?;
-        }
-        self.is_judged.get_or_init(|| ());
-        Ok(self.session.time().max(*self.accepted_at.get().expect("a read has found the time")))
+    /// Lets a body of this size be stored after the signature's end, if the request arrived before it.
+    pub fn allow_time_for(&self, body_bytes: u64) {
+        self.body_bytes.store(body_bytes, Relaxed);
     }
 
-    /// Runs a transaction that only reads. The signature's age is judged by the time that comes with its answer.
+    /// Runs a transaction that only reads.
     pub async fn read<T: Send + 'static>(
         &self,
         work: impl Fn(&mut FileTxn) -> Result<T> + Send + Sync + 'static,
@@ -122,40 +121,66 @@ impl Call {
             let (found, bytes) = (work(txn)?, txn.records().work().min(FOUND_BYTES.1));
             Ok((found, (bytes > FOUND_BYTES.0).then(|| share.try_charge(bytes as usize)).transpose()?))
         };
-        let found = self.transact(self.session.time(), charged).await?;
-        if self.is_judged.get().is_none() {
-            let now = self.session.time();
-            self.validity.check(now).map_err(|refusal| Verdict(refusal.into()))?;
-            self.accepted_at.get_or_init(|| now);
-            self.is_judged.get_or_init(|| ());
-        }
-        Ok(found.map(|(found, _charge)| (found, Passed { _charge }))?)
+        let (found, _charge) = self.transact(charged).await?;
+        Ok((found, Passed { _charge }))
     }
 
-    /// Runs a transaction that may write. That cannot be undone, so the signature's age is judged first.
+    /// Runs a transaction that may write.
     pub async fn change<T: Send + 'static>(
         &self,
         work: impl Fn(&mut FileTxn) -> Result<T> + Send + Sync + 'static,
     ) -> Result<(T, Passed)> {
-        Ok((self.transact(self.now().await?, work).await??, Passed { _charge: None }))
+        let (work, validity) = (Arc::new(work), self.validity);
+        if !self.is_judged.load(Relaxed) {
+            let work = work.clone();
+            let if_in_time = move |txn: &mut FileTxn| {
+                if !validity.holds_for(txn.heard(), COMMIT_WINDOW) {
+                    return Ok(None);
+                }
+                commit_by(txn, validity.end());
+                work(txn).map(Some)
+            };
+            if let Some(value) = self.transact(if_in_time).await? {
+                return Ok((value, Passed { _charge: None }));
+            }
+        }
+        let body_time = Duration::from_secs(self.body_bytes.load(Relaxed) / SLOWEST_BYTES_PER_SECOND);
+        let deadline = validity.end() + GRACE + body_time;
+        let within_grace = move |txn: &mut FileTxn| {
+            if txn.heard() + COMMIT_WINDOW > deadline {
+                refuse!(RequestTimeout, "the request took so long that its signature has expired");
+            }
+            commit_by(txn, deadline);
+            work(txn)
+        };
+        Ok((self.transact(within_grace).await?, Passed { _charge: None }))
     }
 
-    /// A refusal by the rules of S3 becomes the result of a transaction that changes nothing.
+    /// A refusal by the rules of S3 becomes the result of a transaction that changes nothing. Once this has succeeded,
+    /// the signature is judged: by the ledger if the transaction wrote, and otherwise by the time of its answer.
     async fn transact<T: Send + 'static>(
         &self,
-        now: LedgerTime,
         work: impl Fn(&mut FileTxn) -> Result<T> + Send + Sync + 'static,
-    ) -> std::result::Result<std::result::Result<T, Verdict>, FileError> {
+    ) -> Result<T> {
         let settle = move |txn: &mut FileTxn| match work(txn) {
-            Ok(value) => Ok(Ok(value)),
+            Ok(value) => Ok((Ok(value), txn.records().wrote())),
             Err(Failure::Files(error @ FileError::Region(_))) => Err(error),
             Err(refusal) => {
-                txn.records().rollback();
-                Ok(Err(S3Error::from(refusal)))
+                txn.rollback();
+                Ok((Err(S3Error::from(refusal)), false))
             }
         };
-        Ok(self.session.files().transact_at(now, settle).await?.map_err(Verdict))
+        let ((outcome, wrote), now) = self.session.files().transact_timed(settle).await?;
+        if !wrote && !self.is_judged.load(Relaxed) {
+            self.validity.check(now).map_err(|refusal| Verdict(refusal.into()))?;
+        }
+        self.is_judged.store(true, Relaxed);
+        Ok(outcome.map_err(Verdict)?)
     }
+}
+
+fn commit_by(txn: &mut FileTxn, deadline: Duration) {
+    txn.records().commit_by((LedgerTime::default() + deadline).as_millis());
 }
 
 #[cfg(test)]
@@ -182,14 +207,41 @@ mod tests {
         assert!(held_bytes - session.share().held_bytes() >= 100 * 8000);
     }
 
-    /// The host froze the enclave for an hour, so the request's date agreed with the last time heard.
     #[tokio::test(flavor = "multi_thread")]
     async fn a_read_is_judged_by_the_time_of_its_confirmation() {
         let folder = tempfile::tempdir().unwrap();
         let support::Fleet { session, .. } = &support::start(folder.path()).await.unwrap();
         let sent = session.now().await.unwrap().since_epoch() - Duration::from_secs(3600);
         let call = Call::new(session.clone(), Validity::SentAt(sent));
-        call.accepted_at.set(LedgerTime::from_millis(sent.as_millis() as u64)).unwrap();
         assert!(matches!(call.read(|_| Ok(())).await, Err(Failure::Verdict(_))));
+    }
+
+    #[tokio::test(flavor = "multi_thread")]
+    async fn every_write_has_a_deadline_that_follows_from_its_signature() {
+        let folder = tempfile::tempdir().unwrap();
+        let support::Fleet { session, .. } = &support::start(folder.path()).await.unwrap();
+        let write = |txn: &mut FileTxn| {
+            txn.put_record(b"key", "value".into())?;
+            Ok(txn.records().deadline().map(Duration::from_millis))
+        };
+        for (life, grace) in [(COMMIT_WINDOW * 100, Duration::ZERO), (COMMIT_WINDOW, GRACE)] {
+            let expires = session.now().await.unwrap().since_epoch() + life - Duration::from_millis(1);
+            let call = Call::new(session.clone(), Validity::Until { expires, made: None });
+            assert_eq!(call.change(write).await.unwrap().0, Some(expires + grace));
+        }
+    }
+
+    #[tokio::test(flavor = "multi_thread")]
+    async fn a_request_that_came_in_time_is_given_only_the_time_that_its_body_needs() {
+        let folder = tempfile::tempdir().unwrap();
+        let support::Fleet { session, .. } = &support::start(folder.path()).await.unwrap();
+        let expires = session.now().await.unwrap().since_epoch() - Duration::from_secs(3600);
+        let call = Call::new(session.clone(), Validity::Until { expires, made: None });
+        call.is_judged.store(true, Relaxed);
+        let write = |txn: &mut FileTxn| Ok(txn.put_record(b"key", "value".into())?);
+        assert!(matches!(call.change(write).await, Err(Failure::Verdict(_))));
+        assert_eq!(session.files().transact(|txn| txn.record(b"key")).await.unwrap(), None);
+        call.allow_time_for(7200 * SLOWEST_BYTES_PER_SECOND);
+        call.change(write).await.unwrap();
     }
 }

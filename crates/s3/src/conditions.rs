@@ -5,7 +5,7 @@ use time::{OffsetDateTime, format_description::well_known::Rfc2822};
 
 use crate::{
     error::{Result, header, refuse},
-    object::Object,
+    object::{Object, timestamp},
 };
 
 #[derive(Clone, Default)]
@@ -52,7 +52,7 @@ impl Conditions {
 
     /// For a read. Returns whether the client lacks this version; if not, the answer is "not modified".
     pub fn wants(&self, object: &Object) -> Result<bool> {
-        let modified = OffsetDateTime::from(object.modified());
+        let modified = OffsetDateTime::from(timestamp(object.file.modified));
         let is_expected = match &self.if_match {
             Some(tags) => names(tags, object),
             None => self.unmodified_since.is_none_or(|since| modified <= since),

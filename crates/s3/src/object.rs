@@ -137,12 +137,13 @@ pub struct Object {
     pub file: Metadata,
     /// Absent if code inside the enclave wrote the file last.
     pub summary: Option<Summary>,
+    /// The date that clients are told. Conditions use the file's own, which may be later.
+    pub shown_date: Duration,
 }
 
 impl Object {
-    pub fn new(txn: &FileTxn, mut file: Metadata) -> Self {
-        file.modified = credible(file.modified, txn.now());
-        Self { summary: decode_label(&file.labels.summary), file }
+    pub fn new(txn: &FileTxn, file: Metadata) -> Self {
+        Self { summary: decode_label(&file.labels.summary), shown_date: txn.shown_date(&file), file }
     }
 
     /// Looks an object up in a bucket, which must exist.
@@ -185,12 +186,12 @@ impl Object {
     }
 
     pub fn modified(&self) -> Timestamp {
-        timestamp(self.file.modified)
+        timestamp(self.shown_date)
     }
 }
 
 /// A stored time, or `now` if it lies in the future. The first release took times from the host's clock, and one
-/// that is ahead would make every later version look older, or be too large to write as a date.
+/// that is ahead would keep an upload for ever, or be too large to write as a date.
 pub fn credible(stored: Duration, now: Duration) -> Duration {
     if stored > now + MAX_AHEAD { now } else { stored }
 }

@@ -102,7 +102,7 @@ impl Upload {
     ) -> Result<(Content, Digests)> {
         let len = self.len;
         let (foreseen, received) = (pin!(call.read(foresee)), pin!(self.store(call)));
-        if len <= SMALL_BODY_BYTES && call.knows_the_time() {
+        if len <= SMALL_BODY_BYTES && call.has_time_to_spare() {
             return received.await;
         } else if len >= LARGE_BODY_BYTES {
             foreseen.await?;
@@ -110,8 +110,7 @@ impl Upload {
         }
         match select(foreseen, received).await {
             Either::Left((foreseen, received)) => foreseen.map(|_| received)?.await,
-            Either::Right((received, _)) if call.knows_the_time() => received,
-            Either::Right((received, foreseen)) => foreseen.await.and(received),
+            Either::Right((received, _)) => received,
         }
     }
 
@@ -157,6 +156,7 @@ async fn store(
     number: u64,
     algorithm: Option<Algorithm>,
 ) -> Result<(Content, Digests)> {
+    call.allow_time_for(len);
     let (writer, mut hashers) = (call.session.files().writer().with_len(len), Hashers::new(algorithm));
     if len <= SMALL_BODY_BYTES {
         let content = write(writer, data.inspect_ok(|data| hashers.update(data))).await?;

@@ -49,7 +49,7 @@ pub async fn sweep(session: &Session, now: LedgerTime) -> Result<usize, FileErro
             files.collect_garbage().await?;
         }
         for name in due {
-            removed += files.transact_at(now.max(session.time()), move |txn| settle(txn, &name)).await?;
+            removed += files.transact_at(now, move |txn| settle(txn, &name)).await?;
         }
         let Some(next) = next else { return Ok(removed) };
         from = next;
@@ -67,9 +67,9 @@ enum Fate {
 fn fate(txn: &mut FileTxn, upload: &Entry) -> Result<Fate, FileError> {
     let touched = upload.metadata.modified;
     let has_bucket = txn.metadata(&names::bucket(&names::bucket_of_upload(&upload.name)))?.is_some();
-    Ok(if !has_bucket || txn.now().saturating_sub(touched) > ABANDONED_AFTER {
+    Ok(if !has_bucket || txn.heard().saturating_sub(touched) > ABANDONED_AFTER {
         Fate::Remove
-    } else if credible(touched, txn.now()) != touched {
+    } else if credible(touched, txn.heard()) != touched {
         Fate::Redate
     } else {
         Fate::Keep

@@ -18,7 +18,8 @@ pub struct Metadata {
     /// Rises with every change to the content, so that `(id, revision)` names one content for ever.
     pub revision: u64,
     pub len: u64,
-    /// When the content last changed, since the Unix epoch. It is the last time heard from the ledger.
+    /// When the content or the name last changed: the ledger's time since the Unix epoch, rounded up to a second. It
+    /// is a second more if an earlier version of the name had that date.
     pub modified: Duration,
     pub labels: Labels,
     /// Most files are never written in place, and need not be searched for patches or garbage.

@@ -21,6 +21,8 @@
 //! ```
 
 mod content;
+mod counter;
+mod dates;
 mod extents;
 mod garbage;
 mod layer;
@@ -29,16 +31,24 @@ mod reader;
 mod txn;
 mod writer;
 
-use std::{ops::Range, sync::Arc};
+use std::{
+    ops::Range,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
+};
 
 use bytes::Bytes;
 pub use content::{Content, View};
+pub use dates::date_at;
 pub use extents::{EXTENT_BYTES, Extents, RANGED_EXTENT_BYTES};
 pub use metadata::{Entry, Labels, Metadata};
 pub use reader::Reader;
 pub use txn::FileTxn;
 pub use writer::Writer;
 
+use self::dates::Clock;
 use crate::{Charge, Error, LedgerTime, Session, Share};
 
 pub const MAX_NAME_BYTES: usize = 1536;
@@ -93,60 +103,78 @@ impl Session {
 impl Files {
     /// Runs `work` as one transaction. If it fails, none of its changes are made.
     ///
-    /// `work` may run more than once, so it must change nothing but the transaction. If it dates a file, or calls
-    /// [`FileTxn::now`], the ledger is first asked for the time, which takes one more round trip.
+    /// `work` may run more than once, so it must change nothing but the transaction. A [`Metadata`] that it returns
+    /// may have its date raised before the answer.
     pub async fn transact<T, F>(&self, work: F) -> Result<T, FileError>
     where
         T: Send + 'static,
         F: Fn(&mut FileTxn) -> Result<T, FileError> + Send + Sync + 'static,
     {
-        let work = Arc::new(work);
-        let trial = work.clone();
-        let undated = move |txn: &mut FileTxn| match trial(txn) {
-            Err(error @ FileError::Region(_)) => Err(error),
-            _ if txn.has_used_time.get() => {
-                txn.records().rollback();
-                txn.leaves_garbage = false;
-                Ok(None)
-            }
-            result => result.map(Some),
-        };
-        if let Some(value) = self.transact_at(self.session.time(), undated).await? {
-            return Ok(value);
-        }
-        // The trial has passed the gate, so the time heard is no earlier than this call. Reading it in each run keeps
-        // it from being earlier than that of a write that has overtaken this one.
-        let session = self.session.clone();
-        self.transact_by(move || session.time(), move |txn| work(txn)).await
+        self.transact_at(LedgerTime::default(), work).await
     }
 
-    /// [`Files::transact`] in one round trip, for a caller that has a time for changed files from [`Session::now`].
+    /// [`Files::transact`] for a caller that knows the ledger to have reached `now`.
     pub async fn transact_at<T, F>(&self, now: LedgerTime, work: F) -> Result<T, FileError>
     where
         T: Send + 'static,
         F: Fn(&mut FileTxn) -> Result<T, FileError> + Send + Sync + 'static,
     {
-        self.transact_by(move || now, work).await
+        Ok(self.run(now, false, work).await?.0)
     }
 
-    async fn transact_by<T, F>(
-        &self,
-        clock: impl Fn() -> LedgerTime + Send + Sync + 'static,
-        work: F,
-    ) -> Result<T, FileError>
+    /// [`Files::transact`], with a time of the ledger's that is no earlier than this call.
+    pub async fn transact_timed<T, F>(&self, work: F) -> Result<(T, LedgerTime), FileError>
     where
         T: Send + 'static,
         F: Fn(&mut FileTxn) -> Result<T, FileError> + Send + Sync + 'static,
     {
-        let work = move |txn: &mut FileTxn| Ok((work(txn)?, txn.leaves_garbage));
-        let (value, leaves_garbage) =
-            self.session.transact(move |txn| FileTxn::run(txn, clock().since_epoch(), &work)).await??;
-        if leaves_garbage {
-            // It goes on if the caller leaves. A failure does not undo the transaction, so it is not reported.
+        let (value, now) = self.run(LedgerTime::default(), true, work).await?;
+        Ok((value, now.expect("the time was asked for")))
+    }
+
+    /// The answer has the current time if that is wanted, or if a file was dated.
+    async fn run<T, F>(
+        &self,
+        reached: LedgerTime,
+        wants_time: bool,
+        work: F,
+    ) -> Result<(T, Option<LedgerTime>), FileError>
+    where
+        T: Send + 'static,
+        F: Fn(&mut FileTxn) -> Result<T, FileError> + Send + Sync + 'static,
+    {
+        let (clock, needs_time) = (self.clock(reached), Arc::new(AtomicBool::new(wants_time)));
+        let has_dated = needs_time.clone();
+        let work = move |txn: &mut FileTxn| {
+            let value = work(txn)?;
+            has_dated.fetch_or(!txn.dated.is_empty(), Relaxed);
+            Ok((value, std::mem::take(&mut txn.dated), txn.leaves_garbage))
+        };
+        let pending = self.session.submit(move |txn| FileTxn::run_by(txn, clock.clone(), &work)).await;
+        let (outcome, now) = if needs_time.load(Relaxed) {
+            pending.timed().await.map(|(outcome, now)| (outcome, Some(now)))?
+        } else {
+            (pending.await?, None)
+        };
+        let (value, dated, leaves_garbage) = outcome?;
+        // It goes on if the caller leaves. A failure does not undo the transaction, so it is not reported.
+        let collection = leaves_garbage.then(|| {
             let files = self.clone();
-            let _ = tokio::spawn(async move { files.collect_garbage().await }).await;
+            tokio::spawn(async move { files.collect_garbage().await })
+        });
+        if let Some(now) = now {
+            self.settle_dates(dated, now).await?;
         }
-        Ok(value)
+        if let Some(collection) = collection {
+            let _ = collection.await;
+        }
+        Ok((value, now))
+    }
+
+    fn clock(&self, reached: LedgerTime) -> Clock {
+        let ledger = &self.session.tenant().0.env.ledger;
+        let heard = ledger.heard_time(ledger.group_of(self.session.name())).clone();
+        Clock { heard, reached: reached.since_epoch() }
     }
 
     /// Starts the content of a file, for [`FileTxn::put`] or [`Files::put`].
@@ -172,7 +200,7 @@ impl Files {
 
     /// See [`FileTxn::put`].
     pub async fn put(&self, name: &[u8], content: Content) -> Result<Metadata, FileError> {
-        self.on(name, move |txn, name| txn.put(name, &content, Labels::default())).await
+        self.change(name, move |txn, name| txn.put(name, &content, Labels::default())).await
     }
 
     /// See [`FileTxn::metadata`].
@@ -187,12 +215,12 @@ impl Files {
 
     /// See [`FileTxn::write_at`].
     pub async fn write_at(&self, name: &[u8], offset: u64, data: Bytes) -> Result<Metadata, FileError> {
-        self.on(name, move |txn, name| txn.write_at(name, offset, &data)).await
+        self.change(name, move |txn, name| txn.write_at(name, offset, &data)).await
     }
 
     /// See [`FileTxn::truncate`].
     pub async fn truncate(&self, name: &[u8], len: u64) -> Result<Metadata, FileError> {
-        self.on(name, move |txn, name| txn.truncate(name, len)).await
+        self.change(name, move |txn, name| txn.truncate(name, len)).await
     }
 
     /// See [`FileTxn::rename`].
@@ -210,6 +238,20 @@ impl Files {
     pub async fn list(&self, prefix: &[u8], from: &[u8], limit: usize) -> Result<Vec<Entry>, FileError> {
         let from = from.to_vec();
         self.on(prefix, move |txn, prefix| txn.list(prefix, &from, limit)).await
+    }
+
+    /// Changes one file, and returns it with the date that it has in the end.
+    async fn change<F>(&self, name: &[u8], work: F) -> Result<Metadata, FileError>
+    where
+        F: Fn(&mut FileTxn, &[u8]) -> Result<Metadata, FileError> + Send + Sync + 'static,
+    {
+        let name = name.to_vec();
+        let change = move |txn: &mut FileTxn| Ok((work(txn, &name)?, !txn.dated.is_empty()));
+        let ((mut file, is_dated), now) = self.transact_timed(change).await?;
+        if is_dated {
+            file.modified = file.modified.max(date_at(now.since_epoch()));
+        }
+        Ok(file)
     }
 
     async fn on<T, F>(&self, name: &[u8], work: F) -> Result<T, FileError>

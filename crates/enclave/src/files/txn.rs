@@ -1,28 +1,30 @@
 //! Transactions over files and records.
 
-use std::{cell::Cell, ops::Range, time::Duration};
+use std::{ops::Range, time::Duration};
 
 use bytes::Bytes;
 use keelbox_region::{Space, Txn};
 
 use super::{
     Content, EXTENT_BYTES, Entry, FileError, Labels, MAX_ACCESS_BYTES, MAX_FILE_BYTES, MAX_LABEL_BYTES,
-    MAX_NAME_BYTES, Metadata, View, at_most, extents::Extents,
+    MAX_NAME_BYTES, Metadata, View, at_most,
+    counter::Counter,
+    dates::{Clock, Dated},
+    extents::Extents,
 };
-
-/// Holds the newest file id. Ids start at 1, so no extent has this key.
-const NEWEST_ID: [u8; 8] = [0; 8];
 
 /// Changes to a tenant's files and records that take effect together or not at all.
 pub struct FileTxn<'a, 'txn> {
     txn: &'a mut Txn<'txn>,
-    now: Duration,
-    pub(super) has_used_time: Cell<bool>,
+    pub(super) clock: Clock,
+    /// The last reading of the clock. The first is taken before any file is looked at.
+    pub(super) heard: Duration,
+    pub(super) dated: Dated,
     pub(super) leaves_garbage: bool,
 }
 
 impl<'a, 'txn> FileTxn<'a, 'txn> {
-    /// Runs `work` inside a transaction of the record API, stamping changed files with the time `now`.
+    /// Runs `work` inside a transaction of the record API, dating changed files as if the time were `now`.
     ///
     /// The inner error is a verdict on the tenant's state, such as a missing file: the whole transaction is
     /// rolled back, and the verdict goes through the reply gate like any value.
@@ -31,21 +33,35 @@ impl<'a, 'txn> FileTxn<'a, 'txn> {
         now: Duration,
         work: impl FnOnce(&mut FileTxn) -> Result<T, FileError>,
     ) -> Result<Result<T, FileError>, keelbox_region::Error> {
-        let mut files = Self { txn, now, has_used_time: Cell::new(false), leaves_garbage: false };
+        Self::run_by(txn, Clock::stopped_at(now), work)
+    }
+
+    pub(super) fn run_by<T>(
+        txn: &'a mut Txn<'txn>,
+        clock: Clock,
+        work: impl FnOnce(&mut FileTxn) -> Result<T, FileError>,
+    ) -> Result<Result<T, FileError>, keelbox_region::Error> {
+        let mut files =
+            Self { txn, heard: clock.read(), clock, dated: Dated::default(), leaves_garbage: false };
         match work(&mut files) {
             Ok(value) => Ok(Ok(value)),
             Err(FileError::Region(error)) => Err(error),
             Err(error) => {
-                files.txn.rollback();
+                files.rollback();
                 Ok(Err(error))
             }
         }
     }
 
-    /// The time that changed files get, since the Unix epoch.
-    pub fn now(&self) -> Duration {
-        self.has_used_time.set(true);
-        self.now
+    /// A time that the ledger has reached, since the Unix epoch. It may be earlier than the request.
+    pub fn heard(&self) -> Duration {
+        self.heard
+    }
+
+    /// Forgets this transaction's changes so far.
+    pub fn rollback(&mut self) {
+        self.txn.rollback();
+        (self.dated, self.leaves_garbage) = (Dated::default(), false);
     }
 
     /// The underlying transaction, for all that records and quotas offer. Only `Space::Records` is yours.
@@ -72,15 +88,18 @@ impl<'a, 'txn> FileTxn<'a, 'txn> {
     /// Creates a file, or replaces all of its content and labels.
     pub fn put(&mut self, name: &[u8], content: &Content, labels: Labels) -> Result<Metadata, FileError> {
         at_most(content.len, MAX_FILE_BYTES, "a file")?;
-        let (id, revision, extents) = match self.metadata(name)? {
+        let old = self.metadata(name)?;
+        let replaced = old.as_ref().map(|old| old.modified);
+        let (id, revision, extents) = match old {
             Some(old) if self.cut(&old, 0)? => (old.id, old.revision + 1, self.fresh_id()?),
             Some(old) => (old.id, old.revision + 1, old.extents),
             None => self.fresh_id().map(|id| (id, 0, id))?,
         };
         let is_edited = !content.layers.patches.is_empty();
         let file =
-            Metadata { id, revision, len: content.len, modified: self.now(), labels, is_edited, extents };
+            Metadata { id, revision, len: content.len, modified: Duration::ZERO, labels, is_edited, extents };
         self.extents(&file)?.fill(0, content)?;
+        let file = self.date(name, file, replaced)?;
         self.store(name, file)
     }
 
@@ -135,12 +154,14 @@ impl<'a, 'txn> FileTxn<'a, 'txn> {
         self.store(name, Metadata { labels, ..file })
     }
 
-    /// Gives a file a new name, in place of any file that has it. The cost does not depend on its size.
+    /// Gives a file a new name, in place of any file that has it, and a new date. The cost does not depend on its size.
     pub fn rename(&mut self, from: &[u8], to: &[u8]) -> Result<(), FileError> {
         let file = self.existing(from)?;
         if from != to {
             self.remove(to)?;
             self.txn.delete(Space::Files, from)?;
+            self.note_removal(from, &file)?;
+            let file = self.date(to, file, None)?;
             self.store(to, file)?;
         }
         Ok(())
@@ -150,6 +171,7 @@ impl<'a, 'txn> FileTxn<'a, 'txn> {
     pub fn remove(&mut self, name: &[u8]) -> Result<bool, FileError> {
         let Some(file) = self.metadata(name)? else { return Ok(false) };
         self.cut(&file, 0)?;
+        self.note_removal(name, &file)?;
         Ok(self.txn.delete(Space::Files, name)?)
     }
 
@@ -179,10 +201,13 @@ impl<'a, 'txn> FileTxn<'a, 'txn> {
 
     fn edited(&mut self, name: &[u8], file: Metadata, len: u64) -> Result<Metadata, FileError> {
         let labels = Labels { summary: Bytes::new(), ..file.labels };
-        self.store(name, Metadata { revision: file.revision + 1, len, modified: self.now(), labels, ..file })
+        let replaced = Some(file.modified);
+        let file =
+            self.date(name, Metadata { revision: file.revision + 1, len, labels, ..file }, replaced)?;
+        self.store(name, file)
     }
 
-    fn store(&mut self, name: &[u8], file: Metadata) -> Result<Metadata, FileError> {
+    pub(super) fn store(&mut self, name: &[u8], file: Metadata) -> Result<Metadata, FileError> {
         let label_bytes = file.labels.attributes.len() + file.labels.summary.len();
         at_most(label_bytes as u64, MAX_LABEL_BYTES as u64, "the size of a file's labels")?;
         self.txn.put(Space::Files, name, file.encode())?;
@@ -190,14 +215,10 @@ impl<'a, 'txn> FileTxn<'a, 'txn> {
     }
 
     fn fresh_id(&mut self) -> Result<u64, FileError> {
-        let id = match self.txn.get(Space::Extents, &NEWEST_ID)? {
-            Some(newest) => {
-                u64::from_be_bytes(newest[..].try_into().map_err(|_| FileError::UnknownFormat)?) + 1
-            }
-            None => 1,
-        };
-        self.txn.put(Space::Extents, &NEWEST_ID, Bytes::copy_from_slice(&id.to_be_bytes()))?;
-        Ok(id)
+        let mut counter = Counter::load(self.txn)?;
+        counter.newest_id += 1;
+        counter.store(self.txn)?;
+        Ok(counter.newest_id)
     }
 
     fn extents(&mut self, file: &Metadata) -> Result<Extents<'_, 'txn>, FileError> {

@@ -111,13 +111,11 @@ impl Completion {
             checksum: self.checksum(&plan, &parts)?,
             multipart: Some(Multipart { id: self.upload.id.clone(), parts: parts.len() }),
         };
-        remove_upload(txn, &self.upload.file)?;
         let is_even = parts[..parts.len() - 1].iter().all(|part| part.file.len == parts[0].file.len);
-        self.target.put(
-            txn,
-            &content,
-            multipart_labels(&summary, is_even.then_some(parts[0].file.len), &plan.headers),
-        )
+        let labels = multipart_labels(&summary, is_even.then_some(parts[0].file.len), &plan.headers);
+        let object = self.target.put(txn, &content, labels)?;
+        remove_upload(txn, &self.upload.file)?;
+        Ok(object)
     }
 
     /// Clients send this request again when its answer is lost, and must then be told that it worked.

@@ -164,7 +164,7 @@ pub async fn create_multipart_upload(call: &Call, request: &Request) -> Result<R
     let plan = Plan { headers: Headers::of(&request.headers)?, algorithm, is_of_whole };
     // The time comes first, so that a key's uploads are listed in the order in which they began.
     let random = hex::encode(call.session.machine().random::<10>());
-    let id = format!("{:012x}{random}", call.now().await?.as_millis());
+    let id = format!("{:012x}{random}", call.session.now().await?.as_millis());
     let upload = UploadName::new(&request.bucket, &request.key, id.clone())?;
     let (bucket, key) = (Some(request.bucket.clone()), Some(legible(&request.key)));
     let mut response =

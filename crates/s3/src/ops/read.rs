@@ -112,7 +112,7 @@ fn part(object: &Object, number: u32) -> Result<Option<ops::Range<u64>>> {
 }
 
 fn validators(object: &Object) -> HeaderMap {
-    HeaderMap::from_iter([(ETAG, object.etag_header()), (LAST_MODIFIED, date_header(object.file.modified))])
+    HeaderMap::from_iter([(ETAG, object.etag_header()), (LAST_MODIFIED, date_header(object.shown_date))])
 }
 
 /// The `response-*` parameters of a request, which replace the object's own headers.

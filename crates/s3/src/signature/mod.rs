@@ -75,13 +75,22 @@ impl Claim {
 }
 
 impl Validity {
-    /// Refuses what has expired even by `heard`, a lower bound on the ledger's time.
-    pub fn check_not_over(self, heard: LedgerTime) -> Result<()> {
-        let end = match self {
+    /// The last moment at which it holds.
+    pub fn end(self) -> Duration {
+        match self {
             Self::SentAt(sent) => sent + MAX_SKEW,
             Self::Until { expires, .. } => expires,
-        };
-        if heard.since_epoch() > end { self.check(heard) } else { Ok(()) }
+        }
+    }
+
+    /// Refuses what has expired even by `heard`, a lower bound on the ledger's time.
+    pub fn check_not_over(self, heard: LedgerTime) -> Result<()> {
+        if heard.since_epoch() > self.end() { self.check(heard) } else { Ok(()) }
+    }
+
+    /// Whether it holds from `start` on, for all of `span`.
+    pub fn holds_for(self, start: Duration, span: Duration) -> bool {
+        self.check(LedgerTime::default() + start).is_ok() && start + span <= self.end()
     }
 
     /// `now` must be no earlier than the ledger's time when the request arrived.
