@@ -85,6 +85,33 @@ def test_a_watched_key_that_expires_aborts_and_one_that_only_waits_does_not(
         assert client.pipeline(("MULTI",), ("SET", "other", 1), ("EXEC",))[-1] == reply
 
 
+@pytest.mark.parametrize("write", [("SET", "key", 1), ("HSET", "key", "field", 1)])
+def test_a_key_that_expired_before_the_watch_does_not_abort(
+    fleet: Fleet, tenant: Tenant, write: tuple[str | int, ...]
+) -> None:
+    client = Raw.logged_in(fleet, tenant)
+    for _ in range(5):
+        client.pipeline(write, ("PEXPIRE", "key", 20))
+        time.sleep(0.1)
+        replies = client.pipeline(("WATCH", "key"), ("MULTI",), ("SET", "other", 1), ("EXEC",))
+        assert replies[-1] == b"*1\r\n+OK\r\n"
+
+
+def test_keys_that_expire_together_are_not_counted_while_they_are_swept(fleet: Fleet, tenant: Tenant) -> None:
+    client, keys, end = Raw.logged_in(fleet, tenant), 40_000, time.time() + 6
+    assert client.pipeline(("SET", "plain", 1), ("SET", "timed", 1, "EX", 1000)) == [OK, OK]
+    for first in range(0, keys, 1000):
+        client.pipeline(*(("SET", key, 1, "PXAT", int(end * 1000)) for key in range(first, first + 1000)))
+    time.sleep(max(0, end + 0.05 - time.time()))
+    assert client.call("DBSIZE") == b":2\r\n"
+    # Each of these takes away a key that has been counted as expired.
+    assert client.pipeline(("SET", 9998, 1), ("GET", 9999), ("DBSIZE",)) == [OK, b"$-1\r\n", b":3\r\n"]
+    info: Any = fleet.redis(tenant).info("keyspace")
+    assert info["db0"] == {"keys": 3, "expires": 1, "avg_ttl": 0}
+    eventually(lambda: used_bytes(fleet.redis(tenant)) < 100)
+    assert client.call("DBSIZE") == b":3\r\n"
+
+
 def test_expired_keys_give_their_quota_back_unread(fleet: Fleet, tenant: Tenant) -> None:
     client = fleet.redis(tenant)
     client.set("kept", "value")

@@ -1,4 +1,4 @@
-//! Checks keys that expire: none goes early, none comes back, and none is found after a fixed time has passed.
+//! Checks keys that expire: none goes early, none comes back, and none is found after its time.
 //!
 //! Each key is set once, and never deleted. After that it can only be looked at, or given a new time.
 
@@ -40,7 +40,7 @@ pub struct Timed {
 pub struct Tolerance {
     /// The ledger's clock against the history's, either way.
     pub clock: Duration,
-    /// How long after its acknowledgement a lifetime may begin. A crash can delay that, so `None` checks nothing.
+    /// How long after its acknowledgement a lifetime may begin. `None` checks nothing.
     pub start: Option<Duration>,
 }
 
@@ -100,11 +100,16 @@ fn offence(answer: &Timed, requests: &[&Timed], tolerance: Tolerance) -> Option<
     if others().any(|gone| !gone.found && gone.precedes(answer) && existed_before(gone)) {
         return Some("came back after it had been reported gone");
     }
+    // A `Set` that was never answered had taken effect when the key was first found.
+    let first_found = others().filter(|it| it.is_done() && it.found).map(|it| it.returned).min();
+    let applied_by = |giver: &Timed| match giver.act {
+        _ if giver.is_done() => Some(giver.returned),
+        Act::Set(_) => first_found,
+        _ => None,
+    };
     let latest = |(giver, term): (&Timed, Term)| match term {
         Term::At(time) => Some(time),
-        Term::After(lifetime) => {
-            Some(giver.returned + lifetime + tolerance.start.filter(|_| giver.is_done())?)
-        }
+        Term::After(lifetime) => Some(applied_by(giver)? + lifetime + tolerance.start?),
     };
     let is_late =
         last().map(latest).all(|time| time.is_some_and(|time| time + tolerance.clock < answer.invoked));
@@ -141,6 +146,8 @@ mod tests {
             (done(0, Act::Set(Term::After(100 * MS)), true), |at, found| done(at, Act::Look, found));
         let renew = done(50, Act::Renew(Term::At(300 * MS)), true);
         let unsure = Timed { outcome: Outcome::Unknown, found: false, ..renew };
+        let unanswered = Timed { outcome: Outcome::Unknown, found: false, ..set };
+        assert_eq!(verdict(&[unanswered, look(500, true), look(600, true)]), None);
         for good in
             [&[set, look(90, true), look(110, true), look(120, false)][..], &[set, renew, look(290, true)]]
         {
@@ -151,6 +158,7 @@ mod tests {
             (&[set, look(90, false)][..], "was gone before its time"),
             (&[set, renew, look(200, false)], "was gone before its time"),
             (&[set, look(120, true)], "was found after its time"),
+            (&[unanswered, look(500, true), look(620, true)], "was found after its time"),
             (&[set, done(150, renew.act, true)], "was found after its time"),
             (&[set, look(98, false), look(104, true)], "came back after it had been reported gone"),
             (&[set, look(110, false), unsure, look(200, true)], "came back after it had been reported gone"),

@@ -11,15 +11,17 @@ use tokio::{
 };
 
 use crate::{
+    Fleet,
     clients::Client,
     shape::pick,
-    world::{EPOCH, Millis},
+    world::{EPOCH, Millis, Site},
 };
 
 /// On both sides of how long a key must have left to be presumed alive, by a read and by a write.
 const LIFETIMES: [Millis; 7] = [20, 200, 700, 1300, 2000, 3500, 7000];
 /// Requests go to one of the tenant's newest keys.
 const RECENT_KEYS: usize = 40;
+const FOLLOWED_KEY: u64 = u64::MAX;
 
 struct Connection {
     client: Client,
@@ -37,6 +39,30 @@ pub(crate) async fn load(client: Client, server: Arc<Server>, seed: u64, think: 
             }
         }
         sleep(Duration::from_millis(rng.random_range(1..500))).await;
+    }
+}
+
+impl Fleet {
+    /// Gives the enclave at `site` a client that looks at one key again and again, and sets other keys in between. With
+    /// a `lifetime` it sets that key first. The enclave must have no other clients of keys that expire.
+    pub fn follow_one_key(&mut self, site: Site, mut lifetime: Option<Millis>) {
+        let (name, log) = (self.names[0].clone(), self.log.clone());
+        self.in_enclave(site, async move |enclave| {
+            let server = Server::start(enclave.clone());
+            let client = Client { enclave, name, log, may_be_refused: false };
+            loop {
+                sleep(Duration::from_millis(1)).await;
+                let Some(mut connection) = Connection::open(&client, &server).await else { continue };
+                if let Some(millis) = lifetime.take() {
+                    let set = Act::Set(Term::After(Duration::from_millis(millis)));
+                    connection.perform(FOLLOWED_KEY, set, &format!("SET followed 1 PX {millis}")).await;
+                }
+                while connection.call("SET other 1 EX 100").await.is_some()
+                    && connection.perform(FOLLOWED_KEY, Act::Look, "GET followed").await == Outcome::Done
+                {
+                }
+            }
+        });
     }
 }
 
@@ -63,8 +89,19 @@ impl Connection {
     }
 
     async fn request(&mut self, rng: &mut SmallRng) -> Outcome {
-        let (index, request) = self.begin(rng);
-        let reply = self.call(&request).await;
+        let (key, act, request) = self.draw(rng);
+        self.perform(key, act, &request).await
+    }
+
+    /// Its outcome stays unknown if its process dies.
+    async fn perform(&mut self, key: u64, act: Act, request: &str) -> Outcome {
+        let index = {
+            let mut log = self.client.log.lock();
+            let (tenant, now, outcome) = (self.tenant, log.now(), Outcome::Unknown);
+            log.timed.push(Timed { tenant, key, invoked: now, returned: now, act, outcome, found: false });
+            log.timed.len() - 1
+        };
+        let reply = self.call(request).await;
         let (outcome, found) = match reply.as_deref().and_then(|reply| reply.split(' ').next()) {
             None | Some("-UNKNOWN") => (Outcome::Unknown, false),
             Some("-TRYAGAIN" | "-FENCED" | "-REFUSED" | "-OOM") => (Outcome::Rejected, false),
@@ -76,8 +113,7 @@ impl Connection {
         outcome
     }
 
-    /// Draws a request, and notes it. Its outcome stays unknown if its process dies.
-    fn begin(&self, rng: &mut SmallRng) -> (usize, String) {
+    fn draw(&self, rng: &mut SmallRng) -> (u64, Act, String) {
         let mut log = self.client.log.lock();
         let (tenant, now, lifetime) = (self.tenant, log.now(), Duration::from_millis(pick(rng, &LIFETIMES)));
         let (term, option, expire, millis) = if rng.random() {
@@ -98,8 +134,6 @@ impl Connection {
             4..8 => (Act::Look, format!("EXISTS e{key}")),
             _ => (Act::Look, format!("GET e{key}")),
         };
-        let (outcome, found) = (Outcome::Unknown, false);
-        log.timed.push(Timed { tenant, key, invoked: now, returned: now, act, outcome, found });
-        (log.timed.len() - 1, request)
+        (key, act, request)
     }
 }

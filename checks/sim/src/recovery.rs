@@ -85,7 +85,7 @@ impl Fleet {
     }
 
     fn verdict(self) -> Run {
-        let expiry = self.check_expiry(None);
+        let expiry = self.check_expiry(Some(keelbox_enclave::COMMIT_WINDOW.as_millis() as Millis));
         let mut log = self.log.lock();
         let (until, operations) = (log.now(), std::mem::take(&mut log.operations));
         let spared = (0..).zip(&log.tenants).filter(|(_, (name, _))| !self.exposed.contains(name));

@@ -1,5 +1,6 @@
 //! Keys expire by the ledger's time through every kind of fault, and the checker notices when they do not.
 
+use keelbox_enclave::COMMIT_WINDOW;
 use keelbox_history::Promise;
 use keelbox_machine::planted::{self, Bug};
 use keelbox_sim::{Fleet, Shape, run_with_expiry};
@@ -33,6 +34,42 @@ fn in_a_healthy_fleet_a_key_goes_within_a_tenth_of_a_second() {
     fleet.run_for(10_000);
     let report = fleet.check_expiry(Some(50));
     assert!(report.passed() && report.checks(Promise::Expiry) > 1000, "{report}");
+}
+
+#[track_caller]
+fn assert_no_lifetime_stretched_past_the_window(fleet: &Fleet) {
+    let report = fleet.check_expiry(Some(COMMIT_WINDOW.as_millis() as u64));
+    assert!(report.passed() && report.checks(Promise::Expiry) > 200, "{:.600}", report.to_string());
+}
+
+/// Each generation anchors a write, and dies before it has stored when the key's lifetime began.
+#[test]
+fn quick_crashes_do_not_restart_a_lifetime() {
+    let mut fleet = Fleet::start(0, Shape { hosts: 1, tenants: 1, ..Shape::default() });
+    let host = fleet.hosts[0];
+    fleet.follow_one_key(host, Some(2000));
+    for _ in 0..50 {
+        fleet.run_for(400);
+        fleet.restart(host);
+        fleet.follow_one_key(host, None);
+    }
+    assert_no_lifetime_stretched_past_the_window(&fleet);
+}
+
+/// The enclave's clock moves only while it runs, which is a fifth of the time.
+#[test]
+fn a_slow_clock_does_not_stretch_a_lifetime() {
+    let shape = Shape { hosts: 1, tenants: 1, think: 20, has_expiry: true, ..Shape::default() };
+    let mut fleet = Fleet::start(0, shape);
+    let host = fleet.hosts[0];
+    fleet.start_load();
+    for _ in 0..6000 {
+        fleet.tick();
+        fleet.world.pause(host);
+        fleet.run_for(4);
+        fleet.world.resume(host, false);
+    }
+    assert_no_lifetime_stretched_past_the_window(&fleet);
 }
 
 /// The host keeps the ledger's answers from its enclave again and again, while many clients come and go. A storm

@@ -3,14 +3,17 @@
 
 use std::{ops::Range, sync::Arc, time::Duration};
 
-use keelbox_enclave::{Charge, Error, Exhausted, SLICE_WORK, Session, Share, Space, Txn, TxnError};
+use bytes::Bytes;
+use keelbox_enclave::{
+    Charge, Error, Exhausted, KEY_WORK, SLICE_WORK, Session, Share, Space, Txn, TxnError, Watch,
+};
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
 
 use crate::{
     channel::{Answers, Channel, Gated, Writers},
     commands::{Call, Command},
-    keyspace::{Agenda, Keyspace, Moment, Result, Stop, Wait},
+    keyspace::{Agenda, Keyspace, Moment, READ_MARGIN_MILLIS, Result, Stop, Wait},
     prefetch,
     reply::{Dialect, Reply},
     room::Room,
@@ -29,6 +32,8 @@ const LEAST_EARLY_KEYS: usize = 16;
 const ROOM_PATIENCE: Duration = Duration::from_secs(2);
 const FLUSH_PATIENCE: Duration = Duration::from_secs(60);
 const FLUSH_POLL: Duration = Duration::from_millis(20);
+
+type Watches = Vec<(Bytes, Watch)>;
 
 /// Commands that have been parsed and have not run.
 pub struct Batch {
@@ -59,6 +64,7 @@ enum Progress {
         commands: usize,
         reply_bytes: usize,
         agenda: Agenda,
+        has_presumed: bool,
         charge: Charge,
     },
     /// The commands before this one would have run.
@@ -115,10 +121,10 @@ impl Batch {
             channel.arrived = channel.sending_during(session.arrived()).await;
         }
         let timeline = &self.job.shared.timeline;
-        let (millis, ticket) = (session.time().as_millis(), timeline.ticket());
+        let ticket = timeline.ticket();
         let step = Step {
             range: self.done..end,
-            moment: Moment { millis, is_current: channel.is_timed, ticket },
+            moment: Moment { is_current: channel.is_timed, ticket },
             dialect: channel.dialect,
             free_bytes: keelbox_enclave::FREE_BYTES.saturating_sub(channel.backlog_bytes()),
         };
@@ -129,13 +135,17 @@ impl Batch {
         let pending = channel.sending_during(submission).await;
         let progress = self.job.progress.lock().1.take().filter(|_| !pending.is_failed());
         match progress {
-            Some(Progress::Ran { commands, reply_bytes, agenda, charge: replies_charge }) => {
+            Some(Progress::Ran { commands, reply_bytes, agenda, has_presumed, charge: replies_charge }) => {
                 if !agenda.is_empty() {
                     sweeper::schedule(&self.job.shared, session, agenda);
                 }
                 let (writers, request_bytes) = self.advance(commands);
                 let ticket = agenda.unstarted.map(|_| ticket);
-                channel.push(Gated { pending, commands, writers, ticket }, request_bytes + reply_bytes);
+                let needs_time = ticket.is_some() || has_presumed;
+                channel.push(
+                    Gated { pending, commands, writers, ticket, needs_time },
+                    request_bytes + reply_bytes,
+                );
                 charge.merge(replies_charge);
             }
             Some(Progress::Waits { at, wait: Wait::Room(_) }) if at > 0 => self.limit = Some(at),
@@ -152,7 +162,55 @@ impl Batch {
             None => {
                 let commands = end - self.done;
                 let (writers, request_bytes) = self.advance(commands);
-                channel.push(Gated { pending, commands, writers, ticket: None }, request_bytes);
+                channel.push(
+                    Gated { pending, commands, writers, ticket: None, needs_time: false },
+                    request_bytes,
+                );
+            }
+        }
+    }
+
+    /// Watches keys, once those that have expired are deleted, which would otherwise count as a change.
+    ///
+    /// A watch says nothing until a transaction asks it, so it need not pass the gate.
+    pub async fn watch(
+        &mut self,
+        keys: Vec<Bytes>,
+        session: &Session,
+        channel: &mut Channel,
+    ) -> Result<Watches, Error> {
+        let keys = Arc::new(keys);
+        loop {
+            let moment = Moment { is_current: channel.is_timed, ticket: self.job.shared.timeline.ticket() };
+            let outcome = Arc::new(Mutex::new(None));
+            let (shared, keys, noted) = (self.job.shared.clone(), keys.clone(), outcome.clone());
+            let body = move |txn: &mut Txn| {
+                let mut keyspace = Keyspace::new(txn, &shared.timeline, moment);
+                *noted.lock() = Some(match watch_unless_expired(&mut keyspace, &keys) {
+                    Ok(watches) => (Ok(watches), keyspace.agenda),
+                    Err(Stop::Region(error)) => return Err(error),
+                    Err(Stop::Wait(wait)) => (Err(wait), keyspace.agenda),
+                    Err(Stop::Reply(_)) => unreachable!("a key that cannot be read is left to `EXEC`"),
+                });
+                Ok(())
+            };
+            let pending = channel.sending_during(session.submit(body)).await;
+            if pending.is_failed() {
+                return Err(channel.sending_during(pending).await.expect_err("it has failed"));
+            }
+            let Some((watches, agenda)) = outcome.lock().take() else {
+                return Err(Error::try_again("the watch failed"));
+            };
+            if !agenda.is_empty() {
+                sweeper::schedule(&self.job.shared, session, agenda);
+            }
+            let waited = match watches {
+                Ok(watches) => Ok(Some(watches)),
+                Err(wait) => self.wait(wait, session, channel).await.map(|()| None),
+            };
+            if let Some(done) = waited.transpose() {
+                self.waiting_since = None;
+                return done;
             }
         }
     }
@@ -199,6 +257,22 @@ impl Batch {
     }
 }
 
+/// If it deletes a key, it must run again, since a transaction's own writes spoil its watches.
+fn watch_unless_expired(keyspace: &mut Keyspace, keys: &[Bytes]) -> Result<Watches> {
+    keyspace.margin_millis = Some(READ_MARGIN_MILLIS);
+    let mut watches = Vec::with_capacity(keys.len());
+    for key in keys {
+        keyspace.txn.spend(KEY_WORK)?;
+        match keyspace.meta(key) {
+            Ok(_) | Err(Stop::Reply(_)) => {
+                watches.push((key.clone(), keyspace.txn.watch(Space::Records, key)))
+            }
+            Err(stop) => return Err(stop),
+        }
+    }
+    if keyspace.txn.wrote() { Err(Wait::Nothing.into()) } else { Ok(watches) }
+}
+
 impl Job {
     /// The transaction's body.
     fn run(&self, txn: &mut Txn, step: &Step) -> Result<Answers, TxnError> {
@@ -222,6 +296,7 @@ impl Job {
                         commands,
                         reply_bytes,
                         agenda: call.keys.agenda,
+                        has_presumed: !answers.presumed.is_empty(),
                         charge: call.room.charge,
                     }
                 }

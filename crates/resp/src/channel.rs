@@ -52,6 +52,8 @@ pub struct Gated {
     pub writers: Writers,
     /// It stored lifetimes with this ticket, which begin at the time that comes back with its anchor.
     pub ticket: Option<u64>,
+    /// It has a ticket or has presumed a key alive, so its replies need the ledger's current time.
+    pub needs_time: bool,
 }
 
 enum Entry {
@@ -193,9 +195,9 @@ impl Channel {
     fn clear(&mut self, context: &mut Context) {
         while let Some((entry, _)) = self.waiting.get_mut(self.cleared) {
             if let Entry::Gated(gated) = entry {
-                let Poll::Ready(outcome) = Pin::new(&mut gated.pending).poll(context) else { return };
-                let (session, shared) = self.tenant.as_ref().expect("only a tenant has transactions");
-                *entry = Entry::Ready(gated.replies(outcome, session, shared));
+                let Poll::Ready(outcome) = gated.poll(context) else { return };
+                let (_, shared) = self.tenant.as_ref().expect("only a tenant has transactions");
+                *entry = Entry::Ready(gated.replies(outcome, shared));
             }
             self.cleared += 1;
         }
@@ -294,17 +296,24 @@ impl Channel {
 }
 
 impl Gated {
-    fn replies(&self, outcome: Result<Answers, Error>, session: &Session, shared: &Shared) -> Vec<Reply> {
+    fn poll(&mut self, context: &mut Context) -> Poll<Result<(Answers, Option<u64>), Error>> {
+        if self.needs_time {
+            self.pending.poll_timed(context).map_ok(|(answers, now)| (answers, Some(now.as_millis())))
+        } else {
+            Pin::new(&mut self.pending).poll(context).map_ok(|answers| (answers, None))
+        }
+    }
+
+    fn replies(&self, outcome: Result<(Answers, Option<u64>), Error>, shared: &Shared) -> Vec<Reply> {
         let failure = |error: &Error, index: usize| Reply::failure(error, self.writers >> index & 1 == 1);
-        let Answers { mut replies, presumed } = match outcome {
+        let (Answers { mut replies, presumed }, now) = match outcome {
             Ok(answers) => answers,
             Err(error) => return (0..self.commands).map(|index| failure(&error, index)).collect(),
         };
-        let now = session.time().as_millis();
-        if let Some(ticket) = self.ticket {
+        if let Some((ticket, now)) = self.ticket.zip(now) {
             shared.timeline.note(ticket, now);
         }
-        for (index, _) in presumed.into_iter().filter(|(_, until)| *until < now) {
+        for (index, _) in presumed.into_iter().filter(|(_, until)| now.is_none_or(|now| *until < now)) {
             let late =
                 Error::Unknown("the ledger answered so late that the key may have expired first".into());
             replies[index] = failure(&late, index);

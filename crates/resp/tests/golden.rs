@@ -104,6 +104,53 @@ async fn a_rust_write_leaves_no_expiry_type_or_fields() {
     }
 }
 
+/// No server is running, so nothing sweeps these keys.
+#[tokio::test]
+async fn the_rust_api_neither_counts_nor_finds_expired_keys() {
+    const EXPIRED: u64 = 10_000;
+    let folder = tempfile::tempdir().unwrap();
+    let fleet = support::start(folder.path()).await.unwrap();
+    let load = |txn: &mut Txn| {
+        txn.keep_to_plain_records(false);
+        (0..=EXPIRED).try_for_each(|number| {
+            let key = number.to_string();
+            let deadline = if number < EXPIRED { number } else { 4102444800000 }.to_be_bytes();
+            txn.put(Space::Records, key.as_bytes(), "text".into())?;
+            txn.put(Space::KeyMeta, key.as_bytes(), [&[2][..], &deadline].concat().into())?;
+            txn.put(Space::Due, &[&[2][..], &deadline, key.as_bytes()].concat(), "".into())
+        })
+    };
+    fleet.session.transact(load).await.unwrap();
+    let count = || fleet.session.transact(|txn| txn.count(Space::Records));
+    assert_eq!(count().await, Ok(1));
+    let change = |txn: &mut Txn| {
+        txn.put(Space::Records, b"7", "new".into())?;
+        let found = [txn.delete(Space::Records, b"8")?, txn.delete(Space::Records, b"10000")?];
+        Ok((found, txn.count(Space::Records)?))
+    };
+    assert_eq!(fleet.session.transact(change).await, Ok(([false, true], 1)));
+    assert_eq!(count().await, Ok(1));
+}
+
+#[tokio::test]
+async fn a_lifetime_that_had_not_begun_is_read_in_both_its_forms() {
+    let folder = tempfile::tempdir().unwrap();
+    let fleet = support::start(folder.path()).await.unwrap();
+    // Generation 0 and ticket 1, for 1,000 s. The second began by 1970.
+    let metas = [("undated", 4, &[0u64, 1, 1_000_000][..]), ("dated", 8, &[0, 1, 1_000_000, 5])];
+    let load = move |txn: &mut Txn| {
+        txn.keep_to_plain_records(false);
+        metas.iter().try_for_each(|(key, flags, numbers)| {
+            let numbers: Vec<_> = numbers.iter().flat_map(|number| number.to_be_bytes()).collect();
+            txn.put(Space::Records, key.as_bytes(), "text".into())?;
+            txn.put(Space::KeyMeta, key.as_bytes(), [&[*flags][..], &numbers].concat().into())?;
+            txn.put(Space::Due, &[&[1], &numbers[..16], key.as_bytes()].concat(), "".into())
+        })
+    };
+    fleet.session.transact(load).await.unwrap();
+    assert_eq!(converse(&fleet, "DBSIZE\nMGET undated dated\n").await, "+OK :1 *2 $4 text $-1 +OK ");
+}
+
 #[tokio::test]
 async fn an_unfinished_flush_takes_no_rust_write_with_it() {
     let folder = tempfile::tempdir().unwrap();

@@ -6,11 +6,14 @@
 
 use std::{sync::Arc, time::Duration};
 
-use futures::future::try_join_all;
+use futures::future::{BoxFuture, try_join_all};
 use keelbox_region::{Allowance, Error as RegionError, Grant, KEY_WORK, Pins, Shortage, Time, Txn};
 use keelbox_shares::{Charge, Exhausted, LongTurn, contain};
 use parking_lot::Mutex;
-use tokio::time::{Instant, sleep, timeout};
+use tokio::{
+    task::yield_now,
+    time::{Instant, sleep, timeout},
+};
 
 use super::{Arrived, HOLD_POLL, MAX_DISK_TRIPS, Session, heal_or_await_boot};
 use crate::{
@@ -31,8 +34,6 @@ enum Obstacle {
     Retired,
     Held(&'static str),
     Disk,
-    /// It dates its writes, and the time last heard is old.
-    Time,
     Short(Shortage),
 }
 
@@ -168,12 +169,6 @@ impl Session {
                         sleep(HOLD_POLL).await;
                     }
                 }
-                Err(Obstacle::Time) if trips == MAX_DISK_TRIPS => return Err(crate::ledger_out_of_reach()),
-                Err(Obstacle::Time) => {
-                    trips += 1;
-                    self.now().await?;
-                    attempts.timed = Some(Instant::now());
-                }
                 Err(Obstacle::Short(_)) if trips == MAX_DISK_TRIPS => return Err(Exhausted.into()),
                 Err(Obstacle::Short(shortage)) => {
                     trips += 1;
@@ -198,6 +193,18 @@ impl Session {
         }
     }
 
+    /// Counts expired keys in short steps, between which the tenant's other transactions run. Boxed, since a
+    /// transaction may wait for this, and each step is one.
+    fn tally_expired(&self) -> BoxFuture<'_, Result<(), Error>> {
+        Box::pin(async {
+            let arrived = self.arrived().await;
+            while !self.read_ungated(arrived.as_ref(), |txn| txn.tally_expired()).await? {
+                yield_now().await;
+            }
+            Ok(())
+        })
+    }
+
     /// Waits for what an attempt ran short of.
     async fn make_up(&self, serving: &Serving, attempts: &mut Attempts, lack: Shortage) -> Result<(), Error> {
         match lack {
@@ -209,13 +216,19 @@ impl Session {
             }
             Shortage::Work => {
                 // It holds nothing while it waits behind the tenant's other long work.
-                *attempts = self.new_attempts();
+                *attempts = Attempts { timed: attempts.timed, ..self.new_attempts() };
                 let turn = timeout(serving.env.limits.stall, self.share.long_turn()).await;
                 let turn =
                     turn.map_err(|_| Error::try_again("overloaded: the tenant has too much long work"))?;
                 attempts.long_turn = Some(Arc::new(turn));
                 Ok(())
             }
+            Shortage::Time => {
+                self.now().await?;
+                attempts.timed = Some(Instant::now());
+                Ok(())
+            }
+            Shortage::Tally => self.tally_expired().await,
             Shortage::Memory(bytes) => {
                 // Transactions that each held a part of what they need could wait for one another.
                 attempts.pins = Pins::default();
@@ -259,10 +272,11 @@ fn warm<T>(
     body: &impl Fn(&mut Txn) -> Result<T, RegionError>,
 ) -> Result<Option<Shortage>, RegionError> {
     let (allowance, shortage) = (attempts.allowance(), std::cell::Cell::new(None));
+    let is_current = attempts.timed.is_some();
     let metered = |txn: &mut Txn| {
         txn.allow(allowance.clone());
         txn.keep_to_plain_records(true);
-        txn.set_time(Time { heard: serving.replies.time().get().as_millis() });
+        txn.set_time(Time { heard: serving.replies.time().get().as_millis(), is_current });
         let result = body(txn);
         shortage.set(txn.shortage());
         result
@@ -294,7 +308,7 @@ fn attempt<T>(
         let heard = time.get();
         // A recent answer that came while the body ran does not make `heard` recent.
         let is_recent = || was_just_timed || time.age() < RECENT && time.get() < heard + RECENT;
-        txn.set_time(Time { heard: heard.as_millis() });
+        txn.set_time(Time { heard: heard.as_millis(), is_current: timed.is_some() });
         let result = body(txn);
         let obstacle = match (txn.shortage(), result) {
             (Some(shortage), _) => Obstacle::Short(shortage),
@@ -302,7 +316,7 @@ fn attempt<T>(
             (None, Ok(value)) if !txn.wrote() => return Ok(Ok(value)),
             (None, Ok(value)) => match held {
                 Some(why) => Obstacle::Held(why),
-                None if txn.deadline().is_some() && !is_recent() => Obstacle::Time,
+                None if txn.deadline().is_some() && !is_recent() => Obstacle::Short(Shortage::Time),
                 None => {
                     let mut charge = commit_charge.take().unwrap_or_else(&charge);
                     if charge.try_resize(txn.commit_bytes() as usize).is_ok() {

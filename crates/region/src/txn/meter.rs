@@ -37,6 +37,10 @@ pub enum Shortage {
     Work,
     /// With the bytes that it asked for.
     Memory(u64),
+    /// A time that is no earlier than its request.
+    Time,
+    /// More keys have expired than it may pass over: call [`Txn::tally_expired`] until that has caught up.
+    Tally,
 }
 
 pub(super) struct Meter {
@@ -61,6 +65,12 @@ impl Txn<'_> {
 
     pub fn shortage(&self) -> Option<Shortage> {
         self.meter.shortage
+    }
+
+    /// Stops the transaction.
+    pub(super) fn lack(&mut self, shortage: Shortage) -> Error {
+        self.meter.shortage.get_or_insert(shortage);
+        Error::Cold
     }
 
     /// The work so far.

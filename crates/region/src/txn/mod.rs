@@ -5,6 +5,7 @@
 
 mod access;
 mod ahead;
+mod expired;
 mod meter;
 mod plain;
 mod scan;
@@ -61,6 +62,8 @@ pub struct Txn<'a> {
     is_quota_waived: bool,
     is_plain: bool,
     time: Time,
+    /// It has counted the keys that had expired by this time.
+    counted_at: Option<u64>,
 }
 
 impl Region {
@@ -122,12 +125,21 @@ impl<'a> Txn<'a> {
             is_quota_waived: false,
             is_plain: false,
             time: Time::default(),
+            counted_at: None,
         }
     }
 
     fn apply<T>(&mut self, value: T) -> Result<Applied<T>, Error> {
         self.access.begin();
         if !self.wrote() {
+            if let Some(time) = self.counted_at {
+                // A transaction that has found one of those keys alive must start over.
+                self.access.with(|state| {
+                    state.watches.expired.report(time);
+                    state.writes += 1;
+                    Ok(())
+                })?;
+            }
             return Ok(Applied { value, saw: self.access.saw, wrote: false });
         }
         self.admit()?;
@@ -137,8 +149,10 @@ impl<'a> Txn<'a> {
             }
             for (key, change) in self.writes.map.drain(..) {
                 state.watches.touch(&key);
+                state.watches.expired.note(&key, &change);
                 state.open.insert(key, change);
             }
+            state.watches.expired.report(self.counted_at.unwrap_or(0));
             state.open.tighten_deadline(self.writes.deadline);
             self.touched.iter().for_each(|key| state.watches.touch(key));
             state.writes += 1;
@@ -202,16 +216,17 @@ impl<'a> Txn<'a> {
         self.check_size()
     }
 
-    /// Whether the key was there.
+    /// Whether the key was there, and had not expired.
     pub fn delete(&mut self, space: Space, key: &[u8]) -> Result<bool, Error> {
         self.access.keep();
+        let has_expired = self.is_guarded(space)? && self.has_expired(key)?;
         self.make_plain(space, key)?;
         let key = space.key(key);
         let size = changes::size(&self.find(&key, Purpose::Size)?);
         if size.is_some() {
             self.writes.insert(key, Change { value: None, replaced: Some(size) });
         }
-        self.check_size().map(|()| size.is_some())
+        self.check_size().map(|()| size.is_some() && !has_expired)
     }
 
     /// Puts or deletes without a lookup, for a caller that knows the length of what the key holds. A wrong length

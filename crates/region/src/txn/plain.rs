@@ -15,9 +15,10 @@ use crate::{
 const HASH: u8 = 1;
 const AT: u8 = 2;
 const AFTER: u8 = 4;
+const AFTER_DATED: u8 = 8;
 /// The first bytes of the keys in `Due`.
 const DUE_START: u8 = 1;
-const DUE_EXPIRY: u8 = 2;
+pub(super) const DUE_EXPIRY: u8 = 2;
 
 impl Txn<'_> {
     /// Whether `Records` is guarded from here on. Only code that maintains types and expiry itself may turn that off.
@@ -60,6 +61,26 @@ impl Txn<'_> {
         Ok(())
     }
 
+    pub(super) fn has_expired(&mut self, key: &[u8]) -> Result<bool, Error> {
+        match self.get(KeyMeta, key)?.and_then(|meta| latest_deadline(&meta)) {
+            Some(deadline) => Ok(self.has_passed(deadline) || deadline < self.now()?),
+            None => Ok(false),
+        }
+    }
+
+    pub(super) fn count_expired_records(&mut self) -> Result<u64, Error> {
+        if self.count_bounds([Due]) == [0] {
+            return Ok(0);
+        }
+        self.now()?;
+        let mut expired = self.count_expired()?;
+        for (due, _) in self.scan_range(Due, &[DUE_START], Some(&[DUE_EXPIRY]), usize::MAX)? {
+            let key = due.get(1 + 2 * size_of::<u64>()..).unwrap_or_default();
+            expired += u64::from(self.has_expired(key)?);
+        }
+        Ok(expired)
+    }
+
     /// Removes the expiry, type and fields of a key that is about to be replaced or deleted.
     pub(super) fn make_plain(&mut self, space: Space, key: &[u8]) -> Result<(), Error> {
         let meta = if self.is_guarded(space)? { self.get(KeyMeta, key)? } else { None };
@@ -69,7 +90,9 @@ impl Txn<'_> {
         match (flags & !HASH, numbers.len()) {
             (0, 0) => false,
             (AT, 8) => self.delete(Due, &[&[DUE_EXPIRY], numbers, key].concat())?,
-            (AFTER, 24) => self.delete(Due, &[&[DUE_START], &numbers[..16], key].concat())?,
+            (AFTER, 24) | (AFTER_DATED, 32) => {
+                self.delete(Due, &[&[DUE_START], &numbers[..16], key].concat())?
+            }
             _ => return Err(unknown),
         };
         if flags & HASH != 0 {
@@ -79,5 +102,17 @@ impl Txn<'_> {
             self.delete_range(Fields, &number, &next, usize::MAX)?;
         }
         self.delete(KeyMeta, key).map(drop)
+    }
+}
+
+/// The deadline in an entry of `KeyMeta`. For a lifetime whose start has yet to be stored, the latest that it can be.
+fn latest_deadline(meta: &[u8]) -> Option<u64> {
+    let (flags, numbers) = meta.split_first()?;
+    match (flags & !HASH, numbers.as_chunks().0) {
+        (AT, [deadline]) => Some(u64::from_be_bytes(*deadline)),
+        (AFTER_DATED, [_, _, millis, latest_start]) => {
+            Some(u64::from_be_bytes(*latest_start).saturating_add(u64::from_be_bytes(*millis)))
+        }
+        _ => None,
     }
 }

@@ -5,7 +5,8 @@
 
 use std::time::Duration;
 
-use super::Txn;
+use super::{Shortage, Txn};
+use crate::Error;
 
 /// How long after its date a write may be anchored. A date may be two seconds old, and a generation waits five for
 /// the ledger.
@@ -16,11 +17,23 @@ pub const COMMIT_WINDOW: Duration = Duration::from_secs(8);
 pub struct Time {
     /// The ledger has reached this.
     pub heard: u64,
+    /// It is no earlier than the request.
+    pub is_current: bool,
 }
 
 impl Txn<'_> {
     pub fn set_time(&mut self, time: Time) {
         self.time = time;
+    }
+
+    /// A time that the ledger has reached: enough to say that something has expired, but not that it is still valid.
+    pub fn heard(&self) -> u64 {
+        self.time.heard
+    }
+
+    /// A time that is no earlier than the request. It costs a trip to the ledger, and another run of the body.
+    pub(super) fn now(&mut self) -> Result<u64, Error> {
+        if self.time.is_current { Ok(self.time.heard) } else { Err(self.lack(Shortage::Time)) }
     }
 
     /// A time that the ledger has reached. If this transaction writes, it takes effect within [`COMMIT_WINDOW`] of

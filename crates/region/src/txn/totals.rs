@@ -18,10 +18,10 @@ const DRY_LOOKUPS: usize = 256;
 const EXACT_COMMITS: u32 = 16;
 
 impl Txn<'_> {
-    /// How many keys a space has.
+    /// How many keys a space has. A transaction that keeps to plain records does not count those that have expired.
     pub fn count(&mut self, space: Space) -> Result<u64, Error> {
-        self.is_guarded(space)?;
-        Ok(self.totals()?.counts[space as usize] as u64)
+        let expired = if self.is_guarded(space)? { self.count_expired_records()? } else { 0 };
+        Ok((self.totals()?.counts[space as usize] as u64).saturating_sub(expired))
     }
 
     /// At least as many keys as each space had before this transaction. Needs no disk.

@@ -40,7 +40,7 @@ impl Unit {
         amount.checked_mul(self.millis).filter(|millis| millis.checked_add(base).is_some())
     }
 
-    fn expiry(self, call: &Call, millis: i64) -> Expiry {
+    fn expiry(self, call: &mut Call, millis: i64) -> Expiry {
         match u64::try_from(millis) {
             Ok(time) if self.is_absolute => Expiry::At(time),
             Ok(millis @ 1..) => call.keys.lifetime(millis),
@@ -49,7 +49,7 @@ impl Unit {
     }
 
     /// For commands that take only amounts above zero.
-    pub fn positive_expiry(self, call: &Call, amount: &[u8], words: &[Bytes]) -> Result<Expiry> {
+    pub fn positive_expiry(self, call: &mut Call, amount: &[u8], words: &[Bytes]) -> Result<Expiry> {
         match self.in_millis(call, number(amount)?) {
             Some(millis @ 1..) => Ok(self.expiry(call, millis)),
             _ => invalid_time(words),
@@ -66,7 +66,7 @@ fn time_of(call: &Call, expiry: Expiry) -> Result<Option<u64>> {
     Ok(match call.keys.deadline(expiry)? {
         Deadline::Never => None,
         Deadline::At(time) => Some(time),
-        Deadline::After(millis) => Some(call.keys.now()?.saturating_add(millis)),
+        Deadline::After { millis, latest } => Some(call.keys.now()?.saturating_add(millis).min(latest)),
     })
 }
 

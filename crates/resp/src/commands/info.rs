@@ -48,8 +48,8 @@ fn lines(call: &mut Call, section: &str) -> Result<Vec<String>> {
         "Replication" => vec!["role:master".into()],
         "Cluster" => vec!["cluster_enabled:0".into()],
         _ => match call.keys.count()? {
-            0 => Vec::new(),
-            keys => vec![format!("db0:keys={keys},expires={},avg_ttl=0", call.keys.count_expiring()?)],
+            (0, _) => Vec::new(),
+            (keys, expiring) => vec![format!("db0:keys={keys},expires={expiring},avg_ttl=0")],
         },
     })
 }

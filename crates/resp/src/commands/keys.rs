@@ -63,7 +63,7 @@ pub fn copy(call: &mut Call, words: &[Bytes]) -> Result<Reply> {
 }
 
 pub fn dbsize(call: &mut Call, _: &[Bytes]) -> Result<Reply> {
-    Ok(Reply::Integer(call.keys.count()? as i64))
+    Ok(Reply::Integer(call.keys.count()?.0 as i64))
 }
 
 /// `FLUSHDB` and `FLUSHALL`.

@@ -71,7 +71,7 @@ impl<'a> Options<'a> {
         Ok(options)
     }
 
-    fn expiry(&self, call: &Call, words: &[Bytes]) -> Result<Expiry> {
+    fn expiry(&self, call: &mut Call, words: &[Bytes]) -> Result<Expiry> {
         match self.timing {
             Timing::Expire(unit, amount) => unit.positive_expiry(call, amount, words),
             _ => Ok(Expiry::Never),

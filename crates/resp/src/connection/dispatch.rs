@@ -1,10 +1,7 @@
 //! Decides what each request is: batched, queued for `EXEC`, answered at once or refused.
 
-use std::sync::Arc;
-
 use bytes::Bytes;
-use keelbox_enclave::{FREE_BYTES, KEY_WORK, Space, Txn};
-use parking_lot::Mutex;
+use keelbox_enclave::FREE_BYTES;
 
 use super::{Bound, Connection, overloaded};
 use crate::{
@@ -110,29 +107,20 @@ impl Connection {
     /// Its `OK` says nothing about the records, so it does not wait for the ledger: `EXEC` does.
     async fn watch(&mut self, keys: Vec<Bytes>, bytes: usize) -> Reply {
         self.run_batch().await;
-        let failure = match (self.keep(keys.len(), bytes), &self.bound) {
-            (Ok(()), Some(Bound { session, .. })) => {
-                // A watch says nothing until a transaction asks it, so it need not pass the gate.
-                let made = Arc::new(Mutex::new(Vec::new()));
-                let noted = made.clone();
-                let watch = move |txn: &mut Txn| {
-                    let watch = |key: &Bytes| {
-                        txn.spend(KEY_WORK).map(|()| (key.clone(), txn.watch(Space::Records, key)))
-                    };
-                    *noted.lock() = keys.iter().map(watch).collect::<Result<_, _>>()?;
-                    Ok(())
-                };
-                let pending = self.channel.sending_during(session.submit(watch)).await;
-                if !pending.is_failed() {
-                    self.multi.watch(std::mem::take(&mut made.lock()));
+        let kept = self.keep(keys.len(), bytes);
+        let Bound { session, batch, .. } = self.bound.as_mut().expect("only a tenant watches keys");
+        let failure = match kept {
+            Ok(()) => match batch.watch(keys, session, &mut self.channel).await {
+                Ok(watches) => {
+                    self.multi.watch(watches);
                     return Reply::OK;
                 }
-                self.channel.sending_during(pending).await.err().map(|error| Reply::failure(&error, false))
-            }
-            (kept, _) => kept.err(),
+                Err(error) => Reply::failure(&error, false),
+            },
+            Err(refusal) => refusal,
         };
         self.multi.lose_watch();
-        failure.expect("a WATCH that made no watches has failed")
+        failure
     }
 
     async fn receipt(&mut self) -> Reply {

@@ -8,6 +8,7 @@ use crate::reply::Reply;
 const HASH: u8 = 1;
 const AT: u8 = 2;
 const AFTER: u8 = 4;
+const AFTER_DATED: u8 = 8;
 
 /// The first bytes of the keys in `Due`.
 pub const DUE_FIELDS: u8 = 0;
@@ -30,6 +31,8 @@ pub enum Expiry {
         generation: u64,
         ticket: u64,
         millis: u64,
+        /// The deadline of the commit that wrote it. Earlier releases gave none.
+        latest_start: Option<u64>,
     },
 }
 
@@ -41,9 +44,10 @@ impl Meta {
         match self.expiry {
             Expiry::Never => pack(kind, &[], b""),
             Expiry::At(time) => pack(kind | AT, &[time], b""),
-            Expiry::After { generation, ticket, millis } => {
-                pack(kind | AFTER, &[generation, ticket, millis], b"")
-            }
+            Expiry::After { generation, ticket, millis, latest_start } => match latest_start {
+                Some(latest) => pack(kind | AFTER_DATED, &[generation, ticket, millis, latest], b""),
+                None => pack(kind | AFTER, &[generation, ticket, millis], b""),
+            },
         }
         .into()
     }
@@ -52,7 +56,8 @@ impl Meta {
         let numbers = match self.expiry {
             Expiry::Never => 0,
             Expiry::At(_) => 1,
-            Expiry::After { .. } => 3,
+            Expiry::After { latest_start: None, .. } => 3,
+            Expiry::After { .. } => 4,
         };
         1 + numbers * size_of::<u64>()
     }
@@ -64,7 +69,11 @@ impl Meta {
             AT => unpack(rest).map(|([time], _)| Expiry::At(time))?,
             AFTER => {
                 let ([generation, ticket, millis], _) = unpack(rest)?;
-                Expiry::After { generation, ticket, millis }
+                Expiry::After { generation, ticket, millis, latest_start: None }
+            }
+            AFTER_DATED => {
+                let ([generation, ticket, millis, latest], _) = unpack(rest)?;
+                Expiry::After { generation, ticket, millis, latest_start: Some(latest) }
             }
             _ => return Err(unreadable()),
         };
@@ -108,13 +117,19 @@ mod tests {
 
     #[test]
     fn the_stored_bytes_never_change() {
-        let after = Expiry::After { generation: 1, ticket: 2, millis: 3 };
+        let after = |latest_start| Expiry::After { generation: 1, ticket: 2, millis: 3, latest_start };
         let golden = [
             (true, Expiry::Never, "01", None),
             (false, Expiry::At(0x0102), "020000000000000102", Some("0200000000000001026b")),
             (
                 true,
-                after,
+                after(Some(4)),
+                "090000000000000001000000000000000200000000000000030000000000000004",
+                Some("01000000000000000100000000000000026b"),
+            ),
+            (
+                true,
+                after(None),
                 "05000000000000000100000000000000020000000000000003",
                 Some("01000000000000000100000000000000026b"),
             ),
@@ -125,6 +140,6 @@ mod tests {
             assert_eq!(Meta::decode(&meta.encode()).ok(), Some(meta));
             assert_eq!(expiry.due_key(b"k").map(hex::encode).as_deref(), due);
         }
-        assert!([&b""[..], &[8], &[AT, 0]].iter().all(|bytes| Meta::decode(bytes).is_err()));
+        assert!([&b""[..], &[16], &[AT, 0]].iter().all(|bytes| Meta::decode(bytes).is_err()));
     }
 }

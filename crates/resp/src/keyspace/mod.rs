@@ -10,8 +10,10 @@
 //!
 //! It guarantees that
 //!
-//! - a key expires only by being deleted, after a time that the ledger has reached. So what has been reported as
-//!   expired stays so, whatever happens to the host;
+//! - a key that is found expired is deleted, and only after a time that the ledger has reached. So what has been
+//!   reported as expired stays so, whatever happens to the host;
+//! - a write that starts a lifetime, or lets a key outlive one, is [dated](Txn::date), so the host cannot stretch a
+//!   lifetime by more than [`COMMIT_WINDOW`];
 //! - a key is taken to be alive only against a time of the ledger's that is no earlier than the request. Either that
 //!   time is known beforehand, or the command leaves no trace that outlives the key, and its reply is checked
 //!   against [`Keyspace::presumed_until`] at the gate;
@@ -24,7 +26,7 @@ mod upkeep;
 
 use bytes::Bytes;
 use keelbox_enclave::{
-    Blob,
+    Blob, COMMIT_WINDOW,
     Space::{Due, Flush, KeyMeta, Records},
     Txn, TxnError,
 };
@@ -63,7 +65,7 @@ pub enum Wait {
     Flush,
     /// This much memory for the replies.
     Room(usize),
-    /// Nothing: it took the tenant for one that has only plain strings, and now knows better.
+    /// Nothing: it knows better now, as when it took the tenant for one that has only plain strings.
     Nothing,
 }
 
@@ -93,8 +95,11 @@ pub enum Deadline {
     Never,
     /// Milliseconds since 1970. It is alive until the ledger's time is past this.
     At(u64),
-    /// Its lifetime, which has not begun, since the write that set it has not been acknowledged.
-    After(u64),
+    /// Its lifetime has not begun, since the write that set it has not been acknowledged. It ends by `latest`.
+    After {
+        millis: u64,
+        latest: u64,
+    },
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -328,20 +333,25 @@ impl<'a, 'txn> Keyspace<'a, 'txn> {
 
     /// The ledger's time, no earlier than the request.
     pub fn now(&self) -> Result<u64> {
-        if self.moment.is_current { Ok(self.moment.millis) } else { Err(Wait::Time.into()) }
+        if self.moment.is_current { Ok(self.heard()) } else { Err(Wait::Time.into()) }
     }
 
     /// A time that the ledger has reached.
     pub fn heard(&self) -> u64 {
-        self.moment.millis
+        self.txn.heard()
     }
 
     /// The expiry of a key that is to live for `millis` from this request.
-    pub fn lifetime(&self, millis: u64) -> Expiry {
+    pub fn lifetime(&mut self, millis: u64) -> Expiry {
         match self.now() {
             Ok(now) => Expiry::At(now.saturating_add(millis)),
             Err(_) if planted::is_on(Bug::LifetimeStartsAtTimeLastHeard) => Expiry::At(self.heard() + millis),
-            Err(_) => Expiry::After { generation: self.txn.generation(), ticket: self.moment.ticket, millis },
+            Err(_) => Expiry::After {
+                generation: self.txn.generation(),
+                ticket: self.moment.ticket,
+                millis,
+                latest_start: Some(self.txn.date() + COMMIT_WINDOW.as_millis() as u64),
+            },
         }
     }
 
@@ -349,25 +359,32 @@ impl<'a, 'txn> Keyspace<'a, 'txn> {
         Ok(match expiry {
             Expiry::Never => Deadline::Never,
             Expiry::At(time) => Deadline::At(time),
-            Expiry::After { generation, ticket, millis } => {
+            Expiry::After { generation, ticket, millis, latest_start } => {
+                let latest = latest_start.unwrap_or(u64::MAX).saturating_add(millis);
                 match self.timeline.start_of(generation, ticket, self.txn.generation())? {
-                    Some(start) => Deadline::At(start.saturating_add(millis)),
-                    None => Deadline::After(millis),
+                    Some(start) => Deadline::At(start.saturating_add(millis).min(latest)),
+                    None => Deadline::After { millis, latest },
                 }
             }
         })
     }
 
     fn has_passed(&self, expiry: Expiry) -> bool {
-        matches!(expiry, Expiry::At(time) if time < self.moment.millis)
+        matches!(expiry, Expiry::At(time) if time < self.heard())
     }
 
     fn is_alive(&mut self, expiry: Expiry) -> Result<bool> {
-        // A lifetime that has not begun belongs to a write that is still under way, and begins after this request.
-        let Deadline::At(time) = self.deadline(expiry)? else { return Ok(true) };
-        let heard = self.moment.millis;
+        let (Deadline::At(time) | Deadline::After { latest: time, .. }) = self.deadline(expiry)? else {
+            return Ok(true);
+        };
+        let own = (self.txn.generation(), self.moment.ticket);
+        let is_own =
+            matches!(expiry, Expiry::After { generation, ticket, .. } if (generation, ticket) == own);
+        let heard = self.heard();
         match self.margin_millis {
-            _ if time < heard => return Ok(false),
+            _ if self.txn.has_passed(time) => return Ok(false),
+            _ if is_own => {}
+            None if self.moment.is_current => _ = self.txn.date(),
             _ if self.moment.is_current || planted::is_on(Bug::AliveByTimeLastHeard) => {}
             Some(margin) if time - heard >= margin => {
                 self.presumed_until = Some(time.min(self.presumed_until.unwrap_or(time)))

@@ -4,6 +4,9 @@
 //! Asking first would double the wait of `SET ... EX`. So the write stores its lifetime with a ticket, and the
 //! time that comes back with its anchor is noted here as that ticket's start, before the write is acknowledged. The
 //! background soon replaces the ticket by a deadline.
+//!
+//! A crash loses these notes, and a slow clock delays the background. So the write also stores its commit's deadline,
+//! and no lifetime starts later than that.
 
 use std::{
     collections::VecDeque,
@@ -21,9 +24,7 @@ const MAX_STARTS: usize = 2048;
 /// What a transaction knows of the ledger's time.
 #[derive(Clone, Copy)]
 pub struct Moment {
-    /// A time that the ledger has reached.
-    pub millis: u64,
-    /// That time is no earlier than the requests.
+    /// The time that it has heard is no earlier than the requests.
     pub is_current: bool,
     /// Issued after the requests arrived.
     pub ticket: u64,

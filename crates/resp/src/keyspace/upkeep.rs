@@ -17,8 +17,6 @@ use super::{
 const FLUSHED: [Space; 4] = [Due, KeyMeta, Fields, Records];
 /// The entries that `FLUSHDB` deletes by itself. Any more go in the background, while other commands wait.
 const FLUSHED_AT_ONCE: usize = 20_000;
-/// The most due keys that a count of the keys deletes first.
-const TIDIED_BEFORE_COUNT: usize = 4096;
 
 /// The earliest work of each kind that may be left.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -212,22 +210,21 @@ impl Keyspace<'_, '_> {
         Ok(true)
     }
 
-    /// How many keys there are, once those that are due have been deleted.
-    pub fn count(&mut self) -> Result<u64> {
-        if self.has_meta()? && self.count_expiring()? > 0 {
-            self.now()?;
-            let left = std::mem::take(&mut self.agenda);
-            self.tidy(
-                Agenda { has_garbage: false, ..Agenda::EVERYTHING },
-                &mut Bookmarks::default(),
-                TIDIED_BEFORE_COUNT,
-            )?;
-            self.agenda.merge(left);
+    /// How many keys have not expired, and how many of those will.
+    pub fn count(&mut self) -> Result<(u64, u64)> {
+        if !self.has_meta()? || self.count_expiring()? == 0 {
+            return Ok((self.txn.count(Records)?, 0));
         }
-        Ok(self.txn.count(Records)?)
+        self.now()?;
+        let expired = self.txn.count_expired()?;
+        // The last half second's lifetimes are not listed by their deadlines yet. Looking deletes those that have ended.
+        for (due, _) in self.txn.scan_range(Due, &[DUE_START], Some(&[DUE_START + 1]), usize::MAX)? {
+            self.meta(unpack::<2>(&due[1..])?.1)?;
+        }
+        Ok((self.txn.count(Records)?.saturating_sub(expired), self.count_expiring()?.saturating_sub(expired)))
     }
 
-    pub fn count_expiring(&mut self) -> Result<u64> {
+    fn count_expiring(&mut self) -> Result<u64> {
         let garbage = self.txn.scan_range(Due, &[DUE_FIELDS], Some(&[DUE_FIELDS + 1]), usize::MAX)?;
         Ok(self.txn.count(Due)?.saturating_sub(garbage.len() as u64))
     }
