@@ -59,8 +59,8 @@ pub fn run(args: &Args, Prepared { login, plan, sandbox, ends }: Prepared) -> Re
         }
         let volume = Volume::open(login, &args.volume).await;
         let volume = volume.map_err(|why| anyhow!("cannot open the volume {:?}: {why}", args.volume))?;
-        let Ends { fuse, listeners, streams } = ends;
-        volume.serve(fuse).context("cannot serve the volume")?;
+        let Ends { fuse, syncer, listeners, streams } = ends;
+        volume.serve(fuse, syncer).context("cannot serve the volume")?;
         // Without it, large files are only read more slowly.
         let _ = sandbox.volume_device().and_then(crate::volume::widen_read_ahead);
 

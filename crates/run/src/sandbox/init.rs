@@ -1,7 +1,7 @@
 //! The sandbox's first process. When it ends, the kernel kills every other one inside.
 
 use super::channel::{CannotRun, Channel, Event, Order};
-use super::{Plan, VOLUME, network, privileges, rehearsal, root, streams};
+use super::{Plan, VOLUME, network, privileges, rehearsal, root, streams, syncer};
 use crate::SECRET_VARIABLE;
 use crate::sys;
 use anyhow::{Context, Result, bail, ensure};
@@ -21,10 +21,10 @@ pub fn killed_by(signal: i32) -> u8 {
 }
 
 /// Runs in a fork of `keelbox run`.
-pub fn enter(plan: &Plan, orders: Channel, events: Channel) -> ! {
+pub fn enter(plan: &Plan, orders: Channel, events: Channel, syncs: Channel) -> ! {
     let ended = privileges::enter_namespaces().and_then(|()| match sys::fork()? {
         Some(init) => Ok(events.send(&Event::Forked(init.as_raw_pid()), None).map(|()| 0)?),
-        None => run(plan, orders, &events),
+        None => run(plan, orders, &events, syncs),
     });
     sys::exit(ended.unwrap_or_else(|error| {
         let _ = events.send(&Event::complaint(error), None);
@@ -32,7 +32,7 @@ pub fn enter(plan: &Plan, orders: Channel, events: Channel) -> ! {
     }))
 }
 
-fn run(plan: &Plan, orders: Channel, events: &Channel) -> Result<u8> {
+fn run(plan: &Plan, orders: Channel, events: &Channel, syncs: Channel) -> Result<u8> {
     let proceed = || {
         ensure!(matches!(orders.receive()?, Some((Order::Proceed, _))), "keelbox run has ended");
         Ok(())
@@ -44,7 +44,7 @@ fn run(plan: &Plan, orders: Channel, events: &Channel) -> Result<u8> {
     // Our memory and environment hold the secret.
     process::set_dumpable_behavior(DumpableBehavior::NotDumpable)?;
     process::setsid()?;
-    sys::close_all_on_exec().context("it needs Linux 5.12 or later")?;
+    sys::close_all_on_exec().context("it needs Linux 6.6 or later")?;
     let callers_folder = std::env::current_dir().unwrap_or_default();
 
     let spare_fuse = root::open_fuse()?;
@@ -70,6 +70,7 @@ fn run(plan: &Plan, orders: Channel, events: &Channel) -> Result<u8> {
         Ok(child) => {
             let command = Pid::from_child(&child);
             thread::Builder::new().spawn(move || obey(&orders, command))?;
+            thread::Builder::new().spawn(move || syncer::obey(&syncs))?;
             reap(command, events)?
         }
         Err(error) => {

@@ -15,6 +15,7 @@ mod rehearsal;
 mod root;
 mod routes;
 mod streams;
+pub mod syncer;
 
 pub use channel::{CannotRun, Event};
 pub use streams::{Streams, Wiring};
@@ -28,6 +29,7 @@ use std::ffi::OsString;
 use std::io;
 use std::net::{IpAddr, SocketAddrV4};
 use std::os::fd::{AsFd, OwnedFd};
+use syncer::Syncer;
 
 /// Where the command finds its volume.
 pub const VOLUME: &str = "/volume";
@@ -45,6 +47,7 @@ pub struct Plan {
 pub struct Ends {
     /// `/dev/fuse`, mounted at [`VOLUME`].
     pub fuse: OwnedFd,
+    pub syncer: Syncer,
     /// In the order of [`Plan::listen`].
     pub listeners: Vec<OwnedFd>,
     pub streams: Streams,
@@ -64,19 +67,21 @@ impl Sandbox {
     /// This forks, so call it on the main thread before any other is started.
     pub fn build(plan: &Plan) -> Result<(Self, Ends)> {
         let ((orders, inner_orders), (events, inner_events)) = (Channel::pair()?, Channel::pair()?);
+        let (syncs, inner_syncs) = Channel::pair()?;
         // A new PID namespace starts with a child's child, which becomes ours when its parent ends.
         process::set_child_subreaper(Some(process::getpid()))?;
         let Some(middle) = sys::fork()? else {
-            drop((orders, events));
-            init::enter(plan, inner_orders, inner_events)
+            drop((orders, events, syncs));
+            init::enter(plan, inner_orders, inner_events, inner_syncs)
         };
-        drop((inner_orders, inner_events));
+        drop((inner_orders, inner_events, inner_syncs));
         process::waitpid(Some(middle), WaitOptions::empty())?;
         let pid = match events.receive()? {
             Some((Event::Forked(pid), _)) => Pid::from_raw(pid).context("the sandbox has no process")?,
             other => return Err(failure(other)),
         };
-        let init = process::pidfd_open(pid, PidfdFlags::empty()).context("it needs Linux 5.12 or later")?;
+        let init = process::pidfd_open(pid, PidfdFlags::empty()).context("it needs Linux 6.6 or later")?;
+        let syncer = Syncer { channel: syncs, init: init.try_clone()? };
         let sandbox = Self { pid, init, orders: orders.into(), events };
         sandbox.orders.lock().send(&Order::Proceed, None)?;
         let mut next = || match sandbox.events.receive()? {
@@ -86,7 +91,7 @@ impl Sandbox {
         let fuse = next()?;
         let listeners = plan.listen.iter().map(|_| next()).collect::<Result<_>>()?;
         let streams = Streams::receive(&plan.wiring, &mut next)?;
-        Ok((sandbox, Ends { fuse, listeners, streams }))
+        Ok((sandbox, Ends { fuse, syncer, listeners, streams }))
     }
 
     /// Fails with [`CannotRun`] if the command is sure not to start, whatever its volume holds. Call it once.

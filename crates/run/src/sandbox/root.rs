@@ -37,7 +37,7 @@ pub fn build() -> Result<(OwnedFd, Machine)> {
     let mount_points = mounts::mount_points().context("cannot read /proc/self/mountinfo")?;
     // Mounted over `/`, it hides nothing: paths start below it until we move in.
     let top = mounts::create("tmpfs", &[("mode", "755")], WRITABLE, Path::new("/"))
-        .context("cannot mount a tmpfs; it needs Linux 5.12 or later")?
+        .context("cannot mount a tmpfs; it needs Linux 6.6 or later")?
         .root;
     let root = PathBuf::from(path_of(&top));
     let inside = |path: &str| root.join(&path[1..]);
@@ -63,7 +63,7 @@ pub fn build() -> Result<(OwnedFd, Machine)> {
     mount_fuse(&fuse, &[("default_permissions", "")], &inside(VOLUME))
         .context("this machine refuses a FUSE mount")?;
 
-    sys::restrict_mount(top.as_fd(), READ_ONLY, false).context("it needs Linux 5.12 or later")?;
+    sys::restrict_mount(top.as_fd(), READ_ONLY, false).context("it needs Linux 6.6 or later")?;
     process::fchdir(&top)?;
     process::pivot_root(".", ".").context("cannot change to its root")?;
     mount::unmount(".", UnmountFlags::DETACH)?;

@@ -1,17 +1,22 @@
 //! The kernel's calls, passed to the [`Tree`].
 //!
 //! There is one writer, and it goes through this kernel. So the kernel may keep names, attributes and pages for as
-//! long as it likes, and do locks by itself. It may not keep *writes*: a barrier would miss them.
+//! long as it likes, and do locks by itself. But it must show nothing that a barrier would miss:
 //!
-//! Opening, closing and syncing need nothing from us. Answered `ENOSYS` once, the kernel stops asking, and an `fsync`
-//! only writes back the pages of shared mappings.
-//! The same goes for `create`: `mknod` does its job, and needs no `release`.
+//! - A handle that can write bypasses the page cache. Or the kernel would show a write's bytes before we have them,
+//!   and keep them if the write is refused.
+//! - The kernel keeps no listings, since it mixes an old one into a new one when two are under way.
+//! - Stores through shared mappings are [collected](super::write_back) before each barrier.
+//!
+//! `flush` and `fsync` need nothing from us. Answered `ENOSYS` once, the kernel stops asking, and an `fsync` only
+//! writes back the pages of shared mappings.
 
 use std::{
     ffi::OsStr,
     io::{self, IoSlice},
     os::{fd::OwnedFd, unix::ffi::OsStrExt},
     path::Path,
+    sync::{Arc, OnceLock},
     task::{Context, Waker},
     thread,
     time::{Duration, SystemTime, UNIX_EPOCH},
@@ -20,17 +25,17 @@ use std::{
 use bytes::Bytes;
 use fuser::{
     Config, FallocateFlags, FileAttr, FileHandle, FileType, Filesystem, FopenFlags, Generation, INodeNo,
-    InitFlags, KernelConfig, LockOwner, Mode, OpenFlags, Owner, RenameFlags, ReplyAttr, ReplyCreate,
-    ReplyData, ReplyDirectory, ReplyDirectoryPlus, ReplyEmpty, ReplyEntry, ReplyLseek, ReplyOpen,
-    ReplyStatfs, ReplyWrite, ReplyXattr, Request, SecurityContext, Session, SessionACL, SetAttr, TimeOrNow,
-    Whence, WriteFlags, XattrFlags,
+    InitFlags, KernelConfig, LockOwner, Mode, Notifier, OpenAccMode, OpenFlags, Owner, RenameFlags,
+    ReplyAttr, ReplyCreate, ReplyData, ReplyDirectory, ReplyDirectoryPlus, ReplyEmpty, ReplyEntry,
+    ReplyLseek, ReplyOpen, ReplyStatfs, ReplyWrite, ReplyXattr, Request, SecurityContext, Session,
+    SessionACL, SetAttr, TimeOrNow, Whence, WriteFlags, XattrFlags,
 };
 use keelbox_volume::protocol::MAX_RUN_BYTES;
 use parking_lot::Mutex;
 use rustix::{fs, io::Errno};
 
 use super::{
-    Volume,
+    Lost, Volume,
     spin::Spinner,
     store::Stop,
     tree::{
@@ -45,15 +50,16 @@ const BLOCK_BYTES: u32 = 4096;
 const BACKGROUND_CALLS: u16 = 64;
 /// Numbers are never used again.
 const GENERATION: Generation = Generation(0);
+/// A handle says only whether a shared mapping could store through it.
+const PLAIN: FileHandle = FileHandle(0);
+const MAPPABLE: FileHandle = FileHandle(1);
 
 /// One thread takes all calls. None makes it wait, and the kernel would rather wake a second than use one that spins.
 pub fn serve(volume: Volume, device: OwnedFd) -> io::Result<()> {
-    let session = Session::from_fd(
-        Mount(volume, Mutex::new(Spinner::new(device.try_clone()?))),
-        device,
-        SessionACL::All,
-        Config::default(),
-    )?;
+    let (spinner, kernel) = (Mutex::new(Spinner::new(device.try_clone()?)), Kernel::default());
+    let mount = Mount { volume, spinner, kernel: kernel.clone() };
+    let session = Session::from_fd(mount, device, SessionACL::All, Config::default())?;
+    kernel.0.get_or_init(|| session.notifier());
     thread::Builder::new().name("fuse".into()).spawn(|| session.run()).map(drop)
 }
 
@@ -64,17 +70,35 @@ pub fn widen_read_ahead(device: u64) -> io::Result<()> {
     std::fs::write(setting, (MAX_RUN_BYTES >> 10).to_string())
 }
 
-struct Mount(Volume, Mutex<Spinner>);
+struct Mount {
+    volume: Volume,
+    spinner: Mutex<Spinner>,
+    kernel: Kernel,
+}
+
+#[derive(Clone, Default)]
+struct Kernel(Arc<OnceLock<Notifier>>);
+
+impl Kernel {
+    /// Makes it ask for attributes that have changed in a way that it does not expect.
+    ///
+    /// Never have it drop pages this way. That waits for our own answers, for ever if we are killed meanwhile.
+    fn expire_attributes(&self, inode: INodeNo) {
+        const NO_PAGES: i64 = -1;
+        // It fails if the kernel has forgotten the inode.
+        let _ = self.0.wait().inval_inode(inode, NO_PAGES, 0);
+    }
+}
 
 impl Mount {
     /// Runs `work` on this thread, and moves it to the runtime if it has to wait. The kernel bounds how many do:
     /// each is a thread of the program, or one of its background calls.
     fn start<F: Future<Output = ()> + Send + 'static>(&self, work: impl FnOnce(Volume) -> F) {
-        let mut work = Box::pin(work(self.0.clone()));
+        let mut work = Box::pin(work(self.volume.clone()));
         if work.as_mut().poll(&mut Context::from_waker(Waker::noop())).is_pending() {
-            self.0.shared.runtime.spawn(work);
+            self.volume.shared.runtime.spawn(work);
         } else {
-            self.1.lock().wait();
+            self.spinner.lock().wait();
         }
     }
 
@@ -99,18 +123,56 @@ impl Mount {
     }
 
     /// A call that gives the kernel a reference to an inode.
-    fn hand_out<R: ReplyInode>(
+    fn hand_out(
         &self,
-        reply: R,
+        reply: ReplyEntry,
         mut body: impl FnMut(&mut Tree) -> Result<(u64, Inode), Stop> + Send + 'static,
     ) {
-        let counted = move |tree: &mut Tree| body(tree).inspect(|(number, _)| tree.reference(*number));
-        self.call(reply, counted, |reply, (number, inode)| reply.inode(&attributes(number, &inode)));
+        let counted = move |tree: &mut Tree| body(tree).map(|found| reference(tree, found));
+        self.call(reply, counted, |reply, attributes| reply.entry(&FOREVER, &attributes, GENERATION));
     }
 
-    fn make(&self, reply: impl ReplyInode, parent: INodeNo, name: Option<&OsStr>, new: NewInode) {
+    fn make(&self, reply: ReplyEntry, parent: INodeNo, name: &OsStr, new: NewInode) {
+        let name = bytes(name);
+        self.hand_out(reply, move |tree| tree.make(parent.0, Some(&name), &new));
+    }
+
+    fn make_open(
+        &self,
+        reply: ReplyCreate,
+        parent: INodeNo,
+        name: Option<&OsStr>,
+        new: NewInode,
+        flags: OpenFlags,
+    ) {
         let name = name.map(bytes);
-        self.hand_out(reply, move |tree| tree.make(parent.0, name.as_ref(), &new));
+        let make = move |tree: &mut Tree| {
+            let made = tree.make(parent.0, name.as_ref(), &new)?;
+            Ok((open(tree, made.0, flags), reference(tree, made)))
+        };
+        self.call(reply, make, |reply, ((handle, flags), attributes)| {
+            reply.created(&FOREVER, &attributes, GENERATION, handle, flags);
+        });
+    }
+
+    /// The program has long since gone on, so it must end if its stores cannot be kept.
+    fn write_pages(&self, reply: ReplyWrite, inode: INodeNo, offset: u64, data: Bytes) {
+        self.start(|volume| async move {
+            match volume.call(|tree| tree.write_pages(inode.0, offset, &data)).await {
+                Ok(()) => reply.written(data.len() as u32),
+                Err(errno) => {
+                    let why = if errno == Errno::NOSPC {
+                        "the tenant's quota is full".into()
+                    } else {
+                        errno.to_string()
+                    };
+                    volume
+                        .shared
+                        .lose(Lost(format!("a store through a shared mapping cannot be kept: {why}")));
+                    reply.fail(errno);
+                }
+            }
+        });
     }
 
     /// Lists entries until `add` says that the reply is full, or the next one would have to be fetched.
@@ -144,7 +206,11 @@ impl Mount {
 
 impl Filesystem for Mount {
     fn init(&mut self, _: &Request, config: &mut KernelConfig) -> io::Result<()> {
+        if config.add_capabilities(InitFlags::FUSE_DIRECT_IO_ALLOW_MMAP).is_err() {
+            return Err(io::Error::other("it needs Linux 6.6 or later"));
+        }
         let wanted = InitFlags::FUSE_PARALLEL_DIROPS
+            | InitFlags::FUSE_HAS_SYNCFS
             | InitFlags::FUSE_DO_READDIRPLUS
             | InitFlags::FUSE_READDIRPLUS_AUTO
             | InitFlags::FUSE_CACHE_SYMLINKS
@@ -159,13 +225,14 @@ impl Filesystem for Mount {
     fn lookup(&self, _: &Request, parent: INodeNo, name: &OsStr, reply: ReplyEntry) {
         let name = bytes(name);
         let find = move |tree: &mut Tree| {
-            Ok(tree.lookup(parent.0, &name)?.inspect(|(number, _)| tree.reference(*number)))
+            if let Some(found) = tree.take_alias(parent.0, &name)? {
+                return Ok((reference(tree, found), Duration::ZERO));
+            }
+            let found = tree.lookup(parent.0, &name)?.map(|found| reference(tree, found));
+            // Unlike `ENOENT`, the number 0 lets the kernel remember that there is no such name.
+            Ok((found.unwrap_or_else(|| attributes(0, &Inode::default())), FOREVER))
         };
-        // Unlike `ENOENT`, the number 0 lets the kernel remember that there is no such name.
-        self.call(reply, find, |reply, found| {
-            let (number, inode) = found.unwrap_or_default();
-            reply.inode(&attributes(number, &inode));
-        });
+        self.call(reply, find, |reply, (attributes, lasts)| reply.entry(&lasts, &attributes, GENERATION));
     }
 
     fn forget(&self, _: &Request, inode: INodeNo, count: u64) {
@@ -179,7 +246,7 @@ impl Filesystem for Mount {
 
     fn getattr(&self, _: &Request, inode: INodeNo, _: Option<FileHandle>, reply: ReplyAttr) {
         let answer = move |reply: ReplyAttr, it| reply.attr(&FOREVER, &attributes(inode.0, &it));
-        self.call(reply, move |tree| tree.inode(inode.0), answer);
+        self.call(reply, move |tree| tree.shown_inode(inode.0), answer);
     }
 
     fn setattr(
@@ -207,7 +274,10 @@ impl Filesystem for Mount {
         // This is how the kernel asks for it before an `fallocate`.
         set.drops_set_id |= set == SetInode::default();
         let answer = move |reply: ReplyAttr, it| reply.attr(&FOREVER, &attributes(inode.0, &it));
-        self.call(reply, move |tree| tree.set_inode(inode.0, set), answer);
+        let change = move |tree: &mut Tree| {
+            tree.set_inode(inode.0, set).map(|it| tree.mounted.mappings.shown(inode.0, it))
+        };
+        self.call(reply, change, answer);
     }
 
     fn readlink(&self, _: &Request, inode: INodeNo, reply: ReplyData) {
@@ -227,7 +297,7 @@ impl Filesystem for Mount {
         _: &[SecurityContext<'_>],
         reply: ReplyEntry,
     ) {
-        self.make(reply, parent, Some(name), NewInode { device, ..new_inode(kind, mode, owner) });
+        self.make(reply, parent, name, NewInode { device, ..new_inode(kind, mode, owner) });
     }
 
     fn mkdir(
@@ -241,7 +311,7 @@ impl Filesystem for Mount {
         _: &[SecurityContext<'_>],
         reply: ReplyEntry,
     ) {
-        self.make(reply, parent, Some(name), new_inode(FileType::Directory, mode, owner));
+        self.make(reply, parent, name, new_inode(FileType::Directory, mode, owner));
     }
 
     fn symlink(
@@ -255,7 +325,23 @@ impl Filesystem for Mount {
         reply: ReplyEntry,
     ) {
         let link = new_inode(FileType::Symlink, Mode::S_IRWXU | Mode::S_IRWXG | Mode::S_IRWXO, owner);
-        self.make(reply, parent, Some(name), NewInode { target: Some(bytes(target.as_os_str())), ..link });
+        self.make(reply, parent, name, NewInode { target: Some(bytes(target.as_os_str())), ..link });
+    }
+
+    fn create(
+        &self,
+        _: &Request,
+        parent: INodeNo,
+        name: &OsStr,
+        mode: Mode,
+        _umask: Mode,
+        flags: OpenFlags,
+        _: bool,
+        owner: Owner,
+        _: &[SecurityContext<'_>],
+        reply: ReplyCreate,
+    ) {
+        self.make_open(reply, parent, Some(name), new_inode(FileType::RegularFile, mode, owner), flags);
     }
 
     fn tmpfile(
@@ -264,13 +350,13 @@ impl Filesystem for Mount {
         parent: INodeNo,
         mode: Mode,
         _umask: Mode,
-        _: OpenFlags,
+        flags: OpenFlags,
         _: bool,
         owner: Owner,
         _: &[SecurityContext<'_>],
         reply: ReplyCreate,
     ) {
-        self.make(reply, parent, None, new_inode(FileType::RegularFile, mode, owner));
+        self.make_open(reply, parent, None, new_inode(FileType::RegularFile, mode, owner), flags);
     }
 
     fn link(&self, _: &Request, inode: INodeNo, parent: INodeNo, name: &OsStr, reply: ReplyEntry) {
@@ -304,12 +390,43 @@ impl Filesystem for Mount {
         self.change(reply, move |tree| tree.rename((parent.0, &name), (new_parent.0, &new_name), flags));
     }
 
-    fn open(&self, _: &Request, _: INodeNo, _: OpenFlags, _: bool, reply: ReplyOpen) {
-        reply.fail(Errno::NOSYS);
+    fn open(&self, _: &Request, inode: INodeNo, flags: OpenFlags, _: bool, reply: ReplyOpen) {
+        let answer = |reply: ReplyOpen, (handle, flags)| reply.opened(handle, flags);
+        self.call(reply, move |tree| Ok(open(tree, inode.0, flags)), answer);
+    }
+
+    fn release(
+        &self,
+        _: &Request,
+        inode: INodeNo,
+        handle: FileHandle,
+        _: OpenFlags,
+        _: Option<LockOwner>,
+        _: bool,
+        reply: ReplyEmpty,
+    ) {
+        let shared = &self.volume.shared;
+        if handle == MAPPABLE && shared.state.lock().mounted.mappings.release(inode.0) {
+            self.kernel.expire_attributes(inode);
+            // Its own handle would keep a deleted file alive.
+            shared.wants_write_back.notify_one();
+        }
+        reply.ok();
+        self.spinner.lock().wait();
+    }
+
+    fn syncfs(&self, _: &Request, _: INodeNo, reply: ReplyEmpty) {
+        self.volume.after_write_back(|_| reply.ok());
     }
 
     fn opendir(&self, _: &Request, _: INodeNo, _: OpenFlags, reply: ReplyOpen) {
-        reply.fail(Errno::NOSYS);
+        reply.opened(PLAIN, FopenFlags::empty());
+        self.spinner.lock().wait();
+    }
+
+    fn releasedir(&self, _: &Request, _: INodeNo, _: FileHandle, _: OpenFlags, reply: ReplyEmpty) {
+        reply.ok();
+        self.spinner.lock().wait();
     }
 
     fn read(
@@ -320,13 +437,22 @@ impl Filesystem for Mount {
         offset: u64,
         len: u32,
         _: OpenFlags,
-        _: Option<LockOwner>,
+        caller: Option<LockOwner>,
         reply: ReplyData,
     ) {
-        let answer = |reply: ReplyData, parts: Vec<Bytes>| {
+        let read = move |tree: &mut Tree| match caller {
+            Some(_) => Ok((tree.read(inode.0, offset, len as usize)?, false)),
+            // The page cache reads on nobody's behalf.
+            None => tree.read_pages(inode.0, offset, len as usize),
+        };
+        let kernel = self.kernel.clone();
+        let answer = move |reply: ReplyData, (parts, has_more_blocks): (Vec<Bytes>, bool)| {
+            if has_more_blocks {
+                kernel.expire_attributes(inode);
+            }
             reply.data_vectored(&parts.iter().map(|part| IoSlice::new(part)).collect::<Vec<_>>());
         };
-        self.call(reply, move |tree| tree.read(inode.0, offset, len as usize), answer);
+        self.call(reply, read, answer);
     }
 
     fn write(
@@ -342,9 +468,18 @@ impl Filesystem for Mount {
         reply: ReplyWrite,
     ) {
         let (len, data) = (data.len() as u32, Bytes::copy_from_slice(data));
+        if flags.contains(WriteFlags::FUSE_WRITE_CACHE) {
+            return self.write_pages(reply, inode, offset, data);
+        }
         let drops_set_id = flags.contains(WriteFlags::FUSE_WRITE_KILL_SUIDGID);
         let write = move |tree: &mut Tree| tree.write(inode.0, offset, &data, drops_set_id);
-        self.call(reply, write, move |reply, ()| reply.written(len));
+        let kernel = self.kernel.clone();
+        self.call(reply, write, move |reply, has_new_mode| {
+            if has_new_mode {
+                kernel.expire_attributes(inode);
+            }
+            reply.written(len);
+        });
     }
 
     fn fallocate(
@@ -407,7 +542,7 @@ impl Filesystem for Mount {
             if name == "." || name == ".." {
                 return Ok(reply.add_without_attr(INodeNo(entry.inode), position, FileType::Directory, name));
             }
-            let attributes = attributes(entry.inode, &tree.inode(entry.inode)?);
+            let attributes = attributes(entry.inode, &tree.shown_inode(entry.inode)?);
             let is_full = reply.add(position, name, &FOREVER, &attributes, GENERATION);
             if !is_full {
                 tree.reference(entry.inode);
@@ -488,19 +623,21 @@ macro_rules! replies {
 replies!(ReplyAttr, ReplyCreate, ReplyData, ReplyDirectory, ReplyDirectoryPlus, ReplyEmpty);
 replies!(ReplyEntry, ReplyLseek, ReplyOpen, ReplyStatfs, ReplyWrite, ReplyXattr);
 
-trait ReplyInode: Reply {
-    fn inode(self, attributes: &FileAttr);
+/// Notes that the kernel is given the inode, and gives what it is told of it.
+fn reference(tree: &mut Tree, (number, inode): (u64, Inode)) -> FileAttr {
+    tree.reference(number);
+    attributes(number, &tree.mounted.mappings.shown(number, inode))
 }
 
-impl ReplyInode for ReplyEntry {
-    fn inode(self, attributes: &FileAttr) {
-        self.entry(&FOREVER, attributes, GENERATION);
-    }
-}
-
-impl ReplyInode for ReplyCreate {
-    fn inode(self, attributes: &FileAttr) {
-        self.created(&FOREVER, attributes, GENERATION, FileHandle(0), FopenFlags::FOPEN_KEEP_CACHE);
+fn open(tree: &mut Tree, number: u64, flags: OpenFlags) -> (FileHandle, FopenFlags) {
+    let direct = FopenFlags::FOPEN_KEEP_CACHE | FopenFlags::FOPEN_DIRECT_IO;
+    match flags.acc_mode() {
+        OpenAccMode::O_RDONLY => (PLAIN, FopenFlags::FOPEN_KEEP_CACHE),
+        OpenAccMode::O_WRONLY => (PLAIN, direct),
+        OpenAccMode::O_RDWR => {
+            tree.mounted.mappings.open(number);
+            (MAPPABLE, direct)
+        }
     }
 }
 

@@ -11,6 +11,7 @@ mod link;
 mod spin;
 pub mod store;
 pub mod tree;
+mod write_back;
 
 use std::{
     collections::VecDeque,
@@ -23,7 +24,7 @@ use std::{
 
 use keelbox_machine::Machine;
 use keelbox_volume::protocol::{Failure, Reply, Request, check_name};
-use parking_lot::Mutex;
+use parking_lot::{Condvar, Mutex};
 use rustix::{io::Errno, process};
 use tokio::{
     runtime::Handle,
@@ -37,7 +38,9 @@ use self::{
     link::Link,
     store::{Limits, Stop, Store},
     tree::{Mounted, Tree},
+    write_back::Sequel,
 };
+use crate::sandbox::syncer::Syncer;
 
 /// How to reach a tenant.
 #[derive(Clone)]
@@ -74,6 +77,7 @@ struct Shared {
     state: Mutex<State>,
     /// Wakes the link.
     has_news: Notify,
+    wants_write_back: Condvar,
     lost: watch::Sender<Option<Lost>>,
 }
 
@@ -81,9 +85,13 @@ struct State {
     store: Store,
     mounted: Mounted,
     /// Each with its number, in order. Their holders bound them.
-    barriers: VecDeque<(u64, oneshot::Sender<Result<(), Lost>>)>,
+    barriers: VecDeque<(u64, Pass)>,
+    /// What waits for the next round of write-back. Mostly barriers, and bounded like them.
+    sequels: Vec<Sequel>,
     lost: Option<Lost>,
 }
+
+type Pass = oneshot::Sender<Result<(), Lost>>;
 
 impl Volume {
     /// Takes the volume over, or makes it. Its tasks run on the current tokio runtime.
@@ -95,9 +103,12 @@ impl Volume {
         check_name(name)?;
         let dialer = Dialer::new(machine.clone(), login)?;
         let (store, mounted) = (Store::new(limits), Mounted::new(machine.random()));
-        let state = Mutex::new(State { store, mounted, barriers: VecDeque::new(), lost: None });
+        let state =
+            Mutex::new(State { store, mounted, barriers: VecDeque::new(), sequels: Vec::new(), lost: None });
         let (has_news, lost) = Default::default();
-        let shared = Arc::new(Shared { machine, runtime: Handle::current(), state, has_news, lost });
+        let wants_write_back = Condvar::new();
+        let shared =
+            Arc::new(Shared { machine, runtime: Handle::current(), state, has_news, wants_write_back, lost });
         let (link, connection) = Link::open(shared.clone(), dialer, name).await?;
         let volume =
             Self { shared, _link: Arc::new(AbortOnDropHandle::new(tokio::spawn(link.run(connection)))) };
@@ -110,24 +121,37 @@ impl Volume {
     }
 
     /// Serves a mounted `/dev/fuse` descriptor on threads of its own, until it is unmounted.
-    pub fn serve(&self, fuse: OwnedFd) -> io::Result<()> {
-        fuse::serve(self.clone(), fuse)
+    pub(crate) fn serve(&self, fuse: OwnedFd, syncer: Syncer) -> io::Result<()> {
+        fuse::serve(self.clone(), fuse)?;
+        write_back::start(self.clone(), syncer)
     }
 
-    /// Starts a barrier now, whether or not the result is polled. Barriers pass in the order made.
+    /// Starts a barrier now, whether or not the result is polled. It covers stores through mappings too.
     pub fn barrier(&self) -> Barrier {
         let (pass, passed) = oneshot::channel();
-        let mut state = self.shared.state.lock();
-        if let Some(lost) = &state.lost {
-            let _ = pass.send(Err(lost.clone()));
-        } else {
-            let number = state.store.client.barrier();
-            state.barriers.push_back((number, pass));
-            state.pass_barriers();
-        }
-        drop(state);
+        self.after_write_back(|state| state.start_barrier(pass));
+        Barrier(passed)
+    }
+
+    /// A barrier for a call that the write-back may itself be waiting for.
+    fn barrier_without_write_back(&self) -> Barrier {
+        let (pass, passed) = oneshot::channel();
+        self.shared.state.lock().start_barrier(pass);
         self.shared.has_news.notify_one();
         Barrier(passed)
+    }
+
+    fn after_write_back(&self, sequel: impl FnOnce(&mut State) + Send + 'static) {
+        let mut state = self.shared.state.lock();
+        if state.mounted.mappings.files().is_empty() {
+            sequel(&mut state);
+            drop(state);
+            self.shared.has_news.notify_one();
+        } else {
+            state.sequels.push(Box::new(sequel));
+            drop(state);
+            self.shared.wants_write_back.notify_one();
+        }
     }
 
     /// Resolves when the volume is gone. No barrier passes after that.
@@ -149,7 +173,7 @@ impl Volume {
                 Err(Stop::Wait(until)) => until.cancelled().await,
                 Err(Stop::NoRoom { is_certain: true }) if barriers_due == 0 => return Err(Errno::NOSPC),
                 Err(Stop::NoRoom { .. }) => {
-                    self.barrier().await.map_err(|_| Errno::IO)?;
+                    self.barrier_without_write_back().await.map_err(|_| Errno::IO)?;
                     barriers_due = barriers_due.saturating_sub(1);
                 }
             }
@@ -186,7 +210,8 @@ impl Shared {
 
     fn lose(&self, lost: Lost) {
         let mut state = self.state.lock();
-        state.lost = Some(lost.clone());
+        // The first reason is the true one.
+        let lost = state.lost.get_or_insert(lost).clone();
         self.lost.send_replace(Some(lost.clone()));
         state.barriers.drain(..).for_each(|(_, pass)| drop(pass.send(Err(lost.clone()))));
         state.store.abandon();
@@ -194,6 +219,16 @@ impl Shared {
 }
 
 impl State {
+    fn start_barrier(&mut self, pass: Pass) {
+        if let Some(lost) = &self.lost {
+            let _ = pass.send(Err(lost.clone()));
+        } else {
+            let number = self.store.client.barrier();
+            self.barriers.push_back((number, pass));
+            self.pass_barriers();
+        }
+    }
+
     fn pass_barriers(&mut self) {
         let passed = self.store.client.barriers_passed();
         while let Some((_, pass)) = self.barriers.pop_front_if(|(number, _)| *number <= passed) {

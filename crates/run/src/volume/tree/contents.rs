@@ -45,22 +45,37 @@ impl Tree<'_> {
         parts
     }
 
-    /// Writes at most [`MAX_RUN_BYTES`].
-    pub fn write(&mut self, number: u64, offset: u64, bytes: &Bytes, drops_set_id: bool) -> Result<(), Stop> {
+    /// Writes at most [`MAX_RUN_BYTES`]. Says whether the file has lost a set-id bit.
+    pub fn write(
+        &mut self,
+        number: u64,
+        offset: u64,
+        bytes: &Bytes,
+        drops_set_id: bool,
+    ) -> Result<bool, Stop> {
         assert!(bytes.len() <= MAX_RUN_BYTES);
         let mut inode = self.inode(number)?;
         let range = offset..within_limit(offset.saturating_add(bytes.len() as u64))?;
         if range.is_empty() {
-            return Ok(());
+            return Ok(false);
         }
+        let old_mode = inode.mode;
         let privileges = self.privileges(number, &inode, drops_set_id)?;
         self.store.admit(bytes.len())?;
         self.drop_privileges(&mut inode, privileges);
-        self.store.write(number, offset, bytes.clone(), inode.size == 0);
+        self.put_bytes(number, &mut inode, offset, bytes.clone());
+        self.put_inode(number, &mut inode);
+        self.mounted.mappings.note_write(number, range);
+        Ok(inode.mode != old_mode)
+    }
+
+    pub(super) fn put_bytes(&mut self, number: u64, inode: &mut Inode, offset: u64, bytes: Bytes) {
+        let range = offset..offset + bytes.len() as u64;
+        self.store.write(number, offset, bytes, inode.size == 0);
         inode.holes.add(inode.size..offset);
         inode.holes.fill(&range);
-        self.put_inode(number, &mut Inode { size: inode.size.max(range.end), modified: self.now, ..inode });
-        Ok(())
+        inode.size = inode.size.max(range.end);
+        inode.modified = self.now;
     }
 
     /// Does a bounded part of an `fallocate`.
@@ -95,7 +110,7 @@ impl Tree<'_> {
 
     /// `SEEK_DATA`, or `SEEK_HOLE`.
     pub fn seek(&mut self, number: u64, offset: u64, wants_data: bool) -> Result<u64, Stop> {
-        let inode = self.inode(number)?;
+        let inode = self.shown_inode(number)?;
         let data = next_data(&inode, offset);
         match wants_data {
             true if data < inode.size => Ok(data),

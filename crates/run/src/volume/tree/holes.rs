@@ -28,10 +28,16 @@ impl Holes {
     }
 
     pub fn fill(&mut self, data: &Range<u64>) {
-        let sides =
-            |hole: &Range<u64>| [hole.start..hole.end.min(data.start), hole.start.max(data.end)..hole.end];
-        self.0 = self.0.iter().flat_map(sides).filter(|side| !side.is_empty()).collect();
+        self.0 = without(&self.0, data);
         self.trim();
+    }
+
+    /// Leaves what is a hole in both. There may then be too many to store.
+    pub fn keep_within(&mut self, others: &Self) {
+        let common = |hole: Range<u64>| {
+            others.0.iter().map(move |other| hole.start.max(other.start)..hole.end.min(other.end))
+        };
+        self.0 = self.0.drain(..).flat_map(common).filter(|hole| !hole.is_empty()).collect();
     }
 
     /// The first hole that ends after `offset`.
@@ -51,4 +57,10 @@ impl Holes {
             self.0.remove(smallest);
         }
     }
+}
+
+/// What is left of `ranges` outside `cut`.
+pub fn without(ranges: &[Range<u64>], cut: &Range<u64>) -> Vec<Range<u64>> {
+    let sides = |it: &Range<u64>| [it.start..it.end.min(cut.start), it.start.max(cut.end)..it.end];
+    ranges.iter().flat_map(sides).filter(|side| !side.is_empty()).collect()
 }

@@ -7,6 +7,7 @@ mod attributes;
 mod contents;
 pub mod format;
 mod holes;
+mod mappings;
 mod names;
 
 use std::collections::HashMap;
@@ -17,6 +18,7 @@ pub use names::{MAX_NAME_BYTES, NewInode};
 use rustix::{fs::FileType, io::Errno};
 
 use self::format::{FORMAT, Inode, Part, ROOT, Superblock, Time, VOLUME, decode, encode, key, key_after};
+use self::mappings::Mappings;
 use super::store::{Stop, Store};
 
 /// What lasts from call to call.
@@ -24,6 +26,7 @@ pub struct Mounted {
     superblock: Superblock,
     /// How many references the kernel holds to each inode. One with no links lives until it has none.
     references: HashMap<u64, u64>,
+    pub(super) mappings: Mappings,
 }
 
 /// One call's view of the volume.
@@ -36,7 +39,11 @@ pub struct Tree<'a> {
 impl Mounted {
     /// The state of a volume that is new, until [`Tree::mount`] finds otherwise.
     pub fn new(seed: [u8; 32]) -> Self {
-        Self { superblock: Superblock { format: FORMAT, next_inode: ROOT, seed }, references: HashMap::new() }
+        Self {
+            superblock: Superblock { format: FORMAT, next_inode: ROOT, seed },
+            references: HashMap::new(),
+            mappings: Mappings::default(),
+        }
     }
 }
 
