@@ -21,10 +21,14 @@ pub(super) enum Attack {
     SpoilReplicaDisk,
     /// A replica forgets what a bare majority committed, just as the rest of that majority falls silent.
     AmbushReplica,
+    /// A replica's replacement starts while it still runs.
+    TwinReplica,
+    /// The same, and the network then splits between the two.
+    SplitTwins,
 }
 
 impl Attack {
-    pub const ALL: [Self; 8] = [
+    pub const ALL: [Self; 10] = [
         Self::CloneOnSharedDisk,
         Self::CloneOnCopiedDisk,
         Self::Rewind,
@@ -33,6 +37,8 @@ impl Attack {
         Self::DestroyHost,
         Self::SpoilReplicaDisk,
         Self::AmbushReplica,
+        Self::TwinReplica,
+        Self::SplitTwins,
     ];
 }
 
@@ -48,6 +54,12 @@ impl Storm<'_> {
                 self.spoil(self.victim_replica, how, moment).map(|path| format!("{how:?} {path}"))
             }
             Attack::AmbushReplica if fleet.replicas.len() > 1 => Some(self.ambush()),
+            Attack::TwinReplica if fleet.replicas.len() > 1 => {
+                let twin = self.start_twin();
+                let world = &self.fleet.world;
+                Some(format!("{} as {}", world.name(self.victim_replica), world.name(twin)))
+            }
+            Attack::SplitTwins if fleet.replicas.len() > 1 => Some(self.split_twins()),
             _ if !fleet.hosts.contains(&victim) => None,
             Attack::CloneOnSharedDisk if fleet.clones.len() < MAX_CLONES => {
                 let host = pick(&mut fleet.world.rng, &fleet.hosts);

@@ -2,12 +2,13 @@
 //!
 //! Each seed turns on a random few kinds, so that rare mixtures come up. Any node suffers accidents at any time.
 //! Disks lose synced bytes on one host and one replica only, again and again: that is "one disk at a time"
-//! without having to know when a repair has finished.
+//! without having to know when a repair has finished. Only that replica ever runs twice.
 
 mod accidents;
 mod attacks;
 mod orders;
 mod tamper;
+mod twins;
 
 use std::collections::BTreeMap;
 
@@ -142,6 +143,7 @@ impl Storm<'_> {
         let copies = fleet.clones.iter().filter(|(_, host)| **host == victim);
         good.extend(copies.map(|(clone, _)| fleet.world.disk(*clone).snapshot()));
         fleet.end_clones();
+        fleet.end_twin();
         if fleet.shape.copies == 1 && !fleet.exposed.is_empty() {
             // The earliest state goes on last, as later ones may hold the damage.
             good.iter().rev().for_each(|good| tamper::mend(fleet.world.disk(victim), good));

@@ -62,6 +62,8 @@ pub struct Fleet {
     pub(crate) is_loaded: bool,
     pub(crate) programs: Option<Arc<crate::programs::Programs>>,
     pub(crate) spoiled_replica: Option<Site>,
+    /// A second process of one replica. It is among `replicas` while it lasts.
+    pub(crate) twin: Option<Site>,
     nodes: BTreeMap<Site, Node>,
     office: Site,
     admin: Arc<Admin>,
@@ -133,6 +135,7 @@ impl Fleet {
             is_loaded: false,
             programs: None,
             spoiled_replica: None,
+            twin: None,
             world,
             shape,
             replicas,
@@ -195,6 +198,7 @@ impl Fleet {
                 retention,
                 volume_bytes,
                 reserve_bytes: 64 << 10,
+                advertise: Some(listen.clone()),
                 ..ReplicaConfig::new(bundle, DISK, listen)
             };
             self.world.spawn(site, async move {
@@ -253,6 +257,26 @@ impl Fleet {
             self.nodes.remove(&clone);
             self.world.kill(clone);
             self.world.kill(host);
+        }
+    }
+
+    /// Starts a second process with a replica's identity at another address, on this disk or else an empty one.
+    pub(crate) fn start_twin(&mut self, replica: Site, disk: Option<MemoryDisk>) -> Site {
+        let site = self.world.add_site(&format!("twin-{}", self.world.sites().count()), disk);
+        let bundle = self.nodes[&replica].bundle.clone();
+        self.nodes.insert(site, Node { bundle, is_copy: true, main: None, jobs: None });
+        self.replicas.push(site);
+        self.twin = Some(site);
+        self.restart(site);
+        site
+    }
+
+    /// Kills the twin for good. The process that it was to replace must rejoin by itself.
+    pub(crate) fn end_twin(&mut self) {
+        if let Some(twin) = self.twin.take() {
+            self.nodes.remove(&twin);
+            self.replicas.retain(|&replica| replica != twin);
+            self.world.kill(twin);
         }
     }
 

@@ -1,8 +1,10 @@
 //! One process: a tokio runtime of its own, with a clock that moves only when the world moves it.
 
 use std::{
+    cell::Cell,
+    panic,
     sync::{
-        Arc,
+        Arc, Once,
         atomic::{AtomicU64, Ordering::Relaxed},
     },
     time::Duration,
@@ -13,7 +15,7 @@ use keelbox_machine::{System, spawn_paused_steps};
 use parking_lot::Mutex;
 use rand::{Rng, RngCore, SeedableRng, rngs::SmallRng};
 use tokio::{
-    runtime::{Builder, RngSeed, Runtime, UnhandledPanic},
+    runtime::{Builder, RngSeed, Runtime},
     time::{Instant, sleep, sleep_until},
 };
 
@@ -54,7 +56,6 @@ impl Process {
             .enable_time()
             .start_paused(true)
             .rng_seed(RngSeed::from_bytes(&seed.to_le_bytes()))
-            .unhandled_panic(UnhandledPanic::ShutdownRuntime)
             .on_before_task_poll(move |task| {
                 let spins = counter.fetch_add(1, Relaxed) == MAX_POLLS_PER_TURN;
                 assert!(!spins, "the task spawned at {} spins", task.spawned_at());
@@ -72,17 +73,37 @@ impl Process {
         !self.is_paused && (self.has_work || now - self.ran_at.0 >= IDLE_MILLIS)
     }
 
+    /// Runs its tasks until `future` ends, and passes on a panic in any of them. Tokio's own way to do that drops
+    /// the other tasks while its scheduler is borrowed, which can abort the whole program.
+    fn block_on<T>(&self, future: impl Future<Output = T>) -> T {
+        thread_local!(static FIRST_PANIC: Cell<Option<String>> = const { Cell::new(None) });
+        static HOOK: Once = Once::new();
+        HOOK.call_once(|| {
+            let report = panic::take_hook();
+            panic::set_hook(Box::new(move |info| {
+                FIRST_PANIC.set(FIRST_PANIC.take().or_else(|| Some(info.to_string())));
+                report(info);
+            }));
+        });
+        FIRST_PANIC.set(None);
+        let output = self.runtime.block_on(future);
+        if let Some(message) = FIRST_PANIC.take() {
+            panic!("a task {message}");
+        }
+        output
+    }
+
     /// Runs until its clock has caught up with the world's.
     pub fn run(&mut self, now: Millis) {
         let until = self.ran_at.1 + Duration::from_millis(now - self.ran_at.0);
-        self.runtime.block_on(async { sleep_until(until).await });
+        self.block_on(async { sleep_until(until).await });
         self.ran_at = (now, until);
         self.has_work = self.polls.swap(0, Relaxed) > 0;
     }
 
     /// Moves its monotonic clock on by `jump` at once, however long ago it last ran.
     pub fn leap(&mut self, now: Millis, jump: Millis) {
-        let until = self.runtime.block_on(async {
+        let until = self.block_on(async {
             tokio::time::advance(Duration::from_millis(jump)).await;
             Instant::now()
         });
@@ -136,5 +157,18 @@ impl System for Kernel {
 
     fn sleep_exact(&self, until: Instant) -> BoxFuture<'static, ()> {
         sleep_until(until).boxed()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    #[should_panic(expected = "the task's own words")]
+    fn a_panic_in_a_task_ends_the_run() {
+        let mut process = Process::new(0, 0, Duration::ZERO);
+        process.runtime.spawn(async { panic!("the task's own words") });
+        process.run(1);
     }
 }
