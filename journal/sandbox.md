@@ -60,6 +60,30 @@ capabilities at the exec. Bubblewrap would be one more thing to install, and sho
 The sandbox is built, and the published ports are bound, before the volume is opened. Opening it ends the program that has it
 now, so a mistyped command must fail first.
 
+## Who a client is
+
+The gate first connected to the program from 127.0.0.1, and the manual said so. That was no excuse: PostgreSQL's default
+`trust` for that address logged any stranger in as superuser. Three ways were weighed, and the last was built.
+
+| The gate connects from | Verdict |
+|---|---|
+| 127.0.0.2, for every stranger | Many programs trust all of 127.0.0.0/8 |
+| One made-up address, for every stranger | Safe, but allow lists, bans and logs are useless |
+| The client's own address, with `IP_TRANSPARENT` | The program's own rules mean what they say, even if it listens on 127.0.0.1 alone |
+
+Replies need a route. A plain `local default` route would make every address the sandbox's own, so a program that dialled some
+other server would reach itself. The route therefore applies only to packets from 127.0.0.1, which an unbound socket's first lookup is not.
+An IPv4 listener cannot be shown an IPv6 address, so such a client gets a keyed hash of it in a reserved range.
+
+## Trying the command
+
+`keelbox run -- /no/such/program` used to evict the running program, as the exec came after the takeover. Checking the path
+ourselves would miss `#!` lines, loaders and foreign machine code, and a link into the volume would hang on the unserved mount.
+`AT_EXECVE_CHECK` is too new, and does not look at interpreters. Stopping the child with `ptrace` is refused in many containers.
+So the command is really started, in namespaces of its own with everything read-only, and killed. An empty FUSE filesystem
+stands in for the volume, and answers each lookup with `ENOSYS`. That error means "only the volume knows", and the run goes on.
+A missing program inside the volume still evicts: reading a volume takes its session.
+
 ## `python app.py`
 
 The program starts in the volume, so a file named from the caller's folder is not found. Rewriting such arguments was rejected:

@@ -56,6 +56,9 @@ pub fn check(body: &[u8]) {
         Request::Open { name, .. } | Request::Resume { name, .. } | Request::Delete { name } => {
             assert!(name.len() <= MAX_NAME_BYTES && name.bytes().all(|byte| byte.is_ascii_graphic()));
         }
-        Request::Fetch { fetch: Fetch::Usage, .. } | Request::Confirm { .. } | Request::List => {}
+        Request::Fetch { fetch: Fetch::Usage, .. }
+        | Request::Confirm { .. }
+        | Request::List
+        | Request::Collect => {}
     }
 }

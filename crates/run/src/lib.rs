@@ -14,6 +14,8 @@ pub mod volume;
 pub use cli::Args;
 pub use manage::VolumeCommand;
 
+use rustix::event::{PollFd, PollFlags, Timespec, poll};
+use rustix::io::retry_on_intr;
 use std::io::Write;
 use std::process::ExitCode;
 
@@ -22,6 +24,7 @@ const SECRET_VARIABLE: &str = "KEELBOX_SECRET";
 const LOST: u8 = 75;
 /// Our own failure, as with `env` and `timeout`.
 const FAILED: u8 = 125;
+const SPEAKING_PATIENCE: Timespec = Timespec { tv_sec: 1, tv_nsec: 0 };
 
 /// Builds the sandbox, and gives a function that runs the command in it. This forks, and the command inherits
 /// our limits, so call it first thing in `main`.
@@ -36,6 +39,16 @@ fn report(error: anyhow::Error) -> u8 {
         None if error.is::<volume::Lost>() => (LOST, "lost the volume: "),
         None => (FAILED, ""),
     };
-    let _ = writeln!(std::io::stderr(), "keelbox run: {what}{error:#}");
+    say(&format!("{what}{error:#}"));
     status
+}
+
+/// Our last words. They are left out if standard error takes nothing, since no signal could end that wait.
+fn say(message: &str) {
+    let errors = std::io::stderr();
+    let has_room =
+        retry_on_intr(|| poll(&mut [PollFd::new(&errors, PollFlags::OUT)], Some(&SPEAKING_PATIENCE)));
+    if has_room != Ok(0) {
+        let _ = (&errors).write_all(format!("keelbox run: {message}\n").as_bytes());
+    }
 }

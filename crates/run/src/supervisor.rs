@@ -2,18 +2,19 @@
 
 use crate::cli::Args;
 use crate::gate::{self, Gate, Ports};
-use crate::sandbox::{Ends, Event, Plan, Sandbox, Wiring};
+use crate::sandbox::{Ends, Event, Plan, Sandbox, Wiring, killed_by};
 use crate::terminal::Terminal;
 use crate::volume::{Login, Lost, Volume};
 use anyhow::{Context, Result, anyhow};
-use futures::{Stream, StreamExt, stream};
+use futures::{FutureExt, Stream, StreamExt, future::OptionFuture, stream};
 use rustix::process::{self, Signal};
 use rustix::stdio::{stderr, stdout};
-use std::io::{self, Write};
+use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 use tokio::runtime::Handle;
 use tokio::signal::unix::{SignalKind, signal};
+use tokio::sync::Notify;
 use tokio::task::spawn_blocking;
 use tokio::time::{sleep, timeout};
 
@@ -21,6 +22,9 @@ use tokio::time::{sleep, timeout};
 const GROUP_SIGNALS: [Signal; 6] =
     [Signal::HUP, Signal::INT, Signal::QUIT, Signal::TSTP, Signal::CONT, Signal::WINCH];
 const OTHER_SIGNALS: [Signal; 4] = [Signal::TERM, Signal::USR1, Signal::USR2, Signal::ALARM];
+const STOP_SIGNALS: [Signal; 3] = [Signal::INT, Signal::TERM, Signal::QUIT];
+/// Asked to stop while the command runs, we wait this long for a fleet or a reader that has stalled. A failover takes less.
+const STOP_PATIENCE: Duration = Duration::from_secs(5);
 /// Asked to stop when the command has already ended, we wait this much longer for its last changes.
 const LAST_CHANCE: Duration = Duration::from_secs(2);
 /// A killed process that is inside a call to the volume ends only when we do.
@@ -73,17 +77,15 @@ pub fn run(args: &Args, Prepared { login, plan, sandbox, ends }: Prepared) -> Re
             ports.connect(listener, route.address.clone())?;
         }
         std::thread::Builder::new().spawn(move || gate::feed_input(streams.input))?;
+        let progress = Arc::new(Notify::new());
         let outputs = [Some((streams.output, stdout())), streams.errors.map(|errors| (errors, stderr()))];
         let outputs = outputs.into_iter().flatten().map(|(commands, ours)| {
-            let gate = gate.clone();
-            spawn_blocking(move || gate::pass_output(&Handle::current(), &gate, commands, ours))
+            let (gate, progress) = (gate.clone(), progress.clone());
+            spawn_blocking(move || gate::pass_output(&Handle::current(), &gate, commands, ours, &progress))
         });
         let outputs = futures::future::join_all(outputs);
-        let drained = async {
-            ports.drain().await;
-            outputs.await.into_iter().try_for_each(|passed| passed?)
-        };
-        Supervisor { sandbox, volume, terminal }.supervise(signals, drained).await
+        let written = async { outputs.await.into_iter().try_for_each(|passed| passed?) };
+        Supervisor { sandbox, volume, terminal, ports, progress }.supervise(signals, written).await
     });
     // Our input may never end.
     runtime.shutdown_background();
@@ -107,46 +109,66 @@ struct Supervisor {
     sandbox: Arc<Sandbox>,
     volume: Volume,
     terminal: Terminal,
+    ports: Ports,
+    /// Notified whenever some standard output or error has been written.
+    progress: Arc<Notify>,
 }
 
 impl Supervisor {
-    /// `drained` ends once the output of a command that has ended is all out.
+    /// `written` ends once the standard output and error of a command that has ended are all out.
     async fn supervise(
         &self,
         mut signals: impl Stream<Item = Signal> + Unpin,
-        drained: impl Future<Output = Result<()>>,
+        written: impl Future<Output = Result<()>>,
     ) -> Result<u8> {
         let sandbox = self.sandbox.clone();
         let mut ended = spawn_blocking(move || sandbox.wait());
-        let (complaints, status) = tokio::select! {
-            ended = async { (self.follow().await, (&mut ended).await) } => ended,
-            () = self.forward(&mut signals) => unreachable!("signals never end"),
-            lost = self.volume.lost() => {
+        let mut stops = Vec::new();
+        let outcome = tokio::select! {
+            ended = async { (self.follow().await, (&mut ended).await) } => Ok(ended),
+            () = self.forward(&mut signals, &mut stops) => Err(stopped()),
+            lost = self.volume.lost() => Err(lost),
+        };
+        let (complaints, status) = match outcome {
+            Ok((complaints, status)) => (complaints?, status??),
+            Err(lost) => {
                 self.sandbox.kill();
                 let _ = timeout(KILL_PATIENCE, ended).await;
                 return Err(lost.into());
             }
         };
-        // Every process has gone, so whatever they had mapped has been written to the volume.
-        let anchored = self.volume.barrier();
+        // A command may have handled the other two, and gone on to its natural end.
+        let is_stopping =
+            stops.iter().any(|&stop| stop == Signal::TERM || status == killed_by(stop.as_raw()));
         let given_up = async {
-            let stops = [Signal::INT, Signal::TERM, Signal::QUIT];
-            while signals.next().await.is_some_and(|signal| !stops.contains(&signal)) {}
+            while signals.next().await.is_some_and(|signal| !STOP_SIGNALS.contains(&signal)) {}
             sleep(LAST_CHANCE).await;
         };
-        let finished = async {
-            anchored.await?;
-            drained.await
-        };
         tokio::select! {
-            finished = finished => finished?,
-            () = given_up => return Err(Lost("stopped before the command's last changes or output were confirmed".into()).into()),
+            finished = self.finish(written, is_stopping) => finished?,
+            () = given_up => return Err(stopped().into()),
         }
         self.terminal.restore();
-        for complaint in complaints? {
-            let _ = writeln!(io::stderr(), "keelbox run: {complaint}");
+        complaints.iter().for_each(|complaint| crate::say(complaint));
+        Ok(status)
+    }
+
+    /// Waits for the last changes and output of a command that has ended.
+    async fn finish(&self, written: impl Future<Output = Result<()>>, is_stopping: bool) -> Result<()> {
+        // Every process has gone, so whatever they had mapped has been written to the volume.
+        tokio::select! {
+            anchored = self.volume.barrier() => anchored?,
+            () = sleep(STOP_PATIENCE), if is_stopping => return Err(stopped().into()),
         }
-        status?
+        let stalled = async { while timeout(STOP_PATIENCE, self.progress.notified()).await.is_ok() {} };
+        let written = async {
+            tokio::select! {
+                written = written => written,
+                () = stalled, if is_stopping => Err(stopped().into()),
+            }
+        };
+        let ((), written) = tokio::join!(self.ports.drain(), written);
+        written
     }
 
     /// Follows the command to its end, and gives what the sandbox had to say of it.
@@ -167,15 +189,50 @@ impl Supervisor {
         }
     }
 
-    async fn forward(&self, signals: &mut (impl Stream<Item = Signal> + Unpin)) {
-        while let Some(signal) = signals.next().await {
-            if signal == Signal::CONT {
-                self.terminal.make_raw();
+    /// Passes signals on, and notes in `stops` each kind that asks for a stop. Returns if the command cannot act on
+    /// one, since no signal interrupts a call to the volume.
+    async fn forward(&self, signals: &mut (impl Stream<Item = Signal> + Unpin), stops: &mut Vec<Signal>) {
+        let mut check = None;
+        loop {
+            tokio::select! {
+                Some(signal) = signals.next() => {
+                    self.pass_on(signal);
+                    if STOP_SIGNALS.contains(&signal) {
+                        if !stops.contains(&signal) {
+                            stops.push(signal);
+                        }
+                        check.get_or_insert_with(|| Box::pin(self.is_stuck()));
+                    }
+                }
+                Some(is_stuck) = OptionFuture::from(check.as_mut()) => {
+                    if is_stuck {
+                        return;
+                    }
+                    // SIGTERM stands until the command has ended.
+                    check = stops.contains(&Signal::TERM).then(|| Box::pin(self.is_stuck()));
+                }
             }
-            if signal == Signal::CONT || signal == Signal::WINCH {
-                self.terminal.copy_size();
-            }
-            self.sandbox.signal(signal, GROUP_SIGNALS.contains(&signal));
         }
     }
+
+    fn pass_on(&self, signal: Signal) {
+        if signal == Signal::CONT {
+            self.terminal.make_raw();
+        }
+        if signal == Signal::CONT || signal == Signal::WINCH {
+            self.terminal.copy_size();
+        }
+        self.sandbox.signal(signal, GROUP_SIGNALS.contains(&signal));
+    }
+
+    /// Whether the command waits in a call to the volume, for a fleet that has stalled.
+    async fn is_stuck(&self) -> bool {
+        let barrier = self.volume.barrier();
+        sleep(STOP_PATIENCE).await;
+        barrier.now_or_never().is_none() && self.volume.has_call_under_way()
+    }
+}
+
+fn stopped() -> Lost {
+    Lost("stopped before the command's last changes or output were confirmed".into())
 }

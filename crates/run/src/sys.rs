@@ -61,13 +61,19 @@ pub fn raise_loopback(socket: BorrowedFd) -> io::Result<()> {
 
 /// Lets an IPv4 socket be bound to an address that is not its network's, and leaves its port for `connect` to pick.
 pub fn allow_any_source(socket: BorrowedFd) -> io::Result<()> {
-    let on: libc::c_int = 1;
-    let (value, bytes) = ((&raw const on).cast(), size_of_val(&on) as libc::socklen_t);
-    for option in [libc::IP_TRANSPARENT, libc::IP_BIND_ADDRESS_NO_PORT] {
-        // SAFETY: the kernel only reads `bytes` of `on`.
-        check(unsafe { libc::setsockopt(socket.as_raw_fd(), libc::SOL_IP, option, value, bytes) })?;
-    }
-    Ok(())
+    set_option(socket, libc::SOL_IP, libc::IP_TRANSPARENT, 1)?;
+    set_option(socket, libc::SOL_IP, libc::IP_BIND_ADDRESS_NO_PORT, 1)
+}
+
+/// Makes a TCP socket take no more while this much waits to be sent. Bytes in flight do not count.
+pub fn limit_unsent(socket: BorrowedFd, bytes: i32) -> io::Result<()> {
+    set_option(socket, libc::SOL_TCP, libc::TCP_NOTSENT_LOWAT, bytes)
+}
+
+fn set_option(socket: BorrowedFd, level: i32, option: i32, value: i32) -> io::Result<()> {
+    let bytes = size_of_val(&value) as libc::socklen_t;
+    // SAFETY: the kernel only reads `bytes` of `value`.
+    check(unsafe { libc::setsockopt(socket.as_raw_fd(), level, option, (&raw const value).cast(), bytes) })
 }
 
 /// Makes the command's own process group the foreground one of the terminal that is its standard input.

@@ -1,7 +1,11 @@
 //! A tenant's volumes by name: opening, listing and deleting.
 
-use futures::future::try_join_all;
+use std::{collections::VecDeque, sync::Arc};
+
+use bytes::Bytes;
+use futures::future::try_join;
 use keelbox_enclave::{Session, Space, Txn, files::FileError};
+use parking_lot::Mutex;
 
 use crate::{
     changes::{Bound, room_bytes},
@@ -71,37 +75,52 @@ pub fn delete(txn: &mut Txn, name: &str) -> Result<bool, FileError> {
     Ok(true)
 }
 
-/// Frees what deleted volumes held. If it is cut short, the next call goes on from there.
-pub async fn collect_deleted(session: &Session) -> Result<(), FileError> {
-    let mut steps = 1;
-    loop {
-        let mut pending = Vec::new();
-        for _ in 0..steps {
-            let submitted = session.submit(transact(collect_step)).await;
-            pending.push(async { submitted.await? });
-            keelbox_enclave::pause().await;
-        }
-        if try_join_all(pending).await?.contains(&false) {
-            return Ok(());
-        }
-        steps = STEPS_AT_ONCE.min(steps * 2);
-    }
-}
-
-/// Whether there was anything to free.
-fn collect_step(txn: &mut Txn) -> Result<bool, FileError> {
+/// A volume that has been deleted, and still takes space.
+pub fn first_deleted(txn: &mut Txn) -> Result<Option<VolumeId>, FileError> {
     let (from, until) = (key(Kind::Deleted, &[]), key(Kind::Row, &[]));
     let Some((mark, _)) = txn.scan_range(Space::Volumes, &from, Some(&until), 1)?.pop() else {
-        return Ok(false);
+        return Ok(None);
     };
-    let id = VolumeId(mark[1..].try_into().map_err(|_| FileError::UnknownFormat)?);
-    let mut left =
-        STEP_KEYS - txn.delete_range(Space::Extents, &id.files(), &id.next().files(), STEP_KEYS)?;
-    if left > 0 {
-        left -= txn.delete_range(Space::Volumes, &id.row(&[]), &id.next().row(&[]), left)?;
+    Ok(Some(VolumeId(mark[1..].try_into().map_err(|_| FileError::UnknownFormat)?)))
+}
+
+/// Frees what deleted volumes held. If it is cut short, the next call goes on from there.
+pub async fn collect_deleted(session: &Session) -> Result<(), FileError> {
+    while let Some(id) = session.transact(transact(first_deleted)).await?? {
+        try_join(
+            clear(session, Space::Extents, id.files().into(), id.next().files().into()),
+            clear(session, Space::Volumes, id.row(&[]).into(), id.next().row(&[]).into()),
+        )
+        .await?;
+        let unmark = move |txn: &mut Txn| Ok(txn.delete(Space::Volumes, &key(Kind::Deleted, &id.0))?);
+        session.transact(transact(unmark)).await??;
     }
-    if left > 0 {
-        txn.delete(Space::Volumes, &mark)?;
+    Ok(())
+}
+
+/// Deletes a range of keys. Each step starts where the last one ended: from the start of the range, it would have to
+/// pass every key deleted so far.
+async fn clear(session: &Session, space: Space, from: Bytes, until: Bytes) -> Result<(), FileError> {
+    let (mut next, mut pending) = (Some(from), VecDeque::new());
+    while let Some(from) = next {
+        // A step's result comes only with its anchor, and the next cannot wait for that.
+        let ended_at = Arc::new(Mutex::new(None));
+        let (until, note) = (until.clone(), ended_at.clone());
+        let step = move |txn: &mut Txn| {
+            let rows = txn.scan_range(space, &from, Some(&until), STEP_KEYS + 1)?;
+            txn.delete_range(space, &from, &until, STEP_KEYS)?;
+            *note.lock() = rows.get(STEP_KEYS).map(|(key, _)| key.clone());
+            Ok(())
+        };
+        pending.push_back(session.submit(transact(step)).await);
+        next = ended_at.lock().take();
+        if pending.len() == STEPS_AT_ONCE {
+            pending.pop_front().expect("it is not empty").await??;
+        }
+        keelbox_enclave::pause().await;
     }
-    Ok(true)
+    for step in pending {
+        step.await??;
+    }
+    Ok(())
 }

@@ -194,7 +194,9 @@ async fn apply(
                 let (reply, volume) = manage(session, request).await?;
                 bound = volume.map(Arc::new);
                 // A crash may have cut the last collection short.
-                MaybeDone::Done(Ok(Ok((reply, bound.is_some()))))
+                let collects =
+                    bound.is_some() || matches!(reply, Reply::Deleted(_) | Reply::Collected(false));
+                MaybeDone::Done(Ok(Ok((reply, collects))))
             }
         };
         let _ = to_gate.send(Ok(gated)).await;
@@ -222,18 +224,14 @@ async fn submit_change(
 
 /// A request that needs no session. Its reply has passed the gate.
 async fn manage(session: &Session, request: Request) -> Result<(Reply, Option<Bound>), Last> {
-    let deletes = matches!(request, Request::Delete { .. });
     let body = move |txn: &mut Txn| match &request {
         Request::Open { name, session, replaces } => catalog::open(txn, name, *session, *replaces),
         Request::Resume { name, session } => catalog::resume(txn, name, *session),
         Request::Delete { name } => Ok((Reply::Deleted(catalog::delete(txn, name)?), None)),
+        Request::Collect => Ok((Reply::Collected(catalog::first_deleted(txn)?.is_none()), None)),
         _ => Ok((Reply::Volumes(catalog::names(txn)?), None)),
     };
-    let managed = session.transact(transact(body)).await??;
-    if deletes {
-        catalog::collect_deleted(session).await?;
-    }
-    Ok(managed)
+    Ok(session.transact(transact(body)).await??)
 }
 
 async fn release(
@@ -268,6 +266,8 @@ async fn collect(session: Session, mut garbage: mpsc::Receiver<()>) {
         let _ = session.files().collect_garbage().await;
         let _ = catalog::collect_deleted(&session).await;
     }
+    // The client may have left before its delete was answered.
+    let _ = catalog::collect_deleted(&session).await;
 }
 
 async fn fetch(

@@ -68,6 +68,8 @@ pub enum Request {
     Delete {
         name: String,
     },
+    /// Has the owner free what deleted volumes held, and asks whether it is done.
+    Collect,
 }
 
 /// Applied whole or not at all.
@@ -142,6 +144,8 @@ pub enum Reply {
     TryAgain(String),
     /// The last reply on a connection. Trying again will not help.
     Failed(Failure),
+    /// Whether all that deleted volumes held is free.
+    Collected(bool),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
@@ -202,7 +206,7 @@ impl Request {
             Self::Fetch { fetch: Fetch::Bytes { range, .. }, .. } => {
                 at_most(span(range)?, MAX_RUN_BYTES as u64, "a fetch's length")?;
             }
-            Self::Fetch { fetch: Fetch::Usage, .. } | Self::Confirm { .. } | Self::List => {}
+            Self::Fetch { fetch: Fetch::Usage, .. } | Self::Confirm { .. } | Self::List | Self::Collect => {}
         }
         Ok(request)
     }

@@ -1,5 +1,6 @@
 //! Holding one stream's bytes behind barriers.
 
+use super::room::{Permit, Room, Window};
 use crate::volume::{Barrier, Lost, Volume};
 use futures::FutureExt;
 use rustix::io::Errno;
@@ -8,17 +9,14 @@ use std::io;
 use std::os::fd::OwnedFd;
 use std::sync::Arc;
 use tokio::io::{Interest, unix::AsyncFd};
-use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
+use tokio::sync::mpsc;
+use tokio::task::coop::unconstrained;
 use tokio_util::task::AbortOnDropHandle;
 
 /// The most that one read takes.
 const CHUNK_BYTES: usize = 64 << 10;
 /// What a chunk counts for beyond its bytes, so that tiny ones are bounded too.
 const CHUNK_OVERHEAD_BYTES: usize = 256;
-/// A stream moves at most this much in a round trip: a gigabyte a second at 30 ms.
-const MAX_HELD_BYTES_PER_STREAM: usize = 32 << 20;
-/// Shared by all streams. Each may hold two chunks besides, so that stalled readers cannot stop the others.
-const MAX_HELD_BYTES: usize = 128 << 20;
 
 /// A non-blocking pipe, terminal or socket.
 pub type Source = Arc<AsyncFd<OwnedFd>>;
@@ -26,7 +24,7 @@ pub type Source = Arc<AsyncFd<OwnedFd>>;
 #[derive(Clone)]
 pub struct Gate {
     volume: Volume,
-    room: Arc<Semaphore>,
+    room: Room,
 }
 
 /// What the command did with a stream.
@@ -40,7 +38,7 @@ pub enum Output {
 struct Chunk {
     output: Output,
     barrier: Barrier,
-    _room: [OwnedSemaphorePermit; 2],
+    _room: Permit,
 }
 
 /// The only way to a stream's bytes. Reading stops when this is dropped.
@@ -48,12 +46,13 @@ pub struct Held {
     /// Bounded by the room that each chunk holds.
     chunks: mpsc::UnboundedReceiver<Chunk>,
     waiting: Option<Chunk>,
+    window: Arc<Window>,
     _reader: AbortOnDropHandle<()>,
 }
 
 impl Gate {
     pub fn new(volume: Volume) -> Self {
-        Self { volume, room: Arc::new(Semaphore::new(MAX_HELD_BYTES)) }
+        Self { volume, room: Room::default() }
     }
 
     /// Waits until whatever has been seen of the command so far may be revealed.
@@ -63,13 +62,12 @@ impl Gate {
 
     pub fn hold(&self, source: Source) -> Held {
         let (queue, chunks) = mpsc::unbounded_channel();
-        let reader = tokio::spawn(self.clone().read_all(source, queue));
-        Held { chunks, waiting: None, _reader: AbortOnDropHandle::new(reader) }
+        let window = self.room.window();
+        let reader = tokio::spawn(self.clone().read_all(source, window.clone(), queue));
+        Held { chunks, waiting: None, window, _reader: AbortOnDropHandle::new(reader) }
     }
 
-    async fn read_all(self, source: Source, queue: mpsc::UnboundedSender<Chunk>) {
-        let (window, reserve) =
-            (Arc::new(Semaphore::new(MAX_HELD_BYTES_PER_STREAM)), Arc::new(Semaphore::new(1)));
+    async fn read_all(self, source: Source, window: Arc<Window>, queue: mpsc::UnboundedSender<Chunk>) {
         loop {
             let (output, bytes) = match read(&source).await {
                 Ok(bytes) if bytes.is_empty() => (Output::Closed, 0),
@@ -79,14 +77,8 @@ impl Gate {
                 }
                 Err(_) => (Output::Aborted, 0),
             };
-            let (barrier, cost) = (self.pass(), (bytes + CHUNK_OVERHEAD_BYTES) as u32);
-            let own = window.clone().acquire_many_owned(cost).await;
-            let shared = tokio::select! {
-                biased;
-                reserve = reserve.clone().acquire_owned() => reserve,
-                shared = self.room.clone().acquire_many_owned(cost) => shared,
-            };
-            let _room = [own, shared].map(|room| room.expect("no semaphore is closed"));
+            let barrier = self.pass();
+            let _room = window.acquire(bytes + CHUNK_OVERHEAD_BYTES).await;
             if queue.send(Chunk { output, barrier, _room }).is_err() || bytes == 0 {
                 return;
             }
@@ -97,11 +89,18 @@ impl Gate {
 impl Held {
     /// The next output, once it may leave. Small chunks that have passed together are joined.
     pub async fn release(&mut self) -> Result<Output, Lost> {
-        let chunk = match self.waiting.take() {
+        let mut chunk = match self.waiting.take() {
             Some(chunk) => chunk,
             None => self.chunks.recv().await.ok_or_else(|| Lost("keelbox run is ending".into()))?,
         };
-        chunk.barrier.await?;
+        // A task that has used up its turn is told to wait even by a barrier that has passed.
+        match unconstrained(&mut chunk.barrier).now_or_never() {
+            Some(passed) => passed?,
+            None => {
+                self.window.note_reader_waits();
+                chunk.barrier.await?;
+            }
+        }
         let Output::Bytes(mut bytes) = chunk.output else { return Ok(chunk.output) };
         while bytes.len() < CHUNK_BYTES
             && let Ok(mut next) = self.chunks.try_recv()

@@ -6,6 +6,7 @@
 
 mod hold;
 mod ports;
+mod room;
 mod stdio;
 
 pub use hold::Gate;

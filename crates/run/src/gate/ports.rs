@@ -7,7 +7,7 @@ use anyhow::{Context, Result, bail};
 use rustix::net::{self, Shutdown, SocketFlags, sockopt};
 use std::io::{self, ErrorKind};
 use std::net::{IpAddr, Ipv4Addr, SocketAddr, ToSocketAddrs};
-use std::os::fd::OwnedFd;
+use std::os::fd::{AsFd, OwnedFd};
 use std::sync::Arc;
 use std::time::Duration;
 use tokio::io::{Interest, unix::AsyncFd};
@@ -25,6 +25,8 @@ const STARTUP_PATIENCE: Duration = Duration::from_secs(30);
 const RETRY_PAUSE: Duration = Duration::from_millis(10);
 /// Once the command has ended, how long a peer may take no bytes, or not answer a connection.
 const PARTING_PATIENCE: Duration = Duration::from_secs(10);
+/// A larger queue in the kernel would make a peer that reads nothing look quick, and earn it room.
+const MAX_UNSENT_BYTES: i32 = 256 << 10;
 /// How often we ask whether the command has let go of a connection that it had closed for writing.
 const PROBE_PERIOD: Duration = Duration::from_secs(5);
 
@@ -165,6 +167,7 @@ impl Ports {
     /// our own death included, is a reset, so that half an answer cannot pass for a whole one.
     async fn relay(&self, mut held: Held, inner: &Source, outer: &Source) -> Result<()> {
         [inner, outer].iter().try_for_each(|socket| reset_on_close(socket, true))?;
+        sys::limit_unsent(outer.as_fd(), MAX_UNSENT_BYTES)?;
         let (closed, broken) = (CancellationToken::new(), CancellationToken::new());
         let outward = async {
             loop {
@@ -237,6 +240,6 @@ fn prepare(socket: OwnedFd) -> io::Result<Source> {
     Ok(Arc::new(sys::watch(socket)?))
 }
 
-fn reset_on_close(socket: impl std::os::fd::AsFd, reset: bool) -> io::Result<()> {
+fn reset_on_close(socket: impl AsFd, reset: bool) -> io::Result<()> {
     Ok(sockopt::set_socket_linger(socket, reset.then_some(Duration::ZERO))?)
 }

@@ -12,6 +12,7 @@ use std::os::fd::{AsFd, AsRawFd, BorrowedFd, OwnedFd};
 use std::sync::Arc;
 use std::time::Duration;
 use tokio::runtime::Handle;
+use tokio::sync::Notify;
 
 const INPUT_CHUNK_BYTES: usize = 64 << 10;
 /// A terminal has no way to say that we have come to the foreground.
@@ -38,7 +39,14 @@ pub fn feed_input(command: OwnedFd) {
 }
 
 /// Blocks until the command's stream has ended and all of it is written to `ours`, or nobody reads that.
-pub fn pass_output(runtime: &Handle, gate: &Gate, command: OwnedFd, ours: BorrowedFd) -> Result<()> {
+/// Notifies `progress` of each write.
+pub fn pass_output(
+    runtime: &Handle,
+    gate: &Gate,
+    command: OwnedFd,
+    ours: BorrowedFd,
+    progress: &Notify,
+) -> Result<()> {
     let _context = runtime.enter();
     rustix::io::ioctl_fionbio(&command, true)?;
     let mut held = gate.hold(Arc::new(sys::watch(command)?));
@@ -49,6 +57,7 @@ pub fn pass_output(runtime: &Handle, gate: &Gate, command: OwnedFd, ours: Borrow
             Err(Errno::IO) if rustix::fs::fstat(ours).is_ok_and(is_device) => return Ok(()),
             written => written.map_err(io::Error::from).context("cannot write the command's output")?,
         }
+        progress.notify_one();
     }
     // Standard error stays open, for our own messages.
     if ours.as_raw_fd() == stdio::raw_stdout() {

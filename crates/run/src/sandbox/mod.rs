@@ -18,6 +18,7 @@ mod streams;
 pub mod syncer;
 
 pub use channel::{CannotRun, Event};
+pub use init::killed_by;
 pub use streams::{Streams, Wiring};
 
 use crate::sys;
@@ -149,7 +150,7 @@ impl Sandbox {
         })?;
         match ended.map(|ended| (ended.exit_status(), ended.terminating_signal())) {
             Some((Some(code), _)) => Ok(code as u8),
-            Some((_, Some(signal))) => Ok(init::killed_by(signal)),
+            Some((_, Some(signal))) => Ok(killed_by(signal)),
             _ => bail!("the sandbox ended without a status"),
         }
     }

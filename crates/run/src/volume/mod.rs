@@ -4,6 +4,7 @@
 //! fuse -> tree (POSIX) -> store (caches, batches) -> client (numbers, barriers) -> link -> dial
 //! ```
 
+mod catalog;
 pub mod client;
 mod dial;
 mod fuse;
@@ -23,7 +24,7 @@ use std::{
 };
 
 use keelbox_machine::Machine;
-use keelbox_volume::protocol::{Failure, Reply, Request, check_name};
+use keelbox_volume::protocol::{Failure, check_name};
 use parking_lot::{Condvar, Mutex};
 use rustix::{io::Errno, process};
 use tokio::{
@@ -32,6 +33,7 @@ use tokio::{
 };
 use tokio_util::task::AbortOnDropHandle;
 
+pub use self::catalog::{delete, delete_on, list};
 pub(crate) use self::fuse::widen_read_ahead;
 use self::{
     dial::Dialer,
@@ -79,6 +81,8 @@ struct Shared {
     has_news: Notify,
     wants_write_back: Condvar,
     lost: watch::Sender<Option<Lost>>,
+    /// Each call under way holds a clone.
+    calls: Arc<()>,
 }
 
 struct State {
@@ -105,10 +109,17 @@ impl Volume {
         let (store, mounted) = (Store::new(limits), Mounted::new(machine.random()));
         let state =
             Mutex::new(State { store, mounted, barriers: VecDeque::new(), sequels: Vec::new(), lost: None });
-        let (has_news, lost) = Default::default();
+        let (has_news, lost, calls) = Default::default();
         let wants_write_back = Condvar::new();
-        let shared =
-            Arc::new(Shared { machine, runtime: Handle::current(), state, has_news, wants_write_back, lost });
+        let shared = Arc::new(Shared {
+            machine,
+            runtime: Handle::current(),
+            state,
+            has_news,
+            wants_write_back,
+            lost,
+            calls,
+        });
         let (link, connection) = Link::open(shared.clone(), dialer, name).await?;
         let volume =
             Self { shared, _link: Arc::new(AbortOnDropHandle::new(tokio::spawn(link.run(connection)))) };
@@ -166,6 +177,7 @@ impl Volume {
     pub async fn call<T>(&self, mut body: impl FnMut(&mut Tree) -> Result<T, Stop>) -> Result<T, Errno> {
         // The first reply may have been made before the owner had freed what a delete left as garbage.
         let mut barriers_due = 2_u8;
+        let _under_way = self.shared.calls.clone();
         loop {
             match self.shared.attempt(&mut body) {
                 Ok(value) => return Ok(value),
@@ -178,6 +190,10 @@ impl Volume {
                 }
             }
         }
+    }
+
+    pub fn has_call_under_way(&self) -> bool {
+        Arc::strong_count(&self.shared.calls) > 1
     }
 
     async fn reap_orphans(self) -> Result<(), Errno> {
@@ -247,35 +263,6 @@ impl Future for Barrier {
     fn poll(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<Self::Output> {
         let closed = |_| Err(Lost("the volume has been closed".into()));
         Pin::new(&mut self.0).poll(context).map(|passed| passed.unwrap_or_else(closed))
-    }
-}
-
-/// The names of the tenant's volumes, in order.
-pub async fn list(login: Login) -> Result<Vec<String>, Lost> {
-    match Dialer::new(Machine::os(), login)?.connect(|_| Request::List).await? {
-        (_, Reply::Volumes(names)) => Ok(names),
-        _ => Err(unexpected()),
-    }
-}
-
-/// Deletes a volume, and says whether there was one. A program that is running on it is ended.
-pub async fn delete(login: Login, name: &str) -> Result<bool, Lost> {
-    delete_on(Machine::os(), login, name).await
-}
-
-pub async fn delete_on(machine: Machine, login: Login, name: &str) -> Result<bool, Lost> {
-    check_name(name)?;
-    let mut dialer = Dialer::new(machine, login)?;
-    // It is sent once: a second would delete a volume that somebody has made since.
-    let (mut connection, _) = dialer.connect(|_| Request::List).await?;
-    let request = Request::Delete { name: name.into() };
-    match tokio::time::timeout(10 * dialer.patience(), connection.ask(&request)).await {
-        Ok(Ok(Reply::Deleted(existed))) => Ok(existed),
-        Ok(Ok(_)) => Err(unexpected()),
-        failed => {
-            let why = dialer.note_end(failed.ok().and_then(Result::err).unwrap_or(dial::End::Silent))?;
-            Err(Lost(format!("the volume may or may not have been deleted: {why}")))
-        }
     }
 }
 
