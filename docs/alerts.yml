@@ -9,12 +9,18 @@
 groups:
   - name: keelbox
     rules:
+      - alert: KeelboxLedgerWentBack
+        expr: keelbox_host_conditions{kind="ledger-went-back"} > 0
+        labels: { severity: page }
+        annotations:
+          summary: "{{ $labels.instance }} has seen records that the ledger no longer has"
+          runbook: The ledger has gone back
       - alert: KeelboxTenantRefused
         expr: keelbox_tenants{state="refused"} > 0
         for: 30s
         labels: { severity: page }
         annotations:
-          summary: "{{ $value }} tenants on {{ $labels.instance }} have no copy of their anchored version"
+          summary: "{{ $value }} tenants on {{ $labels.instance }} are refused"
           runbook: A tenant is refused
       - alert: KeelboxTenantNotServed
         expr: sum by (instance) (keelbox_tenants{state=~"booting|healing|fenced"}) > 0
@@ -66,7 +72,7 @@ groups:
           summary: "{{ $labels.instance }} is running, and is {{ $labels.kind }}"
           runbook: A host reports a condition
       - alert: KeelboxHostInTrouble
-        expr: keelbox_host_conditions{kind!~"cut-off-.*"} > 0
+        expr: keelbox_host_conditions{kind!~"cut-off-.*|ledger-went-back"} > 0
         for: 2m
         labels: { severity: ticket }
         annotations:

@@ -65,10 +65,13 @@ class Run:
         deadline = time.monotonic() + PATIENCE
         while (done := self.command(*words)).returncode:
             assert time.monotonic() < deadline, (words, done.stderr)
+            if words[:2] == ("tenant", "create") and "already exists" in done.stderr:
+                words = ("tenant", "rotate-secret", *words[2:])
             time.sleep(0.3)
         return json.loads(done.stdout) if "--json" in words else None
 
     def create(self) -> Login:
+        """A repeat of a creation that has landed fails, and the guide then says to ask for a new secret."""
         name = f"recorded-{new_id()}"
         return self.issue("create", name)
 

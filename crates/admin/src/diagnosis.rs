@@ -9,6 +9,7 @@ use serde::Serialize;
 
 use crate::{
     Admin, ORDER, Place,
+    rewind::{LEDGER_WENT_BACK, WENT_BACK_ADVICE},
     survey::{Claim, State, TenantStatus, judge},
 };
 
@@ -145,6 +146,7 @@ fn advice(status: &TenantStatus, holders: &[Holder]) -> String {
             Some(whole) => format!("Start {host}, or wait for {whole} to take over."),
             None => format!("Start {host}. No host that answers has a whole copy."),
         },
+        (State::Refused, _) if status.reason.starts_with(LEDGER_WENT_BACK) => WENT_BACK_ADVICE.into(),
         (State::Refused, _) => format!(
             "No copy has the anchored version, so serving one would lose acknowledged writes. Put the newest \
              files of tenants/{name}/ back on the disk of {host}; the tenant then starts by itself. If they \

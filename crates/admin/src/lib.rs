@@ -9,6 +9,7 @@ pub mod backup;
 pub mod diagnosis;
 mod hosts;
 mod restore;
+pub mod rewind;
 pub mod seating;
 pub mod survey;
 mod tenants;

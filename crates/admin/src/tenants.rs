@@ -26,27 +26,26 @@ pub struct Credentials {
     pub name: TenantName,
     pub secret: Secret,
     pub host: HostName,
-    /// The call that returned these created the tenant.
-    #[serde(skip)]
-    pub is_new: bool,
 }
+
+/// The name was taken, and not by this call.
+#[derive(Debug, thiserror::Error)]
+#[error(
+    "the tenant {0} already exists; if an interrupted command of yours made it, \
+     `keelbox tenant rotate-secret {0}` gives you a secret"
+)]
+struct Exists(TenantName);
 
 impl Credentials {
     fn new(head: &Head, secret: Secret) -> Self {
-        Self {
-            name: head.descriptor().name.clone(),
-            secret,
-            host: head.descriptor().owner.host.clone(),
-            is_new: false,
-        }
+        Self { name: head.descriptor().name.clone(), secret, host: head.descriptor().owner.host.clone() }
     }
 }
 
 impl Admin {
     /// Creates a tenant, on `host` or a lightly loaded one, and returns once it is served.
     ///
-    /// A tenant of this name and quota that has never been written to is taken for an earlier try of this very
-    /// call, and returned. Any other is an error, so that a mistyped name does not hand out somebody's secret.
+    /// It succeeds only with a secret that this very call has made up, so of two creators of one name, one fails.
     pub async fn create(
         &self,
         name: &TenantName,
@@ -70,18 +69,14 @@ impl Admin {
         loop {
             let attempt = match self.any_head(name).await?.filter(|head| !head.is_deleted()) {
                 Some(head) => {
-                    ensure!(
-                        head.version() == Version::EMPTY,
-                        "the tenant {name} already exists, and is in use"
-                    );
-                    ensure!(
-                        head.descriptor().quota_bytes == quota_bytes,
-                        "the tenant {name} already exists, with another quota"
-                    );
-                    let is_new = |found: &Credentials| {
+                    // An unwritten tenant may be an interrupted command's, and is first seen to be served.
+                    ensure!(!offered.is_empty() || head.version() == Version::EMPTY, Exists(name.clone()));
+                    let found = self.once_served(head).await;
+                    let is_ours = |found: &Credentials| {
                         offered.iter().any(|secret| secret.matches(found.secret.as_str().as_bytes()))
                     };
-                    self.once_served(head).await.map(|found| Credentials { is_new: is_new(&found), ..found })
+                    ensure!(found.as_ref().map_or(true, is_ours), Exists(name.clone()));
+                    found
                 }
                 None => {
                     // An earlier try may have made a tenant that has since been deleted, which ended its secret.
@@ -119,7 +114,7 @@ impl Admin {
         };
         let order = Order::Create { name: name.clone(), secret: secret.clone(), quota_bytes, copies };
         self.order(&place, order, ORDER).await?;
-        Ok(Credentials { name: name.clone(), secret: secret.clone(), host: place.host, is_new: true })
+        Ok(Credentials { name: name.clone(), secret: secret.clone(), host: place.host })
     }
 
     async fn once_served(&self, head: Head) -> Result<Credentials> {
@@ -161,13 +156,13 @@ impl Admin {
         Ok((best.expect("some host has answered").0, copies))
     }
 
-    /// Creates tenants, each on its host, and calls `progress` after each.
+    /// Creates tenants, each on its host, and calls `progress` after each. Those that exist are kept.
     pub async fn create_many(
         &self,
         tenants: &[(TenantName, Place)],
         quota_bytes: u64,
         progress: impl Fn(),
-    ) -> Result<Vec<Credentials>> {
+    ) -> Result<()> {
         // Mirrors are picked among the hosts that the ledger has heard from.
         let deadline = self.deadline();
         loop {
@@ -181,7 +176,10 @@ impl Admin {
         let create = async |(name, place): &(TenantName, Place)| {
             let created = self.create_at(name, quota_bytes, Some(place)).await;
             progress();
-            created.with_context(|| format!("cannot create {name}"))
+            match created {
+                Err(error) if !error.is::<Exists>() => Err(error.context(format!("cannot create {name}"))),
+                _ => Ok(()),
+            }
         };
         stream::iter(tenants).map(create).buffer_unordered(CREATIONS_AT_ONCE).try_collect().await
     }

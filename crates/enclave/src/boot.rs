@@ -157,6 +157,7 @@ impl<'a> Boot<'a> {
             .filter(|access| access.tenant == tenant && access.secret.matches(secret.as_str().as_bytes()))
             .cloned()
             .unwrap_or_else(|| Arc::new(Access { tenant, secret, closed: CancellationToken::new() }));
+        env.mirrors.seen().note_own(&head);
         let first_needs = opened.needs();
         let signal = env.signals.issue();
         let on_durable = signal.clone();

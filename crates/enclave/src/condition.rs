@@ -20,12 +20,20 @@ pub enum Condition {
     Misses {
         host: HostName,
     },
+    /// The ledger lacks a head that this host has seen published.
+    LedgerWentBack,
 }
 
 impl Condition {
     /// Every value of [`kind`](Self::kind).
-    pub const KINDS: [&str; 5] =
-        ["cut-off-from-hosts", "cut-off-from-ledger", "slow-disk", "cloned", "misses-host"];
+    pub const KINDS: [&str; 6] = [
+        "cut-off-from-hosts",
+        "cut-off-from-ledger",
+        "slow-disk",
+        "cloned",
+        "misses-host",
+        "ledger-went-back",
+    ];
 
     /// Its name in metrics and JSON.
     pub fn kind(&self) -> &'static str {
@@ -35,6 +43,7 @@ impl Condition {
             Self::SlowDisk => 2,
             Self::Cloned => 3,
             Self::Misses { .. } => 4,
+            Self::LedgerWentBack => 5,
         }]
     }
 }
@@ -47,6 +56,7 @@ impl fmt::Display for Condition {
             Self::SlowDisk => f.write_str("slow disk"),
             Self::Cloned => f.write_str("cloned"),
             Self::Misses { host } => write!(f, "not hearing {host}"),
+            Self::LedgerWentBack => f.write_str(crate::LEDGER_WENT_BACK),
         }
     }
 }

@@ -12,7 +12,7 @@ use keelbox_wire::{Node, Services};
 use parking_lot::{Mutex, RwLock};
 use prometheus_client::registry::Registry;
 use tokio::{
-    sync::{Semaphore, broadcast, watch},
+    sync::{Semaphore, broadcast, mpsc, watch},
     time::{sleep, timeout},
 };
 use tokio_util::sync::CancellationToken;
@@ -91,6 +91,8 @@ impl Enclave {
             me.clone(),
             registry,
         );
+        mirrors.load_seen().await;
+        let (rewound, rewound_names) = mpsc::unbounded_channel();
         let groups = bundle.ledger.groups.len();
         let stopping = CancellationToken::new();
         let env = Arc::new(Env {
@@ -102,6 +104,9 @@ impl Enclave {
             leaving: stopping.child_token(),
             stopping,
             conditions: Mutex::default(),
+            holders: crate::rewind::Holders::new(&node),
+            lost_heads: Mutex::default(),
+            rewound,
             events: broadcast::Sender::new(EVENT_QUEUE_EVENTS),
             ledger_full_until: Mutex::default(),
             layout: bundle.ledger,
@@ -130,9 +135,12 @@ impl Enclave {
         let mut services = Services::new();
         env.mirrors.register(&mut services);
         crate::relay::register(&enclave, &mut services);
+        crate::rewind::register(&env, &mut services);
         let extension = extend(&enclave, &mut services, registry);
         tokio::spawn(env.node.serve(listener, services));
+        tokio::spawn(enclave.clone().refuse_rewound(rewound_names));
         for group in 0..groups {
+            tokio::spawn(enclave.clone().watch_for_rewind(group));
             tokio::spawn(enclave.clone().sweep(group));
         }
         Ok((enclave, extension))
@@ -178,7 +186,8 @@ impl Enclave {
         self.env.usage.save().await;
         self.env.mirrors.stop();
         // What a hung disk keeps from the folders is in the log, which the next start replays.
-        let _ = timeout(self.env.limits.stall, self.env.log.empty()).await;
+        let saved = futures::future::join(self.env.log.empty(), self.env.mirrors.save_seen());
+        let _ = timeout(self.env.limits.stall, saved).await;
     }
 
     /// The tenant's entry, if this enclave has ever had to do with it.

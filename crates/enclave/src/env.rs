@@ -12,12 +12,12 @@ use keelbox_store::Log;
 use keelbox_wire::Node;
 use parking_lot::Mutex;
 use tokio::{
-    sync::{Semaphore, broadcast},
-    time::{Instant, timeout},
+    sync::{Semaphore, broadcast, mpsc},
+    time::Instant,
 };
 use tokio_util::sync::CancellationToken;
 
-use crate::{Condition, Error, Limits, metrics::Metrics, signal::Signals, usage::Usage};
+use crate::{Condition, Error, Limits, metrics::Metrics, rewind::Holders, signal::Signals, usage::Usage};
 
 /// How long writes are turned away after the ledger has said that it is full.
 const LEDGER_FULL_PAUSE: Duration = Duration::from_secs(15);
@@ -50,6 +50,11 @@ pub struct Env {
     pub(crate) chores: Semaphore,
     pub(crate) signals: Arc<Signals>,
     pub(crate) conditions: Mutex<Vec<Condition>>,
+    pub(crate) holders: Holders,
+    /// For each name, a head that was published and that the ledger lacked when it was last asked.
+    pub(crate) lost_heads: Mutex<BTreeMap<TenantName, Head>>,
+    /// Takes each name as it enters `lost_heads`.
+    pub(crate) rewound: mpsc::UnboundedSender<TenantName>,
     pub(crate) events: broadcast::Sender<Event>,
     pub(crate) ledger_full_until: Mutex<BTreeMap<usize, Instant>>,
 }
@@ -70,7 +75,11 @@ impl Env {
 
     /// What is wrong with this host as a whole.
     pub fn conditions(&self) -> Vec<Condition> {
-        self.conditions.lock().clone()
+        let mut conditions = self.conditions.lock().clone();
+        if !self.lost_heads.lock().is_empty() {
+            conditions.push(Condition::LedgerWentBack);
+        }
+        conditions
     }
 
     pub fn set_conditions(&self, conditions: Vec<Condition>) {
@@ -86,11 +95,9 @@ impl Env {
         self.report(Event::DiskFault(name.clone()));
     }
 
-    /// The newest head of a name, with its signatures checked. It may be a tombstone.
+    /// The newest head of a name, with its signatures checked. It may be a tombstone. Refused if the ledger has gone back.
     pub async fn head(&self, name: &TenantName) -> Result<Head, Error> {
-        let head = timeout(self.limits.boot_wait, self.ledger.head(name)).await;
-        let head = head.map_err(|_| ledger_out_of_reach())?.ok_or(Error::NoSuchTenant)?;
-        checked(head)
+        checked(self.read_head_soon(name, &[]).await?.ok_or(Error::NoSuchTenant)?)
     }
 
     /// A mirror watches only the tenants that it knows of, and an owner can die before it has told any.

@@ -35,6 +35,7 @@ mod phase;
 mod relay;
 mod replies;
 mod report;
+mod rewind;
 mod scrub;
 mod serving;
 mod session;
@@ -58,6 +59,7 @@ pub use keelbox_shares::{
 pub use relay::{Protocol, Route};
 pub use replies::Pending;
 pub use report::{Report, Served, State};
+pub use rewind::{LEDGER_WENT_BACK, is_past};
 pub use session::{Arrived, SLICE_WORK, Session};
 pub use tenant::Tenant;
 pub use usage::{Totals, Traffic, Usage};

@@ -14,7 +14,7 @@ use prometheus_client::registry::Registry;
 use tokio::{sync::Semaphore, time::timeout};
 use tokio_util::sync::CancellationToken;
 
-use crate::{directory::Directory, metrics::Metrics, pace::Pace};
+use crate::{directory::Directory, metrics::Metrics, pace::Pace, seen::HeadsFile};
 
 /// The rate at which a host sends copies that no write is waiting for, and at which it takes them in.
 const BACKGROUND_BYTES_PER_SECOND: u64 = 260_000_000;
@@ -29,6 +29,7 @@ pub(crate) struct Host {
     pub ledger: Client,
     pub log: Log,
     pub directory: Directory,
+    pub heads: Arc<HeadsFile>,
     pub metrics: Metrics,
     pub outgoing: Pace,
     pub incoming: Pace,
@@ -50,6 +51,7 @@ impl Host {
         registry: &mut Registry,
     ) -> Arc<Self> {
         let host = Arc::new(Self {
+            heads: HeadsFile::new(machine.clone(), keys.clone(), log.store().disk_dir().to_owned()),
             machine,
             me,
             ledger,

@@ -16,6 +16,7 @@ mod metrics;
 mod pace;
 mod protocol;
 mod seed;
+mod seen;
 mod ship;
 
 use std::{io, sync::Arc, time::Duration};
@@ -29,6 +30,7 @@ use keelbox_seal::{FleetKey, Role};
 use keelbox_store::{Extent, Folder, Log, Mismatch};
 use keelbox_wire::{Node, Services};
 use prometheus_client::registry::Registry;
+pub use seen::{Seen, lacks, rest_after};
 pub use ship::{Progress, Shipper};
 
 use crate::{heal::Healer, hold::Holder, host::Host, ship::Shipping};
@@ -61,6 +63,27 @@ impl Mirrors {
             healer,
             host,
         }
+    }
+
+    /// Reads the heads that earlier processes have seen, and keeps them saved from then on. Call it before any head is acted on.
+    pub async fn load_seen(&self) {
+        let heads = self.host.heads.clone();
+        if let Err(error) = self.host.machine.blocking(move || heads.load()).await {
+            tracing::warn!(%error, "cannot read the heads that were seen");
+        }
+        self.host.spawn(self.host.heads.clone().keep_saved());
+    }
+
+    /// Syncs the heads that have been seen, before a clean stop.
+    pub async fn save_seen(&self) {
+        let heads = self.host.heads.clone();
+        if let Err(error) = self.host.machine.blocking(move || heads.save(true)).await {
+            tracing::warn!(%error, "cannot save the heads that were seen");
+        }
+    }
+
+    pub fn seen(&self) -> &Seen {
+        &self.host.heads.seen
     }
 
     /// Adds the services that other enclaves ship to and heal from.

@@ -156,6 +156,13 @@ impl Placer {
         let (env, known) = (&self.env, &doubt.known);
         // A ledger that has never heard of the tenant is no reason to remove or take anything.
         let Some(head) = head else { return Some(RECOVERY) };
+        // Nor is one that has gone back, which a fresh read finds out.
+        let seen = env.mirrors.seen();
+        if (seen.disputes_fence(&head) || seen.has_namesake(&head))
+            && env.head(&head.descriptor().name).await.is_err()
+        {
+            return Some(RECHECK);
+        }
         if head.tenant() != known.tenant() {
             env.mirrors.discard(known.tenant());
         }

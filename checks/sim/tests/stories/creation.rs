@@ -68,7 +68,20 @@ fn a_relay_wakes_mirrors_that_never_heard_from_the_owner() {
 fn a_repeated_create_wakes_mirrors_that_never_heard_from_the_owner() {
     orphan_is_soon_reached(|fleet, _, stranger| {
         let created = create(fleet, stranger);
-        fleet.wait(created).unwrap().is_ok()
+        let is_refused = fleet.wait(created).unwrap().is_err_and(|error| error.contains("already exists"));
+        is_refused && fleet.ask_owner(0, &[Request::Put(0)]).is_ok()
+    });
+}
+
+#[test]
+fn of_two_creators_of_one_name_only_one_is_given_it() {
+    play(Shape { hosts: 2, tenants: 1, ..Shape::default() }, |fleet, host| {
+        delete(fleet);
+        let racing = [create(fleet, host), create(fleet, fleet.hosts[1])];
+        let outcomes = racing.map(|created| fleet.wait(created).unwrap());
+        assert_eq!(outcomes.iter().flatten().count(), 1, "{outcomes:?}");
+        let late = create(fleet, host);
+        assert!(fleet.wait(late).unwrap().unwrap_err().contains("already exists"));
     });
 }
 
@@ -91,7 +104,7 @@ fn a_create_that_tries_again_does_not_revive_a_deleted_secret() {
         fleet.world.net.reset(host);
         fleet.world.net.mend_all();
         let credentials = fleet.wait(created).unwrap().unwrap();
-        assert!(credentials.is_new && fleet.head(0).is_ok());
+        assert!(fleet.head(0).is_ok());
         assert!(credentials.secret.as_str() != ended.as_str(), "the deleted tenant's secret works again");
     });
 }

@@ -11,6 +11,7 @@ mod log;
 mod neighbours;
 mod regressions;
 mod restores;
+mod rewound_ledger;
 mod runbook;
 
 use keelbox_enclave::Error;

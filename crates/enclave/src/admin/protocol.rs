@@ -44,6 +44,13 @@ pub enum Order {
     Inspect(Head),
     /// Takes the tenant over from its owner. The reply comes once it is served here.
     MoveHere(TenantName),
+    /// Brings the ledger forward to the head that this host has seen and it has lost, or else only past it.
+    Reinstate {
+        name: TenantName,
+        keep_ledger: bool,
+    },
+    /// Forgets the heads that were seen of a name.
+    AcceptLedger(TenantName),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -72,6 +79,8 @@ pub struct HostReport {
     pub knows_its_tenants: bool,
     pub conditions: Vec<crate::Condition>,
     pub tenants: Vec<TenantReport>,
+    /// Heads that it has seen published, and that the ledger lacks.
+    pub lost_heads: Vec<Head>,
 }
 
 /// A [`Report`], cut down so that a whole fleet's are quick to gather.

@@ -212,7 +212,10 @@ impl Generation {
     fn on_anchored(&self, Anchored { record, applied, sealed, sent }: Anchored) {
         let serving = &self.serving;
         let number = record.version().number;
-        serving.head.lock().advance(record);
+        let mut head = serving.head.lock();
+        head.advance(record);
+        serving.env.mirrors.seen().note_own(&head);
+        drop(head);
         serving.unpublished.release(number);
         serving.published.notify_one();
         serving.marks.lock().oldest_pending = self.pipeline.oldest_write().map(Instant::from_std);

@@ -203,6 +203,7 @@ impl Lifecycle {
         let entry = self.entry.clone();
         let boot = Boot::new(&entry, head)?;
         let fully = self.damaged || (self.env.verify_full && self.served.is_none());
+        self.require_unrewound(head).await?;
         let opened = match kind {
             FenceKind::Tombstone => None,
             _ if must_verify => Some(boot.verify(head, fully).await?),
@@ -220,6 +221,22 @@ impl Lifecycle {
             }
         };
         Ok((head, next))
+    }
+
+    /// Fails if `head` lacks one that is known to have been published. Only a fresh read tells a stale head from an old ledger.
+    async fn require_unrewound(&self, head: &Head) -> Result<(), BootError> {
+        let seen = self.env.mirrors.seen();
+        if seen.beyond(head).is_some() || seen.has_namesake(head) {
+            let fresh = self.head(None).await.map_err(BootError::Failed)?;
+            if fresh != *head {
+                return Err(BootError::Overtaken(fresh));
+            }
+        }
+        // A takeover does not wait for the holders, one of which is lost. They are told of its fence.
+        if self.served.is_none() && head.descriptor().owner.host == self.env.me.host {
+            self.env.consult_holders(head).await.map_err(BootError::Failed)?;
+        }
+        Ok(())
     }
 
     fn begin(&mut self, boot: Boot, head: Head, opened: keelbox_region::Opened) -> Result<Next, BootError> {

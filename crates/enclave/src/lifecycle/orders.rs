@@ -20,6 +20,8 @@ pub(crate) type Answer = oneshot::Sender<Result<Head, Error>>;
 pub(crate) enum Order {
     /// A head that somebody read, at some time.
     Notice(Head),
+    /// Read the head afresh, and act on it.
+    Recheck,
     /// Fence, with an edited descriptor. Unless `claim` is set, only if this enclave is the owner.
     Fence { kind: FenceKind, claim: bool, newest: Option<Head>, edit: Edit, answer: Answer },
     /// Append this very fence: a creation or a restore.
@@ -34,6 +36,7 @@ impl Lifecycle {
         let head = serving.head.lock().clone();
         let (answer, error) = match order {
             Order::Notice(seen) if !supersedes(&seen, &head) => return None,
+            Order::Recheck if !self.env.lost_heads.lock().contains_key(&self.entry.name) => return None,
             Order::Fence { kind, claim, newest, edit, answer } => match edited(&self.env, &head, &edit) {
                 Ok(_) => return Some(Order::Fence { kind, claim, newest, edit, answer }),
                 Err(error) => (answer, error),
@@ -51,6 +54,7 @@ impl Lifecycle {
     pub(super) async fn obey(&mut self, order: Order, head: Option<Head>) -> Next {
         let (answer, result) = match order {
             Order::Notice(head) => return self.notice(head),
+            Order::Recheck => return Next::Boot(None),
             Order::Fence { kind, claim, newest, edit, answer } => {
                 (answer, self.fence(head.or(newest), kind, claim, &edit).await)
             }
@@ -70,6 +74,9 @@ impl Lifecycle {
     /// A noticed head may be old. A first boot trusts it, since its fence will find out. So does an owner that it
     /// shows to have been replaced, which may have no way to the ledger.
     fn notice(&mut self, head: Head) -> Next {
+        if self.env.lost_heads.lock().contains_key(&self.entry.name) {
+            return Next::Boot(None);
+        }
         let is_first = self.served.is_none() && self.is_mine(&head);
         Next::Boot((is_first || self.is_replaced_by(&head)).then_some(head))
     }
@@ -102,6 +109,9 @@ impl Lifecycle {
         let entry = self.entry.clone();
         self.announce_boot();
         let published = async {
+            if self.env.mirrors.seen().has_namesake(&head) {
+                self.env.read_head_soon(&entry.name, &[]).await.map_err(BootError::Failed)?;
+            }
             let boot = Boot::new(&entry, &head)?;
             let opened = boot.verify(&head, true).await?;
             boot.fence(&head.fence).await?;

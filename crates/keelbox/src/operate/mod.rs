@@ -4,6 +4,7 @@ mod audit;
 mod backup;
 pub mod bulk;
 mod host;
+mod reinstate;
 mod status;
 mod tenant;
 mod top;
@@ -80,6 +81,8 @@ pub enum Command {
     /// Drain a host, bring it back, or revoke it
     #[command(subcommand)]
     Host(host::Command),
+    /// Carry on with a ledger that has gone back, from the newest anchors that the hosts saw
+    Reinstate(reinstate::Args),
     /// Verify a tenant's chain, and whether it still holds a receipt
     Audit(audit::Args),
     /// Check a backup file, with no fleet and no secret
@@ -94,6 +97,7 @@ pub fn run(fleet: &Fleet, command: Command) -> Result<ExitCode> {
             Command::Audit(args) => return audit::run(fleet, args).await,
             Command::Tenant(command) => return tenant::run(fleet, command).await,
             Command::Usage(args) => return usage::run(&fleet.as_administrator()?.0, &args).await,
+            Command::Reinstate(args) => return reinstate::run(&fleet.as_administrator()?.0, &args).await,
             Command::Status(args) => status::run(&fleet.as_administrator()?.0, &args).await?,
             Command::Top(args) => {
                 let (admin, access) = fleet.as_administrator()?;

@@ -5,6 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use anyhow::Result;
 use keelbox_admin::{
     Admin,
+    rewind::{LEDGER_WENT_BACK, WENT_BACK_ADVICE},
     survey::{HostStatus, State, Survey, TenantStatus},
 };
 use keelbox_ledger_client::{GroupStatus, ReplicaState, ReplicaStatus};
@@ -52,6 +53,8 @@ pub async fn run(admin: &Admin, args: &Args) -> Result<()> {
     }
     if survey.ledger.iter().any(is_blank) {
         say!("\n{BLANK_LEDGER}");
+    } else if survey.hosts.iter().any(|host| host.conditions.contains(LEDGER_WENT_BACK)) {
+        say!("\n{WENT_BACK_ADVICE}");
     } else if let Some(tenant) = survey.tenants.first().filter(|tenant| tenant.state != State::Serving) {
         say!("\n`keelbox tenant show {}` says what to do next.", tenant.name);
     }

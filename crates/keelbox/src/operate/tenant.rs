@@ -20,7 +20,7 @@ Examples:
   keelbox --config admin.toml tenant show acme
   keelbox --config admin.toml tenant move acme --to host-2
 
-Each exits 0 only once its change is anchored, and is safe to run again.")]
+Each exits 0 only once its change is anchored, and is safe to run again. `create` fails if the name is taken.")]
 pub enum Command {
     /// Create a tenant, and print its secret once it is served
     #[command(after_help = "Example:\n  keelbox --config admin.toml tenant create acme --quota 4GiB --json")]
@@ -126,11 +126,6 @@ pub async fn run(fleet: &Fleet, command: Command) -> Result<ExitCode> {
         Command::Create { name, quota, host, format } => {
             let creation = admin.create(&name, quota.unwrap_or(DEFAULT_QUOTA_BYTES), host.as_ref());
             let credentials = waiting(format!("creating {name}"), creation).await?;
-            if !credentials.is_new {
-                eprintln!(
-                    "{name} was created earlier and is still empty. This is the secret that it already had."
-                );
-            }
             hand_over(&credentials, &format)?;
         }
         Command::CreateMany { count, out, prefix, quota } => {

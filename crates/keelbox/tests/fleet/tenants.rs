@@ -15,9 +15,8 @@ fn no_rewind_undoes_a_new_secret_a_quota_or_a_deletion() {
     let mut fleet = Fleet::start(2, 2, 1);
     let created = fleet.run("tenant create acme --json").json();
     let repeat = fleet.run("tenant create acme --json");
-    assert!(repeat.stderr.contains("created earlier"));
-    assert_eq!(repeat.json(), created, "a repeat gives the same tenant");
-    fleet.run("tenant create acme --quota 1MiB").fails_with("with another quota");
+    assert_eq!(repeat.stdout, "", "a second creator is given the first one's secret");
+    repeat.fails_with("already exists");
     let (host, first) = (text(&created["host"]), text(&created["secret"]));
     let mut old_client = login(&fleet.cluster, &host, "acme", &first).unwrap();
     let () = old_client.set("k", vec![1u8; 4096]).unwrap();

@@ -41,9 +41,16 @@ impl Holder {
         holder
     }
 
-    /// Returns the tenant's copy, unless the head's key is not this fleet's.
+    /// Returns the tenant's copy, if there is one. A head that lacks one that was seen changes nothing.
     pub fn learn(&self, head: &Head) -> Option<Arc<Copy>> {
         self.host.directory.hint(&head.descriptor().owner);
+        let seen = &self.host.heads.seen;
+        if seen.disputes_fence(head) {
+            return self.copies.lock().get(&head.tenant()).cloned();
+        }
+        if self.host.keeps(head) || !seen.named(&head.descriptor().name).is_empty() {
+            seen.note(head);
+        }
         let mut copies = self.copies.lock();
         let copy = match copies.get(&head.tenant()) {
             Some(copy) => copy.clone(),

@@ -53,6 +53,8 @@ pub(super) async fn obey(placer: Placer, order: Order) -> Result<Outcome, Error>
             }
         }
         Order::MoveHere(name) => drop(placer.move_here(&name).await?),
+        Order::Reinstate { name, keep_ledger } => enclave.reinstate(&name, keep_ledger).await?,
+        Order::AcceptLedger(name) => enclave.accept_ledger(&name).await?,
         Order::Notice(name) => enclave.take_up(env.head(&name).await?),
     }
     Ok(Outcome::Done)
@@ -66,6 +68,7 @@ fn report(enclave: &Enclave) -> HostReport {
         knows_its_tenants: enclave.knows_its_tenants(),
         conditions: enclave.env().conditions(),
         tenants: enclave.report().into_iter().map(Into::into).collect(),
+        lost_heads: enclave.env().lost_heads(),
     }
 }
 

@@ -1,0 +1,229 @@
+//! An operator puts back old copies of all the ledger's replicas.
+
+use std::path::Path;
+
+use keelbox_enclave::{Condition, Error, LEDGER_WENT_BACK};
+use keelbox_machine::memory::{Loss, Snapshot};
+use keelbox_sim::{
+    Fleet, Request, Shape,
+    world::{Millis, Site},
+};
+
+use crate::{
+    creation::{create, delete},
+    generation, insist, one_host, play,
+};
+
+/// By then a host has synced the heads that it has seen, and emptied its log.
+const SAVED: Millis = 6000;
+/// By then a host has removed whatever it takes for strays and leftovers.
+const TIDIED: Millis = 25_000;
+
+fn mirrored() -> Shape {
+    Shape { hosts: 3, copies: 3, tenants: 1, ..Shape::default() }
+}
+
+fn copy_ledger(fleet: &Fleet) -> Vec<Snapshot> {
+    fleet.replicas.iter().map(|replica| fleet.world.disk(*replica).snapshot()).collect()
+}
+
+/// Returns the ledger that it replaces.
+fn put_back(fleet: &mut Fleet, ledger: &[Snapshot]) -> Vec<Snapshot> {
+    fleet.replicas.clone().into_iter().for_each(|replica| fleet.world.kill(replica));
+    let replaced = copy_ledger(fleet);
+    fleet.run_for(1000);
+    for (replica, snapshot) in fleet.replicas.clone().into_iter().zip(ledger) {
+        fleet.world.disk(replica).rewind(snapshot, Path::new("/"));
+        fleet.restart(replica);
+    }
+    fleet.exposed.extend(fleet.names.clone());
+    replaced
+}
+
+fn cut_hosts_power(fleet: &mut Fleet) {
+    fleet.run_for(SAVED);
+    fleet.hosts.clone().into_iter().for_each(|host| fleet.world.cut_power(host, Loss::All));
+}
+
+fn segments(fleet: &Fleet) -> Vec<(Site, std::path::PathBuf)> {
+    let of = |&host: &Site| {
+        fleet.world.disk(host).files(Path::new("/disk/tenants")).into_iter().map(move |it| (host, it))
+    };
+    fleet
+        .hosts
+        .iter()
+        .flat_map(of)
+        .filter(|(_, path)| path.extension().is_some_and(|it| it == "seg"))
+        .collect()
+}
+
+fn has_noticed(fleet: &mut Fleet, host: Site) -> bool {
+    let conditions = fleet.in_enclave(host, async |enclave| enclave.env().conditions());
+    fleet.wait(conditions).flatten().unwrap().contains(&Condition::LedgerWentBack)
+}
+
+/// Every host refuses, and goes on doing so, with no fence and no segment removed.
+#[track_caller]
+fn assert_refused(fleet: &mut Fleet) {
+    let (head, before) = (fleet.head(0), segments(fleet));
+    fleet.run_for(TIDIED);
+    for host in fleet.hosts.clone() {
+        let answer = fleet.ask(host, 0, Request::Get(1));
+        assert!(matches!(&answer, Err(Error::Refused(why)) if why.contains(LEDGER_WENT_BACK)), "{answer:?}");
+        assert!(has_noticed(fleet, host));
+    }
+    assert_eq!(fleet.head(0), head);
+    let after = segments(fleet);
+    assert!(before.iter().all(|segment| after.contains(segment)));
+}
+
+fn reinstate(fleet: &mut Fleet) {
+    let reinstated = fleet.administer(async |admin| {
+        let rewind = admin.rewind().await.unwrap();
+        admin.reinstate(&rewind.tenants[0], false).await.unwrap();
+    });
+    fleet.wait(reinstated).unwrap();
+}
+
+#[track_caller]
+fn assert_served(fleet: &mut Fleet) {
+    assert!(fleet.run_until(|fleet| fleet.ask_owner(0, &[Request::Get(1), Request::Put(2)]).is_ok()));
+    assert!(fleet.run_until(|fleet| !fleet.hosts.clone().into_iter().any(|host| has_noticed(fleet, host))));
+}
+
+#[test]
+fn running_hosts_refuse_until_the_right_ledger_is_back() {
+    for shape in [one_host(), mirrored()] {
+        play(shape, |fleet, host| {
+            let old = copy_ledger(fleet);
+            insist(fleet, host, Request::Put(1));
+            fleet.run_for(SAVED);
+            let right = put_back(fleet, &old);
+            assert_refused(fleet);
+            put_back(fleet, &right);
+            assert_served(fleet);
+        });
+    }
+}
+
+#[test]
+fn disks_remember_through_a_power_cut() {
+    for shape in [one_host(), mirrored()] {
+        play(shape, |fleet, host| {
+            let old = copy_ledger(fleet);
+            insist(fleet, host, Request::Put(1));
+            cut_hosts_power(fleet);
+            let right = put_back(fleet, &old);
+            fleet.run_for(3000);
+            fleet.start_all();
+            assert_refused(fleet);
+            put_back(fleet, &right);
+            assert_served(fleet);
+        });
+    }
+}
+
+#[test]
+fn a_mirror_tells_an_owner_whose_disk_is_as_old_as_the_ledger() {
+    play(mirrored(), |fleet, host| {
+        let (old, old_disk) = (copy_ledger(fleet), fleet.world.disk(host).snapshot());
+        insist(fleet, host, Request::Put(1));
+        cut_hosts_power(fleet);
+        fleet.world.disk(host).rewind(&old_disk, Path::new("/"));
+        let right = put_back(fleet, &old);
+        fleet.run_for(3000);
+        fleet.start_all();
+        assert_refused(fleet);
+        put_back(fleet, &right);
+        assert_served(fleet);
+    });
+}
+
+#[test]
+fn an_owner_that_started_alone_stops_once_a_mirror_is_back() {
+    play(mirrored(), |fleet, host| {
+        fleet.run_for(SAVED);
+        let (old, first) = (copy_ledger(fleet), generation(fleet));
+        fleet.world.kill(host);
+        assert!(fleet.run_until(|fleet| fleet.ask_owner(0, &[Request::Put(1)]).is_ok()));
+        cut_hosts_power(fleet);
+        let right = put_back(fleet, &old);
+        fleet.restart(host);
+        assert!(fleet.run_until(|fleet| generation(fleet) > first));
+        fleet.start_all();
+        assert_refused(fleet);
+        put_back(fleet, &right);
+        assert_served(fleet);
+    });
+}
+
+#[test]
+fn a_tenant_that_the_ledger_never_knew_keeps_its_files_and_its_name() {
+    play(mirrored(), |fleet, host| {
+        delete(fleet);
+        let old = copy_ledger(fleet);
+        let created = create(fleet, host);
+        fleet.wait(created).unwrap().unwrap();
+        insist(fleet, host, Request::Put(1));
+        cut_hosts_power(fleet);
+        put_back(fleet, &old);
+        fleet.start_all();
+        assert_refused(fleet);
+        let created = create(fleet, host);
+        assert!(fleet.wait(created).unwrap().unwrap_err().contains(LEDGER_WENT_BACK));
+        reinstate(fleet);
+        assert_served(fleet);
+    });
+}
+
+/// The host lies twice: with a head that it has changed, and with one that the operator has dealt with.
+#[test]
+fn no_forged_or_replayed_head_moves_another_host() {
+    play(mirrored(), |fleet, host| {
+        let (old, liar, file) = (copy_ledger(fleet), fleet.hosts[1], Path::new("/disk/heads"));
+        insist(fleet, host, Request::Put(1));
+        fleet.run_for(SAVED);
+        let kept = fleet.world.disk(liar).snapshot();
+        fleet.world.kill(liar);
+        // Each head's slot follows its tenant's id.
+        let id = fleet.head(0).unwrap().tenant().0;
+        let forge = |bytes: &mut Vec<u8>| {
+            let places: Vec<_> = (0..bytes.len()).filter(|&at| bytes[at..].starts_with(&id)).collect();
+            places.into_iter().for_each(|at| bytes[at + id.len()] = 127);
+        };
+        fleet.world.disk(liar).tamper(file, forge).unwrap();
+        fleet.restart(liar);
+        fleet.run_for(SAVED);
+        assert!(!has_noticed(fleet, liar));
+
+        put_back(fleet, &old);
+        assert_refused(fleet);
+        reinstate(fleet);
+        assert_served(fleet);
+        fleet.world.kill(liar);
+        fleet.world.disk(liar).rewind(&kept, file);
+        fleet.restart(liar);
+        fleet.restart(host);
+        fleet.run_for(SAVED);
+        assert_eq!(fleet.ask_owner(0, &[Request::Put(3)]), Ok(()));
+        assert!(!has_noticed(fleet, host) && !has_noticed(fleet, fleet.hosts[2]));
+        // It has lied only to itself, which the operator mends in the same way.
+        if has_noticed(fleet, liar) {
+            reinstate(fleet);
+        }
+        assert_served(fleet);
+    });
+}
+
+#[test]
+fn power_cuts_under_load_never_look_like_an_old_ledger() {
+    play(mirrored(), |fleet, _| {
+        fleet.start_load();
+        for round in 0..6 {
+            fleet.run_for(2500 + 37 * round);
+            assert!(!fleet.hosts.clone().into_iter().any(|host| has_noticed(fleet, host)));
+            fleet.sites().into_iter().for_each(|site| fleet.world.cut_power(site, Loss::All));
+            fleet.start_all();
+        }
+    });
+}

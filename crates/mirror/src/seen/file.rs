@@ -1,0 +1,155 @@
+//! `<disk>/heads`, which keeps the heads that were seen from one process to the next.
+//!
+//! ```text
+//! file  = format:u8 (1)  entry*
+//! entry = postcard(bytes(postcard(head, mac)))
+//! ```
+//!
+//! A later entry replaces an earlier one of its tenant. Each has a MAC under the tenant's key, so the host can
+//! withhold or replay a head that was published, and cannot make one up.
+
+use std::{io, path::PathBuf, sync::Arc, time::Duration};
+
+use keelbox_chain::Head;
+use keelbox_machine::{File, Machine, Open};
+use keelbox_seal::FleetKey;
+use parking_lot::Mutex;
+use tokio::time::{Instant, sleep, timeout_at};
+
+use super::Seen;
+
+const FORMAT: u8 = 1;
+const MAX_FILE_BYTES: u64 = 256 << 20;
+/// The file is written afresh when it has grown by this much, and by its own size.
+const GROWTH_BYTES: u64 = 32 << 10;
+/// A head outlives the process once it is written. Only a power cut needs the sync, which competes with the commits'.
+const SYNC_GAP: Duration = Duration::from_secs(2);
+
+/// The pause after saving or sending `heads`, which keeps that to a thousand a second however busy the host is.
+pub fn rest_after(heads: usize) -> Duration {
+    Duration::from_millis((heads as u64).max(100))
+}
+
+pub(crate) struct HeadsFile {
+    pub seen: Seen,
+    machine: Machine,
+    keys: FleetKey,
+    dir: PathBuf,
+    /// `None` until this process has written a file of its own, and after any failure.
+    open: Mutex<Option<Appending>>,
+}
+
+struct Appending {
+    file: Arc<dyn File>,
+    len: u64,
+    max_len: u64,
+}
+
+impl HeadsFile {
+    /// No I/O.
+    pub fn new(machine: Machine, keys: FleetKey, dir: PathBuf) -> Arc<Self> {
+        Arc::new(Self { seen: Seen::default(), machine, keys, dir, open: Mutex::default() })
+    }
+
+    /// Blocking. Reads what an earlier process saved.
+    pub fn load(&self) -> io::Result<()> {
+        let file = match self.machine.disk.open(&self.dir.join("heads"), Open::Existing) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(()),
+            file => file?,
+        };
+        let mut bytes = vec![0; file.size()?.min(MAX_FILE_BYTES) as usize];
+        file.read_at(&mut bytes, 0)?;
+        let Some((&FORMAT, mut rest)) = bytes.split_first() else { return Ok(()) };
+        let mut table = self.seen.table.lock();
+        while let Ok((entry, after)) = postcard::take_from_bytes::<&[u8]>(rest) {
+            rest = after;
+            if let Ok((head, mac)) = postcard::from_bytes::<(Head, [u8; 32])>(entry)
+                && self.mac(&head).is_some_and(|right| right == mac)
+            {
+                table.note(&head);
+            }
+        }
+        table.unsaved.clear();
+        Ok(())
+    }
+
+    /// Saves each change, at once if the last was a while ago.
+    pub async fn keep_saved(self: Arc<Self>) {
+        let mut sync_at = None;
+        loop {
+            let changed = self.seen.changed.notified();
+            match sync_at {
+                Some(at) => drop(timeout_at(at, changed).await),
+                None => changed.await,
+            }
+            let must_sync = *sync_at.get_or_insert(Instant::now() + SYNC_GAP) <= Instant::now();
+            let file = self.clone();
+            match self.machine.blocking(move || file.save(must_sync)).await {
+                Ok(heads) => {
+                    sync_at = sync_at.filter(|_| !must_sync);
+                    sleep(rest_after(heads)).await;
+                }
+                Err(error) => {
+                    tracing::debug!(%error, "cannot save the heads that were seen");
+                    sleep(SYNC_GAP).await;
+                }
+            }
+        }
+    }
+
+    /// Blocking. Writes the heads that have changed, and returns how many those are.
+    pub fn save(&self, must_sync: bool) -> io::Result<usize> {
+        let mut open = self.open.lock();
+        let mut table = self.seen.table.lock();
+        let (unsaved, has_dropped) =
+            (std::mem::take(&mut table.unsaved), std::mem::take(&mut table.has_dropped));
+        let appending = match open.take().filter(|it| !has_dropped && it.len < it.max_len) {
+            Some(mut appending) => {
+                let heads: Vec<_> = unsaved.iter().flat_map(|name| &table.heads[name]).cloned().collect();
+                drop(table);
+                let bytes = self.encode(Vec::new(), &heads);
+                if !bytes.is_empty() {
+                    appending.file.write_at(&bytes, appending.len)?;
+                }
+                appending.len += bytes.len() as u64;
+                if must_sync {
+                    appending.file.sync()?;
+                }
+                appending
+            }
+            None if table.heads.is_empty() => return Ok(0),
+            None => {
+                let heads: Vec<_> = table.heads.values().flatten().cloned().collect();
+                drop(table);
+                self.replace(&self.encode(vec![FORMAT], &heads))?
+            }
+        };
+        *open = Some(appending);
+        Ok(unsaved.len())
+    }
+
+    fn replace(&self, bytes: &[u8]) -> io::Result<Appending> {
+        let (disk, new) = (&self.machine.disk, self.dir.join("heads.new"));
+        disk.create_dir(&self.dir)?;
+        let file = disk.open(&new, Open::OrCreate)?;
+        file.truncate(0)?;
+        file.write_at(bytes, 0)?;
+        file.sync()?;
+        disk.rename(&new, &self.dir.join("heads"))?;
+        disk.sync_dir(&self.dir)?;
+        let len = bytes.len() as u64;
+        Ok(Appending { file, len, max_len: 2 * len + GROWTH_BYTES })
+    }
+
+    fn encode(&self, start: Vec<u8>, heads: &[Head]) -> Vec<u8> {
+        heads.iter().filter_map(|head| Some((head, self.mac(head)?))).fold(start, |bytes, entry| {
+            let entry = postcard::to_extend(&entry, Vec::new()).expect("a head can be encoded");
+            postcard::to_extend(&entry[..], bytes).expect("bytes can be encoded")
+        })
+    }
+
+    fn mac(&self, head: &Head) -> Option<[u8; 32]> {
+        let key = self.keys.unseal_key(head.tenant(), &head.descriptor().sealed_key).ok()?;
+        Some(key.derive("keelbox published head v1", &[head.fence.hash().0, head.last.hash().0].concat()))
+    }
+}
