@@ -47,3 +47,8 @@ seen, and create again a chain that the ledger never had. `--keep-ledger` remain
 
 It printed an unwritten tenant's secret again, to make a retry harmless. Two creators of one name were so both told that it was theirs, and
 shared one tenant. Now a call succeeds only with a secret that it made up itself. An interrupted creator uses `rotate-secret`.
+
+## A bound that jitter could pass
+
+The new random draws made `a_full_disk_does_not_loop_on_fences` see 16 fences, against its limit of 15. Over 40 seeds the count ran from 12 to 16, so
+the back-off had no slack. A generation that ends young now counts twice towards it, and the test is unchanged.

@@ -51,7 +51,7 @@ impl Host {
         registry: &mut Registry,
     ) -> Arc<Self> {
         let host = Arc::new(Self {
-            heads: HeadsFile::new(machine.clone(), keys.clone(), log.store().disk_dir().to_owned()),
+            heads: HeadsFile::new(log.store().clone(), keys.clone()),
             machine,
             me,
             ledger,

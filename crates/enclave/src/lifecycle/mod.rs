@@ -118,7 +118,12 @@ impl Lifecycle {
             let head = self.retire(&mut running).await;
             return match order {
                 Some(order) => self.obey(order, head).await,
-                None if running.began.elapsed() < SOUND_GENERATION => self.retry(Duration::ZERO),
+                None if running.began.elapsed() < SOUND_GENERATION => {
+                    // Each such try costs a fence, which the ledger keeps, so it counts twice towards the back-off.
+                    let next = self.retry(Duration::ZERO);
+                    self.backoff = (self.backoff * 2).min(MAX_BACKOFF);
+                    next
+                }
                 None => Next::Boot(None),
             };
         }

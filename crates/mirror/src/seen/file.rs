@@ -8,11 +8,12 @@
 //! A later entry replaces an earlier one of its tenant. Each has a MAC under the tenant's key, so the host can
 //! withhold or replay a head that was published, and cannot make one up.
 
-use std::{io, path::PathBuf, sync::Arc, time::Duration};
+use std::{io, sync::Arc, time::Duration};
 
 use keelbox_chain::Head;
 use keelbox_machine::{File, Machine, Open};
 use keelbox_seal::FleetKey;
+use keelbox_store::Store;
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep, timeout_at};
 
@@ -34,7 +35,7 @@ pub(crate) struct HeadsFile {
     pub seen: Seen,
     machine: Machine,
     keys: FleetKey,
-    dir: PathBuf,
+    store: Store,
     /// `None` until this process has written a file of its own, and after any failure.
     open: Mutex<Option<Appending>>,
 }
@@ -47,13 +48,19 @@ struct Appending {
 
 impl HeadsFile {
     /// No I/O.
-    pub fn new(machine: Machine, keys: FleetKey, dir: PathBuf) -> Arc<Self> {
-        Arc::new(Self { seen: Seen::default(), machine, keys, dir, open: Mutex::default() })
+    pub fn new(store: Store, keys: FleetKey) -> Arc<Self> {
+        Arc::new(Self {
+            seen: Seen::default(),
+            machine: store.machine().clone(),
+            keys,
+            store,
+            open: Mutex::default(),
+        })
     }
 
     /// Blocking. Reads what an earlier process saved.
     pub fn load(&self) -> io::Result<()> {
-        let file = match self.machine.disk.open(&self.dir.join("heads"), Open::Existing) {
+        let file = match self.machine.disk.open(&self.store.disk_dir().join("heads"), Open::Existing) {
             Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(()),
             file => file?,
         };
@@ -109,6 +116,7 @@ impl HeadsFile {
                 drop(table);
                 let bytes = self.encode(Vec::new(), &heads);
                 if !bytes.is_empty() {
+                    self.require_room(&bytes)?;
                     appending.file.write_at(&bytes, appending.len)?;
                 }
                 appending.len += bytes.len() as u64;
@@ -129,16 +137,24 @@ impl HeadsFile {
     }
 
     fn replace(&self, bytes: &[u8]) -> io::Result<Appending> {
-        let (disk, new) = (&self.machine.disk, self.dir.join("heads.new"));
-        disk.create_dir(&self.dir)?;
+        self.require_room(bytes)?;
+        let (disk, dir) = (&self.machine.disk, self.store.disk_dir());
+        let new = dir.join("heads.new");
+        disk.create_dir(dir)?;
         let file = disk.open(&new, Open::OrCreate)?;
         file.truncate(0)?;
         file.write_at(bytes, 0)?;
         file.sync()?;
-        disk.rename(&new, &self.dir.join("heads"))?;
-        disk.sync_dir(&self.dir)?;
+        disk.rename(&new, &dir.join("heads"))?;
+        disk.sync_dir(dir)?;
         let len = bytes.len() as u64;
         Ok(Appending { file, len, max_len: 2 * len + GROWTH_BYTES })
+    }
+
+    /// The last of a full disk is for the commits that delete.
+    fn require_room(&self, bytes: &[u8]) -> io::Result<()> {
+        let has_room = bytes.len() as u64 <= self.store.headroom().room_for_mirrors().spare_bytes;
+        if has_room { Ok(()) } else { Err(io::ErrorKind::StorageFull.into()) }
     }
 
     fn encode(&self, start: Vec<u8>, heads: &[Head]) -> Vec<u8> {
