@@ -227,3 +227,23 @@ fn power_cuts_under_load_never_look_like_an_old_ledger() {
         }
     });
 }
+
+#[test]
+fn no_client_under_load_is_given_an_old_answer() {
+    for restarts in [false, true] {
+        play(Shape { tenants: 3, ..mirrored() }, |fleet, host| {
+            fleet.start_load();
+            fleet.run_for(1500);
+            let old = copy_ledger(fleet);
+            fleet.run_for(1500);
+            let right = put_back(fleet, &old);
+            if restarts {
+                fleet.hosts.clone().into_iter().for_each(|host| fleet.restart(host));
+            }
+            fleet.run_for(SAVED);
+            assert!(has_noticed(fleet, host));
+            put_back(fleet, &right);
+            fleet.run_for(3000);
+        });
+    }
+}

@@ -98,7 +98,9 @@ async fn tell(env: &Arc<Env>, host: &HostName, heads: &mut BTreeMap<TenantId, He
         some.iter().for_each(|head| drop(heads.remove(&head.tenant())));
         for head in shown {
             let env = env.clone();
-            tokio::spawn(async move { env.read_head(&head.descriptor().name, &[head.clone()]).await.ok() });
+            tokio::spawn(async move {
+                env.read_head(&head.descriptor().name, std::slice::from_ref(&head)).await.ok()
+            });
         }
     }
 }
