@@ -1,12 +1,17 @@
 """What a signature covers, and the ways in which clients make one."""
 
+import base64
 import email.utils
+import hashlib
 import os
 from contextlib import closing
 from typing import Any
 
 import pytest
+from botocore.auth import S3SigV4QueryAuth
+from botocore.awsrequest import AWSRequest
 from botocore.config import Config
+from botocore.credentials import Credentials
 from fleet import Fleet, Tenant
 from s3 import BUCKET, MIB, Store
 
@@ -150,3 +155,27 @@ def test_a_signed_parameter_cannot_be_hidden_in_another(store: Store) -> None:
     assert store.send("GET", url) == (200, b"data")
     hidden = url.replace("&response-content-disposition=", "%26response-content-disposition%3D")
     assert asks_for_version_4(store.send("GET", hidden), "response-content-disposition")
+
+
+def test_a_presigned_batch_delete_works_only_if_its_keys_are_signed(store: Store) -> None:
+    batches = {
+        key: f"<Delete><Object><Key>{key}</Key></Object></Delete>".encode() for key in ["mine", "other"]
+    }
+    for key in batches:
+        store.put(key)
+
+    def signed_with(headers: dict[str, str]) -> str:
+        request = AWSRequest("POST", f"{store.endpoint}/{BUCKET}?delete", headers=headers)
+        S3SigV4QueryAuth(Credentials(store.tenant.name, store.tenant.secret), "s3", "any").add_auth(request)
+        return str(request.url)
+
+    def digest(key: str) -> dict[str, str]:
+        return {"Content-MD5": base64.b64encode(hashlib.md5(batches[key]).digest()).decode()}
+
+    default = presign(store, "delete_objects", None, Delete={"Objects": [{"Key": "mine"}]})
+    for url, headers in [(default, {}), (signed_with({}), {}), (signed_with({}), digest("other"))]:
+        status, answer = store.send("POST", url, headers, batches["other"])
+        assert status == 403 and b"Content-MD5" in answer
+    assert store.send("POST", signed_with(digest("mine")), digest("mine"), batches["other"])[0] == 400
+    assert store.send("POST", signed_with(digest("mine")), digest("mine"), batches["mine"])[0] == 200
+    assert store.keys() == ["other"]

@@ -64,7 +64,8 @@ pub fn check(input: &[u8]) {
     assert_eq!(whole, parse(input, 1 + input.len() % 7));
     let Some(found) = whole else { return };
     let is_as_signed = |(number, signed): (usize, &Understood)| {
-        (&found.target, &found.amz_headers) == (&signed.target, &signed.amz_headers)
+        (&found.target, &found.amz_headers, &found.limits)
+            == (&signed.target, &signed.amz_headers, &signed.limits)
             && (number >= 2 || found.data == signed.data)
     };
     assert!(MEANINGS.iter().enumerate().any(is_as_signed), "{found:?}");

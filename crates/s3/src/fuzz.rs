@@ -14,6 +14,8 @@ pub struct Understood {
     pub target: String,
     /// Their names, with those that came in the URL. Anybody may add the hash of a body, so that is left out.
     pub amz_headers: Vec<String>,
+    /// What limits a listing.
+    pub limits: Vec<Option<String>>,
     pub data: Vec<u8>,
 }
 
@@ -39,7 +41,9 @@ pub fn understand(request: hyper::Request<&[u8]>, secret: &str, piece_bytes: usi
         let mut amz_headers: Vec<_> = amz.map(|(name, _)| name.to_string()).collect();
         amz_headers.sort();
         amz_headers.dedup();
-        Ok(Understood { target, amz_headers, data })
+        let limits =
+            ["prefix", "delimiter", "marker", "max-keys"].map(|name| request.option(name).map(String::from));
+        Ok(Understood { target, amz_headers, limits: limits.into(), data })
     };
     understand().ok()
 }

@@ -25,6 +25,11 @@ async function main() {
   assert.equal(await (await fetch(url)).text(), "data");
   const checked = { Key: "checked", ChecksumSHA256: createHash("sha256").update("data").digest("base64") };
   assert.deepEqual([await putByUrl(checked, "other"), await putByUrl(checked, "data")], [400, 200]);
+  const headers = { "If-None-Match": "*", "Content-Disposition": "inline", "Content-Type": "a/b", "Cache-Control": "no-store" };
+  const options = { IfNoneMatch: "*", ContentDisposition: "inline", ContentType: "a/b", CacheControl: "no-store" };
+  const once = await getSignedUrl(client, new PutObjectCommand({ Bucket, Key: "named", ...options }));
+  const putOnce = async (headers) => (await fetch(once, { method: "PUT", body: "data", headers })).status;
+  assert.deepEqual([await putOnce(headers), await putOnce(headers), await putOnce({})], [200, 412, 403]);
   await client.putObject({ Bucket, Key: "named", Body: "", ContentDisposition: 'attachment; filename="résumé.pdf"' });
 
   const Objects = (await client.listObjectsV2({ Bucket })).Contents.map(({ Key }) => ({ Key }));

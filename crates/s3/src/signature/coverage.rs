@@ -43,9 +43,19 @@ pub fn require_no_listing_parameter(request: &Request) -> Result<()> {
     }
 }
 
-pub fn require_headers_signed(request: &Request, signed: &[String]) -> Result<()> {
+/// `signed` names the headers that the signature covers.
+pub fn require_write_covered(request: &Request, signed: &[String]) -> Result<()> {
     if request.method.is_safe() {
         return Ok(());
+    }
+    let covers_body =
+        request.headers.contains_key("content-md5") && signed.iter().any(|it| it == "content-md5");
+    if request.parameter("delete").is_some() && !covers_body {
+        refuse!(
+            AccessDenied,
+            "the URL's signature does not cover the list of keys, so anyone who has the URL could delete any object. \
+             Presign it with the list's Content-MD5, or presign a deletion for each key"
+        );
     }
     let is_unsigned =
         |name: &&str| request.headers.contains_key(*name) && !signed.iter().any(|it| it == name);

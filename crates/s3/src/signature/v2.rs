@@ -11,6 +11,8 @@ use crate::{
     request::Request,
 };
 
+/// The headers that this version signs, beside every `x-amz-*`.
+const SIGNED_HEADERS: [&str; 2] = ["content-md5", "content-type"];
 /// The parameters that this version signs. They include all that choose an operation which we support.
 const SIGNED_PARAMETERS: &str = "accelerate acl analytics cors defaultObjectAcl delete inventory lifecycle location \
     logging metrics notification object-lock partNumber policy replication requestPayment response-cache-control \
@@ -20,11 +22,9 @@ const SIGNED_PARAMETERS: &str = "accelerate acl analytics cors defaultObjectAcl 
 
 pub fn claim(request: &mut Request) -> Result<Claim> {
     // The signature covers all such headers, so nobody can add one to the URL.
-    request.adopt_headers(|name| {
-        name.starts_with("x-amz-") || ["content-md5", "content-type"].contains(&name)
-    })?;
+    request.adopt_headers(|name| name.starts_with("x-amz-") || SIGNED_HEADERS.contains(&name))?;
     coverage::require_no_listing_parameter(request)?;
-    coverage::require_headers_signed(request, &[])?;
+    coverage::require_write_covered(request, &SIGNED_HEADERS.map(String::from))?;
     require_unambiguous_values(request)?;
     let Ok(expires) = required(request, "Expires")?.parse().map(Duration::from_secs) else {
         refuse!(AuthorizationQueryParametersError, "Expires must be a number of seconds since 1970")
