@@ -24,7 +24,7 @@ that read them back and acknowledged them would have lied.
 first, and two processes would then vote as one member. A peer that answers a start's first question stops talking to all
 other starts of that replica, and checks again before each reply leaves, since an entry may be accepted between the two.
 To the group, each switch is a restart on an old disk. This is argued, and tested with two live processes; it is not part of
-R19's rule.
+R19's rule. The argument was wrong: see [a replica that runs beside its replacement](ledger-twins.md).
 
 A surprise: with the planted bug that skips R19, nothing was lost at first. The replica never introduced itself, so its
 peers shut it out. The planted bug now switches both off.

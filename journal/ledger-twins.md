@@ -1,0 +1,76 @@
+# A replica that runs beside its replacement
+
+## The problem
+
+An operator replaces a replica that looks dead, and the old process is still running. At `c053320` that could fork the ledger: with a
+partition, two different anchors for one slot were both `Published`. Two scripted tests showed it, in two ways.
+
+- **A starting replica never asked a peer again.** The replacement got A's answer, and waited for B. The old process was displaced at A,
+  started again and took its place back at both. The replacement then reached B, and had all its answers. Each twin had one peer.
+- **A restarted replica trusted whichever twin spoke first.** A forgot that the old process had been replaced, and took it back. B kept
+  the replacement.
+
+The wrong guess is in [R19 on openraft](ledger-recovery.md): "to the group, each switch is a restart on an old disk". That holds only if
+all peers switch together. It was argued, and tested with two live processes and no partition. The model had no start ids at all.
+
+## The options
+
+| Option | Outcome |
+|---|---|
+| Ask each peer once | The fault. Kept as the planted bug `OneRound`; the model breaks it in 10 steps |
+| A second round that checks only that each peer still names this start | Stops the first way and not the second. Kept as `NoAgreement`; the model breaks it in 14 steps |
+| Number the starts, and let the highest win | Not built. The number would be on the disk that a replica must distrust, or come from a clock |
+| Two rounds, and every peer names the same starts for the whole group | Built. No counterexample |
+
+A restarted replica has forgotten which starts were replaced, and its peers have not. Agreement on the whole group is how it inherits that.
+
+## Decisions in building it
+
+**An introduction names the start that it is for.** "Never return to a replaced id" protects only a start that saw the replacement. A link
+outlives a group's start, so a probe can arrive late at a later start, which has never heard of its sender. That start would take a
+replaced process back after it had agreed. So a peer notes an asker only if the probe names the peer's present id. A first round thus takes
+two exchanges with each peer, and a start takes three round trips where it took one. This was found by reasoning, not by a failure.
+
+**Asking again introduces nobody.** A replica below its floor asks again. If that displaced its twin, it would rejoin with no agreement.
+
+**The vote and the floor come from the round that agreed.** Every answer in it is from the start that all the others name, and was read
+after that start stopped talking to the replaced ones.
+
+**Raft compares starts between the two ends of each exchange, and not between two followers.** In a group of three that is the same thing.
+In a group of five, a majority has two followers. Two stricter rules were considered and dropped:
+
+- Require every answer to name the same starts for the whole group. A replica that introduces itself to one peer and then dies would stop
+  the two that are left.
+- Compare the followers' answers pair by pair. openraft cannot take back an acknowledgement that it has counted, so the later answer would
+  have to be refused. That is the live follower's, when the earlier one came from a start that has died.
+
+Neither is needed. A leader or candidate holds the entry or the vote that it counts answers for. A follower's next start asks all its peers.
+Either it hears from that leader, and takes over the entry or the vote, or every member names another start of the leader, which then gets
+no more answers. This is argued, and tested by a script and by the simulator. The model has three replicas. Where hosts count answers and no
+replica holds the count, the argument fails, and each pair must be compared with `Starts::name_each_other`.
+
+**Replaced ids are kept for as long as the start runs.** They are 8 bytes each. Two twins that displace each other add one every second or two.
+
+## The price
+
+A peer that restarts while the others name a twin that it cannot reach now waits. One of the two tests had waited for exactly that start to
+finish. It now waits as long, tries the same fork, checks that the peer is still starting, and checks that the group recovers. It forks under
+both planted bugs, and so does its sibling with five replicas.
+
+## What the checks found
+
+| Check | Result |
+|---|---|
+| Model: two restarts, one campaign, one entry | No counterexample in 694,012 states |
+| Model: one twin, one restart, one campaign, one entry | None in 1,368,088. The tests run this and the one above |
+| The same with one late probe | None in 11,218,134 |
+| Simulator, with twins among its faults | No failure in seeds 0 to 2,199. Seeds 200 to 2,199 had 1,439 plain twins and 1,475 with a split |
+| Simulator with `OneRound`, seeds 0 to 199 | Caught at seed 76 |
+| Simulator with `NoAgreement`, seeds 0 to 199 | Not caught |
+
+So the model guards both planted bugs. A likely reason for the miss is that a restarted peer learns the replacement's address from the others,
+dials it, and is still waiting when the split ends.
+
+The twins also found a fault in the simulator. With `ReplicaTrustsItsDisk` planted, a forked log made openraft panic. Tokio's
+`UnhandledPanic::ShutdownRuntime` then dropped the other tasks while its scheduler was borrowed, and the whole test program aborted. A
+panic hook now notes a task's panic, and the seed fails alone.
