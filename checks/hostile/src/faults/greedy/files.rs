@@ -3,6 +3,8 @@
 use super::abuse::{Abuse, Login, Then, up_to};
 use crate::client::{Dialler, files::S3};
 use anyhow::{Result, ensure};
+use base64::{Engine, prelude::BASE64_STANDARD};
+use md5::{Digest, Md5};
 use rand::{Rng, rngs::StdRng, seq::IndexedRandom};
 use rusty_s3::{Bucket, Credentials, S3Action, UrlStyle};
 use std::time::Duration;
@@ -66,13 +68,12 @@ pub fn draw(rng: &mut StdRng, address: &str, login: &Login) -> Abuse {
             )
         }
         4 => {
-            let delete = bucket.delete_objects(signer, [].iter());
-            (
-                "huge batch deletes",
-                100,
-                request!("POST", delete, xml(rng, "Delete", "<Object><Key>k</Key></Object>")),
-                Then::Repeats,
-            )
+            let keys = xml(rng, "Delete", "<Object><Key>k</Key></Object>");
+            let (mut delete, md5) =
+                (bucket.delete_objects(signer, [].iter()), BASE64_STANDARD.encode(Md5::digest(&keys)));
+            delete.headers_mut().insert("content-md5", &md5);
+            let headers = format!("Content-Length: {}\r\nContent-MD5: {md5}", keys.len());
+            ("huge batch deletes", 100, request!("POST", delete, headers, keys), Then::Repeats)
         }
         5 => {
             let complete = bucket.complete_multipart_upload(signer, "large", "none", [].into_iter());
