@@ -18,6 +18,13 @@ pub fn is_out_of_space(error: &io::Error) -> bool {
     matches!(error.kind(), io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded)
 }
 
+/// Whether a folder could not be synced because it is not ours to write: it may not be read, or its filesystem is
+/// read-only or has no syncs, as squashfs has none. Nothing that a node has made is in such a folder.
+pub fn is_foreign_dir(error: &io::Error) -> bool {
+    use io::ErrorKind::{InvalidInput, PermissionDenied, ReadOnlyFilesystem, Unsupported};
+    matches!(error.kind(), PermissionDenied | InvalidInput | ReadOnlyFilesystem | Unsupported)
+}
+
 /// How to open a file. Both ways give reading and writing, and neither truncates.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Open {

@@ -5,6 +5,7 @@
 
 mod disk;
 pub mod memory;
+mod names;
 mod net;
 mod os;
 mod overlap;
@@ -14,7 +15,7 @@ mod steps;
 
 use std::{sync::Arc, time::Duration};
 
-pub use disk::{Disk, File, Open, Space, is_bad_block, is_out_of_space};
+pub use disk::{Disk, File, Open, Space, is_bad_block, is_foreign_dir, is_out_of_space};
 use futures::future::BoxFuture;
 pub use net::{Io, Listener, Net, Stream};
 pub use os::{LIFELINE, Os};

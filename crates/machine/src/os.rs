@@ -13,7 +13,7 @@ use std::{
 };
 
 use futures::{FutureExt, future::BoxFuture};
-use rustix::fs::{AtFlags, FileType, StatxFlags};
+use rustix::fs::{Advice, AtFlags, FileType, StatxFlags};
 use rustix::time::{Itimerspec, TimerfdClockId, TimerfdFlags, TimerfdTimerFlags, Timespec};
 use tokio::{
     io::{Interest, unix::AsyncFd},
@@ -21,7 +21,7 @@ use tokio::{
     time::Instant,
 };
 
-use crate::{Disk, File, Listener, Net, Open, Space, Stream, System};
+use crate::{Disk, File, Listener, Net, Open, Space, Stream, System, is_bad_block, names::resolve};
 
 /// Connections that may wait for `accept`: a restarted host's clients all come back at once.
 const BACKLOG_CONNECTIONS: u32 = 4096;
@@ -125,7 +125,7 @@ impl Disk for Os {
 
 impl File for fs::File {
     fn read_at(&self, buffer: &mut [u8], offset: u64) -> io::Result<()> {
-        self.read_exact_at(buffer, offset)
+        block_by_block_if_bad(self, || self.read_exact_at(buffer, offset))
     }
 
     fn read_without_waiting(&self, buffer: &mut [u8], offset: u64) -> bool {
@@ -134,7 +134,7 @@ impl File for fs::File {
     }
 
     fn write_at(&self, bytes: &[u8], offset: u64) -> io::Result<()> {
-        self.write_all_at(bytes, offset)
+        block_by_block_if_bad(self, || self.write_all_at(bytes, offset))
     }
 
     fn size(&self) -> io::Result<u64> {
@@ -154,6 +154,23 @@ impl File for fs::File {
     }
 }
 
+/// Linux reads ahead in units of many blocks, and keeps one that has a bad block in its cache. Every read of the unit
+/// then fails, and so does every write to a part of it. So a call that meets one is made again, with nothing cached and
+/// nothing read ahead.
+fn block_by_block_if_bad(file: &fs::File, mut call: impl FnMut() -> io::Result<()>) -> io::Result<()> {
+    match call() {
+        Err(error) if is_bad_block(&error) => {}
+        outcome => return outcome,
+    }
+    // Without the advice, the call only fails again.
+    let advise = |advice| _ = rustix::fs::fadvise(file, 0, None, advice);
+    advise(Advice::Random);
+    advise(Advice::DontNeed);
+    let outcome = call();
+    advise(Advice::Normal);
+    outcome
+}
+
 /// What a lost packet costs beyond the round trip. A node acknowledges within its own margin, and a client may take 40 ms.
 const LINK_RETRANSMISSION: Duration = Duration::from_millis(20);
 const CLIENT_RETRANSMISSION: Duration = Duration::from_millis(50);
@@ -161,7 +178,7 @@ const CLIENT_RETRANSMISSION: Duration = Duration::from_millis(50);
 impl Net for Os {
     fn listen<'a>(&'a self, address: &'a str) -> BoxFuture<'a, io::Result<Box<dyn Listener>>> {
         async move {
-            let address = tokio::net::lookup_host(address).await?.next().ok_or(io::ErrorKind::NotFound)?;
+            let address = *resolve(address).await?.first().ok_or(io::ErrorKind::NotFound)?;
             let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
             socket.set_reuseaddr(true)?;
             retransmit_after(&socket, CLIENT_RETRANSMISSION);
@@ -172,7 +189,12 @@ impl Net for Os {
     }
 
     fn connect<'a>(&'a self, address: &'a str) -> BoxFuture<'a, io::Result<Stream>> {
-        async move { undelayed(TcpStream::connect(address).await.inspect(|stream| unpaced(stream))?) }.boxed()
+        async move {
+            let stream = TcpStream::connect(&resolve(address).await?[..]).await?;
+            unpaced(&stream);
+            undelayed(stream)
+        }
+        .boxed()
     }
 }
 

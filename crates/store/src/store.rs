@@ -11,7 +11,7 @@ use std::{
 };
 
 use keelbox_chain::{TenantId, TenantName};
-use keelbox_machine::{Disk, Machine};
+use keelbox_machine::{Disk, Machine, is_foreign_dir};
 use keelbox_seal::TenantKey;
 use parking_lot::Mutex;
 
@@ -166,14 +166,11 @@ impl Shared {
     fn sync_upwards(&self, dir: &Path, levels: usize) -> io::Result<()> {
         let dirs = dir.ancestors().map(|dir| if dir == Path::new("") { Path::new(".") } else { dir });
         for (level, dir) in dirs.enumerate().take(levels) {
-            // Above the disk's own folder, one that cannot be synced is one in which we made nothing.
-            let is_foreign = |error: &io::Error| {
-                level >= 2
-                    && matches!(error.kind(), io::ErrorKind::PermissionDenied | io::ErrorKind::InvalidInput)
-            };
-            self.disk()
-                .sync_dir(dir)
-                .or_else(|error| if is_foreign(&error) { Ok(()) } else { Err(error) })?;
+            match self.disk().sync_dir(dir) {
+                // Above the disk's own folder, one that cannot be synced is one in which we made nothing.
+                Err(error) if level >= 2 && is_foreign_dir(&error) => {}
+                synced => synced?,
+            }
         }
         Ok(())
     }

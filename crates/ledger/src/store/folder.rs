@@ -13,7 +13,7 @@ use std::{
 };
 
 use keelbox_chain::Digest;
-use keelbox_machine::{File, Machine, Open, Space, is_bad_block};
+use keelbox_machine::{File, Machine, Open, Space, is_bad_block, is_foreign_dir};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use tokio_util::task::TaskTracker;
 
@@ -102,8 +102,7 @@ impl Folder {
         // An earlier start may have created the group's folder and the disk's, and died before it synced them.
         for dir in path.ancestors().take(created.max(2) + 1).filter(|dir| !dir.as_os_str().is_empty()) {
             match machine.disk.sync_dir(dir) {
-                // A folder that may not be read is not one that a replica has written to.
-                Err(error) if error.kind() == io::ErrorKind::PermissionDenied && dir != path => {}
+                Err(error) if is_foreign_dir(&error) && dir != path => {}
                 synced => synced?,
             }
         }
