@@ -3,7 +3,10 @@
 //! Tenants' own writes stop at the reserve. If something else takes the rest, the ballast file counts as free,
 //! and its space lets deletes and cleaning go on. It is given up by halves and only just before a write, since whatever
 //! filled the disk would take it too. A chore frees nothing until it has finished, and leaves dead
-//! nodes behind, so both grow with the largest tree on the host.
+//! nodes behind, so both grow with the largest tree on the host. What the log has made durable must reach the folders
+//! before any delete can, so both grow with that too.
+//!
+//! No ballast is given up for an upload, for a tenant's large commit, or for a write that would not fit even then.
 
 use std::{
     io,
@@ -36,7 +39,16 @@ impl Room {
 
     /// A quarter of the reserve has gone too.
     pub fn is_scarce(&self) -> bool {
-        self.free_bytes < self.reserve_bytes / 4 * 3
+        self.free_bytes < self.scarce_bytes()
+    }
+
+    /// What can be written before room is scarce.
+    pub fn bytes_until_scarce(&self) -> u64 {
+        self.free_bytes.saturating_sub(self.scarce_bytes())
+    }
+
+    fn scarce_bytes(&self) -> u64 {
+        self.reserve_bytes / 4 * 3
     }
 }
 
@@ -47,6 +59,8 @@ pub struct Headroom {
     max_ballast_bytes: u64,
     /// The most that any region has needed for one chore.
     chore_bytes: AtomicU64,
+    /// The most that the folders have been behind the log.
+    backlog_bytes: AtomicU64,
     total_bytes: AtomicU64,
     free_bytes: AtomicU64,
     /// Written since the last look.
@@ -64,6 +78,7 @@ impl Headroom {
             max_reserve_bytes: config.reserve_bytes,
             max_ballast_bytes: config.ballast_bytes,
             chore_bytes: AtomicU64::new(0),
+            backlog_bytes: AtomicU64::new(0),
             total_bytes: AtomicU64::new(u64::MAX),
             free_bytes: AtomicU64::new(i64::MAX as u64),
             unseen_bytes: AtomicU64::new(0),
@@ -78,12 +93,23 @@ impl Headroom {
         }
     }
 
-    fn chore_bytes(&self) -> u64 {
-        self.chore_bytes.load(Relaxed).min(self.total_bytes.load(Relaxed) / 4)
+    pub(crate) fn keep_room_for_backlog(&self, bytes: u64) {
+        self.backlog_bytes.fetch_max(bytes, Relaxed);
+    }
+
+    /// The largest backlog that room is kept for.
+    pub(crate) fn max_backlog_bytes(&self) -> u64 {
+        self.total_bytes() / 16
+    }
+
+    /// What the reserve and the ballast have grown by.
+    fn grown_bytes(&self) -> u64 {
+        let chore_bytes = self.chore_bytes.load(Relaxed).min(self.total_bytes() / 4);
+        chore_bytes + self.backlog_bytes.load(Relaxed).min(self.max_backlog_bytes())
     }
 
     fn reserve_bytes(&self) -> u64 {
-        self.max_reserve_bytes.min(self.total_bytes.load(Relaxed) / 16) + self.chore_bytes()
+        self.max_reserve_bytes.min(self.total_bytes.load(Relaxed) / 16) + self.grown_bytes()
     }
 
     fn least_ballast_bytes(&self) -> u64 {
@@ -91,7 +117,7 @@ impl Headroom {
     }
 
     fn ballast_bytes(&self) -> u64 {
-        self.least_ballast_bytes() + self.chore_bytes()
+        self.least_ballast_bytes() + self.grown_bytes()
     }
 
     pub fn total_bytes(&self) -> u64 {
@@ -108,7 +134,7 @@ impl Headroom {
 
     /// What cleaning and healing may use. The rest is for the commits that delete.
     pub fn spare_bytes(&self) -> u64 {
-        self.free_bytes().saturating_sub(self.least_ballast_bytes() / 4)
+        self.free_bytes().saturating_sub(self.margin_bytes())
     }
 
     pub fn room(&self) -> Room {
@@ -179,16 +205,24 @@ impl Headroom {
         self.look();
     }
 
-    /// Blocking. Call before writing `bytes`.
+    /// Blocking. Call before writing `bytes`, to keep the count of free space fresh.
     pub fn expect(&self, bytes: u64) {
         if self.unseen_bytes.fetch_add(bytes, Relaxed) + bytes >= self.least_ballast_bytes() / 8
             || self.is_full()
         {
             self.refresh();
         }
+    }
+
+    /// What a write leaves free for others under way, and for the filesystem's own blocks.
+    fn margin_bytes(&self) -> u64 {
+        self.least_ballast_bytes() / 4
+    }
+
+    /// Blocking. Gives up ballast, if it is lent and `bytes` would not fit beside it.
+    fn make_room(&self, bytes: u64) {
         if self.is_ballast_lent.load(Relaxed) {
-            // The rest is for other writes under way, and for the filesystem's own blocks.
-            let lacking = (bytes + self.least_ballast_bytes() / 4).saturating_sub(self.look());
+            let lacking = (bytes + self.margin_bytes()).saturating_sub(self.look());
             if lacking > 0 {
                 self.shed_ballast(lacking);
             }
@@ -198,21 +232,59 @@ impl Headroom {
     /// Blocking. Call before writing `bytes` that may dip into the reserve, but not use it up.
     pub fn claim(&self, bytes: u64) -> Result<(), Error> {
         self.expect(bytes);
-        if bytes > self.spare_bytes() { Err(Error::DiskFull) } else { Ok(()) }
+        if bytes > self.spare_bytes() {
+            return Err(Error::DiskFull);
+        }
+        self.make_room(bytes);
+        Ok(())
+    }
+
+    /// Blocking. Call before writing commits that delete, or that are durable already.
+    pub(crate) fn claim_with_ballast(&self, bytes: u64) -> Result<(), Error> {
+        self.expect(bytes);
+        if bytes + self.margin_bytes() <= self.free_bytes() {
+            self.make_room(bytes);
+            return Ok(());
+        }
+        // With no ballast to lose the write may as well be tried, since a filesystem can give more than it shows.
+        let laid_bytes = self.laid_bytes();
+        if laid_bytes > 0 && bytes > self.look() + laid_bytes {
+            return Err(Error::DiskFull);
+        }
+        self.is_ballast_lent.store(true, Relaxed);
+        self.make_room(bytes);
+        Ok(())
+    }
+
+    /// Blocking. Call before writing commits that were admitted while there seemed to be room. They take none of the
+    /// ballast, nor all the room that it has given up.
+    pub(crate) fn claim_without_ballast(&self, bytes: u64) -> Result<(), Error> {
+        self.expect(bytes);
+        let needed_bytes = bytes + self.ballast_bytes() / 2;
+        if needed_bytes <= self.free_bytes() && !self.is_ballast_lent.load(Relaxed) {
+            return Ok(());
+        }
+        let free_bytes = self.look();
+        let fits = bytes <= free_bytes && needed_bytes <= free_bytes + self.laid_bytes();
+        if fits { Ok(()) } else { Err(Error::DiskFull) }
     }
 
     /// Blocking. The error for a failed write.
     pub fn explain(&self, error: io::Error) -> Error {
-        if is_out_of_space(&error) {
-            if let Ok(shown) = self.disk.space(&self.dir)
-                && (error.kind() == io::ErrorKind::QuotaExceeded || shown.free_bytes > self.reserve_bytes())
-            {
-                self.quota.reached(shown);
-            }
-            self.refresh();
-            self.shed_ballast(0);
-            return Error::DiskFull;
+        if !is_out_of_space(&error) {
+            return error.into();
         }
-        error.into()
+        let shown = self.disk.space(&self.dir).ok();
+        if let Some(shown) = shown
+            && (error.kind() == io::ErrorKind::QuotaExceeded || shown.free_bytes > self.reserve_bytes())
+        {
+            self.quota.reached(shown);
+        }
+        self.refresh();
+        // A disk that shows how full it is gets its ballast just before the next write that may have it.
+        if shown.is_none_or(|shown| shown.free_bytes >= self.margin_bytes()) {
+            self.shed_ballast(0);
+        }
+        Error::DiskFull
     }
 }

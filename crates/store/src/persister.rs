@@ -86,7 +86,11 @@ impl<T: Send + 'static> Persister<T> {
     }
 
     fn sync_in_folder(&self, buffered: &Buffered, tag: T) {
-        let synced = buffered.folder.clone().sync_to(buffered.mark);
+        let (folder, mark) = (buffered.folder.clone(), buffered.mark);
+        let synced = async move {
+            folder.clone().sync_to(mark).await?;
+            if folder.may_have_dropped(mark) { Err(Error::DiskFull) } else { Ok(()) }
+        };
         self.under_way.push(synced.map(|outcome| Ended::InFolder(tag, outcome)).boxed());
     }
 }

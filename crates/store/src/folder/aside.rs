@@ -24,7 +24,9 @@ impl Folder {
         if newest == u64::MAX {
             self.unbuffer(|_| true);
         }
+        self.drop_refused_commits();
         self.write_back()?;
+        let _naming = self.0.naming.lock();
         self.0.holdings.lock().clear();
         self.store().remove(&dir.join(names::note(self.0.id)))?;
         for segment in segments {

@@ -3,9 +3,12 @@
 //! A commit is readable from the moment that it is buffered, and stays in memory until a sync of its file has
 //! succeeded. So a failed sync loses nothing: the bytes are written again. What makes a commit durable meanwhile is
 //! the host's log.
+//!
+//! The exception is a commit that is too large for the log, and for which the disk has no room. This host has not
+//! called it durable, and deletes would queue behind it for good, so it is dropped when the folder starts over.
 
 use std::{
-    collections::BTreeSet,
+    collections::{BTreeMap, BTreeSet},
     io, mem,
     sync::{Arc, atomic::Ordering::Relaxed},
 };
@@ -43,6 +46,22 @@ impl Buffered {
     }
 }
 
+/// Where buffered chunks come from.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Origin {
+    Sealed,
+    Mirrored,
+    Replayed,
+}
+
+/// A buffered commit that is too large for the log. Its chunks are joined to no others.
+struct Large {
+    mark: Mark,
+    chunks: Vec<Chunk>,
+    /// It came while the disk was known to be full, when regions admit only what makes room.
+    may_use_ballast: bool,
+}
+
 #[derive(Default)]
 pub(super) struct Buffer {
     /// Oldest first.
@@ -51,19 +70,23 @@ pub(super) struct Buffer {
     open: Option<(SegmentId, u64, Vec<u8>)>,
     /// The segments that this process appends to, which so have no gap.
     own: BTreeSet<SegmentId>,
+    large: Vec<Large>,
     bytes: u64,
     taken: Mark,
     synced: Mark,
+    /// The newest commit that has been dropped for lack of room.
+    dropped: Mark,
     /// Since when the folder has been trying to write the buffer back.
     writing_since: Option<Instant>,
-    has_failed: bool,
+    /// Of the last write-back.
+    failure: Option<Error>,
     has_other_copies: bool,
 }
 
 impl Buffer {
-    fn push(&mut self, chunk: &Chunk) {
+    fn push(&mut self, chunk: &Chunk, may_join: bool) {
         self.bytes += chunk.bytes.len() as u64;
-        let is_short = chunk.bytes.len() < JOINED_BYTES;
+        let is_short = may_join && chunk.bytes.len() < JOINED_BYTES;
         match &mut self.open {
             Some((segment, offset, bytes))
                 if is_short && (*segment, *offset + bytes.len() as u64) == (chunk.segment, chunk.offset) =>
@@ -99,21 +122,33 @@ impl Buffer {
 impl Folder {
     /// Takes chunks that this process has just sealed. No I/O.
     pub fn buffer(&self, chunks: Vec<Chunk>) -> Buffered {
-        self.take(chunks, true)
+        self.take(chunks, Origin::Sealed)
     }
 
-    fn take(&self, chunks: Vec<Chunk>, is_own: bool) -> Buffered {
+    fn take(&self, chunks: Vec<Chunk>, origin: Origin) -> Buffered {
+        let is_large =
+            origin != Origin::Replayed && total_bytes(&chunks) > self.store().config.logged_bytes();
         let mut buffer = self.0.buffer.lock();
-        buffer.own.extend(chunks.first().filter(|_| is_own).map(|chunk| chunk.segment));
-        chunks.iter().for_each(|chunk| buffer.push(chunk));
+        buffer.own.extend(chunks.first().filter(|_| origin == Origin::Sealed).map(|chunk| chunk.segment));
+        chunks.iter().for_each(|chunk| buffer.push(chunk, !is_large));
         buffer.taken.0 += 1;
+        if is_large {
+            let may_use_ballast = self.store().headroom.is_full();
+            let large = Large { mark: buffer.taken, chunks: chunks.clone(), may_use_ballast };
+            buffer.large.push(large);
+        }
         self.store().buffered_bytes.fetch_add(total_bytes(&chunks), Relaxed);
         Buffered { folder: self.clone(), mark: buffer.taken, chunks }
     }
 
     /// [`Folder::buffer`] for a chunk from outside, which fails with `Error::Forged` unless it is authentic.
     pub fn accept(&self, chunk: Chunk) -> Result<Buffered, Error> {
-        self.authenticate(&chunk).map(|()| self.take(vec![chunk], false))
+        self.authenticate(&chunk).map(|()| self.take(vec![chunk], Origin::Mirrored))
+    }
+
+    /// [`Folder::accept`] for a chunk that a log has made durable.
+    pub(crate) fn accept_replayed(&self, chunk: Chunk) -> Result<Buffered, Error> {
+        self.authenticate(&chunk).map(|()| self.take(vec![chunk], Origin::Replayed))
     }
 
     /// Says whether other hosts keep the tenant too. If so, a bad block may be replaced to make way for the buffer.
@@ -143,7 +178,7 @@ impl Folder {
     pub(crate) fn is_backed_up(&self) -> bool {
         let (config, buffer) = (&self.store().config, self.0.buffer.lock());
         let is_hung = buffer.writing_since.is_some_and(|since| since.elapsed() > crate::log::INTERVAL);
-        if buffer.has_failed || is_hung || buffer.bytes > config.sync_bytes {
+        if buffer.failure.is_some() || is_hung || buffer.bytes > config.sync_bytes {
             return true;
         }
         drop(buffer);
@@ -165,6 +200,11 @@ impl Folder {
         self.0.buffer.lock().synced >= mark
     }
 
+    /// Whether a commit may have been dropped, so that syncing up to its mark says nothing of it.
+    pub(crate) fn may_have_dropped(&self, mark: Mark) -> bool {
+        self.0.buffer.lock().dropped >= mark
+    }
+
     /// Whether a job of [`Folder::sync_to`] is under way.
     pub(crate) fn is_busy(&self) -> bool {
         self.0.turn.try_lock().is_err()
@@ -184,24 +224,32 @@ impl Folder {
     /// Blocking. Writes and syncs the buffer, and then empties it.
     pub(crate) fn write_back(&self) -> Result<(), Error> {
         let _writing_back = self.0.writing_back.lock();
-        let (chunks, mark) = {
+        let (chunks, mark, may_use_ballast) = {
             let mut buffer = self.0.buffer.lock();
             buffer.writing_since = Some(Instant::now());
-            (buffer.close().to_vec(), buffer.taken)
+            (buffer.close().to_vec(), buffer.taken, buffer.large.iter().all(|large| large.may_use_ballast))
         };
-        let written = if chunks.is_empty() { Ok(()) } else { self.write_and_sync(&chunks) };
+        let written = if chunks.is_empty() { Ok(()) } else { self.write_and_sync(&chunks, may_use_ballast) };
         let mut buffer = self.0.buffer.lock();
-        (buffer.writing_since, buffer.has_failed) = (None, written.is_err());
+        buffer.writing_since = None;
+        buffer.failure = written.clone().err();
         written?;
         buffer.closed = buffer.closed.split_off(chunks.len());
+        buffer.large.retain(|large| large.mark > mark);
         buffer.synced = mark;
         self.release(&mut buffer, total_bytes(&chunks));
         Ok(())
     }
 
-    fn write_and_sync(&self, chunks: &[Chunk]) -> Result<(), Error> {
+    fn write_and_sync(&self, chunks: &[Chunk], may_use_ballast: bool) -> Result<(), Error> {
         let (headroom, failed_syncs) = (&self.store().headroom, self.failed_syncs());
-        headroom.expect(total_bytes(chunks));
+        // After a replay or a failure, the files may have most of the bytes already.
+        let bytes = if headroom.is_full() { self.growth_bytes(chunks)? } else { total_bytes(chunks) };
+        if may_use_ballast {
+            headroom.claim_with_ballast(bytes)?;
+        } else {
+            headroom.claim_without_ballast(bytes)?;
+        }
         let (own, has_other_copies) = {
             let buffer = self.0.buffer.lock();
             (buffer.own.clone(), buffer.has_other_copies)
@@ -217,6 +265,43 @@ impl Folder {
         Ok(())
     }
 
+    /// Blocking. How many bytes of `chunks` lie past the ends of their files.
+    fn growth_bytes(&self, chunks: &[Chunk]) -> io::Result<u64> {
+        let mut sizes = BTreeMap::new();
+        for segment in chunks.iter().map(|chunk| chunk.segment).collect::<BTreeSet<_>>() {
+            sizes.insert(segment, self.file_size(segment)?.unwrap_or(0));
+        }
+        let growth = |chunk: &Chunk| chunk.end().saturating_sub(chunk.offset.max(sizes[&chunk.segment]));
+        Ok(chunks.iter().map(growth).sum())
+    }
+
+    /// Blocking. Drops the large commits, if the last write-back found no room.
+    pub(super) fn drop_refused_commits(&self) {
+        let is_refused =
+            |buffer: &Buffer| buffer.failure == Some(Error::DiskFull) && !buffer.large.is_empty();
+        // Looked at first, so that a boot does not wait for a write-back that hangs.
+        if !is_refused(&self.0.buffer.lock()) {
+            return;
+        }
+        let _writing_back = self.0.writing_back.lock();
+        if !is_refused(&self.0.buffer.lock()) {
+            return;
+        }
+        self.0.holdings.lock().note_fault();
+        let mut buffer = self.0.buffer.lock();
+        for Large { mark, chunks, .. } in mem::take(&mut buffer.large) {
+            buffer.dropped = mark;
+            for chunk in chunks {
+                // What follows it in its segment now comes after a gap.
+                buffer.own.remove(&chunk.segment);
+                if let Some(place) = buffer.closed.iter().position(|buffered| *buffered == chunk) {
+                    buffer.closed.remove(place);
+                    self.release(&mut buffer, chunk.bytes.len() as u64);
+                }
+            }
+        }
+    }
+
     /// Blocking. Drops the buffered bytes of the segments that `is_gone` picks, which are about to be removed.
     pub(crate) fn unbuffer(&self, is_gone: impl Fn(SegmentId) -> bool) {
         let _writing_back = self.0.writing_back.lock();
@@ -225,6 +310,7 @@ impl Folder {
         let (gone, kept) =
             mem::take(&mut buffer.closed).into_iter().partition::<Vec<_>, _>(|it| is_gone(it.segment));
         buffer.closed = kept;
+        buffer.large.retain(|large| !large.chunks.iter().all(|chunk| is_gone(chunk.segment)));
         buffer.own.retain(|&segment| !is_gone(segment));
         self.release(&mut buffer, total_bytes(&gone));
     }

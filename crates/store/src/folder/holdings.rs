@@ -4,12 +4,7 @@
 //! carries the prefixes across restarts, so that only what came after it has to be read again. The note may
 //! lag, but it must never claim too much: it is rewritten before anything goes into a file that has shrunk.
 
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    io, mem,
-    ops::Range,
-    sync::Arc,
-};
+use std::{collections::BTreeMap, io, mem, ops::Range, sync::Arc};
 
 use keelbox_chain::SegmentId;
 use keelbox_machine::{File, Open};
@@ -33,7 +28,8 @@ pub struct Holdings {
     noted: Option<BTreeMap<SegmentId, u64>>,
     /// The segments whose files this process has looked at. Of any other it knows only what the note says, and the
     /// note may name one that has been removed since.
-    seen: BTreeSet<SegmentId>,
+    seen: BTreeMap<SegmentId, Incarnation>,
+    incarnations: u64,
     unnoted_bytes: u64,
     noted_at: Option<Instant>,
     /// The folder has been compared with `prefixes`.
@@ -48,6 +44,10 @@ pub struct Holdings {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Faults(u64);
 
+/// A segment's file, until it is removed or found shortened. Bytes count only for the one that they were written to.
+#[derive(Clone, Copy, PartialEq, Eq)]
+struct Incarnation(u64);
+
 #[derive(Default)]
 struct Prefix {
     len: u64,
@@ -57,6 +57,7 @@ struct Prefix {
 
 struct Unsynced {
     file: Arc<dyn File>,
+    incarnation: Incarnation,
     ranges: Vec<Range<u64>>,
 }
 
@@ -93,31 +94,41 @@ impl Holdings {
         self.unnoted_bytes += prefix.len - before;
     }
 
+    fn see(&mut self, segment: SegmentId) -> Incarnation {
+        self.incarnations += 1;
+        *self.seen.entry(segment).or_insert(Incarnation(self.incarnations))
+    }
+
+    fn is_current(&self, segment: SegmentId, incarnation: Incarnation) -> bool {
+        self.seen.get(&segment) == Some(&incarnation)
+    }
+
     pub fn forget(&mut self, segment: SegmentId) {
         self.seen.remove(&segment);
         self.prefixes.remove(&segment);
         self.unsynced.remove(&segment);
     }
 
-    /// A sync of the segment has failed, and taken with it whatever had been put: the next would find nothing dirty.
-    fn lose_unsynced(&mut self, segment: SegmentId, error: io::Error) -> Error {
+    /// A sync has failed, and taken with it whatever had been put, even while it ran: the next would find nothing dirty.
+    fn lose_unsynced(&mut self, error: io::Error) -> Error {
         let error = Error::from(error);
-        self.note_failed_sync();
-        if self.unsynced.remove(&segment).is_some() {
+        self.failed_syncs += 1;
+        self.note_fault();
+        if !mem::take(&mut self.unsynced).is_empty() {
             self.failure = Some(error.clone());
         }
         error
     }
 
-    fn note_failed_sync(&mut self) {
-        self.failed_syncs += 1;
+    pub fn note_fault(&mut self) {
         self.faults.0 += 1;
     }
 
     /// Forgets all that the folder held.
     pub fn clear(&mut self) {
-        *self =
-            Self { failed_syncs: self.failed_syncs, faults: Faults(self.faults.0 + 1), ..Self::default() };
+        let Self { incarnations, failed_syncs, faults, .. } = *self;
+        *self = Self { incarnations, failed_syncs, faults, ..Self::default() };
+        self.note_fault();
     }
 
     fn extents(&self) -> Vec<Extent> {
@@ -151,11 +162,14 @@ impl Folder {
         }
         let mut holdings = self.0.holdings.lock();
         if let Err(error) = result {
-            holdings.note_failed_sync();
-            return Err(holdings.failure.insert(error.into()).clone());
+            let error = holdings.lose_unsynced(error);
+            holdings.failure = Some(error.clone());
+            return Err(error);
         }
         for (segment, put) in unsynced {
-            put.ranges.into_iter().for_each(|range| holdings.add(segment, range));
+            if holdings.is_current(segment, put.incarnation) {
+                put.ranges.into_iter().for_each(|range| holdings.add(segment, range));
+            }
         }
         drop((holdings, syncing));
         self.note_if_due();
@@ -207,25 +221,32 @@ impl Folder {
         segments.dedup();
         let mut found = Vec::new();
         for segment in segments {
-            let size = self.distrust_if_shorter(segment, || Ok(self.file_size(segment)?.unwrap_or(0)))?;
+            let naming = self.0.naming.lock();
+            let (size, incarnation) =
+                self.distrust_if_shorter(segment, || Ok(self.file_size(segment)?.unwrap_or(0)))?;
+            drop(naming);
             let start = self.0.holdings.lock().len(segment);
             if size <= start {
                 continue;
             }
             let Some(file) = self.existing(segment)? else { continue };
             // A failed sync leaves bytes that can be read, and that no later sync writes unless they are written again.
-            let end = self
-                .visit_authentic(segment, start, size, |chunk| file.write_at(&chunk.bytes, chunk.offset))?;
+            let rewrite = |chunk: &Chunk| file.write_at(&chunk.bytes, chunk.offset);
+            let end = self.visit_authentic(segment, start, size, rewrite)?;
             if end > start {
-                file.sync().map_err(|error| self.0.holdings.lock().lose_unsynced(segment, error))?;
-                found.push((segment, start..end));
+                file.sync().map_err(|error| self.0.holdings.lock().lose_unsynced(error))?;
+                found.push((segment, incarnation, start..end));
             }
         }
-        if found.iter().any(|(_, range)| range.start == 0) {
+        if found.iter().any(|(_, _, range)| range.start == 0) {
             self.sync_names()?;
         }
         let mut holdings = self.0.holdings.lock();
-        found.into_iter().for_each(|(segment, range)| holdings.add(segment, range));
+        for (segment, incarnation, range) in found {
+            if holdings.is_current(segment, incarnation) {
+                holdings.add(segment, range);
+            }
+        }
         drop(holdings);
         self.note_if_due();
         Ok(())
@@ -242,25 +263,38 @@ impl Folder {
         believed.map_or_else(|| self.holdings(), Ok)
     }
 
+    /// Forgets what has failed, for a caller that goes on to see what is really there.
     pub fn start_over(&self) {
+        self.drop_refused_commits();
         self.0.holdings.lock().failure = None;
     }
 
     pub(super) fn write(&self, chunk: &Chunk, is_append: bool, has_other_copies: bool) -> io::Result<()> {
         self.load_note()?;
+        let failed_syncs = self.failed_syncs();
+        let naming = self.0.naming.lock();
         let open = self.0.holdings.lock().unsynced.get(&chunk.segment).map(|put| put.file.clone());
         let file = open.map_or_else(|| self.create(chunk.segment), Ok)?;
-        let size = self.distrust_if_shorter(chunk.segment, || file.size())?;
+        let (size, incarnation) = self.distrust_if_shorter(chunk.segment, || file.size())?;
+        drop(naming);
         self.0.holdings.lock().faults.0 += u64::from(is_append && size < chunk.offset);
         if !has_other_copies {
             file.write_at(&chunk.bytes, chunk.offset)?;
         } else if write_over(&*file, &chunk.bytes, chunk.offset)? {
-            self.0.holdings.lock().faults.0 += 1;
+            self.0.holdings.lock().note_fault();
             let good = self.authentic_until(chunk.segment, 0, chunk.offset).unwrap_or(0);
             self.distrust(chunk.segment, good)?;
         }
         let mut holdings = self.0.holdings.lock();
-        let put = holdings.unsynced.entry(chunk.segment).or_insert(Unsynced { file, ranges: Vec::new() });
+        // The descriptor may be the one that has heard of the failure, and will not hear of it again.
+        if holdings.failed_syncs != failed_syncs {
+            return Err(io::Error::other("a sync of the folder has failed meanwhile"));
+        }
+        if !holdings.is_current(chunk.segment, incarnation) {
+            return Ok(());
+        }
+        let unsynced = Unsynced { file, incarnation, ranges: Vec::new() };
+        let put = holdings.unsynced.entry(chunk.segment).or_insert(unsynced);
         match put.ranges.last_mut() {
             Some(last) if last.end == chunk.offset => last.end = chunk.end(),
             _ => put.ranges.push(chunk.offset..chunk.end()),
@@ -271,28 +305,29 @@ impl Folder {
     /// The owner has written and synced this prefix itself.
     pub fn add_own(&self, segment: SegmentId, len: u64) {
         let mut holdings = self.0.holdings.lock();
-        holdings.seen.insert(segment);
+        holdings.see(segment);
         holdings.add(segment, 0..len);
     }
 
-    /// Returns the file's size, and forgets the segment if that is less than was claimed.
+    /// Returns the file's size, and forgets the segment if that is less than was claimed. The caller holds `naming`.
     fn distrust_if_shorter(
         &self,
         segment: SegmentId,
         size: impl FnOnce() -> io::Result<u64>,
-    ) -> io::Result<u64> {
+    ) -> io::Result<(u64, Incarnation)> {
         // In this order, so that a write and a sync in between cannot look like shrinking.
         let claimed = self.0.holdings.lock().written(segment);
         let size = size()?;
-        let mut holdings = self.0.holdings.lock();
-        let was_seen = !holdings.seen.insert(segment);
         if size < claimed {
-            holdings.unsynced.remove(&segment);
-            holdings.faults.0 += u64::from(was_seen);
+            let mut holdings = self.0.holdings.lock();
+            if holdings.seen.contains_key(&segment) {
+                holdings.note_fault();
+            }
+            holdings.forget(segment);
             drop(holdings);
             self.distrust(segment, 0)?;
         }
-        Ok(size)
+        Ok((size, self.0.holdings.lock().see(segment)))
     }
 
     /// Shortens a segment's prefix to the frame that starts at `offset`. False if it was no longer than that.

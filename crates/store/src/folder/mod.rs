@@ -71,6 +71,8 @@ pub(crate) struct Shared {
     /// What async callers queue on for that, so that they take no thread each.
     turn: Arc<tokio::sync::Mutex<()>>,
     holdings: Mutex<Holdings>,
+    /// Held while a segment's name is looked up or taken away, so that our own removal never looks like a loss.
+    naming: Mutex<()>,
     /// Held through a whole sync, so that a second caller waits for the bytes that the first one took.
     syncing: Mutex<()>,
     /// Held while the note is written, so that an older one never lands on a newer.
@@ -102,6 +104,7 @@ impl Folder {
             writing_back: Mutex::default(),
             turn: Arc::default(),
             holdings: Mutex::default(),
+            naming: Mutex::default(),
             syncing: Mutex::default(),
             noting: Mutex::default(),
             last_cipher: Mutex::default(),
@@ -179,6 +182,7 @@ impl Folder {
     pub fn remove(&self, segments: &[SegmentId]) -> Result<(), Error> {
         self.unbuffer(|segment| segments.contains(&segment));
         for &segment in segments {
+            let _naming = self.0.naming.lock();
             self.0.holdings.lock().forget(segment);
             self.store().remove(&self.path(segment))?;
         }

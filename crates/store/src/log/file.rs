@@ -1,4 +1,4 @@
-//! One file of the log.
+//! One file of the log, and how it is written.
 //!
 //! ```text
 //! file   = version:u8 epoch:[u8; 8] record* zeros
@@ -25,16 +25,12 @@ use serde::{Deserialize, Serialize};
 
 use crate::Store;
 
-const VERSION: u8 = 1;
-const FILE_HEADER_BYTES: usize = 9;
-const RECORD_HEADER_BYTES: usize = 12;
+pub(super) const VERSION: u8 = 1;
+pub(super) const FILE_HEADER_BYTES: usize = 9;
+pub(super) const RECORD_HEADER_BYTES: usize = 12;
 pub(super) const MAX_RECORD_BYTES: usize = 16 << 20;
-/// A window of the file is read at once, and has room for a whole record from anywhere in its first half.
-const WINDOW_BYTES: usize = 2 * (RECORD_HEADER_BYTES + MAX_RECORD_BYTES);
-/// What is given up around a place that cannot be read.
-const BLOCK_BYTES: usize = 4096;
 
-type Epoch = [u8; 8];
+pub(super) type Epoch = [u8; 8];
 
 #[derive(Serialize, Deserialize)]
 pub(super) enum Entry<'a> {
@@ -134,7 +130,7 @@ impl LogFile {
         // Opened each time, so that syncs that overlap each hear of a failure.
         let written = machine.disk.open(&self.path, Open::Existing).and_then(|file| {
             file.write_at(&bytes, self.used_bytes)?;
-            let can_be_found = epoch_of(&*file)? == Some(self.epoch);
+            let can_be_found = has_header(&*file, self.epoch)?;
             if can_be_found { Ok(file) } else { Err(io::Error::other("its file's header has changed")) }
         });
         let file = written.inspect_err(|_| self.broken.store(true, SeqCst))?;
@@ -159,124 +155,9 @@ pub(super) fn fresh_path(machine: &Machine, dir: &Path, run: RunId) -> PathBuf {
     dir.join(format!("{run}-{:016x}.log", u64::from_le_bytes(machine.random())))
 }
 
-/// Blocking. `None` if the file is empty. A file of a later version is an error, so that it is kept.
-fn epoch_of(file: &dyn File) -> io::Result<Option<Epoch>> {
+/// Blocking. Whether the file begins as one in use with this epoch does.
+fn has_header(file: &dyn File, epoch: Epoch) -> io::Result<bool> {
     let mut header = [0; FILE_HEADER_BYTES];
-    if file.size()? >= FILE_HEADER_BYTES as u64 {
-        file.read_at(&mut header, 0)?;
-    }
-    match header {
-        [0, ..] => Ok(None),
-        [VERSION, epoch @ ..] => Ok(Some(epoch)),
-        [version, ..] => Err(io::Error::new(
-            io::ErrorKind::InvalidData,
-            format!("it has format version {version}, not {VERSION}"),
-        )),
-    }
-}
-
-/// What was wrong with a file that has been read.
-#[derive(Default)]
-pub(super) struct Harm {
-    pub damaged_places: u64,
-    /// Some blocks could not be read, so the file may hold more.
-    pub read_error: Option<io::Error>,
-}
-
-/// Blocking. Passes on each entry of each whole record that has the file's epoch, wherever it lies.
-pub(super) fn read(file: &dyn File, mut each: impl FnMut(Entry)) -> io::Result<Harm> {
-    let mut harm = Harm::default();
-    let Some(epoch) = epoch_of(file)? else { return Ok(harm) };
-    let (size, finder) = (file.size()?, memchr::memmem::Finder::new(&epoch));
-    // Where the search goes on, and where the next record lies if nothing is damaged.
-    let (mut offset, mut expected) = (FILE_HEADER_BYTES as u64, FILE_HEADER_BYTES as u64);
-    while offset < size {
-        let window = read_window(file, offset, (size - offset).min(WINDOW_BYTES as u64) as usize, &mut harm);
-        let searched = if window.len() < WINDOW_BYTES { window.len() } else { WINDOW_BYTES / 2 };
-        let mut at = 0;
-        while let Some(found) = finder.find(&window[at..]).map(|ahead| at + ahead).filter(|&at| at < searched)
-        {
-            at = found + 1;
-            if let Some((entries, len)) = parse_record(&window[found..]) {
-                entries.into_iter().for_each(&mut each);
-                harm.damaged_places += u64::from(offset + found as u64 != expected);
-                at = found + len;
-                expected = offset + at as u64;
-            }
-        }
-        offset += at.max(searched) as u64;
-    }
-    Ok(harm)
-}
-
-/// Blocks that cannot be read are taken as zeros, so that a bad sector hides only the records that it is in.
-fn read_window(file: &dyn File, offset: u64, len: usize, harm: &mut Harm) -> Vec<u8> {
-    let mut window = vec![0; len];
-    if file.read_at(&mut window, offset).is_err() {
-        let mut at = 0;
-        while at < len {
-            let position = offset + at as u64;
-            let end = len.min(at + BLOCK_BYTES - (position % BLOCK_BYTES as u64) as usize);
-            if let Err(error) = file.read_at(&mut window[at..end], position) {
-                window[at..end].fill(0);
-                harm.read_error = Some(error);
-            }
-            at = end;
-        }
-    }
-    window
-}
-
-/// The entries and the length of the record that `bytes` start with, after its epoch.
-fn parse_record(bytes: &[u8]) -> Option<(Vec<Entry<'_>>, usize)> {
-    let length = u32::from_le_bytes(*bytes.get(size_of::<Epoch>()..)?.first_chunk()?) as usize;
-    let body = bytes[RECORD_HEADER_BYTES..].get(..length).filter(|_| length <= MAX_RECORD_BYTES)?;
-    let (entries, rest) = postcard::take_from_bytes(body).ok()?;
-    rest.is_empty().then_some((entries, RECORD_HEADER_BYTES + length))
-}
-
-#[cfg(test)]
-mod tests {
-    use std::sync::atomic::AtomicUsize;
-
-    use super::*;
-
-    /// A version and then zeros, which is what a file becomes if it is cut to one byte while it is written.
-    struct Zeros {
-        unread_bytes: AtomicUsize,
-    }
-
-    impl File for Zeros {
-        fn read_at(&self, buffer: &mut [u8], offset: u64) -> io::Result<()> {
-            let spend = |unread: usize| unread.checked_sub(buffer.len());
-            self.unread_bytes
-                .fetch_update(SeqCst, SeqCst, spend)
-                .map_err(|_| io::Error::other("read too much"))?;
-            buffer.fill(0);
-            buffer[0] = if offset == 0 { VERSION } else { 0 };
-            Ok(())
-        }
-
-        fn size(&self) -> io::Result<u64> {
-            Ok(32 << 20)
-        }
-
-        fn write_at(&self, _: &[u8], _: u64) -> io::Result<()> {
-            unreachable!("it is only read")
-        }
-
-        fn truncate(&self, _: u64) -> io::Result<()> {
-            unreachable!("it is only read")
-        }
-
-        fn sync(&self) -> io::Result<()> {
-            unreachable!("it is only read")
-        }
-    }
-
-    #[test]
-    fn a_file_whose_epoch_is_zeros_is_not_searched_again_from_every_byte() {
-        let file = Zeros { unread_bytes: (64 << 20).into() };
-        read(&file, |_| panic!("it has no entries")).unwrap();
-    }
+    file.read_at(&mut header, 0)?;
+    Ok(header[0] == VERSION && header[1..] == epoch)
 }

@@ -10,12 +10,14 @@
 //! Nothing here waits for a folder while it holds the log, so a folder that hangs or fails holds up no other.
 
 mod file;
+mod reader;
 mod replay;
 mod rotation;
 
 use std::{
     collections::{BTreeMap, BTreeSet, VecDeque},
     io,
+    ops::Range,
     path::PathBuf,
     sync::{
         Arc,
@@ -87,8 +89,9 @@ struct Current {
 
 /// A file that takes no more records, and waits for its folders.
 struct Closed {
-    /// What to remove then. `None` for a file that has yet to be read in full.
-    path: Option<PathBuf>,
+    path: PathBuf,
+    /// For a file that has yet to be read in full: the records to erase then, in place of removing it.
+    replayed: Option<Vec<Range<u64>>>,
     /// `None` for a file that another process wrote.
     file: Option<LogFile>,
     owed: Owed,
@@ -173,6 +176,7 @@ impl Log {
         let config = self.0.store.config();
         buffered.bytes() <= config.logged_bytes()
             && self.0.unsynced_bytes.load(Relaxed) < config.buffer_bytes()
+            && self.0.store.buffered_bytes() < self.0.store.headroom().max_backlog_bytes()
             && !buffered.folder.is_backed_up()
     }
 
@@ -245,6 +249,8 @@ impl Shared {
         if self.closed.lock().iter().filter(|closed| closed.file.is_some()).count() >= MAX_CLOSED_FILES {
             return Err(io::Error::other("too many of its files are waiting for their folders"));
         }
+        let backlog_bytes = self.store.buffered_bytes().min(self.store.config().buffer_bytes());
+        self.store.headroom().keep_room_for_backlog(backlog_bytes);
         let Current { file, owed } = &mut *self.current.lock();
         let file = match file {
             Some(file) => file,

@@ -1,4 +1,7 @@
 //! Taking over the log files of other processes on this disk: dead ones, and clones that still run.
+//!
+//! A file with a bad block is kept, since the block may be readable later and hold an only copy. It is read again only
+//! if that happens, and the records that it has given are erased, so that they never come back.
 
 use std::{
     collections::BTreeMap,
@@ -14,7 +17,7 @@ use std::{
 
 use bytes::Bytes;
 use keelbox_chain::{TenantId, TenantName};
-use keelbox_machine::Open;
+use keelbox_machine::{File, Open, is_bad_block};
 use tokio::{
     sync::{Mutex, SetOnce},
     time::Instant,
@@ -23,6 +26,7 @@ use tokio::{
 use super::{
     Closed, Log, Owed, Shared,
     file::{self, Entry},
+    reader::{self, Reading},
 };
 use crate::{Chunk, Folder, store::unless_absent};
 
@@ -42,22 +46,35 @@ pub(super) struct Replays {
 /// Files that have been renamed for a replay, and not read in full.
 #[derive(Default)]
 struct Unread {
-    files: Vec<PathBuf>,
+    files: Vec<UnreadFile>,
     retry_at: Option<Instant>,
+}
+
+struct UnreadFile {
+    path: PathBuf,
+    /// An offset in each block that could not be read. Empty if nothing has been.
+    unreadable: Vec<u64>,
 }
 
 impl Log {
     /// Puts into the folders' buffers what other processes have logged on this disk. If it says true, then whatever
-    /// any of them had called durable before this call can be read from the folders. It is cheap if there is none.
+    /// any of them had called durable before this call can be read from the folders, unless it lies in a bad block. It
+    /// is cheap if there is none.
     pub async fn replay(&self) -> bool {
         let mut unread = self.0.replays.unread.clone().lock_owned().await;
-        if unread.retry_at.is_some_and(|at| Instant::now() < at) {
+        let is_resting = unread.retry_at.is_some_and(|at| Instant::now() < at);
+        if is_resting && !self.is_replayed() {
             return false;
         }
         let log = self.0.clone();
         let replay = move || {
-            let is_complete = log.replay(&mut unread.files);
-            unread.retry_at = (!unread.files.is_empty()).then(|| Instant::now() + RETRY);
+            // A bad block can take seconds to fail.
+            let mut files = if is_resting { Vec::new() } else { mem::take(&mut unread.files) };
+            let is_complete = log.replay(&mut files);
+            if !files.is_empty() {
+                unread.retry_at = Some(Instant::now() + RETRY);
+            }
+            unread.files.extend(files);
             log.replays.is_complete.store(is_complete, Relaxed);
             let _ = log.replays.tried.set(());
             is_complete
@@ -90,7 +107,7 @@ impl Log {
 
 impl Shared {
     /// Blocking. False if the disk failed or a clone took a file first, so that a file may hold bytes which no folder has.
-    fn replay(&self, unread: &mut Vec<PathBuf>) -> bool {
+    fn replay(&self, unread: &mut Vec<UnreadFile>) -> bool {
         let (machine, run, mut is_complete) = (self.store.machine(), self.run.to_string(), true);
         let mut note = |path: &Path, error: io::Error| {
             tracing::warn!(file = ?path, %error, "cannot replay a log file");
@@ -102,54 +119,76 @@ impl Shared {
                 // A process that still writes the file finds the name gone, and acknowledges nothing more from it.
                 let (path, renamed) = (dir.join(name), file::fresh_path(machine, &dir, self.run));
                 match machine.disk.rename(&path, &renamed) {
-                    Ok(()) => unread.push(renamed),
+                    Ok(()) => unread.push(UnreadFile { path: renamed, unreadable: Vec::new() }),
                     Err(error) => note(&path, error),
                 }
             }
         }
-        for path in mem::take(unread) {
-            let mut owed = Owed::default();
-            match self.buffer_all(&path, &mut owed) {
-                Ok(()) => self.closed.lock().push(Closed { path: Some(path), file: None, owed }),
-                Err(error) => {
-                    let is_ours = error.kind() != ErrorKind::NotFound && !is_final(&error);
-                    note(&path, error);
-                    unread.extend(is_ours.then_some(path));
-                    // The file stays, but what it gave must reach the folders all the same.
-                    self.closed.lock().push(Closed { path: None, file: None, owed });
-                }
+        for mut file in mem::take(unread) {
+            let outcome = self.replay_file(&mut file);
+            let is_kept = match &outcome {
+                Ok(()) => !file.unreadable.is_empty(),
+                Err(error) => error.kind() != ErrorKind::NotFound && !is_final(error),
+            };
+            if let Err(error) = outcome {
+                note(&file.path, error);
             }
+            unread.extend(is_kept.then_some(file));
         }
         is_complete
     }
 
-    fn buffer_all(&self, path: &Path, owed: &mut Owed) -> io::Result<()> {
+    /// Blocking. Reads a file, unless it can give no more than it has. A bad block is damage, and no error.
+    fn replay_file(&self, UnreadFile { path, unreadable }: &mut UnreadFile) -> io::Result<()> {
+        let file = self.store.machine().disk.open(path, Open::Existing)?;
+        let errors: Option<Vec<_>> = unreadable.iter().map(|&at| file.read_at(&mut [0], at).err()).collect();
+        let errors = match errors {
+            Some(errors) if !errors.is_empty() => errors,
+            _ => {
+                let mut owed = Owed::default();
+                let reading = self.buffer_all(&*file, &mut owed)?;
+                if reading.damaged_places > 0 {
+                    self.stats.lock().damaged_places += reading.damaged_places;
+                    let (places, bad_blocks) = (reading.damaged_places, reading.unreadable.len());
+                    tracing::warn!(file = ?path, places, bad_blocks, "a log file is torn or damaged");
+                }
+                let errors;
+                (*unreadable, errors) = reading.unreadable.into_iter().unzip();
+                let replayed = (!unreadable.is_empty()).then_some(reading.records);
+                self.closed.lock().push(Closed { path: path.clone(), replayed, file: None, owed });
+                errors
+            }
+        };
+        errors.into_iter().find(|error| !is_bad_block(error)).map_or(Ok(()), Err)
+    }
+
+    fn buffer_all(&self, file: &dyn File, owed: &mut Owed) -> io::Result<Reading> {
         // A damaged record may give a tenant a wrong name, so the folders are told apart by both.
         let mut folders = BTreeMap::<(TenantId, TenantName), Folder>::new();
         let mut named = BTreeMap::new();
-        let file = self.store.machine().disk.open(path, Open::Existing)?;
-        let harm = file::read(&*file, |entry| match entry {
+        let mut take = |entry: Entry| match entry {
             Entry::Tenant { id, name, sealed_key } => {
                 let folder = folders.get(&(id, name.clone())).cloned().or_else(|| {
                     let folder = self.store.folder(&name, id, &self.keys.unseal_key(id, sealed_key).ok()?);
                     folders.insert((id, name), folder.clone());
                     Some(folder)
                 });
-                named.extend(folder.map(|folder| (id, folder)));
+                folder.map(|folder| named.insert(id, folder)).is_some()
             }
             Entry::Chunk { id, segment, offset, bytes } => {
                 let chunk = Chunk { segment, offset, bytes: Bytes::copy_from_slice(bytes) };
                 // A torn record was never acknowledged.
-                if let Some(Ok(buffered)) = named.get(&id).map(|folder| folder.accept(chunk)) {
-                    owed.add(&buffered);
-                }
+                let buffered = named.get(&id).and_then(|folder: &Folder| folder.accept_replayed(chunk).ok());
+                buffered.inspect(|buffered| owed.add(buffered)).is_some()
             }
+        };
+        let mut damaged_records = 0;
+        let mut reading = reader::read(file, |entries| {
+            let failures = entries.into_iter().map(&mut take).filter(|is_authentic| !is_authentic).count();
+            damaged_records += u64::from(failures > 0);
         })?;
-        if harm.damaged_places > 0 {
-            self.stats.lock().damaged_places += harm.damaged_places;
-            tracing::warn!(file = ?path, places = harm.damaged_places, "a log file is torn or damaged");
-        }
-        harm.read_error.map_or(Ok(()), Err)
+        reading.damaged_places += damaged_records;
+        Ok(reading)
     }
 }
 

@@ -8,10 +8,13 @@ use std::{
 };
 
 use futures::{StreamExt, stream};
-use keelbox_machine::planted::{self, Bug};
+use keelbox_machine::{
+    Open,
+    planted::{self, Bug},
+};
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
-use super::{Closed, Current, INTERVAL, Log, Shared, file::LogFile};
+use super::{Closed, Current, INTERVAL, Log, Shared, file::LogFile, reader};
 use crate::{Folder, folder::Mark};
 
 /// Folders that are synced at once, when the pace asks for more than one at a time can do.
@@ -64,7 +67,8 @@ impl Shared {
             mem::replace(&mut *current, Current { file: next, ..Current::default() });
         self.used_bytes.store(0, Relaxed);
         self.closed.lock().extend(file.map(|file| Closed {
-            path: Some(file.path.clone()),
+            path: file.path.clone(),
+            replayed: None,
             file: Some(file),
             owed,
         }));
@@ -124,8 +128,15 @@ impl Shared {
         LogFile::create(&self.store, &self.dir(), self.run).ok()
     }
 
+    /// Blocking. Removes a settled file, or what has been replayed of it.
     pub(super) fn remove(&self, closed: &Closed) {
-        // A file that stays is replayed by the next start, which is needless but never wrong.
-        let _ = closed.path.as_ref().map(|path| self.store.machine().disk.remove(path));
+        let disk = &self.store.machine().disk;
+        // What stays is replayed by the next start, which is needless but never wrong.
+        let _ = match &closed.replayed {
+            Some(records) => {
+                disk.open(&closed.path, Open::Existing).and_then(|file| reader::erase(&*file, records))
+            }
+            None => disk.remove(&closed.path),
+        };
     }
 }
