@@ -12,13 +12,14 @@ import subprocess
 import threading
 import time
 from collections.abc import Callable, Iterator
-from contextlib import contextmanager, suppress
+from contextlib import ExitStack, contextmanager, suppress
 from pathlib import Path
 from typing import Any
 
 import pytest
 import redis
 from fleet import KEELBOX, Fleet, Tenant, running
+from programs import Runner, shell
 from redis.backoff import NoBackoff
 from redis.retry import Retry
 
@@ -187,7 +188,16 @@ def test_power_cuts_under_load_lose_no_acknowledged_write(disk: Disk) -> None:
         disk.mount()
 
 
-def test_a_flipped_bit_is_healed_on_a_host_and_on_a_replica(disk: Disk) -> None:
+def read_ahead(file: Path) -> None:
+    """Reads a file through in small steps, which leaves it in the system's cache in units of many blocks."""
+    with file.open("rb", buffering=0) as opened:
+        for offset in range(0, file.stat().st_size, 10_000):
+            with suppress(OSError):
+                os.pread(opened.fileno(), 10_000, offset)
+
+
+@pytest.mark.parametrize("is_cached", [False, True])
+def test_a_flipped_bit_is_healed_on_a_host_and_on_a_replica(disk: Disk, is_cached: bool) -> None:
     nodes, values = (
         ["host-0", "ledger-0"],
         {b"%d" % n: random.Random(n).randbytes(10_000) for n in range(300)},
@@ -200,6 +210,8 @@ def test_a_flipped_bit_is_healed_on_a_host_and_on_a_replica(disk: Disk) -> None:
     intact = segment.read_bytes()
     disk.flip_a_bit(segment)
     disk.flip_a_bit(min(disk.path.glob("ledger-0/group-0/log-*")))
+    if is_cached:
+        read_ahead(segment)
     with fleet_on(disk, nodes, "--verify", "full") as fleet:
         assert client(fleet, fleet.tenants[0]).mget(list(values)) == list(values.values())
         eventually("the replica votes", lambda: votes(fleet, "ledger-0"))
@@ -238,6 +250,106 @@ def test_a_host_that_something_else_has_filled_still_reads_and_deletes(disk: Dis
             insist(records.delete, key)
         insist(records.set, "new", value)
         assert records.mget(0, 1, "new") == [value, None, value]
+
+
+def test_a_write_that_is_larger_than_the_free_space_is_refused_and_harms_nothing(disk: Disk) -> None:
+    with fleet_on(disk, ["host-0"], "--hosts", "1", "--tenants", "1") as fleet:
+        records, value = client(fleet, fleet.tenants[0]), random.Random(0).randbytes(MIB)
+        for key in range(20):
+            insist(records.set, key, value)
+        with (disk.path / "filler").open("wb") as filler:
+            os.posix_fallocate(filler.fileno(), 0, shutil.disk_usage(disk.path).free - 36 * MIB)
+        # The host looks at its free space before it writes this much.
+        insist(records.set, 0, value)
+        with pytest.raises(redis.exceptions.TryAgainError):
+            records.mset({f"large {key}": value for key in range(60)})
+        assert records.delete(*range(1, 20)) == 19
+        assert records.mget(0, 1, "large 0") == [value, None, None]
+
+
+@pytest.mark.parametrize("restarts", [False, True])
+def test_deletes_go_on_after_something_else_has_filled_the_disk_under_load(disk: Disk, restarts: bool) -> None:
+    flags = ["--hosts", "1", "--tenants", "4"]
+    acknowledged: dict[str, dict[bytes, bytes]] = {}
+
+    def write(fleet: Fleet, tenant: Tenant, value_bytes: int) -> None:
+        records, rng = client(fleet, tenant), random.Random(f"{tenant.name} {value_bytes}")
+        with suppress(redis.RedisError):
+            while True:
+                key, value = rng.randbytes(16), rng.randbytes(value_bytes)
+                records.set(key, value)
+                acknowledged[tenant.name][key] = value
+
+    def read_and_delete(fleet: Fleet) -> None:
+        for tenant in fleet.tenants:
+            records, written = client(fleet, tenant), acknowledged[tenant.name]
+            insist(records.get, "any")
+            assert records.mget(list(written)) == list(written.values())
+            insist(records.delete, *written)
+        for tenant in fleet.tenants:
+            insist(client(fleet, tenant).set, "new", bytes(MIB))
+
+    def written_bytes() -> int:
+        return sum(len(value) for written in acknowledged.values() for value in list(written.values()))
+
+    with fleet_on(disk, ["host-0"], *flags) as fleet:
+        acknowledged.update({tenant.name: {} for tenant in fleet.tenants})
+        # Two tenants write only what the log takes, and two write larger commits as well.
+        loads = zip(fleet.tenants * 2, [20_000] * 6 + [300_000] * 2, strict=True)
+        writers = [threading.Thread(target=write, args=(fleet, *load)) for load in loads]
+        for writer in writers:
+            writer.start()
+        eventually("writes are taken", lambda: written_bytes() > 80 * MIB)
+        with (disk.path / "filler").open("wb") as filler, suppress(OSError):
+            os.posix_fallocate(filler.fileno(), 0, DISK_BYTES)
+        disk.fill()
+        for writer in writers:
+            writer.join()
+        if not restarts:
+            return read_and_delete(fleet)
+        os.kill(fleet.cluster["hosts"][0]["pid"], signal.SIGKILL)
+    with fleet_on(disk, ["host-0"], *flags) as fleet:
+        read_and_delete(fleet)
+
+
+@pytest.mark.parametrize("filler", ["program", "other"])
+def test_a_volume_on_a_full_disk_opens_reads_and_deletes(disk: Disk, filler: str) -> None:
+    with fleet_on(disk, ["host-0"], "--hosts", "1", "--tenants", "1") as fleet:
+        runner = Runner(fleet, fleet.tenants[0])
+        runner.output(shell("echo kept > small; head -c 60M /dev/urandom > large; cp small other"))
+        if filler == "other":
+            disk.fill()
+            eventually("it is full", lambda: not is_taken(lambda: client(fleet, runner.tenant).set("a", 1)))
+        status, _, errors = runner.finish(shell("cat /dev/urandom > endless"))
+        assert status != 0 and "No space left" in errors, errors
+        assert runner.output(shell("cat small; : > other; rm -f large endless")) == "kept\n"
+        eventually("it takes writes", lambda: runner.finish(shell("head -c 5M /dev/urandom > new"))[0] == 0)
+
+
+def test_a_fleet_starts_on_disks_whose_parent_is_squashfs(tmp_path: Path) -> None:
+    folder, contents, parent = (tmp_path / name for name in ["fleet", "contents", "parent"])
+    folder.mkdir()
+    parent.mkdir()
+    with running(folder) as fleet:
+        nodes = fleet.cluster["ledger"] + fleet.cluster["hosts"]
+    for node in nodes:
+        (contents / node["name"]).mkdir(parents=True)
+    run("mksquashfs", contents, tmp_path / "image")
+    with ExitStack() as undo:
+        run("mount", "-o", "loop", tmp_path / "image", parent)
+        undo.callback(run, "umount", "--recursive", parent)
+        processes = []
+        for node in nodes:
+            run("mount", "--bind", node["disk"], parent / node["name"])
+            argv = [str(parent / node["name"]) if word == node["disk"] else word for word in node["argv"]]
+            processes.append(undo.enter_context(subprocess.Popen(argv)))
+            undo.callback(processes[-1].kill)
+
+        def takes_writes() -> bool:
+            assert all(process.poll() is None for process in processes)
+            return is_taken(lambda: client(fleet, fleet.tenants[0]).set("key", 1))
+
+        eventually("it takes writes", takes_writes)
 
 
 def test_a_full_replica_drops_what_has_expired_and_comes_back(disk: Disk) -> None:

@@ -2,7 +2,7 @@
 //!
 //! A program has moved on by the time its change arrives, so the change must not fail. The client decides `ENOSPC`
 //! beforehand, from the room that each reply reports. Others may use that room meanwhile, so changes may overdraw the
-//! quota, by a bounded amount.
+//! quota, and dip into the disk's reserve, by a bounded amount.
 
 use std::sync::Arc;
 
@@ -63,8 +63,8 @@ impl Staged {
             let mut writer =
                 session.files().writer().with_extent_bytes(EXTENT_BYTES).with_len(bytes.len() as u64);
             match async { writer.write(bytes.clone()).await.and(writer.finish().await) }.await {
-                // Only the transaction can overdraw.
-                Err(FileError::Tenant(Error::Quota)) => Ok(None),
+                // Only the transaction can overdraw the quota, or use the reserve of a full disk.
+                Err(FileError::Tenant(Error::Quota | Error::TryAgain(_))) => Ok(None),
                 staged => staged.map(Some).inspect(|_| *bytes = Bytes::new()),
             }
         };
@@ -190,12 +190,14 @@ pub fn fetched_bytes(fetch: &Fetch) -> usize {
     }
 }
 
-/// Exact totals cost lookups, so they are worked out only near the quota.
+/// Under the quota and on the disk. Exact totals cost lookups, so they are worked out only near the quota.
 pub fn room_bytes(txn: &mut Txn) -> Result<u64, FileError> {
-    if txn.has_room_for(AMPLE_BYTES) {
-        return Ok(AMPLE_BYTES);
+    // Half, since a byte takes more than a byte of the disk until it has been folded and cleaned.
+    let most_bytes = AMPLE_BYTES.min(txn.disk_room_bytes() / 2);
+    if most_bytes == 0 || txn.has_room_for(most_bytes) {
+        return Ok(most_bytes);
     }
-    Ok(txn.quota_bytes().saturating_sub(txn.used_bytes()?).min(AMPLE_BYTES))
+    Ok(txn.quota_bytes().saturating_sub(txn.used_bytes()?).min(most_bytes))
 }
 
 /// Counts what the transaction has added past the quota, and says whether that is allowed.

@@ -51,6 +51,8 @@ pub struct State {
     pub stagers: Vec<Appender>,
     pub upkeep: Upkeep,
     pub mirror_room: Option<Room>,
+    /// What transactions have added since the disk last had room.
+    pub disk_overdraft_bytes: u64,
     pub watches: Watches,
     /// For this many more commits, writes look up what they replace, so that exact totals can catch up.
     pub exact_commits: u32,
@@ -94,6 +96,7 @@ impl State {
             stagers: Vec::new(),
             upkeep: Upkeep::new(),
             mirror_room: None,
+            disk_overdraft_bytes: 0,
             watches: Watches::default(),
             exact_commits: 0,
             tail_was_read: false,

@@ -8,6 +8,7 @@ mod ahead;
 mod expired;
 mod meter;
 mod plain;
+mod room;
 mod scan;
 mod time;
 mod totals;

@@ -47,7 +47,8 @@ impl Txn<'_> {
         true
     }
 
-    /// Lets this transaction take the tenant past its quota. The caller must bound how far.
+    /// Lets this transaction take the tenant past its quota. The caller must bound how far. It may also dip into the
+    /// disk's reserve, and add a little on a full disk, as the bookkeeping for reads and deletes must.
     pub fn waive_quota(&mut self) {
         self.is_quota_waived = true;
     }
@@ -60,8 +61,10 @@ impl Txn<'_> {
     }
 
     fn fits(&mut self, bytes: i64) -> bool {
-        let (bound, is_full) = self.access.peek(|state| (state.used_bytes_bound(), state.room().is_full()));
-        !is_full && bound.saturating_add(bytes).max(0) as u64 <= self.quota_bytes()
+        let disk_bytes = bytes.max(0) as u64;
+        let (bound, has_room) =
+            self.access.peek(|state| (state.used_bytes_bound(), state.has_disk_room_for(disk_bytes)));
+        has_room && bound.saturating_add(bytes).max(0) as u64 <= self.quota_bytes()
     }
 
     /// Decides whether the writes may be applied.
@@ -70,17 +73,13 @@ impl Txn<'_> {
             return Ok(());
         }
         let quota_bytes = i64::try_from(self.quota_bytes()).unwrap_or(i64::MAX);
-        let (bound, is_exact, is_full) = self
-            .access
-            .with(|state| Ok((state.used_bytes_bound(), state.exact_commits > 0, state.room().is_full())))?;
-        if is_full || is_exact || bound + self.writes.growth.bytes > quota_bytes {
+        self.admit_to_disk()?;
+        let (bound, is_exact) =
+            self.access.with(|state| Ok((state.used_bytes_bound(), state.exact_commits > 0)))?;
+        if is_exact || bound + self.writes.growth.bytes > quota_bytes {
             self.settle_writes()?;
         }
         let growth = self.writes.growth.bytes;
-        // Even an overwrite takes room until the cleaner has been.
-        if is_full && (growth > 0 || self.writes.map.values().all(|change| change.value.is_some())) {
-            return Err(Error::DiskFull);
-        }
         let may_exceed = growth > 0 && bound + growth > quota_bytes && !self.is_quota_waived;
         if may_exceed && self.totals()?.bytes > quota_bytes {
             return Err(Error::Quota { saw: self.access.saw });
@@ -88,7 +87,7 @@ impl Txn<'_> {
         Ok(())
     }
 
-    fn settle_writes(&mut self) -> Result<(), Error> {
+    pub(super) fn settle_writes(&mut self) -> Result<(), Error> {
         for key in self.writes.blind_keys().cloned().collect::<Vec<_>>() {
             let replaced = self.size_below(&key, 0)?;
             self.writes.settle(&key, replaced);

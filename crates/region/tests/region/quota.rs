@@ -3,9 +3,9 @@
 use std::path::Path;
 
 use keelbox_machine::{Disk, Open};
-use keelbox_region::{Config, Error};
+use keelbox_region::{Config, Error, Space};
 
-use crate::rig::{DISK, Rig};
+use crate::rig::{DISK, Rig, transact};
 
 #[test]
 fn at_a_quota_writes_stop_and_deletes_go_on_until_it_is_raised() {
@@ -58,4 +58,53 @@ fn a_program_that_takes_all_the_room_that_it_finds_does_not_get_the_whole_ballas
         rig.commit();
     }
     rig.assert_intact();
+}
+
+fn nearly_full(free_bytes: u64) -> Rig {
+    let mut rig = Rig::new(Config { ballast_bytes: 128 << 10, ..Config::default() });
+    rig.disk.set_capacity(Some(8 << 20));
+    rig.put("old", vec![1; 100].into());
+    rig.commit();
+    rig.store.check_space();
+    let other = rig.disk.open(&Path::new(DISK).join("other"), Open::OrCreate).unwrap();
+    other.truncate((8 << 20) - free_bytes - rig.disk.used_bytes()).unwrap();
+    rig.store.check_space();
+    rig
+}
+
+#[test]
+fn a_write_is_admitted_only_if_it_fits_beside_those_before_it() {
+    let mut rig = nearly_full(1 << 20);
+    assert_eq!(rig.try_put("large", vec![2; 1 << 20].into()), Err(Error::DiskFull));
+    rig.put("first", vec![2; 400 << 10].into());
+    assert_eq!(rig.try_put("second", vec![2; 400 << 10].into()), Err(Error::DiskFull));
+    let sealed = rig.region.seal();
+    assert_eq!(rig.try_put("second", vec![2; 400 << 10].into()), Err(Error::DiskFull));
+    rig.region.persist(sealed.as_slice()).unwrap();
+    rig.delete("old");
+    rig.commit();
+    rig.assert_intact();
+}
+
+#[test]
+fn refused_uploads_take_no_ballast() {
+    let rig = nearly_full(0);
+    assert!(matches!(rig.region.stage(vec![2; 1 << 20].into()), Err(Error::DiskFull)));
+    assert!(rig.disk.size(&Path::new(DISK).join("ballast")).unwrap() >= 128 << 10);
+}
+
+#[test]
+fn bookkeeping_may_add_only_a_little_to_a_full_disk() {
+    let mut rig = nearly_full(0);
+    let note = |rig: &Rig, key: u8| {
+        let noted = transact(&rig.region, |txn| {
+            txn.waive_quota();
+            txn.put(Space::Records, &[key], vec![0; 1000].into())
+        });
+        noted.map(drop)
+    };
+    assert_eq!((0..100).take_while(|&key| note(&rig, key).is_ok()).count(), 8);
+    assert_eq!(note(&rig, 0), Ok(()), "an overwrite adds nothing");
+    assert_eq!(transact(&rig.region, |txn| Ok(txn.disk_room_bytes())).unwrap().value, 0);
+    rig.commit();
 }
