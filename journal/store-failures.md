@@ -48,8 +48,9 @@ good, with its deletes behind them.
 
 ## EIO on btrfs
 
-The filesystem test passed 15 times of 15 at first, so the cause was found without Keelbox. After a file with one bad block was read
+The review saw the healing test fail in 5 runs of 7. On a busy machine it passed 15 times of 15, so a cause was sought without Keelbox. After a file with one bad block was read
 in steps of 10,020 bytes, 64 blocks around it failed, and so did a write that covered the bad block whole. With no earlier read, or
 reads of 1 MiB, one block failed and the write worked. Read-ahead had cached the block in a unit of 256 KiB. The repair assumed 64 KiB
 at most, and would have replaced good neighbours by zeros. A call that meets a bad block now drops the file's cache and tries once
-more without read-ahead.
+more without read-ahead. The old code passed the fleet's test even with such a unit cached, as a failed write seems to evict it.
+So it is not proven that this was the review's failure.
