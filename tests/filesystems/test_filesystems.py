@@ -268,7 +268,7 @@ def test_a_write_that_is_larger_than_the_free_space_is_refused_and_harms_nothing
 
 
 @pytest.mark.parametrize("restarts", [False, True])
-def test_deletes_go_on_after_something_else_has_filled_the_disk_under_load(disk: Disk, restarts: bool) -> None:
+def test_deletes_go_on_after_something_else_fills_the_disk_under_load(disk: Disk, restarts: bool) -> None:
     flags = ["--hosts", "1", "--tenants", "4"]
     acknowledged: dict[str, dict[bytes, bytes]] = {}
 
