@@ -21,8 +21,11 @@ These were weighed by reasoning. Only the last was built.
 Only heads that the ledger gave out enter the table, so no crash can put a false one there. A head counts against the ledger only
 if it was in the table before a linearizable read began. A stale head in a message therefore costs one fresh read and no refusal.
 
-An anchor costs two table updates under a lock. Saving and telling the mirrors rest 100 ms, or 1 ms for each head, between
+An anchor costs two table updates under a lock. Saving and telling the mirrors rest 100 ms, or 4 ms for each head, between
 rounds, which bounds them whatever the load. The file is synced every 2 s at most.
+
+With 3 hosts, 399 tenants and 3,600 writes a second, in a test build on a busy machine, this code was on the stack in 146 of 14,370 samples of the hosts'
+processor time, or 1%. A rest of 1 ms for each head gave about 30 of 717, or 4%, in a shorter run while the machine was busier. Latency was not compared.
 
 ## Hostile hosts
 
@@ -51,4 +54,4 @@ shared one tenant. Now a call succeeds only with a secret that it made up itself
 ## A bound that jitter could pass
 
 The new random draws made `a_full_disk_does_not_loop_on_fences` see 16 fences, against its limit of 15. Over 40 seeds the count ran from 12 to 16, so
-the back-off had no slack. A generation that ends young now counts twice towards it, and the test is unchanged.
+the back-off had no slack. A generation that ends young now counts twice towards it, which gives 10 to 13. The test is unchanged.

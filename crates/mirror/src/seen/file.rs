@@ -26,9 +26,9 @@ const GROWTH_BYTES: u64 = 32 << 10;
 /// A head outlives the process once it is written. Only a power cut needs the sync, which competes with the commits'.
 const SYNC_GAP: Duration = Duration::from_secs(2);
 
-/// The pause after saving or sending `heads`, which keeps that to a thousand a second however busy the host is.
+/// The pause after saving or sending `heads`, which keeps that to 250 a second however busy the host is.
 pub fn rest_after(heads: usize) -> Duration {
-    Duration::from_millis((heads as u64).max(100))
+    Duration::from_millis((4 * heads as u64).max(100))
 }
 
 pub(crate) struct HeadsFile {
