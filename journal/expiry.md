@@ -13,12 +13,12 @@ request comes only with the answer to a ledger operation sent after it, which is
 | Start from the time last heard | 1 | The host holds the ledger's answers for an hour, and a key set for an hour is born expired. It is a planted bug now, and the simulator catches it |
 | Ask first | 2 | Doubles the wait of the commonest write |
 | Guess a little ahead, and correct the guess if the anchor comes back later | 1 | The host kills the enclave between the two, and the guess stands. `PTTL` also exceeds the lifetime just asked for |
-| Have the ledger reject an anchor that arrives after the guess | 1 | A hiccup of 100 ms ends the generation |
+| Have the ledger reject an anchor that arrives after the guess | 1 | A hiccup of 100 ms ends the generation. With 8 s it is now [the bound on the ticket](deadlines.md) |
 | Store the lifetime with a ticket, note the time that its anchor brings back, and store the deadline afterwards | 1 | Kept (f7cfb9f). A second write for each key |
 
 If the owner dies before that second write, its successor needs a bound on when the first landed. "Now" is safe, but lets a host stretch
-a lifetime by staying down. So the ledger keeps the time of each chain's last anchor before its newest fence. A host can still stretch
-one by holding the second write back while another lands, but not after the key has been reported gone.
+a lifetime by staying down. So the ledger keeps the time of each chain's last anchor before its newest fence. A host could still stretch
+one without limit, by holding the second write back while another landed. [Deadlines](deadlines.md) ended that.
 
 ## Finding a key alive
 

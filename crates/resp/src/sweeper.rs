@@ -156,7 +156,12 @@ async fn sweep(shared: &Arc<Shared>, session: &Session, mut agenda: Agenda) -> R
         let Ok(Ok(Some(pending))) = submitted else { return Err(stopped()) };
         let outcome = outcome.lock().take().filter(|_| !pending.is_failed());
         match outcome {
-            Some(Ok((left, reached, true))) => (agenda, bookmarks) = (left, reached),
+            Some(Ok((left, reached, true))) => {
+                (agenda, bookmarks) = (left, reached);
+                // New lifetimes cannot wait for the end of a long sweep, since the timeline would forget their starts.
+                let unstarted = shared.sweeper.state.lock().agenda.unstarted.take();
+                agenda.merge(Agenda { unstarted, ..Agenda::default() });
+            }
             Some(Ok((left, _, false))) => {
                 shared.timeline.note(ticket, pending.timed().await?.1.as_millis());
                 return Ok(left);
