@@ -132,6 +132,21 @@ async fn the_rust_api_neither_counts_nor_finds_expired_keys() {
     assert_eq!(count().await, Ok(1));
 }
 
+/// As when a `PERSIST` has read the time, and a `DBSIZE` with a later one is applied first.
+#[tokio::test]
+async fn what_a_count_took_for_expired_is_so_for_a_transaction_with_an_earlier_time() {
+    let folder = tempfile::tempdir().unwrap();
+    let fleet = support::start(folder.path()).await.unwrap();
+    let deadline = fleet.session.now().await.unwrap().as_millis() - 1;
+    let has_passed = move |txn: &mut Txn| {
+        txn.set_time(Default::default());
+        Ok(txn.has_passed(deadline))
+    };
+    assert_eq!(fleet.session.transact(has_passed).await, Ok(false));
+    fleet.session.transact(|txn| txn.count_expired()).await.unwrap();
+    assert_eq!(fleet.session.transact(has_passed).await, Ok(true));
+}
+
 #[tokio::test]
 async fn a_lifetime_that_had_not_begun_is_read_in_both_its_forms() {
     let folder = tempfile::tempdir().unwrap();

@@ -26,12 +26,12 @@ use crate::{
     segment::Appender,
     store,
     tree::Tree,
-    txn::Watches,
+    txn::{Expired, Watches},
 };
 
 pub struct State {
     pub store: Arc<store::Shared>,
-    /// How many transactions have written.
+    /// How many transactions have written, or have counted keys as expired.
     pub writes: u64,
     pub open: Changes,
     pub sealing: Option<Arc<Changes>>,
@@ -54,6 +54,7 @@ pub struct State {
     /// What transactions have added since the disk last had room.
     pub disk_overdraft_bytes: u64,
     pub watches: Watches,
+    pub expired: Expired,
     /// For this many more commits, writes look up what they replace, so that exact totals can catch up.
     pub exact_commits: u32,
     /// Since the last checkpoint began, something was read from the tail, or from the tree. Then what is
@@ -98,6 +99,7 @@ impl State {
             mirror_room: None,
             disk_overdraft_bytes: 0,
             watches: Watches::default(),
+            expired: Expired::default(),
             exact_commits: 0,
             tail_was_read: false,
             tree_was_read: false,

@@ -34,7 +34,7 @@ impl Expired {
 impl Txn<'_> {
     /// Whether a key with this deadline is known to have expired.
     pub fn has_passed(&mut self, deadline: u64) -> bool {
-        deadline < self.heard() || self.access.peek(|state| deadline < state.watches.expired.before)
+        deadline < self.heard() || self.access.peek(|state| deadline < state.expired.before)
     }
 
     /// How many keys `Due` lists with a deadline that [has passed](Txn::has_passed).
@@ -55,10 +55,10 @@ impl Txn<'_> {
         let heard = self.heard();
         self.access.with(|state| {
             // Another transaction may have taken the same step, since neither writes.
-            if state.watches.expired.cursor == from.cursor {
-                state.watches.expired.report(heard);
-                state.watches.expired.tally += rest.len() as i64;
-                state.watches.expired.cursor = Due.key(&[&last[..], &[0]].concat());
+            if state.expired.cursor == from.cursor {
+                state.expired.report(heard);
+                state.expired.tally += rest.len() as i64;
+                state.expired.cursor = Due.key(&[&last[..], &[0]].concat());
             }
             Ok(())
         })?;
@@ -67,7 +67,7 @@ impl Txn<'_> {
 
     /// The tally, and the expired keys past it: all of them, or one more than a step.
     fn expired_past_the_tally(&mut self) -> Result<(Expired, Vec<bytes::Bytes>), Error> {
-        let expired = self.access.with(|state| Ok(state.watches.expired.clone()))?;
+        let expired = self.access.with(|state| Ok(state.expired.clone()))?;
         let from = expired.cursor.get(1..).unwrap_or(&[DUE_EXPIRY]);
         let to = [&[DUE_EXPIRY][..], &self.heard().max(expired.before).to_be_bytes()].concat();
         let rows = self.scan_range(Due, from, Some(&to), STEP_KEYS + 1)?;

@@ -22,6 +22,7 @@ use self::{
     meter::Meter,
 };
 pub use self::{
+    expired::Expired,
     meter::{Allowance, Grant, KEY_WORK, Shortage},
     time::{COMMIT_WINDOW, Time},
     watch::{Watch, Watches},
@@ -136,7 +137,7 @@ impl<'a> Txn<'a> {
             if let Some(time) = self.counted_at {
                 // A transaction that has found one of those keys alive must start over.
                 self.access.with(|state| {
-                    state.watches.expired.report(time);
+                    state.expired.report(time);
                     state.writes += 1;
                     Ok(())
                 })?;
@@ -150,10 +151,10 @@ impl<'a> Txn<'a> {
             }
             for (key, change) in self.writes.map.drain(..) {
                 state.watches.touch(&key);
-                state.watches.expired.note(&key, &change);
+                state.expired.note(&key, &change);
                 state.open.insert(key, change);
             }
-            state.watches.expired.report(self.counted_at.unwrap_or(0));
+            state.expired.report(self.counted_at.unwrap_or(0));
             state.open.tighten_deadline(self.writes.deadline);
             self.touched.iter().for_each(|key| state.watches.touch(key));
             state.writes += 1;

@@ -8,7 +8,7 @@ use std::{
     },
 };
 
-use super::{Txn, expired::Expired};
+use super::Txn;
 use crate::{Space, format::entry::Key, region};
 
 #[derive(Clone, Debug)]
@@ -22,8 +22,6 @@ pub struct Watches {
     flags: BTreeMap<Key, Weak<AtomicBool>>,
     /// Watches that were dropped are swept out when there are more than this.
     sweep_at: usize,
-    /// It watches the first keys of `Due`.
-    pub(super) expired: Expired,
 }
 
 impl Watches {
