@@ -32,7 +32,8 @@ state's time never goes back. So the writes get `TRYAGAIN` and not `UNKNOWN`.
 ## What it did for lifetimes
 
 The ticket now also stores its commit's deadline, and no lifetime starts later than that (833ed35). With the slowed clock the 10 s key lasted
-17.9 s. A write that lets a key outlive its time, such as `PERSIST`, is dated too.
+17.9 s. Through 20 s of kills, about 220 of them with 500 writes between each two, a 2 s key had been found to the end, and was now last found at
+9.9 s. A write that lets a key outlive its time, such as `PERSIST`, is dated too.
 
 The hope was to delete the tickets, and it was wrong. The date is too early to start from, and the deadline is 8 s too late for a healthy
 fleet. The time of the predecessor's last anchor stays too: without it, an ordinary move would add 8 s to each lifetime of its last half second.
