@@ -80,9 +80,13 @@ An IPv4 listener cannot be shown an IPv6 address, so such a client gets a keyed 
 `keelbox run -- /no/such/program` used to evict the running program, as the exec came after the takeover. Checking the path
 ourselves would miss `#!` lines, loaders and foreign machine code, and a link into the volume would hang on the unserved mount.
 `AT_EXECVE_CHECK` is too new, and does not look at interpreters. Stopping the child with `ptrace` is refused in many containers.
-So the command is really started, in namespaces of its own with everything read-only, and killed. An empty FUSE filesystem
-stands in for the volume, and answers each lookup with `ENOSYS`. That error means "only the volume knows", and the run goes on.
-A missing program inside the volume still evicts: reading a volume takes its session.
+So the command is really started, in namespaces of its own with everything read-only, and killed.
+
+In `c8e1ce6` an empty FUSE filesystem stood in for the volume, so `./typo` still evicted. We had assumed that reading a volume
+takes its session. But a refused open names the holder, and a fetch needs only that name. So the stand-in is now a preview that
+connects at its first lookup. A refusal reveals something of the volume, so it waits for a confirmation like any output. At first
+a preview that failed let the run go on to the takeover. With 240 bad commands and one host killed, that evicted the holder. Now the
+preview rides out a failover, and if it fails all the same, so does the run.
 
 ## `python app.py`
 

@@ -191,8 +191,10 @@ def test_a_command_that_cannot_be_executed_takes_nothing_over(
         cases[str(tmp_path / name)] = status
     (tmp_path / "dangling").symlink_to("/no/such/program")
     cases[str(tmp_path / "dangling")] = 127
-    environment = {**runner.environment, "PATH": "/usr/bin:/bin"}
-    with runner.start(["cat"]) as first:
+    cases |= {f"./{name}": status for name, (_, status) in programs.items()}
+    cases |= {"./missing": 127, "/volume/a/b": 127, "./dangling": 127, "./plain": 126, "/volume": 126}
+    environment = {**runner.environment, "PATH": "/usr/bin:/bin:."}
+    with runner.start(shell(f"cp -P {tmp_path}/* .; echo true > plain; exec cat")) as first:
         assert first.stdin is not None
         first.stdin.write(b"one\n")
         assert read_line(first.stdout) == "one\n"

@@ -5,6 +5,7 @@ import signal
 import subprocess
 import time
 from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack
 from pathlib import Path
 
@@ -110,3 +111,18 @@ def test_a_deleted_volume_gives_all_its_space_back_through_a_failover(tmp_path: 
             os.kill(fleet.hosts[runner.tenant.host]["pid"], signal.SIGKILL)
             assert deleting.wait(PATIENCE) == 0
         assert used_kib() == before
+
+
+def test_a_missing_program_takes_nothing_over_during_a_failover(tmp_path: Path) -> None:
+    with running(tmp_path, "--tenants", "1", "--ledger-rtt", "30ms") as fleet:
+        runner = Runner(fleet, fleet.tenants[0])
+
+        def try_missing(turn: int) -> int:
+            if turn == 24:
+                os.kill(fleet.hosts[runner.tenant.host]["pid"], signal.SIGKILL)
+            return runner.finish(["./missing"])[0]
+
+        with runner.start(shell("echo up; exec cat")) as holder, ThreadPoolExecutor(8) as pool:
+            assert read_line(holder.stdout) == "up\n"
+            assert set(pool.map(try_missing, range(48))) == {127}
+            assert holder.communicate(b"still\n", PATIENCE)[0] == b"still\n"

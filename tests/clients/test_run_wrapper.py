@@ -40,6 +40,8 @@ def test_a_file_named_from_the_callers_folder_gets_a_hint(runner: Runner, tmp_pa
     (tmp_path / "app.sh").write_text("echo hello")
     status, _, errors = runner.finish(["sh", "app.sh"], cwd=tmp_path)
     assert status != 0 and f"did you mean {tmp_path}/app.sh" in errors
+    status, _, errors = runner.finish(["./app.sh"], cwd=tmp_path)
+    assert status == 127 and f"did you mean {tmp_path}/./app.sh" in errors
     assert runner.output(["sh", f"{tmp_path}/app.sh"]) == "hello\n"
 
 

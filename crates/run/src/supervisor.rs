@@ -2,13 +2,14 @@
 
 use crate::cli::Args;
 use crate::gate::{self, Gate, Ports};
-use crate::sandbox::{Ends, Event, Plan, Sandbox, Wiring, killed_by};
+use crate::sandbox::{CannotRun, Ends, Event, Plan, Sandbox, Wiring, killed_by};
 use crate::terminal::Terminal;
-use crate::volume::{Login, Lost, Volume};
+use crate::volume::{Login, Lost, Preview, Volume};
 use anyhow::{Context, Result, anyhow};
 use futures::{FutureExt, Stream, StreamExt, future::OptionFuture, stream};
 use rustix::process::{self, Signal};
 use rustix::stdio::{stderr, stdout};
+use std::fmt::Display;
 use std::io;
 use std::sync::Arc;
 use std::time::Duration;
@@ -44,8 +45,11 @@ pub fn prepare(args: &Args) -> Result<Prepared> {
     let listen = args.connect.iter().map(|route| route.port).collect();
     let has_clients = !args.publish.is_empty();
     let plan = Plan { command: args.command.clone(), listen, has_clients, wiring: Wiring::like_ours() };
-    let (sandbox, ends) = Sandbox::build(&plan).context("cannot set up the sandbox")?;
-    sandbox.check_command()?;
+    let (sandbox, ends) = match Sandbox::build(&plan, Preview::new(login.clone(), &args.volume)) {
+        Err(error) if error.is::<CannotRun>() => return Err(error),
+        Err(error) if error.is::<Lost>() => return Err(cannot_open(args, error)),
+        built => built.context("cannot set up the sandbox")?,
+    };
     Ok(Prepared { login, plan, sandbox, ends })
 }
 
@@ -62,7 +66,7 @@ pub fn run(args: &Args, Prepared { login, plan, sandbox, ends }: Prepared) -> Re
                 .push((listener.with_context(|| format!("cannot listen on {}", route.address))?, route.port));
         }
         let volume = Volume::open(login, &args.volume).await;
-        let volume = volume.map_err(|why| anyhow!("cannot open the volume {:?}: {why}", args.volume))?;
+        let volume = volume.map_err(|why| cannot_open(args, why))?;
         let Ends { fuse, syncer, listeners, streams } = ends;
         volume.serve(fuse, syncer).context("cannot serve the volume")?;
         // Without it, large files are only read more slowly.
@@ -90,6 +94,11 @@ pub fn run(args: &Args, Prepared { login, plan, sandbox, ends }: Prepared) -> Re
     // Our input may never end.
     runtime.shutdown_background();
     status
+}
+
+/// This is no [`Lost`], since the volume was never ours.
+fn cannot_open(args: &Args, why: impl Display) -> anyhow::Error {
+    anyhow!("cannot open the volume {:?}: {why}", args.volume)
 }
 
 fn signals() -> io::Result<impl Stream<Item = Signal> + Unpin> {

@@ -29,7 +29,7 @@ pub enum Event {
     /// The id of the first process, as seen from outside.
     Forked(i32),
     Descriptor,
-    /// The command can be started, unless its volume says otherwise.
+    /// The command could be started in the rehearsal.
     Ready,
     CannotRun(CannotRun),
     /// The command was suspended, as by Ctrl-Z.

@@ -50,39 +50,35 @@ fn run(plan: &Plan, orders: Channel, events: &Channel, syncs: Channel) -> Result
     let spare_fuse = root::open_fuse()?;
     let (fuse, machine) = root::build()?;
     let left_out = machine.keep_fresh()?;
-    let verdict = match rehearsal::rehearse(command(plan), spare_fuse)? {
-        Some(error) => Event::CannotRun(cannot_run(plan, &error, &left_out)),
-        None => Event::Ready,
-    };
+    let explain = |error: &io::Error| cannot_run(plan, error, &left_out, &callers_folder);
+    rehearsal::rehearse(command(plan), spare_fuse, events, explain)?;
     let listeners = network::set_up(plan)?;
     let mut command = command(plan);
     let streams = streams::create(&plan.wiring, &mut command)?;
     privileges::drop_for_good()?;
     [fuse].into_iter().chain(listeners).chain(streams).try_for_each::<_, Result<()>>(hand_out)?;
-    events.send(&verdict, None)?;
 
     proceed()?;
     std::env::set_current_dir(VOLUME).context("cannot enter the volume")?;
     let spawned = command.spawn();
     // The command must be alone in holding its streams, so that its closing them is seen.
     drop(command);
-    let status = match spawned {
-        Ok(child) => {
-            let command = Pid::from_child(&child);
-            thread::Builder::new().spawn(move || obey(&orders, command))?;
-            thread::Builder::new().spawn(move || syncer::obey(&syncs))?;
-            reap(command, events)?
-        }
+    let command = match spawned {
+        Ok(child) => Pid::from_child(&child),
         Err(error) => {
-            let failure = cannot_run(plan, &error, &left_out);
+            let failure = explain(&error);
             events.send(&Event::complaint(&failure), None)?;
-            failure.status
+            return Ok(failure.status);
         }
     };
+    thread::Builder::new().spawn(move || obey(&orders, command))?;
+    thread::Builder::new().spawn(move || syncer::obey(&syncs))?;
+    let status = reap(command, events)?;
+    let mut arguments = plan.command[1..].iter().map(Path::new);
     if status != 0
-        && let Some(hint) = misplaced_file(plan, &callers_folder)
+        && let Some(path) = arguments.find(|path| callers_folder.join(path).is_file() && !path.exists())
     {
-        events.send(&Event::complaint(hint), None)?;
+        events.send(&Event::complaint(misplaced(path, &callers_folder)), None)?;
     }
     Ok(status)
 }
@@ -94,9 +90,18 @@ fn command(plan: &Plan) -> Command {
     command
 }
 
-fn cannot_run(plan: &Plan, error: &io::Error, left_out: &str) -> CannotRun {
-    let status = if error.kind() == ErrorKind::NotFound { NOT_FOUND } else { CANNOT_RUN };
-    CannotRun::new(status, format!("cannot run {}: {error}{left_out}", plan.command[0].display()))
+fn cannot_run(plan: &Plan, error: &io::Error, left_out: &str, callers_folder: &Path) -> CannotRun {
+    let program = Path::new(&plan.command[0]);
+    let mut why = format!("cannot run {}: {error}{left_out}", program.display());
+    if error.kind() != ErrorKind::NotFound {
+        return CannotRun::new(CANNOT_RUN, why);
+    }
+    let is_relative_path = program.is_relative() && plan.command[0].as_encoded_bytes().contains(&b'/');
+    if is_relative_path && callers_folder.join(program).is_file() && !Path::new(VOLUME).join(program).exists()
+    {
+        why = format!("{why}; {}", misplaced(program, callers_folder));
+    }
+    CannotRun::new(NOT_FOUND, why)
 }
 
 fn obey(orders: &Channel, command: Pid) {
@@ -137,14 +142,11 @@ fn reap(command: Pid, events: &Channel) -> Result<u8> {
 }
 
 /// `keelbox run -- python app.py` looks for `app.py` in the volume, which is seldom what a new user meant.
-fn misplaced_file(plan: &Plan, callers_folder: &Path) -> Option<String> {
-    let program = plan.command.iter().take(1).filter(|name| name.as_encoded_bytes().contains(&b'/'));
-    let mut paths = program.chain(&plan.command[1..]).map(Path::new);
-    let path = paths.find(|path| callers_folder.join(path).is_file() && !path.exists())?;
+fn misplaced(path: &Path, callers_folder: &Path) -> String {
     let full = callers_folder.join(path);
-    Some(format!(
-        "the command ran in the volume, which has no {}; did you mean {}?",
+    format!(
+        "the command starts in the volume, which has no {}; did you mean {}?",
         path.display(),
         full.display()
-    ))
+    )
 }

@@ -22,6 +22,7 @@ pub use init::killed_by;
 pub use streams::{Streams, Wiring};
 
 use crate::sys;
+use crate::volume::Preview;
 use anyhow::{Context, Result, bail};
 use channel::{Channel, Order};
 use parking_lot::Mutex;
@@ -63,10 +64,11 @@ pub struct Sandbox {
 }
 
 impl Sandbox {
-    /// Builds the sandbox, and leaves the command waiting for [`Self::start`].
+    /// Builds the sandbox, and leaves the command waiting for [`Self::start`]. Fails with [`CannotRun`] if
+    /// the command is known not to start.
     ///
     /// This forks, so call it on the main thread before any other is started.
-    pub fn build(plan: &Plan) -> Result<(Self, Ends)> {
+    pub fn build(plan: &Plan, preview: Preview) -> Result<(Self, Ends)> {
         let ((orders, inner_orders), (events, inner_events)) = (Channel::pair()?, Channel::pair()?);
         let (syncs, inner_syncs) = Channel::pair()?;
         // A new PID namespace starts with a child's child, which becomes ours when its parent ends.
@@ -85,21 +87,27 @@ impl Sandbox {
         let syncer = Syncer { channel: syncs, init: init.try_clone()? };
         let sandbox = Self { pid, init, orders: orders.into(), events };
         sandbox.orders.lock().send(&Order::Proceed, None)?;
-        let mut next = || match sandbox.events.receive()? {
-            Some((Event::Descriptor, Some(descriptor))) => Ok(descriptor),
-            other => Err(failure(other)),
-        };
+        sandbox.check_command(preview)?;
+        let mut next = || sandbox.next_descriptor();
         let fuse = next()?;
         let listeners = plan.listen.iter().map(|_| next()).collect::<Result<_>>()?;
         let streams = Streams::receive(&plan.wiring, &mut next)?;
         Ok((sandbox, Ends { fuse, syncer, listeners, streams }))
     }
 
-    /// Fails with [`CannotRun`] if the command is sure not to start, whatever its volume holds. Call it once.
-    pub fn check_command(&self) -> Result<()> {
+    /// Serves the rehearsal, and fails if it shows that the command cannot be started.
+    fn check_command(&self, preview: Preview) -> Result<()> {
+        preview.serve(self.next_descriptor()?)?;
         match self.events.receive()? {
-            Some((Event::Ready, _)) => Ok(()),
-            Some((Event::CannotRun(failure), _)) => Err(failure.into()),
+            Some((Event::CannotRun(failure), _)) if preview.confirm()? => Err(failure.into()),
+            Some((Event::CannotRun(_) | Event::Ready, _)) => Ok(()),
+            other => Err(failure(other)),
+        }
+    }
+
+    fn next_descriptor(&self) -> Result<OwnedFd> {
+        match self.events.receive()? {
+            Some((Event::Descriptor, Some(descriptor))) => Ok(descriptor),
             other => Err(failure(other)),
         }
     }

@@ -4,11 +4,10 @@
 //! command is really started, where it can change nothing and reach nobody, and is killed at once.
 
 use super::VOLUME;
+use super::channel::{CannotRun, Channel, Event};
 use super::{privileges, root};
 use crate::sys;
 use anyhow::{Context, Result};
-use fuser::{Config, Filesystem, Session, SessionACL};
-use rustix::io::Errno;
 use rustix::mount::MountAttrFlags;
 use rustix::thread::UnshareFlags;
 use std::fs::File;
@@ -17,36 +16,48 @@ use std::path::Path;
 use std::process::{Command, Stdio};
 use std::{io, thread};
 
-/// Stands in for the volume. It can be entered, and answers every lookup with `ENOSYS`.
-struct Unopened;
-
-impl Filesystem for Unopened {}
-
-/// Gives the error with which the command is sure to fail. Call it in the sandbox's root, before the network is up
-/// and the privileges are dropped. `fuse` is a `/dev/fuse` of its own.
-pub fn rehearse(command: Command, fuse: File) -> Result<Option<io::Error>> {
+/// Call it in the sandbox's root, before the network is up and the privileges are dropped. It mounts `fuse` in the
+/// volume's place and sends it to be served. Then it sends [`Event::Ready`] or [`Event::CannotRun`].
+pub fn rehearse(
+    command: Command,
+    fuse: File,
+    events: &Channel,
+    explain: impl FnOnce(&io::Error) -> CannotRun + Send,
+) -> Result<()> {
     // Namespaces and privileges belong to a thread, and end with it.
-    let stage = thread::Builder::new().spawn(move || start_and_kill(command, fuse))?;
-    stage.join().expect("it does not panic").context("cannot try the command")
+    let rehearsed = thread::scope(|scope| {
+        let stage = thread::Builder::new().spawn_scoped(scope, || {
+            isolate(fuse, events)?;
+            start_and_kill(command, events, explain)
+        })?;
+        stage.join().expect("it does not panic")
+    });
+    rehearsed.context("cannot try the command")
 }
 
-fn start_and_kill(mut command: Command, fuse: File) -> Result<Option<io::Error>> {
-    sys::unshare(UnshareFlags::NEWNS | UnshareFlags::NEWIPC)?;
+fn isolate(fuse: File, events: &Channel) -> Result<()> {
+    // The command is the first process of its namespace, so whatever it starts dies with it.
+    sys::unshare(UnshareFlags::NEWNS | UnshareFlags::NEWIPC | UnshareFlags::NEWPID)?;
+    // Without `default_permissions`, it can be entered without a look at it.
     root::mount_fuse(&fuse, &[], Path::new(VOLUME))?;
-    let session = Session::from_fd(Unopened, fuse.into(), SessionACL::All, Config::default())?;
-    thread::Builder::new().spawn(|| session.run())?;
+    events.send(&Event::Descriptor, Some(fuse.as_fd()))?;
     sys::restrict_mount(File::open("/")?.as_fd(), MountAttrFlags::MOUNT_ATTR_RDONLY, true)?;
-    // The command is the first process there, so whatever it starts dies with it.
-    sys::unshare(UnshareFlags::NEWPID)?;
-    privileges::drop_for_good()?;
+    privileges::drop_for_good()
+}
+
+fn start_and_kill(
+    mut command: Command,
+    events: &Channel,
+    explain: impl FnOnce(&io::Error) -> CannotRun,
+) -> Result<()> {
     match command.stdin(Stdio::null()).stdout(Stdio::null()).stderr(Stdio::null()).spawn() {
         Ok(mut child) => {
             child.kill()?;
+            // This ends any call to the volume that would keep it from dying.
+            events.send(&Event::Ready, None)?;
             child.wait()?;
-            Ok(None)
         }
-        // The answer is in the volume.
-        Err(error) if Errno::from_io_error(&error) == Some(Errno::NOSYS) => Ok(None),
-        Err(error) => Ok(Some(error)),
+        Err(error) => events.send(&Event::CannotRun(explain(&error)), None)?,
     }
+    Ok(())
 }

@@ -674,7 +674,7 @@ fn new_inode(kind: FileType, mode: Mode, owner: Owner) -> NewInode {
     NewInode { mode, uid: owner.uid, gid: owner.gid, device: 0, target: None }
 }
 
-fn attributes(number: u64, inode: &Inode) -> FileAttr {
+pub(super) fn attributes(number: u64, inode: &Inode) -> FileAttr {
     let size = if inode.is_directory() { BLOCK_BYTES.into() } else { inode.size };
     let data_bytes = size - inode.holes.bytes_within(&(0..size));
     FileAttr {

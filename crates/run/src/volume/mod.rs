@@ -9,6 +9,7 @@ pub mod client;
 mod dial;
 mod fuse;
 mod link;
+mod preview;
 mod spin;
 pub mod store;
 pub mod tree;
@@ -34,7 +35,6 @@ use tokio::{
 use tokio_util::task::AbortOnDropHandle;
 
 pub use self::catalog::{delete, delete_on, list};
-pub(crate) use self::fuse::widen_read_ahead;
 use self::{
     dial::Dialer,
     link::Link,
@@ -42,6 +42,7 @@ use self::{
     tree::{Mounted, Tree},
     write_back::Sequel,
 };
+pub(crate) use self::{fuse::widen_read_ahead, preview::Preview};
 use crate::sandbox::syncer::Syncer;
 
 /// How to reach a tenant.

@@ -50,15 +50,21 @@ impl Mounted {
 impl Tree<'_> {
     /// Reads the superblock, or makes a root with this owner.
     pub(super) fn mount(&mut self, uid: u32, gid: u32) -> Result<(), Stop> {
-        match self.store.get(&key(VOLUME, Part::Inode, &[]))? {
-            Some(row) if row.first() == Some(&FORMAT) => self.mounted.superblock = decode(&row)?,
-            Some(_) => return Err(Errno::UCLEAN.into()),
-            None => {
-                let mode = FileType::Directory.as_raw_mode() | 0o755;
-                self.add_inode(&Inode { mode, uid, gid, links: 2, parent: ROOT, ..self.blank_inode() });
-            }
+        if !self.read_superblock()? {
+            let mode = FileType::Directory.as_raw_mode() | 0o755;
+            self.add_inode(&Inode { mode, uid, gid, links: 2, parent: ROOT, ..self.blank_inode() });
         }
         Ok(())
+    }
+
+    /// Says whether there is one.
+    pub(super) fn read_superblock(&mut self) -> Result<bool, Stop> {
+        let Some(row) = self.store.get(&key(VOLUME, Part::Inode, &[]))? else { return Ok(false) };
+        if row.first() != Some(&FORMAT) {
+            return Err(Errno::UCLEAN.into());
+        }
+        self.mounted.superblock = decode(&row)?;
+        Ok(true)
     }
 
     pub fn inode(&mut self, number: u64) -> Result<Inode, Stop> {
