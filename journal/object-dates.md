@@ -47,5 +47,10 @@ Dates are rounded when they are stored, so objects from earlier releases show th
 ## An expired signature
 
 The commit's deadline is the signature's end. But a missed deadline ends the generation, and anyone with a URL could send it in its
-last millisecond. So in its last 8 s a write is judged first, and gets a grace. The grace grows with the body, since the enclave
-cannot tell a host that holds bytes back from a slow client.
+last millisecond. So in its last 8 s a write is judged first, must begin by the end, and has 8 s more to be anchored. A body adds to
+that, since the enclave cannot tell a host that holds bytes back from a slow client.
+
+At first such a write could also begin 2 s after the end. Then the test of a paused host failed once, on a busy machine, with a 200 for
+a URL that had expired during the pause. That slack is gone. The test was at fault too: it sent its request without waiting for
+`SIGSTOP` to take effect, so the host could judge the request, or finish it, in time. Before the change, 7 of 35 requests to a host that had not yet stopped got
+a 200, and none of 85 to one that had.

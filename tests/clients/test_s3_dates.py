@@ -111,6 +111,14 @@ def test_writers_that_race_by_dates_lose_no_update_among_other_writes(fleet: Fle
         assert sum(pool.map(count, range(8))) == int(read(store).body)
 
 
+def is_stopped(pid: int) -> bool:
+    """A process's threads run on for a while after the signal has been sent."""
+    try:
+        return all("\nState:\tT" in path.read_text() for path in Path(f"/proc/{pid}/task").glob("*/status"))
+    except (FileNotFoundError, ProcessLookupError):
+        return False
+
+
 def test_a_paused_host_dates_a_write_after_the_pause_and_applies_none_that_expired(tmp_path: Path) -> None:
     with running(tmp_path, "--hosts", "1", "--tenants", "1", "--ledger-replicas", "1") as fleet:
         [host], store = fleet.hosts.values(), Store.with_bucket(fleet, fleet.tenants[0])
@@ -122,6 +130,8 @@ def test_a_paused_host_dates_a_write_after_the_pause_and_applies_none_that_expir
             late.connect()
             os.kill(host["pid"], signal.SIGSTOP)
             try:
+                while not is_stopped(host["pid"]):
+                    time.sleep(0.001)
                 late.request("PUT", url.removeprefix(store.endpoint), b"late")
                 time.sleep(2.5)
                 sent = time.time()
@@ -132,3 +142,14 @@ def test_a_paused_host_dates_a_write_after_the_pause_and_applies_none_that_expir
         assert sent <= read(store).seconds <= time.time() + 1
         assert store.send_signed("GET", TARGET, {"If-Modified-Since": old.date}) == (200, b"new")
         assert store.keys() == ["key"]
+
+
+def test_a_small_write_whose_body_is_held_back_past_its_signature_is_refused(store: Store) -> None:
+    url = store.s3.generate_presigned_url("put_object", {"Bucket": BUCKET, "Key": "key"}, ExpiresIn=2)
+    with closing(store.connect()) as connection:
+        connection.request("PUT", url.removeprefix(store.endpoint), b"la", {"Content-Length": "4"})
+        time.sleep(2.5)
+        store.keys()
+        connection.send(b"te")
+        assert connection.getresponse().status == 403
+    assert store.keys() == []

@@ -5,7 +5,7 @@
 //!
 //! A read's signature is judged by the time that comes with its answer. A write cannot be undone, so its commit has
 //! the signature's end as a deadline, which the ledger enforces. A missed deadline ends the tenant's generation, so a
-//! write whose signature is near its end is judged first, and then gets a short grace.
+//! write whose signature is near its end is judged first. It must then begin by that end, and has the usual window.
 
 use std::{
     sync::{
@@ -23,14 +23,13 @@ use keelbox_enclave::{
 use s3s::S3Error;
 
 use crate::{
-    error::{Failure, Result, of_tenant, refuse},
+    error::{Failure, Result, of_tenant},
     reply::{self, Response},
     signature::Validity,
 };
 
-/// How long after its signature's end a write may take effect, if it arrived before. It leaves two seconds to begin.
-const GRACE: Duration = COMMIT_WINDOW.saturating_add(Duration::from_secs(2));
-/// The grace grows by the time that a body takes at this rate. A host that holds one back looks like a slow link.
+/// A request that came in time may take as long as its body does at this rate. A host that holds a body back looks
+/// like a slow link.
 const SLOWEST_BYTES_PER_SECOND: u64 = 8 << 10;
 
 /// What a read finds waits at the gate, and is charged by the work that found it. Up to this much is paid for by
@@ -145,12 +144,12 @@ impl Call {
             }
         }
         let body_time = Duration::from_secs(self.body_bytes.load(Relaxed) / SLOWEST_BYTES_PER_SECOND);
-        let deadline = validity.end() + GRACE + body_time;
+        let last_start = validity.end() + body_time;
         let within_grace = move |txn: &mut FileTxn| {
-            if txn.heard() + COMMIT_WINDOW > deadline {
-                refuse!(RequestTimeout, "the request took so long that its signature has expired");
+            if txn.heard() > last_start {
+                validity.check(LedgerTime::default() + txn.heard())?;
             }
-            commit_by(txn, deadline);
+            commit_by(txn, last_start + COMMIT_WINDOW);
             work(txn)
         };
         Ok((self.transact(within_grace).await?, Passed { _charge: None }))
@@ -224,7 +223,7 @@ mod tests {
             txn.put_record(b"key", "value".into())?;
             Ok(txn.records().deadline().map(Duration::from_millis))
         };
-        for (life, grace) in [(COMMIT_WINDOW * 100, Duration::ZERO), (COMMIT_WINDOW, GRACE)] {
+        for (life, grace) in [(COMMIT_WINDOW * 100, Duration::ZERO), (COMMIT_WINDOW, COMMIT_WINDOW)] {
             let expires = session.now().await.unwrap().since_epoch() + life - Duration::from_millis(1);
             let call = Call::new(session.clone(), Validity::Until { expires, made: None });
             assert_eq!(call.change(write).await.unwrap().0, Some(expires + grace));
@@ -235,7 +234,7 @@ mod tests {
     async fn a_request_that_came_in_time_is_given_only_the_time_that_its_body_needs() {
         let folder = tempfile::tempdir().unwrap();
         let support::Fleet { session, .. } = &support::start(folder.path()).await.unwrap();
-        let expires = session.now().await.unwrap().since_epoch() - Duration::from_secs(3600);
+        let expires = session.now().await.unwrap().since_epoch() - Duration::from_millis(1);
         let call = Call::new(session.clone(), Validity::Until { expires, made: None });
         call.is_judged.store(true, Relaxed);
         let write = |txn: &mut FileTxn| Ok(txn.put_record(b"key", "value".into())?);
