@@ -1,5 +1,6 @@
 """A volume is a POSIX filesystem: two outside test suites, and random calls beside a real directory."""
 
+import errno
 import json
 import os
 import re
@@ -62,6 +63,42 @@ used = space.f_blocks - space.f_bfree
 print(json.dumps([os.pread(f, 3, (1 << 60) - 1).hex(), os.stat(f).st_blocks, seeks, used]))
 """
     assert json.loads(runner.output(python(source))) == ["0078", 8, [1 << 60, 5, (1 << 60) + 1], 1]
+
+
+SCATTER = """
+import ctypes, os, signal
+file = os.open('f', os.O_CREAT | os.O_RDWR)
+libc = ctypes.CDLL(None, use_errno=True)
+def scatter(count):
+    for number in range(count + 1):
+        os.pwrite(file, b'x' * 5000, number * (1 << 50) // count)
+def punch(start, end):
+    failed = libc.fallocate(file, 3, ctypes.c_long(start), ctypes.c_long(end - start))
+    return ctypes.get_errno() if failed else 0
+"""
+
+
+def test_a_punch_skips_holes_that_the_file_does_not_remember(runner: Runner) -> None:
+    runner.output(python(SCATTER + "scatter(64); assert punch(1, 1 << 50) == 0"))
+    check = """
+# This makes it forget the hole, so that the owner's own bytes are read.
+for number in range(64):
+    os.pwrite(file, b'y', (number << 44) + 10000)
+print([os.pread(file, 5000, number << 44).count(b'x') for number in range(65)])
+"""
+    assert json.loads(runner.output(python(SCATTER + check))) == [1, *[0] * 63, 5000]
+
+
+def test_a_signal_ends_a_long_punch(runner: Runner) -> None:
+    source = """
+scatter(4000)
+signal.signal(signal.SIGALRM, lambda *_: None)
+signal.setitimer(signal.ITIMER_REAL, 0.005, 0.005)
+error = punch(0, 1 << 50)
+signal.setitimer(signal.ITIMER_REAL, 0)
+print(error, os.pread(file, 1, 3999 * (1 << 50) // 4000))
+"""
+    assert runner.output(python(SCATTER + source)) == f"{errno.EINTR} b'x'\n"
 
 
 def test_a_listing_is_whole_while_its_entries_are_removed(runner: Runner) -> None:

@@ -12,8 +12,12 @@ pub fn examples() -> Vec<Vec<u8>> {
         edits: edits.map(|edit| (2, edit)).into(),
     };
     let longest = Change { rows: vec![(Bytes::new(), None); MAX_STEPS], edits: vec![] };
-    let fetches =
-        [Fetch::Rows { from: bytes, limit: 128 }, Fetch::Bytes { file: 2, range: 5..1 << 20 }, Fetch::Usage];
+    let fetches = [
+        Fetch::Rows { from: bytes, limit: 128 },
+        Fetch::Bytes { file: 2, range: 5..1 << 20 },
+        Fetch::Usage,
+        Fetch::NextData { file: 2, from: 5 },
+    ];
     let others = [
         Request::Open { name: name.clone(), session, replaces: Some(session) },
         Request::Resume { name: name.clone(), session },
@@ -56,7 +60,7 @@ pub fn check(body: &[u8]) {
         Request::Open { name, .. } | Request::Resume { name, .. } | Request::Delete { name } => {
             assert!(name.len() <= MAX_NAME_BYTES && name.bytes().all(|byte| byte.is_ascii_graphic()));
         }
-        Request::Fetch { fetch: Fetch::Usage, .. }
+        Request::Fetch { fetch: Fetch::Usage | Fetch::NextData { .. }, .. }
         | Request::Confirm { .. }
         | Request::List
         | Request::Collect => {}

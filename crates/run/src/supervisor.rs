@@ -4,7 +4,7 @@ use crate::cli::Args;
 use crate::gate::{self, Gate, Ports};
 use crate::sandbox::{CannotRun, Ends, Event, Plan, Sandbox, Wiring, killed_by};
 use crate::terminal::Terminal;
-use crate::volume::{Login, Lost, Preview, Volume};
+use crate::volume::{Device, Login, Lost, Preview, Volume};
 use anyhow::{Context, Result, anyhow};
 use futures::{FutureExt, Stream, StreamExt, future::OptionFuture, stream};
 use rustix::process::{self, Signal};
@@ -65,10 +65,11 @@ pub fn run(args: &Args, Prepared { login, plan, sandbox, ends }: Prepared) -> Re
             published
                 .push((listener.with_context(|| format!("cannot listen on {}", route.address))?, route.port));
         }
+        let Ends { fuse, syncer, listeners, streams } = ends;
+        let device = Device::new(fuse).context("cannot mount a volume")?;
         let volume = Volume::open(login, &args.volume).await;
         let volume = volume.map_err(|why| cannot_open(args, why))?;
-        let Ends { fuse, syncer, listeners, streams } = ends;
-        volume.serve(fuse, syncer).context("cannot serve the volume")?;
+        volume.serve(device, syncer).context("cannot serve the volume")?;
         // Without it, large files are only read more slowly.
         let _ = sandbox.volume_device().and_then(crate::volume::widen_read_ahead);
 

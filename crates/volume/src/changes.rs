@@ -161,6 +161,7 @@ impl Bound {
         Ok(match fetch {
             // Inside the transaction, all the extents come from the disk in one job, and not in one each.
             Fetch::Bytes { file, range } => Fetched::Bytes(self.id.file(txn, *file)?.read(range.clone())?),
+            Fetch::NextData { file, from } => Fetched::NextData(self.id.file(txn, *file)?.next_data(*from)?),
             Fetch::Usage => {
                 Fetched::Usage(Usage { used_bytes: txn.used_bytes()?, quota_bytes: txn.quota_bytes() })
             }
@@ -186,7 +187,7 @@ pub fn fetched_bytes(fetch: &Fetch) -> usize {
     match fetch {
         Fetch::Rows { .. } => 3 * MAX_ROW_BYTES,
         Fetch::Bytes { range, .. } => (range.end - range.start) as usize + 2 * EXTENT_BYTES,
-        Fetch::Usage => 0,
+        Fetch::Usage | Fetch::NextData { .. } => 0,
     }
 }
 

@@ -104,6 +104,11 @@ pub enum Fetch {
         range: Range<u64>,
     },
     Usage,
+    /// Where the first byte is stored at or after an offset.
+    NextData {
+        file: u64,
+        from: u64,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -115,6 +120,7 @@ pub enum Fetched {
     },
     Bytes(Bytes),
     Usage(Usage),
+    NextData(Option<u64>),
 }
 
 /// Of the whole tenant.
@@ -206,7 +212,10 @@ impl Request {
             Self::Fetch { fetch: Fetch::Bytes { range, .. }, .. } => {
                 at_most(span(range)?, MAX_RUN_BYTES as u64, "a fetch's length")?;
             }
-            Self::Fetch { fetch: Fetch::Usage, .. } | Self::Confirm { .. } | Self::List | Self::Collect => {}
+            Self::Fetch { fetch: Fetch::Usage | Fetch::NextData { .. }, .. }
+            | Self::Confirm { .. }
+            | Self::List
+            | Self::Collect => {}
         }
         Ok(request)
     }

@@ -85,6 +85,19 @@ impl<'a, 'txn> Extents<'a, 'txn> {
         self.view(range)?.compose(|extent| extent.load(self.txn))
     }
 
+    /// The offset of the first byte that is stored at or after `from`.
+    pub fn next_data(&mut self, from: u64) -> Result<Option<u64>, FileError> {
+        let live = from..self.garbage_from.unwrap_or(u64::MAX);
+        if live.is_empty() {
+            return Ok(None);
+        }
+        let mut firsts = Vec::new();
+        for layer in std::iter::once(&self.base).chain(&self.patches) {
+            firsts.extend(layer.next(self.txn, &live, 1)?);
+        }
+        Ok(firsts.iter().map(|extent| extent.range.start.max(from)).min())
+    }
+
     /// Writes bytes that travel in the commit.
     pub fn write(&mut self, offset: u64, data: &Bytes) -> Result<(), FileError> {
         let range = offset..offset + data.len() as u64;

@@ -12,6 +12,7 @@
 //! writes back the pages of shared mappings.
 
 use std::{
+    collections::HashSet,
     ffi::OsStr,
     io::{self, IoSlice},
     os::{fd::OwnedFd, unix::ffi::OsStrExt},
@@ -27,7 +28,7 @@ use fuser::{
     Config, FallocateFlags, FileAttr, FileHandle, FileType, Filesystem, FopenFlags, Generation, INodeNo,
     InitFlags, KernelConfig, LockOwner, Mode, Notifier, OpenAccMode, OpenFlags, Owner, RenameFlags,
     ReplyAttr, ReplyCreate, ReplyData, ReplyDirectory, ReplyDirectoryPlus, ReplyEmpty, ReplyEntry,
-    ReplyLseek, ReplyOpen, ReplyStatfs, ReplyWrite, ReplyXattr, Request, SecurityContext, Session,
+    ReplyLseek, ReplyOpen, ReplyStatfs, ReplyWrite, ReplyXattr, Request, RequestId, SecurityContext, Session,
     SessionACL, SetAttr, TimeOrNow, Whence, WriteFlags, XattrFlags,
 };
 use keelbox_volume::protocol::MAX_RUN_BYTES;
@@ -54,13 +55,28 @@ const GENERATION: Generation = Generation(0);
 const PLAIN: FileHandle = FileHandle(0);
 const MAPPABLE: FileHandle = FileHandle(1);
 
-/// One thread takes all calls. None makes it wait, and the kernel would rather wake a second than use one that spins.
-pub fn serve(volume: Volume, device: OwnedFd) -> io::Result<()> {
-    let (spinner, kernel) = (Mutex::new(Spinner::new(device.try_clone()?)), Kernel::default());
-    let mount = Mount { volume, spinner, kernel: kernel.clone() };
-    let session = Session::from_fd(mount, device, SessionACL::All, Config::default())?;
-    kernel.0.get_or_init(|| session.notifier());
-    thread::Builder::new().name("fuse".into()).spawn(|| session.run()).map(drop)
+/// A mounted `/dev/fuse` that has agreed on what we need of it, and has no volume yet.
+pub struct Device {
+    session: Session<Mount>,
+    volume: Arc<OnceLock<Volume>>,
+}
+
+impl Device {
+    pub fn new(device: OwnedFd) -> io::Result<Self> {
+        let (volume, kernel) = (Arc::new(OnceLock::new()), Kernel::default());
+        let spinner = Mutex::new(Spinner::new(device.try_clone()?));
+        let mount =
+            Mount { volume: volume.clone(), spinner, kernel: kernel.clone(), allocations: Arc::default() };
+        let session = Session::from_fd(mount, device, SessionACL::All, Config::default())?;
+        kernel.0.get_or_init(|| session.notifier());
+        Ok(Self { session, volume })
+    }
+
+    /// One thread takes all calls. None makes it wait, and the kernel would rather wake a second than use one that spins.
+    pub(super) fn serve(self, volume: Volume) -> io::Result<()> {
+        self.volume.get_or_init(|| volume);
+        thread::Builder::new().name("fuse".into()).spawn(|| self.session.run()).map(drop)
+    }
 }
 
 /// Lets the kernel read ahead by a whole fetch, and not 128 KiB, on the mount with this device number. Only root may,
@@ -71,9 +87,11 @@ pub fn widen_read_ahead(device: u64) -> io::Result<()> {
 }
 
 struct Mount {
-    volume: Volume,
+    volume: Arc<OnceLock<Volume>>,
     spinner: Mutex<Spinner>,
     kernel: Kernel,
+    /// The `fallocate` calls that are to go on. No other call can take long while the fleet answers.
+    allocations: Arc<Mutex<HashSet<RequestId>>>,
 }
 
 #[derive(Clone, Default)]
@@ -94,9 +112,9 @@ impl Mount {
     /// Runs `work` on this thread, and moves it to the runtime if it has to wait. The kernel bounds how many do:
     /// each is a thread of the program, or one of its background calls.
     fn start<F: Future<Output = ()> + Send + 'static>(&self, work: impl FnOnce(Volume) -> F) {
-        let mut work = Box::pin(work(self.volume.clone()));
+        let mut work = Box::pin(work(self.volume.wait().clone()));
         if work.as_mut().poll(&mut Context::from_waker(Waker::noop())).is_pending() {
-            self.volume.shared.runtime.spawn(work);
+            self.volume.wait().shared.runtime.spawn(work);
         } else {
             self.spinner.lock().wait();
         }
@@ -405,7 +423,7 @@ impl Filesystem for Mount {
         _: bool,
         reply: ReplyEmpty,
     ) {
-        let shared = &self.volume.shared;
+        let shared = &self.volume.wait().shared;
         if handle == MAPPABLE && shared.state.lock().mounted.mappings.release(inode.0) {
             self.kernel.expire_attributes(inode);
             // Its own handle would keep a deleted file alive.
@@ -416,7 +434,7 @@ impl Filesystem for Mount {
     }
 
     fn syncfs(&self, _: &Request, _: INodeNo, reply: ReplyEmpty) {
-        self.volume.after_write_back(|_| reply.ok());
+        self.volume.wait().after_write_back(|_| reply.ok());
     }
 
     fn opendir(&self, _: &Request, _: INodeNo, _: OpenFlags, reply: ReplyOpen) {
@@ -482,9 +500,14 @@ impl Filesystem for Mount {
         });
     }
 
+    fn interrupt(&self, _: &Request, interrupted: RequestId) -> Result<(), fuser::Errno> {
+        self.allocations.lock().remove(&interrupted);
+        Ok(())
+    }
+
     fn fallocate(
         &self,
-        _: &Request,
+        request: &Request,
         inode: INodeNo,
         _: FileHandle,
         offset: u64,
@@ -499,13 +522,22 @@ impl Filesystem for Mount {
             keeps_size: flags.contains(FallocateFlags::FALLOC_FL_KEEP_SIZE),
             has_asked_usage: false,
         };
+        let (id, allocations) = (request.request_id(), self.allocations.clone());
+        allocations.lock().insert(id);
         self.start(|volume| async move {
-            while !job.range.is_empty() {
-                if let Err(errno) = volume.call(|tree| tree.allocate(inode.0, &mut job)).await {
-                    return reply.fail(errno);
+            let ended = loop {
+                match volume.call(|tree| tree.allocate(inode.0, &mut job)).await {
+                    Ok(()) if job.range.is_empty() => break Ok(()),
+                    Ok(()) if allocations.lock().contains(&id) => {}
+                    Ok(()) => break Err(Errno::INTR),
+                    Err(errno) => break Err(errno),
                 }
+            };
+            allocations.lock().remove(&id);
+            match ended {
+                Ok(()) => reply.ok(),
+                Err(errno) => reply.fail(errno),
             }
-            reply.ok();
         });
     }
 

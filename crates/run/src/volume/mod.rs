@@ -18,7 +18,6 @@ mod write_back;
 use std::{
     collections::VecDeque,
     io,
-    os::fd::OwnedFd,
     pin::Pin,
     sync::Arc,
     task::{Context, Poll},
@@ -42,7 +41,10 @@ use self::{
     tree::{Mounted, Tree},
     write_back::Sequel,
 };
-pub(crate) use self::{fuse::widen_read_ahead, preview::Preview};
+pub(crate) use self::{
+    fuse::{Device, widen_read_ahead},
+    preview::Preview,
+};
 use crate::sandbox::syncer::Syncer;
 
 /// How to reach a tenant.
@@ -132,9 +134,9 @@ impl Volume {
         Ok(volume)
     }
 
-    /// Serves a mounted `/dev/fuse` descriptor on threads of its own, until it is unmounted.
-    pub(crate) fn serve(&self, fuse: OwnedFd, syncer: Syncer) -> io::Result<()> {
-        fuse::serve(self.clone(), fuse)?;
+    /// Serves a mount on threads of its own, until it is unmounted.
+    pub(crate) fn serve(&self, device: Device, syncer: Syncer) -> io::Result<()> {
+        device.serve(self.clone())?;
         write_back::start(self.clone(), syncer)
     }
 

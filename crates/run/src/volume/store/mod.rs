@@ -9,7 +9,7 @@ mod read_ahead;
 mod row_cache;
 mod runs;
 
-use std::ops::Range;
+use std::{collections::BTreeMap, ops::Range};
 
 pub use batch::{Batch, MAX_CALL_PUNCH_BYTES, MAX_CALL_STEPS};
 use bytes::Bytes;
@@ -83,6 +83,8 @@ pub struct Store {
     /// Under the quota, after the last anchored change.
     room_bytes: u64,
     usage: Option<Usage>,
+    /// For each file that a call is asking about, a range in which nothing is stored.
+    gaps: BTreeMap<u64, Range<u64>>,
     window_moved: CancellationToken,
     /// The link has something new to send.
     pub has_news: bool,
@@ -100,6 +102,7 @@ impl Store {
             growth_bytes: 0,
             room_bytes: 0,
             usage: None,
+            gaps: BTreeMap::new(),
             window_moved: CancellationToken::new(),
             has_news: false,
         }
@@ -153,6 +156,14 @@ impl Store {
                 *has_asked = true;
                 Err(Stop::Wait(self.begin(Fetch::Usage, 0)))
             }
+        }
+    }
+
+    /// The offset of the first byte that is stored at or after `from`, or `u64::MAX`.
+    pub fn next_data(&mut self, file: u64, from: u64) -> Result<u64, Stop> {
+        match self.gaps.remove(&file) {
+            Some(gap) if gap.start == from => Ok(gap.end),
+            _ => Err(Stop::Wait(self.begin(Fetch::NextData { file, from }, 0))),
         }
     }
 
@@ -233,7 +244,11 @@ impl Store {
             (Fetch::Rows { from, .. }, Fetched::Rows { rows, is_end }) => {
                 self.rows.end_fetch(ticket, from, rows, is_end);
             }
-            (Fetch::Bytes { .. }, Fetched::Bytes(_)) if is_outdated => {}
+            (Fetch::Bytes { .. }, Fetched::Bytes(_)) | (Fetch::NextData { .. }, Fetched::NextData(_))
+                if is_outdated => {}
+            (Fetch::NextData { file, from }, Fetched::NextData(found)) => {
+                self.gaps.insert(file, from..found.unwrap_or(u64::MAX));
+            }
             (Fetch::Bytes { file, range }, Fetched::Bytes(bytes))
                 if bytes.len() as u64 == range.end - range.start =>
             {
@@ -260,10 +275,15 @@ impl Store {
     }
 
     fn outdate(&mut self, changed: u64, by: Range<u64>) {
+        self.gaps.remove(&changed);
         for wanted in self.client.fetches() {
-            if let Fetch::Bytes { file, range } = &wanted.fetch {
-                wanted.is_outdated |= *file == changed && range.start < by.end && by.start < range.end;
-            }
+            wanted.is_outdated |= match &wanted.fetch {
+                Fetch::Bytes { file, range } => {
+                    *file == changed && range.start < by.end && by.start < range.end
+                }
+                Fetch::NextData { file, from } => *file == changed && *from < by.end,
+                Fetch::Rows { .. } | Fetch::Usage => false,
+            };
         }
     }
 

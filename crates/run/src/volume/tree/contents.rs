@@ -93,19 +93,30 @@ impl Tree<'_> {
             }
         }
         self.store.admit(0)?;
-        let data = next_data(&inode, start);
-        let punched = data..end.min(inode.size).min(data.saturating_add(MAX_CALL_PUNCH_BYTES));
-        job.range.start = end;
-        if job.punches && !punched.is_empty() {
-            job.range.start = punched.end;
-            self.store.punch(number, punched.clone());
-            inode.holes.add(punched);
-        }
+        let within = next_data(&inode, start)..end.min(inode.size);
+        job.range.start = if job.punches && !within.is_empty() {
+            self.punch_some(number, &mut inode, within)?
+        } else {
+            end
+        };
         if !job.keeps_size && end > inode.size {
             self.resize(number, &mut inode, end);
         }
         self.put_inode(number, &mut Inode { modified: self.now, ..inode });
         Ok(())
+    }
+
+    /// Punches from the start of `range`, and says how far it has come.
+    fn punch_some(&mut self, number: u64, inode: &mut Inode, range: Range<u64>) -> Result<u64, Stop> {
+        // A long range may be mostly holes that the inode does not remember. Only the owner can skip those.
+        let is_long = range.end - range.start > MAX_CALL_PUNCH_BYTES;
+        let data = if is_long { self.store.next_data(number, range.start)? } else { range.start };
+        let end = range.end.min(data.saturating_add(MAX_CALL_PUNCH_BYTES));
+        if data < end {
+            self.store.punch(number, data..end);
+        }
+        inode.holes.add(range.start..end);
+        Ok(end)
     }
 
     /// `SEEK_DATA`, or `SEEK_HOLE`.
