@@ -232,7 +232,7 @@ impl Placer {
     fn ensure_a_mirror(&self, descriptor: &mut Descriptor) {
         let Some(lost) = descriptor.mirrors.first().cloned() else { return };
         if descriptor.mirrors.iter().all(|mirror| self.missed_for(mirror).is_some()) {
-            let spares = self.hosts.lock().preferred(&self.env.me, &descriptor.name);
+            let spares = Vec::from_iter(self.hosts.lock().peers().cloned());
             let is_fit = |spare: &&_| self.heard_status(spare).is_some_and(|status| status.willing);
             spares.iter().find(is_fit).inspect(|spare| replace_mirror(descriptor, Some(&lost), spare));
         }

@@ -2,10 +2,10 @@
 
 use std::time::Duration;
 
-use keelbox_chain::{HostName, Owner, TenantName};
+use keelbox_chain::{HostName, Owner};
 use keelbox_ledger_client::HostInfo;
 
-use crate::choose::{peers, preferred};
+use crate::cells::mirrors_and_standbys;
 
 /// A host that the ledger has not heard for this long is given no new copies.
 const ALIVE: Duration = Duration::from_secs(3);
@@ -14,8 +14,11 @@ const ALIVE: Duration = Duration::from_secs(3);
 pub(crate) struct Hosts {
     /// In the order of their names.
     all: Vec<HostInfo>,
-    /// The hosts that this one chooses its mirrors from.
-    peers: Vec<Owner>,
+    /// The other members of this host's cell.
+    mirrors: Vec<HostName>,
+    standbys: Vec<HostName>,
+    /// How many tenants have been given mirrors.
+    turns: usize,
 }
 
 impl Hosts {
@@ -26,18 +29,23 @@ impl Hosts {
         listed.extend(unlisted.into_iter().map(|old| HostInfo { silence: ALIVE, ..old }));
         listed.sort_by(|a, b| a.owner.host.cmp(&b.owner.host));
         self.all = listed;
-        let eligible: Vec<_> =
-            self.all.iter().filter(|info| is_eligible(info)).map(|info| &info.owner).collect();
-        self.peers = peers(me, &eligible, copies);
+        let others = self.all.iter().filter(|info| is_eligible(info) && info.owner.host != me.host);
+        let mut eligible = Vec::from_iter(others.map(|info| &info.owner).chain([me]));
+        eligible.sort();
+        [self.mirrors, self.standbys] = mirrors_and_standbys(&me.host, &eligible, copies.max(1));
     }
 
+    /// The hosts that this one's tenants should have as mirrors, and then its standbys.
     pub fn peers(&self) -> impl Iterator<Item = &HostName> {
-        self.peers.iter().map(|peer| &peer.host)
+        self.mirrors.iter().chain(&self.standbys)
     }
 
-    /// The peers, in the order in which a tenant of `me` should use them as mirrors.
-    pub fn preferred(&self, me: &Owner, tenant: &TenantName) -> Vec<HostName> {
-        preferred(me, tenant, &self.peers)
+    /// The mirrors for one more tenant. The first is the first to take over, so each has that place in turn.
+    pub fn mirrors_in_turn(&mut self) -> Vec<HostName> {
+        let mut mirrors = self.mirrors.clone();
+        mirrors.rotate_left(self.turns % self.mirrors.len().max(1));
+        self.turns += 1;
+        mirrors
     }
 
     /// The host's process that the ledger heard last.

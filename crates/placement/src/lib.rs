@@ -6,6 +6,7 @@
 
 mod balance;
 mod calls;
+mod cells;
 mod choose;
 mod disk_speed;
 mod failover;
@@ -23,7 +24,6 @@ mod upkeep;
 
 use std::{collections::BTreeSet, ops::Deref, sync::Arc, time::Duration};
 
-pub use choose::choose_mirrors;
 use keelbox_chain::{HostName, TenantName};
 use keelbox_seal::Role;
 use keelbox_wire::{Services, rpc};
@@ -180,15 +180,14 @@ impl Drop for Busy {
 
 impl Placer {
     /// The mirrors for a new tenant of this host. It fails rather than choose too few.
-    pub async fn pick_mirrors(&self, name: &TenantName) -> Result<Vec<HostName>, Error> {
+    pub async fn pick_mirrors(&self) -> Result<Vec<HostName>, Error> {
         let (env, deadline) = (&self.env, Instant::now() + PICK_WAIT);
         if env.copies <= 1 {
             return Ok(Vec::new());
         }
         loop {
             timeout(PICK_WAIT, self.read_hosts()).await.map_err(|_| ledger_out_of_reach())?;
-            let mut mirrors = self.hosts.lock().preferred(&env.me, name);
-            mirrors.truncate(env.copies - 1);
+            let mirrors = self.hosts.lock().mirrors_in_turn();
             // With one mirror a write has its full promise, and the rest are added when hosts appear.
             let late = Instant::now() >= deadline;
             match mirrors.len() + 1 {

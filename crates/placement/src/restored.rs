@@ -31,7 +31,7 @@ impl Placer {
         if next.mirrors.is_empty() {
             return Ok(next);
         }
-        let mut spares = self.hosts.lock().preferred(&env.me, &next.name);
+        let mut spares = Vec::from_iter(self.hosts.lock().peers().cloned());
         spares.retain(|spare| !next.mirrors.contains(spare));
         let candidates = [next.mirrors.clone(), spares].concat();
         // Heartbeats show only that the way here is open.

@@ -149,7 +149,7 @@ impl Placer {
     /// Starts meeting a need. `None` means that no host is fit for it.
     fn meet(&self, round: &mut Round, head: &Head, progress: &Progress, need: Need) -> Option<()> {
         let descriptor = head.descriptor();
-        let mut spares = self.hosts.lock().preferred(&self.env.me, &descriptor.name);
+        let mut spares = Vec::from_iter(self.hosts.lock().peers().cloned());
         spares.retain(|peer| round.is_willing(peer) && !descriptor.mirrors.contains(peer));
         // A former holder already has most of the bytes.
         spares.sort_by_key(|spare| !progress.whole.contains(spare));

@@ -7,10 +7,9 @@ mod ledger;
 
 use std::path::Path;
 
-use keelbox_chain::{Head, Owner, RunId, TenantName};
+use keelbox_chain::{Head, TenantName};
 use keelbox_enclave::{Error, State};
 use keelbox_machine::memory::{Faults, Snapshot};
-use keelbox_placement::choose_mirrors;
 use keelbox_sim::{
     Fleet, Request, Shape,
     world::{Millis, Site},
@@ -428,25 +427,22 @@ fn a_fenced_clone_takes_the_tenant_back_only_once_its_successor_is_silent() {
 }
 
 #[test]
-fn a_tenant_made_just_after_a_host_starts_may_be_mirrored_there() {
-    play(4, 3, 0, |fleet, hosts| {
-        fleet.world.kill(hosts[3]);
+fn a_tenant_made_just_after_a_host_starts_is_mirrored_in_its_cell_and_each_member_is_first_in_turn() {
+    play(6, 3, 0, |fleet, hosts| {
+        fleet.world.kill(hosts[5]);
         fleet.run_for(6 * SECOND);
-        fleet.restart(hosts[3]);
+        fleet.restart(hosts[5]);
         fleet.run_for(SECOND / 4);
-        let all: Vec<_> = hosts
-            .iter()
-            .map(|&host| fleet.host_name(host))
-            .map(|host| Owner { address: format!("{host}:1"), host, run: RunId([0; 16]) })
-            .collect();
-        for number in 0..9 {
+        for (number, mirrors) in [[4, 5], [5, 4], [4, 5], [5, 4]].into_iter().enumerate() {
             let (name, host): (TenantName, _) =
-                (format!("t{number}").parse().unwrap(), all[number % 3].clone());
-            let expected = choose_mirrors(&host, &name, &all, 3);
+                (format!("t{number}").parse().unwrap(), fleet.host_name(hosts[3]));
             let created =
-                fleet.administer(async move |admin| admin.create(&name, 1 << 20, Some(&host.host)).await);
+                fleet.administer(async move |admin| admin.create(&name, 1 << 20, Some(&host)).await);
             fleet.wait(created).unwrap().unwrap();
-            assert_eq!(heads(fleet)[number].descriptor().mirrors, expected);
+            assert_eq!(
+                heads(fleet)[number].descriptor().mirrors,
+                mirrors.map(|it| fleet.host_name(hosts[it]))
+            );
         }
         fleet.names = vec!["t0".parse().unwrap()];
     });

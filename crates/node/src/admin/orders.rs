@@ -39,7 +39,7 @@ pub(super) async fn obey(placer: Placer, order: Order) -> Result<Outcome, Error>
             )));
         }
         Order::Create { name, secret, quota_bytes, .. } => {
-            enclave.create(&name, &secret, quota_bytes, placer.pick_mirrors(&name).await?).await?;
+            enclave.create(&name, &secret, quota_bytes, placer.pick_mirrors().await?).await?;
         }
         Order::Amend { name, generation, change, from_outside } => {
             tracing::info!(tenant = %name, ?change, from_outside, "the administrator changes a tenant");
