@@ -267,6 +267,20 @@ def test_a_write_that_is_larger_than_the_free_space_is_refused_and_harms_nothing
         assert records.mget(0, 1, "large 0") == [value, None, None]
 
 
+def test_a_write_that_fits_only_once_harms_nothing_where_three_copies_share_the_disk(disk: Disk) -> None:
+    with fleet_on(disk, ["host-0", "host-1", "host-2"], "--tenants", "1") as fleet:
+        records, value = client(fleet, fleet.tenants[0]), random.Random(0).randbytes(MIB)
+        for key in range(20):
+            insist(records.set, key, value)
+        with (disk.path / "filler").open("wb") as filler:
+            os.posix_fallocate(filler.fileno(), 0, shutil.disk_usage(disk.path).free - 90 * MIB)
+        large = {f"large {key}": value for key in range(60)}
+        is_taken(lambda: records.mset(large))
+        insist(records.delete, *range(1, 20), *large)
+        insist(records.set, "new", value)
+        assert records.mget(0, 1, "large 0", "new") == [value, None, None, value]
+
+
 @pytest.mark.parametrize("restarts", [False, True])
 def test_deletes_go_on_after_something_else_fills_the_disk_under_load(disk: Disk, restarts: bool) -> None:
     flags = ["--hosts", "1", "--tenants", "4"]
