@@ -42,6 +42,10 @@ For the last, a fixed ballast of 136 MiB would cover the worst case, and cost ev
 with the largest backlog seen instead, so a host that is filled in the first second of its first burst is not covered. Writing
 each segment back on its own would let deletes pass the backlog, but an owner counts only after its whole folder has been compared.
 
+That was not enough. On ext4, with four tenants writing while another program filled the disk, deletes still failed for good in 2 runs
+of 7, on a busy machine. A ballast of 12.6 MiB was gone by the time the other program stopped: each write-back gave up half, and that
+program took all but the few hundred KiB that were needed. A write now gets only its own size and 256 KiB, and tries twice.
+
 A volume could not be opened because that overwrites its holder's row, and a full disk refused every overwrite. Volumes' bookkeeping
 may now add 512 KiB. The owner also used to report only the quota's room, so a program's writes were accepted and then waited for
 good, with its deletes behind them.

@@ -1,8 +1,8 @@
 //! Keeps room on the disk for deletes and cleaning.
 //!
 //! Tenants' own writes stop at the reserve. If something else takes the rest, the ballast file counts as free,
-//! and its space lets deletes and cleaning go on. It is given up by halves and only just before a write, since whatever
-//! filled the disk would take it too. A chore frees nothing until it has finished, and leaves dead
+//! and its space lets deletes and cleaning go on. It is given up only just before a write, and only as much as that
+//! needs, since whatever filled the disk would take it too. A chore frees nothing until it has finished, and leaves dead
 //! nodes behind, so both grow with the largest tree on the host. What the log has made durable must reach the folders
 //! before any delete can, so both grow with that too.
 //!
@@ -18,6 +18,7 @@ use std::{
 };
 
 use keelbox_machine::{Disk, Open, is_out_of_space};
+use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
 use crate::{Config, Error, quota::Quota};
@@ -68,6 +69,8 @@ pub struct Headroom {
     quota: Quota,
     /// The ballast counts as free space.
     is_ballast_lent: AtomicBool,
+    /// Held while the ballast is cut, since cutting to a stale length would lengthen it with a hole.
+    cutting: Mutex<()>,
 }
 
 impl Headroom {
@@ -84,6 +87,7 @@ impl Headroom {
             unseen_bytes: AtomicU64::new(0),
             quota: Quota::default(),
             is_ballast_lent: AtomicBool::new(false),
+            cutting: Mutex::default(),
         }
     }
 
@@ -134,7 +138,7 @@ impl Headroom {
 
     /// What cleaning and healing may use. The rest is for the commits that delete.
     pub fn spare_bytes(&self) -> u64 {
-        self.free_bytes().saturating_sub(self.margin_bytes())
+        self.free_bytes().saturating_sub(self.least_ballast_bytes() / 4)
     }
 
     pub fn room(&self) -> Room {
@@ -178,10 +182,10 @@ impl Headroom {
         self.disk.size(&self.ballast()).unwrap_or(0)
     }
 
-    /// Gives up half of the ballast, or `bytes` if that is more.
     fn shed_ballast(&self, bytes: u64) {
+        let _cutting = self.cutting.lock();
         let laid_bytes = self.laid_bytes();
-        let kept_bytes = laid_bytes.saturating_sub(bytes).min(laid_bytes / 2);
+        let kept_bytes = laid_bytes.saturating_sub(bytes);
         let cut = || self.disk.open(&self.ballast(), Open::Existing)?.truncate(kept_bytes);
         if laid_bytes > 0 && (kept_bytes < self.least_ballast_bytes() / 16 || cut().is_err()) {
             let _ = self.disk.remove(&self.ballast());
@@ -214,9 +218,9 @@ impl Headroom {
         }
     }
 
-    /// What a write leaves free for others under way, and for the filesystem's own blocks.
+    /// What a write leaves free for the filesystem's own blocks. Each time, something else may take it.
     fn margin_bytes(&self) -> u64 {
-        self.least_ballast_bytes() / 4
+        self.least_ballast_bytes() / 32
     }
 
     /// Blocking. Gives up ballast, if it is lent and `bytes` would not fit beside it.
@@ -274,16 +278,18 @@ impl Headroom {
         if !is_out_of_space(&error) {
             return error.into();
         }
-        let shown = self.disk.space(&self.dir).ok();
-        if let Some(shown) = shown
-            && (error.kind() == io::ErrorKind::QuotaExceeded || shown.free_bytes > self.reserve_bytes())
-        {
+        let Ok(shown) = self.disk.space(&self.dir) else { return Error::DiskFull };
+        let is_hidden_limit =
+            error.kind() == io::ErrorKind::QuotaExceeded || shown.free_bytes > self.reserve_bytes();
+        if is_hidden_limit {
             self.quota.reached(shown);
         }
         self.refresh();
         // A disk that shows how full it is gets its ballast just before the next write that may have it.
-        if shown.is_none_or(|shown| shown.free_bytes >= self.margin_bytes()) {
-            self.shed_ballast(0);
+        if is_hidden_limit {
+            self.shed_ballast(self.laid_bytes().div_ceil(2));
+        } else if shown.free_bytes >= self.margin_bytes() {
+            self.shed_ballast(self.least_ballast_bytes() / 8);
         }
         Error::DiskFull
     }

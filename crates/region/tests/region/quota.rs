@@ -46,10 +46,10 @@ fn a_program_that_takes_all_the_room_that_it_finds_does_not_get_the_whole_ballas
     let config = Config { reserve_bytes: 256 << 10, ballast_bytes: 128 << 10, ..Config::default() };
     let mut rig = Rig::new(config);
     rig.disk.set_capacity(Some(8 << 20));
-    (0..3).for_each(|key| rig.put(&key.to_string(), vec![1; 100].into()));
+    (0..16).for_each(|key| rig.put(&key.to_string(), vec![1; 100].into()));
     rig.commit();
     let other = rig.disk.open(&Path::new(DISK).join("other"), Open::OrCreate).unwrap();
-    for key in 0..3 {
+    for key in 0..16 {
         for _ in 0..10 {
             rig.store.check_space();
             other.truncate(other.size().unwrap() + (8 << 20) - rig.disk.used_bytes()).unwrap();

@@ -229,7 +229,12 @@ impl Folder {
             buffer.writing_since = Some(Instant::now());
             (buffer.close().to_vec(), buffer.taken, buffer.large.iter().all(|large| large.may_use_ballast))
         };
-        let written = if chunks.is_empty() { Ok(()) } else { self.write_and_sync(&chunks, may_use_ballast) };
+        let mut written =
+            if chunks.is_empty() { Ok(()) } else { self.write_and_sync(&chunks, may_use_ballast) };
+        if may_use_ballast && written == Err(Error::DiskFull) {
+            // The disk had filled unseen, or another write took the room that was made for this one.
+            written = self.write_and_sync(&chunks, may_use_ballast);
+        }
         let mut buffer = self.0.buffer.lock();
         buffer.writing_since = None;
         buffer.failure = written.clone().err();
