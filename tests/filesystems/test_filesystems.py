@@ -275,7 +275,7 @@ def test_a_write_that_fits_only_once_harms_nothing_where_three_copies_share_the_
         with (disk.path / "filler").open("wb") as filler:
             os.posix_fallocate(filler.fileno(), 0, shutil.disk_usage(disk.path).free - 90 * MIB)
         large = {f"large {key}": value for key in range(60)}
-        # The owner cannot know that its mirrors share its disk, so the write is admitted, and its outcome is open.
+        # The owner cannot know that its mirrors share its disk, so it admits the write, which may fail.
         with suppress(redis.TimeoutError):
             is_taken(lambda: records.mset(large))
         insist(records.delete, *range(1, 20), *large)
