@@ -10,6 +10,7 @@ mod group;
 mod hosts;
 mod inquiry;
 mod link;
+mod majority;
 mod outbox;
 mod pacer;
 mod pipe;
@@ -19,6 +20,7 @@ mod time;
 
 pub use client::{Client, ClientConfig};
 pub use inquiry::HistoryError;
+pub use majority::is_majority;
 pub use pipe::{Outcome, Pipe};
 pub use protocol::{Forbidden, GroupStatus, HostInfo, ReplicaState, ReplicaStatus, RunState, Verdict};
 pub use starts::{StartId, Starts};

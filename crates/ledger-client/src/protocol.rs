@@ -245,15 +245,36 @@ pub enum Write {
     Revoke(HostName),
     /// An append that is taken only if its log entry's time is no later than this. A resend must repeat it.
     AppendBy(Record, LedgerTime),
+    /// Stops the witnessing of these tenants, in place of the close before. This and the next two are a leader's own.
+    Close(BTreeSet<TenantId>),
+    /// A majority's unapplied anchors, and the close under which they were asked for.
+    Collected(Option<CloseId>, Vec<Record>),
+    Reopen,
 }
+
+/// Counts a group's closes.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct CloseId(pub u64);
 
 impl Write {
     /// The record, if this appends one.
     pub fn record(&self) -> Option<&Record> {
         match self {
             Self::Append(record) | Self::AppendBy(record, _) => Some(record),
-            Self::Bar(..) | Self::SetDraining(..) | Self::Revoke(_) => None,
+            _ => None,
         }
+    }
+
+    /// The tenant whose generation this would end.
+    pub fn ends(&self) -> Option<TenantId> {
+        if let Self::Bar(tenant, _) = self {
+            return Some(*tenant);
+        }
+        self.record().filter(|record| record.fence().is_some() && record.slot() > Slot(0)).map(Record::tenant)
+    }
+
+    pub fn is_leaders_own(&self) -> bool {
+        matches!(self, Self::Close(_) | Self::Collected(..) | Self::Reopen)
     }
 }
 
@@ -288,6 +309,10 @@ pub enum Answer {
     Runs(Vec<RunState>),
     Hosts(Box<HostChanges>),
     Forbidden,
+    /// These two never leave the leader.
+    Closed(CloseId),
+    /// A fence or a bar came without its close, or without the anchors that were collected under it.
+    NotClosed,
 }
 
 /// The two kinds of locked history, each with its own retention.

@@ -5,6 +5,15 @@
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Bug {
+    OneWitnessCloses,
+    WitnessesNameNoStarts,
+    StartForgetsCloses,
+    StartTakesNoAnchors,
+    ClosedWitnessAnswersResend,
+    FenceNeedsNoClose,
+    HeadReadCollectsNothing,
+    WitnessAnswersBeforeSync,
+    WitnessesTellTheTime,
     AckBeforePublication,
     AnchorBeforeSync,
     ReplyByWrongAnchor,

@@ -274,6 +274,7 @@ impl Proposer<'_> {
             retention: config.retention,
             volume_bytes: config.volume_bytes,
             full: self.incarnation.group_is_full(),
+            has_witnesses: false,
             writes: mem::take(&mut round.writes),
         };
         let encoded = Encoded::of(round.command.insert(Arc::new(command)));

@@ -9,7 +9,7 @@ use crate::{
 };
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub(crate) struct Chain {
+pub struct Chain {
     /// Never expires, so a slot cannot be won twice.
     pub head: Head,
     /// The head's generation may publish no more anchors.
@@ -48,8 +48,15 @@ impl Chain {
         }
     }
 
+    /// Whether `anchor` holds its slot already, or never can.
+    pub fn has_settled(&self, anchor: &Record) -> bool {
+        let is_passed =
+            (anchor.generation().number, anchor.slot()) <= (self.head.generation().number, self.head.slot());
+        is_passed || (self.barred && anchor.generation() == self.head.generation())
+    }
+
     /// Whether `record` is what holds its slot, which is taken, if memory can tell.
-    fn holds(&self, record: &Record) -> Option<bool> {
+    pub fn holds(&self, record: &Record) -> Option<bool> {
         if record.slot() > self.head.fence.slot() && record.generation() != self.head.generation() {
             return Some(false);
         }

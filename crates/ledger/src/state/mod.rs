@@ -5,6 +5,7 @@
 
 mod catalogue;
 mod chain;
+mod closure;
 #[cfg(test)]
 mod tests;
 
@@ -16,13 +17,15 @@ use std::{
 };
 
 pub(crate) use catalogue::Catalogue;
-pub(crate) use chain::Chain;
+pub use chain::Chain;
+use closure::Closure;
 use keelbox_chain::{Head, HostName, Record, Rejection, TenantId, TenantName};
+use keelbox_machine::planted::{self, Bug};
 use serde::{Deserialize, Deserializer, Serialize};
 
 use crate::{
     LedgerTime, Retention, Verdict,
-    protocol::{Answer, Tier, Write},
+    protocol::{Answer, CloseId, Tier, Write},
     raft::Position,
 };
 
@@ -35,7 +38,7 @@ const PUBLISHED: Answer = Answer::Verdict(Verdict::Published);
 
 /// One log entry: many clients' writes, and all that the leader knows and its followers need.
 #[derive(Debug, Serialize, Deserialize)]
-pub(crate) struct Command {
+pub struct Command {
     /// The ledger's time since this leader's last command, as far as its monotonic clock agrees. The history's age
     /// is the sum of these, so not even a jump of every clock ends a lock early.
     pub elapsed: Duration,
@@ -45,12 +48,15 @@ pub(crate) struct Command {
     pub full: bool,
     pub writes: Vec<Write>,
     /// The leader may tell times up to this once the command is committed.
-    #[serde(deserialize_with = "absent_in_format_1")]
+    #[serde(deserialize_with = "absent_in_old_formats")]
     pub time: LedgerTime,
+    /// Anchors may have been witnessed, so a generation ends only under a close.
+    #[serde(deserialize_with = "absent_in_old_formats")]
+    pub has_witnesses: bool,
 }
 
-/// Reads one of the last fields, which format 1 lacks.
-fn absent_in_format_1<'de, D: Deserializer<'de>, T: Deserialize<'de> + Default>(
+/// Reads one of the last fields, which an earlier format lacks.
+fn absent_in_old_formats<'de, D: Deserializer<'de>, T: Deserialize<'de> + Default>(
     rest: D,
 ) -> Result<T, D::Error> {
     Ok(T::deserialize(rest).unwrap_or_default())
@@ -72,11 +78,13 @@ pub(crate) struct Stored {
     /// In the order of their creation.
     chains: Vec<Chain>,
     /// No leader has told a later time.
-    #[serde(deserialize_with = "absent_in_format_1")]
+    #[serde(deserialize_with = "absent_in_old_formats")]
     pub time: LedgerTime,
     /// Hosts that are shut out for good.
-    #[serde(deserialize_with = "absent_in_format_1")]
+    #[serde(deserialize_with = "absent_in_old_formats")]
     pub revoked: BTreeSet<HostName>,
+    #[serde(deserialize_with = "absent_in_old_formats")]
+    closure: Closure,
 }
 
 impl Stored {
@@ -87,8 +95,8 @@ impl Stored {
 }
 
 #[derive(Default)]
-pub(crate) struct State {
-    pub stored: Stored,
+pub struct State {
+    pub(crate) stored: Stored,
     by_id: HashMap<TenantId, usize>,
     /// For each chain, by when its last anchor was published, and its last before its newest fence. A snapshot
     /// does not keep these, since its own time is such a bound too.
@@ -143,7 +151,11 @@ impl State {
             .any(|name| self.head(name).is_some_and(|head| !head.is_deleted()))
     }
 
-    pub fn catalogue(&self, tier: Tier) -> &Catalogue {
+    pub fn closure(&self) -> &Closure {
+        &self.stored.closure
+    }
+
+    pub(crate) fn catalogue(&self, tier: Tier) -> &Catalogue {
         &self.stored.catalogues[tier as usize]
     }
 
@@ -152,7 +164,7 @@ impl State {
         self.stored.age += command.elapsed.min(MAX_TIME_STEP);
         self.stored.time = self.stored.time.max(command.time);
         let mut answers: Vec<_> =
-            command.writes.iter().map(|write| self.write(write, command.full)).collect();
+            command.writes.iter().map(|write| self.write(write, command)).collect();
         vouch_for_predecessors(&command.writes, &mut answers);
         let Command { retention, volume_bytes, .. } = *command;
         let anchors = self.age(Tier::Anchors, retention.anchors, volume_bytes);
@@ -166,8 +178,18 @@ impl State {
         Some(((tier, number), runs.filter(|run| !run.is_empty()).collect()))
     }
 
-    fn write(&mut self, write: &Write, full: bool) -> Answer {
+    fn write(&mut self, write: &Write, command: &Command) -> Answer {
+        if command.has_witnesses && self.lacks_its_close(write) {
+            return Answer::NotClosed;
+        }
+        let full = command.full;
         match write {
+            Write::Close(tenants) => Answer::Closed(self.stored.closure.close(tenants)),
+            Write::Collected(close, anchors) => Answer::Flag(self.take_collected(*close, anchors)),
+            Write::Reopen => {
+                self.stored.closure.reopen();
+                Answer::Flag(true)
+            }
             Write::Append(record) => self.append(record, full).err().unwrap_or(PUBLISHED),
             Write::AppendBy(record, deadline) if self.stored.time > *deadline => self.turn_away_late(record),
             Write::AppendBy(record, _) => self.append(record, full).err().unwrap_or(PUBLISHED),
@@ -180,6 +202,32 @@ impl State {
             Write::SetDraining(host, true) => Answer::Flag(self.stored.draining.insert(host.clone())),
             Write::SetDraining(host, false) => Answer::Flag(self.stored.draining.remove(host)),
         }
+    }
+
+    /// Whether `write` would end a generation of which a majority may have witnessed more anchors.
+    fn lacks_its_close(&self, write: &Write) -> bool {
+        let Some(chain) = write.ends().and_then(|tenant| self.chain(tenant)) else { return false };
+        let would_end = match write {
+            Write::Bar(_, generation) => !chain.barred && chain.head.generation() == *generation,
+            _ => write.record().is_some_and(|fence| chain.head.admits(fence).is_ok()),
+        };
+        would_end
+            && !self.stored.closure.lets_end(chain.head.tenant())
+            && !planted::is_on(Bug::FenceNeedsNoClose)
+    }
+
+    /// Appends anchors that may have been acknowledged, so a full disk does not turn them away. The witnesses
+    /// keep them few. Returns whether the heads have reached them all.
+    fn take_collected(&mut self, close: Option<CloseId>, anchors: &[Record]) -> bool {
+        let mut has_reached = true;
+        for anchor in anchors {
+            has_reached &= self.append(anchor, false).is_ok()
+                || self.chain(anchor.tenant()).is_some_and(|chain| chain.has_settled(anchor));
+        }
+        if let Some(close) = close.filter(|_| has_reached) {
+            self.stored.closure.collected(close);
+        }
+        has_reached
     }
 
     /// `Late` is final: no earlier send has taken the slot, and the time never goes back for a later one.

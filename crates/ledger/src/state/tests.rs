@@ -7,6 +7,7 @@ use crate::Writer;
 fn command(records: impl IntoIterator<Item = Record>) -> Command {
     Command {
         elapsed: Duration::ZERO,
+        has_witnesses: false,
         retention: Retention { anchors: Duration::from_secs(80), fences: Duration::from_secs(800) },
         volume_bytes: 1 << 20,
         full: false,

@@ -1,0 +1,24 @@
+//! When witnesses' answers count as a majority's.
+
+use keelbox_machine::planted::{self, Bug};
+
+use crate::Starts;
+
+/// Whether more than half of a group's `members` are among `answers`, and all of those name each other's starts.
+///
+/// Each answer has the position of the member that gave it. Two that do not name each other may be from before and after
+/// a lost disk, or from the two sides of a replica that runs twice.
+pub fn is_majority<'a>(members: usize, answers: impl Iterator<Item = (usize, &'a Starts)> + Clone) -> bool {
+    let count_together = |a: (usize, &Starts), b: (usize, &Starts)| {
+        a.0 != b.0 && (Starts::name_each_other(a, b) || planted::is_on(Bug::WitnessesNameNoStarts))
+    };
+    answers.clone().any(|first| {
+        let mut agreeing = vec![first];
+        for answer in answers.clone() {
+            if agreeing.iter().all(|&other| count_together(answer, other)) {
+                agreeing.push(answer);
+            }
+        }
+        agreeing.len() > members / 2
+    })
+}
