@@ -1,6 +1,8 @@
 //! A client's side of the protocol with one group. No I/O: it takes events and the time, and yields messages.
 //!
 //! - Calls go to the replica that leads in the highest term, in order, and again whenever that changes.
+//! - Anchors and confirmations go to every replica, as witnesses. The leader gets the anchors too, but in fewer and
+//!   larger batches, unless a reply waits for it.
 //! - A batch is also a heartbeat. Only a link that has nothing to carry sends a probe instead.
 //! - A late answer gets one probe at once. TCP finds a lost packet by the one behind it, and otherwise only after
 //!   200 ms.
@@ -17,9 +19,10 @@ use tokio::time::Instant;
 
 use crate::{
     HeardTime, LedgerTime,
-    outbox::Outbox,
+    outbox::{Call, Outbox},
     pacer::Pacer,
-    protocol::{Batch, HEARTBEAT, MAX_BATCHES, Members, Tenure, ToClient, ToReplica},
+    protocol::{Batch, HEARTBEAT, Lane, MAX_BATCHES, Members, Tenure, ToClient, ToReplica},
+    witnesses::Witnesses,
 };
 
 /// How often a link that has nothing else to say is probed.
@@ -28,6 +31,18 @@ const KEEPALIVE: Duration = Duration::from_secs(1);
 const TICKS_TO_HANG_UP: u32 = 30;
 /// Ticks without a call after which a group that names this host in no tenant is left.
 const TICKS_TO_LEAVE: u32 = 50;
+
+/// The longest that witnessed anchors wait for a batch to the leader. From half of that on, one goes along with any
+/// other message.
+const LEISURE: Duration = Duration::from_millis(20);
+
+/// Who can answer a pipe's call.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Route {
+    WitnessesOrLeader,
+    /// Only the leader knows the time.
+    Leader,
+}
 
 /// What callers may read of an exchange.
 #[derive(Default)]
@@ -65,10 +80,17 @@ struct Link {
     waiting_since: Option<Instant>,
     /// The newest message is a probe for a late answer.
     has_retried: bool,
+    /// The questions to it as a witness that are under way, and whether it last answered as one.
+    questions: usize,
+    is_witnessing: bool,
 }
 
 pub(crate) struct Exchange {
-    pub outbox: Outbox,
+    anchors: Outbox,
+    general: Outbox,
+    witnesses: Witnesses,
+    /// A reply waits for something that is queued in `anchors`.
+    is_urgent: bool,
     shared: Arc<Shared>,
     /// It stands for a run of an enclave, which the leader must hear often.
     is_present: bool,
@@ -78,7 +100,9 @@ pub(crate) struct Exchange {
     is_holder: bool,
     idle_ticks: u32,
     messages: u64,
-    last_batch: Instant,
+    /// When any calls last left, and when a batch of anchors did.
+    last_sent: Instant,
+    last_anchors: Instant,
     round_trip: RoundTrip,
     pacer: Pacer,
     actions: VecDeque<(usize, Action)>,
@@ -88,7 +112,10 @@ impl Exchange {
     pub fn new(members: usize, is_present: bool, shared: Arc<Shared>, now: Instant) -> Self {
         *shared.last_heard.lock() = Some(now);
         Self {
-            outbox: Outbox::default(),
+            anchors: Outbox::default(),
+            general: Outbox::default(),
+            witnesses: Witnesses::new(members),
+            is_urgent: false,
             shared,
             is_present,
             members: (0..members).map(|_| Member::default()).collect(),
@@ -96,11 +123,42 @@ impl Exchange {
             is_holder: false,
             idle_ticks: 0,
             messages: 0,
-            last_batch: now,
+            last_sent: now,
+            last_anchors: now,
             round_trip: RoundTrip::default(),
             pacer: Pacer::new(now),
             actions: VecDeque::new(),
         }
+    }
+
+    pub fn call(&mut self, call: Call) {
+        self.general.push(call);
+    }
+
+    pub fn pipe(&mut self, calls: Vec<(Call, Route)>) {
+        let is_witnessing = |member: &&Member| {
+            member.missed == 0 && member.link.as_ref().is_some_and(|link| link.is_witnessing)
+        };
+        let has_witnesses = self.members.iter().filter(is_witnessing).count() > self.members.len() / 2;
+        for (call, route) in calls {
+            if route == Route::Leader || self.members.len() == 1 {
+                self.anchors.push(call);
+                self.is_urgent = true;
+                continue;
+            }
+            let has_fallback = call.op.record().is_some() || !has_witnesses;
+            if has_fallback {
+                self.anchors.push(call.duplicate());
+            }
+            self.is_urgent |= !has_witnesses;
+            self.witnesses.push(call, has_fallback);
+        }
+    }
+
+    pub fn cancel(&mut self, is_cancelled: impl Fn(&Call) -> bool) {
+        self.fall_back();
+        self.anchors.cancel(&is_cancelled);
+        self.witnesses.cancel(&is_cancelled);
     }
 
     /// Keeps the group attended, as a call does.
@@ -110,7 +168,7 @@ impl Exchange {
 
     /// Whether nothing needs this group's links any more.
     pub fn is_over(&self) -> bool {
-        !self.is_holder && self.idle_ticks >= TICKS_TO_LEAVE && self.outbox.is_empty()
+        !self.is_holder && self.idle_ticks >= TICKS_TO_LEAVE && self.is_idle()
     }
 
     /// Whether no replica answers, as when all have moved.
@@ -121,12 +179,31 @@ impl Exchange {
     pub fn handle(&mut self, member: usize, event: Event, now: Instant) {
         match event {
             Event::Opened => {
-                let link =
-                    Link { leading: None, sent_id: 0, sent_at: now, waiting_since: None, has_retried: false };
+                let link = Link {
+                    leading: None,
+                    sent_id: 0,
+                    sent_at: now,
+                    waiting_since: None,
+                    has_retried: false,
+                    questions: 0,
+                    is_witnessing: false,
+                };
                 self.members[member].link = Some(link);
                 self.probe(member, now);
             }
-            Event::Closed => self.members[member].link = None,
+            Event::Closed => {
+                self.members[member].link = None;
+                self.witnesses.lost(member);
+            }
+            Event::Message(ToClient::Testified { id, testimony, held }) => {
+                let Some(link) = &mut self.members[member].link else { return };
+                (link.questions, link.is_witnessing) =
+                    (link.questions.saturating_sub(1), testimony.is_some());
+                if let Some(asked) = self.witnesses.answered(member, id, testimony) {
+                    self.pacer.note((now - asked).saturating_sub(held), now);
+                }
+                return;
+            }
             Event::Message(ToClient::Notice(notice)) => {
                 let Some(link) = &mut self.members[member].link else { return };
                 link.leading = notice.leading.filter(|tenure| usize::from(tenure.term.member) == member);
@@ -137,7 +214,8 @@ impl Exchange {
             Event::Message(ToClient::Reply { id, answers, time, held }) => {
                 self.shared.time.note(time);
                 self.answered(member, id, now);
-                if let Some(sent) = self.outbox.answer(id, answers) {
+                let outbox = if self.anchors.awaits(id) { &mut self.anchors } else { &mut self.general };
+                if let Some(sent) = outbox.answer(id, answers) {
                     self.shared.time.note_asked(sent);
                     *self.shared.last_heard.lock() = Some(now);
                     self.round_trip.note(now - sent);
@@ -173,16 +251,19 @@ impl Exchange {
 
     /// To be called every [`HEARTBEAT`].
     pub fn tick(&mut self, now: Instant) {
-        self.idle_ticks = if self.outbox.is_empty() { self.idle_ticks.saturating_add(1) } else { 0 };
-        self.outbox.forget_abandoned();
+        self.idle_ticks = if self.is_idle() { self.idle_ticks.saturating_add(1) } else { 0 };
+        self.anchors.forget_abandoned();
+        self.general.forget_abandoned();
         *self.shared.round_trip.lock() = self.round_trip;
         let late = self.round_trip.timeout();
+        self.witnesses.review(late, now);
         for (number, member) in self.members.iter_mut().enumerate() {
             let is_late = |link: &Link| link.waiting_since.is_some_and(|since| now - since > late);
             if member.link.as_ref().is_none_or(is_late) {
                 member.missed = member.missed.saturating_add(1);
                 if member.missed.is_multiple_of(TICKS_TO_HANG_UP) && member.link.take().is_some() {
                     self.actions.push_back((number, Action::HangUp));
+                    self.witnesses.lost(number);
                 }
             }
         }
@@ -199,15 +280,16 @@ impl Exchange {
 
     /// The next thing to do on a member's link.
     pub fn poll(&mut self, now: Instant) -> Option<(usize, Action)> {
-        if let Some(tenure) = self.leader
-            && self.outbox.can_send()
-            && self.paused_until(now).is_none()
-        {
-            (self.last_batch, self.idle_ticks) = (now, 0);
-            while self.outbox.can_send() {
-                let (id, unreachable) = (self.messages + 1, self.unreachable());
-                let batch = Batch { id, tenure, unreachable, ops: self.outbox.next_batch(id, now) };
-                self.send(tenure.term.member.into(), ToReplica::Batch(batch), now);
+        if let Some(action) = self.actions.pop_front() {
+            return Some(action);
+        }
+        self.fall_back();
+        if self.has_due(now) && self.paused_until(now).is_none() {
+            (self.last_sent, self.idle_ticks) = (now, 0);
+            self.ask_witnesses(now);
+            self.send_batches(Lane::General, now);
+            if self.is_urgent || now >= self.last_anchors + LEISURE / 2 {
+                self.send_batches(Lane::Anchors, now);
             }
         }
         if let Some(tenure) = self.leader.filter(|_| self.retry_at().is_some_and(|at| at <= now)) {
@@ -222,15 +304,82 @@ impl Exchange {
     pub fn paused_until(&self, now: Instant) -> Option<Instant> {
         // A round trip's batches must fit the window with room to spare, or they would leave in bursts.
         let least = self.round_trip.mean().unwrap_or_default().min(HEARTBEAT) / (MAX_BATCHES as u32 / 2);
-        let due = self.last_batch + self.pacer.gap().max(least);
-        (self.outbox.has_sent() && self.outbox.can_send() && now < due).then_some(due)
+        let due = self.last_sent + self.pacer.gap().max(least);
+        let is_busy = self.awaits_leader() || self.witnesses.has_asked();
+        (is_busy && self.has_due(now) && now < due).then_some(due)
+    }
+
+    /// When to [`poll`](Self::poll) again, at the latest, if there is no pause.
+    pub fn wake_at(&self, now: Instant) -> Option<Instant> {
+        let leisure_over = self.last_anchors + LEISURE;
+        let anchors_due = (self.anchors.can_send() && now < leisure_over).then_some(leisure_over);
+        self.retry_at().into_iter().chain(anchors_due).min()
     }
 
     /// When the leader's answer to the newest message will be late.
-    pub fn retry_at(&self) -> Option<Instant> {
+    fn retry_at(&self) -> Option<Instant> {
         let link = self.members[usize::from(self.leader?.term.member)].link.as_ref()?;
-        (self.outbox.has_sent() && link.waiting_since.is_some() && !link.has_retried)
+        (self.awaits_leader() && link.waiting_since.is_some() && !link.has_retried)
             .then(|| link.sent_at + self.round_trip.timeout())
+    }
+
+    fn is_idle(&self) -> bool {
+        let is_witnessing = self.witnesses.has_queued() || self.witnesses.has_asked();
+        self.anchors.is_empty() && self.general.is_empty() && !is_witnessing
+    }
+
+    fn awaits_leader(&self) -> bool {
+        self.anchors.has_sent() || self.general.has_sent()
+    }
+
+    /// Whether any calls would leave now, but for the pace.
+    fn has_due(&self, now: Instant) -> bool {
+        let are_anchors_due =
+            self.anchors.can_send() && (self.is_urgent || now >= self.last_anchors + LEISURE);
+        self.witnesses.has_queued() || (self.leader.is_some() && (self.general.can_send() || are_anchors_due))
+    }
+
+    fn fall_back(&mut self) {
+        if let Some(calls) = self.witnesses.take_fallen_back() {
+            calls.into_iter().for_each(|call| self.anchors.push(call));
+            self.is_urgent |= self.anchors.has_queued();
+        }
+    }
+
+    fn ask_witnesses(&mut self, now: Instant) {
+        while self.witnesses.has_queued() {
+            let has_room = |link: &Link| link.questions < MAX_BATCHES;
+            let all = 0..self.members.len();
+            let asked: Members = all
+                .clone()
+                .filter(|&member| self.members[member].link.as_ref().is_some_and(has_room))
+                .collect();
+            let (id, ops) = self.witnesses.ask(asked, now);
+            for member in all.filter(|&member| asked.contains(member)) {
+                self.members[member].link.as_mut().expect("it has a link").questions += 1;
+                self.actions.push_back((member, Action::Send(ToReplica::Witness { id, ops: ops.clone() })));
+            }
+        }
+        self.fall_back();
+    }
+
+    fn send_batches(&mut self, lane: Lane, now: Instant) {
+        let Some(tenure) = self.leader else { return };
+        while self.outbox(lane).can_send() {
+            let (id, unreachable) = (self.messages + 1, self.unreachable());
+            let batch = Batch { id, lane, tenure, unreachable, ops: self.outbox(lane).next_batch(id, now) };
+            self.send(tenure.term.member.into(), ToReplica::Batch(batch), now);
+            if lane == Lane::Anchors {
+                (self.last_anchors, self.is_urgent) = (now, self.anchors.has_queued());
+            }
+        }
+    }
+
+    fn outbox(&mut self, lane: Lane) -> &mut Outbox {
+        match lane {
+            Lane::Anchors => &mut self.anchors,
+            Lane::General => &mut self.general,
+        }
     }
 
     fn leads(&self, member: usize) -> bool {
@@ -241,8 +390,10 @@ impl Exchange {
         let leader = self.members.iter().filter_map(|member| member.link.as_ref()?.leading).max();
         if leader != self.leader {
             (self.leader, self.pacer) = (leader, Pacer::new(now));
-            self.outbox.take_back();
-            if let Some(tenure) = leader.filter(|_| self.is_present && self.outbox.is_empty()) {
+            self.anchors.take_back();
+            self.general.take_back();
+            self.is_urgent = self.anchors.has_queued();
+            if let Some(tenure) = leader.filter(|_| self.is_present && self.is_idle()) {
                 self.probe(tenure.term.member.into(), now);
             }
         }

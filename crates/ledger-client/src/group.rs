@@ -21,7 +21,7 @@ use tokio::{
 use crate::{
     ClientConfig,
     directory::Directory,
-    exchange::{Action, Event, Exchange, Shared},
+    exchange::{Action, Event, Exchange, Route, Shared},
     inquiry::Inquirer,
     link::ReplicaLink,
     outbox::{Call, Caller, Mailbox},
@@ -39,7 +39,7 @@ pub(crate) struct Surroundings {
 
 pub(crate) enum Request {
     Call(Call),
-    Calls(Vec<Call>),
+    Piped(Vec<(Call, Route)>),
     Cancel(Mailbox, Vec<u64>),
     /// Opens the links, on which the group's present addresses come.
     Attend,
@@ -121,9 +121,9 @@ struct Driver<'a> {
 impl Driver<'_> {
     fn take(&mut self, request: Request) {
         match request {
-            Request::Call(call) => self.exchange.outbox.push(call),
-            Request::Calls(calls) => calls.into_iter().for_each(|call| self.exchange.outbox.push(call)),
-            Request::Cancel(pipe, numbers) => self.exchange.outbox.cancel(&pipe, &numbers),
+            Request::Call(call) => self.exchange.call(call),
+            Request::Piped(calls) => self.exchange.pipe(calls),
+            Request::Cancel(pipe, numbers) => self.exchange.cancel(|call| call.is_among(&pipe, &numbers)),
             Request::Attend => self.exchange.attend(),
         }
     }
@@ -160,7 +160,7 @@ impl Driver<'_> {
             }
             let exact = self.links.iter().filter_map(ReplicaLink::deadline).chain(paused).min();
             if !self.exact.has_rung(context, exact, |at| self.around.machine.sleep_exact(at))
-                && !self.coarse.has_rung(context, self.exchange.retry_at(), |at| sleep_until(at).boxed())
+                && !self.coarse.has_rung(context, self.exchange.wake_at(now), |at| sleep_until(at).boxed())
             {
                 return Poll::Pending;
             }

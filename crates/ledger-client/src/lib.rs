@@ -17,6 +17,7 @@ mod pipe;
 pub mod protocol;
 mod starts;
 mod time;
+mod witnesses;
 
 pub use client::{Client, ClientConfig};
 pub use inquiry::HistoryError;

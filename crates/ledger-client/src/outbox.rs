@@ -1,4 +1,4 @@
-//! A group's unanswered calls, in order.
+//! One lane's calls that a group's leader has yet to answer, in order.
 //!
 //! A call stays here until it is answered or its caller has gone, so the callers bound its size. When the leader
 //! changes, the calls that were under way go back to the front of the queue, so the ledger always meets a chain's
@@ -22,6 +22,41 @@ pub(crate) type Mailbox = mpsc::UnboundedSender<Vec<(u64, Op, Answer)>>;
 pub(crate) struct Call {
     pub op: Op,
     pub caller: Caller,
+}
+
+impl Call {
+    /// The same call of a pipe, which takes whichever answer comes first.
+    pub fn duplicate(&self) -> Self {
+        let Caller::Pipe(mailbox, number) = &self.caller else { unreachable!("only a pipe asks twice") };
+        Self { op: self.op.clone(), caller: Caller::Pipe(mailbox.clone(), *number) }
+    }
+
+    /// Whether it is one of these calls of one pipe. `numbers` are in order.
+    pub fn is_among(&self, pipe: &Mailbox, numbers: &[u64]) -> bool {
+        matches!(&self.caller, Caller::Pipe(mailbox, number)
+            if mailbox.same_channel(pipe) && numbers.binary_search(number).is_ok())
+    }
+}
+
+/// Gives each caller its answer, in one piece for each pipe.
+pub(crate) fn deliver(answered: impl IntoIterator<Item = (Call, Answer)>) {
+    let answered = answered.into_iter();
+    let (mut mail, count) = (Vec::<(Mailbox, Vec<_>)>::new(), answered.size_hint().0);
+    for (Call { op, caller }, answer) in answered {
+        match caller {
+            Caller::Future(caller) => drop(caller.send(answer)),
+            Caller::Pipe(mailbox, number) => {
+                let known = mail.iter().position(|(known, _)| known.same_channel(&mailbox));
+                let place = known.unwrap_or_else(|| {
+                    mail.push((mailbox, Vec::with_capacity(count)));
+                    mail.len() - 1
+                });
+                mail[place].1.push((number, op, answer));
+            }
+            Caller::Gone => {}
+        }
+    }
+    mail.into_iter().for_each(|(mailbox, answers)| drop(mailbox.send(answers)));
 }
 
 pub(crate) enum Caller {
@@ -63,6 +98,15 @@ impl Outbox {
         self.queued.is_empty() && self.sent.is_empty()
     }
 
+    pub fn has_queued(&self) -> bool {
+        !self.queued.is_empty()
+    }
+
+    /// Whether this batch is the next to be answered.
+    pub fn awaits(&self, id: u64) -> bool {
+        self.sent.front().is_some_and(|oldest| oldest.id == id)
+    }
+
     pub fn has_sent(&self) -> bool {
         !self.sent.is_empty()
     }
@@ -87,32 +131,13 @@ impl Outbox {
     pub fn answer(&mut self, id: u64, answers: Vec<Answer>) -> Option<Instant> {
         let Sent { at, calls, .. } = self.sent.pop_front_if(|oldest| oldest.id == id)?;
         self.sent_ops -= calls.len();
-        let (mut mail, count) = (Vec::<(Mailbox, Vec<_>)>::new(), calls.len());
-        for (Call { op, caller }, answer) in calls.into_iter().zip(answers) {
-            match caller {
-                Caller::Future(caller) => drop(caller.send(answer)),
-                Caller::Pipe(mailbox, number) => {
-                    let known = mail.iter().position(|(known, _)| known.same_channel(&mailbox));
-                    let place = known.unwrap_or_else(|| {
-                        mail.push((mailbox, Vec::with_capacity(count)));
-                        mail.len() - 1
-                    });
-                    mail[place].1.push((number, op, answer));
-                }
-                Caller::Gone => {}
-            }
-        }
-        mail.into_iter().for_each(|(mailbox, answers)| drop(mailbox.send(answers)));
+        deliver(calls.into_iter().zip(answers));
         Some(at)
     }
 
-    /// Forgets some calls of one pipe. `numbers` are in order.
-    pub fn cancel(&mut self, pipe: &Mailbox, numbers: &[u64]) {
+    pub fn cancel(&mut self, is_cancelled: impl Fn(&Call) -> bool) {
         for call in self.sent.iter_mut().flat_map(|sent| &mut sent.calls).chain(&mut self.queued) {
-            if let Caller::Pipe(mailbox, number) = &call.caller
-                && mailbox.same_channel(pipe)
-                && numbers.binary_search(number).is_ok()
-            {
+            if is_cancelled(call) {
                 call.caller = Caller::Gone;
             }
         }

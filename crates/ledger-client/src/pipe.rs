@@ -1,22 +1,22 @@
-//! Many tenants' appends and confirmations from one task, with no channel or future for each.
+//! Many tenants' anchors and confirmations from one task, with no channel or future for each.
+//!
+//! Each is decided by whichever answers first: a majority of its group's witnesses, or the leader.
 
 use std::{
-    collections::{BTreeSet, VecDeque},
+    collections::{HashMap, VecDeque, hash_map::Entry},
     future::poll_fn,
     mem,
-    pin::Pin,
     task::{Context, Poll},
 };
 
-use futures::{
-    FutureExt,
-    future::{BoxFuture, MaybeDone},
-};
+use futures::{FutureExt, StreamExt, future::BoxFuture, stream::FuturesUnordered};
 use keelbox_chain::{Generation, Record, TenantId};
+use keelbox_machine::planted::{self, Bug};
 use tokio::sync::mpsc;
 
 use crate::{
     Client, LedgerTime, Verdict,
+    exchange::Route,
     group::Request,
     outbox::{Call, Caller, Mailbox},
     protocol::{Answer, Op, Read, Write},
@@ -28,87 +28,120 @@ pub enum Outcome {
     Verdict(Verdict),
     /// Whether the generation is the tenant's newest.
     Confirmed(bool),
+    /// The same from the leader, so the time that has been heard is no earlier than the call.
+    Timed(bool),
 }
 
 /// A queue of tagged operations, and one stream of their outcomes.
 ///
-/// An operation is sent until it is answered or cancelled, or the pipe is dropped. Each tenant's outcomes come in
-/// the order of its operations. The caller bounds how many are open.
+/// An operation is sent until it is answered or cancelled, or the pipe is dropped. Each tenant's outcomes of one
+/// kind come in the order of its operations. The caller bounds how many are open.
 pub struct Pipe<Tag> {
     client: Client,
     mailbox: Mailbox,
     answers: mpsc::UnboundedReceiver<Vec<(u64, Op, Answer)>>,
-    /// For each group, the calls since the last flush, and all that are unanswered, oldest first.
-    unflushed: Vec<Vec<Call>>,
-    open: Vec<VecDeque<(u64, Purpose<Tag>)>>,
+    /// For each group, the calls since the last flush.
+    unflushed: Vec<Vec<(Call, Route)>>,
+    /// The calls whose outcomes have not been given out, oldest first.
+    open: HashMap<(TenantId, Kind), VecDeque<Open<Tag>>>,
     calls: u64,
-    /// Verdicts that are being looked up in the history, and the outcomes that must not pass them.
-    held: Vec<(Purpose<Tag>, MaybeDone<BoxFuture<'static, Outcome>>)>,
+    /// Verdicts that are being looked up in the history.
+    lookups: FuturesUnordered<BoxFuture<'static, (TenantId, u64, Verdict)>>,
 }
 
-struct Purpose<Tag> {
-    tenant: TenantId,
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+enum Kind {
+    Anchor,
+    Confirmation,
+    Timed,
+}
+
+struct Open<Tag> {
+    number: u64,
+    group: usize,
     generation: Generation,
     tag: Tag,
+    /// Known, and waiting for those before it.
+    outcome: Option<Outcome>,
 }
 
 impl Client {
     pub fn pipe<Tag>(&self) -> Pipe<Tag> {
         let (mailbox, answers) = mpsc::unbounded_channel();
-        let (unflushed, open) = (0..self.groups()).map(|_| (Vec::new(), VecDeque::new())).unzip();
-        Pipe { client: self.clone(), mailbox, answers, unflushed, open, calls: 0, held: Vec::new() }
+        Pipe {
+            client: self.clone(),
+            mailbox,
+            answers,
+            unflushed: (0..self.groups()).map(|_| Vec::new()).collect(),
+            open: HashMap::new(),
+            calls: 0,
+            lookups: FuturesUnordered::new(),
+        }
     }
 }
 
 impl<Tag> Pipe<Tag> {
-    /// As [`Client::append`], from the next [`flush`](Self::flush) on.
-    pub fn append(&mut self, group: usize, record: Record, tag: Tag) {
-        let purpose = Purpose { tenant: record.tenant(), generation: record.generation(), tag };
-        self.push(group, Op::Write(Write::Append(record)), purpose);
+    /// Appends an anchor to its chain, from the next [`flush`](Self::flush) on.
+    pub fn append(&mut self, group: usize, anchor: Record, tag: Tag) {
+        let number = self.open(group, (anchor.tenant(), Kind::Anchor), anchor.generation(), tag);
+        self.queue(group, number, Op::Write(Write::Append(anchor)), Route::WitnessesOrLeader);
     }
 
-    /// [`append`](Self::append) for a record that the ledger must reject once its time is past `deadline`.
-    pub fn append_by(&mut self, group: usize, record: Record, deadline: LedgerTime, tag: Tag) {
-        let purpose = Purpose { tenant: record.tenant(), generation: record.generation(), tag };
-        self.push(group, Op::Write(Write::AppendBy(record, deadline)), purpose);
+    /// [`append`](Self::append) for an anchor that the ledger must reject once its time is past `deadline`. Only the
+    /// leader answers it, so the time that has been heard by then is no earlier than the call.
+    pub fn append_by(&mut self, group: usize, anchor: Record, deadline: LedgerTime, tag: Tag) {
+        let number = self.open(group, (anchor.tenant(), Kind::Anchor), anchor.generation(), tag);
+        self.queue(group, number, Op::Write(Write::AppendBy(anchor, deadline)), Route::Leader);
     }
 
     /// As [`Client::confirm`], from the next [`flush`](Self::flush) on.
     pub fn confirm(&mut self, group: usize, tenant: TenantId, generation: Generation, tag: Tag) {
-        self.push(group, Op::Read(Read::Confirm(tenant, generation)), Purpose { tenant, generation, tag });
+        let number = self.open(group, (tenant, Kind::Confirmation), generation, tag);
+        self.queue(group, number, Op::Read(Read::Confirm(tenant, generation)), Route::WitnessesOrLeader);
     }
 
-    fn push(&mut self, group: usize, op: Op, purpose: Purpose<Tag>) {
-        // The number also tells an answer's group.
-        let number = self.calls * self.open.len() as u64 + group as u64;
+    /// [`confirm`](Self::confirm) for a reply that needs the time.
+    pub fn confirm_with_time(&mut self, group: usize, tenant: TenantId, generation: Generation, tag: Tag) {
+        let number = self.open(group, (tenant, Kind::Timed), generation, tag);
+        let is_planted = planted::is_on(Bug::WitnessesTellTheTime);
+        let route = if is_planted { Route::WitnessesOrLeader } else { Route::Leader };
+        self.queue(group, number, Op::Read(Read::Confirm(tenant, generation)), route);
+    }
+
+    fn open(&mut self, group: usize, key: (TenantId, Kind), generation: Generation, tag: Tag) -> u64 {
         self.calls += 1;
-        self.unflushed[group].push(Call { op, caller: Caller::Pipe(self.mailbox.clone(), number) });
-        self.open[group].push_back((number, purpose));
+        let open = Open { number: self.calls, group, generation, tag, outcome: None };
+        self.open.entry(key).or_default().push_back(open);
+        self.calls
     }
 
-    /// Sends what has been queued, in one message for each group.
+    fn queue(&mut self, group: usize, number: u64, op: Op, route: Route) {
+        self.unflushed[group].push((Call { op, caller: Caller::Pipe(self.mailbox.clone(), number) }, route));
+    }
+
+    /// Sends what has been queued, in one message for each replica.
     pub fn flush(&mut self) {
         for (group, calls) in self.client.0.groups.iter().zip(&mut self.unflushed) {
             if !calls.is_empty() {
-                group.request(Request::Calls(mem::take(calls)));
+                group.request(Request::Piped(mem::take(calls)));
             }
         }
     }
 
-    /// Gives up on one generation's operations. They get no outcome and are not sent again. One that has been
-    /// flushed may have left, and may still take effect.
+    /// Gives up on one generation's operations that have had no outcome. They get none and are not sent again. One
+    /// that has been flushed may have left, and may still take effect.
     pub fn cancel(&mut self, tenant: TenantId, generation: Generation) {
-        let is_cancelled = |it: &Purpose<Tag>| (it.tenant, it.generation) == (tenant, generation);
-        self.held.retain(|(purpose, _)| !is_cancelled(purpose));
-        for (group, open) in self.open.iter_mut().enumerate() {
-            let numbers: Vec<_> = open.iter().filter(|(_, it)| is_cancelled(it)).map(|it| it.0).collect();
-            if !numbers.is_empty() {
-                open.retain(|(_, purpose)| !is_cancelled(purpose));
-                self.unflushed[group].retain(
-                    |call| !matches!(&call.caller, Caller::Pipe(_, it) if numbers.binary_search(it).is_ok()),
-                );
-                self.client.0.groups[group].request(Request::Cancel(self.mailbox.clone(), numbers));
+        for kind in [Kind::Anchor, Kind::Confirmation, Kind::Timed] {
+            let Some(open) = self.open.remove(&(tenant, kind)) else { continue };
+            let (cancelled, kept): (VecDeque<_>, _) =
+                open.into_iter().partition(|it| it.generation == generation);
+            if !kept.is_empty() {
+                self.open.insert((tenant, kind), kept);
             }
+            let Some(&Open { group, .. }) = cancelled.front() else { continue };
+            let numbers: Vec<_> = cancelled.iter().map(|it| it.number).collect();
+            self.unflushed[group].retain(|(call, _)| !call.is_among(&self.mailbox, &numbers));
+            self.client.0.groups[group].request(Request::Cancel(self.mailbox.clone(), numbers));
         }
     }
 
@@ -124,38 +157,56 @@ impl<Tag> Pipe<Tag> {
                 self.sort(number, op, answer, outcomes);
             }
         }
-        let mut waiting = BTreeSet::new();
-        let released = self.held.extract_if(.., |(purpose, outcome)| {
-            if outcome.poll_unpin(context).is_pending() {
-                waiting.insert(purpose.tenant);
-            }
-            !waiting.contains(&purpose.tenant)
-        });
-        outcomes.extend(released.map(|(purpose, mut outcome)| {
-            (purpose.tag, Pin::new(&mut outcome).take_output().expect("it is ready"))
-        }));
+        while let Poll::Ready(Some((tenant, number, verdict))) = self.lookups.poll_next_unpin(context) {
+            self.decide((tenant, Kind::Anchor), number, Outcome::Verdict(verdict), outcomes);
+        }
         if outcomes.len() > before { Poll::Ready(()) } else { Poll::Pending }
     }
 
     fn sort(&mut self, number: u64, op: Op, answer: Answer, outcomes: &mut Vec<(Tag, Outcome)>) {
-        let group = (number % self.open.len() as u64) as usize;
-        // A group answers in order, so any other answer is to an operation that was cancelled.
-        let Some((_, purpose)) = self.open[group].pop_front_if(|(oldest, _)| *oldest == number) else {
-            return;
-        };
-        let outcome = match (op, answer) {
-            (_, Answer::Verdict(verdict)) => Outcome::Verdict(verdict),
-            (_, Answer::Flag(is_newest)) => Outcome::Confirmed(is_newest),
-            (Op::Write(Write::Append(record) | Write::AppendBy(record, _)), other) => {
-                let verdict = self.client.clone().verdict(group, record, other);
-                return self.held.push((purpose, MaybeDone::Future(verdict.map(Outcome::Verdict).boxed())));
+        match (op, answer) {
+            (Op::Read(Read::Confirm(tenant, _)), Answer::Flag(is_newest)) => {
+                self.decide((tenant, Kind::Confirmation), number, Outcome::Confirmed(is_newest), outcomes);
+                self.decide((tenant, Kind::Timed), number, Outcome::Timed(is_newest), outcomes);
             }
-            (_, other) => return tracing::error!(?other, "the ledger does not answer this call"),
-        };
-        if self.held.iter().any(|(earlier, _)| earlier.tenant == purpose.tenant) {
-            self.held.push((purpose, MaybeDone::Done(outcome)));
-        } else {
-            outcomes.push((purpose.tag, outcome));
+            (Op::Write(Write::Append(anchor) | Write::AppendBy(anchor, _)), answer) => {
+                let key = (anchor.tenant(), Kind::Anchor);
+                if let Answer::Verdict(verdict) = answer {
+                    return self.decide(key, number, Outcome::Verdict(verdict), outcomes);
+                }
+                if let Some(open) = self.open.get_mut(&key).and_then(|open| undecided(open, number)) {
+                    let verdict = self.client.clone().verdict(open.group, anchor, answer);
+                    self.lookups.push(verdict.map(move |verdict| (key.0, number, verdict)).boxed());
+                }
+            }
+            (_, other) => tracing::error!(?other, "the ledger does not answer this call"),
         }
     }
+
+    /// Takes an outcome, unless the call has had one or was cancelled.
+    fn decide(
+        &mut self,
+        key: (TenantId, Kind),
+        number: u64,
+        outcome: Outcome,
+        outcomes: &mut Vec<(Tag, Outcome)>,
+    ) {
+        let Entry::Occupied(mut open) = self.open.entry(key) else { return };
+        if let Some(call) = undecided(open.get_mut(), number) {
+            call.outcome = Some(outcome);
+        }
+        while let Some(Open { tag, outcome: Some(outcome), .. }) =
+            open.get_mut().pop_front_if(|oldest| oldest.outcome.is_some())
+        {
+            outcomes.push((tag, outcome));
+        }
+        if open.get().is_empty() {
+            open.remove();
+        }
+    }
+}
+
+fn undecided<Tag>(open: &mut VecDeque<Open<Tag>>, number: u64) -> Option<&mut Open<Tag>> {
+    let position = open.binary_search_by_key(&number, |it| it.number).ok()?;
+    Some(&mut open[position]).filter(|it| it.outcome.is_none())
 }

@@ -2,16 +2,18 @@
 //!
 //! A client keeps a link to every replica of each group that it attends. Each replica tells it, in a [`Notice`], whether it
 //! leads, and the client sends its [`Batch`]es to the one that leads in the highest term. A leader answers a
-//! link's batches in order, and answers none once its [`Tenure`] has ended.
+//! link's batches of each [`Lane`] in order, and answers none once its [`Tenure`] has ended.
+//!
+//! Anchors and confirmations also go to every replica as a witness, which answers with a [`Testimony`].
 
-use std::{collections::BTreeSet, time::Duration};
+use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use keelbox_chain::{
     Generation, Head, HostName, Owner, Record, Rejection, RunId, Slot, TenantId, TenantName,
 };
 use serde::{Deserialize, Serialize};
 
-use crate::LedgerTime;
+use crate::{LedgerTime, Starts};
 
 /// The service that carries batches.
 pub const BATCH_SERVICE: &str = "ledger";
@@ -22,7 +24,7 @@ pub const INQUIRY_SERVICE: &str = "ledger-inquiry";
 pub const MAX_BATCH_OPS: usize = 1024;
 /// The most heads in one answer. A batch asks for at most one such page.
 pub const MAX_PAGE_HEADS: usize = 1024;
-/// One link's batches that may be under way.
+/// One link's batches that may be under way in each lane, and likewise its questions to a witness.
 pub const MAX_BATCHES: usize = 256;
 /// How often a leader hears from an enclave that has nothing to send.
 pub const HEARTBEAT: Duration = Duration::from_millis(100);
@@ -98,6 +100,14 @@ pub struct Members(u32);
 impl Members {
     pub fn contains(self, member: usize) -> bool {
         self.0 >> member & 1 == 1
+    }
+
+    pub fn without(self, member: usize) -> Self {
+        Self(self.0 & !(1 << member))
+    }
+
+    pub fn count(self) -> usize {
+        self.0.count_ones() as usize
     }
 }
 
@@ -178,11 +188,41 @@ pub enum ToReplica {
         id: u64,
         unreachable: Members,
     },
+    /// Anchors and confirmations for a witness. These messages have numbers of their own.
+    Witness {
+        id: u64,
+        ops: Arc<[Op]>,
+    },
+}
+
+/// The two orders in which a leader answers a link's batches.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Lane {
+    /// Only anchors and confirmations, which so never wait for a close.
+    Anchors,
+    General,
+}
+
+/// What a witness says to one message.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Testimony {
+    /// As of after the sync.
+    pub starts: Starts,
+    /// The positions of the operations that it does not vouch for, in order. It has synced the other anchors, and
+    /// their generations and those of the other confirmations were open.
+    pub refused: Vec<u16>,
+}
+
+impl Testimony {
+    pub fn refuses(&self, position: usize) -> bool {
+        self.refused.binary_search(&(position as u16)).is_ok()
+    }
 }
 
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Batch {
     pub id: u64,
+    pub lane: Lane,
     pub tenure: Tenure,
     /// The members that do not answer this client.
     pub unreachable: Members,
@@ -203,6 +243,12 @@ pub enum ToClient {
     Pong {
         id: u64,
         serving: Option<(Duration, LedgerTime)>,
+    },
+    /// A witness's answer, in any order, and for how long it had the question. `None` while it witnesses nothing.
+    Testified {
+        id: u64,
+        testimony: Option<Testimony>,
+        held: Duration,
     },
 }
 

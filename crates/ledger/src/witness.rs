@@ -16,8 +16,8 @@ use keelbox_machine::planted::{self, Bug};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    protocol::CloseId,
-    state::{Chain, State},
+    protocol::{CloseId, Write},
+    state::{Chain, Command, State},
 };
 
 /// The most unapplied anchors that a witness takes from hosts. All its group's together fit in one message.
@@ -142,7 +142,9 @@ impl Witness {
         };
         let mut anchors = Vec::new();
         for tenant in wanted {
-            let (Some(chain), Some(held)) = (state.chain(tenant), self.anchors.get(&tenant)) else { continue };
+            let (Some(chain), Some(held)) = (state.chain(tenant), self.anchors.get(&tenant)) else {
+                continue;
+            };
             let mut head = chain.head.clone();
             for anchor in held.iter().filter(|anchor| !chain.has_settled(anchor)) {
                 if head.admits(anchor).is_err() {
@@ -155,8 +157,19 @@ impl Witness {
         anchors
     }
 
-    /// Drops the anchors of `tenant` that the applied log has settled.
-    pub fn forget(&mut self, state: &State, tenant: TenantId) {
+    /// Drops the anchors that `command` has settled, now that `state` has applied it.
+    pub fn applied(&mut self, state: &State, command: &Command) {
+        for write in &command.writes {
+            match write {
+                Write::Append(record) | Write::AppendBy(record, _) => self.forget(state, record.tenant()),
+                Write::Bar(tenant, _) => self.forget(state, *tenant),
+                Write::Collected(_, anchors) => anchors.iter().for_each(|it| self.forget(state, it.tenant())),
+                Write::SetDraining(..) | Write::Revoke(_) | Write::Close(_) | Write::Reopen => {}
+            }
+        }
+    }
+
+    fn forget(&mut self, state: &State, tenant: TenantId) {
         let Some(held) = self.anchors.get_mut(&tenant) else { return };
         let Some(chain) = state.chain(tenant) else { return };
         while held.pop_front_if(|oldest| chain.has_settled(oldest)).is_some() {
@@ -167,7 +180,7 @@ impl Witness {
         }
     }
 
-    /// [`forget`](Self::forget) for every tenant.
+    /// Drops all the anchors that `state` has settled.
     pub fn forget_all(&mut self, state: &State) {
         let tenants: Vec<_> = self.anchors.keys().copied().collect();
         for tenant in tenants {

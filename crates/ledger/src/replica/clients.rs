@@ -1,4 +1,4 @@
-//! One client's link to one group: checks its batches, hands them to the leader, and replies in order.
+//! One client's link to one group: checks its batches, hands them to the leader, and replies in each lane's order.
 //!
 //! A client that keeps to its window is always read, and its probes are answered at once. So neither end takes a
 //! slow disk or a storm of boots for the other's silence.
@@ -6,7 +6,10 @@
 use std::{
     io,
     pin::Pin,
-    sync::{Arc, atomic::Ordering::Relaxed},
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
     time::Duration,
 };
 
@@ -14,7 +17,7 @@ use futures::{
     FutureExt,
     future::{MaybeDone, maybe_done},
 };
-use keelbox_chain::{Owner, Record, Rejection};
+use keelbox_chain::{Owner, Record, Rejection, TenantName};
 use keelbox_seal::{Peer, Role};
 use keelbox_wire::{Link, Receiver, Sender};
 use tokio::{
@@ -31,8 +34,8 @@ use super::{
 use crate::{
     Verdict,
     protocol::{
-        Answer, Batch, HEARTBEAT, MAX_BATCH_OPS, MAX_BATCHES, Members, Notice, Op, Read, Tenure, ToClient,
-        ToReplica, Write,
+        Answer, Batch, HEARTBEAT, Lane, MAX_BATCH_OPS, MAX_BATCHES, Members, Notice, Op, Read, Tenure,
+        ToClient, ToReplica, Write,
     },
 };
 
@@ -78,34 +81,61 @@ pub(super) async fn serve(group: Arc<Group>, peer: Peer, link: Link) -> io::Resu
     let incarnation = opened.await?.map_err(io::Error::other)?.clone().expect("it was waited for");
     let owner = presence.filter(|owner| peer.role == Role::Enclave && owner.host.as_str() == peer.name);
     let number = group.process.links.fetch_add(1, Relaxed);
-    let connection =
-        Connection { incarnation: &incarnation, peer, owner, number, probes: watch::Sender::new(0) };
-    let ((arrivals, unchecked), (pending, unanswered)) =
-        (mpsc::channel(MAX_BATCHES), mpsc::channel(MAX_BATCHES));
+    let (testimonies, testified) = mpsc::unbounded_channel();
+    let connection = Connection {
+        incarnation: &incarnation,
+        peer,
+        owner,
+        number,
+        is_serving: false.into(),
+        probes: watch::Sender::new(0),
+        testimonies,
+    };
+    let (anchor_arrivals, anchors, anchor_replies) = connection.lane();
+    let (general_arrivals, general, general_replies) = connection.lane();
     // Replying comes first, so that a revoked host's first batch is never read.
     tokio::select! {
         biased;
-        ended = connection.reply(sender, unanswered) => ended,
-        ended = connection.receive(receiver, arrivals) => ended,
-        ended = connection.submit(unchecked, pending) => ended,
+        ended = connection.reply(sender, [anchor_replies, general_replies], testified) => ended,
+        ended = connection.receive(receiver, [anchor_arrivals, general_arrivals]) => ended,
+        ended = anchors => ended,
+        ended = general => ended,
         () = incarnation.ended.child_token().cancelled_owned() => Ok(()),
     }
 }
 
 struct Connection<'a> {
-    incarnation: &'a Incarnation,
+    incarnation: &'a Arc<Incarnation>,
     peer: Peer,
     owner: Option<Owner>,
     number: u64,
+    /// Its client has sent anchors or confirmations, so it is past its boot.
+    is_serving: AtomicBool,
     /// The newest probe.
     probes: watch::Sender<u64>,
+    /// The client has only so many questions under way.
+    testimonies: mpsc::UnboundedSender<ToClient>,
+}
+
+/// One lane's batches that the leader has, oldest first.
+struct Unanswered {
+    /// The one that is being waited for.
+    oldest: Option<Pending>,
+    others: mpsc::Receiver<Pending>,
 }
 
 impl Connection<'_> {
+    /// Where a lane's batches go in, the work of submitting them, and where they come out.
+    fn lane(&self) -> (mpsc::Sender<Arrival>, impl Future<Output = io::Result<()>>, Unanswered) {
+        let (arrivals, unchecked) = mpsc::channel(MAX_BATCHES);
+        let (pending, others) = mpsc::channel(MAX_BATCHES);
+        (arrivals, self.submit(unchecked, pending), Unanswered { oldest: None, others })
+    }
+
     async fn receive(
         &self,
         mut receiver: Receiver<ToReplica>,
-        arrivals: mpsc::Sender<Arrival>,
+        arrivals: [mpsc::Sender<Arrival>; 2],
     ) -> io::Result<()> {
         let mut reviews = tokio::time::interval(REVIEW);
         reviews.set_missed_tick_behavior(MissedTickBehavior::Delay);
@@ -119,14 +149,27 @@ impl Connection<'_> {
                     continue;
                 }
             };
-            let (at, leader) = (Instant::now(), self.incarnation.leader.borrow().clone());
             silent = 0;
+            let count = match &message {
+                Ok(ToReplica::Batch(batch)) => batch.ops.len(),
+                Ok(ToReplica::Witness { ops, .. }) => ops.len(),
+                _ => 0,
+            };
+            if count > MAX_BATCH_OPS {
+                return Err(io::Error::other(format!("a batch has more than {MAX_BATCH_OPS} operations")));
+            }
+            let (at, leader) = (Instant::now(), self.incarnation.leader.borrow().clone());
             let (batch, unreachable) = match message {
                 Ok(ToReplica::Open { .. }) => return Err(io::Error::other("a client opened its link twice")),
-                Ok(ToReplica::Batch(batch)) if batch.ops.len() > MAX_BATCH_OPS => {
-                    return Err(io::Error::other(format!(
-                        "a batch has more than {MAX_BATCH_OPS} operations"
-                    )));
+                Ok(ToReplica::Witness { .. }) if self.peer.role != Role::Enclave => {
+                    return Err(io::Error::other("only an enclave has anchors to be witnessed"));
+                }
+                Ok(ToReplica::Witness { id, ops }) => {
+                    let testimonies = self.testimonies.clone();
+                    self.incarnation.testify(&self.peer.name, &ops, move |testimony| {
+                        drop(testimonies.send(ToClient::Testified { id, testimony, held: at.elapsed() }));
+                    });
+                    continue;
                 }
                 Ok(ToReplica::Batch(batch @ Batch { unreachable, .. })) => (Some(batch), unreachable),
                 Ok(ToReplica::Probe { id, unreachable }) => {
@@ -149,7 +192,10 @@ impl Connection<'_> {
             }
             // Otherwise the client will hear that the tenure is over, and send the batch again.
             if let Some((batch, leader)) = batch.zip(leader).filter(|(batch, it)| it.tenure == batch.tenure) {
-                arrivals.send(Arrival { batch, at, leader }).await.map_err(io::Error::other)?;
+                arrivals[batch.lane as usize]
+                    .send(Arrival { batch, at, leader })
+                    .await
+                    .map_err(io::Error::other)?;
             }
         }
         Err(io::ErrorKind::TimedOut.into())
@@ -175,11 +221,15 @@ impl Connection<'_> {
         mut arrivals: mpsc::Receiver<Arrival>,
         pending: mpsc::Sender<Pending>,
     ) -> io::Result<()> {
-        let mut serving = false;
-        while let Some(Arrival { batch: Batch { id, ops, .. }, at, leader }) = arrivals.recv().await {
+        while let Some(Arrival { batch: Batch { id, lane, ops, .. }, at, leader }) = arrivals.recv().await {
             self.incarnation.group.metrics.batches.inc();
-            serving = serving || ops.iter().any(is_live_traffic);
-            let mut forged = self.check_fences(&ops, serving).await.into_iter();
+            if ops.iter().any(is_live_traffic) {
+                self.is_serving.store(true, Relaxed);
+            }
+            if lane == Lane::Anchors && !ops.iter().all(is_live_traffic) {
+                return Err(io::Error::other("the lane for anchors has other operations"));
+            }
+            let mut forged = self.check_fences(&ops, self.is_serving.load(Relaxed)).await.into_iter();
             let mut writes = Vec::with_capacity(ops.len());
             let plan = |op: Op| match (self.refusal(&op, &mut forged), op) {
                 (Some(answer), _) => Step::Refused(answer),
@@ -189,15 +239,13 @@ impl Connection<'_> {
                     Step::Written
                 }
             };
-            let steps = ops.into_iter().map(plan).collect();
+            let steps: Vec<_> = ops.into_iter().map(plan).collect();
             let place = pending.reserve().await.map_err(io::Error::other)?;
-            place.send(Pending {
-                id,
-                arrived: at,
-                steps,
-                written: maybe_done(leader.submit(writes)),
-                leader,
-            });
+            let written = match lane {
+                Lane::Anchors => leader.submit(writes),
+                Lane::General => leader.submit_collected(writes, heads_read(&steps)),
+            };
+            place.send(Pending { id, arrived: at, steps, written: maybe_done(written), leader });
         }
         Ok(())
     }
@@ -219,6 +267,7 @@ impl Connection<'_> {
     /// The answer to an operation that must not go ahead.
     fn refusal(&self, op: &Op, forged: &mut impl Iterator<Item = bool>) -> Option<Answer> {
         let allowed = match (self.peer.role, op) {
+            (_, Op::Write(write)) if write.is_leaders_own() => false,
             (Role::Enclave, op) => !matches!(op, Op::Write(Write::Revoke(_))),
             (Role::Administrator, op) => op.record().is_none(),
             (Role::Auditor, Op::Read(Read::Head(name))) => name.as_str() == self.peer.name,
@@ -243,12 +292,13 @@ impl Connection<'_> {
     async fn reply(
         &self,
         mut sender: Sender<ToClient>,
-        mut queue: mpsc::Receiver<Pending>,
+        [mut anchors, mut general]: [Unanswered; 2],
+        mut testified: mpsc::UnboundedReceiver<ToClient>,
     ) -> io::Result<()> {
         let (mut leaders, mut probes) = (self.incarnation.leader.subscribe(), self.probes.subscribe());
         let mut reviews = tokio::time::interval(REVIEW);
         reviews.set_missed_tick_behavior(MissedTickBehavior::Delay);
-        let (mut oldest, mut told, mut is_review_due) = (None, None, true);
+        let (mut told, mut is_review_due) = (None, true);
         loop {
             if std::mem::take(&mut is_review_due) {
                 let notice = self.notice(leaders.borrow_and_update().as_ref().map(|leader| leader.tenure));
@@ -270,13 +320,19 @@ impl Connection<'_> {
                     let serving = leader.zip(raft).and_then(|(leader, raft)| leader.serving(raft));
                     sender.feed(&ToClient::Pong { id: *probes.borrow_and_update(), serving })?;
                 }
-                reply = self.next_reply(&mut queue, &mut oldest) => {
+                Some(testimony) = testified.recv() => sender.feed(&testimony)?,
+                reply = self.next_reply(&mut anchors) => sender.feed(&reply)?,
+                reply = self.next_reply(&mut general) => sender.feed(&reply)?,
+            }
+            // Whatever else is ready shares the packet.
+            while let Ok(testimony) = testified.try_recv() {
+                sender.feed(&testimony)?;
+            }
+            for lane in [&mut anchors, &mut general] {
+                while sender.buffered_bytes() < FLUSH_BYTES
+                    && let Some(reply) = self.next_reply(lane).now_or_never()
+                {
                     sender.feed(&reply)?;
-                    while sender.buffered_bytes() < FLUSH_BYTES
-                        && let Some(reply) = self.next_reply(&mut queue, &mut oldest).now_or_never()
-                    {
-                        sender.feed(&reply)?;
-                    }
                 }
             }
         }
@@ -292,14 +348,10 @@ impl Connection<'_> {
     }
 
     /// Cancelling loses nothing, since the batch that is waited for stays in `oldest`.
-    async fn next_reply(
-        &self,
-        queue: &mut mpsc::Receiver<Pending>,
-        oldest: &mut Option<Pending>,
-    ) -> ToClient {
+    async fn next_reply(&self, Unanswered { oldest, others }: &mut Unanswered) -> ToClient {
         loop {
             let Some(pending) = oldest else {
-                *oldest = Some(queue.recv().await.expect("the link's two halves end together"));
+                *oldest = Some(others.recv().await.expect("the link's two halves end together"));
                 continue;
             };
             (&mut pending.written).await;
@@ -328,6 +380,19 @@ impl Connection<'_> {
             };
         }
     }
+}
+
+/// The tenants whose heads a batch reads, or `None` if it reads pages of them.
+fn heads_read(steps: &[Step]) -> Option<Vec<TenantName>> {
+    let mut names = Vec::new();
+    for step in steps {
+        match step {
+            Step::Read(Read::Head(name)) => names.push(name.clone()),
+            Step::Read(Read::Heads { .. }) => return None,
+            _ => {}
+        }
+    }
+    Some(names)
 }
 
 fn is_live_traffic(op: &Op) -> bool {

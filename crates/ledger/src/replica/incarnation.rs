@@ -64,6 +64,8 @@ pub(super) struct Incarnation {
     pub lost_volumes: Mutex<BTreeSet<VolumeId>>,
     pub free_bytes: AtomicU64,
     pub full: AtomicBool,
+    /// It has taken over all that an earlier start may have witnessed or been told.
+    pub is_witness: AtomicBool,
     /// Cancelled when this start is over, or a peer names another start of this replica.
     pub ended: CancellationToken,
 }
@@ -91,6 +93,7 @@ impl Incarnation {
             lost_volumes: Mutex::default(),
             free_bytes: 0.into(),
             full: false.into(),
+            is_witness: false.into(),
             ended: CancellationToken::new(),
             group,
             store,
@@ -119,6 +122,7 @@ impl Incarnation {
             biased;
             ended = self.store.do_chores(chores, raft, || self.slowest_follower()) => ended,
             ended = duties::run(self, raft) => ended,
+            Err(error) = self.become_witness(raft), if self.has_witnesses() => Err(error),
             ended = volumes::run(self) => ended,
             ended = leader => ended?,
         }
@@ -126,7 +130,8 @@ impl Incarnation {
 
     /// Makes durable what an earlier start may have promised. The peers have agreed, and Raft has not begun.
     async fn take_over_from_peers(&self, vote: Term) -> io::Result<()> {
-        self.store.log.adopt(vote).await
+        self.store.log.adopt(vote).await?;
+        self.take_over_anchors().await
     }
 
     /// The start that this one takes for each member, at this moment.

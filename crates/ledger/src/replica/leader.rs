@@ -8,6 +8,7 @@
 use std::{collections::VecDeque, io, mem, sync::Arc, time::Duration};
 
 use futures::{FutureExt, StreamExt, future::BoxFuture, stream::FuturesOrdered};
+use keelbox_chain::TenantName;
 use openraft::{
     LinearizerOption, ReadPolicy, ServerState, async_runtime::WatchReceiver, impls::OneshotResponder,
 };
@@ -19,6 +20,7 @@ use tokio::{
 
 use super::{
     clock::LEAD,
+    collector::{self, Errand},
     incarnation::Incarnation,
     presence::{MAX_GRACE, Presence},
 };
@@ -51,6 +53,8 @@ pub(super) struct Leader {
     progress: Mutex<Progress>,
     /// Each link has only so many batches under way.
     submissions: mpsc::UnboundedSender<Submission>,
+    /// A group of one has no witnesses to collect from.
+    errands: Option<mpsc::UnboundedSender<Errand>>,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -60,8 +64,8 @@ struct Progress {
     told: LedgerTime,
 }
 
-struct Submission {
-    writes: Vec<Write>,
+pub(super) struct Submission {
+    pub writes: Vec<Write>,
     done: oneshot::Sender<Written>,
 }
 
@@ -72,8 +76,24 @@ impl Leader {
     /// Gives the answers to `writes` once reads may be answered too, or nothing if the tenure ends first.
     pub fn submit(&self, writes: Vec<Write>) -> oneshot::Receiver<Written> {
         let (done, answers) = oneshot::channel();
-        drop(self.submissions.send(Submission { writes, done }));
+        self.propose(Submission { writes, done });
         answers
+    }
+
+    /// [`submit`](Self::submit) for writes that may end generations, and for reads of these `heads`, or of any if `None`.
+    pub fn submit_collected(
+        &self,
+        writes: Vec<Write>,
+        heads: Option<Vec<TenantName>>,
+    ) -> oneshot::Receiver<Written> {
+        let Some(errands) = &self.errands else { return self.submit(writes) };
+        let (done, answers) = oneshot::channel();
+        drop(errands.send(Errand { submission: Submission { writes, done }, heads }));
+        answers
+    }
+
+    pub fn propose(&self, submission: Submission) {
+        drop(self.submissions.send(submission));
     }
 
     /// How long ago it last knew that it could serve, and the last time that it told.
@@ -119,6 +139,7 @@ async fn lead(incarnation: &Incarnation, raft: &Raft, term: Term) -> io::Result<
         await_quorum(raft).await;
         tracing::info!(group = incarnation.group.number, term = term.number, "leading");
         let (submissions, queue) = mpsc::unbounded_channel();
+        let (errands, errand_queue) = mpsc::unbounded_channel();
         let outage = incarnation.led_at.lock().map_or(MAX_GRACE, |at| at.elapsed());
         let (tenure, presence) = (Tenure { term, stretch }, Mutex::new(Presence::new(outage)));
         let leader = Arc::new(Leader {
@@ -127,14 +148,23 @@ async fn lead(incarnation: &Incarnation, raft: &Raft, term: Term) -> io::Result<
             began: Instant::now(),
             progress: Mutex::default(),
             submissions,
+            errands: incarnation.has_witnesses().then_some(errands),
         });
         incarnation.leader.send_replace(Some(leader.clone()));
         let logged = incarnation.store.state.lock().stored.time;
         incarnation.clock.lock().resume(logged);
-        Proposer { incarnation, raft, leader: &leader, stamped: (Instant::now(), logged), logged }
-            .run(queue)
-            .await?;
-        tracing::warn!(group = incarnation.group.number, term = term.number, "the leader has no quorum");
+        let proposer =
+            Proposer { incarnation, raft, leader: &leader, stamped: (Instant::now(), logged), logged };
+        tokio::select! {
+            biased;
+            _ = collector::run(incarnation, &leader, errand_queue), if incarnation.has_witnesses() => {}
+            ended = proposer.run(queue) => ended?,
+        }
+        tracing::warn!(
+            group = incarnation.group.number,
+            term = term.number,
+            "the leader has lost its quorum"
+        );
         incarnation.leader.send_replace(None);
     }
     Ok(())
@@ -206,6 +236,8 @@ impl Proposer<'_> {
                 biased;
                 Some(answers) = attempts.next() => {
                     match answers {
+                        // Raft dropped an entry that this one relied on. The clients will send everything again.
+                        Some(answers) if answers.contains(&Answer::NotClosed) => return Ok(()),
                         Some(answers) => self.finish(rounds.pop_front().expect("an attempt has a round"), answers),
                         None => {
                             attempts.clear();
@@ -274,7 +306,7 @@ impl Proposer<'_> {
             retention: config.retention,
             volume_bytes: config.volume_bytes,
             full: self.incarnation.group_is_full(),
-            has_witnesses: false,
+            has_witnesses: self.incarnation.has_witnesses(),
             writes: mem::take(&mut round.writes),
         };
         let encoded = Encoded::of(round.command.insert(Arc::new(command)));

@@ -3,6 +3,7 @@
 use std::{io, time::Duration};
 
 use bytes::Bytes;
+use keelbox_chain::Record;
 use keelbox_ledger_client::{StartId, Starts};
 use openraft::raft::{
     AppendEntriesRequest, AppendError, AppendResult, ConflictHint, TransferLeaderRequest,
@@ -12,7 +13,7 @@ use serde::{Deserialize, Serialize};
 
 use super::reach::Reach;
 use crate::{
-    Probe, Report,
+    Collection, Probe, Report,
     directory::Caller,
     protocol::Term,
     raft::{LogId, Position, Types, Vote},
@@ -49,17 +50,26 @@ pub(super) enum Refusal {
     Loyal,
     #[error("it lacks that volume")]
     NoVolume,
+    #[error("it does not lead")]
+    NotLeading,
 }
 
 #[derive(Serialize, Deserialize)]
 pub(super) enum Request {
     Probe(Probe),
     Poll,
-    Fetch { volume: VolumeId, offset: u64 },
+    Fetch {
+        volume: VolumeId,
+        offset: u64,
+    },
     Heartbeat(AppendEntriesRequest<Types>),
     PreVote(VoteRequest<Types>),
     Vote(VoteRequest<Types>),
     Transfer(TransferLeaderRequest<Types>),
+    /// A page of the anchors that it keeps as a witness, after this one.
+    Kept(Option<Record>),
+    ReadIndex,
+    Collect(Collection),
 }
 
 #[derive(Serialize, Deserialize)]
@@ -76,6 +86,9 @@ pub(super) enum Reply {
     Appended(Appended),
     Voted(VoteResponse<Types>),
     Transferred(TransferLeaderResponse<Types>),
+    Kept(Vec<Record>),
+    ReadIndex(u64),
+    Collected(Starts, Vec<Record>),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

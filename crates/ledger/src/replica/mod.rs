@@ -3,6 +3,7 @@
 mod campaign;
 mod clients;
 mod clock;
+mod collector;
 mod config;
 mod duties;
 mod election;
@@ -20,6 +21,7 @@ mod reads;
 mod rounds;
 mod stream;
 mod volumes;
+mod witnessing;
 
 use std::{
     collections::BTreeMap,

@@ -137,6 +137,12 @@ impl Incarnation {
                 let piece = self.store.folder.blocking(move || store.archive.piece(volume, offset));
                 Reply::Piece(piece.await.map_err(|_| Refusal::NoVolume)?)
             }
+            Request::Kept(after) => Reply::Kept(self.kept_anchors(after.as_ref())),
+            Request::ReadIndex => Reply::ReadIndex(self.read_index().await.ok_or(Refusal::NotLeading)?),
+            Request::Collect(collection) => {
+                let (starts, anchors) = self.give_anchors(&collection).ok_or(Refusal::Starting)?;
+                Reply::Collected(starts, anchors)
+            }
             Request::Heartbeat(request) => {
                 let result = self.running()?.append_entries(request).await.map_err(stopped)?;
                 self.note(&result);

@@ -15,7 +15,7 @@ use crate::{
 };
 
 /// The pause before a peer that has not answered, or does not agree, is asked again.
-const ASK_AGAIN: Duration = Duration::from_millis(25);
+pub(super) const ASK_AGAIN: Duration = Duration::from_millis(25);
 /// How often a replica says what it is waiting for.
 const COMPLAINT_INTERVAL: Duration = Duration::from_secs(5);
 

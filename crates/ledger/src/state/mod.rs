@@ -163,8 +163,7 @@ impl State {
     pub fn apply(&mut self, command: &Command) -> (Vec<Answer>, Vec<(VolumeId, Runs)>) {
         self.stored.age += command.elapsed.min(MAX_TIME_STEP);
         self.stored.time = self.stored.time.max(command.time);
-        let mut answers: Vec<_> =
-            command.writes.iter().map(|write| self.write(write, command)).collect();
+        let mut answers: Vec<_> = command.writes.iter().map(|write| self.write(write, command)).collect();
         vouch_for_predecessors(&command.writes, &mut answers);
         let Command { retention, volume_bytes, .. } = *command;
         let anchors = self.age(Tier::Anchors, retention.anchors, volume_bytes);

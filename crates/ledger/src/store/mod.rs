@@ -20,13 +20,18 @@ use std::{
 
 pub(crate) use archive::{Archive, FETCH_BYTES};
 pub(crate) use folder::Folder;
+use keelbox_chain::Record;
 pub(crate) use log::Log;
 use parking_lot::Mutex;
 use prometheus_client::metrics::histogram::Histogram;
 pub(crate) use state_machine::StateMachine;
+use tokio::sync::oneshot;
 
 use self::snapshot::Saved;
-use crate::state::{State, Stored};
+use crate::{
+    Witness,
+    state::{State, Stored},
+};
 
 /// Segments of the log are this many times smaller than volumes.
 const SEGMENT_DIVISOR: u64 = 4;
@@ -36,6 +41,8 @@ pub(crate) struct Store {
     pub log: Log,
     pub archive: Archive,
     pub state: Mutex<State>,
+    /// Locked after `state`, if both are.
+    pub witness: Mutex<Witness>,
     /// The snapshot on disk.
     saved: Mutex<Option<Saved>>,
     /// The log is to be dropped from memory up to this index.
@@ -66,9 +73,41 @@ impl Store {
         let names = folder.prepare()?;
         let (saved, stored) = Saved::read(&folder)?.unzip();
         let base = saved.as_ref().map(|saved| saved.applied);
-        let log = Log::open(&folder, &names, base, members == 1, volume_bytes / SEGMENT_DIVISOR, syncs)?;
+        let (log, anchors) =
+            Log::open(&folder, &names, base, members == 1, volume_bytes / SEGMENT_DIVISOR, syncs)?;
+        let mut witness = Witness::default();
+        for anchor in &anchors {
+            witness.inherit(anchor);
+        }
         let archive = Archive::open(folder.clone(), &names);
         let (state, saved) = (Mutex::new(stored.unwrap_or_default().into()), Mutex::new(saved));
-        Ok(Arc::new(Self { folder, log, archive, state, saved, forgotten: 0.into(), members, volume_bytes }))
+        Ok(Arc::new(Self {
+            folder,
+            log,
+            archive,
+            state,
+            witness: Mutex::new(witness),
+            saved,
+            forgotten: 0.into(),
+            members,
+            volume_bytes,
+        }))
+    }
+
+    /// Durably takes over a peer's witnessed anchors.
+    pub async fn inherit(&self, anchors: &[Record]) -> io::Result<()> {
+        let (done, synced) = oneshot::channel();
+        {
+            let mut witness = self.witness.lock();
+            let new: Vec<_> = anchors.iter().filter(|anchor| witness.inherit(anchor)).cloned().collect();
+            self.log.keep_anchors(&witness, new, Box::new(|result| drop(done.send(result))));
+        }
+        synced.await.map_err(io::Error::other)?
+    }
+
+    /// Removes the files of the log that a durable snapshot at `index` has made needless.
+    async fn release_log(&self, index: u64) -> io::Result<()> {
+        self.log.rewrite_anchors(&self.witness.lock());
+        self.log.release(index).await
     }
 }

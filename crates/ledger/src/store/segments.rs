@@ -9,6 +9,7 @@
 
 use std::{collections::VecDeque, io};
 
+use keelbox_chain::Record;
 use keelbox_machine::{Open, Overlap};
 use serde::{Deserialize, Serialize};
 
@@ -40,12 +41,27 @@ pub(super) enum Change {
     Truncate(u64),
     /// Opens a file, with the length of the file before it. Format 1 has none.
     Follows(u64),
+    /// Anchors that this replica keeps as a witness.
+    MoreAnchors(Vec<Record>),
+    /// All that it keeps, in place of those written before.
+    AllAnchors(Vec<Record>),
 }
 
 impl Frame {
     fn last_index(&self) -> u64 {
         let index = |change: &Change| if let Change::Append(at, _) = change { at.index } else { 0 };
         self.changes.iter().map(index).max().unwrap_or(0)
+    }
+
+    /// Moves `first` to the first file that has anchors which a witness may still keep, for a frame in file `number`.
+    fn note_anchors(&self, number: u64, first: &mut Option<u64>) {
+        for change in &self.changes {
+            match change {
+                Change::MoreAnchors(_) => *first = first.or(Some(number)),
+                Change::AllAnchors(anchors) => *first = (!anchors.is_empty()).then_some(number),
+                _ => {}
+            }
+        }
     }
 }
 
@@ -55,6 +71,8 @@ pub(super) struct Segments {
     /// Each file's number, and the highest index in it. Each has at least one frame.
     files: VecDeque<(u64, u64)>,
     tail: Option<Tail>,
+    /// This file and the later ones have a witness's anchors, which no snapshot covers.
+    anchors_from: Option<u64>,
 }
 
 struct Tail {
@@ -85,7 +103,13 @@ impl Segments {
         mut replay: impl FnMut(&Frame) -> bool,
     ) -> io::Result<(Self, Repair)> {
         let numbers: Vec<_> = names.iter().filter_map(|name| number_in(name, KIND)).collect();
-        let mut segments = Self { folder: folder.clone(), segment_bytes, files: VecDeque::new(), tail: None };
+        let mut segments = Self {
+            folder: folder.clone(),
+            segment_bytes,
+            files: VecDeque::new(),
+            tail: None,
+            anchors_from: None,
+        };
         let (mut unsure, mut damaged) = (VecDeque::new(), false);
         for (read, &number) in numbers.iter().enumerate() {
             if number != numbers[0] + read as u64 {
@@ -95,7 +119,13 @@ impl Segments {
             let (mut file, before) = (segments.tail(number), segments.tail.as_ref().map(|tail| tail.size));
             let (bytes, is_readable) = folder.read_good_part(&file.name)?;
             let is_short = |change: &Change| matches!(change, Change::Follows(size) if before.is_some_and(|found| found != *size));
-            let follows = |frame: &Frame| !frame.changes.first().is_some_and(is_short) && replay(frame);
+            let follows = |frame: &Frame| {
+                let follows = !frame.changes.first().is_some_and(is_short) && replay(frame);
+                if follows {
+                    frame.note_anchors(number, &mut segments.anchors_from);
+                }
+                follows
+            };
             let Scan { ends, last_index, has_gap } = scan(&file.frames, &bytes, follows)?;
             let end = *ends.last().expect("it starts with zero");
             let whole = is_readable && end == bytes.len() && end > 0;
@@ -171,16 +201,21 @@ impl Segments {
         }
         file.write_at(&bytes, tail.size)?;
         tail.size = end;
-        let (_, last_index) = self.files.back_mut().expect("the tail is listed");
+        let (number, last_index) = self.files.back_mut().expect("the tail is listed");
+        frame.note_anchors(*number, &mut self.anchors_from);
         *last_index = frame.last_index().max(*last_index);
         let new_in = is_new.then(|| self.folder.clone());
         Ok(move || file.sync().and_then(|()| new_in.map_or(Ok(()), |folder| folder.sync())))
     }
 
-    /// Forgets the oldest files, as far as they hold nothing past `index`, and returns their names in order.
+    /// Forgets the oldest files, as far as they hold nothing past `index` and no witnessed anchors, and returns their
+    /// names in order.
     pub fn release(&mut self, index: u64) -> Vec<String> {
         let older = self.files.iter().take(self.files.len().saturating_sub(1));
-        let covered = older.take_while(|(_, last_index)| *last_index <= index).count();
+        let is_covered = |&&(number, last_index): &&(u64, u64)| {
+            last_index <= index && self.anchors_from.is_none_or(|first| number < first)
+        };
+        let covered = older.take_while(is_covered).count();
         self.files.drain(..covered).map(|(number, _)| numbered(KIND, number)).collect()
     }
 }

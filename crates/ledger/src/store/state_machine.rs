@@ -64,7 +64,10 @@ impl StateMachine {
         }
         self.log_bytes += ENTRY_BYTES;
         let mut state = self.store.state.lock();
-        let (answers, closed) = command.map(|command| state.apply(&command)).unwrap_or_default();
+        let (answers, closed) = command.as_ref().map(|command| state.apply(command)).unwrap_or_default();
+        if let Some(command) = &command {
+            self.store.witness.lock().applied(&state, command);
+        }
         state.stored.applied = Some(entry.log_id.into());
         // A snapshot is smallest just after a volume of anchors has closed, and is worth writing once the log
         // is well larger than it.
@@ -128,6 +131,8 @@ impl RaftStateMachine<Types> for StateMachine {
         self.order(Chore::Install(bytes, done)).await?;
         let state = installed.await.map_err(io::Error::other)?;
         let _freed_unlocked = std::mem::replace(&mut *self.store.state.lock(), state);
+        let state = self.store.state.lock();
+        self.store.witness.lock().forget_all(&state);
         self.log_bytes = 0;
         Ok(())
     }
@@ -171,7 +176,7 @@ impl Store {
                 }
                 Chore::Snapshot(stored) => {
                     let index = self.folder.blocking(move || store.save(Saved::of(&stored))).await?;
-                    self.log.release(index).await?;
+                    self.release_log(index).await?;
                     raft.trigger().snapshot().await.map_err(io::Error::other)?;
                     snapshots.push_back(index);
                     // The entries since the snapshot before stay in memory, and more for a follower that is behind.
@@ -189,7 +194,7 @@ impl Store {
                         Ok((store.save(saved)?, State::from(stored)))
                     };
                     let (index, state) = self.folder.blocking(install).await?;
-                    self.log.release(index).await?;
+                    self.release_log(index).await?;
                     drop(done.send(state));
                 }
             }

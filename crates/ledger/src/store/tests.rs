@@ -317,7 +317,15 @@ async fn write_the_golden_files() {
         writes
             .extend([3, 9].contains(&index).then(|| Write::Revoke(format!("gone-{index}").parse().unwrap())));
         let (elapsed, retention) = (Duration::from_millis(5), Retention::default());
-        let command = Command { elapsed, retention, volume_bytes: VOLUME_BYTES, full: false, writes, time, has_witnesses: false };
+        let command = Command {
+            elapsed,
+            retention,
+            volume_bytes: VOLUME_BYTES,
+            full: false,
+            writes,
+            time,
+            has_witnesses: false,
+        };
         append(&store, entry(TERM, index, postcard::to_stdvec(&command).unwrap())).await.unwrap();
         if index <= 6 {
             let mut state = store.state.lock();

@@ -1,0 +1,157 @@
+//! The anchors and confirmations that a client has put to all of a group's replicas, and what those have said. No I/O.
+//!
+//! A majority's word decides a call. A refusal decides nothing: the leader has every anchor too, and gets a
+//! confirmation as soon as the witnesses refuse it or are late.
+
+use std::{collections::BTreeMap, mem, sync::Arc, time::Duration};
+
+use tokio::time::Instant;
+
+use crate::{
+    Verdict, is_majority,
+    outbox::{Call, deliver},
+    protocol::{Answer, MAX_BATCH_OPS, Members, Op, Testimony},
+};
+
+struct Claim {
+    call: Call,
+    /// The call is in the leader's queue too.
+    has_fallback: bool,
+}
+
+/// One message, which went to several members.
+struct Question {
+    asked: Instant,
+    awaited: Members,
+    /// `None` once decided.
+    claims: Vec<Option<Claim>>,
+    testimonies: Vec<(usize, Testimony)>,
+}
+
+pub(crate) struct Witnesses {
+    members: usize,
+    queued: Vec<Claim>,
+    open: BTreeMap<u64, Question>,
+    questions: u64,
+    /// `Some` once a call has to wait for the leader, with those that the leader does not have.
+    fallen_back: Option<Vec<Call>>,
+}
+
+impl Witnesses {
+    pub fn new(members: usize) -> Self {
+        Self { members, queued: Vec::new(), open: BTreeMap::new(), questions: 0, fallen_back: None }
+    }
+
+    pub fn push(&mut self, call: Call, has_fallback: bool) {
+        self.queued.push(Claim { call, has_fallback });
+    }
+
+    pub fn has_queued(&self) -> bool {
+        !self.queued.is_empty()
+    }
+
+    pub fn has_asked(&self) -> bool {
+        !self.open.is_empty()
+    }
+
+    /// The next message, which is to go to `members`.
+    pub fn ask(&mut self, members: Members, now: Instant) -> (u64, Arc<[Op]>) {
+        let count = self.queued.len().min(MAX_BATCH_OPS);
+        let ops = self.queued[..count].iter().map(|claim| claim.call.op.clone()).collect();
+        let claims = self.queued.drain(..count).map(Some).collect();
+        self.questions += 1;
+        let mut question = Question { asked: now, awaited: members, claims, testimonies: Vec::new() };
+        if members.count() > self.members / 2 {
+            self.open.insert(self.questions, question);
+        } else {
+            question.fall_back(|_| true, &mut self.fallen_back);
+        }
+        (self.questions, ops)
+    }
+
+    /// Takes a member's answer, and hands out what it decides. If that is anything, returns when it was asked.
+    pub fn answered(&mut self, member: usize, id: u64, testimony: Option<Testimony>) -> Option<Instant> {
+        let question = self.open.get_mut(&id).filter(|question| question.awaited.contains(member))?;
+        question.awaited = question.awaited.without(member);
+        let mut decided = Vec::new();
+        if let Some(testimony) = testimony {
+            question.testimonies.push((member, testimony));
+            decided = question.decide(self.members);
+            let (_, newest) = question.testimonies.last().expect("one was added");
+            if !newest.refused.is_empty() {
+                let refused = newest.clone();
+                question.fall_back(|position| refused.refuses(position), &mut self.fallen_back);
+            }
+        } else if question.awaited.count() + question.testimonies.len() <= self.members / 2 {
+            question.fall_back(|_| true, &mut self.fallen_back);
+        }
+        let asked = question.asked;
+        if question.awaited.count() == 0 || question.claims.iter().all(Option::is_none) {
+            question.fall_back(|_| true, &mut self.fallen_back);
+            self.open.remove(&id);
+        }
+        let has_decided = !decided.is_empty();
+        deliver(decided);
+        has_decided.then_some(asked)
+    }
+
+    /// `member` will answer nothing that it has been asked so far.
+    pub fn lost(&mut self, member: usize) {
+        let ids: Vec<_> = self.open.keys().copied().collect();
+        for id in ids {
+            self.answered(member, id, None);
+        }
+    }
+
+    /// Turns to the leader for what has waited longer than `late`. The witnesses may still be first.
+    pub fn review(&mut self, late: Duration, now: Instant) {
+        for question in self.open.values_mut().take_while(|question| now - question.asked > late) {
+            question.fall_back(|_| true, &mut self.fallen_back);
+        }
+    }
+
+    /// Forgets the calls that `is_cancelled`, so that they are not sent again.
+    pub fn cancel(&mut self, is_cancelled: impl Fn(&Call) -> bool) {
+        self.queued.retain(|claim| !is_cancelled(&claim.call));
+        for claim in self.open.values_mut().flat_map(|question| &mut question.claims) {
+            claim.take_if(|claim| is_cancelled(&claim.call));
+        }
+    }
+
+    /// `Some` if the leader's answers are now awaited, with the calls to add to its queue.
+    pub fn take_fallen_back(&mut self) -> Option<Vec<Call>> {
+        self.fallen_back.take()
+    }
+}
+
+impl Question {
+    fn decide(&mut self, members: usize) -> Vec<(Call, Answer)> {
+        let testimonies = self.testimonies.iter();
+        if !is_majority(members, testimonies.clone().map(|(member, it)| (*member, &it.starts))) {
+            return Vec::new();
+        }
+        let is_unanimous = testimonies.clone().all(|(_, it)| it.refused.is_empty());
+        let mut decided = Vec::with_capacity(self.claims.len());
+        for (position, claim) in self.claims.iter_mut().enumerate() {
+            let agreeing = testimonies.clone().filter(|(_, it)| !it.refuses(position));
+            if (is_unanimous || is_majority(members, agreeing.map(|(member, it)| (*member, &it.starts))))
+                && let Some(Claim { call, .. }) = claim.take()
+            {
+                let is_anchor = call.op.record().is_some();
+                let answer = if is_anchor { Answer::Verdict(Verdict::Published) } else { Answer::Flag(true) };
+                decided.push((call, answer));
+            }
+        }
+        decided
+    }
+
+    fn fall_back(&mut self, at: impl Fn(usize) -> bool, fallen_back: &mut Option<Vec<Call>>) {
+        for (position, claim) in self.claims.iter_mut().enumerate() {
+            let Some(claim) = claim.as_mut().filter(|_| at(position)) else { continue };
+            let calls = fallen_back.get_or_insert_default();
+            if !mem::replace(&mut claim.has_fallback, true) {
+                calls.push(claim.call.duplicate());
+            }
+        }
+    }
+}
