@@ -1,13 +1,13 @@
 //! One generation's commits, from sealing to the ledger's verdict.
 //!
 //! Anchors travel in order without waiting for one another: each names the hash of the one before. The ledger's
-//! answers must come in the order of the sends.
+//! answers of each kind must come in the order of the sends.
 
 use std::{collections::VecDeque, time::Instant};
 
 use keelbox_chain::{Head, Record, SigningKey, Version};
 
-use crate::{Durable, Gate, Operation};
+use crate::{Check, Durable, Gate, Operation};
 
 /// Commits of one tenant that may wait to be durable. The next takes whatever arrives meanwhile, so a tenant's
 /// commits grow with its load and with the disks' delay. With two, a write seldom waits for a sync before its own.
@@ -36,7 +36,8 @@ pub enum Failure {
 /// An anchor to send.
 pub struct Outgoing {
     pub record: Record,
-    /// The earliest deadline of the commits that it covers, in the ledger's milliseconds.
+    /// The earliest deadline of the commits that it covers, in the ledger's milliseconds. Only the leader answers
+    /// an anchor that has one, so one that must bring the time has the last of all.
     pub deadline: Option<u64>,
 }
 
@@ -68,6 +69,7 @@ struct Anchor {
     /// The oldest commit that no earlier anchor covers.
     first: u64,
     operation: Operation,
+    brings_time: bool,
 }
 
 pub struct Pipeline {
@@ -76,7 +78,7 @@ pub struct Pipeline {
     tip: Head,
     commits: VecDeque<Commit>,
     anchors: VecDeque<Anchor>,
-    checks: VecDeque<(Operation, Instant)>,
+    checks: VecDeque<(Check, Instant)>,
 }
 
 impl Pipeline {
@@ -98,24 +100,32 @@ impl Pipeline {
     /// The anchor to send, if a commit has become durable and the gate is open. One anchor covers all that have.
     pub fn anchor(&mut self, gate: &mut Gate, durable: Durable, now: Instant) -> Option<Outgoing> {
         let newest = self.commits.iter().position(|commit| commit.version.number == durable.number())?;
+        let needs_time = gate.anchor_needs_time();
         let operation = gate.begin_anchor(durable)?;
         let record = self.tip.anchor(self.commits[newest].version, &self.key);
         self.tip.advance(record.clone());
         let deadline = self.commits.range(..=newest).filter_map(|commit| commit.deadline).min();
+        let deadline = deadline.or(needs_time.then_some(u64::MAX));
         let Commit { version, applied, sealed, .. } = self.commits.drain(..=newest).next()?;
         let anchored = Anchored { record: record.clone(), applied, sealed, sent: now };
-        self.anchors.push_back(Anchor { anchored, first: version.number, operation });
+        self.anchors.push_back(Anchor { anchored, first: version.number, operation, brings_time: deadline.is_some() });
         Some(Outgoing { record, deadline })
     }
 
-    /// Whether to send a check of the head, because a reply is waiting for one.
-    pub fn check(&mut self, gate: &mut Gate, now: Instant) -> bool {
-        gate.begin_check().map(|operation| self.checks.push_back((operation, now))).is_some()
+    /// The check of the head to send, if a reply is waiting for one.
+    pub fn check(&mut self, gate: &mut Gate, now: Instant) -> Option<Check> {
+        gate.begin_check().inspect(|&check| self.checks.push_back((check, now)))
     }
 
-    /// Takes the answer to the oldest check: whether this generation is still the newest.
-    pub fn confirmation(&mut self, gate: &mut Gate, is_newest: bool) {
-        let (operation, _) = self.checks.pop_front().expect("each confirmation has its check");
+    /// Takes the answer to the oldest check that needs the time, or that does not: whether this generation is still
+    /// the newest.
+    pub fn confirmation(&mut self, gate: &mut Gate, has_time: bool, is_newest: bool) {
+        let oldest = self.checks.iter().position(|(check, _)| check.needs_time == has_time);
+        let (Check { operation, .. }, _) =
+            oldest.and_then(|oldest| self.checks.remove(oldest)).expect("each confirmation has its check");
+        if has_time {
+            gate.timed(operation);
+        }
         if is_newest {
             gate.confirmed(operation);
         } else {
@@ -125,9 +135,12 @@ impl Pipeline {
 
     /// Takes the verdict on the oldest anchor. It can be both anchored and the generation's last.
     pub fn verdict(&mut self, gate: &mut Gate, verdict: Verdict) -> (Option<Anchored>, Option<Failure>) {
-        let Anchor { anchored, first, operation } =
+        let Anchor { anchored, first, operation, brings_time } =
             self.anchors.pop_front().expect("each verdict has its anchor");
         let (ours, mut failure) = (self.tip.generation().number, None);
+        if brings_time {
+            gate.timed(operation);
+        }
         let holds_its_slot = match verdict {
             Verdict::Published => true,
             Verdict::Late => {

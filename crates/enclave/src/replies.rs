@@ -12,10 +12,14 @@ use keelbox_commit::{Gate, Operation, Outcome, Published, Ticket};
 use keelbox_ledger_client::{HeardTime, LedgerTime};
 use parking_lot::Mutex;
 
-use crate::Error;
+use crate::{Error, signal::Signal};
 
 /// A generation's gate, and the tasks to wake when it moves.
-pub(crate) struct Replies(Mutex<Waiting>, HeardTime);
+pub(crate) struct Replies {
+    waiting: Mutex<Waiting>,
+    time: HeardTime,
+    committer: Signal,
+}
 
 struct Waiting {
     gate: Gate,
@@ -23,24 +27,28 @@ struct Waiting {
     cause: Option<Error>,
     for_version: BTreeMap<u64, Vec<Waker>>,
     for_confirmation: BTreeMap<Operation, Vec<Waker>>,
+    for_time: BTreeMap<Operation, Vec<Waker>>,
 }
 
 impl Replies {
-    pub fn new(version: u64, time: HeardTime) -> Self {
-        let (for_version, for_confirmation) = Default::default();
-        Self(
-            Mutex::new(Waiting { gate: Gate::new(version), cause: None, for_version, for_confirmation }),
-            time,
-        )
+    pub fn new(version: u64, time: HeardTime, committer: Signal) -> Self {
+        let waiting = Waiting {
+            gate: Gate::new(version),
+            cause: None,
+            for_version: BTreeMap::new(),
+            for_confirmation: BTreeMap::new(),
+            for_time: BTreeMap::new(),
+        };
+        Self { waiting: Mutex::new(waiting), time, committer }
     }
 
     pub fn time(&self) -> &HeardTime {
-        &self.1
+        &self.time
     }
 
     /// Uses the gate in a way that releases nobody.
     pub fn with<T>(&self, step: impl FnOnce(&mut Gate) -> T) -> T {
-        step(&mut self.0.lock().gate)
+        step(&mut self.waiting.lock().gate)
     }
 
     /// Moves the gate, and wakes the replies that it has decided.
@@ -52,7 +60,7 @@ impl Replies {
     pub fn decide(&self, step: impl FnOnce(&mut Gate) -> Option<Error>) {
         let mut woken = Vec::new();
         {
-            let waiting = &mut *self.0.lock();
+            let waiting = &mut *self.waiting.lock();
             if let Some(cause) = step(&mut waiting.gate) {
                 waiting.cause.get_or_insert(cause);
             }
@@ -60,6 +68,7 @@ impl Replies {
             let live = waiting.gate.is_live();
             take_until(&mut waiting.for_version, live.then_some(version), &mut woken);
             take_until(&mut waiting.for_confirmation, live.then_some(operation), &mut woken);
+            take_until(&mut waiting.for_time, live.then_some(waiting.gate.last_timed()), &mut woken);
         }
         woken.into_iter().flatten().for_each(Waker::wake);
     }
@@ -69,11 +78,11 @@ impl Replies {
     }
 
     pub fn cause(&self) -> Option<Error> {
-        self.0.lock().cause.clone()
+        self.waiting.lock().cause.clone()
     }
 
     fn poll(&self, ticket: Ticket, waker: &Waker) -> Poll<Result<Published, Error>> {
-        let mut waiting = self.0.lock();
+        let mut waiting = self.waiting.lock();
         let cause = |waiting: &Waiting| waiting.cause.clone().expect("a gate closes with a cause");
         let wakers = match waiting.gate.outcome(ticket) {
             Outcome::Open(cleared) => return Poll::Ready(Ok(cleared)),
@@ -84,6 +93,7 @@ impl Replies {
             }
             Outcome::AwaitVersion(version) => waiting.for_version.entry(version).or_default(),
             Outcome::AwaitConfirmation(operation) => waiting.for_confirmation.entry(operation).or_default(),
+            Outcome::AwaitTime(operation) => waiting.for_time.entry(operation).or_default(),
         };
         if !wakers.last().is_some_and(|last| last.will_wake(waker)) {
             wakers.push(waker.clone());
@@ -135,8 +145,22 @@ impl<T> Pending<T> {
         poll_fn(|context| self.poll_timed(context)).await
     }
 
+    /// Says now that the reply will be taken with the time, which saves a caller that polls it later a round trip.
+    pub fn ask_time(&mut self) {
+        if let Some(Held::AtGate { replies, ticket, .. }) = &mut self.0
+            && !ticket.needs_time()
+            && replies.with(|gate| {
+                *ticket = gate.ask_time(*ticket);
+                gate.wants_check()
+            })
+        {
+            replies.committer.raise();
+        }
+    }
+
     /// [`timed`](Self::timed), for a caller that polls.
     pub fn poll_timed(&mut self, context: &mut Context<'_>) -> Poll<Result<(T, LedgerTime), Error>> {
+        self.ask_time();
         match self.0.as_ref().expect("a reply is not polled after it is ready") {
             Held::Failed(error) => Poll::Ready(Err(error.clone())),
             Held::AtGate { replies, ticket, .. } => {

@@ -158,8 +158,10 @@ impl Generation {
                 replies.advance(|_| ());
             }
         }
-        if check {
-            io.ledger.confirm(*group, *tenant, *generation, signal.id());
+        match check.map(|check| check.needs_time) {
+            Some(true) => io.ledger.confirm_with_time(*group, *tenant, *generation, signal.id()),
+            Some(false) => io.ledger.confirm(*group, *tenant, *generation, signal.id()),
+            None => {}
         }
     }
 
@@ -168,12 +170,8 @@ impl Generation {
         let serving = self.serving.clone();
         let verdict = match outcome {
             Outcome::Verdict(verdict) => verdict,
-            Outcome::Confirmed(is_newest) => {
-                if !is_newest {
-                    serving.fail(serving.fenced());
-                }
-                return serving.replies.advance(|gate| self.pipeline.confirmation(gate, is_newest));
-            }
+            Outcome::Confirmed(is_newest) => return self.on_confirmation(false, is_newest),
+            Outcome::Timed(is_newest) => return self.on_confirmation(true, is_newest),
         };
         let (verdict, rejection) = match verdict {
             Verdict::Published => (keelbox_commit::Verdict::Published, None),
@@ -207,6 +205,13 @@ impl Generation {
         if has_failed {
             serving.drain();
         }
+    }
+
+    fn on_confirmation(&mut self, has_time: bool, is_newest: bool) {
+        if !is_newest {
+            self.serving.fail(self.serving.fenced());
+        }
+        self.serving.replies.advance(|gate| self.pipeline.confirmation(gate, has_time, is_newest));
     }
 
     fn on_anchored(&self, Anchored { record, applied, sealed, sent }: Anchored) {

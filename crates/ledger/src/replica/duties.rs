@@ -76,6 +76,8 @@ async fn choose_leader(incarnation: &Incarnation, raft: &Raft) -> io::Result<()>
         let status = group.status();
         group.metrics.show(&status, &group.members()[group.me]);
         group.metrics.log_entries.set(incarnation.store.log.entries_in_memory() as i64);
+        group.metrics.witnessing.set(incarnation.is_witness().into());
+        group.metrics.unapplied_anchors.set(incarnation.store.witness.lock().count() as i64);
         applied = [applied[1], applied[2], status.applied];
         let better = better_leader(incarnation, applied[0]);
         if better != candidate {

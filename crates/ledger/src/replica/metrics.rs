@@ -76,6 +76,11 @@ metrics! {
     rejected_records: Counter, Counters = Family::default(), "Records that this leader's log rejected";
     refused_when_full: Counter, Counters = Family::default(), "Anchors that were turned away for lack of disk";
     batches: Counter, Counters = Family::default(), "Messages that this leader took from clients, other than heartbeats";
+    witnessing: Gauge, Gauges = Family::default(), "1 once this start answers as a witness";
+    unapplied_anchors: Gauge, Gauges = Family::default(), "Anchors that it keeps as a witness, and has yet to apply";
+    witness_messages: Counter, Counters = Family::default(), "Messages that it took from hosts as a witness";
+    witnessed: Counter, Counters = Family::default(), "Anchors and confirmations that it vouched for";
+    unwitnessed: Counter, Counters = Family::default(), "Anchors and confirmations that it left to the leader";
     entry_writes: Histogram, Histograms = sizes(), "Writes in one log entry";
     round_seconds: Histogram, Histograms = seconds(), "The time to commit an entry or confirm a read";
     sync_seconds: Histogram, Histograms = seconds(), "The time to write and sync the log";

@@ -39,7 +39,7 @@ impl Incarnation {
 
     /// The first step of becoming a witness. Every peer must know this start already.
     pub async fn take_over_anchors(&self) -> io::Result<()> {
-        if planted::is_on(Bug::StartTakesNoAnchors) {
+        if planted::is_on(Bug::StartTakesNoAnchors) || planted::is_on(Bug::ReplicaTrustsItsDisk) {
             return Ok(());
         }
         try_join_all(self.group.peers().map(|peer| self.take_over_anchors_of(peer))).await.map(drop)
@@ -100,7 +100,7 @@ impl Incarnation {
         Some(read.index())
     }
 
-    fn is_witness(&self) -> bool {
+    pub fn is_witness(&self) -> bool {
         self.is_witness.load(SeqCst) && !self.ended.is_cancelled()
     }
 
@@ -123,6 +123,8 @@ impl Incarnation {
         ops: &[Op],
         answer: impl FnOnce(Option<Testimony>) + Send + 'static,
     ) {
+        let metrics = &self.group.metrics;
+        metrics.witness_messages.inc();
         if !self.is_witness() {
             return answer(None);
         }
@@ -151,6 +153,8 @@ impl Incarnation {
             }
         }
         drop(state);
+        metrics.witnessed.inc_by((ops.len() - refused.len()) as u64);
+        metrics.unwitnessed.inc_by(refused.len() as u64);
         let this = self.clone();
         let synced = move |result: io::Result<()>| {
             answer(result.ok().map(|()| Testimony { starts: this.starts(), refused }));

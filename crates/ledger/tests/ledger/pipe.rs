@@ -22,9 +22,16 @@ async fn a_flush_is_one_message_and_its_outcomes_survive_the_leader() {
         ([cluster.create("a").await, cluster.create("b").await], cluster.client.pipe());
     let fenced = writers[1].head.generation();
     cluster.publish(&writers[1].clone(), [writers[1].boot()]).await;
+    // The client learns that the replicas are witnesses, and they apply the fence.
+    pipe.confirm(0, writers[0].head.tenant(), writers[0].head.generation(), 0);
+    pipe.flush();
+    assert_eq!(outcomes(&mut pipe, 1).await, [(0, Outcome::Confirmed(true))]);
+    sleep(seconds(1)).await;
     for kills in [false, true] {
         let [leader, ..] = cluster.roles();
-        let (batches, mut expected) = (cluster.metric(leader, "batches_total"), Vec::new());
+        let messages = |cluster: &Cluster| [0, 1, 2].map(|it| cluster.metric(it, "witness_messages_total"));
+        let (before, batches) = (messages(&cluster), cluster.metric(leader, "batches_total"));
+        let mut expected = Vec::new();
         for step in 0..100 {
             let writer = &mut writers[step % 2];
             let generation = if step % 2 == 0 { writer.head.generation() } else { fenced };
@@ -36,8 +43,16 @@ async fn a_flush_is_one_message_and_its_outcomes_survive_the_leader() {
         if kills {
             cluster.kill(leader);
         }
-        assert_eq!(outcomes(&mut pipe, 200).await, expected);
-        assert!(kills || cluster.metric(leader, "batches_total") == batches + 1.0);
+        // Only one tenant's outcomes of one kind have an order, which a stable sort keeps.
+        let mut found = outcomes(&mut pipe, 200).await;
+        found.sort_by_key(|(tag, _)| tag % 4);
+        expected.sort_by_key(|(tag, _)| tag % 4);
+        assert_eq!(found, expected);
+        if !kills {
+            assert_eq!(messages(&cluster), before.map(|count| count + 1.0));
+            // The anchors, and then the confirmations that the witnesses refused.
+            assert_eq!(cluster.metric(leader, "batches_total"), batches + 2.0);
+        }
     }
 }
 
