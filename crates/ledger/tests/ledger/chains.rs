@@ -215,9 +215,11 @@ async fn an_idle_link_sends_each_fence_and_anchor_at_once() {
     sleep(millis(100)).await;
     for step in 0..40 {
         let (record, began) = (if step % 4 == 0 { writer.anchor() } else { writer.boot() }, Instant::now());
+        // A fence takes two entries. openraft leaves a microsecond between two syncs, which is a tick of this clock.
+        let wait = millis(record.fence().is_some().into());
         assert_eq!(
             (cluster.client.append(0, record).await, began.elapsed()),
-            (Verdict::Published, millis(0)),
+            (Verdict::Published, wait),
             "step {step}"
         );
         sleep(millis(1)).await;
