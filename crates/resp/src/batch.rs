@@ -132,7 +132,7 @@ impl Batch {
         let (job, arrived) = (self.job.clone(), channel.arrived.clone());
         let parts = || prefetch::parts(commands(), timeline.has_had_meta());
         let submission = session.submit_many(move |txn| job.run(txn, &step), arrived.as_ref(), parts);
-        let pending = channel.sending_during(submission).await;
+        let mut pending = channel.sending_during(submission).await;
         let progress = self.job.progress.lock().1.take().filter(|_| !pending.is_failed());
         match progress {
             Some(Progress::Ran { commands, reply_bytes, agenda, has_presumed, charge: replies_charge }) => {
@@ -142,6 +142,9 @@ impl Batch {
                 let (writers, request_bytes) = self.advance(commands);
                 let ticket = agenda.unstarted.map(|_| ticket);
                 let needs_time = ticket.is_some() || has_presumed;
+                if needs_time {
+                    pending.ask_time();
+                }
                 channel.push(
                     Gated { pending, commands, writers, ticket, needs_time },
                     request_bytes + reply_bytes,
