@@ -108,7 +108,12 @@ impl Pipeline {
         let deadline = deadline.or(needs_time.then_some(u64::MAX));
         let Commit { version, applied, sealed, .. } = self.commits.drain(..=newest).next()?;
         let anchored = Anchored { record: record.clone(), applied, sealed, sent: now };
-        self.anchors.push_back(Anchor { anchored, first: version.number, operation, brings_time: deadline.is_some() });
+        self.anchors.push_back(Anchor {
+            anchored,
+            first: version.number,
+            operation,
+            brings_time: deadline.is_some(),
+        });
         Some(Outgoing { record, deadline })
     }
 

@@ -174,7 +174,11 @@ impl<'a> Boot<'a> {
             folder: self.folder,
             mirrored: shipper.progress(),
             shipper,
-            replies: Arc::new(Replies::new(head.version().number, env.ledger.heard_time(group).clone(), signal.clone())),
+            replies: Arc::new(Replies::new(
+                head.version().number,
+                env.ledger.heard_time(group).clone(),
+                signal.clone(),
+            )),
             head: Mutex::new(head),
             admitting: RwLock::new(true),
             long_transaction: Arc::default(),

@@ -9,7 +9,8 @@ use crate::Starts;
 /// Each answer has the position of the member that gave it. Two that do not name each other may be from before and after
 /// a lost disk, or from the two sides of a replica that runs twice.
 pub fn is_majority<'a>(members: usize, answers: impl Iterator<Item = (usize, &'a Starts)> + Clone) -> bool {
-    let ignores_starts = planted::is_on(Bug::WitnessesNameNoStarts) || planted::is_on(Bug::ReplicaTrustsItsDisk);
+    let ignores_starts =
+        planted::is_on(Bug::WitnessesNameNoStarts) || planted::is_on(Bug::ReplicaTrustsItsDisk);
     let count_together = |a: (usize, &Starts), b: (usize, &Starts)| {
         a.0 != b.0 && (ignores_starts || Starts::name_each_other(a, b))
     };

@@ -92,7 +92,9 @@ impl Serving {
         let clients = &mut state.clients;
         self.waiting.retain(|(ticket, request)| {
             match (self.gate.outcome(*ticket), request) {
-                (Outcome::AwaitVersion(_) | Outcome::AwaitConfirmation(_) | Outcome::AwaitTime(_), _) => return true,
+                (Outcome::AwaitVersion(_) | Outcome::AwaitConfirmation(_) | Outcome::AwaitTime(_), _) => {
+                    return true;
+                }
                 (Outcome::Open(_), Request::Write(write)) => clients.acknowledged |= write,
                 (Outcome::NotApplied, Request::Write(write)) => clients.denied |= write,
                 (Outcome::Open(_), Request::Read { saw, must_see }) => {
@@ -151,7 +153,9 @@ impl Serving {
                 state.in_flight.push(anchor.clone());
                 self.tip.advance(anchor);
             }
-            Step::SendCheck if self.check.is_none() => self.check = Some((self.gate.begin_check()?.operation, None)),
+            Step::SendCheck if self.check.is_none() => {
+                self.check = Some((self.gate.begin_check()?.operation, None))
+            }
             Step::LedgerChecks => {
                 self.check.as_mut()?.1.get_or_insert(model.is_newest(&self.tip, &state.head));
             }

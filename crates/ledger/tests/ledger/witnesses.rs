@@ -1,0 +1,245 @@
+//! Anchors that a majority has witnessed, and that the leader has never had.
+
+use keelbox_chain::{FenceKind, Record, Rejection};
+use keelbox_ledger::Writer;
+use keelbox_ledger_client::{Client, ClientConfig, LedgerTime, Outcome, Pipe, Verdict};
+use keelbox_machine::{
+    memory::Loss,
+    planted::{Bug, plant},
+};
+use keelbox_seal::Role;
+use tokio::time::{sleep, timeout};
+
+use crate::cluster::{Cluster, millis, never, rejected, seconds, soon, until};
+
+const PUBLISHED: Outcome = Outcome::Verdict(Verdict::Published);
+
+/// A tenant's owner, which cannot reach some of the replicas.
+struct Owner {
+    writer: Writer,
+    pipe: Pipe<()>,
+    _client: Client,
+}
+
+impl Owner {
+    async fn cut_off_from(cluster: &Cluster, members: &[usize]) -> Self {
+        let writer = cluster.create("a").await;
+        members.iter().for_each(|&member| cluster.net.cut("owner", &cluster.members[member].name));
+        let client = cluster.connect(Role::Enclave, "owner", ClientConfig::default());
+        sleep(millis(200)).await;
+        Self { writer, pipe: client.pipe(), _client: client }
+    }
+
+    fn send(&mut self, anchor: Record) {
+        self.pipe.append(0, anchor, ());
+        self.pipe.flush();
+    }
+
+    /// The next outcome, if it comes at once.
+    async fn outcome(&mut self) -> Option<Outcome> {
+        let mut outcomes = Vec::new();
+        timeout(millis(5), self.pipe.recv(&mut outcomes)).await.ok()?;
+        outcomes.pop().map(|((), outcome)| outcome)
+    }
+
+    async fn write(&mut self) -> Option<Outcome> {
+        let anchor = self.writer.anchor();
+        self.send(anchor);
+        self.outcome().await
+    }
+
+    async fn confirm(&mut self) -> Option<Outcome> {
+        self.pipe.confirm(0, self.writer.head.tenant(), self.writer.head.generation(), ());
+        self.pipe.flush();
+        self.outcome().await
+    }
+}
+
+/// An owner with three acknowledged anchors that only the followers have, and its chain as the leader knows it.
+async fn behind_the_leaders_back(cluster: &Cluster) -> (Owner, Writer) {
+    let mut owner = Owner::cut_off_from(cluster, &[cluster.leader(0).unwrap()]).await;
+    let known = owner.writer.clone();
+    for _ in 0..3 {
+        assert_eq!(owner.write().await, Some(PUBLISHED));
+    }
+    (owner, known)
+}
+
+/// Whether a fence that leaves out the acknowledged anchors is turned away.
+async fn a_stale_fence_fails(replicas: usize, kind: FenceKind) -> bool {
+    let cluster = Cluster::with(replicas, 1, |_| ()).await;
+    let (mut owner, mut stale) = behind_the_leaders_back(&cluster).await;
+    let verdict = soon(cluster.client.append(0, stale.fence(kind, |_| ()))).await;
+    if verdict == Verdict::Published {
+        return false;
+    }
+    assert_eq!(verdict, rejected(&owner.writer, Rejection::SlotTaken));
+    // It has evicted nobody.
+    sleep(millis(50)).await;
+    assert_eq!(owner.write().await, Some(PUBLISHED));
+    true
+}
+
+#[tokio::test(start_paused = true)]
+async fn no_fence_passes_a_witnessed_anchor() {
+    for (replicas, kind) in [(3, FenceKind::Boot), (3, FenceKind::Tombstone), (5, FenceKind::Boot)] {
+        assert!(a_stale_fence_fails(replicas, kind).await);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_leader_that_asked_only_itself_would_let_one_pass() {
+    plant(Some(Bug::OneWitnessCloses));
+    assert!(!a_stale_fence_fails(3, FenceKind::Boot).await);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_bar_takes_in_the_witnessed_anchors_and_stops_the_next() {
+    let cluster = Cluster::new().await;
+    let (mut owner, known) = behind_the_leaders_back(&cluster).await;
+    let barred = soon(cluster.client.bar(0, known.head.tenant(), known.head.generation())).await;
+    assert_eq!(barred, Ok(Some(owner.writer.head.clone())));
+    assert_eq!(owner.write().await, None);
+    sleep(seconds(5)).await;
+    assert_eq!(Ok(Some(cluster.head(&known).await)), barred);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_fenced_owner_gets_nothing_from_witnesses_that_have_yet_to_apply_the_fence() {
+    let cluster = Cluster::new().await;
+    let mut owner = Owner::cut_off_from(&cluster, &[cluster.leader(0).unwrap()]).await;
+    assert_eq!(owner.confirm().await, Some(Outcome::Confirmed(true)));
+    let mut successor = owner.writer.clone();
+    cluster.publish(&owner.writer, [successor.boot()]).await;
+    assert_eq!((owner.confirm().await, owner.write().await), (None, None));
+}
+
+/// Whether a read by name, and then a listing, each have all that was acknowledged before it.
+async fn heads_are_current() -> [bool; 2] {
+    let cluster = Cluster::new().await;
+    let (mut owner, known) = behind_the_leaders_back(&cluster).await;
+    let by_name = cluster.head(&known).await == owner.writer.head;
+    assert_eq!(owner.write().await, Some(PUBLISHED));
+    [by_name, soon(cluster.client.list(0, None, 10)).await == [owner.writer.head]]
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_head_has_every_acknowledged_anchor() {
+    assert_eq!(heads_are_current().await, [true; 2]);
+    plant(Some(Bug::HeadReadCollectsNothing));
+    assert_eq!(heads_are_current().await, [false; 2]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_anchor_that_the_leader_never_got_reaches_the_log_unasked() {
+    let cluster = Cluster::new().await;
+    let (owner, _) = behind_the_leaders_back(&cluster).await;
+    drop(owner);
+    sleep(seconds(2)).await;
+    assert_eq!([0, 1, 2].map(|member| cluster.metric(member, "unapplied_anchors")), [0.0; 3]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn writes_go_on_with_no_leader_but_one_witness_is_not_enough() {
+    let mut cluster = Cluster::new().await;
+    let mut owner = Owner::cut_off_from(&cluster, &[]).await;
+    let [leader, second, third] = cluster.roles();
+    cluster.cut(second, third);
+    cluster.kill(leader);
+    for _ in 0..100 {
+        sleep(millis(10)).await;
+        assert_eq!(
+            (owner.write().await, owner.confirm().await),
+            (Some(PUBLISHED), Some(Outcome::Confirmed(true)))
+        );
+    }
+    let acknowledged = owner.writer.head.clone();
+    cluster.net.cut("owner", &cluster.members[second].name);
+    assert_eq!((owner.write().await, cluster.leader(0)), (None, None));
+    cluster.net.heal();
+    assert!(cluster.head(&owner.writer).await.slot() >= acknowledged.slot());
+}
+
+#[tokio::test(start_paused = true)]
+async fn witnesses_neither_tell_the_time_nor_pass_an_anchor_that_has_a_deadline() {
+    let cluster = Cluster::new().await;
+    let mut owner = Owner::cut_off_from(&cluster, &[]).await;
+    (0..3).for_each(|member| cluster.isolate(member));
+    assert_eq!(owner.write().await, Some(PUBLISHED));
+    let (tenant, generation) = (owner.writer.head.tenant(), owner.writer.head.generation());
+    owner.pipe.confirm_with_time(0, tenant, generation, ());
+    owner.pipe.append_by(0, owner.writer.anchor(), LedgerTime::MAX, ());
+    assert_eq!(owner.write().await, None);
+    never(owner.pipe.recv(&mut Vec::new())).await;
+    cluster.net.heal();
+    let mut outcomes = Vec::new();
+    while outcomes.len() < 3 {
+        soon(owner.pipe.recv(&mut outcomes)).await;
+    }
+    assert_eq!(outcomes, [Outcome::Timed(true), PUBLISHED, PUBLISHED].map(|outcome| ((), outcome)));
+}
+
+/// The followers witness anchors and lose power at once, with the leader. Returns whether the anchors survive.
+async fn survives_a_power_cut(is_wiped: bool) -> bool {
+    let mut cluster = Cluster::new().await;
+    let [_, second, _] = cluster.roles();
+    let mut owner = Owner::cut_off_from(&cluster, &[cluster.leader(0).unwrap()]).await;
+    cluster.members.iter().for_each(|member| *member.threads.delay.lock() = millis(2));
+    assert_eq!(owner.write().await, Some(PUBLISHED));
+    let Owner { writer, .. } = owner;
+    cluster.net.cut("owner", &cluster.members[second].name);
+    for member in 0..3 {
+        if is_wiped && member == second { cluster.wipe(member) } else { cluster.cut_power(member, Loss::All) }
+    }
+    cluster.start_all().await;
+    cluster.head(&writer).await == writer.head
+}
+
+#[tokio::test(start_paused = true)]
+async fn witnessed_anchors_survive_a_power_cut_and_a_lost_disk() {
+    assert!(survives_a_power_cut(false).await && survives_a_power_cut(true).await);
+    plant(Some(Bug::WitnessAnswersBeforeSync));
+    assert!(!survives_a_power_cut(false).await);
+}
+
+/// One witness is replaced by an empty one, and the other then goes down.
+async fn survives_its_witnesses() -> bool {
+    let mut cluster = Cluster::new().await;
+    let [_, second, third] = cluster.roles();
+    let (Owner { writer, .. }, _) = behind_the_leaders_back(&cluster).await;
+    cluster.net.cut("owner", &cluster.members[second].name);
+    cluster.wipe(second);
+    cluster.start(second).await;
+    until(|| cluster.metric(second, "witnessing") == 1.0).await;
+    cluster.kill(third);
+    cluster.head(&writer).await == writer.head
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_replacement_takes_over_what_its_predecessor_witnessed() {
+    assert!(survives_its_witnesses().await);
+    plant(Some(Bug::StartTakesNoAnchors));
+    assert!(!survives_its_witnesses().await);
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_anchor_that_comes_early_outlasts_the_files_of_the_log() {
+    let mut cluster = Cluster::new().await;
+    let mut owner = Owner::cut_off_from(&cluster, &[cluster.leader(0).unwrap()]).await;
+    let [missing, early] = [(); 2].map(|()| owner.writer.anchor());
+    owner.send(early);
+    assert_eq!(owner.outcome().await, None);
+    let Owner { writer, .. } = owner;
+    let first_files = [0, 1, 2].map(|member| cluster.files(member, "log")[0].clone());
+    cluster.write(&mut cluster.create("b").await, 2000).await;
+    sleep(seconds(1)).await;
+    for (member, first) in first_files.iter().enumerate() {
+        assert!(!cluster.files(member, "log").contains(first));
+        cluster.cut_power(member, Loss::All);
+    }
+    cluster.start_all().await;
+    assert_eq!(cluster.head(&writer).await.last, writer.head.fence);
+    cluster.publish(&writer, [missing]).await;
+    sleep(millis(100)).await;
+    assert_eq!(cluster.head(&writer).await, writer.head);
+}
