@@ -19,7 +19,7 @@ use openraft::{
 use super::*;
 use crate::{
     LedgerTime, Retention, Writer,
-    protocol::{Finding, Term, Tier, Write},
+    protocol::{CloseId, Finding, Term, Tier, Write},
     raft::{Encoded, Entry, Position, Types},
     state::Command,
 };
@@ -255,6 +255,10 @@ async fn the_golden_files_open_whole() {
 async fn check_golden(files: &str, millis: [u64; 2]) {
     let store = open(&disk_with(files)).unwrap();
     assert_eq!(store.state.lock().stored.time.as_millis(), millis[0]);
+    let has_witnesses = files == GOLDEN;
+    assert_eq!(store.state.lock().closure().is_in_force(), has_witnesses);
+    let witnessed: Vec<_> = store.witness.lock().after(None).map(Record::slot).collect();
+    assert_eq!(witnessed, if has_witnesses { vec![Slot(34), Slot(35)] } else { vec![] });
     assert_eq!(store.log.report().vote, TERM);
     assert_eq!(
         positions(&store).await,
@@ -309,6 +313,15 @@ async fn write_the_golden_files() {
         let time = LedgerTime::from_millis(GOLDEN_MILLIS + index);
         let write = |record| if index == 8 { Write::AppendBy(record, time) } else { Write::Append(record) };
         let mut writes: Vec<_> = records.into_iter().map(write).collect();
+        // The snapshot has the first close in force.
+        if let Some(close) = [5, 9].iter().position(|&at| at == index) {
+            let tenants = [a.head.tenant(), b.head.tenant()].into();
+            let collected = Write::Collected(Some(CloseId(close as u64 + 1)), vec![]);
+            writes.splice(..0, [Write::Close(tenants), collected]);
+        } else if index == 7 {
+            let anchors = writes.iter().filter_map(Write::record).cloned().collect();
+            writes = vec![Write::Reopen, Write::Collected(None, anchors)];
+        }
         // If this one were taken, the next command's fence would lose its slot.
         let passed = LedgerTime::from_millis(GOLDEN_MILLIS);
         writes.extend((index == 8).then(|| Write::AppendBy(a.clone().anchor(), passed)));
@@ -324,7 +337,7 @@ async fn write_the_golden_files() {
             full: false,
             writes,
             time,
-            has_witnesses: false,
+            has_witnesses: true,
         };
         append(&store, entry(TERM, index, postcard::to_stdvec(&command).unwrap())).await.unwrap();
         if index <= 6 {
@@ -336,7 +349,9 @@ async fn write_the_golden_files() {
     }
     append(&store, entry(TERM, 10, Bytes::new())).await.unwrap();
     store.log.clone().truncate_after(Some(Position { term: TERM, index: 9 }.into())).await.unwrap();
-    store.log.release(6).await.unwrap();
+    store.inherit(&[a.anchor()]).await.unwrap();
+    store.release_log(6).await.unwrap();
+    store.inherit(&[a.anchor()]).await.unwrap();
     fs::create_dir(GOLDEN).unwrap();
     for name in store.folder.prepare().unwrap() {
         fs::write(Path::new(GOLDEN).join(&name), store.folder.read(&name).unwrap()).unwrap();
