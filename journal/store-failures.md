@@ -50,6 +50,10 @@ A volume could not be opened because that overwrites its holder's row, and a ful
 may now add 512 KiB. The owner also used to report only the quota's room, so a program's writes were accepted and then waited for
 good, with its deletes behind them.
 
+Reporting half of the disk's room was not enough: a program that filled a 320 MiB btrfs disk still waited for good in 11 runs of 24. The free
+space that btrfs shows fell by 15 to 25 MiB at a stroke, past the point at which accepted writes were taken. A program is now promised a
+quarter of the room, and what it was promised may take another quarter of the reserve. Then none of 24 runs waited.
+
 ## EIO on btrfs
 
 The review saw the healing test fail in 5 runs of 7. On a busy machine it passed 15 times of 15, so a cause was sought without Keelbox. After a file with one bad block was read

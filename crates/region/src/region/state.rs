@@ -26,7 +26,7 @@ use crate::{
     segment::Appender,
     store,
     tree::Tree,
-    txn::{Expired, Watches},
+    txn::{Expired, Watches, room::Overdraft},
 };
 
 pub struct State {
@@ -51,8 +51,7 @@ pub struct State {
     pub stagers: Vec<Appender>,
     pub upkeep: Upkeep,
     pub mirror_room: Option<Room>,
-    /// What transactions have added since the disk last had room.
-    pub disk_overdraft_bytes: u64,
+    pub overdraft: Overdraft,
     pub watches: Watches,
     pub expired: Expired,
     /// For this many more commits, writes look up what they replace, so that exact totals can catch up.
@@ -97,7 +96,7 @@ impl State {
             stagers: Vec::new(),
             upkeep: Upkeep::new(),
             mirror_room: None,
-            disk_overdraft_bytes: 0,
+            overdraft: Overdraft::default(),
             watches: Watches::default(),
             expired: Expired::default(),
             exact_commits: 0,

@@ -8,7 +8,7 @@ mod ahead;
 mod expired;
 mod meter;
 mod plain;
-mod room;
+pub(crate) mod room;
 mod scan;
 mod time;
 mod totals;

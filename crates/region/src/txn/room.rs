@@ -6,15 +6,29 @@
 use super::{Mode, Txn};
 use crate::{Error, region::state::State};
 
-/// What transactions that waive the quota may add on a full disk is this share of the ballast.
-const OVERDRAFT_SHARE: u64 = 16;
+/// What transactions that waive the quota have taken, since the disk last had room.
+#[derive(Clone, Copy, Default)]
+pub struct Overdraft {
+    /// Of scarce room, by writes that were promised it. Free space can fall at a stroke, as it does on btrfs.
+    promised_bytes: u64,
+    /// What bookkeeping has added, which may come out of the ballast.
+    growth_bytes: u64,
+}
+
+/// Promised writes may take this share of the reserve once room is scarce, and must leave as much.
+const PROMISED_SHARE: u64 = 4;
+/// Bookkeeping may add this share of the ballast.
+const GROWTH_SHARE: u64 = 16;
 
 impl State {
+    /// What the host has applied and not yet written, but for other tenants' open commits.
+    fn pending_bytes(&self) -> u64 {
+        self.unwritten_bytes() + self.store.files.buffered_bytes()
+    }
+
     /// What can be written before room is scarce.
     fn bytes_until_scarce(&self) -> u64 {
-        self.room()
-            .bytes_until_scarce()
-            .saturating_sub(self.unwritten_bytes() + self.store.files.buffered_bytes())
+        self.room().bytes_until_scarce().saturating_sub(self.pending_bytes())
     }
 
     /// Whether `bytes` that make no room may be written.
@@ -24,22 +38,34 @@ impl State {
 }
 
 impl Txn<'_> {
-    /// What can be written after this transaction, before the disk is full. Needs no disk.
+    /// The room that may be promised after this transaction: half of what is left before the disk is full, since others
+    /// write meanwhile. Needs no disk.
     pub fn disk_room_bytes(&mut self) -> u64 {
         let (room, unwritten_bytes) = self.access.peek(|state| (state.room(), state.unwritten_bytes()));
         let taken_bytes = self.writes.bytes + unwritten_bytes + self.region.folder().buffered_bytes();
-        room.free_bytes.saturating_sub(room.reserve_bytes + taken_bytes)
+        room.free_bytes.saturating_sub(room.reserve_bytes + taken_bytes) / 2
     }
 
     /// Fails unless the disk can take the writes.
     pub(super) fn admit_to_disk(&mut self) -> Result<(), Error> {
         let (bytes, uses_reserve) = (self.writes.bytes, self.is_quota_waived);
+        let is_dry = self.access.mode == Mode::Dry;
         let fits = self.access.with(|state| {
             if state.has_disk_room_for(bytes) {
-                state.disk_overdraft_bytes = 0;
+                state.overdraft = Overdraft::default();
                 return Ok(true);
             }
-            Ok(uses_reserve && bytes <= state.bytes_until_scarce())
+            if !uses_reserve || bytes <= state.bytes_until_scarce() {
+                return Ok(uses_reserve);
+            }
+            let (room, promised_bytes) = (state.room(), state.overdraft.promised_bytes + bytes);
+            let share_bytes = room.reserve_bytes / PROMISED_SHARE;
+            let fits = promised_bytes <= share_bytes
+                && state.pending_bytes() + bytes + share_bytes <= room.free_bytes;
+            if fits && !is_dry {
+                state.overdraft.promised_bytes = promised_bytes;
+            }
+            Ok(fits)
         })?;
         if fits {
             return Ok(());
@@ -48,17 +74,16 @@ impl Txn<'_> {
         let (config, growth) = (self.region.config(), self.writes.growth.bytes);
         // Even an overwrite takes room until the cleaner has been.
         let makes_room = growth <= 0 && self.writes.map.values().any(|change| change.value.is_none());
-        let is_dry = self.access.mode == Mode::Dry;
         self.access.with(|state| {
-            let overdraft_bytes = state.disk_overdraft_bytes.saturating_add_signed(growth);
-            let may_overdraw = uses_reserve && overdraft_bytes <= config.ballast_bytes / OVERDRAFT_SHARE;
+            let growth_bytes = state.overdraft.growth_bytes.saturating_add_signed(growth);
+            let may_overdraw = uses_reserve && growth_bytes <= config.ballast_bytes / GROWTH_SHARE;
             // A short one is always tried, since a filesystem can give more than it shows.
             let can_fit = bytes <= state.room().free_bytes.max(config.step_bytes);
             if !(can_fit && (makes_room || may_overdraw)) {
                 return Err(Error::DiskFull);
             }
             if !is_dry {
-                state.disk_overdraft_bytes = overdraft_bytes;
+                state.overdraft.growth_bytes = growth_bytes;
             }
             Ok(())
         })

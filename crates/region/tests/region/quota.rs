@@ -108,3 +108,17 @@ fn bookkeeping_may_add_only_a_little_to_a_full_disk() {
     assert_eq!(transact(&rig.region, |txn| Ok(txn.disk_room_bytes())).unwrap().value, 0);
     rig.commit();
 }
+
+#[test]
+fn promised_writes_may_take_a_quarter_of_the_reserve_after_room_has_become_scarce() {
+    let mut rig = nearly_full(350 << 10);
+    let write = |key: &u8| {
+        let written = transact(&rig.region, |txn| {
+            txn.waive_quota();
+            txn.put(Space::Records, &[*key], vec![0; 30 << 10].into())
+        });
+        written.is_ok()
+    };
+    assert_eq!((0..100).take_while(write).count(), 4);
+    rig.commit();
+}
