@@ -7,9 +7,11 @@ pub mod chain;
 pub mod mirrors;
 pub mod replicas;
 pub mod volumes;
+pub mod witnesses;
 
 use std::{fmt::Debug, hash::Hash};
 
+use keelbox_chain::{Descriptor, Head, Owner, Record, RunId, SigningKey, TenantId};
 use keelbox_machine::planted::plant;
 use stateright::{Checker, Expectation, HasDiscoveries, Model};
 
@@ -66,6 +68,27 @@ where
         }
     }
     search
+}
+
+/// The head of a tenant that has just been created.
+fn new_chain(key: &SigningKey) -> Head {
+    let descriptor = Descriptor {
+        name: "t".parse().expect("a valid name"),
+        sealed_key: Default::default(),
+        sealed_secret: Default::default(),
+        public_key: key.public_key(),
+        quota_bytes: 0,
+        owner: Owner {
+            host: "h".parse().expect("a valid name"),
+            address: String::new(),
+            run: RunId::default(),
+        },
+        mirrors: Vec::new(),
+        former: Vec::new(),
+        placement: Default::default(),
+    };
+    let head = Head::start(Record::create(TenantId::default(), descriptor, [0; 16], key));
+    head.expect("a creation starts a chain")
 }
 
 /// A set of up to eight small things, one bit each.

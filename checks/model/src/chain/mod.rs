@@ -8,13 +8,11 @@
 mod enclave;
 
 use enclave::{Enclave, Serving};
-use keelbox_chain::{
-    Descriptor, Digest, FenceKind, Head, Owner, Record, RunId, SigningKey, TenantId, Version,
-};
+use keelbox_chain::{Digest, FenceKind, Head, Record, SigningKey, Version};
 use keelbox_machine::planted::Bug;
 use stateright::{Model, Property};
 
-use crate::{Set, plant, within};
+use crate::{Set, new_chain, plant, within};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Flaw {
@@ -166,23 +164,7 @@ impl Model for Chain {
     type Action = Action;
 
     fn init_states(&self) -> Vec<State> {
-        let descriptor = Descriptor {
-            name: "t".parse().expect("a valid name"),
-            sealed_key: Default::default(),
-            sealed_secret: Default::default(),
-            public_key: self.key.public_key(),
-            quota_bytes: 0,
-            owner: Owner {
-                host: "h".parse().expect("a valid name"),
-                address: String::new(),
-                run: RunId::default(),
-            },
-            mirrors: Vec::new(),
-            former: Vec::new(),
-            placement: Default::default(),
-        };
-        let head = Head::start(Record::create(TenantId::default(), descriptor, [0; 16], &self.key));
-        let head = head.expect("a creation starts a chain");
+        let head = new_chain(&self.key);
         let mut enclaves = vec![Enclave::Serving(Box::new(Serving::new(head.clone(), Version::EMPTY)))];
         enclaves.resize(1 + usize::from(self.budget.clones), Enclave::Starting);
         let (in_flight, disk, clients) = Default::default();

@@ -1,0 +1,98 @@
+//! One start of one replica: the real witness and the real recovery, with a disk and an applied index.
+
+use std::sync::Arc;
+
+use keelbox_ledger::{Recovery, Report, Witness};
+
+use super::{
+    answers::{Answer, start_id},
+    log::{Log, Logs},
+};
+use crate::{Set, members, require};
+
+/// Raft is not modelled here, so there is no vote and no log id.
+const REPORT: Report<(), ()> = Report { vote: (), last_log: () };
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub(super) struct Process {
+    pub member: usize,
+    recovery: Arc<Recovery<(), ()>>,
+    /// The peers whose anchors it has yet to take over.
+    pub to_take_over: Set,
+    /// Its disk may lack what its member has witnessed, until it has taken over.
+    pub is_suspect: bool,
+    pub applied: usize,
+    pub witness: Witness,
+    /// The anchors on its disk, and those that it will vouch for after its next sync.
+    pub synced: Set,
+    pub owed: Set,
+}
+
+impl Process {
+    /// A start that has read `synced` from its disk. No snapshot is modelled, so it has applied only the creation.
+    pub fn start(member: usize, group: usize, number: usize, synced: Set, logs: &Logs) -> Self {
+        let mut recovery = Recovery::new(member, group, start_id(number));
+        recovery.ask(0, REPORT);
+        let mut witness = Witness::default();
+        for anchor in members(synced) {
+            witness.inherit(&logs.anchors[anchor]);
+        }
+        let to_take_over = ((1 << group) - 1) & !(1 << member);
+        Self {
+            member,
+            recovery: recovery.into(),
+            to_take_over,
+            is_suspect: false,
+            applied: 0,
+            witness,
+            synced,
+            owed: 0,
+        }
+    }
+
+    pub fn has_agreed(&self) -> bool {
+        self.recovery.has_agreed()
+    }
+
+    pub fn is_witness(&self) -> bool {
+        self.to_take_over == 0
+    }
+
+    pub fn answer(&self) -> Answer {
+        Answer::new(self.member, self.recovery.starts())
+    }
+
+    /// Whether it lets in a message from `peer`.
+    pub fn knows(&self, peer: &Self) -> bool {
+        peer.recovery.starts().of(peer.member).is_some_and(|start| self.recovery.knows(peer.member, start))
+    }
+
+    /// Asks `peer` in a round of its start, and once more if it has only now learnt whom to introduce itself to.
+    pub fn probe(&mut self, peer: &mut Self) -> Option<()> {
+        require(self.recovery.waiting_for().contains(&peer.member))?;
+        let (mine, theirs) = (Arc::make_mut(&mut self.recovery), Arc::make_mut(&mut peer.recovery));
+        for _ in 0..2 {
+            let Some(probe) = mine.probe_for(peer.member) else { break };
+            theirs.probed(self.member, mine.starts().of(self.member)?, probe).ok()?;
+            mine.answered(peer.member, probe.nonce, theirs.starts(), REPORT);
+        }
+        if mine.waiting_for().is_empty() && mine.conclude().is_none() {
+            mine.ask(0, REPORT);
+        }
+        Some(())
+    }
+
+    pub fn kept(&self, logs: &Logs) -> Set {
+        logs.set_of(self.witness.after(None))
+    }
+
+    /// What it forgets leaves its disk at once, which is the earliest that the product could rewrite its anchors.
+    pub fn apply_through(&mut self, index: usize, log: &Log, logs: &Logs) {
+        for index in self.applied + 1..=index {
+            let Log { state, command, .. } = log.through(index);
+            self.witness.applied(state, command);
+            self.applied = index;
+            self.synced &= self.kept(logs);
+        }
+    }
+}

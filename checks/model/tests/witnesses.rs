@@ -1,0 +1,122 @@
+//! Witnesses lose no acknowledged anchor and confirm no fenced generation, and each flaw is found.
+
+use keelbox_machine::planted::Bug;
+use keelbox_model::{
+    Search, search,
+    witnesses::{Bounds, Ending, Fault, Flaw, Witnesses},
+};
+
+const WRITES: &str = "an acknowledged anchor is in the chain before its generation ends";
+const CONFIRMATIONS: &str = "a confirmation asked after a fence fails";
+const HEAD_READS: &str = "a head read covers what was acknowledged before it";
+
+const WRITE: Bounds = Bounds::LEAST;
+const CONFIRM: Bounds = Bounds { anchors: 0, confirms: true, ..WRITE };
+const READ: Bounds = Bounds { closes: 0, reads_head: true, ..WRITE };
+
+const fn with(bounds: Bounds, starts: usize, faults: &'static [Fault]) -> Bounds {
+    Bounds { starts, faults, ..bounds }
+}
+
+fn assert_sound(all: &[Bounds]) {
+    for &bounds in all {
+        println!("{bounds:?}");
+        search(Witnesses::new(bounds, None), 1).assert_sound();
+    }
+}
+
+fn flawed(bounds: Bounds, flaw: Flaw) -> Search {
+    println!("{flaw:?}");
+    search(Witnesses::new(bounds, Some(flaw)), 1)
+}
+
+#[test]
+fn no_kind_of_ending_passes_an_acknowledged_anchor() {
+    let endings = &[Ending::Boot, Ending::Bar, Ending::Restore, Ending::Tombstone];
+    assert_sound(&[Bounds { anchors: 2, endings, ..WRITE }, Bounds { has_successor: true, ..WRITE }]);
+}
+
+#[test]
+fn a_generation_may_be_reopened_and_closed_again() {
+    assert_sound(&[Bounds { closes: 2, ..WRITE }, Bounds { closes: 2, ..CONFIRM }]);
+}
+
+#[test]
+fn an_anchor_may_have_a_deadline_and_the_disk_may_be_full() {
+    assert_sound(&[
+        Bounds { anchors: 2, dated: Some(0), ..WRITE },
+        Bounds { anchors: 3, dated: Some(1), ..READ },
+        Bounds { anchors: 2, is_full: true, endings: &[Ending::Boot, Ending::Bar], ..WRITE },
+    ]);
+}
+
+#[test]
+fn a_witness_may_lose_its_disk() {
+    assert_sound(&[
+        with(WRITE, 1, &[Fault::EmptyDisk]),
+        with(CONFIRM, 2, &[Fault::EmptyDisk]),
+        with(READ, 2, &[Fault::EmptyDisk]),
+        with(Bounds { anchors: 2, ..READ }, 1, &[Fault::EmptyDisk, Fault::OldDisk]),
+    ]);
+}
+
+#[test]
+fn two_witnesses_may_lose_power() {
+    assert_sound(&[with(READ, 2, &[Fault::PowerCut])]);
+}
+
+#[test]
+fn a_witness_may_run_beside_its_replacement() {
+    assert_sound(&[with(CONFIRM, 1, &[Fault::Twin]), with(READ, 2, &[Fault::Twin])]);
+}
+
+#[test]
+fn a_group_may_have_five_members() {
+    assert_sound(&[
+        Bounds { members: 5, ..WRITE },
+        Bounds { members: 5, ..CONFIRM },
+        Bounds { members: 5, anchors: 2, ..READ },
+        with(Bounds { members: 5, ..READ }, 1, &[Fault::EmptyDisk]),
+    ]);
+}
+
+#[test]
+fn each_planted_bug_is_found() {
+    for (bug, bounds, property) in [
+        (Bug::OneWitnessCloses, WRITE, WRITES),
+        (Bug::WitnessesNameNoStarts, with(WRITE, 1, &[Fault::EmptyDisk]), WRITES),
+        (Bug::StartForgetsCloses, with(CONFIRM, 1, &[Fault::PowerCut]), CONFIRMATIONS),
+        (Bug::StartTakesNoAnchors, with(READ, 1, &[Fault::EmptyDisk]), HEAD_READS),
+        (Bug::ClosedWitnessAnswersResend, WRITE, WRITES),
+        (Bug::FenceNeedsNoClose, WRITE, WRITES),
+        (Bug::HeadReadCollectsNothing, READ, HEAD_READS),
+        (Bug::WitnessAnswersBeforeSync, with(READ, 2, &[Fault::PowerCut]), HEAD_READS),
+        (Bug::OneRound, with(READ, 2, &[Fault::Twin]), HEAD_READS),
+        (Bug::NoAgreement, with(READ, 2, &[Fault::Twin]), HEAD_READS),
+    ] {
+        flawed(bounds, Flaw::Planted(bug)).assert_breaks(property);
+    }
+}
+
+#[test]
+fn each_shortcut_is_found() {
+    for (flaw, bounds, property) in [
+        (Flaw::AsksBeforeCloseCommits, with(CONFIRM, 1, &[Fault::PowerCut]), CONFIRMATIONS),
+        (Flaw::StaysOpenUntilApplied, WRITE, WRITES),
+        (Flaw::AnyCloseCounts, Bounds { closes: 2, ..WRITE }, WRITES),
+        (
+            Flaw::ReadIndexBeforeTakeOver,
+            with(Bounds { anchors: 2, ..READ }, 1, &[Fault::EmptyDisk]),
+            HEAD_READS,
+        ),
+        (Flaw::ReadPassesItsEntry, READ, HEAD_READS),
+        (
+            Flaw::DeadlinesAreWitnessed,
+            Bounds { dated: Some(0), ..READ },
+            "nothing from a late anchor on is published",
+        ),
+        (Flaw::AnyDisksAreLost, with(READ, 2, &[Fault::EmptyDisk]), HEAD_READS),
+    ] {
+        flawed(bounds, flaw).assert_breaks(property);
+    }
+}
