@@ -9,9 +9,10 @@ use keelbox_model::{
     replicas::{self, Replicas},
     search,
     volumes::{self, Volumes},
+    witnesses::{Bounds, Fault, Witnesses},
 };
 
-const MODELS: [&str; 4] = ["chain", "mirrors", "replicas", "volumes"];
+const MODELS: [&str; 5] = ["chain", "mirrors", "replicas", "volumes", "witnesses"];
 
 fn main() -> ExitCode {
     let threads = thread::available_parallelism().map_or(1, usize::from);
@@ -58,6 +59,11 @@ fn main() -> ExitCode {
                     report(format!("volumes {budget:?}"), search(Volumes { budget, flaw: None }, threads));
                 }
             }
+            "witnesses" => {
+                for bounds in witnesses_bounds() {
+                    report(format!("witnesses {bounds:?}"), search(Witnesses::new(bounds, None), threads));
+                }
+            }
             _ => {
                 eprintln!("the models are {}", MODELS.join(", "));
                 return ExitCode::FAILURE;
@@ -65,4 +71,21 @@ fn main() -> ExitCode {
         }
     }
     if sound { ExitCode::SUCCESS } else { ExitCode::FAILURE }
+}
+
+fn witnesses_bounds() -> [Bounds; 10] {
+    let (write, confirm, read) = (Bounds::WRITE, Bounds::CONFIRM, Bounds::READ);
+    let (lost_disk, any_fault) = (&[Fault::EmptyDisk], &[Fault::PowerCut, Fault::EmptyDisk, Fault::Twin]);
+    [
+        Bounds { anchors: 3, dated: Some(1), ..write },
+        Bounds { members: 5, confirms: true, reads_head: true, ..write },
+        Bounds { members: 5, ..confirm }.with(1, lost_disk),
+        Bounds { closes: 2, ..confirm }.with(1, lost_disk),
+        write.with(2, lost_disk),
+        write.with(1, any_fault),
+        confirm.with(2, any_fault),
+        read.with(2, any_fault),
+        Bounds { anchors: 2, ..write }.with(1, lost_disk),
+        Bounds { has_successor: true, closes: 2, ..write },
+    ]
 }

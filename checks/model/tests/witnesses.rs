@@ -10,13 +10,9 @@ const WRITES: &str = "an acknowledged anchor is in the chain before its generati
 const CONFIRMATIONS: &str = "a confirmation asked after a fence fails";
 const HEAD_READS: &str = "a head read covers what was acknowledged before it";
 
-const WRITE: Bounds = Bounds::LEAST;
-const CONFIRM: Bounds = Bounds { anchors: 0, confirms: true, ..WRITE };
-const READ: Bounds = Bounds { closes: 0, reads_head: true, ..WRITE };
-
-const fn with(bounds: Bounds, starts: usize, faults: &'static [Fault]) -> Bounds {
-    Bounds { starts, faults, ..bounds }
-}
+const WRITE: Bounds = Bounds::WRITE;
+const CONFIRM: Bounds = Bounds::CONFIRM;
+const READ: Bounds = Bounds::READ;
 
 fn assert_sound(all: &[Bounds]) {
     for &bounds in all {
@@ -53,21 +49,21 @@ fn an_anchor_may_have_a_deadline_and_the_disk_may_be_full() {
 #[test]
 fn a_witness_may_lose_its_disk() {
     assert_sound(&[
-        with(WRITE, 1, &[Fault::EmptyDisk]),
-        with(CONFIRM, 2, &[Fault::EmptyDisk]),
-        with(READ, 2, &[Fault::EmptyDisk]),
-        with(Bounds { anchors: 2, ..READ }, 1, &[Fault::EmptyDisk, Fault::OldDisk]),
+        WRITE.with(1, &[Fault::EmptyDisk]),
+        CONFIRM.with(2, &[Fault::EmptyDisk]),
+        READ.with(2, &[Fault::EmptyDisk]),
+        Bounds { anchors: 2, ..READ }.with(1, &[Fault::EmptyDisk, Fault::OldDisk]),
     ]);
 }
 
 #[test]
 fn two_witnesses_may_lose_power() {
-    assert_sound(&[with(READ, 2, &[Fault::PowerCut])]);
+    assert_sound(&[READ.with(2, &[Fault::PowerCut])]);
 }
 
 #[test]
 fn a_witness_may_run_beside_its_replacement() {
-    assert_sound(&[with(CONFIRM, 1, &[Fault::Twin]), with(READ, 2, &[Fault::Twin])]);
+    assert_sound(&[CONFIRM.with(1, &[Fault::Twin]), READ.with(2, &[Fault::Twin])]);
 }
 
 #[test]
@@ -76,7 +72,7 @@ fn a_group_may_have_five_members() {
         Bounds { members: 5, ..WRITE },
         Bounds { members: 5, ..CONFIRM },
         Bounds { members: 5, anchors: 2, ..READ },
-        with(Bounds { members: 5, ..READ }, 1, &[Fault::EmptyDisk]),
+        Bounds { members: 5, ..READ }.with(1, &[Fault::EmptyDisk]),
     ]);
 }
 
@@ -84,15 +80,15 @@ fn a_group_may_have_five_members() {
 fn each_planted_bug_is_found() {
     for (bug, bounds, property) in [
         (Bug::OneWitnessCloses, WRITE, WRITES),
-        (Bug::WitnessesNameNoStarts, with(WRITE, 1, &[Fault::EmptyDisk]), WRITES),
-        (Bug::StartForgetsCloses, with(CONFIRM, 1, &[Fault::PowerCut]), CONFIRMATIONS),
-        (Bug::StartTakesNoAnchors, with(READ, 1, &[Fault::EmptyDisk]), HEAD_READS),
+        (Bug::WitnessesNameNoStarts, WRITE.with(1, &[Fault::EmptyDisk]), WRITES),
+        (Bug::StartForgetsCloses, CONFIRM.with(1, &[Fault::PowerCut]), CONFIRMATIONS),
+        (Bug::StartTakesNoAnchors, READ.with(1, &[Fault::EmptyDisk]), HEAD_READS),
         (Bug::ClosedWitnessAnswersResend, WRITE, WRITES),
         (Bug::FenceNeedsNoClose, WRITE, WRITES),
         (Bug::HeadReadCollectsNothing, READ, HEAD_READS),
-        (Bug::WitnessAnswersBeforeSync, with(READ, 2, &[Fault::PowerCut]), HEAD_READS),
-        (Bug::OneRound, with(READ, 2, &[Fault::Twin]), HEAD_READS),
-        (Bug::NoAgreement, with(READ, 2, &[Fault::Twin]), HEAD_READS),
+        (Bug::WitnessAnswersBeforeSync, READ.with(2, &[Fault::PowerCut]), HEAD_READS),
+        (Bug::OneRound, READ.with(2, &[Fault::Twin]), HEAD_READS),
+        (Bug::NoAgreement, READ.with(2, &[Fault::Twin]), HEAD_READS),
     ] {
         flawed(bounds, Flaw::Planted(bug)).assert_breaks(property);
     }
@@ -101,12 +97,12 @@ fn each_planted_bug_is_found() {
 #[test]
 fn each_shortcut_is_found() {
     for (flaw, bounds, property) in [
-        (Flaw::AsksBeforeCloseCommits, with(CONFIRM, 1, &[Fault::PowerCut]), CONFIRMATIONS),
+        (Flaw::AsksBeforeCloseCommits, CONFIRM.with(1, &[Fault::PowerCut]), CONFIRMATIONS),
         (Flaw::StaysOpenUntilApplied, WRITE, WRITES),
         (Flaw::AnyCloseCounts, Bounds { closes: 2, ..WRITE }, WRITES),
         (
             Flaw::ReadIndexBeforeTakeOver,
-            with(Bounds { anchors: 2, ..READ }, 1, &[Fault::EmptyDisk]),
+            Bounds { anchors: 2, ..READ }.with(1, &[Fault::EmptyDisk]),
             HEAD_READS,
         ),
         (Flaw::ReadPassesItsEntry, READ, HEAD_READS),
@@ -115,7 +111,7 @@ fn each_shortcut_is_found() {
             Bounds { dated: Some(0), ..READ },
             "nothing from a late anchor on is published",
         ),
-        (Flaw::AnyDisksAreLost, with(READ, 2, &[Fault::EmptyDisk]), HEAD_READS),
+        (Flaw::AnyDisksAreLost, READ.with(2, &[Fault::EmptyDisk]), HEAD_READS),
     ] {
         flawed(bounds, flaw).assert_breaks(property);
     }

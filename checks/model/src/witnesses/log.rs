@@ -91,6 +91,9 @@ impl fmt::Debug for Log {
     }
 }
 
+/// For a log's id and an entry, the longer log, or `None` if the entry changes nothing.
+type Successors = HashMap<(usize, Entry), Option<Arc<Log>>>;
+
 /// One tenant's records, and all the logs that a search has made of them.
 pub(super) struct Logs {
     bounds: Bounds,
@@ -99,7 +102,7 @@ pub(super) struct Logs {
     /// The first generation's anchors in order. If there is a second, its one anchor follows for each slot that its
     /// fence may take.
     pub anchors: Vec<Record>,
-    known: RwLock<HashMap<(usize, Entry), Option<Arc<Log>>>>,
+    known: RwLock<Successors>,
 }
 
 impl Logs {

@@ -67,7 +67,7 @@ pub struct Bounds {
 
 impl Bounds {
     /// One anchor and one boot, in a group of three with no faults.
-    pub const LEAST: Self = Self {
+    pub const WRITE: Self = Self {
         members: 3,
         anchors: 1,
         dated: None,
@@ -80,6 +80,14 @@ impl Bounds {
         starts: 0,
         faults: &[],
     };
+    /// A boot, and confirmations in place of the anchor.
+    pub const CONFIRM: Self = Self { anchors: 0, confirms: true, ..Self::WRITE };
+    /// An anchor, and a head read in place of the boot.
+    pub const READ: Self = Self { closes: 0, reads_head: true, ..Self::WRITE };
+
+    pub fn with(self, starts: usize, faults: &'static [Fault]) -> Self {
+        Self { starts, faults, ..self }
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
