@@ -24,6 +24,7 @@ fn planted_bugs_and_first_guesses_are_refuted() {
         (Flaw::Planted(Bug::ChangeAppliedTwice), RESEND, ONCE),
         (Flaw::Planted(Bug::StaleOwnerAnswersFetch), RESEND, FETCH),
         (Flaw::Planted(Bug::BarrierSkipsConfirmation), TAKEOVER, BARRIER),
+        (Flaw::Planted(Bug::OutputBeforeAnchor), RESEND, BARRIER),
         (Flaw::OpenIsBlind, RESEND, EVICTED),
     ] {
         search(Volumes { budget, flaw: Some(flaw) }, 1).assert_breaks(broken);

@@ -43,3 +43,8 @@ fn a_fetch_answered_by_a_stale_owner_is_caught() {
 fn a_barrier_that_skips_the_confirmation_is_caught() {
     assert_caught(Bug::BarrierSkipsConfirmation, &["had taken over"]);
 }
+
+#[test]
+fn output_released_before_its_anchor_is_caught() {
+    assert_caught(Bug::OutputBeforeAnchor, &["lacks calls that had passed a barrier"]);
+}

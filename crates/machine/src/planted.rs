@@ -32,6 +32,7 @@ pub enum Bug {
     ChangeAppliedTwice,
     StaleOwnerAnswersFetch,
     BarrierSkipsConfirmation,
+    OutputBeforeAnchor,
 }
 
 const HAS_SWITCH: bool = cfg!(feature = "planted-bugs");

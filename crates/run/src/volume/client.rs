@@ -89,7 +89,8 @@ impl<Change: Default, Fetch> Client<Change, Fetch> {
     /// Starts a barrier. It has passed once [`Self::barriers_passed`] has reached the number returned.
     pub fn barrier(&mut self) -> u64 {
         self.barriers_made += 1;
-        let need = Need { change: self.newest(), barrier: self.barriers_made };
+        let change = if planted::is_on(Bug::OutputBeforeAnchor) { self.last_sealed() } else { self.newest() };
+        let need = Need { change, barrier: self.barriers_made };
         if planted::is_on(Bug::BarrierSkipsConfirmation) && need.change == self.anchored {
             self.barriers.clear();
             self.barriers_passed = need.barrier;
