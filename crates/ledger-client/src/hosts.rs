@@ -13,7 +13,7 @@ use keelbox_chain::{HostName, RunId};
 use tokio::{sync::watch, time::Instant};
 
 use crate::{
-    Client, Forbidden, HostInfo, RunState,
+    Client, Forbidden, HostInfo, RunState, Ties,
     client::unanswered,
     protocol::{Answer, FIRST_GROUP, HostChanges, HostsVersion, Op, QUIET_HOST, Read, Write},
 };
@@ -24,6 +24,8 @@ pub(crate) struct HostList {
     /// Each with when it was read.
     hosts: BTreeMap<HostName, (HostInfo, Instant)>,
     draining: BTreeSet<HostName>,
+    /// This host's, which go with every reading.
+    ties: Option<Ties>,
 }
 
 impl HostList {
@@ -89,7 +91,9 @@ impl Client {
     /// after an election some live hosts may be missing.
     pub fn hosts(&self) -> impl Future<Output = Vec<HostInfo>> + Send + use<> {
         let (known, client) = (self.0.hosts.lock().version, self.clone());
-        let changes = self.read(FIRST_GROUP, Read::Hosts { known }, |answer| match answer {
+        let ties = self.0.hosts.lock().ties.clone();
+        let mine = self.0.around.config.presence.clone().zip(ties).map(Box::new);
+        let changes = self.read(FIRST_GROUP, Read::Hosts { known, mine }, |answer| match answer {
             Answer::Hosts(changes) => Ok(changes),
             other => Err(other),
         });
@@ -99,6 +103,11 @@ impl Client {
             hosts.update(*changes, now);
             hosts.all(&client.0.around.revoked.borrow(), now)
         }
+    }
+
+    /// Has each later reading of the [list](Self::hosts) put `ties` in this host's entry.
+    pub fn set_ties(&self, ties: Ties) {
+        self.0.hosts.lock().ties = Some(ties);
     }
 
     /// Durably marks a host as one that should give its tenants away, or clears the mark.

@@ -23,6 +23,6 @@ pub use client::{Client, ClientConfig};
 pub use inquiry::HistoryError;
 pub use majority::is_majority;
 pub use pipe::{Outcome, Pipe};
-pub use protocol::{Forbidden, GroupStatus, HostInfo, ReplicaState, ReplicaStatus, RunState, Verdict};
+pub use protocol::{Forbidden, GroupStatus, HostInfo, ReplicaState, ReplicaStatus, RunState, Ties, Verdict};
 pub use starts::{StartId, Starts};
 pub use time::{HeardTime, LedgerTime};

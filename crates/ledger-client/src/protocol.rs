@@ -67,6 +67,19 @@ pub struct HostInfo {
     pub revoked: bool,
     /// Two runs of it are heard at once.
     pub cloned: bool,
+    /// `None` until this run has told this leader.
+    pub ties: Option<Ties>,
+}
+
+/// What a host says of its own place in the fleet. The ledger only passes it on, for hosts to find their cells by.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Ties {
+    /// The mirrors that it has settled on for its tenants.
+    pub mirrors: Vec<HostName>,
+    /// The hosts that it has tenants to give back to.
+    pub homes: Vec<HostName>,
+    /// About how many tenants it owns.
+    pub owned: usize,
 }
 
 /// What a leader knows of one run of an enclave. It only suggests a takeover: the fence decides it.
@@ -339,6 +352,8 @@ pub enum Read {
     HostSilence(Vec<HostName>),
     Hosts {
         known: Option<HostsVersion>,
+        /// The reader's own entry, if it is a host.
+        mine: Option<Box<(Owner, Ties)>>,
     },
 }
 

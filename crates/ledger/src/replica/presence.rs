@@ -10,7 +10,7 @@
 use std::{collections::BTreeMap, time::Duration};
 
 use keelbox_chain::{HostName, Owner, RunId};
-use keelbox_ledger_client::{HostInfo, RunState};
+use keelbox_ledger_client::{HostInfo, RunState, Ties};
 
 use crate::protocol::{HEARTBEAT, QUIET_HOST};
 
@@ -50,6 +50,7 @@ struct Host {
     /// Whether it is quiet and whether cloned, as of change number `changed`.
     shown: (bool, bool),
     changed: u64,
+    ties: Option<Ties>,
 }
 
 impl Presence {
@@ -99,9 +100,22 @@ impl Presence {
                 self.changes += 1;
                 let (other_heard, cloned_until, shown) = Default::default();
                 let (name, owner, changed) = (owner.host.clone(), owner.clone(), self.changes);
-                self.hosts
-                    .insert(name, Host { owner, heard: now, other_heard, cloned_until, shown, changed });
+                self.hosts.insert(
+                    name,
+                    Host { owner, heard: now, other_heard, cloned_until, shown, changed, ties: None },
+                );
             }
+        }
+    }
+
+    /// Of a host's two runs, only the one that is listed speaks for it.
+    pub fn note_ties(&mut self, owner: &Owner, ties: Ties) {
+        if let Some(host) = self.hosts.get_mut(&owner.host)
+            && host.owner.run == owner.run
+            && host.ties.as_ref() != Some(&ties)
+        {
+            self.changes += 1;
+            (host.ties, host.changed) = (Some(ties), self.changes);
         }
     }
 
@@ -142,6 +156,7 @@ impl Presence {
             draining: false,
             revoked: false,
             cloned: host.shown.1,
+            ties: host.ties.clone(),
         };
         let hosts = self.hosts.values().take(if known < self.changes { usize::MAX } else { 0 });
         (self.changes, hosts.filter(|host| host.changed > known).map(info).collect())

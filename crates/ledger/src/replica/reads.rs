@@ -24,7 +24,10 @@ pub(super) fn answer(state: &State, leader: &Leader, read: Read) -> Answer {
             let presence = leader.presence.lock();
             Answer::Silence(hosts.iter().map(|host| presence.host_silence(host)).collect())
         }
-        Read::Hosts { known } => {
+        Read::Hosts { known, mine } => {
+            if let Some((owner, ties)) = mine.map(|mine| *mine) {
+                leader.presence.lock().note_ties(&owner, ties);
+            }
             let known = known.filter(|known| known.tenure == leader.tenure).map_or(0, |known| known.changes);
             let (changes, changed) = leader.presence.lock().hosts_since(known);
             let version = HostsVersion { tenure: leader.tenure, changes };
