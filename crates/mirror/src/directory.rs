@@ -74,11 +74,13 @@ impl Directory {
         addresses.borrow().get(host).cloned()
     }
 
-    /// Opens a live link to `host`, with a bulk client for the same address.
-    pub async fn connect(&self, host: &HostName) -> io::Result<(Link, BulkClient)> {
-        let address = self.address(host).await.ok_or_else(|| io::Error::other("its address is not known"))?;
-        let link = self.node.connect(&address, &enclave(host), LIVE).await.inspect_err(|_| self.doubt())?;
-        Ok((link, rpc::Client::new(&self.node, &address, &enclave(host), BULK)))
+    pub async fn dial(&self, host: &HostName, address: &str) -> io::Result<Link> {
+        self.node.connect(address, &enclave(host), LIVE).await
+    }
+
+    /// A bulk link of the caller's own.
+    pub fn bulk_client(&self, host: &HostName, address: &str) -> BulkClient {
+        rpc::Client::new(&self.node, address, &enclave(host), BULK)
     }
 
     /// Makes one call on the bulk link to `host`.

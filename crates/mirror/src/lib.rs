@@ -14,6 +14,7 @@ mod hold;
 mod host;
 mod metrics;
 mod pace;
+mod pair;
 mod protocol;
 mod seed;
 mod seen;
@@ -33,7 +34,7 @@ use prometheus_client::registry::Registry;
 pub use seen::{Seen, lacks, rest_after};
 pub use ship::{Progress, Shipper};
 
-use crate::{heal::Healer, hold::Holder, host::Host, ship::Shipping};
+use crate::{heal::Healer, hold::Holder, host::Host, pair::Pairs, ship::Shipping};
 
 /// One host's mirroring. Cheap to clone.
 #[derive(Clone)]
@@ -41,6 +42,7 @@ pub struct Mirrors {
     host: Arc<Host>,
     healer: Arc<Healer>,
     holder: Arc<Holder>,
+    pairs: Arc<Pairs>,
     shipping: Arc<Shipping>,
 }
 
@@ -57,12 +59,9 @@ impl Mirrors {
     ) -> Self {
         let host = Host::start(machine, node, ledger, log, keys, me, registry);
         let healer = Healer::new(&host);
-        Self {
-            holder: Holder::start(&host, &healer),
-            shipping: Shipping::start(&host, &healer),
-            healer,
-            host,
-        }
+        let holder = Holder::start(&host, &healer);
+        let pairs = Pairs::new(&holder);
+        Self { shipping: Shipping::start(&host, &healer, &pairs), holder, pairs, healer, host }
     }
 
     /// Reads the heads that earlier processes have seen, and keeps them saved from then on. Call it before any head is acted on.
@@ -88,9 +87,14 @@ impl Mirrors {
 
     /// Adds the services that other enclaves ship to and heal from.
     pub fn register(&self, services: &mut Services) {
-        let holder = self.holder.clone();
-        services.add(protocol::LIVE, &[Role::Enclave], move |_, link| {
-            holder.host.until_stopped(holder.clone().serve_live(link))
+        let (host, pairs) = (self.host.clone(), self.pairs.clone());
+        services.add(protocol::LIVE, &[Role::Enclave], move |peer, link| {
+            let pairs = pairs.clone();
+            host.until_stopped(async move {
+                if let Ok(name) = peer.name.as_str().parse() {
+                    pairs.accept(name, link).await;
+                }
+            })
         });
         let holder = self.holder.clone();
         services.add(protocol::BULK, &[Role::Enclave], move |_, link| {

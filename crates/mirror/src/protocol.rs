@@ -1,15 +1,15 @@
 //! The messages between an owner and its mirrors.
 //!
-//! One live link to each mirror carries the commits of all the tenants that the two hosts share. Large bytes
+//! One live link between two hosts carries the commits of all the tenants that they share, both ways. Large bytes
 //! go by calls on a second link, so that they never queue ahead of a commit.
 
 use std::ops::Range;
 
-use keelbox_chain::{Head, SegmentId};
+use keelbox_chain::{Head, RunId, SegmentId};
 use keelbox_store::{Chunk, Extent, Room};
 use serde::{Deserialize, Serialize};
 
-pub(crate) const LIVE: &str = "mirror-live";
+pub(crate) const LIVE: &str = "pair";
 pub(crate) const BULK: &str = "mirror-bulk";
 
 /// The most that one call reads, unless a single frame is larger.
@@ -27,6 +27,25 @@ pub(crate) fn span(chunk: &Chunk) -> Span {
     (chunk.segment, chunk.offset..chunk.end())
 }
 
+/// Names a live link to both its ends. The dialler draws it at random.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct LinkId(pub [u8; 8]);
+
+/// From either end of the live link.
+#[derive(Serialize, Deserialize)]
+pub(crate) enum Frame {
+    /// The first from each end. The dialler names this link. The other names the one that it already uses to that process,
+    /// or else this one.
+    Hello {
+        run: RunId,
+        link: LinkId,
+    },
+    Order(Order),
+    Notice(Notice),
+    Ping,
+    Pong(Room),
+}
+
 /// From the owner, on the live link.
 #[derive(Serialize, Deserialize)]
 pub(crate) enum Order {
@@ -41,7 +60,6 @@ pub(crate) enum Order {
     Remove(Ticket, Vec<SegmentId>),
     /// The generation has ended, and claims the tenant no longer.
     Detach(Ticket),
-    Ping,
 }
 
 /// From the mirror, on the live link.
@@ -54,7 +72,6 @@ pub(crate) enum Notice {
     Detached(Ticket, String),
     /// As `Detached`, because the mirror has seen this newer head.
     Superseded(Ticket, Head),
-    Pong(Room),
 }
 
 /// A call on the bulk link.

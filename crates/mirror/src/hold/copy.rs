@@ -13,9 +13,10 @@ use keelbox_store::{Buffered, Chunk, Error, Extent, Faults, Folder, SetAside};
 use parking_lot::Mutex;
 use tokio::time::Instant;
 
-use super::{Held, serve::Line, threads::Threads};
+use super::{Held, threads::Threads};
 use crate::{
     host::Host,
+    pair::PairLink,
     protocol::{Notice, Span, Ticket, span},
 };
 
@@ -49,7 +50,7 @@ struct State {
 #[derive(Clone)]
 pub(crate) struct Claim {
     pub ticket: Ticket,
-    pub line: Arc<Line>,
+    pub link: Arc<PairLink>,
 }
 
 enum Job {
@@ -61,9 +62,9 @@ enum Job {
 
 impl State {
     fn end_claim(&mut self, why: &str) {
-        if let Some(Claim { ticket, line }) = self.claim.take() {
-            self.last_claimed = self.last_claimed.max(line.last_heard());
-            line.tell(Notice::Detached(ticket, why.to_owned()));
+        if let Some(Claim { ticket, link }) = self.claim.take() {
+            self.last_claimed = self.last_claimed.max(link.last_heard());
+            link.outbox.tell(Notice::Detached(ticket, why.to_owned()));
         }
     }
 
@@ -104,8 +105,8 @@ impl Copy {
         }
         self.folder.set_has_other_copies(head.descriptor().holders().count() > 1);
         if seen > known {
-            if let Some(Claim { ticket, line }) = state.claim.take() {
-                line.tell(Notice::Superseded(ticket, head.clone()));
+            if let Some(Claim { ticket, link }) = state.claim.take() {
+                link.outbox.tell(Notice::Superseded(ticket, head.clone()));
             }
             (state.head, state.last_claimed, state.wanted) = (head.clone(), Instant::now(), true);
         }
@@ -140,7 +141,7 @@ impl Copy {
     pub(super) fn held(&self, now: Instant, at_least: Duration) -> Option<Held> {
         let state = self.state.lock();
         let unclaimed =
-            now - state.claim.as_ref().map_or(state.last_claimed, |claim| claim.line.last_heard());
+            now - state.claim.as_ref().map_or(state.last_claimed, |claim| claim.link.last_heard());
         let held = || Held { head: state.head.clone(), unclaimed, was_claimed: state.was_claimed };
         (state.wanted && unclaimed >= at_least).then(held)
     }
@@ -156,7 +157,7 @@ impl Copy {
     pub(super) fn attach(&self, head: &Head, claim: Claim, keep: Vec<Extent>) -> bool {
         let mut state = self.state.lock();
         if !state.wanted || state.head.generation() != head.generation() {
-            claim.line.tell(Notice::Superseded(claim.ticket, state.head.clone()));
+            claim.link.outbox.tell(Notice::Superseded(claim.ticket, state.head.clone()));
             return false;
         }
         state.end_claim("the owner has attached again");
@@ -246,11 +247,11 @@ impl Copy {
                 {
                     (state.compared, state.promised) = (Some(faults), promised);
                 }
-                claim.line.tell(Notice::Attached(claim.ticket, holdings));
+                claim.link.outbox.tell(Notice::Attached(claim.ticket, holdings));
             }
             Job::Put(claim, chunks) => {
                 let spans = self.store(claim.ticket, &chunks)?;
-                claim.line.tell(Notice::Synced(claim.ticket, spans));
+                claim.link.outbox.tell(Notice::Synced(claim.ticket, spans));
             }
             Job::Remove(segments) => {
                 // Before, so that no check misses them; and after, for a put that came in between.

@@ -3,6 +3,7 @@
 mod copy;
 mod scrub;
 mod serve;
+mod session;
 mod threads;
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
@@ -12,6 +13,7 @@ use parking_lot::Mutex;
 use tokio::time::Instant;
 
 use self::copy::Copy;
+pub(crate) use self::session::Session;
 use crate::{heal::Healer, host::Host, protocol::Ticket};
 
 /// A copy that this host keeps.

@@ -4,7 +4,6 @@ mod bulk;
 mod own;
 mod peer;
 mod shipment;
-mod window;
 
 use std::{
     collections::BTreeMap,
@@ -21,11 +20,9 @@ use tokio::{
     time::{Instant, sleep, timeout},
 };
 
-use self::{
-    peer::Peer,
-    shipment::{OnDurable, Shipment},
-};
-use crate::{heal::Healer, host::Host, protocol::Span};
+pub(crate) use self::peer::Peer;
+use self::shipment::{OnDurable, Shipment};
+use crate::{heal::Healer, host::Host, pair::Pairs, protocol::Span};
 
 /// How often shipments look for something to retry.
 const TICK: Duration = Duration::from_millis(250);
@@ -138,6 +135,7 @@ impl Shipper {
 pub(crate) struct Shipping {
     host: Arc<Host>,
     healer: Arc<Healer>,
+    pairs: Arc<Pairs>,
     shipments: Mutex<BTreeMap<TenantId, Weak<Shipment>>>,
     peers: Mutex<BTreeMap<HostName, Arc<Peer>>>,
     /// Until when each tenant that had no whole mirror when last seen takes writes. A new generation gets no longer,
@@ -146,10 +144,16 @@ pub(crate) struct Shipping {
 }
 
 impl Shipping {
-    pub fn start(host: &Arc<Host>, healer: &Arc<Healer>) -> Arc<Self> {
+    pub fn start(host: &Arc<Host>, healer: &Arc<Healer>, pairs: &Arc<Pairs>) -> Arc<Self> {
         let (shipments, peers, unmirrored) = Default::default();
-        let shipping =
-            Arc::new(Self { host: host.clone(), healer: healer.clone(), shipments, peers, unmirrored });
+        let shipping = Arc::new(Self {
+            host: host.clone(),
+            healer: healer.clone(),
+            pairs: pairs.clone(),
+            shipments,
+            peers,
+            unmirrored,
+        });
         let ticking = shipping.clone();
         host.spawn(async move {
             loop {

@@ -1,36 +1,28 @@
-//! The live link to one mirror host, which all the tenants that it mirrors for this host share.
-//!
-//! Whatever is queued while one message is under way goes out in the next, as the link's [`Window`] says.
+//! This host as an owner towards one mirror host, for all the tenants that the two share.
 
 use std::{
     collections::BTreeMap,
     io,
-    sync::{
-        Arc, Weak,
-        atomic::{AtomicU32, Ordering::Relaxed},
-    },
+    sync::{Arc, Weak},
     time::Duration,
 };
 
 use keelbox_chain::{Head, HostName};
 use keelbox_store::{Chunk, Extent};
-use keelbox_wire::Link;
 use parking_lot::Mutex;
 use tokio::{
-    sync::{Notify, OwnedSemaphorePermit, Semaphore},
-    time::{Instant, sleep, sleep_until},
+    sync::{OwnedSemaphorePermit, Semaphore},
+    time::{Instant, sleep},
 };
 use tokio_util::sync::CancellationToken;
 
-use super::{Shipping, shipment::Shipment, window::Window};
+use super::{Shipping, shipment::Shipment};
 use crate::{
-    directory::BulkClient,
+    directory::{BulkClient, Directory},
+    pair::{InUse, Pairs},
     protocol::{Notice, Order, Ticket},
 };
 
-const PING: Duration = Duration::from_millis(250);
-/// Pings that go unanswered before the link is given up.
-const MISSED_PINGS: u32 = 8;
 /// The first and the longest pause before dialling again.
 const REDIAL: (Duration, Duration) = (Duration::from_millis(20), Duration::from_millis(200));
 /// How long a link that no tenant uses is kept.
@@ -44,12 +36,12 @@ const URGENT_LINK_BYTES: usize = 20 << 20;
 /// Bulk bytes under way that no write waits for.
 const REFILL_BYTES: usize = 4 << 20;
 
-pub(super) struct Peer {
+pub(crate) struct Peer {
     pub name: HostName,
     urgent_room: Arc<Semaphore>,
     refill_room: Arc<Semaphore>,
     state: Mutex<State>,
-    queued: Notify,
+    pairs: Arc<Pairs>,
     retired: CancellationToken,
 }
 
@@ -60,25 +52,10 @@ struct State {
 }
 
 struct Connection {
+    link: InUse,
     bulk: BulkClient,
-    outbox: Vec<Order>,
-    window: Window,
     tickets: BTreeMap<Ticket, Attachment>,
     unsynced_bytes: u64,
-    /// What the mirror last said of its disk.
-    disk: Option<keelbox_store::Room>,
-}
-
-impl Connection {
-    /// Takes the orders that are to be sent now, or says until when they wait.
-    fn take(&mut self, batch: &mut Vec<Order>) -> Option<Instant> {
-        let now = Instant::now();
-        self.window.closed_until(now).or_else(|| {
-            self.window.send(now);
-            std::mem::swap(&mut self.outbox, batch);
-            None
-        })
-    }
 }
 
 struct Attachment {
@@ -136,13 +113,13 @@ impl Drop for Used {
 }
 
 impl Peer {
-    pub fn start(shipping: &Arc<Shipping>, name: &HostName) -> Arc<Self> {
+    pub(super) fn start(shipping: &Arc<Shipping>, name: &HostName) -> Arc<Self> {
         let peer = Arc::new(Self {
             name: name.clone(),
             urgent_room: Arc::new(Semaphore::new(URGENT_LINK_BYTES)),
             refill_room: Arc::new(Semaphore::new(REFILL_BYTES)),
             state: Mutex::new(State { connection: None, users: 0, last_used: Instant::now() }),
-            queued: Notify::new(),
+            pairs: shipping.pairs.clone(),
             retired: CancellationToken::new(),
         });
         let (running, shipping_for_task) = (peer.clone(), shipping.clone());
@@ -152,7 +129,7 @@ impl Peer {
         peer
     }
 
-    pub fn used(self: &Arc<Self>) -> Used {
+    pub(super) fn used(self: &Arc<Self>) -> Used {
         self.state.lock().users += 1;
         Used { peer: self.clone(), share: Arc::new(Semaphore::new(URGENT_TENANT_BYTES)) }
     }
@@ -170,76 +147,67 @@ impl Peer {
     }
 
     pub fn disk(&self) -> Option<keelbox_store::Room> {
-        self.state.lock().connection.as_ref()?.disk
+        self.state.lock().connection.as_ref()?.link.disk()
     }
 
     /// Asks for an attachment, if the link is up. The client reaches the same mirror process.
-    pub fn attach(
+    pub(super) fn attach(
         &self,
         ticket: Ticket,
         shipment: Weak<Shipment>,
         head: Head,
         keep: Vec<Extent>,
     ) -> Option<BulkClient> {
-        self.enqueue(|connection| {
-            connection.tickets.insert(ticket, Attachment { shipment, unsynced_bytes: 0 });
-            connection.outbox.push(Order::Attach { ticket, head, keep });
-            Some(connection.bulk.clone())
-        })
+        let mut state = self.state.lock();
+        let connection = state.connection.as_mut()?;
+        connection.tickets.insert(ticket, Attachment { shipment, unsynced_bytes: 0 });
+        connection.link.outbox.order(Order::Attach { ticket, head, keep });
+        Some(connection.bulk.clone())
     }
 
     /// Queues a commit's chunks, unless the mirror is too far behind.
     pub fn put(&self, ticket: Ticket, chunks: &[Chunk], bytes: u64) -> bool {
-        let must_wake = self.state.lock().connection.as_mut().and_then(|connection| {
-            let unsynced = &mut connection.tickets.get_mut(&ticket)?.unsynced_bytes;
-            let crowded =
-                *unsynced > UNSYNCED_TENANT_BYTES || connection.unsynced_bytes > UNSYNCED_LINK_BYTES;
-            if crowded && *unsynced > 0 {
-                return None;
-            }
-            *unsynced += bytes;
-            connection.unsynced_bytes += bytes;
-            connection.outbox.extend(chunks.iter().map(|chunk| Order::Put(ticket, chunk.clone())));
-            Some(connection.window.queue())
-        });
-        if must_wake == Some(true) {
-            self.queued.notify_one();
+        let mut state = self.state.lock();
+        let Some(connection) = &mut state.connection else { return false };
+        let Some(Attachment { unsynced_bytes, .. }) = connection.tickets.get_mut(&ticket) else {
+            return false;
+        };
+        let crowded =
+            *unsynced_bytes > UNSYNCED_TENANT_BYTES || connection.unsynced_bytes > UNSYNCED_LINK_BYTES;
+        if crowded && *unsynced_bytes > 0 {
+            return false;
         }
-        must_wake.is_some()
+        *unsynced_bytes += bytes;
+        connection.unsynced_bytes += bytes;
+        connection.link.outbox.put(ticket, chunks);
+        true
     }
 
     pub fn send(&self, order: Order) {
-        self.enqueue(|connection| {
-            connection.outbox.push(order);
-            Some(())
-        });
+        if let Some(connection) = &self.state.lock().connection {
+            connection.link.outbox.order(order);
+        }
     }
 
     pub fn detach(&self, ticket: Ticket) {
-        self.enqueue(|connection| {
-            connection.unsynced_bytes -= connection.tickets.remove(&ticket)?.unsynced_bytes;
-            connection.outbox.push(Order::Detach(ticket));
-            Some(())
-        });
+        if let Some(connection) = &mut self.state.lock().connection
+            && let Some(attachment) = connection.tickets.remove(&ticket)
+        {
+            connection.unsynced_bytes -= attachment.unsynced_bytes;
+            connection.link.outbox.order(Order::Detach(ticket));
+        }
     }
 
-    fn enqueue<T>(&self, add: impl FnOnce(&mut Connection) -> Option<T>) -> Option<T> {
-        let added = add(self.state.lock().connection.as_mut()?)?;
-        self.queued.notify_one();
-        Some(added)
-    }
-
-    async fn keep_connected(&self, shipping: &Shipping) {
-        let mut pause = REDIAL.0;
+    async fn keep_connected(self: &Arc<Self>, shipping: &Shipping) {
+        let (directory, mut pause) = (&shipping.host.directory, REDIAL.0);
         loop {
-            match shipping.host.directory.connect(&self.name).await {
-                Ok((link, bulk)) => {
-                    let (outbox, window, tickets) = Default::default();
-                    self.state.lock().connection =
-                        Some(Connection { bulk, outbox, window, tickets, unsynced_bytes: 0, disk: None });
+            match self.connect(directory).await {
+                Ok(connection) => {
+                    let link = connection.link.clone();
+                    *link.owner.lock() = Arc::downgrade(self);
+                    self.state.lock().connection = Some(connection);
                     shipping.open().iter().for_each(Shipment::tend);
-                    let Err(error) = self.converse(link).await;
-                    tracing::warn!(mirror = %self.name, %error, "the link to a mirror broke");
+                    link.ended().await;
                     let broken = self.state.lock().connection.take().expect("only this task clears it");
                     for (ticket, attachment) in broken.tickets {
                         attachment
@@ -256,46 +224,15 @@ impl Peer {
         }
     }
 
-    async fn converse(&self, link: Link) -> io::Result<std::convert::Infallible> {
-        let (mut sender, mut receiver) = link.split::<Order, Notice>();
-        let missed = AtomicU32::new(0);
-        let send = async {
-            let (mut batch, mut wait) = (Vec::new(), std::pin::pin!(sleep_until(Instant::now())));
-            loop {
-                let closed_until = self.state.lock().connection.as_mut().and_then(|it| it.take(&mut batch));
-                batch.drain(..).try_for_each(|order| sender.feed(&order))?;
-                sender.flush().await?;
-                closed_until.inspect(|&until| wait.as_mut().reset(until));
-                tokio::select! {
-                    biased;
-                    () = self.queued.notified() => {}
-                    () = &mut wait, if closed_until.is_some() => {}
-                }
-            }
-        };
-        let receive = async {
-            loop {
-                let notice = receiver.recv().await?;
-                missed.store(0, Relaxed);
-                self.hear(notice);
-            }
-        };
-        let ping = async {
-            while missed.fetch_add(1, Relaxed) < MISSED_PINGS {
-                self.send(Order::Ping);
-                sleep(PING).await;
-            }
-            Err(io::Error::new(io::ErrorKind::TimedOut, "it has stopped answering"))
-        };
-        tokio::select! {
-            biased;
-            ended = receive => ended,
-            ended = send => ended,
-            ended = ping => ended,
-        }
+    async fn connect(&self, directory: &Directory) -> io::Result<Connection> {
+        let address = directory.address(&self.name).await;
+        let address = address.ok_or_else(|| io::Error::other("its address is not known"))?;
+        let link = self.pairs.connect(&self.name, &address).await.inspect_err(|_| directory.doubt())?;
+        let bulk = directory.bulk_client(&self.name, &address);
+        Ok(Connection { link, bulk, tickets: BTreeMap::new(), unsynced_bytes: 0 })
     }
 
-    fn hear(&self, notice: Notice) {
+    pub fn hear(&self, notice: Notice) {
         match notice {
             Notice::Attached(ticket, holdings) => {
                 self.shipment(ticket, 0).inspect(|shipment| shipment.attached(ticket, &holdings));
@@ -310,7 +247,6 @@ impl Peer {
             Notice::Superseded(ticket, head) => {
                 self.shipment(ticket, 0).inspect(|shipment| shipment.superseded(ticket, head));
             }
-            Notice::Pong(room) => self.state.lock().connection.iter_mut().for_each(|it| it.disk = Some(room)),
         }
     }
 
@@ -318,9 +254,6 @@ impl Peer {
     fn shipment(&self, ticket: Ticket, synced_bytes: u64) -> Option<Arc<Shipment>> {
         let mut state = self.state.lock();
         let connection = state.connection.as_mut()?;
-        if synced_bytes > 0 && connection.window.hear() {
-            self.queued.notify_one();
-        }
         let attachment = connection.tickets.get_mut(&ticket)?;
         let synced_bytes = synced_bytes.min(attachment.unsynced_bytes);
         attachment.unsynced_bytes -= synced_bytes;

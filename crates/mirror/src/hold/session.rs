@@ -1,0 +1,117 @@
+//! This host as a mirror on one live link.
+
+use std::{collections::BTreeMap, sync::Arc};
+
+use futures::FutureExt;
+use keelbox_store::Persister;
+
+use super::{
+    Holder,
+    copy::{Claim, Copy},
+};
+use crate::{
+    pair::PairLink,
+    protocol::{Order, Span, Ticket, span},
+};
+
+/// The attachments made on one live link, which end with it.
+pub(crate) struct Session {
+    holder: Arc<Holder>,
+    link: Arc<PairLink>,
+    /// Until the log has been replayed, the orders that wait for that. An owner has a bounded number under way.
+    early: Option<Vec<Order>>,
+    copies: BTreeMap<Ticket, Arc<Copy>>,
+    /// The copies that have been given work since it was last started.
+    touched: Vec<Arc<Copy>>,
+    persister: Persister<(Arc<Copy>, Ticket, Span)>,
+}
+
+impl Session {
+    pub fn new(holder: Arc<Holder>, link: Arc<PairLink>) -> Self {
+        let log = holder.host.log.clone();
+        let early = log.first_replay().now_or_never().is_none().then(Vec::new);
+        Self {
+            holder,
+            link,
+            early,
+            copies: BTreeMap::new(),
+            touched: Vec::new(),
+            persister: Persister::new(log),
+        }
+    }
+
+    /// Waits for the disk, and queues the answers that it allows. Cancelling loses nothing.
+    pub async fn answer(&mut self) {
+        if self.early.is_some() {
+            self.holder.host.log.first_replay().await;
+            return self.early.take().into_iter().flatten().for_each(|order| self.take(order));
+        }
+        let mut ended = Vec::new();
+        self.persister.next(&mut ended).await;
+        for ((copy, ticket, span), outcome) in ended {
+            match outcome.and_then(|()| copy.check_faults()) {
+                Ok(()) => self.link.outbox.answer(ticket, span),
+                Err(error) => copy.fault(&error),
+            }
+        }
+    }
+
+    /// Queues an order's work for [`start_work`](Self::start_work).
+    pub fn take(&mut self, order: Order) {
+        if let Some(early) = &mut self.early {
+            early.push(order);
+        } else if let Some(copy) = self.obey(order) {
+            self.touched.push(copy);
+        }
+    }
+
+    pub fn start_work(&mut self) {
+        self.touched.drain(..).for_each(|copy| copy.work());
+        self.persister.submit();
+    }
+
+    /// Returns the copy that has been given work.
+    fn obey(&mut self, order: Order) -> Option<Arc<Copy>> {
+        match order {
+            Order::Attach { ticket, head, keep } => {
+                let claim = Claim { ticket, link: self.link.clone() };
+                let copy = self.holder.learn(&head).filter(|copy| copy.attach(&head, claim, keep))?;
+                self.holder.tickets.lock().insert(ticket, copy.clone());
+                self.copies.insert(ticket, copy.clone());
+                Some(copy)
+            }
+            Order::Put(ticket, chunk) => {
+                let copy = self.copies.get(&ticket)?.clone();
+                // Until the comparison is done, a put must wait behind whatever else is queued for the folder.
+                if !copy.is_compared(ticket) {
+                    copy.queue_put(ticket, chunk);
+                    return Some(copy);
+                }
+                let span = span(&chunk);
+                match copy.accept(ticket, chunk) {
+                    Ok(buffered) => {
+                        self.persister.push(buffered, &copy.sealed_key, (copy.clone(), ticket, span))
+                    }
+                    Err(error) => copy.fault(&error),
+                }
+                None
+            }
+            Order::Remove(ticket, segments) => {
+                self.copies.get(&ticket).inspect(|copy| copy.queue_removal(ticket, segments)).cloned()
+            }
+            Order::Detach(ticket) => {
+                self.holder.tickets.lock().remove(&ticket);
+                self.copies.remove(&ticket)?.detach(ticket, "the owner has let go");
+                None
+            }
+        }
+    }
+}
+
+impl Drop for Session {
+    fn drop(&mut self) {
+        while let Some(&ticket) = self.copies.keys().next() {
+            self.obey(Order::Detach(ticket));
+        }
+    }
+}

@@ -1,0 +1,188 @@
+//! The sending end of a pair's link.
+//!
+//! Whoever has something to send writes it to the socket, and never waits. The link's own task is woken only for
+//! what could not go then: when the socket has room again, or the [`Window`] opens.
+
+use std::{
+    collections::VecDeque,
+    io,
+    pin::{Pin, pin},
+    task::{Context, Poll, Waker},
+};
+
+use keelbox_store::Chunk;
+use keelbox_wire::Sender;
+use parking_lot::Mutex;
+use tokio::{
+    task::coop::unconstrained,
+    time::{Instant, Sleep, sleep_until},
+};
+
+use super::window::Window;
+use crate::protocol::{Frame, Notice, Order, PIECE_BYTES, Span, Ticket};
+
+pub(crate) struct Outbox {
+    queue: Mutex<Queue>,
+    /// `None` once the link has ended.
+    writer: Mutex<Option<Writer>>,
+}
+
+struct Queue {
+    orders: VecDeque<Order>,
+    /// These go ahead of the orders, so that a backlog of commits delays no answer and never looks like silence.
+    others: Vec<Frame>,
+    window: Window,
+    /// Wakes the link's task.
+    waker: Waker,
+}
+
+struct Writer {
+    sender: Sender<Frame>,
+    is_flushing: bool,
+    /// Set while something waits for the window. It is dropped when that goes sooner, so that it wakes nobody.
+    timer: Option<Pin<Box<Sleep>>>,
+    failure: Option<io::Error>,
+}
+
+impl Outbox {
+    pub fn new(sender: Sender<Frame>) -> Self {
+        let queue = Queue {
+            orders: VecDeque::new(),
+            others: Vec::new(),
+            window: Window::default(),
+            waker: Waker::noop().clone(),
+        };
+        let writer = Writer { sender, is_flushing: false, timer: None, failure: None };
+        Self { queue: Mutex::new(queue), writer: Mutex::new(Some(writer)) }
+    }
+
+    /// Has the link's task send a commit, when the window allows.
+    pub fn put(&self, ticket: Ticket, chunks: &[Chunk]) {
+        let mut queue = self.queue.lock();
+        queue.orders.extend(chunks.iter().map(|chunk| Order::Put(ticket, chunk.clone())));
+        if chunks.last().is_some_and(|last| queue.window.queue_commit((ticket, last.end()))) {
+            queue.waker.wake_by_ref();
+        }
+    }
+
+    /// Has the link's task send an order at once.
+    pub fn order(&self, order: Order) {
+        let mut queue = self.queue.lock();
+        queue.orders.push_back(order);
+        queue.window.queue_urgent();
+        queue.waker.wake_by_ref();
+    }
+
+    /// Has the link's task send a notice at once.
+    pub fn tell(&self, notice: Notice) {
+        self.send_soon(Frame::Notice(notice));
+    }
+
+    /// Has the link's task send a frame at once, ahead of any orders.
+    pub fn send_soon(&self, frame: Frame) {
+        let mut queue = self.queue.lock();
+        queue.others.push(frame);
+        queue.window.queue_urgent();
+        queue.waker.wake_by_ref();
+    }
+
+    /// For the link's task, which sends it at the end of its turn.
+    pub fn answer(&self, ticket: Ticket, span: Span) {
+        let mut queue = self.queue.lock();
+        queue.others.push(Frame::Notice(Notice::Synced(ticket, vec![span])));
+        queue.window.queue_answer();
+    }
+
+    /// Sends something that no write waits for. On a busy link it goes with the next message.
+    pub fn ride(&self, frame: Frame) {
+        let mut queue = self.queue.lock();
+        queue.others.push(frame);
+        queue.window.queue_rider();
+        drop(queue);
+        self.flush();
+    }
+
+    /// Lets the window know what has come from the other end.
+    pub fn hear(&self, frame: &Frame, now: Instant) {
+        match frame {
+            Frame::Order(Order::Put(..)) => self.queue.lock().window.hear_commit(),
+            Frame::Notice(Notice::Synced(ticket, spans)) => {
+                let mut queue = self.queue.lock();
+                spans.iter().for_each(|(_, range)| queue.window.hear_answer((*ticket, range.end), now));
+            }
+            _ => {}
+        }
+    }
+
+    /// Sends what is due, and leaves the rest to the link's task.
+    pub fn flush(&self) {
+        let waker = self.queue.lock().waker.clone();
+        let Some(mut writer) = self.writer.try_lock() else { return waker.wake() };
+        if let Some(writer) = writer.as_mut().filter(|writer| writer.failure.is_none())
+            && let Poll::Ready(error) = self.write(writer, &mut Context::from_waker(&waker))
+        {
+            writer.failure = Some(error);
+            waker.wake();
+        }
+    }
+
+    /// For the link's task. Sends what is due, and is ready only when the link has failed.
+    pub fn poll_send(&self, context: &mut Context) -> Poll<io::Error> {
+        self.queue.lock().waker.clone_from(context.waker());
+        match &mut *self.writer.lock() {
+            Some(writer) => writer.failure.take().map_or_else(|| self.write(writer, context), Poll::Ready),
+            None => Poll::Ready(io::ErrorKind::NotConnected.into()),
+        }
+    }
+
+    /// Lets go of the socket. Whatever is queued from now on goes nowhere.
+    pub fn close(&self) {
+        *self.writer.lock() = None;
+    }
+
+    fn write(&self, writer: &mut Writer, context: &mut Context) -> Poll<io::Error> {
+        loop {
+            if writer.is_flushing {
+                // A caller that has used up its share of the runtime would otherwise never get to send.
+                let flushed = pin!(unconstrained(writer.sender.flush())).poll(context);
+                if let Err(error) = std::task::ready!(flushed) {
+                    return Poll::Ready(error);
+                }
+                writer.is_flushing = false;
+            }
+            let (mut queue, now) = (self.queue.lock(), Instant::now());
+            let Some(due) = queue.window.due(now) else { return Poll::Pending };
+            if due > now {
+                drop(queue);
+                writer.timer.take_if(|timer| timer.deadline() != due);
+                let timer = writer.timer.get_or_insert_with(|| Box::pin(sleep_until(due)));
+                std::task::ready!(timer.as_mut().poll(context));
+                continue;
+            }
+            let frames = queue.take(now);
+            drop(queue);
+            if let Err(error) = frames.iter().try_for_each(|frame| writer.sender.feed(frame)) {
+                return Poll::Ready(error);
+            }
+            (writer.is_flushing, writer.timer) = (true, None);
+        }
+    }
+}
+
+impl Queue {
+    /// The frames of the next message. Orders past its size stay for the one after, which is then due at once.
+    fn take(&mut self, now: Instant) -> Vec<Frame> {
+        let (mut frames, mut bytes) = (std::mem::take(&mut self.others), 0);
+        while let Some(order) = self.orders.pop_front_if(|_| bytes < PIECE_BYTES) {
+            if let Order::Put(_, chunk) = &order {
+                bytes += chunk.bytes.len() as u64;
+            }
+            frames.push(Frame::Order(order));
+        }
+        self.window.send(now);
+        if !self.orders.is_empty() {
+            self.window.queue_urgent();
+        }
+        frames
+    }
+}
