@@ -459,7 +459,10 @@ impl Filesystem for Mount {
         reply: ReplyData,
     ) {
         let read = move |tree: &mut Tree| match caller {
-            Some(_) => Ok((tree.read(inode.0, offset, len as usize)?, false)),
+            Some(_) => {
+                tree.store.set_direct(inode.0, true);
+                Ok((tree.read(inode.0, offset, len as usize)?, false))
+            }
             // The page cache reads on nobody's behalf.
             None => tree.read_pages(inode.0, offset, len as usize),
         };
@@ -668,6 +671,9 @@ fn open(tree: &mut Tree, number: u64, flags: OpenFlags) -> (FileHandle, FopenFla
         OpenAccMode::O_WRONLY => (PLAIN, direct),
         OpenAccMode::O_RDWR => {
             tree.mounted.mappings.open(number);
+            if std::env::var_os("KEELBOX_TRY_FROM_OPEN").is_some() {
+                tree.store.set_direct(number, true);
+            }
             (MAPPABLE, direct)
         }
     }

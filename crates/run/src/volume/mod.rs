@@ -103,7 +103,9 @@ type Pass = oneshot::Sender<Result<(), Lost>>;
 impl Volume {
     /// Takes the volume over, or makes it. Its tasks run on the current tokio runtime.
     pub async fn open(login: Login, name: &str) -> Result<Self, Lost> {
-        Self::open_on(Machine::os(), login, name, Limits::default()).await
+        let direct_cache_bytes =
+            std::env::var("KEELBOX_TRY_DIRECT_MIB").map_or(64, |it| it.parse::<u64>().unwrap()) << 20;
+        Self::open_on(Machine::os(), login, name, Limits { direct_cache_bytes, ..Limits::default() }).await
     }
 
     pub async fn open_on(machine: Machine, login: Login, name: &str, limits: Limits) -> Result<Self, Lost> {

@@ -33,13 +33,20 @@ pub struct Limits {
     pub row_cache_bytes: usize,
     /// A quarter of it may be read ahead.
     pub byte_cache_bytes: u64,
+    /// For the files that are read past the kernel's page cache.
+    pub direct_cache_bytes: u64,
     /// Past this much that is not anchored, calls that change the volume wait.
     pub window_bytes: u64,
 }
 
 impl Default for Limits {
     fn default() -> Self {
-        Self { row_cache_bytes: 96 << 20, byte_cache_bytes: 64 << 20, window_bytes: WINDOW_BYTES }
+        Self {
+            row_cache_bytes: 96 << 20,
+            byte_cache_bytes: 64 << 20,
+            direct_cache_bytes: 64 << 20,
+            window_bytes: WINDOW_BYTES,
+        }
     }
 }
 
@@ -95,7 +102,7 @@ impl Store {
         Self {
             client: Client::default(),
             rows: RowCache::new(limits.row_cache_bytes),
-            bytes: ByteCache::new(limits.byte_cache_bytes),
+            bytes: ByteCache::new(limits.byte_cache_bytes, limits.direct_cache_bytes),
             read_ahead: ReadAhead::new(limits.byte_cache_bytes / 4),
             window_bytes: limits.window_bytes,
             held_bytes: 0,
@@ -134,6 +141,15 @@ impl Store {
             parts.push(part);
         }
         Ok(())
+    }
+
+    /// Notes whether a file is read past the kernel's page cache, so that its bytes are worth keeping here.
+    pub fn set_direct(&mut self, file: u64, is_direct: bool) {
+        if is_direct {
+            self.bytes.direct_files.insert(file);
+        } else {
+            self.bytes.direct_files.remove(&file);
+        }
     }
 
     /// A row, if it is in the cache.

@@ -80,7 +80,12 @@ impl Tree<'_> {
     pub fn forget(&mut self, number: u64, count: u64) -> bool {
         let Some(left) = self.mounted.references.get_mut(&number) else { return false };
         *left = left.saturating_sub(count);
-        *left == 0 && self.mounted.references.remove(&number).is_some()
+        if *left > 0 {
+            return false;
+        }
+        self.mounted.references.remove(&number);
+        self.store.set_direct(number, false);
+        true
     }
 
     /// Frees the inode if it has neither links nor references.
