@@ -2,9 +2,12 @@
 
 import os
 import re
+import signal
 import time
+from pathlib import Path
 
 import pytest
+from fleet import running
 from programs import PATIENCE, Runner, eventually, python, read_line
 
 MIB = 1 << 20
@@ -186,6 +189,54 @@ def test_stores_are_kept_though_nothing_is_printed(runner: Runner) -> None:
         assert read_line(run.stdout) == "\n" and run.stdin
         run.stdin.write(b"\n")
         eventually(lambda: int(runner.output(python(used), "--volume", "other")) >= 8 * MIB)
+
+
+@pytest.mark.parametrize("seed", range(2))
+def test_every_view_agrees_with_what_was_stored(runner: Runner, seed: int) -> None:
+    """Each process owns every fourth cell, and changes and reads it in any way, between barriers."""
+    source = f"""
+import random
+CELLS = 4096
+file = make('f', 8 * CELLS)
+def work(me):
+    rng, cells = random.Random({seed} * 4 + me), dict.fromkeys(range(8 * me, 8 * CELLS, 32), bytes(8))
+    view, reader, offsets = mmap.mmap(file, 0), os.open('f', os.O_RDONLY), list(cells)
+    for step in range(1500):
+        at = rng.choice(offsets)
+        assert rng.choice([view[at:at + 8], os.pread(rng.choice([file, reader]), 8, at)]) == cells[at]
+        cells[at] = rng.randbytes(8)
+        if rng.randrange(2):
+            view[at:at + 8] = cells[at]
+        else:
+            os.pwrite(file, cells[at], at)
+        os.write(1, f'{{at}} {{cells[at].hex()}}\\n'.encode())
+for me in range(4):
+    spawn(lambda: work(me))
+assert [os.wait()[1] for _ in range(4)] == [0] * 4
+"""
+    printed = dict(line.split() for line in runner.output(program(source)).splitlines())
+    stored = bytes.fromhex(runner.output(python("print(open('f', 'rb').read().hex())")))
+    assert {at: stored[int(at) :][:8].hex() for at in printed} == printed
+
+
+def test_printed_stores_survive_the_loss_of_their_host(tmp_path: Path) -> None:
+    source = """
+view = mmap.mmap(make('f', 8), 0)
+for count in range(1, 1 << 60):
+    view[:8] = count.to_bytes(8)
+    print(count)
+    time.sleep(0.001)
+"""
+    with running(tmp_path, "--hosts", "3", "--tenants", "1") as fleet:
+        runner = Runner(fleet, fleet.tenants[0])
+        with runner.start(program(source)) as run:
+            for count in range(1, 1000):
+                assert int(read_line(run.stdout)) == count
+                if count == 300:
+                    os.kill(fleet.hosts[runner.tenant.host]["pid"], signal.SIGKILL)
+            stored = stored_count(runner)
+            later = run.communicate(timeout=PATIENCE)[0].split(b"\n")[:-1]
+        assert run.returncode == LOST and stored >= count + len(later)
 
 
 def test_stores_of_processes_that_end_with_the_command_are_kept(runner: Runner) -> None:

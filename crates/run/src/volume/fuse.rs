@@ -228,7 +228,6 @@ impl Filesystem for Mount {
             return Err(io::Error::other("it needs Linux 6.6 or later"));
         }
         let wanted = InitFlags::FUSE_PARALLEL_DIROPS
-            | InitFlags::FUSE_HAS_SYNCFS
             | InitFlags::FUSE_DO_READDIRPLUS
             | InitFlags::FUSE_READDIRPLUS_AUTO
             | InitFlags::FUSE_CACHE_SYMLINKS
@@ -433,10 +432,6 @@ impl Filesystem for Mount {
         self.spinner.lock().wait();
     }
 
-    fn syncfs(&self, _: &Request, _: INodeNo, reply: ReplyEmpty) {
-        self.volume.wait().after_write_back(|_| reply.ok());
-    }
-
     fn opendir(&self, _: &Request, _: INodeNo, _: OpenFlags, reply: ReplyOpen) {
         reply.opened(PLAIN, FopenFlags::empty());
         self.spinner.lock().wait();
@@ -459,10 +454,7 @@ impl Filesystem for Mount {
         reply: ReplyData,
     ) {
         let read = move |tree: &mut Tree| match caller {
-            Some(_) => {
-                tree.store.set_direct(inode.0, true);
-                Ok((tree.read(inode.0, offset, len as usize)?, false))
-            }
+            Some(_) => Ok((tree.read(inode.0, offset, len as usize)?, false)),
             // The page cache reads on nobody's behalf.
             None => tree.read_pages(inode.0, offset, len as usize),
         };
@@ -671,9 +663,7 @@ fn open(tree: &mut Tree, number: u64, flags: OpenFlags) -> (FileHandle, FopenFla
         OpenAccMode::O_WRONLY => (PLAIN, direct),
         OpenAccMode::O_RDWR => {
             tree.mounted.mappings.open(number);
-            if std::env::var_os("KEELBOX_TRY_FROM_OPEN").is_some() {
-                tree.store.set_direct(number, true);
-            }
+            tree.store.set_direct(number, true);
             (MAPPABLE, direct)
         }
     }

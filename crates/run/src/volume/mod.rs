@@ -39,7 +39,6 @@ use self::{
     link::Link,
     store::{Limits, Stop, Store},
     tree::{Mounted, Tree},
-    write_back::Sequel,
 };
 pub(crate) use self::{
     fuse::{Device, widen_read_ahead},
@@ -93,8 +92,8 @@ struct State {
     mounted: Mounted,
     /// Each with its number, in order. Their holders bound them.
     barriers: VecDeque<(u64, Pass)>,
-    /// What waits for the next round of write-back. Mostly barriers, and bounded like them.
-    sequels: Vec<Sequel>,
+    /// Those that get a number after the next round of write-back.
+    early_barriers: Vec<Pass>,
     lost: Option<Lost>,
 }
 
@@ -112,8 +111,13 @@ impl Volume {
         check_name(name)?;
         let dialer = Dialer::new(machine.clone(), login)?;
         let (store, mounted) = (Store::new(limits), Mounted::new(machine.random()));
-        let state =
-            Mutex::new(State { store, mounted, barriers: VecDeque::new(), sequels: Vec::new(), lost: None });
+        let state = Mutex::new(State {
+            store,
+            mounted,
+            barriers: VecDeque::new(),
+            early_barriers: Vec::new(),
+            lost: None,
+        });
         let (has_news, lost, calls) = Default::default();
         let wants_write_back = Condvar::new();
         let shared = Arc::new(Shared {
@@ -145,7 +149,16 @@ impl Volume {
     /// Starts a barrier now, whether or not the result is polled. It covers stores through mappings too.
     pub fn barrier(&self) -> Barrier {
         let (pass, passed) = oneshot::channel();
-        self.after_write_back(|state| state.start_barrier(pass));
+        let mut state = self.shared.state.lock();
+        if state.mounted.mappings.files().is_empty() {
+            state.start_barrier(pass);
+            drop(state);
+            self.shared.has_news.notify_one();
+        } else {
+            state.early_barriers.push(pass);
+            drop(state);
+            self.shared.wants_write_back.notify_one();
+        }
         Barrier(passed)
     }
 
@@ -155,19 +168,6 @@ impl Volume {
         self.shared.state.lock().start_barrier(pass);
         self.shared.has_news.notify_one();
         Barrier(passed)
-    }
-
-    fn after_write_back(&self, sequel: impl FnOnce(&mut State) + Send + 'static) {
-        let mut state = self.shared.state.lock();
-        if state.mounted.mappings.files().is_empty() {
-            sequel(&mut state);
-            drop(state);
-            self.shared.has_news.notify_one();
-        } else {
-            state.sequels.push(Box::new(sequel));
-            drop(state);
-            self.shared.wants_write_back.notify_one();
-        }
     }
 
     /// Resolves when the volume is gone. No barrier passes after that.

@@ -5,14 +5,11 @@
 
 use std::{collections::BTreeSet, io, thread, time::Duration};
 
-use super::{Lost, State, Volume};
+use super::{Lost, Volume};
 use crate::sandbox::syncer::{Order, Syncer};
 
 /// Stores that no output waits for are anchored within a second, like any other change.
 const INTERVAL: Duration = Duration::from_millis(500);
-
-/// Runs once every store that was made before it has become a change, or the volume is lost.
-pub type Sequel = Box<dyn FnOnce(&mut State) + Send>;
 
 pub fn start(volume: Volume, syncer: Syncer) -> io::Result<()> {
     let mut writer = WriteBack { volume, syncer, open: BTreeSet::new() };
@@ -35,18 +32,18 @@ impl WriteBack {
     fn round(&mut self) {
         let shared = self.volume.shared.clone();
         let mut state = shared.state.lock();
-        if state.sequels.is_empty() && self.open.is_subset(state.mounted.mappings.files()) {
+        if state.early_barriers.is_empty() && self.open.is_subset(state.mounted.mappings.files()) {
             shared.wants_write_back.wait_for(&mut state, INTERVAL);
         }
-        let sequels = std::mem::take(&mut state.sequels);
+        let barriers = std::mem::take(&mut state.early_barriers);
         let mapped = state.mounted.mappings.files().clone();
         drop(state);
         if let Err(error) = self.sync(&mapped) {
             shared.lose(Lost(format!("cannot collect the stores that were made through a mapping: {error}")));
         }
-        if !sequels.is_empty() {
+        if !barriers.is_empty() {
             let mut state = shared.state.lock();
-            sequels.into_iter().for_each(|sequel| sequel(&mut state));
+            barriers.into_iter().for_each(|pass| state.start_barrier(pass));
             drop(state);
             shared.has_news.notify_one();
         }
