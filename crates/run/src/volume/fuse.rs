@@ -180,7 +180,7 @@ impl Mount {
                 Ok(()) => reply.written(data.len() as u32),
                 Err(errno) => {
                     let why = if errno == Errno::NOSPC {
-                        "the tenant's quota is full".into()
+                        "the tenant's quota or its disk is full".into()
                     } else {
                         errno.to_string()
                     };

@@ -9,6 +9,7 @@ pub mod client;
 mod dial;
 mod fuse;
 mod link;
+mod memory;
 mod preview;
 mod spin;
 pub mod store;
@@ -45,6 +46,9 @@ pub(crate) use self::{
     preview::Preview,
 };
 use crate::sandbox::syncer::Syncer;
+
+/// One part in this many of the memory may stand in for the page cache. Unlike that, it does not give way to the program.
+const DIRECT_CACHE_SHARE: u64 = 8;
 
 /// How to reach a tenant.
 #[derive(Clone)]
@@ -102,8 +106,7 @@ type Pass = oneshot::Sender<Result<(), Lost>>;
 impl Volume {
     /// Takes the volume over, or makes it. Its tasks run on the current tokio runtime.
     pub async fn open(login: Login, name: &str) -> Result<Self, Lost> {
-        let direct_cache_bytes =
-            std::env::var("KEELBOX_TRY_DIRECT_MIB").map_or(64, |it| it.parse::<u64>().unwrap()) << 20;
+        let direct_cache_bytes = memory::limit_bytes() / DIRECT_CACHE_SHARE;
         Self::open_on(Machine::os(), login, name, Limits { direct_cache_bytes, ..Limits::default() }).await
     }
 

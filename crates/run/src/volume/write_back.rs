@@ -46,9 +46,6 @@ impl WriteBack {
             barriers.into_iter().for_each(|pass| state.start_barrier(pass));
             drop(state);
             shared.has_news.notify_one();
-            if let Ok(micros) = std::env::var("KEELBOX_TRY_REST_MICROS") {
-                thread::sleep(Duration::from_micros(micros.parse().unwrap()));
-            }
         }
     }
 
