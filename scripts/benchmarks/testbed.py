@@ -20,6 +20,8 @@ SUBNET = "192.0.2"
 PORTS = {"records": 8000, "files": 8001, "peers": 8002, "metrics": 8003}
 # Between the ports of two nodes on one machine.
 PORT_STEP = 10
+# Beside each replica, a relay on this port makes it look 30 ms away from the hosts.
+DELAY_PORT = 7402
 
 
 @dataclass(frozen=True)
@@ -94,9 +96,10 @@ class Node:
 
     def start_script(self, keelbox: str) -> str:
         ports = " ".join(f"--{name} {self.machine.address}:{port}" for name, port in self.ports.items())
-        role = "enclave --ledger-rtt 30ms" if self.is_host else "ledger"
+        role = "enclave" if self.is_host else "ledger"
+        words = "delay" if "listen" in self.ports else f"{role} {self.files()}"
         shim = f"LD_PRELOAD={self.folder}/slow_disk.so SLOW_DISK={self.path('iops')}"
-        command = f"{shim} {shlex.quote(keelbox)} {role} {self.files()} {ports} {self.flags}"
+        command = f"{shim} {shlex.quote(keelbox)} {words} {ports} {self.flags}"
         return f"{command} </dev/null >>{self.path('log')} 2>&1 & echo $! >{self.path('pid')}"
 
     def signal_script(self, name: str) -> str:
@@ -118,6 +121,17 @@ class Fleet:
         self.replicas = [
             Node(f"ledger-{number}", it, {"peers": 7400, "metrics": 7401}, folder)
             for number, it in enumerate(replicas)
+        ]
+        self.delays = [
+            Node(
+                it.name,
+                it.machine,
+                {"listen": DELAY_PORT, "to": it.ports["peers"]},
+                folder,
+                "-delay",
+                "--rtt 30ms",
+            )
+            for it in self.replicas
         ]
         self.hosts = [
             Node(
@@ -155,10 +169,11 @@ class Fleet:
             machine.run(f"mkdir -p {self.folder} && tar -xC {self.folder}", files)
         for node in self.replicas:
             node.machine.run(f"{shlex.quote(self.keelbox)} format-ledger {node.files()} >/dev/null")
+        via = " ".join(f"--via {it.name}={it.machine.address}:{DELAY_PORT}" for it in self.delays)
         for host in self.hosts:
             sharing = sum(it.machine == host.machine for it in self.hosts)
-            host.flags = f"--threads {max(1, 8 // sharing)}"
-        self.start(*self.nodes)
+            host.flags = f"--threads {max(1, 8 // sharing)} {via}"
+        self.start(*self.delays, *self.nodes)
         deadline = time.monotonic() + 60
         while sum(host["reachable"] for host in self.status()["hosts"]) < len(self.hosts):
             if time.monotonic() > deadline:
@@ -168,7 +183,7 @@ class Fleet:
         self.admin("tenant", "create-many", str(count), "--out", str(self.folder / "load" / "cluster.json"))
 
     def destroy(self) -> None:
-        self.stop("KILL", *self.nodes)
+        self.stop("KILL", *self.nodes, *self.delays)
         for machine in self.machines:
             machine.mend()
             machine.run(f"rm -rf {self.folder}")

@@ -26,8 +26,6 @@ pub struct Config {
     pub advertise: Option<String>,
     /// Maps a peer's name or address to the address that is really dialled.
     pub via: BTreeMap<String, String>,
-    /// A delay added to every round trip to the ledger, for trials.
-    pub ledger_rtt: Duration,
     /// Reads every live block before serving a tenant.
     pub verify_full: bool,
     pub region: keelbox_region::Config,
@@ -43,7 +41,6 @@ impl Config {
             peers,
             advertise: None,
             via: BTreeMap::new(),
-            ledger_rtt: Duration::ZERO,
             verify_full: false,
             region: keelbox_region::Config::default(),
             limits: Limits::default(),

@@ -75,7 +75,7 @@ impl Enclave {
             )));
         }
         let node = Node::new(machine.clone(), &bundle.identity, config.via)?;
-        let link = ClientConfig { added_rtt: config.ledger_rtt, presence: Some(me.clone()) };
+        let link = ClientConfig { presence: Some(me.clone()) };
         let ledger = Client::start(machine.clone(), node.clone(), bundle.ledger.clone(), link);
         let store = Store::new(machine.clone(), &config.disk, config.region);
         check_space(&machine, &store).await;

@@ -50,7 +50,9 @@ impl DevFleet {
             ("--ledger-replicas", options.ledger_replicas),
         ];
         command.args(counts.iter().filter_map(|(flag, count)| Some(format!("{flag}={}", (*count)?))));
-        command.arg(format!("--ledger-rtt={}", humantime::format_duration(options.ledger_rtt)));
+        if !options.ledger_rtt.is_zero() {
+            command.arg(format!("--ledger-rtt={}", humantime::format_duration(options.ledger_rtt)));
+        }
         let log = fs::File::create(&log_file)?;
         command.args(&options.more).env(LIFELINE, "1");
         command.stdin(Stdio::piped()).stdout(log.try_clone()?).stderr(log);

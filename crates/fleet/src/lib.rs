@@ -3,6 +3,7 @@
 
 mod access;
 mod cluster;
+mod delay;
 pub mod files;
 mod folder;
 mod guard;
@@ -13,6 +14,7 @@ mod unit;
 
 pub use access::{Access, Audited};
 pub use cluster::{Cluster, Process, Tenant, client_tls, port};
+pub use delay::Delay;
 pub use folder::{FleetFolder, NodeFiles};
 pub use guard::{DevFleet, DevOptions};
 pub use keelbox_machine::LIFELINE;

@@ -11,7 +11,7 @@ use std::{
 use anyhow::{Context, Result, bail, ensure};
 
 use crate::{
-    FleetFolder, Kind, Node, Plan, Ports, files,
+    Delay, FleetFolder, Kind, Node, Plan, Ports, files,
     plan::{DEFAULT_COPIES, MAX_GROUPS},
 };
 
@@ -38,6 +38,8 @@ pub struct LocalFleet {
     pub plan: Plan,
     /// How many numbered tenants the fleet starts with.
     pub tenants: usize,
+    /// A port for a [`Delay`] before each replica, and as many again for each further [`Delay::MAX_HOSTS`] hosts.
+    pub delay_ports: Vec<u16>,
     _ports: Ports,
     _lock: File,
 }
@@ -65,13 +67,19 @@ impl LocalFleet {
         for replica in &plan.replicas {
             self::lock(&replica.disk, "a ledger replica that was started by hand")?;
         }
+        let delays_file = folder.path().join("delay-ports");
+        let stored = fs::read_to_string(&delays_file).unwrap_or_default();
+        let mut delay_ports: Vec<u16> = stored.lines().flat_map(str::parse).collect();
+        delay_ports.resize(plan.replicas.len() * plan.hosts.len().div_ceil(Delay::MAX_HOSTS), 0);
         let mut ports = Ports::new()?;
         let wanted = plan.replicas.iter_mut().chain(&mut plan.hosts).flat_map(|node| node.ports.values_mut());
-        for port in wanted.filter(|port| !ports.keep(**port)).collect::<Vec<_>>() {
+        for port in wanted.chain(&mut delay_ports).filter(|port| !ports.keep(**port)).collect::<Vec<_>>() {
             *port = ports.take()?;
         }
+        let lines: String = delay_ports.iter().map(|port| format!("{port}\n")).collect();
+        files::write(&delays_file, lines.as_bytes())?;
         folder.apply(&plan)?;
-        Ok(Self { folder, plan, tenants, _ports: ports, _lock: lock })
+        Ok(Self { folder, plan, tenants, delay_ports, _ports: ports, _lock: lock })
     }
 
     /// Gives each replica of a new fleet to `format`. Once a replica may have run, this does nothing, so

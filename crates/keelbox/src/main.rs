@@ -64,6 +64,8 @@ Example:
 
 Run it once on each replica of a new fleet. A replica that lost its disk starts on an empty one instead.")]
     FormatLedger(keelbox_node::Files),
+    /// For trials on several machines: make a replica look far away
+    Delay(dev::delays::Args),
     /// Print completions for a shell
     #[command(after_help = "\
 Examples:
@@ -90,6 +92,7 @@ fn run(cli: Cli) -> Result<ExitCode> {
         Command::Demo => keelbox_hostile::demo::run()?,
         Command::Operate(command) => return operate::run(&cli.fleet, command),
         Command::Dev(args) => dev::run(&args)?,
+        Command::Delay(args) => dev::delays::run(&args)?,
         Command::Init(args) => init::run(args)?,
         Command::Enclave(args) => keelbox_node::enclave::run(args)?,
         Command::Ledger(args) => replica::run(args)?,

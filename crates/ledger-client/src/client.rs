@@ -23,8 +23,6 @@ use crate::{
 
 #[derive(Clone, Debug, Default)]
 pub struct ClientConfig {
-    /// Delays every message by half of this, each way.
-    pub added_rtt: Duration,
     /// An enclave says here who it is, and each group that it attends then hears from it several times a second.
     pub presence: Option<Owner>,
 }
@@ -44,7 +42,7 @@ impl Client {
     /// Starts dialling the first group. Needs a tokio runtime.
     pub fn start(machine: Machine, node: Node, layout: LedgerLayout, config: ClientConfig) -> Self {
         let directory = Arc::new(Directory::new(node, &layout));
-        let inquirer = Inquirer::new(machine.clone(), directory.clone(), config.added_rtt);
+        let inquirer = Inquirer::new(machine.clone(), directory.clone());
         let around =
             Arc::new(Surroundings { machine, config, directory, inquirer, revoked: Default::default() });
         let groups = (0..layout.groups.len()).map(|number| Group::start(&around, number)).collect();

@@ -158,8 +158,7 @@ impl Driver<'_> {
                     Poll::Pending => {}
                 }
             }
-            let exact = self.links.iter().filter_map(ReplicaLink::deadline).chain(paused).min();
-            if !self.exact.has_rung(context, exact, |at| self.around.machine.sleep_exact(at))
+            if !self.exact.has_rung(context, paused, |at| self.around.machine.sleep_exact(at))
                 && !self.coarse.has_rung(context, self.exchange.wake_at(now), |at| sleep_until(at).boxed())
             {
                 return Poll::Pending;
@@ -186,14 +185,14 @@ impl Driver<'_> {
     fn transmit(&mut self, context: &mut Context, now: Instant) {
         while let Some((member, action)) = self.exchange.poll(now) {
             match action {
-                Action::Send(message) => self.links[member].send(message, now),
+                Action::Send(message) => self.links[member].send(&message),
                 Action::HangUp => {
                     self.links[member].redial();
                     context.waker().wake_by_ref();
                 }
             }
         }
-        self.links.iter_mut().for_each(|link| link.poll_flush(context, now));
+        self.links.iter_mut().for_each(|link| link.poll_flush(context));
     }
 }
 

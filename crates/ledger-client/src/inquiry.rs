@@ -33,23 +33,19 @@ pub enum HistoryError {
 pub(crate) struct Inquirer {
     machine: Machine,
     directory: Arc<Directory>,
-    added_rtt: Duration,
     caller: Caller<Inquiry, Finding>,
     /// The member that answered last, so that a dead one is waited for only once.
     favourite: parking_lot::Mutex<usize>,
 }
 
 impl Inquirer {
-    pub fn new(machine: Machine, directory: Arc<Directory>, added_rtt: Duration) -> Self {
+    pub fn new(machine: Machine, directory: Arc<Directory>) -> Self {
         // The first member of a group is its usual leader, which has the least time to spare.
-        Self { machine, directory, added_rtt, caller: Caller::new(INQUIRY_SERVICE), favourite: 1.into() }
+        Self { machine, directory, caller: Caller::new(INQUIRY_SERVICE), favourite: 1.into() }
     }
 
     async fn ask(&self, replica: (usize, usize), inquiry: Inquiry, deadline: Duration) -> Option<Finding> {
-        self.machine.sleep_exact(Instant::now() + self.added_rtt / 2).await;
-        let finding = self.caller.call(&self.directory, replica, inquiry, deadline).await.ok()?;
-        self.machine.sleep_exact(Instant::now() + self.added_rtt / 2).await;
-        Some(finding)
+        self.caller.call(&self.directory, replica, inquiry, deadline).await.ok()
     }
 
     /// Learns from the first group where the replicas of `group` are. It takes a while, so that it can be repeated.

@@ -51,9 +51,6 @@ pub struct Args {
     /// The most memory that the enclave uses, the cache included [default: 768MiB more than --cache]
     #[arg(long, value_name = "SIZE", value_parser = parse_size)]
     memory: Option<u64>,
-    /// For trials: add this much to every round trip to the ledger
-    #[arg(long, value_name = "TIME", value_parser = humantime::parse_duration)]
-    ledger_rtt: Option<Duration>,
 }
 
 pub fn run(args: Args) -> Result<()> {
@@ -87,7 +84,6 @@ async fn serve(args: &Args, program: impl AsyncFnOnce(Enclave) -> Result<()>) ->
     let mut config = Config::new(bundle, files.disk.clone(), peers.clone());
     (config.advertise, config.via) = (args.advertise.clone(), args.common.via());
     config.verify_full = args.verify == Verify::Full;
-    config.ledger_rtt = args.ledger_rtt.unwrap_or_default();
     config.region.cache_bytes = args.cache.unwrap_or(config.region.cache_bytes);
     config.limit_memory(args.memory).map_err(anyhow::Error::msg).context("--memory is too small")?;
     let (enclave, placer) = crate::start(Machine::os(), config, &mut registry).await?;

@@ -41,8 +41,8 @@ pub struct Network {
 }
 
 impl Network {
-    /// A node's place is the index of its address.
-    pub async fn between(addresses: &[String]) -> io::Result<Self> {
+    /// For each node, the address at which it reaches each node. A node's place is its index.
+    pub async fn between(addresses: &[Vec<String>]) -> io::Result<Self> {
         let pairs = (0..addresses.len()).flat_map(|from| (0..addresses.len()).map(move |to| (from, to)));
         let rules: HashMap<_, _> = pairs.map(|pair| (pair, watch::Sender::default())).collect();
         let (mut proxies, mut listeners) = (HashMap::new(), JoinSet::new());
@@ -51,7 +51,7 @@ impl Network {
             proxies.insert((from, to), listener.local_addr()?);
             listeners.spawn(listen(
                 listener,
-                addresses[to].clone(),
+                addresses[from][to].clone(),
                 out.subscribe(),
                 rules[&(to, from)].subscribe(),
             ));

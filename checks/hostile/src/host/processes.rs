@@ -15,6 +15,7 @@ use std::time::Duration;
 const THREADS_PER_NODE: usize = 2;
 /// A signal takes a moment to stop every thread.
 const STOP_DELAY: Duration = Duration::from_millis(10);
+const VIA: &str = "--via=";
 
 /// One enclave or ledger replica. It is killed when dropped.
 pub struct Node {
@@ -107,12 +108,18 @@ pub struct Fleet {
     pub network: Network,
     pub cluster: Cluster,
     spare_ports: Mutex<Ports>,
-    /// Keeps the fleet's ports reserved.
+    /// Keeps the fleet's ports reserved, and delays the ledger.
     _dev: DevFleet,
 }
 
 pub fn keelbox() -> Result<PathBuf> {
     std::env::current_exe().context("cannot find the keelbox command")
+}
+
+/// What a process dials for `address`. `keelbox dev` sends enclaves through relays that delay the ledger.
+fn dialled(process: &Process, address: &str) -> String {
+    let prefix = format!("{VIA}{address}=");
+    process.argv.iter().find_map(|word| word.strip_prefix(&prefix)).unwrap_or(address).to_owned()
 }
 
 impl Fleet {
@@ -130,17 +137,19 @@ impl Fleet {
             }
         }
         let addresses: Vec<String> = processes().map(|process| process.address(port::PEERS).into()).collect();
-        let network = Network::between(&addresses).await?;
+        let dialled_by = |process| addresses.iter().map(|address| dialled(process, address)).collect();
+        let network = Network::between(&processes().map(dialled_by).collect::<Vec<_>>()).await?;
         let (mut hosts, library) = (Vec::new(), clock::build(dir).ok());
         for (place, process) in processes().enumerate() {
             let mut process = process.clone();
+            process.argv.retain(|word| !word.starts_with(VIA));
             let mut clock = None;
             if place < cluster.hosts.len() {
                 clock = library.as_ref().map(|library| Clock::new(library, &process.name)).transpose()?;
                 process.argv.extend_from_slice(host_flags);
             }
             for (to, address) in addresses.iter().enumerate().filter(|&(to, _)| to != place) {
-                process.argv.extend(["--via".into(), format!("{address}={}", network.proxy(place, to))]);
+                process.argv.push(format!("{VIA}{address}={}", network.proxy(place, to)));
             }
             hosts.push(Node { process, place, clock, child: Mutex::new(None) });
         }

@@ -1,6 +1,7 @@
 //! `keelbox dev`: a whole fleet of real processes on this machine.
 
 mod children;
+pub mod delays;
 
 use std::{
     num::NonZeroUsize,
@@ -13,7 +14,7 @@ use keelbox_admin::{Admin, DEFAULT_QUOTA_BYTES, survey::State};
 use keelbox_fleet::{Access, Cluster, Kind, LocalFleet, Shape, port};
 use keelbox_node::{self as node, process};
 
-use self::children::Children;
+use self::{children::Children, delays::Delays};
 use crate::{
     operate::{self, bulk},
     output::{Progress, progress, say},
@@ -80,10 +81,12 @@ pub fn run(args: &Args) -> Result<()> {
         let disk = replica.disk.clone();
         replica::format(&node::Files { bundle: files.bundle, platform_key: files.platform_key, disk })
     })?;
+    // They outlast the hosts, which need the ledger to drain.
+    let delays = Delays::start(&fleet, args.ledger_rtt)?;
     process::block_on(process::cores().min(4), async {
         let (stop, mut children) = (process::stop_requested()?, Children::new()?);
         let outcome = tokio::select! {
-            failed = keep_running(args, &fleet, &mut children) => failed,
+            failed = keep_running(args, &fleet, &delays, &mut children) => failed,
             () = stop => Ok(()),
         };
         children.stop().await;
@@ -91,10 +94,19 @@ pub fn run(args: &Args) -> Result<()> {
     })
 }
 
-async fn keep_running(args: &Args, fleet: &LocalFleet, children: &mut Children) -> Result<()> {
+async fn keep_running(
+    args: &Args,
+    fleet: &LocalFleet,
+    delays: &Delays,
+    children: &mut Children,
+) -> Result<()> {
     let began = Instant::now();
-    for (kind, node) in fleet.plan.nodes() {
-        children.start(fleet, kind, node, &flags(args, fleet, kind))?;
+    for replica in &fleet.plan.replicas {
+        children.start(fleet, Kind::Replica, replica, &flags(args, fleet, Kind::Replica))?;
+    }
+    for (number, host) in fleet.plan.hosts.iter().enumerate() {
+        let flags = [flags(args, fleet, Kind::Host), delays.flags(number)].concat();
+        children.start(fleet, Kind::Host, host, &flags)?;
     }
     let (ledger, hosts) = (children.processes(Kind::Replica), children.processes(Kind::Host));
     let (ca, admin_config) = (fleet.folder.ca(), fleet.folder.admin_config());
@@ -133,7 +145,6 @@ fn flags(args: &Args, fleet: &LocalFleet, kind: Kind) -> Vec<String> {
                 "--threads",
                 args.threads.map_or(share(fleet.plan.hosts.len()), NonZeroUsize::get).to_string(),
             )),
-            Some(("--ledger-rtt", humantime::format_duration(args.ledger_rtt).to_string())),
             (args.verify == node::enclave::Verify::Full).then(|| ("--verify", "full".to_owned())),
         ],
     };

@@ -98,6 +98,23 @@ fn the_cluster_file_is_enough_to_restart_or_clone_a_node() {
 }
 
 #[test]
+fn a_delayed_ledger_stays_that_far_away_when_every_node_restarts() {
+    let mut fleet = Fleet::with_flags("--hosts 1 --tenants 1 --ledger-rtt 100ms");
+    let names: Vec<_> = fleet.nodes().map(|node| node.name.clone()).collect();
+    for _ in 0..2 {
+        let mut client = fleet.client("t00000");
+        for command in [redis::Cmd::set("k", "v"), redis::Cmd::get("k")] {
+            let sent = std::time::Instant::now();
+            command.exec(&mut client).unwrap();
+            assert!(sent.elapsed().as_millis() >= 100);
+        }
+        fleet.kill_all();
+        names.iter().for_each(|name| fleet.restart(name));
+        fleet.await_state("t00000", "serving");
+    }
+}
+
+#[test]
 fn a_rerun_keeps_the_fleet_even_when_a_port_is_taken_and_refuses_another_shape() {
     let mut fleet = Fleet::start(1, 1, 1);
     let () = fleet.client("t00000").set("k", "v").unwrap();

@@ -13,7 +13,6 @@ use keelbox_chain::{Head, HostName, Owner, Record, RunId};
 use keelbox_ledger::Writer;
 use keelbox_ledger_client::{Client, ClientConfig, Outcome, Pipe, Verdict};
 use keelbox_machine::Machine;
-use keelbox_seal::Role;
 use keelbox_wire::Node;
 use tokio::time::Instant;
 
@@ -52,15 +51,16 @@ impl Host {
         let host = |step: usize| format!("host-{}", (number + step) % args.hosts).parse::<HostName>();
         let (name, mirrors) = (host(0)?, vec![host(1)?, host(2)?]);
         let owner = Owner { host: name.clone(), address: String::new(), run: RunId(machine.random()) };
-        let config = ClientConfig { added_rtt: args.rtt, presence: Some(owner) };
-        let client = replicas.connect(Role::Enclave, name.as_str(), config.clone())?;
+        let config = ClientConfig { presence: Some(owner) };
+        let node = replicas.host(number, name.as_str())?;
+        let client = replicas.connect(node.clone(), config.clone());
         let mut tenants = Vec::new();
         for tenant in (number..args.tenants).step_by(args.hosts) {
             let writer =
                 Writer::create(&machine, format!("t{tenant:05}").parse()?, name.clone(), mirrors.clone());
             tenants.push((client.group_of(writer.name()), writer));
         }
-        Ok(Self { node: replicas.node(Role::Enclave, name.as_str())?, name, config, client, tenants })
+        Ok(Self { node, name, config, client, tenants })
     }
 
     pub fn tenants(&self) -> usize {

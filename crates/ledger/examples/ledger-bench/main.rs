@@ -14,7 +14,6 @@ use futures::future::try_join_all;
 use hosts::{Host, Tally};
 use humantime::parse_duration;
 use keelbox_ledger_client::{Client, ReplicaState};
-use keelbox_seal::Role;
 use replicas::Replicas;
 use tokio::time::{Instant, sleep, sleep_until};
 
@@ -119,7 +118,7 @@ async fn in_shards<T: Send + 'static>(
 
 async fn measure(args: Args) -> Result<()> {
     let mut replicas = Replicas::start(&args)?;
-    let admin = replicas.connect(Role::Administrator, "admin", Default::default())?;
+    let admin = replicas.administrator()?;
     let hosts = (0..args.hosts).map(|number| Host::new(number, &replicas, &args)).collect::<Result<_>>()?;
     let hosts = on_all(hosts, Host::create).await?;
     // Leaders spread out within this time.

@@ -9,6 +9,7 @@ use std::{
 };
 
 use anyhow::{Context, Result};
+use keelbox_fleet::Delay;
 use keelbox_ledger::{Replica, ReplicaConfig};
 use keelbox_ledger_client::{Client, ClientConfig};
 use keelbox_machine::Machine;
@@ -29,6 +30,8 @@ pub struct Replicas {
     authority: Authority,
     layout: LedgerLayout,
     children: BTreeMap<String, Child>,
+    /// For each [`Delay::MAX_HOSTS`] hosts, a relay before each replica.
+    delays: Vec<Vec<Delay>>,
 }
 
 impl Replicas {
@@ -43,8 +46,13 @@ impl Replicas {
         };
         let places = (0..args.replicas).zip(free).map(place).collect();
         let layout = LedgerLayout::spread(places, args.groups, args.replicas.min(3));
-        let mut replicas =
-            Self { dir, authority: Authority::generate(&machine), layout, children: BTreeMap::new() };
+        let mut delays = Vec::new();
+        while !args.rtt.is_zero() && delays.len() * Delay::MAX_HOSTS < args.hosts {
+            let relays = layout.replicas.iter().map(|it| Delay::start("127.0.0.1:0", &it.address, args.rtt));
+            delays.push(relays.collect::<Result<_, _>>()?);
+        }
+        let authority = Authority::generate(&machine);
+        let mut replicas = Self { dir, authority, layout, children: BTreeMap::new(), delays };
         for ReplicaAddress { name, .. } in replicas.layout.replicas.clone() {
             let (peer, home) = (Peer::new(Role::Ledger, &name), replicas.dir.path().join(&name));
             let bundle =
@@ -63,13 +71,25 @@ impl Replicas {
         Ok(())
     }
 
-    pub fn node(&self, role: Role, name: &str) -> Result<Node> {
-        let identity = self.authority.identity(&Machine::os(), Peer::new(role, name));
-        Ok(Node::new(Machine::os(), &identity, BTreeMap::new())?)
+    fn node(&self, peer: Peer, via: BTreeMap<String, String>) -> Result<Node> {
+        Ok(Node::new(Machine::os(), &self.authority.identity(&Machine::os(), peer), via)?)
     }
 
-    pub fn connect(&self, role: Role, name: &str, config: ClientConfig) -> Result<Client> {
-        Ok(Client::start(Machine::os(), self.node(role, name)?, self.layout.clone(), config))
+    /// The host with this number, which reaches the replicas through its relays.
+    pub fn host(&self, number: usize, name: &str) -> Result<Node> {
+        let relays = self.delays.get(number / Delay::MAX_HOSTS).into_iter().flatten();
+        let via = self.layout.replicas.iter().zip(relays);
+        let via = via.map(|(replica, relay)| (replica.name.clone(), relay.address().to_owned())).collect();
+        self.node(Peer::new(Role::Enclave, name), via)
+    }
+
+    pub fn administrator(&self) -> Result<Client> {
+        let node = self.node(Peer::new(Role::Administrator, "admin"), BTreeMap::new())?;
+        Ok(self.connect(node, ClientConfig::default()))
+    }
+
+    pub fn connect(&self, node: Node, config: ClientConfig) -> Client {
+        Client::start(Machine::os(), node, self.layout.clone(), config)
     }
 
     pub fn kill(&mut self, name: &str) -> Result<()> {

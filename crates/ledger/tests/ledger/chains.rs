@@ -189,10 +189,11 @@ async fn a_host_boots_thousands_of_tenants_with_a_handful_of_messages() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn the_added_round_trip_delays_every_call_and_holds_none_behind_another() {
+async fn a_far_ledger_takes_one_round_trip_for_every_call_and_holds_none_behind_another() {
     let cluster = Cluster::new().await;
     let mut writer = cluster.create("a").await;
-    let far = cluster.connect(Role::Enclave, "far", ClientConfig { added_rtt: millis(400), presence: None });
+    cluster.net.move_away("far", millis(400));
+    let far = cluster.connect(Role::Enclave, "far", ClientConfig::default());
     soon(far.head(writer.name())).await;
     let mut waits = Vec::new();
     for _ in 0..150 {

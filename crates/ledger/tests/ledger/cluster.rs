@@ -130,7 +130,7 @@ impl Cluster {
     /// A run of an enclave.
     pub fn host(&self, name: &str, run: u8) -> (Owner, Client) {
         let owner = Owner { host: name.parse().unwrap(), address: String::new(), run: RunId([run; 16]) };
-        let config = ClientConfig { presence: Some(owner.clone()), ..Default::default() };
+        let config = ClientConfig { presence: Some(owner.clone()) };
         (owner, self.connect(Role::Enclave, name, config))
     }
 

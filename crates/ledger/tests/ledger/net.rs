@@ -11,7 +11,7 @@ use futures::{FutureExt, future::BoxFuture};
 use keelbox_machine::{Listener, Net, Os, Stream, System};
 use parking_lot::Mutex;
 use tokio::{
-    io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, duplex, split},
+    io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, DuplexStream, duplex, split},
     sync::{mpsc, watch},
     time::{Instant, sleep, sleep_until},
 };
@@ -32,6 +32,8 @@ pub struct Network {
     bytes: Arc<Mutex<BTreeMap<String, usize>>>,
     /// The time that each pipeful takes to reach a node.
     pub throttles: Arc<Mutex<BTreeMap<String, Duration>>>,
+    /// The time that bytes take to or from a node, on its later connections.
+    distances: Arc<Mutex<BTreeMap<String, Duration>>>,
 }
 
 /// One process's connection to the network.
@@ -62,6 +64,11 @@ impl Network {
                 (from, to) != (&a.into(), &b.into()) && (from, to) != (&b.into(), &a.into())
             })
         });
+    }
+
+    /// Adds half of `round_trip` each way to the connections that `node` opens from now on.
+    pub fn move_away(&self, node: &str, round_trip: Duration) {
+        self.distances.lock().insert(node.to_owned(), round_trip / 2);
     }
 
     pub fn bytes_of(&self, node: &str) -> usize {
@@ -124,10 +131,37 @@ impl Net for Plug {
                     () = back => {}
                 }
             });
-            Some(Box::new(ours) as Stream)
+            let distance = self.network.distances.lock().get(&self.node).copied();
+            Some(match distance {
+                Some(delay) => Box::new(delayed(ours, delay)) as Stream,
+                None => Box::new(ours),
+            })
         };
         std::future::ready(connect().ok_or(io::ErrorKind::ConnectionRefused.into())).boxed()
     }
+}
+
+/// The same stream, with each byte `delay` later in both directions.
+fn delayed(stream: DuplexStream, delay: Duration) -> DuplexStream {
+    let (ours, end) = duplex(PIPE_BYTES);
+    let ((near_out, near_in), (far_out, far_in)) = (split(end), split(stream));
+    for (mut from, mut to) in [(near_out, far_in), (far_out, near_in)] {
+        let (queue, mut under_way) = mpsc::unbounded_channel();
+        tokio::spawn(async move {
+            let mut buffer = vec![0; PIPE_BYTES];
+            while let Ok(read @ 1..) = from.read(&mut buffer).await
+                && queue.send((Instant::now() + delay, buffer[..read].to_vec())).is_ok()
+            {}
+        });
+        tokio::spawn(async move {
+            while let Some((due, bytes)) = under_way.recv().await {
+                sleep_until(due).await;
+                to.write_all(&bytes).await?;
+            }
+            to.shutdown().await
+        });
+    }
+    ours
 }
 
 struct Port {

@@ -100,9 +100,11 @@ async fn every_verdict_is_true_through_random_faults() {
         cluster.members.iter().for_each(|member| *member.threads.wall.lock() = Wall::Random);
         let (writer, newest, end) = (cluster.create("a").await, Arc::default(), CancellationToken::new());
         let rivals = ["rival-0", "rival-1", "rival-2"].map(|name| {
-            let config = ClientConfig { added_rtt: millis(random.random_range(0..10)), presence: None };
-            let (client, random) =
-                (cluster.connect(Role::Enclave, name, config), SmallRng::from_rng(&mut random));
+            cluster.net.move_away(name, millis(random.random_range(0..10)));
+            let (client, random) = (
+                cluster.connect(Role::Enclave, name, ClientConfig::default()),
+                SmallRng::from_rng(&mut random),
+            );
             tokio::spawn(rival(client, writer.clone(), Arc::clone(&newest), random, end.clone()))
         });
         let mut old_disks: Vec<_> = cluster.members.iter().map(|member| member.disk.copy()).collect();
