@@ -2,7 +2,7 @@
 
 One page for each design decision: the problem, the options with their numbers, why one won, and the guesses that were wrong. Pages
 are written at the time and kept as they were, so their figures and commits are of that time. [The docs](../README.md#documentation) say
-what is true now, and [the architecture page](../docs/architecture.md#the-rules) states the rules R1 to R25.
+what is true now, and [the architecture page](../docs/architecture.md#the-rules) states the rules R1 to R28.
 
 ## The chain and the write path
 
@@ -24,6 +24,7 @@ what is true now, and [the architecture page](../docs/architecture.md#the-rules)
 | [region-tree](region-tree.md) | A plain copy-on-write tree, not a write-buffered one. Later given sorted runs |
 | [region-runs](region-runs.md) | Sorted runs above the tree, so that a random write into a large tenant does not cost a leaf |
 | [region-values](region-values.md) | Leaves hold short values, and point to the others |
+| [store-failures](store-failures.md) | What a failed sync, a damaged log and a full disk may cost |
 | [real-filesystems](real-filesystems.md) | A quota that the free space does not show is learned from a failed write |
 
 ## Mirrors and failover
@@ -41,6 +42,10 @@ what is true now, and [the architecture page](../docs/architecture.md#the-rules)
 |---|---|
 | [ledger-recovery](ledger-recovery.md) | How a replica that distrusts its disk fits on a Raft library that trusts it |
 | [ledger-groups-of-five](ledger-groups-of-five.md) | A starting replica waits for all its peers in a group of five too |
+| [ledger-twins](ledger-twins.md) | A start takes two rounds, since a replica and its replacement could each form a majority |
+| [witness-model](witness-model.md) | What a model of witnesses covers, and why the code may differ from the first design |
+| [rewound-ledger](rewound-ledger.md) | Hosts remember published heads, which proves that a ledger has gone back |
+| [deadlines](deadlines.md) | An anchor's deadline bounds the gap between dating a write and deciding it |
 | [ledger-history](ledger-history.md) | Locked history is kept in sorted files that are written once |
 | [ledger-log-gap](ledger-log-gap.md) | Each file of the Raft log names the length of the one before, and the simulator interleaves syncs |
 | [ledger-time](ledger-time.md) | The fleet's time comes from a majority of the replicas' clocks, and never goes back |
@@ -58,6 +63,8 @@ what is true now, and [the architecture page](../docs/architecture.md#the-rules)
 | [file-layout](file-layout.md) | Large extents for streams, with small writes as patches over them |
 | [s3-front-end](s3-front-end.md) | Every S3 answer waits at the gate, and options are allowed by name. Partly replaced by the next |
 | [s3-one-parse](s3-one-parse.md) | An S3 request is read once, and its signature is checked on that reading |
+| [object-dates](object-dates.md) | An object is dated in one round trip, never early, and two versions in one second differ |
+| [presigned-restrictions](presigned-restrictions.md) | A presigned request with an unsigned restriction is refused |
 | [shares](shares.md) | A tenant's work and memory are counted as they are used, not predicted from the request |
 
 ## Programs
@@ -67,6 +74,7 @@ what is true now, and [the architecture page](../docs/architecture.md#the-rules)
 | [volume-protocol](volume-protocol.md) | The client runs POSIX and sends numbered changes. The owner keeps only rows and bytes |
 | [volume-mount](volume-mount.md) | FUSE's threads and caches, and the size of an extent |
 | [output-gate](output-gate.md) | Output is delayed but not slowed, and a close counts as output |
+| [held-output](held-output.md) | Room for held output, stopping a stalled run, and deleting a large volume |
 | [sandbox](sandbox.md) | The machine is shown through overlays, so that its sockets and pipes lead nowhere |
 
 ## Operating
