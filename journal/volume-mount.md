@@ -31,6 +31,7 @@ transactions/s against four threads' 5,248. It lost on a cold `git status`, whic
 
 **The kernel's caches.** Keeping names and attributes for ever is right with one writer, and is worth two to four times. `open`, `flush`, `fsync` and
 `create` are answered `ENOSYS` once, after which the kernel stops asking. A file that is unlinked while open lives until the kernel forgets its inode.
+That let the kernel show bytes that we had not seen, so `open` and `create` are now answered: see [volume-caches](volume-caches.md).
 
 **The writeback cache** is the quickest for SQLite, and loses all the same. A write reaches us only at `fsync`, so a barrier would miss it, a crash would
 not leave a prefix, and `ENOSPC` would come late.
