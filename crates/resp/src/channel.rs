@@ -5,7 +5,7 @@ use std::{
     future::poll_fn,
     pin::{Pin, pin},
     sync::Arc,
-    task::{Context, Poll},
+    task::{Context, Poll, ready},
     time::Duration,
 };
 
@@ -231,9 +231,21 @@ impl Channel {
         }
     }
 
-    /// Reads once. Ready when there is more input, or its end.
+    /// Ready when there is more input, or its end. It reads again while the buffer fills, up to one TLS record, so that
+    /// a short pipeline is not cut into two transactions.
     pub fn poll_receive(&mut self, context: &mut Context, expects_bulk: bool) -> Poll<()> {
-        self.input.reserve(if expects_bulk { BULK_READ_BYTES } else { SMALL_BUFFER_BYTES / 2 });
+        ready!(self.poll_read(context, if expects_bulk { BULK_READ_BYTES } else { SMALL_BUFFER_BYTES / 2 }));
+        while self.input.len() == self.input.capacity()
+            && self.input.len() < BULK_READ_BYTES
+            && self.tenant.is_some()
+            && self.poll_read(context, self.input.len()).is_ready()
+        {}
+        self.is_input_deep |= self.input.len() == self.input.capacity();
+        Poll::Ready(())
+    }
+
+    fn poll_read(&mut self, context: &mut Context, room_bytes: usize) -> Poll<()> {
+        self.input.reserve(room_bytes);
         self.input_bytes = self.input_bytes.max(self.input.capacity());
         let Poll::Ready(count) = pin!(self.stream.read_buf(&mut self.input)).poll(context) else {
             if self.input.len() < SMALL_BUFFER_BYTES && self.input_bytes > SMALL_BUFFER_BYTES {
@@ -243,7 +255,6 @@ impl Channel {
             return Poll::Pending;
         };
         let count = count.unwrap_or(0);
-        self.is_input_deep |= self.input.len() == self.input.capacity();
         self.traffic.received_bytes += count as u64;
         (self.arrived, self.is_timed, self.is_input_ended) = (None, false, count == 0);
         Poll::Ready(())
