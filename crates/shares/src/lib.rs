@@ -27,6 +27,7 @@ pub use memory::{Charge, Exhausted};
 pub use panics::{Panicked, abort_on_uncontained_panic, contain};
 use parking_lot::Mutex;
 pub use processor::{LongTurn, pause};
+use tokio::sync::Semaphore;
 
 use crate::{memory::Pool, processor::Processor, strangers::Strangers};
 
@@ -57,6 +58,7 @@ struct Resources {
     machine: Machine,
     pool: Pool,
     processor: Processor,
+    long_threads: Arc<Semaphore>,
     accounts: AtomicU64,
 }
 
@@ -87,7 +89,8 @@ impl Shares {
         let host = Arc::new(Resources {
             machine,
             pool: Pool::new(memory_bytes - strangers_bytes),
-            processor: Processor::new(workers),
+            processor: Processor::start(workers),
+            long_threads: Arc::new(Semaphore::new(workers.div_ceil(2))),
             accounts: AtomicU64::new(0),
         });
         Self(Arc::new(Table {

@@ -1,32 +1,38 @@
 //! Processor time, in slices.
 //!
-//! A tenant's task needs a slot for each poll, and there is one slot fewer than there are worker threads. While
-//! slots are free this costs a lock and no wake-up. When they are not, tasks wait here rather than in the
-//! runtime's queues, and each slot that comes free goes to the tenant that has had the least time.
-//!
-//! Work that cannot be cut into slices runs on other threads, one piece for each tenant at a time.
+//! A tenant's task is not polled by the runtime. When it is woken it joins one [`Queue`], from which a few
+//! **runners** take tasks and poll them. The runners are tasks of the runtime, one fewer than its worker threads. So
+//! the runtime's own queues stay short whatever the load, and one thread is always left for the rest of the host.
+
+mod long;
+mod queue;
 
 use std::{
     cell::Cell,
-    collections::{BTreeMap, VecDeque},
     future::poll_fn,
-    pin::{Pin, pin},
+    mem,
     sync::{Arc, atomic::Ordering::Relaxed},
-    task::{Poll, ready},
+    task::{Context, Poll, Wake, Waker},
     time::Duration,
 };
 
+use futures::{FutureExt, future::BoxFuture};
 use parking_lot::Mutex;
 use tokio::{
-    sync::{OwnedMutexGuard, Semaphore, oneshot},
-    task::JoinHandle,
+    sync::oneshot,
+    task::{JoinHandle, coop::consume_budget, yield_now},
     time::Instant,
 };
 
+pub use self::long::LongTurn;
+use self::queue::Queue;
 use crate::{Panicked, Share, contain};
 
 /// How long a task runs before [`pause`] lets others in.
 const SLICE: Duration = Duration::from_micros(500);
+/// How long a runner goes from task to task before it yields. What they have woken, such as the committer, is next on
+/// its thread.
+const RUN: Duration = Duration::from_micros(100);
 /// Enough for a handshake and a login. A task goes ahead of its tenant's older ones for so long, so that a new
 /// connection does not wait behind strangers who keep trying.
 const YOUNG_POLLS: u32 = 16;
@@ -39,141 +45,207 @@ thread_local! {
 /// Lets other tasks run if this one has used up its slice. Call it often in a long loop: it is nearly free.
 pub async fn pause() {
     if SLICE_BEGAN.get().is_some_and(|began| began.elapsed() > SLICE) {
-        tokio::task::yield_now().await;
+        yield_now().await;
     }
 }
 
-pub(crate) struct Processor {
-    state: Mutex<State>,
-    /// Threads for long work.
-    long: Arc<Semaphore>,
-}
+/// Cheap to clone.
+#[derive(Clone)]
+pub(crate) struct Processor(Arc<Mutex<State>>);
 
-#[derive(Default)]
 struct State {
-    free_slots: usize,
-    /// The time of the tenant served last. One that has been idle starts from here, so it cannot save time up.
-    clock_nanos: u64,
-    /// The tenants that have tasks waiting, by their time when it was last looked at, and their ids.
-    order: BTreeMap<(u64, u64), Share>,
-    waiting: BTreeMap<u64, Queue>,
+    /// `None` once the runtime has shut down.
+    ready: Option<Queue<Arc<Task>>>,
+    /// The runners that have nothing to do. The last one is woken first, as its thread may still be awake.
+    idle: Vec<Waker>,
 }
-
-/// One tenant's waiting tasks: those that have only just begun, and then the others.
-type Queue = [VecDeque<oneshot::Sender<Slot>>; 2];
-
-/// The right to run one poll.
-struct Slot(Option<Share>);
 
 impl Processor {
-    pub fn new(workers: usize) -> Self {
-        let state = State { free_slots: (workers - 1).max(1), ..State::default() };
-        Self { state: Mutex::new(state), long: Arc::new(Semaphore::new(workers.div_ceil(2))) }
+    /// Starts the runners on the current runtime.
+    pub fn start(workers: usize) -> Self {
+        let processor = Self(Arc::new(Mutex::new(State { ready: Some(Queue::new()), idle: Vec::new() })));
+        for _ in 0..(workers - 1).max(1) {
+            tokio::spawn(Runner { processor: processor.clone(), used_nanos: 0, busy: Duration::ZERO }.run());
+        }
+        processor
+    }
+
+    fn push(&self, payer: &Share, task: Arc<Task>, is_young: bool) {
+        let mut state = self.0.lock();
+        let Some(ready) = &mut state.ready else { return };
+        ready.push(payer, task, is_young);
+        let runner = state.idle.pop();
+        drop(state);
+        if let Some(runner) = runner {
+            runner.wake();
+        }
     }
 }
 
-impl State {
-    /// The longest-waiting task of the tenant that has had the least time.
-    fn next(&mut self) -> Option<(Share, oneshot::Sender<Slot>)> {
+struct Runner {
+    processor: Processor,
+    /// The time of the tenant whose task it ran last.
+    used_nanos: u64,
+    /// How long it has run since it last gave its thread up.
+    busy: Duration,
+}
+
+impl Runner {
+    async fn run(mut self) {
         loop {
-            let ((noted, id), share) = self.order.pop_first()?;
-            let used = share.0.used_nanos.load(Relaxed);
-            if used > noted && self.order.first_key_value().is_some_and(|((other, _), _)| *other < used) {
-                self.order.insert((used, id), share);
-                continue;
+            match poll_fn(|context| self.poll_next(context)).await {
+                Some(task) => task.run(&mut self),
+                None => yield_now().await,
             }
-            self.clock_nanos = self.clock_nanos.max(used);
-            let queue = self.waiting.get_mut(&id).expect("a tenant in the order has a queue");
-            let task = queue.iter_mut().find_map(VecDeque::pop_front).expect("a queue is never empty");
-            if queue.iter().all(VecDeque::is_empty) {
-                self.waiting.remove(&id);
-            } else {
-                self.order.insert((used, id), share.clone());
-            }
-            return Some((share, task));
+            // The tasks spend this runner's budget, and can do nothing once it is gone.
+            consume_budget().await;
+        }
+    }
+
+    /// The next task, or `None` if there is one and this runner should yield first.
+    fn poll_next(&mut self, context: &Context) -> Poll<Option<Arc<Task>>> {
+        let State { ready, idle } = &mut *self.processor.0.lock();
+        let Some(ready) = ready else { return Poll::Pending };
+        ready.note_ran(self.used_nanos);
+        // The runtime may poll a task that nobody has woken.
+        idle.retain(|runner| !runner.will_wake(context.waker()));
+        if ready.is_empty() {
+            idle.push(context.waker().clone());
+            self.busy = Duration::ZERO;
+            Poll::Pending
+        } else if self.busy > RUN {
+            self.busy = Duration::ZERO;
+            Poll::Ready(None)
+        } else {
+            Poll::Ready(ready.pop())
         }
     }
 }
 
-impl Slot {
-    fn take(share: Share, is_young: bool) -> Result<Self, oneshot::Receiver<Self>> {
-        let mut state = share.0.host.processor.state.lock();
-        // A slice behind the clock, so that a quiet tenant goes ahead of all the busy ones.
-        let floor = state.clock_nanos.saturating_sub(SLICE.as_nanos() as u64);
-        let used = share.0.used_nanos.fetch_max(floor, Relaxed).max(floor);
-        if state.free_slots > 0 {
-            state.free_slots -= 1;
-            drop(state);
-            return Ok(Self(Some(share)));
-        }
-        let (grant, granted) = oneshot::channel();
-        let queue = state.waiting.entry(share.0.id).or_default();
-        queue[usize::from(!is_young)].push_back(grant);
-        if queue.iter().map(VecDeque::len).sum::<usize>() == 1 {
-            state.order.insert((used, share.0.id), share.clone());
-        }
-        Err(granted)
-    }
-
-    fn run<T>(self, work: impl FnOnce() -> T) -> Result<T, Panicked> {
-        let began = Instant::now();
-        SLICE_BEGAN.set(Some(began));
-        let result = contain(work);
-        SLICE_BEGAN.set(None);
-        if let Some(share) = &self.0 {
-            share.0.used_nanos.fetch_add(began.elapsed().as_nanos() as u64, Relaxed);
-        }
-        result
-    }
-}
-
-impl Drop for Slot {
+impl Drop for Runner {
+    /// The queue and its tasks refer to each other.
     fn drop(&mut self) {
-        let Some(share) = self.0.take() else { return };
-        loop {
-            let mut state = share.0.host.processor.state.lock();
-            let Some((next, task)) = state.next() else {
-                // Time that nobody else wanted is not held against the tenant.
-                state.clock_nanos = state.clock_nanos.max(share.0.used_nanos.load(Relaxed));
-                state.free_slots += 1;
-                return;
-            };
-            drop(state);
-            match task.send(Self(Some(next))) {
-                Ok(()) => return,
-                Err(mut unwanted) => unwanted.0 = None,
-            }
+        let ready = self.processor.0.lock().ready.take();
+        drop(ready);
+    }
+}
+
+struct Task {
+    standing: Mutex<Standing>,
+    /// `None` once it has ended.
+    work: Mutex<Option<Work>>,
+}
+
+struct Work {
+    future: BoxFuture<'static, ()>,
+    /// Asked after each poll, since a stranger's task can become a tenant's.
+    payer: Box<dyn Fn() -> Share + Send>,
+}
+
+struct Standing {
+    stage: Stage,
+    payer: Share,
+    polls: u32,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Stage {
+    Asleep,
+    /// In the queue, or ended. Waking it does nothing.
+    Queued,
+    Running,
+    WokenWhileRunning,
+}
+
+impl Task {
+    /// Polls it once, and counts the time.
+    fn run(self: Arc<Self>, runner: &mut Runner) {
+        let mut held = self.work.lock();
+        let Some(work) = &mut *held else { return };
+        self.standing.lock().stage = Stage::Running;
+        let (began, waker) = (Instant::now(), Waker::from(self.clone()));
+        SLICE_BEGAN.set(Some(began));
+        let is_over = work.future.poll_unpin(&mut Context::from_waker(&waker)).is_ready();
+        SLICE_BEGAN.set(None);
+        let (took, next_payer) = (began.elapsed(), (work.payer)());
+        held.take_if(|_| is_over);
+        drop(held);
+
+        let mut standing = self.standing.lock();
+        let payer = mem::replace(&mut standing.payer, next_payer);
+        let nanos = took.as_nanos() as u64;
+        runner.used_nanos = payer.0.used_nanos.fetch_add(nanos, Relaxed) + nanos;
+        runner.busy += took;
+        standing.polls = standing.polls.saturating_add(1);
+        let was_woken = standing.stage == Stage::WokenWhileRunning;
+        standing.stage = if is_over { Stage::Queued } else { Stage::Asleep };
+        drop(standing);
+        if was_woken {
+            self.wake();
         }
     }
 }
 
-/// Runs `work` in slots that `payer` pays for. It must be a whole task: a slot that is granted to a future
-/// that nobody polls would be lost.
-pub(crate) async fn in_slices<F: Future>(payer: impl Fn() -> Share, work: F) -> Result<F::Output, Panicked> {
-    let mut work = pin!(work);
-    let (mut queued, mut polls) = (None, 0_u32);
-    poll_fn(|context| {
-        let slot = match queued.take().map_or_else(|| Slot::take(payer(), polls < YOUNG_POLLS), Err) {
-            Ok(slot) => slot,
-            Err(granted) => {
-                let slot = ready!(Pin::new(queued.insert(granted)).poll(context));
-                queued = None;
-                slot.expect("the scheduler outlives its tasks")
+impl Wake for Task {
+    fn wake(self: Arc<Self>) {
+        let mut standing = self.standing.lock();
+        match standing.stage {
+            Stage::Asleep => standing.stage = Stage::Queued,
+            Stage::Running => {
+                standing.stage = Stage::WokenWhileRunning;
+                return;
             }
-        };
-        polls = polls.saturating_add(1);
-        match slot.run(|| work.as_mut().poll(context)) {
+            Stage::Queued | Stage::WokenWhileRunning => return,
+        }
+        let (payer, is_young) = (standing.payer.clone(), standing.polls < YOUNG_POLLS);
+        drop(standing);
+        payer.0.host.processor.push(&payer, self, is_young);
+    }
+}
+
+/// Ends a task when it is dropped. Whatever could wake the task refers to it, so counting references would not.
+struct Owner(Arc<Task>);
+
+impl Drop for Owner {
+    fn drop(&mut self) {
+        let work = self.0.work.lock().take();
+        drop(work);
+    }
+}
+
+/// Starts `work` in slices that `payer` pays for. Dropping the result ends it.
+pub(crate) fn in_slices<P, F>(
+    payer: P,
+    work: F,
+) -> impl Future<Output = Result<F::Output, Panicked>> + Send + use<P, F>
+where
+    P: Fn() -> Share + Send + 'static,
+    F: Future<Output: Send> + Send + 'static,
+{
+    let (done, outcome) = oneshot::channel();
+    // Boxed first, since an async block would keep two copies of it.
+    let mut work = Box::pin(work);
+    let future = async move {
+        let contained = poll_fn(|context| match contain(|| work.as_mut().poll(context)) {
             Ok(poll) => poll.map(Ok),
             Err(panicked) => Poll::Ready(Err(panicked)),
-        }
-    })
-    .await
-}
-
-/// A tenant's turn at long work.
-pub struct LongTurn {
-    share: Share,
-    _turn: OwnedMutexGuard<()>,
+        });
+        let outcome = contained.await;
+        drop(work);
+        // Nobody need wait for it.
+        let _ = done.send(outcome);
+    };
+    let task = Arc::new(Task {
+        standing: Mutex::new(Standing { stage: Stage::Asleep, payer: payer(), polls: 0 }),
+        work: Mutex::new(Some(Work { future: future.boxed(), payer: Box::new(payer) })),
+    });
+    task.clone().wake();
+    let owner = Owner(task);
+    async move {
+        let outcome = outcome.await.expect("only its owner drops a task that has not ended");
+        drop(owner);
+        outcome
+    }
 }
 
 impl Share {
@@ -184,31 +256,6 @@ impl Share {
     {
         let share = self.clone();
         tokio::spawn(in_slices(move || share.clone(), work))
-    }
-
-    /// Runs a job that may take longer than a slice. It must not wait for the disk or the network.
-    pub async fn compute<T: Send + 'static>(
-        &self,
-        job: impl FnOnce() -> T + Send + 'static,
-    ) -> Result<T, Panicked> {
-        Arc::new(self.long_turn().await).compute(job).await
-    }
-
-    /// Waits until the tenant has no other long work.
-    pub async fn long_turn(&self) -> LongTurn {
-        LongTurn { share: self.clone(), _turn: self.0.long_turn.clone().lock_owned().await }
-    }
-}
-
-impl LongTurn {
-    /// [`Share::compute`], within this turn. The job keeps the turn even if the future is dropped.
-    pub async fn compute<T: Send + 'static>(
-        self: &Arc<Self>,
-        job: impl FnOnce() -> T + Send + 'static,
-    ) -> Result<T, Panicked> {
-        let host = &self.share.0.host;
-        let held = (self.clone(), host.processor.long.clone().acquire_owned().await);
-        host.machine.blocking(move || (contain(job), drop(held)).0).await
     }
 }
 
@@ -223,46 +270,6 @@ mod tests {
 
     fn shares() -> Shares {
         Shares::new(Machine::os(), 1 << 20)
-    }
-
-    #[tokio::test]
-    async fn a_quiet_tenant_goes_ahead_of_a_thousand_tasks_of_a_busy_one() {
-        let shares = shares();
-        let (busy, quiet) = (shares.of("busy"), shares.of("quiet"));
-        let running = Slot::take(busy.clone(), false).ok().unwrap();
-        let mut crowd: Vec<_> = (0..1000).map(|_| Slot::take(busy.clone(), false).err().unwrap()).collect();
-        let mut late = Slot::take(quiet, false).err().unwrap();
-        busy.0.used_nanos.fetch_add(1000, Relaxed);
-        drop(running);
-        assert!(crowd[0].try_recv().is_err());
-        drop(late.try_recv().unwrap());
-        assert!(crowd[0].try_recv().is_ok());
-        drop(crowd);
-        assert!(Slot::take(busy, false).is_ok(), "the slots of dropped tasks come back");
-    }
-
-    #[tokio::test]
-    async fn a_new_connection_goes_ahead_of_strangers_who_keep_trying() {
-        let strangers = shares().of("strangers");
-        let running = Slot::take(strangers.clone(), false).ok().unwrap();
-        let _crowd: Vec<_> = (0..1000).map(|_| Slot::take(strangers.clone(), false)).collect();
-        let mut new = Slot::take(strangers, true).err().unwrap();
-        drop(running);
-        assert!(new.try_recv().is_ok());
-    }
-
-    #[tokio::test]
-    async fn time_that_nobody_else_wanted_is_not_held_against_a_tenant() {
-        let shares = shares();
-        let (early, late) = (shares.of("early"), shares.of("late"));
-        let alone = Slot::take(early.clone(), false).ok().unwrap();
-        early.0.used_nanos.fetch_add(60_000_000_000, Relaxed);
-        drop(alone);
-        let running = Slot::take(late.clone(), false).ok().unwrap();
-        let (_more, mut waiting) = (Slot::take(late.clone(), false), Slot::take(early, false).err().unwrap());
-        late.0.used_nanos.fetch_add(2 * SLICE.as_nanos() as u64, Relaxed);
-        drop(running);
-        assert!(waiting.try_recv().is_ok());
     }
 
     #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
@@ -290,5 +297,52 @@ mod tests {
         assert_eq!(share.spawn(async { panic!("a bug") }).await.unwrap(), Err::<(), _>(Panicked));
         assert_eq!(share.compute(|| panic!("a bug")).await, Err::<(), _>(Panicked));
         assert_eq!((share.spawn(async { 1 }).await.unwrap(), share.compute(|| 2).await), (Ok(1), Ok(2)));
+    }
+
+    #[tokio::test(flavor = "multi_thread", worker_threads = 4)]
+    async fn no_wake_up_is_lost_between_tasks_on_several_threads() {
+        let shares = shares();
+        let pair = |number: usize| {
+            let ((ping, mut pinged), (pong, mut ponged)) =
+                (tokio::sync::mpsc::channel(1), tokio::sync::mpsc::channel(1));
+            shares.of("server").spawn(async move {
+                while let Some(count) = pinged.recv().await {
+                    pong.send(count + 1).await.unwrap();
+                }
+            });
+            shares.of(&(number % 3).to_string()).spawn(async move {
+                let mut count = 0;
+                for _ in 0..2000 {
+                    ping.send(count).await.unwrap();
+                    count = ponged.recv().await.unwrap();
+                }
+                count
+            })
+        };
+        for client in (0..16).map(pair).collect::<Vec<_>>() {
+            assert_eq!(client.await.unwrap(), Ok(2000));
+        }
+    }
+
+    #[test]
+    fn a_task_is_dropped_when_it_is_aborted_or_its_runtime_ends() {
+        let runtime = tokio::runtime::Builder::new_current_thread().build().unwrap();
+        let held = Arc::new(());
+        runtime.block_on(async {
+            let share = shares().of("tenant");
+            let sleeper = |held: Arc<()>| async move {
+                // It holds its own waker, as a socket would.
+                let (_sender, receiver) = oneshot::channel::<()>();
+                let _ = receiver.await;
+                drop(held);
+            };
+            let [aborted, _left] = [(); 2].map(|()| share.spawn(sleeper(held.clone())));
+            share.spawn(async {}).await.unwrap().unwrap();
+            aborted.abort();
+            assert!(aborted.await.unwrap_err().is_cancelled());
+            assert_eq!(Arc::strong_count(&held), 2);
+        });
+        drop(runtime);
+        assert_eq!(Arc::strong_count(&held), 1);
     }
 }
