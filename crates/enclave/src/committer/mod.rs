@@ -9,7 +9,13 @@
 
 mod generation;
 
-use std::{collections::BTreeMap, future::poll_fn, sync::Arc, task::Poll, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet, VecDeque},
+    future::poll_fn,
+    sync::Arc,
+    task::Poll,
+    time::Duration,
+};
 
 use futures::{FutureExt, StreamExt};
 use keelbox_chain::SigningKey;
@@ -24,6 +30,9 @@ use crate::{Error, env::Env, serving::Serving, signal::SignalId};
 /// How often the committer looks for a disk, a mirror or a ledger that has stalled, while it waits for any.
 const STALL_CHECK: Duration = Duration::from_millis(100);
 
+/// How long a turn goes on sealing. What it has sealed must be on its way, and older writes anchored, before it seals more.
+const SEALING_LIMIT: Duration = Duration::from_micros(250);
+
 /// The way to the committer's task. Cheap to clone.
 #[derive(Clone)]
 pub(crate) struct Committer {
@@ -34,7 +43,13 @@ pub(crate) struct Committer {
 impl Committer {
     pub fn start(env: Arc<Env>) -> Self {
         let (begun, arrivals) = mpsc::unbounded_channel();
-        tokio::spawn(Task { io: Io::new(env), generations: BTreeMap::new(), due: Vec::new() }.run(arrivals));
+        let task = Task {
+            io: Io::new(env),
+            generations: BTreeMap::new(),
+            due: Vec::new(),
+            to_seal: Line::default(),
+        };
+        tokio::spawn(task.run(arrivals));
         Self { begun }
     }
 
@@ -52,6 +67,31 @@ struct Task {
     generations: BTreeMap<SignalId, Generation>,
     /// The generations to look at in this turn.
     due: Vec<SignalId>,
+    /// Those that have been looked at, and may have a commit to seal.
+    to_seal: Line,
+}
+
+/// Generations in the order in which they came, each at most once.
+#[derive(Default)]
+struct Line {
+    order: VecDeque<SignalId>,
+    members: BTreeSet<SignalId>,
+}
+
+impl Line {
+    fn is_empty(&self) -> bool {
+        self.order.is_empty()
+    }
+
+    fn extend(&mut self, ids: impl Iterator<Item = SignalId>) {
+        self.order.extend(ids.filter(|&id| self.members.insert(id)));
+    }
+
+    fn pop(&mut self) -> Option<SignalId> {
+        let id = self.order.pop_front()?;
+        self.members.remove(&id);
+        Some(id)
+    }
 }
 
 impl Task {
@@ -73,14 +113,21 @@ impl Task {
                 () = ledger.recv(&mut outcomes) => {}
                 () = persister.next(&mut persisted) => {}
                 () = signals.raised() => {}
+                () = std::future::ready(()), if !self.to_seal.is_empty() => {}
                 // Reached only when nothing else is ready, and never ready itself.
-                () = poll_fn(|_| (has_waited = true, Poll::Pending).1) => {}
+                () = poll_fn(|_| {
+                    has_waited = true;
+                    Poll::Pending
+                }) => {}
             }
             // The tasks that write the last turn's messages are next on this thread.
             if !has_waited {
                 tokio::task::yield_now().await;
             }
             // Whatever else is ready shares the turn.
+            while let Some(Some((id, job))) = self.io.jobs.next().now_or_never() {
+                self.with(id, |generation, io| generation.on_job(job, io));
+            }
             self.io.ledger.recv(&mut outcomes).now_or_never();
             self.io.persister.next(&mut persisted).now_or_never();
             for (id, outcome) in outcomes.drain(..) {
@@ -92,7 +139,7 @@ impl Task {
                 });
             }
             signals.take(&mut self.due);
-            is_waiting |= !self.due.is_empty();
+            is_waiting |= !self.due.is_empty() || !self.to_seal.is_empty();
             if is_waiting && stall_check.is_elapsed() {
                 stall_check.as_mut().reset(Instant::now() + STALL_CHECK);
             }
@@ -116,7 +163,11 @@ impl Task {
             self.generations.get_mut(id).into_iter().for_each(|it| it.send_to_ledger(&mut self.io));
         }
         self.io.ledger.flush();
-        for id in self.due.drain(..) {
+        self.to_seal.extend(self.due.drain(..));
+        let began = Instant::now();
+        while began.elapsed() < SEALING_LIMIT
+            && let Some(id) = self.to_seal.pop()
+        {
             let Some(generation) = self.generations.get_mut(&id) else { continue };
             if generation.seal_or_finish(&mut self.io) {
                 self.generations.remove(&id).into_iter().for_each(|ended| ended.end(&mut self.io));
