@@ -1,59 +1,65 @@
-"""Measures tenants of real size, with one copy and the ledger 30 ms away. Every answer is checked.
+"""Cases with tenants of real size, one copy and the ledger 30 ms away. `scripts/compare-builds` runs them."""
 
-`tenant` loads one tenant with 100 B records, and then overwrites them at random. `host` loads 133 tenants,
-holds the host's page cache to 2 GiB with a control group, which needs root, and runs the peak with reads.
-"""
-
-import argparse
 import itertools
 import os
-import statistics
+import subprocess
+import tempfile
 import time
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor, wait
 from contextlib import contextmanager
 from pathlib import Path
 
-from cases import Options, shape, waits
-from local_fleet import Fleet, cpu_seconds, proc_field, running
+from cases import WARMUP_SECONDS, Figures, Options, fresh, shape, waits
+from local_fleet import Fleet, Json, proc_field, running
 
 PAGE_CACHE_BYTES = 2 << 30
 CGROUPS = Path("/sys/fs/cgroup")
 # For the chores to catch up, and for the load to stop counting as recent.
 REST_SECONDS = 15
+# Sparse, and large enough that the host does not find it small.
+LOOP_DISK_BYTES = 64 << 30
+KEY_SPACE = ["--key-space", "00000000"]
+SMALL_RECORDS = [*KEY_SPACE, "--value-size", "100B", "--connections", "8"]
 
 
-def memory(fleet: Fleet) -> str:
-    return f"{proc_field(fleet.host['pid'], 'status', 'VmHWM') // 1024} MiB at most"
+def peak_mib(fleet: Fleet) -> int:
+    return proc_field(fleet.host["pid"], "status", "VmHWM") // 1024
 
 
-def preload(fleet: Fleet, size: str, *flags: str) -> None:
-    """Prints the rate, and how it varied from one second to the next."""
+def preload(fleet: Fleet, size: str, *flags: str) -> list[float]:
+    """Returns the records a second, in each whole second of the load."""
     short = ["--duration", "1ms", "--warmup", "0s", "--read-back", "1"]
-    committed = []
+    samples = []
     with ThreadPoolExecutor() as pool:
         load = pool.submit(fleet.load, "--preload", size, *short, *flags)
         while not wait([load], timeout=1).done:
-            committed.append(fleet.metrics(fleet.host)["commit_bytes_sum"])
+            committed = fleet.metrics(fleet.host)["commit_bytes_sum"]
+            samples.append((time.monotonic(), committed))
         done = load.result()["preload"]
     metrics = fleet.metrics(fleet.host)
     keys_per_byte = done["keys"] / metrics["commit_bytes_sum"]
-    rates = sorted((b - a) * keys_per_byte for a, b in itertools.pairwise(committed[:-1])) or [0.0]
-    spread = f"seconds from {rates[0]:.0f} to {rates[-1]:.0f}, median {statistics.median(rates):.0f}"
-    figures = f"{done['keys'] / done['seconds']:.0f} records/s ({spread}), {done['abandoned']} abandoned"
-    print(f"load of {size}: {figures}, {metrics['region_bytes'] / 1e9:.2f} GB, {memory(fleet)}", flush=True)
-    time.sleep(REST_SECONDS)
+    pairs = itertools.pairwise(samples[:-1])
+    rates = [(after - before) * keys_per_byte / (end - start) for (start, before), (end, after) in pairs]
+    thousands = " ".join(f"{rate / 1000:.0f}" for rate in rates[:120])
+    figures = f"{done['keys'] / done['seconds']:.0f} records/s, {metrics['region_bytes'] / 1e9:.2f} GB"
+    print(f"load of {size}: {figures}, {peak_mib(fleet)} MiB; thousands a second: {thousands}", flush=True)
+    return rates
 
 
-def peak(label: str, fleet: Fleet, options: Options, *flags: str) -> None:
-    pid, times = fleet.host["pid"], ["--duration", f"{options.seconds}s", "--warmup", "0s"]
-    cpu = cpu_seconds(pid)
-    report = fleet.load("--preloaded", options.size, *times, "--read-back", "20", *flags)
-    cpu = cpu_seconds(pid) - cpu
+def hold(label: str, fleet: Fleet, seconds: int, *flags: str) -> Json:
+    times = ["--duration", f"{seconds}s", "--warmup", f"{WARMUP_SECONDS}s", "--read-back", "20"]
+    report = fleet.load(*times, *flags)
     figures = [f"writes {waits(report['writes'])}", f"{report['failed']} failed"]
     if report["reads"]["count"]:
         figures.append(f"reads {waits(report['reads'])}")
-    print(f"{label}: {', '.join(figures)}, {cpu / options.seconds:.2f} cores, {memory(fleet)}", flush=True)
+    figures.append(f"lag {report['generator_lag']['p99_ms']:.1f}")
+    print(f"{label}: {', '.join(figures)}, {peak_mib(fleet)} MiB", flush=True)
+    return report
+
+
+def p99(report: Json) -> float:
+    return float("inf" if report["failed"] else report["writes"]["p99_ms"])
 
 
 @contextmanager
@@ -73,34 +79,63 @@ def small_page_cache(pid: int) -> Iterator[None]:
         group.rmdir()
 
 
-def tenant(options: Options) -> None:
-    records = ["--key-space", "00000000", "--value-size", "100B", "--connections", "8"]
-    with running(options.keelbox, options.dir, shape(1, 1, 1)) as fleet:
-        preload(fleet, options.size, *records)
-        peak("overwrites", fleet, options, *records, "--key-skew", "0", "--new-keys", "0")
-        print(f"boot after a kill: {fleet.boot_seconds():.2f} s")
+@contextmanager
+def loop_disk(parent: str | None) -> Iterator[str]:
+    """An ext4 filesystem, journal included, on a device whose counters nothing else moves."""
+    with tempfile.TemporaryDirectory(dir=parent) as scratch:
+        image, mount = f"{scratch}/image", f"{scratch}/mount"
+        os.mkdir(mount)
+        subprocess.run(["truncate", "--size", str(LOOP_DISK_BYTES), image], check=True)
+        subprocess.run(["mkfs.ext4", "-q", "-E", "lazy_itable_init=0,lazy_journal_init=0", image], check=True)
+        subprocess.run(["mount", "-o", "loop,discard", image, mount], check=True)
+        try:
+            yield mount
+        finally:
+            subprocess.run(["umount", mount], check=True)
 
 
-def host(options: Options) -> None:
-    with running(options.keelbox, options.dir, shape(1, 1)) as fleet:
-        with small_page_cache(fleet.host["pid"]):
-            preload(fleet, options.size, "--key-space", "00000000", "--threads", "8")
-            flags = ["--key-space", "00000000", "--reads", "0.5"]
-            peak("the peak", fleet, options, *flags)
-            peak("the peak on random keys", fleet, options, *flags, "--key-skew", "0")
-        print(f"boot after a kill: {fleet.boot_seconds():.2f} s")
+def bulk_load(options: Options) -> Figures:
+    """Loads one tenant with 100 B records as fast as it takes them."""
+    with fresh(options, shape(1, 1, 1)) as fleet:
+        rates = preload(fleet, options.tenant_size, *SMALL_RECORDS)
+        mean = sum(rates) / len(rates)
+        return {"load: records/s": mean, "load: slowest second/s": min(rates), "load: MiB": peak_mib(fleet)}
 
 
-def main() -> None:
-    parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("case", choices=["tenant", "host"])
-    parser.add_argument("size", help="of all the values, such as 2GB")
-    parser.add_argument("--keelbox", default="target/release/keelbox", type=os.path.abspath)
-    parser.add_argument("--dir", help="where to keep the fleet's data (default: a temporary folder)")
-    parser.add_argument("--seconds", type=int, default=60, help="how long each load is held (default: 60)")
-    options = parser.parse_args()
-    (tenant if options.case == "tenant" else host)(options)
+def overwrites(options: Options) -> Figures:
+    """Overwrites such a tenant's records at random, and counts what its host alone writes to the device."""
+    at_random = ["--preloaded", options.tenant_size, "--key-skew", "0", "--new-keys", "0"]
+    with (
+        loop_disk(options.dir) as disk,
+        running(options.keelbox, options.dir, shape(1, 1, 1), 0, options.generator, [disk]) as fleet,
+        ThreadPoolExecutor() as pool,
+    ):
+        preload(fleet, options.tenant_size, *SMALL_RECORDS)
+        time.sleep(REST_SECONDS)
+        before = fleet.disk_written_bytes()
+        load = pool.submit(hold, "overwrites", fleet, options.overwrite_seconds, *SMALL_RECORDS, *at_random)
+        samples = [before]
+        while not wait([load], timeout=options.overwrite_seconds / 10).done:
+            samples.append(fleet.disk_written_bytes())
+        rate = load.result()["writes"]["rate"]
+        each = (fleet.disk_written_bytes() - before) / (rate * (options.overwrite_seconds + WARMUP_SECONDS))
+    tenths = [(b - a) / (rate * options.overwrite_seconds / 10) for a, b in itertools.pairwise(samples)]
+    print(f"disk bytes for each: {each:.0f}; by tenths: {' '.join(f'{it:.0f}' for it in tenths)}", flush=True)
+    return {"overwrites: disk bytes each": each}
 
 
-if __name__ == "__main__":
-    main()
+def full_host(options: Options) -> Figures:
+    """The peak with reads on 133 tenants, when they are empty and when they far exceed the page cache."""
+    with fresh(options, shape(1, 1)) as fleet, small_page_cache(fleet.host["pid"]):
+        empty = hold("empty", fleet, options.seconds, "--reads", "0.5")
+        preload(fleet, options.host_size, *KEY_SPACE, "--threads", "8")
+        time.sleep(REST_SECONDS)
+        flags = [*KEY_SPACE, "--preloaded", options.host_size, "--reads", "0.5"]
+        return {
+            "full-host: empty, p99 ms": p99(empty),
+            "full-host: p99 ms": p99(hold("full", fleet, options.seconds, *flags)),
+            "full-host: random keys, p99 ms": p99(
+                hold("random keys", fleet, options.seconds, *flags, "--key-skew", "0")
+            ),
+            "full-host: MiB": peak_mib(fleet),
+        }

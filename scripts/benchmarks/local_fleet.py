@@ -9,8 +9,8 @@ import sys
 import tempfile
 import time
 import urllib.request
-from collections.abc import Iterator
-from contextlib import contextmanager, suppress
+from collections.abc import Iterator, Sequence
+from contextlib import ExitStack, contextmanager, suppress
 from pathlib import Path
 from typing import Any
 
@@ -46,6 +46,7 @@ def confine(pid: int, cores: list[int]) -> None:
 
 class Fleet:
     def __init__(self, keelbox: str, folder: Path) -> None:
+        # The build that generates the load.
         self.keelbox = keelbox
         self.folder = folder
         self.cluster: Json = json.loads((folder / "cluster.json").read_text())
@@ -66,22 +67,23 @@ class Fleet:
         for replica in self.cluster["ledger"]:
             confine(replica["pid"], self.spare_cores)
 
-    def load(self, *flags: str, one_host: bool = False) -> Json:
-        """Runs `keelbox bench`, which checks every answer."""
-        file = self.folder / "loaded.json"
-        file.write_text(json.dumps(self.cluster | ({"tenants": self.owned} if one_host else {})))
-        command = ["taskset", "--cpu-list", ",".join(map(str, self.spare_cores))]
-        command += [self.keelbox, "bench", "--cluster", str(file), "--json", *flags]
-        done = subprocess.run(command, capture_output=True, text=True, check=False)
+    def load(self, *flags: str, tenants: list[Json] | None = None) -> Json:
+        """Runs `keelbox bench`, which checks every answer, on those tenants or on all."""
+        with tempfile.NamedTemporaryFile("w", dir=self.folder, suffix=".json") as file:
+            json.dump(self.cluster | ({"tenants": tenants} if tenants else {}), file)
+            file.flush()
+            command = ["taskset", "--cpu-list", ",".join(map(str, self.spare_cores))]
+            command += [self.keelbox, "bench", "--cluster", file.name, "--json", *flags]
+            done = subprocess.run(command, capture_output=True, text=True, check=False)
         if done.returncode != 0:
             sys.exit(f"the load failed: {done.stderr}{done.stdout[:2000]}")
         return dict(json.loads(done.stdout))
 
     def disk_written_bytes(self) -> int:
-        """By everything on the device: all copies, and the ledger. Zero if there is no device."""
-        device = self.folder.stat().st_dev
-        stat = Path(f"/sys/dev/block/{os.major(device)}:{os.minor(device)}/stat")
-        return 512 * int(stat.read_text().split()[6]) if stat.exists() else 0
+        """By everything on the hosts' devices, which may include the ledger. Zero with no device."""
+        devices = {Path(host["disk"]).stat().st_dev for host in self.hosts}
+        stats = [Path(f"/sys/dev/block/{os.major(it)}:{os.minor(it)}/stat") for it in devices]
+        return sum(512 * int(stat.read_text().split()[6]) for stat in stats if stat.exists())
 
     def counters(self) -> dict[str, float]:
         more = {"cpu_seconds": cpu_seconds(self.host["pid"]), "disk_bytes": self.disk_written_bytes()}
@@ -117,9 +119,22 @@ class Fleet:
 
 
 @contextmanager
-def running(keelbox: str, parent: str | None, flags: list[str], sync_ms: int = 0) -> Iterator[Fleet]:
-    with tempfile.TemporaryDirectory(dir=parent) as scratch:
+def running(
+    keelbox: str,
+    parent: str | None,
+    flags: list[str],
+    sync_ms: int = 0,
+    generator: str | None = None,
+    disks: Sequence[str] = (),
+) -> Iterator[Fleet]:
+    """The first hosts keep their data under `disks`, one each, and everything else is under `parent`."""
+    with ExitStack() as folders:
+        scratch = folders.enter_context(tempfile.TemporaryDirectory(dir=parent))
         folder, environment = Path(scratch) / "fleet", dict(os.environ)
+        folder.mkdir()
+        for number, disk in enumerate(disks):
+            own = folders.enter_context(tempfile.TemporaryDirectory(dir=disk))
+            (folder / f"host-{number}").symlink_to(os.path.abspath(own))
         if sync_ms:
             shim, source = f"{scratch}/slow_sync.so", Path(__file__).with_name("slow_sync.c")
             delay = f"-DSYNC_NANOSECONDS={sync_ms * 1_000_000}"
@@ -132,7 +147,7 @@ def running(keelbox: str, parent: str | None, flags: list[str], sync_ms: int = 0
                     if dev.poll() is not None:
                         sys.exit("keelbox dev did not start")
                     time.sleep(0.05)
-                yield Fleet(keelbox, folder)
+                yield Fleet(generator or keelbox, folder)
             finally:
                 dev.terminate()
     # The next case must not wait for this one's deleted files.

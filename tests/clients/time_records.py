@@ -103,23 +103,25 @@ def fresh_kvrocks() -> AbstractContextManager[Server]:
     return fresh_peer("Kvrocks", command.split())
 
 
-def time_set(runs: int, requests: int, threads: int) -> None:
+def set_rate(server: Server, requests: int, threads: int) -> float:
     """256 B values, a million keys, 1,000 connections with 4 requests under way on each."""
+    flags = f"-t set -d 256 -r 1000000 -c 1000 -P 4 -n {requests} --threads {threads} --csv"
+    output = subprocess.check_output(["valkey-benchmark", *flags.split(), *server.login()], text=True)
+    (row,) = csv.DictReader(output.splitlines())
+    cpu = server.cpu_seconds() / requests * 1e6
+    keys = int(server.connect().call("DBSIZE")[1:])
+    assert abs(keys - 1e6 * (1 - (1 - 1e-6) ** requests)) < 5000, f"{keys} keys are too few or too many"
+    waits = f"p50 {row['p50_latency_ms']} ms, p99 {row['p99_latency_ms']} ms"
+    cost = f"{cpu:.1f} µs of CPU each, {server.peak_mib()} MiB"
+    print(f"{server.name:8} {float(row['rps']):9,.0f} SET/s, {waits}, {cost}", flush=True)
+    return float(row["rps"])
+
+
+def time_set(runs: int, requests: int, threads: int) -> None:
     rates: dict[str, list[float]] = {"Keelbox": [], "Valkey": []}
     for fresh in [fresh_keelbox, fresh_valkey] * runs:
         with fresh() as server:
-            flags = f"-t set -d 256 -r 1000000 -c 1000 -P 4 -n {requests} --threads {threads} --csv"
-            output = subprocess.check_output(["valkey-benchmark", *flags.split(), *server.login()], text=True)
-            (row,) = csv.DictReader(output.splitlines())
-            cpu = server.cpu_seconds() / requests * 1e6
-            keys = int(server.connect().call("DBSIZE")[1:])
-            assert abs(keys - 1e6 * (1 - (1 - 1e-6) ** requests)) < 5000, (
-                f"{keys} keys are too few or too many"
-            )
-            rates[server.name].append(float(row["rps"]))
-            waits = f"p50 {row['p50_latency_ms']} ms, p99 {row['p99_latency_ms']} ms"
-            cost = f"{cpu:.1f} µs of CPU each, {server.peak_mib()} MiB"
-            print(f"{server.name:8} {float(row['rps']):9,.0f} SET/s, {waits}, {cost}", flush=True)
+            rates[server.name].append(set_rate(server, requests, threads))
     print(f"ratio of medians {statistics.median(rates['Keelbox']) / statistics.median(rates['Valkey']):.2f}")
 
 

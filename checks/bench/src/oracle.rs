@@ -22,6 +22,9 @@ const EITHER: Content = 2;
 
 const NEVER: Tick = Tick::MAX;
 
+/// The table of keys grows a page at a time. Moving a table of millions would stall the load, and count as waits.
+const PAGE_KEYS: usize = 1 << 14;
+
 /// When and where a request was sent.
 #[derive(Clone, Copy, PartialEq)]
 pub struct Sent {
@@ -61,8 +64,9 @@ struct Doubt {
 }
 
 pub struct Oracle {
-    /// What each key holds, unless it is in `doubts`.
-    settled: Vec<Content>,
+    /// What each key holds, unless it is in `doubts`. Every page but the last is full.
+    settled: Vec<Vec<Content>>,
+    keys: usize,
     doubts: HashMap<usize, Doubt>,
     unused: Content,
 }
@@ -71,16 +75,21 @@ impl Oracle {
     /// `earlier_keys` keys are known to hold values of an earlier run; with `reused`, any other might.
     pub fn new(earlier_keys: usize, reused: bool) -> Self {
         let unused = if reused { EITHER } else { ABSENT };
-        Self { settled: vec![EARLIER; earlier_keys], doubts: HashMap::new(), unused }
+        let page = |first: usize| vec![EARLIER; PAGE_KEYS.min(earlier_keys - first)];
+        let settled = (0..earlier_keys).step_by(PAGE_KEYS).map(page).collect();
+        Self { settled, keys: earlier_keys, doubts: HashMap::new(), unused }
     }
 
     pub fn keys(&self) -> usize {
-        self.settled.len()
+        self.keys
     }
 
     pub fn add_key(&mut self) -> usize {
-        self.settled.push(self.unused);
-        self.settled.len() - 1
+        let key = self.keys;
+        self.keys += 1;
+        self.settled.resize_with(self.keys.div_ceil(PAGE_KEYS), Vec::new);
+        self.settled[key / PAGE_KEYS].push(self.unused);
+        key
     }
 
     fn doubt(&mut self, key: usize) -> &mut Doubt {
@@ -91,7 +100,7 @@ impl Oracle {
                 seen: 0,
                 is_under_way: false,
             };
-            let writes = match self.settled[key] {
+            let writes = match self.settled[key / PAGE_KEYS][key % PAGE_KEYS] {
                 EITHER => vec![old(ABSENT), old(EARLIER)],
                 content => vec![old(content)],
             };
@@ -146,7 +155,7 @@ impl Oracle {
         if let ([only], []) = (&doubt.writes[..], &doubt.reads[..])
             && !only.is_under_way
         {
-            self.settled[key] = only.content;
+            self.settled[key / PAGE_KEYS][key % PAGE_KEYS] = only.content;
             self.doubts.remove(&key);
         }
     }

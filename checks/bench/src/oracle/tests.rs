@@ -108,3 +108,17 @@ fn a_write_that_was_read_cannot_be_refused() {
     assert!(history.may_read(write.tick));
     assert!(!history.end(write, Fate::NotApplied));
 }
+
+#[test]
+fn keys_keep_their_contents_across_pages() {
+    let mut oracle = Oracle::new(PAGE_KEYS + 1, false);
+    for expected in PAGE_KEYS + 1..2 * PAGE_KEYS + 2 {
+        assert_eq!(oracle.add_key(), expected);
+    }
+    let sent = Sent { tick: 10, connection: 5 };
+    for key in 0..oracle.keys() {
+        oracle.read_sent(key, sent);
+        let content = if key <= PAGE_KEYS { EARLIER } else { ABSENT };
+        assert_eq!(oracle.read_ended(key, sent, Some(content), 11), Ok(()));
+    }
+}
