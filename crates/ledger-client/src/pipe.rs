@@ -9,8 +9,12 @@ use std::{
     task::{Context, Poll},
 };
 
-use futures::{FutureExt, StreamExt, future::BoxFuture, stream::FuturesUnordered};
-use keelbox_chain::{Generation, Record, TenantId};
+use futures::{
+    FutureExt, StreamExt,
+    future::BoxFuture,
+    stream::{FuturesOrdered, FuturesUnordered},
+};
+use keelbox_chain::{Generation, Record, Rejection, TenantId};
 use keelbox_machine::planted::{self, Bug};
 use tokio::sync::mpsc;
 
@@ -47,6 +51,8 @@ pub struct Pipe<Tag> {
     calls: u64,
     /// Verdicts that are being looked up in the history.
     lookups: FuturesUnordered<BoxFuture<'static, (TenantId, u64, Verdict)>>,
+    /// Anchors to send again, once the leader has collected the witnessed ones before them.
+    resends: FuturesOrdered<BoxFuture<'static, (TenantId, u64, Op)>>,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
@@ -63,6 +69,8 @@ struct Open<Tag> {
     tag: Tag,
     /// Known, and waiting for those before it.
     outcome: Option<Outcome>,
+    /// The leader has once found a gap before it.
+    has_met_gap: bool,
 }
 
 impl Client {
@@ -76,6 +84,7 @@ impl Client {
             open: HashMap::new(),
             calls: 0,
             lookups: FuturesUnordered::new(),
+            resends: FuturesOrdered::new(),
         }
     }
 }
@@ -110,7 +119,7 @@ impl<Tag> Pipe<Tag> {
 
     fn open(&mut self, group: usize, key: (TenantId, Kind), generation: Generation, tag: Tag) -> u64 {
         self.calls += 1;
-        let open = Open { number: self.calls, group, generation, tag, outcome: None };
+        let open = Open { number: self.calls, group, generation, tag, outcome: None, has_met_gap: false };
         self.open.entry(key).or_default().push_back(open);
         self.calls
     }
@@ -160,10 +169,19 @@ impl<Tag> Pipe<Tag> {
         while let Poll::Ready(Some((tenant, number, verdict))) = self.lookups.poll_next_unpin(context) {
             self.decide((tenant, Kind::Anchor), number, Outcome::Verdict(verdict), outcomes);
         }
+        while let Poll::Ready(Some((tenant, number, op))) = self.resends.poll_next_unpin(context) {
+            if let Some(&mut Open { group, .. }) = self.undecided_anchor(tenant, number) {
+                self.queue(group, number, op, Route::Leader);
+                self.flush();
+            }
+        }
         if outcomes.len() > before { Poll::Ready(()) } else { Poll::Pending }
     }
 
     fn sort(&mut self, number: u64, op: Op, answer: Answer, outcomes: &mut Vec<(Tag, Outcome)>) {
+        if self.mend_gap(number, &op, &answer).is_some() {
+            return;
+        }
         match (op, answer) {
             (Op::Read(Read::Confirm(tenant, _)), Answer::Flag(is_newest)) => {
                 self.decide((tenant, Kind::Confirmation), number, Outcome::Confirmed(is_newest), outcomes);
@@ -174,13 +192,34 @@ impl<Tag> Pipe<Tag> {
                 if let Answer::Verdict(verdict) = answer {
                     return self.decide(key, number, Outcome::Verdict(verdict), outcomes);
                 }
-                if let Some(open) = self.open.get_mut(&key).and_then(|open| undecided(open, number)) {
-                    let verdict = self.client.clone().verdict(open.group, anchor, answer);
+                if let Some(&mut Open { group, .. }) = self.undecided_anchor(key.0, number) {
+                    let verdict = self.client.clone().verdict(group, anchor, answer);
                     self.lookups.push(verdict.map(move |verdict| (key.0, number, verdict)).boxed());
                 }
             }
             (_, other) => tracing::error!(?other, "the ledger does not answer this call"),
         }
+    }
+
+    /// The leader may lack an anchor that witnesses have published, as when its disk was full for a moment. A read of
+    /// the head makes it collect that one. Returns `None` if `answer` stands.
+    fn mend_gap(&mut self, number: u64, op: &Op, answer: &Answer) -> Option<()> {
+        let Answer::Verdict(Verdict::Rejected { head: Some(head), why: Rejection::SlotAhead }) = answer
+        else {
+            return None;
+        };
+        let tenant = op.record()?.tenant();
+        let open = self.undecided_anchor(tenant, number)?;
+        if open.generation != head.generation() || mem::replace(&mut open.has_met_gap, true) {
+            return None;
+        }
+        let (collected, op) = (self.client.head(&head.descriptor().name), op.clone());
+        self.resends.push_back(collected.map(move |_| (tenant, number, op)).boxed());
+        Some(())
+    }
+
+    fn undecided_anchor(&mut self, tenant: TenantId, number: u64) -> Option<&mut Open<Tag>> {
+        undecided(self.open.get_mut(&(tenant, Kind::Anchor))?, number)
     }
 
     /// Takes an outcome, unless the call has had one or was cancelled.

@@ -1,19 +1,22 @@
 //! What a leader does before it ends a generation or reports a head: it gets a majority's witnessed anchors into the log.
 //!
-//! It works in cycles, each for all the calls that are waiting. A cycle commits a close if any of them would end a
-//! generation, asks the witnesses, and then proposes their anchors, the calls, and the end of the close, in that order.
-//! Calls that need none of this keep their place among the others, and wait for nothing of their own.
+//! Three jobs run side by side, and none waits for another:
+//!
+//! - Writes go in cycles, each for all the calls that are waiting. A cycle commits a close if any of them would end a
+//!   generation, asks the witnesses, and then proposes their anchors, the calls, and the end of the close, in that order.
+//! - Reads of heads need no close, so several collections for them are under way at once.
+//! - The sweep collects whatever is left.
 
 use std::{collections::BTreeSet, pin::pin, time::Duration};
 
-use futures::{StreamExt, stream};
-use keelbox_chain::{Record, TenantName};
+use futures::{
+    StreamExt,
+    stream::{self, FuturesUnordered},
+};
+use keelbox_chain::{Record, TenantId, TenantName};
 use keelbox_ledger_client::{Starts, is_majority};
 use keelbox_machine::planted::{self, Bug};
-use tokio::{
-    sync::mpsc,
-    time::{MissedTickBehavior, interval, sleep},
-};
+use tokio::{sync::mpsc, time::sleep};
 
 use super::{
     incarnation::Incarnation,
@@ -23,13 +26,15 @@ use super::{
 };
 use crate::{
     Collection,
-    protocol::{Answer, Write},
+    protocol::{Answer, CloseId, Write},
 };
 
 /// How often all anchors are collected anyway, for those whose owners died before the leader had them.
 const SWEEP: Duration = Duration::from_secs(1);
 /// The most batches in one cycle.
 const MAX_ERRANDS: usize = 1024;
+/// Collections for reads that are under way at once. More reads wait, and share the next.
+const MAX_READINGS: usize = 4;
 
 /// One batch of the general lane.
 pub(super) struct Errand {
@@ -38,47 +43,110 @@ pub(super) struct Errand {
     pub heads: Option<Vec<TenantName>>,
 }
 
-/// Returns only if the leader's tenure is ending.
-pub(super) async fn run(
-    incarnation: &Incarnation,
-    leader: &Leader,
-    mut queue: mpsc::UnboundedReceiver<Errand>,
-) -> Option<()> {
-    // An earlier tenure may have left a close behind.
-    leader.submit(vec![Write::Reopen]);
-    let mut sweeps = interval(SWEEP);
-    sweeps.set_missed_tick_behavior(MissedTickBehavior::Delay);
-    let mut errands = Vec::new();
-    loop {
-        let is_sweep = tokio::select! {
+/// Where a leader hands in its errands.
+pub(super) struct Errands {
+    writes: mpsc::UnboundedSender<Errand>,
+    reads: mpsc::UnboundedSender<Errand>,
+}
+
+pub(super) struct Collector {
+    writes: mpsc::UnboundedReceiver<Errand>,
+    reads: mpsc::UnboundedReceiver<Errand>,
+}
+
+pub(super) fn new() -> (Errands, Collector) {
+    let (writes, queued_writes) = mpsc::unbounded_channel();
+    let (reads, queued_reads) = mpsc::unbounded_channel();
+    (Errands { writes, reads }, Collector { writes: queued_writes, reads: queued_reads })
+}
+
+impl Errands {
+    /// Writes keep their order. Reads need not, since a link answers each from the state after its earlier batches.
+    pub fn add(&self, errand: Errand) {
+        let queue = if errand.submission.writes.is_empty() { &self.reads } else { &self.writes };
+        drop(queue.send(errand));
+    }
+}
+
+impl Collector {
+    /// Returns only if the leader's tenure is ending.
+    pub async fn run(self, incarnation: &Incarnation, leader: &Leader) {
+        // An earlier tenure may have left a close behind.
+        leader.submit(vec![Write::Reopen]);
+        tokio::select! {
             biased;
-            _ = sweeps.tick() => true,
-            _ = queue.recv_many(&mut errands, MAX_ERRANDS) => false,
-        };
-        let writes = errands.iter().flat_map(|errand| &errand.submission.writes);
-        let ending: BTreeSet<_> = writes.filter_map(Write::ends).collect();
-        let tenants = if is_sweep { None } else { tenants_read(incarnation, &errands) };
-        let mut close = None;
-        if !ending.is_empty() {
-            let (answers, _) = leader.submit(vec![Write::Close(ending.clone())]).await.ok()?;
-            let [Answer::Closed(id)] = answers[..] else { unreachable!("a close is answered with its id") };
-            close = Some((id, ending));
-        }
-        let id = close.as_ref().map(|(id, _)| *id);
-        if id.is_some() || tenants.as_ref().is_none_or(|tenants| !tenants.is_empty()) {
-            let anchors = collect(incarnation, &Collection { close, tenants }).await;
-            if id.is_some() || !anchors.is_empty() {
-                leader.submit(vec![Write::Collected(id, anchors)]);
-            }
-        }
-        errands.drain(..).for_each(|errand| leader.propose(errand.submission));
-        if id.is_some() {
-            leader.submit(vec![Write::Reopen]);
+            _ = serve_writes(incarnation, leader, self.writes) => {}
+            () = serve_reads(incarnation, leader, self.reads) => {}
+            () = sweep(incarnation, leader) => {}
         }
     }
 }
 
-fn tenants_read(incarnation: &Incarnation, errands: &[Errand]) -> Option<BTreeSet<keelbox_chain::TenantId>> {
+async fn serve_writes(
+    incarnation: &Incarnation,
+    leader: &Leader,
+    mut queue: mpsc::UnboundedReceiver<Errand>,
+) -> Option<()> {
+    loop {
+        let mut errands = Vec::new();
+        queue.recv_many(&mut errands, MAX_ERRANDS).await;
+        let writes = errands.iter().flat_map(|errand| &errand.submission.writes);
+        let ending: BTreeSet<_> = writes.filter_map(Write::ends).collect();
+        if ending.is_empty() {
+            collect_and_propose(incarnation, leader, None, errands).await;
+            continue;
+        }
+        let (answers, _) = leader.submit(vec![Write::Close(ending.clone())]).await.ok()?;
+        let [Answer::Closed(id)] = answers[..] else { unreachable!("a close is answered with its id") };
+        collect_and_propose(incarnation, leader, Some((id, ending)), errands).await;
+        leader.submit(vec![Write::Reopen]);
+    }
+}
+
+async fn serve_reads(incarnation: &Incarnation, leader: &Leader, mut queue: mpsc::UnboundedReceiver<Errand>) {
+    let mut readings = FuturesUnordered::new();
+    loop {
+        let mut errands = Vec::new();
+        tokio::select! {
+            biased;
+            Some(()) = readings.next() => {}
+            _ = queue.recv_many(&mut errands, MAX_ERRANDS), if readings.len() < MAX_READINGS => {
+                readings.push(collect_and_propose(incarnation, leader, None, errands));
+            }
+        }
+    }
+}
+
+async fn sweep(incarnation: &Incarnation, leader: &Leader) {
+    loop {
+        log_anchors(incarnation, leader, Collection::default()).await;
+        sleep(SWEEP).await;
+    }
+}
+
+/// A read's round must begin after its collection, even an empty one: a witness leaves out what it has applied.
+async fn collect_and_propose(
+    incarnation: &Incarnation,
+    leader: &Leader,
+    close: Option<(CloseId, BTreeSet<TenantId>)>,
+    errands: Vec<Errand>,
+) {
+    let tenants = tenants_read(incarnation, &errands);
+    if close.is_some() || tenants.as_ref().is_none_or(|tenants| !tenants.is_empty()) {
+        log_anchors(incarnation, leader, Collection { close, tenants }).await;
+    }
+    errands.into_iter().for_each(|errand| leader.propose(errand.submission));
+}
+
+async fn log_anchors(incarnation: &Incarnation, leader: &Leader, collection: Collection) {
+    let anchors = collect(incarnation, &collection).await;
+    let close = collection.close.map(|(id, _)| id);
+    if close.is_some() || !anchors.is_empty() {
+        leader.submit(vec![Write::Collected(close, anchors)]);
+    }
+}
+
+fn tenants_read(incarnation: &Incarnation, errands: &[Errand]) -> Option<BTreeSet<TenantId>> {
     let mut tenants = BTreeSet::new();
     if planted::is_on(Bug::HeadReadCollectsNothing) {
         return Some(tenants);
@@ -128,7 +196,7 @@ async fn ask(
     collection: &Collection,
 ) -> Option<(Starts, Vec<Record>)> {
     if member == incarnation.group.me {
-        return incarnation.give_anchors(collection);
+        return incarnation.give_anchors(collection).await;
     }
     match incarnation.call(&incarnation.calls, member, Request::Collect(collection.clone())).await {
         Ok(Reply::Collected(starts, anchors)) => Some((starts, anchors)),

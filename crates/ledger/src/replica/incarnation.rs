@@ -15,7 +15,10 @@ use keelbox_ledger_client::{StartId, Starts};
 use keelbox_seal::{Peer, Role};
 use openraft::{Config, SnapshotPolicy};
 use parking_lot::Mutex;
-use tokio::{sync::watch, time::Instant};
+use tokio::{
+    sync::{Semaphore, SetOnce, watch},
+    time::Instant,
+};
 use tokio_util::{sync::CancellationToken, task::AbortOnDropHandle};
 
 use super::{
@@ -41,6 +44,8 @@ use crate::{
 
 /// A sync that has taken this long counts as hung.
 const HUNG_DISK: Duration = Duration::from_secs(1);
+/// Collections that may wait for a start to become a witness. They share a link with the leader's other calls.
+const MAX_WAITING_COLLECTIONS: usize = 16;
 
 pub(super) struct Incarnation {
     pub group: Arc<Group>,
@@ -64,8 +69,9 @@ pub(super) struct Incarnation {
     pub lost_volumes: Mutex<BTreeSet<VolumeId>>,
     pub free_bytes: AtomicU64,
     pub full: AtomicBool,
-    /// It has taken over all that an earlier start may have witnessed or been told.
-    pub is_witness: AtomicBool,
+    /// Set once it has taken over all that an earlier start may have witnessed or been told.
+    pub witnessing: SetOnce<()>,
+    pub waiting_collections: Semaphore,
     /// Cancelled when this start is over, or a peer names another start of this replica.
     pub ended: CancellationToken,
 }
@@ -93,7 +99,8 @@ impl Incarnation {
             lost_volumes: Mutex::default(),
             free_bytes: 0.into(),
             full: false.into(),
-            is_witness: false.into(),
+            witnessing: SetOnce::new(),
+            waiting_collections: Semaphore::new(MAX_WAITING_COLLECTIONS),
             ended: CancellationToken::new(),
             group,
             store,

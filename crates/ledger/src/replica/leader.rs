@@ -20,7 +20,7 @@ use tokio::{
 
 use super::{
     clock::LEAD,
-    collector::{self, Errand},
+    collector::{self, Errand, Errands},
     incarnation::Incarnation,
     presence::{MAX_GRACE, Presence},
 };
@@ -54,7 +54,7 @@ pub(super) struct Leader {
     /// Each link has only so many batches under way.
     submissions: mpsc::UnboundedSender<Submission>,
     /// A group of one has no witnesses to collect from.
-    errands: Option<mpsc::UnboundedSender<Errand>>,
+    errands: Option<Errands>,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -86,9 +86,12 @@ impl Leader {
         writes: Vec<Write>,
         heads: Option<Vec<TenantName>>,
     ) -> oneshot::Receiver<Written> {
-        let Some(errands) = &self.errands else { return self.submit(writes) };
+        let needs_nothing = writes.is_empty() && heads.as_ref().is_some_and(Vec::is_empty);
+        let Some(errands) = self.errands.as_ref().filter(|_| !needs_nothing) else {
+            return self.submit(writes);
+        };
         let (done, answers) = oneshot::channel();
-        drop(errands.send(Errand { submission: Submission { writes, done }, heads }));
+        errands.add(Errand { submission: Submission { writes, done }, heads });
         answers
     }
 
@@ -139,7 +142,7 @@ async fn lead(incarnation: &Incarnation, raft: &Raft, term: Term) -> io::Result<
         await_quorum(raft).await;
         tracing::info!(group = incarnation.group.number, term = term.number, "leading");
         let (submissions, queue) = mpsc::unbounded_channel();
-        let (errands, errand_queue) = mpsc::unbounded_channel();
+        let (errands, collector) = collector::new();
         let outage = incarnation.led_at.lock().map_or(MAX_GRACE, |at| at.elapsed());
         let (tenure, presence) = (Tenure { term, stretch }, Mutex::new(Presence::new(outage)));
         let leader = Arc::new(Leader {
@@ -157,7 +160,7 @@ async fn lead(incarnation: &Incarnation, raft: &Raft, term: Term) -> io::Result<
             Proposer { incarnation, raft, leader: &leader, stamped: (Instant::now(), logged), logged };
         tokio::select! {
             biased;
-            _ = collector::run(incarnation, &leader, errand_queue), if incarnation.has_witnesses() => {}
+            () = collector.run(incarnation, &leader), if incarnation.has_witnesses() => {}
             ended = proposer.run(queue) => ended?,
         }
         tracing::warn!(

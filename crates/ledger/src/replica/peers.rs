@@ -140,7 +140,7 @@ impl Incarnation {
             Request::Kept(after) => Reply::Kept(self.kept_anchors(after.as_ref())),
             Request::ReadIndex => Reply::ReadIndex(self.read_index().await.ok_or(Refusal::NotLeading)?),
             Request::Collect(collection) => {
-                let (starts, anchors) = self.give_anchors(&collection).ok_or(Refusal::Starting)?;
+                let (starts, anchors) = self.give_anchors(&collection).await.ok_or(Refusal::Starting)?;
                 Reply::Collected(starts, anchors)
             }
             Request::Heartbeat(request) => {

@@ -5,10 +5,7 @@
 
 use std::{
     io,
-    sync::{
-        Arc,
-        atomic::Ordering::{Relaxed, SeqCst},
-    },
+    sync::{Arc, atomic::Ordering::Relaxed},
 };
 
 use futures::future::{select_all, try_join_all};
@@ -75,8 +72,7 @@ impl Incarnation {
         }
         let state = self.store.state.lock();
         self.store.witness.lock().forget_all(&state);
-        self.is_witness.store(true, SeqCst);
-        Ok(())
+        self.witnessing.set(()).map_err(io::Error::other)
     }
 
     async fn await_read_index(&self, member: usize) -> u64 {
@@ -101,13 +97,14 @@ impl Incarnation {
     }
 
     pub fn is_witness(&self) -> bool {
-        self.is_witness.load(SeqCst) && !self.ended.is_cancelled()
+        self.witnessing.initialized() && !self.ended.is_cancelled()
     }
 
-    /// Answers a leader's collection, if this start is a witness yet.
-    pub fn give_anchors(&self, collection: &Collection) -> Option<(Starts, Vec<Record>)> {
+    /// Answers a leader's collection as soon as this start is a witness. `None` if too many are waiting for that.
+    pub async fn give_anchors(&self, collection: &Collection) -> Option<(Starts, Vec<Record>)> {
         if !self.is_witness() {
-            return None;
+            let _place = self.waiting_collections.try_acquire().ok()?;
+            self.ended.run_until_cancelled(self.witnessing.wait()).await?;
         }
         let anchors = {
             let state = self.store.state.lock();

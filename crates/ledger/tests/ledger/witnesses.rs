@@ -243,3 +243,37 @@ async fn an_anchor_that_comes_early_outlasts_the_files_of_the_log() {
     sleep(millis(100)).await;
     assert_eq!(cluster.head(&writer).await, writer.head);
 }
+
+/// The leader lacks witnessed anchors that nobody will send again, as after it has answered them `Full`.
+#[tokio::test(start_paused = true)]
+async fn an_anchor_is_not_rejected_for_a_gap_that_the_witnesses_can_fill() {
+    let cluster = Cluster::new().await;
+    let (Owner { mut writer, .. }, _) = behind_the_leaders_back(&cluster).await;
+    let (mut pipe, mut outcomes) = (cluster.client.pipe(), Vec::new());
+    for _ in 0..2 {
+        pipe.append_by(0, writer.anchor(), LedgerTime::MAX, ());
+    }
+    let [_never_sent, ahead] = [(); 2].map(|()| writer.anchor());
+    pipe.append_by(0, ahead, LedgerTime::MAX, ());
+    pipe.flush();
+    while outcomes.len() < 3 {
+        soon(pipe.recv(&mut outcomes)).await;
+    }
+    assert_eq!(outcomes[..2], [((), PUBLISHED), ((), PUBLISHED)]);
+    assert!(matches!(outcomes[2].1, Outcome::Verdict(Verdict::Rejected { why: Rejection::SlotAhead, .. })));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_head_read_does_not_wait_for_another_hosts_fence() {
+    let cluster = Cluster::new().await;
+    let (mut fenced, read) = (cluster.create("a").await, cluster.create("b").await);
+    let reader = cluster.connect(Role::Enclave, "reader", ClientConfig::default());
+    soon(reader.head(read.name())).await;
+    cluster.members.iter().for_each(|member| *member.threads.delay.lock() = millis(20));
+    let fence = tokio::spawn(cluster.client.append(0, fenced.boot()));
+    sleep(millis(30)).await;
+    assert_eq!(soon(reader.head(read.name())).await, Some(read.head));
+    sleep(millis(5)).await;
+    assert!(!fence.is_finished());
+    assert_eq!(soon(fence).await.unwrap(), Verdict::Published);
+}
