@@ -64,6 +64,19 @@ impl Fleet {
             }
         });
     }
+
+    /// Sets one key at `site`, and then only looks at it, again and again. The enclave must have no other such clients.
+    pub fn watch_one_key(&mut self, site: Site, lifetime: Millis) {
+        let (name, log) = (self.names[0].clone(), self.log.clone());
+        self.in_enclave(site, async move |enclave| {
+            let server = Server::start(enclave.clone());
+            let client = Client { enclave, name, log, may_be_refused: false };
+            let mut connection = Connection::open(&client, &server).await.expect("the tenant is served");
+            let set = Act::Set(Term::After(Duration::from_millis(lifetime)));
+            connection.perform(FOLLOWED_KEY, set, &format!("SET followed 1 PX {lifetime}")).await;
+            while connection.perform(FOLLOWED_KEY, Act::Look, "GET followed").await == Outcome::Done {}
+        });
+    }
 }
 
 impl Connection {

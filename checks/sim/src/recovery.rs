@@ -26,6 +26,7 @@ impl Fleet {
     pub fn finish(mut self) -> Run {
         self.world.net.mend_all();
         self.end_clones();
+        self.end_twin();
         self.start_all();
         let is_back = self.serve_everyone(&[Request::Delete(0), Request::Put(1)])
             && (self.shape.copies == 1 || !self.forfeit.is_empty() || self.await_repair());

@@ -8,7 +8,7 @@ use rand::{Rng, seq::SliceRandom};
 use super::{Storm, Undo, tamper};
 use crate::{Fleet, fleet::DISK, shape::pick, world::Site};
 
-const MAX_CLONES: usize = 3;
+pub(super) const MAX_CLONES: usize = 3;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Attack {

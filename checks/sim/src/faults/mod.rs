@@ -9,6 +9,7 @@ mod attacks;
 mod orders;
 mod tamper;
 mod twins;
+mod witnesses;
 
 use std::collections::BTreeMap;
 
@@ -17,6 +18,7 @@ use attacks::Attack;
 use keelbox_machine::memory::{Loss, Snapshot};
 use orders::Order;
 use rand::{Rng, seq::IndexedRandom};
+use witnesses::Trap;
 
 use crate::{
     Fleet,
@@ -33,9 +35,12 @@ enum Fault {
     Accident(Accident),
     Attack(Attack),
     Order(Order),
+    Trap(Trap),
 }
 
 type Undo = Box<dyn FnOnce(&mut Fleet)>;
+/// A later step of a fault. It is left out if the storm ends first.
+type Sequel = Box<dyn FnOnce(&mut Storm)>;
 
 struct Storm<'a> {
     fleet: &'a mut Fleet,
@@ -49,6 +54,7 @@ struct Storm<'a> {
     /// Moments at which some fault strikes, besides the random ones.
     aftershocks: Vec<Millis>,
     undos: Vec<(Millis, Undo)>,
+    sequels: Vec<(Millis, Sequel)>,
     restarts: BTreeMap<Site, Millis>,
 }
 
@@ -62,12 +68,24 @@ pub fn inject(fleet: &mut Fleet) {
     if fleet.shape.copies > 1 && rng.random() {
         kinds.extend(vec![Fault::Accident(Accident::Outage); count.div_ceil(4)]);
     }
+    if fleet.shape.replicas > 1 && rng.random() {
+        kinds.extend(Trap::ALL.choose_multiple(rng, count.div_ceil(2)).copied().map(Fault::Trap));
+    }
     let gap = pick(rng, &[200, 500, 1000]);
     let victim = pick(rng, &fleet.hosts);
     // Nothing here can tell when a replica has caught up, so a second storm attacks the same one.
     let victim_replica = *fleet.spoiled_replica.get_or_insert(pick(rng, &fleet.replicas));
-    let (pasts, good, aftershocks, undos, restarts) = Default::default();
-    let mut storm = Storm { fleet, victim, victim_replica, pasts, good, aftershocks, undos, restarts };
+    let mut storm = Storm {
+        fleet,
+        victim,
+        victim_replica,
+        pasts: Vec::new(),
+        good: Vec::new(),
+        aftershocks: Vec::new(),
+        undos: Vec::new(),
+        sequels: Vec::new(),
+        restarts: BTreeMap::new(),
+    };
     for millis in 0..storm.fleet.shape.storm {
         let Fleet { world, hosts, .. } = &mut *storm.fleet;
         if millis % SNAPSHOT_MILLIS == 0 {
@@ -92,6 +110,7 @@ impl Storm<'_> {
             Fault::Accident(accident) => (format!("{accident:?}"), self.suffer(accident)),
             Fault::Attack(attack) => (format!("{attack:?}"), self.attack(attack)),
             Fault::Order(order) => (format!("{order:?}"), Some(self.order(order))),
+            Fault::Trap(trap) => (format!("{trap:?}"), self.set(trap)),
         };
         if let Some(detail) = detail {
             let mut log = self.fleet.log.lock();
@@ -107,12 +126,20 @@ impl Storm<'_> {
         rng.random_range(1..most)
     }
 
+    fn later(&mut self, wait: Millis, sequel: impl FnOnce(&mut Storm) + 'static) {
+        self.sequels.push((self.fleet.world.now() + wait, Box::new(sequel)));
+    }
+
     /// Moves time on, ends the faults that are due, and restarts dead nodes after a while.
     fn tick(&mut self) {
         self.fleet.tick();
         let now = self.fleet.world.now();
         for (_, undo) in self.undos.extract_if(.., |(due, _)| *due <= now) {
             undo(self.fleet);
+        }
+        let due: Vec<_> = self.sequels.extract_if(.., |(due, _)| *due <= now).collect();
+        for (_, sequel) in due {
+            sequel(self);
         }
         for site in self.fleet.sites() {
             match self.restarts.get(&site) {

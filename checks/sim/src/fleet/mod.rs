@@ -1,11 +1,12 @@
 //! A Keelbox fleet in a [`World`].
 
+mod replicas;
 mod requests;
 
 use std::{
     collections::{BTreeMap, BTreeSet},
     path::Path,
-    sync::Arc,
+    sync::{Arc, OnceLock, Weak},
     time::Duration,
 };
 
@@ -41,6 +42,14 @@ struct Node {
     /// The process ends when this task does.
     main: Option<Task<()>>,
     jobs: Option<mpsc::UnboundedSender<Job>>,
+    /// Set once a replica's present process listens.
+    replica: Arc<OnceLock<Weak<Replica>>>,
+}
+
+impl Node {
+    fn new(bundle: Bundle, is_copy: bool) -> Self {
+        Self { bundle, is_copy, main: None, jobs: None, replica: Arc::default() }
+    }
 }
 
 pub struct Fleet {
@@ -95,10 +104,7 @@ impl Fleet {
             let role = if hosts.contains(&site) { Role::Enclave } else { Role::Ledger };
             let bundle =
                 authority.bundle(&machine, Peer::new(role, world.name(site)), &layout, shape.copies, &[]);
-            nodes.insert(
-                site,
-                Node { bundle: bundle.expect("a bundle"), is_copy: false, main: None, jobs: None },
-            );
+            nodes.insert(site, Node::new(bundle.expect("a bundle"), false));
             let disk = world.disk(site);
             disk.create_dir(Path::new(DISK))
                 .and_then(|()| disk.sync_dir(Path::new("/")))
@@ -192,6 +198,7 @@ impl Fleet {
         let machine = self.world.boot(site);
         let (bundle, listen) = (self.nodes[&site].bundle.clone(), address(self.world.name(site)));
         let (jobs, mut inbox) = mpsc::unbounded_channel::<Job>();
+        let running = Arc::new(OnceLock::new());
         let main = if self.replicas.contains(&site) {
             let Shape { retention, volume_bytes, .. } = self.shape;
             let config = ReplicaConfig {
@@ -201,9 +208,14 @@ impl Fleet {
                 advertise: Some(listen.clone()),
                 ..ReplicaConfig::new(bundle, DISK, listen)
             };
+            let running = running.clone();
             self.world.spawn(site, async move {
                 let error = match Replica::start(machine, config, &mut Registry::default()).await {
-                    Ok(replica) => replica.failed().await,
+                    Ok(replica) => {
+                        let replica = Arc::new(replica);
+                        running.get_or_init(|| Arc::downgrade(&replica));
+                        replica.failed().await
+                    }
                     Err(error) => error,
                 };
                 tracing::warn!(%error, "the replica exits");
@@ -228,7 +240,7 @@ impl Fleet {
             })
         };
         let node = self.nodes.get_mut(&site).expect("the site is a node's");
-        (node.main, node.jobs) = (Some(main), Some(jobs));
+        (node.main, node.jobs, node.replica) = (Some(main), Some(jobs), running);
         if self.is_loaded && !self.replicas.contains(&site) {
             self.load(site);
         }
@@ -244,8 +256,7 @@ impl Fleet {
         let (name, is_copy) = (format!("clone-{}", self.world.sites().count()), disk.is_some());
         let site =
             if is_copy { self.world.add_site(&name, disk) } else { self.world.add_site_beside(&name, host) };
-        self.nodes
-            .insert(site, Node { bundle: self.nodes[&host].bundle.clone(), is_copy, main: None, jobs: None });
+        self.nodes.insert(site, Node::new(self.nodes[&host].bundle.clone(), is_copy));
         self.clones.insert(site, host);
         self.restart(site);
         site
@@ -261,10 +272,10 @@ impl Fleet {
     }
 
     /// Starts a second process with a replica's identity at another address, on this disk or else an empty one.
-    pub(crate) fn start_twin(&mut self, replica: Site, disk: Option<MemoryDisk>) -> Site {
+    pub fn start_twin(&mut self, replica: Site, disk: Option<MemoryDisk>) -> Site {
         let site = self.world.add_site(&format!("twin-{}", self.world.sites().count()), disk);
         let bundle = self.nodes[&replica].bundle.clone();
-        self.nodes.insert(site, Node { bundle, is_copy: true, main: None, jobs: None });
+        self.nodes.insert(site, Node::new(bundle, true));
         self.replicas.push(site);
         self.twin = Some(site);
         self.restart(site);

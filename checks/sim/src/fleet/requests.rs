@@ -108,6 +108,13 @@ impl Fleet {
         self.world.spawn(self.office, work(self.admin.clone()))
     }
 
+    /// Has the ledger bar the generation of `head`, and does not wait.
+    pub fn bar(&mut self, head: &Head) {
+        let (ledger, head) = (self.ledger.clone(), head.clone());
+        let group = ledger.group_of(&head.descriptor().name);
+        self.administer(async move |_| ledger.bar(group, head.tenant(), head.generation()).await);
+    }
+
     /// The head of a tenant that exists, straight from the ledger.
     pub fn head(&mut self, tenant: usize) -> Result<Head, Error> {
         let head = self.ledger.head(&self.names[tenant]);

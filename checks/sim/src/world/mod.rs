@@ -121,6 +121,12 @@ impl World {
         Task(process.runtime.spawn(task))
     }
 
+    /// Looks into the process at `site`, if it is up, with that process's clock.
+    pub fn inside<T>(&self, site: Site, look: impl FnOnce() -> T) -> Option<T> {
+        let _clock = self.places[site.0].process.as_ref()?.runtime.enter();
+        Some(look())
+    }
+
     /// Ends a process between two of its steps. What it wrote stays in the page cache.
     pub fn kill(&mut self, site: Site) {
         let place = &mut self.places[site.0];
@@ -184,6 +190,11 @@ impl World {
     /// Makes a process's blocking jobs wait up to this long.
     pub fn set_disk_delay(&mut self, site: Site, most: Millis) {
         self.with_process(site, |process, _| process.kernel.job_millis.store(most, Relaxed));
+    }
+
+    /// Makes the steps and jobs that a process begins within `lasts` wait until that is over.
+    pub fn hang_disk(&mut self, site: Site, lasts: Millis) {
+        self.with_process(site, |process, _| process.hang_disk(lasts));
     }
 
     pub fn tick(&mut self) {

@@ -46,6 +46,8 @@ pub struct Kernel {
     wall: Mutex<(Duration, Instant)>,
     /// The longest that a blocking job usually waits for its thread and its disk.
     pub job_millis: Arc<AtomicU64>,
+    /// Until when its disk hangs.
+    hung_until: Arc<Mutex<Instant>>,
 }
 
 impl Process {
@@ -65,7 +67,8 @@ impl Process {
         let start = runtime.block_on(async { Instant::now() });
         let mut rng = SmallRng::seed_from_u64(seed);
         let job_millis = Arc::new([0, 1, 4][rng.random_range(0..3)].into());
-        let kernel = Arc::new(Kernel { rng: rng.into(), wall: (wall, start).into(), job_millis });
+        let (wall, hung_until) = ((wall, start).into(), Arc::new(start.into()));
+        let kernel = Arc::new(Kernel { rng: rng.into(), wall, job_millis, hung_until });
         Self { runtime, kernel, is_paused: false, has_work: true, polls, ran_at: (now, start) }
     }
 
@@ -114,6 +117,10 @@ impl Process {
         now - self.ran_at.0
     }
 
+    pub fn hang_disk(&self, lasts: Millis) {
+        *self.kernel.hung_until.lock() = self.ran_at.1 + Duration::from_millis(lasts);
+    }
+
     pub fn set_wall_time(&self, wall: Duration) {
         *self.kernel.wall.lock() = (wall, self.ran_at.1);
     }
@@ -128,16 +135,18 @@ fn job_wait(rng: &mut SmallRng, least: Millis, usual: Millis) -> Duration {
 impl System for Kernel {
     fn spawn_steps(&self, job: BoxFuture<'static, ()>) {
         let (mut rng, usual) = (SmallRng::from_rng(&mut *self.rng.lock()), self.job_millis.clone());
+        let hung_until = self.hung_until.clone();
         spawn_paused_steps(job, move || {
             // A busy writer's job never ends, and must not stay slow once its disk is quick again.
             let usual = usual.load(Relaxed);
             // Syncs overlap only on a disk that is never quick.
-            job_wait(&mut rng, usual.min(1), usual)
+            job_wait(&mut rng, usual.min(1), usual).max(*hung_until.lock() - Instant::now())
         });
     }
 
     fn spawn_blocking(&self, job: Box<dyn FnOnce() + Send>) {
         let wait = job_wait(&mut self.rng.lock(), 0, self.job_millis.load(Relaxed));
+        let wait = wait.max(*self.hung_until.lock() - Instant::now());
         tokio::spawn(async move {
             if !wait.is_zero() {
                 sleep(wait).await;
