@@ -28,6 +28,8 @@ pub struct Network {
     listeners: Arc<Mutex<BTreeMap<String, Listening>>>,
     /// Bytes from the first node to the second are held up.
     held: watch::Sender<BTreeSet<Pair>>,
+    /// The connections that these nodes have dialled are held up, and not those that they have accepted.
+    held_diallers: watch::Sender<BTreeSet<String>>,
     /// What each node has sent and received.
     bytes: Arc<Mutex<BTreeMap<String, usize>>>,
     /// The time that each pipeful takes to reach a node.
@@ -51,6 +53,10 @@ impl Network {
 
     pub fn hold(&self, from: &str, to: &str) {
         self.held.send_modify(|held| held.extend([(from.to_owned(), to.to_owned())]));
+    }
+
+    pub fn hold_dialled_by(&self, node: &str) {
+        self.held_diallers.send_modify(|held| held.extend([node.to_owned()]));
     }
 
     pub fn cut(&self, a: &str, b: &str) {
@@ -77,15 +83,23 @@ impl Network {
 
     pub fn heal(&self) {
         self.held.send_replace(BTreeSet::new());
+        self.held_diallers.send_replace(BTreeSet::new());
     }
 
-    async fn pump(self, pair: Pair, mut from: impl AsyncRead + Unpin, mut to: impl AsyncWrite + Unpin) {
+    async fn pump(
+        self,
+        dialler: String,
+        pair: Pair,
+        mut from: impl AsyncRead + Unpin,
+        mut to: impl AsyncWrite + Unpin,
+    ) {
         let (mut held, mut buffer) = (self.held.subscribe(), vec![0; PIPE_BYTES]);
         loop {
             let read = from.read(&mut buffer).await.unwrap_or(0);
             for node in [&pair.0, &pair.1] {
                 *self.bytes.lock().entry(node.clone()).or_default() += read;
             }
+            drop(self.held_diallers.subscribe().wait_for(|held| !held.contains(&dialler)).await);
             drop(held.wait_for(|held| !held.contains(&pair)).await);
             let throttle = self.throttles.lock().get(&pair.1).filter(|_| read == PIPE_BYTES).copied();
             if let Some(throttle) = throttle {
@@ -121,8 +135,18 @@ impl Net for Plug {
             arrivals.send(Box::new(theirs)).ok()?;
             let ((near_out, near_in), (far_out, far_in), near) =
                 (split(near_end), split(far_end), self.clone());
-            let forth = self.network.clone().pump((near.node.clone(), far.node.clone()), near_out, far_in);
-            let back = self.network.clone().pump((far.node.clone(), near.node.clone()), far_out, near_in);
+            let forth = self.network.clone().pump(
+                near.node.clone(),
+                (near.node.clone(), far.node.clone()),
+                near_out,
+                far_in,
+            );
+            let back = self.network.clone().pump(
+                near.node.clone(),
+                (far.node.clone(), near.node.clone()),
+                far_out,
+                near_in,
+            );
             tokio::spawn(async move {
                 tokio::select! {
                     () = near.killed.cancelled() => {}

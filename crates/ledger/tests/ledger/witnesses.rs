@@ -1,8 +1,9 @@
 //! Anchors that a majority has witnessed, and that the leader has never had.
 
+use futures::TryStreamExt;
 use keelbox_chain::{FenceKind, Record, Rejection};
 use keelbox_ledger::Writer;
-use keelbox_ledger_client::{Client, ClientConfig, LedgerTime, Outcome, Pipe, Verdict};
+use keelbox_ledger_client::{Client, ClientConfig, LedgerTime, Outcome, Pipe, ReplicaState, Verdict};
 use keelbox_machine::{
     memory::Loss,
     planted::{Bug, plant},
@@ -128,6 +129,80 @@ async fn a_head_has_every_acknowledged_anchor() {
     assert_eq!(heads_are_current().await, [true; 2]);
     plant(Some(Bug::HeadReadCollectsNothing));
     assert_eq!(heads_are_current().await, [false; 2]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_audit_finds_a_receipt_from_the_moment_of_its_reply() {
+    for (replicas, kills_the_leader) in [(3, false), (3, true), (5, false), (5, true)] {
+        let mut cluster = Cluster::with(replicas, 1, |_| ()).await;
+        let auditor = cluster.connect(Role::Auditor, "a", ClientConfig::default());
+        let leader = cluster.leader(0).unwrap();
+        let mut owner = Owner::cut_off_from(&cluster, &[leader]).await;
+        let mut receipts = vec![owner.writer.head.last.clone()];
+        for step in 0..20 {
+            assert_eq!(owner.write().await, Some(PUBLISHED));
+            receipts.push(owner.writer.head.last.clone());
+            if kills_the_leader && step == 10 {
+                cluster.wipe(leader);
+            }
+            let head = soon(auditor.head(owner.writer.name())).await.unwrap();
+            assert_eq!(soon(auditor.history(&head).try_concat()).await.unwrap(), receipts);
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_close_that_cannot_finish_holds_up_no_other_tenant_on_its_link() {
+    let mut cluster = Cluster::new().await;
+    let (mut closing, writer) = (cluster.create("a").await, cluster.create("b").await);
+    let mut neighbour = Owner { writer, pipe: cluster.client.pipe(), _client: cluster.client.clone() };
+    // Two replicas follow the leader, but cannot ask it what is committed. So they never answer a close.
+    (0..3).for_each(|member| cluster.kill(member));
+    cluster.start_all().await;
+    for member in [1, 2] {
+        while cluster.status(member, 0).state == ReplicaState::Starting {
+            sleep(millis(1)).await;
+        }
+    }
+    [1, 2].into_iter().for_each(|member| cluster.net.hold_dialled_by(&cluster.members[member].name));
+    let fence = tokio::spawn(cluster.client.append(0, closing.boot()));
+    sleep(seconds(2)).await;
+    assert_eq!([0, 1, 2].map(|member| cluster.metric(member, "witnessing")), [1.0, 0.0, 0.0]);
+
+    let (tenant, generation) = (neighbour.writer.head.tenant(), neighbour.writer.head.generation());
+    for _ in 0..100 {
+        assert_eq!(neighbour.write().await, Some(PUBLISHED));
+        assert_eq!(neighbour.confirm().await, Some(Outcome::Confirmed(true)));
+        neighbour.pipe.append_by(0, neighbour.writer.anchor(), LedgerTime::MAX, ());
+        neighbour.pipe.flush();
+        assert_eq!(neighbour.outcome().await, Some(PUBLISHED));
+        neighbour.pipe.confirm_with_time(0, tenant, generation, ());
+        neighbour.pipe.flush();
+        assert_eq!(neighbour.outcome().await, Some(Outcome::Timed(true)));
+        sleep(millis(50)).await;
+    }
+    assert!(!fence.is_finished());
+    cluster.net.heal();
+    assert_eq!(soon(fence).await.unwrap(), Verdict::Published);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_close_that_cannot_be_committed_holds_up_no_other_tenants_witnesses() {
+    let cluster = Cluster::new().await;
+    let (mut closing, writer) = (cluster.create("a").await, cluster.create("b").await);
+    let mut neighbour = Owner { writer, pipe: cluster.client.pipe(), _client: cluster.client.clone() };
+    sleep(millis(200)).await;
+    assert_eq!(neighbour.write().await, Some(PUBLISHED));
+    (0..3).for_each(|member| cluster.isolate(member));
+    let fence = tokio::spawn(cluster.client.append(0, closing.boot()));
+    for _ in 0..100 {
+        sleep(millis(50)).await;
+        assert_eq!(neighbour.write().await, Some(PUBLISHED));
+        assert_eq!(neighbour.confirm().await, Some(Outcome::Confirmed(true)));
+    }
+    assert!(!fence.is_finished());
+    cluster.net.heal();
+    assert_eq!(soon(fence).await.unwrap(), Verdict::Published);
 }
 
 #[tokio::test(start_paused = true)]
