@@ -29,6 +29,28 @@ pub async fn outage(episode: &mut Episode<'_>) -> Result<()> {
     if style == 0 { replica.start() } else { Ok(()) }
 }
 
+/// A host loses one replica after another, in one direction or both. When that is the leader, only witnesses have the
+/// host's newest anchors. The host is then killed and what was held is lost, so its successors must learn of them there.
+pub async fn cut_single(episode: &mut Episode<'_>) -> Result<()> {
+    let (fleet, host) = (&episode.stage.fleet, episode.any_host());
+    episode.strike(format!("{} loses each replica in turn, and is killed each time", host.name())).await;
+    for replica in &fleet.replicas {
+        let mut links = links::between([host], [replica]);
+        match episode.rng.random_range(0..4) {
+            0 => links.retain(|&(from, _)| from == host.place),
+            1 => links.retain(|&(from, _)| from == replica.place),
+            _ => {}
+        }
+        fleet.network.change(&links, |rule| rule.hold = true);
+        episode.wait(200..1200).await;
+        host.kill();
+        fleet.network.mend(&links, true);
+        host.start()?;
+        episode.wait(500..1000).await;
+    }
+    Ok(())
+}
+
 /// A replica comes back with an old, damaged or empty disk. Often another has fallen behind just before, so
 /// that the two could form a majority that lacks acknowledged anchors.
 pub async fn lose_disk(episode: &mut Episode<'_>) -> Result<()> {

@@ -71,6 +71,7 @@ pub enum Fault {
     StrandHost,
     HangWithClone,
     RollingRestart,
+    CutSingleReplicas,
 }
 
 impl Fault {
@@ -135,6 +136,7 @@ impl Fault {
             Fault::DelayLinks => links::delay(episode).await,
             Fault::ReplayTraffic => links::replay(episode).await,
             Fault::CutOffLedger => links::cut_off_ledger(episode).await,
+            Fault::CutSingleReplicas => ledger::cut_single(episode).await,
             Fault::OtherLedger => links::other_ledger(episode).await,
             Fault::ReplicaOutage => ledger::outage(episode).await,
             Fault::ReplicaDiskLoss => ledger::lose_disk(episode).await,
@@ -199,6 +201,7 @@ async fn storm(episode: &mut Episode<'_>) -> Result<()> {
         ReplayTraffic,
         ReplicaOutage,
         RestartLedger,
+        CutSingleReplicas,
         Move,
         Move,
     ];
