@@ -53,8 +53,21 @@ A hole that has been read into such a page counts as data until the last handle 
 
 A store over data takes no room, or a full quota would end any SQLite that was opened to delete rows. A store into an empty block that does not fit ends the run.
 
-**Left open:** `syncfs` does not order a store before later calls. Both are anchored before any output, and within a second anyway, but a crash in between can keep the
-later call alone. This kernel does not offer `FUSE_HAS_SYNCFS`. A seccomp listener would see the call, but only one is allowed, so the sandbox would stop working in containers that have their own.
+## `sync` and `syncfs`
+
+Neither reaches FUSE, and both only start the write-back. So a later call could overtake a store, and a crash before any output kept that call alone.
+The first test stored 32 MiB in one piece, and passed without a fix: that is 32 writes, and the kernel sends 64 at once, in order. With 4,096 scattered pages the
+owner had 0.3 and 1.0 MB of the 16.8 when the next call reached it.
+
+| Way | Verdict |
+|---|---|
+| `FUSE_HAS_SYNCFS` | This kernel did not offer it, and `fuser` says that a server in a user namespace never gets it |
+| A round before each change is sealed | Stores may fill many changes, so a crash between two still keeps the later call without them. Reasoned, not tried |
+| A round before each call that changes anything | Each of SQLite's writes would pay for one. A write to a mapped file also holds the lock that `fsync` takes. Reasoned, not tried |
+| **A seccomp listener** | The caller waits for one round, and then the kernel carries the call out. Nothing else pays |
+
+Linux allows one listener for a process. Where a container has taken it, the same filter goes in without one, and the two calls fail with `ENOSYS`.
+A signal can end the call with `EINTR` in the moment before it is received. The round is then made all the same, since the C library's `sync` reports no error.
 
 ## What it costs
 

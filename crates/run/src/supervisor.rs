@@ -65,11 +65,11 @@ pub fn run(args: &Args, Prepared { login, plan, sandbox, ends }: Prepared) -> Re
             published
                 .push((listener.with_context(|| format!("cannot listen on {}", route.address))?, route.port));
         }
-        let Ends { fuse, syncer, listeners, streams } = ends;
+        let Ends { fuse, syncer, sync_calls, listeners, streams } = ends;
         let device = Device::new(fuse).context("cannot mount a volume")?;
         let volume = Volume::open(login, &args.volume).await;
         let volume = volume.map_err(|why| cannot_open(args, why))?;
-        volume.serve(device, syncer).context("cannot serve the volume")?;
+        volume.serve(device, syncer, sync_calls).context("cannot serve the volume")?;
         // Without it, large files are only read more slowly.
         let _ = sandbox.volume_device().and_then(crate::volume::widen_read_ahead);
 

@@ -5,7 +5,7 @@ use rustix::mount::MountAttrFlags;
 use rustix::process::Pid;
 use rustix::thread::UnshareFlags;
 use std::io;
-use std::os::fd::{AsRawFd, BorrowedFd, OwnedFd};
+use std::os::fd::{AsRawFd, BorrowedFd, FromRawFd, OwnedFd};
 use std::os::unix::process::CommandExt;
 use std::process::Command;
 use tokio::io::unix::AsyncFd;
@@ -37,6 +37,34 @@ pub fn unshare(namespaces: UnshareFlags) -> io::Result<()> {
 pub fn close_all_on_exec() -> io::Result<()> {
     // SAFETY: with this flag nothing is closed in this process.
     check(unsafe { libc::syscall(libc::SYS_close_range, 3, u32::MAX, libc::CLOSE_RANGE_CLOEXEC) })
+}
+
+/// Applies a seccomp filter, and gives the descriptor that it notifies. Once a call has been received from that, only a
+/// fatal signal ends its wait.
+pub fn listen_to_calls(filter: &[seccompiler::sock_filter]) -> io::Result<OwnedFd> {
+    let program = libc::sock_fprog { len: filter.len() as u16, filter: filter.as_ptr().cast_mut().cast() };
+    let flags = libc::SECCOMP_FILTER_FLAG_NEW_LISTENER | libc::SECCOMP_FILTER_FLAG_WAIT_KILLABLE_RECV;
+    // SAFETY: the kernel only reads the program, whose steps have the layout of its own.
+    let listener =
+        unsafe { libc::syscall(libc::SYS_seccomp, libc::SECCOMP_SET_MODE_FILTER, flags, &program) };
+    // SAFETY: the descriptor is new.
+    check(listener).map(|()| unsafe { OwnedFd::from_raw_fd(listener as i32) })
+}
+
+/// Waits for a call that the filter has stopped, and gives its id.
+pub fn next_call(listener: BorrowedFd) -> io::Result<u64> {
+    // SAFETY: it holds only numbers.
+    let mut call: libc::seccomp_notif = unsafe { std::mem::zeroed() };
+    // SAFETY: this request writes one `seccomp_notif`.
+    check(unsafe { libc::ioctl(listener.as_raw_fd(), libc::SECCOMP_IOCTL_NOTIF_RECV, &mut call) })?;
+    Ok(call.id)
+}
+
+pub fn resume_call(listener: BorrowedFd, id: u64) -> io::Result<()> {
+    let flags = libc::SECCOMP_USER_NOTIF_FLAG_CONTINUE as u32;
+    let answer = libc::seccomp_notif_resp { id, val: 0, error: 0, flags };
+    // SAFETY: this request only reads a `seccomp_notif_resp`.
+    check(unsafe { libc::ioctl(listener.as_raw_fd(), libc::SECCOMP_IOCTL_NOTIF_SEND, &answer) })
 }
 
 /// Adds restrictions to a mount, and with `recursive` to those below it.

@@ -1,7 +1,7 @@
 //! The sandbox's first process. When it ends, the kernel kills every other one inside.
 
 use super::channel::{CannotRun, Channel, Event, Order};
-use super::{Plan, VOLUME, network, privileges, rehearsal, root, streams, syncer};
+use super::{Plan, VOLUME, network, privileges, rehearsal, root, streams, sync_calls, syncer};
 use crate::SECRET_VARIABLE;
 use crate::sys;
 use anyhow::{Context, Result, bail, ensure};
@@ -57,6 +57,7 @@ fn run(plan: &Plan, orders: Channel, events: &Channel, syncs: Channel) -> Result
     let streams = streams::create(&plan.wiring, &mut command)?;
     privileges::drop_for_good()?;
     [fuse].into_iter().chain(listeners).chain(streams).try_for_each::<_, Result<()>>(hand_out)?;
+    events.send(&Event::Descriptor, sync_calls::intercept()?.as_ref().map(AsFd::as_fd))?;
 
     proceed()?;
     std::env::set_current_dir(VOLUME).context("cannot enter the volume")?;

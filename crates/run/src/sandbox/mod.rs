@@ -15,6 +15,7 @@ mod rehearsal;
 mod root;
 mod routes;
 mod streams;
+pub mod sync_calls;
 pub mod syncer;
 
 pub use channel::{CannotRun, Event};
@@ -31,6 +32,8 @@ use std::ffi::OsString;
 use std::io;
 use std::net::{IpAddr, SocketAddrV4};
 use std::os::fd::{AsFd, OwnedFd};
+use std::sync::Arc;
+use sync_calls::SyncCalls;
 use syncer::Syncer;
 
 /// Where the command finds its volume.
@@ -50,6 +53,7 @@ pub struct Ends {
     /// `/dev/fuse`, mounted at [`VOLUME`].
     pub fuse: OwnedFd,
     pub syncer: Syncer,
+    pub sync_calls: SyncCalls,
     /// In the order of [`Plan::listen`].
     pub listeners: Vec<OwnedFd>,
     pub streams: Streams,
@@ -92,7 +96,11 @@ impl Sandbox {
         let fuse = next()?;
         let listeners = plan.listen.iter().map(|_| next()).collect::<Result<_>>()?;
         let streams = Streams::receive(&plan.wiring, &mut next)?;
-        Ok((sandbox, Ends { fuse, syncer, listeners, streams }))
+        let sync_calls = match sandbox.events.receive()? {
+            Some((Event::Descriptor, listener)) => SyncCalls(listener.map(Arc::new)),
+            other => return Err(failure(other)),
+        };
+        Ok((sandbox, Ends { fuse, syncer, sync_calls, listeners, streams }))
     }
 
     /// Serves the rehearsal, and fails if it shows that the command cannot be started.

@@ -70,15 +70,19 @@ pub fn drop_for_good() -> Result<()> {
     refuse(&MISSING_CALLS, &[], Errno::NOSYS)
 }
 
-/// With no rules, the calls always fail. This also sets `no_new_privs`.
+/// With no rules, the calls always fail.
 fn refuse(calls: &[i64], rules: &[SeccompRule], error: Errno) -> Result<()> {
+    apply(&filter(calls, rules, SeccompAction::Errno(error.raw_os_error() as u32))?)
+}
+
+/// A filter that allows everything else.
+pub fn filter(calls: &[i64], rules: &[SeccompRule], action: SeccompAction) -> Result<BpfProgram> {
     let rules = calls.iter().flat_map(|call| [*call, call | X32]).map(|call| (call, rules.to_vec()));
-    let failure = SeccompAction::Errno(error.raw_os_error() as u32);
-    let filter = SeccompFilter::new(
-        rules.collect(),
-        SeccompAction::Allow,
-        failure,
-        std::env::consts::ARCH.try_into()?,
-    )?;
-    seccompiler::apply_filter(&BpfProgram::try_from(filter)?).context("this machine refuses a seccomp filter")
+    let architecture = std::env::consts::ARCH.try_into()?;
+    Ok(SeccompFilter::new(rules.collect(), SeccompAction::Allow, action, architecture)?.try_into()?)
+}
+
+/// This also sets `no_new_privs`.
+pub fn apply(filter: &BpfProgram) -> Result<()> {
+    seccompiler::apply_filter(filter).context("this machine refuses a seccomp filter")
 }

@@ -45,7 +45,10 @@ pub(crate) use self::{
     fuse::{Device, widen_read_ahead},
     preview::Preview,
 };
-use crate::sandbox::syncer::Syncer;
+use crate::sandbox::{
+    sync_calls::{SyncCall, SyncCalls},
+    syncer::Syncer,
+};
 
 /// One part in this many of the memory may stand in for the page cache. Unlike that, it does not give way to the program.
 const DIRECT_CACHE_SHARE: u64 = 8;
@@ -98,6 +101,8 @@ struct State {
     barriers: VecDeque<(u64, Pass)>,
     /// Those that get a number after the next round of write-back.
     early_barriers: Vec<Pass>,
+    /// They go on after that round.
+    sync_calls: Vec<SyncCall>,
     lost: Option<Lost>,
 }
 
@@ -106,7 +111,8 @@ type Pass = oneshot::Sender<Result<(), Lost>>;
 impl Volume {
     /// Takes the volume over, or makes it. Its tasks run on the current tokio runtime.
     pub async fn open(login: Login, name: &str) -> Result<Self, Lost> {
-        let direct_cache_bytes = memory::limit_bytes() / DIRECT_CACHE_SHARE;
+        let unknown = |error| Lost(format!("cannot tell how much memory there is: {error}"));
+        let direct_cache_bytes = memory::limit_bytes().map_err(unknown)? / DIRECT_CACHE_SHARE;
         Self::open_on(Machine::os(), login, name, Limits { direct_cache_bytes, ..Limits::default() }).await
     }
 
@@ -119,6 +125,7 @@ impl Volume {
             mounted,
             barriers: VecDeque::new(),
             early_barriers: Vec::new(),
+            sync_calls: Vec::new(),
             lost: None,
         });
         let (has_news, lost, calls) = Default::default();
@@ -144,9 +151,9 @@ impl Volume {
     }
 
     /// Serves a mount on threads of its own, until it is unmounted.
-    pub(crate) fn serve(&self, device: Device, syncer: Syncer) -> io::Result<()> {
+    pub(crate) fn serve(&self, device: Device, syncer: Syncer, sync_calls: SyncCalls) -> io::Result<()> {
         device.serve(self.clone())?;
-        write_back::start(self.clone(), syncer)
+        write_back::start(self.clone(), syncer, sync_calls)
     }
 
     /// Starts a barrier now, whether or not the result is polled. It covers stores through mappings too.

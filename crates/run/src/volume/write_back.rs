@@ -1,4 +1,5 @@
-//! Collects the stores that a program has made through shared mappings, before each barrier and on a timer.
+//! Collects the stores that a program has made through shared mappings, before each barrier, in each `sync` or
+//! `syncfs`, and on a timer.
 //!
 //! The kernel tells nobody of such a store. It hands the page over when the file is synced, so one thread has every
 //! file synced that may be mapped. All the barriers that come during one round share the next.
@@ -6,12 +7,23 @@
 use std::{collections::BTreeSet, io, thread, time::Duration};
 
 use super::{Lost, Volume};
-use crate::sandbox::syncer::{Order, Syncer};
+use crate::sandbox::{
+    sync_calls::{SyncCall, SyncCalls},
+    syncer::{Order, Syncer},
+};
 
 /// Stores that no output waits for are anchored within a second, like any other change.
 const INTERVAL: Duration = Duration::from_millis(500);
 
-pub fn start(volume: Volume, syncer: Syncer) -> io::Result<()> {
+pub fn start(volume: Volume, syncer: Syncer, sync_calls: SyncCalls) -> io::Result<()> {
+    let shared = volume.shared.clone();
+    let listen = move || {
+        for call in sync_calls {
+            shared.state.lock().sync_calls.push(call);
+            shared.wants_write_back.notify_one();
+        }
+    };
+    thread::Builder::new().name("sync-calls".into()).spawn(listen)?;
     let mut writer = WriteBack { volume, syncer, open: BTreeSet::new() };
     let run = move || {
         loop {
@@ -32,15 +44,18 @@ impl WriteBack {
     fn round(&mut self) {
         let shared = self.volume.shared.clone();
         let mut state = shared.state.lock();
-        if state.early_barriers.is_empty() && self.open.is_subset(state.mounted.mappings.files()) {
+        let is_awaited = !(state.early_barriers.is_empty() && state.sync_calls.is_empty());
+        if !is_awaited && self.open.is_subset(state.mounted.mappings.files()) {
             shared.wants_write_back.wait_for(&mut state, INTERVAL);
         }
         let barriers = std::mem::take(&mut state.early_barriers);
+        let sync_calls = std::mem::take(&mut state.sync_calls);
         let mapped = state.mounted.mappings.files().clone();
         drop(state);
         if let Err(error) = self.sync(&mapped) {
             shared.lose(Lost(format!("cannot collect the stores that were made through a mapping: {error}")));
         }
+        sync_calls.into_iter().for_each(SyncCall::resume);
         if !barriers.is_empty() {
             let mut state = shared.state.lock();
             barriers.into_iter().for_each(|pass| state.start_barrier(pass));
