@@ -1,105 +1,173 @@
-//! Filling a host that holds far less than its neighbours, as a new one does.
+//! Filling a host that owns far fewer tenants than the fleet's mean, as a new one does.
 //!
-//! Load is compared by copies held, which failovers and moves among a tenant's holders do not change, so those
-//! never set it off. The exception is a host that replaces another: it is filled with mirrors and owns nothing. So
-//! tenants owned are compared too, once a host has been well for much longer than its own take to come home.
-//! Each host gives one thing away at a time, and the margins are wide, so the fleet comes to rest.
+//! Only owners change here, and a tenant's copies then follow it to its new owner's cell. A host that also holds few
+//! copies is filled at once. One that has taken a seat in a cell, or has lost tenants to its own cell, holds as many as
+//! the others, and is filled once it has been well for much longer than its own tenants take to come home.
+//! Each host gives one tenant away at a time, and the margins are wide, so the fleet comes to rest.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{collections::BTreeSet, time::Duration};
 
-use keelbox_chain::{Descriptor, HostName, Placement};
+use keelbox_chain::{Head, HostName};
+use keelbox_mirror::Progress;
 use tokio::time::sleep;
 
-use crate::Placer;
-use crate::{calls::Status, choose::replace_mirror, upkeep::SETTLED};
+use crate::{Placer, calls::Status, upkeep::SETTLED};
 
-/// The pause between looks at the peers, and between two steps while there is something to do.
+/// The pause between looks at the fleet, and between two steps while there is something to do.
 const LOOK_EVERY: Duration = Duration::from_secs(5);
 const STEP_EVERY: Duration = Duration::from_millis(100);
 /// How long a host must have been well before the number of tenants that it owns is taken to be for good.
 const LONG_SETTLED: Duration = Duration::from_secs(60);
+/// How many hosts fill a light one at a time. They are the nearest by name, so it attends few ledger groups.
+const GIVERS: usize = 6;
+/// How many of the nearest light hosts a host considers.
+const TAKERS: usize = 8;
 
-#[derive(Debug, PartialEq, Eq)]
-enum Step {
-    /// Hand the tenant to the light host.
-    Owner,
-    /// Make the light host a mirror in the place of this one.
-    Mirror(HostName),
+/// How many tenants each host says it owns, in the order of their names.
+struct Loads {
+    owned: Vec<usize>,
+    total: usize,
 }
 
-/// What `light` should get of a tenant of the host whose status is `mine`.
-fn step(
-    descriptor: &Descriptor,
-    mine: &Status,
-    light: &HostName,
-    statuses: &BTreeMap<HostName, Status>,
-) -> Option<Step> {
-    let theirs = &statuses[light];
-    if !descriptor.former.is_empty() || descriptor.placement.home.is_some() {
-        return None;
+impl Loads {
+    fn new(owned: Vec<usize>) -> Self {
+        Self { total: owned.iter().sum(), owned }
     }
-    // Otherwise the first host to notice the light one would give it more than a share.
-    let above_mean = mine.owned * statuses.len() > statuses.values().map(|peer| peer.owned).sum();
-    let owns_more = above_mean && theirs.owned + 2 <= mine.owned;
+
+    /// Under seven eighths of the mean.
+    fn is_light(&self, owned: usize) -> bool {
+        owned * self.owned.len() * 8 < self.total * 7
+    }
+
+    /// Over nine eighths of the mean.
+    fn is_heavy(&self, owned: usize) -> bool {
+        owned * self.owned.len() * 8 > self.total * 9
+    }
+
+    fn can_give(&self, giver: usize, taker: usize) -> bool {
+        self.is_light(taker) && taker + 2 <= giver && !self.is_light(giver - 1)
+    }
+
+    /// The light hosts that `me` should give to, the nearest first. While any host is heavy, only those give.
+    fn takers(&self, me: usize) -> Vec<usize> {
+        let (owned, hosts) = (&self.owned, 0..self.owned.len());
+        let is_any_heavy = owned.iter().any(|&count| self.is_heavy(count));
+        let gives = |giver: usize, taker: usize| {
+            self.can_give(owned[giver], owned[taker]) && self.is_heavy(owned[giver]) == is_any_heavy
+        };
+        let mut takers = Vec::from_iter(hosts.clone().filter(|&host| gives(me, host)));
+        takers.sort_by_key(|host| host.abs_diff(me));
+        takers.truncate(TAKERS);
+        takers.retain(|&taker| {
+            let rank = |giver: usize| (giver.abs_diff(taker), giver);
+            hosts.clone().filter(|&giver| gives(giver, taker) && rank(giver) < rank(me)).count() < GIVERS
+        });
+        takers
+    }
+}
+
+/// Whether a light host's lack of tenants is no passing thing.
+fn is_due(mine: &Status, theirs: &Status) -> bool {
+    let holds_little = theirs.held * 4 < mine.held * 3;
     let only_mirrors = theirs.well_for >= LONG_SETTLED
         && theirs.owned + 6 <= mine.owned
-        && theirs.owned * 4 < mine.owned * 3
-        && descriptor.mirrors.contains(light);
-    if !descriptor.placement.pinned && owns_more && (theirs.held * 4 < mine.held * 3 || only_mirrors) {
-        return Some(Step::Owner);
-    }
-    let heavy = |mirror: &&HostName| {
-        statuses.get(*mirror).is_some_and(|it| it.held >= (2 * theirs.held).max(theirs.held + 8))
-    };
-    let replaced = descriptor.mirrors.iter().find(heavy).filter(|_| !descriptor.mirrors.contains(light));
-    replaced.cloned().map(Step::Mirror)
+        && theirs.owned * 4 < mine.owned * 3;
+    theirs.willing && theirs.well_for >= SETTLED && (holds_little || only_mirrors)
+}
+
+fn is_movable((head, progress): &(Head, Progress)) -> bool {
+    let descriptor = head.descriptor();
+    let is_sound = descriptor.mirrors.iter().all(|mirror| progress.whole.contains(mirror));
+    is_sound && descriptor.former.is_empty() && !descriptor.placement.pinned
 }
 
 impl Placer {
     pub(crate) async fn even_out(self) {
+        let mut before = None;
         loop {
-            let pause = if self.take_one_step().await.is_some() { STEP_EVERY } else { LOOK_EVERY };
-            sleep(self.env.machine.jitter(pause)).await;
+            while self.take_one_step().await.is_some() {
+                sleep(self.env.machine.jitter(STEP_EVERY)).await;
+            }
+            // Every host reads each change to the list, so a count goes there only once it has stopped changing.
+            // Tenants that an operator has placed are left out, or a host that cannot give would hold others back.
+            let shipped = self.env.mirrors.shipped();
+            let owned = shipped.iter().filter(|(head, _)| !head.descriptor().placement.pinned).count();
+            if before.replace(owned) == Some(owned) {
+                self.hosts.lock().say_owned(owned);
+            }
+            sleep(self.env.machine.jitter(LOOK_EVERY)).await;
         }
+    }
+
+    /// The hosts' loads, and those that this host should give to by the list. `None` if it is not in the list.
+    fn find_takers(&self, owned: usize) -> Option<(Loads, Vec<HostName>)> {
+        let hosts = self.hosts.lock();
+        let (names, ties): (Vec<_>, Vec<_>) = hosts.eligible_ties().unzip();
+        let me = names.iter().position(|name| **name == self.env.me.host)?;
+        // Tenants that are away from home will change the counts when they go back.
+        let awaited = BTreeSet::from_iter(ties.iter().flat_map(|ties| &ties.homes));
+        if !ties[me].homes.is_empty() {
+            return None;
+        }
+        let mut loads = Loads::new(ties.iter().map(|ties| ties.owned).collect());
+        loads.owned[me] = owned;
+        let takers = loads.takers(me).into_iter().map(|taker| names[taker]);
+        let takers = takers.filter(|taker| !awaited.contains(taker)).cloned().collect();
+        Some((loads, takers))
     }
 
     /// `None` means that there was nothing to do, or that it failed.
     async fn take_one_step(&self) -> Option<()> {
-        let env = &self.env;
-        let (mine, shipped) = (self.status(), env.mirrors.shipped());
-        // Tenants that are away from home will change the counts when they go back.
-        let going_home = |home: &HostName| self.hosts.lock().is_eligible(home);
-        let expecting =
-            shipped.iter().filter_map(|(head, _)| head.descriptor().placement.home.as_ref()).any(going_home);
-        if mine.well_for < SETTLED || shipped.is_empty() || expecting {
-            return None;
-        }
-        let peers: Vec<_> = self.hosts.lock().peers().cloned().collect();
-        let statuses = self.statuses(peers).await;
-        let settled = statuses.iter().filter(|(_, status)| status.willing && status.well_for >= SETTLED);
-        let (emptiest, _) = settled.clone().min_by_key(|(_, status)| status.held)?;
-        let (idlest, _) = settled.min_by_key(|(_, status)| status.owned)?;
-        let step_for = |light: &HostName| {
-            shipped.iter().find_map(|(head, progress)| {
-                let descriptor = head.descriptor();
-                let sound = descriptor.mirrors.iter().all(|mirror| progress.whole.contains(mirror));
-                let step = step(descriptor, &mine, light, &statuses).filter(|_| sound)?;
-                Some((light.clone(), head, step, self.busy(&descriptor.name)?))
-            })
-        };
-        let (light, head, step, busy) = step_for(emptiest).or_else(|| step_for(idlest))?;
-        match step {
-            Step::Owner => {
-                self.hand_over(&busy, &light, Placement::default(), Some(mine.owned - 1)).await.ok().map(drop)
-            }
-            Step::Mirror(old) => {
-                self.amend_holders(&busy, head, move |descriptor| {
-                    replace_mirror(descriptor, Some(&old), &light);
-                    Ok(())
-                })
-                .await;
-                Some(())
+        let mine = Some(self.status()).filter(|mine| mine.well_for >= SETTLED)?;
+        let (loads, takers) = self.find_takers(mine.owned)?;
+        for taker in takers {
+            let Some(theirs) = self.status_of(&taker).await else { continue };
+            if loads.can_give(mine.owned, theirs.owned) && is_due(&mine, &theirs) {
+                let mut movable = Vec::from_iter(self.env.mirrors.shipped().into_iter().filter(is_movable));
+                movable.sort_by_key(|(head, _)| {
+                    (head.descriptor().placement.home.is_some(), !head.descriptor().mirrors.contains(&taker))
+                });
+                let mut descriptors = movable.iter().map(|(head, _)| head.descriptor());
+                let (busy, placement) =
+                    descriptors.find_map(|it| Some((self.busy(&it.name)?, it.placement.clone())))?;
+                let handed = self.hand_over(&busy, &taker, placement, Some(mine.owned - 1)).await;
+                return handed.ok().map(drop);
             }
         }
+        None
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// The loads once nobody gives any more.
+    fn at_rest(owned: Vec<usize>) -> Vec<usize> {
+        let mut loads = Loads::new(owned);
+        let step = |loads: &Loads, giver| Some((giver, *loads.takers(giver).first()?));
+        while let Some((giver, taker)) = (0..loads.owned.len()).find_map(|giver| step(&loads, giver)) {
+            loads.owned[giver] -= 1;
+            loads.owned[taker] += 1;
+        }
+        loads.owned
+    }
+
+    #[test]
+    fn one_new_host_is_filled_by_a_few_near_it() {
+        let owned = at_rest([vec![133; 100], vec![0]].concat());
+        assert!(owned[100] >= 115 && owned[..86] == [133; 86], "{owned:?}");
+    }
+
+    #[test]
+    fn a_fleet_that_doubles_fills_every_new_host_from_every_old_one() {
+        let owned = at_rest([[133; 24], [0; 24]].concat());
+        assert!(owned.iter().all(|count| (58..=75).contains(count)), "{owned:?}");
+    }
+
+    #[test]
+    fn the_heirs_of_a_lost_host_push_nothing_onto_the_others() {
+        let owned = [vec![133; 69], vec![200; 2]].concat();
+        assert_eq!(at_rest(owned.clone()), owned);
     }
 }

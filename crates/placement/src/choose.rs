@@ -19,3 +19,9 @@ pub(crate) fn replace_mirror(descriptor: &mut Descriptor, old: Option<&HostName>
     descriptor.former.retain(|host| host != new);
     descriptor.former.extend(old.cloned());
 }
+
+/// The first mirror is the first to take over. Each has that place in `turn`, so they share a lost host's tenants.
+pub(crate) fn order_mirrors(mirrors: &mut [HostName], turn: usize) {
+    mirrors.sort();
+    mirrors.rotate_left(turn % mirrors.len().max(1));
+}

@@ -10,7 +10,7 @@ use tokio::time::{Instant, timeout};
 
 use crate::{
     Placer,
-    choose::{replace_mirror, succeed},
+    choose::{order_mirrors, replace_mirror, succeed},
     liveness::{HEARTBEAT, Liveness},
     takeover::{Case, Cause, LedgerView, RECOVERY},
 };
@@ -213,11 +213,16 @@ impl Placer {
         placement: Placement,
     ) -> Result<Head, Error> {
         let (generation, placer) = (held.generation(), self.clone());
+        // A tenant that comes for good is one more for this host's mirrors to share.
+        let turn = placement.home.is_none().then(|| self.hosts.lock().next_turn());
         let claimed = self.enclave.claim(&held.descriptor().name, newest, move |head, descriptor| {
             if head.generation() != generation {
                 return Err(Error::try_again("the tenant has changed hands meanwhile"));
             }
             succeed(descriptor, &head.descriptor().owner.host);
+            if let Some(turn) = turn {
+                order_mirrors(&mut descriptor.mirrors, turn);
+            }
             placer.ensure_a_mirror(descriptor);
             let home = placement.home.clone().filter(|home| *home != descriptor.owner.host);
             descriptor.placement = Placement { home, pinned: placement.pinned };

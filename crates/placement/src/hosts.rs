@@ -1,51 +1,160 @@
-//! The fleet's hosts, as the ledger last listed them. No I/O.
+//! The fleet's hosts, as the ledger last listed them, and this host's cell among them. No I/O.
 
-use std::time::Duration;
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
 
-use keelbox_chain::{HostName, Owner};
-use keelbox_ledger_client::HostInfo;
+use keelbox_chain::{Descriptor, HostName, Owner};
+use keelbox_ledger_client::{HostInfo, Ties};
+use tokio::time::Instant;
 
-use crate::cells::mirrors_and_standbys;
+use crate::{HOSTS_EVERY, cells::cells, upkeep::SETTLED};
 
 /// A host that the ledger has not heard for this long is given no new copies.
 const ALIVE: Duration = Duration::from_secs(3);
+/// The most homes that a host names in the list.
+const HOMES: usize = 8;
 
-#[derive(Default)]
 pub(crate) struct Hosts {
+    me: Owner,
+    copies: usize,
     /// In the order of their names.
     all: Vec<HostInfo>,
-    /// The other members of this host's cell.
+    listed_at: Instant,
+    /// The other hosts of this one's cell, in the order of their names, and since when they have been.
     mirrors: Vec<HostName>,
+    mirrors_since: Instant,
     standbys: Vec<HostName>,
-    /// How many tenants have been given mirrors.
+    /// What this host says in the list, once it knows its tenants.
+    ties: Option<Ties>,
     turns: usize,
 }
 
 impl Hosts {
-    /// Takes a new list. Hosts that it lacks are kept, as a new leader has yet to hear from some.
-    pub fn update(&mut self, me: &Owner, copies: usize, mut listed: Vec<HostInfo>) {
-        let is_listed = |old: &HostInfo| find(&listed, &old.owner.host).is_some();
-        let unlisted: Vec<_> = self.all.drain(..).filter(|old| !is_listed(old)).collect();
-        listed.extend(unlisted.into_iter().map(|old| HostInfo { silence: ALIVE, ..old }));
-        listed.sort_by(|a, b| a.owner.host.cmp(&b.owner.host));
-        self.all = listed;
-        let others = self.all.iter().filter(|info| is_eligible(info) && info.owner.host != me.host);
-        let mut eligible = Vec::from_iter(others.map(|info| &info.owner).chain([me]));
-        eligible.sort();
-        [self.mirrors, self.standbys] = mirrors_and_standbys(&me.host, &eligible, copies.max(1));
+    pub fn new(me: Owner, copies: usize, now: Instant) -> Self {
+        Self {
+            me,
+            copies,
+            all: Vec::new(),
+            listed_at: now,
+            mirrors: Vec::new(),
+            mirrors_since: now,
+            standbys: Vec::new(),
+            ties: None,
+            turns: 0,
+        }
     }
 
-    /// The hosts that this one's tenants should have as mirrors, and then its standbys.
+    /// Takes a new list. What it lacks is kept, as a new leader has yet to hear from some hosts.
+    pub fn update(&mut self, listed: Vec<HostInfo>, now: Instant) {
+        // While the ledger does not answer, nobody is known to be silent.
+        let passed = (now - self.listed_at).min(2 * HOSTS_EVERY);
+        let aged = |old: HostInfo| HostInfo { silence: (old.silence + passed).max(ALIVE), ..old };
+        let mut all = BTreeMap::from_iter(self.all.drain(..).map(|old| (old.owner.host.clone(), aged(old))));
+        for mut info in listed {
+            let old = all.remove(&info.owner.host);
+            info.ties = info.ties.or(old.and_then(|old| old.ties));
+            all.insert(info.owner.host.clone(), info);
+        }
+        (self.all, self.listed_at) = (all.into_values().collect(), now);
+        self.find_cell(now);
+    }
+
+    fn find_cell(&mut self, now: Instant) {
+        // Even a host that is draining, or that the leader has not heard, needs mirrors for what it owns.
+        let mut hosts = self.all.clone();
+        let at = hosts.partition_point(|info| info.owner.host < self.me.host);
+        let listed = find(&self.all, &self.me.host).map(|_| hosts.remove(at));
+        let me = HostInfo {
+            owner: listed.as_ref().map_or(&self.me, |info| &info.owner).clone(),
+            ties: listed.and_then(|info| info.ties),
+            silence: Duration::ZERO,
+            draining: false,
+            revoked: false,
+            cloned: false,
+        };
+        hosts.insert(at, me);
+        let mine = cells(&hosts, self.copies).into_iter().find(|cell| cell.members.contains(&self.me.host));
+        let cell = mine.expect("every host that is present is in a cell");
+        let mut mirrors = [cell.members, cell.borrowed].concat();
+        mirrors.retain(|host| *host != self.me.host);
+        mirrors.sort();
+        if mirrors != self.mirrors {
+            (self.mirrors, self.mirrors_since) = (mirrors, now);
+        }
+        self.standbys = cell.standbys;
+    }
+
+    /// Works out what to say in the list, from the descriptors of the tenants that this host holds.
+    pub fn review_ties(&mut self, held: &[&Descriptor], now: Instant) -> Ties {
+        let owned = Vec::from_iter(held.iter().copied().filter(|it| it.owner.host == self.me.host));
+        // The fences are the only record of the cells that outlasts a restart of the whole fleet.
+        let mut ties = self.ties.take().unwrap_or_else(|| Ties {
+            mirrors: self.usual_holders(if owned.is_empty() { held } else { &owned }),
+            homes: Vec::new(),
+            owned: owned.len(),
+        });
+        // While a mirror is missing from the list, the fleet may still be starting.
+        let is_listed = |mirror| find(&self.all, mirror).is_some();
+        if held.is_empty() {
+            ties.mirrors.clear();
+        } else if self.is_steady(now) && owned.iter().flat_map(|it| &it.mirrors).all(is_listed) {
+            ties.mirrors = self.mirrors.clone();
+        }
+        let homes = BTreeSet::from_iter(owned.iter().filter_map(|it| it.placement.home.as_ref()));
+        ties.homes = homes.into_iter().filter(|home| self.is_eligible(home)).take(HOMES).cloned().collect();
+        self.ties.insert(ties).clone()
+    }
+
+    /// The other hosts that hold more than half of these tenants, those that hold most first.
+    fn usual_holders(&self, tenants: &[&Descriptor]) -> Vec<HostName> {
+        let mut counts = BTreeMap::<&HostName, usize>::new();
+        let holders = tenants.iter().flat_map(|it| it.mirrors.iter().chain([&it.owner.host]));
+        holders.filter(|host| **host != self.me.host).for_each(|host| *counts.entry(host).or_default() += 1);
+        let mut usual = Vec::from_iter(counts.into_iter().filter(|(_, count)| count * 2 > tenants.len()));
+        usual.sort_by_key(|&(_, count)| std::cmp::Reverse(count));
+        usual.into_iter().take(self.copies.saturating_sub(1)).map(|(host, _)| host.clone()).collect()
+    }
+
+    /// Sets the number of tenants that this host says it owns.
+    pub fn say_owned(&mut self, owned: usize) {
+        if let Some(ties) = &mut self.ties {
+            ties.owned = owned;
+        }
+    }
+
+    /// The hosts that can take copies, with what each says of itself, in the order of their names.
+    pub fn eligible_ties(&self) -> impl Iterator<Item = (&HostName, &Ties)> {
+        let eligible = self.all.iter().filter(|info| is_eligible(info));
+        eligible.filter_map(|info| Some((&info.owner.host, info.ties.as_ref()?)))
+    }
+
+    /// The mirrors that this host's tenants should have.
+    pub fn mirrors(&self) -> &[HostName] {
+        &self.mirrors
+    }
+
+    /// Whether the cell has stayed the same for long enough to be worth copying tenants for.
+    pub fn is_steady(&self, now: Instant) -> bool {
+        now - self.mirrors_since >= SETTLED
+    }
+
+    /// The mirrors, and then the standbys.
     pub fn peers(&self) -> impl Iterator<Item = &HostName> {
         self.mirrors.iter().chain(&self.standbys)
     }
 
-    /// The mirrors for one more tenant. The first is the first to take over, so each has that place in turn.
-    pub fn mirrors_in_turn(&mut self) -> Vec<HostName> {
-        let mut mirrors = self.mirrors.clone();
-        mirrors.rotate_left(self.turns % self.mirrors.len().max(1));
+    /// The mirrors for a new tenant, with standbys in the place of those that are down.
+    pub fn mirrors_for_new_tenant(&self) -> Vec<HostName> {
+        let up = self.peers().filter(|peer| self.is_eligible(peer));
+        up.take(self.copies.saturating_sub(1)).cloned().collect()
+    }
+
+    /// A new number for each tenant whose mirrors are [put in order](crate::choose::order_mirrors).
+    pub fn next_turn(&mut self) -> usize {
         self.turns += 1;
-        mirrors
+        self.turns - 1
     }
 
     /// The host's process that the ledger heard last.

@@ -2,7 +2,7 @@
 //!
 //! Every change here is a fence, so the ledger settles any race, and a wrong guess about who is alive costs
 //! only time. Mirrors take over from an owner that is dead, hung or cut off. Everything else is the owner's job: it hands over
-//! what it cannot serve, replaces mirrors that stay away, and evens out load. `docs/failover.md` has the rules.
+//! what it cannot serve, replaces mirrors that stay away, keeps copies in its cell, and evens out load. `docs/failover.md` has the rules.
 
 mod balance;
 mod calls;
@@ -18,12 +18,14 @@ mod leave;
 mod leftovers;
 mod liveness;
 mod offers;
+mod regroup;
 mod restored;
 mod takeover;
 mod upkeep;
 
 use std::{collections::BTreeSet, ops::Deref, sync::Arc, time::Duration};
 
+pub use cells::{Cell, cells};
 use keelbox_chain::{HostName, TenantName};
 use keelbox_seal::Role;
 use keelbox_wire::{Services, rpc};
@@ -42,6 +44,7 @@ use keelbox_enclave::{Enclave, Env, Error, Event, ledger_out_of_reach};
 
 use self::{
     calls::{Callers, Status},
+    choose::order_mirrors,
     health::Health,
     hosts::Hosts,
     liveness::{Heartbeat, Liveness, Opinion},
@@ -101,7 +104,7 @@ impl Placer {
             }),
             disk_faults: Mutex::default(),
             health: Mutex::new(Health::new(env.ledger.groups())),
-            hosts: Mutex::default(),
+            hosts: Mutex::new(Hosts::new(env.me.clone(), env.copies, Instant::now())),
             hosts_read_at: None.into(),
             callers: Callers::new(&env.node, calls::SERVICE),
             busy: Mutex::default(),
@@ -187,11 +190,14 @@ impl Placer {
         }
         loop {
             timeout(PICK_WAIT, self.read_hosts()).await.map_err(|_| ledger_out_of_reach())?;
-            let mirrors = self.hosts.lock().mirrors_in_turn();
+            let mut mirrors = self.hosts.lock().mirrors_for_new_tenant();
             // With one mirror a write has its full promise, and the rest are added when hosts appear.
             let late = Instant::now() >= deadline;
             match mirrors.len() + 1 {
-                copies if copies >= env.copies || (late && copies > 1) => return Ok(mirrors),
+                copies if copies >= env.copies || (late && copies > 1) => {
+                    order_mirrors(&mut mirrors, self.hosts.lock().next_turn());
+                    return Ok(mirrors);
+                }
                 _ if late => return Err(Error::try_again("too few copies: no other host is up")),
                 _ => sleep(PICK_WAIT / 20).await,
             }
@@ -202,9 +208,20 @@ impl Placer {
         // More often at first, as the other hosts may be starting too.
         let mut pause = HOSTS_FRESH * 2;
         loop {
+            self.tell_ties();
             self.read_hosts().await;
             sleep(self.env.machine.jitter(pause)).await;
             pause = (pause * 2).min(HOSTS_EVERY);
+        }
+    }
+
+    /// Has the next reading of the list say where this host's tenants are.
+    fn tell_ties(&self) {
+        if self.enclave.knows_its_tenants() {
+            let (held, shipped) = (self.env.mirrors.unclaimed(Duration::ZERO), self.env.mirrors.shipped());
+            let heads = held.iter().map(|held| &held.head).chain(shipped.iter().map(|(head, _)| head));
+            let descriptors = Vec::from_iter(heads.map(|head| head.descriptor()));
+            self.env.ledger.set_ties(self.hosts.lock().review_ties(&descriptors, Instant::now()));
         }
     }
 
@@ -213,7 +230,7 @@ impl Placer {
         let mut read_at = self.hosts_read_at.lock().await;
         if read_at.is_none_or(|at| at.elapsed() > HOSTS_FRESH) {
             let hosts = self.env.ledger.hosts().await;
-            self.hosts.lock().update(&self.env.me, self.env.copies, hosts);
+            self.hosts.lock().update(hosts, Instant::now());
             *read_at = Some(Instant::now());
         }
     }

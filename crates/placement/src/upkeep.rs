@@ -1,9 +1,9 @@
-//! What an owner does for the tenants that it serves: it keeps their copies complete, gives them away when it is
+//! What an owner does for the tenants that it serves: it keeps their copies complete and in its cell, gives them away when it is
 //! draining or its disk is full or slow, and gives back those that it took in a failover.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
-    sync::Arc,
+    sync::{Arc, OnceLock},
     time::Duration,
 };
 
@@ -15,7 +15,13 @@ use tokio::{
 };
 
 use crate::Placer;
-use crate::{Busy, calls::Status, choose::replace_mirror, failover::placement_after_loss};
+use crate::{
+    Busy,
+    calls::Status,
+    choose::{order_mirrors, replace_mirror},
+    failover::placement_after_loss,
+    regroup::{self, COPYING_AT_ONCE, Stage},
+};
 use keelbox_enclave::Error;
 
 const TICK: Duration = Duration::from_millis(250);
@@ -39,6 +45,8 @@ struct Outlook<'a> {
     descriptor: &'a Descriptor,
     progress: &'a Progress,
     copies: usize,
+    /// The mirrors that it should have.
+    cell: &'a [HostName],
     /// The owner is draining, or its disk is full or slow.
     leaving: bool,
     /// No mirror has been heard for [`LOST_MIRRORS`].
@@ -55,6 +63,7 @@ enum Need {
     Home(HostName),
     /// One more mirror, perhaps in the place of another.
     Mirror(Option<HostName>),
+    Regroup(Stage),
     DropFormer,
 }
 
@@ -71,9 +80,14 @@ fn needs(outlook: &Outlook) -> Vec<Need> {
         (descriptor.mirrors.len() + 1 < outlook.copies).then_some(Need::Mirror(None)),
         unwanted.map(|mirror| Need::Mirror(Some(mirror.clone()))),
         descriptor.placement.home.clone().map(Need::Home),
+        regroup::stage(descriptor, progress, outlook.cell).filter(|_| whole).map(Need::Regroup),
         (whole && !descriptor.former.is_empty()).then_some(Need::DropFormer),
     ];
     needs.into_iter().flatten().collect()
+}
+
+fn is_settled(status: &Status) -> bool {
+    status.willing && status.well_for >= SETTLED
 }
 
 /// One round of upkeep: who is fit, and how much more may be started.
@@ -81,6 +95,9 @@ struct Round<'a> {
     statuses: BTreeMap<HostName, Status>,
     handovers: &'a Arc<Semaphore>,
     amendments: usize,
+    cell: Vec<HostName>,
+    /// Whether one more tenant may start on its way into the cell. One starts in a round, so few are paused at once.
+    may_regroup: bool,
 }
 
 impl Round<'_> {
@@ -99,6 +116,10 @@ impl Placer {
             let now = Instant::now();
             absences.retain(|_, (_, last)| now - *last < REBUILD_AFTER);
             let leaving = self.should_own_nothing();
+            let (cell, is_steady) = {
+                let hosts = self.hosts.lock();
+                (hosts.mirrors().to_vec(), hosts.is_steady(now))
+            };
             let mut wanting = Vec::new();
             for (head, progress) in env.mirrors.shipped() {
                 let descriptor = head.descriptor();
@@ -114,6 +135,7 @@ impl Placer {
                     descriptor,
                     progress: &progress,
                     copies: env.copies,
+                    cell: &cell,
                     leaving,
                     misses_all_mirrors: self.misses_all_mirrors(descriptor),
                     is_draining: &|holder| self.is_draining(holder),
@@ -132,7 +154,11 @@ impl Placer {
             let descriptors = wanting.iter().map(|(head, ..)| head.descriptor());
             let named = descriptors.flat_map(|it| it.mirrors.iter().chain(&it.placement.home));
             let statuses = self.statuses(named.chain(&peers).cloned().collect::<BTreeSet<_>>()).await;
-            let mut round = Round { statuses, handovers: &handovers, amendments: 0 };
+            let copying = wanting.iter().filter(|(.., needs)| needs.contains(&Need::Regroup(Stage::Copying)));
+            let may_regroup = is_steady
+                && copying.count() < COPYING_AT_ONCE
+                && cell.iter().all(|host| statuses.get(host).is_some_and(is_settled));
+            let mut round = Round { statuses, handovers: &handovers, amendments: 0, cell, may_regroup };
             for (head, progress, needs) in wanting {
                 needs.into_iter().find_map(|need| self.meet(&mut round, &head, &progress, need));
             }
@@ -163,7 +189,7 @@ impl Placer {
                 self.start_handover(round, descriptor, to, placement_after_loss(descriptor));
             }
             Need::Home(home) => {
-                round.statuses.get(&home).filter(|status| status.willing && status.well_for >= SETTLED)?;
+                round.statuses.get(&home).filter(|status| is_settled(status))?;
                 self.start_handover(round, descriptor, home, descriptor.placement.clone());
             }
             Need::Mirror(old) => {
@@ -173,18 +199,49 @@ impl Placer {
                     Ok(())
                 });
             }
-            Need::DropFormer => {
-                let progress = self.enclave.known(&descriptor.name)?.mirrored()?;
-                // This runs again after the drain, when the progress is exact.
-                self.start_amendment(round, head, move |descriptor| {
-                    if !descriptor.mirrors.iter().all(|mirror| progress.borrow().whole.contains(mirror)) {
-                        return Err(Error::try_again("a mirror is behind"));
-                    }
-                    descriptor.former.clear();
+            Need::Regroup(Stage::Apart) if round.may_regroup => {
+                let cell = round.cell.clone();
+                round.may_regroup = !self.start_amendment(round, head, move |descriptor| {
+                    regroup::add_holders(descriptor, &cell);
                     Ok(())
                 });
             }
+            Need::Regroup(Stage::Copied) if round.cell.iter().all(|host| round.is_willing(host)) => {
+                self.start_narrowing(round, head, round.cell.clone(), Vec::new())?;
+            }
+            Need::Regroup(_) => return None,
+            Need::DropFormer => {
+                // A host of the cell would only be sent its copy again.
+                let stays = |host: &&HostName| round.cell.contains(host) && round.is_willing(host);
+                let staying = Vec::from_iter(descriptor.former.iter().filter(stays).cloned());
+                if staying == descriptor.former {
+                    return None;
+                }
+                self.start_narrowing(round, head, descriptor.mirrors.clone(), staying)?;
+            }
         }
+        Some(())
+    }
+
+    /// Lets go of every holder but these, provided that the `mirrors` are whole.
+    fn start_narrowing(
+        &self,
+        round: &mut Round,
+        head: &Head,
+        mirrors: Vec<HostName>,
+        former: Vec<HostName>,
+    ) -> Option<()> {
+        let progress = self.enclave.known(&head.descriptor().name)?.mirrored()?;
+        let (placer, turn) = (self.clone(), OnceLock::new());
+        // This runs again after the drain, when the progress is exact.
+        self.start_amendment(round, head, move |descriptor| {
+            if !mirrors.iter().all(|mirror| progress.borrow().whole.contains(mirror)) {
+                return Err(Error::try_again("a mirror is behind"));
+            }
+            (descriptor.mirrors, descriptor.former) = (mirrors.clone(), former.clone());
+            order_mirrors(&mut descriptor.mirrors, *turn.get_or_init(|| placer.hosts.lock().next_turn()));
+            Ok(())
+        });
         Some(())
     }
 
@@ -207,23 +264,26 @@ impl Placer {
         });
     }
 
+    /// Returns whether it has started.
     fn start_amendment(
         &self,
         round: &mut Round,
         head: &Head,
         edit: impl Fn(&mut Descriptor) -> Result<(), Error> + Send + Sync + 'static,
-    ) {
+    ) -> bool {
         if (round.amendments < AMENDMENTS_PER_TICK || self.misses_all_mirrors(head.descriptor()))
             && let Some(busy) = self.busy(&head.descriptor().name)
         {
             round.amendments += 1;
             let (placer, head) = (self.clone(), head.clone());
             self.background(async move { placer.amend_holders(&busy, &head, edit).await });
+            return true;
         }
+        false
     }
 
     /// Changes who holds a tenant, unless a fence has come since `seen`, which the decision was based on.
-    pub(crate) async fn amend_holders(
+    async fn amend_holders(
         &self,
         busy: &Busy,
         seen: &Head,
