@@ -9,6 +9,7 @@ use futures::future::join_all;
 use keelbox_chain::{Head, HostName, Owner, TenantName};
 use keelbox_enclave::admin::{HostReport, TenantReport};
 use keelbox_ledger_client::{GroupStatus, HostInfo};
+pub use keelbox_placement::Cell;
 use serde::Serialize;
 use tokio::time::timeout;
 
@@ -94,6 +95,8 @@ pub struct Survey {
     pub complete: bool,
     pub ledger: Vec<GroupStatus>,
     pub hosts: Vec<HostStatus>,
+    /// As the hosts work them out from the ledger's list. Empty without it, or with one copy.
+    pub cells: Vec<Cell>,
     pub tenants: Vec<TenantStatus>,
     /// The nodes that run and refuse this program, each with its cause.
     pub refusals: BTreeMap<String, String>,
@@ -167,7 +170,8 @@ impl Admin {
         };
         let hosts = owned.into_iter().map(host).collect();
         let refusals = self.node.refusals().into_iter().map(|(peer, cause)| (peer.name, cause)).collect();
-        Survey { complete: groups.iter().all(Option::is_some), ledger, hosts, tenants, refusals }
+        let cells = if copies > 1 { keelbox_placement::cells(&heard, copies) } else { Vec::new() };
+        Survey { complete: groups.iter().all(Option::is_some), ledger, hosts, cells, tenants, refusals }
     }
 
     /// The hosts that the ledger hears from, and the fleet file does not have.

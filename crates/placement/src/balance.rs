@@ -5,7 +5,10 @@
 //! the others, and is filled once it has been well for much longer than its own tenants take to come home.
 //! Each host gives one tenant away at a time, and the margins are wide, so the fleet comes to rest.
 
-use std::{collections::BTreeSet, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
 
 use keelbox_chain::{Head, HostName};
 use keelbox_mirror::Progress;
@@ -101,6 +104,9 @@ impl Placer {
 
     /// The hosts' loads, and those that this host should give to by the list. `None` if it is not in the list.
     fn find_takers(&self, owned: usize) -> Option<(Loads, Vec<HostName>)> {
+        let peers = Vec::from_iter(self.hosts.lock().peers().cloned());
+        let heard = |peer: HostName| self.heard_status(&peer).map(|status| (peer, status.owned));
+        let neighbours = BTreeMap::from_iter(peers.into_iter().filter_map(heard));
         let hosts = self.hosts.lock();
         let (names, ties): (Vec<_>, Vec<_>) = hosts.eligible_ties().unzip();
         let me = names.iter().position(|name| **name == self.env.me.host)?;
@@ -110,7 +116,11 @@ impl Placer {
             return None;
         }
         let mut loads = Loads::new(ties.iter().map(|ties| ties.owned).collect());
-        loads.owned[me] = owned;
+        // The list lags behind, and a mean that is too low would have this host give too much.
+        for (name, listed) in names.iter().zip(&loads.owned) {
+            loads.total += neighbours.get(*name).map_or(0, |owned| owned.saturating_sub(*listed));
+        }
+        loads.total += owned.saturating_sub(std::mem::replace(&mut loads.owned[me], owned));
         let takers = loads.takers(me).into_iter().map(|taker| names[taker]);
         let takers = takers.filter(|taker| !awaited.contains(taker)).cloned().collect();
         Some((loads, takers))

@@ -6,8 +6,9 @@ use anyhow::Result;
 use keelbox_admin::{
     Admin,
     rewind::{LEDGER_WENT_BACK, WENT_BACK_ADVICE},
-    survey::{HostStatus, State, Survey, TenantStatus},
+    survey::{Cell, HostStatus, State, Survey, TenantStatus},
 };
+use keelbox_chain::HostName;
 use keelbox_ledger_client::{GroupStatus, ReplicaState, ReplicaStatus};
 
 use crate::output::{self, say};
@@ -99,7 +100,22 @@ fn summary(survey: &Survey) -> String {
 
     let (tenants, hosts, ledger) =
         (tenants.join(", "), hosts_summary(&survey.hosts), ledger_summary(&survey.ledger));
-    format!("Tenants  {tenants}\nHosts    {hosts}\nLedger   {ledger}\nVersion  {}", versions(survey))
+    let cells = match &survey.cells[..] {
+        [] => String::new(),
+        cells => format!("\nCells    {}", cells_summary(cells)),
+    };
+    format!("Tenants  {tenants}\nHosts    {hosts}{cells}\nLedger   {ledger}\nVersion  {}", versions(survey))
+}
+
+fn cells_summary(cells: &[Cell]) -> String {
+    let joined = |hosts: &[HostName]| Vec::from_iter(hosts.iter().map(HostName::as_str)).join("+");
+    let (whole, short): (Vec<_>, Vec<_>) = cells.iter().partition(|cell| cell.borrowed.is_empty());
+    let whole = Vec::from_iter(whole.iter().map(|cell| joined(&cell.members)));
+    let short = Vec::from_iter(
+        short.iter().map(|it| format!("{} borrowing {}", joined(&it.members), joined(&it.borrowed))),
+    );
+    let listed = |label, cells: &[String]| names(label, cells.iter().map(String::as_str).collect());
+    format!("{}{}{}", cells.len(), listed("whole", &whole), listed("short", &short))
 }
 
 fn hosts_summary(hosts: &[HostStatus]) -> String {
@@ -199,4 +215,13 @@ fn a_ledger_that_lacks_any_history_does_not_look_well() {
     assert_eq!(summary(0, 0), "1 of 1 groups have a leader");
     assert!(summary(1, 0).ends_with("; refilling history: a"));
     assert!(summary(1, 1).ends_with("; locked history lost on every replica: a"));
+}
+
+#[test]
+fn short_cells_are_shown_with_the_hosts_that_they_borrow() {
+    let hosts = |names: &[&str]| Vec::from_iter(names.iter().map(|name| name.parse().unwrap()));
+    let cell =
+        |members, borrowed| Cell { members: hosts(members), borrowed: hosts(borrowed), ..Cell::default() };
+    let cells = [cell(&["a", "b", "c"], &[]), cell(&["d", "e"], &["c"])];
+    assert_eq!(cells_summary(&cells), "2; whole: a+b+c; short: d+e borrowing c");
 }

@@ -19,13 +19,14 @@ use std::{
 
 use keelbox_chain::HostName;
 use keelbox_ledger_client::HostInfo;
+use serde::Serialize;
 
 /// A host that the ledger has not heard for this long is left out. Nothing is copied for that until the cell has
 /// stayed the same for a while, so its members have just settled on a spare when they give up waiting for the host.
 const GONE: Duration = Duration::from_secs(5);
 const STANDBYS: usize = 2;
 
-#[derive(Clone, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize)]
 pub struct Cell {
     /// In the order of their names.
     pub members: Vec<HostName>,
