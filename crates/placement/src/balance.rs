@@ -14,10 +14,9 @@ use keelbox_chain::{Head, HostName};
 use keelbox_mirror::Progress;
 use tokio::time::sleep;
 
-use crate::{Placer, calls::Status, upkeep::SETTLED};
+use crate::{HOSTS_EVERY, Placer, calls::Status, upkeep::SETTLED};
 
-/// The pause between looks at the fleet, and between two steps while there is something to do.
-const LOOK_EVERY: Duration = Duration::from_secs(5);
+/// The pause between two steps while there is something to do.
 const STEP_EVERY: Duration = Duration::from_millis(100);
 /// How long a host must have been well before the number of tenants that it owns is taken to be for good.
 const LONG_SETTLED: Duration = Duration::from_secs(60);
@@ -89,17 +88,23 @@ impl Placer {
         let mut before = None;
         loop {
             while self.take_one_step().await.is_some() {
+                self.say_owned();
                 sleep(self.env.machine.jitter(STEP_EVERY)).await;
             }
-            // Every host reads each change to the list, so a count goes there only once it has stopped changing.
-            // Tenants that an operator has placed are left out, or a host that cannot give would hold others back.
-            let shipped = self.env.mirrors.shipped();
-            let owned = shipped.iter().filter(|(head, _)| !head.descriptor().placement.pinned).count();
+            // Every host reads each change to the list, so a count that grows with a wave of new tenants waits.
+            let owned = self.status().owned;
             if before.replace(owned) == Some(owned) {
-                self.hosts.lock().say_owned(owned);
+                self.say_owned();
             }
-            sleep(self.env.machine.jitter(LOOK_EVERY)).await;
+            sleep(self.env.machine.jitter(HOSTS_EVERY)).await;
         }
+    }
+
+    /// Tenants that an operator has placed are left out, or a host that cannot give would hold others back.
+    pub(crate) fn say_owned(&self) {
+        let shipped = self.env.mirrors.shipped();
+        let owned = shipped.iter().filter(|(head, _)| !head.descriptor().placement.pinned).count();
+        self.hosts.lock().say_owned(owned);
     }
 
     /// The hosts' loads, and those that this host should give to by the list. `None` if it is not in the list.
@@ -130,21 +135,19 @@ impl Placer {
     async fn take_one_step(&self) -> Option<()> {
         let mine = Some(self.status()).filter(|mine| mine.well_for >= SETTLED)?;
         let (loads, takers) = self.find_takers(mine.owned)?;
-        for taker in takers {
-            let Some(theirs) = self.status_of(&taker).await else { continue };
-            if loads.can_give(mine.owned, theirs.owned) && is_due(&mine, &theirs) {
-                let mut movable = Vec::from_iter(self.env.mirrors.shipped().into_iter().filter(is_movable));
-                movable.sort_by_key(|(head, _)| {
-                    (head.descriptor().placement.home.is_some(), !head.descriptor().mirrors.contains(&taker))
-                });
-                let mut descriptors = movable.iter().map(|(head, _)| head.descriptor());
-                let (busy, placement) =
-                    descriptors.find_map(|it| Some((self.busy(&it.name)?, it.placement.clone())))?;
-                let handed = self.hand_over(&busy, &taker, placement, Some(mine.owned - 1)).await;
-                return handed.ok().map(drop);
-            }
-        }
-        None
+        let mut statuses = self.statuses(takers.clone()).await;
+        statuses.retain(|_, theirs| loads.can_give(mine.owned, theirs.owned) && is_due(&mine, theirs));
+        let due = takers.iter().filter(|taker| statuses.contains_key(*taker));
+        let taker = due.min_by_key(|taker| statuses[*taker].owned)?;
+
+        let mut movable = Vec::from_iter(self.env.mirrors.shipped().into_iter().filter(is_movable));
+        movable.sort_by_key(|(head, _)| {
+            (head.descriptor().placement.home.is_some(), !head.descriptor().mirrors.contains(taker))
+        });
+        let mut descriptors = movable.iter().map(|(head, _)| head.descriptor());
+        let (busy, placement) =
+            descriptors.find_map(|it| Some((self.busy(&it.name)?, it.placement.clone())))?;
+        self.hand_over(&busy, taker, placement, Some(mine.owned - 1)).await.ok().map(drop)
     }
 }
 

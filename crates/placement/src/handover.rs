@@ -187,6 +187,10 @@ impl Placer {
             return Err(Error::try_again("the tenant's owner still claims it"));
         }
         let newest = if offer.bar { Some(self.bar(&held.head).await?) } else { offer.last };
-        self.take_over(&held.head, newest, offer.placement).await
+        let head = self.take_over(&held.head, newest, offer.placement).await?;
+        if offer.limit.is_some() {
+            self.say_owned();
+        }
+        Ok(head)
     }
 }
