@@ -5,10 +5,12 @@ import os
 import resource
 import socket
 import threading
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pytest
 from fleet import Fleet, Tenant, running
+from programs import Runner, eventually, shell
 from raw import Raw, encode
 from s3 import Store
 
@@ -115,3 +117,18 @@ def test_a_transaction_cannot_count_keys_for_ever(fleet: Fleet, tenant: Tenant) 
     replies = [client.reply() for _ in range(2 * pairs + 2)]
     assert replies[-1].startswith(b"-ERR the transaction is over its limit of work")
     assert client.call("DBSIZE") == b":0\r\n"
+
+
+def test_a_volume_takes_its_largest_writes_beside_a_tenant_that_fills_its_share(tmp_path: Path) -> None:
+    most_files = resource.getrlimit(resource.RLIMIT_NOFILE)[1]
+    resource.setrlimit(resource.RLIMIT_NOFILE, (most_files, most_files))
+    with running(tmp_path, "--hosts", "1", "--tenants", "2") as fleet, ThreadPoolExecutor(16) as pool:
+        greedy, neighbour = fleet.tenants
+        fleet.redis(greedy).set("big", os.urandom(MIB))
+        clients = list(pool.map(lambda _: Raw.logged_in(fleet, greedy), range(2060)))
+        for client in clients[:60]:
+            client.send(encode("GET", "big") * 50)
+        eventually(lambda: clients[-1].call("MGET", *["big"] * 8).startswith(b"-TRYAGAIN"))
+        write = shell("dd if=/dev/urandom of=file bs=1000k count=20 conv=fsync status=none; wc -c <file")
+        assert Runner(fleet, neighbour).output(write, "--volume=main") == "20480000\n"
+        assert clients[-1].call("MGET", *["big"] * 8).startswith(b"-TRYAGAIN"), "it did not wait for room"

@@ -6,6 +6,7 @@ import os
 import signal
 import subprocess
 from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pytest
@@ -45,6 +46,11 @@ def states(fleet: Fleet) -> list[tuple[str, int]]:
     return [(tenant["state"], tenant["generation"]) for tenant in tenants]
 
 
+def peak_mib(fleet: Fleet) -> int:
+    status = Path(f"/proc/{fleet.hosts['host-0']['pid']}/status").read_text()
+    return int(status.split("VmHWM:")[1].split()[0]) >> 10
+
+
 def fill(fleet: Fleet, tenant: Tenant) -> None:
     client = fleet.redis(tenant)
     for key in KEYS:
@@ -76,9 +82,7 @@ def test_greedy_tenants_stay_within_the_cap_and_fail_no_neighbour(small_host: Fl
     for count in range(1, 300):
         assert neighbour.call("INCR", "count") == b":%d\r\n" % count
     assert Raw.logged_in(fleet, quiet).call("GET", "count") == b"$3\r\n299\r\n"
-    status = Path(f"/proc/{fleet.hosts[quiet.host]['pid']}/status").read_text()
-    peak_mib = int(status.split("VmHWM:")[1].split()[0]) >> 10
-    assert peak_mib < CAP_MIB
+    assert peak_mib(fleet) < CAP_MIB
     assert states(fleet) == before
 
 
@@ -89,3 +93,23 @@ def test_a_costly_pattern_is_refused_or_cut_into_pages(fleet: Fleet, tenant: Ten
     pattern = "*" + "a" * 500
     assert not client.call("SCAN", 0, "MATCH", pattern, "COUNT", 100).startswith(b"*2\r\n$1\r\n0\r\n")
     assert [key.decode() for key in fleet.redis(tenant).scan_iter(pattern, count=100)] == keys
+
+
+def test_copies_of_large_hashes_stay_within_the_cap(small_host: Fleet) -> None:
+    fleet, fields = small_host, 480_000
+    clients = [Raw.logged_in(fleet, tenant) for tenant in fleet.tenants[:3]]
+    for first in range(0, fields, 20_000):
+        request = encode("HSET", "hash", *(word for n in range(first, first + 20_000) for word in (n, "v")))
+        for client in clients:
+            client.send(request)
+        assert [client.reply() for client in clients] == [b":20000\r\n"] * 3
+    before = states(fleet)
+
+    def copy(client: Raw) -> None:
+        requests = [("COPY", "hash", "copy"), ("HSCAN", "copy", 0, "MATCH", "0*")]
+        eventually(lambda: client.pipeline(*requests)[1].endswith(b"$1\r\n0\r\n$1\r\nv\r\n"))
+
+    with ThreadPoolExecutor() as pool:
+        list(pool.map(copy, clients))
+    assert peak_mib(fleet) < CAP_MIB
+    assert states(fleet) == before

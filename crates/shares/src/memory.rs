@@ -3,10 +3,16 @@
 //! The more a tenant holds, the emptier the host's pool must be for it to take more. So a lone tenant can use
 //! half of the pool, the busiest tenants are the first to be held back, and the last of the pool is kept for
 //! tenants that hold next to nothing.
+//!
+//! Commits that wait for a disk or a mirror, this host's or another's, belong to no request. They fill the pool too, for
+//! those who would add much to them.
 
 use std::{
     pin::pin,
-    sync::atomic::{AtomicUsize, Ordering::SeqCst},
+    sync::{
+        OnceLock,
+        atomic::{AtomicUsize, Ordering::SeqCst},
+    },
     time::Duration,
 };
 
@@ -16,10 +22,12 @@ use tokio::{
     time::{Instant, timeout},
 };
 
-use crate::Share;
+use crate::{Share, Shares};
 
 /// How long a charge waits for room.
 const PATIENCE: Duration = Duration::from_secs(2);
+/// The backlog shrinks without telling anyone.
+const BACKLOG_POLL: Duration = Duration::from_millis(20);
 /// After a wait in vain, the tenant's charges do not wait for this long. The requests that have queued up behind it
 /// are then refused promptly, and not one for each wait.
 const SHEDDING: Duration = Duration::from_secs(1);
@@ -44,6 +52,7 @@ pub(crate) struct Pool {
     used: AtomicUsize,
     /// The same, counting no more than [`Pool::small_bytes`] for each tenant and use.
     small_used: AtomicUsize,
+    backlog_bytes: OnceLock<Box<dyn Fn() -> usize + Send + Sync>>,
     released: Notify,
     waiters: AtomicUsize,
 }
@@ -54,6 +63,7 @@ impl Pool {
             bytes,
             used: AtomicUsize::new(0),
             small_used: AtomicUsize::new(0),
+            backlog_bytes: OnceLock::new(),
             released: Notify::new(),
             waiters: AtomicUsize::new(0),
         }
@@ -77,12 +87,24 @@ impl Pool {
                 return usize::MAX;
             }
             _ if held <= self.small_bytes() => 15,
-            _ if held <= self.bytes / 64 => 13,
+            _ if held <= self.modest_bytes() => 13,
             Use::Transactions => 12,
             _ if held <= self.bytes / 2 => 10,
             _ => 0,
         };
         self.bytes / 16 * sixteenths
+    }
+
+    /// Enough to stream a file or a volume.
+    fn modest_bytes(&self) -> usize {
+        self.bytes / 64
+    }
+
+    /// The ceiling, less the backlog for a tenant that writes much.
+    fn present_ceiling(&self, held: usize, of: Use) -> usize {
+        let writes_much = matches!(of, Use::Transactions) && held > self.modest_bytes();
+        let backlog_bytes = self.backlog_bytes.get().filter(|_| writes_much).map_or(0, |gauge| gauge());
+        self.ceiling(held, of).saturating_sub(backlog_bytes)
     }
 
     /// Adds `change`, which may have wrapped round, to what a tenant holds.
@@ -101,6 +123,13 @@ pub struct Charge {
     share: Share,
     of: Use,
     bytes: usize,
+}
+
+impl Shares {
+    /// Says, once, how to learn the memory of the commits that wait for a disk or a mirror.
+    pub fn count_backlog(&self, bytes: impl Fn() -> usize + Send + Sync + 'static) {
+        assert!(self.0.host.pool.backlog_bytes.set(Box::new(bytes)).is_ok(), "a host has one backlog");
+    }
 }
 
 impl Share {
@@ -152,7 +181,7 @@ impl Charge {
             return Ok(());
         };
         let (held, pool) = (&self.share.0.held[self.of as usize], &self.share.0.host.pool);
-        let ceiling = pool.ceiling(held.load(SeqCst).saturating_add(more), self.of);
+        let ceiling = pool.present_ceiling(held.load(SeqCst).saturating_add(more), self.of);
         let take = |used: usize| used.checked_add(more).filter(|used| *used <= ceiling);
         pool.used.fetch_update(SeqCst, SeqCst, take).map_err(|_| Exhausted)?;
         pool.note(held, more);
@@ -180,7 +209,7 @@ impl Charge {
                 if self.try_resize(bytes).is_ok() {
                     return;
                 }
-                released.await;
+                let _ = timeout(BACKLOG_POLL, released).await;
             }
         };
         Box::pin(timeout(PATIENCE, wait)).await.map_err(|_| {
@@ -255,7 +284,6 @@ mod tests {
     use keelbox_machine::Machine;
 
     use super::*;
-    use crate::Shares;
 
     const MIB: usize = 1 << 20;
 
@@ -295,6 +323,15 @@ mod tests {
         let share = shares().of("full");
         let _requests = take_all(&share);
         assert_eq!(share.transaction_charge().try_resize(64 * MIB), Ok(()));
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_backlog_of_commits_holds_back_large_writes_and_no_others() {
+        let (shares, drained) = (shares(), Instant::now() + PATIENCE / 2);
+        shares.count_backlog(move || if Instant::now() < drained { 250 * MIB } else { 0 });
+        let [mut small, mut large] = ["small", "large"].map(|name| shares.of(name).transaction_charge());
+        assert_eq!((small.try_resize(6 * MIB), large.try_resize(64 * MIB)), (Ok(()), Err(Exhausted)));
+        assert_eq!(large.resize(64 * MIB).await, Ok(()));
     }
 
     #[tokio::test(start_paused = true)]

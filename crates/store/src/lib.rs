@@ -14,6 +14,7 @@ mod error;
 mod folder;
 pub mod frame;
 mod headroom;
+mod kept;
 mod log;
 mod persister;
 mod quota;

@@ -31,6 +31,8 @@ pub(crate) struct Shared {
     pub headroom: Arc<Headroom>,
     /// What all the folders have in their write buffers.
     pub buffered_bytes: AtomicU64,
+    /// The memory of commits, wherever they wait.
+    pub kept_bytes: Arc<AtomicU64>,
     pub serials: AtomicUsize,
     pub folders: Mutex<BTreeMap<(TenantName, TenantId), Weak<folder::Shared>>>,
     /// Folders whose entries are durable. `None` until the folders above them have been synced.
@@ -44,6 +46,7 @@ impl Store {
             tenants_dir: disk.join("tenants"),
             headroom: Arc::new(Headroom::new(machine.disk.clone(), disk, &config)),
             buffered_bytes: AtomicU64::new(0),
+            kept_bytes: Arc::default(),
             serials: AtomicUsize::new(0),
             folders: Mutex::default(),
             rooted: Mutex::default(),
@@ -83,6 +86,11 @@ impl Store {
     /// The commits that are in memory and in the log, and not yet synced in their folders.
     pub fn buffered_bytes(&self) -> u64 {
         self.0.buffered_bytes.load(Relaxed)
+    }
+
+    /// The memory of all the commits that the folders' buffers, the log's queue or the mirrors' links still keep.
+    pub fn kept_bytes(&self) -> u64 {
+        self.0.kept_bytes.load(Relaxed)
     }
 
     pub fn config(&self) -> &Config {

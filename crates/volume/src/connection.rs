@@ -138,16 +138,16 @@ async fn receive(
         if len > MAX_FRAME_BYTES {
             return Err(Failure::BadRequest(format!("a frame is limited to {MAX_FRAME_BYTES} bytes")).into());
         }
-        // The frame, and then the request beside it.
+        // The frame is dropped in the same slice in which the request is made from it.
         let request_bytes = len + STEP_BYTES * (len / 2).min(2 * MAX_STEPS);
-        let mut charge = match session.share().try_charge(HEADROOM * (len + request_bytes)) {
+        let mut charge = match session.share().try_charge(HEADROOM * request_bytes) {
             Ok(charge) => charge,
             Err(_) => {
                 drop(to_apply.reserve_many(READ_AHEAD_REQUESTS - 1).await);
-                session.share().charge(len + request_bytes).await.map_err(Error::from)?
+                session.share().charge(request_bytes).await.map_err(Error::from)?
             }
         };
-        charge.force(len + request_bytes);
+        charge.force(request_bytes);
         let mut frame = Vec::with_capacity(len);
         within_limit((&mut input).take(len as u64).read_to_end(&mut frame)).await?;
         if frame.len() < len {

@@ -19,6 +19,8 @@ use crate::{
 
 /// About what a write takes on disk besides its key and value.
 const WRITE_OVERHEAD_BYTES: usize = 56;
+/// What a key takes in the order, besides any bytes that are not inline.
+const ORDER_BYTES: u64 = 3 * size_of::<(Key, usize)>() as u64 / 2;
 const MAX_EXPECTED_KEYS: usize = 4096;
 
 pub struct Change {
@@ -32,11 +34,23 @@ pub fn size(value: &Option<Blob>) -> Size {
     value.as_ref().map(|value| value.len() as u32)
 }
 
+/// A run of keys, by their indices.
+#[derive(Clone, Copy)]
+struct Span {
+    end: usize,
+    least: usize,
+    greatest: usize,
+}
+
 pub struct Changes {
     /// In the order of each key's first write. No key is ever removed.
     pub map: IndexMap<Key, Change, ahash::RandomState>,
     /// The first keys of `map`, each with its index there.
     order: Mutex<BTreeMap<Key, usize>>,
+    /// The keys after those, as far as [`Changes::order_range`] has looked.
+    span: Option<Span>,
+    /// The memory that [`Changes::order_range`] has taken.
+    pub order_bytes: u64,
     /// Room for this many keys is made at the first write.
     expected_keys: usize,
     /// The change in the totals, as if every blind write had made a new key.
@@ -55,6 +69,8 @@ impl Changes {
         Self {
             map: IndexMap::with_hasher(hasher),
             order: Mutex::default(),
+            span: None,
+            order_bytes: 0,
             expected_keys: 0,
             growth: Totals::default(),
             blind_writes: 0,
@@ -98,6 +114,17 @@ impl Changes {
         }
     }
 
+    /// Takes over later changes. If there are no others, that is as quick for a million as for one.
+    pub fn absorb(&mut self, later: &mut Self) {
+        if self.map.is_empty() && later.map.len() > self.expected_keys {
+            mem::swap(self, later);
+        }
+        self.tighten_deadline(later.deadline);
+        for (key, change) in later.map.drain(..) {
+            self.insert(key, change);
+        }
+    }
+
     /// The keys whose earlier value nobody has looked up.
     pub fn blind_keys(&self) -> impl Iterator<Item = &Key> {
         let blind = self.map.iter().filter(|(_, change)| change.replaced.is_none());
@@ -113,13 +140,40 @@ impl Changes {
         }
     }
 
-    /// Up to `limit` rows at or after `from`, in the same space.
-    pub fn scan(&self, from: &[u8], limit: usize) -> Rows {
+    /// Puts up to `limit` more keys in order, and returns how many are left.
+    pub fn order(&self, limit: usize) -> usize {
         let order = &mut *self.order.lock();
         let ordered = order.len();
-        order.extend(self.map[ordered..].keys().cloned().zip(ordered..));
+        order.extend(self.map[ordered..].keys().cloned().zip(ordered..).take(limit));
+        self.map.len() - order.len()
+    }
+
+    /// Puts all the keys in order, unless those that are not lie to one side of the range. So a transaction that
+    /// copies one range to another sorts nothing.
+    pub fn order_range(&mut self, from: &[u8], to: &[u8]) {
+        let ordered = self.order.get_mut().len();
+        if ordered == self.map.len() {
+            return;
+        }
+        let key = |index: &usize| &self.map.get_index(*index).expect("no key is removed").0[..];
+        let seen = self.span.take().unwrap_or(Span { end: ordered, least: ordered, greatest: ordered });
+        let end = self.map.len();
+        let least = (seen.end..end).chain([seen.least]).min_by_key(key).expect("there is a key");
+        let greatest = (seen.end..end).chain([seen.greatest]).max_by_key(key).expect("there is a key");
+        if key(&greatest) < from || to <= key(&least) {
+            self.span = Some(Span { end, least, greatest });
+            return;
+        }
+        let spilled = self.map[ordered..].keys().filter(|key| key.spilled()).map(|key| key.len() as u64);
+        self.order_bytes += spilled.sum::<u64>() + (end - ordered) as u64 * ORDER_BYTES;
+        self.order(usize::MAX);
+    }
+
+    /// Up to `limit` rows at or after `from` and before `to`, among the keys that are in order.
+    pub fn scan(&self, from: &[u8], to: &[u8], limit: usize) -> Rows {
+        let order = self.order.lock();
         let rows = order.range::<[u8], _>((Bound::Included(from), Bound::Unbounded));
-        let rows = rows.take_while(|(key, _)| key[0] == from[0]).take(limit);
+        let rows = rows.take_while(|(key, _)| key[..] < *to).take(limit);
         rows.map(|(key, &index)| (Bytes::copy_from_slice(key), self.map[index].value.clone())).collect()
     }
 }

@@ -78,6 +78,12 @@ impl Store {
         &self.0.config
     }
 
+    /// The memory of commits that wait for a disk or a mirror, and of unfolded ones beyond their own budget.
+    pub fn backlog_bytes(&self) -> u64 {
+        let unfolded_bytes = self.0.unfolded_bytes.load(Relaxed);
+        self.0.files.kept_bytes() + unfolded_bytes.saturating_sub(self.0.config.unfolded_bytes)
+    }
+
     pub fn stats(&self) -> StoreStats {
         StoreStats {
             cache_bytes: self.0.cache.bytes(),

@@ -4,7 +4,7 @@
 //! far longer than counting. The count is kept in memory, so each key is passed over once in a generation.
 
 use super::{Mode, Shortage, Txn, plain::DUE_EXPIRY};
-use crate::{Error, Space::Due, format::entry::Key, region::changes::Change};
+use crate::{Error, Space::Due, format::entry::Key, region::changes::Changes};
 
 /// The keys that one transaction passes over, which keeps it within a slice of work.
 const STEP_KEYS: usize = 4096;
@@ -19,9 +19,13 @@ pub struct Expired {
 }
 
 impl Expired {
-    /// Keeps the tally right through a write.
-    pub fn note(&mut self, key: &[u8], change: &Change) {
-        if key < &self.cursor[..] && key.starts_with(&[Due as u8, DUE_EXPIRY]) {
+    /// Keeps the tally right through writes.
+    pub fn note_all(&mut self, writes: &Changes) {
+        if self.cursor.is_empty() {
+            return;
+        }
+        let is_tallied = |key: &Key| key.starts_with(&[Due as u8, DUE_EXPIRY]) && *key < self.cursor;
+        for (_, change) in writes.map.iter().filter(|(key, _)| is_tallied(key)) {
             self.tally += i64::from(change.value.is_some()) - i64::from(change.replaced.flatten().is_some());
         }
     }
@@ -43,7 +47,7 @@ impl Txn<'_> {
         if rest.len() > STEP_KEYS {
             return Err(self.lack(Shortage::Tally));
         }
-        self.writes.map.iter().for_each(|(key, change)| expired.note(key, change));
+        expired.note_all(&self.writes);
         self.counted_at = Some(self.heard());
         Ok(expired.tally.max(0) as u64 + rest.len() as u64)
     }

@@ -149,13 +149,10 @@ impl<'a> Txn<'a> {
             if state.open.bytes > MAX_OPEN_COMMIT_BYTES {
                 return Err(Error::TooLarge { what: "the open commit", limit_bytes: MAX_OPEN_COMMIT_BYTES });
             }
-            for (key, change) in self.writes.map.drain(..) {
-                state.watches.touch(&key);
-                state.expired.note(&key, &change);
-                state.open.insert(key, change);
-            }
+            state.watches.touch_all(&self.writes);
+            state.expired.note_all(&self.writes);
+            state.open.absorb(&mut self.writes);
             state.expired.report(self.counted_at.unwrap_or(0));
-            state.open.tighten_deadline(self.writes.deadline);
             self.touched.iter().for_each(|key| state.watches.touch(key));
             state.writes += 1;
             Ok(Applied { value, saw: state.visible(), wrote: true })

@@ -104,13 +104,14 @@ impl Txn<'_> {
     ) -> Result<(Vec<Rows>, Option<Bytes>), Error> {
         let is_dry = self.access.mode == Mode::Dry;
         while is_dry && self.access.peek(|state| order(state, DRY_ENTRIES)) > 0 {}
-        let mut layers = vec![self.writes.scan(from, limit)];
+        self.writes.order_range(from, to);
+        let mut layers = vec![self.writes.scan(from, to, limit)];
         let tree = self.access.with(|state| {
             if !is_dry && order(state, 0) > LOCKED_ENTRIES {
                 return Err(Error::Cold);
             }
             order(state, LOCKED_ENTRIES);
-            layers.extend(state.changes().map(|changes| changes.scan(from, limit)));
+            layers.extend(state.changes().map(|changes| changes.scan(from, to, limit)));
             for tail in state.tails() {
                 layers.push(tail.scan(&state.table.segments, from, to, limit)?);
             }
@@ -118,7 +119,6 @@ impl Txn<'_> {
             Ok(state.snapshot())
         })?;
         self.access.let_go();
-        layers.iter_mut().for_each(|rows| rows.truncate(rows.partition_point(|(key, _)| key[..] < *to)));
         let cut_at =
             |rows: &Rows, limit| rows.last().filter(|_| rows.len() == limit).map(|(key, _)| key.clone());
         let horizon = layers.iter().filter_map(|rows| cut_at(rows, limit)).min();
@@ -144,7 +144,8 @@ impl Txn<'_> {
     }
 }
 
-/// Puts up to `limit` more entries of each tail in order, and returns how many are left.
+/// Puts up to `limit` more entries of each layer above the tree in order, and returns how many are left.
 fn order(state: &mut State, limit: usize) -> usize {
-    state.tails_mut().map(|tail| tail.order(limit)).sum()
+    let in_changes: usize = state.changes().map(|changes| changes.order(limit)).sum();
+    in_changes + state.tails_mut().map(|tail| tail.order(limit)).sum::<usize>()
 }

@@ -9,7 +9,11 @@ use std::{
 };
 
 use super::Txn;
-use crate::{Space, format::entry::Key, region};
+use crate::{
+    Space,
+    format::entry::Key,
+    region::{self, changes::Changes},
+};
 
 #[derive(Clone, Debug)]
 pub struct Watch {
@@ -34,6 +38,15 @@ impl Watches {
         let flag = slot.upgrade().unwrap_or_default();
         *slot = Arc::downgrade(&flag);
         flag
+    }
+
+    /// Goes through the writes or the watches, whichever are fewer.
+    pub fn touch_all(&mut self, writes: &Changes) {
+        if writes.map.len() <= self.flags.len() {
+            return writes.map.keys().for_each(|key| self.touch(key));
+        }
+        let written = self.flags.extract_if(.., |key, _| writes.map.contains_key(key));
+        written.filter_map(|(_, flag)| flag.upgrade()).for_each(|flag| flag.store(true, Relaxed));
     }
 
     pub fn touch(&mut self, key: &[u8]) {

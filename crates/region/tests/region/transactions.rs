@@ -304,3 +304,30 @@ fn a_short_value_keeps_nothing_larger_in_memory() {
         assert!(value.try_into_mut().is_ok_and(|value| value.capacity() == 1));
     }
 }
+
+#[test]
+fn a_scan_sorts_a_large_open_commit_only_in_a_dry_run() {
+    let rig = Rig::new(Config::default());
+    let watch =
+        transact(&rig.region, |txn| Ok(txn.watch(Space::Records, &7_u32.to_be_bytes()))).unwrap().value;
+    let fill = |txn: &mut Txn| {
+        (0..50_000_u32).rev().try_for_each(|key| txn.put(Space::Records, &key.to_be_bytes(), Bytes::new()))
+    };
+    transact(&rig.region, fill).unwrap();
+    let scan = |txn: &mut Txn| Ok((txn.scan(Space::Records, b"", 1)?[0].0.clone(), txn.changed(&watch)));
+    assert!(matches!(rig.region.transact(&Pins::default(), &scan), Err(Error::Cold)));
+    assert_eq!(transact(&rig.region, scan).unwrap().value, (vec![0; 4].into(), true));
+}
+
+#[test]
+fn a_transaction_pays_for_sorting_its_writes_once_a_scan_may_meet_them() {
+    let rig = Rig::new(Config::default());
+    let body = |txn: &mut Txn| {
+        (1..=100).try_for_each(|key| txn.put(Space::Records, &[key], Bytes::new()))?;
+        let unsorted_bytes = txn.commit_bytes();
+        assert!(txn.scan(Space::Records, &[101], 1)?.is_empty() && txn.commit_bytes() == unsorted_bytes);
+        assert_eq!(txn.scan(Space::Records, &[100], 2)?.len(), 1);
+        Ok(txn.commit_bytes() > unsorted_bytes)
+    };
+    assert!(transact(&rig.region, body).unwrap().value);
+}

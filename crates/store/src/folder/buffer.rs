@@ -10,7 +10,10 @@
 use std::{
     collections::{BTreeMap, BTreeSet},
     io, mem,
-    sync::{Arc, atomic::Ordering::Relaxed},
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering::Relaxed},
+    },
 };
 
 use bytes::Bytes;
@@ -19,7 +22,7 @@ use keelbox_machine::File;
 use tokio::time::Instant;
 
 use super::{Chunk, Folder};
-use crate::Error;
+use crate::{Error, kept::Kept};
 
 /// A shorter chunk is copied onto the one before, so that many commits take one write.
 const JOINED_BYTES: usize = 32 << 10;
@@ -67,7 +70,7 @@ pub(super) struct Buffer {
     /// Oldest first.
     closed: Vec<Chunk>,
     /// The newest bytes, which the next chunk may continue.
-    open: Option<(SegmentId, u64, Vec<u8>)>,
+    open: Option<(SegmentId, u64, Kept<Vec<u8>>)>,
     /// The segments that this process appends to, which so have no gap.
     own: BTreeSet<SegmentId>,
     large: Vec<Large>,
@@ -84,19 +87,21 @@ pub(super) struct Buffer {
 }
 
 impl Buffer {
-    fn push(&mut self, chunk: &Chunk, may_join: bool) {
+    fn push(&mut self, chunk: &Chunk, may_join: bool, kept_bytes: &Arc<AtomicU64>) {
         self.bytes += chunk.bytes.len() as u64;
         let is_short = may_join && chunk.bytes.len() < JOINED_BYTES;
         match &mut self.open {
             Some((segment, offset, bytes))
-                if is_short && (*segment, *offset + bytes.len() as u64) == (chunk.segment, chunk.offset) =>
+                if is_short
+                    && (*segment, *offset + bytes.as_ref().len() as u64) == (chunk.segment, chunk.offset) =>
             {
-                bytes.extend_from_slice(&chunk.bytes);
+                bytes.extend(&chunk.bytes);
             }
             _ => {
                 self.close();
                 if is_short {
-                    self.open = Some((chunk.segment, chunk.offset, chunk.bytes.to_vec()));
+                    self.open =
+                        Some((chunk.segment, chunk.offset, Kept::new(chunk.bytes.to_vec(), kept_bytes)));
                 } else {
                     self.closed.push(chunk.clone());
                 }
@@ -106,7 +111,7 @@ impl Buffer {
 
     fn close(&mut self) -> &[Chunk] {
         let open =
-            self.open.take().map(|(segment, offset, bytes)| Chunk { segment, offset, bytes: bytes.into() });
+            self.open.take().map(|(segment, offset, bytes)| Chunk { segment, offset, bytes: bytes.share() });
         self.closed.extend(open);
         &self.closed
     }
@@ -114,7 +119,7 @@ impl Buffer {
     /// Each run of bytes of one segment, with its offset.
     fn runs(&self, of: SegmentId) -> impl Iterator<Item = (u64, &[u8])> {
         let closed = self.closed.iter().map(|chunk| (chunk.segment, chunk.offset, &chunk.bytes[..]));
-        let open = self.open.iter().map(|(segment, offset, bytes)| (*segment, *offset, &bytes[..]));
+        let open = self.open.iter().map(|(segment, offset, bytes)| (*segment, *offset, bytes.as_ref()));
         closed.chain(open).filter(move |run| run.0 == of).map(|(_, offset, bytes)| (offset, bytes))
     }
 }
@@ -125,12 +130,16 @@ impl Folder {
         self.take(chunks, Origin::Sealed)
     }
 
-    fn take(&self, chunks: Vec<Chunk>, origin: Origin) -> Buffered {
+    fn take(&self, mut chunks: Vec<Chunk>, origin: Origin) -> Buffered {
+        let kept_bytes = &self.store().kept_bytes;
+        for chunk in &mut chunks {
+            chunk.bytes = Kept::new(mem::take(&mut chunk.bytes), kept_bytes).share();
+        }
         let is_large =
             origin != Origin::Replayed && total_bytes(&chunks) > self.store().config.logged_bytes();
         let mut buffer = self.0.buffer.lock();
         buffer.own.extend(chunks.first().filter(|_| origin == Origin::Sealed).map(|chunk| chunk.segment));
-        chunks.iter().for_each(|chunk| buffer.push(chunk, !is_large));
+        chunks.iter().for_each(|chunk| buffer.push(chunk, !is_large, kept_bytes));
         buffer.taken.0 += 1;
         if is_large {
             let may_use_ballast = self.store().headroom.is_full();
