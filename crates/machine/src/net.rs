@@ -1,6 +1,6 @@
 //! The network: byte streams between `host:port` addresses.
 
-use std::io;
+use std::{io, net::IpAddr};
 
 use futures::future::BoxFuture;
 use tokio::io::{AsyncRead, AsyncWrite};
@@ -17,6 +17,10 @@ pub trait Net: Send + Sync + 'static {
 
 pub trait Listener: Send + Sync + 'static {
     fn accept(&self) -> BoxFuture<'_, io::Result<Stream>>;
+    /// The same, with the address that the connection comes from, if that is known.
+    fn accept_from(&self) -> BoxFuture<'_, io::Result<(Stream, Option<IpAddr>)>> {
+        Box::pin(async { Ok((self.accept().await?, None)) })
+    }
     /// The address that was bound, with its real port.
     fn address(&self) -> String;
     /// Says that the connections to come are links between nodes, like those that [`Net::connect`] makes.

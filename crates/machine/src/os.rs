@@ -3,6 +3,7 @@
 
 use std::{
     fs, io,
+    net::IpAddr,
     os::{
         fd::{AsFd, AsRawFd},
         unix::fs::FileExt,
@@ -200,7 +201,15 @@ impl Net for Os {
 
 impl Listener for TcpListener {
     fn accept(&self) -> BoxFuture<'_, io::Result<Stream>> {
-        async move { undelayed(TcpListener::accept(self).await?.0) }.boxed()
+        async move { Ok(self.accept_from().await?.0) }.boxed()
+    }
+
+    fn accept_from(&self) -> BoxFuture<'_, io::Result<(Stream, Option<IpAddr>)>> {
+        async move {
+            let (stream, source) = TcpListener::accept(self).await?;
+            Ok((undelayed(stream)?, Some(source.ip())))
+        }
+        .boxed()
     }
 
     fn address(&self) -> String {

@@ -1,6 +1,7 @@
 //! The way in for every client's connection, whatever protocol it speaks.
 
 use std::{
+    io,
     sync::{
         Arc,
         atomic::{AtomicU64, Ordering::Relaxed},
@@ -12,10 +13,19 @@ use futures::future::{AbortHandle, Abortable};
 use keelbox_machine::{Listener, Stream};
 use parking_lot::Mutex;
 use rustls::ServerConfig;
-use tokio::time::{sleep, timeout};
+use tokio::{
+    sync::Notify,
+    task::yield_now,
+    time::{sleep, timeout},
+};
 use tokio_rustls::TlsAcceptor;
 
-use crate::{Charge, Exhausted, Share, Shares, processor::in_slices, socket::Socket};
+use crate::{
+    Charge, Exhausted, Share, Shares,
+    lobby::{Lobby, Source},
+    processor::in_slices,
+    socket::Socket,
+};
 
 /// Requests and replies that a connection may hold without a charge of their own.
 pub const FREE_BYTES: usize = 8 << 10;
@@ -30,7 +40,9 @@ const HANDSHAKE_LIMIT: Duration = Duration::from_secs(10);
 const ACCEPT_RETRY: Duration = Duration::from_millis(20);
 /// After this many connections, the logins that are waiting for the processor go first. Accepting is far cheaper than
 /// a handshake, so a crowd would otherwise fill the strangers' budget and have each login closed before its turn.
-const ACCEPTS_PER_TURN: u64 = 64;
+const CONNECTIONS_PER_TURN: u64 = 32;
+/// A stranger that is refused again and again waits longer each time, so that it cannot crowd out logins.
+const REFUSAL_DELAY: (Duration, Duration) = (Duration::from_millis(100), Duration::from_secs(2));
 
 /// A connection's standing: a stranger's, or a tenant's. Cheap to clone.
 #[derive(Clone)]
@@ -38,11 +50,14 @@ pub struct Client(Arc<Connection>);
 
 struct Connection {
     shares: Shares,
+    source: Source,
     number: u64,
     is_relayed: bool,
     close: AbortHandle,
     received_bytes: AtomicU64,
     payer: Mutex<Payer>,
+    /// How long its next refusal waits.
+    refusal_delay: Mutex<Duration>,
 }
 
 enum Payer {
@@ -66,8 +81,16 @@ impl Client {
         if self.tenant().is_none_or(|current| current.0.id != share.0.id) {
             let charge = share.connection_charge(CONNECTION_BYTES)?;
             self.change_payer(&mut self.0.payer.lock(), Payer::Tenant(charge));
+            *self.0.refusal_delay.lock() = Duration::ZERO;
         }
         Ok(())
+    }
+
+    /// Call this before turning a stranger's request down. The first is not delayed.
+    pub async fn delay_refusal(&self) {
+        let delay = *self.0.refusal_delay.lock();
+        *self.0.refusal_delay.lock() = (2 * delay).clamp(REFUSAL_DELAY.0, REFUSAL_DELAY.1);
+        sleep(delay).await;
     }
 
     /// No tenant answers for the connection any more, so it is a stranger again.
@@ -118,7 +141,7 @@ impl Client {
         }
         let (from, to) = (payer.strangers_bytes(), next.strangers_bytes());
         if from != to {
-            self.0.shares.0.strangers.resize(self.0.number, &self.0.close, from, to);
+            self.0.shares.0.strangers.resize(self.0.source, self.0.number, &self.0.close, from, to);
         }
         for (payer, change) in [(&*payer, usize::MAX), (&next, 1)] {
             if let Payer::Tenant(charge) = payer {
@@ -154,30 +177,54 @@ impl Shares {
         H: Fn(Stream, Client) -> F + Clone + Send + 'static,
         F: Future<Output = ()> + Send + 'static,
     {
-        let acceptor = TlsAcceptor::from(tls);
-        for accepts in 1_u64.. {
-            if accepts.is_multiple_of(ACCEPTS_PER_TURN) {
-                // A new task is the last of the young ones. The rest of the crowd waits in the system's queue.
-                let _ = self.0.strangers_share.spawn(async {}).await;
+        let (acceptor, lobby, arrived) = (TlsAcceptor::from(tls), Mutex::new(Lobby::new()), Notify::new());
+        let (lobby, arrived) = (&lobby, &arrived);
+        let greet = async move {
+            for greeted in 1_u64.. {
+                let (source, stream) = loop {
+                    let next = lobby.lock().pop();
+                    match next {
+                        Some(next) => break next,
+                        None => arrived.notified().await,
+                    }
+                };
+                let (acceptor, handler) = (acceptor.clone(), handler.clone());
+                self.start(stream, source, false, move |socket, client| async move {
+                    // Boxed, so that neither takes room in the task while the other runs.
+                    match Box::pin(timeout(HANDSHAKE_LIMIT, shake_hands(acceptor, socket))).await {
+                        Ok(Ok(stream)) => Box::pin(handler(stream, client)).await,
+                        Ok(Err(error)) => tracing::debug!(%error, "a TLS handshake failed"),
+                        Err(_) => tracing::debug!("a TLS handshake timed out"),
+                    }
+                });
+                if greeted.is_multiple_of(CONNECTIONS_PER_TURN) {
+                    // A new task is the last of the young ones. The rest of the crowd waits in the lobby.
+                    let _ = self.0.strangers_share.spawn(async {}).await;
+                }
             }
-            let stream = match listener.accept().await {
-                Ok(stream) => stream,
+        };
+        tokio::join!(biased; self.fill_lobby(&*listener, lobby, arrived), greet);
+    }
+
+    /// Leaves nobody in the system's queue, where all sources would wait in one line.
+    async fn fill_lobby(&self, listener: &dyn Listener, lobby: &Mutex<Lobby<Stream>>, arrived: &Notify) {
+        for accepted in 1_u64.. {
+            match listener.accept_from().await {
+                Ok((stream, address)) => {
+                    lobby.lock().push(Source::new(address), stream);
+                    arrived.notify_one();
+                }
                 Err(error) => {
                     tracing::warn!(%error, address = listener.address(), "cannot accept a connection");
-                    self.0.strangers.close_one();
+                    if !lobby.lock().close_one() {
+                        self.0.strangers.close_one();
+                    }
                     sleep(ACCEPT_RETRY).await;
-                    continue;
                 }
-            };
-            let (acceptor, handler) = (acceptor.clone(), handler.clone());
-            self.start(stream, false, move |socket, client| async move {
-                // Boxed, so that neither takes room in the task while the other runs.
-                match Box::pin(timeout(HANDSHAKE_LIMIT, acceptor.accept(socket))).await {
-                    Ok(Ok(stream)) => Box::pin(handler(Box::new(stream), client)).await,
-                    Ok(Err(error)) => tracing::debug!(%error, "a TLS handshake failed"),
-                    Err(_) => tracing::debug!("a TLS handshake timed out"),
-                }
-            });
+            }
+            if accepted.is_multiple_of(CONNECTIONS_PER_TURN) {
+                yield_now().await;
+            }
         }
     }
 
@@ -186,26 +233,35 @@ impl Shares {
     where
         F: Future<Output = ()> + Send + 'static,
     {
-        self.start(stream, true, |socket, client| Box::pin(handler(socket, client)));
+        self.start(stream, Source::default(), true, |socket, client| {
+            Box::pin(handler(Box::new(socket), client))
+        });
     }
 
-    fn start<F>(&self, stream: Stream, is_relayed: bool, handler: impl FnOnce(Stream, Client) -> F)
-    where
+    fn start<F>(
+        &self,
+        stream: Stream,
+        source: Source,
+        is_relayed: bool,
+        handler: impl FnOnce(Socket, Client) -> F,
+    ) where
         F: Future<Output = ()> + Send + 'static,
     {
         let (close, closed) = AbortHandle::new_pair();
         let (number, payer) =
             (self.0.clients.fetch_add(1, Relaxed) + 1, Payer::Stranger { received_bytes: 0 });
-        self.0.strangers.resize(number, &close, 0, payer.strangers_bytes());
+        self.0.strangers.resize(source, number, &close, 0, payer.strangers_bytes());
         let client = Client(Arc::new(Connection {
             shares: self.clone(),
+            source,
             number,
             is_relayed,
             close,
             received_bytes: AtomicU64::new(0),
             payer: Mutex::new(payer),
+            refusal_delay: Mutex::default(),
         }));
-        let work = handler(Box::new(Socket::new(stream, client.clone())), client.clone());
+        let work = handler(Socket::new(stream, client.clone()), client.clone());
         let closing = Closing(client);
         let payer = move || {
             let Closing(client) = &closing;
@@ -213,6 +269,13 @@ impl Shares {
         };
         tokio::spawn(Abortable::new(in_slices(payer, work), closed));
     }
+}
+
+/// A client that has given up while it waited costs no handshake. Otherwise a queue that had once outlasted its
+/// clients' patience would serve nobody else, and never shorten.
+async fn shake_hands(acceptor: TlsAcceptor, mut socket: Socket) -> io::Result<Stream> {
+    socket.require_open().await?;
+    Ok(Box::new(acceptor.accept(socket).await?))
 }
 
 #[cfg(test)]
@@ -278,6 +341,22 @@ mod tests {
         // One that had its turn is sent an alert. One that was closed to make room is sent nothing.
         for client in &mut crowd {
             client.read_u8().await.unwrap();
+        }
+    }
+
+    #[tokio::test]
+    async fn a_client_that_has_hung_up_is_found_out_before_its_greeting_is_read() {
+        let shares = Shares::new(Machine::os(), 1 << 20);
+        for hangs_up in [false, true] {
+            let ((mut ours, theirs), (tell, told)) = (tokio::io::duplex(64), tokio::sync::oneshot::channel());
+            ours.write_u8(7).await.unwrap();
+            if hangs_up {
+                ours.shutdown().await.unwrap();
+            }
+            shares.start(Box::new(theirs), Source::default(), false, |mut socket, _| async move {
+                tell.send((socket.require_open().await.is_err(), socket.read_u8().await.ok())).unwrap();
+            });
+            assert_eq!(told.await.unwrap(), (hangs_up, Some(7)));
         }
     }
 

@@ -7,6 +7,7 @@
 //! - A panic in a tenant's work ends that work and no other.
 
 mod door;
+mod lobby;
 mod memory;
 mod panics;
 mod processor;
@@ -42,7 +43,7 @@ struct Table {
     host: Arc<Resources>,
     tenants: Mutex<Tenants>,
     strangers: Arc<Strangers>,
-    /// Strangers take their processor time as one tenant.
+    /// Strangers take their processor time as one tenant, which new connections make as strong as all the others.
     strangers_share: Share,
     clients: AtomicU64,
 }
@@ -68,6 +69,7 @@ pub struct Share(Arc<Account>);
 
 struct Account {
     id: u64,
+    is_strangers: bool,
     host: Arc<Resources>,
     /// Bytes charged, for each [`memory::Use`].
     held: [AtomicUsize; 3],
@@ -96,7 +98,7 @@ impl Shares {
         Self(Arc::new(Table {
             tenants: Mutex::default(),
             strangers: Arc::new(Strangers::new(strangers_bytes)),
-            strangers_share: Share::new(&host),
+            strangers_share: Share::new(&host, true),
             clients: AtomicU64::new(0),
             host,
         }))
@@ -112,7 +114,7 @@ impl Shares {
             tenants.by_name.retain(|_, account| account.strong_count() > 0);
             tenants.sweep_at = 2 * tenants.by_name.len();
         }
-        let share = Share::new(&self.0.host);
+        let share = Share::new(&self.0.host, false);
         tenants.by_name.insert(name.to_owned(), Arc::downgrade(&share.0));
         share
     }
@@ -124,9 +126,10 @@ impl Shares {
 }
 
 impl Share {
-    fn new(host: &Arc<Resources>) -> Self {
+    fn new(host: &Arc<Resources>, is_strangers: bool) -> Self {
         Self(Arc::new(Account {
             id: host.accounts.fetch_add(1, std::sync::atomic::Ordering::Relaxed),
+            is_strangers,
             host: host.clone(),
             held: Default::default(),
             memory_queue: Default::default(),

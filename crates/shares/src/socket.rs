@@ -6,7 +6,8 @@ use std::{
     task::{Context, Poll, ready},
 };
 
-use bytes::{Buf, BytesMut};
+use bytes::{Buf, Bytes, BytesMut};
+use futures::FutureExt;
 use keelbox_machine::Stream;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, ReadBuf};
 
@@ -14,6 +15,8 @@ use crate::{Charge, Client};
 
 /// rustls reads 4 KiB at a time, so a buffer under it saves most system calls of a large transfer.
 const READ_AHEAD_BYTES: usize = 64 << 10;
+/// More than a client's first message in TLS.
+const GREETING_BYTES: usize = 4 << 10;
 /// The most that rustls keeps for a client that does not read.
 const UNSENT_BYTES: usize = 64 << 10;
 
@@ -21,6 +24,8 @@ const UNSENT_BYTES: usize = 64 << 10;
 pub(crate) struct Socket {
     stream: Stream,
     client: Client,
+    /// What [`Socket::require_open`] has read.
+    greeting: Bytes,
     ahead: Option<(BytesMut, Charge)>,
     /// Held from when the socket is full until it has been flushed.
     unsent: Option<Charge>,
@@ -28,7 +33,17 @@ pub(crate) struct Socket {
 
 impl Socket {
     pub fn new(stream: Stream, client: Client) -> Self {
-        Self { stream, client, ahead: None, unsent: None }
+        Self { stream, client, greeting: Bytes::new(), ahead: None, unsent: None }
+    }
+
+    /// Waits for the client's first bytes, and fails if it has hung up since it sent them. They can still be read.
+    pub async fn require_open(&mut self) -> io::Result<()> {
+        let mut greeting = Vec::with_capacity(GREETING_BYTES);
+        self.read_buf(&mut greeting).await?;
+        let more =
+            if greeting.len() < GREETING_BYTES { self.read_buf(&mut greeting).now_or_never() } else { None };
+        self.greeting = greeting.into();
+        if more.transpose()? == Some(0) { Err(io::ErrorKind::UnexpectedEof.into()) } else { Ok(()) }
     }
 
     /// TLS keeps what a full socket does not take.
@@ -45,7 +60,11 @@ impl Socket {
 
 impl AsyncRead for Socket {
     fn poll_read(self: Pin<&mut Self>, context: &mut Context, into: &mut ReadBuf) -> Poll<io::Result<()>> {
-        let Self { stream, client, ahead, .. } = self.get_mut();
+        let Self { stream, client, greeting, ahead, .. } = self.get_mut();
+        if !greeting.is_empty() {
+            into.put_slice(&greeting.split_to(greeting.len().min(into.remaining())));
+            return Poll::Ready(Ok(()));
+        }
         if let Some((buffer, _)) = ahead {
             if buffer.is_empty() {
                 buffer.reserve(READ_AHEAD_BYTES);

@@ -16,6 +16,10 @@ impl Connection {
         self.run_batch().await;
         self.channel.settle().await;
         match self.try_log_in(name == "hello", words).await {
+            Err(Reply::Error(why)) if self.bound.is_none() && why.starts_with("WRONGPASS") => {
+                self.client.delay_refusal().await;
+                self.channel.reply(Reply::Error(why));
+            }
             Ok(Some(reply)) | Err(reply) => self.channel.reply(reply),
             Ok(None) => {}
         }

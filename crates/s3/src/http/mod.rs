@@ -37,8 +37,6 @@ const LINGER: Duration = Duration::from_secs(2);
 /// The most that a connection buffers, and so the limit on a request's line and headers.
 const BUFFER_BYTES: usize = 32 << 10;
 const MAX_HEADERS: usize = 256;
-/// A stranger that is refused again and again waits longer each time, so that it cannot crowd out logins.
-const REFUSAL_DELAY: (Duration, Duration) = (Duration::from_millis(100), Duration::from_secs(2));
 const REQUEST_ID: &str = "x-amz-request-id";
 
 struct Connection {
@@ -53,8 +51,6 @@ struct Kept {
     /// Kept only after an authentic request. So idle connections count toward their tenant's limit, and strangers'
     /// do not.
     session: Option<Session>,
-    /// How long the next refusal of a stranger waits.
-    refusal_delay: Duration,
 }
 
 /// Who pays for a connection: the tenant whose signature its last request had, or else the strangers' budget.
@@ -90,12 +86,7 @@ impl Payer {
 
 pub async fn serve(enclave: Enclave, stream: Stream, client: Client) {
     let is_relayed = client.is_relayed();
-    let kept = Kept {
-        payer: Payer { client, buffers: Arc::default() },
-        relay: None,
-        session: None,
-        refusal_delay: Duration::ZERO,
-    };
+    let kept = Kept { payer: Payer { client, buffers: Arc::default() }, relay: None, session: None };
     let connection = Arc::new(Connection { enclave, kept: Mutex::new(kept) });
     // Boxed, so that an idle connection holds none of a request's state.
     let service = service_fn(move |request| Box::pin(connection.clone().respond(request)));
@@ -140,11 +131,8 @@ impl Connection {
             kept.payer.lapse();
             if response.status() != hyper::StatusCode::SERVICE_UNAVAILABLE && !response.status().is_success()
             {
-                tokio::time::sleep(kept.refusal_delay).await;
-                kept.refusal_delay = (2 * kept.refusal_delay).clamp(REFUSAL_DELAY.0, REFUSAL_DELAY.1);
+                kept.payer.client.delay_refusal().await;
             }
-        } else {
-            kept.refusal_delay = Duration::ZERO;
         }
         response.headers_mut().entry(REQUEST_ID).or_insert_with(|| header_value(&id));
         // A client that was never told to continue may or may not send its body, and botocore misreads the

@@ -94,7 +94,7 @@ impl Runner {
     async fn run(mut self) {
         loop {
             match poll_fn(|context| self.poll_next(context)).await {
-                Some(task) => task.run(&mut self),
+                Some((task, weight)) => task.run(&mut self, weight),
                 None => yield_now().await,
             }
             // The tasks spend this runner's budget, and can do nothing once it is gone.
@@ -102,8 +102,8 @@ impl Runner {
         }
     }
 
-    /// The next task, or `None` if there is one and this runner should yield first.
-    fn poll_next(&mut self, context: &Context) -> Poll<Option<Arc<Task>>> {
+    /// The next task and its weight, or `None` if there is one and this runner should yield first.
+    fn poll_next(&mut self, context: &Context) -> Poll<Option<(Arc<Task>, u64)>> {
         let State { ready, idle } = &mut *self.processor.0.lock();
         let Some(ready) = ready else { return Poll::Pending };
         ready.note_ran(self.used_nanos);
@@ -117,7 +117,7 @@ impl Runner {
             self.busy = Duration::ZERO;
             Poll::Ready(None)
         } else {
-            Poll::Ready(ready.pop())
+            Poll::Ready(ready.pop_weighted())
         }
     }
 }
@@ -159,7 +159,7 @@ enum Stage {
 
 impl Task {
     /// Polls it once, and counts the time.
-    fn run(self: Arc<Self>, runner: &mut Runner) {
+    fn run(self: Arc<Self>, runner: &mut Runner, weight: u64) {
         let mut held = self.work.lock();
         let Some(work) = &mut *held else { return };
         self.standing.lock().stage = Stage::Running;
@@ -173,7 +173,7 @@ impl Task {
 
         let mut standing = self.standing.lock();
         let payer = mem::replace(&mut standing.payer, next_payer);
-        let nanos = took.as_nanos() as u64;
+        let nanos = took.as_nanos() as u64 / weight;
         runner.used_nanos = payer.0.used_nanos.fetch_add(nanos, Relaxed) + nanos;
         runner.busy += took;
         standing.polls = standing.polls.saturating_add(1);

@@ -49,8 +49,10 @@ impl<T> Queue<T> {
         }
     }
 
-    /// The longest-waiting task of the tenant that has had the least time.
-    pub fn pop(&mut self) -> Option<T> {
+    /// The longest-waiting task of the tenant that has had the least time, and its weight: its time counts for that much
+    /// less. Any tenant's client may be behind a new connection, so those weigh as much as all the waiting tenants.
+    pub fn pop_weighted(&mut self) -> Option<(T, u64)> {
+        let rivals = self.order.len().saturating_sub(1).max(1) as u64;
         loop {
             let runner_up = self.order.keys().nth(1).map(|&(noted, _)| noted);
             let mut first = self.order.first_entry()?;
@@ -63,12 +65,13 @@ impl<T> Queue<T> {
             }
             self.clock_nanos = self.clock_nanos.max(used);
             let waiting = first.get_mut();
+            let weight = if waiting.share.0.is_strangers && !waiting.young.is_empty() { rivals } else { 1 };
             let task = waiting.young.pop_front().or_else(|| waiting.old.pop_front());
             if waiting.young.is_empty() && waiting.old.is_empty() {
                 first.remove();
                 self.noted.remove(&id);
             }
-            return task;
+            return task.map(|task| (task, weight));
         }
     }
 
@@ -86,6 +89,12 @@ mod tests {
 
     use super::*;
     use crate::Shares;
+
+    impl<T> Queue<T> {
+        fn pop(&mut self) -> Option<T> {
+            self.pop_weighted().map(|(task, _)| task)
+        }
+    }
 
     fn tenants() -> [Share; 2] {
         let shares = Shares::new(Machine::os(), 1 << 20);
@@ -108,6 +117,22 @@ mod tests {
         (0..1000).for_each(|_| queue.push(&strangers, "old", false));
         queue.push(&strangers, "new", true);
         assert_eq!(queue.pop(), Some("new"));
+    }
+
+    #[tokio::test]
+    async fn new_connections_get_half_the_time_however_many_tenants_are_busy() {
+        let (shares, mut queue) = (Shares::new(Machine::os(), 1 << 20), Queue::new());
+        let mut all = vec![shares.0.strangers_share.clone()];
+        all.extend((0..10).map(|number| shares.of(&number.to_string())));
+        all.iter().enumerate().for_each(|(index, share)| queue.push(share, index, true));
+        let mut logins = 0;
+        for _ in 0..2000 {
+            let (index, weight) = queue.pop_weighted().unwrap();
+            logins += usize::from(index == 0);
+            all[index].0.used_nanos.fetch_add(1000 / weight, Relaxed);
+            queue.push(&all[index], index, true);
+        }
+        assert_eq!(logins, 1000);
     }
 
     #[tokio::test]
