@@ -1,5 +1,5 @@
 //! Tenants and strangers that abuse one host's client ports, beside a quiet neighbour. Every enclave must stay
-//! within its memory cap, no tenant may change generation, and the neighbour must see no error.
+//! within its memory cap, no tenant may boot again, and the neighbour must see no error.
 
 mod abuse;
 mod files;
@@ -62,7 +62,7 @@ pub async fn play(episode: &mut Episode<'_>) -> Result<()> {
     if entry.place != host.place {
         pinned.push(admit(stage, entry).await?);
     }
-    let before = generations(stage).await?;
+    let before = boots(stage).await?;
     episode.strike(&what).await;
     let (duration, mut most_memory) = (millis(&mut episode.rng, 4000..8000), 0);
     let (running, watch) = (abuse::start(dialler, abuses)?, neighbour::watch(dialler, direct, quiet.clone()));
@@ -82,7 +82,7 @@ pub async fn play(episode: &mut Episode<'_>) -> Result<()> {
         // It may go on growing until it takes the machine with it.
         Some(node) => node.start()?,
         None => {
-            let after = generations(stage).await?;
+            let after = boots(stage).await?;
             let names = pinned.iter().map(|guest| &guest.name);
             let rebooted: Vec<_> = names.filter(|&name| after.get(name) != before.get(name)).collect();
             let otherwise = || format!("{rebooted:?} failed over or booted again under {what}");
@@ -116,13 +116,35 @@ async fn admit(stage: &Stage, host: &Node) -> Result<Login> {
     Ok(Login { name, secret })
 }
 
-async fn generations(stage: &Stage) -> Result<BTreeMap<String, u64>> {
-    let status = persist(PATIENCE, async || {
+/// Each tenant's host, and its generation less those that placement began of its own accord.
+async fn boots(stage: &Stage) -> Result<BTreeMap<String, (String, u64)>> {
+    persist(PATIENCE, async || {
+        let routine = routine_fences(stage);
         let status = stage.operator.all_whole(stage.copies).await?;
         ensure!(!status.is_empty(), "status lists no tenants");
-        Ok(status)
-    });
-    Ok(status.await?.into_iter().map(|status| (status.name, status.generation)).collect())
+        ensure!(routine == routine_fences(stage), "holders are being changed");
+        let boots = status.into_iter().map(|it| {
+            let boots = it.generation.saturating_sub(routine.get(&it.name).copied().unwrap_or(0));
+            (it.name, (it.host, boots))
+        });
+        Ok(boots.collect())
+    })
+    .await
+}
+
+/// Some time after a guest has been moved, its former holders are let go. That is a fence, and no abuse causes it.
+/// Replacing a mirror that seems lost leaves a former holder, and so is not counted here.
+fn routine_fences(stage: &Stage) -> BTreeMap<String, u64> {
+    let mut fences = BTreeMap::new();
+    for host in &stage.fleet.hosts {
+        let log = std::fs::read_to_string(&host.process.log).unwrap_or_default();
+        for line in log.lines().filter_map(|line| serde_json::from_str::<serde_json::Value>(line).ok()) {
+            if line["message"] == "changed the holders" && line["former"] == "[]" {
+                *fences.entry(line["tenant"].as_str().unwrap_or_default().to_owned()).or_default() += 1;
+            }
+        }
+    }
+    fences
 }
 
 /// Ends only if an enclave is over its cap, and gives that enclave.
