@@ -1,7 +1,7 @@
 //! Commits that are on disk but not yet in the tree.
 //!
 //! Their entries are kept as they were written, under a hash index, so a write costs one insertion. Key order
-//! and exact totals cost more, and are worked out only when somebody asks.
+//! and exact totals cost more, and are worked out only when somebody asks. Order is worked out a space at a time.
 
 use std::{
     collections::{BTreeSet, VecDeque},
@@ -14,7 +14,10 @@ use hashbrown::{HashTable, hash_table};
 
 use crate::{
     Error,
-    format::entry::{self, Entry, Size, Totals},
+    format::{
+        entry::{self, Entry, Size, Totals},
+        space::SPACES,
+    },
     tree::{Rows, Segments},
 };
 
@@ -25,8 +28,11 @@ const COMMIT_OVERHEAD_BYTES: u64 = 128;
 /// A tail that gets this many keys will probably get as many as the one before.
 const BUSY_KEYS: usize = 2048;
 
+/// Putting an entry in order takes about as long as passing over this many.
+const PASSES_PER_INSERT: usize = 32;
+
 /// Where an entry is in a list of runs.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Position {
     pub run: u32,
     pub at: u32,
@@ -44,6 +50,16 @@ struct Slot {
     newest: Position,
 }
 
+/// What is left to put in order, for one space.
+#[derive(Clone, Copy, Default)]
+struct Unordered {
+    first: Position,
+    /// Those before `first`, in any space.
+    passed_entries: usize,
+    /// Those from `first` on, in this space.
+    own_entries: usize,
+}
+
 pub struct Tail {
     /// One for each commit that has entries, oldest first.
     pub runs: Vec<Bytes>,
@@ -53,9 +69,8 @@ pub struct Tail {
     /// Keys whose earlier value nobody has looked up.
     blind: VecDeque<Position>,
     order: BTreeSet<Bytes>,
-    /// The first entry that `order` has not seen.
-    unordered: Position,
-    unordered_entries: usize,
+    unordered: [Unordered; SPACES],
+    entries: usize,
     /// The change in the totals, as if every blind write had made a new key.
     pub growth: Totals,
     /// The size of the values that are known to have been replaced.
@@ -75,8 +90,8 @@ impl Tail {
             expected_keys: 0,
             blind: VecDeque::new(),
             order: BTreeSet::new(),
-            unordered: Position { run: 0, at: 0 },
-            unordered_entries: 0,
+            unordered: Default::default(),
+            entries: 0,
             growth: Totals::default(),
             freed_bytes: 0,
             entry_bytes: 0,
@@ -132,7 +147,8 @@ impl Tail {
             self.freed_bytes += u64::from(replaced.unwrap_or(0));
             self.disk_bytes += entry.pointer().map_or(0, |place| place.frame_bytes());
             self.memory_bytes += ENTRY_OVERHEAD_BYTES;
-            self.unordered_entries += 1;
+            self.unordered[usize::from(entry.key[0])].own_entries += 1;
+            self.entries += 1;
         }
     }
 
@@ -181,22 +197,34 @@ impl Tail {
         Ok(())
     }
 
-    /// Puts the keys of up to `limit` more entries in order, and returns how many are left.
-    pub fn order(&mut self, limit: usize) -> usize {
-        for _ in 0..limit.min(self.unordered_entries) {
-            let (Position { run, at }, entry) = (self.unordered, self.unordered.entry(&self.runs));
+    /// Puts the keys of about `limit` more entries of a space in order, and returns about how many are left. Another
+    /// space's entries, which are only passed over, count for a fraction.
+    pub fn order(&mut self, space: u8, limit: usize) -> usize {
+        let (unordered, mut passes) = (&mut self.unordered[usize::from(space)], limit * PASSES_PER_INSERT);
+        while unordered.own_entries > 0 && passes > 0 {
+            let (Position { run, at }, entry) = (unordered.first, unordered.first.entry(&self.runs));
             let (bytes, at) = (&self.runs[run as usize], at + entry.raw.len() as u32);
-            if self.order.insert(bytes.slice_ref(entry.key)) {
-                self.memory_bytes += 3 * size_of::<Bytes>() as u64 / 2;
+            if entry.key[0] == space {
+                if self.order.insert(bytes.slice_ref(entry.key)) {
+                    self.memory_bytes += 3 * size_of::<Bytes>() as u64 / 2;
+                }
+                unordered.own_entries -= 1;
+                passes = passes.saturating_sub(PASSES_PER_INSERT - 1);
             }
-            self.unordered = if at as usize == bytes.len() {
+            unordered.first = if at as usize == bytes.len() {
                 Position { run: run + 1, at: 0 }
             } else {
                 Position { run, at }
             };
-            self.unordered_entries -= 1;
+            unordered.passed_entries += 1;
+            passes = passes.saturating_sub(1);
         }
-        self.unordered_entries
+        if unordered.own_entries == 0 {
+            unordered.first = Position { run: self.runs.len() as u32, at: 0 };
+            unordered.passed_entries = self.entries;
+        }
+        let others = self.entries - unordered.passed_entries - unordered.own_entries;
+        unordered.own_entries + others.div_ceil(PASSES_PER_INSERT)
     }
 
     /// Up to `limit` rows at or after `from` and before `to`, among the keys that are in order.

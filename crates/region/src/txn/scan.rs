@@ -102,15 +102,15 @@ impl Txn<'_> {
         limit: usize,
         tree_limit: usize,
     ) -> Result<(Vec<Rows>, Option<Bytes>), Error> {
-        let is_dry = self.access.mode == Mode::Dry;
-        while is_dry && self.access.peek(|state| order(state, DRY_ENTRIES)) > 0 {}
+        let (is_dry, space) = (self.access.mode == Mode::Dry, from[0]);
+        while is_dry && self.access.peek(|state| order(state, space, DRY_ENTRIES)) > 0 {}
         self.writes.order_range(from, to);
         let mut layers = vec![self.writes.scan(from, to, limit)];
         let tree = self.access.with(|state| {
-            if !is_dry && order(state, 0) > LOCKED_ENTRIES {
+            if !is_dry && order(state, space, 0) > LOCKED_ENTRIES {
                 return Err(Error::Cold);
             }
-            order(state, LOCKED_ENTRIES);
+            order(state, space, LOCKED_ENTRIES);
             layers.extend(state.changes().map(|changes| changes.scan(from, to, limit)));
             for tail in state.tails() {
                 layers.push(tail.scan(&state.table.segments, from, to, limit)?);
@@ -144,8 +144,8 @@ impl Txn<'_> {
     }
 }
 
-/// Puts up to `limit` more entries of each layer above the tree in order, and returns how many are left.
-fn order(state: &mut State, limit: usize) -> usize {
+/// Puts up to `limit` more entries of each layer above the tree in order for a scan of `space`, and returns how many are left.
+fn order(state: &mut State, space: u8, limit: usize) -> usize {
     let in_changes: usize = state.changes().map(|changes| changes.order(limit)).sum();
-    in_changes + state.tails_mut().map(|tail| tail.order(limit)).sum::<usize>()
+    in_changes + state.tails_mut().map(|tail| tail.order(space, limit)).sum::<usize>()
 }

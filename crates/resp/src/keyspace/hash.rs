@@ -28,6 +28,8 @@ pub struct Hash {
     /// Zero until it gets its first field.
     number: u64,
     pub len: u64,
+    /// The count in its stored header.
+    stored_len: u64,
     meta: Meta,
 }
 
@@ -58,7 +60,7 @@ impl Keyspace<'_, '_> {
     /// An empty one if the key is missing.
     pub fn hash(&mut self, key: &[u8]) -> Result<Hash> {
         match self.find(key)? {
-            None => Ok(Hash { number: 0, len: 0, meta: Meta::PLAIN }),
+            None => Ok(Hash { number: 0, len: 0, stored_len: 0, meta: Meta::PLAIN }),
             Some(meta) if meta.is_hash => self.header(key).map(|hash| Hash { meta, ..hash }),
             Some(_) => Err(wrong_type().into()),
         }
@@ -66,7 +68,7 @@ impl Keyspace<'_, '_> {
 
     fn header(&mut self, key: &[u8]) -> Result<Hash> {
         let header = self.txn.get(Records, key)?.ok_or_else(unreadable)?;
-        unpack(&header).map(|([number, len], _)| Hash { number, len, meta: Meta::PLAIN })
+        unpack(&header).map(|([number, len], _)| Hash { number, len, stored_len: len, meta: Meta::PLAIN })
     }
 
     /// A field's value, which is not read.
@@ -113,6 +115,10 @@ impl Keyspace<'_, '_> {
         if hash.len == 0 {
             self.txn.delete(Records, key)?;
             return self.change_meta(key, hash.meta, Meta::PLAIN);
+        }
+        if hash.len == hash.stored_len {
+            self.txn.touch(Records, key);
+            return Ok(());
         }
         self.txn.replace(Records, key, hash.meta.is_hash.then_some(HEADER_BYTES), Some(hash.header()))?;
         self.change_meta(key, hash.meta, Meta { is_hash: true, ..hash.meta })
