@@ -23,7 +23,7 @@ use tokio_rustls::TlsAcceptor;
 use crate::{
     Charge, Exhausted, Share, Shares,
     lobby::{Lobby, Source},
-    processor::in_slices,
+    processor::{grow_old, in_slices},
     socket::Socket,
 };
 
@@ -35,6 +35,8 @@ const CONNECTION_BYTES: usize = 32 << 10;
 const STRANGER_STEP_BYTES: usize = 16 << 10;
 /// No front end keeps more than this of what a stranger sends.
 const MAX_STRANGER_BYTES: usize = 512 << 10;
+/// No front end reads this much before it has judged a login.
+const YOUNG_BYTES: usize = 96 << 10;
 const HANDSHAKE_LIMIT: Duration = Duration::from_secs(10);
 /// The pause after `accept` fails, which it does when the process is out of descriptors.
 const ACCEPT_RETRY: Duration = Duration::from_millis(20);
@@ -76,7 +78,8 @@ impl Payer {
 }
 
 impl Client {
-    /// The client has proved that it is this tenant's, which pays for the connection from now on.
+    /// The client has proved that it is this tenant's, which pays for the connection from now on. Yield
+    /// before doing the tenant's work, which would otherwise take a stranger's slice.
     pub fn admit(&self, share: &Share) -> Result<(), Exhausted> {
         if self.tenant().is_none_or(|current| current.0.id != share.0.id) {
             let charge = share.connection_charge(CONNECTION_BYTES)?;
@@ -128,6 +131,9 @@ impl Client {
     pub(crate) fn charge_stranger(&self, bytes: usize) {
         let payer = &mut *self.0.payer.lock();
         if let Payer::Stranger { received_bytes } = *payer {
+            if received_bytes > YOUNG_BYTES {
+                grow_old();
+            }
             self.change_payer(
                 payer,
                 Payer::Stranger { received_bytes: received_bytes.saturating_add(bytes) },
@@ -180,6 +186,7 @@ impl Shares {
         let (acceptor, lobby, arrived) = (TlsAcceptor::from(tls), Mutex::new(Lobby::new()), Notify::new());
         let (lobby, arrived) = (&lobby, &arrived);
         let greet = async move {
+            let mut last_turn = None;
             for greeted in 1_u64.. {
                 let (source, stream) = loop {
                     let next = lobby.lock().pop();
@@ -198,8 +205,11 @@ impl Shares {
                     }
                 });
                 if greeted.is_multiple_of(CONNECTIONS_PER_TURN) {
-                    // A new task is the last of the young ones. The rest of the crowd waits in the lobby.
-                    let _ = self.0.strangers_share.spawn(async {}).await;
+                    // A new task is the last of the young ones. Waiting for the turn before leaves some always ready,
+                    // without which they would lose their part of the processor. The rest wait in the lobby.
+                    if let Some(turn) = last_turn.replace(self.0.strangers_share.spawn(async {})) {
+                        let _ = turn.await;
+                    }
                 }
             }
         };

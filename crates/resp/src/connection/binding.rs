@@ -23,6 +23,8 @@ impl Connection {
             Ok(Some(reply)) | Err(reply) => self.channel.reply(reply),
             Ok(None) => {}
         }
+        // The requests that follow take the tenant's time.
+        tokio::task::yield_now().await;
     }
 
     /// `None` if the tenant's owner gives the reply.

@@ -70,12 +70,14 @@ impl Payer {
 
     /// [`Payer::admit`], after a short wait for room if need be.
     async fn admit_soon(&self, share: &Share, buffer_bytes: usize) -> Result<()> {
-        if self.admit(share, buffer_bytes).is_ok() {
-            return Ok(());
+        if self.admit(share, buffer_bytes).is_err() {
+            // The connection itself takes about as much again.
+            drop(share.charge(2 * buffer_bytes).await?);
+            self.admit(share, buffer_bytes)?;
         }
-        // The connection itself takes about as much again.
-        drop(share.charge(2 * buffer_bytes).await?);
-        self.admit(share, buffer_bytes)
+        // The request takes the tenant's time.
+        tokio::task::yield_now().await;
+        Ok(())
     }
 
     fn lapse(&self) {

@@ -40,11 +40,19 @@ const YOUNG_POLLS: u32 = 16;
 thread_local! {
     /// When the slice that this thread is running began.
     static SLICE_BEGAN: Cell<Option<Instant>> = const { Cell::new(None) };
+    /// The task that this thread is running has done more than a login would.
+    static HAS_GROWN_OLD: Cell<bool> = const { Cell::new(false) };
+}
+
+/// The running task no longer goes ahead of older ones.
+pub(crate) fn grow_old() {
+    HAS_GROWN_OLD.set(true);
 }
 
 /// Lets other tasks run if this one has used up its slice. Call it often in a long loop: it is nearly free.
 pub async fn pause() {
     if SLICE_BEGAN.get().is_some_and(|began| began.elapsed() > SLICE) {
+        grow_old();
         yield_now().await;
     }
 }
@@ -165,6 +173,7 @@ impl Task {
         self.standing.lock().stage = Stage::Running;
         let (began, waker) = (Instant::now(), Waker::from(self.clone()));
         SLICE_BEGAN.set(Some(began));
+        HAS_GROWN_OLD.set(false);
         let is_over = work.future.poll_unpin(&mut Context::from_waker(&waker)).is_ready();
         SLICE_BEGAN.set(None);
         let (took, next_payer) = (began.elapsed(), (work.payer)());
@@ -176,7 +185,7 @@ impl Task {
         let nanos = took.as_nanos() as u64 / weight;
         runner.used_nanos = payer.0.used_nanos.fetch_add(nanos, Relaxed) + nanos;
         runner.busy += took;
-        standing.polls = standing.polls.saturating_add(1);
+        standing.polls = if HAS_GROWN_OLD.get() { YOUNG_POLLS } else { standing.polls.saturating_add(1) };
         let was_woken = standing.stage == Stage::WokenWhileRunning;
         standing.stage = if is_over { Stage::Queued } else { Stage::Asleep };
         drop(standing);
