@@ -1,15 +1,17 @@
 //! Finding a tenant: here, or through a byte tunnel to its owner.
 //!
-//! A tunnel adds nothing and retries nothing. The owner serves the far end like any client's connection.
+//! The far end says which run it is. After that a tunnel adds nothing and retries nothing, and the owner serves it like
+//! any client's connection.
 
 use std::{collections::BTreeMap, io, time::Duration};
 
-use keelbox_chain::{Head, Owner, TenantName};
+use keelbox_chain::{Head, Owner, RunId, TenantName};
 use keelbox_machine::Stream;
 use keelbox_seal::{Peer, Role};
 use keelbox_wire::Services;
 use parking_lot::Mutex;
 use tokio::{
+    io::{AsyncReadExt, AsyncWriteExt},
     sync::mpsc,
     time::{Instant, sleep, timeout_at},
 };
@@ -107,19 +109,15 @@ impl Enclave {
                 ));
             }
             let owner = head.descriptor().owner.clone();
-            let peer = Peer::new(Role::Enclave, owner.host.as_str());
-            let dial = self.env.node.connect(&owner.address, &peer, protocol.service());
+            let dial = self.dial(&owner, protocol);
             let dialled = tokio::select! {
                 biased;
                 dialled = timeout_at(began + DIAL_LIMIT, dial) => dialled.unwrap_or_else(|late| Err(late.into())),
                 () = self.owner_replaced(name, &owner, began) => Err(io::ErrorKind::Interrupted.into()),
             };
             match dialled {
-                Ok(link) => {
-                    return Ok(Route::Relay(
-                        self.relays.tunnels.open(link.into_stream(), name, owner.run),
-                        owner,
-                    ));
+                Ok((stream, run)) => {
+                    return Ok(Route::Relay(self.relays.tunnels.open(stream, name, run, owner.run), owner));
                 }
                 Err(error) if error.kind() == io::ErrorKind::Interrupted => {}
                 // A mirror is about to take over. Turned away now, every client would come back again and again.
@@ -134,6 +132,16 @@ impl Enclave {
             }
             stale = Some(owner);
         }
+    }
+
+    /// Returns the run that has answered too. After a restart it is not yet the one that the head names.
+    async fn dial(&self, owner: &Owner, protocol: Protocol) -> io::Result<(Stream, RunId)> {
+        let peer = Peer::new(Role::Enclave, owner.host.as_str());
+        let mut stream =
+            self.env.node.connect(&owner.address, &peer, protocol.service()).await?.into_stream();
+        let mut run = RunId(Default::default());
+        stream.read_exact(&mut run.0).await?;
+        Ok((stream, run))
     }
 
     /// The far ends of other hosts' tunnels. One front end takes each protocol's.
@@ -195,12 +203,16 @@ async fn pause_since(began: Instant) {
 
 pub(crate) fn register(enclave: &Enclave, services: &mut Services) {
     for protocol in [Protocol::Records, Protocol::Files] {
-        let relays = enclave.relays.clone();
+        let (relays, run) = (enclave.relays.clone(), enclave.env.me.run);
         services.add(protocol.service(), &[Role::Enclave], move |_, link| {
             let arrive = relays.arrivals.lock().get(&protocol).cloned();
             async move {
-                if let Some(arrive) = arrive {
-                    let _ = arrive.send(link.into_stream()).await;
+                let mut stream = link.into_stream();
+                if let Some(arrive) = arrive
+                    && stream.write_all(&run.0).await.is_ok()
+                    && stream.flush().await.is_ok()
+                {
+                    let _ = arrive.send(stream).await;
                 }
             }
         });

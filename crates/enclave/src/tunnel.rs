@@ -38,6 +38,8 @@ const SILENT_OWNER: Duration = Duration::from_secs(2);
 struct Bundle {
     name: TenantName,
     run: RunId,
+    /// The owner by the head that led here. It is an earlier run of the same host until this one has fenced.
+    named: RunId,
     cut: CancellationToken,
     /// Bytes have gone out, and none have come back on any of the tunnels.
     is_waiting: AtomicBool,
@@ -57,15 +59,21 @@ struct Watched {
 pub(crate) struct Tunnels(Mutex<BTreeMap<(RunId, TenantName), Watched>>);
 
 impl Tunnels {
-    /// Makes `stream`, which leads to `run`, end when that no longer owns the tenant.
-    pub fn open(&self, stream: Stream, name: &TenantName, run: RunId) -> Stream {
+    /// Makes `stream`, which leads to `run`, end when a fence names neither that nor the owner that was `named`.
+    pub fn open(&self, stream: Stream, name: &TenantName, run: RunId, named: RunId) -> Stream {
         let (mut bundles, key) = (self.0.lock(), (run, name.clone()));
         let known = bundles.get(&key).and_then(|it| it.bundle.upgrade()).filter(|it| !it.cut.is_cancelled());
         let bundle = known.unwrap_or_else(|| {
-            let (cut, is_waiting, has_answered, is_silent, is_being_checked) = Default::default();
-            let name = name.clone();
-            let bundle =
-                Arc::new(Bundle { name, run, cut, is_waiting, has_answered, is_silent, is_being_checked });
+            let bundle = Arc::new(Bundle {
+                name: name.clone(),
+                run,
+                named,
+                cut: CancellationToken::new(),
+                is_waiting: false.into(),
+                has_answered: false.into(),
+                is_silent: false.into(),
+                is_being_checked: false.into(),
+            });
             bundles.insert(key, Watched { bundle: Arc::downgrade(&bundle), doubted_since: None });
             bundle
         });
@@ -106,7 +114,7 @@ async fn check(env: Arc<Env>, bundle: Arc<Bundle>, doubt: Duration) {
     // A host that is cut off from the ledger still hears of the fences of the tenants that it mirrors.
     let (head, silence) =
         answers.unwrap_or_else(|_| (env.mirrors.held(&bundle.name).pop().map(|held| held.head), Vec::new()));
-    if head.is_some_and(|head| head.descriptor().owner.run != bundle.run)
+    if head.is_some_and(|head| ![bundle.run, bundle.named].contains(&head.descriptor().owner.run))
         || silence.iter().any(|it| *it > SILENT_OWNER)
     {
         bundle.cut.cancel();

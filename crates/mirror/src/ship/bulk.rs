@@ -31,7 +31,8 @@ impl Shipment {
         let mut reserved = self.room_on_a_whole_mirror(cost).await;
         let state = &mut *self.state.lock();
         let mut rooms = Vec::new();
-        for (index, attachment) in attachments(&mut state.mirrors) {
+        // The bulk link can outrun the attachment, and a mirror turns away a ticket that it has yet to hear of.
+        for (index, attachment) in attachments(&mut state.mirrors).filter(|(_, it)| it.compared) {
             let room = reserved.take_if(|(first, _)| *first == index).map(|(_, room)| room);
             let room = room.or_else(|| self.peers[index].urgent_room_now(cost));
             rooms.extend(room.map(|room| (attachment.ticket, room)));
