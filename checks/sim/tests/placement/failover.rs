@@ -1,12 +1,18 @@
 //! How soon tenants are back after each fault of a host, and the faults that must move none. Times are simulated.
 
-use keelbox_enclave::Condition;
+use std::{io, time::Duration};
+
+use keelbox_enclave::{Condition, Protocol, Route};
 use keelbox_machine::memory::Loss;
 use keelbox_sim::{
     Fleet, Request,
     world::{Millis, Site},
 };
 use rand::Rng;
+use tokio::{
+    io::{AsyncReadExt, AsyncWriteExt},
+    time::sleep,
+};
 
 use crate::{SECOND, cut_both_ways, generations, loses_its_tenants, owner, play_seed, until, write};
 
@@ -242,5 +248,41 @@ fn a_slow_disk_loses_its_tenants_unless_every_disk_is_as_slow() {
         assert_eq!(conditions(fleet, hosts[0]), [Condition::SlowDisk]);
         fleet.world.set_disk_delay(hosts[0], 1);
         until(fleet, |fleet| owner(fleet, 0) == hosts[0]);
+    });
+}
+
+/// Until the restarted owner has fenced, the head names its old run, which the ledger soon finds silent.
+#[test]
+fn a_tunnel_that_is_opened_as_its_owner_restarts_is_not_cut() {
+    play(3, |fleet, hosts| {
+        let replicas = fleet.replicas.clone();
+        fleet.restart(hosts[0]);
+        cut_both_ways(fleet, hosts[0], &replicas);
+        let _echo = fleet.in_enclave(hosts[0], async |enclave| {
+            let mut tunnels = enclave.relayed(Protocol::Records);
+            let mut tunnel = tunnels.recv().await.unwrap();
+            while let Ok(byte) = tunnel.read_u8().await {
+                tunnel.write_u8(byte).await.unwrap();
+                tunnel.flush().await.unwrap();
+            }
+        });
+        fleet.run_for(50);
+        let name = fleet.names[0].clone();
+        let echoed = fleet.in_enclave(hosts[1], async move |enclave| {
+            let Ok(Route::Relay(mut tunnel, _)) = enclave.route(&name, Protocol::Records).await else {
+                panic!("the tenant is elsewhere");
+            };
+            for byte in 0..60 {
+                tunnel.write_u8(byte).await?;
+                tunnel.flush().await?;
+                assert_eq!(tunnel.read_u8().await?, byte);
+                sleep(Duration::from_millis(100)).await;
+            }
+            io::Result::Ok(())
+        });
+        fleet.run_for(250);
+        fleet.world.net.mend_all();
+        fleet.wait(echoed).flatten().unwrap().unwrap();
+        assert_eq!(owner(fleet, 0), hosts[0]);
     });
 }
