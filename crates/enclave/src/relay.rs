@@ -208,9 +208,9 @@ pub(crate) fn register(enclave: &Enclave, services: &mut Services) {
             let arrive = relays.arrivals.lock().get(&protocol).cloned();
             async move {
                 let mut stream = link.into_stream();
-                if let Some(arrive) = arrive
-                    && stream.write_all(&run.0).await.is_ok()
+                if stream.write_all(&run.0).await.is_ok()
                     && stream.flush().await.is_ok()
+                    && let Some(arrive) = arrive
                 {
                     let _ = arrive.send(stream).await;
                 }
