@@ -48,6 +48,11 @@ impl Hosts {
 
     /// Takes a new list. What it lacks is kept, as a new leader has yet to hear from some hosts.
     pub fn update(&mut self, listed: Vec<HostInfo>, now: Instant) {
+        // The list is read for every new tenant, and dividing a large fleet takes milliseconds.
+        if listed == self.all {
+            self.listed_at = now;
+            return;
+        }
         // While the ledger does not answer, nobody is known to be silent.
         let passed = (now - self.listed_at).min(2 * HOSTS_EVERY);
         let aged = |old: HostInfo| HostInfo { silence: (old.silence + passed).max(ALIVE), ..old };
