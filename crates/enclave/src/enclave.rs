@@ -104,7 +104,6 @@ impl Enclave {
             leaving: stopping.child_token(),
             stopping,
             conditions: Mutex::default(),
-            holders: crate::rewind::Holders::new(&node),
             lost_heads: Mutex::default(),
             rewound,
             events: broadcast::Sender::new(EVENT_QUEUE_EVENTS),
@@ -135,7 +134,7 @@ impl Enclave {
         let mut services = Services::new();
         env.mirrors.register(&mut services);
         crate::relay::register(&enclave, &mut services);
-        crate::rewind::register(&env, &mut services);
+        tokio::spawn(crate::rewind::tell_holders(env.clone()));
         let extension = extend(&enclave, &mut services, registry);
         tokio::spawn(env.node.serve(listener, services));
         tokio::spawn(enclave.clone().refuse_rewound(rewound_names));

@@ -17,7 +17,7 @@ use tokio::{
 };
 use tokio_util::sync::CancellationToken;
 
-use crate::{Condition, Error, Limits, metrics::Metrics, rewind::Holders, signal::Signals, usage::Usage};
+use crate::{Condition, Error, Limits, metrics::Metrics, signal::Signals, usage::Usage};
 
 /// How long writes are turned away after the ledger has said that it is full.
 const LEDGER_FULL_PAUSE: Duration = Duration::from_secs(15);
@@ -50,7 +50,6 @@ pub struct Env {
     pub(crate) chores: Semaphore,
     pub(crate) signals: Arc<Signals>,
     pub(crate) conditions: Mutex<Vec<Condition>>,
-    pub(crate) holders: Holders,
     /// For each name, a head that was published and that the ledger lacked when it was last asked.
     pub(crate) lost_heads: Mutex<BTreeMap<TenantName, Head>>,
     /// Takes each name as it enters `lost_heads`.

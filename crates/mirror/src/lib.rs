@@ -30,8 +30,10 @@ use keelbox_machine::Machine;
 use keelbox_seal::{FleetKey, Role};
 use keelbox_store::{Extent, Folder, Log, Mismatch};
 use keelbox_wire::{Node, Services};
+pub use pair::Heartbeats;
 use prometheus_client::registry::Registry;
 pub use seen::{Seen, lacks, rest_after};
+use serde::Serialize;
 pub use ship::{Progress, Shipper};
 
 use crate::{heal::Healer, hold::Holder, host::Host, pair::Pairs, ship::Shipping};
@@ -174,6 +176,21 @@ impl Mirrors {
     /// The tenants whose healing has lately been [`HealError::Large`].
     pub fn better_elsewhere(&self) -> Vec<Head> {
         self.healer.better_elsewhere()
+    }
+
+    /// Shows `host` some published heads, and returns the ones seen there that they lack. `None` if it is out of reach.
+    pub async fn compare_heads(&self, host: &HostName, heads: Vec<Head>) -> Option<Vec<Head>> {
+        self.shipping.compare_heads(host, heads).await
+    }
+
+    /// Sends a heartbeat to every host that has a link to this one. On a busy link it goes with the next commits.
+    pub fn beat(&self, heartbeat: &impl Serialize) {
+        self.pairs.beat(postcard::to_stdvec(heartbeat).expect("a heartbeat is plain data").into());
+    }
+
+    /// The heartbeats of the process of `host` that listens at `address`. It always dials, so an error tells of that port.
+    pub async fn listen_to(&self, host: &HostName, address: &str) -> io::Result<Heartbeats> {
+        self.pairs.connect(host, address).await.map(Heartbeats::new)
     }
 
     /// Where `host` was last known to listen, if the ledger or a head has said.

@@ -5,6 +5,7 @@
 
 use std::ops::Range;
 
+use bytes::Bytes;
 use keelbox_chain::{Head, RunId, SegmentId};
 use keelbox_store::{Chunk, Extent, Room};
 use serde::{Deserialize, Serialize};
@@ -42,8 +43,18 @@ pub(crate) enum Frame {
     },
     Order(Order),
     Notice(Notice),
-    Ping,
-    Pong(Room),
+    /// A sign of life, which both ends give several times a second.
+    Beat {
+        /// A link that neither end uses is closed.
+        is_in_use: bool,
+        disk: Room,
+        /// How the sender is doing, in placement's words.
+        news: Option<Bytes>,
+    },
+    /// Published heads that the sender has seen.
+    Show(Vec<Head>),
+    /// Answers the oldest unanswered `Show`, with the heads seen here that those lack.
+    Shown(Vec<Head>),
 }
 
 /// From the owner, on the live link.

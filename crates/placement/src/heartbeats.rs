@@ -1,4 +1,4 @@
-//! The links on which neighbours hear one another.
+//! How neighbours hear one another, on the links that carry their commits too.
 //!
 //! A host watches the hosts with which it shares a tenant, and those that it would choose for mirrors. They stand
 //! near it in the ring, so their number does not grow with the fleet.
@@ -9,8 +9,6 @@ use std::{
     time::Duration,
 };
 
-use keelbox_seal::{Peer, Role};
-use keelbox_wire::Link;
 use tokio::{
     task::{AbortHandle, JoinSet},
     time::{Instant, sleep, timeout},
@@ -18,27 +16,24 @@ use tokio::{
 
 use crate::{
     Placer,
-    liveness::{Endpoint, HEARTBEAT, Heartbeat, Opinion},
+    liveness::{Endpoint, HEARTBEAT, Opinion},
 };
 
-pub(crate) const SERVICE: &str = "heartbeats";
 /// How often the set of neighbours is worked out again.
 const REVIEW: Duration = Duration::from_millis(250);
 /// The first and the longest pause before dialling again. The first dial after a link has closed is made at once.
 const REDIAL: (Duration, Duration) = (Duration::from_millis(10), Duration::from_millis(200));
-/// A dial or a link that is silent for this many time-outs is started afresh, as TCP would be slow to recover.
+/// A dial that is silent for this many time-outs is started afresh, as TCP would be slow to recover.
 const STALE_TIMEOUTS: u32 = 4;
 
 impl Placer {
-    /// Sends this host's heartbeats to one watcher, until the process ends.
-    pub(crate) async fn send_heartbeats(self, link: Link) {
-        let (mut sender, _receiver) = link.split::<Heartbeat, ()>();
+    /// Sends this host's heartbeats, until the process ends.
+    pub(crate) async fn send_heartbeats(self) {
         let mut heartbeats = self.heartbeat.subscribe();
-        loop {
+        heartbeats.mark_changed();
+        while heartbeats.changed().await.is_ok() {
             let heartbeat = heartbeats.borrow_and_update().clone();
-            if sender.send(&heartbeat).await.is_err() || heartbeats.changed().await.is_err() {
-                return;
-            }
+            self.env.mirrors.beat(&heartbeat);
         }
     }
 
@@ -106,12 +101,10 @@ impl Placer {
     }
 
     async fn listen_to(&self, port: &Endpoint) -> io::Result<std::convert::Infallible> {
-        let limit = || self.liveness.lock().timeout() * STALE_TIMEOUTS;
-        let peer = Peer::new(Role::Enclave, port.host.as_str());
-        let link = timeout(limit(), self.env.node.connect(&port.address, &peer, SERVICE)).await??;
-        let (_sender, mut receiver) = link.split::<(), Heartbeat>();
+        let limit = self.liveness.lock().timeout() * STALE_TIMEOUTS;
+        let mut heartbeats = timeout(limit, self.env.mirrors.listen_to(&port.host, &port.address)).await??;
         loop {
-            let heartbeat = timeout(limit(), receiver.recv()).await??;
+            let heartbeat = heartbeats.next().await?;
             self.liveness.lock().heard(port, heartbeat, Instant::now());
         }
     }

@@ -116,9 +116,7 @@ impl Placer {
             let placer = answering.clone();
             rpc::serve(link, move |request| placer.clone().answer(request))
         });
-        let beating = placer.clone();
-        services
-            .add(heartbeats::SERVICE, &[Role::Enclave], move |_, link| beating.clone().send_heartbeats(link));
+        tokio::spawn(placer.clone().send_heartbeats());
         tokio::spawn(placer.clone().beat());
         placer.background(placer.clone().follow_events(env.events()));
         placer.background(placer.clone().follow_hosts());

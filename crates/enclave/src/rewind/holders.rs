@@ -8,56 +8,24 @@ use std::{collections::BTreeMap, sync::Arc, time::Duration};
 use futures::future::join_all;
 use keelbox_chain::{Head, HostName, TenantId};
 use keelbox_mirror::rest_after;
-use keelbox_seal::{Peer, Role};
-use keelbox_wire::{Node, Services, rpc};
 use tokio::time::{Instant, sleep};
 
 use crate::{Env, Error};
 
-const SERVICE: &str = "heads";
-const CALL_DEADLINE: Duration = Duration::from_millis(500);
 /// How long a process that has just started waits for some other holder to start too, before it serves unadvised.
 const START_WAIT: Duration = Duration::from_secs(1);
 const START_RETRY: Duration = Duration::from_millis(50);
 const CALL_HEADS: usize = 1024;
 
-/// Each call shows some heads, and is answered with the ones seen there that they lack.
-pub(crate) struct Holders(rpc::Clients<Vec<Head>, Vec<Head>>);
-
-impl Holders {
-    pub fn new(node: &Node) -> Self {
-        Self(rpc::Clients::new(node, SERVICE))
-    }
-}
-
-pub(crate) fn register(env: &Arc<Env>, services: &mut Services) {
-    tokio::spawn(tell_holders(env.clone()));
-    let env = env.clone();
-    services.add(SERVICE, &[Role::Enclave], move |_, link| {
-        let env = env.clone();
-        rpc::serve(link, move |heads: Vec<Head>| {
-            let seen = env.mirrors.seen();
-            heads.iter().for_each(|head| seen.note(head));
-            std::future::ready(heads.iter().filter_map(|head| seen.beyond(head)).collect::<Vec<_>>())
-        })
-    });
-}
-
 impl Env {
-    async fn compare_heads(&self, host: &HostName, heads: Vec<Head>) -> Option<Vec<Head>> {
-        let address = self.mirrors.address_of(host).await?;
-        let call =
-            self.holders.0.at(&address, &Peer::new(Role::Enclave, host.as_str())).call(heads, CALL_DEADLINE);
-        call.await.inspect_err(|_| self.mirrors.doubt_addresses()).ok()
-    }
-
     /// Before a process first serves a tenant: fails if another holder shows that the ledger has gone back.
     pub(crate) async fn consult_holders(&self, head: &Head) -> Result<(), Error> {
         let others: Vec<_> = head.descriptor().holders().filter(|host| **host != self.me.host).collect();
         let began = Instant::now();
         loop {
             let answers =
-                join_all(others.iter().map(|host| self.compare_heads(host, vec![head.clone()]))).await;
+                join_all(others.iter().map(|host| self.mirrors.compare_heads(host, vec![head.clone()])))
+                    .await;
             let shown: Vec<_> = answers.iter().flatten().flatten().cloned().collect();
             if !shown.is_empty() {
                 return self.read_head_soon(&head.descriptor().name, &shown).await.map(drop);
@@ -71,7 +39,7 @@ impl Env {
 }
 
 /// Tells the other holders what this host has published. One that is away is told when it is back.
-async fn tell_holders(env: Arc<Env>) {
+pub(crate) async fn tell_holders(env: Arc<Env>) {
     let seen = env.mirrors.seen();
     let mut untold = BTreeMap::<HostName, BTreeMap<TenantId, Head>>::new();
     loop {
@@ -94,7 +62,7 @@ async fn tell_holders(env: Arc<Env>) {
 async fn tell(env: &Arc<Env>, host: &HostName, heads: &mut BTreeMap<TenantId, Head>) {
     while !heads.is_empty() {
         let some: Vec<_> = heads.values().take(CALL_HEADS).cloned().collect();
-        let Some(shown) = env.compare_heads(host, some.clone()).await else { return };
+        let Some(shown) = env.mirrors.compare_heads(host, some.clone()).await else { return };
         some.iter().for_each(|head| drop(heads.remove(&head.tenant())));
         for head in shown {
             let env = env.clone();

@@ -14,7 +14,7 @@ use keelbox_chain::{Digest, Generation, Head, TenantName};
 use keelbox_mirror::lacks;
 use tokio::time::{sleep_until, timeout};
 
-pub(crate) use self::holders::{Holders, register};
+pub(crate) use self::holders::tell_holders;
 pub use self::reinstate::is_past;
 use crate::{Enclave, Env, Error, ledger_out_of_reach, lifecycle::Order};
 

@@ -1,37 +1,44 @@
 //! One link between two processes, and the task that reads it. Its two ends are alike, whichever dialled.
 
 use std::{
+    collections::VecDeque,
     future::poll_fn,
     io,
     ops::Deref,
     pin::pin,
     sync::{
         Arc, Weak,
-        atomic::{AtomicUsize, Ordering::Relaxed},
+        atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed},
     },
     task::Poll,
     time::Duration,
 };
 
-use keelbox_chain::{HostName, RunId};
+use bytes::Bytes;
+use keelbox_chain::{Head, HostName, RunId};
 use keelbox_store::Room;
-use keelbox_wire::{Receiver, Sender};
+use keelbox_wire::Receiver;
 use parking_lot::Mutex;
-use tokio::time::{Instant, sleep};
+use tokio::{
+    sync::{oneshot, watch},
+    time::{Instant, sleep},
+};
 use tokio_util::sync::CancellationToken;
 
 use super::outbox::Outbox;
 use crate::{
     hold::{Holder, Session},
-    protocol::{Frame, LinkId},
+    host::Host,
+    protocol::{Frame, LinkId, Order},
     ship::Peer,
 };
 
-/// How often an end that uses the link asks for a sign of life.
-const PING: Duration = Duration::from_millis(250);
-/// For how many such times nothing may come: at an end that uses the link, and at one that does not.
-const MISSED_PINGS: u32 = 8;
-const UNUSED_PINGS: u32 = 40;
+/// How often each end checks that it has given a sign of life, and has had one.
+const CHECK: Duration = Duration::from_millis(250);
+/// After this many checks in a row with nothing heard, or with neither end using the link, it is closed.
+const MISSED_CHECKS: u32 = 8;
+/// Half as long again as the time between two heartbeats.
+const OVERDUE: Duration = Duration::from_millis(150);
 
 pub(crate) struct PairLink {
     pub id: LinkId,
@@ -43,9 +50,21 @@ pub(crate) struct PairLink {
     /// Hears the mirror's notices, once this host ships on the link.
     pub owner: Mutex<Weak<Peer>>,
     users: AtomicUsize,
-    last_heard: Mutex<Instant>,
-    disk: Mutex<Option<Room>>,
+    has_beaten: AtomicBool,
+    heard: Mutex<Heard>,
+    /// The other end's latest heartbeat.
+    news: watch::Sender<Option<Bytes>>,
+    /// Those who wait for a `Shown`, oldest first.
+    showing: Mutex<VecDeque<oneshot::Sender<Vec<Head>>>>,
     ended: CancellationToken,
+}
+
+/// What the other end last said.
+struct Heard {
+    at: Instant,
+    news_at: Instant,
+    is_in_use: bool,
+    disk: Option<Room>,
 }
 
 /// This process's use of a link, which keeps it open for as long as the other end answers.
@@ -65,23 +84,20 @@ impl Drop for InUse {
 }
 
 impl PairLink {
-    pub fn new(
-        id: LinkId,
-        host: HostName,
-        run: RunId,
-        is_dialled_here: bool,
-        to: Sender<Frame>,
-    ) -> Arc<Self> {
+    pub fn new(id: LinkId, host: HostName, run: RunId, is_dialled_here: bool, outbox: Outbox) -> Arc<Self> {
+        let now = Instant::now();
         Arc::new(Self {
             id,
             host,
             run,
             is_dialled_here,
-            outbox: Outbox::new(to),
+            outbox,
             owner: Mutex::default(),
             users: AtomicUsize::new(0),
-            last_heard: Mutex::new(Instant::now()),
-            disk: Mutex::default(),
+            has_beaten: AtomicBool::new(false),
+            heard: Mutex::new(Heard { at: now, news_at: now, is_in_use: false, disk: None }),
+            news: watch::Sender::default(),
+            showing: Mutex::default(),
             ended: CancellationToken::new(),
         })
     }
@@ -96,12 +112,34 @@ impl PairLink {
     }
 
     pub fn last_heard(&self) -> Instant {
-        *self.last_heard.lock()
+        self.heard.lock().at
     }
 
     /// What the other end last said of its disk.
     pub fn disk(&self) -> Option<Room> {
-        *self.disk.lock()
+        self.heard.lock().disk
+    }
+
+    pub fn news(&self) -> watch::Receiver<Option<Bytes>> {
+        self.news.subscribe()
+    }
+
+    pub fn beat(&self, me: &Host, news: Option<Bytes>) {
+        self.has_beaten.store(true, Relaxed);
+        let disk = me.log.store().headroom().room_for_mirrors();
+        self.outbox.ride(Frame::Beat { is_in_use: self.is_in_use(), disk, news });
+    }
+
+    /// Shows the other end some heads, and returns the ones seen there that they lack.
+    pub async fn show(&self, heads: Vec<Head>) -> Option<Vec<Head>> {
+        let (answer, answered) = oneshot::channel();
+        {
+            // Held while the frame is queued, so that the answers come in this order.
+            let mut showing = self.showing.lock();
+            showing.push_back(answer);
+            self.outbox.ride(Frame::Show(heads));
+        }
+        self.ended.run_until_cancelled(answered).await?.ok()
     }
 
     pub fn end(&self) {
@@ -118,9 +156,9 @@ impl PairLink {
     }
 
     /// Reads the link, and sends what others could not, until it fails or is ended.
-    pub async fn converse(self: &Arc<Self>, holder: Arc<Holder>, receiver: Receiver<Frame>) -> io::Error {
+    pub async fn converse(self: &Arc<Self>, holder: &Arc<Holder>, receiver: Receiver<Frame>) -> io::Error {
         let mut listening = pin!(self.listen(holder, receiver));
-        let (mut pinging, mut ended) = (pin!(self.ping()), pin!(self.ended()));
+        let (mut checking, mut ended) = (pin!(self.check(&holder.host)), pin!(self.ended()));
         poll_fn(|context| {
             if ended.as_mut().poll(context).is_ready() {
                 return Poll::Ready(io::Error::other("this host has closed it"));
@@ -128,8 +166,8 @@ impl PairLink {
             if let Poll::Ready(Err(error)) = listening.as_mut().poll(context) {
                 return Poll::Ready(error);
             }
-            if pinging.as_mut().poll(context).is_ready() {
-                return Poll::Ready(io::Error::new(io::ErrorKind::TimedOut, "it has stopped answering"));
+            if let Poll::Ready(error) = checking.as_mut().poll(context) {
+                return Poll::Ready(error);
             }
             self.outbox.poll_send(context)
         })
@@ -138,7 +176,7 @@ impl PairLink {
 
     async fn listen(
         self: &Arc<Self>,
-        holder: Arc<Holder>,
+        holder: &Arc<Holder>,
         mut receiver: Receiver<Frame>,
     ) -> io::Result<std::convert::Infallible> {
         let mut session = Session::new(holder.clone(), self.clone());
@@ -150,19 +188,33 @@ impl PairLink {
             };
             let now = Instant::now();
             if next.is_some() {
-                *self.last_heard.lock() = now;
+                self.heard.lock().at = now;
             }
             let (mut notices, owner) = (Vec::new(), self.owner.lock().upgrade());
             // All that has arrived is queued before any work starts, so that it shares a sync.
             while let Some(frame) = next {
                 self.outbox.hear(&frame, now);
                 match frame {
-                    Frame::Order(order) => session.take(order),
-                    Frame::Notice(notice) => notices.push(notice),
-                    Frame::Ping => {
-                        self.outbox.ride(Frame::Pong(holder.host.log.store().headroom().room_for_mirrors()))
+                    Frame::Order(order) => {
+                        if matches!(order, Order::Put(..)) {
+                            self.repeat_overdue_news(now);
+                        }
+                        session.take(order);
                     }
-                    Frame::Pong(room) => *self.disk.lock() = Some(room),
+                    Frame::Notice(notice) => notices.push(notice),
+                    Frame::Beat { is_in_use, disk, news } => {
+                        *self.heard.lock() = Heard { at: now, news_at: now, is_in_use, disk: Some(disk) };
+                        if news.is_some() {
+                            self.news.send_replace(news);
+                        }
+                    }
+                    Frame::Show(heads) => {
+                        self.outbox.ride(Frame::Shown(holder.host.heads.seen.compare(&heads)));
+                    }
+                    Frame::Shown(heads) => {
+                        // Whoever asked may have given up.
+                        let _ = self.showing.lock().pop_front().map(|answer| answer.send(heads));
+                    }
                     Frame::Hello { .. } => return Err(io::Error::other("it has said hello twice")),
                 }
                 next = receiver.try_recv()?;
@@ -175,19 +227,32 @@ impl PairLink {
         }
     }
 
-    /// Returns when the other end has been silent for too long. It counts pings and not time, so a pause of this
-    /// process ends no link.
-    async fn ping(&self) {
-        let (mut heard, mut missed, mut unused) = (self.last_heard(), 0, 0);
-        while missed < MISSED_PINGS && unused < UNUSED_PINGS {
-            if self.is_in_use() {
-                self.outbox.ride(Frame::Ping);
-                missed += 1;
+    /// A heartbeat can be held up behind the commits in a socket's buffer. Those show life as well as it would.
+    fn repeat_overdue_news(&self, now: Instant) {
+        let mut heard = self.heard.lock();
+        if now > heard.news_at + OVERDUE {
+            heard.news_at = now;
+            self.news.send_if_modified(|news| news.is_some());
+        }
+    }
+
+    /// Returns why the link should be closed. It counts checks and not time, so a pause of this process ends no link.
+    async fn check(&self, me: &Host) -> io::Error {
+        let (mut last_heard, mut silent, mut unused) = (self.last_heard(), 0, 0);
+        loop {
+            sleep(CHECK).await;
+            if !self.has_beaten.load(Relaxed) {
+                self.beat(me, None);
             }
-            unused += 1;
-            sleep(PING).await;
-            if std::mem::replace(&mut heard, self.last_heard()) != heard {
-                (missed, unused) = (0, 0);
+            self.has_beaten.store(false, Relaxed);
+            let heard = self.heard.lock();
+            silent = if heard.at == last_heard { silent + 1 } else { 0 };
+            unused = if heard.is_in_use || self.is_in_use() { 0 } else { unused + 1 };
+            last_heard = heard.at;
+            if silent >= MISSED_CHECKS {
+                return io::Error::new(io::ErrorKind::TimedOut, "it has stopped answering");
+            } else if unused >= MISSED_CHECKS {
+                return io::Error::other("neither end uses it");
             }
         }
     }

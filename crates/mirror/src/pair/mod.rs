@@ -1,21 +1,25 @@
-//! One link for each pair of processes, which carries commits and their answers both ways, in the same messages.
+//! One link for each pair of processes, which carries commits, answers and heartbeats both ways, in the same messages.
 //!
 //! A process that wants a link always dials, since only that shows which process is at an address: a clone has the same
 //! name, and may claim the same address. If the two turn out to have a link already, the new one is dropped before it
 //! has carried anything. A pair that fails to agree keeps two links, which costs only packets.
 
+mod heartbeats;
 mod link;
 mod outbox;
 mod window;
 
 use std::{io, sync::Arc, time::Duration};
 
+use bytes::Bytes;
 use keelbox_chain::{HostName, RunId};
-use keelbox_wire::{Link, Receiver};
+use keelbox_wire::{Link, Receiver, Sender};
 use parking_lot::Mutex;
 use tokio::time::timeout;
 
+pub use self::heartbeats::Heartbeats;
 pub(crate) use self::link::{InUse, PairLink};
+use self::outbox::Outbox;
 use crate::{
     hold::Holder,
     protocol::{Frame, LinkId},
@@ -26,6 +30,8 @@ const HELLO_DEADLINE: Duration = Duration::from_secs(2);
 pub(crate) struct Pairs {
     holder: Arc<Holder>,
     links: Mutex<Vec<Arc<PairLink>>>,
+    /// This process's latest heartbeat, with which a new link starts.
+    news: Mutex<Option<Bytes>>,
 }
 
 /// Takes a link out of the table and ends it, however its task stops.
@@ -34,14 +40,22 @@ struct Listed(Arc<Pairs>, Arc<PairLink>);
 impl Drop for Listed {
     fn drop(&mut self) {
         self.0.links.lock().retain(|link| !Arc::ptr_eq(link, &self.1));
+        self.0.holder.host.metrics.links.dec();
         self.1.end();
     }
 }
 
 impl Listed {
+    fn new(pairs: Arc<Pairs>, link: Arc<PairLink>) -> Self {
+        pairs.holder.host.metrics.links.inc();
+        Self(pairs, link)
+    }
+
     async fn run(self, receiver: Receiver<Frame>) {
         let Self(pairs, link) = &self;
-        let error = link.converse(pairs.holder.clone(), receiver).await;
+        let news = pairs.news.lock().clone();
+        link.beat(&pairs.holder.host, news);
+        let error = link.converse(&pairs.holder, receiver).await;
         if link.owner.lock().strong_count() > 0 {
             tracing::warn!(mirror = %link.host, %error, "the link to a mirror broke");
         } else {
@@ -52,7 +66,7 @@ impl Listed {
 
 impl Pairs {
     pub fn new(holder: &Arc<Holder>) -> Arc<Self> {
-        Arc::new(Self { holder: holder.clone(), links: Mutex::default() })
+        Arc::new(Self { holder: holder.clone(), links: Mutex::default(), news: Mutex::default() })
     }
 
     /// The link to the process of `host` that listens at `address`.
@@ -70,11 +84,11 @@ impl Pairs {
         if let Some(link) = in_use.or_else(crossed) {
             return Ok(link.begin_use());
         }
-        let link = PairLink::new(id, host.clone(), run, true, sender);
+        let link = PairLink::new(id, host.clone(), run, true, self.outbox(sender));
         links.push(link.clone());
         let in_use = link.begin_use();
         drop(links);
-        me.spawn(Listed(self.clone(), link).run(receiver));
+        me.spawn(Listed::new(self.clone(), link).run(receiver));
         Ok(in_use)
     }
 
@@ -82,7 +96,7 @@ impl Pairs {
     pub async fn accept(self: Arc<Self>, host: HostName, link: Link) {
         let (sender, mut receiver) = link.split();
         let Ok((run, id)) = hello(&mut receiver).await else { return };
-        let link = PairLink::new(id, host, run, false, sender);
+        let link = PairLink::new(id, host, run, false, self.outbox(sender));
         {
             let mut links = self.links.lock();
             let in_use = links.iter().find(|it| it.host == link.host && it.run == run && it.is_in_use());
@@ -90,7 +104,18 @@ impl Pairs {
             link.outbox.send_soon(Frame::Hello { run: self.holder.host.me.run, link: proposed });
             links.push(link.clone());
         }
-        Listed(self, link).run(receiver).await;
+        Listed::new(self, link).run(receiver).await;
+    }
+
+    /// Sends a heartbeat on every link.
+    pub fn beat(&self, news: Bytes) {
+        *self.news.lock() = Some(news.clone());
+        let links = self.links.lock().clone();
+        links.iter().for_each(|link| link.beat(&self.holder.host, Some(news.clone())));
+    }
+
+    fn outbox(&self, sender: Sender<Frame>) -> Outbox {
+        Outbox::new(sender, self.holder.host.metrics.messages.clone())
     }
 }
 

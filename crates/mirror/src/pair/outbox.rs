@@ -13,6 +13,7 @@ use std::{
 use keelbox_store::Chunk;
 use keelbox_wire::Sender;
 use parking_lot::Mutex;
+use prometheus_client::metrics::counter::Counter;
 use tokio::{
     task::coop::unconstrained,
     time::{Instant, Sleep, sleep_until},
@@ -42,17 +43,18 @@ struct Writer {
     /// Set while something waits for the window. It is dropped when that goes sooner, so that it wakes nobody.
     timer: Option<Pin<Box<Sleep>>>,
     failure: Option<io::Error>,
+    messages: Counter,
 }
 
 impl Outbox {
-    pub fn new(sender: Sender<Frame>) -> Self {
+    pub fn new(sender: Sender<Frame>, messages: Counter) -> Self {
         let queue = Queue {
             orders: VecDeque::new(),
             others: Vec::new(),
             window: Window::default(),
             waker: Waker::noop().clone(),
         };
-        let writer = Writer { sender, is_flushing: false, timer: None, failure: None };
+        let writer = Writer { sender, is_flushing: false, timer: None, failure: None, messages };
         Self { queue: Mutex::new(queue), writer: Mutex::new(Some(writer)) }
     }
 
@@ -97,7 +99,7 @@ impl Outbox {
     pub fn ride(&self, frame: Frame) {
         let mut queue = self.queue.lock();
         queue.others.push(frame);
-        queue.window.queue_rider();
+        queue.window.queue_rider(Instant::now());
         drop(queue);
         self.flush();
     }
@@ -105,7 +107,7 @@ impl Outbox {
     /// Lets the window know what has come from the other end.
     pub fn hear(&self, frame: &Frame, now: Instant) {
         match frame {
-            Frame::Order(Order::Put(..)) => self.queue.lock().window.hear_commit(),
+            Frame::Order(Order::Put(..)) => self.queue.lock().window.hear_commit(now),
             Frame::Notice(Notice::Synced(ticket, spans)) => {
                 let mut queue = self.queue.lock();
                 spans.iter().for_each(|(_, range)| queue.window.hear_answer((*ticket, range.end), now));
@@ -165,6 +167,7 @@ impl Outbox {
                 return Poll::Ready(error);
             }
             (writer.is_flushing, writer.timer) = (true, None);
+            writer.messages.inc();
         }
     }
 }

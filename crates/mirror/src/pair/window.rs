@@ -15,7 +15,7 @@ use crate::protocol::Ticket;
 
 /// The longest gap. A later answer counts as this late, so that one slow folder does not hold back other tenants' commits.
 const LATEST_ANSWER: Duration = Duration::from_millis(4);
-/// A link that has carried no commit or answer for this long is not worth waiting on for a ride.
+/// A link that has carried no commit for this long is not worth waiting on for a ride.
 const LONGEST_RIDE_WAIT: Duration = Duration::from_millis(10);
 
 /// A commit's ticket, and the offset at which it ends.
@@ -24,11 +24,12 @@ pub(super) type Mark = (Ticket, u64);
 #[derive(Default)]
 pub(super) struct Window {
     is_urgent: bool,
-    has_riders: bool,
+    /// When the first rider that is still waiting was queued.
+    rider: Option<Instant>,
     /// The last commit that is queued.
     commit: Option<Mark>,
     commits_sent_at: Option<Instant>,
-    /// When a message last went that was not of riders alone.
+    /// When a commit last went or came.
     busy_at: Option<Instant>,
     awaits_answer: bool,
     owes_answer: bool,
@@ -44,8 +45,8 @@ impl Window {
     }
 
     /// Notes something that no write waits for.
-    pub fn queue_rider(&mut self) {
-        self.has_riders = true;
+    pub fn queue_rider(&mut self, now: Instant) {
+        self.rider.get_or_insert(now);
     }
 
     /// Says whether this is the only commit that is queued.
@@ -63,26 +64,25 @@ impl Window {
         let held_from = self.commits_sent_at.filter(|_| self.awaits_answer || self.owes_answer);
         let urgent = self.is_urgent.then_some(now);
         let commits = self.commit.map(|_| held_from.map_or(now, |sent| sent + gap));
-        let riders = self.has_riders.then(|| self.busy_at.map_or(now, |busy| busy + LONGEST_RIDE_WAIT));
+        let riders =
+            self.rider.map(|queued| self.busy_at.map_or(now, |busy| busy.min(queued) + LONGEST_RIDE_WAIT));
         [urgent, commits, riders].into_iter().flatten().min()
     }
 
     /// The link sends all that is queued.
     pub fn send(&mut self, now: Instant) {
-        if self.is_urgent || self.commit.is_some() {
-            self.busy_at = Some(now);
-        }
-        (self.is_urgent, self.has_riders) = (false, false);
+        (self.is_urgent, self.rider) = (false, None);
         let Some(mark) = self.commit.take() else { return };
         (self.commits_sent_at, self.awaits_answer) = (Some(now), true);
+        self.busy_at = Some(now);
         if self.timed.take_if(|(_, sent)| now > *sent + LATEST_ANSWER).is_some() {
             self.answer_time.note(LATEST_ANSWER);
         }
         self.timed.get_or_insert((mark, now));
     }
 
-    pub fn hear_commit(&mut self) {
-        self.owes_answer = true;
+    pub fn hear_commit(&mut self, now: Instant) {
+        (self.owes_answer, self.busy_at) = (true, Some(now));
     }
 
     pub fn hear_answer(&mut self, mark: Mark, now: Instant) {
@@ -132,7 +132,7 @@ mod tests {
     fn commits_wait_for_an_answer_that_is_owed_and_go_with_it() {
         let (mut window, now) = measured(2 * MS);
         window.queue_commit(mark(3));
-        window.hear_commit();
+        window.hear_commit(now);
         window.hear_answer(mark(1), now);
         assert_eq!(window.due(now), Some(now + 2 * MS));
         window.queue_answer();
@@ -144,11 +144,11 @@ mod tests {
     #[test]
     fn a_rider_waits_only_on_a_busy_link() {
         let (mut window, now) = measured(MS);
-        window.queue_rider();
+        window.queue_rider(now);
         assert_eq!(window.due(now), Some(now + LONGEST_RIDE_WAIT));
         let later = now + LONGEST_RIDE_WAIT;
         window.send(later);
-        window.queue_rider();
+        window.queue_rider(later);
         assert_eq!(window.due(later), Some(later));
     }
 }

@@ -115,6 +115,12 @@ impl Seen {
         heads.iter().find(|seen| seen.tenant() == head.tenant() && lacks(head, seen)).cloned()
     }
 
+    /// Notes the heads that another holder has shown, and returns the ones seen here that they lack.
+    pub(crate) fn compare(&self, heads: &[Head]) -> Vec<Head> {
+        heads.iter().for_each(|head| self.note(head));
+        heads.iter().filter_map(|head| self.beyond(head)).collect()
+    }
+
     /// Whether what `head`'s fence says of the holders cannot be acted on.
     pub fn disputes_fence(&self, head: &Head) -> bool {
         self.beyond(head).is_some_and(|seen| seen.generation() != head.generation())

@@ -21,13 +21,18 @@ use tokio::{
 };
 
 pub(crate) use self::peer::Peer;
-use self::shipment::{OnDurable, Shipment};
+use self::{
+    peer::Used,
+    shipment::{OnDurable, Shipment},
+};
 use crate::{heal::Healer, host::Host, pair::Pairs, protocol::Span};
 
 /// How often shipments look for something to retry.
 const TICK: Duration = Duration::from_millis(250);
 /// What a mirror that has just hung can add to the change from one generation to the next.
 const LEVELLING: Duration = Duration::from_millis(100);
+/// How long another holder has to say which heads it has seen.
+const COMPARISON_DEADLINE: Duration = Duration::from_millis(500);
 
 /// How a tenant's copies stand.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -173,12 +178,8 @@ impl Shipping {
     ) -> Shipper {
         let others = head.descriptor().holders().filter(|holder| **holder != self.host.me.host);
         let writable_until = self.unmirrored.lock().get(&head.tenant()).copied();
-        let mut peers = self.peers.lock();
-        let peer =
-            |name: &HostName| peers.entry(name.clone()).or_insert_with(|| Peer::start(self, name)).used();
-        let others = others.map(peer).collect();
+        let others = others.map(|name| self.peer(name)).collect();
         let shipment = Shipment::new(self, head, folder, &needs, others, writable_until, on_durable);
-        drop(peers);
         self.shipments.lock().insert(head.tenant(), Arc::downgrade(&shipment));
         shipment.tend();
         if shipment.peers.is_empty() || needs.is_empty() {
@@ -188,6 +189,15 @@ impl Shipping {
             self.host.spawn(shipment.clone().compare_own(needs));
         }
         Shipper(Arc::new(Open(shipment)))
+    }
+
+    pub async fn compare_heads(self: &Arc<Self>, host: &HostName, heads: Vec<Head>) -> Option<Vec<Head>> {
+        let peer = self.peer(host);
+        timeout(COMPARISON_DEADLINE, async { peer.link().await?.show(heads).await }).await.ok()?
+    }
+
+    fn peer(self: &Arc<Self>, name: &HostName) -> Used {
+        self.peers.lock().entry(name.clone()).or_insert_with(|| Peer::start(self, name)).used()
     }
 
     pub fn ships(&self, tenant: TenantId) -> bool {

@@ -11,15 +11,15 @@ use keelbox_chain::{Head, HostName};
 use keelbox_store::{Chunk, Extent};
 use parking_lot::Mutex;
 use tokio::{
-    sync::{OwnedSemaphorePermit, Semaphore},
-    time::{Instant, sleep},
+    sync::{Notify, OwnedSemaphorePermit, Semaphore},
+    time::{Instant, timeout},
 };
 use tokio_util::sync::CancellationToken;
 
 use super::{Shipping, shipment::Shipment};
 use crate::{
     directory::{BulkClient, Directory},
-    pair::{InUse, Pairs},
+    pair::{InUse, PairLink, Pairs},
     protocol::{Notice, Order, Ticket},
 };
 
@@ -42,6 +42,10 @@ pub(crate) struct Peer {
     refill_room: Arc<Semaphore>,
     state: Mutex<State>,
     pairs: Arc<Pairs>,
+    /// Cuts short the pause before the next dial.
+    wanted: Notify,
+    /// A dial has ended, well or badly.
+    dialled: Notify,
     retired: CancellationToken,
 }
 
@@ -120,6 +124,8 @@ impl Peer {
             refill_room: Arc::new(Semaphore::new(REFILL_BYTES)),
             state: Mutex::new(State { connection: None, users: 0, last_used: Instant::now() }),
             pairs: shipping.pairs.clone(),
+            wanted: Notify::new(),
+            dialled: Notify::new(),
             retired: CancellationToken::new(),
         });
         let (running, shipping_for_task) = (peer.clone(), shipping.clone());
@@ -144,6 +150,17 @@ impl Peer {
 
     pub fn is_connected(&self) -> bool {
         self.state.lock().connection.is_some()
+    }
+
+    /// The link, or else the outcome of the next dial.
+    pub async fn link(&self) -> Option<Arc<PairLink>> {
+        let current = || self.state.lock().connection.as_ref().map(|connection| connection.link.clone());
+        let dialled = self.dialled.notified();
+        if current().is_none() {
+            self.wanted.notify_waiters();
+            dialled.await;
+        }
+        current()
     }
 
     pub fn disk(&self) -> Option<keelbox_store::Room> {
@@ -206,6 +223,7 @@ impl Peer {
                     let link = connection.link.clone();
                     *link.owner.lock() = Arc::downgrade(self);
                     self.state.lock().connection = Some(connection);
+                    self.dialled.notify_waiters();
                     shipping.open().iter().for_each(Shipment::tend);
                     link.ended().await;
                     let broken = self.state.lock().connection.take().expect("only this task clears it");
@@ -217,9 +235,12 @@ impl Peer {
                     }
                     pause = REDIAL.0;
                 }
-                Err(error) => tracing::debug!(mirror = %self.name, %error, "cannot reach a mirror"),
+                Err(error) => {
+                    tracing::debug!(mirror = %self.name, %error, "cannot reach a mirror");
+                    self.dialled.notify_waiters();
+                }
             }
-            sleep(shipping.host.machine.jitter(pause)).await;
+            let _ = timeout(shipping.host.machine.jitter(pause), self.wanted.notified()).await;
             pause = (pause * 2).min(REDIAL.1);
         }
     }

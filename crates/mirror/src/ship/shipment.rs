@@ -26,7 +26,7 @@ use crate::{
 const WRITABLE_GRACE: Duration = Duration::from_secs(1);
 /// A mirror counts as whole while it gets within this time all that was durable at its start.
 const MAX_LAG: Duration = Duration::from_secs(1);
-/// A mirror that answers pings but syncs nothing for this long is compared afresh, and absent until it has been.
+/// A mirror that is heard but syncs nothing for this long is compared afresh, and absent until it has been.
 const STUCK: Duration = Duration::from_secs(15);
 /// The pause before asking again a mirror that gave an attachment up.
 const REATTACH: Duration = Duration::from_millis(500);

@@ -1,5 +1,6 @@
 //! Shipping, catching up and healing between three hosts.
 
+mod pairs;
 mod races;
 mod support;
 

@@ -117,9 +117,13 @@ impl Process {
     }
 
     pub fn counter(&self, name: &str) -> u64 {
+        self.gauge(&format!("{name}_total"))
+    }
+
+    pub fn gauge(&self, name: &str) -> u64 {
         let mut text = String::new();
         prometheus_client::encoding::text::encode(&mut text, &self.registry).unwrap();
-        let prefix = format!("mirror_{name}_total ");
+        let prefix = format!("mirror_{name} ");
         text.lines().find_map(|line| line.strip_prefix(&prefix)).unwrap().parse().unwrap()
     }
 }
@@ -182,8 +186,17 @@ impl Fleet {
     }
 
     pub async fn boot(&mut self, host: usize) {
+        self.processes[host] = Some(self.start_process(host, &self.disks[host], name(host).as_str()).await);
+    }
+
+    /// A second process of `host`, on an empty disk, which claims the first one's address and listens elsewhere.
+    pub async fn boot_clone(&self, host: usize) -> Process {
+        self.start_process(host, &MemoryDisk::new(3), "clone").await
+    }
+
+    async fn start_process(&self, host: usize, disk: &MemoryDisk, address: &str) -> Process {
         let system = Arc::new(Delayed(self.disk_delays[host]));
-        let machine = Machine { net: self.net.clone(), system, ..self.disks[host].machine() };
+        let machine = Machine { net: self.net.clone(), system, ..disk.machine() };
         let identity = self.authority.identity(&machine, Peer::new(Role::Enclave, name(host).as_str()));
         let node = Node::new(machine.clone(), &identity, BTreeMap::new()).unwrap();
         let layout =
@@ -205,10 +218,9 @@ impl Fleet {
         }
         let mut services = Services::new();
         mirrors.register(&mut services);
-        let port =
-            tokio::spawn(node.serve(machine.net.listen(&owner(host).address).await.unwrap(), services));
+        let port = tokio::spawn(node.serve(machine.net.listen(address).await.unwrap(), services));
         let tasks = [port, tokio::spawn(log.clone().run())];
-        self.processes[host] = Some(Process { mirrors, folder, store, registry, log, tasks });
+        Process { mirrors, folder, store, registry, log, tasks }
     }
 
     pub fn fence(&mut self, kind: FenceKind, edit: impl FnOnce(&mut Descriptor)) {

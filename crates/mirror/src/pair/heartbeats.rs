@@ -1,0 +1,38 @@
+//! One neighbour's heartbeats, as they come on the link to it.
+
+use std::io;
+
+use bytes::Bytes;
+use serde::de::DeserializeOwned;
+use tokio::sync::watch;
+
+use super::InUse;
+
+/// Keeps the link open until it is dropped.
+pub struct Heartbeats {
+    link: InUse,
+    news: watch::Receiver<Option<Bytes>>,
+}
+
+impl Heartbeats {
+    pub(crate) fn new(link: InUse) -> Self {
+        let mut news = link.news();
+        // A link is closed soon after it falls silent, and the neighbour has just answered a dial.
+        news.mark_changed();
+        Self { link, news }
+    }
+
+    /// The next heartbeat. An error means that the link has ended, which alone says nothing of the neighbour's port.
+    pub async fn next<T: DeserializeOwned>(&mut self) -> io::Result<T> {
+        loop {
+            tokio::select! {
+                biased;
+                () = self.link.ended() => return Err(io::Error::other("the link has ended")),
+                _ = self.news.changed() => {}
+            }
+            if let Some(news) = &*self.news.borrow_and_update() {
+                return postcard::from_bytes(news).map_err(io::Error::other);
+            }
+        }
+    }
+}
