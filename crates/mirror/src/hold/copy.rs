@@ -235,7 +235,7 @@ impl Copy {
         match job {
             Job::Compare { claim, generation, keep } => {
                 self.folder.remove_strays(generation, &keep)?;
-                let (mut holdings, faults) = self.folder.compare(u64::MAX)?;
+                let (mut holdings, faults) = self.folder.compare()?;
                 // A replay can bring back the end of a released segment, which the owner must hear of to remove.
                 let mut headless = self.folder.segments()?;
                 headless.retain(|&segment| !self.folder.holds(Extent { segment, len: 1 }));

@@ -28,10 +28,9 @@ impl Shipment {
     pub(super) async fn compare_own(self: Arc<Self>, needs: Vec<Extent>) {
         let (mut pause, generation) = (RETRY.0, self.head.generation().number);
         while self.is_open() {
-            let folder = self.folder.clone();
-            if let Ok((held, _)) = self.host.compare(move || folder.compare(generation)).await {
-                let held = held.iter().filter(|extent| extent.segment.generation < generation);
-                let wants = self.count_own(held, &needs);
+            let (folder, needed) = (self.folder.clone(), needs.clone());
+            if let Ok(held) = self.host.compare(move || folder.compare_needed(generation, &needed)).await {
+                let wants = self.count_own(held.iter(), &needs);
                 if wants.is_empty() {
                     return;
                 }

@@ -477,3 +477,21 @@ async fn harm_to_a_log_file_in_use_does_not_hide_the_records_that_follow() {
         }
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn an_owner_is_not_failed_by_the_loss_of_a_segment_that_its_version_does_not_need() {
+    let (mut fleet, writer) = filled().await;
+    drop(writer);
+    let (needed, unanchored) = (fleet.segments(0), fleet.begin());
+    unanchored.put(0, 100);
+    unanchored.commit().await;
+    fleet.host(0).folder.files().sync().unwrap();
+    drop(unanchored);
+    // As a predecessor on the same disk may, with what it has left behind.
+    let strays = Vec::from_iter(fleet.segments(0).into_iter().filter(|file| !needed.contains(file)));
+    assert!(!strays.is_empty());
+    strays.iter().for_each(|file| fleet.disks[0].machine().disk.remove(file).unwrap());
+    let writer = fleet.begin();
+    tokio::time::sleep(Duration::from_secs(1)).await;
+    writer.shipper.check_faults().unwrap();
+}

@@ -4,7 +4,12 @@
 //! carries the prefixes across restarts, so that only what came after it has to be read again. The note may
 //! lag, but it must never claim too much: it is rewritten before anything goes into a file that has shrunk.
 
-use std::{collections::BTreeMap, io, mem, ops::Range, sync::Arc};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    io, mem,
+    ops::Range,
+    sync::Arc,
+};
 
 use keelbox_chain::SegmentId;
 use keelbox_machine::{File, Open};
@@ -184,16 +189,27 @@ impl Folder {
     /// The synced, gap-free, authentic prefix of each segment that is here now. It reads only what was
     /// written since the last note, and makes that durable.
     pub fn holdings(&self) -> Result<Vec<Extent>, Error> {
-        Ok(self.compare(u64::MAX)?.0)
+        Ok(self.compare()?.0)
     }
 
-    /// [`Folder::holdings`], looking only at the segments of the generations before `generation`.
-    pub fn compare(&self, generation: u64) -> Result<(Vec<Extent>, Faults), Error> {
+    /// [`Folder::holdings`], and the count of faults for which they stand.
+    pub fn compare(&self) -> Result<(Vec<Extent>, Faults), Error> {
         self.start_over();
-        self.secure_older_than(generation)?;
+        self.secure(|_| true)?;
         let mut holdings = self.0.holdings.lock();
-        holdings.listed |= generation == u64::MAX;
+        holdings.listed = true;
         Ok((holdings.extents(), holdings.faults))
+    }
+
+    /// [`Folder::holdings`] of the segments that `generation` starts from. The older ones that it does not need may go
+    /// without that being a fault, since a predecessor on the same disk can still be removing them.
+    pub fn compare_needed(&self, generation: u64, needs: &[Extent]) -> Result<Vec<Extent>, Error> {
+        let needed: BTreeSet<_> = needs.iter().map(|need| need.segment).collect();
+        self.start_over();
+        self.secure(|segment| needed.contains(segment))?;
+        let mut holdings = self.0.holdings.lock();
+        holdings.seen.retain(|segment, _| segment.generation >= generation || needed.contains(segment));
+        Ok(holdings.extents().into_iter().filter(|extent| needed.contains(&extent.segment)).collect())
     }
 
     /// No I/O.
@@ -210,13 +226,13 @@ impl Folder {
         Err(holdings.failure.clone().unwrap_or_else(|| Error::Io("bytes that were written have gone".into())))
     }
 
-    /// Makes durable what earlier processes left in the segments of the generations before this one.
-    fn secure_older_than(&self, generation: u64) -> Result<(), Error> {
+    /// Makes durable what earlier processes left in the chosen segments.
+    fn secure(&self, is_chosen: impl Fn(&SegmentId) -> bool) -> Result<(), Error> {
         self.write_back()?;
         self.load_note()?;
         let mut segments: Vec<_> = self.0.holdings.lock().prefixes.keys().copied().collect();
         segments.extend(self.segments()?);
-        segments.retain(|segment| segment.generation < generation);
+        segments.retain(is_chosen);
         segments.sort_unstable();
         segments.dedup();
         let mut found = Vec::new();
