@@ -1,12 +1,15 @@
 //! Cells as hosts join, die, drain and return, and a fleet that had none. Every tenant is under load throughout.
 
-use std::collections::BTreeSet;
+use std::{collections::BTreeSet, time::Duration};
 
 use keelbox_chain::{FenceKind, Head, HostName};
 use keelbox_machine::memory::Loss;
 use keelbox_sim::{Fleet, Request, world::Site};
+use rand::Rng;
 
-use crate::{SECOND, generations, heads, loses_its_tenants, move_to, owned_by, play, until, write};
+use crate::{
+    SECOND, generations, heads, loses_its_tenants, move_to, owned_by, play, play_seed, until, write,
+};
 
 /// Hosts, by their numbers.
 type Cell = BTreeSet<usize>;
@@ -247,4 +250,38 @@ fn a_fleet_that_loses_a_host_on_its_way_to_cells_still_gets_there() {
         assert_eq!(copy_sets(fleet).len(), 3, "{:?}", copy_sets(fleet));
         assert!(copy_sets(fleet).iter().all(|holders| holders.len() == 3 && !holders.contains(&4)));
     });
+}
+
+#[test]
+fn after_any_run_of_deaths_drains_and_returns_each_host_has_one_set_of_mirrors() {
+    for seed in 1..=2 {
+        play_seed(seed, 8, 3, 16, |fleet, hosts| {
+            age(fleet);
+            for _ in 0..4 {
+                let struck = [0, 1].map(|_| hosts[fleet.world.rng.random_range(0..hosts.len())]);
+                let (drained, resumed) = (fleet.host_name(struck[1]), fleet.host_name(struck[1]));
+                fleet.world.cut_power(struck[0], Loss::All);
+                let drain = fleet.administer(async move |admin| {
+                    tokio::time::timeout(Duration::from_secs(2), admin.drain(&drained, |_| ())).await.is_ok()
+                });
+                fleet.wait(drain).unwrap();
+                let away = fleet.world.rng.random_range(0..30 * SECOND);
+                fleet.run_for(away);
+                fleet.start_all();
+                let resume = fleet.administer(async move |admin| admin.resume(&resumed).await);
+                fleet.wait(resume).unwrap().unwrap();
+                let back = fleet.world.rng.random_range(SECOND..15 * SECOND);
+                fleet.run_for(back);
+            }
+            fleet.run_for(20 * SECOND);
+            rests(fleet);
+            let heads = heads(fleet);
+            let by_owner = heads.iter().map(|head| (&head.descriptor().owner.host, holders(head)));
+            let by_owner = BTreeSet::from_iter(by_owner);
+            let owners = BTreeSet::from_iter(by_owner.iter().map(|(owner, _)| owner));
+            assert_eq!(by_owner.len(), owners.len(), "seed {seed}: {by_owner:?}");
+            assert!(by_owner.iter().all(|(_, holders)| holders.len() == 3), "seed {seed}: {by_owner:?}");
+            assert!(copy_sets(fleet).len() <= 4, "seed {seed}: {by_owner:?}");
+        });
+    }
 }
