@@ -1,6 +1,6 @@
 # Failover and placement with no master
 
-The rules for who is alive, and their waits, have since been replaced: see `failover.md`.
+The rules for who is alive, and their waits, have since been replaced: see `failover.md`. So have the ring of six peers and the way of evening out: see `cells.md`.
 
 ## Who decides
 

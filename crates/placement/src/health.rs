@@ -9,7 +9,7 @@ use crate::{
     Placer,
     calls::Status,
     disk_speed::DiskSpeed,
-    liveness::{HEARTBEAT, Heartbeat, Opinion},
+    liveness::{Endpoint, HEARTBEAT, Heartbeat, Opinion},
 };
 
 /// A process that has not ticked for this long has hung, and may have lost its tenants meanwhile.
@@ -113,8 +113,10 @@ impl Placer {
 
     /// Says whether the disk is slow, with one more sample.
     fn sample_disk(&self) -> bool {
-        let lag_of = |(_, opinion)| match opinion {
-            Opinion::Alive(heartbeat, _) => Some(heartbeat.status.disk_lag),
+        // Standbys sync other commits, and may be idle while this host's cell is busy.
+        let standbys = self.hosts.lock().standbys().to_vec();
+        let lag_of = |(port, opinion): (&Endpoint, Opinion)| match opinion {
+            Opinion::Alive(heartbeat, _) if !standbys.contains(&port.host) => Some(heartbeat.status.disk_lag),
             _ => None,
         };
         let neighbours = self.liveness.lock().opinions(Instant::now()).filter_map(lag_of).collect();

@@ -140,6 +140,10 @@ impl Hosts {
         &self.mirrors
     }
 
+    pub fn standbys(&self) -> &[HostName] {
+        &self.standbys
+    }
+
     /// Whether the cell has stayed the same for long enough to be worth copying tenants for.
     pub fn is_steady(&self, now: Instant) -> bool {
         now - self.mirrors_since >= SETTLED

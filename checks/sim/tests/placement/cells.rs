@@ -285,3 +285,16 @@ fn after_any_run_of_deaths_drains_and_returns_each_host_has_one_set_of_mirrors()
         });
     }
 }
+
+#[test]
+fn disks_that_are_as_slow_as_the_rest_of_their_cell_move_nothing() {
+    play(6, 3, 6, |fleet, hosts| {
+        fleet.world.kill(hosts[2]);
+        loses_its_tenants(fleet, hosts[2]);
+        hosts[..2].iter().for_each(|&host| fleet.world.set_disk_delay(host, 200));
+        hosts[3..].iter().for_each(|&host| fleet.world.set_disk_delay(host, 1));
+        let before = generations(fleet);
+        fleet.run_for(10 * SECOND);
+        assert_eq!(generations(fleet), before);
+    });
+}
