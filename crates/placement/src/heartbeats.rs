@@ -1,7 +1,7 @@
 //! How neighbours hear one another, on the links that carry their commits too.
 //!
-//! A host watches the hosts with which it shares a tenant, and those that it would choose for mirrors. They stand
-//! near it in the ring, so their number does not grow with the fleet.
+//! A host watches the hosts with which it shares a tenant, the rest of its cell, and the cell's standbys. So their
+//! number does not grow with the fleet.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
