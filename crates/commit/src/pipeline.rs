@@ -3,7 +3,7 @@
 //! Anchors travel in order without waiting for one another: each names the hash of the one before. The ledger's
 //! answers of each kind must come in the order of the sends.
 
-use std::{collections::VecDeque, time::Instant};
+use std::{collections::VecDeque, ops::DerefMut, time::Instant};
 
 use keelbox_chain::{Head, Record, SigningKey, Version};
 
@@ -98,10 +98,18 @@ impl Pipeline {
     }
 
     /// The anchor to send, if a commit has become durable and the gate is open. One anchor covers all that have.
-    pub fn anchor(&mut self, gate: &mut Gate, durable: Durable, now: Instant) -> Option<Outgoing> {
+    ///
+    /// The gate is let go before the anchor is signed, so a caller may pass a lock's guard.
+    pub fn anchor(
+        &mut self,
+        mut gate: impl DerefMut<Target = Gate>,
+        durable: Durable,
+        now: Instant,
+    ) -> Option<Outgoing> {
         let newest = self.commits.iter().position(|commit| commit.version.number == durable.number())?;
         let needs_time = gate.anchor_needs_time();
         let operation = gate.begin_anchor(durable)?;
+        drop(gate);
         let record = self.tip.anchor(self.commits[newest].version, &self.key);
         self.tip.advance(record.clone());
         let deadline = self.commits.range(..=newest).filter_map(|commit| commit.deadline).min();
@@ -187,10 +195,5 @@ impl Pipeline {
             self.commits.front().map(|commit| (commit.sealed, Stage::Holders)),
         ];
         stages.into_iter().flatten().min()
-    }
-
-    /// When the oldest sealed write that is not yet anchored was applied.
-    pub fn oldest_write(&self) -> Option<Instant> {
-        self.anchors.front().map(|it| it.anchored.applied).or(self.commits.front().map(|it| it.applied))
     }
 }

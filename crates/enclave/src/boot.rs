@@ -8,7 +8,7 @@ use keelbox_mirror::HealError;
 use keelbox_region::{Error as RegionError, Extent, Folder, Mismatch, MismatchKind, Opened, Want};
 use keelbox_seal::TenantKey;
 use keelbox_shares::contain;
-use parking_lot::{Mutex, RwLock};
+use parking_lot::Mutex;
 use tokio::{
     sync::Notify,
     time::{Instant, timeout},
@@ -180,9 +180,7 @@ impl<'a> Boot<'a> {
                 signal.clone(),
             )),
             head: Mutex::new(head),
-            admitting: RwLock::new(true),
-            long_transaction: Arc::default(),
-            unpublished: Default::default(),
+            turns: Arc::default(),
             signal,
             published: Notify::new(),
             retired: CancellationToken::new(),
@@ -190,7 +188,7 @@ impl<'a> Boot<'a> {
             first_needs,
             overloaded: false.into(),
             ledger_full_until: env.ledger_full_until(group),
-            marks: Mutex::default(),
+            is_damaged: false.into(),
         })
     }
 }

@@ -17,6 +17,7 @@
 //! ```
 
 pub mod admin;
+mod admission;
 mod boot;
 mod census;
 mod chores;
@@ -42,7 +43,6 @@ mod session;
 mod signal;
 mod tenant;
 mod tunnel;
-mod unpublished;
 mod usage;
 
 pub use condition::Condition;

@@ -43,9 +43,12 @@ impl Metrics {
         metrics
     }
 
-    pub fn committed(&self, bytes: u64, writes: u32) {
+    pub fn sealed(&self, bytes: u64) {
         self.commit_bytes.observe(bytes as f64);
-        self.commit_writes.observe(writes.into());
+    }
+
+    pub fn published(&self, transactions: u32) {
+        self.commit_writes.observe(transactions.into());
     }
 
     /// Takes the times at which a commit entered each stage, and left the last.

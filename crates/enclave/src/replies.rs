@@ -10,19 +10,21 @@ use std::{
 
 use keelbox_commit::{Gate, Operation, Outcome, Published, Ticket};
 use keelbox_ledger_client::{HeardTime, LedgerTime};
-use parking_lot::Mutex;
+use parking_lot::{Mutex, MutexGuard};
 
-use crate::{Error, signal::Signal};
+use crate::{Error, admission::Admission, signal::Signal};
 
 /// A generation's gate, and the tasks to wake when it moves.
 pub(crate) struct Replies {
-    waiting: Mutex<Waiting>,
+    state: Mutex<State>,
     time: HeardTime,
-    committer: Signal,
+    pub committer: Signal,
 }
 
-struct Waiting {
-    gate: Gate,
+/// All that requests and the committer share, apart from the region. Its lock is held for a few statements at a time.
+pub(crate) struct State {
+    pub gate: Gate,
+    pub admission: Admission,
     /// Why the gate closed. The first cause stands.
     cause: Option<Error>,
     for_version: BTreeMap<u64, Vec<Waker>>,
@@ -32,68 +34,80 @@ struct Waiting {
 
 impl Replies {
     pub fn new(version: u64, time: HeardTime, committer: Signal) -> Self {
-        let waiting = Waiting {
+        let state = State {
             gate: Gate::new(version),
+            admission: Admission::default(),
             cause: None,
             for_version: BTreeMap::new(),
             for_confirmation: BTreeMap::new(),
             for_time: BTreeMap::new(),
         };
-        Self { waiting: Mutex::new(waiting), time, committer }
+        Self { state: Mutex::new(state), time, committer }
     }
 
     pub fn time(&self) -> &HeardTime {
         &self.time
     }
 
+    /// A change made through this releases no reply.
+    pub fn lock(&self) -> MutexGuard<'_, State> {
+        self.state.lock()
+    }
+
     /// Uses the gate in a way that releases nobody.
     pub fn with<T>(&self, step: impl FnOnce(&mut Gate) -> T) -> T {
-        step(&mut self.waiting.lock().gate)
+        step(&mut self.lock().gate)
     }
 
     /// Moves the gate, and wakes the replies that it has decided.
     pub fn advance(&self, step: impl FnOnce(&mut Gate)) {
-        self.decide(|gate| (step(gate), None).1);
+        self.decide(|state| {
+            step(&mut state.gate);
+            None
+        });
     }
 
     /// [`advance`](Self::advance) by a step that may close the gate, and then says why.
-    pub fn decide(&self, step: impl FnOnce(&mut Gate) -> Option<Error>) {
+    pub fn decide(&self, step: impl FnOnce(&mut State) -> Option<Error>) {
         let mut woken = Vec::new();
         {
-            let waiting = &mut *self.waiting.lock();
-            if let Some(cause) = step(&mut waiting.gate) {
-                waiting.cause.get_or_insert(cause);
+            let state = &mut *self.lock();
+            if let Some(cause) = step(state) {
+                state.cause.get_or_insert(cause);
             }
-            let (version, operation) = waiting.gate.progress();
-            let live = waiting.gate.is_live();
-            take_until(&mut waiting.for_version, live.then_some(version), &mut woken);
-            take_until(&mut waiting.for_confirmation, live.then_some(operation), &mut woken);
-            take_until(&mut waiting.for_time, live.then_some(waiting.gate.last_timed()), &mut woken);
+            let (version, operation) = state.gate.progress();
+            let live = state.gate.is_live();
+            take_until(&mut state.for_version, live.then_some(version), &mut woken);
+            take_until(&mut state.for_confirmation, live.then_some(operation), &mut woken);
+            take_until(&mut state.for_time, live.then_some(state.gate.last_timed()), &mut woken);
         }
         woken.into_iter().flatten().for_each(Waker::wake);
     }
 
     pub fn close(&self, cause: Error) {
-        self.decide(|gate| (gate.close(), Some(cause)).1);
+        self.decide(|state| {
+            state.gate.close();
+            Some(cause)
+        });
     }
 
     pub fn cause(&self) -> Option<Error> {
-        self.waiting.lock().cause.clone()
+        self.lock().cause.clone()
     }
 
     fn poll(&self, ticket: Ticket, waker: &Waker) -> Poll<Result<Published, Error>> {
-        let mut waiting = self.waiting.lock();
-        let cause = |waiting: &Waiting| waiting.cause.clone().expect("a gate closes with a cause");
-        let wakers = match waiting.gate.outcome(ticket) {
+        let mut state = self.lock();
+        let cause = |state: &State| state.cause.clone().expect("a gate closes with a cause");
+        let wakers = match state.gate.outcome(ticket) {
             Outcome::Open(cleared) => return Poll::Ready(Ok(cleared)),
-            Outcome::NotApplied => return Poll::Ready(Err(cause(&waiting))),
+            Outcome::NotApplied => return Poll::Ready(Err(cause(&state))),
             Outcome::Unknown => {
-                let text = format!("the write may or may not have taken effect: {}", cause(&waiting));
+                let text = format!("the write may or may not have taken effect: {}", cause(&state));
                 return Poll::Ready(Err(Error::Unknown(text)));
             }
-            Outcome::AwaitVersion(version) => waiting.for_version.entry(version).or_default(),
-            Outcome::AwaitConfirmation(operation) => waiting.for_confirmation.entry(operation).or_default(),
-            Outcome::AwaitTime(operation) => waiting.for_time.entry(operation).or_default(),
+            Outcome::AwaitVersion(version) => state.for_version.entry(version).or_default(),
+            Outcome::AwaitConfirmation(operation) => state.for_confirmation.entry(operation).or_default(),
+            Outcome::AwaitTime(operation) => state.for_time.entry(operation).or_default(),
         };
         if !wakers.last().is_some_and(|last| last.will_wake(waker)) {
             wakers.push(waker.clone());

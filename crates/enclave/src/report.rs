@@ -88,7 +88,8 @@ impl Tenant {
         let phase = self.0.phase.borrow().clone();
         let (state, reason, mismatch, served) = match phase {
             Phase::Serving(serving) => {
-                let oldest_pending = serving.marks.lock().oldest_pending.map(|since| since.elapsed());
+                let oldest_pending =
+                    serving.replies.lock().admission.oldest_pending().map(|since| since.elapsed());
                 let head = serving.head.lock().clone();
                 let whole_mirrors = serving.mirrored.borrow().whole.clone();
                 let (stats, age) = (serving.region.stats(), serving.began.elapsed());

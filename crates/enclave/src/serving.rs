@@ -9,9 +9,9 @@ use keelbox_chain::{Generation, Head, TenantId};
 use keelbox_mirror::{Progress, Shipper};
 use keelbox_region::{Error as RegionError, Extent, Folder, Mismatch, Region};
 use keelbox_seal::Secret;
-use parking_lot::{Mutex, RwLock};
+use parking_lot::Mutex;
 use tokio::{
-    sync::{Notify, watch},
+    sync::{Notify, RwLock, watch},
     time::Instant,
 };
 use tokio_util::sync::CancellationToken;
@@ -38,11 +38,8 @@ pub(crate) struct Serving {
     pub replies: Arc<Replies>,
     /// The newest record of this generation that is known to be published.
     pub head: Mutex<Head>,
-    /// A request holds this from before it is applied until it has its ticket, so a drain misses none.
-    pub admitting: RwLock<bool>,
-    /// A long transaction holds this for writing, and all others for reading.
-    pub long_transaction: Arc<tokio::sync::RwLock<()>>,
-    pub unpublished: crate::unpublished::Unpublished,
+    /// The line for transactions that have to wait. A long one holds it for writing, and the others for reading.
+    pub turns: Arc<RwLock<()>>,
     /// Wakes the committer.
     pub signal: Signal,
     /// Wakes the chores.
@@ -54,57 +51,21 @@ pub(crate) struct Serving {
     pub first_needs: Vec<Extent>,
     pub overloaded: AtomicBool,
     pub ledger_full_until: Option<Instant>,
-    pub marks: Mutex<Marks>,
-}
-
-#[derive(Default)]
-pub(crate) struct Marks {
-    /// The newest commit that has been written to, its transactions so far, and when the first was applied.
-    pub open: Option<(u64, u32, Instant)>,
-    /// When the oldest write that awaits its anchor was applied.
-    pub oldest_pending: Option<Instant>,
-    /// Since when writes have been held back without a break.
-    pub held_since: Option<Instant>,
     /// A live block is bad, so the next boot must read them all.
-    pub damaged: bool,
+    pub is_damaged: AtomicBool,
 }
 
 impl Serving {
     /// Takes no more requests. The generation ends once those taken have their replies.
     pub fn drain(&self) {
-        *self.admitting.write() = false;
+        self.replies.drain();
         self.retired.cancel();
-        self.signal.raise();
     }
 
     /// Ends the generation: whatever has not been sent to the ledger never will be.
     pub fn fail(&self, cause: Error) {
         self.replies.close(cause);
         self.drain();
-    }
-
-    /// Notes a write into commit `number`, and says whether it is the first, which the committer must hear of.
-    pub fn note_write(&self, number: u64) -> bool {
-        let mut marks = self.marks.lock();
-        marks.held_since = None;
-        match &mut marks.open {
-            Some((open, writes, _)) if *open >= number => {
-                *writes += 1;
-                false
-            }
-            open => {
-                *open = Some((number, 1, Instant::now()));
-                true
-            }
-        }
-    }
-
-    /// Notes that commit `number` was sealed `now`. Returns how many transactions it has, and when the first was applied.
-    pub fn note_sealed(&self, number: u64, now: Instant) -> (u32, Instant) {
-        let mut marks = self.marks.lock();
-        let (_, writes, applied) = marks.open.filter(|open| open.0 == number).unwrap_or((0, 0, now));
-        marks.oldest_pending.get_or_insert(applied);
-        (writes, applied)
     }
 
     /// Decides whether writes are held back for the disk or a checkpoint.
@@ -155,7 +116,7 @@ impl Serving {
 
     /// Leaves the damage to the next boot. Only that can refuse, as the bytes may be ones that no anchor needs.
     fn unhealed(&self, mismatch: &Mismatch) -> Error {
-        self.marks.lock().damaged = true;
+        self.is_damaged.store(true, Relaxed);
         self.failed(Error::TryAgain(format!("healing: {mismatch}")))
     }
 

@@ -7,6 +7,7 @@ use std::{sync::mpsc, time::Duration};
 
 use bytes::Bytes;
 use futures::FutureExt;
+use keelbox_chain::FenceKind;
 use keelbox_enclave::{Error, SLICE_WORK, Session, Space::Records, Txn};
 use keelbox_seal::Secret;
 use parking_lot::Mutex;
@@ -43,6 +44,51 @@ async fn a_long_transaction_holds_up_its_own_tenant_and_no_other() {
     finish.send(()).unwrap();
     assert_eq!(long.await.unwrap(), Ok(Ok(())));
     put(&fleet.session, "served too").await.unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+async fn a_drain_waits_for_a_long_transaction_and_no_neighbour_does() {
+    let folder = tempfile::tempdir().unwrap();
+    let fleet = support::start(folder.path()).await.unwrap();
+    let neighbour = neighbour(&fleet).await;
+    let ((finish, finished), (began, mut has_begun)) = (mpsc::channel(), tokio::sync::mpsc::channel(1));
+    let (session, finished) = (fleet.session.clone(), Mutex::new(finished));
+    let body = move |txn: &mut Txn| {
+        txn.spend(2 * SLICE_WORK)?;
+        began.try_send(()).unwrap();
+        let outcome = finished.lock().recv_timeout(Duration::from_secs(60));
+        txn.put(Records, b"key", "kept".into())?;
+        Ok(outcome)
+    };
+    let long = tokio::spawn(async move { session.transact(body).await });
+    has_begun.recv().await;
+    let (enclave, name) = (fleet.enclave.clone(), fleet.session.name().clone());
+    let amended = tokio::spawn(async move { enclave.amend(&name, FenceKind::Boot, |_, _| Ok(())).await });
+    while fleet.enclave.report_of(fleet.session.name()).unwrap().served.is_some() {
+        tokio::task::yield_now().await;
+    }
+    put(&neighbour, "served").await.unwrap();
+    assert!(!amended.is_finished());
+    finish.send(()).unwrap();
+    assert_eq!(long.await.unwrap(), Ok(Ok(())));
+    amended.await.unwrap().unwrap();
+    assert_eq!(fleet.session.transact(|txn| txn.get(Records, b"key")).await, Ok(Some("kept".into())));
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 4)]
+async fn every_transaction_is_counted_though_its_commit_is_sealed_on_another_thread() {
+    let folder = tempfile::tempdir().unwrap();
+    let fleet = support::start(folder.path()).await.unwrap();
+    let mut replies = Vec::new();
+    for key in 0..=u8::MAX {
+        let large = move |txn: &mut Txn| txn.put(Records, &[key], vec![key; 100_000].into());
+        replies.push(fleet.session.submit(large).await);
+    }
+    futures::future::try_join_all(replies).await.unwrap();
+    let mut page = String::new();
+    prometheus_client::encoding::text::encode(&mut page, &fleet.metrics).unwrap();
+    let counted = page.lines().find_map(|line| line.strip_prefix("commit_writes_sum "));
+    assert_eq!(counted, Some("256.0"));
 }
 
 #[tokio::test]

@@ -11,10 +11,12 @@ use keelbox_machine::planted::{self, Bug};
 use keelbox_region::{Error as RegionError, Sealed};
 use keelbox_shares::contain;
 use keelbox_store::Persister;
+use parking_lot::MutexGuard;
 use tokio::{sync::oneshot, time::Instant};
 
 use crate::{
     Error,
+    admission::Admission,
     env::{Env, ledger_out_of_reach},
     serving::Serving,
     signal::SignalId,
@@ -74,24 +76,36 @@ impl Generation {
     /// Seals the open commit, if it may. True if the generation has nothing left to wait for, and should [end](Self::end).
     pub fn seal_or_finish(&mut self, io: &mut Io) -> bool {
         // Read first: whatever was admitted before the drain is then seen by the steps below.
-        let is_draining = !*self.serving.admitting.read();
-        let (is_live, is_abandoned, wants_check) =
-            self.serving.replies.with(|gate| (gate.is_live(), gate.is_abandoned(), gate.wants_check()));
+        let state = self.serving.replies.lock();
+        let (is_drained, wants_check) = (state.admission.is_drained(), state.gate.wants_check());
+        let (is_live, is_abandoned) = (state.gate.is_live(), state.gate.is_abandoned());
+        drop(state);
         if !is_live {
             return is_abandoned || !self.pipeline.awaits_verdicts();
         }
         if !self.is_sealing && self.pipeline.may_seal() {
-            match self.serving.region.open_bytes() {
-                Some(0) => {}
-                Some(..=INLINE_SEAL_BYTES) => self.on_job(Job::Sealed(seal(&self.serving)), io),
-                _ => {
-                    let serving = self.serving.clone();
-                    self.spawn(io, move || Job::Sealed(seal(&serving)));
-                    self.is_sealing = true;
-                }
+            self.seal(io);
+        }
+        is_drained && !wants_check && !self.is_sealing && self.pipeline.oldest().is_none()
+    }
+
+    /// Seals here if that is quick, and otherwise on another thread.
+    fn seal(&mut self, io: &mut Io) {
+        let serving = self.serving.clone();
+        let here = serving.replies.enter_to_seal();
+        match here.as_ref().and_then(|_| serving.region.open_bytes()) {
+            Some(0) => {}
+            Some(..=INLINE_SEAL_BYTES) => {
+                let sealed = seal(&serving);
+                drop(here);
+                self.on_job(Job::Sealed(sealed), io);
+            }
+            _ => {
+                let serving = serving.clone();
+                self.spawn(io, move || Job::Sealed(seal(&serving)));
+                self.is_sealing = true;
             }
         }
-        is_draining && !wants_check && !self.is_sealing && self.pipeline.oldest().is_none()
     }
 
     pub fn on_job(&mut self, job: Job, io: &mut Io) {
@@ -121,8 +135,8 @@ impl Generation {
     /// Starts a commit on its way to the mirrors and to this host's disk, side by side.
     fn persist(&mut self, sealed: Sealed, io: &mut Io) {
         let (serving, now) = (self.serving.clone(), Instant::now());
-        let (writes, applied) = serving.note_sealed(sealed.version.number, now);
-        io.env.metrics.committed(sealed.buffered.bytes(), writes);
+        let applied = serving.replies.lock().admission.first_applied(sealed.version.number).unwrap_or(now);
+        io.env.metrics.sealed(sealed.buffered.bytes());
         self.pipeline.sealed(sealed.version, sealed.deadline, applied.into_std(), now.into_std());
         serving.shipper.commit(sealed.version.number, sealed.chunks(), &sealed.needs, &sealed.dropped);
 
@@ -147,8 +161,9 @@ impl Generation {
         let Serving { signal, shipper, replies, group, tenant, generation, .. } = &*self.serving;
         signal.lower();
         let (durable, now) = (shipper.durable(), Instant::now().into_std());
-        let (anchor, check) =
-            replies.with(|gate| (self.pipeline.anchor(gate, durable, now), self.pipeline.check(gate, now)));
+        let anchor =
+            self.pipeline.anchor(MutexGuard::map(replies.lock(), |state| &mut state.gate), durable, now);
+        let check = replies.with(|gate| self.pipeline.check(gate, now));
         if let Some(Outgoing { record, deadline }) = anchor {
             match deadline.map(LedgerTime::from_millis) {
                 Some(deadline) => io.ledger.append_by(*group, record, deadline, signal.id()),
@@ -193,10 +208,12 @@ impl Generation {
             ),
         };
         let has_failed = rejection.is_some();
-        serving.replies.decide(|gate| {
-            let (anchored, failure) = self.pipeline.verdict(gate, verdict);
+        serving.replies.decide(|state| {
+            let (anchored, failure) = self.pipeline.verdict(&mut state.gate, verdict);
             // Before any reply leaves, so that a receipt asked for after it covers the write.
-            anchored.into_iter().for_each(|anchored| self.on_anchored(anchored));
+            if let Some(anchored) = anchored {
+                self.on_anchored(anchored, &mut state.admission);
+            }
             failure.map(|failure| match failure {
                 Failure::Fenced => serving.fenced(),
                 Failure::Rejected | Failure::Late => Error::TryAgain(rejection.unwrap_or_default()),
@@ -214,16 +231,17 @@ impl Generation {
         self.serving.replies.advance(|gate| self.pipeline.confirmation(gate, has_time, is_newest));
     }
 
-    fn on_anchored(&self, Anchored { record, applied, sealed, sent }: Anchored) {
+    fn on_anchored(&self, Anchored { record, applied, sealed, sent }: Anchored, admission: &mut Admission) {
         let serving = &self.serving;
         let number = record.version().number;
         let mut head = serving.head.lock();
         head.advance(record);
         serving.env.mirrors.seen().note_own(&head);
         drop(head);
-        serving.unpublished.release(number);
+        while let Some(transactions) = admission.release(number) {
+            serving.env.metrics.published(transactions);
+        }
         serving.published.notify_one();
-        serving.marks.lock().oldest_pending = self.pipeline.oldest_write().map(Instant::from_std);
         serving.env.metrics.waited([applied, sealed, sent, Instant::now().into_std()]);
     }
 

@@ -6,7 +6,10 @@
 mod orders;
 mod phases;
 
-use std::{sync::Arc, time::Duration};
+use std::{
+    sync::{Arc, atomic::Ordering::Relaxed},
+    time::Duration,
+};
 
 use keelbox_chain::{Descriptor, FenceKind, Head};
 use keelbox_commit::Gate;
@@ -154,7 +157,7 @@ impl Lifecycle {
             serving.shipper.level().await;
         }
         serving.shipper.close();
-        self.damaged |= serving.marks.lock().damaged;
+        self.damaged |= serving.is_damaged.load(Relaxed);
         if running.began.elapsed() >= SOUND_GENERATION {
             self.backoff = FIRST_BACKOFF;
         }

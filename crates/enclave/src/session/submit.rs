@@ -18,6 +18,7 @@ use tokio::{
 use super::{Arrived, HOLD_POLL, MAX_DISK_TRIPS, Session, heal_or_await_boot};
 use crate::{
     Error, Pending,
+    admission::Refusal,
     serving::{Serving, plain},
 };
 
@@ -32,6 +33,8 @@ const RECENT: Duration = Duration::from_secs(1);
 enum Obstacle {
     /// The generation is draining.
     Retired,
+    /// A long transaction of the tenant's is running.
+    BehindLong,
     Held(&'static str),
     Disk,
     Short(Shortage),
@@ -91,7 +94,6 @@ impl Session {
         R: Fn(&mut Txn) -> Result<(), RegionError> + Send + 'static,
     {
         let first = self.if_serving(|serving| {
-            let _shared = serving.long_transaction.try_read().map_err(|_| None)?;
             let allowance = Allowance { work: SLICE_WORK, memory: None, is_alone: false };
             let charge = || self.share.transaction_charge();
             attempt(serving, &Pins::default(), &allowance, charge, &body, arrived, None)
@@ -155,6 +157,7 @@ impl Session {
             match outcome {
                 Ok(pending) => return Ok(pending),
                 Err(Obstacle::Retired) => sleep(HOLD_POLL).await,
+                Err(Obstacle::BehindLong) => unreachable!("it has waited for its turn"),
                 Err(Obstacle::Held(why)) => {
                     // Waiting here costs less than running the body again and again.
                     while !serving.retired.is_cancelled() {
@@ -162,7 +165,8 @@ impl Session {
                         if serving.obstacle().is_none() {
                             break;
                         }
-                        let since = *serving.marks.lock().held_since.get_or_insert_with(Instant::now);
+                        let since =
+                            *serving.replies.lock().admission.held_since.get_or_insert_with(Instant::now);
                         if since.elapsed() > serving.env.limits.hold_wait {
                             return Err(Error::try_again(why));
                         }
@@ -258,11 +262,16 @@ async fn attempt_in_turn<T: Send + 'static>(
         )
     };
     let Some(turn) = long_turn else {
-        let _shared = serving.long_transaction.read().await;
+        let _shared = serving.turns.read().await;
         return Ok(run());
     };
-    let alone = serving.long_transaction.clone().write_owned().await;
-    Ok(turn.compute(move || (run(), drop(alone)).0).await?)
+    let alone = serving.replies.run_alone(serving.turns.clone()).await;
+    let run_alone = move || {
+        let outcome = run();
+        drop(alone);
+        outcome
+    };
+    Ok(turn.compute(run_alone).await?)
 }
 
 /// Blocking. Reads what `body` needs from the disk, as far as its allowance goes.
@@ -294,10 +303,10 @@ fn attempt<T>(
     arrived: Option<&Arrived>,
     timed: Option<Instant>,
 ) -> Result<Pending<T>, Obstacle> {
-    let admitting = serving.admitting.read();
-    if !*admitting {
-        return Err(Obstacle::Retired);
-    }
+    let running = serving.replies.enter(allowance.is_alone).map_err(|refusal| match refusal {
+        Refusal::Draining => Obstacle::Retired,
+        Refusal::BehindLong => Obstacle::BehindLong,
+    })?;
     let held = serving.obstacle();
     let commit_charge = std::cell::Cell::new(None);
     let time = serving.replies.time();
@@ -339,23 +348,16 @@ fn attempt<T>(
         }
         Ok(Err(other)) => return Ok(Pending::failed(plain(other))),
         Err(panicked) => {
-            drop(admitting);
             serving.fail(panicked.into());
             // It may have come after the writes were applied.
             return Ok(Pending::failed(Error::Unknown(panicked.to_string())));
         }
     };
-    if let Some(charge) = commit_charge.take().filter(|_| wrote) {
-        serving.unpublished.hold(saw, charge);
-    }
-    let (ticket, wants_check) = match arrived {
-        Some(Arrived { replies, arrival }) if !wrote && replies.as_ptr() == Arc::as_ptr(&serving.replies) => {
-            (arrival.ticket(saw), false)
-        }
-        _ => serving.replies.with(|gate| (gate.admit(saw, wrote), gate.wants_check())),
+    let ticket = if wrote {
+        running.wrote(saw, commit_charge.take().expect("a write is charged before it is applied"))
+    } else {
+        let arrived = arrived.filter(|arrived| arrived.replies.as_ptr() == Arc::as_ptr(&serving.replies));
+        running.read(saw, arrived.map(|arrived| arrived.arrival))
     };
-    if if wrote { serving.note_write(saw) } else { wants_check } {
-        serving.signal.raise();
-    }
     Ok(Pending::at_gate(serving.replies.clone(), ticket, reply))
 }
