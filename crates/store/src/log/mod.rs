@@ -42,6 +42,7 @@ use tokio::{
 use self::{
     file::{Entry, LogFile, MAX_RECORD_BYTES, Unsynced},
     replay::Replays,
+    rotation::Fill,
 };
 use crate::{Buffered, Folder, Store, folder::Mark};
 
@@ -123,8 +124,7 @@ struct Shared {
     overlap: Overlap,
     /// Taken only by blocking jobs, and held while a record is written.
     current: Mutex<Current>,
-    /// How much of the current file is used.
-    used_bytes: AtomicU64,
+    fill: Fill,
     closed: Mutex<Vec<Closed>>,
     /// The current file is full, or a replay has left chunks to sync.
     hurry: Notify,
@@ -137,22 +137,20 @@ struct Shared {
 impl Log {
     /// No I/O. [`Log::run`] must be running for files to be given back.
     pub fn new(store: Store, keys: FleetKey, run: RunId) -> Self {
-        let (queue, current, used_bytes, closed, hurry, replays, stats, last_append) = Default::default();
-        let overlap = Overlap::allowed();
         Self(Arc::new(Shared {
             store,
             keys,
             run,
-            queue,
+            queue: Mutex::default(),
             unsynced_bytes: AtomicU64::new(0),
-            overlap,
-            current,
-            used_bytes,
-            closed,
-            hurry,
-            replays,
-            stats,
-            last_append,
+            overlap: Overlap::allowed(),
+            current: Mutex::default(),
+            fill: Fill::default(),
+            closed: Mutex::default(),
+            hurry: Notify::new(),
+            replays: Replays::default(),
+            stats: Mutex::default(),
+            last_append: Mutex::default(),
         }))
     }
 
@@ -278,7 +276,7 @@ impl Shared {
             owed.add(buffered);
         }
         let record = file.append(&self.store, &entries)?;
-        self.used_bytes.store(file.used_bytes, Relaxed);
+        self.fill.set(file.used_bytes);
         Ok(record)
     }
 }

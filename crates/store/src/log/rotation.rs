@@ -2,8 +2,12 @@
 
 use std::{
     collections::BTreeMap,
+    convert::identity,
     mem,
-    sync::{Arc, atomic::Ordering::Relaxed},
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering::SeqCst},
+    },
     time::Duration,
 };
 
@@ -12,7 +16,10 @@ use keelbox_machine::{
     Open,
     planted::{self, Bug},
 };
-use tokio::time::{Instant, sleep, timeout, timeout_at};
+use tokio::{
+    sync::Notify,
+    time::{Instant, timeout, timeout_at},
+};
 
 use super::{Closed, Current, INTERVAL, Log, Shared, file::LogFile, reader};
 use crate::{Folder, folder::Mark};
@@ -23,7 +30,30 @@ const FOLDERS_AT_ONCE: usize = 8;
 const FOLDER_TURN: Duration = Duration::from_millis(250);
 /// The share of a file's time, or of its bytes, in which the folders of the one before are synced.
 const SWEEP_SHARE: f64 = 0.75;
-const PACE_STEP: Duration = Duration::from_millis(4);
+
+/// How much of the current file is used. The sweep is woken only when that reaches what it waits for.
+#[derive(Default)]
+pub(super) struct Fill {
+    used_bytes: AtomicU64,
+    awaited_bytes: AtomicU64,
+    reached: Notify,
+}
+
+impl Fill {
+    pub fn set(&self, used_bytes: u64) {
+        self.used_bytes.store(used_bytes, SeqCst);
+        if used_bytes >= self.awaited_bytes.load(SeqCst) {
+            self.reached.notify_one();
+        }
+    }
+
+    async fn reach(&self, bytes: u64) {
+        self.awaited_bytes.store(bytes, SeqCst);
+        while self.used_bytes.load(SeqCst) < bytes {
+            self.reached.notified().await;
+        }
+    }
+}
 
 impl Log {
     /// Replays what earlier processes left, and then keeps the folders close behind the log, for good.
@@ -65,7 +95,7 @@ impl Shared {
         let mut current = self.current.lock();
         let Current { file, owed } =
             mem::replace(&mut *current, Current { file: next, ..Current::default() });
-        self.used_bytes.store(0, Relaxed);
+        self.fill.set(0);
         self.closed.lock().extend(file.map(|file| Closed {
             path: file.path.clone(),
             replayed: None,
@@ -90,21 +120,22 @@ impl Shared {
     async fn sweep(self: &Arc<Self>, is_paced: bool) {
         let (owing, began) = (self.owing(), Instant::now());
         let count = owing.len() as f64;
-        let progress = move || {
-            let by_bytes = self.used_bytes.load(Relaxed) as f64 / self.file_bytes().max(1) as f64;
-            by_bytes.max(began.elapsed().div_duration_f64(INTERVAL)) / SWEEP_SHARE
-        };
-        let sync = |(place, (folder, mark)): (usize, (Folder, Mark))| async move {
-            while is_paced && progress() < place as f64 / count {
-                sleep(PACE_STEP).await;
+        let pace = |(place, owed): (usize, (Folder, Mark))| async move {
+            if is_paced {
+                let share = SWEEP_SHARE * place as f64 / count;
+                let filled = self.fill.reach((self.file_bytes() as f64 * share) as u64);
+                let _ = timeout_at(began + INTERVAL.mul_f64(share), filled).await;
             }
+            owed
+        };
+        let sync = |(folder, mark): (Folder, Mark)| async move {
             // One that is busy may be hung. One that fails keeps its chunks, and is tried again after the next file.
             if !folder.has_synced(mark) && !folder.is_busy() {
                 let _ = timeout(FOLDER_TURN, folder.sync_to(mark)).await;
             }
         };
-        let syncs: Vec<_> = owing.into_iter().enumerate().map(sync).collect();
-        stream::iter(syncs).buffer_unordered(FOLDERS_AT_ONCE).for_each(async |()| ()).await;
+        let paced: Vec<_> = owing.into_iter().enumerate().map(pace).collect();
+        stream::iter(paced).then(identity).for_each_concurrent(FOLDERS_AT_ONCE, sync).await;
     }
 
     fn take_settled(&self) -> Vec<Closed> {
