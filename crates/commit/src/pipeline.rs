@@ -84,8 +84,7 @@ pub struct Pipeline {
 impl Pipeline {
     /// Starts at a generation's fence.
     pub fn new(fence: Head, key: SigningKey) -> Self {
-        let (commits, anchors, checks) = Default::default();
-        Self { key, tip: fence, commits, anchors, checks }
+        Self { key, tip: fence, commits: VecDeque::new(), anchors: VecDeque::new(), checks: VecDeque::new() }
     }
 
     pub fn may_seal(&self) -> bool {

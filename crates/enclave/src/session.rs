@@ -251,7 +251,12 @@ impl Session {
         let done = async {
             let share = self.tenant.0.disk_jobs.clone().acquire_owned().await;
             let serving = serving.clone();
-            self.machine().blocking(move || (contain(|| job(&serving)), drop(share)).0).await
+            let run = move || {
+                let done = contain(|| job(&serving));
+                drop(share);
+                done
+            };
+            self.machine().blocking(run).await
         };
         // Longer than a commit may stall, as a large transaction reads many blocks.
         let limit = serving.env.limits.stall * 4;

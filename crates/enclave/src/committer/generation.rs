@@ -65,8 +65,16 @@ impl Generation {
     pub fn new(serving: Arc<Serving>, key: SigningKey, done: oneshot::Sender<Result<(), Error>>) -> Self {
         let fence = serving.head.lock().clone();
         let (name, sealed_key) = (fence.descriptor().name.clone(), fence.descriptor().sealed_key.clone());
-        let (pipeline, syncs) = (Pipeline::new(fence, key), VecDeque::new());
-        Self { serving, name, sealed_key, pipeline, is_sealing: false, syncs, syncs_begun: 0, done }
+        Self {
+            serving,
+            name,
+            sealed_key,
+            pipeline: Pipeline::new(fence, key),
+            is_sealing: false,
+            syncs: VecDeque::new(),
+            syncs_begun: 0,
+            done,
+        }
     }
 
     pub fn id(&self) -> SignalId {
@@ -113,7 +121,8 @@ impl Generation {
             Job::Sealed(sealed) => {
                 self.is_sealing = false;
                 match sealed {
-                    Ok(sealed) => sealed.into_iter().for_each(|sealed| self.persist(sealed, io)),
+                    Ok(Some(sealed)) => self.persist(sealed, io),
+                    Ok(None) => {}
                     Err(panicked) => self.serving.fail(panicked),
                 }
             }

@@ -10,7 +10,7 @@
 mod generation;
 
 use std::{
-    collections::{BTreeMap, BTreeSet, VecDeque},
+    collections::{BTreeMap, BTreeSet, VecDeque, btree_map::Entry},
     future::poll_fn,
     sync::Arc,
     task::Poll,
@@ -160,7 +160,9 @@ impl Task {
         self.due.dedup();
         // Anchors first: they are the older writes, and should not wait while the newer ones are sealed.
         for id in &self.due {
-            self.generations.get_mut(id).into_iter().for_each(|it| it.send_to_ledger(&mut self.io));
+            if let Some(generation) = self.generations.get_mut(id) {
+                generation.send_to_ledger(&mut self.io);
+            }
         }
         self.io.ledger.flush();
         self.to_seal.extend(self.due.drain(..));
@@ -168,9 +170,9 @@ impl Task {
         while began.elapsed() < SEALING_LIMIT
             && let Some(id) = self.to_seal.pop()
         {
-            let Some(generation) = self.generations.get_mut(&id) else { continue };
-            if generation.seal_or_finish(&mut self.io) {
-                self.generations.remove(&id).into_iter().for_each(|ended| ended.end(&mut self.io));
+            let Entry::Occupied(mut generation) = self.generations.entry(id) else { continue };
+            if generation.get_mut().seal_or_finish(&mut self.io) {
+                generation.remove().end(&mut self.io);
             }
         }
         self.io.persister.submit();
@@ -179,8 +181,9 @@ impl Task {
     /// Gives up the generations that have waited too long, and says whether any other is still waiting.
     fn end_stalled(&mut self) -> bool {
         let now = Instant::now();
-        let stalled: Vec<_> = self.generations.extract_if(.., |_, it| it.fail_if_stalled(now)).collect();
-        stalled.into_iter().for_each(|(_, generation)| generation.end(&mut self.io));
+        for (_, stalled) in self.generations.extract_if(.., |_, it| it.fail_if_stalled(now)) {
+            stalled.end(&mut self.io);
+        }
         self.generations.values().any(Generation::is_waiting)
     }
 }
