@@ -1,18 +1,27 @@
 //! A region whose files never answer holds up only its own tenant, and only a few threads.
 
-use std::{net::TcpListener, sync::Arc, time::Duration};
+use std::{
+    net::TcpListener,
+    sync::{
+        Arc,
+        atomic::{AtomicUsize, Ordering::SeqCst},
+    },
+    time::Duration,
+};
 
 use bytes::Bytes;
-use futures::future::join_all;
+use futures::future::{BoxFuture, join_all};
 use keelbox_enclave::{Config, Enclave, Error, Session, Space};
 use keelbox_ledger::{Replica, ReplicaConfig};
-use keelbox_machine::{Machine, memory::MemoryDisk};
+use keelbox_machine::{Machine, System, memory::MemoryDisk};
 use keelbox_seal::{Authority, LedgerLayout, Peer, ReplicaAddress, Role, Secret};
 use parking_lot::{Condvar, Mutex};
 use prometheus_client::registry::Registry;
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 const MAX_STUCK_THREADS: usize = 32;
+/// With this many, the flood has reached the folder.
+const FLOODED_THREADS: usize = 8;
 
 /// The threads that are stuck in the tenant's folder, or `None` once it answers again.
 type Stuck = Arc<(Mutex<Option<usize>>, Condvar)>;
@@ -46,9 +55,39 @@ impl Drop for Hang {
     }
 }
 
+/// Counts a host's blocking jobs. A thread can also be stuck behind a lock that one in the folder holds.
+struct Jobs {
+    system: Arc<dyn System>,
+    under_way: Arc<AtomicUsize>,
+}
+
+impl System for Jobs {
+    fn spawn_blocking(&self, job: Box<dyn FnOnce() + Send>) {
+        let under_way = self.under_way.clone();
+        under_way.fetch_add(1, SeqCst);
+        self.system.spawn_blocking(Box::new(move || {
+            job();
+            under_way.fetch_sub(1, SeqCst);
+        }));
+    }
+
+    fn fill_random(&self, bytes: &mut [u8]) {
+        self.system.fill_random(bytes);
+    }
+
+    fn wall_time(&self) -> Duration {
+        unreachable!("an enclave reads no wall clock")
+    }
+
+    fn sleep_exact(&self, until: Instant) -> BoxFuture<'static, ()> {
+        self.system.sleep_exact(until)
+    }
+}
+
 /// Host 0 owns two tenants, and host 1 is the only mirror of both.
 struct Fleet {
     disks: [MemoryDisk; 2],
+    jobs: [Arc<AtomicUsize>; 2],
     hung: Session,
     neighbour: Session,
     _nodes: (Replica, Vec<Enclave>),
@@ -65,12 +104,15 @@ async fn start() -> Fleet {
     Replica::format(&machine, &ledger.bundle, &ledger.disk).unwrap();
     let ledger = Replica::start(machine.clone(), ledger, registry).await.unwrap();
     let (disks, mut hosts) = ([0, 1].map(MemoryDisk::new), Vec::new());
-    for (disk, name) in disks.iter().zip(["host-0", "host-1"]) {
+    let jobs = [Arc::default(), Arc::default()];
+    for ((disk, jobs), name) in disks.iter().zip(&jobs).zip(["host-0", "host-1"]) {
+        let mut machine = disk.machine();
+        machine.system = Arc::new(Jobs { system: machine.system, under_way: Arc::clone(jobs) });
         let config = Config::new(bundle(Role::Enclave, name), "/disk".into(), "127.0.0.1:0".into());
-        hosts.push(Enclave::start(disk.machine(), config, registry).await.unwrap());
+        hosts.push(Enclave::start(machine, config, registry).await.unwrap());
     }
     let (hung, neighbour) = (create(&hosts[0], "hung").await, create(&hosts[0], "neighbour").await);
-    Fleet { disks, hung, neighbour, _nodes: (ledger, hosts) }
+    Fleet { disks, jobs, hung, neighbour, _nodes: (ledger, hosts) }
 }
 
 async fn create(owner: &Enclave, name: &str) -> Session {
@@ -86,7 +128,7 @@ async fn put(session: &Session) -> Result<(), Error> {
 }
 
 async fn a_hung_region_on(host: usize) {
-    let Fleet { disks, hung, neighbour, _nodes } = start().await;
+    let Fleet { disks, jobs, hung, neighbour, _nodes } = start().await;
     let hang = Hang::on(&disks[host]);
     let piece = Bytes::from(vec![7; 64 << 10]);
     let (flooder, flood) = (hung.clone(), piece.clone());
@@ -95,7 +137,7 @@ async fn a_hung_region_on(host: usize) {
     let long = Bytes::from(vec![8; 256 << 10]);
     let write = hung.submit(move |txn| txn.put(Space::Records, b"key", long.clone())).await;
     tokio::spawn(async move { join_all((0..400).map(|_| flooder.stage(flood.clone()))).await });
-    while hang.threads() < 2 {
+    while hang.threads() == 0 || jobs[host].load(SeqCst) < FLOODED_THREADS {
         sleep(Duration::from_millis(10)).await;
     }
     for _ in 0..20 {
@@ -107,7 +149,8 @@ async fn a_hung_region_on(host: usize) {
         assert_eq!(timeout(Duration::from_secs(20), upload).await, Ok(Ok(())));
     }
     assert!(matches!(write.await, Err(Error::TryAgain(_))));
-    assert!(hang.threads() <= MAX_STUCK_THREADS, "{} threads are stuck", hang.threads());
+    let stuck = jobs[host].load(SeqCst);
+    assert!(stuck <= MAX_STUCK_THREADS, "{stuck} threads are stuck");
 }
 
 #[tokio::test(flavor = "multi_thread")]
