@@ -143,10 +143,11 @@ def git(place: Disk, options: Options) -> Figures:
 
 
 def large_file(place: Disk, options: Options) -> Figures:
-    blocks = "import os, random; block = random.Random(1).randbytes(1 << 20)\n"
-    each = f"for n in range({options.megabytes * 10**6 >> 20}): "
-    write = f"file = open('large', 'wb', 0)\n{each}file.write(n.to_bytes(8) + block[8:])\nos.fsync(file)"
-    read = f"file = open('large', 'rb', 0)\n{each}assert file.read(1 << 20) == n.to_bytes(8) + block[8:]"
+    # The buffers are used again, or Python's own page faults would be the limit.
+    blocks = "import os, random; block = bytearray(random.Random(1).randbytes(1 << 20)); got = block[:]\n"
+    each = f"for n in range({options.megabytes * 10**6 >> 20}): block[:8] = n.to_bytes(8); "
+    write = f"file = open('large', 'wb', 0)\n{each}assert file.write(block) == 1 << 20\nos.fsync(file)"
+    read = f"file = open('large', 'rb', 0)\n{each}assert file.readinto(got) == 1 << 20 and got == block"
     figures, peak_kib = {}, 0
     for name, work in [("write", write), ("cold read", read)]:
         place.drop_from_page_cache()
