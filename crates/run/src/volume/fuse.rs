@@ -239,7 +239,8 @@ impl Filesystem for Mount {
         if is_set { Ok(()) } else { Err(Errno::INVAL.into()) }
     }
 
-    fn lookup(&self, _: &Request, parent: INodeNo, name: &OsStr, reply: ReplyEntry) {
+    fn lookup(&self, request: &Request, parent: INodeNo, name: &OsStr, reply: ReplyEntry) {
+        super::trial::note(request.pid());
         let name = bytes(name);
         let find = move |tree: &mut Tree| {
             if let Some(found) = tree.take_alias(parent.0, &name)? {
@@ -261,20 +262,22 @@ impl Filesystem for Mount {
         });
     }
 
-    fn getattr(&self, _: &Request, inode: INodeNo, _: Option<FileHandle>, reply: ReplyAttr) {
+    fn getattr(&self, request: &Request, inode: INodeNo, _: Option<FileHandle>, reply: ReplyAttr) {
+        super::trial::note(request.pid());
         let answer = move |reply: ReplyAttr, it| reply.attr(&FOREVER, &attributes(inode.0, &it));
         self.call(reply, move |tree| tree.shown_inode(inode.0), answer);
     }
 
     fn setattr(
         &self,
-        _: &Request,
+        request: &Request,
         inode: INodeNo,
         new: SetAttr,
         _: Option<FileHandle>,
         drops_set_id: bool,
         reply: ReplyAttr,
     ) {
+        super::trial::note(request.pid());
         let time = |time| match time {
             TimeOrNow::SpecificTime(time) => Some(from_system_time(time)),
             TimeOrNow::Now => None,
@@ -407,7 +410,8 @@ impl Filesystem for Mount {
         self.change(reply, move |tree| tree.rename((parent.0, &name), (new_parent.0, &new_name), flags));
     }
 
-    fn open(&self, _: &Request, inode: INodeNo, flags: OpenFlags, _: bool, reply: ReplyOpen) {
+    fn open(&self, request: &Request, inode: INodeNo, flags: OpenFlags, _: bool, reply: ReplyOpen) {
+        super::trial::note(request.pid());
         let answer = |reply: ReplyOpen, (handle, flags)| reply.opened(handle, flags);
         self.call(reply, move |tree| Ok(open(tree, inode.0, flags)), answer);
     }
@@ -444,7 +448,7 @@ impl Filesystem for Mount {
 
     fn read(
         &self,
-        _: &Request,
+        request: &Request,
         inode: INodeNo,
         _: FileHandle,
         offset: u64,
@@ -453,6 +457,7 @@ impl Filesystem for Mount {
         caller: Option<LockOwner>,
         reply: ReplyData,
     ) {
+        super::trial::note(request.pid());
         let read = move |tree: &mut Tree| match caller {
             Some(_) => Ok((tree.read(inode.0, offset, len as usize)?, false)),
             // The page cache reads on nobody's behalf.
@@ -470,7 +475,7 @@ impl Filesystem for Mount {
 
     fn write(
         &self,
-        _: &Request,
+        request: &Request,
         inode: INodeNo,
         _: FileHandle,
         offset: u64,
@@ -480,6 +485,7 @@ impl Filesystem for Mount {
         _: Option<LockOwner>,
         reply: ReplyWrite,
     ) {
+        super::trial::note(request.pid());
         let (len, data) = (data.len() as u32, Bytes::copy_from_slice(data));
         if flags.contains(WriteFlags::FUSE_WRITE_CACHE) {
             return self.write_pages(reply, inode, offset, data);

@@ -14,6 +14,7 @@ mod preview;
 mod spin;
 pub mod store;
 pub mod tree;
+pub(crate) mod trial;
 mod write_back;
 
 use std::{

@@ -28,6 +28,9 @@ pub fn start(volume: Volume, syncer: Syncer, sync_calls: SyncCalls) -> io::Resul
     let run = move || {
         loop {
             writer.round();
+            if super::trial::is_on("rest") {
+                thread::sleep(Duration::from_millis(1));
+            }
         }
     };
     thread::Builder::new().name("write-back".into()).spawn(run).map(drop)
