@@ -67,12 +67,6 @@ pub fn resume_call(listener: BorrowedFd, id: u64) -> io::Result<()> {
     check(unsafe { libc::ioctl(listener.as_raw_fd(), libc::SECCOMP_IOCTL_NOTIF_SEND, &answer) })
 }
 
-/// Makes this thread run only where no other wants to.
-pub fn enter_idle_class() {
-    // SAFETY: the kernel only reads the parameters.
-    unsafe { libc::sched_setscheduler(0, libc::SCHED_IDLE, &libc::sched_param { sched_priority: 0 }) };
-}
-
 /// Adds restrictions to a mount, and with `recursive` to those below it.
 pub fn restrict_mount(mount: BorrowedFd, restrictions: MountAttrFlags, recursive: bool) -> io::Result<()> {
     let change =

@@ -88,7 +88,6 @@ impl Sandbox {
             other => return Err(failure(other)),
         };
         let init = process::pidfd_open(pid, PidfdFlags::empty()).context("it needs Linux 6.6 or later")?;
-        crate::volume::trial::INIT.store(pid.as_raw_pid() as u32, std::sync::atomic::Ordering::Relaxed);
         let syncer = Syncer { channel: syncs, init: init.try_clone()? };
         let sandbox = Self { pid, init, orders: orders.into(), events };
         sandbox.orders.lock().send(&Order::Proceed, None)?;

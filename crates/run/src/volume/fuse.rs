@@ -239,8 +239,7 @@ impl Filesystem for Mount {
         if is_set { Ok(()) } else { Err(Errno::INVAL.into()) }
     }
 
-    fn lookup(&self, request: &Request, parent: INodeNo, name: &OsStr, reply: ReplyEntry) {
-        super::trial::note(request.pid());
+    fn lookup(&self, _: &Request, parent: INodeNo, name: &OsStr, reply: ReplyEntry) {
         let name = bytes(name);
         let find = move |tree: &mut Tree| {
             if let Some(found) = tree.take_alias(parent.0, &name)? {
@@ -262,22 +261,20 @@ impl Filesystem for Mount {
         });
     }
 
-    fn getattr(&self, request: &Request, inode: INodeNo, _: Option<FileHandle>, reply: ReplyAttr) {
-        super::trial::note(request.pid());
+    fn getattr(&self, _: &Request, inode: INodeNo, _: Option<FileHandle>, reply: ReplyAttr) {
         let answer = move |reply: ReplyAttr, it| reply.attr(&FOREVER, &attributes(inode.0, &it));
         self.call(reply, move |tree| tree.shown_inode(inode.0), answer);
     }
 
     fn setattr(
         &self,
-        request: &Request,
+        _: &Request,
         inode: INodeNo,
         new: SetAttr,
         _: Option<FileHandle>,
         drops_set_id: bool,
         reply: ReplyAttr,
     ) {
-        super::trial::note(request.pid());
         let time = |time| match time {
             TimeOrNow::SpecificTime(time) => Some(from_system_time(time)),
             TimeOrNow::Now => None,
@@ -410,8 +407,7 @@ impl Filesystem for Mount {
         self.change(reply, move |tree| tree.rename((parent.0, &name), (new_parent.0, &new_name), flags));
     }
 
-    fn open(&self, request: &Request, inode: INodeNo, flags: OpenFlags, _: bool, reply: ReplyOpen) {
-        super::trial::note(request.pid());
+    fn open(&self, _: &Request, inode: INodeNo, flags: OpenFlags, _: bool, reply: ReplyOpen) {
         let answer = |reply: ReplyOpen, (handle, flags)| reply.opened(handle, flags);
         self.call(reply, move |tree| Ok(open(tree, inode.0, flags)), answer);
     }
@@ -448,7 +444,7 @@ impl Filesystem for Mount {
 
     fn read(
         &self,
-        request: &Request,
+        _: &Request,
         inode: INodeNo,
         _: FileHandle,
         offset: u64,
@@ -457,7 +453,6 @@ impl Filesystem for Mount {
         caller: Option<LockOwner>,
         reply: ReplyData,
     ) {
-        super::trial::note(request.pid());
         let read = move |tree: &mut Tree| match caller {
             Some(_) => Ok((tree.read(inode.0, offset, len as usize)?, false)),
             // The page cache reads on nobody's behalf.
@@ -475,7 +470,7 @@ impl Filesystem for Mount {
 
     fn write(
         &self,
-        request: &Request,
+        _: &Request,
         inode: INodeNo,
         _: FileHandle,
         offset: u64,
@@ -485,7 +480,6 @@ impl Filesystem for Mount {
         _: Option<LockOwner>,
         reply: ReplyWrite,
     ) {
-        super::trial::note(request.pid());
         let (len, data) = (data.len() as u32, Bytes::copy_from_slice(data));
         if flags.contains(WriteFlags::FUSE_WRITE_CACHE) {
             return self.write_pages(reply, inode, offset, data);

@@ -14,7 +14,6 @@ mod preview;
 mod spin;
 pub mod store;
 pub mod tree;
-pub(crate) mod trial;
 mod write_back;
 
 use std::{

@@ -23,8 +23,7 @@ pub struct Spinner {
 
 impl Spinner {
     pub fn new(device: OwnedFd) -> Self {
-        let has_spare = thread::available_parallelism().is_ok_and(|count| count.get() > 1)
-            && !super::trial::is_on("near");
+        let has_spare = thread::available_parallelism().is_ok_and(|count| count.get() > 1);
         Self { device: has_spare.then_some(device), back_off: 0, skips_left: 0 }
     }
 

@@ -14,6 +14,9 @@ use crate::sandbox::{
 
 /// Stores that no output waits for are anchored within a second, like any other change.
 const INTERVAL: Duration = Duration::from_millis(500);
+/// After each round the program takes a fault on every page that it stores into, and waits if that is being written back.
+/// So rounds for barriers must not follow each other without a break.
+const REST: Duration = Duration::from_millis(1);
 
 pub fn start(volume: Volume, syncer: Syncer, sync_calls: SyncCalls) -> io::Result<()> {
     let shared = volume.shared.clone();
@@ -28,9 +31,6 @@ pub fn start(volume: Volume, syncer: Syncer, sync_calls: SyncCalls) -> io::Resul
     let run = move || {
         loop {
             writer.round();
-            if super::trial::is_on("rest") {
-                thread::sleep(Duration::from_millis(1));
-            }
         }
     };
     thread::Builder::new().name("write-back".into()).spawn(run).map(drop)
@@ -64,6 +64,7 @@ impl WriteBack {
             barriers.into_iter().for_each(|pass| state.start_barrier(pass));
             drop(state);
             shared.has_news.notify_one();
+            thread::sleep(REST);
         }
     }
 
