@@ -24,7 +24,9 @@ pub fn bad_block_reads() -> u64 {
 
 /// Blocking. `None` if the file ends first. The caller bounds `len`, and must authenticate what it gets.
 pub fn read_exact(file: &dyn File, offset: u64, len: usize) -> io::Result<Option<Vec<u8>>> {
-    let mut bytes = vec![0; len];
+    // Not `vec![0; len]`: jemalloc zeroes a large buffer by giving its pages back, and each must then be faulted in.
+    let mut bytes = std::hint::black_box(Vec::with_capacity(len));
+    bytes.resize(len, 0);
     let result = file.read_at(&mut bytes, offset).or_else(|error| {
         if !is_bad_block(&error) {
             return Err(error);

@@ -10,7 +10,7 @@ use bytes::Bytes;
 use futures::future::try_join_all;
 use keelbox_enclave::{
     Arrived, Error, Session, Space, Txn,
-    files::{Content, FileError},
+    files::{Content, FileError, View},
 };
 
 use crate::{
@@ -28,6 +28,8 @@ const MAX_OVERDRAFT_BYTES: u64 = AMPLE_BYTES;
 const MAX_GROWTH_BYTES: u64 = 2 * MAX_FRAME_BYTES as u64;
 /// A write this large is encrypted and mirrored ahead of its change, side by side with others.
 const STAGED_BYTES: usize = 256 << 10;
+/// A longer fetch is read after its transaction, side by side with others.
+const STREAMED_BYTES: u64 = 256 << 10;
 /// A fetch of rows stops after this much, but not before its second row: the client may know the first.
 const FETCH_ROWS_BYTES: usize = MAX_ROW_BYTES;
 
@@ -44,6 +46,12 @@ pub struct Staged {
     change: Change,
     /// One for each edit.
     contents: Vec<Option<Content>>,
+}
+
+/// What a fetch's transaction gives.
+enum Found {
+    Answer(Fetched),
+    Unread(View),
 }
 
 impl Staged {
@@ -115,7 +123,10 @@ impl Bound {
             // Only a reply that has passed the gate may say that the session is over.
             _ => Err(Error::TryAgain("this owner lacks the session's changes".into()).into()),
         };
-        session.read_ungated(arrived, transact(read)).await?
+        match session.read_ungated(arrived, transact(read)).await?? {
+            Found::Answer(fetched) => Ok(fetched),
+            Found::Unread(view) => Ok(Fetched::Bytes(session.files().load(view).await?)),
+        }
     }
 
     /// Applies `rule` to the volume's holder. A failure is the reply to give.
@@ -157,8 +168,11 @@ impl Bound {
         Ok(left_garbage)
     }
 
-    fn read(&self, txn: &mut Txn, fetch: &Fetch) -> Result<Fetched, FileError> {
-        Ok(match fetch {
+    fn read(&self, txn: &mut Txn, fetch: &Fetch) -> Result<Found, FileError> {
+        Ok(Found::Answer(match fetch {
+            Fetch::Bytes { file, range } if range.end - range.start > STREAMED_BYTES => {
+                return Ok(Found::Unread(self.id.file(txn, *file)?.view(range.clone())?));
+            }
             // Inside the transaction, all the extents come from the disk in one job, and not in one each.
             Fetch::Bytes { file, range } => Fetched::Bytes(self.id.file(txn, *file)?.read(range.clone())?),
             Fetch::NextData { file, from } => Fetched::NextData(self.id.file(txn, *file)?.next_data(*from)?),
@@ -178,7 +192,7 @@ impl Bound {
                 }
                 Fetched::Rows { is_end: rows.len() == found.len() && found.len() < limit, rows }
             }
-        })
+        }))
     }
 }
 

@@ -189,9 +189,14 @@ pub(super) fn compose(range: Range<u64>, pieces: &[(u64, Bytes)]) -> Bytes {
     {
         return whole.clone();
     }
-    let mut composed = vec![0; len];
+    // jemalloc zeroes a large buffer by giving its pages back, and faulting them in costs more than the copy.
+    let mut composed = Vec::with_capacity(len);
     for (at, bytes) in pieces.iter().map(clip) {
-        composed[at..at + bytes.len()].copy_from_slice(&bytes);
+        composed.resize(at.max(composed.len()), 0);
+        let (over, after) = bytes.split_at(bytes.len().min(composed.len() - at));
+        composed[at..at + over.len()].copy_from_slice(over);
+        composed.extend_from_slice(after);
     }
+    composed.resize(len, 0);
     composed.into()
 }

@@ -187,6 +187,12 @@ impl Files {
         Reader::new(self.session.clone(), view)
     }
 
+    /// Reads a short view in one piece. The caller charges the tenant for twice its length.
+    pub async fn load(&self, view: View) -> Result<Bytes, FileError> {
+        at_most(view.len(), MAX_ACCESS_BYTES as u64, "a read in one piece")?;
+        reader::load(&self.session, view).await
+    }
+
     /// Streams the part of `range` that lies in the file, all from one version of it.
     pub async fn open(&self, name: &[u8], range: Range<u64>) -> Result<(Metadata, Reader), FileError> {
         let (metadata, view) = self

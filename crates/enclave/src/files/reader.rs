@@ -124,6 +124,13 @@ async fn read(
             },
         }
     };
+    let bytes = load(&session, window).await?;
+    charge.force(bytes.len());
+    Ok(charge.attach(bytes))
+}
+
+/// All the bytes of a view. Their memory is the caller's to charge.
+pub(super) async fn load(session: &Session, window: View) -> Result<Bytes, FileError> {
     // A task that another has started mostly runs on that one's worker, so only another thread reads beside it.
     if window.len() > 2 * RANGED_EXTENT_BYTES as u64 {
         let copy = window.clone();
@@ -133,8 +140,7 @@ async fn read(
         };
         // A bad block is met again below, and healed.
         if let Ok(bytes) = session.off_thread(move || copy.compose(load)).await? {
-            charge.force(bytes.len());
-            return Ok(charge.attach(bytes));
+            return Ok(bytes);
         }
     }
     let mut pieces = Vec::new();
@@ -146,7 +152,5 @@ async fn read(
         pieces.push((extent.range.start, bytes));
         pause().await;
     }
-    let bytes = compose(window.range, &pieces);
-    charge.force(bytes.len());
-    Ok(charge.attach(bytes))
+    Ok(compose(window.range, &pieces))
 }
