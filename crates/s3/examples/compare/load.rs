@@ -185,14 +185,16 @@ pub async fn fill(account: &Account, prefix: &'static str, numbers: std::ops::Ra
     try_join_all(clients.into_iter().enumerate().map(work)).await?.into_iter().collect()
 }
 
-/// Lists pages of 1,000 from random places among the first `count` objects that [`fill`] stored.
-pub async fn list_pages(account: &Account, prefix: &str, count: u64) -> Result<Waits> {
+/// Lists pages of 1,000 from random places among the first `count` objects that [`fill`] stored. The same `seed`
+/// gives the same places.
+pub async fn list_pages(account: &Account, prefix: &str, count: u64, seed: u64) -> Result<Waits> {
     const PAGE: usize = 1000;
     let mut names: Vec<_> = (0..count).map(|number| name(prefix, number)).collect();
     names.sort();
     let (mut client, mut waits) = (Client::connect(account).await?, Vec::new());
+    let mut places = <rand::rngs::StdRng as rand::SeedableRng>::seed_from_u64(seed);
     for _ in 0..200 {
-        let first = rand::rng().random_range(0..=names.len().saturating_sub(PAGE));
+        let first = places.random_range(0..=names.len().saturating_sub(PAGE));
         let after =
             first.checked_sub(1).map_or(String::new(), |before| format!("&start-after={}", names[before]));
         let query = format!("list-type=2&prefix={prefix}{after}").replace('/', "%2F");

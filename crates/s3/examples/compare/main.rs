@@ -136,10 +136,11 @@ impl Args {
             Case::Listing => {
                 for (from, count) in [(0, 1000), (1000, self.files)] {
                     load::fill(account, "files/", from..count).await?;
-                    report(
-                        &format!("a page of 1,000 in {count}"),
-                        &load::list_pages(account, "files/", count).await?,
-                    );
+                    let seed = rand::random();
+                    for pass in ["", ", again"] {
+                        let waits = load::list_pages(account, "files/", count, seed).await?;
+                        report(&format!("a page of 1,000 in {count}{pass}"), &waits);
+                    }
                 }
             }
             Case::Neighbours => {
