@@ -14,6 +14,7 @@ pub(crate) fn succeed(descriptor: &mut Descriptor, old_owner: &HostName) {
 
 /// Makes `new` a mirror. The mirror that it replaces keeps its copy until the new set is whole.
 pub(crate) fn replace_mirror(descriptor: &mut Descriptor, old: Option<&HostName>, new: &HostName) {
+    tracing::info!(tenant = %descriptor.name, ?old, %new, "replacing a mirror");
     descriptor.mirrors.retain(|host| Some(host) != old);
     descriptor.mirrors.push(new.clone());
     descriptor.former.retain(|host| host != new);

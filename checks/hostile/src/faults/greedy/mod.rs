@@ -124,7 +124,7 @@ async fn boots(stage: &Stage) -> Result<BTreeMap<String, (String, u64)>> {
         ensure!(!status.is_empty(), "status lists no tenants");
         ensure!(routine == routine_fences(stage), "holders are being changed");
         let boots = status.into_iter().map(|it| {
-            let boots = it.generation.saturating_sub(routine.get(&it.name).copied().unwrap_or(0));
+            let boots = it.generation.saturating_sub_signed(routine.get(&it.name).copied().unwrap_or(0));
             (it.name, (it.host, boots))
         });
         Ok(boots.collect())
@@ -132,16 +132,19 @@ async fn boots(stage: &Stage) -> Result<BTreeMap<String, (String, u64)>> {
     .await
 }
 
-/// Some time after a guest has been moved, its former holders are let go. That is a fence, and no abuse causes it.
-/// Replacing a mirror that seems lost leaves a former holder, and so is not counted here.
-fn routine_fences(stage: &Stage) -> BTreeMap<String, u64> {
+/// After a guest has been moved, its copies follow it into its owner's cell, and its former holders are let go. Each such
+/// change of holders is a fence, and no abuse causes it. Replacing a mirror that seems lost is not one of them.
+fn routine_fences(stage: &Stage) -> BTreeMap<String, i64> {
     let mut fences = BTreeMap::new();
     for host in &stage.fleet.hosts {
         let log = std::fs::read_to_string(&host.process.log).unwrap_or_default();
         for line in log.lines().filter_map(|line| serde_json::from_str::<serde_json::Value>(line).ok()) {
-            if line["message"] == "changed the holders" && line["former"] == "[]" {
-                *fences.entry(line["tenant"].as_str().unwrap_or_default().to_owned()).or_default() += 1;
-            }
+            let change = match line["message"].as_str() {
+                Some("changed the holders") => 1,
+                Some("replacing a mirror") => -1,
+                _ => continue,
+            };
+            *fences.entry(line["tenant"].as_str().unwrap_or_default().to_owned()).or_default() += change;
         }
     }
     fences
