@@ -9,11 +9,9 @@ use std::sync::{
     atomic::{AtomicUsize, Ordering::Relaxed},
 };
 
-use bytes::Bytes;
-
-use super::{Mode, Txn};
+use super::{KEY_WORK, Mode, Txn};
 use crate::{
-    Error, Pins, Space,
+    Blob, Error, Pins, Space,
     format::entry::Key,
     region::state::{Lookup, Purpose},
     tree::Source,
@@ -29,11 +27,12 @@ const SHARE_KEYS: usize = 4;
 struct Read {
     key: Key,
     lookup: Lookup,
-    value: OnceLock<Option<Bytes>>,
+    value: OnceLock<Option<Blob>>,
 }
 
 struct Reads {
     all: Vec<Read>,
+    purpose: Purpose,
     shares_taken: AtomicUsize,
 }
 
@@ -50,6 +49,34 @@ impl Txn<'_> {
         space: Space,
         keys: impl Iterator<Item = &'k [u8]> + Clone,
     ) -> Result<(), Error> {
+        self.go_ahead(space, keys, Purpose::Value)
+    }
+
+    /// The same for [`Txn::size`].
+    pub fn measure_ahead<'k>(
+        &mut self,
+        space: Space,
+        keys: impl Iterator<Item = &'k [u8]> + Clone,
+    ) -> Result<(), Error> {
+        self.go_ahead(space, keys, Purpose::Size)
+    }
+
+    /// [`Txn::find`], which takes what has been read ahead, unless the transaction has written since.
+    pub(super) fn find_ahead(&mut self, key: &[u8], purpose: Purpose) -> Result<Option<Blob>, Error> {
+        if !self.wrote()
+            && let Some(value) = self.ahead.as_mut().and_then(|ahead| ahead.take(key))
+        {
+            return self.spend(KEY_WORK).map(|()| value);
+        }
+        self.find(key, purpose)
+    }
+
+    fn go_ahead<'k>(
+        &mut self,
+        space: Space,
+        keys: impl Iterator<Item = &'k [u8]> + Clone,
+        purpose: Purpose,
+    ) -> Result<(), Error> {
         let (store, keys) = (self.region.folder().store(), keys.take(MAX_KEYS));
         let permits = (1..keys.clone().count() / KEYS_PER_THREAD)
             .map_while(|_| store.cache.readers.clone().try_acquire_owned().ok());
@@ -59,13 +86,12 @@ impl Txn<'_> {
             return Ok(());
         }
         let all = self.access.with(|state| {
-            let read = |key: Key| {
-                Ok(Read { lookup: state.lookup(&key, 0, Purpose::Value)?, key, value: OnceLock::new() })
-            };
+            let read =
+                |key: Key| Ok(Read { lookup: state.lookup(&key, 0, purpose)?, key, value: OnceLock::new() });
             keys.map(|key| space.key(key)).map(read).collect()
         })?;
         self.access.let_go();
-        let reads = Arc::new(Reads { all, shares_taken: AtomicUsize::new(0) });
+        let reads = Arc::new(Reads { all, purpose, shares_taken: AtomicUsize::new(0) });
         for permit in permits {
             let reads = reads.clone();
             drop(store.machine.blocking(move || (reads.work(), drop(permit))));
@@ -78,7 +104,7 @@ impl Txn<'_> {
 
 impl Ahead {
     /// The value of `key`, if that is the next one and has been read.
-    pub fn take(&mut self, key: &[u8]) -> Option<Option<Bytes>> {
+    fn take(&mut self, key: &[u8]) -> Option<Option<Blob>> {
         let read = self.reads.all.get(self.used).filter(|read| read.key[..] == *key)?;
         self.used += 1;
         read.value.get().cloned()
@@ -92,7 +118,7 @@ impl Reads {
         let mut source = Source::memory(&pins);
         while let Some(share) = self.all.chunks(SHARE_KEYS).nth(self.shares_taken.fetch_add(1, Relaxed)) {
             for read in share {
-                if let Ok(value) = read.run(&mut source) {
+                if let Ok(value) = read.run(&mut source, self.purpose) {
                     read.value.get_or_init(|| value);
                 }
             }
@@ -101,11 +127,14 @@ impl Reads {
 }
 
 impl Read {
-    fn run(&self, source: &mut Source<'_>) -> Result<Option<Bytes>, Error> {
+    fn run(&self, source: &mut Source<'_>, purpose: Purpose) -> Result<Option<Blob>, Error> {
         let blob = match &self.lookup {
             Lookup::Found(blob) => blob.clone(),
             Lookup::InTree(tree) => tree.get(source, &self.key)?,
         };
-        blob.map(|blob| source.value(&blob)).transpose()
+        match purpose {
+            Purpose::Size => Ok(blob),
+            Purpose::Value => blob.map(|blob| source.value(&blob).map(Blob::from)).transpose(),
+        }
     }
 }

@@ -161,20 +161,13 @@ impl<'a> Txn<'a> {
 
     pub fn get(&mut self, space: Space, key: &[u8]) -> Result<Option<Bytes>, Error> {
         self.require_plain(space, key)?;
-        let key = space.key(key);
-        if !self.wrote()
-            && let Some(value) = self.ahead.as_mut().and_then(|ahead| ahead.take(&key))
-        {
-            self.spend_reading(KEY_WORK, value.as_ref().map_or(0, Bytes::len) as u64)?;
-            return Ok(value);
-        }
-        self.find(&key, Purpose::Value)?.map(|blob| self.read(&blob)).transpose()
+        self.find_ahead(&space.key(key), Purpose::Value)?.map(|blob| self.read(&blob)).transpose()
     }
 
     /// The length of a value, which is not read.
     pub fn size(&mut self, space: Space, key: &[u8]) -> Result<Option<usize>, Error> {
         self.require_plain(space, key)?;
-        Ok(self.find(&space.key(key), Purpose::Size)?.map(|blob| blob.len()))
+        Ok(self.find_ahead(&space.key(key), Purpose::Size)?.map(|blob| blob.len()))
     }
 
     /// A handle on a value, which is not read.

@@ -261,11 +261,16 @@ impl<'a, 'txn> Keyspace<'a, 'txn> {
 
     /// Deletes a key that has been found with `meta`, and says whether it was there.
     pub fn remove(&mut self, key: &[u8], meta: Meta) -> Result<bool> {
+        self.make_plain(key, meta)?;
+        Ok(self.txn.delete(Records, key)?)
+    }
+
+    /// Deletes all that a key has outside `Records`.
+    fn make_plain(&mut self, key: &[u8], meta: Meta) -> Result<()> {
         if meta.is_hash {
             self.drop_fields(key)?;
         }
-        self.change_meta(key, meta, Meta::PLAIN)?;
-        Ok(self.txn.delete(Records, key)?)
+        self.change_meta(key, meta, Meta::PLAIN)
     }
 
     /// Gives `to` the value and expiry of `from`, which has been found with `meta`. No value is read.

@@ -5,7 +5,10 @@
 //! passing over what has just been deleted.
 
 use bytes::Bytes;
-use keelbox_enclave::Space::{self, Due, Fields, Flush, KeyMeta, Records};
+use keelbox_enclave::{
+    Blob,
+    Space::{self, Due, Fields, Flush, KeyMeta, Records},
+};
 
 use super::{
     Deadline, Expiry, HasMeta, Keyspace, Meta, Result,
@@ -132,13 +135,26 @@ impl Keyspace<'_, '_> {
             self.agenda.note(unpack(&due[1..]).map(|([time], _)| Expiry::At(time))?);
             *bookmark = Some(due);
         }
-        for (due, _) in rows {
-            let (_, key) = unpack::<1>(&due[1..])?;
-            if let Some(meta) = self.listed_meta(&due, key)? {
-                self.remove(key, meta)?;
+        self.delete_listed(&rows)?;
+        Ok(has_more)
+    }
+
+    /// Deletes the keys of these rows of `Due`. They lie all over the tree, so all are looked up before any is
+    /// deleted, which lets several threads share the lookups.
+    fn delete_listed(&mut self, rows: &[(Bytes, Blob)]) -> Result<()> {
+        let keys = rows.iter().map(|(due, _)| Ok(unpack::<1>(&due[1..])?.1)).collect::<Result<Vec<_>>>()?;
+        self.txn.read_ahead(KeyMeta, keys.iter().copied())?;
+        let metas = rows.iter().zip(&keys).map(|((due, _), key)| self.listed_meta(due, key));
+        let metas = metas.collect::<Result<Vec<_>>>()?;
+        self.txn.measure_ahead(Records, keys.iter().copied())?;
+        let sizes = keys.iter().map(|key| self.txn.size(Records, key)).collect::<Result<Vec<_>, _>>()?;
+        for ((key, meta), size) in keys.into_iter().zip(metas).zip(sizes) {
+            if let Some(meta) = meta {
+                self.make_plain(key, meta)?;
+                self.txn.replace(Records, key, size, None)?;
             }
         }
-        Ok(has_more)
+        Ok(())
     }
 
     /// The meta of a key that is listed at `due`. A listing that it does not bear out is deleted.
