@@ -129,6 +129,8 @@ impl Enclave {
             tenants: Arc::default(),
             unread_groups: watch::Sender::new(groups),
         };
+        let store = env.store.clone();
+        env.shares.count_backlog(move || store.backlog_bytes() as usize);
         crate::census::register(&enclave, registry);
 
         let mut services = Services::new();
