@@ -241,6 +241,11 @@ impl<'a> Txn<'a> {
         self.check_size()
     }
 
+    /// A hint that the next lookups lead to a write. Letting others in during them would only make this one start over.
+    pub fn expect_write(&mut self) {
+        self.access.keep();
+    }
+
     pub fn wrote(&self) -> bool {
         !self.writes.map.is_empty()
     }

@@ -45,6 +45,7 @@ fn text(call: &mut Call, value: Option<Blob>) -> Result<Bytes> {
 pub fn hset(call: &mut Call, words: &[Bytes]) -> Result<Reply> {
     let (pairs, []) = words[2..].as_chunks() else { return Err(wrong_arity(&name(words)).into()) };
     pairs.iter().try_for_each(|[field, _]| check_field(field))?;
+    call.keys.txn.expect_write();
     let mut hash = call.keys.hash(&words[1])?;
     let before = hash.len;
     for [field, value] in pairs {

@@ -239,6 +239,7 @@ impl<'a, 'txn> Keyspace<'a, 'txn> {
 
     /// Gives the key this stored value and meta, whatever it was.
     fn replace(&mut self, key: &[u8], value: Blob, meta: Meta) -> Result<()> {
+        self.txn.expect_write();
         let old = self.stored_meta(key)?;
         if self.has_passed(meta.expiry) {
             return self.remove(key, old).map(drop);
