@@ -132,3 +132,16 @@ def test_a_volume_takes_its_largest_writes_beside_a_tenant_that_fills_its_share(
         write = shell("dd if=/dev/urandom of=file bs=1000k count=20 conv=fsync status=none; wc -c <file")
         assert Runner(fleet, neighbour).output(write, "--volume=main") == "20480000\n"
         assert clients[-1].call("MGET", *["big"] * 8).startswith(b"-TRYAGAIN"), "it did not wait for room"
+
+
+def test_strangers_from_one_address_close_no_login_from_another(fleet: Fleet, tenant: Tenant) -> None:
+    most_files = resource.getrlimit(resource.RLIMIT_NOFILE)[1]
+    resource.setrlimit(resource.RLIMIT_NOFILE, (most_files, most_files))
+    slow, address = Raw.stranger(fleet, tenant), ("127.0.0.1", fleet.port(tenant))
+    with contextlib.ExitStack() as strangers:
+        crowd = [
+            strangers.enter_context(socket.create_connection(address, source_address=("127.0.0.2", 0)))
+            for _ in range(UNAUTHENTICATED_CONNECTIONS)
+        ]
+        assert crowd[0].recv(1) == b""
+        assert slow.call("AUTH", tenant.name, tenant.secret) == b"+OK\r\n"

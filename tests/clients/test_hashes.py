@@ -3,6 +3,7 @@
 from collections import Counter
 from typing import Any
 
+import pytest
 import redis
 from fleet import Fleet, Tenant
 from raw import Raw
@@ -59,3 +60,15 @@ def test_a_large_flush_is_one_instant_to_every_client(fleet: Fleet, tenant: Tena
     replies = raw.pipeline(("FLUSHALL",), ("SET", "z", 1), ("EXISTS", "key9999", "hash"), ("KEYS", "*"))
     assert replies == [b"+OK\r\n", b"+OK\r\n", b":0\r\n", b"*1\r\n$1\r\nz\r\n"]
     assert used_bytes(client) == 2
+
+
+def test_replacing_a_field_counts_as_a_change_to_a_watched_hash(fleet: Fleet, tenant: Tenant) -> None:
+    client = fleet.redis(tenant)
+    client.hset("hash", "field", "old")
+    with client.pipeline() as watcher:
+        watcher.watch("hash")
+        assert client.hset("hash", "field", "new") == 0
+        watcher.multi()
+        with pytest.raises(redis.WatchError):
+            watcher.hset("hash", "field", "lost").execute()
+    assert client.hgetall("hash") == {b"field": b"new"}

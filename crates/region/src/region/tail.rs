@@ -28,6 +28,8 @@ const COMMIT_OVERHEAD_BYTES: u64 = 128;
 /// A tail that gets this many keys will probably get as many as the one before.
 const BUSY_KEYS: usize = 2048;
 
+/// More would leave the processor's cache before they were used.
+const PREFETCHED_KEYS: usize = 8192;
 /// Putting an entry in order takes about as long as passing over this many.
 const PASSES_PER_INSERT: usize = 32;
 
@@ -124,7 +126,8 @@ impl Tail {
         self.disk_bytes += run.len() as u64 + COMMIT_OVERHEAD_BYTES;
         self.memory_bytes += run.len() as u64 + COMMIT_OVERHEAD_BYTES;
         let hashes: Vec<_> = entry::entries(&run).map(|(_, entry)| self.hash(entry.key)).collect();
-        self.prefetch(&hashes);
+        self.index.reserve(hashes.len(), |slot| widen(slot.hash));
+        self.prefetch(&hashes[..hashes.len().min(PREFETCHED_KEYS)]);
         let number = self.runs.len() as u32;
         self.runs.push(run);
         let runs = &self.runs;

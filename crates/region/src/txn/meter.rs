@@ -110,10 +110,15 @@ impl Txn<'_> {
                 meter.shortage = (!memory.hold(bytes)).then_some(Shortage::Memory(bytes));
             }
         }
-        if meter.allowance.is_alone && self.access.mode != Mode::Dry {
+        self.let_go_if_alone();
+        self.meter.shortage.map_or(Ok(()), |_| Err(Error::Cold))
+    }
+
+    /// A long transaction must not keep the region's lock, for which the host's own tasks would wait.
+    pub(super) fn let_go_if_alone(&mut self) {
+        if self.meter.allowance.is_alone && self.access.mode != Mode::Dry {
             self.access.mode = Mode::Optimistic;
             self.access.let_go();
         }
-        meter.shortage.map_or(Ok(()), |_| Err(Error::Cold))
     }
 }

@@ -89,6 +89,7 @@ impl Txn<'_> {
 
     pub(super) fn settle_writes(&mut self) -> Result<(), Error> {
         for key in self.writes.blind_keys().cloned().collect::<Vec<_>>() {
+            self.let_go_if_alone();
             let replaced = self.size_below(&key, 0)?;
             self.writes.settle(&key, replaced);
         }
@@ -102,10 +103,13 @@ impl Txn<'_> {
         };
         let work = self.access.peek(|state| state.changes().map(in_memory).sum::<u64>());
         self.spend(KEY_WORK + work + in_memory(&self.writes))?;
-        // The layers are named by position below, and a commit would shift them.
         self.access.keep();
         self.settle_writes()?;
+        self.access.keep();
         self.settle_tails()?;
+        // The layers are named by position below, and a commit shifts them.
+        let layout = |state: &mut State| (state.sealed, state.sealing.is_some());
+        let first_layout = self.access.peek(layout);
         let (mut totals, blind) = self.access.with(|state| {
             let layers = state.changes().enumerate();
             let blind = layers.flat_map(|(layer, it)| it.blind_keys().map(move |key| (layer, key.clone())));
@@ -113,6 +117,11 @@ impl Txn<'_> {
         })?;
         totals += self.writes.growth;
         for (layer, key) in blind {
+            self.let_go_if_alone();
+            if self.access.mode != Mode::Dry && self.access.peek(layout) != first_layout {
+                self.access.is_overtaken = true;
+                return Err(Error::Cold);
+            }
             let replaced = self.size_below(&key, layer + 1)?;
             totals.replace(&key, replaced, None);
             if layer == 0 && self.access.mode != Mode::Dry {

@@ -331,3 +331,32 @@ fn a_transaction_pays_for_sorting_its_writes_once_a_scan_may_meet_them() {
     };
     assert!(transact(&rig.region, body).unwrap().value);
 }
+
+#[test]
+fn a_long_count_is_exact_while_commits_are_sealed_beside_it() {
+    let mut rig = Rig::new(Config::default());
+    let fill = |txn: &mut Txn| {
+        (0..30_000_u32).try_for_each(|key| txn.put(Space::Records, &key.to_be_bytes(), Bytes::new()))
+    };
+    for delay_micros in [0, 100, 1000, 3000] {
+        transact(&rig.region, fill).unwrap();
+        let (region, mut pins) = (rig.region.clone(), Pins::default());
+        let count = |txn: &mut Txn| {
+            txn.allow(keelbox_region::Allowance { work: u64::MAX, memory: None, is_alone: true });
+            txn.count(Space::Records)
+        };
+        thread::scope(|scope| {
+            scope.spawn(|| {
+                thread::park_timeout(std::time::Duration::from_micros(delay_micros));
+                rig.commit();
+            });
+            let counted = loop {
+                match region.transact(&pins, &count) {
+                    Err(Error::Cold) => region.warm(&count, &mut pins).unwrap(),
+                    counted => break counted.unwrap().value,
+                }
+            };
+            assert_eq!(counted, 30_000);
+        });
+    }
+}
