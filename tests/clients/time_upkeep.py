@@ -1,4 +1,4 @@
-"""Times writes that keep more than a value, a mass expiry and large copies. `scripts/bench-records` runs it."""
+"""Times expiring writes, a mass expiry and large copies. `scripts/bench-records upkeep` runs it."""
 
 import sys
 import tempfile
