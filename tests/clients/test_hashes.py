@@ -3,7 +3,6 @@
 from collections import Counter
 from typing import Any
 
-import pytest
 import redis
 from fleet import Fleet, Tenant
 from raw import Raw
@@ -63,12 +62,8 @@ def test_a_large_flush_is_one_instant_to_every_client(fleet: Fleet, tenant: Tena
 
 
 def test_replacing_a_field_counts_as_a_change_to_a_watched_hash(fleet: Fleet, tenant: Tenant) -> None:
-    client = fleet.redis(tenant)
-    client.hset("hash", "field", "old")
-    with client.pipeline() as watcher:
-        watcher.watch("hash")
-        assert client.hset("hash", "field", "new") == 0
-        watcher.multi()
-        with pytest.raises(redis.WatchError):
-            watcher.hset("hash", "field", "lost").execute()
-    assert client.hgetall("hash") == {b"field": b"new"}
+    watcher, writer = Raw.logged_in(fleet, tenant), Raw.logged_in(fleet, tenant)
+    assert watcher.pipeline(("HSET", "hash", "field", "old"), ("WATCH", "hash")) == [b":1\r\n", b"+OK\r\n"]
+    assert writer.call("HSET", "hash", "field", "new") == b":0\r\n"
+    assert watcher.pipeline(("MULTI",), ("HSET", "hash", "field", "lost"), ("EXEC",))[2] == b"*-1\r\n"
+    assert writer.call("HGET", "hash", "field") == b"$3\r\nnew\r\n"
