@@ -4,7 +4,7 @@
 //! and exact totals cost more, and are worked out only when somebody asks. Order is worked out a space at a time.
 
 use std::{
-    collections::{BTreeSet, VecDeque},
+    collections::{BTreeMap, VecDeque},
     hint::black_box,
     ops::Bound,
 };
@@ -70,7 +70,8 @@ pub struct Tail {
     expected_keys: usize,
     /// Keys whose earlier value nobody has looked up.
     blind: VecDeque<Position>,
-    order: BTreeSet<Bytes>,
+    /// Each key with the newest of its entries that have been put in order.
+    order: BTreeMap<Bytes, Position>,
     unordered: [Unordered; SPACES],
     entries: usize,
     /// The change in the totals, as if every blind write had made a new key.
@@ -91,7 +92,7 @@ impl Tail {
             index: HashTable::new(),
             expected_keys: 0,
             blind: VecDeque::new(),
-            order: BTreeSet::new(),
+            order: BTreeMap::new(),
             unordered: Default::default(),
             entries: 0,
             growth: Totals::default(),
@@ -163,7 +164,12 @@ impl Tail {
     fn prefetch(&self, hashes: &[u32]) {
         let slots: Vec<_> = hashes.iter().map(|&hash| self.index.iter_hash(widen(hash))).collect();
         let earlier: Vec<_> = slots.into_iter().filter_map(|mut slots| Some(slots.next()?.newest)).collect();
-        black_box(earlier.iter().fold(0, |sum, it| sum ^ self.runs[it.run as usize][it.at as usize]));
+        self.touch(&earlier);
+    }
+
+    /// Brings entries that lie all over the memory into the processor's cache, many at once.
+    fn touch(&self, positions: &[Position]) {
+        black_box(positions.iter().fold(0, |sum, it| sum ^ self.runs[it.run as usize][it.at as usize]));
     }
 
     /// The newest entry for `key`, and the run that it is in.
@@ -208,8 +214,8 @@ impl Tail {
             let (Position { run, at }, entry) = (unordered.first, unordered.first.entry(&self.runs));
             let (bytes, at) = (&self.runs[run as usize], at + entry.raw.len() as u32);
             if entry.key[0] == space {
-                if self.order.insert(bytes.slice_ref(entry.key)) {
-                    self.memory_bytes += 3 * size_of::<Bytes>() as u64 / 2;
+                if self.order.insert(bytes.slice_ref(entry.key), unordered.first).is_none() {
+                    self.memory_bytes += 3 * size_of::<(Bytes, Position)>() as u64 / 2;
                 }
                 unordered.own_entries -= 1;
                 passes = passes.saturating_sub(PASSES_PER_INSERT - 1);
@@ -230,14 +236,16 @@ impl Tail {
         unordered.own_entries + others.div_ceil(PASSES_PER_INSERT)
     }
 
-    /// Up to `limit` rows at or after `from` and before `to`, among the keys that are in order.
+    /// Up to `limit` rows at or after `from` and before `to`, among the entries that are in order.
     pub fn scan(&self, segments: &Segments, from: &[u8], to: &[u8], limit: usize) -> Result<Rows, Error> {
-        let keys = self.order.range::<[u8], _>((Bound::Included(from), Bound::Unbounded));
-        let row = |key: &Bytes| {
-            let (_, entry) = self.get(key).expect("every ordered key is indexed");
-            Ok((Bytes::copy_from_slice(key), segments.blob(entry)?))
+        let keys = self.order.range::<[u8], _>((Bound::Included(from), Bound::Excluded(to.max(from))));
+        let positions: Vec<Position> = keys.take(limit).map(|(_, position)| *position).collect();
+        self.touch(&positions);
+        let row = |position: Position| {
+            let entry = position.entry(&self.runs);
+            Ok((Bytes::copy_from_slice(entry.key), segments.blob(entry)?))
         };
-        keys.take_while(|key| key[..] < *to).take(limit).map(row).collect()
+        positions.into_iter().map(row).collect()
     }
 }
 

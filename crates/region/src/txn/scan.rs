@@ -64,12 +64,16 @@ impl Txn<'_> {
             let rows =
                 rows.into_iter().take_while(|(key, _)| horizon.as_ref().is_none_or(|horizon| key <= horizon));
             let rows = rows.filter_map(|(key, value)| Some((key.slice(1..), value?)));
+            let found_before = found.len();
             found.extend(rows.take(limit - found.len()));
             let Some(horizon) = horizon else { break };
             from = Key::from_slice(&horizon);
             from.push(0);
             round_rows = if recent_rows < round_rows { limit - found.len() } else { round_rows * 2 };
-            recent_rows = usize::MAX;
+            // The rest will have about the same share of recent rows as this round had.
+            let expected =
+                recent_rows.saturating_mul(limit - found.len()) / (found.len() - found_before).max(1);
+            recent_rows = expected.saturating_add(expected / 4 + FEW_ROWS).max(recent_rows);
         }
         Ok(found)
     }
