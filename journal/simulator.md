@@ -46,3 +46,33 @@ Safety is checked the same way in every seed. Liveness needs to know what the fa
   failover time, and strike again just as the takeover begins.
 - Two thousand clients on 24 records made the history checker give up, with hundreds of unknown writes to each record.
   That story now has 2,400 records.
+
+## Catching the shortcuts of witnesses
+
+The leader has an anchor within 20 ms, and collects the rest every second. So a fault at a random moment seldom meets an anchor that only
+witnesses have. Half of the seeds with several replicas now also draw from five faults that first keep anchors from a replica, and then strike.
+Those reach the shallow corners, but not the ones that need three or four faults in order. Each shortcut therefore has a story, which looks into
+the replicas between two ticks and so can cut a link in the millisecond after a start has agreed, or after a close is committed.
+
+| Planted shortcut | Random seeds that catch it, of 100 | Schedules of its story that do, of 100 |
+|---|---:|---:|
+| A close that one witness answers | 10 | 100 |
+| A head read that asks no witness | 9 | 100 |
+| A witness that answers before its sync | 2 | 100 |
+| A start that takes over no anchors | 0 | 98 |
+| Witnesses that do not name each other's starts | 0 | 96 |
+| A start whose peers need not agree | 0 | 100 |
+| A start with one round | not tried | 100 |
+| Witnesses that tell the time | not tried | 99 |
+| A closed witness that vouches for a resend | not tried | 90 |
+| A start that forgets closes | not tried | 69 |
+
+A test gives a shortcut 24 schedules, so a commit that shifts them all does not lose a catch.
+
+- Three stories first caught nothing, though they did lose the write. It was to a record that the last checks overwrite before they read it back.
+- No client ever resends to a witness. The shortcut still shows: a replica takes an anchor over at its start, and then hears it from the owner
+  for the first time. The story needs a close that is committed and a bar that is not, so it hangs the leader's disk between the two.
+- A fence that needs no close has no story. The leader proposes the collected anchors and the fence in one entry unless that entry is full,
+  at 1,024 writes, and Raft would then have to drop the first entry and take the second. Only the model reaches it.
+
+With no bug planted, 9,600 fresh seeds passed: 4,800 at `f2949f9`, and 2,400 each at `f172f16` and `6b530f8`. Before witnesses, 21,000 had.
