@@ -10,7 +10,7 @@ use rustls::{
     pki_types::{CertificateDer, ServerName, pem::PemObject},
 };
 use tokio::{
-    io::{AsyncReadExt, AsyncWriteExt, ReadHalf, WriteHalf},
+    io::{AsyncReadExt, AsyncWriteExt, BufReader, ReadHalf, WriteHalf},
     time::{Instant, sleep, timeout},
 };
 use tokio_rustls::TlsConnector;
@@ -25,6 +25,8 @@ const LEAST_PAUSE: Duration = Duration::from_millis(10);
 const MOST_PAUSE: Duration = Duration::from_millis(250);
 /// How long the fleet is tried by a command that has not reached it yet. A failover takes less.
 const FIRST_CONTACT_LIMIT: Duration = Duration::from_secs(15);
+/// TLS would otherwise read the socket once for each record of 16 KiB.
+const RECEIVE_BYTES: usize = 256 << 10;
 const MAX_LINE_BYTES: usize = 16 << 10;
 
 /// Why a connection ended.
@@ -184,8 +186,8 @@ impl Dialer {
         let name = host.and_then(|host| ServerName::try_from(host).ok());
         let name =
             name.ok_or_else(|| End::Lost(Lost(format!("the address {address:?} is not HOST:PORT"))))?;
-        let mut stream: Stream =
-            Box::new(self.tls.connect(name, self.machine.net.connect(address).await?).await?);
+        let socket = BufReader::with_capacity(RECEIVE_BYTES, self.machine.net.connect(address).await?);
+        let mut stream: Stream = Box::new(self.tls.connect(name, socket).await?);
         command(&mut stream, &["AUTH", &self.login.tenant, &self.login.secret]).await?;
         command(&mut stream, &["KEELBOX.VOLUMES", VERSION]).await?;
         let (replies, requests) = tokio::io::split(stream);

@@ -550,8 +550,7 @@ impl Filesystem for Mount {
 
     fn readdir(&self, _: &Request, inode: INodeNo, _: FileHandle, offset: u64, reply: ReplyDirectory) {
         let add = |_: &mut Tree, reply: &mut ReplyDirectory, position, entry: Entry| {
-            let kind = kind(u32::from(entry.kind) << 12);
-            Ok(reply.add(INodeNo(entry.inode), position, kind, OsStr::from_bytes(&entry.name)))
+            Ok(reply.add(INodeNo(entry.inode), position, entry_kind(&entry), OsStr::from_bytes(&entry.name)))
         };
         self.list(reply, (inode, offset), add, ReplyDirectory::ok);
     }
@@ -566,8 +565,9 @@ impl Filesystem for Mount {
     ) {
         let add = |tree: &mut Tree, reply: &mut ReplyDirectoryPlus, position, entry: Entry| {
             let name = OsStr::from_bytes(&entry.name);
-            if name == "." || name == ".." {
-                return Ok(reply.add_without_attr(INodeNo(entry.inode), position, FileType::Directory, name));
+            // Attributes are most of a listing's cost, and the kernel keeps those that it has been given.
+            if name == "." || name == ".." || tree.is_referenced(entry.inode) {
+                return Ok(reply.add_without_attr(INodeNo(entry.inode), position, entry_kind(&entry), name));
             }
             let attributes = attributes(entry.inode, &tree.shown_inode(entry.inode)?);
             let is_full = reply.add(position, name, &FOREVER, &attributes, GENERATION);
@@ -694,6 +694,10 @@ const KINDS: [(FileType, fs::FileType); 7] = [
 
 fn kind(mode: u32) -> FileType {
     KINDS.iter().find(|(_, kind)| *kind == fs::FileType::from_raw_mode(mode)).unwrap_or(&KINDS[0]).0
+}
+
+fn entry_kind(entry: &Entry) -> FileType {
+    kind(u32::from(entry.kind) << 12)
 }
 
 fn new_inode(kind: FileType, mode: Mode, owner: Owner) -> NewInode {

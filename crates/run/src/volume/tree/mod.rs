@@ -76,6 +76,10 @@ impl Tree<'_> {
         *self.mounted.references.entry(number).or_default() += 1;
     }
 
+    pub fn is_referenced(&self, number: u64) -> bool {
+        self.mounted.references.contains_key(&number)
+    }
+
     /// Notes that the kernel has dropped references. If they were the last, [`Self::reap`] must follow.
     pub fn forget(&mut self, number: u64, count: u64) -> bool {
         let Some(left) = self.mounted.references.get_mut(&number) else { return false };
