@@ -106,7 +106,7 @@ that the extra calls would be the cost. It was the misses, each a trip to the ow
 The third row still misses on the index, which is written whole before it is first read. The cache may now take an eighth of the memory, or of the control group's. Unlike
 the page cache it does not give way, so a database larger than that is read from the owner more often than before.
 
-**A rest of 1 ms between rounds** (`75f8639`) should have spared SQLite some page faults under 200 clients. It gave 3,409, 705 and 2,651 requests/s against 3,255, 356 and 2,857, so it went.
+**A rest of 1 ms between rounds** (`75f8639`) should have spared SQLite some page faults under 200 clients. It gave 3,409, 705 and 2,651 requests/s against 3,255, 356 and 2,857, so it went. On an idle machine [it won](program-speed.md), and is back.
 
 **Not built:** letting the kernel cache a listing while only one handle is open on the folder. It would win back most of the listing's cost, but rests on more of the code that had the fault.
 
