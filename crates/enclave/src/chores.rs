@@ -82,6 +82,7 @@ async fn see_through(serving: &Arc<Serving>, mut chore: Box<Chore>, frees_a_mirr
 
 async fn perform(serving: &Arc<Serving>, mut chore: Box<Chore>) -> Result<(), RegionError> {
     let env = &serving.env;
+    let mut syncing = None;
     loop {
         let turn = env.chores.acquire().await;
         let step;
@@ -90,8 +91,15 @@ async fn perform(serving: &Arc<Serving>, mut chore: Box<Chore>) -> Result<(), Re
         let step = step?;
         let wrote = !step.chunks.is_empty();
         serving.shipper.bulk(step.chunks).await;
+        // One sync runs beside the steps, and none outlasts them.
+        if let Some(earlier) = syncing.take_if(|_| step.done || step.unsynced.is_some()) {
+            earlier.await;
+        }
         if step.done {
             break;
+        }
+        if let Some(unsynced) = step.unsynced {
+            syncing = Some(env.machine.blocking(move || unsynced.sync()));
         }
         remove_dead(serving).await;
         if wrote && !serving.region.is_pressed() {

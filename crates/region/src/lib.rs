@@ -29,7 +29,7 @@ mod tree;
 mod txn;
 
 pub use blob::Blob;
-pub use chore::{Chore, Step};
+pub use chore::{Chore, Step, Unsynced};
 pub use config::{Config, MAX_KEY_BYTES, MAX_VALUE_BYTES};
 pub use error::Error;
 pub use folder::Folder;

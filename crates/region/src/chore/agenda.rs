@@ -37,13 +37,27 @@ pub struct Progress {
     slices: Vec<Key>,
     /// Keys among which a scan met many deleted ones.
     pub clutter: Option<Box<Range<Key>>>,
-    /// It ran out of room.
+    /// It ran out of room or of time.
     pub is_cut_short: bool,
     /// It pushed a run or swept, which leaves dead nodes that are no fault of the cleaner's.
     pub has_advanced: bool,
     pub steps: u64,
+    /// The most steps of the few chores before, so that one short chore does not quicken the next one's writers.
+    earlier_steps: u64,
     /// The largest of the last few tails, so that one short tail in a bulk load does not shrink the newest run.
     pub usual_tail_bytes: u64,
+}
+
+impl Progress {
+    fn usual_steps(&self) -> u64 {
+        self.steps.max(self.earlier_steps * 7 / 8)
+    }
+
+    /// How long the next chore may take while writers wait for it. Work that is put off makes each chore longer than
+    /// the last, until they have caught up.
+    pub fn planned_steps(&self) -> u64 {
+        self.usual_steps() + self.usual_steps().div_ceil(8)
+    }
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -99,6 +113,7 @@ impl Agenda {
                 is_cut_short: false,
                 has_advanced: false,
                 steps: 0,
+                earlier_steps: state.upkeep.progress.usual_steps(),
                 usual_tail_bytes: tail.entry_bytes.max(state.upkeep.progress.usual_tail_bytes / 8 * 7),
                 ..state.upkeep.progress.clone()
             },
@@ -122,6 +137,13 @@ impl Agenda {
 
     pub fn lift_limits(&mut self) {
         (self.sweep_steps_left, self.room_bytes, self.only_moves_nodes) = (u32::MAX, u64::MAX, false);
+    }
+
+    /// Ends the chore as soon as its tail is folded and each kind of task has had a step, unless its limits are lifted.
+    pub fn wind_up(&mut self) {
+        if self.room_bytes != u64::MAX {
+            self.room_bytes = 0;
+        }
     }
 
     /// Blocking. Whether the chore is done. The output must be flushed before the next step.

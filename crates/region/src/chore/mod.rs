@@ -14,17 +14,19 @@ mod sweep;
 
 use std::{mem, sync::atomic::Ordering::Relaxed};
 
-pub use self::policy::Upkeep;
 use self::{
     agenda::Agenda,
     output::{Output, Stream},
 };
+pub use self::{output::Unsynced, policy::Upkeep};
 use crate::{Chunk, Error, Extent, Region};
 
 pub struct Step {
     /// To be mirrored.
     pub chunks: Vec<Chunk>,
     pub done: bool,
+    /// Bytes that are worth syncing beside the next steps. If nobody does, a later step will.
+    pub unsynced: Option<Unsynced>,
 }
 
 /// A checkpoint, perhaps with cleaning. Dropping it abandons it, and a later one starts over.
@@ -92,13 +94,19 @@ impl Chore {
     /// Blocking. After an error, drop the chore; `Error::DiskFull` needs nothing more.
     pub fn step(&mut self) -> Result<Step, Error> {
         if let Some(outcome) = self.outcome.clone() {
-            return outcome.map(|()| Step { chunks: Vec::new(), done: true });
+            return outcome.map(|()| Step { chunks: Vec::new(), done: true, unsynced: None });
         }
-        let step = self
-            .agenda
-            .step()
-            .and_then(|done| Ok(Step { chunks: self.agenda.draft.output.flush(done)?, done }));
-        self.region.0.state.lock().upkeep.steps_done = self.agenda.progress.steps;
+        let step = self.agenda.step().and_then(|done| {
+            let output = &mut self.agenda.draft.output;
+            let chunks = output.flush(done)?;
+            Ok(Step { chunks, done, unsynced: output.take_unsynced() })
+        });
+        let mut state = self.region.0.state.lock();
+        state.upkeep.steps_done = self.agenda.progress.steps;
+        if policy::is_overdue(&state) {
+            self.agenda.wind_up();
+        }
+        drop(state);
         self.outcome = step.as_ref().map(|step| step.done.then_some(())).map_err(Error::clone).transpose();
         step
     }

@@ -24,6 +24,18 @@ pub enum Stream {
 
 pub type Appenders = Vec<(Stream, Appender)>;
 
+/// Segments to which a chore has written without syncing.
+pub struct Unsynced(Vec<Arc<Segment>>);
+
+impl Unsynced {
+    /// Blocking. A segment remembers a failed sync, so the chore hears of it before it is done.
+    pub fn sync(self) {
+        for segment in self.0 {
+            let _ = segment.sync_prefix(segment.written());
+        }
+    }
+}
+
 pub struct Output {
     region: Region,
     appenders: Appenders,
@@ -32,13 +44,23 @@ pub struct Output {
     body: Vec<u8>,
     /// What has been appended.
     pub bytes: u64,
+    /// `bytes`, when the unsynced ones were last taken.
+    taken_bytes: u64,
 }
 
 impl Output {
     pub fn new(region: Region, state: &mut State) -> Self {
         let appenders = still_open(mem::take(&mut state.upkeep.appenders));
         let caches_leaves = mem::take(&mut state.tree_was_read);
-        Self { region, appenders, written: BTreeMap::new(), caches_leaves, body: Vec::new(), bytes: 0 }
+        Self {
+            region,
+            appenders,
+            written: BTreeMap::new(),
+            caches_leaves,
+            body: Vec::new(),
+            bytes: 0,
+            taken_bytes: 0,
+        }
     }
 
     /// The segments that have been written to.
@@ -87,6 +109,17 @@ impl Output {
             folder.note_if_due();
         }
         Ok(chunks)
+    }
+
+    /// What has been flushed and not synced, each time that half as much has gathered as would make a flush sync.
+    pub fn take_unsynced(&mut self) -> Option<Unsynced> {
+        if self.bytes - self.taken_bytes < self.region.config().sync_bytes / 2 {
+            return None;
+        }
+        self.taken_bytes = self.bytes;
+        let segments = self.segments().map(|(segment, _)| segment);
+        let unsynced: Vec<_> = segments.filter(|segment| segment.unsynced_bytes() > 0).cloned().collect();
+        (!unsynced.is_empty()).then_some(Unsynced(unsynced))
     }
 }
 

@@ -267,19 +267,26 @@ pub fn holds_writers(state: &State) -> bool {
         || has_too_many_runs(state)
 }
 
-/// Whether the next tail has grown further towards its limit than the chore has got, if it takes about as many steps as
-/// the last. Holding writers for that is many short waits, in place of one long one at the limit.
+/// Whether the next tail has grown further towards its limit than the chore has got through its planned steps. Holding
+/// writers for that is many short waits, in place of one long one at the limit.
 fn outruns_chore(state: &State) -> bool {
-    let (done, expected) = (state.upkeep.steps_done, state.upkeep.progress.steps);
+    let (done, planned) = (state.upkeep.steps_done, state.upkeep.progress.planned_steps());
     let limit_bytes = state.store.config.unfolded_bytes * 3 / 8;
-    // Three quarters of the limit by the expected end. A chore that takes longer slows writers more and more.
-    let most_bytes = limit_bytes * 5 / 8;
-    let allowed_bytes = match done.checked_sub(expected) {
-        _ if expected == 0 => limit_bytes,
-        None => limit_bytes / 8 + most_bytes * done / expected,
-        Some(late) => limit_bytes * 3 / 4 + limit_bytes / 4 * late / (late + expected / 2 + 1),
+    let (first_bytes, paced_bytes) = (limit_bytes / 16, limit_bytes * 3 / 4);
+    let late_bytes = limit_bytes - first_bytes - paced_bytes;
+    let allowed_bytes = match done.checked_sub(planned) {
+        _ if planned == 0 => limit_bytes,
+        None => first_bytes + paced_bytes * done / planned,
+        // Only a fold goes on for long past the plan. It slows writers more and more.
+        Some(late) => first_bytes + paced_bytes + late_bytes * late / (late + planned / 3 + 1),
     };
     state.tail.memory_bytes >= allowed_bytes
+}
+
+/// Whether the chore has used up its planned steps while writers wait for it, and should leave the rest to the next.
+pub fn is_overdue(state: &State) -> bool {
+    let planned = state.upkeep.progress.planned_steps();
+    planned > 0 && state.upkeep.steps_done >= planned && outruns_chore(state)
 }
 
 pub fn is_pressed(state: &State) -> bool {
@@ -289,10 +296,13 @@ pub fn is_pressed(state: &State) -> bool {
 /// Whether the commits that the running chore leaves out would be too many, if they were `factor` times as many.
 fn is_behind(state: &State, factor: u64) -> bool {
     let (config, tail) = (&state.store.config, &state.tail);
+    // The folders' write buffers come out of the same memory.
+    let buffered_bytes = state.store.files.buffered_bytes().min(config.unfolded_bytes / 2);
+    let unbuffered_bytes = config.unfolded_bytes - buffered_bytes;
     tail.memory_bytes * factor >= config.unfolded_bytes * 3 / 8
         || tail.entry_bytes * factor >= 2 * most_tail_bytes(state)
         || tail.disk_bytes * factor >= 4 * config.busy_bytes
-        || has_more_than_its_share(state, state.unfolded_memory_bytes(), config.unfolded_bytes)
+        || has_more_than_its_share(state, state.unfolded_memory_bytes(), unbuffered_bytes)
 }
 
 /// The rows whose live bytes are known, because no unfolded commit points into them.

@@ -46,7 +46,10 @@ pub struct ByMemory;
 
 impl Weighter<BlockId, Block> for ByMemory {
     fn weight(&self, _: &BlockId, block: &Block) -> u64 {
-        block.memory_bytes()
+        // Allocators round sizes up, by as much as a quarter. A node, at just over 4 KiB, is the worst case.
+        let bytes = block.memory_bytes() - BOOKKEEPING_BYTES;
+        let step_bytes = (bytes.next_power_of_two() / 8).max(16);
+        BOOKKEEPING_BYTES + bytes.next_multiple_of(step_bytes)
     }
 }
 
