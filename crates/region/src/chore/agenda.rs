@@ -42,21 +42,17 @@ pub struct Progress {
     /// It pushed a run or swept, which leaves dead nodes that are no fault of the cleaner's.
     pub has_advanced: bool,
     pub steps: u64,
-    /// The most steps of the few chores before, so that one short chore does not quicken the next one's writers.
-    earlier_steps: u64,
+    /// How many steps it was expected to take.
+    expected_steps: u64,
     /// The largest of the last few tails, so that one short tail in a bulk load does not shrink the newest run.
     pub usual_tail_bytes: u64,
 }
 
 impl Progress {
-    fn usual_steps(&self) -> u64 {
-        self.steps.max(self.earlier_steps * 7 / 8)
-    }
-
-    /// How long the next chore may take while writers wait for it. Work that is put off makes each chore longer than
-    /// the last, until they have caught up.
+    /// How long the chore may take while writers wait for it. Work that is put off makes each chore longer than the
+    /// last, until they have caught up.
     pub fn planned_steps(&self) -> u64 {
-        self.usual_steps() + self.usual_steps().div_ceil(8)
+        self.expected_steps + self.expected_steps / 8 + 1
     }
 }
 
@@ -113,7 +109,7 @@ impl Agenda {
                 is_cut_short: false,
                 has_advanced: false,
                 steps: 0,
-                earlier_steps: state.upkeep.progress.usual_steps(),
+                expected_steps: expected_steps(state, route, tail.entry_bytes),
                 usual_tail_bytes: tail.entry_bytes.max(state.upkeep.progress.usual_tail_bytes / 8 * 7),
                 ..state.upkeep.progress.clone()
             },
@@ -289,6 +285,15 @@ impl Agenda {
         }
         assert!(levels[1].root.is_some() || self.draft.tree.hidden_bytes == 0, "only runs hide entries");
     }
+}
+
+/// As many as the longest of the last few chores took, and enough to rewrite the level that takes the tail. Too many
+/// only slow the writers until the chore ends, while too few would stop them.
+fn expected_steps(state: &State, route: Route, tail_bytes: u64) -> u64 {
+    let last = &state.upkeep.progress;
+    let level = if matches!(route.direct, Direct::All) { 0 } else { route.run };
+    let fold_steps = (state.tree.levels[level].node_bytes + tail_bytes) / state.store.config.step_bytes;
+    fold_steps.max(last.steps).max(last.expected_steps * 7 / 8)
 }
 
 /// Where a tail of this size goes. Scattered changes rewrite all of the level that takes them, so that one should be

@@ -52,12 +52,9 @@ impl Region {
         state.tail_was_read = false;
         state.store.running_chores.fetch_add(1, Relaxed);
         let output = Output::new(self.clone(), state);
-        Some(Chore {
-            region: self.clone(),
-            agenda: Agenda::new(state, output),
-            outcome: None,
-            finished: false,
-        })
+        let agenda = Agenda::new(state, output);
+        state.upkeep.steps_planned = agenda.progress.planned_steps();
+        Some(Chore { region: self.clone(), agenda, outcome: None, finished: false })
     }
 
     /// Makes a chore that is done part of the open commit.

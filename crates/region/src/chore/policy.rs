@@ -40,6 +40,7 @@ pub struct Upkeep {
     is_running: bool,
     /// By the chore that is running.
     pub steps_done: u64,
+    pub steps_planned: u64,
     /// Dead bytes come to light only at a checkpoint, so they are reviewed only after one.
     wants_review: bool,
     /// Segments with a damaged dead block, which the next chore dooms.
@@ -60,6 +61,7 @@ impl Upkeep {
             progress: Progress::default(),
             is_running: false,
             steps_done: 0,
+            steps_planned: 1,
             wants_review: true,
             condemned: Vec::new(),
             recent_bytes: 0.0,
@@ -270,12 +272,11 @@ pub fn holds_writers(state: &State) -> bool {
 /// Whether the next tail has grown further towards its limit than the chore has got through its planned steps. Holding
 /// writers for that is many short waits, in place of one long one at the limit.
 fn outruns_chore(state: &State) -> bool {
-    let (done, planned) = (state.upkeep.steps_done, state.upkeep.progress.planned_steps());
+    let (done, planned) = (state.upkeep.steps_done, state.upkeep.steps_planned);
     let limit_bytes = state.store.config.unfolded_bytes * 3 / 8;
     let (first_bytes, paced_bytes) = (limit_bytes / 16, limit_bytes * 3 / 4);
     let late_bytes = limit_bytes - first_bytes - paced_bytes;
     let allowed_bytes = match done.checked_sub(planned) {
-        _ if planned == 0 => limit_bytes,
         None => first_bytes + paced_bytes * done / planned,
         // Only a fold goes on for long past the plan. It slows writers more and more.
         Some(late) => first_bytes + paced_bytes + late_bytes * late / (late + planned / 3 + 1),
@@ -285,8 +286,7 @@ fn outruns_chore(state: &State) -> bool {
 
 /// Whether the chore has used up its planned steps while writers wait for it, and should leave the rest to the next.
 pub fn is_overdue(state: &State) -> bool {
-    let planned = state.upkeep.progress.planned_steps();
-    planned > 0 && state.upkeep.steps_done >= planned && outruns_chore(state)
+    state.upkeep.steps_done >= state.upkeep.steps_planned && outruns_chore(state)
 }
 
 pub fn is_pressed(state: &State) -> bool {

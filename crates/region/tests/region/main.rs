@@ -6,6 +6,7 @@ mod full_disk;
 mod golden;
 mod mirroring;
 mod model;
+mod pace;
 mod quota;
 mod rig;
 mod runs;
