@@ -23,7 +23,7 @@ TOLERANCE = 0.05
 # About what a flat-out SET does in a second, to turn --seconds into a number of requests.
 REQUESTS_PER_SECOND = 200_000
 QUICK_CASES = ["peak", "rate", "hosts-steady", "overload", "set", "load"]
-QUICK_DEFAULTS = {"seconds": 5, "runs": 2, "tenant_size": "300MB"}
+QUICK_DEFAULTS = {"seconds": 5, "runs": 2, "tenant_size": "400MB"}
 # For each figure, each build's runs.
 Results = dict[str, dict[str, list[float]]]
 

@@ -3,6 +3,7 @@
 import itertools
 import os
 import subprocess
+import sys
 import tempfile
 import time
 from collections.abc import Iterator
@@ -98,6 +99,8 @@ def bulk_load(options: Options) -> Figures:
     """Loads one tenant with 100 B records as fast as it takes them."""
     with fresh(options, shape(1, 1, 1)) as fleet:
         rates = preload(fleet, options.tenant_size, *SMALL_RECORDS)
+        if not rates:
+            sys.exit("the load ended within three seconds: raise --tenant-size")
         mean = sum(rates) / len(rates)
         return {"load: records/s": mean, "load: slowest second/s": min(rates), "load: MiB": peak_mib(fleet)}
 
