@@ -16,6 +16,7 @@ use tokio::{
     io::{AsyncReadExt, AsyncWrite, AsyncWriteExt},
     net::TcpStream,
     sync::Semaphore,
+    task::spawn_local,
     time::{sleep, timeout},
 };
 use tokio_rustls::client::TlsStream;
@@ -33,43 +34,56 @@ const RETRY_PAUSE: Duration = Duration::from_millis(50);
 type Stream = TlsStream<TcpStream>;
 
 /// What one thread's links know about the hosts, so that thousands of them do not all dial a dead one.
+///
+/// A host that fails is left alone until a health check reaches it. No tenant waits for that check.
 pub struct Dialler {
     run: Arc<Run>,
     handshakes: Semaphore,
-    avoid_until: Vec<Cell<Instant>>,
+    is_down: Vec<Cell<bool>>,
 }
 
 impl Dialler {
     pub fn new(run: Arc<Run>) -> Self {
-        let avoid_until = vec![Cell::new(Instant::now()); run.hosts.len()];
-        Self { run, handshakes: Semaphore::new(MAX_HANDSHAKES_PER_THREAD), avoid_until }
+        let is_down = vec![Cell::new(false); run.hosts.len()];
+        Self { run, handshakes: Semaphore::new(MAX_HANDSHAKES_PER_THREAD), is_down }
     }
 
     /// `first` if it seems to be up, or else another host that does.
     fn choose(&self, first: Option<usize>) -> Option<usize> {
-        let (hosts, now) = (self.avoid_until.len(), Instant::now());
+        let hosts = self.is_down.len();
         let offset = rand::random_range(0..hosts);
         let others = (0..hosts).map(|host| (host + offset) % hosts);
-        first.into_iter().chain(others).find(|host| self.avoid_until[*host].get() <= now)
+        first.into_iter().chain(others).find(|host| !self.is_down[*host].get())
     }
 
-    fn avoid(&self, host: usize, length: Duration) {
-        self.avoid_until[host].set(Instant::now() + length);
+    fn mark_down(self: &Rc<Self>, host: usize) {
+        if self.is_down[host].replace(true) {
+            return;
+        }
+        let dialler = self.clone();
+        spawn_local(async move {
+            sleep(RETRY_PAUSE).await;
+            while dialler.connect(host).await.is_err() {
+                sleep(RETRY_PAUSE).await;
+            }
+            dialler.is_down[host].set(false);
+        });
     }
 
-    async fn log_in(&self, host: usize, login: &[u8]) -> Result<Stream> {
-        let patience = self.run.args.timeout;
+    async fn connect(&self, host: usize) -> Result<Stream> {
         let handshake = async {
             let socket = TcpStream::connect(&self.run.hosts[host].address).await?;
             socket.set_nodelay(true)?;
             self.run.tls.connect(self.run.hosts[host].server_name.clone(), socket).await
         };
+        Ok(timeout(self.run.args.timeout, handshake).await??)
+    }
+
+    async fn log_in(self: &Rc<Self>, host: usize, login: &[u8]) -> Result<Stream> {
+        let patience = self.run.args.timeout;
         let turn = self.handshakes.acquire().await;
-        ensure!(self.choose(Some(host)) == Some(host), "it does not take connections");
-        let outcome = timeout(patience, handshake).await;
-        let mut stream = outcome
-            .inspect_err(|_| self.avoid(host, patience))?
-            .inspect_err(|_| self.avoid(host, RETRY_PAUSE))?;
+        ensure!(!self.is_down[host].get(), "it does not take connections");
+        let mut stream = self.connect(host).await.inspect_err(|_| self.mark_down(host))?;
         drop(turn);
 
         stream.write_all(login).await?;
@@ -106,7 +120,7 @@ pub async fn keep_connected(worker: Rc<RefCell<Worker>>, dialler: Rc<Dialler>, l
                 let mut conversation = Conversation::new(stream, link, &mut worker.borrow_mut());
                 let ended = poll_fn(|context| conversation.poll(&mut worker.borrow_mut(), context)).await;
                 if let Ended::Silent = ended {
-                    dialler.avoid(host, RETRY_PAUSE);
+                    dialler.mark_down(host);
                 }
                 worker.borrow_mut().disconnected(link);
                 prefers_home = !matches!(ended, Ended::Fenced) || host != home;
@@ -115,7 +129,10 @@ pub async fn keep_connected(worker: Rc<RefCell<Worker>>, dialler: Rc<Dialler>, l
                 worker.borrow_mut().last_error = format!("{}: {error:#}", run.hosts[host].name);
                 // Every other attempt is at home, so that a restarted fleet is not left relaying everything.
                 prefers_home = host != home || !prefers_home || !worker.borrow().links[link].has_connected;
-                sleep(RETRY_PAUSE.mul_f64(rand::random_range(0.5..1.5))).await;
+                // A host that is down is no reason to wait before trying another.
+                if !dialler.is_down[host].get() {
+                    sleep(RETRY_PAUSE.mul_f64(rand::random_range(0.5..1.5))).await;
+                }
             }
         }
     }
