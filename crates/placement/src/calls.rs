@@ -57,6 +57,8 @@ pub(crate) struct Offer {
 pub(crate) struct Status {
     /// It is not draining, stopping, out of disk or on a slow one, and knows which tenants are its own.
     pub willing: bool,
+    /// Its disk is full or slow.
+    pub has_bad_disk: bool,
     /// It has been told to stop.
     pub leaving: bool,
     /// For how long it has been willing, and had no trouble with its disk or the ledger.

@@ -3,10 +3,10 @@
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use futures::future::join_all;
-use keelbox_chain::{Descriptor, Head, Placement, TenantId};
+use keelbox_chain::{Descriptor, Head, HostName, Placement, TenantId};
 use keelbox_enclave::{Error, State, ledger_out_of_reach};
 use parking_lot::Mutex;
-use tokio::time::{Instant, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::{
     Placer,
@@ -174,6 +174,12 @@ impl Placer {
         if descriptor.owner.run == env.me.run || self.is_leaving() {
             return None;
         }
+        // A link that was hung up stays so, and the ledger need not be asked again.
+        let is_in_grace =
+            || self.case(&self.liveness.lock(), &head, doubt.was_claimed, is_willing).is_in_grace();
+        while view.hung_up && is_in_grace() {
+            sleep(UNEASY_TICK / 10).await;
+        }
         let cause = self.case(&self.liveness.lock(), &head, doubt.was_claimed, is_willing).decide(view)?;
         let _busy = self.busy(&descriptor.name)?;
         let (tenant, from) = (&descriptor.name, &descriptor.owner.host);
@@ -233,13 +239,23 @@ impl Placer {
         Ok(head)
     }
 
-    /// Puts a spare host in the place of one mirror if all are lost, as no write could be taken without.
+    /// Puts a spare host in the place of a lost mirror, if no write could be taken without.
     fn ensure_a_mirror(&self, descriptor: &mut Descriptor) {
-        let Some(lost) = descriptor.mirrors.first().cloned() else { return };
-        if descriptor.mirrors.iter().all(|mirror| self.missed_for(mirror).is_some()) {
-            let spares = Vec::from_iter(self.hosts.lock().peers().cloned());
-            let is_fit = |spare: &&_| self.heard_status(spare).is_some_and(|status| status.willing);
-            spares.iter().find(is_fit).inspect(|spare| replace_mirror(descriptor, Some(&lost), spare));
-        }
+        let is_lost = |mirror: &HostName| self.missed_for(mirror).is_some();
+        let Some(lost) = self.mirror_to_replace(descriptor, is_lost).cloned() else { return };
+        let spares = Vec::from_iter(self.hosts.lock().peers().cloned());
+        let is_fit = |spare: &&_| self.heard_status(spare).is_some_and(|status| status.willing);
+        spares.iter().find(is_fit).inspect(|spare| replace_mirror(descriptor, Some(&lost), spare));
+    }
+
+    /// A mirror that is lost, if every other is lost too or has a disk that would hold writes up.
+    pub(crate) fn mirror_to_replace<'a>(
+        &self,
+        Descriptor { mirrors, .. }: &'a Descriptor,
+        is_lost: impl Fn(&HostName) -> bool,
+    ) -> Option<&'a HostName> {
+        let has_bad_disk = |mirror| self.heard_status(mirror).is_some_and(|status| status.has_bad_disk);
+        let lost = mirrors.iter().find(|mirror| is_lost(mirror))?;
+        mirrors.iter().all(|mirror| is_lost(mirror) || has_bad_disk(mirror)).then_some(lost)
     }
 }

@@ -90,9 +90,11 @@ impl Health {
 impl Placer {
     pub(crate) fn status(&self) -> Status {
         let (willing, (owned, held)) = (self.is_willing(), self.env.mirrors.counts());
+        let has_bad_disk = self.has_bad_disk();
         let health = self.health.lock();
         Status {
             willing,
+            has_bad_disk,
             leaving: self.is_leaving(),
             well_for: health.well_for(),
             disk_lag: health.disk.usual_lag(),
@@ -107,8 +109,12 @@ impl Placer {
 
     /// It is draining, or its disk is full or slow.
     pub(crate) fn should_own_nothing(&self) -> bool {
+        self.has_bad_disk() || self.is_draining(&self.env.me.host)
+    }
+
+    fn has_bad_disk(&self) -> bool {
         let is_slow = self.health.lock().disk.is_slow();
-        is_slow || self.env.store.stats().is_full || self.is_draining(&self.env.me.host)
+        is_slow || self.env.store.stats().is_full
     }
 
     /// Says whether the disk is slow, with one more sample.

@@ -21,8 +21,9 @@ use crate::{
 
 /// How often the set of neighbours is worked out again.
 const REVIEW: Duration = Duration::from_millis(250);
-/// The first and the longest pause before dialling again. The first dial after a link has closed is made at once.
-const REDIAL: (Duration, Duration) = (Duration::from_millis(10), Duration::from_millis(200));
+/// The least and the longest pause before dialling again, which grows with the time that dials have been failing. The
+/// first dial after a link has closed is made at once.
+const REDIAL: (Duration, Duration) = (Duration::from_millis(5), Duration::from_millis(200));
 /// A dial that is silent for this many time-outs is started afresh, as TCP would be slow to recover.
 const STALE_TIMEOUTS: u32 = 4;
 
@@ -76,12 +77,12 @@ impl Placer {
     }
 
     async fn watch(self, port: Endpoint) {
-        let mut pause = REDIAL.0;
+        let mut failing_since = Instant::now();
         loop {
             let began = Instant::now();
             let Err(error) = self.listen_to(&port).await;
             if began.elapsed() > HEARTBEAT {
-                pause = REDIAL.0;
+                failing_since = Instant::now();
                 continue;
             }
             // Behind a proxy, a closed port looks like a link that ends before its handshake does.
@@ -95,8 +96,8 @@ impl Placer {
             if is_refusal && self.liveness.lock().refused(&port, Instant::now()) {
                 self.news.notify_one();
             }
+            let pause = (failing_since.elapsed() / 8).clamp(REDIAL.0, REDIAL.1);
             sleep(self.env.machine.jitter(pause)).await;
-            pause = (pause * 2).min(REDIAL.1);
         }
     }
 

@@ -2,16 +2,21 @@
 
 use std::time::Duration;
 
-use futures::future::join_all;
+use futures::{StreamExt, stream};
 use keelbox_chain::{Descriptor, Head, HostName};
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
-use crate::{Placer, calls::Status, failover::placement_after_loss, liveness::Opinion};
+use crate::{
+    Placer, calls::Status, failover::placement_after_loss, liveness::Opinion, upkeep::HANDOVERS_AT_ONCE,
+};
 
 /// When a whole fleet is stopped, its hosts are told at nearly the same time. By now they all refuse tenants.
 const SIGNAL_SPREAD: Duration = Duration::from_millis(100);
 /// A tenant that has not been taken by then is stopped with the host.
 const DEADLINE: Duration = Duration::from_secs(3);
+/// Tenants go a few at a time, or each would stand drained while its heir opened all the others. This many turns fit
+/// the deadline.
+const WAVES: usize = 12;
 /// While the fleet carries on, clients are told for this long to go elsewhere. A write that met a closed
 /// connection instead would have an unknown fate.
 const LINGER: Duration = Duration::from_millis(500);
@@ -27,7 +32,9 @@ impl Placer {
         if self.env.copies > 1 {
             sleep(SIGNAL_SPREAD).await;
             let shipped = self.env.mirrors.shipped();
-            let _ = timeout(DEADLINE, join_all(shipped.iter().map(|(head, _)| self.pass_on(head)))).await;
+            let at_once = shipped.len().div_ceil(WAVES).max(HANDOVERS_AT_ONCE);
+            let pass_on = async |(head, _)| self.pass_on(&head).await.unwrap_or_default();
+            let _ = timeout(DEADLINE, stream::iter(shipped).for_each_concurrent(at_once, pass_on)).await;
         }
         self.enclave.stop_serving().await;
         // A neighbour that is stopping too needs this host as a mirror for its last writes.

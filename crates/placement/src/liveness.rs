@@ -83,6 +83,7 @@ struct Neighbour {
     heard_at: Duration,
     alive_since: Duration,
     closed_since: Option<Duration>,
+    last_refusal: Duration,
 }
 
 pub(crate) struct Liveness {
@@ -130,7 +131,8 @@ impl Liveness {
         let at = self.clock(now);
         self.neighbours.retain(|endpoint, _| endpoints.contains(endpoint));
         for endpoint in endpoints {
-            let new = Neighbour { last: None, heard_at: at, alive_since: at, closed_since: None };
+            let new =
+                Neighbour { last: None, heard_at: at, alive_since: at, closed_since: None, last_refusal: at };
             self.neighbours.entry(endpoint.clone()).or_insert(new);
         }
     }
@@ -152,7 +154,15 @@ impl Liveness {
     /// A dial was turned away. Returns whether that is news.
     pub fn refused(&mut self, by: &Endpoint, now: Instant) -> bool {
         let at = self.clock(now);
-        self.neighbours.get_mut(by).is_some_and(|neighbour| *neighbour.closed_since.get_or_insert(at) == at)
+        let Some(neighbour) = self.neighbours.get_mut(by) else { return false };
+        neighbour.last_refusal = at;
+        *neighbour.closed_since.get_or_insert(at) == at
+    }
+
+    /// The time from a closed port's first refusal to its latest. It may have opened again since.
+    pub fn refused_for(&self, by: &Endpoint) -> Duration {
+        let span = |it: &Neighbour| Some(it.last_refusal.saturating_sub(it.closed_since?));
+        self.neighbours.get(by).and_then(span).unwrap_or_default()
     }
 
     pub fn opinion(&self, of: &Endpoint, now: Instant) -> Opinion<'_> {

@@ -77,6 +77,13 @@ impl Case<'_> {
         (overdue >= self.liveness.timeout() * self.turn()?).then_some(cause)
     }
 
+    /// Whether the owner's port has closed, and a supervisor may still be about to open it again. Only a later refusal
+    /// ends the grace, since a process that has started takes some round trips to be heard.
+    pub fn is_in_grace(&self) -> bool {
+        let is_recent = matches!(self.owner(), Opinion::Closed(length) if length < self.liveness.timeout());
+        is_recent && self.liveness.refused_for(&Endpoint::from(&self.descriptor.owner)) < CLOSED_GRACE
+    }
+
     fn owner(&self) -> Opinion<'_> {
         self.liveness.opinion(&Endpoint::from(&self.descriptor.owner), self.now)
     }
@@ -86,7 +93,7 @@ impl Case<'_> {
         let timeout = self.liveness.timeout();
         let is_gone = ledger.hung_up || ledger.run_silence >= timeout;
         match self.owner() {
-            Opinion::Closed(length) if is_gone => {
+            Opinion::Closed(length) if is_gone && !self.is_in_grace() => {
                 let grace = if self.is_fleet_stopping() { timeout * 2 } else { CLOSED_GRACE };
                 Some((Cause::Dead, length.checked_sub(grace)?))
             }

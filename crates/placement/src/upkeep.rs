@@ -29,7 +29,7 @@ const TICK: Duration = Duration::from_millis(250);
 const REBUILD_AFTER: Duration = Duration::from_secs(20);
 /// The same, when no mirror is left and writes are being turned away.
 const URGENT_REBUILD_AFTER: Duration = Duration::from_secs(4);
-/// The same, when no mirror is even heard. Mirrors that are only cut off from the owner take over sooner than this,
+/// The same, when it is not even heard, and no other is fit. Mirrors that are only cut off from the owner take over sooner than this,
 /// which needs no copying.
 const LOST_MIRRORS: Duration = Duration::from_millis(1500);
 /// How long a host must have been well before it is given tenants that could stay where they are.
@@ -37,7 +37,7 @@ pub(crate) const SETTLED: Duration = Duration::from_secs(10);
 /// A change that fails may have paused the tenant, so the next try waits.
 const RETRY: Duration = Duration::from_secs(3);
 /// Handovers that one host runs at once, and the amendments that it starts in one tick.
-const HANDOVERS_AT_ONCE: usize = 16;
+pub(crate) const HANDOVERS_AT_ONCE: usize = 16;
 const AMENDMENTS_PER_TICK: usize = 32;
 
 /// What the owner knows when it looks at one tenant.
@@ -49,8 +49,9 @@ struct Outlook<'a> {
     cell: &'a [HostName],
     /// The owner is draining, or its disk is full or slow.
     leaving: bool,
-    /// No mirror has been heard for [`LOST_MIRRORS`].
-    misses_all_mirrors: bool,
+    /// A mirror that has not been heard for [`LOST_MIRRORS`], when no other is fit.
+    sorely_missed: Option<&'a HostName>,
+    missed_for: &'a dyn Fn(&HostName) -> Option<Duration>,
     is_draining: &'a dyn Fn(&HostName) -> bool,
     /// For how long a holder has taken no bytes.
     absence: &'a dyn Fn(&HostName) -> Duration,
@@ -71,8 +72,9 @@ enum Need {
 fn needs(outlook: &Outlook) -> Vec<Need> {
     let Outlook { descriptor, progress, .. } = outlook;
     let patience = if progress.writable { REBUILD_AFTER } else { URGENT_REBUILD_AFTER };
-    let lost = descriptor.mirrors.iter().find(|&mirror| (outlook.absence)(mirror) >= patience);
-    let lost = lost.or(descriptor.mirrors.first().filter(|_| outlook.misses_all_mirrors));
+    // One that is heard may only be slow, so it is the last to go.
+    let absent = descriptor.mirrors.iter().filter(|&mirror| (outlook.absence)(mirror) >= patience);
+    let lost = outlook.sorely_missed.or(absent.max_by_key(|mirror| (outlook.missed_for)(mirror)));
     let unwanted = lost.or_else(|| descriptor.mirrors.iter().find(|&mirror| (outlook.is_draining)(mirror)));
     let whole = descriptor.mirrors.iter().all(|mirror| progress.whole.contains(mirror));
     let needs = [
@@ -137,7 +139,8 @@ impl Placer {
                     copies: env.copies,
                     cell: &cell,
                     leaving,
-                    misses_all_mirrors: self.misses_all_mirrors(descriptor),
+                    sorely_missed: self.sorely_missed(descriptor),
+                    missed_for: &|holder| self.missed_for(holder),
                     is_draining: &|holder| self.is_draining(holder),
                     absence: &|holder| {
                         absences.get(&key(holder)).map_or(Duration::ZERO, |&(first, _)| now - first)
@@ -165,11 +168,12 @@ impl Placer {
         }
     }
 
-    fn misses_all_mirrors(&self, Descriptor { mirrors, .. }: &Descriptor) -> bool {
+    fn sorely_missed<'a>(&self, descriptor: &'a Descriptor) -> Option<&'a HostName> {
         // One that has not been heard at all may be about to start, with the rest of the fleet.
-        let is_lost =
-            |mirror| self.missed_for(mirror) >= Some(LOST_MIRRORS) && self.liveness.lock().has_heard(mirror);
-        !mirrors.is_empty() && mirrors.iter().all(is_lost)
+        let is_lost = |mirror: &HostName| {
+            self.missed_for(mirror) >= Some(LOST_MIRRORS) && self.liveness.lock().has_heard(mirror)
+        };
+        self.mirror_to_replace(descriptor, is_lost)
     }
 
     /// Starts meeting a need. `None` means that no host is fit for it.
@@ -271,7 +275,7 @@ impl Placer {
         head: &Head,
         edit: impl Fn(&mut Descriptor) -> Result<(), Error> + Send + Sync + 'static,
     ) -> bool {
-        if (round.amendments < AMENDMENTS_PER_TICK || self.misses_all_mirrors(head.descriptor()))
+        if (round.amendments < AMENDMENTS_PER_TICK || self.sorely_missed(head.descriptor()).is_some())
             && let Some(busy) = self.busy(&head.descriptor().name)
         {
             round.amendments += 1;
@@ -297,7 +301,7 @@ impl Placer {
             edit(descriptor)
         };
         // With no mirror to answer them, the writes under way would hold a drain up for seconds.
-        let amended = if self.misses_all_mirrors(seen.descriptor()) {
+        let amended = if self.sorely_missed(seen.descriptor()).is_some() {
             self.enclave.claim(&busy.name, None, edit).await
         } else {
             self.enclave.amend(&busy.name, FenceKind::Boot, edit).await

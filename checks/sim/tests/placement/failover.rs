@@ -286,3 +286,26 @@ fn a_tunnel_that_is_opened_as_its_owner_restarts_is_not_cut() {
         assert_eq!(owner(fleet, 0), hosts[0]);
     });
 }
+
+/// The spare must take the place of the lost host, and not that of the slow one.
+#[test]
+fn a_spare_stands_in_at_once_when_one_holder_dies_and_another_has_a_slow_disk() {
+    for (dead, slow) in [(0, 1), (0, 2), (1, 2), (2, 1)] {
+        play(4, |fleet, _| {
+            let head = fleet.head(0).unwrap();
+            let holders = Vec::from_iter(head.descriptor().holders().map(|it| fleet.site_of(it).unwrap()));
+            fleet.world.set_disk_delay(holders[slow], 3 * SECOND);
+            until(fleet, |fleet| conditions(fleet, holders[slow]).contains(&Condition::SlowDisk));
+            fleet.run_for(SECOND);
+            fleet.world.kill(holders[dead]);
+            let name = fleet.host_name(holders[dead]);
+            let is_replaced = |fleet: &mut Fleet| {
+                let head = fleet.head(0).unwrap();
+                head.descriptor().owner.host != name && !head.descriptor().mirrors.contains(&name)
+            };
+            let limit = if dead == 0 { SECOND } else { 3 * SECOND };
+            within(limit, until(fleet, is_replaced) + write(fleet, 0));
+            fleet.world.set_disk_delay(holders[slow], 1);
+        });
+    }
+}
