@@ -24,7 +24,7 @@ from contextlib import nullcontext
 from dataclasses import dataclass
 from pathlib import Path
 
-from testbed import TENANTS_PER_HOST, Fleet, Json, Machine, namespaces
+from testbed import TENANTS_PER_HOST, Fleet, Json, Machine, Node, namespaces
 
 FAULT_AFTER_SECONDS = 1
 # More tenants than this take several generators, which get this long to connect.
@@ -58,6 +58,11 @@ def for_seconds(
         undo(fleet)
 
     return fault
+
+
+def follower(fleet: Fleet) -> Node:
+    leader = fleet.leader()
+    return next(replica for replica in fleet.replicas if replica != leader)
 
 
 def empty_the_disk(fleet: Fleet) -> None:
@@ -108,6 +113,8 @@ CASES = {
     "none": Case(lambda fleet: None, victims=0),
     "leader-killed": Case(lambda fleet: fleet.stop("KILL", fleet.leader()), victims=0),
     "leader-hung": Case(lambda fleet: fleet.cut_power(fleet.leader()), victims=0),
+    "follower-killed": Case(lambda fleet: fleet.stop("KILL", follower(fleet)), victims=0),
+    "follower-hung": Case(lambda fleet: fleet.cut_power(follower(fleet)), victims=0),
     "leader-cut-from-hosts": Case(lambda fleet: fleet.cut([fleet.leader()], fleet.hosts), victims=0),
     "host-killed": Case(lambda fleet: fleet.stop("KILL", fleet.hosts[0])),
     "host-killed-relayed": Case(lambda fleet: fleet.stop("KILL", fleet.hosts[0]), flags=("--relay",)),
@@ -222,6 +229,7 @@ def run(options: argparse.Namespace, case: Case) -> dict[str, float]:
     others = [report["hosts"][host.name]["writes"]["p99_ms"] for host in fleet.hosts[case.victims :]]
     return {
         "outage ms": report["longest_outage_ms"],
+        "longest write ms": report["writes"]["max_ms"],
         "p99 ms": report["writes"]["p99_ms"],
         "others' p99 ms": max(others),
         "unknown": sum(report["failures"].get(word, 0) for word in ("UNKNOWN", "DISCONNECTED")),

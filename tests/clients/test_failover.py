@@ -3,6 +3,7 @@
 import json
 import os
 import signal
+import subprocess
 import threading
 import time
 from collections import Counter
@@ -89,6 +90,28 @@ def test_a_relayed_client_rides_out_the_loss_of_the_owner(tmp_path: Path, fault:
             assert set(+client.outcomes) <= {"ok", "UNKNOWN"}, client.outcomes
             assert client.outcomes["UNKNOWN"] <= (fault != signal.SIGTERM)
             assert client.client.client_getname() in ("counting", b"counting")
+
+
+def test_a_relayed_client_follows_its_tenant_from_a_hung_clone_to_the_original(tmp_path: Path) -> None:
+    with running(tmp_path, "--hosts", "3", "--tenants", "1", "--ledger-rtt", "10ms") as fleet:
+        host = fleet.hosts[owner(fleet)]
+        ports = set(host["listen"].values())
+        direct = Raw.logged_in(fleet, fleet.tenants[0])
+        clone = subprocess.Popen(["127.0.0.1:0" if word in ports else word for word in host["argv"]])
+        try:
+            while direct.call("SET", "key", "value") == b"+OK\r\n":
+                time.sleep(0.01)
+            client = Counting(fleet, next(name for name in fleet.hosts if name != host["name"]))
+            client.counts_on()
+            clone.send_signal(signal.SIGSTOP)
+            time.sleep(0.1)
+            client.counts_on()
+        finally:
+            clone.kill()
+            clone.wait()
+        client.is_stopped = True
+        client.join()
+        assert set(+client.outcomes) <= {"ok", "UNKNOWN"}, client.outcomes
 
 
 def test_a_watch_is_not_carried_over_to_the_next_owner(tmp_path: Path) -> None:

@@ -49,7 +49,8 @@ impl Protocol {
 
 pub enum Route {
     Local(Tenant),
-    /// A connection to the owner's front end, on which nothing has been said yet. Writes must be flushed.
+    /// A connection to the owner's front end, on which nothing has been said yet, and the process at its far end.
+    /// Writes must be flushed.
     Relay(Stream, Owner),
 }
 
@@ -117,7 +118,8 @@ impl Enclave {
             };
             match dialled {
                 Ok((stream, run)) => {
-                    return Ok(Route::Relay(self.relays.tunnels.open(stream, name, run, owner.run), owner));
+                    let tunnel = self.relays.tunnels.open(stream, name, run, owner.run);
+                    return Ok(Route::Relay(tunnel, Owner { run, ..owner }));
                 }
                 Err(error) if error.kind() == io::ErrorKind::Interrupted => {}
                 // A mirror is about to take over. Turned away now, every client would come back again and again.
@@ -176,7 +178,7 @@ impl Enclave {
             && let owner = &held.head.descriptor().owner
             && held.unclaimed < FRESH_CLAIM
             && owner.host != env.me.host
-            && Some(owner) != stale
+            && stale.is_none_or(|stale| stale.address != owner.address)
         {
             return Ok(Place::At(Box::new(held.head.clone())));
         }

@@ -142,8 +142,7 @@ impl Relay {
         let (transcript, mut input, mut output) =
             (Mutex::new(transcript), BytesMut::from(unread), BytesMut::new());
         let stopping = &enclave.env().stopping;
-        // The hosts that may yet run a write that was answered `UNKNOWN`, which nothing later may pass. Their runs
-        // would not do: a head names a restarted host's old run until the new one has fenced.
+        // The runs that may yet apply a write that was answered `UNKNOWN`, which nothing later may pass.
         let mut in_doubt = Vec::new();
         loop {
             let Upstream { stream, owner, .. } = upstream;
@@ -158,13 +157,13 @@ impl Relay {
             let resumption = transcript.lock().settle(ending, &mut output);
             write(&mut to_client, &output.split()).await.ok()?;
             if resumption?.needs_new_owner {
-                in_doubt.push(owner.host.clone());
+                in_doubt.push(owner.run);
             }
             let settings = transcript.lock().settings();
             let next = stopping
                 .run_until_cancelled(reconnect(server, &name, (&settings.0, settings.1), &owner))
                 .await;
-            match next.flatten().filter(|next| !in_doubt.contains(&next.owner.host)) {
+            match next.flatten().filter(|next| !in_doubt.contains(&next.owner.run)) {
                 Some(next) => upstream = next,
                 None => break,
             }
