@@ -61,3 +61,70 @@ know what changed, so the connection closes.
 - A host that had handed its tenants over answered `TRYAGAIN` until it ended: one relayed client got 1,002 of them. It now answers `FENCED`,
   and closes its client ports first.
 - News of a successor was read only between waits, so an owner that was already draining kept its clients for 5 s.
+
+# With witnesses
+
+## The problem
+
+Witnesses made a fence three steps among the replicas, and a head read two. A story that allows 400 ms for a killed host took 415 under one
+schedule. So the time from the kill until both of the host's tenants were served again was measured under 100 schedules. The simulator holds
+one packet in 500 for up to 120 ms, and one disk job in 200 for up to 150 ms, so the worst cases are those in which two such stalls meet.
+
+| Design | Median | 90th of 100 | Worst | Schedules in which a restart after 20 ms lost a tenant |
+|---|---|---|---|---|
+| Before witnesses (`efff92f`) | 93 | 129 | 158 | not measured |
+| One queue for closes, head reads and the sweep (`74c6a10`) | 123 | 179 | 291 | not measured |
+| Reads and the sweep beside the closes (`25c67f3`) | 121 | 156 | 409 | not measured |
+| Also: fence when 60 ms have passed, with no second look at the ledger | 107 | 150 | 227 | 5 |
+| **Also: fence at the first refusal after 60 ms** | 115 | 157 | 201 | 0 |
+
+The fourth design was the quickest, and wrong. The second look had been a hidden part of the grace: a process that has started again needs a
+handshake before it is heard. A refusal is evidence, and a timer is not. It was a few lines, and was not committed.
+
+The story itself also waits 50 ms twice, lists all heads and makes a write. Its median is 219 ms and its 90th 277, but one schedule of the 100 took
+460. Before witnesses the worst was 340. The slack is real for one stall, and not for two long ones.
+
+Two ways to save more were not built:
+
+- **A head read's round beside its collection.** It is unsafe. A witness leaves out what it has applied, so an anchor that is committed
+  between the round and the collection is in neither. That is a fifth order which the shell must keep.
+- **Several closes in force at once.** A fence that arrives during a cycle waits for it, which is two trips among the replicas. Saving those
+  would change the replicated state and its model.
+
+The same schedules found a stall that no story had. One takeover in 100 took 1.1 s, because its first bulk bytes outran the attachment on the other link. The
+mirror turned away a ticket that it had not heard of, and was asked again only after 500 ms. Bulk bytes now wait for the comparison.
+
+## Stalls
+
+| What was seen | Cause | Change |
+|---|---|---|
+| An owner dies while a mirror's disk is slow, and writes stop for 7 to 11 s. As a story, 23 s | The slow mirror is heard, so no spare was named. Later the first absent mirror was replaced, which was the slow one | Heartbeats say whether the disk is slow or full. A spare takes the lost host's place if no mirror is fit: at the takeover, or after 1.5 s |
+| Relays are cut 3 s after a full restart | A tunnel took its run from the head, which names the old one until the new one has fenced | The far end says which run it is |
+| With a hung clone, writes resumed 700 ms after the takeover | A write in doubt barred its host, which was the twin's too. The relay then said `TRYAGAIN` for 500 ms before it closed | Only the run is barred, now that it is known |
+| After SIGTERM the median wait was 140 ms and the worst 330 | Up to 266 tenants were drained at once, and stood while their heirs opened them all | They go in waves |
+
+## The generator was part of the figure
+
+It forgot a silent host after one time-out, so tenants dialled a dead machine again and again, at 250 ms each. It also paused after a refusal
+while other hosts were up. It now leaves a failed host alone until a health check reaches it, as a balancer would. Figures from before that do not compare exactly. In one
+run of each on the same fleet, it changed little where one host was lost: 341 to 318 ms for a kill, 939 to 922 with a clone, and 331 to 314 for SIGTERM.
+
+No write of unknown fate cannot be promised to a client that is connected to a stopping host. An idle connection has to be closed at some moment, and
+a write that crosses the close gets no answer. Busy connections are told `FENCED` first.
+
+## A thousand hosts
+
+`keelbox dev` had not been ready after 84 s, with 31 cores busy. That run was not repeated, so these causes come from smaller ones, on a busy machine.
+
+| | 24 hosts | 96 hosts |
+|---|---|---|
+| Sockets of a host, of which 133 are clients | 157 | 157 |
+| Memory of a host | 39 MiB | 40 MiB |
+| Cores of a host at 30 writes a second | 0.06 | 0.04 |
+
+- An idle host with 133 tenants uses 0.015 cores, whatever the fleet. A thousand need half of that machine to do nothing.
+- Each new tenant had its host read the list of hosts and divide the fleet. That took 0.5 ms at 300 hosts and 1.4 to 3.9 ms at 1,000, so up to 500 core-seconds for
+  133,000 tenants. An unchanged list is no longer divided.
+- Two things still grow. Each host keeps the list of all hosts. And after a start it asks every ledger group for its tenants, twice, and keeps those links for 5 s.
+
+`scripts/benchmarks/fleet_restart.py` runs the whole case on several machines.
