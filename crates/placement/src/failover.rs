@@ -241,21 +241,26 @@ impl Placer {
 
     /// Puts a spare host in the place of a lost mirror, if no write could be taken without.
     fn ensure_a_mirror(&self, descriptor: &mut Descriptor) {
-        let is_lost = |mirror: &HostName| self.missed_for(mirror).is_some();
+        // A mirror that was lost with the owner may have sent its last heartbeat a little later.
+        let is_lost = |mirror: &HostName| {
+            self.missed_for(mirror).is_some() || self.liveness.lock().is_late(mirror, Instant::now())
+        };
         let Some(lost) = self.mirror_to_replace(descriptor, is_lost).cloned() else { return };
-        let spares = Vec::from_iter(self.hosts.lock().peers().cloned());
+        let mut spares = Vec::from_iter(self.hosts.lock().peers().cloned());
+        spares.retain(|spare| !descriptor.mirrors.contains(spare));
         let is_fit = |spare: &&_| self.heard_status(spare).is_some_and(|status| status.willing);
         spares.iter().find(is_fit).inspect(|spare| replace_mirror(descriptor, Some(&lost), spare));
     }
 
-    /// A mirror that is lost, if every other is lost too or has a disk that would hold writes up.
+    /// The mirror that has been lost longest, if every other is lost too or has a disk that would hold writes up.
     pub(crate) fn mirror_to_replace<'a>(
         &self,
         Descriptor { mirrors, .. }: &'a Descriptor,
         is_lost: impl Fn(&HostName) -> bool,
     ) -> Option<&'a HostName> {
         let has_bad_disk = |mirror| self.heard_status(mirror).is_some_and(|status| status.has_bad_disk);
-        let lost = mirrors.iter().find(|mirror| is_lost(mirror))?;
+        let lost =
+            mirrors.iter().filter(|mirror| is_lost(mirror)).max_by_key(|mirror| self.missed_for(mirror))?;
         mirrors.iter().all(|mirror| is_lost(mirror) || has_bad_disk(mirror)).then_some(lost)
     }
 }

@@ -190,6 +190,12 @@ impl Liveness {
         self.neighbours.keys().map(move |endpoint| (endpoint, self.opinion(endpoint, now)))
     }
 
+    /// Whether no port of a host has been heard for half the time-out.
+    pub fn is_late(&self, host: &HostName, now: Instant) -> bool {
+        let heard = self.neighbours.iter().filter(|(port, _)| port.host == *host).map(|(_, it)| it.heard_at);
+        heard.max().is_some_and(|at| self.clock(now).saturating_sub(at) >= self.timeout() / 2)
+    }
+
     /// Whether this process has ever heard that host.
     pub fn has_heard(&self, host: &HostName) -> bool {
         self.neighbours.iter().any(|(port, neighbour)| port.host == *host && neighbour.last.is_some())

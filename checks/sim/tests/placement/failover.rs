@@ -109,6 +109,17 @@ fn the_last_holder_takes_over_with_a_spare_when_the_owner_and_a_mirror_lose_powe
 }
 
 #[test]
+fn the_takeover_names_a_spare_even_if_the_mirror_was_lost_a_heartbeat_after_the_owner() {
+    play(4, |fleet, hosts| {
+        let mirror = fleet.head(0).unwrap().descriptor().mirrors[1].clone();
+        fleet.world.cut_power(hosts[0], Loss::All);
+        fleet.run_for(100);
+        fleet.world.cut_power(fleet.site_of(&mirror).unwrap(), Loss::All);
+        within(SECOND, until(fleet, |fleet| owner(fleet, 0) != hosts[0]) + write(fleet, 0));
+    });
+}
+
+#[test]
 fn an_owner_that_loses_both_mirrors_turns_to_a_spare() {
     play(4, |fleet, hosts| {
         for mirror in fleet.head(0).unwrap().descriptor().mirrors.clone() {
