@@ -101,7 +101,14 @@ mirror turned away a ticket that it had not heard of, and was asked again only a
 | An owner dies while a mirror's disk is slow, and writes stop for 7 to 11 s. As a story, 23 s | The slow mirror is heard, so no spare was named. Later the first absent mirror was replaced, which was the slow one | Heartbeats say whether the disk is slow or full. A spare takes the lost host's place if no mirror is fit: at the takeover, or after 1.5 s |
 | Relays are cut 3 s after a full restart | A tunnel took its run from the head, which names the old one until the new one has fenced | The far end says which run it is |
 | With a hung clone, writes resumed 700 ms after the takeover | A write in doubt barred its host, which was the twin's too. The relay then said `TRYAGAIN` for 500 ms before it closed | Only the run is barred, now that it is known |
-| After SIGTERM the median wait was 140 ms and the worst 330 | Up to 266 tenants were drained at once, and stood while their heirs opened them all | They go in waves |
+| An owner and a mirror lose power together, and 2 schedules in 80 take 1.6 s where the rest take 0.55 | The mirror's last heartbeat came later, so it was not yet missed at the takeover, and no spare was named | Half the time-out is enough then. The first try chose that very mirror as the spare, since it still counted as alive. The worst is now 0.68 s |
+| After SIGTERM the median of the waits over 100 ms was 140, and the worst 330 | By inference: all of the host's tenants were drained at once, and stood while their heirs opened them. Moves from a slow disk, 16 at a time, took at most 200 ms | They go in waves |
+
+The clone's and SIGTERM's figures are from an idle machine, before those two changes. Neither has been measured since.
+
+A restart of 12 hosts on one machine still took 2.9 s. The clones had fenced 0.6 s after the kill, and the median tenant waited 2.0 s. The cause is
+not settled. On a busy machine it took as long with the disks in memory, so syncs are not the whole of it. There the generator's one thread spent 0.85 s of processor
+while it made 1,600 connections, and each host 0.45 s. Clients also crowd onto the first hosts that open their ports, which must then relay them.
 
 ## The generator was part of the figure
 
