@@ -22,8 +22,10 @@ Violations = Iterator[tuple[str, Event]]
 STATES = {"serving", "booting", "healing", "refused", "fenced", "unreachable"}
 # In seconds. The documents allow 100 ms between the ledger's time and a client's.
 CLOCK_SLACK = 0.1
-# A lifetime may start late if its owner crashes. This only tells "expires" from "does not".
-LATEST_START = 30
+# A key goes at most this long after its time, whatever the host does.
+LATEST_START = 8
+# How the names of tenants begin whose ledger is put back to an old copy. Only they may be refused.
+REWOUND = "rewound"
 ALWAYS_POSSIBLE = ("TRYAGAIN", "FENCED", "UNKNOWN", "BROKEN")
 POSSIBLE = {
     "log:multi": ("EXECABORT",),
@@ -195,7 +197,10 @@ def check(events: list[Event]) -> Violations:
     for event in events:
         subjects[event["tenant"], event["subject"]].append(event)
         error = event.get("error")
-        if error and not error.startswith(ALWAYS_POSSIBLE + POSSIBLE.get(event["subject"], ())):
+        possible = ALWAYS_POSSIBLE + POSSIBLE.get(event["subject"], ())
+        if event["tenant"].startswith(REWOUND):
+            possible += ("REFUSED",)
+        if error and not error.startswith(possible):
             yield "an error that should not happen", event
         if error and error.startswith("WRONGPASS") and event["tenant"] not in with_ended_secrets:
             yield "a good secret was turned down", event
@@ -235,6 +240,8 @@ def unnoticed_lies(events: list[Event]) -> list[str]:
         "a stale hash": ("log:hash", "read", empty),
         "a lost field": ("set:fields", "final", {"ids": []}),
         "a program's lost write": ("log:sqlite", "final", {"log": "", **empty}),
+        "a lost store through a mapping": ("log:mapped", "final", {"log": "", **empty}),
+        "a receipt that is not in the chain": ("audit", "read", {"intact": False}),
         "a refusal": ("counter", "write", {"outcome": "no", "error": "REFUSED"}),
     }
     unnoticed = []
@@ -278,7 +285,7 @@ def unnoticed_lies_about_expiry() -> list[str]:
     lies: dict[str, list[tuple[float, bool]]] = {
         "a key that went early": [(0.5, False)],
         "a key that came back": [(1.2, False), (1.3, True)],
-        "a key that stayed": [(2 * LATEST_START, True)],
+        "a key that stayed": [(1 + LATEST_START + 2 * CLOCK_SLACK, True)],
     }
 
     def at(time: float, kind: str, **fields: Any) -> Event:

@@ -13,9 +13,12 @@ strings: list[str] = []
 hashes: list[str] = []
 
 
-def lease(client: Client) -> None:
+def lease_any(client: Client) -> None:
     form = random.choice(["PX", "PX", "PXAT", "PEXPIRE", "hash"])
-    lifetime = DAY_MS if random.random() < 0.1 else random.randrange(50, 4000)
+    lease(client, form, DAY_MS if random.random() < 0.1 else random.randrange(50, 4000))
+
+
+def lease(client: Client, form: str, lifetime: int) -> None:
     name = f"lease:{new_id()}"
     (hashes if form == "hash" else strings).append(name)
     with client.request("expiry", "write", id=name, lifetime=lifetime / 1000, fixed=form == "PXAT") as event:
@@ -74,4 +77,4 @@ def look_at_all(client: Client, kind: str) -> None:
             event["found"] = {name: count == 1 for name, count in zip(hashes, replies, strict=True)}
 
 
-STEPS: dict[Step, float] = {lease: 4, look_at_newest: 4, look_at_one: 4, lock: 3}
+STEPS: dict[Step, float] = {lease_any: 4, look_at_newest: 4, look_at_one: 4, lock: 3}

@@ -1,123 +1,57 @@
-"""Starts a local fleet, and kills, pauses, rewinds, empties and clones its nodes under both checkers.
+"""Starts a local fleet, and plays the faults of `injector.py` on it under both checkers.
 
 Each host's wall clock is wrong throughout, and jumps before each fault.
 """
 
 import argparse
 import json
-import os
+import multiprocessing
 import random
-import shutil
-import signal
-import struct
 import subprocess
 import sys
 import time
-from contextlib import ExitStack, suppress
+from contextlib import ExitStack
 from pathlib import Path
 from typing import Any
 
-from stock import reserve_address
+from injector import OF_HOSTS, OF_REPLICAS, Fault, Injector
+from nodes import LEDGER_RTT, Fleet
+from record import Run
 
 HERE = Path(__file__).parent
-FAULTS = ["kill", "pause", "rewind", "empty", "clone", "clone on a copy", "kill all"]
-CLOCK_SOURCE = HERE.parents[1] / "checks/hostile/src/host/clock.c"
-YEAR = 365 * 86400
-CLOCK_ERRORS = [-30 * YEAR, -3600, -3, 3, 3600, 30 * YEAR]
-BRIEF = ["clone on a copy", "kill all", "empty"]
+# Each fault, and whether it strikes a replica.
+Plan = list[tuple[Fault, bool]]
+FULL: Plan = [(fault, False) for fault in OF_HOSTS] + [(fault, True) for fault in OF_REPLICAS]
+BRIEF: Plan = [
+    (Injector.clone_on_a_copy, False),
+    (Injector.empty, False),
+    (Injector.empty_with_no_leader, True),
+]
 
 
-class Node:
-    def __init__(self, entry: dict[str, Any], folder: Path) -> None:
-        self.name, self.argv, self.pid = entry["name"], entry["argv"], entry["pid"]
-        self.disk, self.listen = Path(entry["disk"]), entry["listen"]
-        self.log = (folder / "logs" / f"{self.name}.log").open("a")
-        self.child: subprocess.Popen[bytes] | None = None
-        self.env = dict(os.environ)
-        self.clock = folder / f"{self.name}.clock"
-
-    def preload_clock(self, library: Path) -> None:
-        self.clock.write_bytes(bytes(8))
-        self.env |= {"LD_PRELOAD": str(library), "KEELBOX_CLOCK_OFFSET": str(self.clock)}
-        self.kill()
-        self.start()
-        self.move_clock()
-
-    def move_clock(self) -> None:
-        with self.clock.open("r+b") as file:
-            file.write(struct.pack("q", random.choice(CLOCK_ERRORS)))
-
-    def kill(self) -> None:
-        os.kill(self.pid, signal.SIGKILL)
-        if self.child:
-            self.child.wait()
-        time.sleep(0.2)
-
-    def start(self) -> None:
-        self.child = subprocess.Popen(self.argv, stderr=self.log, env=self.env)
-        self.pid = self.child.pid
-
-    def snapshot(self) -> Path:
-        copy = self.disk.with_suffix(".copy")
-        shutil.rmtree(copy, ignore_errors=True)
-        # Files come and go while it runs.
-        with suppress(shutil.Error):
-            shutil.copytree(self.disk, copy)
-        return copy
-
-
-def inject(fault: str, node: Node, nodes: list[Node], clone_listen: dict[str, str]) -> None:
-    hold = random.uniform(0.5, 5)
-    if fault == "pause":
-        os.kill(node.pid, signal.SIGSTOP)
-        time.sleep(hold)
-        os.kill(node.pid, signal.SIGCONT)
-    elif fault.startswith("clone"):
-        changes = {address: clone_listen[service] for service, address in node.listen.items()}
-        changes[str(node.disk)] = str(node.disk if fault == "clone" else node.snapshot())
-        with subprocess.Popen([changes.get(word, word) for word in node.argv], stderr=node.log) as clone:
-            time.sleep(hold)
-            assert clone.poll() is None, "the clone ended by itself"
-            clone.kill()
-    else:
-        if fault == "rewind":
-            old = node.snapshot()
-            time.sleep(2)
-        victims = nodes if fault == "kill all" else [node]
-        for victim in victims:
-            os.kill(victim.pid, signal.SIGSTOP)
-        for victim in victims:
-            victim.kill()
-        if fault in ("rewind", "empty"):
-            shutil.rmtree(node.disk)
-        if fault == "rewind":
-            old.rename(node.disk)
-        time.sleep(hold / 2)
-        for victim in victims:
-            victim.start()
-
-
-def await_whole(status: list[str]) -> None:
-    """Only one disk may be lost at a time, so the next fault waits for the repair."""
-    deadline = time.monotonic() + 60
-    while True:
-        time.sleep(2)
-        shown = json.loads(subprocess.run(status, capture_output=True, check=True).stdout)
-        ailing = [row for row in shown["tenants"] if row["state"] != "serving" or row["copies"] < 3]
-        if shown["tenants"] and not ailing:
-            return
-        assert time.monotonic() < deadline, ailing
+def play(plan: Plan, injector: Injector) -> None:
+    fleet = injector.fleet
+    for fault, is_of_replica in random.sample(plan, len(plan)):
+        for host in fleet.hosts:
+            host.move_clock()
+        node = random.choice([fleet.leader(), *fleet.replicas] if is_of_replica else fleet.hosts)
+        print(time.strftime("%T"), fault.__name__, node.name, flush=True)
+        fault(injector, node)
+        fleet.await_whole()
+    injector.read_back()
 
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("keelbox", help="the program")
     parser.add_argument("folder", type=Path, help="a new folder for the fleet and the record")
-    parser.add_argument("--rounds", type=int, default=2, help="how often each fault is played")
-    parser.add_argument("--brief", action="store_true", help="three faults of hosts, under a light load")
+    parser.add_argument("--rounds", type=int, default=1, help="how often each fault is played")
+    parser.add_argument("--brief", action="store_true", help="three faults, under a light load")
+    parser.add_argument("--only", nargs="+", metavar="FAULT", help="play only the faults of these names")
     args = parser.parse_args()
     keelbox, folder = args.keelbox, args.folder.resolve()
     cluster_file, record = folder / "cluster.json", folder / "record"
+    plan = BRIEF if args.brief else [it for it in FULL if not args.only or it[0].__name__ in args.only]
     with ExitStack() as stack:
 
         def start(*argv: object, **options: Any) -> subprocess.Popen[bytes]:
@@ -125,48 +59,34 @@ def main() -> None:
             stack.callback(process.terminate)
             return process
 
-        flags = "--hosts 5 --tenants 10 --ledger-rtt 30ms".split()
+        # Seven hosts are two cells and a spare.
+        flags = ["--hosts", 4 if args.brief else 7, "--tenants", 10]
         dev = start(keelbox, "dev", "--dir", folder, *flags, stdout=subprocess.DEVNULL)
         while not cluster_file.exists():
             assert dev.poll() is None
             time.sleep(0.1)
-        cluster = json.loads(cluster_file.read_text())
-        hosts, replicas = ([Node(entry, folder) for entry in cluster[kind]] for kind in ("hosts", "ledger"))
-        for node in hosts + replicas:
-            stack.callback(node.kill)
-        subprocess.run(
-            ["cc", "-shared", "-fPIC", "-o", folder / "clock.so", CLOCK_SOURCE, "-ldl"], check=True
-        )
-        for host in hosts:
-            host.preload_clock(folder / "clock.so")
-        status = [keelbox, "--config", cluster["admin_config"], "status", "--json"]
-        await_whole(status)
+        fleet = Fleet(keelbox, folder, stack)
+        fleet.await_whole()
         # The recorder also talks to whichever clone is running.
-        clone_listen = {service: reserve_address(stack) for service in hosts[0].listen}
-        cluster["hosts"].append({"name": "clone", "listen": clone_listen})
-        with_clone = folder / "with-clone.json"
-        with_clone.write_text(json.dumps(cluster))
+        with_clone, clone = folder / "with-clone.json", {"name": "clone", "listen": fleet.clone_listen}
+        with_clone.write_text(json.dumps(fleet.cluster | {"hosts": [*fleet.cluster["hosts"], clone]}))
         recorder = [sys.executable, HERE / "record.py", with_clone, record, "--keelbox", keelbox]
-        hostile = [keelbox, "hostile", "--cluster", cluster_file, "--ledger-rtt", "30ms"]
+        hostile = [keelbox, "hostile", "--cluster", cluster_file, "--ledger-rtt", LEDGER_RTT]
         loads = [start(*recorder, "--seconds", 86400, "--tenants", 1 if args.brief else 5)]
         if not args.brief:
             loads.append(start(*hostile, "--duration", "24h", "--rate", 2000))
         while not (record / "started").exists():
             assert loads[0].poll() is None
             time.sleep(0.1)
-        time.sleep(5)
-        plan = [(fault, hosts) for fault in FAULTS] + [(fault, replicas) for fault in FAULTS[:4]]
-        plan = [(fault, hosts) for fault in BRIEF] if args.brief else plan * args.rounds
-        for fault, kind in random.sample(plan, len(plan)):
-            for host in hosts:
-                host.move_clock()
-            node = random.choice(kind)
-            print("fault:", fault, node.name, flush=True)
-            inject(fault, node, hosts + replicas, clone_listen)
-            await_whole(status)
+        injector = Injector(fleet, Run(fleet.cluster, keelbox, record, multiprocessing.Event()))
+        time.sleep(4)
+        play(plan * args.rounds, injector)
         for load in loads:
             load.terminate()
         failures = [load.wait() for load in loads]
+        if not args.brief:
+            print(time.strftime("%T"), "rewind_the_ledger", flush=True)
+            injector.rewind_the_ledger()
     raise SystemExit(subprocess.call([sys.executable, HERE / "check.py", record]) or any(failures))
 
 

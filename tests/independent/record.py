@@ -70,9 +70,9 @@ class Run:
             time.sleep(0.3)
         return json.loads(done.stdout) if "--json" in words else None
 
-    def create(self) -> Login:
+    def create(self, prefix: str = "recorded") -> Login:
         """A repeat of a creation that has landed fails, and the guide then says to ask for a new secret."""
-        name = f"recorded-{new_id()}"
+        name = f"{prefix}-{new_id()}"
         return self.issue("create", name)
 
     def issue(self, verb: str, name: str) -> Login:
@@ -135,6 +135,22 @@ class Run:
             with client.request("audit", "read") as event:
                 done = self.command("audit", client.login.name, "--receipt", receipt)
                 event |= {"intact": done.returncode == 0, "said": (done.stdout + done.stderr)[-300:]}
+
+    def write_and_audit(self, client: Client) -> None:
+        """The audit follows at once, while the write's anchor may be with witnesses alone."""
+        client.connect()
+        steps.append(client)
+        receipt = steps.take_receipt(client)
+        with client.request("audit", "read") as event:
+            done = self.command("audit", client.login.name, "--receipt", receipt)
+            if "the ledger does not answer" in done.stderr:
+                raise TimeoutError
+            event |= {"intact": done.returncode == 0, "said": (done.stdout + done.stderr)[-300:]}
+
+    def audit_as_it_writes(self, login: Login) -> None:
+        """It is the tenant's only writer, so no later anchor covers for a missing one."""
+        self.repeat(login, {self.write_and_audit: 1})
+        insist(self.client(login), partial(steps.read, key="append", kind="final"))
 
     def knock(self, client: Client) -> None:
         """A login that must never work, through either protocol."""
@@ -243,6 +259,11 @@ def append(client: Client) -> None:
     steps.append(client)
 
 
+def read(client: Client) -> None:
+    client.connect()
+    steps.read(client, "append")
+
+
 def write_probe(client: Client) -> None:
     with client.request("probe", "write"):
         client.call("SET", "probe", client.login.name)
@@ -270,6 +291,7 @@ def main() -> None:
     jobs += [partial(run.operate, logins[0]), partial(run.watch, logins[0]), run.back_up]
     jobs += [partial(run.run_programs, login) for login in logins[:2]]
     jobs.append(partial(run.be_greedy, run.create()))
+    jobs.append(partial(run.audit_as_it_writes, run.create()))
     workers = [multiprocessing.Process(target=job) for job in jobs]
     for worker in workers:
         worker.start()

@@ -190,9 +190,10 @@ def scan(client: Client, kind: str = "read") -> None:
                 return
 
 
-def take_receipt(client: Client) -> None:
+def take_receipt(client: Client) -> str:
     with client.request("receipt", "read") as event:
         event["receipt"] = client.call("KEELBOX.RECEIPT")
+    return str(event["receipt"])
 
 
 def read_object(client: Client, kind: str = "read") -> tuple[str, str]:
