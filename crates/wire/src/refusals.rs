@@ -2,7 +2,7 @@
 
 use std::{
     collections::BTreeMap,
-    io,
+    io, mem,
     pin::Pin,
     sync::{
         Arc,
@@ -21,8 +21,9 @@ const REVOKED: &str = "the host is revoked";
 /// It has an entry at most for each certificate of the fleet.
 #[derive(Default)]
 pub(crate) struct Refusals {
-    /// Why the last try at a link with each peer was refused, by either end.
-    causes: Mutex<BTreeMap<Peer, String>>,
+    /// Why the last try at a link with each peer was refused, and the cause before that one. Two nodes that dial each
+    /// other refuse in turn, each in its own words.
+    causes: Mutex<BTreeMap<Peer, [String; 2]>>,
     /// Each host's flag is shared with its open links.
     revoked: Mutex<BTreeMap<String, Arc<AtomicBool>>>,
 }
@@ -30,16 +31,26 @@ pub(crate) struct Refusals {
 impl Refusals {
     /// Peers try again and again, so a cause is logged only when it is new.
     pub fn note(&self, peer: &Peer, outcome: Result<(), &String>) {
-        let mut causes = self.causes.lock();
         match outcome {
-            Ok(()) => drop(causes.remove(peer)),
-            Err(cause) if causes.insert(peer.clone(), cause.clone()).as_ref() == Some(cause) => {}
-            Err(cause) => tracing::warn!(%peer, cause, "a link was refused"),
+            Ok(()) => drop(self.causes.lock().remove(peer)),
+            Err(cause) if self.add(peer, cause) => tracing::warn!(%peer, cause, "a link was refused"),
+            Err(_) => {}
         }
     }
 
+    /// Returns whether `cause` is new.
+    fn add(&self, peer: &Peer, cause: &String) -> bool {
+        let mut causes = self.causes.lock();
+        let [last, other] = causes.entry(peer.clone()).or_default();
+        let is_new = cause != last && cause != other;
+        if cause != last {
+            *other = mem::replace(last, cause.clone());
+        }
+        is_new
+    }
+
     pub fn causes(&self) -> BTreeMap<Peer, String> {
-        self.causes.lock().clone()
+        self.causes.lock().iter().map(|(peer, [last, _])| (peer.clone(), last.clone())).collect()
     }
 
     fn flag(&self, host: &str) -> Arc<AtomicBool> {
@@ -99,5 +110,20 @@ impl AsyncWrite for Revocable {
 
     fn poll_shutdown(mut self: Pin<&mut Self>, context: &mut Context) -> Poll<io::Result<()>> {
         self.stream()?.poll_shutdown(context)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn two_ends_that_refuse_in_turn_are_logged_once_each() {
+        let (refusals, peer) = (Refusals::default(), Peer::new(Role::Ledger, "ledger-0"));
+        let add = |cause: &str| refusals.add(&peer, &cause.to_owned());
+        assert_eq!(["ours", "theirs", "ours", "ours", "theirs"].map(add), [true, true, false, false, false]);
+        assert_eq!(refusals.causes()[&peer], "theirs");
+        refusals.note(&peer, Ok(()));
+        assert!(add("ours"));
     }
 }
