@@ -21,9 +21,9 @@ from cases import SCRIPTS, Figures, Options
 
 TOLERANCE = 0.05
 # About what a flat-out SET does in a second, to turn --seconds into a number of requests.
-REQUESTS_PER_SECOND = 200_000
+REQUESTS_PER_SECOND = 400_000
 QUICK_CASES = ["peak", "rate", "hosts-steady", "overload", "set", "load"]
-QUICK_DEFAULTS = {"seconds": 5, "runs": 2, "tenant_size": "400MB"}
+QUICK_DEFAULTS = {"seconds": 4, "runs": 2, "tenant_size": "400MB"}
 # For each figure, each build's runs.
 Results = dict[str, dict[str, list[float]]]
 
