@@ -1,4 +1,4 @@
-//! Races in a mirror's log: between its own syncs, and with a clone that replays it too.
+//! Races in a mirror: between its own syncs, with a clone that replays its log too, and between its two links.
 
 use std::{
     path::Path,
@@ -118,4 +118,21 @@ async fn a_mirror_whose_clone_replays_the_log_too_neither_loses_nor_denies_its_b
             break;
         }
     }
+}
+
+/// They would go by another link, and could arrive first. The mirror would turn them away, and stop counting.
+#[tokio::test(start_paused = true)]
+async fn no_bulk_bytes_leave_until_the_mirror_has_answered_the_attachment() {
+    let mut fleet = Fleet::start(Config::default()).await;
+    let first = fleet.begin();
+    first.until(|progress| progress.whole.len() == 2).await;
+    drop(first);
+
+    let writer = fleet.begin();
+    writer.put(0, 100);
+    let sealed = writer.region.seal().unwrap();
+    writer.shipper.bulk(sealed.chunks().to_vec()).await;
+    assert_eq!(fleet.host(0).counter("shipped_bytes"), 0);
+    writer.shipper.commit(sealed.version.number, &[], &sealed.needs, &sealed.dropped);
+    writer.until_durable(sealed.version).await;
 }
