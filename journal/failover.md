@@ -109,6 +109,7 @@ The clone's and SIGTERM's figures are from an idle machine, before those two cha
 A restart of 12 hosts on one machine still took 2.9 s. The clones had fenced 0.6 s after the kill, and the median tenant waited 2.0 s. The cause is
 not settled. On a busy machine it took as long with the disks in memory, so syncs are not the whole of it. There the generator's one thread spent 0.85 s of processor
 while it made 1,600 connections, and each host 0.45 s. Clients also crowd onto the first hosts that open their ports, which must then relay them.
+At a light load on 24 hosts, and the same busy machine, 32 threads in the generator took the outage from 2.5 s to 1.2 s. The case in `faults.py` still has one.
 
 ## The generator was part of the figure
 

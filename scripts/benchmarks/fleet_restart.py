@@ -118,6 +118,8 @@ class Share:
         path.write_text(json.dumps(cluster))
         flags = f"--start-at {at} --duration {LOAD_SECONDS}s --total-rate {WRITES_PER_HOST * len(names)}"
         flags += " --tenant-skew 0 --burst 1 --timeout 10s --read-back 1 --json"
+        # By default this load gets one thread, whose handshakes would take longer than the restart.
+        flags += f" --threads {os.cpu_count()}"
         command = [self.keelbox, "bench", "--cluster", path, *flags.split()]
         return subprocess.Popen([str(word) for word in command], stdout=subprocess.PIPE)
 
