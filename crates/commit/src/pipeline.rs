@@ -12,6 +12,9 @@ use crate::{Check, Durable, Gate, Operation};
 /// Commits of one tenant that may wait to be durable. The next takes whatever arrives meanwhile, so a tenant's
 /// commits grow with its load and with the disks' delay. With two, a write seldom waits for a sync before its own.
 const MAX_UNDURABLE_COMMITS: usize = 2;
+/// No commit is sealed while a larger one than this waits to be durable. Its tenant is busy, and gains more from
+/// commits of twice the size than from starting one early.
+const MAX_OVERLAPPED_BYTES: u64 = 64 << 10;
 
 /// What the ledger said of an anchor.
 pub enum Verdict {
@@ -59,6 +62,7 @@ pub struct Anchored {
 
 struct Commit {
     version: Version,
+    bytes: u64,
     deadline: Option<u64>,
     applied: Instant,
     sealed: Instant,
@@ -89,11 +93,19 @@ impl Pipeline {
 
     pub fn may_seal(&self) -> bool {
         self.commits.len() < MAX_UNDURABLE_COMMITS
+            && self.commits.iter().all(|commit| commit.bytes <= MAX_OVERLAPPED_BYTES)
     }
 
     /// A commit was sealed `now`, whose first write was applied at `applied`.
-    pub fn sealed(&mut self, version: Version, deadline: Option<u64>, applied: Instant, now: Instant) {
-        self.commits.push_back(Commit { version, deadline, applied, sealed: now });
+    pub fn sealed(
+        &mut self,
+        version: Version,
+        bytes: u64,
+        deadline: Option<u64>,
+        applied: Instant,
+        now: Instant,
+    ) {
+        self.commits.push_back(Commit { version, bytes, deadline, applied, sealed: now });
     }
 
     /// The anchor to send, if a commit has become durable and the gate is open. One anchor covers all that have.
@@ -194,5 +206,48 @@ impl Pipeline {
             self.commits.front().map(|commit| (commit.sealed, Stage::Holders)),
         ];
         stages.into_iter().flatten().min()
+    }
+}
+
+#[cfg(test)]
+#[allow(clippy::disallowed_methods, reason = "any instant will do")]
+mod tests {
+    use keelbox_chain::{Descriptor, Digest, Owner, RunId, SegmentId, TenantId};
+
+    use super::*;
+
+    fn pipeline() -> Pipeline {
+        let key = SigningKey::from_seed(&[1; 32]);
+        let descriptor = Descriptor {
+            name: "alice".parse().unwrap(),
+            sealed_key: "key".into(),
+            sealed_secret: "secret".into(),
+            public_key: key.public_key(),
+            quota_bytes: 1 << 30,
+            owner: Owner { host: "host-0".parse().unwrap(), address: "host-0:1".into(), run: RunId([2; 16]) },
+            mirrors: Vec::new(),
+            former: Vec::new(),
+            placement: Default::default(),
+        };
+        Pipeline::new(Head::start(Record::create(TenantId([3; 16]), descriptor, [4; 16], &key)).unwrap(), key)
+    }
+
+    fn seal(pipeline: &mut Pipeline, number: u64, bytes: u64) {
+        let segment = SegmentId { generation: 1, random: [5; 16] };
+        let version = Version { number, segment, offset: number << 20, len: 700, digest: Digest([6; 32]) };
+        pipeline.sealed(version, bytes, None, Instant::now(), Instant::now());
+    }
+
+    #[test]
+    fn a_second_commit_overlaps_a_small_one_and_waits_for_a_large_one() {
+        let (mut pipeline, mut gate) = (pipeline(), Gate::new(0));
+        seal(&mut pipeline, 1, 700);
+        assert!(pipeline.may_seal());
+        seal(&mut pipeline, 2, 1 << 20);
+        assert!(!pipeline.may_seal());
+        pipeline.anchor(&mut gate, Durable::assumed(1), Instant::now()).unwrap();
+        assert!(!pipeline.may_seal());
+        pipeline.anchor(&mut gate, Durable::assumed(2), Instant::now()).unwrap();
+        assert!(pipeline.may_seal());
     }
 }

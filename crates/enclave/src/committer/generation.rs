@@ -146,7 +146,13 @@ impl Generation {
         let (serving, now) = (self.serving.clone(), Instant::now());
         let applied = serving.replies.lock().admission.first_applied(sealed.version.number).unwrap_or(now);
         io.env.metrics.sealed(sealed.buffered.bytes());
-        self.pipeline.sealed(sealed.version, sealed.deadline, applied.into_std(), now.into_std());
+        self.pipeline.sealed(
+            sealed.version,
+            sealed.buffered.bytes(),
+            sealed.deadline,
+            applied.into_std(),
+            now.into_std(),
+        );
         serving.shipper.commit(sealed.version.number, sealed.chunks(), &sealed.needs, &sealed.dropped);
 
         let mut spans: Vec<_> = sealed.chunks().iter().map(|it| (it.segment, it.offset..it.end())).collect();
