@@ -6,9 +6,32 @@
 //!
 //! It begins only when it first looks at the state. So one that just writes takes the lock once, to be applied.
 
+use std::hint::spin_loop;
+
 use parking_lot::{Mutex, MutexGuard};
 
 use crate::{Error, region::state::State};
+
+/// Tens of microseconds: about as long as a short transaction, and as waking a thread.
+const SPINS: usize = 2048;
+/// Held by the one thread of the process that may spin.
+static SPINNER: Mutex<()> = Mutex::new(());
+
+/// If all who wait for the lock sleep, it lies idle while each is woken, and a busy tenant gets one thread's worth.
+fn lock(state: &Mutex<State>) -> MutexGuard<'_, State> {
+    if let Some(guard) = state.try_lock() {
+        return guard;
+    }
+    if let Some(_spinner) = SPINNER.try_lock() {
+        for _ in 0..SPINS {
+            spin_loop();
+            if let Some(guard) = state.try_lock() {
+                return guard;
+            }
+        }
+    }
+    state.lock()
+}
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Mode {
@@ -45,7 +68,7 @@ impl<'a> Access<'a> {
 
     pub fn begin(&mut self) {
         if !self.has_begun() {
-            let guard = self.state.lock();
+            let guard = lock(self.state);
             (self.writes_before, self.saw) = (Some(guard.writes), guard.visible());
             self.guard = (self.mode != Mode::Dry).then_some(guard);
         }
@@ -57,7 +80,7 @@ impl<'a> Access<'a> {
             return call(&mut self.state.lock());
         }
         self.begin();
-        let state = self.guard.get_or_insert_with(|| self.state.lock());
+        let state = self.guard.get_or_insert_with(|| lock(self.state));
         self.is_overtaken |= Some(state.writes) != self.writes_before;
         call(state)
     }
