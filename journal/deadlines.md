@@ -58,6 +58,31 @@ cheaper ticket could save: a quarter. It still costs over twice a plain `SET`, a
 largest part, at most 15%, is putting recent entries in key order for the sweeper's scans. Reaching the aim needs fewer entries: the expiry beside
 the value, and a listing that stays where it is when a deadline moves later.
 
+### A second try, with `HSET`
+
+The aim was missed again, for both. These are thousands a second on a busy machine, where a plain `SET` had risen to between 236 and 295.
+
+| Change | `SET ... EX` | `HSET` |
+|---|---|---|
+| Sort only the space that the sweeper scans; keep a hash's header when its count is the same; keep the lock through the lookups of a certain write | 26 to 34, and 52 to 38 µs | 43 to 43 |
+| One thread of the process spins for a region's lock before it sleeps, measured later, at another load | 46 to 44 | 60, 63, 66, 63 to 99, 99, 119, 85 |
+
+The guess that `HSET` was slow for its second entry was wrong: removing that changed nothing. Its rate was 52 to 54 with two, three or eight threads, though the
+lock was held for under 40% of the time. Every waiter had gone to sleep, and the lock lay idle while each was woken. A plain `SET` holds it too briefly for that.
+
+On an idle machine of 32 cores, `scripts/bench-records upkeep` gave these medians of three runs of 500,000 writes. They include all other work since that release.
+
+| Thousands a second, and the enclave's µs a write | `SET` | `SET ... EX` | `HSET` |
+|---|---|---|---|
+| c053320 | 180, 20 | 32, 76 | 52, 51 |
+| Now | 198, 19 | 55, 43 | 86, 34 |
+
+That is 28% and 43% of a plain `SET`, where the same runs gave 18% and 29% before.
+
+What is left is that these writes look things up under the tenant's lock and a plain `SET` does not. Two thirds of its rate leaves about 5 µs a write there. So fewer
+entries alone will not do: lookups must run outside the lock, with the keys that were read checked when the write is applied. That was not built, and nor was the new
+stored form, whose lazy listing would also break the count below.
+
 ## Counting without deleting
 
 `DBSIZE` deleted up to 4,096 due keys and counted the rest. Deleting them all first would take most of a minute for a few million.

@@ -61,3 +61,16 @@ A storm's few clients are all waiting before that time has grown old. It is now 
 The first sweeper kept its place by deadline alone. With 300,000 keys that shared one, each step passed over all that the earlier steps
 had deleted, and the space took 30 s to come back. Keeping the key as well made that 2.6 s. Steps of 2,048 keys on another thread and
 steps of 256 within a slice gave the same rate of `SET EX` within the noise, so the simpler small ones stay.
+
+Three million keys that expired together, in no order, then took 55 s. A million took 19 to 25 s on a busy machine, all on one thread, and the profile showed
+two waits for memory.
+
+| Cost | Change | A million keys, busy machine |
+|---|---|---|
+| About 30%: each scan of `Due` first sorted every recent entry, the scattered deletions in `Records` and `KeyMeta` too | A tail is sorted a space at a time | 21 s, and 17 s of the processor against 20 |
+| About 45% of the rest: two lookups in the tree for each key | A step looks all its keys up first, on the threads that read ahead for `GET` | 12 s, and 21 s of the processor |
+
+On an idle machine a million went in 8.0 s, against 19.6 s at c053320 (medians of three, `scripts/bench-records upkeep 1000000`).
+
+Three others were not built. Trusting the listing saves a lookup, but a stale one would then delete a live key. Deleting blind only moves a lookup to whoever
+next wants exact totals. Walking `KeyMeta` in order makes every lookup cheap, but leaves millions of deletions in `Due` for one scan to pass.

@@ -104,3 +104,5 @@ Four runs of the hostile host ran at once, beside the simulator, at a load of ab
 that guess secrets. In the first and third a tenant had "booted again". The logs of the two that were read show changes of holders after the move that sets the episode up,
 and no takeover. Whether the check should allow those has not been settled, so it is unchanged.
 The fourth run passed its first round, and in its second, seed 1372123210, one login of the neighbour timed out.
+
+Both were later settled: see [the flood of logins](door.md).

@@ -69,7 +69,32 @@ arenas and one second.
 What is not done: memory is never taken back. A tenant that does not read keeps its part for the 60 s that a client may stall, and
 meanwhile its neighbours' largest requests wait.
 
+## A large transaction after it has run
+
+`COPY` of a million fields was metered while it ran, and what came after was not. The next scan sorted the whole open commit in one hold of the region's lock.
+
+| Step | Before | Now |
+|---|---|---|
+| Sorting the open commit for a scan | All at once, under the lock | 512 keys at a hold, off the workers, as tails already were |
+| Sorting its own writes, since `COPY` scans between them | Uncharged | Skipped while they lie to one side of the scanned range, and otherwise charged |
+| Applying it | Each write moved to a second map, under the lock | The maps are swapped if the open commit is empty |
+| Counting keys after blind writes | A lookup for each, under the lock | A long transaction lets go between lookups, and starts over if a commit is sealed |
+
+On a busy machine, with two worker threads and three copies at once, a neighbour's worst `SET` took 488 and 415 ms before, and 30 and 17 after.
+The host's peak was 752 and 779 MiB before, and 693 and 719 after. With eight threads, one copy took the host's peak from 264 to 642 MiB before, and from 256 to 463 after. Three at once peaked at 882 and 684. The 1,369 MiB of the
+report was not reproduced. Under a cap of 512, three copies of 480,000 fields took 566, and that is now a test. Indexing the sealed commit still takes one hold of the lock.
+
+The buffers, the log's queue and the links each had a bound of their own: 128 MiB, 128 MiB, and 64 MiB a link. They mostly hold the same bytes, so adding their
+counts would have charged a commit four times. Each chunk now carries a count that ends with its last holder. The total fills the pool only for tenants that write much.
+Charging it to the writer was dropped: a mirror has no such tenant, and two seconds of a quiet tenant's commits would push it up a step.
+
+## A volume beside a full share
+
+2,000 idle connections and 60 unread ones fill the pool to 5/8, where others may hold 6 MiB. A volume charged its frame and the request parsed from it, 7 MiB
+for `dd bs=1000k`, and sent the same frame again for a minute. The two exist together only within one slice, so it now charges one.
+
 ## Which stranger is closed
 
 At first it was the one that had sent the most. The independent check then saw a neighbour's new S3 connections reset, under 4,000 strangers with
 unfinished headers: an honest signed request is longer than a stalled one. All that have sent no more than a login may are now equals, and the oldest goes.
+Sources and the door's part of the processor are in [the flood of logins](door.md).
