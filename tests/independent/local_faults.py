@@ -6,7 +6,9 @@ Each host's wall clock is wrong throughout, and jumps before each fault.
 import argparse
 import json
 import multiprocessing
+import os
 import random
+import signal
 import subprocess
 import sys
 import time
@@ -27,6 +29,12 @@ BRIEF: Plan = [
     (Injector.empty, False),
     (Injector.empty_with_no_leader, True),
 ]
+
+
+def kill_group(process: subprocess.Popen[bytes]) -> None:
+    """After a failure, a load that was only asked to end would try for minutes to read everything back."""
+    if process.returncode is None:
+        os.killpg(process.pid, signal.SIGKILL)
 
 
 def play(plan: Plan, injector: Injector) -> None:
@@ -55,8 +63,9 @@ def main() -> None:
     with ExitStack() as stack:
 
         def start(*argv: object, **options: Any) -> subprocess.Popen[bytes]:
-            process = stack.enter_context(subprocess.Popen([str(word) for word in argv], **options))
-            stack.callback(process.terminate)
+            words = [str(word) for word in argv]
+            process = stack.enter_context(subprocess.Popen(words, start_new_session=True, **options))
+            stack.callback(kill_group, process)
             return process
 
         # Seven hosts are two cells and a spare.
