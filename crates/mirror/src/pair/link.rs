@@ -190,7 +190,7 @@ impl PairLink {
             if next.is_some() {
                 self.heard.lock().at = now;
             }
-            let (mut notices, owner) = (Vec::new(), self.owner.lock().upgrade());
+            let mut notices = Vec::new();
             // All that has arrived is queued before any work starts, so that it shares a sync.
             while let Some(frame) = next {
                 self.outbox.hear(&frame, now);
@@ -220,6 +220,8 @@ impl PairLink {
                 next = receiver.try_recv()?;
             }
             session.start_work();
+            // Looked up last, since a notice may answer an owner that came while the frames were being read.
+            let owner = self.owner.lock().upgrade();
             if let Some(owner) = owner {
                 notices.into_iter().for_each(|notice| owner.hear(notice));
             }
