@@ -95,6 +95,13 @@ So the processor's slots, an earlier suspect, are not the cause. On a busy machi
 It has lookups in the tree, about 3% of reallocation, and tasks that wake themselves: `admit_soon` yields, which costs a pass through the
 fair queue. Each byte is also written twice now, at about 120 MB/s. None of these has been tried alone.
 
+## Not timed
+
+- A committer for every four workers was built, and was in the build of the two tables above. It was never timed against one, so it was not kept. At
+  100,000 writes/s the one committer makes 22,000 to 27,000 commits a second, and a commit waits 2 to 3 ms for it, so this is still the next thing to try.
+- Quiet tenants beside others that offer three times what the host can take.
+- The usual load with the one lock, in turn with the build before it. Alone, it had p99s of 36.8 and 35.3.
+
 ## Tests that were wrong or marginal
 
 - **The test of a hung mirror hung itself**, in 13 of 16 runs side by side on a busy machine, and as often in a build from before these changes.
