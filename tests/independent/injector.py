@@ -48,10 +48,10 @@ class Injector:
 
     def be_served(self) -> None:
         """Plain writes and reads, which need no leader."""
+        self.client.change_host()
         for _ in range(5):
             insist(self.client, steps.append)
             insist(self.client, partial(steps.read, key="append"))
-            self.client.change_host()
 
     def be_served_and_audit(self) -> None:
         self.be_served()

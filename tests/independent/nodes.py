@@ -94,7 +94,7 @@ class Fleet:
         self.clone_listen = {service: reserve_address(stack) for service in self.hosts[0].listen}
         self.twin_listen = {service: reserve_address(stack) for service in self.replicas[0].listen}
         self.routes: dict[str, list[str]] = {}
-        self.relays: dict[tuple[str, str], int] = {}
+        self.relays: dict[tuple[str, str], subprocess.Popen[bytes]] = {}
         addresses = {node.name: node.listen["peers"] for node in self.replicas}
         addresses[TWIN] = self.twin_listen["peers"]
         for source, target in [*product([HOSTS], addresses), *permutations(addresses, 2)]:
@@ -117,15 +117,18 @@ class Fleet:
         argv = [self.keelbox, "delay", "--listen", listen, "--to", address, "--rtt", rtt]
         relay = stack.enter_context(subprocess.Popen(argv, stdout=subprocess.DEVNULL))
         stack.callback(relay.kill)
-        self.relays[source, target] = relay.pid
+        self.relays[source, target] = relay
         self.routes.setdefault(source, []).append(f"--via={address}={listen}")
 
     @contextmanager
     def split(self, *sides: list[str]) -> Iterator[None]:
         """Nothing passes between two sides. What was under way arrives afterwards."""
         links = [link for one, other in permutations(sides, 2) for link in product(one, other)]
-        with paused(self.relays[link] for link in links if link in self.relays):
+        relays = [self.relays[link] for link in links if link in self.relays]
+        with paused(relay.pid for relay in relays):
             yield
+        # A paused process gets SIGHUP if the shell that started it ends.
+        assert all(relay.poll() is None for relay in relays), "a relay has ended, so its link stays cut"
 
     def status(self) -> Any:
         argv = [self.keelbox, "--config", self.cluster["admin_config"], "status", "--json"]
