@@ -53,3 +53,23 @@ its figures cannot be set beside earlier ones.
 [other-paths](other-paths.md) blamed the tree's nodes. A profile of 200 pages in 400,000 files showed little of them. It showed the commits that are not folded yet:
 each of their rows was found in an ordered set, and then looked up again in a hash index, with several cache misses. That was 173 of 733 samples, with the comparisons of keys.
 The ordered set now keeps each entry's position. A scan's second round also took up to a whole page of recent rows, and now takes the share that the first round found.
+
+## In turn with the last release
+
+One run each, on an idle virtual machine of 32 cores. The S3 client was a development build.
+
+| Case | `c053320` | `36e904e` |
+|---|---|---|
+| Web request, journal and WAL: p99, ms | 36.8, 35.5 | 36.8, 36.0 |
+| 200 clients, journal and WAL: requests/s | 762, 3,584 | 693, 2,826 |
+| SQLite, journal and WAL: commits/s | 1,009, 7,115 | 1,028, 7,499 |
+| Valkey: SETs/s | 235,000 | 250,000 |
+| `pgbench`, one client and eight | 895, 5,844 | 660, 5,082 |
+| `git clone`, cold `status`, warm `status`: s | 3.5, 0.81, 0.05 | 3.3, 0.81, 0.09 |
+| 4 GB, write and cold read: MB/s | 298, 310 | 421, 428 |
+| S3 stream, `PUT` and `GET`: MB/s | 498, 691 | 505, 1,054 |
+| A page in a thousand files and in a million: p50, ms | 2.86, 3.27 | 2.19, 3.12 |
+
+WAL, `pgbench` and a warm `git status` are slower, most likely the price of [caches that cannot answer wrongly](volume-caches.md). The listing's gap did not close: the small case gained more
+than the large, and a second pass is nearly as slow as the first. So the lookups were not the whole cause, and the rest is not isolated. A cold `git status` takes twice as long as on gocryptfs, and was not profiled.
+On a busy machine, a development build untarred 50,000 files in 9.2 s against gocryptfs's 161, and read them back in 19.2 s against 16.7.
