@@ -186,6 +186,44 @@ move, and does not wait for the later fence that drops the old holder. It did no
 Hosts and replicas shared machines this time, so no power cut hit all hosts and spared the ledger. Takeovers were not timed, and the search for
 secrets was not repeated.
 
+## The sixth check, of `bacb69b`
+
+Witnesses, twins, cells, deadlines, the rewound ledger and mapped stores were new. A model that wrote none of them extended the check,
+and [reviewed the code and the changed tests](review-of-witnesses.md).
+
+- Every way to a replica now leads through a `keelbox delay` of its own. Pausing one cuts that link, and what was under way arrives afterwards.
+- "One replica stops nobody" is checked with no time limit of its own: the fault lasts until a tenant has written, read and been audited.
+- One tenant has a single writer, which audits each receipt at once. With more writers, a later anchor would cover for a missing one.
+- A key may go 8 s late, where the checker allowed 30.
+
+All runs were on one busy machine, with development builds, seven hosts and the ledger 30 ms away. Each ended with the whole ledger going
+back, which refused the tenants as it should, and with `reinstate`. No other request was refused, no write was lost, and no answer was wrong.
+
+| Code | Faults | Hostile host: operations, acknowledged writes | Recorder: requests, acknowledged writes |
+|---|---|---|---|
+| `49dec0a` | All 20 | 369,539; 168,356 | 130,989; 63,929 |
+| `bd05648` | 21: twins, cuts, old and empty disks | 362,917; 169,490 | 119,282; 58,760 |
+| `bacb69b` | All 20, twice, in 6 minutes | 696,458; 318,756 | 257,281; 123,591 |
+| `bacb69b` with the first version of sending each anchor once | All 20 | 336,685; 152,568 | 123,059; 59,540 |
+
+To see whether the new faults can fail, the check also ran once on each of three planted bugs:
+
+| Planted bug | Result |
+|---|---|
+| `HeadReadCollectsNothing` | Caught: two audits lacked the receipt of the write just before. The hostile host saw nothing |
+| `ReplicaTrustsItsDisk` | Caught by the first twin: the ledger lost anchors, and hosts refused their tenants |
+| `OneWitnessCloses` | Not caught. It needs one owner cut off from the leader while another host fences, and here all hosts share their links. The simulator catches it |
+
+**One run failed, and the product was not at fault.** After all links between replicas had been cut and mended, there was no leader for a
+minute. The first guess was a ReadIndex that never returned. But the replicas' logs showed that no entry and no vote had passed between any two
+of them, and in a second case the six relays were dead, by SIGHUP. They had been paused when the shell that started the run ended. The
+check now says so if a relay has ended.
+
+The fleet that 0.2.0 left in a power cut (`tests/clients/upgrades/0.2.0.tar.xz`) opens whole, also with its owner's disk lost. Without the hosts'
+logs both its tenants are refused, so it does test their replay. It could not be made a century ahead, as 0.1.0's was: the ledger stores its
+time, and would resume there. So it was made on a day in the past, and the test sets the nodes' and the S3 client's clocks an hour later. That also lets
+some lifetimes end across the upgrade. In four mixes of old and new nodes, `status` and the logs named the other release as the cause.
+
 ## Tests that were changed after they failed
 
 The verdicts are model-labelled. "Draft" means that the failing version was never committed, so only the present test
