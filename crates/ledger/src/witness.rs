@@ -51,7 +51,10 @@ pub struct Witness {
     closed: BTreeMap<TenantId, CloseId>,
 }
 
-fn place(anchor: &Record) -> (u64, Slot) {
+/// A generation's number and a slot, which orders one tenant's records.
+pub type Place = (u64, Slot);
+
+pub fn place(anchor: &Record) -> Place {
     (anchor.generation().number, anchor.slot())
 }
 
@@ -122,6 +125,15 @@ impl Witness {
             last.is_some_and(|last| anchor.tenant() == last.tenant() && place(anchor) <= place(last))
         };
         tenants.flat_map(|(_, held)| held).skip_while(is_passed)
+    }
+
+    /// For each tenant that has one, the place of the anchor that the log could take next.
+    pub fn waiting(&self, state: &State) -> Vec<(TenantId, Place)> {
+        let next = |(&tenant, held): (&TenantId, &VecDeque<Record>)| {
+            let (chain, oldest) = (state.chain(tenant)?, held.front()?);
+            (!chain.barred && chain.head.admits(oldest).is_ok()).then(|| (tenant, place(oldest)))
+        };
+        self.anchors.iter().filter_map(next).collect()
     }
 
     /// Answers a leader, with each wanted anchor that it may have witnessed, those still syncing too.

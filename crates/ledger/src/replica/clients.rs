@@ -32,7 +32,7 @@ use super::{
     reads,
 };
 use crate::{
-    Verdict,
+    State, Verdict,
     protocol::{
         Answer, Batch, HEARTBEAT, Lane, MAX_BATCH_OPS, MAX_BATCHES, Members, Notice, Op, Read, Tenure,
         ToClient, ToReplica, Write,
@@ -243,7 +243,9 @@ impl Connection<'_> {
             let place = pending.reserve().await.map_err(io::Error::other)?;
             let written = match lane {
                 Lane::Anchors => leader.submit(writes),
-                Lane::General => leader.submit_collected(writes, heads_read(&steps)),
+                Lane::General => {
+                    leader.submit_collected(writes, heads_read(&self.incarnation.store.state.lock(), &steps))
+                }
             };
             place.send(Pending { id, arrived: at, steps, written: maybe_done(written), leader });
         }
@@ -382,13 +384,14 @@ impl Connection<'_> {
     }
 }
 
-/// The tenants whose heads a batch reads, or `None` if it reads pages of them.
-fn heads_read(steps: &[Step]) -> Option<Vec<TenantName>> {
+/// The tenants whose heads a batch reads, or `None` if it lists them all. A tenant that comes to a host later
+/// has had a fence since the read began, so none of its anchors was acknowledged before.
+fn heads_read(state: &State, steps: &[Step]) -> Option<Vec<TenantName>> {
     let mut names = Vec::new();
     for step in steps {
         match step {
             Step::Read(Read::Head(name)) => names.push(name.clone()),
-            Step::Read(Read::Heads { .. }) => return None,
+            Step::Read(Read::Heads { host, .. }) => names.extend(state.names_on(host.as_ref()?).cloned()),
             _ => {}
         }
     }

@@ -5,7 +5,7 @@
 //! - Writes go in cycles, each for all the calls that are waiting. A cycle commits a close if any of them would end a
 //!   generation, asks the witnesses, and then proposes their anchors, the calls, and the end of the close, in that order.
 //! - Reads of heads need no close, so several collections for them are under way at once.
-//! - The sweep collects whatever is left.
+//! - The sweep collects the anchors that stay with the witnesses, as when an owner dies before the leader has them.
 
 use std::{collections::BTreeSet, pin::pin, time::Duration};
 
@@ -16,21 +16,25 @@ use futures::{
 use keelbox_chain::{Record, TenantId, TenantName};
 use keelbox_ledger_client::{Starts, is_majority};
 use keelbox_machine::planted::{self, Bug};
-use tokio::{sync::mpsc, time::sleep};
+use tokio::{
+    sync::{mpsc, oneshot},
+    time::sleep,
+};
 
 use super::{
     incarnation::Incarnation,
-    leader::{Leader, Submission},
+    leader::{Leader, Submission, Written},
     messages::{Reply, Request},
     rounds::ASK_AGAIN,
 };
 use crate::{
     Collection,
     protocol::{Answer, CloseId, Write},
+    witness::place,
 };
 
-/// How often all anchors are collected anyway, for those whose owners died before the leader had them.
-const SWEEP: Duration = Duration::from_secs(1);
+/// How often the witnesses are asked what they keep. An anchor that is still not applied the next time is collected.
+const SWEEP: Duration = Duration::from_millis(500);
 /// The most batches in one cycle.
 const MAX_ERRANDS: usize = 1024;
 /// Collections for reads that are under way at once. More reads wait, and share the next.
@@ -117,10 +121,35 @@ async fn serve_reads(incarnation: &Incarnation, leader: &Leader, mut queue: mpsc
     }
 }
 
+/// Nearly all anchors are on their way from their owners, and collecting those too would swamp a log that is behind.
 async fn sweep(incarnation: &Incarnation, leader: &Leader) {
     loop {
-        log_anchors(incarnation, leader, Collection::default()).await;
-        sleep(SWEEP).await;
+        let ask = |peer| incarnation.call(&incarnation.anchor_calls, peer, Request::Waiting);
+        let mut answers: FuturesUnordered<_> = incarnation.group.peers().map(ask).collect();
+        let mut waiting = incarnation.waiting_anchors();
+        let mut pause = pin!(sleep(SWEEP));
+        loop {
+            tokio::select! {
+                biased;
+                () = &mut pause => break,
+                Some(answer) = answers.next() => {
+                    if let Ok(Reply::Waiting(more)) = answer {
+                        waiting.extend(more);
+                    }
+                }
+            }
+        }
+        let tenants: BTreeSet<_> = {
+            let state = incarnation.store.state.lock();
+            let is_left = |&(tenant, at): &_| state.chain(tenant).is_some_and(|it| place(&it.head.last) < at);
+            waiting.into_iter().filter(is_left).map(|(tenant, _)| tenant).collect()
+        };
+        if !tenants.is_empty()
+            && let Some(applied) =
+                log_anchors(incarnation, leader, Collection { close: None, tenants: Some(tenants) }).await
+        {
+            drop(applied.await);
+        }
     }
 }
 
@@ -138,12 +167,15 @@ async fn collect_and_propose(
     errands.into_iter().for_each(|errand| leader.propose(errand.submission));
 }
 
-async fn log_anchors(incarnation: &Incarnation, leader: &Leader, collection: Collection) {
+/// Returns the entry that it has proposed, if one was needed.
+async fn log_anchors(
+    incarnation: &Incarnation,
+    leader: &Leader,
+    collection: Collection,
+) -> Option<oneshot::Receiver<Written>> {
     let anchors = collect(incarnation, &collection).await;
     let close = collection.close.map(|(id, _)| id);
-    if close.is_some() || !anchors.is_empty() {
-        leader.submit(vec![Write::Collected(close, anchors)]);
-    }
+    (close.is_some() || !anchors.is_empty()).then(|| leader.submit(vec![Write::Collected(close, anchors)]))
 }
 
 fn tenants_read(incarnation: &Incarnation, errands: &[Errand]) -> Option<BTreeSet<TenantId>> {
@@ -198,7 +230,7 @@ async fn ask(
     if member == incarnation.group.me {
         return incarnation.give_anchors(collection).await;
     }
-    match incarnation.call(&incarnation.calls, member, Request::Collect(collection.clone())).await {
+    match incarnation.call(&incarnation.anchor_calls, member, Request::Collect(collection.clone())).await {
         Ok(Reply::Collected(starts, anchors)) => Some((starts, anchors)),
         _ => None,
     }

@@ -61,6 +61,8 @@ pub(super) struct Incarnation {
     /// What is known of each member.
     pub peers: Mutex<Vec<PeerView>>,
     pub calls: messages::Calls,
+    /// For calls whose answers carry anchors, so that heartbeats and votes never queue behind those.
+    pub anchor_calls: messages::Calls,
     pub elections: Elections,
     /// When it last led or heard a leader.
     pub led_at: Mutex<Option<Instant>>,
@@ -93,6 +95,7 @@ impl Incarnation {
             leader: watch::Sender::new(None),
             peers: Mutex::new(vec![PeerView::default(); members]),
             calls: Caller::new(messages::CALL_SERVICE),
+            anchor_calls: Caller::new(messages::CALL_SERVICE),
             elections: Elections::default(),
             led_at: Mutex::default(),
             words: Mutex::default(),

@@ -3,7 +3,7 @@
 use std::{io, time::Duration};
 
 use bytes::Bytes;
-use keelbox_chain::Record;
+use keelbox_chain::{Record, TenantId};
 use keelbox_ledger_client::{StartId, Starts};
 use openraft::raft::{
     AppendEntriesRequest, AppendError, AppendResult, ConflictHint, TransferLeaderRequest,
@@ -18,6 +18,7 @@ use crate::{
     protocol::Term,
     raft::{LogId, Position, Types, Vote},
     state::VolumeId,
+    witness::Place,
 };
 
 /// The service that answers a [`Request`].
@@ -70,6 +71,8 @@ pub(super) enum Request {
     Kept(Option<Record>),
     ReadIndex,
     Collect(Collection),
+    /// The anchors that it has for the log to take next.
+    Waiting,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -89,6 +92,7 @@ pub(super) enum Reply {
     Kept(Vec<Record>),
     ReadIndex(u64),
     Collected(Starts, Vec<Record>),
+    Waiting(Vec<(TenantId, Place)>),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

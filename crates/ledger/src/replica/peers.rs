@@ -94,6 +94,7 @@ impl Incarnation {
         recovery.probed(peer, start, probe).map_err(|Replaced| Refusal::Superseded)?;
         if before.is_some() && before != recovery.starts().of(peer) {
             self.calls.hang_up(self.group.number, peer);
+            self.anchor_calls.hang_up(self.group.number, peer);
         }
         Ok(())
     }
@@ -138,6 +139,7 @@ impl Incarnation {
                 Reply::Piece(piece.await.map_err(|_| Refusal::NoVolume)?)
             }
             Request::Kept(after) => Reply::Kept(self.kept_anchors(after.as_ref())),
+            Request::Waiting => Reply::Waiting(self.waiting_anchors()),
             Request::ReadIndex => Reply::ReadIndex(self.read_index().await.ok_or(Refusal::NotLeading)?),
             Request::Collect(collection) => {
                 let (starts, anchors) = self.give_anchors(&collection).await.ok_or(Refusal::Starting)?;

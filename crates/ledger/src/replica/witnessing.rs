@@ -9,7 +9,7 @@ use std::{
 };
 
 use futures::future::{select_all, try_join_all};
-use keelbox_chain::Record;
+use keelbox_chain::{Record, TenantId};
 use keelbox_ledger_client::Starts;
 use keelbox_machine::planted::{self, Bug};
 use openraft::ReadPolicy;
@@ -24,6 +24,7 @@ use crate::{
     Collection,
     protocol::{Op, Read, Testimony, Write},
     raft::Raft,
+    witness::Place,
 };
 
 /// The most anchors in one answer to a peer that is starting.
@@ -45,7 +46,8 @@ impl Incarnation {
     async fn take_over_anchors_of(&self, peer: usize) -> io::Result<()> {
         let mut after = None;
         loop {
-            let Ok(Reply::Kept(anchors)) = self.call(&self.calls, peer, Request::Kept(after.clone())).await
+            let Ok(Reply::Kept(anchors)) =
+                self.call(&self.anchor_calls, peer, Request::Kept(after.clone())).await
             else {
                 sleep(ASK_AGAIN).await;
                 continue;
@@ -61,6 +63,11 @@ impl Incarnation {
     /// A page of all the anchors that this replica keeps. It is given while starting too, from the disk.
     pub fn kept_anchors(&self, after: Option<&Record>) -> Vec<Record> {
         self.store.witness.lock().after(after).take(PAGE_ANCHORS).cloned().collect()
+    }
+
+    pub fn waiting_anchors(&self) -> Vec<(TenantId, Place)> {
+        let state = self.store.state.lock();
+        self.store.witness.lock().waiting(&state)
     }
 
     /// The second step, once Raft runs.

@@ -142,13 +142,14 @@ impl State {
         names.take(limit).filter_map(|name| self.head(name).cloned()).collect()
     }
 
+    /// The tenants whose heads list `host`.
+    pub fn names_on(&self, host: &HostName) -> impl Iterator<Item = &TenantName> {
+        self.by_host.get(host).into_iter().flatten()
+    }
+
     /// Whether a living tenant names `host` as its owner, a mirror or a former holder.
     pub fn has_copy_on(&self, host: &HostName) -> bool {
-        self.by_host
-            .get(host)
-            .into_iter()
-            .flatten()
-            .any(|name| self.head(name).is_some_and(|head| !head.is_deleted()))
+        self.names_on(host).any(|name| self.head(name).is_some_and(|head| !head.is_deleted()))
     }
 
     pub fn closure(&self) -> &Closure {
