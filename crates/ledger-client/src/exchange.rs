@@ -13,6 +13,7 @@
 
 use std::{collections::VecDeque, sync::Arc, time::Duration};
 
+use keelbox_chain::Digest;
 use keelbox_wire::RoundTrip;
 use parking_lot::Mutex;
 use tokio::time::Instant;
@@ -21,7 +22,9 @@ use crate::{
     HeardTime, LedgerTime,
     outbox::{Call, Outbox},
     pacer::Pacer,
-    protocol::{Batch, HEARTBEAT, Lane, MAX_BATCHES, Members, Tenure, ToClient, ToReplica},
+    protocol::{
+        Batch, HEARTBEAT, Lane, MAX_BATCHES, MAX_REMEMBERED, Members, Op, Tenure, ToClient, ToReplica, Write,
+    },
     witnesses::Witnesses,
 };
 
@@ -83,10 +86,28 @@ struct Link {
     /// The questions to it as a witness that are under way, and whether it last answered as one.
     questions: usize,
     is_witnessing: bool,
+    /// The anchors that its end remembers, oldest first.
+    remembered: VecDeque<Digest>,
+}
+
+impl Link {
+    /// Names the anchors that the other end remembers, in place of sending them again.
+    fn abridge(&mut self, ops: &mut [Op]) {
+        for op in ops {
+            let Op::Write(Write::Append(anchor)) = op else { continue };
+            if let Some(skipped) = self.remembered.iter().position(|&hash| hash == anchor.hash()) {
+                self.remembered.drain(..=skipped);
+                *op = Op::Repeat(skipped);
+            }
+        }
+    }
 }
 
 pub(crate) struct Exchange {
     anchors: Outbox,
+    /// Anchors for the end of `anchors`. They join it once the witnesses have been asked, so that the followers have them
+    /// before the leader's entry names them.
+    unasked: Vec<Call>,
     general: Outbox,
     witnesses: Witnesses,
     /// A reply waits for something that is queued in `anchors`.
@@ -113,6 +134,7 @@ impl Exchange {
         *shared.last_heard.lock() = Some(now);
         Self {
             anchors: Outbox::default(),
+            unasked: Vec::new(),
             general: Outbox::default(),
             witnesses: Witnesses::new(members),
             is_urgent: false,
@@ -142,13 +164,13 @@ impl Exchange {
         let has_witnesses = self.members.iter().filter(is_witnessing).count() > self.members.len() / 2;
         for (call, route) in calls {
             if route == Route::Leader || self.members.len() == 1 {
-                self.anchors.push(call);
+                self.unasked.push(call);
                 self.is_urgent = true;
                 continue;
             }
             let has_fallback = call.op.record().is_some() || !has_witnesses;
             if has_fallback {
-                self.anchors.push(call.duplicate());
+                self.unasked.push(call.duplicate());
             }
             self.is_urgent |= !has_witnesses;
             self.witnesses.push(call, has_fallback);
@@ -157,6 +179,7 @@ impl Exchange {
 
     pub fn cancel(&mut self, is_cancelled: impl Fn(&Call) -> bool) {
         self.fall_back();
+        self.unasked.retain(|call| !is_cancelled(call));
         self.anchors.cancel(&is_cancelled);
         self.witnesses.cancel(&is_cancelled);
     }
@@ -187,6 +210,7 @@ impl Exchange {
                     has_retried: false,
                     questions: 0,
                     is_witnessing: false,
+                    remembered: VecDeque::new(),
                 };
                 self.members[member].link = Some(link);
                 self.probe(member, now);
@@ -286,9 +310,12 @@ impl Exchange {
         self.fall_back();
         if self.has_due(now) && self.paused_until(now).is_none() {
             (self.last_sent, self.idle_ticks) = (now, 0);
+            if !self.is_urgent && now >= self.last_anchors + LEISURE / 2 {
+                self.send_batches(Lane::Anchors, now);
+            }
             self.ask_witnesses(now);
             self.send_batches(Lane::General, now);
-            if self.is_urgent || now >= self.last_anchors + LEISURE / 2 {
+            if self.is_urgent {
                 self.send_batches(Lane::Anchors, now);
             }
         }
@@ -325,7 +352,7 @@ impl Exchange {
 
     fn is_idle(&self) -> bool {
         let is_witnessing = self.witnesses.has_queued() || self.witnesses.has_asked();
-        self.anchors.is_empty() && self.general.is_empty() && !is_witnessing
+        self.unasked.is_empty() && self.anchors.is_empty() && self.general.is_empty() && !is_witnessing
     }
 
     fn awaits_leader(&self) -> bool {
@@ -336,7 +363,8 @@ impl Exchange {
     fn has_due(&self, now: Instant) -> bool {
         let are_anchors_due =
             self.anchors.can_send() && (self.is_urgent || now >= self.last_anchors + LEISURE);
-        self.witnesses.has_queued() || (self.leader.is_some() && (self.general.can_send() || are_anchors_due))
+        let has_unasked = self.witnesses.has_queued() || !self.unasked.is_empty();
+        has_unasked || (self.leader.is_some() && (self.general.can_send() || are_anchors_due))
     }
 
     fn fall_back(&mut self) {
@@ -356,10 +384,20 @@ impl Exchange {
                 .collect();
             let (id, ops) = self.witnesses.ask(asked, now);
             for member in all.filter(|&member| asked.contains(member)) {
-                self.members[member].link.as_mut().expect("it has a link").questions += 1;
-                self.actions.push_back((member, Action::Send(ToReplica::Witness { id, ops: ops.clone() })));
+                let leads = self.leads(member);
+                let link = self.members[member].link.as_mut().expect("it has a link");
+                let is_repeated = leads && link.remembered.len() + ops.len() <= MAX_REMEMBERED;
+                if is_repeated {
+                    link.remembered.extend(ops.iter().filter_map(Op::record).map(|anchor| anchor.hash()));
+                } else {
+                    link.remembered.clear();
+                }
+                link.questions += 1;
+                let message = ToReplica::Witness { id, ops: ops.clone(), is_repeated };
+                self.actions.push_back((member, Action::Send(message)));
             }
         }
+        self.unasked.drain(..).for_each(|call| self.anchors.push(call));
         self.fall_back();
     }
 
@@ -367,7 +405,12 @@ impl Exchange {
         let Some(tenure) = self.leader else { return };
         while self.outbox(lane).can_send() {
             let (id, unreachable) = (self.messages + 1, self.unreachable());
-            let batch = Batch { id, lane, tenure, unreachable, ops: self.outbox(lane).next_batch(id, now) };
+            let mut ops = self.outbox(lane).next_batch(id, now);
+            if lane == Lane::Anchors {
+                let link = self.members[usize::from(tenure.term.member)].link.as_mut();
+                link.expect("a leader has a link").abridge(&mut ops);
+            }
+            let batch = Batch { id, lane, tenure, unreachable, ops };
             self.send(tenure.term.member.into(), ToReplica::Batch(batch), now);
             if lane == Lane::Anchors {
                 (self.last_anchors, self.is_urgent) = (now, self.anchors.has_queued());
@@ -392,7 +435,7 @@ impl Exchange {
             (self.leader, self.pacer) = (leader, Pacer::new(now));
             self.anchors.take_back();
             self.general.take_back();
-            self.is_urgent = self.anchors.has_queued();
+            self.is_urgent |= self.anchors.has_queued();
             if let Some(tenure) = leader.filter(|_| self.is_present && self.is_idle()) {
                 self.probe(tenure.term.member.into(), now);
             }

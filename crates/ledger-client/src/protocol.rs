@@ -26,6 +26,8 @@ pub const MAX_BATCH_OPS: usize = 1024;
 pub const MAX_PAGE_HEADS: usize = 1024;
 /// One link's batches that may be under way in each lane, and likewise its questions to a witness.
 pub const MAX_BATCHES: usize = 256;
+/// The most anchors that a link remembers.
+pub const MAX_REMEMBERED: usize = 16 * MAX_BATCH_OPS;
 /// How often a leader hears from an enclave that has nothing to send.
 pub const HEARTBEAT: Duration = Duration::from_millis(100);
 /// A host's silence is news in the list of hosts once it is this long.
@@ -206,6 +208,8 @@ pub enum ToReplica {
     Witness {
         id: u64,
         ops: Arc<[Op]>,
+        /// The link is to remember these anchors, for the [`Op::Repeat`]s of later batches. Otherwise it forgets all.
+        is_repeated: bool,
     },
 }
 
@@ -281,6 +285,8 @@ pub struct Notice {
 pub enum Op {
     Write(Write),
     Read(Read),
+    /// Appends an anchor that the link remembers, and forgets it with this many before it.
+    Repeat(usize),
 }
 
 impl Op {

@@ -9,6 +9,7 @@ use std::{
 use bytes::Bytes;
 use openraft::{EmptyNode, Membership, StoredMembership, alias, impls};
 use serde::{Deserialize, Serialize};
+use tokio::time::Instant;
 
 use crate::{
     protocol::{Answer, Term},
@@ -39,6 +40,9 @@ pub(crate) struct Encoded {
     /// On the leader that made it, while its round is under way: the command itself, parsed and hashed.
     #[serde(skip)]
     pub original: Weak<Command>,
+    /// Likewise, for as long as it is in memory: when it was made, and a shorter form for the followers.
+    #[serde(skip)]
+    pub abridged: Option<(Instant, Bytes)>,
 }
 
 /// Allocates once, and exactly, since the bytes are large and are kept.
@@ -49,13 +53,13 @@ pub(crate) fn encode(value: &impl Serialize) -> Bytes {
 
 impl From<Bytes> for Encoded {
     fn from(bytes: Bytes) -> Self {
-        Self { bytes, original: Weak::new() }
+        Self { bytes, original: Weak::new(), abridged: None }
     }
 }
 
 impl Encoded {
     pub fn of(command: &Arc<Command>) -> Self {
-        Self { bytes: encode(command), original: Arc::downgrade(command) }
+        Self { bytes: encode(command), original: Arc::downgrade(command), abridged: None }
     }
 
     pub fn command(&self) -> postcard::Result<Arc<Command>> {

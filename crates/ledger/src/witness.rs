@@ -115,6 +115,11 @@ impl Witness {
         }
     }
 
+    pub fn find(&self, tenant: TenantId, at: Place) -> Option<&Record> {
+        let held = self.anchors.get(&tenant)?;
+        held.get(held.binary_search_by_key(&at, place).ok()?)
+    }
+
     /// All that it keeps, in the order of tenants and places, from just after `last` if there is one.
     pub fn after<'a>(&'a self, last: Option<&'a Record>) -> impl Iterator<Item = &'a Record> {
         let tenants = match last {

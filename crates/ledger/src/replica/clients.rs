@@ -4,6 +4,7 @@
 //! slow disk or a storm of boots for the other's silence.
 
 use std::{
+    collections::VecDeque,
     io,
     pin::Pin,
     sync::{
@@ -34,8 +35,8 @@ use super::{
 use crate::{
     State, Verdict,
     protocol::{
-        Answer, Batch, HEARTBEAT, Lane, MAX_BATCH_OPS, MAX_BATCHES, Members, Notice, Op, Read, Tenure,
-        ToClient, ToReplica, Write,
+        Answer, Batch, HEARTBEAT, Lane, MAX_BATCH_OPS, MAX_BATCHES, MAX_REMEMBERED, Members, Notice, Op,
+        Read, Tenure, ToClient, ToReplica, Write,
     },
 };
 
@@ -140,6 +141,7 @@ impl Connection<'_> {
         let mut reviews = tokio::time::interval(REVIEW);
         reviews.set_missed_tick_behavior(MissedTickBehavior::Delay);
         let (mut silent, mut noted) = (0, None);
+        let mut remembered = VecDeque::new();
         while silent < SILENT_REVIEWS {
             let message = tokio::select! {
                 biased;
@@ -164,14 +166,25 @@ impl Connection<'_> {
                 Ok(ToReplica::Witness { .. }) if self.peer.role != Role::Enclave => {
                     return Err(io::Error::other("only an enclave has anchors to be witnessed"));
                 }
-                Ok(ToReplica::Witness { id, ops }) => {
+                Ok(ToReplica::Witness { id, ops, is_repeated }) => {
+                    if is_repeated {
+                        remembered.extend(ops.iter().filter_map(Op::record).cloned());
+                    } else {
+                        remembered.clear();
+                    }
+                    if remembered.len() > MAX_REMEMBERED {
+                        return Err(io::Error::other("a client has its link remember too many anchors"));
+                    }
                     let testimonies = self.testimonies.clone();
                     self.incarnation.testify(&self.peer.name, &ops, move |testimony| {
                         drop(testimonies.send(ToClient::Testified { id, testimony, held: at.elapsed() }));
                     });
                     continue;
                 }
-                Ok(ToReplica::Batch(batch @ Batch { unreachable, .. })) => (Some(batch), unreachable),
+                Ok(ToReplica::Batch(mut batch @ Batch { unreachable, .. })) => {
+                    batch.ops.iter_mut().try_for_each(|op| recall(op, &mut remembered))?;
+                    (Some(batch), unreachable)
+                }
                 Ok(ToReplica::Probe { id, unreachable }) => {
                     self.probes.send_replace(id);
                     (None, unreachable)
@@ -233,6 +246,7 @@ impl Connection<'_> {
             let mut writes = Vec::with_capacity(ops.len());
             let plan = |op: Op| match (self.refusal(&op, &mut forged), op) {
                 (Some(answer), _) => Step::Refused(answer),
+                (None, Op::Repeat(_)) => unreachable!("it was recalled when it arrived"),
                 (None, Op::Read(read)) => Step::Read(read),
                 (None, Op::Write(write)) => {
                     writes.push(write);
@@ -382,6 +396,16 @@ impl Connection<'_> {
             };
         }
     }
+}
+
+/// Puts the anchor itself in the place of a repeat.
+fn recall(op: &mut Op, remembered: &mut VecDeque<Record>) -> io::Result<()> {
+    if let Op::Repeat(skipped) = *op {
+        remembered.drain(..skipped.min(remembered.len()));
+        let anchor = remembered.pop_front().ok_or_else(|| io::Error::other("a client repeats nothing"))?;
+        *op = Op::Write(Write::Append(anchor));
+    }
+    Ok(())
 }
 
 /// The tenants whose heads a batch reads, or `None` if it lists them all. A tenant that comes to a host later

@@ -19,6 +19,7 @@ use tokio::{
 };
 
 use super::{
+    abridged::abridge,
     clock::LEAD,
     collector::{self, Errand, Errands},
     incarnation::Incarnation,
@@ -312,7 +313,10 @@ impl Proposer<'_> {
             has_witnesses: self.incarnation.has_witnesses(),
             writes: mem::take(&mut round.writes),
         };
-        let encoded = Encoded::of(round.command.insert(Arc::new(command)));
+        let command = round.command.insert(Arc::new(command));
+        let mut encoded = Encoded::of(command);
+        encoded.abridged =
+            abridge(command, &encoded.bytes, &self.incarnation.store.witness).map(|it| (now, it));
         let (responder, response) = OneshotResponder::new_pair();
         self.raft.client_write_ff(encoded, Some(responder)).await.map_err(io::Error::other)?;
         Ok(async move { Some(response.await.ok()?.ok()?.data) }.boxed())

@@ -11,7 +11,7 @@ use openraft::raft::{
 };
 use serde::{Deserialize, Serialize};
 
-use super::reach::Reach;
+use super::{abridged::Entries, reach::Reach};
 use crate::{
     Collection, Probe, Report,
     directory::Caller,
@@ -51,6 +51,8 @@ pub(super) enum Refusal {
     Loyal,
     #[error("it lacks that volume")]
     NoVolume,
+    #[error("it lacks that entry")]
+    NoEntry,
     #[error("it does not lead")]
     NotLeading,
 }
@@ -73,6 +75,8 @@ pub(super) enum Request {
     Collect(Collection),
     /// The anchors that it has for the log to take next.
     Waiting,
+    /// The records at these positions in an entry of its log.
+    Logged(Position, Vec<usize>),
 }
 
 #[derive(Serialize, Deserialize)]
@@ -93,6 +97,7 @@ pub(super) enum Reply {
     ReadIndex(u64),
     Collected(Starts, Vec<Record>),
     Waiting(Vec<(TenantId, Place)>),
+    Logged(Vec<Record>),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -108,7 +113,7 @@ pub(super) struct Health {
 #[derive(Serialize, Deserialize)]
 pub(super) enum Streamed {
     Open(Envelope<()>),
-    Append(AppendEntriesRequest<Types>),
+    Append(Entries),
     SnapshotPiece(Bytes),
     SnapshotEnd(Vote, Position),
 }

@@ -81,6 +81,7 @@ metrics! {
     witness_messages: Counter, Counters = Family::default(), "Messages that it took from hosts as a witness";
     witnessed: Counter, Counters = Family::default(), "Anchors and confirmations that it vouched for";
     unwitnessed: Counter, Counters = Family::default(), "Anchors and confirmations that it left to the leader";
+    fetched_anchors: Counter, Counters = Family::default(), "Anchors of entries that it had not witnessed, and fetched";
     entry_writes: Histogram, Histograms = sizes(), "Writes in one log entry";
     round_seconds: Histogram, Histograms = seconds(), "The time to commit an entry or confirm a read";
     sync_seconds: Histogram, Histograms = seconds(), "The time to write and sync the log";

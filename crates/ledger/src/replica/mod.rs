@@ -1,5 +1,6 @@
 //! One process of the ledger: a replica of each group that names it.
 
+mod abridged;
 mod campaign;
 mod clients;
 mod clock;

@@ -25,6 +25,7 @@ use openraft::{
 use tokio::{sync::mpsc, time::timeout};
 
 use super::{
+    abridged::Entries,
     incarnation::Incarnation,
     messages::{Acknowledgement, Appended, Reply, Request, STREAM_SERVICE, Streamed, unexpected},
     stream::{STREAM_PATIENCE, forward},
@@ -94,7 +95,7 @@ impl Connection {
         let messages = requests.map(move |request| {
             sent.send(()).map_err(io::Error::other)?;
             let urgent = mem::take(&mut first) || !request.entries.is_empty();
-            Ok((Streamed::Append(request), urgent))
+            Ok((Streamed::Append(Entries::of(request)), urgent))
         });
         let results =
             stream::try_unfold((unanswered, receiver), move |(mut unanswered, mut receiver)| async move {

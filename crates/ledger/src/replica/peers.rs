@@ -20,7 +20,7 @@ use openraft::raft::{AppendError, AppendResult, VoteRequest};
 use tokio::time::Instant;
 
 use super::{
-    campaign,
+    abridged, campaign,
     group::Group,
     incarnation::Incarnation,
     messages::{Calls, Envelope, Health, Outcome, Refusal, Reply, Request, WallTime, other_start},
@@ -140,6 +140,9 @@ impl Incarnation {
             }
             Request::Kept(after) => Reply::Kept(self.kept_anchors(after.as_ref())),
             Request::Waiting => Reply::Waiting(self.waiting_anchors()),
+            Request::Logged(at, positions) => {
+                Reply::Logged(abridged::logged(self, at, &positions).ok_or(Refusal::NoEntry)?)
+            }
             Request::ReadIndex => Reply::ReadIndex(self.read_index().await.ok_or(Refusal::NotLeading)?),
             Request::Collect(collection) => {
                 let (starts, anchors) = self.give_anchors(&collection).await.ok_or(Refusal::Starting)?;

@@ -5,11 +5,12 @@ use std::{io, pin::pin, sync::Arc, time::Duration};
 use futures::{Stream, StreamExt, stream};
 use keelbox_seal::Peer;
 use keelbox_wire::{Link, Receiver, Sender};
-use openraft::raft::{AppendEntriesRequest, AppendResult};
+use openraft::raft::AppendResult;
 use serde::Serialize;
 use tokio::time::{Instant, sleep, timeout};
 
 use super::{
+    abridged::Entries,
     group::Group,
     incarnation::Incarnation,
     messages::{Acknowledgement, Streamed, unexpected},
@@ -22,6 +23,8 @@ pub(super) const STREAM_PATIENCE: Duration = Duration::from_secs(5);
 
 const LINGER: Duration = Duration::from_millis(10);
 const MAX_FLUSH_MESSAGES: usize = 8;
+/// Messages whose missing anchors are fetched at once.
+const MAX_RESTORING: usize = 16;
 
 /// Sends what `messages` yields, until it ends. A message that is not urgent waits a little for one that is:
 /// half of a stream only passes the commit index on, and sending that alone would wake both ends for nothing.
@@ -70,7 +73,9 @@ pub(super) async fn serve(group: Arc<Group>, from: Peer, link: Link) -> io::Resu
     };
     let following = async {
         match next(&mut receiver).await? {
-            Streamed::Append(first) => follow(&incarnation, &raft, first, sender, receiver, current).await,
+            Streamed::Append(first) => {
+                follow(&incarnation, &raft, peer, first, sender, receiver, current).await
+            }
             first => install(&incarnation, &raft, first, sender, receiver, current).await,
         }
     };
@@ -84,9 +89,10 @@ async fn next(receiver: &mut Receiver<Streamed>) -> io::Result<Streamed> {
 }
 
 async fn follow(
-    incarnation: &Incarnation,
+    incarnation: &Arc<Incarnation>,
     raft: &Raft,
-    first: AppendEntriesRequest<Types>,
+    leader: usize,
+    first: Entries,
     sender: Sender<Acknowledgement>,
     receiver: Receiver<Streamed>,
     current: impl Fn() -> bool + Clone + Send + Sync + 'static,
@@ -96,7 +102,16 @@ async fn follow(
         Some((request, receiver))
     });
     let welcome = current.clone();
-    let requests = stream::iter([first]).chain(rest).take_while(move |_| std::future::ready(welcome()));
+    let this = incarnation.clone();
+    let restore = move |entries: Entries| {
+        let this = this.clone();
+        async move { entries.restore(&this, leader).await }
+    };
+    let restored = stream::iter([first]).chain(rest).map(restore).buffered(MAX_RESTORING);
+    let requests = restored.scan((), move |(), request| {
+        let request = request.inspect_err(|error| tracing::debug!(%error, "cannot restore an entry"));
+        std::future::ready(request.ok().filter(|_| welcome()))
+    });
     let mut matched = None;
     let acknowledge = |result: Result<AppendResult<Types>, _>| {
         let result = result.map_err(io::Error::other)?;

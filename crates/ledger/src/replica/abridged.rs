@@ -1,0 +1,130 @@
+//! Entries as they travel to followers, without the anchors that those have already had as witnesses.
+//!
+//! Otherwise a follower would receive every anchor twice, and its hosts' messages would queue behind the second copies.
+//! This changes only the transport: a follower makes each entry whole again, and checks its hash, before Raft sees it.
+
+use std::{io, time::Duration};
+
+use bytes::Bytes;
+use futures::future::try_join_all;
+use keelbox_chain::{Digest, Record, TenantId};
+use openraft::{EntryPayload, raft::AppendEntriesRequest};
+use serde::{Deserialize, Serialize};
+
+use super::{
+    incarnation::Incarnation,
+    messages::{Reply, Request, unexpected},
+};
+use crate::{
+    Command, Witness,
+    protocol::Write,
+    raft::{Encoded, Entry, Position, Types, encode},
+    witness::{Place, place},
+};
+
+/// An older entry goes whole, since it is for a follower that has been away.
+const RECENT: Duration = Duration::from_secs(1);
+
+#[derive(Serialize, Deserialize)]
+struct Abridged {
+    /// Of the whole command's bytes.
+    digest: Digest,
+    /// With no writes.
+    command: Command,
+    writes: Vec<Piece>,
+}
+
+#[derive(Serialize, Deserialize)]
+enum Piece {
+    Whole(Write),
+    Anchor(TenantId, Place),
+}
+
+/// A leader's request, and which of its entries are abridged.
+#[derive(Serialize, Deserialize)]
+pub(super) struct Entries {
+    request: AppendEntriesRequest<Types>,
+    is_abridged: Vec<bool>,
+}
+
+/// `command`, whose bytes are `whole`, without the anchors that this leader has witnessed. `None` if it has none.
+pub(super) fn abridge(
+    command: &Command,
+    whole: &Bytes,
+    witness: &parking_lot::Mutex<Witness>,
+) -> Option<Bytes> {
+    let writes: Vec<_> = {
+        let witness = witness.lock();
+        let piece = |write: &Write| match write {
+            Write::Append(anchor) if witness.find(anchor.tenant(), place(anchor)) == Some(anchor) => {
+                Piece::Anchor(anchor.tenant(), place(anchor))
+            }
+            other => Piece::Whole(other.clone()),
+        };
+        command.writes.iter().map(piece).collect()
+    };
+    writes.iter().find(|piece| matches!(piece, Piece::Anchor(..)))?;
+    let command = Command { writes: Vec::new(), ..*command };
+    Some(encode(&Abridged { digest: Digest::of(whole), command, writes }))
+}
+
+impl Entries {
+    pub fn of(mut request: AppendEntriesRequest<Types>) -> Self {
+        let shorten = |entry: &mut Entry| {
+            let EntryPayload::Normal(encoded) = &mut entry.payload else { return false };
+            let recent = encoded.abridged.take().filter(|(made, _)| made.elapsed() < RECENT);
+            recent.map(|(_, bytes)| encoded.bytes = bytes).is_some()
+        };
+        Self { is_abridged: request.entries.iter_mut().map(shorten).collect(), request }
+    }
+
+    pub async fn restore(
+        self,
+        incarnation: &Incarnation,
+        leader: usize,
+    ) -> io::Result<AppendEntriesRequest<Types>> {
+        let Self { mut request, is_abridged } = self;
+        let abridged = request.entries.iter_mut().zip(is_abridged).filter(|(_, is_abridged)| *is_abridged);
+        let restoring: Vec<_> = abridged.map(|(entry, _)| restore(incarnation, leader, entry)).collect();
+        try_join_all(restoring).await?;
+        Ok(request)
+    }
+}
+
+async fn restore(incarnation: &Incarnation, leader: usize, entry: &mut Entry) -> io::Result<()> {
+    let EntryPayload::Normal(encoded) = &mut entry.payload else { return Err(unexpected()) };
+    let Abridged { digest, command, writes } =
+        postcard::from_bytes(&encoded.bytes).map_err(io::Error::other)?;
+    let mut writes: Vec<_> = {
+        let witness = incarnation.store.witness.lock();
+        let find = |piece| match piece {
+            Piece::Whole(write) => Some(write),
+            Piece::Anchor(tenant, place) => witness.find(tenant, place).cloned().map(Write::Append),
+        };
+        writes.into_iter().map(find).collect()
+    };
+    let missing: Vec<_> = (0..writes.len()).filter(|&position| writes[position].is_none()).collect();
+    if !missing.is_empty() {
+        incarnation.group.metrics.fetched_anchors.inc_by(missing.len() as u64);
+        let request = Request::Logged(entry.log_id.into(), missing.clone());
+        let Reply::Logged(anchors) = incarnation.call(&incarnation.anchor_calls, leader, request).await?
+        else {
+            return Err(unexpected());
+        };
+        for (position, anchor) in missing.into_iter().zip(anchors) {
+            writes[position] = Some(Write::Append(anchor));
+        }
+    }
+    let bytes = encode(&Command { writes: writes.into_iter().flatten().collect(), ..command });
+    if Digest::of(&bytes) != digest {
+        return Err(io::Error::other("an entry is not the same once its anchors are put back"));
+    }
+    *encoded = Encoded::from(bytes);
+    Ok(())
+}
+
+/// The records at these positions among the writes of the entry `at`, if the log in memory has it.
+pub(super) fn logged(incarnation: &Incarnation, at: Position, positions: &[usize]) -> Option<Vec<Record>> {
+    let command = incarnation.store.log.command_at(at)?.command().ok()?;
+    positions.iter().map(|&position| command.writes.get(position)?.record().cloned()).collect()
+}
