@@ -13,7 +13,6 @@
 
 use std::{collections::VecDeque, sync::Arc, time::Duration};
 
-use keelbox_chain::Digest;
 use keelbox_wire::RoundTrip;
 use parking_lot::Mutex;
 use tokio::time::Instant;
@@ -21,10 +20,8 @@ use tokio::time::Instant;
 use crate::{
     HeardTime, LedgerTime,
     outbox::{Call, Outbox},
-    pacer::Pacer,
-    protocol::{
-        Batch, HEARTBEAT, Lane, MAX_BATCHES, MAX_REMEMBERED, Members, Op, Tenure, ToClient, ToReplica, Write,
-    },
+    protocol::{Batch, HEARTBEAT, Lane, MAX_BATCHES, Members, Tenure, ToClient, ToReplica},
+    questions::Questions,
     witnesses::Witnesses,
 };
 
@@ -83,24 +80,7 @@ struct Link {
     waiting_since: Option<Instant>,
     /// The newest message is a probe for a late answer.
     has_retried: bool,
-    /// The questions to it as a witness that are under way, and whether it last answered as one.
-    questions: usize,
-    is_witnessing: bool,
-    /// The anchors that its end remembers, oldest first.
-    remembered: VecDeque<Digest>,
-}
-
-impl Link {
-    /// Names the anchors that the other end remembers, in place of sending them again.
-    fn abridge(&mut self, ops: &mut [Op]) {
-        for op in ops {
-            let Op::Write(Write::Append(anchor)) = op else { continue };
-            if let Some(skipped) = self.remembered.iter().position(|&hash| hash == anchor.hash()) {
-                self.remembered.drain(..=skipped);
-                *op = Op::Repeat(skipped);
-            }
-        }
-    }
+    questions: Questions,
 }
 
 pub(crate) struct Exchange {
@@ -125,7 +105,6 @@ pub(crate) struct Exchange {
     last_sent: Instant,
     last_anchors: Instant,
     round_trip: RoundTrip,
-    pacer: Pacer,
     actions: VecDeque<(usize, Action)>,
 }
 
@@ -148,7 +127,6 @@ impl Exchange {
             last_sent: now,
             last_anchors: now,
             round_trip: RoundTrip::default(),
-            pacer: Pacer::new(now),
             actions: VecDeque::new(),
         }
     }
@@ -159,7 +137,7 @@ impl Exchange {
 
     pub fn pipe(&mut self, calls: Vec<(Call, Route)>) {
         let is_witnessing = |member: &&Member| {
-            member.missed == 0 && member.link.as_ref().is_some_and(|link| link.is_witnessing)
+            member.missed == 0 && member.link.as_ref().is_some_and(|link| link.questions.is_witnessing)
         };
         let has_witnesses = self.members.iter().filter(is_witnessing).count() > self.members.len() / 2;
         for (call, route) in calls {
@@ -208,9 +186,7 @@ impl Exchange {
                     sent_at: now,
                     waiting_since: None,
                     has_retried: false,
-                    questions: 0,
-                    is_witnessing: false,
-                    remembered: VecDeque::new(),
+                    questions: Questions::new(now),
                 };
                 self.members[member].link = Some(link);
                 self.probe(member, now);
@@ -219,14 +195,12 @@ impl Exchange {
                 self.members[member].link = None;
                 self.witnesses.lost(member);
             }
-            Event::Message(ToClient::Testified { id, testimony, held }) => {
+            Event::Message(ToClient::Testified { id, testimony, held, gap }) => {
                 let Some(link) = &mut self.members[member].link else { return };
-                (link.questions, link.is_witnessing) =
-                    (link.questions.saturating_sub(1), testimony.is_some());
-                if let Some(asked) = self.witnesses.answered(member, id, testimony) {
-                    self.pacer.note((now - asked).saturating_sub(held), now);
-                }
-                return;
+                link.questions.is_witnessing = testimony.is_some();
+                link.questions.pacer.ask_for(gap);
+                link.questions.answered(id, held, now);
+                return self.witnesses.answered(member, id, testimony);
             }
             Event::Message(ToClient::Notice(notice)) => {
                 let Some(link) = &mut self.members[member].link else { return };
@@ -243,7 +217,9 @@ impl Exchange {
                     self.shared.time.note_asked(sent);
                     *self.shared.last_heard.lock() = Some(now);
                     self.round_trip.note(now - sent);
-                    self.pacer.note((now - sent).saturating_sub(held), now);
+                    if let Some(link) = &mut self.members[member].link {
+                        link.questions.pacer.note((now - sent).saturating_sub(held), now);
+                    }
                 }
                 return;
             }
@@ -319,6 +295,7 @@ impl Exchange {
                 self.send_batches(Lane::Anchors, now);
             }
         }
+        self.release_questions(Duration::ZERO, now);
         if let Some(tenure) = self.leader.filter(|_| self.retry_at().is_some_and(|at| at <= now)) {
             let member = usize::from(tenure.term.member);
             self.probe(member, now);
@@ -331,7 +308,7 @@ impl Exchange {
     pub fn paused_until(&self, now: Instant) -> Option<Instant> {
         // A round trip's batches must fit the window with room to spare, or they would leave in bursts.
         let least = self.round_trip.mean().unwrap_or_default().min(HEARTBEAT) / (MAX_BATCHES as u32 / 2);
-        let due = self.last_sent + self.pacer.gap().max(least);
+        let due = self.last_sent + self.gap().max(least);
         let is_busy = self.awaits_leader() || self.witnesses.has_asked();
         (is_busy && self.has_due(now) && now < due).then_some(due)
     }
@@ -340,7 +317,9 @@ impl Exchange {
     pub fn wake_at(&self, now: Instant) -> Option<Instant> {
         let leisure_over = self.last_anchors + LEISURE;
         let anchors_due = (self.anchors.can_send() && now < leisure_over).then_some(leisure_over);
-        self.retry_at().into_iter().chain(anchors_due).min()
+        let held_until =
+            self.members.iter().filter_map(|member| member.link.as_ref()?.questions.held_until());
+        self.retry_at().into_iter().chain(anchors_due).chain(held_until).min()
     }
 
     /// When the leader's answer to the newest message will be late.
@@ -348,6 +327,15 @@ impl Exchange {
         let link = self.members[usize::from(self.leader?.term.member)].link.as_ref()?;
         (self.awaits_leader() && link.waiting_since.is_some() && !link.has_retried)
             .then(|| link.sent_at + self.round_trip.timeout())
+    }
+
+    /// The gap that a majority of the links can take. A slower link gathers several messages for each packet.
+    fn gap(&self) -> Duration {
+        let gaps =
+            || self.members.iter().filter_map(|member| Some(member.link.as_ref()?.questions.pacer.gap()));
+        let suits_most =
+            |gap: &Duration| gaps().filter(|other| other <= gap).count() > self.members.len() / 2;
+        gaps().filter(suits_most).min().or_else(|| gaps().max()).unwrap_or_default()
     }
 
     fn is_idle(&self) -> bool {
@@ -376,7 +364,7 @@ impl Exchange {
 
     fn ask_witnesses(&mut self, now: Instant) {
         while self.witnesses.has_queued() {
-            let has_room = |link: &Link| link.questions < MAX_BATCHES;
+            let has_room = |link: &Link| link.questions.count() < MAX_BATCHES;
             let all = 0..self.members.len();
             let asked: Members = all
                 .clone()
@@ -386,19 +374,23 @@ impl Exchange {
             for member in all.filter(|&member| asked.contains(member)) {
                 let leads = self.leads(member);
                 let link = self.members[member].link.as_mut().expect("it has a link");
-                let is_repeated = leads && link.remembered.len() + ops.len() <= MAX_REMEMBERED;
-                if is_repeated {
-                    link.remembered.extend(ops.iter().filter_map(Op::record).map(|anchor| anchor.hash()));
-                } else {
-                    link.remembered.clear();
-                }
-                link.questions += 1;
-                let message = ToReplica::Witness { id, ops: ops.clone(), is_repeated };
-                self.actions.push_back((member, Action::Send(message)));
+                link.questions.hold(id, ops.clone(), leads);
             }
         }
+        self.release_questions(self.gap() / 2, now);
         self.unasked.drain(..).for_each(|call| self.anchors.push(call));
         self.fall_back();
+    }
+
+    /// Sends the questions of each link whose own gap is over, or will be within `soon`.
+    fn release_questions(&mut self, soon: Duration, now: Instant) {
+        for (number, member) in self.members.iter_mut().enumerate() {
+            if let Some(Link { questions, .. }) = &mut member.link
+                && questions.held_until().is_some_and(|until| until <= now + soon)
+            {
+                self.actions.extend(questions.release(now).map(|message| (number, Action::Send(message))));
+            }
+        }
     }
 
     fn send_batches(&mut self, lane: Lane, now: Instant) {
@@ -408,7 +400,7 @@ impl Exchange {
             let mut ops = self.outbox(lane).next_batch(id, now);
             if lane == Lane::Anchors {
                 let link = self.members[usize::from(tenure.term.member)].link.as_mut();
-                link.expect("a leader has a link").abridge(&mut ops);
+                link.expect("a leader has a link").questions.abridge(&mut ops);
             }
             let batch = Batch { id, lane, tenure, unreachable, ops };
             self.send(tenure.term.member.into(), ToReplica::Batch(batch), now);
@@ -432,7 +424,7 @@ impl Exchange {
     fn follow_leader(&mut self, now: Instant) {
         let leader = self.members.iter().filter_map(|member| member.link.as_ref()?.leading).max();
         if leader != self.leader {
-            (self.leader, self.pacer) = (leader, Pacer::new(now));
+            self.leader = leader;
             self.anchors.take_back();
             self.general.take_back();
             self.is_urgent |= self.anchors.has_queued();
@@ -454,6 +446,8 @@ impl Exchange {
 
     fn send(&mut self, member: usize, message: ToReplica, now: Instant) {
         let link = self.members[member].link.as_mut().expect("messages go on open links");
+        // A batch may name their anchors.
+        self.actions.extend(link.questions.release(now).map(|held| (member, Action::Send(held))));
         self.messages += 1;
         (link.sent_id, link.sent_at, link.has_retried) = (self.messages, now, false);
         link.waiting_since.get_or_insert(now);

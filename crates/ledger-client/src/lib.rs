@@ -15,6 +15,7 @@ mod outbox;
 mod pacer;
 mod pipe;
 pub mod protocol;
+mod questions;
 mod starts;
 mod time;
 mod witnesses;

@@ -2,8 +2,8 @@
 //!
 //! Many small messages queue in the network and for the leader's threads, and fewer, larger ones do not. That
 //! queue shows as a path delay above the least one seen. The gap is twice the queue, so that a call waits on
-//! average as long here as there. With no queue there is no gap. The time for which the leader held a batch is
-//! left out, since no pace makes its disk quicker.
+//! average as long here as there. With no queue there is no gap. The time for which the replica held a message is
+//! left out, since no pace makes its disk quicker. A replica that hears many hosts also asks for a gap.
 
 use std::time::Duration;
 
@@ -27,13 +27,22 @@ pub(crate) struct Pacer {
     base: [Duration; 2],
     period_began: Instant,
     gap: Duration,
+    asked_for: Duration,
     noted: Instant,
 }
 
 impl Pacer {
     pub fn new(now: Instant) -> Self {
         let (recent, samples, gap) = Default::default();
-        Self { recent, samples, base: [Duration::MAX; 2], period_began: now, gap, noted: now }
+        Self {
+            recent,
+            samples,
+            base: [Duration::MAX; 2],
+            period_began: now,
+            gap,
+            asked_for: Duration::ZERO,
+            noted: now,
+        }
     }
 
     pub fn note(&mut self, delay: Duration, now: Instant) {
@@ -49,8 +58,12 @@ impl Pacer {
         self.gap = self.gap.mul_f64(1.0 - weight) + (queue * 2).min(MAX_GAP).mul_f64(weight);
     }
 
+    pub fn ask_for(&mut self, gap: Duration) {
+        self.asked_for = gap.min(MAX_GAP);
+    }
+
     pub fn gap(&self) -> Duration {
-        self.gap
+        self.gap.max(self.asked_for)
     }
 }
 

@@ -267,6 +267,8 @@ pub enum ToClient {
         id: u64,
         testimony: Option<Testimony>,
         held: Duration,
+        /// The least that it asks this client to leave between messages.
+        gap: Duration,
     },
 }
 

@@ -69,9 +69,9 @@ impl Witnesses {
         (self.questions, ops)
     }
 
-    /// Takes a member's answer, and hands out what it decides. If that is anything, returns when it was asked.
-    pub fn answered(&mut self, member: usize, id: u64, testimony: Option<Testimony>) -> Option<Instant> {
-        let question = self.open.get_mut(&id).filter(|question| question.awaited.contains(member))?;
+    /// Takes a member's answer, and hands out what it decides.
+    pub fn answered(&mut self, member: usize, id: u64, testimony: Option<Testimony>) {
+        let Some(question) = self.open.get_mut(&id).filter(|it| it.awaited.contains(member)) else { return };
         question.awaited = question.awaited.without(member);
         let mut decided = Vec::new();
         if let Some(testimony) = testimony {
@@ -85,14 +85,11 @@ impl Witnesses {
         } else if question.awaited.count() + question.testimonies.len() <= self.members / 2 {
             question.fall_back(|_| true, &mut self.fallen_back);
         }
-        let asked = question.asked;
         if question.awaited.count() == 0 || question.claims.iter().all(Option::is_none) {
             question.fall_back(|_| true, &mut self.fallen_back);
             self.open.remove(&id);
         }
-        let has_decided = !decided.is_empty();
         deliver(decided);
-        has_decided.then_some(asked)
     }
 
     /// `member` will answer nothing that it has been asked so far.

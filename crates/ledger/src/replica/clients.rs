@@ -27,6 +27,7 @@ use tokio::{
 };
 
 use super::{
+    crowd,
     group::Group,
     incarnation::Incarnation,
     leader::{Leader, Written},
@@ -142,6 +143,7 @@ impl Connection<'_> {
         reviews.set_missed_tick_behavior(MissedTickBehavior::Delay);
         let (mut silent, mut noted) = (0, None);
         let mut remembered = VecDeque::new();
+        let (mut counted, mut gap) = (None, Duration::ZERO);
         while silent < SILENT_REVIEWS {
             let message = tokio::select! {
                 biased;
@@ -175,9 +177,18 @@ impl Connection<'_> {
                     if remembered.len() > MAX_REMEMBERED {
                         return Err(io::Error::other("a client has its link remember too many anchors"));
                     }
+                    if counted.is_none_or(|counted| at - counted >= crowd::PERIOD) {
+                        counted = Some(at);
+                        gap = self.incarnation.group.process.crowd.lock().join(at);
+                    }
                     let testimonies = self.testimonies.clone();
                     self.incarnation.testify(&self.peer.name, &ops, move |testimony| {
-                        drop(testimonies.send(ToClient::Testified { id, testimony, held: at.elapsed() }));
+                        drop(testimonies.send(ToClient::Testified {
+                            id,
+                            testimony,
+                            held: at.elapsed(),
+                            gap,
+                        }));
                     });
                     continue;
                 }

@@ -6,6 +6,7 @@ mod clients;
 mod clock;
 mod collector;
 mod config;
+mod crowd;
 mod duties;
 mod election;
 mod group;
@@ -69,6 +70,7 @@ struct Process {
     reading: Semaphore,
     /// Numbers the clients' links.
     links: AtomicU64,
+    crowd: parking_lot::Mutex<crowd::Crowd>,
     stopping: CancellationToken,
 }
 
@@ -106,6 +108,7 @@ impl Replica {
             paging: Semaphore::new(1),
             reading: Semaphore::new(READING_THREADS),
             links: 0.into(),
+            crowd: parking_lot::Mutex::new(crowd::Crowd::new(tokio::time::Instant::now())),
             stopping: CancellationToken::new(),
         });
         let metrics = Metrics::register(registry);
