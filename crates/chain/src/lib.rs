@@ -16,4 +16,4 @@ pub use head::{Head, Rejection};
 pub use id::{BootId, Digest, Extent, Generation, RunId, SegmentId, Slot, TenantId, Version};
 pub use key::{PublicKey, SigningKey};
 pub use name::{HostName, InvalidName, MAX_NAME_BYTES, TenantName};
-pub use record::{Invalid, MAX_RECORD_BYTES, Record};
+pub use record::{Invalid, MAX_RECORD_BYTES, Record, Sequel};

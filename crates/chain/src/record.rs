@@ -54,6 +54,17 @@ struct Parsed {
     body: Body,
 }
 
+/// What an anchor adds to the record before it, if both name one segment.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Sequel {
+    number: u64,
+    offset: u64,
+    len: u32,
+    digest: Digest,
+    /// In halves, which serde takes as they are.
+    signature: [[u8; SIGNATURE_BYTES / 2]; 2],
+}
+
 impl Record {
     /// The fence in slot 0, which creates a tenant.
     pub fn create(tenant: TenantId, descriptor: Descriptor, boot_id: BootId, key: &SigningKey) -> Self {
@@ -62,10 +73,44 @@ impl Record {
         Self::sign(Body { tenant, slot: Slot(0), generation: 1, previous, version, kind }, key)
     }
 
-    pub(crate) fn sign(body: Body, key: &SigningKey) -> Self {
+    /// This anchor in short, if [`followed_by`](Self::followed_by) would give its very bytes back.
+    pub fn as_sequel_to(&self, before: &Record) -> Option<Sequel> {
+        let Version { number, offset, len, digest, .. } = self.version();
+        let (message, signature) = self.bytes().split_last_chunk::<SIGNATURE_BYTES>()?;
+        let signature = signature.as_chunks().0.try_into().ok()?;
+        let sequel = Sequel { number, offset, len, digest, signature };
+        (message == Self::message(&before.body_after(&sequel))).then_some(sequel)
+    }
+
+    /// The anchor after this record. Its signature is not checked.
+    pub fn followed_by(&self, sequel: &Sequel) -> Self {
+        let body = self.body_after(sequel);
+        let mut bytes = Self::message(&body);
+        bytes.extend_from_slice(sequel.signature.as_flattened());
+        Self::new(bytes.into(), body)
+    }
+
+    fn body_after(&self, &Sequel { number, offset, len, digest, .. }: &Sequel) -> Body {
+        let Generation { number: generation, fence } = self.generation();
+        Body {
+            tenant: self.tenant(),
+            slot: self.slot().next(),
+            generation,
+            previous: self.hash(),
+            version: Version { number, offset, len, digest, ..self.version() },
+            kind: Kind::Anchor { fence },
+        }
+    }
+
+    /// The bytes that are signed.
+    fn message(body: &Body) -> Vec<u8> {
         let mut bytes = Vec::with_capacity(ANCHOR_BYTES);
         bytes.push(FORMAT);
-        let mut bytes = postcard::to_extend(&body, bytes).expect("a body serialises");
+        postcard::to_extend(body, bytes).expect("a body serialises")
+    }
+
+    pub(crate) fn sign(body: Body, key: &SigningKey) -> Self {
+        let mut bytes = Self::message(&body);
         let signature = key.sign(&bytes);
         bytes.extend_from_slice(signature.as_ref());
         Self::new(bytes.into(), body)

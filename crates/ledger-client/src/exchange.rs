@@ -364,7 +364,7 @@ impl Exchange {
 
     fn ask_witnesses(&mut self, now: Instant) {
         while self.witnesses.has_queued() {
-            let has_room = |link: &Link| link.questions.count() < MAX_BATCHES;
+            let has_room = |link: &Link| link.questions.has_room();
             let all = 0..self.members.len();
             let asked: Members = all
                 .clone()
@@ -374,7 +374,7 @@ impl Exchange {
             for member in all.filter(|&member| asked.contains(member)) {
                 let leads = self.leads(member);
                 let link = self.members[member].link.as_mut().expect("it has a link");
-                link.questions.hold(id, ops.clone(), leads);
+                link.questions.hold(id, &ops, leads);
             }
         }
         self.release_questions(self.gap() / 2, now);

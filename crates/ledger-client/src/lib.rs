@@ -3,6 +3,7 @@
 //! The ledger keeps one chain of records for each tenant, in the Raft group that the tenant's name picks. A
 //! [`Client`] is one process's way in. Nothing of the replica is in this crate, so an enclave does not link it.
 
+mod claims;
 mod client;
 pub mod directory;
 mod exchange;
@@ -20,6 +21,7 @@ mod starts;
 mod time;
 mod witnesses;
 
+pub use claims::{Claim, LastAnchors};
 pub use client::{Client, ClientConfig};
 pub use inquiry::HistoryError;
 pub use majority::is_majority;

@@ -6,14 +6,14 @@
 //!
 //! Anchors and confirmations also go to every replica as a witness, which answers with a [`Testimony`].
 
-use std::{collections::BTreeSet, sync::Arc, time::Duration};
+use std::{collections::BTreeSet, time::Duration};
 
 use keelbox_chain::{
     Generation, Head, HostName, Owner, Record, Rejection, RunId, Slot, TenantId, TenantName,
 };
 use serde::{Deserialize, Serialize};
 
-use crate::{LedgerTime, Starts};
+use crate::{Claim, LedgerTime, Starts};
 
 /// The service that carries batches.
 pub const BATCH_SERVICE: &str = "ledger";
@@ -207,7 +207,7 @@ pub enum ToReplica {
     /// Anchors and confirmations for a witness. These messages have numbers of their own.
     Witness {
         id: u64,
-        ops: Arc<[Op]>,
+        claims: Vec<Claim>,
         /// The link is to remember these anchors, for the [`Op::Repeat`]s of later batches. Otherwise it forgets all.
         is_repeated: bool,
     },

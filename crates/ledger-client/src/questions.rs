@@ -2,7 +2,6 @@
 
 use std::{
     collections::{BTreeMap, VecDeque},
-    sync::Arc,
     time::Duration,
 };
 
@@ -10,8 +9,9 @@ use keelbox_chain::Digest;
 use tokio::time::Instant;
 
 use crate::{
+    LastAnchors,
     pacer::Pacer,
-    protocol::{MAX_REMEMBERED, Op, ToReplica, Write},
+    protocol::{MAX_BATCHES, MAX_REMEMBERED, Op, ToReplica, Write},
 };
 
 pub(crate) struct Questions {
@@ -20,6 +20,7 @@ pub(crate) struct Questions {
     pub is_witnessing: bool,
     held: Vec<(u64, ToReplica)>,
     released_at: Instant,
+    last_anchors: LastAnchors,
     /// When each unanswered one left.
     sent: BTreeMap<u64, Instant>,
     /// The anchors that the other end remembers, oldest first.
@@ -33,25 +34,27 @@ impl Questions {
             is_witnessing: false,
             held: Vec::new(),
             released_at: now,
+            last_anchors: LastAnchors::default(),
             sent: BTreeMap::new(),
             remembered: VecDeque::new(),
         }
     }
 
-    /// How many are unanswered.
-    pub fn count(&self) -> usize {
-        self.held.len() + self.sent.len()
+    /// Whether to ask it. A replica that is no witness has a log to catch up with, so it gets one question at a time.
+    pub fn has_room(&self) -> bool {
+        self.held.len() + self.sent.len() < if self.is_witnessing { MAX_BATCHES } else { 1 }
     }
 
     /// Adds a question. A replica that `leads` will get the same anchors in a batch too.
-    pub fn hold(&mut self, id: u64, ops: Arc<[Op]>, leads: bool) {
+    pub fn hold(&mut self, id: u64, ops: &[Op], leads: bool) {
         let is_repeated = leads && self.remembered.len() + ops.len() <= MAX_REMEMBERED;
         if is_repeated {
             self.remembered.extend(ops.iter().filter_map(Op::record).map(|anchor| anchor.hash()));
         } else {
             self.remembered.clear();
         }
-        self.held.push((id, ToReplica::Witness { id, ops, is_repeated }));
+        let claims = ops.iter().map(|op| self.last_anchors.shorten(op)).collect();
+        self.held.push((id, ToReplica::Witness { id, claims, is_repeated }));
     }
 
     /// When those that are held may leave, if there are any. On an idle link that is at once.

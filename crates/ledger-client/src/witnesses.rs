@@ -3,7 +3,7 @@
 //! A majority's word decides a call. A refusal decides nothing: the leader has every anchor too, and gets a
 //! confirmation as soon as the witnesses refuse it or are late.
 
-use std::{collections::BTreeMap, mem, sync::Arc, time::Duration};
+use std::{collections::BTreeMap, mem, time::Duration};
 
 use tokio::time::Instant;
 
@@ -13,7 +13,7 @@ use crate::{
     protocol::{Answer, MAX_BATCH_OPS, Members, Op, Testimony},
 };
 
-struct Claim {
+struct Asked {
     call: Call,
     /// The call is in the leader's queue too.
     has_fallback: bool,
@@ -24,13 +24,13 @@ struct Question {
     asked: Instant,
     awaited: Members,
     /// `None` once decided.
-    claims: Vec<Option<Claim>>,
+    calls: Vec<Option<Asked>>,
     testimonies: Vec<(usize, Testimony)>,
 }
 
 pub(crate) struct Witnesses {
     members: usize,
-    queued: Vec<Claim>,
+    queued: Vec<Asked>,
     open: BTreeMap<u64, Question>,
     questions: u64,
     /// `Some` once a call has to wait for the leader, with those that the leader does not have.
@@ -43,7 +43,7 @@ impl Witnesses {
     }
 
     pub fn push(&mut self, call: Call, has_fallback: bool) {
-        self.queued.push(Claim { call, has_fallback });
+        self.queued.push(Asked { call, has_fallback });
     }
 
     pub fn has_queued(&self) -> bool {
@@ -55,12 +55,12 @@ impl Witnesses {
     }
 
     /// The next message, which is to go to `members`.
-    pub fn ask(&mut self, members: Members, now: Instant) -> (u64, Arc<[Op]>) {
+    pub fn ask(&mut self, members: Members, now: Instant) -> (u64, Vec<Op>) {
         let count = self.queued.len().min(MAX_BATCH_OPS);
-        let ops = self.queued[..count].iter().map(|claim| claim.call.op.clone()).collect();
-        let claims = self.queued.drain(..count).map(Some).collect();
+        let ops = self.queued[..count].iter().map(|asked| asked.call.op.clone()).collect();
+        let calls = self.queued.drain(..count).map(Some).collect();
         self.questions += 1;
-        let mut question = Question { asked: now, awaited: members, claims, testimonies: Vec::new() };
+        let mut question = Question { asked: now, awaited: members, calls, testimonies: Vec::new() };
         if members.count() > self.members / 2 {
             self.open.insert(self.questions, question);
         } else {
@@ -85,7 +85,7 @@ impl Witnesses {
         } else if question.awaited.count() + question.testimonies.len() <= self.members / 2 {
             question.fall_back(|_| true, &mut self.fallen_back);
         }
-        if question.awaited.count() == 0 || question.claims.iter().all(Option::is_none) {
+        if question.awaited.count() == 0 || question.calls.iter().all(Option::is_none) {
             question.fall_back(|_| true, &mut self.fallen_back);
             self.open.remove(&id);
         }
@@ -109,9 +109,9 @@ impl Witnesses {
 
     /// Forgets the calls that `is_cancelled`, so that they are not sent again.
     pub fn cancel(&mut self, is_cancelled: impl Fn(&Call) -> bool) {
-        self.queued.retain(|claim| !is_cancelled(&claim.call));
-        for claim in self.open.values_mut().flat_map(|question| &mut question.claims) {
-            claim.take_if(|claim| is_cancelled(&claim.call));
+        self.queued.retain(|asked| !is_cancelled(&asked.call));
+        for asked in self.open.values_mut().flat_map(|question| &mut question.calls) {
+            asked.take_if(|asked| is_cancelled(&asked.call));
         }
     }
 
@@ -128,11 +128,11 @@ impl Question {
             return Vec::new();
         }
         let is_unanimous = testimonies.clone().all(|(_, it)| it.refused.is_empty());
-        let mut decided = Vec::with_capacity(self.claims.len());
-        for (position, claim) in self.claims.iter_mut().enumerate() {
+        let mut decided = Vec::with_capacity(self.calls.len());
+        for (position, asked) in self.calls.iter_mut().enumerate() {
             let agreeing = testimonies.clone().filter(|(_, it)| !it.refuses(position));
             if (is_unanimous || is_majority(members, agreeing.map(|(member, it)| (*member, &it.starts))))
-                && let Some(Claim { call, .. }) = claim.take()
+                && let Some(Asked { call, .. }) = asked.take()
             {
                 let is_anchor = call.op.record().is_some();
                 let answer = if is_anchor { Answer::Verdict(Verdict::Published) } else { Answer::Flag(true) };
@@ -143,11 +143,11 @@ impl Question {
     }
 
     fn fall_back(&mut self, at: impl Fn(usize) -> bool, fallen_back: &mut Option<Vec<Call>>) {
-        for (position, claim) in self.claims.iter_mut().enumerate() {
-            let Some(claim) = claim.as_mut().filter(|_| at(position)) else { continue };
+        for (position, asked) in self.calls.iter_mut().enumerate() {
+            let Some(asked) = asked.as_mut().filter(|_| at(position)) else { continue };
             let calls = fallen_back.get_or_insert_default();
-            if !mem::replace(&mut claim.has_fallback, true) {
-                calls.push(claim.call.duplicate());
+            if !mem::replace(&mut asked.has_fallback, true) {
+                calls.push(asked.call.duplicate());
             }
         }
     }

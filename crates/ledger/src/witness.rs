@@ -63,6 +63,10 @@ impl Witness {
         self.count
     }
 
+    pub fn is_full(&self) -> bool {
+        self.count >= MAX_UNAPPLIED_ANCHORS
+    }
+
     /// Whether no fence or bar can have ended `generation` without this replica's knowledge.
     pub fn is_open(&self, state: &State, tenant: TenantId, generation: Generation) -> bool {
         state.chain(tenant).is_some_and(|chain| self.is_open_in(state, chain, generation))
@@ -85,7 +89,7 @@ impl Witness {
         if chain.has_settled(anchor) {
             return Heard { is_new: false, is_witnessed: is_open && chain.holds(anchor) == Some(true) };
         }
-        if self.count >= MAX_UNAPPLIED_ANCHORS {
+        if self.is_full() {
             return Heard::default();
         }
         self.forget(state, anchor.tenant());

@@ -19,6 +19,7 @@ use futures::{
     future::{MaybeDone, maybe_done},
 };
 use keelbox_chain::{Owner, Record, Rejection, TenantName};
+use keelbox_ledger_client::LastAnchors;
 use keelbox_seal::{Peer, Role};
 use keelbox_wire::{Link, Receiver, Sender};
 use tokio::{
@@ -142,7 +143,7 @@ impl Connection<'_> {
         let mut reviews = tokio::time::interval(REVIEW);
         reviews.set_missed_tick_behavior(MissedTickBehavior::Delay);
         let (mut silent, mut noted) = (0, None);
-        let mut remembered = VecDeque::new();
+        let (mut last_anchors, mut remembered) = (LastAnchors::default(), VecDeque::new());
         let (mut counted, mut gap) = (None, Duration::ZERO);
         while silent < SILENT_REVIEWS {
             let message = tokio::select! {
@@ -156,7 +157,7 @@ impl Connection<'_> {
             silent = 0;
             let count = match &message {
                 Ok(ToReplica::Batch(batch)) => batch.ops.len(),
-                Ok(ToReplica::Witness { ops, .. }) => ops.len(),
+                Ok(ToReplica::Witness { claims, .. }) => claims.len(),
                 _ => 0,
             };
             if count > MAX_BATCH_OPS {
@@ -168,7 +169,9 @@ impl Connection<'_> {
                 Ok(ToReplica::Witness { .. }) if self.peer.role != Role::Enclave => {
                     return Err(io::Error::other("only an enclave has anchors to be witnessed"));
                 }
-                Ok(ToReplica::Witness { id, ops, is_repeated }) => {
+                Ok(ToReplica::Witness { id, claims, is_repeated }) => {
+                    let ops = claims.into_iter().map(|claim| last_anchors.restore(claim));
+                    let ops = ops.collect::<io::Result<Vec<_>>>()?;
                     if is_repeated {
                         remembered.extend(ops.iter().filter_map(Op::record).cloned());
                     } else {

@@ -136,11 +136,11 @@ impl Incarnation {
         let has_room = !self.full.load(Relaxed) && !self.group_is_full();
         let (mut refused, mut new, mut needs_sync) = (Vec::new(), Vec::new(), false);
         let state = self.store.state.lock();
-        if state.stored.revoked.contains(host) {
-            drop(state);
+        let mut witness = self.store.witness.lock();
+        if state.stored.revoked.contains(host) || witness.is_full() {
+            drop((state, witness));
             return answer(None);
         }
-        let mut witness = self.store.witness.lock();
         for (position, op) in ops.iter().enumerate() {
             let is_vouched_for = match op {
                 Op::Write(Write::Append(anchor)) if has_room => {

@@ -1,0 +1,90 @@
+//! The short form in which anchors and confirmations travel to a witness. No I/O.
+//!
+//! Every replica hears every anchor, so their bytes are most of its traffic. Half of an anchor repeats the one before it,
+//! and both ends of a link remember each tenant's last.
+
+use std::{collections::HashMap, io};
+
+use keelbox_chain::{Record, Sequel, TenantId};
+use serde::{Deserialize, Serialize};
+
+use crate::protocol::{Op, Read, Write};
+
+/// The tenants that a link remembers. Further ones take the places in turn.
+const MAX_TENANTS: usize = 4096;
+
+#[derive(Debug, Serialize, Deserialize)]
+pub enum Claim {
+    Whole(Op),
+    /// An anchor, which is remembered in this place.
+    First(usize, Record),
+    /// The anchor after the one in this place, which it replaces.
+    Next(usize, Sequel),
+    /// A confirmation of the generation of the anchor in this place.
+    Confirm(usize),
+}
+
+/// The last anchor of each tenant that has gone over one link. One end shortens, and the other restores in the same order.
+#[derive(Default)]
+pub struct LastAnchors {
+    anchors: Vec<Record>,
+    places: HashMap<TenantId, usize>,
+    newcomers: usize,
+}
+
+impl LastAnchors {
+    pub(crate) fn shorten(&mut self, op: &Op) -> Claim {
+        match op {
+            Op::Write(Write::Append(anchor)) => self.shorten_anchor(anchor),
+            Op::Read(Read::Confirm(tenant, generation)) => match self.places.get(tenant) {
+                Some(&place) if self.anchors[place].generation() == *generation => Claim::Confirm(place),
+                _ => Claim::Whole(op.clone()),
+            },
+            _ => Claim::Whole(op.clone()),
+        }
+    }
+
+    fn shorten_anchor(&mut self, anchor: &Record) -> Claim {
+        let (place, sequel) = match self.places.get(&anchor.tenant()) {
+            Some(&place) => (place, anchor.as_sequel_to(&self.anchors[place])),
+            None => {
+                let place = self.newcomers % MAX_TENANTS;
+                self.newcomers += 1;
+                if let Some(displaced) = self.anchors.get(place) {
+                    self.places.remove(&displaced.tenant());
+                }
+                self.places.insert(anchor.tenant(), place);
+                (place, None)
+            }
+        };
+        self.remember(place, anchor);
+        sequel.map_or_else(|| Claim::First(place, anchor.clone()), |sequel| Claim::Next(place, sequel))
+    }
+
+    pub fn restore(&mut self, claim: Claim) -> io::Result<Op> {
+        let unknown = || io::Error::other("a client names an anchor that its link does not remember");
+        let (place, anchor) = match claim {
+            Claim::Whole(op) => return Ok(op),
+            Claim::Confirm(place) => {
+                let last = self.anchors.get(place).ok_or_else(unknown)?;
+                return Ok(Op::Read(Read::Confirm(last.tenant(), last.generation())));
+            }
+            Claim::Next(place, sequel) => {
+                (place, self.anchors.get(place).ok_or_else(unknown)?.followed_by(&sequel))
+            }
+            Claim::First(place, anchor) if place <= self.anchors.len() && place < MAX_TENANTS => {
+                (place, anchor)
+            }
+            Claim::First(..) => return Err(unknown()),
+        };
+        self.remember(place, &anchor);
+        Ok(Op::Write(Write::Append(anchor)))
+    }
+
+    fn remember(&mut self, place: usize, anchor: &Record) {
+        match self.anchors.get_mut(place) {
+            Some(last) => *last = anchor.clone(),
+            None => self.anchors.push(anchor.clone()),
+        }
+    }
+}
