@@ -10,6 +10,7 @@ use futures::future::try_join_all;
 use keelbox_chain::{Digest, Record, TenantId};
 use openraft::{EntryPayload, raft::AppendEntriesRequest};
 use serde::{Deserialize, Serialize};
+use tokio::time::Instant;
 
 use super::{
     incarnation::Incarnation,
@@ -22,7 +23,8 @@ use crate::{
     witness::{Place, place},
 };
 
-/// An older entry goes whole, since it is for a follower that has been away.
+/// An older entry goes whole, since it is for a follower that has been away. So do all entries, for this long, to a
+/// follower that has lacked most anchors of one.
 const RECENT: Duration = Duration::from_secs(1);
 
 #[derive(Serialize, Deserialize)]
@@ -69,10 +71,11 @@ pub(super) fn abridge(
 }
 
 impl Entries {
-    pub fn of(mut request: AppendEntriesRequest<Types>) -> Self {
+    pub fn of(mut request: AppendEntriesRequest<Types>, leader: &Incarnation, follower: usize) -> Self {
+        let has_anchors = leader.peers.lock()[follower].health.as_ref().is_some_and(|it| it.has_anchors);
         let shorten = |entry: &mut Entry| {
             let EntryPayload::Normal(encoded) = &mut entry.payload else { return false };
-            let recent = encoded.abridged.take().filter(|(made, _)| made.elapsed() < RECENT);
+            let recent = encoded.abridged.take().filter(|(made, _)| has_anchors && made.elapsed() < RECENT);
             recent.map(|(_, bytes)| encoded.bytes = bytes).is_some()
         };
         Self { is_abridged: request.entries.iter_mut().map(shorten).collect(), request }
@@ -104,6 +107,9 @@ async fn restore(incarnation: &Incarnation, leader: usize, entry: &mut Entry) ->
         writes.into_iter().map(find).collect()
     };
     let missing: Vec<_> = (0..writes.len()).filter(|&position| writes[position].is_none()).collect();
+    if missing.len() > writes.len() / 2 {
+        *incarnation.lacked_anchors_at.lock() = Some(Instant::now());
+    }
     if !missing.is_empty() {
         incarnation.group.metrics.fetched_anchors.inc_by(missing.len() as u64);
         let request = Request::Logged(entry.log_id.into(), missing.clone());
@@ -121,6 +127,12 @@ async fn restore(incarnation: &Incarnation, leader: usize, entry: &mut Entry) ->
     }
     *encoded = Encoded::from(bytes);
     Ok(())
+}
+
+/// Whether this follower should be sent abridged entries.
+pub(super) fn has_anchors(incarnation: &Incarnation) -> bool {
+    let has_lacked = incarnation.lacked_anchors_at.lock().is_some_and(|at| at.elapsed() < RECENT);
+    incarnation.is_witness() && !has_lacked && !incarnation.store.witness.lock().is_full()
 }
 
 /// The records at these positions among the writes of the entry `at`, if the log in memory has it.

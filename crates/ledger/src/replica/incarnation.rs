@@ -66,6 +66,8 @@ pub(super) struct Incarnation {
     pub elections: Elections,
     /// When it last led or heard a leader.
     pub led_at: Mutex<Option<Instant>>,
+    /// When it last lacked most of the anchors of an entry.
+    pub lacked_anchors_at: Mutex<Option<Instant>>,
     pub words: Mutex<Words>,
     /// Retained volumes that it lacks, and that every peer has said it lacks too.
     pub lost_volumes: Mutex<BTreeSet<VolumeId>>,
@@ -98,6 +100,7 @@ impl Incarnation {
             anchor_calls: Caller::new(messages::CALL_SERVICE),
             elections: Elections::default(),
             led_at: Mutex::default(),
+            lacked_anchors_at: Mutex::default(),
             words: Mutex::default(),
             lost_volumes: Mutex::default(),
             free_bytes: 0.into(),

@@ -105,6 +105,8 @@ pub(super) struct Health {
     /// It could lead.
     pub fit: bool,
     pub full: bool,
+    /// It is likely to have witnessed the anchors of the next entries.
+    pub has_anchors: bool,
     pub applied: u64,
     pub reach: Reach,
 }

@@ -91,11 +91,11 @@ impl Connection {
         let (start, sender, receiver) = self.open().await?;
         // One item for each request that awaits its acknowledgement. A failure to send shows up as a lack of it.
         let (sent, unanswered) = mpsc::unbounded_channel();
-        let mut first = true;
+        let (mut first, leader, follower) = (true, self.incarnation.clone(), self.peer);
         let messages = requests.map(move |request| {
             sent.send(()).map_err(io::Error::other)?;
             let urgent = mem::take(&mut first) || !request.entries.is_empty();
-            Ok((Streamed::Append(Entries::of(request)), urgent))
+            Ok((Streamed::Append(Entries::of(request, &leader, follower)), urgent))
         });
         let results =
             stream::try_unfold((unanswered, receiver), move |(mut unanswered, mut receiver)| async move {

@@ -129,6 +129,7 @@ impl Incarnation {
                 Reply::Health(Health {
                     fit: self.is_fit(),
                     full: self.full.load(Relaxed),
+                    has_anchors: abridged::has_anchors(self),
                     applied,
                     reach: self.reach(),
                 })

@@ -50,8 +50,7 @@ async fn a_flush_is_one_message_and_its_outcomes_survive_the_leader() {
         assert_eq!(found, expected);
         if !kills {
             assert_eq!(messages(&cluster), before.map(|count| count + 1.0));
-            // The anchors, and then the confirmations that the witnesses refused.
-            assert_eq!(cluster.metric(leader, "batches_total"), batches + 2.0);
+            assert_eq!(cluster.metric(leader, "batches_total"), batches + 1.0);
         }
     }
 }

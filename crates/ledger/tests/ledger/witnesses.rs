@@ -352,3 +352,30 @@ async fn a_head_read_does_not_wait_for_another_hosts_fence() {
     assert!(!fence.is_finished());
     assert_eq!(soon(fence).await.unwrap(), Verdict::Published);
 }
+
+#[tokio::test(start_paused = true)]
+async fn an_anchor_reaches_each_replica_once_and_one_that_misses_it_still_follows() {
+    const ANCHORS: usize = 2000;
+    let cluster = Cluster::with(3, 1, |config| config.volume_bytes = 32 << 20).await;
+    let [_, second, third] = cluster.roles();
+    let mut owner = Owner::cut_off_from(&cluster, &[third]).await;
+    assert_eq!(owner.write().await, Some(PUBLISHED));
+    let bytes = |member: usize| cluster.net.bytes_of(&cluster.members[member].name);
+    let (before, mut whole) = (bytes(second), 0);
+    for _ in 0..ANCHORS / 50 {
+        for _ in 0..50 {
+            let anchor = owner.writer.anchor();
+            whole += anchor.bytes().len();
+            owner.pipe.append(0, anchor, ());
+        }
+        owner.pipe.flush();
+        assert_eq!(owner.outcome().await, Some(PUBLISHED));
+        sleep(millis(5)).await;
+    }
+    sleep(millis(100)).await;
+    assert!(bytes(second) - before < whole, "{} bytes for anchors of {whole}", bytes(second) - before);
+    assert_eq!(cluster.metric(second, "fetched_anchors_total"), 0.0);
+    assert!((1.0..ANCHORS as f64).contains(&cluster.metric(third, "fetched_anchors_total")));
+    cluster.settled().await;
+    assert_eq!(cluster.history(&owner.writer).await.last(), Some(&owner.writer.head.last));
+}
