@@ -205,6 +205,7 @@ back, which refused the tenants as it should, and with `reinstate`. No other req
 | `bd05648` | 21: twins, cuts, old and empty disks | 362,917; 169,490 | 119,282; 58,760 |
 | `bacb69b` | All 20, twice, in 6 minutes | 696,458; 318,756 | 257,281; 123,591 |
 | `bacb69b` with the first version of sending each anchor once | All 20 | 336,685; 152,568 | 123,059; 59,540 |
+| `1039504`, which sends each anchor once | 11: most of the replicas', and the hosts' pauses and disks | 184,458; 84,480 | 67,764; 33,877 |
 
 To see whether the new faults can fail, the check also ran once on each of three planted bugs:
 

@@ -1,6 +1,6 @@
 # A review of witnesses, pair links and the tests that changed with them
 
-A model that wrote none of the code read what changed after 0.2.0 (`c053320`), up to `7374add`. The verdicts are model-labelled.
+A model that wrote none of the code read what changed after 0.2.0 (`c053320`), up to `1039504`. The verdicts are model-labelled.
 
 ## The write path
 
@@ -15,6 +15,7 @@ stale answer. These were the questions that took longest:
 | Can a witness's answer pass for the time? | Anchors with a deadline and timed confirmations go only to the leader, and the gate counts them apart |
 | Can `Late` be said of an anchor that witnesses hold? | Such an anchor is never sent to them, and those behind it lie behind a gap |
 | Can a write be anchored between its transaction and its ticket? | Yes. The ticket is then already open, and a drain waits for it |
+| Can the two ends of a link disagree on what a short anchor or a repeat names? | Both keep that state for one connection, and the client drops a message only with its connection. An abridged entry is also checked by its hash |
 | Can a dropped large commit count as synced? | Every mark up to it is answered with a full disk |
 
 Three smaller things came out of it:
@@ -42,7 +43,7 @@ It remains an argument: the model of recovery has three replicas.
 | Test | The change | Verdict |
 |---|---|---|
 | `a_restarted_peer_does_not_take_a_replaced_process_back` | Sleeps where it waited for the peer to start | Right, and stricter. The first version waited for the very start that must not finish. It tries the same fork after at least as long, and adds that the peer waits and the group recovers |
-| `a_flush_is_one_message...` | Order for each tenant and kind; one message for each witness | Right, and as strict for the new contract. Witnesses and the leader answer side by side, so no wider order exists, and the committer needs none: the gate keeps only the newest operation of each kind. Both counts are exact |
+| `a_flush_is_one_message...` | Order for each tenant and kind; one message for each witness | Right, and as strict for the new contract. Witnesses and the leader answer side by side, so no wider order exists, and the committer needs none: the gate keeps only the newest operation of each kind. Both counts are exact. The leader's was two batches for a while, and is one again |
 | `an_idle_link_sends_each_fence_and_anchor_at_once` | A fence takes exactly one tick | Right. A fence is two entries. It is still an equality, and anchors still take no time |
 | `a_far_ledger_takes_one_round_trip...`, the storm | The delay comes from the test's network | As strict: the same times, seeds and assertions |
 | `no_rewind_undoes_a_new_secret...`, `a_repeated_create_wakes_mirrors...` | A repeated `create` fails | Right: the old tests asserted the fault. The story still needs the repeat to wake the mirrors, as its write goes only to a living owner |
