@@ -36,9 +36,6 @@ const TICKS_TO_LEAVE: u32 = 50;
 /// other message.
 const LEISURE: Duration = Duration::from_millis(20);
 
-/// A trial: each host asks only two replicas, and the leader's verdict is the hedge.
-static TWO: std::sync::LazyLock<bool> = std::sync::LazyLock::new(|| std::env::var_os("TWO").is_some());
-
 /// Who can answer a pipe's call.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Route {
@@ -373,9 +370,6 @@ impl Exchange {
                 .clone()
                 .filter(|&member| self.members[member].link.as_ref().is_some_and(has_room))
                 .collect();
-            let spared = TWO.then(|| std::process::id() as usize % self.members.len());
-            let is_whole = asked.count() == self.members.len();
-            let asked = spared.filter(|_| is_whole).map_or(asked, |member| asked.without(member));
             let (id, ops) = self.witnesses.ask(asked, now);
             for member in all.filter(|&member| asked.contains(member)) {
                 let leads = self.leads(member);
