@@ -13,6 +13,8 @@ what is true now, and [the architecture page](../docs/architecture.md#the-rules)
 | [host-log](host-log.md) | One log and one sync for all the tenants of a host |
 | [committer](committer.md) | One task takes all of a host's writes from memory to the ledger, in batches that follow the load |
 | [two-holders](two-holders.md) | A commit is durable on any two holders, and goes to both mirrors at once |
+| [host-capacity](host-capacity.md) | Tenants' tasks are polled from the fair queue, and each tenant has one lock |
+| [disk-bytes](disk-bytes.md) | Where the disk's bytes go, and what makes a bulk load even |
 | [background-io](background-io.md) | Checkpoints, cleaning and removals work in small steps, so that syncs do not queue behind them |
 | [links-and-memory](links-and-memory.md) | No huge pages, and no paced congestion control between nodes |
 | [region-syncs](region-syncs.md) | A sync for each region, not `syncfs`. Replaced by the host's log |
@@ -33,7 +35,9 @@ what is true now, and [the architecture page](../docs/architecture.md#the-rules)
 |---|---|
 | [mirror-shipping](mirror-shipping.md) | A mirror is sent whatever bytes it lacks, so live commits and catching up are one path. Its journal and lazy second copy have been replaced |
 | [mirror-model](mirror-model.md) | What a model of mirrors, healing and moves showed about their rules |
-| [placement](placement.md) | No master: owners offer tenants, and mirrors are chosen on a ring |
+| [placement](placement.md) | No master: owners offer tenants, and mirrors are chosen on a ring. Cells have replaced the ring |
+| [cells](cells.md) | How hosts find their cells with no master, and what cells cost in a failover and a refill |
+| [pair-links](pair-links.md) | One link for each pair of hosts, and the gap between its messages |
 | [failover](failover.md) | A takeover follows evidence from two witnesses, not a fixed silence |
 
 ## The ledger
@@ -43,6 +47,7 @@ what is true now, and [the architecture page](../docs/architecture.md#the-rules)
 | [ledger-recovery](ledger-recovery.md) | How a replica that distrusts its disk fits on a Raft library that trusts it |
 | [ledger-groups-of-five](ledger-groups-of-five.md) | A starting replica waits for all its peers in a group of five too |
 | [ledger-twins](ledger-twins.md) | A start takes two rounds, since a replica and its replacement could each form a majority |
+| [witnesses](witnesses.md) | Anchors are published without the leader. The first build lost to Raft, and why the last one wins |
 | [witness-model](witness-model.md) | What a model of witnesses covers, and why the code may differ from the first design |
 | [rewound-ledger](rewound-ledger.md) | Hosts remember published heads, which proves that a ledger has gone back |
 | [deadlines](deadlines.md) | An anchor's deadline bounds the gap between dating a write and deciding it |
@@ -65,6 +70,7 @@ what is true now, and [the architecture page](../docs/architecture.md#the-rules)
 | [s3-one-parse](s3-one-parse.md) | An S3 request is read once, and its signature is checked on that reading |
 | [object-dates](object-dates.md) | An object is dated in one round trip, never early, and two versions in one second differ |
 | [presigned-restrictions](presigned-restrictions.md) | A presigned request with an unsigned restriction is refused |
+| [door](door.md) | Strangers take turns by address, so that a flood of logins starves no neighbour |
 | [shares](shares.md) | A tenant's work and memory are counted as they are used, not predicted from the request |
 
 ## Programs
@@ -73,6 +79,8 @@ what is true now, and [the architecture page](../docs/architecture.md#the-rules)
 |---|---|
 | [volume-protocol](volume-protocol.md) | The client runs POSIX and sends numbered changes. The owner keeps only rows and bytes |
 | [volume-mount](volume-mount.md) | FUSE's threads and caches, and the size of an extent |
+| [volume-caches](volume-caches.md) | Writes bypass the page cache, and mapped stores are collected before each barrier |
+| [program-speed](program-speed.md) | Where a program's time goes: each call is a wake-up |
 | [output-gate](output-gate.md) | Output is delayed but not slowed, and a close counts as output |
 | [held-output](held-output.md) | Room for held output, stopping a stalled run, and deleting a large volume |
 | [sandbox](sandbox.md) | The machine is shown through overlays, so that its sockets and pipes lead nowhere |
@@ -103,6 +111,7 @@ what is true now, and [the architecture page](../docs/architecture.md#the-rules)
 | Page | Decision |
 |---|---|
 | [load-generator](load-generator.md) | An open loop that times each request from when it was due, and checks every answer |
+| [ledger-delay](ledger-delay.md) | The ledger's distance is added by a relay outside the enclave |
 | [baseline](baseline.md) | The commit that later ones are measured against |
 | [write-speed](write-speed.md) | Each trial on a write's wait and a host's rate, with every run |
 | [other-paths](other-paths.md) | The same for S3, the other Redis commands and the Rust API |
@@ -114,4 +123,4 @@ what is true now, and [the architecture page](../docs/architecture.md#the-rules)
 Each lists what was wrong, how it was found, and its regression test: [the region](bugs-region.md), [mirrors](bugs-mirrors.md),
 [the ledger](bugs-ledger.md), [records](bugs-records.md), [files](bugs-files.md), [the operator's tools](bugs-operations.md), and
 [those that the simulator found](bugs-simulation.md). [A review](review-of-the-write-path.md) covers the write path and the changed
-fault tests.
+fault tests, and [another](review-of-witnesses.md) the witnesses, the pair links and the tests that changed with them.
