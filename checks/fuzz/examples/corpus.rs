@@ -2,11 +2,14 @@
 
 use std::{fs, io, path::Path};
 
-use keelbox_fuzz::{blocks, records, requests, s3, segments, volumes};
+use keelbox_fuzz::{anchors, blocks, heads, log, records, requests, s3, segments, volumes};
 
 fn main() -> io::Result<()> {
     for (target, examples) in [
+        ("anchors", anchors::examples()),
         ("blocks", blocks::examples()),
+        ("heads", heads::examples()),
+        ("log", log::examples()),
         ("records", records::examples()),
         ("requests", requests::examples()),
         ("s3", s3::examples()),

@@ -3,7 +3,11 @@
 //! Each module's `check` panics if an input breaks a promise, and its `examples` are valid inputs to start from.
 //! The tests mutate those with a seeded generator. `targets/` hands the same checks to libFuzzer.
 
+pub mod anchors;
 pub mod blocks;
+mod edits;
+pub mod heads;
+pub mod log;
 pub mod records;
 pub mod requests;
 pub mod s3;

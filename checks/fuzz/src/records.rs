@@ -8,20 +8,9 @@ use keelbox_chain::{
 };
 
 /// The head after each record of one chain.
-static HEADS: LazyLock<Vec<Head>> = LazyLock::new(|| {
+pub(crate) static HEADS: LazyLock<Vec<Head>> = LazyLock::new(|| {
     let key = SigningKey::from_seed(&[1; 32]);
-    let host = |name: &str| name.parse().expect("a valid name");
-    let descriptor = Descriptor {
-        name: "alice".parse().expect("a valid name"),
-        sealed_key: vec![2; 60].into(),
-        sealed_secret: vec![3; 68].into(),
-        public_key: key.public_key(),
-        quota_bytes: 1 << 34,
-        owner: Owner { host: host("host-0"), address: "127.0.0.1:1".into(), run: RunId([4; 16]) },
-        mirrors: vec![host("host-1"), host("host-2")],
-        former: vec![host("host-3")],
-        placement: Default::default(),
-    };
+    let descriptor = descriptor(&key);
     let mut head = Head::start(Record::create(TenantId([5; 16]), descriptor.clone(), [6; 16], &key))
         .expect("a creation");
     let mut heads = vec![head.clone()];
@@ -36,6 +25,21 @@ static HEADS: LazyLock<Vec<Head>> = LazyLock::new(|| {
     }
     heads
 });
+
+pub(crate) fn descriptor(key: &SigningKey) -> Descriptor {
+    let host = |name: &str| name.parse().expect("a valid name");
+    Descriptor {
+        name: "alice".parse().expect("a valid name"),
+        sealed_key: vec![2; 60].into(),
+        sealed_secret: vec![3; 68].into(),
+        public_key: key.public_key(),
+        quota_bytes: 1 << 34,
+        owner: Owner { host: host("host-0"), address: "127.0.0.1:1".into(), run: RunId([4; 16]) },
+        mirrors: vec![host("host-1"), host("host-2")],
+        former: vec![host("host-3")],
+        placement: Default::default(),
+    }
+}
 
 pub fn examples() -> Vec<Vec<u8>> {
     let both =

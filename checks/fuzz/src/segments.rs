@@ -8,9 +8,9 @@ use keelbox_machine::memory::MemoryDisk;
 use keelbox_region::{Chunk, Config, Error, Folder, Pins, Region, ScrubCursor, Space, Store, Txn};
 use keelbox_seal::TenantKey;
 
+use crate::edits;
+
 const KEYS: u8 = 40;
-/// What to do, to which file, at which offset (two bytes), and with which byte.
-const EDIT_BYTES: usize = 5;
 
 /// A disk with a tree, later commits and values of several sizes, and its anchored version.
 static GOOD: LazyLock<(MemoryDisk, Version)> = LazyLock::new(|| {
@@ -41,37 +41,21 @@ fn value(key: u8) -> Bytes {
     vec![key; usize::from(key % 8) * 12].into()
 }
 
-fn transact<T>(region: &Region, body: impl Fn(&mut Txn) -> Result<T, Error>) -> Result<T, Error> {
+pub(crate) fn transact<T>(region: &Region, body: impl Fn(&mut Txn) -> Result<T, Error>) -> Result<T, Error> {
     let mut pins = Pins::default();
     region.warm(&body, &mut pins)?;
     Ok(region.transact(&pins, &body)?.value)
 }
 
 pub fn examples() -> Vec<Vec<u8>> {
-    (0..5).map(|kind| vec![kind, kind, 7, 1, 0x80]).chain([Vec::new()]).collect()
+    edits::examples()
 }
 
 /// The input is a list of edits.
 pub fn check(input: &[u8]) {
     let (good, version) = &*GOOD;
     let (disk, before) = (good.copy(), good.snapshot());
-    let files = disk.files(Path::new("/disk/tenants"));
-    for &[kind, file, low, high, byte] in input.as_chunks::<EDIT_BYTES>().0 {
-        let pick = |index: u8| &files[usize::from(index) % files.len()];
-        let edit = |bytes: &mut Vec<u8>| {
-            let at = usize::from(u16::from_le_bytes([low, high])) % (bytes.len() + 1);
-            match kind % 5 {
-                0 => bytes.iter_mut().skip(at).take(1).for_each(|old| *old ^= byte),
-                1 => bytes.iter_mut().skip(at).take(4).for_each(|old| *old = byte),
-                2 => bytes.truncate(at),
-                3 => bytes.insert(at, byte),
-                _ => drop(
-                    bytes.splice(at.., before.0[pick(byte)].iter().flat_map(|other| other.iter().copied())),
-                ),
-            }
-        };
-        disk.tamper(pick(file), edit).expect("the file exists");
-    }
+    edits::apply(&disk, Path::new("/disk/tenants"), input);
     let is_intact = disk.snapshot() == before;
 
     let folder = folder(&disk);

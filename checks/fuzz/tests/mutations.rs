@@ -1,6 +1,6 @@
 //! A short run of each target, on seeded mutations of its examples.
 
-use keelbox_fuzz::{blocks, records, requests, segments, volumes};
+use keelbox_fuzz::{anchors, blocks, heads, log, records, requests, segments, volumes};
 use rand::{Rng, SeedableRng, rngs::SmallRng, seq::IndexedRandom};
 
 fn mutate(input: &mut Vec<u8>, other: &[u8], rng: &mut SmallRng) {
@@ -56,4 +56,19 @@ fn s3_requests() {
 #[test]
 fn volume_requests() {
     fuzz(&volumes::examples(), volumes::check, 50_000);
+}
+
+#[test]
+fn short_anchors() {
+    fuzz(&anchors::examples(), anchors::check, 20_000);
+}
+
+#[test]
+fn edited_heads() {
+    fuzz(&heads::examples(), heads::check, 3000);
+}
+
+#[test]
+fn edited_log() {
+    fuzz(&log::examples(), log::check, 3000);
 }

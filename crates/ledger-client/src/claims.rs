@@ -33,7 +33,7 @@ pub struct LastAnchors {
 }
 
 impl LastAnchors {
-    pub(crate) fn shorten(&mut self, op: &Op) -> Claim {
+    pub fn shorten(&mut self, op: &Op) -> Claim {
         match op {
             Op::Write(Write::Append(anchor)) => self.shorten_anchor(anchor),
             Op::Read(Read::Confirm(tenant, generation)) => match self.places.get(tenant) {

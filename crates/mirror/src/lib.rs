@@ -32,6 +32,9 @@ use keelbox_store::{Extent, Folder, Log, Mismatch};
 use keelbox_wire::{Node, Services};
 pub use pair::Heartbeats;
 use prometheus_client::registry::Registry;
+/// Public only so that it can be fuzzed.
+#[doc(hidden)]
+pub use seen::HeadsFile;
 pub use seen::{Seen, lacks, rest_after};
 use serde::Serialize;
 pub use ship::{Progress, Shipper};

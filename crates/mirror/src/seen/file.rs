@@ -31,7 +31,7 @@ pub fn rest_after(heads: usize) -> Duration {
     Duration::from_millis((4 * heads as u64).max(100))
 }
 
-pub(crate) struct HeadsFile {
+pub struct HeadsFile {
     pub seen: Seen,
     machine: Machine,
     keys: FleetKey,

@@ -14,8 +14,7 @@ use keelbox_chain::{Head, TenantId, TenantName};
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 
-pub(crate) use self::file::HeadsFile;
-pub use self::file::rest_after;
+pub use self::file::{HeadsFile, rest_after};
 
 /// Whether `head` is older than `seen`, or on another branch of the same chain.
 pub fn lacks(head: &Head, seen: &Head) -> bool {

@@ -1,0 +1,85 @@
+//! `<disk>/heads`, edited by a hostile host: it yields only published heads, and forgets none from before the damage.
+
+use std::{
+    path::Path,
+    sync::{Arc, LazyLock},
+};
+
+use keelbox_chain::{Descriptor, Head, Record, TenantId, Version};
+use keelbox_machine::{Disk, memory::MemoryDisk};
+use keelbox_mirror::{HeadsFile, lacks};
+use keelbox_seal::{FleetKey, TenantKey};
+
+use crate::{edits, log::store, records::descriptor};
+
+const FILE: &str = "/disk/heads";
+
+struct Good {
+    disk: MemoryDisk,
+    keys: FleetKey,
+    /// Each published head, and the file as it was once that had been saved.
+    saved: Vec<(Head, Vec<u8>)>,
+}
+
+/// Three heads each of three tenants, two of which have one name.
+static GOOD: LazyLock<Good> = LazyLock::new(|| {
+    let disk = MemoryDisk::new(0);
+    disk.create_dir(Path::new("/disk/tenants")).expect("the disk works");
+    let keys = FleetKey::generate(&disk.machine());
+    let (file, mut saved) = (load(&disk, &keys), Vec::new());
+    for (id, name) in [(1, "alice"), (2, "bob"), (3, "alice")] {
+        let (tenant, tenant_key) = (TenantId([id; 16]), TenantKey::from_bytes([id; 32]));
+        let key = tenant_key.signing_key();
+        let descriptor = Descriptor {
+            name: name.parse().expect("a valid name"),
+            sealed_key: keys.seal_key(&disk.machine(), tenant, &tenant_key),
+            ..descriptor(&key)
+        };
+        let mut head = Head::start(Record::create(tenant, descriptor, [6; 16], &key)).expect("a creation");
+        for number in 1..4 {
+            file.seen.note(&head);
+            file.save(true).expect("the disk works");
+            saved.push((head.clone(), edits::read(&disk, Path::new(FILE))));
+            head.advance(head.anchor(Version { number, ..Version::EMPTY }, &key));
+        }
+    }
+    Good { disk, keys, saved }
+});
+
+fn load(disk: &MemoryDisk, keys: &FleetKey) -> Arc<HeadsFile> {
+    let file = HeadsFile::new(store(disk), keys.clone());
+    file.load().expect("damage is no error");
+    file
+}
+
+fn all(file: &HeadsFile) -> Vec<Head> {
+    file.seen.names().iter().flat_map(|name| file.seen.named(name)).collect()
+}
+
+pub fn examples() -> Vec<Vec<u8>> {
+    edits::examples()
+}
+
+/// The input is a list of edits.
+pub fn check(input: &[u8]) {
+    let Good { disk, keys, saved } = &*GOOD;
+    let disk = disk.copy();
+    edits::apply(&disk, Path::new("/disk"), input);
+    let edited = edits::read(&disk, Path::new(FILE));
+
+    let file = load(&disk, keys);
+    let loaded = all(&file);
+    for head in &loaded {
+        assert!(saved.iter().any(|(published, _)| published == head), "{head:?} was never published");
+    }
+    for (head, _) in saved.iter().filter(|(_, bytes)| edited.starts_with(bytes)) {
+        let is_covered = loaded.iter().any(|it| it.tenant() == head.tenant() && !lacks(it, head));
+        assert!(is_covered, "{head:?} is forgotten");
+    }
+
+    // Damage does not hide what is saved after it.
+    let (newest, _) = &saved[saved.len() - 1];
+    file.seen.note(newest);
+    file.save(true).expect("the disk works");
+    assert_eq!(all(&load(&disk, keys)), all(&file));
+}
