@@ -38,7 +38,7 @@ what is true now, and [the architecture page](../docs/architecture.md#the-rules)
 | [placement](placement.md) | No master: owners offer tenants, and mirrors are chosen on a ring. Cells have replaced the ring |
 | [cells](cells.md) | How hosts find their cells with no master, and what cells cost in a failover and a refill |
 | [pair-links](pair-links.md) | One link for each pair of hosts, and the gap between its messages |
-| [failover](failover.md) | A takeover follows evidence from two witnesses, not a fixed silence |
+| [failover](failover.md) | A takeover follows evidence from two observers, not a fixed silence |
 
 ## The ledger
 

@@ -37,7 +37,7 @@ One holder of three, on a loop device with ext4's journal, over 10 s on a busy m
 | 1,200 | 2.6 | 16.3 | 3.6 | 3.1 | 4.7 | 4.9 |
 | 20,000 | 44.2 | 123.9 | 45.2 | 46.3 | 14.6 | 17.8 |
 
-So under load three quarters are the two copies that the design asks for, and no tuning gets far below 2.1 for a holder. **This was not improved.**
+So under load three quarters are the two copies that the design needs, and no tuning gets far below 2.1 for a holder. **This was not improved.**
 
 | Option | Verdict |
 |---|---|

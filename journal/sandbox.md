@@ -34,7 +34,7 @@ The overlay had two costs.
 
 ## `/tmp` is a private copy, not an empty folder
 
-People keep scripts and certificates in `/tmp`, and the interface says that the machine's files are readable as usual. An overlay
+People keep scripts and certificates in `/tmp`, and the machine's files are meant to be readable as usual. An overlay
 with an upper layer in memory gives both: the files are there, and no write is seen outside. The first version gave `/dev/shm` an empty tmpfs
 on the guess that nobody keeps files there. Our own benchmark did, within ten minutes. It is a private copy too now.
 
