@@ -6,6 +6,7 @@
 //! - While it is ahead of a majority of them, it runs at half speed.
 //! - In between it runs on this replica's monotonic clock. A long gap between two readings of that may be a stall
 //!   or a jump, so it counts for nothing, and a majority has to be asked how much time has really passed.
+//!   If they disagree, the wrong clock may be among them, so the others are asked too.
 //!
 //! The log carries it from one leader to the next: see [`LEAD`].
 
@@ -20,6 +21,8 @@ use crate::LedgerTime;
 pub(super) const LEAD: Duration = Duration::from_millis(40);
 /// The longest gap between two readings of the monotonic clock that is believed.
 const MAX_GAP: Duration = Duration::from_millis(60);
+/// Wall clocks that are this close agree.
+const AGREEMENT: Duration = Duration::from_millis(5);
 /// A peer's wall clock counts for this long after it was read.
 const SAMPLE_LIFETIME: Duration = Duration::from_secs(10);
 
@@ -29,6 +32,8 @@ pub(super) struct Clock {
     read_at: Instant,
     steady: Duration,
     gaps: u64,
+    /// The gap after which the missing members have been waited for in vain.
+    abandoned_gap: Option<u64>,
     time: Duration,
     /// The newest reading of each member's wall clock.
     samples: Vec<Option<Sample>>,
@@ -52,7 +57,7 @@ struct Sample {
 impl Clock {
     pub fn new(me: usize, members: usize, now: Instant) -> Self {
         let (steady, time) = Default::default();
-        Self { me, read_at: now, steady, gaps: 0, time, samples: vec![None; members] }
+        Self { me, read_at: now, steady, gaps: 0, abandoned_gap: None, time, samples: vec![None; members] }
     }
 
     /// To be called well within every [`MAX_GAP`], with this replica's two clocks.
@@ -89,12 +94,30 @@ impl Clock {
 
     /// Whether a majority has been read since the last gap. Until then the time may be behind by that gap.
     pub fn is_current(&self) -> bool {
-        self.samples.iter().flatten().filter(|it| it.asked.gaps == self.gaps).count() >= self.majority()
+        self.read_since_gap().count() >= self.majority()
+    }
+
+    /// Whether a member that has not been read since the last gap could still move the time forward. A majority
+    /// with one slow clock in it confirms nothing of the gap.
+    pub fn is_in_doubt(&self) -> bool {
+        let is_reached = |it: &&Sample| it.wall + (self.steady - it.answered) <= self.time + AGREEMENT;
+        self.abandoned_gap != Some(self.gaps)
+            && self.read_since_gap().count() < self.samples.len()
+            && self.read_since_gap().filter(is_reached).count() < self.majority()
+    }
+
+    /// Does without the members that have not been read since the last gap.
+    pub fn abandon_doubt(&mut self) {
+        self.abandoned_gap = Some(self.gaps);
     }
 
     /// Goes on from a time that the log has reached.
     pub fn resume(&mut self, logged: LedgerTime) {
         self.time = self.time.max(logged.since_epoch());
+    }
+
+    fn read_since_gap(&self) -> impl Iterator<Item = &Sample> {
+        self.samples.iter().flatten().filter(|it| it.asked.gaps == self.gaps)
     }
 
     fn majority(&self) -> usize {
@@ -181,6 +204,33 @@ mod tests {
             let told = rig.clock.read(rig.now, Duration::from_millis((before + DAY_MILLIS) as u64));
             assert_eq!((told.as_millis() as i64, rig.clock.is_current()), (before, false));
             assert_eq!((rig.second(&[DAY_MILLIS - passed, 0, 0]), rig.clock.is_current()), (0, true));
+        }
+    }
+
+    #[test]
+    fn a_stall_is_in_doubt_until_a_majority_agrees_or_every_clock_has_been_read() {
+        for (errors, needs_third) in [([0, 0], false), ([-DAY_MILLIS, 0], true), ([0, -1000], true)] {
+            let mut rig = Rig::new(3);
+            rig.second(&[errors[0], errors[1], 0]);
+            rig.now += Duration::from_secs(2);
+            rig.truth += 2000;
+            let error = rig.second(&errors);
+            assert!(rig.clock.is_current());
+            assert_eq!((error < 0, rig.clock.is_in_doubt()), (needs_third, needs_third), "{errors:?}");
+            assert_eq!((rig.second(&[errors[0], errors[1], 0]), rig.clock.is_in_doubt()), (0, false));
+        }
+    }
+
+    #[test]
+    fn a_member_that_is_down_is_waited_for_once_after_each_stall() {
+        let mut rig = Rig::new(3);
+        for _ in 0..2 {
+            rig.now += Duration::from_secs(2);
+            rig.truth += 2000;
+            rig.second(&[DAY_MILLIS, 0]);
+            assert!(rig.clock.is_in_doubt());
+            rig.clock.abandon_doubt();
+            assert_eq!((rig.second(&[DAY_MILLIS, 0]), rig.clock.is_in_doubt()), (0, false));
         }
     }
 }

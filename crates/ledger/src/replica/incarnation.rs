@@ -17,7 +17,7 @@ use openraft::{Config, SnapshotPolicy};
 use parking_lot::Mutex;
 use tokio::{
     sync::{Semaphore, SetOnce, watch},
-    time::Instant,
+    time::{Instant, timeout},
 };
 use tokio_util::{sync::CancellationToken, task::AbortOnDropHandle};
 
@@ -44,6 +44,8 @@ use crate::{
 
 /// A sync that has taken this long counts as hung.
 const HUNG_DISK: Duration = Duration::from_secs(1);
+/// How long the time waits for one more wall clock, when those that have been read since a stall disagree.
+const DOUBT_DEADLINE: Duration = HEARTBEAT.saturating_mul(8);
 /// Collections that may wait for a start to become a witness. They share a link with the leader's other calls.
 const MAX_WAITING_COLLECTIONS: usize = 16;
 
@@ -159,21 +161,32 @@ impl Incarnation {
 
     /// The group's time, unless this process has stalled since it last read its peers' clocks.
     pub fn time(&self) -> Option<LedgerTime> {
+        self.read_clock().0
+    }
+
+    /// Also says whether the peers that have not answered since a stall could still move it forward.
+    fn read_clock(&self) -> (Option<LedgerTime>, bool) {
         let mut clock = self.clock.lock();
         let time = clock.read(Instant::now(), self.wall_time());
-        clock.is_current().then_some(time)
+        (clock.is_current().then_some(time), clock.is_in_doubt())
     }
 
     /// The group's time, read from a majority if need be. `None` if none answers.
     pub async fn current_time(&self) -> Option<LedgerTime> {
         let mut polls = None;
         loop {
-            if let Some(time) = self.time() {
-                return Some(time);
+            let (time, is_in_doubt) = self.read_clock();
+            if time.is_some() && !is_in_doubt {
+                return time;
             }
             let poll = |peer| self.call(&self.calls, peer, Request::Poll);
             let all = || self.group.peers().map(poll).collect::<FuturesUnordered<_>>();
-            drop(polls.get_or_insert_with(all).next().await?);
+            let answer = polls.get_or_insert_with(all).next();
+            if time.is_none() {
+                drop(answer.await?);
+            } else if timeout(DOUBT_DEADLINE, answer).await.ok().flatten().is_none() {
+                self.clock.lock().abandon_doubt();
+            }
         }
     }
 
