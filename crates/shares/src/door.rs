@@ -15,7 +15,7 @@ use parking_lot::Mutex;
 use rustls::ServerConfig;
 use tokio::{
     sync::Notify,
-    task::yield_now,
+    task::{coop::unconstrained, yield_now},
     time::{sleep, timeout},
 };
 use tokio_rustls::TlsAcceptor;
@@ -283,9 +283,12 @@ impl Shares {
 
 /// A client that has given up while it waited costs no handshake. Otherwise a queue that had once outlasted its
 /// clients' patience would serve nobody else, and never shorten.
+///
+/// Tasks share their runner's budget with the runtime. A handshake that found it spent would lose its turn, and
+/// be closed to make room for newer ones. It can do without, since TLS limits what a handshake reads.
 async fn shake_hands(acceptor: TlsAcceptor, mut socket: Socket) -> io::Result<Stream> {
-    socket.require_open().await?;
-    Ok(Box::new(acceptor.accept(socket).await?))
+    unconstrained(socket.require_open()).await?;
+    Ok(Box::new(unconstrained(acceptor.accept(socket)).await?))
 }
 
 #[cfg(test)]
