@@ -73,6 +73,7 @@ impl Peer {
         format!("{}.{}.keelbox", &blake3::hash(self.name.as_bytes()).to_hex()[..48], self.role)
     }
 
+    #[cfg(feature = "issuer")]
     pub(crate) fn uri(&self) -> String {
         format!("{URI_SCHEME}{}/{}", self.role, self.name)
     }
