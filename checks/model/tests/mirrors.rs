@@ -1,5 +1,7 @@
 //! Mirrors, healing, failover and moves lose nothing to one disk at a time, and each flaw is found.
 
+use std::thread;
+
 use keelbox_model::{
     mirrors::{Budget, Flaw, Mirrors},
     search,
@@ -33,7 +35,7 @@ fn the_design_is_sound() {
 
 #[test]
 fn first_guesses_are_refuted() {
-    for (flaw, model, broken) in [
+    let guesses = [
         (Flaw::WholeByLength, THREE_COPIES, LOST),
         (Flaw::TakeoverSkipsSync, MOVES, ALONE),
         (Flaw::OwnerTrustsItsBoot, POWER_CUT, ALONE),
@@ -41,7 +43,10 @@ fn first_guesses_are_refuted() {
         (Flaw::NoFormerHolders, MOVES, ALONE),
         (Flaw::DropOnStaleHead, MOVES, ALONE),
         (Flaw::RefuseOnStaleHead, MOVES, REFUSED),
-    ] {
-        search(Mirrors { flaw: Some(flaw), ..model }, 1).assert_breaks(broken);
-    }
+    ];
+    thread::scope(|scope| {
+        for (flaw, model, broken) in guesses {
+            scope.spawn(move || search(Mirrors { flaw: Some(flaw), ..model }, 1).assert_breaks(broken));
+        }
+    });
 }

@@ -253,37 +253,44 @@ fn a_fleet_that_loses_a_host_on_its_way_to_cells_still_gets_there() {
 }
 
 #[test]
-fn after_any_run_of_deaths_drains_and_returns_each_host_has_one_set_of_mirrors() {
-    for seed in 1..=2 {
-        play_seed(seed, 8, 3, 16, |fleet, hosts| {
-            age(fleet);
-            for _ in 0..4 {
-                let struck = [0, 1].map(|_| hosts[fleet.world.rng.random_range(0..hosts.len())]);
-                let (drained, resumed) = (fleet.host_name(struck[1]), fleet.host_name(struck[1]));
-                fleet.world.cut_power(struck[0], Loss::All);
-                let drain = fleet.administer(async move |admin| {
-                    tokio::time::timeout(Duration::from_secs(2), admin.drain(&drained, |_| ())).await.is_ok()
-                });
-                fleet.wait(drain).unwrap();
-                let away = fleet.world.rng.random_range(0..30 * SECOND);
-                fleet.run_for(away);
-                fleet.start_all();
-                let resume = fleet.administer(async move |admin| admin.resume(&resumed).await);
-                fleet.wait(resume).unwrap().unwrap();
-                let back = fleet.world.rng.random_range(SECOND..15 * SECOND);
-                fleet.run_for(back);
-            }
-            fleet.run_for(20 * SECOND);
-            rests(fleet);
-            let heads = heads(fleet);
-            let by_owner = heads.iter().map(|head| (&head.descriptor().owner.host, holders(head)));
-            let by_owner = BTreeSet::from_iter(by_owner);
-            let owners = BTreeSet::from_iter(by_owner.iter().map(|(owner, _)| owner));
-            assert_eq!(by_owner.len(), owners.len(), "seed {seed}: {by_owner:?}");
-            assert!(by_owner.iter().all(|(_, holders)| holders.len() == 3), "seed {seed}: {by_owner:?}");
-            assert!(copy_sets(fleet).len() <= 4, "seed {seed}: {by_owner:?}");
-        });
-    }
+fn after_a_run_of_deaths_drains_and_returns_each_host_has_one_set_of_mirrors() {
+    deaths_drains_and_returns(1);
+}
+
+#[test]
+fn after_another_run_of_deaths_drains_and_returns_each_host_has_one_set_of_mirrors() {
+    deaths_drains_and_returns(2);
+}
+
+fn deaths_drains_and_returns(seed: u64) {
+    play_seed(seed, 8, 3, 16, |fleet, hosts| {
+        age(fleet);
+        for _ in 0..4 {
+            let struck = [0, 1].map(|_| hosts[fleet.world.rng.random_range(0..hosts.len())]);
+            let (drained, resumed) = (fleet.host_name(struck[1]), fleet.host_name(struck[1]));
+            fleet.world.cut_power(struck[0], Loss::All);
+            let drain = fleet.administer(async move |admin| {
+                tokio::time::timeout(Duration::from_secs(2), admin.drain(&drained, |_| ())).await.is_ok()
+            });
+            fleet.wait(drain).unwrap();
+            let away = fleet.world.rng.random_range(0..30 * SECOND);
+            fleet.run_for(away);
+            fleet.start_all();
+            let resume = fleet.administer(async move |admin| admin.resume(&resumed).await);
+            fleet.wait(resume).unwrap().unwrap();
+            let back = fleet.world.rng.random_range(SECOND..15 * SECOND);
+            fleet.run_for(back);
+        }
+        fleet.run_for(20 * SECOND);
+        rests(fleet);
+        let heads = heads(fleet);
+        let by_owner = heads.iter().map(|head| (&head.descriptor().owner.host, holders(head)));
+        let by_owner = BTreeSet::from_iter(by_owner);
+        let owners = BTreeSet::from_iter(by_owner.iter().map(|(owner, _)| owner));
+        assert_eq!(by_owner.len(), owners.len(), "seed {seed}: {by_owner:?}");
+        assert!(by_owner.iter().all(|(_, holders)| holders.len() == 3), "seed {seed}: {by_owner:?}");
+        assert!(copy_sets(fleet).len() <= 4, "seed {seed}: {by_owner:?}");
+    });
 }
 
 #[test]
