@@ -33,6 +33,9 @@ const SLICE: Duration = Duration::from_micros(500);
 /// How long a runner goes from task to task before it yields. What they have woken, such as the committer, is next on
 /// its thread.
 const RUN: Duration = Duration::from_micros(100);
+/// A task that wakes itself, as an HTTP connection does for a request's body, is polled again at once while its slice
+/// is short. At the back of the queue, its memory would leave the processor's cache.
+const POLLS_PER_SLICE: usize = 4;
 /// Enough for a handshake and a login. A task goes ahead of its tenant's older ones for so long, so that a new
 /// connection does not wait behind strangers who keep trying.
 const YOUNG_POLLS: u32 = 16;
@@ -166,7 +169,7 @@ enum Stage {
 }
 
 impl Task {
-    /// Polls it once, and counts the time.
+    /// Gives it one slice, and counts the time.
     fn run(self: Arc<Self>, runner: &mut Runner, weight: u64) {
         let mut held = self.work.lock();
         let Some(work) = &mut *held else { return };
@@ -174,7 +177,14 @@ impl Task {
         let (began, waker) = (Instant::now(), Waker::from(self.clone()));
         SLICE_BEGAN.set(Some(began));
         HAS_GROWN_OLD.set(false);
-        let is_over = work.future.poll_unpin(&mut Context::from_waker(&waker)).is_ready();
+        let mut poll = || work.future.poll_unpin(&mut Context::from_waker(&waker)).is_ready();
+        let mut is_over = poll();
+        for _ in 1..POLLS_PER_SLICE {
+            if is_over || began.elapsed() > RUN || !self.take_wake() {
+                break;
+            }
+            is_over = poll();
+        }
         SLICE_BEGAN.set(None);
         let (took, next_payer) = (began.elapsed(), (work.payer)());
         held.take_if(|_| is_over);
@@ -192,6 +202,11 @@ impl Task {
         if was_woken {
             self.wake();
         }
+    }
+
+    /// Whether it has been woken since its last poll began. The caller must then poll it again.
+    fn take_wake(&self) -> bool {
+        mem::replace(&mut self.standing.lock().stage, Stage::Running) == Stage::WokenWhileRunning
     }
 }
 
@@ -298,6 +313,24 @@ mod tests {
         for hog in hogs {
             assert_eq!(hog.await.unwrap(), Ok((Ok(()), Ok(()))));
         }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_task_that_wakes_itself_goes_on_for_a_few_polls_and_then_lets_others_in() {
+        let (share, order) = (shares().of("tenant"), Arc::new(Mutex::new(String::new())));
+        let restless = |name: char| {
+            let (order, mut polls) = (order.clone(), 0);
+            share.spawn(poll_fn(move |context| {
+                order.lock().push(name);
+                polls += 1;
+                context.waker().wake_by_ref();
+                if polls == 6 { Poll::Ready(()) } else { Poll::Pending }
+            }))
+        };
+        for task in ['a', 'b'].map(restless) {
+            task.await.unwrap().unwrap();
+        }
+        assert_eq!(*order.lock(), "aaaabbbbaabb");
     }
 
     #[tokio::test]
