@@ -76,7 +76,7 @@ That rule has not been timed itself. The row with one commit is the nearest, and
 At the usual load nearly every second anchor wakes its tenant's chores, which find nothing to do. In a trial they rested for up to a second
 unless commits had added 64 KiB or a disk was full. At 1,200 writes/s a host, two runs each, that took 1.20 and 1.21 cores against 1.26 and
 1.24, with as many context switches. The p99 was 45.4 and 39.6 against 36.8 and 35.3, and the generator itself lagged in the first of those. The
-simulator's story of a full disk also failed with it: a delete was refused. That cause was not found, so the story may be close to its edge.
+simulator's story of a full disk also failed with it: a delete was refused. The last section has the cause.
 
 ## An idle host
 
@@ -109,4 +109,76 @@ fair queue. Each byte is also written twice now, at about 120 MB/s. None of thes
   also said little. It now counts all of the host's blocking jobs.
 - **`no_one_machines_clocks_move_the_time_that_a_tenant_is_told` failed once**, with a time 21 ms before the request where it allows 20. After
   a rebase it passed, and failed for 1 seed of 300, by 24 ms, at the same step: just after a replica's clocks have jumped. The simulator shows a
-  process its clock up to 10 ms late, and a sample of a peer's clock passes two processes and the network. It was left as it is.
+  process its clock up to 10 ms late, and a sample of a peer's clock passes two processes and the network. That was the wrong explanation: see below.
+
+## A second look, on a shared machine
+
+Every figure here is from a **shared** 32-core machine at a load of 13 to 55, with the builds in turn. Rates moved by a factor of four
+with the neighbours, so only the processor time for each request says much.
+
+### Small `PUT`s
+
+Flat out on 2,660 connections, 2 or 3 s a run. In the quietest minute `7cfd10a` made 68,500 and 70,000 a second at 132 and 131 µs each, and
+main 44,500 and 30,100 at 152 and 164 µs. With the files in memory the gap stayed, so it is not the bytes that are written twice. In
+main's best run on the disk, all eight workers were 87 to 93% busy.
+
+The deadline that every write now has was a suspect, and does not show in the profile. Nothing large does. With their callees, the
+transaction is 11.5%, the committer 10%, the signature 5%, and the fair queue with its wake-ups 6%. Copying memory is 6.5% against the
+release's 3.4%. A connection wakes itself while it reads a request's body, and each time went to the back of the fair queue. Such a task is
+now polled again at once: at most four polls in all, and only while its slice is under 100 µs old.
+
+| µs of processor for each `PUT`, files in memory | Four rounds |
+|---|---|
+| `7cfd10a` | -; -; 134; 111 |
+| One poll a slice | 166; 147; 151; 158 |
+| Up to four (kept) | 150; 145; 136; 139 |
+| And runners yield every 500 µs | 142; 133; 137; 126 |
+| Up to four, and a runner for every worker | -; -; 153; 132 |
+
+That is about 8% less, and `7cfd10a` is still ahead. The longer run was not kept, since the committer waits behind it and this machine
+could not show what that does to the usual load's p99.
+
+### `SET`
+
+In the quietest minute `7cfd10a` made 721,000 and 722,000 a second at 8.6 and 8.7 µs each, and main 580,000 and 583,000 at 10.8 and 11.1.
+Commits were 355 KiB against 240. Half of main's context switches were waits for the region's lock, at a transaction's first look at
+the state. One thread may spin for that lock, and the rest sleep.
+
+| µs for each `SET`, 1.5 million a run | Four rounds |
+|---|---|
+| `7cfd10a` | 8.2; 10.0; 8.5; 9.4 |
+| Main | 10.4; 12.0; 9.8; 11.4 |
+| Three threads may spin | 10.4; 11.5; -; - |
+| Seven may | 9.7; 12.1; -; - |
+| Seven may, for a quarter as long | 10.9; 10.8; 10.6; 10.6 |
+| Runners yield every 500 µs | 11.0; 11.3; 10.0; 10.7 |
+| Up to four polls a slice | 10.9; 11.2; 10.2; 12.0 |
+
+No row differs from main by more than its own noise, so nothing was changed for `SET`. Seven short spinners had the best rate in the
+two rounds that were least disturbed, 644,000 and 581,000 against 487,000 and 529,000. That is the one to time on an idle machine.
+
+### The ledger's time after a stall was a real fault
+
+The worst of 399 seeds were all at one step: the leader's monotonic clock has just jumped, and its wall clock is a year slow. A trace
+showed why. Its own clock and the first peer to answer made a majority, so the time counted as current. But the second highest of the
+three readings was the other peer's, from before the gap. So the time was behind by all that had really passed in the gap. That is about
+20 ms in the simulator, and after a real stall it is the stall's length, until the third answer comes. One slow clock on any replica is enough.
+
+Now, if the clocks that have been read since a gap disagree, the leader waits for the others. It does so once for each gap, and for at
+most 160 ms for each answer. Waiting without a limit would stop a group with one wrong clock and one member down. That group can still be
+behind after a stall, as it cannot know which of two clocks is right. Over seeds 1 to 399 the earliest time went from 21 ms before its
+request to 17. What is left is the simulator's late clocks and a sample's way back. The test is unchanged.
+
+### The delete that a full disk refused
+
+On main it was refused in none of 1,000 seeds. With the chores resting 40 ms and not 5 it was in 9, with 32 KB of ballast still unused.
+In the seed that was traced:
+
+1. A commit that is too large for the log finds no room, and a small one has been sealed behind it.
+2. The tenant boots again. The large commit is dropped from the folder's buffer, and the small one stays, now after a gap.
+3. The delete's write-back claims 280 bytes of ballast, for its own commit and that small one.
+4. The simulator's disk charges for a file's length, holes included. So the small commit's write needs 800 bytes, and fails.
+
+A filesystem with holes would take no room for the gap, and the claim would be right. So the simulator's disk is stricter than those, and on a
+filesystem without holes the fault is real. Claiming the gap too would refuse deletes that work today, behind a commit larger than the ballast. The cure is
+probably to drop what follows a dropped commit in its segment, but the log may have called that durable. Neither was tried, and the story is unchanged.
