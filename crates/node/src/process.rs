@@ -21,6 +21,15 @@ use tokio::{
 const BLOCKING_THREADS_PER_WORKER: usize = 64;
 const MAX_BLOCKING_THREADS: usize = 512;
 
+/// jemalloc reads its settings from this symbol. Freed memory counts toward the enclave's cap until it is reused or given
+/// back. Few arenas make the first likelier, and a short decay makes the second quick. An idle thread keeps its cache, so
+/// those hold only small blocks.
+// SAFETY: jemalloc declares the symbol as a pointer to a C string, and defines it only weakly.
+#[allow(unsafe_code)]
+#[unsafe(export_name = "_rjem_malloc_conf")]
+#[used]
+static ALLOCATOR_SETTINGS: &[u8; 45] = b"narenas:8,dirty_decay_ms:250,tcache_max:4096\0";
+
 /// Prepares the process, runs `command`, and ends the process with its status or its error.
 pub fn main(command: impl FnOnce() -> Result<ExitCode>) -> ! {
     // With huge pages, each short-lived disk thread pins megabytes, and zeroing them stalls commits.
