@@ -3,7 +3,7 @@
 //! Many small messages queue in the network and for the leader's threads, and fewer, larger ones do not. That
 //! queue shows as a path delay above the least one seen. The gap is twice the queue, so that a call waits on
 //! average as long here as there. With no queue there is no gap. The time for which the replica held a message is
-//! left out, since no pace makes its disk quicker. A replica that hears many hosts also asks for a gap.
+//! left out, since no pace makes its disk quicker. A replica that hears many hosts asks for a gap too, which is added.
 
 use std::time::Duration;
 
@@ -59,11 +59,11 @@ impl Pacer {
     }
 
     pub fn ask_for(&mut self, gap: Duration) {
-        self.asked_for = gap.min(MAX_GAP);
+        self.asked_for = gap;
     }
 
     pub fn gap(&self) -> Duration {
-        self.gap.max(self.asked_for)
+        (self.asked_for + self.gap).min(MAX_GAP)
     }
 }
 

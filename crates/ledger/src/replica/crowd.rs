@@ -8,7 +8,7 @@ use std::time::Duration;
 use tokio::time::Instant;
 
 /// What each busy host adds to the gap between any host's messages. It bounds those of all hosts together.
-const GAP_FOR_EACH_HOST: Duration = Duration::from_micros(100);
+const GAP_FOR_EACH_HOST: Duration = Duration::from_micros(130);
 /// A link counts if it has had a message in the last whole period, or in this one.
 pub(super) const PERIOD: Duration = Duration::from_millis(200);
 
