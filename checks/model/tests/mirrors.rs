@@ -1,7 +1,5 @@
 //! Mirrors, healing, failover and moves lose nothing to one disk at a time, and each flaw is found.
 
-use std::thread;
-
 use keelbox_model::{
     mirrors::{Budget, Flaw, Mirrors},
     search,
@@ -35,7 +33,7 @@ fn the_design_is_sound() {
 
 #[test]
 fn first_guesses_are_refuted() {
-    let guesses = [
+    for (flaw, model, broken) in [
         (Flaw::WholeByLength, THREE_COPIES, LOST),
         (Flaw::TakeoverSkipsSync, MOVES, ALONE),
         (Flaw::OwnerTrustsItsBoot, POWER_CUT, ALONE),
@@ -43,10 +41,7 @@ fn first_guesses_are_refuted() {
         (Flaw::NoFormerHolders, MOVES, ALONE),
         (Flaw::DropOnStaleHead, MOVES, ALONE),
         (Flaw::RefuseOnStaleHead, MOVES, REFUSED),
-    ];
-    thread::scope(|scope| {
-        for (flaw, model, broken) in guesses {
-            scope.spawn(move || search(Mirrors { flaw: Some(flaw), ..model }, 1).assert_breaks(broken));
-        }
-    });
+    ] {
+        search(Mirrors { flaw: Some(flaw), ..model }, 1).assert_breaks(broken);
+    }
 }
