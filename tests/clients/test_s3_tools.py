@@ -135,6 +135,8 @@ def test_s3fs(fleet: Fleet, tenant: Tenant, source: Path, tmp_path: Path) -> Non
     mount.mkdir()
     keys = {"AWSACCESSKEYID": tenant.name, "AWSSECRETACCESSKEY": tenant.secret, "CURL_CA_BUNDLE": fleet.ca}
     command = ["s3fs", BUCKET, str(mount), "-f", "-o", f"url={store.endpoint},use_path_request_style"]
+    # Otherwise it refuses to start unless a tenth of the local disk is free.
+    command += ["-o", "free_space_ratio=0"]
     with subprocess.Popen(command, env=os.environ | keys, stdout=subprocess.DEVNULL) as daemon:
         try:
             while not mount.is_mount():
