@@ -51,8 +51,10 @@ def plan(options: argparse.Namespace) -> None:
         nodes.append(Node(f"ledger-{number}", machine, {"peers": port, "metrics": port + 1}))
     machines = options.hosts.split(",")
     for number in range(options.count):
-        ports = {name: port + PORT_STEP * number for name, port in PORTS.items()}
-        nodes.append(Node(f"host-{number}", machines[number % len(machines)], ports))
+        machine = machines[number % len(machines)]
+        earlier = sum(node.is_host and node.machine == machine for node in nodes)
+        ports = {name: port + PORT_STEP * earlier for name, port in PORTS.items()}
+        nodes.append(Node(f"host-{number}", machine, ports))
     lines = [f"ledger_groups = {-(-options.count // HOSTS_PER_GROUP)}"]
     for node in nodes:
         listed = ", ".join(f"{name} = {port}" for name, port in node.ports.items())
