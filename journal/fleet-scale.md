@@ -124,3 +124,48 @@ On a machine at a load average of 55 the first boot of 45 GB took 1.08 s, and th
 | `0044f7b` | 16 cores of another machine | 31.9 | 34.2 | 48.8 | 0 |
 
 Between them lie the reaper and the paced chores of `background-io.md`. The machines differ, so not all of the gain is theirs.
+
+## The whole fleet before witnesses and cells
+
+These stood in the manual of 0.2.0, whose program is "today's" below.
+
+300 hosts and 40,000 tenants, set up with `keelbox init`, on AMD EPYC (family 26) virtual machines:
+
+| Machines | Run |
+|---|---|
+| 75 of 8 cores | four enclaves each, with `--threads 2`, sharing one disk; and `keelbox bench` for their tenants, with one connection each |
+| 12 of 4 cores | the ledger's replicas, a real 30 ms from the others |
+
+Their network is a tunnel in user space, which adds 1 to 2 ms to each round trip when idle. Each figure is from one run.
+
+#### At peak
+
+The ledger had 12 groups. Each program ran for 10 s on the same machines, one after the other. One generator of the 75 gave no result.
+
+| Program | Writes/s | p50 | p99 | p99.9 | Cores for each host | TCP segments for each write |
+|---|---|---|---|---|---|---|
+| Today's | 355,000 | 43.9 ms | 76.5 ms | 108 ms | 0.62 | 17.4 |
+| The first release | 355,000 | 49.6 ms | 166 ms | 344 ms | 0.70 | 16.0 |
+
+The target, a p99 of 40 ms, is **missed**. A mean commit spends 0.2 ms in the queue, 4.6 becoming durable on two hosts, and 39.3 on the ledger.
+The limit is packets: every hop crosses the tunnel, which has one thread on each machine. The machines matter as much as the program.
+On quieter ones the first release had a p99 of 48 ms, and today's program has not run on those. No real network has been tried.
+
+#### Restarts
+
+These were measured on the first release's write path, with four groups, and have not been repeated at this size. An outage is the longest that any tenant went without a write.
+
+| Case | Result | Target |
+|---|---|---|
+| Every enclave is killed and restarted, with no load | All 40,000 tenants are served after 0.8 s. The ledger gets 6 more messages from each host than when idle | a handful |
+| At peak, with 30 hosts started twice: 15 on a copy of their disk that is 3 s old, and 15 on the same disk | The longest outage is 3.0 s. Counting the clones, exactly 40,000 tenants are served afterwards | 5 s |
+| Two hosts that stay up through that, as do their six mirrors | p99 47.0 ms over 26 s, and 60 ms in the second of the restart; no write fails | 50 ms |
+| Every enclave and every replica, at peak | The longest outage is 1.9 s | 10 s |
+
+In the run with clones, four hosts had no load, as their generator started late. One tenant's owner and first mirror were both cloned
+on old copies. The owner's clone asked the mirror's, and reported the tenant as refused. No client was told so, and the tenant took
+writes again after 1.9 s.
+
+`keelbox tenant create-many 40000` took 6 s on this fleet. On one 32-core machine that was busy with other work,
+`keelbox dev --hosts 300 --tenants 40000` was ready in 16 to 28 s.
+

@@ -79,17 +79,37 @@ On three other machines for the ledger, with 66 hosts, in turn:
 | `eff3afa`, 8 s | 41.4, 40.9 | 55.9, 52.2 | 69.2, 60.4 | 2.1 | 33 |
 | `c053320`, 8 s | 44.4 | 64.2 | 82.8 | 4.2 | 39 |
 | `eff3afa` with 0.05 ms for each host | 46.1 | 77.2 | 95.9 | 2.2 | 40 |
-TWO_ROW
+| `ba8cb38`: asking two replicas, 8 s | 41.7 | 57.2 | 68.0 | | |
 
-The figure of 0.1 ms is a budget of 10,000 messages a second for each replica. It was chosen on these machines, and a real network could take more.
-A replica that measured what a message costs it would be better.
+Asking only two replicas was within the range of asking three, in its one run here, and 10 ms worse at the median on the slow machines. It also leaves a write
+with only the leader's verdict when one of the two fails. So all three are asked.
+
+Back on the first machines with fresh data, the same build lost to Raft again. A link's own gap only took effect once it passed the one asked for, so it now comes on top:
+
+| Build | p50 | p99 |
+|---|---|---|
+| `1039504` | 42.3, 41.5 | 68.1, 71.3 |
+| `c053320`, between those two | 42.1 | 56.1 |
+| The gaps added, with 0.1, 0.13 and 0.16 ms for each host | 43.1, 41.8, 43.6 | 57.5, 51.0, 57.2 |
+| `8d3944b`, which has 0.13, ten minutes later | 45.4, 43.1, 44.1, 45.8 | 66.3, 59.5, 76.7, 65.4 |
+| `c053320`, between the first three of those | 43.8, 45.3 | 71.2, 71.7 |
+
+The choice of 0.13 ms rests on one run of each, and the runs after it show how much the machines drift. The last two of its four were meant to have a slow disk and
+lost packets, but the faults came after the load, so they count as plain runs. The gap is a budget of 7,700 messages a second for each replica. It was chosen on these
+machines, and a real network could take more. A replica that measured what a message costs it would be better.
+
+So witnesses win on the quicker machines, and are about even on the slow ones, with under half the packets. On one machine, where all nodes share a disk, they
+[lose 2 ms of p99](write-speed.md). They were kept for the fleet's sake, and because a leader that hangs no longer shows: a run with a 4 s pause had a longest write of 123 ms, as
+without. A leader that was killed on the other machines gave 269 ms, over three seconds in which the p99 was 86 to 192. That was not diagnosed; one of the two replicas
+left had had a standing queue in earlier runs.
 
 Between hosts, half the measured gap gave 2.4 packets a write against 1.8 and saved 0.3 ms of becoming durable. A fixed 2 ms saved nothing.
 
 ## What is left
 
-The target was half of each excess over 30 ms, which is a p50 of 37.4 and a p99 of 50. It is missed. Of the median's 11 ms, 3.6 go to becoming durable,
+The target was half of each excess over 30 ms, which is a p50 of 37.4 and a p99 of 50. It is missed. On the quicker machines, of the median's 11 ms, 3.6 go to becoming durable,
 about 3.3 to the pace, and 1 to 2 to the witness's sync. The skeleton pays the same pace, and has 35 to 36 ms. A host's machine spends 950 µs on a write where the skeleton
 spends 420 to 500, so by inference it is short of processor in a burst. That, and fewer hosts for each replica, are the next things to try.
 
-Twelve machines for the ledger against three were not compared, and the whole fleet was not run, for lack of machines.
+Twelve machines for the ledger against three were not compared, and the whole fleet was not run, for lack of machines. A replica that is cut off or has a slow disk, and lost
+packets, were not timed. A restart of 1,000 hosts took 34 s: each starting host dials every group, which is the first thing to change there.
