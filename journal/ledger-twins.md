@@ -74,3 +74,30 @@ dials it, and is still waiting when the split ends.
 The twins also found a fault in the simulator. With `ReplicaTrustsItsDisk` planted, a forked log made openraft panic. Tokio's
 `UnhandledPanic::ShutdownRuntime` then dropped the other tasks while its scheduler was borrowed, and the whole test program aborted. A
 panic hook now notes a task's panic, and the seed fails alone.
+
+## The hole that the two rounds left: peers that forget together
+
+The rounds above were believed to be enough. They were not. After 23,100 clean seeds, a sweep of 50,000 more on 8d3944b failed in four:
+70001810, 70104573, 71301157 and 71703354. Each had splits of the same twins, close together, which restarted one peer each.
+
+1. X is replaced by its twin, which goes on to lead. The old X still runs, cut off.
+2. Peer P restarts and meets the old X. Q names the twin, so P waits. That is the rule at work.
+3. Q restarts while P waits. Now nobody remembers the twin. P, Q and the old X all name the same starts, and P and Q agree.
+4. The old X agreed long ago, so it has no floor and takes over no anchors. It led again, with a log that lacked published anchors.
+
+So acknowledged anchors left the ledger. In these seeds the hosts noticed and refused the tenants, which is how the checker saw it. A fleet
+whose hosts had not seen those anchors would have lost writes silently.
+
+The wrong guess was that two restarts and a twin could be searched apart. The model had one search for each,
+and the hole needs both. The scripted test with five replicas restarted two peers of four, so two were always left to remember.
+
+| Option | Verdict |
+|---|---|
+| Keep replaced ids on disk | A disk may be old, and this is the one fact that an old disk must not be trusted for. Not built |
+| A restarted peer makes every running member take the rounds again | Safe, but each restart of one replica would stop the group. Not built |
+| A start that has agreed ends once all its peers are new and none is known to have agreed | Built. It acts only when the group has no majority |
+
+A peer is known to have agreed when it asks for the anchors to take over, which it does before it counts for anything. The test and the answer to
+a probe are made under one lock, so the last newcomer never gets an answer from the forgotten start. The four seeds pass, and the rule fires in each.
+`peers_that_restart_together_do_not_take_a_replaced_process_back` scripts the case. **The model does not have this rule yet**, and no search of it
+has a twin with two restarts: that search is the next thing to build.

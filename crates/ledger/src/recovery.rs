@@ -9,6 +9,9 @@
 //! 2. Every peer must name the same starts as it does, for the whole group. If one does not, it repeats this
 //!    round. So it cannot join a start that a peer has replaced, though it has itself forgotten which those are.
 //!
+//! That needs a peer which remembers. So a start that has agreed ends once every peer has started again and none of
+//! them has yet agreed: it may have been replaced, and nobody is left to say so.
+//!
 //! Whoever relied on what it has forgotten still knows of it, and the round that agrees brings each peer's vote
 //! and last log id:
 //!
@@ -53,6 +56,8 @@ pub struct Recovery<V, L> {
     me: usize,
     starts: Starts,
     replaced: BTreeSet<StartId>,
+    /// Peers that have started again since this start agreed, and are not known to have agreed themselves.
+    newcomers: BTreeSet<usize>,
     stage: Stage<L>,
     asking: Option<Round<V, L>>,
 }
@@ -79,7 +84,8 @@ impl<V: Ord + Copy, L: Ord + Copy> Recovery<V, L> {
     pub fn new(me: usize, members: usize, start: StartId) -> Self {
         let mut starts = Starts::unknown(members);
         starts.replace(me, start);
-        Self { me, starts, replaced: BTreeSet::new(), stage: Stage::FirstRound, asking: None }
+        let (replaced, newcomers) = Default::default();
+        Self { me, starts, replaced, newcomers, stage: Stage::FirstRound, asking: None }
     }
 
     /// The start that this one takes for each member.
@@ -145,9 +151,26 @@ impl<V: Ord + Copy, L: Ord + Copy> Recovery<V, L> {
     }
 
     fn note(&mut self, peer: usize, start: StartId) {
-        if !self.replaced.contains(&start) {
-            self.replaced.extend(self.starts.replace(peer, start).filter(|&before| before != start));
+        if self.replaced.contains(&start) {
+            return;
         }
+        let before = self.starts.replace(peer, start).filter(|&before| before != start);
+        self.replaced.extend(before);
+        if before.is_some() && self.has_agreed() {
+            self.newcomers.insert(peer);
+        }
+    }
+
+    /// Takes word that the start `start` of `peer` has done both of its rounds.
+    pub fn peer_has_agreed(&mut self, peer: usize, start: StartId) {
+        if self.starts.of(peer) == Some(start) {
+            self.newcomers.remove(&peer);
+        }
+    }
+
+    /// Whether no peer would know it if this start had been replaced. It must then answer no probe, and start again.
+    pub fn is_forgotten(&self) -> bool {
+        !self.newcomers.is_empty() && self.newcomers.len() + 1 == self.starts.members()
     }
 
     /// Ends the open round if every peer has answered. If both rounds are now done, it sets the floor and returns
@@ -283,6 +306,20 @@ mod tests {
         (0..5).for_each(|_| assert_eq!(empty_round(&mut restarted, [&mut b, &mut old]), None));
         empty_round(&mut restarted, [&mut b, &mut new]);
         assert!(empty_round(&mut restarted, [&mut b, &mut new]).is_some());
+    }
+
+    #[test]
+    fn a_start_is_forgotten_once_every_peer_is_new_and_none_has_agreed() {
+        for first_has_agreed in [false, true] {
+            let ([mut old, _, mut c], mut b) = (group(), start(1, 3));
+            empty_round(&mut b, [&mut old, &mut c]);
+            assert!(!old.is_forgotten());
+            if first_has_agreed {
+                old.peer_has_agreed(1, id(&b));
+            }
+            empty_round(&mut start(2, 4), [&mut old, &mut b]);
+            assert_eq!(old.is_forgotten(), !first_has_agreed);
+        }
     }
 
     #[test]

@@ -78,7 +78,7 @@ pub(super) struct Incarnation {
     /// Set once it has taken over all that an earlier start may have witnessed or been told.
     pub witnessing: SetOnce<()>,
     pub waiting_collections: Semaphore,
-    /// Cancelled when this start is over, or a peer names another start of this replica.
+    /// Cancelled when this start is over, a peer names another start of this replica, or no peer remembers it.
     pub ended: CancellationToken,
 }
 
@@ -116,8 +116,10 @@ impl Incarnation {
     }
 
     pub async fn run(self: &Arc<Self>) -> io::Result<()> {
-        let superseded =
-            || io::Error::other("a peer names another start of this replica; is it running twice?");
+        let superseded = || match self.recovery.lock().is_forgotten() {
+            true => io::Error::other("every peer has started again, so this replica does too"),
+            false => io::Error::other("a peer names another start of this replica; is it running twice?"),
+        };
         self.ended.run_until_cancelled(self.recover_and_serve()).await.unwrap_or_else(|| Err(superseded()))
     }
 

@@ -13,7 +13,7 @@ use std::{
     time::Duration,
 };
 
-use keelbox_ledger_client::StartId;
+use keelbox_ledger_client::{StartId, Starts};
 use keelbox_seal::Peer;
 use keelbox_wire::{Link, rpc};
 use openraft::raft::{AppendError, AppendResult, VoteRequest};
@@ -99,6 +99,16 @@ impl Incarnation {
         Ok(())
     }
 
+    /// What a probe is told. A start that no peer remembers ends instead.
+    fn starts_unless_forgotten(&self) -> Result<Starts, Refusal> {
+        let recovery = self.recovery.lock();
+        if recovery.is_forgotten() {
+            self.ended.cancel();
+            return Err(Refusal::Starting);
+        }
+        Ok(recovery.starts().clone())
+    }
+
     pub fn running(&self) -> Result<&Raft, Refusal> {
         self.raft.get().filter(|_| !self.ended.is_cancelled()).ok_or(Refusal::Starting)
     }
@@ -118,7 +128,7 @@ impl Incarnation {
         Ok(match request {
             Request::Probe(Probe { nonce, .. }) => {
                 // In this order, the report covers all that was done for the starts that these have replaced.
-                let starts = self.starts();
+                let starts = self.starts_unless_forgotten()?;
                 let report = self.store.log.report();
                 let addresses = self.group.process.directory.advertised(self.group.number);
                 Reply::Report { nonce, starts, report, first_retained: self.first_retained(), addresses }
@@ -201,6 +211,10 @@ pub(super) async fn serve(group: Arc<Group>, from: Peer, link: Link) -> io::Resu
         let admitted = admit(&group, &from, &envelope, probe);
         async move {
             let (incarnation, peer) = admitted?;
+            // Every start asks every peer for these as soon as it has agreed, and never before.
+            if matches!(envelope.body, Request::Kept(_)) {
+                incarnation.recovery.lock().peer_has_agreed(peer, envelope.start);
+            }
             let reply = (incarnation.answer(envelope.body).await?, incarnation.wall_time());
             // What this replica has told a later start may not include what it has just done for this one.
             if probe.is_none() {
