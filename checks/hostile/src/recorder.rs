@@ -28,6 +28,8 @@ pub struct Account {
     pub squeezed: AtomicBool,
     /// While set, its clients send nothing, so that faults also meet idle tenants.
     pub asleep: AtomicBool,
+    /// While set, its program's clients send nothing either.
+    pub program_rests: AtomicBool,
     /// How many keys that are written only once have been handed out.
     pub fresh_keys: AtomicU64,
     pub has_bucket: AtomicBool,
@@ -49,6 +51,8 @@ pub struct Recorder {
     pub dialler: Dialler,
     /// Starts this run's keys and names its bucket, so that it meets no earlier data.
     pub prefix: String,
+    /// When a host's disk was last full. A program's write that was sent before then may get `ENOSPC`.
+    pub disk_full_until: Mutex<Duration>,
     start: Instant,
     numbers: AtomicU64,
     history: Mutex<History>,
@@ -70,6 +74,7 @@ impl Recorder {
             rotating: false.into(),
             squeezed: false.into(),
             asleep: false.into(),
+            program_rests: false.into(),
             fresh_keys: 0.into(),
             has_bucket: false.into(),
             latest: Mutex::default(),
@@ -80,6 +85,7 @@ impl Recorder {
             dialler: Dialler::trusting(&cluster.ca)?,
             prefix: format!("hostile-{:08x}", rand::random::<u32>()),
             start: Instant::now(),
+            disk_full_until: Mutex::default(),
             numbers: 1.into(),
             history: History { ledger_round_trip, ..History::default() }.into(),
             timed: Mutex::default(),

@@ -170,6 +170,7 @@ pub async fn keep_one_copy(episode: &mut Episode<'_>) -> Result<()> {
     let (account, hosts) = (stage.recorder.account(tenant), &stage.fleet.hosts);
     let region = disk::region(&account.name);
     let was_asleep = account.asleep.swap(true, Relaxed);
+    account.program_rests.store(true, Relaxed);
     // The anchor must have stood still for a while, with every copy whole.
     let at_rest = persist(PATIENCE, async || {
         let head = stage.operator.head(&account.name).await?;
@@ -199,5 +200,6 @@ pub async fn keep_one_copy(episode: &mut Episode<'_>) -> Result<()> {
         others.try_for_each(|host| disk::lose_copy(host.disk(), &account.name))?;
     }
     account.asleep.store(was_asleep, Relaxed);
+    account.program_rests.store(false, Relaxed);
     hosts.iter().try_for_each(Node::start)
 }

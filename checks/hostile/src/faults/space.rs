@@ -6,7 +6,7 @@ use crate::host::{disk, processes::Node, tmpfs::Tmpfs};
 use anyhow::Result;
 use keelbox_history::Tenant;
 use rand::Rng;
-use std::sync::atomic::Ordering::Relaxed;
+use std::{sync::atomic::Ordering::Relaxed, time::Duration};
 
 /// Moves a disk into memory, fills it, and makes room again.
 pub async fn fill_disk(episode: &mut Episode<'_>) -> Result<()> {
@@ -25,6 +25,8 @@ pub async fn fill_disk(episode: &mut Episode<'_>) -> Result<()> {
     if stage.settle("after a restart").await {
         squeeze(episode, node, &tmpfs, tenant).await?;
         stage.settle("after a full disk has room again").await;
+        let mut full_until = stage.recorder.disk_full_until.lock();
+        *full_until = stage.recorder.now().min(*full_until);
         stage.check_alive(node, "on a full disk");
     }
     node.kill();
@@ -42,6 +44,9 @@ async fn squeeze(episode: &mut Episode<'_>, node: &Node, tmpfs: &Tmpfs, tenant: 
         (if to_the_brim { "no byte" } else { "16 MiB" }, if restart { ", then a restart" } else { "" });
     probe(stage, tenant, &["SET", "probe", "kept"], "OK", "with room").await;
     episode.strike(format!("{how} free on {}{then}", node.name())).await;
+    if stage.fleet.host(node.name()).is_ok() {
+        *stage.recorder.disk_full_until.lock() = Duration::MAX;
+    }
     tmpfs.shrink()?;
     if to_the_brim {
         tmpfs.fill()?;

@@ -27,6 +27,9 @@ pub(super) async fn client(programs: &Programs, program: &Program, mut rng: StdR
         // A client that never writes finds a gate that lets read-only answers through.
         let (patience, only_reads) = (millis(&mut rng, 300..6000), rng.random_ratio(1, 3));
         for _ in 0..rng.random_range(1..=MAX_BURSTS_PER_CONNECTION) {
+            if programs.recorder.account(program.tenant).program_rests.load(Relaxed) {
+                break;
+            }
             let burst = (0..rng.random_range(1..=MAX_BURST_REQUESTS)).map(|_| {
                 let (key, stamp) = (rng.random_range(0..CONTENDED_KEYS), Some(programs.recorder.unique()));
                 match rng.random_range(0..if only_reads { 1 } else { 20 }) {
@@ -86,6 +89,8 @@ impl<'a> Connection<'a> {
         });
         let (lines, invoked, deadline) =
             (lines.collect::<String>(), recorder.now(), Instant::now() + patience);
+        let may_lack_room =
+            || recorder.account(tenant).squeezed.load(Relaxed) || invoked < *recorder.disk_full_until.lock();
         let mut open = self.stream.write_all(lines.as_bytes()).await.is_ok();
         for request in requests {
             let mut line = String::new();
@@ -100,9 +105,7 @@ impl<'a> Connection<'a> {
                 (Step::Read(key, _), reply) if let Ok(stamp) = reply.parse() => {
                     (vec![Step::Read(key, Some(stamp))], Outcome::Done)
                 }
-                (Step::Write(..), error)
-                    if error.starts_with("No space") && recorder.account(tenant).squeezed.load(Relaxed) =>
-                {
+                (Step::Write(..), error) if error.starts_with("No space") && may_lack_room() => {
                     (vec![request], Outcome::Rejected)
                 }
                 (_, error) => {

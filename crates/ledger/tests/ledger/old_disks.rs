@@ -152,7 +152,7 @@ async fn a_floor_whose_only_holder_lost_it_blocks_nobody() {
     sleep(millis(20)).await;
     cluster.start_all().await;
     while [b, c].iter().any(|&member| cluster.status(member, 0).state == ReplicaState::Starting) {
-        tokio::task::yield_now().await;
+        sleep(millis(1)).await;
     }
     assert_eq!([b, c].map(|member| cluster.status(member, 0).state), [ReplicaState::CatchingUp; 2]);
     cluster.kill(a);
