@@ -351,3 +351,99 @@ The same machine gave [the programs' figures](../docs/programs.md#speed) for the
 | `scripts/bench-programs large-file`, 4 GB | No figure: stopped after 70 s, before all three places were done |
 | `scripts/bench-programs --files 20000 git` | No figure: stopped in a clone, at the 110 s that it shared with `untar` |
 | `scripts/bench_commands.py` with 1,000 hosts and 133,000 tenants | No figure: `keelbox dev` was not ready after 84 s, with 31 cores busy, and had printed no error |
+
+## Witnesses and cells, in turn with both releases
+
+There were two sittings, each on an idle 32-core machine of family 25 with one disk. The builds ran in turn, three times each. Loads lasted 10 s, or 3 s
+for S3, and `SET` made 2.5 million requests. The newer build generated the loads of `scripts/bench`'s cases. Each cell lists the runs in order. A figure is the
+p99 in ms unless it says otherwise. No answer was wrong, and no measured request failed outside the faults.
+
+| Case | Bar | `c053320` | `1039504`, in turn with it | `7cfd10a` | `5abc0f8`, in turn with it |
+|---|---|---|---|---|---|
+| Seconds that the cores waited for the machine's host | | 2, 2, 9 | 4, 8, 2 | 1, 2, 1 | 37, 97, 18, with the faults |
+| `peak` | 34.5 | 35.5, 35.9, 35.9 | 38.0, 37.4, 38.3 | | 38.2, 37.9, 37.5 |
+| Its p50 | | 33.7, 33.8, 33.8 | 34.2, 34.2, 34.3 | | 34.2, 34.9, 34.4 |
+| Its reads | | 34.4, 34.6, 34.7 | 36.5, 35.9, 37.0 | | 36.7, 36.3, 36.2 |
+| Its mean sync | | 1.41, 1.46, 1.47 | 1.34, 1.52, 1.30 | | 1.36, 1.70, 1.37 |
+| Its mean wait for the ledger | | 31.8, 31.8, 31.8 | 32.1, 32.2, 32.7 | | 32.5, 32.6, 32.3 |
+| Its cores on one host | | 1.29, 1.32, 1.27 | 1.22, 1.29, 1.20 | | 1.19, 1.31, 1.24 |
+| `slow-disk` | 38 | 40.8, 40.4, 40.8 | 42.6, 42.8, 43.5 | 39.4, 39.6, 42.8 | 43.4, 43.2, 44.3 |
+| Its mean sync | | 3.49, 3.48, 3.56 | 3.82, 3.95, 3.87 | | 4.06, 4.04, 3.96 |
+| Its mean wait for the ledger | | 33.8, 33.8, 33.9 | 34.5, 34.7, 34.1 | 33.9, 34.0, 34.1 | 34.6, 34.2, 35.0 |
+| Three hosts at 10,000 | | 42.4, 41.3, 41.3 | 46.8, 47.3, 44.7 | | |
+| At 33,000 | | 62.1, 93.3, 68.7 | 67.3, 68.9, 94.1 | | |
+| Its p50 | | 42.5, 42.8, 46.4 | 45.9, 47.1, 47.6 | | |
+| One copy at 100,000 | 42 | 96.3, 81.3, 81.8 | 48.8, 53.2, 51.4 | 52.7, 71.1, 60.8 | 51.7, 53.1, 53.1 |
+| Its boot after a kill, s | | 0.59, 0.38, 0.39 | 0.53, 0.41, 0.43 | 0.25, 0.28, 0.31 | 0.49, 0.54, 0.58 |
+| The boot after `peak`, s | | 0.20, 0.20, 0.22 | 0.27, 0.29, 0.26 | | 0.26, 0.28, 0.27 |
+| Quiet tenants in `overload` | 50 | 67.3, 70.2, 76.4 | 78.8, 75.5, 77.7 | | |
+| The others' million writes/s | | 1.24, 1.14, 1.14 | 1.05, 1.08, 1.12 | | |
+| `SET`, thousands a second | | 274, 254, 274 | 393, 409, 427 | 467, 446, 410 | 428, 392, 393 |
+| Valkey's, just after | half | 198, 190, 171 | 187, 187, 198 | | |
+| 4 KiB records at 1,200/s, one copy | | 33.7, 34.2, 33.7 | 33.7, 33.7, 33.3 | 33.5, 33.7, 34.1 | 33.8, 33.9, 34.2 |
+| 4 KiB `PUT`s at 1,200/s | 2 more | 34.0, 34.8, 34.2 | 34.7, 35.5, 34.6 | 34.6, 34.3, 34.6 | 34.7, 37.1, 36.0 |
+| At 20,000/s | | 43.0, 44.4, 47.0 | 43.5, 45.2, 41.3 | 45.9, 55.8, 44.9 | 41.9, 45.4, 49.6 |
+| Flat out, thousands a second | | 39.8, 37.0, 39.1 | 33.5, 31.9, 39.5 | 49.2, 42.6, 44.8 | 36.2, 27.0, 31.4 |
+| Its p99 | | 97, 103, 96 | 139, 150, 115 | 72, 83, 76 | 127, 198, 153 |
+
+One host at a high rate is much quicker than `c053320`. Three hosts on one machine are slower, at every rate but the highest, where the runs overlap.
+At the peak the mean sync is level and the wait for the ledger is longer. No profile was taken, so the cause is not known. `c053320` delays the ledger
+inside the enclave and the newer builds do it in a relay, which adds a hop. But one copy at 1,200 writes/s goes through the same relay and is level.
+One of `c053320`'s boots at 10,000 writes/s took over 3 s, and was not waited for.
+
+The docs take `hosts`, `overload` and `SET` from `1039504`, and the rest from `5abc0f8`.
+
+### Faults at `5abc0f8`
+
+`scripts/benchmarks/faults.py` ran each case once after each of the three runs above. The second run's machine was the most disturbed.
+
+| Case | Outage, ms | Longest write | p99 | The other hosts' p99 | Unknown fate | Failed |
+|---|---|---|---|---|---|---|
+| `leader-killed` | 42, 57, 42 | 42, 58, 42 | 38, 47, 39 | 38, 47, 39 | 0 | 0 |
+| `leader-hung` | 44, 47, 41 | 45, 47, 41 | 39, 42, 38 | 39, 42, 39 | 0 | 0 |
+| `follower-hung` | 41, 64, 49 | 41, 65, 49 | 38, 54, 41 | 39, 56, 44 | 0 | 0 |
+| `host-killed` | 309, 315, 312 | 232, 285, 263 | 78, 87, 92 | 74, 91, 80 | 39, 80, 62 | 39, 80, 62 |
+| `host-hung` | 712, 734, 703 | 405, 442, 433 | 121, 157, 98 | 60, 69, 46 | 421, 423, 470 | 421, 423, 470 |
+| `hung-with-clone` | 650, 718, 741 | 592, 532, 646 | 55, 67, 48 | 49, 57, 43 | 239, 274, 275 | 352, 391, 404 |
+| `disk-200-iops` | 198, 145, 175 | 135, 104, 83 | 39, 41, 39 | 39, 42, 39 | 0 | 139, 144, 151 |
+| `rolling-restart` | 266, 232, 222 | 180, 194, 180 | 50, 54, 57 | 58, 63, 60 | 1, 0, 0 | 960, 961, 916 |
+| `machine-dies` | 924, 926, 963 | 647, 656, 690 | 189, 242, 186 | 164, 139, 131 | 1,944, 1,865, 1,881 | 1,944, 1,865, 1,881 |
+| `all-restart` | 3,739, 2,772, 2,805 | 3,678, 2,763, 2,765 | 2,877, 2,314, 2,222 | 3,156, 2,580, 2,529 | 805, 758, 635 | 805, 758, 635 |
+
+These replace one run of each of the following at `000e64d`.
+
+| Fault | Outage | p99 | Target |
+|---|---|---|---|
+| None | 43 ms | 40 ms | |
+| The ledger's leader is killed | 45 ms | 40 ms | a longest write of 50 ms; it was 45 |
+| A host is killed | 318 ms | 76 ms | 400 ms |
+| Its disk does 200 operations a second, or 20; all its tenants move | 199 ms, 164 ms | 41 ms, 38 ms | a p99 of 45 ms |
+| With 12 hosts, all are killed and restarted, and two are cloned | 2.9 s | 2.4 s | 2 s: **missed** |
+
+## Figures of 0.2.0 that were not repeated
+
+These left the docs because the code that they timed has changed. Each is from one run. First, a large tenant.
+
+A 32-core AMD EPYC virtual machine with one ext4 disk, which the ledger shares. The loads began 15 s after the data was
+in, while checkpoints were still catching up.
+
+| Case | Measured | Target |
+|---|---|---|
+| Loading 2 GB into one tenant | 268,000 records/s; single seconds from 0 to 442,000 | an even 300,000 |
+| Overwrites in it, for 25 s: p50/p99/p99.9 | 33.4/36.3/38.4 ms | p99 35 |
+| Its host's peak memory, and boot after a kill | 568 MiB, 0.17 s | |
+
+With three copies on one disk, beside an upload of 333 MB/s, 4 KiB `PUT`s had a p99 of 55 ms and record writes 66, against a bar of 50.
+
+`scripts/bench-records commands` gave these rates on a busy machine.
+
+| 200 clients with 4 requests each, thousands a second | Keelbox | Valkey |
+|---|---|---|
+| `SET` | 95 | 109 |
+| `SET EX` | 33 | 153 |
+| `GET` of keys that expire | 79 | 656 |
+| `SET` beside keys that expire | 86 | 90 |
+| `HSET` | 51 | 90 |
+| `HGET` | 153 | 327 |
+
+Kvrocks took 3,000 to 11,000 of these writes a second, in a shorter run.
