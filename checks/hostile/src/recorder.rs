@@ -26,6 +26,8 @@ pub struct Account {
     pub rotating: AtomicBool,
     /// Whether its quota has ever been lowered, which makes `OOM` a fair answer.
     pub squeezed: AtomicBool,
+    /// A program's put that was sent before then may get `ENOSPC`, since a disk with a copy was full.
+    pub lacks_room_until: Mutex<Duration>,
     /// While set, its clients send nothing, so that faults also meet idle tenants.
     pub asleep: AtomicBool,
     /// While set, its program's clients send nothing either.
@@ -51,8 +53,6 @@ pub struct Recorder {
     pub dialler: Dialler,
     /// Starts this run's keys and names its bucket, so that it meets no earlier data.
     pub prefix: String,
-    /// When a host's disk was last full. A program's write that was sent before then may get `ENOSPC`.
-    pub disk_full_until: Mutex<Duration>,
     start: Instant,
     numbers: AtomicU64,
     history: Mutex<History>,
@@ -73,6 +73,7 @@ impl Recorder {
             secret: tenant.secret.clone().into(),
             rotating: false.into(),
             squeezed: false.into(),
+            lacks_room_until: Mutex::default(),
             asleep: false.into(),
             program_rests: false.into(),
             fresh_keys: 0.into(),
@@ -85,7 +86,6 @@ impl Recorder {
             dialler: Dialler::trusting(&cluster.ca)?,
             prefix: format!("hostile-{:08x}", rand::random::<u32>()),
             start: Instant::now(),
-            disk_full_until: Mutex::default(),
             numbers: 1.into(),
             history: History { ledger_round_trip, ..History::default() }.into(),
             timed: Mutex::default(),

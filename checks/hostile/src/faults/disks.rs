@@ -179,7 +179,10 @@ pub async fn keep_one_copy(episode: &mut Episode<'_>) -> Result<()> {
         ensure!(head == stage.operator.head(&account.name).await?, "{} does not come to rest", account.name);
         Ok(head)
     });
-    let Some(head) = stage.recorder.require(Promise::Live, at_rest.await) else { return Ok(()) };
+    let Some(head) = stage.recorder.require(Promise::Live, at_rest.await) else {
+        account.program_rests.store(false, Relaxed);
+        return Ok(());
+    };
     hosts.iter().for_each(Node::kill);
     let (descriptor, suspect) = (head.descriptor(), stage.notes.lock().suspect.clone());
     let holders = descriptor

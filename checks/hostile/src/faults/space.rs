@@ -3,10 +3,14 @@
 use super::stage::{Episode, Stage};
 use super::tenants::{PROBE, expect_everywhere, order};
 use crate::host::{disk, processes::Node, tmpfs::Tmpfs};
+use crate::recorder::Account;
 use anyhow::Result;
 use keelbox_history::Tenant;
 use rand::Rng;
 use std::{sync::atomic::Ordering::Relaxed, time::Duration};
+
+/// How long a program may take to learn that a disk has room again.
+const ROOM_IS_NOTICED: Duration = Duration::from_secs(5);
 
 /// Moves a disk into memory, fills it, and makes room again.
 pub async fn fill_disk(episode: &mut Episode<'_>) -> Result<()> {
@@ -25,8 +29,6 @@ pub async fn fill_disk(episode: &mut Episode<'_>) -> Result<()> {
     if stage.settle("after a restart").await {
         squeeze(episode, node, &tmpfs, tenant).await?;
         stage.settle("after a full disk has room again").await;
-        let mut full_until = stage.recorder.disk_full_until.lock();
-        *full_until = stage.recorder.now().min(*full_until);
         stage.check_alive(node, "on a full disk");
     }
     node.kill();
@@ -44,9 +46,10 @@ async fn squeeze(episode: &mut Episode<'_>, node: &Node, tmpfs: &Tmpfs, tenant: 
         (if to_the_brim { "no byte" } else { "16 MiB" }, if restart { ", then a restart" } else { "" });
     probe(stage, tenant, &["SET", "probe", "kept"], "OK", "with room").await;
     episode.strike(format!("{how} free on {}{then}", node.name())).await;
-    if stage.fleet.host(node.name()).is_ok() {
-        *stage.recorder.disk_full_until.lock() = Duration::MAX;
-    }
+    let has_copy = |account: &&Account| node.disk().join(disk::region(&account.name)).exists();
+    let held: Vec<_> = stage.recorder.accounts.iter().filter(has_copy).collect();
+    let lack_room_until = |time| held.iter().for_each(|account| *account.lacks_room_until.lock() = time);
+    lack_room_until(Duration::MAX);
     tmpfs.shrink()?;
     if to_the_brim {
         tmpfs.fill()?;
@@ -62,6 +65,7 @@ async fn squeeze(episode: &mut Episode<'_>, node: &Node, tmpfs: &Tmpfs, tenant: 
         episode.spare_all_but(&stage.owned_by(node)).await;
         read_and_delete(stage, tenant, "on a full disk").await;
     }
+    lack_room_until(stage.recorder.now() + ROOM_IS_NOTICED);
     tmpfs.make_room()
 }
 

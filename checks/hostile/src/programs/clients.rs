@@ -89,8 +89,8 @@ impl<'a> Connection<'a> {
         });
         let (lines, invoked, deadline) =
             (lines.collect::<String>(), recorder.now(), Instant::now() + patience);
-        let may_lack_room =
-            || recorder.account(tenant).squeezed.load(Relaxed) || invoked < *recorder.disk_full_until.lock();
+        let account = recorder.account(tenant);
+        let may_lack_room = || account.squeezed.load(Relaxed) || invoked < *account.lacks_room_until.lock();
         let mut open = self.stream.write_all(lines.as_bytes()).await.is_ok();
         for request in requests {
             let mut line = String::new();
@@ -105,7 +105,7 @@ impl<'a> Connection<'a> {
                 (Step::Read(key, _), reply) if let Ok(stamp) = reply.parse() => {
                     (vec![Step::Read(key, Some(stamp))], Outcome::Done)
                 }
-                (Step::Write(..), error) if error.starts_with("No space") && may_lack_room() => {
+                (Step::Write(_, Some(_)), error) if error.starts_with("No space") && may_lack_room() => {
                     (vec![request], Outcome::Rejected)
                 }
                 (_, error) => {
