@@ -54,3 +54,34 @@ The tests run each target on seeded mutations too. That is the only run so far o
 | `s3` | An S3 request that is accepted means what was signed, however its body is split; XML stays within its limits | 11,335,002 | 0 |
 | `segments` | After any edits to a region's files, each read is right or an error | 815,024 | 0 |
 | `blocks` | Decrypted commits and tree nodes parse or fail cleanly | 67,229,508 | 0 |
+
+## The independent check of 0.2.0
+
+| Run | Hostile host: operations, acknowledged writes | Recorder: requests, acknowledged writes | Lost writes | Refused tenants |
+|---|---|---|---:|---:|
+| Separate machines, 220 s | 1,062,606; 500,344 | 184,302; 92,046 | 0 | 0 |
+| One busy machine, `local_faults.py --rounds 3` | 425,094; 202,168 | 146,021; 66,908 | 0 | 0 |
+
+On the separate machines, two fleets with three copies shared five virtual machines of 3 cores, and the clients had a sixth. Each
+machine ran a host of each fleet, and three also ran a replica. One ledger was 30 ms away, and the other had no added delay. The counts
+are of both fleets together. The faults were:
+
+- six power cuts, which drop unsynced writes: two on one machine and four on all. Two ended with one machine on an old disk, and one with an empty disk;
+- three partitions, one of them one-way, and a pause;
+- a disk capped at 100 operations a second, twice, with a power cut each time;
+- three clones: on another machine with an empty disk, on the same disk, and on a copy;
+- three wrong clocks throughout: a day ahead, an hour behind and 3 s ahead. The first machine ran a replica too.
+
+The longest time without an acknowledged write was 4.0 s for the median tenant, and 8.9 s for the worst. The run on one machine had 33
+kills, pauses, clones, and rewound or emptied disks. Its hosts' clocks were up to 30 years wrong, and jumped before each fault.
+
+## The hostile host during the work on 0.3.0
+
+Five rounds of 150 s ran on a machine with twice as much work as cores. None of 2.2 million acknowledged writes was lost, and no answer was wrong. Four rounds
+broke the fifth promise in their `greedy` episodes: in three a neighbour's new logins timed out, and in two a tenant began a new generation because its holders were changed.
+
+At 8d3944b, four of nine rounds of 120 s on idle virtual machines failed, each by a fault of the checker. A gated program's clients did not pause for
+`keep-one-copy`, so its tenant never came to rest. One round also counted the documented `ENOSPC` of a full disk as a violation. A model that did not write the
+repair found its first version too loose: it excused deletes, every tenant, and the whole wait for the fleet to settle. It now excuses only puts of tenants with a copy on that
+disk, until 5 s after there is room. The same review passed `a_floor_whose_only_holder_lost_it_blocks_nobody`, which spun on a paused clock and now sleeps, the
+test of s3fs, and the mirrors' searches in turn.
