@@ -19,6 +19,7 @@ pub mod protocol;
 mod questions;
 mod starts;
 mod time;
+pub mod witness_protocol;
 mod witnesses;
 
 pub use claims::{Claim, LastAnchors};

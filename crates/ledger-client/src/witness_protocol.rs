@@ -1,0 +1,38 @@
+//! What an enclave and a witness say to each other, on a link of their own.
+//!
+//! The link has no opening message and no probes. An enclave sends [`Question`]s, and the witness answers each once, in
+//! any order. A question with no claims is answered like any other, and keeps a quiet link alive.
+
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+
+use crate::{Claim, protocol::Testimony};
+
+/// The service that carries questions to a witness.
+pub const WITNESS_SERVICE: &str = "ledger-witness";
+
+/// The most claims in one question.
+pub const MAX_CLAIMS: usize = 1024;
+/// The most questions that one link may have unanswered.
+pub const MAX_QUESTIONS: usize = 256;
+/// An enclave asks something at least this often, and a witness closes a link that is silent ten times as long.
+pub const WITNESS_KEEPALIVE: Duration = Duration::from_secs(1);
+
+/// Anchors to be synced, and generations to be confirmed.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Question {
+    pub id: u64,
+    pub claims: Vec<Claim>,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Testified {
+    pub id: u64,
+    /// `None` while the replica witnesses nothing.
+    pub testimony: Option<Testimony>,
+    /// For how long the replica had the question.
+    pub held: Duration,
+    /// The least that it asks a busy enclave to leave between questions.
+    pub gap: Duration,
+}
