@@ -98,7 +98,8 @@ pub struct Tally {
     settled: Prefixes,
     /// Later commits, oldest first.
     pending: VecDeque<Commit>,
-    /// Bytes written ahead of the commit that will need them, until a mirror has them.
+    /// Bytes written ahead of the commit that will need them, until that is durable. Every mirror is owed all of them:
+    /// were a part forgotten once some mirror had it, no single mirror might ever have the whole.
     staged: Prefixes,
     released: BTreeSet<SegmentId>,
     /// Segments with bytes that no host can read. They are sent last.
@@ -172,7 +173,7 @@ impl Tally {
         }
     }
 
-    /// The staged prefixes that no mirror has yet.
+    /// The staged prefixes that no durable commit needs yet. What a holder lacks of them is a [gap](Self::gap).
     pub fn staged(&self) -> Vec<Extent> {
         extents(&self.staged)
     }
@@ -194,15 +195,12 @@ impl Tally {
 
     /// `holder` has synced these bytes.
     pub fn synced(&mut self, holder: usize, spans: impl IntoIterator<Item = (SegmentId, Range<u64>)>) {
-        let is_mirror = holder != self.owner();
         let Holder { sent, synced, behind } = &mut self.holders[holder];
         for (segment, range) in spans.into_iter().filter(|(segment, _)| !self.released.contains(segment)) {
             sent.add(segment, range.clone());
             synced.add(segment, range);
-            for owed in [Some(&mut *behind), is_mirror.then_some(&mut self.staged)].into_iter().flatten() {
-                if owed.get(&segment).is_some_and(|&len| synced.covers(segment, len)) {
-                    owed.remove(&segment);
-                }
+            if behind.get(&segment).is_some_and(|&len| synced.covers(segment, len)) {
+                behind.remove(&segment);
             }
         }
         self.advance();
@@ -263,6 +261,9 @@ impl Tally {
                 needs.into_iter().filter(|extent| extent.len > 0 && !self.released.contains(&extent.segment))
             {
                 grow(&mut self.settled, extent);
+                if self.staged.get(&extent.segment).is_some_and(|&len| len <= extent.len) {
+                    self.staged.remove(&extent.segment);
+                }
                 for holder in
                     self.holders.iter_mut().filter(|holder| !holder.synced.covers(extent.segment, extent.len))
                 {

@@ -93,3 +93,19 @@ fn only_the_commit_that_drops_a_segment_is_durable_without_it() {
     assert_eq!(tally.durable().number(), 1);
     assert!(tally.needs().contains(&bad), "the anchored version still needs it");
 }
+
+#[test]
+fn staged_bytes_that_are_split_between_the_mirrors_are_sent_to_each() {
+    let staged = [0, 1].map(|segment| Extent { segment: id(segment), len: 4 });
+    let mut tally = Tally::new(0, &[], 2, Quorum::AnyTwo);
+    staged.into_iter().for_each(|extent| tally.stage(extent));
+    for (mirror, extent) in staged.iter().enumerate() {
+        tally.synced(mirror, [(extent.segment, 0..4)]);
+    }
+    assert_eq!([tally.gap(0), tally.gap(1)], [Some((id(1), 0..4)), Some((id(0), 0..4))]);
+
+    tally.synced(tally.owner(), staged.map(|extent| (extent.segment, 0..4)));
+    tally.synced(0, [(id(1), 0..4)]);
+    tally.commit(1, &staged, &[]);
+    assert_eq!((tally.staged(), tally.gap(1)), (Vec::new(), Some((id(0), 0..4))));
+}

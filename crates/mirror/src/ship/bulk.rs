@@ -7,7 +7,7 @@ use std::{sync::Arc, time::Duration};
 
 use futures::{FutureExt, future::select_all};
 use keelbox_store::{Chunk, Extent, Want};
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 
 use super::{
     peer::{Room, URGENT_TENANT_BYTES},
@@ -62,11 +62,12 @@ impl Shipment {
             self.fill_gaps(state);
             state.tally.staged()
         };
-        self.until(|state| {
+        let settled = self.until(|state| {
             let mut whole = (0..self.peers.len()).filter(|&index| state.mirrors[index].is_current());
             !state.has_current() || whole.any(|index| state.tally.has(index, &staged))
-        })
-        .await;
+        });
+        // Only speed rests on this wait, and bytes that no host can read never arrive.
+        let _ = timeout(PUT_DEADLINE, settled).await;
     }
 
     /// Starts catching up each mirror that lacks bytes which are not on their way.

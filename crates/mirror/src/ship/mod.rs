@@ -94,7 +94,7 @@ impl Shipper {
     }
 
     /// Waits until the bulk bytes so far are on a mirror, so that the commit that needs them holds no later
-    /// one up. Returns at once if there is no whole mirror.
+    /// one up. Returns at once if there is no whole mirror, and in the end even if the bytes cannot be sent.
     pub async fn settle(&self) {
         self.0.0.settle().await;
     }

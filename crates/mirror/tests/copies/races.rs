@@ -136,3 +136,24 @@ async fn no_bulk_bytes_leave_until_the_mirror_has_answered_the_attachment() {
     writer.shipper.commit(sealed.version.number, &[], &sealed.needs, &sealed.dropped);
     writer.until_durable(sealed.version).await;
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_wait_for_staged_bytes_ends_though_the_mirrors_take_turns() {
+    let mut fleet = Fleet::start(Config::default()).await;
+    let writer = fleet.begin();
+    writer.until(|progress| progress.whole.len() == 2).await;
+    fleet.cut_power(2).await;
+    writer.until(|progress| progress.whole == [name(1)]).await;
+    let (_blob, chunks) = writer.region.stage(vec![1; 5000].into()).unwrap();
+    writer.shipper.bulk(chunks).await;
+    let mut settled = std::pin::pin!(writer.shipper.settle());
+    assert!(futures::poll!(&mut settled).is_pending());
+
+    // The bytes reach one mirror, and then only the other is left.
+    sleep(Duration::from_secs(1)).await;
+    fleet.boot(2).await;
+    writer.until(|progress| progress.whole.len() == 2).await;
+    fleet.cut_power(1).await;
+    writer.until(|progress| progress.whole == [name(2)]).await;
+    tokio::time::timeout(Duration::from_secs(5), settled).await.expect("the other mirror is sent them too");
+}
