@@ -9,8 +9,9 @@
 //! 2. Every peer must name the same starts as it does, for the whole group. If one does not, it repeats this
 //!    round. So it cannot join a start that a peer has replaced, though it has itself forgotten which those are.
 //!
-//! That needs a peer which remembers. So a start that has agreed ends once every peer has started again and none of
-//! them has yet agreed: it may have been replaced, and nobody is left to say so.
+//! That needs a peer which remembers. A peer that is still running need not: it may have been replaced at the same
+//! time, and be just as ignorant. So a start that has agreed goes on only while a majority, itself included, has
+//! agreed and not started again. A majority is never replaced at once, so one of those would know.
 //!
 //! Whoever relied on what it has forgotten still knows of it, and the round that agrees brings each peer's vote
 //! and last log id:
@@ -168,9 +169,14 @@ impl<V: Ord + Copy, L: Ord + Copy> Recovery<V, L> {
         }
     }
 
-    /// Whether no peer would know it if this start had been replaced. It must then answer no probe, and start again.
+    /// Whether this start could have been replaced with no peer left to know it. It must then answer no probe, and
+    /// start again. The others that have agreed are no majority by then, so that stops nothing which worked.
     pub fn is_forgotten(&self) -> bool {
-        !self.newcomers.is_empty() && self.newcomers.len() + 1 == self.starts.members()
+        let (newcomers, members) = (self.newcomers.len(), self.starts.members());
+        if planted::is_on(Bug::AnyOldPeerRemembers) {
+            return newcomers > 0 && newcomers + 1 == members;
+        }
+        2 * newcomers >= members && !planted::is_on(Bug::StartIsNeverForgotten)
     }
 
     /// Ends the open round if every peer has answered. If both rounds are now done, it sets the floor and returns
@@ -309,7 +315,7 @@ mod tests {
     }
 
     #[test]
-    fn a_start_is_forgotten_once_every_peer_is_new_and_none_has_agreed() {
+    fn a_start_of_three_is_forgotten_once_both_peers_are_new_and_neither_has_agreed() {
         for first_has_agreed in [false, true] {
             let ([mut old, _, mut c], mut b) = (group(), start(1, 3));
             empty_round(&mut b, [&mut old, &mut c]);

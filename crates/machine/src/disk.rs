@@ -25,11 +25,13 @@ pub fn is_foreign_dir(error: &io::Error) -> bool {
     matches!(error.kind(), PermissionDenied | InvalidInput | ReadOnlyFilesystem | Unsupported)
 }
 
-/// How to open a file. Both ways give reading and writing, and neither truncates.
+/// How to open a file. Every way gives reading and writing, and none truncates.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Open {
     Existing,
     OrCreate,
+    /// Fails with `AlreadyExists` if the name is taken.
+    New,
 }
 
 /// The size of a filesystem.

@@ -79,8 +79,9 @@ async fn timer(until: Instant) -> io::Result<()> {
 
 impl Disk for Os {
     fn open(&self, path: &Path, how: Open) -> io::Result<Arc<dyn File>> {
-        let create = how == Open::OrCreate;
-        Ok(Arc::new(fs::File::options().read(true).write(true).create(create).truncate(false).open(path)?))
+        let mut options = fs::File::options();
+        options.read(true).write(true).create(how == Open::OrCreate).create_new(how == Open::New);
+        Ok(Arc::new(options.truncate(false).open(path)?))
     }
 
     fn size(&self, path: &Path) -> io::Result<u64> {

@@ -27,6 +27,10 @@ pub enum Bug {
     OneRound,
     /// A start's second round checks only that each peer still names this start.
     NoAgreement,
+    /// A start goes on however many of its peers have started again.
+    StartIsNeverForgotten,
+    /// A start goes on while any one peer has not started again.
+    AnyOldPeerRemembers,
     LifetimeStartsAtTimeLastHeard,
     AliveByTimeLastHeard,
     ChangeAppliedTwice,

@@ -117,7 +117,7 @@ impl Incarnation {
 
     pub async fn run(self: &Arc<Self>) -> io::Result<()> {
         let superseded = || match self.recovery.lock().is_forgotten() {
-            true => io::Error::other("every peer has started again, so this replica does too"),
+            true => io::Error::other("most of its group has started again, so this replica does too"),
             false => io::Error::other("a peer names another start of this replica; is it running twice?"),
         };
         self.ended.run_until_cancelled(self.recover_and_serve()).await.unwrap_or_else(|| Err(superseded()))

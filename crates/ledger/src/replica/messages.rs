@@ -35,6 +35,8 @@ pub(super) type Outcome<T> = Result<(StartId, T), Refusal>;
 #[derive(Serialize, Deserialize)]
 pub(super) struct Envelope<T> {
     pub start: StartId,
+    /// Whether that start has done both of its rounds.
+    pub has_agreed: bool,
     pub advertised: Option<String>,
     pub body: T,
 }

@@ -35,7 +35,7 @@ const CALL_DEADLINE: Duration = Duration::from_secs(2);
 impl Incarnation {
     pub fn envelope<T>(&self, body: T) -> Envelope<T> {
         let advertised = self.group.process.config.advertise.clone();
-        Envelope { start: self.start, advertised, body }
+        Envelope { start: self.start, has_agreed: self.recovery.lock().has_agreed(), advertised, body }
     }
 
     /// Whether `start` is the start of `peer` that this replica talks to.
@@ -99,7 +99,7 @@ impl Incarnation {
         Ok(())
     }
 
-    /// What a probe is told. A start that no peer remembers ends instead.
+    /// What a probe is told. A start whose replacement no peer would remember ends instead.
     fn starts_unless_forgotten(&self) -> Result<Starts, Refusal> {
         let recovery = self.recovery.lock();
         if recovery.is_forgotten() {
@@ -199,6 +199,9 @@ pub(super) fn admit<T>(
         Some(probe) => incarnation.check_probe(peer, envelope.start, probe)?,
         None => incarnation.check_sender(peer, envelope.start)?,
     }
+    if envelope.has_agreed {
+        incarnation.recovery.lock().peer_has_agreed(peer, envelope.start);
+    }
     if let Some(address) = envelope.advertised.as_ref().filter(|_| incarnation.knows(peer, envelope.start)) {
         group.process.directory.learn(group.number, &from.name, address);
     }
@@ -211,10 +214,6 @@ pub(super) async fn serve(group: Arc<Group>, from: Peer, link: Link) -> io::Resu
         let admitted = admit(&group, &from, &envelope, probe);
         async move {
             let (incarnation, peer) = admitted?;
-            // Every start asks every peer for these as soon as it has agreed, and never before.
-            if matches!(envelope.body, Request::Kept(_)) {
-                incarnation.recovery.lock().peer_has_agreed(peer, envelope.start);
-            }
             let reply = (incarnation.answer(envelope.body).await?, incarnation.wall_time());
             // What this replica has told a later start may not include what it has just done for this one.
             if probe.is_none() {

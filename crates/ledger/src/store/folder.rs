@@ -153,7 +153,7 @@ impl Folder {
     pub fn replace(&self, name: &str, bytes: &[u8]) -> io::Result<()> {
         let unfinished = format!("{name}.{:x}{UNFINISHED}", u64::from_le_bytes(self.0.machine.random()));
         let write = || {
-            let file = self.open(&unfinished, Open::OrCreate)?;
+            let file = self.open(&unfinished, Open::New)?;
             for (number, piece) in bytes.chunks(PIECE_BYTES).enumerate() {
                 if number > 0 {
                     thread::sleep(PIECE_PAUSE);

@@ -191,7 +191,7 @@ impl Segments {
         let tail = self.tail.as_mut().expect("there is a tail");
         let is_new = tail.size == 0;
         // Opened each time, so that syncs that overlap each hear of a failure.
-        let file = self.folder.open(&tail.name, if is_new { Open::OrCreate } else { Open::Existing })?;
+        let file = self.folder.open(&tail.name, if is_new { Open::New } else { Open::Existing })?;
         let mut bytes = if is_new { tail.frames.header() } else { Vec::new() };
         tail.frames.push(&mut bytes, tail.size, &frame);
         let end = tail.size + bytes.len() as u64;

@@ -84,7 +84,10 @@ impl Disk for MemoryDisk {
     fn open(&self, path: &Path, how: Open) -> io::Result<Arc<dyn File>> {
         let node = match how {
             Open::Existing => self.running()?.root.find(path)?,
-            Open::OrCreate => self.find_or_link(path, || Node::File(Arc::default()))?,
+            Open::New if self.running()?.root.find(path).is_ok() => {
+                return Err(ErrorKind::AlreadyExists.into());
+            }
+            Open::OrCreate | Open::New => self.find_or_link(path, || Node::File(Arc::default()))?,
         };
         let (power_cuts, contents) = (self.0.lock().power_cuts, node.file()?);
         contents.lock().open_files += 1;

@@ -74,3 +74,13 @@ async fn a_disk_that_takes_no_writes_opens_and_reports_but_acknowledges_nothing(
     disk.set_faults(Faults::default());
     store.log.adopt(TERM).await.expect_err("what it read is not known to be durable");
 }
+
+#[tokio::test]
+async fn a_log_file_that_appears_after_the_start_is_not_written_over() {
+    let disk = formatted(0);
+    let early = open(&disk).unwrap();
+    append(&open(&disk).unwrap(), entry(TERM, 1, vec![7; 20])).await.unwrap();
+    let real = folder(&disk).read("log-0000000000").unwrap();
+    early.log.adopt(TERM).await.expect_err("it has not read that file");
+    assert!(folder(&disk).read("log-0000000000").unwrap() == real);
+}
