@@ -35,6 +35,8 @@ use crate::{
 
 /// How often the witnesses are asked what they keep. An anchor that is still not applied the next time is collected.
 const SWEEP: Duration = Duration::from_millis(500);
+/// For how long the leader gathers the anchors that it witnesses, before it proposes them.
+const GATHER: Duration = Duration::from_millis(10);
 /// The most batches in one cycle.
 const MAX_ERRANDS: usize = 1024;
 /// Collections for reads that are under way at once. More reads wait, and share the next.
@@ -82,6 +84,7 @@ impl Collector {
             _ = serve_writes(incarnation, leader, self.writes) => {}
             () = serve_reads(incarnation, leader, self.reads) => {}
             () = sweep(incarnation, leader) => {}
+            () = propose_own(leader) => {}
         }
     }
 }
@@ -117,6 +120,16 @@ async fn serve_reads(incarnation: &Incarnation, leader: &Leader, mut queue: mpsc
             _ = queue.recv_many(&mut errands, MAX_ERRANDS), if readings.len() < MAX_READINGS => {
                 readings.push(collect_and_propose(incarnation, leader, None, errands));
             }
+        }
+    }
+}
+
+async fn propose_own(leader: &Leader) {
+    loop {
+        leader.has_gathered.notified().await;
+        sleep(GATHER).await;
+        if !leader.gathered.lock().is_empty() {
+            leader.submit(Vec::new());
         }
     }
 }

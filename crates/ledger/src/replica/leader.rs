@@ -51,6 +51,9 @@ pub(super) struct Leader {
     pub tenure: Tenure,
     pub presence: Mutex<Presence>,
     pub began: Instant,
+    /// Anchors that it has witnessed, for the front of the next round.
+    pub gathered: Mutex<Vec<Write>>,
+    pub has_gathered: tokio::sync::Notify,
     progress: Mutex<Progress>,
     /// Each link has only so many batches under way.
     submissions: mpsc::UnboundedSender<Submission>,
@@ -150,6 +153,8 @@ async fn lead(incarnation: &Incarnation, raft: &Raft, term: Term) -> io::Result<
             tenure,
             presence,
             began: Instant::now(),
+            gathered: Mutex::default(),
+            has_gathered: Default::default(),
             progress: Mutex::default(),
             submissions,
             errands: incarnation.has_witnesses().then_some(errands),
@@ -281,6 +286,9 @@ impl Proposer<'_> {
                 };
                 let mut round =
                     Round { began: Instant::now(), time, ..mem::replace(&mut next, Round::new()) };
+                let gathered = mem::take(&mut *self.leader.gathered.lock());
+                round.waiting.insert(0, (gathered.len(), oneshot::channel().0));
+                round.writes.splice(..0, gathered);
                 attempts.push_back(self.attempt(&mut round).await?);
                 rounds.push_back(round);
             }

@@ -18,6 +18,7 @@ mod metrics;
 mod network;
 mod peers;
 mod presence;
+mod questions;
 mod reach;
 mod reads;
 mod rounds;
@@ -34,6 +35,7 @@ use std::{
 
 pub use config::{ReplicaConfig, Retention};
 use futures::future::join_all;
+use keelbox_ledger_client::witness_protocol::WITNESS_SERVICE;
 use keelbox_machine::Machine;
 use keelbox_seal::{Bundle, Role};
 use keelbox_wire::{Node, Services};
@@ -193,6 +195,7 @@ fn services(groups: &Groups, stopping: &CancellationToken) -> Services {
         };
     }
     serve!(BATCH_SERVICE, CLIENTS, clients::serve);
+    serve!(WITNESS_SERVICE, &[Role::Enclave], questions::serve);
     serve!(
         INQUIRY_SERVICE,
         &[Role::Enclave, Role::Administrator, Role::Auditor, Role::Ledger],

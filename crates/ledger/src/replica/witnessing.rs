@@ -120,17 +120,18 @@ impl Incarnation {
         Some((self.starts(), anchors))
     }
 
-    /// Takes a host's anchors and confirmations, and calls `answer` once the anchors are synced.
+    /// Takes a host's anchors and confirmations, and calls `answer` once the anchors are synced. Returns the new anchors.
     pub fn testify(
         self: &Arc<Self>,
         host: &str,
         ops: &[Op],
         answer: impl FnOnce(Option<Testimony>) + Send + 'static,
-    ) {
+    ) -> Vec<Record> {
         let metrics = &self.group.metrics;
         metrics.witness_messages.inc();
         if !self.is_witness() {
-            return answer(None);
+            answer(None);
+            return Vec::new();
         }
         // Raft takes witnessed anchors even on a full disk, so none may be witnessed then.
         let has_room = !self.full.load(Relaxed) && !self.group_is_full();
@@ -139,7 +140,8 @@ impl Incarnation {
         let mut witness = self.store.witness.lock();
         if state.stored.revoked.contains(host) || witness.is_full() {
             drop((state, witness));
-            return answer(None);
+            answer(None);
+            return Vec::new();
         }
         for (position, op) in ops.iter().enumerate() {
             let is_vouched_for = match op {
@@ -167,10 +169,11 @@ impl Incarnation {
             drop(witness);
             synced(Ok(()));
         } else if planted::is_on(Bug::WitnessAnswersBeforeSync) {
-            self.store.log.keep_anchors(&witness, new, Box::new(drop));
+            self.store.log.keep_anchors(&witness, new.clone(), Box::new(drop));
             synced(Ok(()));
         } else {
-            self.store.log.keep_anchors(&witness, new, Box::new(synced));
+            self.store.log.keep_anchors(&witness, new.clone(), Box::new(synced));
         }
+        new
     }
 }
