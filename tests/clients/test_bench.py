@@ -1,11 +1,13 @@
 """The load generator's flags and reports, and that it notices lost data. No test here judges speed."""
 
 import json
+import signal
 import subprocess
 from pathlib import Path
 from typing import Any
 
 from fleet import KEELBOX, Fleet
+from s3 import Store
 
 SHORT = "--duration 1s --warmup 0s --rate 200 --timeout 60s"
 
@@ -25,13 +27,47 @@ def test_it_starts_a_fleet_and_nothing_beats_the_round_trip() -> None:
     assert len(report["hosts"]) == 3 and report["read_back"]["keys"] > 0
 
 
+def test_the_mix_has_lifetimes_and_objects(fleet: Fleet) -> None:
+    flags = (
+        f"{SHORT} --first-tenants 1 --key-space mix/é --reads 0.5 --expiring 0.5 --objects 0.3 --new-keys 0.6"
+    )
+    status, report = bench(f"{flags} --deletes 0.2 --cluster", fleet.cluster_file)
+    assert (status, report["wrong"], report["failed"]) == (0, 0, 0)
+    assert 0.1 < report["object_writes"]["count"] / report["writes"]["count"] < 0.5
+    client, s3 = fleet.redis(fleet.tenants[0]), Store(fleet, fleet.tenants[0]).s3
+    lifetimes = [client.ttl(key) for key in client.scan_iter("bench:mix/é:*", count=1000)]
+    assert 0.3 < sum(left > 80_000 for left in lifetimes) / len(lifetimes) < 0.7
+    objects = s3.list_objects_v2(Bucket="bench", Prefix="bench:mix/é:")["Contents"]
+    assert {found["Size"] for found in objects} == {4096}
+
+
+def test_a_changed_object_fails_the_run(fleet: Fleet) -> None:
+    flags = "--duration 1s --warmup 3s --rate 20 --timeout 60s --first-tenants 1 --objects 1 --new-keys 1"
+    command = [
+        KEELBOX,
+        "bench",
+        *f"{flags} --json --key-space changed --cluster {fleet.cluster_file}".split(),
+    ]
+    s3 = Store(fleet, fleet.tenants[0]).s3
+    with subprocess.Popen(command, stdout=subprocess.PIPE, stderr=subprocess.PIPE) as running:
+        assert running.stderr and running.stderr.readline().startswith(b"measuring")
+        while not (objects := s3.list_objects_v2(Bucket="bench", Prefix="bench:changed:").get("Contents")):
+            assert running.poll() is None
+        running.send_signal(signal.SIGSTOP)
+        s3.put_object(Bucket="bench", Key=objects[0]["Key"], Body=bytes(4096))
+        running.send_signal(signal.SIGCONT)
+        report = json.loads(running.communicate()[0])
+    assert (running.returncode, report["wrong"]) == (1, 1)
+
+
 def test_shards_add_up(fleet: Fleet, tmp_path: Path) -> None:
     files = [tmp_path / "0", tmp_path / "1"]
-    flags = f"{SHORT} --relay --connections 3 --reads 0.3 --shard"
+    flags = f"{SHORT} --relay --connections 3 --reads 0.3 --objects 0.2 --shard"
     parts = [bench(f"{flags} {i}/2 --save", files[i], "--cluster", fleet.cluster_file)[1] for i in (0, 1)]
     status, total = bench("--merge", *files)
     assert (status, len(total["hosts"]), len(parts[0]["hosts"])) == (0, 3, 2)
     assert total["writes"]["count"] == sum(part["writes"]["count"] for part in parts)
+    assert total["object_writes"]["count"] == sum(part["object_writes"]["count"] for part in parts) > 0
     assert total["reads"]["max_ms"] == max(part["reads"]["max_ms"] for part in parts)
 
 

@@ -11,6 +11,8 @@ const EXAMPLES: &str = "\
 Examples:
   The peak, on a fleet of its own:
     keelbox bench --hosts 3 --tenants 399 --ledger-rtt 30ms --rate 1200 --reads 0.5
+  The same with lifetimes and small files:
+    keelbox bench --reads 0.5 --expiring 0.5 --objects 0.1
   One hot tenant:
     keelbox bench --tenants 1 --ledger-rtt 30ms --total-rate 10000 --connections 64
   The second of four machines that load a running fleet, and then the sum:
@@ -87,7 +89,13 @@ pub struct Args {
     /// Share of the other writes that delete a key
     #[arg(long, default_value_t = 0.0, value_parser = share, help_heading = "Data")]
     pub deletes: f64,
-    /// Size of every value [default: 16 B to 4 KiB, log-uniform, mean 736 B]
+    /// Share of the keys that are written with a lifetime of a day, as sessions are
+    #[arg(long, default_value_t = 0.0, value_parser = share, help_heading = "Data")]
+    pub expiring: f64,
+    /// Share of writes that put an S3 object of 4 KiB instead of a record
+    #[arg(long, default_value_t = 0.0, value_parser = share, help_heading = "Data")]
+    pub objects: f64,
+    /// Size of every record's value [default: 16 B to 4 KiB, log-uniform, mean 736 B]
     #[arg(long, value_parser = value_size, help_heading = "Data")]
     pub value_size: Option<usize>,
     /// First store this much, such as 40GB, shared among the tenants like the load
@@ -109,7 +117,7 @@ pub struct Args {
     #[arg(long, value_name = "N", help_heading = "Data")]
     pub read_back: Option<usize>,
 
-    /// Connections for each tenant
+    /// Connections for each tenant's records. Its objects get as many as their rate needs
     #[arg(long, default_value_t = 1, value_parser = clap::value_parser!(u16).range(1..), help_heading = "Client")]
     pub connections: u16,
     /// Connect through the host after the tenant's own, so that every request is relayed

@@ -62,10 +62,8 @@ mod tests {
 
     #[test]
     fn bursts_are_threefold_and_keep_the_mean() {
-        let (name, secret) = (String::new(), String::new());
-        let tenant =
-            TenantPlan { index: 0, name, secret, host: 0, writes_per_second: 1000.0, preloaded_keys: 0 };
-        let mix = Mix { is_bulk: false, reads: 0.5, new_keys: 0.0, burst: 3.0, value_size: None };
+        let tenant = TenantPlan { writes_per_second: 1000.0, ..TenantPlan::default() };
+        let mix = Mix { reads: 0.5, burst: 3.0, ..Mix::default() };
         let arrivals = Arrivals::new(&ThreadPlan { mix, tenants: vec![tenant] }, 1).unwrap();
         let times: Vec<_> = arrivals.map(|(at, _)| at.as_millis()).take_while(|at| *at < 100_000).collect();
         assert!(times.len().abs_diff(200_000) < 2000);

@@ -10,6 +10,7 @@ mod args;
 mod arrivals;
 mod link;
 mod measure;
+mod objects;
 mod oracle;
 mod phases;
 mod plan;
@@ -63,6 +64,8 @@ struct Run {
     hosts: Vec<Host>,
     tls: TlsConnector,
     key_prefix: String,
+    /// The same for the paths of objects.
+    path_prefix: String,
     first_tick: oracle::Tick,
     ready: Barrier,
     /// When the warm-up begins, on the steady clock and in Unix time.
@@ -98,8 +101,9 @@ fn measure(args: &Args, cluster: &Cluster) -> Result<Measurements> {
     let files = getrlimit(Resource::Nofile);
     setrlimit(Resource::Nofile, Rlimit { current: files.maximum, ..files })?;
     let plans = plan::threads(args, cluster)?;
-    let connections =
-        plans.iter().map(|plan| plan.tenants.len() as u64).sum::<u64>() * u64::from(args.connections);
+    let tenants = plans.iter().flat_map(|plan| &plan.tenants);
+    let connections: u64 =
+        tenants.map(|tenant| u64::from(args.connections) + tenant.object_connections as u64).sum();
     let allowed = files.maximum.unwrap_or(u64::MAX).saturating_sub(SPARE_DESCRIPTORS);
     ensure!(
         connections <= allowed,
@@ -107,11 +111,13 @@ fn measure(args: &Args, cluster: &Cluster) -> Result<Measurements> {
          split them over several processes with --shard"
     );
     let key_space = args.key_space.clone().unwrap_or_else(|| format!("{:08x}", rand::random::<u32>()));
+    let key_prefix = format!("bench:{key_space}:");
     let run = Arc::new(Run {
         args: args.clone(),
         hosts: target::hosts(cluster)?,
         tls: target::tls(cluster)?,
-        key_prefix: format!("bench:{key_space}:"),
+        path_prefix: objects::path_prefix(&key_prefix),
+        key_prefix,
         first_tick: unix_time().as_nanos() as u64,
         ready: Barrier::new(plans.len()),
         start: OnceLock::new(),

@@ -24,7 +24,7 @@ use tokio_rustls::client::TlsStream;
 use crate::{
     Run,
     oracle::Tick,
-    protocol::{self, Reply},
+    protocol::{Protocol, Reply},
     worker::Worker,
 };
 
@@ -63,27 +63,31 @@ impl Dialler {
         let dialler = self.clone();
         spawn_local(async move {
             sleep(RETRY_PAUSE).await;
-            while dialler.connect(host).await.is_err() {
+            while dialler.connect(host, Protocol::Records).await.is_err() {
                 sleep(RETRY_PAUSE).await;
             }
             dialler.is_down[host].set(false);
         });
     }
 
-    async fn connect(&self, host: usize) -> Result<Stream> {
+    async fn connect(&self, host: usize, protocol: Protocol) -> Result<Stream> {
+        let address = match protocol {
+            Protocol::Records => &self.run.hosts[host].records,
+            Protocol::Objects => &self.run.hosts[host].files,
+        };
         let handshake = async {
-            let socket = TcpStream::connect(&self.run.hosts[host].address).await?;
+            let socket = TcpStream::connect(address).await?;
             socket.set_nodelay(true)?;
             self.run.tls.connect(self.run.hosts[host].server_name.clone(), socket).await
         };
         Ok(timeout(self.run.args.timeout, handshake).await??)
     }
 
-    async fn log_in(self: &Rc<Self>, host: usize, login: &[u8]) -> Result<Stream> {
+    async fn log_in(self: &Rc<Self>, host: usize, protocol: Protocol, login: &[u8]) -> Result<Stream> {
         let patience = self.run.args.timeout;
         let turn = self.handshakes.acquire().await;
         ensure!(!self.is_down[host].get(), "it does not take connections");
-        let mut stream = self.connect(host).await.inspect_err(|_| self.mark_down(host))?;
+        let mut stream = self.connect(host, protocol).await.inspect_err(|_| self.mark_down(host))?;
         drop(turn);
 
         stream.write_all(login).await?;
@@ -91,9 +95,9 @@ impl Dialler {
         let mut input = Vec::new();
         loop {
             ensure!(timeout(patience, stream.read_buf(&mut input)).await?? > 0, "it closed the connection");
-            match protocol::parse(&input)? {
+            match protocol.parse(&input)? {
                 Some((Reply::Ok, _)) => return Ok(stream),
-                Some((reply, _)) => bail!("AUTH got {reply:?}"),
+                Some((reply, _)) => bail!("logging in got {reply:?}"),
                 None => {}
             }
         }
@@ -103,21 +107,19 @@ impl Dialler {
 /// Serves the worker's link number `link` until the thread ends.
 pub async fn keep_connected(worker: Rc<RefCell<Worker>>, dialler: Rc<Dialler>, link: usize) {
     let run = &dialler.run;
-    let mut login = b"*3\r\n$4\r\nAUTH\r\n".to_vec();
-    let home = {
-        let plan = &worker.borrow().tenants[link / usize::from(run.args.connections)].plan;
-        [&plan.name, &plan.secret].iter().for_each(|word| protocol::string(&[word.as_bytes()], &mut login));
-        (plan.host + usize::from(run.args.relay)) % run.hosts.len()
-    };
+    let tenant = worker.borrow().links[link].tenant;
+    let protocol = worker.borrow().tenants[tenant].protocol();
+    let home = (worker.borrow().tenants[tenant].plan.host + usize::from(run.args.relay)) % run.hosts.len();
     let mut prefers_home = true;
     loop {
         let Some(host) = dialler.choose(prefers_home.then_some(home)) else {
             sleep(RETRY_PAUSE).await;
             continue;
         };
-        match dialler.log_in(host, &login).await {
+        let login = worker.borrow_mut().tenants[tenant].login();
+        match dialler.log_in(host, protocol, &login).await {
             Ok(stream) => {
-                let mut conversation = Conversation::new(stream, link, &mut worker.borrow_mut());
+                let mut conversation = Conversation::new(stream, protocol, link, &mut worker.borrow_mut());
                 let ended = poll_fn(|context| conversation.poll(&mut worker.borrow_mut(), context)).await;
                 if let Ended::Silent = ended {
                     dialler.mark_down(host);
@@ -146,6 +148,7 @@ enum Ended {
 
 struct Conversation {
     stream: Stream,
+    protocol: Protocol,
     link: usize,
     connection: Tick,
     input: BytesMut,
@@ -154,12 +157,23 @@ struct Conversation {
 }
 
 impl Conversation {
-    fn new(stream: Stream, link: usize, worker: &mut Worker) -> Self {
+    fn new(stream: Stream, protocol: Protocol, link: usize, worker: &mut Worker) -> Self {
         let connection = worker.tick();
         worker.links[link].connection = Some(connection);
         worker.measurements.reconnects +=
             u64::from(std::mem::replace(&mut worker.links[link].has_connected, true));
-        Self { stream, link, connection, input: BytesMut::new(), output: Vec::new(), is_fenced: false }
+        if protocol == Protocol::Objects {
+            worker.links[link].was_used(Instant::now());
+        }
+        Self {
+            stream,
+            protocol,
+            link,
+            connection,
+            input: BytesMut::new(),
+            output: Vec::new(),
+            is_fenced: false,
+        }
     }
 
     fn poll(&mut self, worker: &mut Worker, context: &mut Context) -> Poll<Ended> {
@@ -186,7 +200,9 @@ impl Conversation {
             ensure!(count? > 0, "closed");
             worker.links[self.link].is_timed_out = false;
             let now = Instant::now();
-            while let Some((reply, length)) = protocol::parse(&self.input)
+            while let Some((reply, length)) = self
+                .protocol
+                .parse(&self.input)
                 .inspect_err(|error| worker.measurements.record_wrong(error.to_string()))?
             {
                 self.is_fenced |= matches!(reply, Reply::Error(message) if message.starts_with("FENCED"));

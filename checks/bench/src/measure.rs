@@ -6,7 +6,7 @@ use anyhow::{Context, Result};
 use hdrhistogram::Histogram;
 use serde::{Deserialize, Serialize};
 
-const FILE_HEADER: &[u8] = b"keelbox bench 1\n";
+const FILE_HEADER: &[u8] = b"keelbox bench 2\n";
 const MAX_EXAMPLES: usize = 10;
 
 /// A histogram of waits in microseconds, to three digits.
@@ -50,6 +50,8 @@ impl From<Waits> for Vec<(u64, u32)> {
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub struct Tally {
     pub writes: Waits,
+    /// Those of the writes that went to objects.
+    pub object_writes: Waits,
     pub reads: Waits,
     pub written_bytes: u64,
     /// Requests that got no answer or an error, by the error's first word.
@@ -59,6 +61,7 @@ pub struct Tally {
 impl Tally {
     pub fn add(&mut self, other: &Self) {
         self.writes.add(&other.writes);
+        self.object_writes.add(&other.object_writes);
         self.reads.add(&other.reads);
         self.written_bytes += other.written_bytes;
         for (word, count) in &other.failures {
@@ -110,7 +113,7 @@ pub struct Measurements {
     pub bulk: Tally,
     /// How late the generator itself got round to each request.
     pub lag: Waits,
-    /// One for each tenant that wrote.
+    /// One for each tenant that wrote records, and one for each that wrote objects.
     pub outages: Vec<Outage>,
     pub reconnects: u64,
     pub preload: Pass,
@@ -159,6 +162,8 @@ impl Measurements {
     pub fn load(path: &Path) -> Result<Self> {
         let bytes = fs::read(path).with_context(|| format!("cannot read {}", path.display()))?;
         let saved = bytes.strip_prefix(FILE_HEADER).and_then(|body| postcard::from_bytes(body).ok());
-        saved.with_context(|| format!("{} is not a whole file from `bench --save`", path.display()))
+        saved.with_context(|| {
+            format!("{} is not a whole file from this version's `bench --save`", path.display())
+        })
     }
 }

@@ -42,7 +42,7 @@ pub async fn run(run: Arc<Run>, plan: ThreadPlan, seed: u64) -> Result<Measureme
     if run.args.preload.is_some() {
         let keys = worker.borrow().tenants.iter().map(|tenant| tenant.plan.preloaded_keys).collect();
         let set = |worker: &mut Worker, tenant: usize, _| {
-            (worker.tenants[tenant].oracle.add_key(), worker.draw_set())
+            (worker.tenants[tenant].oracle.add_key(), worker.draw_set(tenant))
         };
         pass(&worker, keys, window, set, |measurements| &mut measurements.preload).await;
     }

@@ -7,8 +7,10 @@ use crate::{Args, value};
 
 const REQUESTS_PER_THREAD_SECOND: f64 = 25_000.0;
 const CONNECTIONS_PER_THREAD: usize = 5_000;
+const PLANNED_WAIT_SECONDS: f64 = 0.06;
 const PRELOAD_BYTES_PER_THREAD: u64 = 250_000_000;
 
+#[derive(Clone, Default)]
 pub struct TenantPlan {
     /// Its place in `cluster.json`.
     pub index: usize,
@@ -19,13 +21,16 @@ pub struct TenantPlan {
     pub writes_per_second: f64,
     /// The keys that are stored before the load begins.
     pub preloaded_keys: usize,
+    /// None if it puts no objects.
+    pub object_connections: usize,
 }
 
 /// What a thread's requests are made of.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Default)]
 pub struct Mix {
     pub is_bulk: bool,
     pub reads: f64,
+    pub objects: f64,
     pub new_keys: f64,
     pub burst: f64,
     pub value_size: Option<usize>,
@@ -44,12 +49,12 @@ pub fn threads(args: &Args, cluster: &Cluster) -> Result<Vec<ThreadPlan>> {
         let host = cluster.hosts.iter().position(|host| host.name == tenant.host);
         let host =
             host.with_context(|| format!("tenant {name} is on {}, which is not listed", tenant.host))?;
-        tenants.push(TenantPlan { index, name, secret, host, writes_per_second: 0.0, preloaded_keys: 0 });
+        tenants.push(TenantPlan { index, name, secret, host, ..TenantPlan::default() });
     }
     let bulk = args.bulk.and_then(|rate| {
         let writes_per_second = rate.as_u64() as f64 / args.bulk_value_size as f64;
         let value_size = Some(args.bulk_value_size);
-        let mix = Mix { is_bulk: true, reads: 0.0, new_keys: 1.0, burst: 1.0, value_size };
+        let mix = Mix { is_bulk: true, new_keys: 1.0, burst: 1.0, value_size, ..Mix::default() };
         Some(ThreadPlan { mix, tenants: vec![TenantPlan { writes_per_second, ..tenants.pop()? }] })
     });
     ensure!(!tenants.is_empty() || bulk.is_some(), "the fleet has no tenants to load");
@@ -70,13 +75,22 @@ pub fn threads(args: &Args, cluster: &Cluster) -> Result<Vec<ThreadPlan>> {
             let share = weight(rank) / total_weight;
             if (host + rank) % args.shard.count == args.shard.index {
                 let preloaded_keys = (host_keys * share).round() as usize;
-                ours.push(TenantPlan { writes_per_second: host_rate * share, preloaded_keys, ..tenant });
+                let writes_per_second = host_rate * share;
+                let object_connections = object_connections(args, writes_per_second);
+                ours.push(TenantPlan { writes_per_second, preloaded_keys, object_connections, ..tenant });
             }
         }
     }
     let mut threads = balance(args, ours);
     threads.extend(bulk.filter(|_| args.shard.index == 0));
     Ok(threads)
+}
+
+/// HTTP has one request under way on a connection, so a tenant needs a pool. This one is four standard deviations
+/// larger than a burst needs, so that waiting for a connection does not show in the percentiles.
+fn object_connections(args: &Args, writes_per_second: f64) -> usize {
+    let under_way = writes_per_second * args.objects * f64::from(args.burst) * PLANNED_WAIT_SECONDS;
+    if under_way == 0.0 { 0 } else { (under_way + 4.0 * under_way.sqrt() + 1.0).ceil() as usize }
 }
 
 /// Gives each tenant, busiest first, to the thread with the least to do. One thread sees all of a tenant's
@@ -90,7 +104,8 @@ fn balance(args: &Args, mut tenants: Vec<TenantPlan>) -> Vec<ThreadPlan> {
     let count = args.threads.map_or(needed.min(cores), usize::from).min(tenants.len());
 
     let (reads, new_keys, value_size) = (args.reads, args.new_keys, args.value_size);
-    let mix = Mix { is_bulk: false, reads, new_keys, burst: args.burst.into(), value_size };
+    let mix =
+        Mix { is_bulk: false, reads, objects: args.objects, new_keys, burst: args.burst.into(), value_size };
     let mut threads: Vec<_> = (0..count).map(|_| (0.0, ThreadPlan { mix, tenants: Vec::new() })).collect();
     tenants.sort_by(|a, b| b.writes_per_second.total_cmp(&a.writes_per_second));
     for tenant in tenants {

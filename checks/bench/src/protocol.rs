@@ -2,9 +2,28 @@
 
 use anyhow::{Context, Result, bail};
 
+/// How a connection reaches a tenant.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Protocol {
+    Records,
+    Objects,
+}
+
+impl Protocol {
+    /// The reply at the start of `input` and its length, once it is all there.
+    pub fn parse(self, input: &[u8]) -> Result<Option<(Reply<'_>, usize)>> {
+        match self {
+            Self::Records => parse(input),
+            Self::Objects => crate::objects::parse(input),
+        }
+    }
+}
+
 #[derive(Debug, PartialEq)]
 pub enum Reply<'a> {
     Ok,
+    /// An object was put, and has this ETag.
+    Stored(&'a str),
     Count(usize),
     Value(Option<&'a [u8]>),
     Error(&'a str),
@@ -24,8 +43,7 @@ pub fn string(parts: &[&[u8]], out: &mut Vec<u8>) {
     out.extend_from_slice(b"\r\n");
 }
 
-/// The reply at the start of `input` and its length, once it is all there.
-pub fn parse(input: &[u8]) -> Result<Option<(Reply<'_>, usize)>> {
+fn parse(input: &[u8]) -> Result<Option<(Reply<'_>, usize)>> {
     let Some(end) = input.iter().position(|byte| *byte == b'\n') else { return Ok(None) };
     let line = str::from_utf8(&input[..end])?.strip_suffix('\r').context("a line lacks its CR")?;
     let rest = &input[end + 1..];

@@ -1,6 +1,9 @@
 //! Measurements as percentiles and rates, in JSON or text.
 
-use std::{collections::BTreeMap, fmt};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    fmt,
+};
 
 use serde::Serialize;
 
@@ -39,6 +42,7 @@ impl Figures {
 #[derive(Serialize)]
 struct Summary {
     writes: Figures,
+    object_writes: Figures,
     reads: Figures,
     written_mb_per_s: f64,
     failed: u64,
@@ -49,6 +53,7 @@ impl Summary {
     fn new(tally: &Tally, seconds: f64) -> Self {
         Self {
             writes: Figures::new(&tally.writes, seconds),
+            object_writes: Figures::new(&tally.object_writes, seconds),
             reads: Figures::new(&tally.reads, seconds),
             written_mb_per_s: tally.written_bytes as f64 / 1e6 / seconds.max(f64::MIN_POSITIVE),
             failed: tally.failures.values().sum(),
@@ -91,6 +96,8 @@ impl Report {
         let mut total = Tally::default();
         raw.hosts.values().for_each(|tally| total.add(tally));
         raw.outages.sort_by(|a, b| b.ms.total_cmp(&a.ms));
+        let mut listed = BTreeSet::new();
+        raw.outages.retain(|outage| listed.insert(outage.tenant.clone()));
         Self {
             started_at: raw.started_at,
             seconds,
@@ -133,7 +140,11 @@ impl fmt::Display for Report {
             summary.writes_line(&format!("  {name}"), out)?;
         }
         self.total.writes_line("writes", out)?;
-        for (label, figures) in [("reads", &self.total.reads), ("generator lag", &self.generator_lag)] {
+        for (label, figures) in [
+            ("  of objects", &self.total.object_writes),
+            ("reads", &self.total.reads),
+            ("generator lag", &self.generator_lag),
+        ] {
             if figures.count > 0 {
                 figures.line(label, out)?;
                 writeln!(out)?;

@@ -18,7 +18,8 @@ const DEFAULT_TENANTS_PER_HOST: usize = 133;
 
 pub struct Host {
     pub name: String,
-    pub address: String,
+    pub records: String,
+    pub files: String,
     pub server_name: ServerName<'static>,
 }
 
@@ -55,7 +56,8 @@ pub fn hosts(cluster: &Cluster) -> Result<Vec<Host>> {
         let server_name = machine.and_then(|machine| machine.try_into().ok());
         let server_name =
             server_name.with_context(|| format!("{} has no HOST:PORT for records", host.name))?;
-        hosts.push(Host { name: host.name.clone(), address, server_name });
+        let files = host.listen.get(port::FILES).cloned().unwrap_or_default();
+        hosts.push(Host { name: host.name.clone(), records: address, files, server_name });
     }
     Ok(hosts)
 }

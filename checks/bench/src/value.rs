@@ -38,6 +38,11 @@ impl Key {
         std::array::from_fn(|digit| b"0123456789abcdef"[(bits >> (60 - 4 * digit)) as usize & 15])
     }
 
+    /// Whether it is among a `share` of the keys, which is spread evenly over the popular and the rest.
+    pub fn is_among(self, share: f64) -> bool {
+        ((self.tenant + self.number) as f64 * 0.618_034).fract() < share
+    }
+
     /// Appends the `length` bytes that the write sent at `tick` stores.
     pub fn append_value(self, tick: Tick, length: usize, out: &mut Vec<u8>) {
         let start = out.len();

@@ -5,8 +5,9 @@ use std::time::Instant;
 use super::{Kind, Purpose, Request, Tenant, Worker};
 use crate::{
     measure::{Outage, Tally},
+    objects,
     oracle::{self, Fate, Sent},
-    protocol::Reply,
+    protocol::{Protocol, Reply},
     value::Key,
 };
 
@@ -22,12 +23,23 @@ impl Worker {
         };
         link.silent_since = (!link.under_way.is_empty()).then_some(now);
         self.measurements.checked += 1;
+        let tenant = &self.tenants[request.tenant];
+        let key = Key { tenant: tenant.plan.index, number: request.key };
         match (request.kind, reply) {
-            (Kind::Set { length }, Reply::Ok) => self.succeed(request, sent, None, length, now),
+            (Kind::Set { length }, Reply::Ok) if tenant.protocol() == Protocol::Records => {
+                self.succeed(request, sent, None, length, now);
+            }
+            (Kind::Set { length }, Reply::Stored(etag)) => {
+                self.scratch.clear();
+                key.append_value(sent.tick, length, &mut self.scratch);
+                if !objects::is_etag_of(etag, &self.scratch) {
+                    self.wrong(request, "the ETag is not that of the object that was put");
+                }
+                self.succeed(request, sent, None, length, now);
+            }
             (Kind::Delete, Reply::Count(0 | 1)) => self.succeed(request, sent, None, 0, now),
             (Kind::Get, Reply::Value(None)) => self.succeed(request, sent, Some(oracle::ABSENT), 0, now),
             (Kind::Get, Reply::Value(Some(value))) => {
-                let key = Key { tenant: self.tenants[request.tenant].plan.index, number: request.key };
                 let writer = key.writer_of(value, &mut self.scratch);
                 if writer.is_none() {
                     self.wrong(request, "a read returned bytes that were never written to this key");
@@ -97,7 +109,11 @@ impl Worker {
             pass.bytes += bytes as u64;
             return;
         }
+        let is_object = self.tenants[request.tenant].protocol() == Protocol::Objects;
         self.tally(request, |tally| {
+            if is_object && !is_read {
+                tally.object_writes.record(now - request.due);
+            }
             if is_read { &mut tally.reads } else { &mut tally.writes }.record(now - request.due);
             tally.written_bytes += if is_read { 0 } else { bytes as u64 };
         });
