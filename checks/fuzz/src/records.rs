@@ -4,7 +4,7 @@ use std::sync::LazyLock;
 
 use bytes::Bytes;
 use keelbox_chain::{
-    Descriptor, Digest, FenceKind, Head, Owner, Record, RunId, SigningKey, TenantId, Version,
+    Descriptor, Digest, Era, FenceKind, Head, Lineage, Owner, Record, RunId, SigningKey, TenantId, Version,
 };
 
 /// The head after each record of one chain.
@@ -14,11 +14,12 @@ pub(crate) static HEADS: LazyLock<Vec<Head>> = LazyLock::new(|| {
     let mut head = Head::start(Record::create(TenantId([5; 16]), descriptor.clone(), [6; 16], &key))
         .expect("a creation");
     let mut heads = vec![head.clone()];
-    for step in 0..4 {
+    for step in 0..5 {
         head.advance(match step {
             0 => head.anchor(Version { number: 1, offset: 300, len: 70, ..Version::EMPTY }, &key),
             1 => head.next_fence(FenceKind::Boot, descriptor.clone(), [7; 16], &key),
             2 => head.restore(Version::EMPTY, Digest([8; 32]), descriptor.clone(), [9; 16], &key),
+            3 => Head::reinstate(Some(&head), &Lineage::of(&heads[2]), (Era(1), 9), [11; 16], &key),
             _ => head.next_fence(FenceKind::Tombstone, descriptor.clone(), [10; 16], &key),
         });
         heads.push(head.clone());
@@ -56,7 +57,7 @@ pub fn check(input: &[u8]) {
             assert_eq!((record.slot(), record.previous()), (head.slot().next(), head.last.hash()));
         }
         if let Ok(head) = Head::start(record) {
-            assert_eq!(head.version(), Version::EMPTY);
+            assert!(head.version() == Version::EMPTY || head.era() > Era(0));
         }
     }
     if let Ok(head) = postcard::from_bytes::<Head>(input)

@@ -52,8 +52,11 @@ pub enum FenceKind {
     Boot,
     /// The last record of a chain.
     Tombstone,
-    /// The one fence that may name another version than the head's.
+    /// Names another version than the head's, with the tenant's consent.
     Restore { authorisation: Digest },
+    /// Starts an era, at the version of the head that an operator chose after the ledger had gone back. `kept` is the
+    /// hash of that head's last record. If that was a tombstone, so is this.
+    Reinstate { kept: Digest, is_tombstone: bool },
 }
 
 /// The part of a record that starts a generation.

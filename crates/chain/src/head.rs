@@ -2,16 +2,21 @@
 //!
 //! A record follows a head only if it takes the next slot and names the head's hash. An anchor must carry the
 //! head's generation. A fence must carry the next generation and the head's version, so a successor always
-//! starts from everything that its predecessor could have acknowledged.
+//! starts from everything that its predecessor could have acknowledged. Only a restore or a reinstatement names another
+//! version, and only a reinstatement raises the era or skips generations.
 
 use keelbox_machine::planted::{self, Bug};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    BootId, Descriptor, Digest, Fence, FenceKind, Generation, Invalid, Record, SigningKey, Slot, TenantId,
-    Version,
-    record::{Body, Kind},
+    BootId, Descriptor, Digest, Era, Fence, FenceKind, Generation, Invalid, Lineage, Record, SigningKey,
+    Slot, Span, TenantId, Version,
+    record::{Ancestry, Body, Kind},
 };
+
+/// How many generations an ordinary fence names. A holder that has missed no more than this needs no history from the
+/// ledger, which covers a failover, the change of mirrors after it, and the way home.
+const NAMED_ANCESTORS: usize = 4;
 
 /// Why a record cannot be appended.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize, thiserror::Error)]
@@ -42,6 +47,8 @@ pub enum Rejection {
     Barred,
     #[error("it came after its deadline")]
     Late,
+    #[error("the fence has the wrong era")]
+    WrongEra,
 }
 
 /// A chain's newest fence and its last record, which may be that fence.
@@ -67,14 +74,19 @@ impl TryFrom<Unchecked> for Head {
 }
 
 impl Head {
-    /// The head of a new chain, if `record` is a creation. Its signature is not checked.
+    /// The head of a new chain, if `record` is a creation, or reinstates a tenant that the ledger has lost altogether.
+    /// Its signature is not checked.
     pub fn start(record: Record) -> Result<Self, Rejection> {
-        if record.fence().is_none_or(|fence| fence.kind != FenceKind::Create) {
-            return Err(Rejection::NoChain);
-        }
-        let place = (record.slot(), record.generation().number, record.previous(), record.version());
-        if place != (Slot(0), 1, Digest::ZERO, Version::EMPTY) {
-            return Err(Rejection::MisplacedCreation);
+        let is_first = (record.slot(), record.previous()) == (Slot(0), Digest::ZERO);
+        match record.fence().map(|fence| fence.kind) {
+            Some(FenceKind::Create) => {
+                let is_new = (record.generation().number, record.version()) == (1, Version::EMPTY);
+                require(is_first && is_new && record.ancestors().is_empty(), Rejection::MisplacedCreation)?;
+            }
+            Some(FenceKind::Reinstate { .. }) if is_first => {
+                require(record.era() > Era(0), Rejection::WrongEra)?
+            }
+            _ => return Err(Rejection::NoChain),
         }
         Ok(Self { fence: record.clone(), last: record })
     }
@@ -85,6 +97,20 @@ impl Head {
 
     pub fn generation(&self) -> Generation {
         self.fence.generation()
+    }
+
+    pub fn era(&self) -> Era {
+        self.fence.era()
+    }
+
+    /// Orders the generations of one tenant, where no dispute stands. It proves no descent: a [`Lineage`] does.
+    pub fn rank(&self) -> (Era, u64) {
+        (self.era(), self.generation().number)
+    }
+
+    /// The head's own generation, as far as it goes.
+    pub fn span(&self) -> Span {
+        Span::of(&self.fence, self.slot())
     }
 
     pub fn slot(&self) -> Slot {
@@ -100,7 +126,10 @@ impl Head {
     }
 
     pub fn is_deleted(&self) -> bool {
-        self.newest_fence().kind == FenceKind::Tombstone
+        matches!(
+            self.newest_fence().kind,
+            FenceKind::Tombstone | FenceKind::Reinstate { is_tombstone: true, .. }
+        )
     }
 
     fn newest_fence(&self) -> &Fence {
@@ -152,7 +181,31 @@ impl Head {
     }
 
     fn fence_at(&self, version: Version, fence: Fence, key: &SigningKey) -> Record {
-        self.next(self.generation().number.saturating_add(1), version, Kind::Fence(Box::new(fence)), key)
+        let earlier = self.fence.ancestors();
+        let spans = [&earlier[earlier.len().saturating_sub(NAMED_ANCESTORS - 1)..], &[self.span()]].concat();
+        let kind = Kind::Fence(Box::new(fence), Some(Box::new(Ancestry { era: self.era(), spans })));
+        self.next(self.generation().number.saturating_add(1), version, kind, key)
+    }
+
+    /// The fence that follows `in_ledger`, or begins the chain, and carries on from `kept` with the era and generation
+    /// of `rank`. The ledger admits it only if those are above its own head's.
+    pub fn reinstate(
+        in_ledger: Option<&Self>,
+        kept: &Lineage,
+        (era, generation): (Era, u64),
+        boot_id: BootId,
+        key: &SigningKey,
+    ) -> Record {
+        let head = kept.head();
+        let kind = FenceKind::Reinstate { kept: head.last.hash(), is_tombstone: head.is_deleted() };
+        let fence = Fence { kind, boot_id, descriptor: head.descriptor().clone() };
+        let kind = Kind::Fence(Box::new(fence), Some(Box::new(Ancestry { era, spans: kept.newest_spans() })));
+        let (slot, previous) =
+            in_ledger.map_or((Slot(0), Digest::ZERO), |it| (it.slot().next(), it.last.hash()));
+        Record::sign(
+            Body { tenant: head.tenant(), slot, generation, previous, version: head.version(), kind },
+            key,
+        )
     }
 
     fn next(&self, generation: u64, version: Version, kind: Kind, key: &SigningKey) -> Record {
@@ -169,13 +222,22 @@ impl Head {
             self.precedes(record)?;
             return require(record.generation() == self.generation(), Rejection::WrongGeneration);
         };
-        if !planted::is_on(Bug::FenceIgnoresHead) {
+        let (ours, theirs) = (self.generation().number, record.generation().number);
+        if let FenceKind::Reinstate { .. } = fence.kind {
             self.precedes(record)?;
-            let restores = matches!(fence.kind, FenceKind::Restore { .. });
-            require(restores || record.version() == self.version(), Rejection::WrongVersion)?;
+            require(theirs > ours, Rejection::WrongGeneration)?;
+            require(record.era() > self.era(), Rejection::WrongEra)?;
+        } else {
+            if !planted::is_on(Bug::FenceIgnoresHead) {
+                self.precedes(record)?;
+                let restores = matches!(fence.kind, FenceKind::Restore { .. });
+                require(restores || record.version() == self.version(), Rejection::WrongVersion)?;
+                let names_us = record.ancestors().last().is_none_or(|parent| *parent == self.span());
+                require(names_us, Rejection::WrongPrevious)?;
+            }
+            require(Some(theirs) == ours.checked_add(1), Rejection::WrongGeneration)?;
+            require(record.era() == self.era(), Rejection::WrongEra)?;
         }
-        let next = self.generation().number.checked_add(1);
-        require(Some(record.generation().number) == next, Rejection::WrongGeneration)?;
         require(fence.kind != FenceKind::Create, Rejection::MisplacedCreation)?;
         let (old, new) = (self.descriptor(), &fence.descriptor);
         require(new.name == old.name && new.public_key == old.public_key, Rejection::WrongTenant)

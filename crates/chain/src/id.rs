@@ -86,6 +86,17 @@ impl fmt::Display for Slot {
     }
 }
 
+/// Which of a tenant's reinstatements a fence comes after, or 0. Only an operator raises it, whereas a host can raise
+/// slots and generations at will on a ledger that has gone back.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Era(pub u64);
+
+impl fmt::Display for Era {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        self.0.fmt(f)
+    }
+}
+
 /// The records from one fence to the next. Two clones try the same number, so the fence's hash tells them apart.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Generation {

@@ -3,17 +3,22 @@
 //! Each tenant has one chain of [`Record`]s. An anchor names a new [`Version`] of the tenant's data, and a
 //! [`Fence`] starts the next [`Generation`]. Both take their slots from one sequence, so once a fence is in,
 //! no anchor of an older generation can follow: [`Head::admits`] is that rule.
+//!
+//! A ledger that has gone back lets a chain fork. A [`Lineage`] proves which records a head descends from, and an
+//! operator ends the dispute with a fence of a new [`Era`].
 
 mod descriptor;
 mod head;
 mod id;
 mod key;
+mod lineage;
 mod name;
 mod record;
 
 pub use descriptor::{Descriptor, Fence, FenceKind, Owner, Placement};
 pub use head::{Head, Rejection};
-pub use id::{BootId, Digest, Extent, Generation, RunId, SegmentId, Slot, TenantId, Version};
+pub use id::{BootId, Digest, Era, Extent, Generation, RunId, SegmentId, Slot, TenantId, Version};
 pub use key::{PublicKey, SigningKey};
+pub use lineage::{Lineage, Span};
 pub use name::{HostName, InvalidName, MAX_NAME_BYTES, TenantName};
 pub use record::{Invalid, MAX_RECORD_BYTES, Record, Sequel};

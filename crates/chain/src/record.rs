@@ -1,4 +1,6 @@
 //! One record of a chain: a format byte, a postcard body and an Ed25519 signature over both.
+//!
+//! Format 2 is format 1 with an [`Ancestry`] after the body. Only a fence that has one is written so.
 
 use std::{fmt, hash::Hash, sync::Arc};
 
@@ -6,11 +8,12 @@ use bytes::Bytes;
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
 
 use crate::{
-    BootId, Descriptor, Digest, Fence, FenceKind, Generation, PublicKey, SigningKey, Slot, TenantId, Version,
-    key::SIGNATURE_BYTES,
+    BootId, Descriptor, Digest, Era, Fence, FenceKind, Generation, PublicKey, SigningKey, Slot, Span,
+    TenantId, Version, key::SIGNATURE_BYTES,
 };
 
-const FORMAT: u8 = 1;
+const PLAIN: u8 = 1;
+const WITH_ANCESTRY: u8 = 2;
 pub const MAX_RECORD_BYTES: usize = 16 << 10;
 /// Room for any anchor, so that signing one allocates once.
 const ANCHOR_BYTES: usize = 224;
@@ -41,7 +44,41 @@ pub(crate) struct Body {
 #[derive(Serialize, Deserialize)]
 pub(crate) enum Kind {
     Anchor { fence: Digest },
-    Fence(Box<Fence>),
+    Fence(Box<Fence>, #[serde(skip)] Option<Box<Ancestry>>),
+}
+
+/// Where a fence comes from. A creation has none, nor has a fence that an earlier release wrote: both are of era 0.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Ancestry {
+    pub era: Era,
+    /// The generations that led to the fence, oldest first, with none left out in between. Never empty.
+    pub spans: Vec<Span>,
+}
+
+impl Body {
+    fn ancestry(&self) -> Option<&Ancestry> {
+        match &self.kind {
+            Kind::Anchor { .. } => None,
+            Kind::Fence(_, ancestry) => ancestry.as_deref(),
+        }
+    }
+
+    fn parse(format: u8, bytes: &[u8]) -> Option<Self> {
+        let (mut body, rest) = postcard::take_from_bytes::<Self>(bytes).ok()?;
+        match (format, &mut body.kind) {
+            (PLAIN, Kind::Fence(fence, _)) if matches!(fence.kind, FenceKind::Reinstate { .. }) => None,
+            (PLAIN, _) => rest.is_empty().then_some(body),
+            (_, Kind::Anchor { .. }) => None,
+            (_, Kind::Fence(_, place)) => {
+                let (ancestry, []) = postcard::take_from_bytes::<Ancestry>(rest).ok()? else { return None };
+                let numbers =
+                    ancestry.spans.iter().map(|span| span.generation.number).chain([body.generation]);
+                let is_sound = !ancestry.spans.is_empty() && numbers.is_sorted_by(|a, b| a < b);
+                *place = Some(Box::new(ancestry));
+                is_sound.then_some(body)
+            }
+        }
+    }
 }
 
 /// An anchor or a fence, with the exact bytes that were signed. Cheap to clone.
@@ -68,7 +105,7 @@ pub struct Sequel {
 impl Record {
     /// The fence in slot 0, which creates a tenant.
     pub fn create(tenant: TenantId, descriptor: Descriptor, boot_id: BootId, key: &SigningKey) -> Self {
-        let kind = Kind::Fence(Box::new(Fence { kind: FenceKind::Create, boot_id, descriptor }));
+        let kind = Kind::Fence(Box::new(Fence { kind: FenceKind::Create, boot_id, descriptor }), None);
         let (previous, version) = (Digest::ZERO, Version::EMPTY);
         Self::sign(Body { tenant, slot: Slot(0), generation: 1, previous, version, kind }, key)
     }
@@ -105,8 +142,12 @@ impl Record {
     /// The bytes that are signed.
     fn message(body: &Body) -> Vec<u8> {
         let mut bytes = Vec::with_capacity(ANCHOR_BYTES);
-        bytes.push(FORMAT);
-        postcard::to_extend(body, bytes).expect("a body serialises")
+        bytes.push(if body.ancestry().is_some() { WITH_ANCESTRY } else { PLAIN });
+        match body.ancestry() {
+            Some(ancestry) => postcard::to_extend(&(body, ancestry), bytes),
+            None => postcard::to_extend(body, bytes),
+        }
+        .expect("a body serialises")
     }
 
     pub(crate) fn sign(body: Body, key: &SigningKey) -> Self {
@@ -125,13 +166,12 @@ impl Record {
         if !(SIGNATURE_BYTES + 1..=MAX_RECORD_BYTES).contains(&bytes.len()) {
             return Err(Invalid::Malformed);
         }
-        if bytes[0] != FORMAT {
+        if !matches!(bytes[0], PLAIN | WITH_ANCESTRY) {
             return Err(Invalid::Format(bytes[0]));
         }
-        match postcard::take_from_bytes(&bytes[1..bytes.len() - SIGNATURE_BYTES]) {
-            Ok((body, [])) => Ok(Self::new(bytes, body)),
-            _ => Err(Invalid::Malformed),
-        }
+        let body =
+            Body::parse(bytes[0], &bytes[1..bytes.len() - SIGNATURE_BYTES]).ok_or(Invalid::Malformed)?;
+        Ok(Self::new(bytes, body))
     }
 
     pub fn verify(&self, key: &PublicKey) -> Result<(), Invalid> {
@@ -160,7 +200,7 @@ impl Record {
     pub fn generation(&self) -> Generation {
         let fence = match self.0.body.kind {
             Kind::Anchor { fence } => fence,
-            Kind::Fence(_) => self.0.hash,
+            Kind::Fence(..) => self.0.hash,
         };
         Generation { number: self.0.body.generation, fence }
     }
@@ -178,8 +218,19 @@ impl Record {
     pub fn fence(&self) -> Option<&Fence> {
         match &self.0.body.kind {
             Kind::Anchor { .. } => None,
-            Kind::Fence(fence) => Some(fence),
+            Kind::Fence(fence, _) => Some(fence),
         }
+    }
+
+    /// A fence's era. An anchor's is that of its fence.
+    pub(crate) fn era(&self) -> Era {
+        self.0.body.ancestry().map_or(Era(0), |ancestry| ancestry.era)
+    }
+
+    /// The generations that a fence names as having led to it, oldest first. A reinstatement's end in the head that
+    /// it kept.
+    pub fn ancestors(&self) -> &[Span] {
+        self.0.body.ancestry().map_or(&[], |ancestry| &ancestry.spans)
     }
 }
 

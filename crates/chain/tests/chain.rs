@@ -2,8 +2,8 @@
 
 use bytes::Bytes;
 use keelbox_chain::{
-    Descriptor, Digest, FenceKind, Head, Invalid, Owner, Record, Rejection, RunId, SegmentId, SigningKey,
-    Slot, TenantId, TenantName, Version,
+    Descriptor, Digest, Era, FenceKind, Head, Invalid, Lineage, Owner, Record, Rejection, RunId, SegmentId,
+    SigningKey, Slot, TenantId, TenantName, Version,
 };
 
 fn key() -> SigningKey {
@@ -112,7 +112,11 @@ fn a_chain_keeps_its_name_and_key_and_ends_at_a_tombstone() {
 #[test]
 fn other_formats_and_trailing_bytes_are_refused() {
     let bytes = created().fence.bytes().to_vec();
-    assert_eq!(Record::parse([&[2], &bytes[1..]].concat().into()), Err(Invalid::Format(2)));
+    assert_eq!(Record::parse([&[3], &bytes[1..]].concat().into()), Err(Invalid::Format(3)));
+    assert_eq!(Record::parse([&[2], &bytes[1..]].concat().into()), Err(Invalid::Malformed));
+    let boot = fence(&created(), FenceKind::Boot, 0).bytes().to_vec();
+    assert_eq!(Record::parse([&[1], &boot[1..]].concat().into()), Err(Invalid::Malformed));
+    assert_eq!(Record::parse([&boot[..], &[0]].concat().into()), Err(Invalid::Malformed));
     assert_eq!(Record::parse([&bytes[..], &[0]].concat().into()), Err(Invalid::Malformed));
 }
 
@@ -124,24 +128,113 @@ fn names_are_safe_as_path_parts() {
     assert_eq!("A.b_c-9".parse::<TenantName>().unwrap().as_str(), "A.b_c-9");
 }
 
-/// One record in hex on each line: a creation, an anchor, a boot, a restore and a tombstone.
+/// Appends an anchor for each `a`, a restore for each `r`, and a boot for each digit, which is its boot id.
+fn grown(head: &Head, steps: &str) -> Head {
+    steps.bytes().fold(head.clone(), |head, step| {
+        let record = match step {
+            b'a' => head.anchor(version(head.version().number + 1), &key()),
+            b'r' => head.restore(Version::EMPTY, Digest([8; 32]), descriptor(), [9; 16], &key()),
+            _ => fence(&head, FenceKind::Boot, step),
+        };
+        then(head, record)
+    })
+}
+
+fn reinstated(in_ledger: &Head, kept: &Head, era: u64, generation: u64) -> Record {
+    Head::reinstate(Some(in_ledger), &Lineage::of(kept), (Era(era), generation), [11; 16], &key())
+}
+
+#[test]
+fn descent_is_told_by_hashes_and_not_by_numbers() {
+    let fork = grown(&created(), "a1a");
+    let (written, booted) = (grown(&fork, "aa"), grown(&fork, "222"));
+    assert!(booted.slot() > written.slot() && booted.rank() > written.rank());
+    let has = |head: &Head, other: &Head| Lineage::of(head).has(&other.last);
+    assert_eq!([has(&booted, &fork), has(&written, &fork), has(&booted, &booted)], [Some(true); 3]);
+    assert_eq!([has(&booted, &written), has(&written, &booted), has(&fork, &written)], [Some(false); 3]);
+    assert_eq!(has(&booted, &grown(&fork, "3")), Some(false));
+
+    let has_writes = |head: &Head, other: &Head| Lineage::of(head).has_writes_of(&Lineage::of(other));
+    assert!(has_writes(&written, &booted) && !has_writes(&booted, &written));
+    assert!(!has_writes(&written, &grown(&booted, "a1")) && !has_writes(&written, &grown(&fork, "r")));
+}
+
+#[test]
+fn older_generations_are_proved_by_a_holder_or_by_the_history() {
+    let heads: Vec<_> =
+        (0..300).scan(created(), |head, _| Some(std::mem::replace(head, grown(head, "a1")))).collect();
+    let (first, last) = (&heads[0].last, &heads[299]);
+    assert_eq!(Lineage::of(last).has(first), None);
+    let mut read = Lineage::read(heads.iter().map(|head| &head.fence), last);
+    assert_eq!(read.has(first), Some(true));
+    assert_eq!(read.has(&grown(&heads[0], "aa").last), Some(false));
+    assert_eq!(Lineage::read(heads[9..].iter().map(|head| &head.fence), last).has(first), None);
+
+    let kept = heads.iter().step_by(4).chain([last]).map(Lineage::of).reduce(|older, mut newer| {
+        newer.learn_from(&older);
+        newer
+    });
+    assert_eq!(kept.as_ref(), Some(&read));
+    let carried = Head::reinstate(None, &read, (Era(1), 301), [0; 16], &key());
+    assert!(Record::parse(carried.bytes().clone()).is_ok());
+    read.trim();
+    assert!(read.spans().eq(carried.ancestors().iter().copied()));
+}
+
+#[test]
+fn only_a_reinstatement_raises_the_era() {
+    let old = grown(&created(), "a");
+    let (lost, rival) = (grown(&old, "a1a"), grown(&old, "2a22"));
+    assert_eq!(rival.admits(&reinstated(&rival, &lost, 0, 9)), Err(Rejection::WrongEra));
+    assert_eq!(rival.admits(&reinstated(&rival, &lost, 1, 4)), Err(Rejection::WrongGeneration));
+    assert_eq!(grown(&rival, "a").admits(&reinstated(&rival, &lost, 1, 9)), Err(Rejection::SlotTaken));
+
+    let head = grown(&then(rival.clone(), reinstated(&rival, &lost, 1, 9)), "1");
+    assert_eq!((head.rank(), head.version()), ((Era(1), 10), lost.version()));
+    assert_eq!(
+        [&old, &lost, &rival].map(|it| Lineage::of(&head).has(&it.last)),
+        [true, true, false].map(Some)
+    );
+
+    let tombstone = then(lost.clone(), fence(&lost, FenceKind::Tombstone, 0));
+    assert!(then(old.clone(), reinstated(&old, &tombstone, 1, 9)).is_deleted());
+    let anew = Head::reinstate(None, &Lineage::of(&lost), (Era(1), 3), [0; 16], &key());
+    assert_eq!(Head::start(anew).map(|head| head.version()), Ok(lost.version()));
+    assert_eq!(Head::start(reinstated(&old, &lost, 1, 3)), Err(Rejection::NoChain));
+}
+
+/// One record in hex on each line.
+fn golden(text: &str) -> Vec<Record> {
+    text.lines().map(|line| Record::parse(hex::decode(line).unwrap().into()).unwrap()).collect()
+}
+
+/// A creation, an anchor, a boot, a restore and a tombstone.
+#[test]
+fn a_released_chain_keeps_its_bytes_and_is_of_era_0() {
+    let stored = golden(include_str!("golden/v1.hex"));
+    assert_eq!(stored[..2], [created().last, grown(&created(), "a").last]);
+    assert_eq!(stored[1].bytes().len(), 203);
+    let follow = |records: &[Record]| records.iter().cloned().fold(created(), then);
+    let (restored, deleted) = (follow(&stored[1..4]), follow(&stored[1..]));
+    assert!(deleted.is_deleted() && deleted.era() == Era(0));
+    assert_eq!(Lineage::of(&deleted).has(&stored[1]), None);
+    let upgraded = grown(&restored, "a1");
+    let lineage = Lineage::read(&stored[..4], &upgraded);
+    assert!(stored[..4].iter().all(|record| lineage.has(record) == Some(true)));
+    assert_eq!(lineage.has(&stored[4]), Some(false));
+}
+
+/// A creation, an anchor, a boot, a restore, a reinstatement and a tombstone.
 #[test]
 fn the_golden_chain_is_what_this_release_writes() {
-    let mut head = created();
-    let mut records = vec![head.last.clone()];
-    for step in 0..4 {
-        records.push(match step {
-            0 => head.anchor(version(1), &key()),
-            1 => fence(&head, FenceKind::Boot, 7),
-            2 => head.restore(Version::EMPTY, Digest([8; 32]), descriptor(), [9; 16], &key()),
-            _ => fence(&head, FenceKind::Tombstone, 10),
-        });
-        head = then(head, records[step + 1].clone());
-    }
-    let stored =
-        include_str!("golden/v1.hex").lines().map(|line| Record::parse(hex::decode(line).unwrap().into()));
-    let stored: Vec<_> = stored.map(Result::unwrap).collect();
+    let mut records = ["", "a", "a1", "a1r"].map(|steps| grown(&created(), steps).last).to_vec();
+    let old = grown(&created(), "a1r");
+    let head = then(old.clone(), reinstated(&old, &grown(&old, "a2a"), 1, 7));
+    records.extend([head.last.clone(), fence(&head, FenceKind::Tombstone, 10)]);
+    let stored = golden(include_str!("golden/v2.hex"));
     assert_eq!(stored, records);
-    assert_eq!((stored[0].fence(), stored[1].version()), (records[0].fence(), version(1)));
-    assert_eq!(stored[1].bytes().len(), 203);
+    for (stored, written) in stored.iter().zip(&records) {
+        assert_eq!((stored.fence(), stored.ancestors()), (written.fence(), written.ancestors()));
+    }
+    assert_eq!(stored[1..].iter().cloned().fold(created(), then).rank(), (Era(1), 8));
 }

@@ -178,7 +178,8 @@ impl Pipeline {
                 let successor =
                     head.filter(|it| it.tenant() == self.tip.tenant() && it.generation().number > ours);
                 failure = Some(if successor.is_some() { Failure::Fenced } else { Failure::Rejected });
-                successor.is_some_and(|successor| {
+                // A reinstatement may have kept another branch than the one that its slot is on.
+                successor.filter(|it| it.era() == self.tip.era()).is_some_and(|successor| {
                     let has_lost = successor.fence.slot() <= anchored.record.slot();
                     if has_lost {
                         gate.lost(first);
@@ -212,7 +213,7 @@ impl Pipeline {
 #[cfg(test)]
 #[allow(clippy::disallowed_methods, reason = "any instant will do")]
 mod tests {
-    use keelbox_chain::{Descriptor, Digest, Owner, RunId, SegmentId, TenantId};
+    use keelbox_chain::{Descriptor, Digest, Era, Lineage, Owner, RunId, SegmentId, TenantId};
 
     use super::*;
 
@@ -236,6 +237,17 @@ mod tests {
         let segment = SegmentId { generation: 1, random: [5; 16] };
         let version = Version { number, segment, offset: number << 20, len: 700, digest: Digest([6; 32]) };
         pipeline.sealed(version, bytes, None, Instant::now(), Instant::now());
+    }
+
+    #[test]
+    fn a_reinstatement_in_a_later_slot_does_not_vouch_for_an_anchor() {
+        let (mut pipeline, mut gate) = (pipeline(), Gate::new(0));
+        let (kept, key) = (Lineage::of(&pipeline.tip), pipeline.key.clone());
+        seal(&mut pipeline, 1, 700);
+        pipeline.anchor(&mut gate, Durable::assumed(1), Instant::now()).unwrap();
+        let fence = Head::reinstate(Some(&pipeline.tip), &kept, (Era(1), 2), [0; 16], &key);
+        let successor = Head { fence: fence.clone(), last: fence };
+        assert!(pipeline.verdict(&mut gate, Verdict::Rejected(Some(successor))).0.is_none());
     }
 
     #[test]

@@ -191,6 +191,12 @@ impl Client {
         self.0.groups[group].shared.last_heard.lock().is_some()
     }
 
+    /// Changes whenever a link to one of `group`'s replicas opens. No replica starts again without that, while the
+    /// group is attended.
+    pub fn relinked(&self, group: usize) -> tokio::sync::watch::Receiver<()> {
+        self.0.groups[group].shared.relinked.subscribe()
+    }
+
     /// The mean time that `group` has lately taken to answer.
     pub fn round_trip(&self, group: usize) -> Option<Duration> {
         self.0.groups[group].shared.round_trip.lock().mean()

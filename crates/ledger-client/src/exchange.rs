@@ -51,6 +51,8 @@ pub(crate) struct Shared {
     /// When a leader last had a quorum and answered. `None` while the group is not attended.
     pub last_heard: Mutex<Option<Instant>>,
     pub round_trip: Mutex<RoundTrip>,
+    /// Changes whenever a link to a replica opens.
+    pub relinked: tokio::sync::watch::Sender<()>,
 }
 
 pub(crate) enum Event {
@@ -180,6 +182,7 @@ impl Exchange {
     pub fn handle(&mut self, member: usize, event: Event, now: Instant) {
         match event {
             Event::Opened => {
+                self.shared.relinked.send_replace(());
                 let link = Link {
                     leading: None,
                     sent_id: 0,

@@ -144,6 +144,16 @@ impl Client {
         })
     }
 
+    /// The fences of [`history`](Self::history), without reading any anchor.
+    pub async fn fences(&self, head: &Head) -> Result<Vec<Record>, HistoryError> {
+        let mut reading =
+            Reading { tier: Tier::Fences, records: VecDeque::new(), cursor: None, ended: false };
+        while !reading.ended {
+            self.read_on(head, &mut reading).await?;
+        }
+        Ok(reading.records.into())
+    }
+
     async fn read_on(&self, head: &Head, reading: &mut Reading) -> Result<(), HistoryError> {
         let (group, tenant, tier) = (self.group_of(&head.descriptor().name), head.tenant(), reading.tier);
         self.0.groups[group].request(Request::Attend);

@@ -19,7 +19,7 @@ use std::{
 pub(crate) use catalogue::Catalogue;
 pub use chain::Chain;
 use closure::Closure;
-use keelbox_chain::{Head, HostName, Record, Rejection, TenantId, TenantName};
+use keelbox_chain::{FenceKind, Head, HostName, Record, Rejection, TenantId, TenantName};
 use keelbox_machine::planted::{self, Bug};
 use serde::{Deserialize, Deserializer, Serialize};
 
@@ -248,9 +248,11 @@ impl State {
             None => self.create(record)?,
         };
         let (last, inherited) = &mut self.anchored_by[place];
-        match Tier::of(record) {
-            Tier::Anchors => *last = self.stored.time,
-            Tier::Fences => *inherited = *last,
+        match record.fence().map(|fence| fence.kind) {
+            None => *last = self.stored.time,
+            // It brings in anchors that this ledger never saw published.
+            Some(FenceKind::Reinstate { .. }) => (*last, *inherited) = (self.stored.time, self.stored.time),
+            Some(_) => *inherited = *last,
         }
         let tier = Tier::of(record) as usize;
         self.stored.chains[place].open[tier].push(record.clone());
