@@ -8,7 +8,10 @@ use std::{collections::HashMap, io};
 use keelbox_chain::{Record, Sequel, TenantId};
 use serde::{Deserialize, Serialize};
 
-use crate::protocol::{Op, Read, Write};
+use crate::{
+    LedgerTime,
+    protocol::{Op, Read, Write},
+};
 
 /// The tenants that a link remembers. Further ones take the places in turn.
 const MAX_TENANTS: usize = 4096;
@@ -16,10 +19,10 @@ const MAX_TENANTS: usize = 4096;
 #[derive(Debug, Serialize, Deserialize)]
 pub enum Claim {
     Whole(Op),
-    /// An anchor, which is remembered in this place.
-    First(usize, Record),
+    /// An anchor, which is remembered in this place, and its deadline if it is dated.
+    First(usize, Record, Option<LedgerTime>),
     /// The anchor after the one in this place, which it replaces.
-    Next(usize, Sequel),
+    Next(usize, Sequel, Option<LedgerTime>),
     /// A confirmation of the generation of the anchor in this place.
     Confirm(usize),
 }
@@ -35,7 +38,8 @@ pub struct LastAnchors {
 impl LastAnchors {
     pub fn shorten(&mut self, op: &Op) -> Claim {
         match op {
-            Op::Write(Write::Append(anchor)) => self.shorten_anchor(anchor),
+            Op::Write(Write::Append(anchor)) => self.shorten_anchor(anchor, None),
+            Op::Write(Write::AppendBy(anchor, deadline)) => self.shorten_anchor(anchor, Some(*deadline)),
             Op::Read(Read::Confirm(tenant, generation)) => match self.places.get(tenant) {
                 Some(&place) if self.anchors[place].generation() == *generation => Claim::Confirm(place),
                 _ => Claim::Whole(op.clone()),
@@ -44,7 +48,7 @@ impl LastAnchors {
         }
     }
 
-    fn shorten_anchor(&mut self, anchor: &Record) -> Claim {
+    fn shorten_anchor(&mut self, anchor: &Record, deadline: Option<LedgerTime>) -> Claim {
         let (place, sequel) = match self.places.get(&anchor.tenant()) {
             Some(&place) => (place, anchor.as_sequel_to(&self.anchors[place])),
             None => {
@@ -58,27 +62,33 @@ impl LastAnchors {
             }
         };
         self.remember(place, anchor);
-        sequel.map_or_else(|| Claim::First(place, anchor.clone()), |sequel| Claim::Next(place, sequel))
+        sequel.map_or_else(
+            || Claim::First(place, anchor.clone(), deadline),
+            |sequel| Claim::Next(place, sequel, deadline),
+        )
     }
 
     pub fn restore(&mut self, claim: Claim) -> io::Result<Op> {
         let unknown = || io::Error::other("a client names an anchor that its link does not remember");
-        let (place, anchor) = match claim {
+        let (place, anchor, deadline) = match claim {
             Claim::Whole(op) => return Ok(op),
             Claim::Confirm(place) => {
                 let last = self.anchors.get(place).ok_or_else(unknown)?;
                 return Ok(Op::Read(Read::Confirm(last.tenant(), last.generation())));
             }
-            Claim::Next(place, sequel) => {
-                (place, self.anchors.get(place).ok_or_else(unknown)?.followed_by(&sequel))
+            Claim::Next(place, sequel, deadline) => {
+                (place, self.anchors.get(place).ok_or_else(unknown)?.followed_by(&sequel), deadline)
             }
-            Claim::First(place, anchor) if place <= self.anchors.len() && place < MAX_TENANTS => {
-                (place, anchor)
+            Claim::First(place, anchor, deadline) if place <= self.anchors.len() && place < MAX_TENANTS => {
+                (place, anchor, deadline)
             }
             Claim::First(..) => return Err(unknown()),
         };
         self.remember(place, &anchor);
-        Ok(Op::Write(Write::Append(anchor)))
+        Ok(Op::Write(match deadline {
+            Some(deadline) => Write::AppendBy(anchor, deadline),
+            None => Write::Append(anchor),
+        }))
     }
 
     fn remember(&mut self, place: usize, anchor: &Record) {

@@ -90,7 +90,7 @@ impl Inquirer {
 }
 
 /// A reading of one tier of one chain.
-struct Reading {
+struct TierScan {
     tier: Tier,
     records: VecDeque<Record>,
     cursor: Option<Cursor>,
@@ -131,7 +131,7 @@ impl Client {
         &self,
         head: &Head,
     ) -> impl Stream<Item = Result<Vec<Record>, HistoryError>> + Send + use<> {
-        let reading = |tier| Reading { tier, records: VecDeque::new(), cursor: None, ended: false };
+        let reading = |tier| TierScan { tier, records: VecDeque::new(), cursor: None, ended: false };
         let start = (self.clone(), head.clone(), Tier::BOTH.map(reading));
         stream::try_unfold(start, |(client, head, mut readings)| async move {
             for reading in &mut readings {
@@ -147,14 +147,14 @@ impl Client {
     /// The fences of [`history`](Self::history), without reading any anchor.
     pub async fn fences(&self, head: &Head) -> Result<Vec<Record>, HistoryError> {
         let mut reading =
-            Reading { tier: Tier::Fences, records: VecDeque::new(), cursor: None, ended: false };
+            TierScan { tier: Tier::Fences, records: VecDeque::new(), cursor: None, ended: false };
         while !reading.ended {
             self.read_on(head, &mut reading).await?;
         }
         Ok(reading.records.into())
     }
 
-    async fn read_on(&self, head: &Head, reading: &mut Reading) -> Result<(), HistoryError> {
+    async fn read_on(&self, head: &Head, reading: &mut TierScan) -> Result<(), HistoryError> {
         let (group, tenant, tier) = (self.group_of(&head.descriptor().name), head.tenant(), reading.tier);
         self.0.groups[group].request(Request::Attend);
         let inquiry = Inquiry::History { tenant, tier, cursor: reading.cursor, until: head.slot() };
@@ -185,7 +185,7 @@ impl Client {
 }
 
 /// Takes records in the order of their slots, for as long as no unread page could hold an earlier one.
-fn merge(readings: &mut [Reading]) -> Vec<Record> {
+fn merge(readings: &mut [TierScan]) -> Vec<Record> {
     let mut page = Vec::new();
     while readings.iter().all(|reading| reading.ended || !reading.records.is_empty()) {
         let holding = readings.iter_mut().filter(|reading| !reading.records.is_empty());

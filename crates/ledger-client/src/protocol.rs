@@ -13,7 +13,7 @@ use keelbox_chain::{
 };
 use serde::{Deserialize, Serialize};
 
-use crate::{Claim, LedgerTime, Starts};
+use crate::{Claim, LedgerTime, Reading, Starts};
 
 /// The service that carries batches.
 pub const BATCH_SERVICE: &str = "ledger";
@@ -229,6 +229,8 @@ pub struct Testimony {
     /// The positions of the operations that it does not vouch for, in order. It has synced the other anchors, and
     /// their generations and those of the other confirmations were open.
     pub refused: Vec<u16>,
+    /// Read after the question arrived.
+    pub time: Reading,
 }
 
 impl Testimony {

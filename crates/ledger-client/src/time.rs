@@ -18,6 +18,7 @@ use tokio::time::Instant;
 pub struct LedgerTime(u64);
 
 impl LedgerTime {
+    pub const ZERO: Self = Self(0);
     /// The end of the year 9999, so that every time can be written as a date.
     pub const MAX: Self = Self(253_402_300_799_999);
 

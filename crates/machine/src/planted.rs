@@ -14,6 +14,7 @@ pub enum Bug {
     HeadReadCollectsNothing,
     WitnessAnswersBeforeSync,
     WitnessesTellTheTime,
+    OneReplicaTellsTheTime,
     AckBeforePublication,
     AnchorBeforeSync,
     ReplyByWrongAnchor,

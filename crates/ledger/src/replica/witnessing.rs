@@ -10,7 +10,7 @@ use std::{
 
 use futures::future::{select_all, try_join_all};
 use keelbox_chain::{Record, TenantId};
-use keelbox_ledger_client::Starts;
+use keelbox_ledger_client::{Reading, Starts};
 use keelbox_machine::planted::{self, Bug};
 use openraft::ReadPolicy;
 use tokio::time::sleep;
@@ -163,7 +163,11 @@ impl Incarnation {
         metrics.unwitnessed.inc_by(refused.len() as u64);
         let this = self.clone();
         let synced = move |result: io::Result<()>| {
-            answer(result.ok().map(|()| Testimony { starts: this.starts(), refused }));
+            answer(result.ok().map(|()| Testimony {
+                starts: this.starts(),
+                refused,
+                time: Reading::UNKNOWN,
+            }));
         };
         if !needs_sync {
             drop(witness);

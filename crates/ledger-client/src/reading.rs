@@ -1,0 +1,82 @@
+//! What replicas say of the time, and what a majority's words prove. No I/O.
+//!
+//! Every majority holds a replica whose clocks are right, and shares a replica with every other majority. So:
+//!
+//! - a moment that a majority says has passed has really passed, and no later majority says that it has not;
+//! - a moment that a majority says has not passed had not, when they were asked.
+//!
+//! A wrong clock can only widen the doubt between the two.
+
+use std::time::Duration;
+
+use keelbox_machine::planted::{self, Bug};
+use serde::{Deserialize, Serialize};
+
+use crate::LedgerTime;
+
+/// With no more doubt than this, a majority's reading is not worth improving by another replica's.
+pub const CLOSE_DOUBT: Duration = Duration::from_millis(25);
+/// With more doubt than this, a reading dates no write and answers no request for the time.
+pub const MAX_DOUBT: Duration = Duration::from_millis(2500);
+
+/// The time, as one replica or a majority gives it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Reading {
+    /// This moment had come by the time of the answer.
+    pub earliest: LedgerTime,
+    /// No later moment had come when the question was asked.
+    pub latest: LedgerTime,
+}
+
+impl Reading {
+    /// Says nothing, and so is always true.
+    pub const UNKNOWN: Self = Self { earliest: LedgerTime::ZERO, latest: LedgerTime::MAX };
+
+    /// What a majority of a group's `members` agree on. `readings` must be from different members, and answer one question.
+    pub fn of_majority(members: usize, readings: impl Iterator<Item = Self> + Clone) -> Self {
+        let needed = if planted::is_on(Bug::OneReplicaTellsTheTime) { 1 } else { members / 2 + 1 };
+        let is_agreed =
+            |agrees: &dyn Fn(Self) -> bool| readings.clone().filter(|it| agrees(*it)).count() >= needed;
+        let passed =
+            readings.clone().map(|it| it.earliest).filter(|time| is_agreed(&|it| it.earliest >= *time));
+        let to_come = readings.clone().map(|it| it.latest).filter(|time| is_agreed(&|it| it.latest <= *time));
+        Self {
+            earliest: passed.max().unwrap_or(LedgerTime::ZERO),
+            latest: to_come.min().unwrap_or(LedgerTime::MAX),
+        }
+    }
+
+    pub fn doubt(self) -> Duration {
+        self.latest.since_epoch().saturating_sub(self.earliest.since_epoch())
+    }
+
+    pub fn is_close(self) -> bool {
+        self.doubt() <= CLOSE_DOUBT
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn of(members: usize, times: &[u64]) -> Reading {
+        let exactly = |&millis| Reading {
+            earliest: LedgerTime::from_millis(millis),
+            latest: LedgerTime::from_millis(millis),
+        };
+        Reading::of_majority(members, times.iter().map(exactly))
+    }
+
+    #[test]
+    fn each_end_is_what_a_majority_has_said_and_more_answers_narrow_it() {
+        let ends = |members, times| {
+            [of(members, times).earliest, of(members, times).latest].map(LedgerTime::as_millis)
+        };
+        assert_eq!(ends(1, &[7]), [7, 7]);
+        assert_eq!(ends(3, &[900, 7]), [7, 900]);
+        assert_eq!(ends(3, &[900, 7, 8]), [8, 8]);
+        assert_eq!(ends(5, &[900, 1, 7]), [1, 900]);
+        assert_eq!(ends(5, &[900, 1, 7, 8]), [7, 8]);
+        assert_eq!([of(3, &[7]), of(5, &[7, 7])], [Reading::UNKNOWN; 2]);
+    }
+}
