@@ -4,6 +4,7 @@
 //! the same code over its own disk and network, and a seed replays exactly.
 
 mod disk;
+mod loops;
 pub mod memory;
 mod names;
 mod net;
@@ -13,10 +14,11 @@ pub mod planted;
 mod reaper;
 mod steps;
 
-use std::{sync::Arc, time::Duration};
+use std::{io, sync::Arc, time::Duration};
 
 pub use disk::{Disk, File, Open, Space, is_bad_block, is_foreign_dir, is_out_of_space};
 use futures::future::BoxFuture;
+pub use loops::doze;
 pub use net::{Io, Listener, Net, Stream};
 pub use os::{LIFELINE, Os};
 pub use overlap::{Append, Overlap};
@@ -30,6 +32,11 @@ pub trait System: Send + Sync + 'static {
     /// Runs `job` where it may block. The simulator lets other jobs, and faults, come between its steps.
     fn spawn_steps(&self, job: BoxFuture<'static, ()>) {
         self.spawn_blocking(Box::new(|| futures::executor::block_on(job)));
+    }
+    /// Runs `job` on a thread of its own, to which the sockets that it uses move. In the simulator it is a task.
+    fn spawn_loop(&self, _name: &str, job: BoxFuture<'static, ()>) -> io::Result<()> {
+        tokio::spawn(job);
+        Ok(())
     }
     /// Fills `bytes` with secret-grade randomness.
     fn fill_random(&self, bytes: &mut [u8]);

@@ -22,7 +22,7 @@ use tokio::{
     time::Instant,
 };
 
-use crate::{Disk, File, Listener, Net, Open, Space, Stream, System, is_bad_block, names::resolve};
+use crate::{Disk, File, Listener, Net, Open, Space, Stream, System, is_bad_block, loops, names::resolve};
 
 /// Connections that may wait for `accept`: a restarted host's clients all come back at once.
 const BACKLOG_CONNECTIONS: u32 = 4096;
@@ -40,6 +40,10 @@ pub struct Os;
 impl System for Os {
     fn spawn_blocking(&self, job: Box<dyn FnOnce() + Send>) {
         tokio::task::spawn_blocking(job);
+    }
+
+    fn spawn_loop(&self, name: &str, job: BoxFuture<'static, ()>) -> io::Result<()> {
+        loops::spawn_on_own_thread(name, job)
     }
 
     fn fill_random(&self, bytes: &mut [u8]) {
@@ -245,5 +249,5 @@ fn retransmit_after(socket: impl AsFd, margin: Duration) {
 
 fn undelayed(stream: TcpStream) -> io::Result<Stream> {
     stream.set_nodelay(true)?;
-    Ok(Box::new(stream))
+    Ok(Box::new(loops::Socket::new(stream)))
 }

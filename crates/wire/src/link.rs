@@ -27,7 +27,8 @@ impl Link {
         Self { stream, max_incoming_bytes: MAX_FRAME_BYTES }
     }
 
-    pub(crate) fn receiving_at_most(self, max_incoming_bytes: usize) -> Self {
+    /// A longer message is then an error.
+    pub fn receiving_at_most(self, max_incoming_bytes: usize) -> Self {
         Self { max_incoming_bytes, ..self }
     }
 

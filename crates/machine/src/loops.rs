@@ -1,0 +1,169 @@
+//! Loops: busy tasks that have a thread to themselves, and that nothing else can delay or wake.
+#![allow(clippy::disallowed_methods)]
+
+use std::{
+    cell::OnceCell,
+    io,
+    pin::{Pin, pin},
+    sync::Arc,
+    task::{Context, Poll, Wake, Waker},
+    thread::{self, Thread},
+};
+
+use futures::future::BoxFuture;
+use tokio::{
+    io::{AsyncRead, AsyncWrite, ReadBuf},
+    net::TcpStream,
+    time::{Instant, timeout_at},
+};
+
+thread_local! {
+    /// On a loop's own thread, what ends its doze.
+    static ROUSER: OnceCell<Waker> = const { OnceCell::new() };
+}
+
+struct Unpark(Thread);
+
+impl Wake for Unpark {
+    fn wake(self: Arc<Self>) {
+        self.0.unpark();
+    }
+}
+
+pub(crate) fn spawn_on_own_thread(name: &str, job: BoxFuture<'static, ()>) -> io::Result<()> {
+    let (built, outcome) = std::sync::mpsc::channel();
+    let mut builder = tokio::runtime::Builder::new_current_thread();
+    builder.enable_all().thread_name(format!("{name}-disk"));
+    thread::Builder::new().name(name.to_owned()).spawn(move || match builder.build() {
+        Ok(runtime) => {
+            drop(built.send(Ok(())));
+            ROUSER.with(|rouser| _ = rouser.set(Arc::new(Unpark(thread::current())).into()));
+            runtime.block_on(job);
+        }
+        Err(error) => drop(built.send(Err(error))),
+    })?;
+    outcome.recv().map_err(io::Error::other)?
+}
+
+/// Waits for `event`, or gives `None` at `until`. A loop from [`crate::System::spawn_loop`] is deaf meanwhile to its
+/// sockets and to tokio's timers, so what arrives costs no wake-up. It hears them again when it next waits or yields.
+pub async fn doze<T>(until: Instant, event: impl Future<Output = T>) -> Option<T> {
+    let Some(rouser) = ROUSER.with(|rouser| rouser.get().cloned()) else {
+        return timeout_at(until, event).await.ok();
+    };
+    let mut event = pin!(event);
+    loop {
+        if let Poll::Ready(value) = event.as_mut().poll(&mut Context::from_waker(&rouser)) {
+            return Some(value);
+        }
+        thread::park_timeout(until.checked_duration_since(Instant::now())?);
+    }
+}
+
+/// A socket belongs to the reactor that registered it, whose thread would have to wake a loop for every message. This
+/// one moves to the first loop that uses it.
+pub(crate) struct Socket {
+    /// `None` after a move that failed.
+    stream: Option<TcpStream>,
+    has_moved: bool,
+}
+
+impl Socket {
+    pub fn new(stream: TcpStream) -> Self {
+        Self { stream: Some(stream), has_moved: false }
+    }
+
+    fn stream(&mut self) -> io::Result<Pin<&mut TcpStream>> {
+        if !self.has_moved && ROUSER.with(|rouser| rouser.get().is_some()) {
+            self.has_moved = true;
+            self.stream = self.stream.take().map(|it| TcpStream::from_std(it.into_std()?)).transpose()?;
+        }
+        self.stream.as_mut().map(Pin::new).ok_or_else(|| io::ErrorKind::NotConnected.into())
+    }
+}
+
+impl AsyncRead for Socket {
+    fn poll_read(
+        mut self: Pin<&mut Self>,
+        context: &mut Context,
+        buffer: &mut ReadBuf,
+    ) -> Poll<io::Result<()>> {
+        self.stream()?.poll_read(context, buffer)
+    }
+}
+
+impl AsyncWrite for Socket {
+    fn poll_write(mut self: Pin<&mut Self>, context: &mut Context, bytes: &[u8]) -> Poll<io::Result<usize>> {
+        self.stream()?.poll_write(context, bytes)
+    }
+
+    fn poll_write_vectored(
+        mut self: Pin<&mut Self>,
+        context: &mut Context,
+        pieces: &[io::IoSlice],
+    ) -> Poll<io::Result<usize>> {
+        self.stream()?.poll_write_vectored(context, pieces)
+    }
+
+    fn is_write_vectored(&self) -> bool {
+        true
+    }
+
+    fn poll_flush(mut self: Pin<&mut Self>, context: &mut Context) -> Poll<io::Result<()>> {
+        self.stream()?.poll_flush(context)
+    }
+
+    fn poll_shutdown(mut self: Pin<&mut Self>, context: &mut Context) -> Poll<io::Result<()>> {
+        self.stream()?.poll_shutdown(context)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use tokio::{
+        io::{AsyncReadExt, AsyncWriteExt},
+        sync::oneshot,
+    };
+
+    use super::*;
+    use crate::Machine;
+
+    #[tokio::test]
+    async fn a_loop_serves_a_socket_while_the_runtime_that_accepted_it_is_blocked() {
+        let machine = Machine::os();
+        let listener = machine.net.listen("127.0.0.1:0").await.unwrap();
+        let mut client = std::net::TcpStream::connect(listener.address()).unwrap();
+        let mut served = listener.accept().await.unwrap();
+        let echo = async move {
+            while let Ok(byte) = served.read_u8().await {
+                served.write_u8(byte).await.unwrap();
+            }
+        };
+        machine.system.spawn_loop("echo", Box::pin(echo)).unwrap();
+        client.set_read_timeout(Some(Duration::from_secs(20))).unwrap();
+        for byte in 0..3 {
+            let mut echoed = [9];
+            io::Write::write_all(&mut client, &[byte]).unwrap();
+            io::Read::read_exact(&mut client, &mut echoed).unwrap();
+            assert_eq!(echoed, [byte]);
+        }
+    }
+
+    #[tokio::test]
+    async fn a_doze_ends_at_its_time_or_its_event() {
+        let ((done, outcome), (ring, bell)) = (oneshot::channel(), oneshot::channel());
+        let (dozed, has_dozed) = oneshot::channel();
+        let job = async move {
+            let until = Instant::now() + Duration::from_millis(2);
+            let first = doze(until, std::future::pending::<()>()).await;
+            dozed.send(first.is_none() && Instant::now() >= until).unwrap();
+            done.send(doze(until + Duration::from_secs(60), bell).await).unwrap();
+        };
+        Machine::os().system.spawn_loop("dozer", Box::pin(job)).unwrap();
+        assert!(has_dozed.await.unwrap());
+        ring.send(7).unwrap();
+        assert_eq!(outcome.await.unwrap(), Some(Ok(7)));
+    }
+}
