@@ -50,17 +50,19 @@ impl Config {
     /// Divides a cap on the process's memory between the cache, the regions and the tenants' shares. Without one,
     /// the cap is 768 MiB more than the cache.
     pub fn limit_memory(&mut self, cap_bytes: Option<u64>) -> Result<(), String> {
-        let bytes =
-            cap_bytes.map_or(DEFAULT_WORKING_BYTES, |cap| cap.saturating_sub(self.region.cache_bytes));
-        if bytes < LEAST_WORKING_BYTES {
-            return Err(format!(
-                "the memory must be at least {} MiB more than the cache",
-                LEAST_WORKING_BYTES >> 20
-            ));
-        }
+        let bytes = Self::working_bytes(cap_bytes, Some(self.region.cache_bytes))?;
         self.region.unfolded_bytes = bytes / 3;
         self.limits.client_memory_bytes = client_memory_bytes(bytes);
         Ok(())
+    }
+
+    /// What a cap leaves besides the cache, if that is enough.
+    pub fn working_bytes(cap_bytes: Option<u64>, cache_bytes: Option<u64>) -> Result<u64, String> {
+        let cache_bytes = cache_bytes.unwrap_or(keelbox_region::Config::default().cache_bytes);
+        match cap_bytes.map_or(DEFAULT_WORKING_BYTES, |cap| cap.saturating_sub(cache_bytes)) {
+            bytes @ LEAST_WORKING_BYTES.. => Ok(bytes),
+            _ => Err(format!("the memory must be at least {} MiB more than the cache", LEAST_WORKING_BYTES >> 20)),
+        }
     }
 }
 

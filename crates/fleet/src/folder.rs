@@ -9,12 +9,13 @@
 //! ```
 
 use std::{
+    collections::BTreeMap,
     fs,
     path::{Path, PathBuf},
     thread,
 };
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use keelbox_chain::HostName;
 use keelbox_machine::Machine;
 use keelbox_seal::{Authority, Bundle, Peer, PlatformKey, Role};
@@ -127,6 +128,9 @@ impl FleetFolder {
                      change; to replace or move a replica, keep its name, and to add a machine, have it take a group",
                     self.0.display()
                 );
+                if applied {
+                    self.refuse_to_drop_edits(&before, plan)?;
+                }
                 (authority, applied.then_some(before))
             }
             None => {
@@ -142,6 +146,7 @@ impl FleetFolder {
         let is_current = |&(kind, node): &(Kind, &Node)| {
             before.iter().flat_map(Plan::nodes).any(|old| old == (kind, node))
                 && self.node(&node.name).open().is_ok()
+                && fs::read_to_string(self.unit(node)).is_ok_and(|found| found == unit::text(kind, node))
         };
         let changed: Vec<_> = plan.nodes().filter(|node| !is_current(node)).collect();
         thread::scope(|scope| {
@@ -177,8 +182,28 @@ impl FleetFolder {
         let peer = Peer::new(kind.role(), node.identity().as_str());
         let bundle = authority.bundle(machine, peer, &plan.layout(), plan.copies, &names)?;
         files::write(&paths.bundle, &bundle.seal(machine, &PlatformKey::read(&paths.platform_key)?))?;
-        let unit_file = paths.bundle.with_file_name(format!("keelbox-{}.service", node.name));
-        files::write_public(&unit_file, unit::text(kind, node).as_bytes())
+        files::write_public(&self.unit(node), unit::text(kind, node).as_bytes())
+    }
+
+    fn unit(&self, node: &Node) -> PathBuf {
+        self.node(&node.name).bundle.with_file_name(format!("keelbox-{}.service", node.name))
+    }
+
+    fn refuse_to_drop_edits(&self, before: &Plan, plan: &Plan) -> Result<()> {
+        let before: BTreeMap<_, _> = before.nodes().map(|(kind, node)| (&node.name, (kind, node))).collect();
+        for (kind, node) in plan.nodes() {
+            let (path, Some(&(old_kind, old))) = (self.unit(node), before.get(&node.name)) else { continue };
+            let found = fs::read_to_string(&path).unwrap_or_default();
+            if let Some(line) = unit::edited_line(&found, &[unit::text(old_kind, old), unit::text(kind, node)]) {
+                bail!(
+                    "{} was changed by hand, and this line would be lost:\n  {line}\nGive a flag as a key of the \
+                     fleet file, such as memory = \"2GiB\", and anything else with `systemctl edit`. Then delete the \
+                     unit, and run this again.",
+                    path.display()
+                );
+            }
+        }
+        Ok(())
     }
 
     fn access(root: &Root, peer: Peer) -> Access {
@@ -229,6 +254,7 @@ impl NodeFiles {
         if node.advertised(port::PEERS) != node.bound(port::PEERS) {
             arguments.extend(["--advertise".to_owned(), node.advertised(port::PEERS)]);
         }
+        arguments.extend(node.settings.arguments());
         arguments
     }
 }

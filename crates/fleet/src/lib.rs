@@ -10,6 +10,7 @@ mod guard;
 mod local;
 mod plan;
 mod ports;
+mod settings;
 mod unit;
 
 pub use access::{Access, Audited};
@@ -19,5 +20,7 @@ pub use folder::{FleetFolder, NodeFiles};
 pub use guard::{DevFleet, DevOptions};
 pub use keelbox_machine::LIFELINE;
 pub use local::{LocalFleet, Shape, lock};
-pub use plan::{Kind, Node, Plan};
+pub use plan::{Kind, Node, Objection, Plan};
 pub use ports::Ports;
+pub use settings::Settings;
+pub use unit::FINAL_STATUS;

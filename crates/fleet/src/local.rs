@@ -124,6 +124,7 @@ pub fn lock(dir: &Path, rival: &str) -> Result<File> {
 fn grow(dir: &Path, before: Option<Plan>, shape: Shape) -> Result<Plan> {
     let node = |kind: Kind, name: String| Node {
         takes: None,
+        settings: Default::default(),
         disk: dir.join(&name),
         name: name.parse().expect("a word and a number make a name"),
         address: Ipv4Addr::LOCALHOST.to_string(),

@@ -16,9 +16,10 @@ use serde::{Deserialize, Serialize};
 use toml::Spanned;
 
 use crate::{
-    Process,
+    Process, Settings,
     files::{Source, Version1},
     port,
+    settings::Value,
 };
 
 pub(crate) const DEFAULT_COPIES: usize = 3;
@@ -79,6 +80,8 @@ pub struct Node {
     pub ports: BTreeMap<String, u16>,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub takes: Option<Takes>,
+    #[serde(default, skip_serializing_if = "Settings::is_empty")]
+    pub settings: Settings,
 }
 
 /// Makes a node run one group for another replica, under that replica's name, so that groups can spread over more
@@ -117,11 +120,14 @@ fn join(host: &str, port: u16) -> String {
     if host.contains(':') { format!("[{host}]:{port}") } else { format!("{host}:{port}") }
 }
 
+/// Why such a node would not start with these settings, if it would not.
+pub type Objection = fn(Kind, &Settings) -> Option<String>;
+
 impl Plan {
     /// Reads a fleet file. An error names the file, the line and the cause.
-    pub fn read(path: &Path) -> Result<Self> {
+    pub fn read(path: &Path, objection: Objection) -> Result<Self> {
         let source = Source::read(path)?;
-        source.parse::<Written>()?.check().map_err(|(span, cause)| source.error(span, cause))
+        source.parse::<Written>()?.check(objection).map_err(|(span, cause)| source.error(span, cause))
     }
 
     pub fn nodes(&self) -> impl Iterator<Item = (Kind, &Node)> {
@@ -193,21 +199,34 @@ struct WrittenNode {
     #[serde(default)]
     ports: BTreeMap<Spanned<String>, NonZeroU16>,
     takes: Option<Spanned<Takes>>,
+    cache: Option<Spanned<Value>>,
+    memory: Option<Spanned<Value>>,
+    verify: Option<Spanned<Value>>,
+    anchor_retention: Option<Spanned<Value>>,
+    fence_retention: Option<Spanned<Value>>,
+    threads: Option<Spanned<Value>>,
+    log_level: Option<Spanned<Value>>,
+    via: Option<Spanned<Value>>,
 }
 
 impl Written {
-    fn check(self) -> Checked<Plan> {
+    fn check(self, objection: Objection) -> Checked<Plan> {
         let takings: Vec<_> = self.replica.iter().filter_map(|node| node.takes.clone()).collect();
         let members = self.replica.len() - takings.len();
         if let (Some(takes), 0) = (takings.first(), members) {
             return Err((takes.span(), "a fleet needs a [[replica]] without `takes`".to_owned()));
+        }
+        if let (2, None, [.., last]) = (members, &self.ledger_group_size, &self.replica[..]) {
+            let cause = "a ledger of two replicas stops when either does, and a third cannot be added later; \
+                         list three, or say `ledger_group_size = 2` if you mean it";
+            return Err((last.name.span(), cause.to_owned()));
         }
         let mut taken = BTreeSet::new();
         let mut nodes = |written: Vec<WrittenNode>, kind, table| {
             if written.is_empty() {
                 return Err((0..0, format!("a fleet needs at least one [[{table}]]")));
             }
-            written.into_iter().map(|node| node.check(kind, &mut taken)).collect::<Checked<Vec<_>>>()
+            written.into_iter().map(|node| node.check(kind, &mut taken, objection)).collect::<Checked<Vec<_>>>()
         };
         let replicas = nodes(self.replica, Kind::Replica, "replica")?;
         let hosts = nodes(self.host, Kind::Host, "host")?;
@@ -262,9 +281,33 @@ fn server_name(name: Spanned<String>) -> Checked<String> {
     }
 }
 
+/// Such a path looks like a drive's, and is a new folder on the root filesystem.
+fn has_unseen_letters(path: &Path) -> bool {
+    let is_unseen = |letter: char| letter.is_control() || matches!(letter, '\u{200b}'..='\u{200f}' | '\u{feff}');
+    path.iter().map(|name| name.to_string_lossy()).any(|name| name.trim() != name || name.contains(is_unseen))
+}
+
 impl WrittenNode {
     /// `taken` holds the names, ports and disks of the nodes before this one.
-    fn check(self, kind: Kind, taken: &mut BTreeSet<String>) -> Checked<Node> {
+    fn check(self, kind: Kind, taken: &mut BTreeSet<String>, objection: Objection) -> Checked<Node> {
+        let mut settings = Settings::default();
+        for (key, value) in [
+            ("cache", self.cache),
+            ("memory", self.memory),
+            ("verify", self.verify),
+            ("anchor_retention", self.anchor_retention),
+            ("fence_retention", self.fence_retention),
+            ("threads", self.threads),
+            ("log_level", self.log_level),
+            ("via", self.via),
+        ] {
+            let Some(value) = value else { continue };
+            let span = value.span();
+            settings.0.insert(key.to_owned(), value.into_inner());
+            if let Some(cause) = objection(kind, &settings) {
+                return Err((span, format!("{key}: {cause}")));
+            }
+        }
         let (span, name) = (self.name.span(), self.name.into_inner());
         let address = server_name(self.address)?;
         let mut ports: BTreeMap<_, _> =
@@ -283,6 +326,10 @@ impl WrittenNode {
             Some(disk) if disk.get_ref().is_relative() => {
                 return Err((disk.span(), "disk must be an absolute path".into()));
             }
+            Some(disk) if has_unseen_letters(disk.get_ref()) => {
+                let cause = format!("{:?} has a control character, or a space at an end of a name", disk.get_ref());
+                return Err((disk.span(), cause));
+            }
             Some(disk) => disk.get_ref().components().collect(),
             None => Path::new("/var/lib/keelbox").join(name.as_str()),
         };
@@ -296,7 +343,7 @@ impl WrittenNode {
         }
         let takes = self.takes.map(Spanned::into_inner);
         let everywhere = if address.contains(':') { IpAddr::from([0u16; 8]) } else { IpAddr::from([0u8; 4]) };
-        let node = Node { name, address, listen: self.listen.unwrap_or(everywhere), disk, ports, takes };
+        let node = Node { name, address, listen: self.listen.unwrap_or(everywhere), disk, ports, takes, settings };
         let own = [format!("the name {}", node.name), format!("{} on {}", node.disk.display(), node.address)];
         for claim in own.into_iter().chain(node.ports.keys().map(|port| node.advertised(port))) {
             if let Some(claim) = taken.replace(claim) {

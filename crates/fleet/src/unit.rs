@@ -1,20 +1,32 @@
-//! The example systemd unit of a node.
+//! The systemd unit of a node.
 
 use std::path::Path;
 
 use crate::{Kind, Node, NodeFiles};
 
-/// Without `StartLimitIntervalSec=0`, systemd gives a node up after five quick failures.
+/// The status with which a node says that starting it again cannot help.
+pub const FINAL_STATUS: u8 = 78;
+/// Only a process with a capability may bind a lower port.
+const FIRST_FREE_PORT: u16 = 1024;
+
+/// Without `StartLimitIntervalSec=0`, systemd gives a node up after five quick failures. Without `RequiresMountsFor`,
+/// a node could start on the empty folder beneath its drive.
 pub(crate) fn text(kind: Kind, node: &Node) -> String {
-    let (name, role) = (&node.name, kind.role());
+    let (name, role, disk) = (&node.name, kind.role(), quote(&node.disk.display().to_string()));
     let files = NodeFiles::inside(&Path::new("/etc/keelbox").join(name.as_str()));
-    let arguments = files.arguments(kind, node).iter().map(|word| quote(word)).collect::<Vec<_>>().join(" ");
+    // Only a command line expands variables.
+    let arguments = files.arguments(kind, node).into_iter().map(|word| quote(&word).replace('$', "$$"));
+    let arguments = arguments.collect::<Vec<_>>().join(" ");
+    let has_low_port = node.ports.values().any(|port| *port < FIRST_FREE_PORT);
+    let capabilities = if has_low_port { "AmbientCapabilities=CAP_NET_BIND_SERVICE\n" } else { "" };
     format!(
         "\
+# `keelbox init` writes this file. Make changes in the fleet file, or with `systemctl edit`.
 [Unit]
 Description=Keelbox {role} {name}
 After=network-online.target
 Wants=network-online.target
+RequiresMountsFor={disk}
 StartLimitIntervalSec=0
 
 [Service]
@@ -23,15 +35,23 @@ User=keelbox
 StateDirectory=keelbox
 Restart=always
 RestartSec=1
+RestartPreventExitStatus={FINAL_STATUS}
 TimeoutStopSec=30
 LimitNOFILE=1048576
 LimitCORE=0
 NoNewPrivileges=true
-
+{capabilities}
 [Install]
 WantedBy=multi-user.target
 "
     )
+}
+
+/// The first setting of `found` that none of the `written` units has, and which must therefore have been made by hand.
+/// Every earlier release's lines are among today's.
+pub(crate) fn edited_line<'a>(found: &'a str, written: &[String]) -> Option<&'a str> {
+    let is_ours = |line: &str| written.iter().flat_map(|unit| unit.lines()).any(|ours| ours == line);
+    found.lines().map(str::trim).find(|line| !line.starts_with(['#', ';']) && !is_ours(line))
 }
 
 /// Keeps a path one word, whatever it holds.
@@ -39,6 +59,6 @@ fn quote(word: &str) -> String {
     if word.bytes().all(|byte| byte.is_ascii_alphanumeric() || b"/-_.:[]".contains(&byte)) {
         return word.to_owned();
     }
-    let escapes = [("\\", "\\\\"), ("\"", "\\\""), ("\n", "\\n"), ("\r", "\\r"), ("%", "%%"), ("$", "$$")];
+    let escapes = [("\\", "\\\\"), ("\"", "\\\""), ("\n", "\\n"), ("\r", "\\r"), ("%", "%%")];
     format!("\"{}\"", escapes.iter().fold(word.to_owned(), |word, (from, to)| word.replace(from, to)))
 }

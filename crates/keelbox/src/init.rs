@@ -3,9 +3,12 @@
 use std::path::PathBuf;
 
 use anyhow::Result;
-use keelbox_fleet::{FleetFolder, Plan};
+use clap::{Parser, error::ErrorKind};
+use keelbox_fleet::{FleetFolder, Kind, Plan, Settings};
 
-use crate::output::say;
+use crate::{Cli, Command, output::say};
+
+const _: () = assert!(keelbox_fleet::FINAL_STATUS == keelbox_node::process::Final::STATUS);
 
 #[derive(clap::Args)]
 #[command(after_help = "\
@@ -34,8 +37,25 @@ pub struct Args {
     check: bool,
 }
 
+/// Gives the settings to the node's own parser, so that no unit is written that cannot start.
+fn objection(kind: Kind, settings: &Settings) -> Option<String> {
+    let words = ["keelbox", kind.role().as_str(), "--bundle=-", "--platform-key=-", "--disk=-", "--peers=-"];
+    match Cli::try_parse_from(words.map(String::from).into_iter().chain(settings.arguments())) {
+        Ok(Cli { command: Command::Enclave(args), .. }) => args.check().err().map(|error| error.to_string()),
+        Ok(_) => None,
+        Err(error) if error.kind() == ErrorKind::UnknownArgument => {
+            Some(format!("a {} has no such setting", if kind == Kind::Host { "host" } else { "replica" }))
+        }
+        Err(error) => {
+            let text = error.to_string();
+            let cause = text.trim_start_matches("error: ").lines().take_while(|line| !line.is_empty());
+            Some(cause.map(str::trim).collect::<Vec<_>>().join(" "))
+        }
+    }
+}
+
 pub fn run(args: Args) -> Result<()> {
-    let plan = Plan::read(&args.fleet_file)?;
+    let plan = Plan::read(&args.fleet_file, objection)?;
     let Some(out) = args.out else { return crate::output::json(&plan) };
     let folder = FleetFolder::new(&out)?;
     let _lock = keelbox_fleet::lock(folder.path(), "another keelbox command")?;

@@ -26,10 +26,10 @@ pub struct Args {
     #[arg(long, value_name = "NUMBER")]
     group: Option<usize>,
     /// How long anchors stay locked; a running ledger can only lengthen it [default: 1h]
-    #[arg(long, value_name = "TIME", value_parser = humantime::parse_duration)]
+    #[arg(long, value_name = "TIME", value_parser = keelbox_node::parse_time)]
     anchor_retention: Option<Duration>,
     /// How long fences stay locked; a running ledger can only lengthen it [default: 366d]
-    #[arg(long, value_name = "TIME", value_parser = humantime::parse_duration)]
+    #[arg(long, value_name = "TIME", value_parser = keelbox_node::parse_time)]
     fence_retention: Option<Duration>,
 }
 

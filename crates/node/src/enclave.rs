@@ -53,6 +53,13 @@ pub struct Args {
     memory: Option<u64>,
 }
 
+impl Args {
+    /// Fails if the flags do not fit together.
+    pub fn check(&self) -> Result<()> {
+        Config::working_bytes(self.memory, self.cache).map(drop).map_err(anyhow::Error::msg)
+    }
+}
+
 pub fn run(args: Args) -> Result<()> {
     run_with(args, async |_| std::future::pending().await)
 }
@@ -102,7 +109,7 @@ async fn serve(args: &Args, program: impl AsyncFnOnce(Enclave) -> Result<()>) ->
         () = stop => Ok(()),
         ended = &mut program => ended,
         Ok(_) = revoked.wait_for(|revoked| revoked.contains(host)) => {
-            bail!("{host} has been revoked; a host that rejoins the fleet needs a new name")
+            bail!(process::Final(format!("{host} has been revoked; a host that rejoins the fleet needs a new name")))
         }
     };
     tracing::info!("draining");

@@ -4,10 +4,11 @@ mod admin;
 pub mod enclave;
 pub mod monitor;
 pub mod process;
+mod quantity;
 
 use std::{collections::BTreeMap, io, num::NonZeroUsize, path::PathBuf};
 
-use anyhow::{Context, Result, anyhow, ensure};
+use anyhow::{Context, Result, ensure};
 use keelbox_enclave::{Config, Enclave};
 use keelbox_machine::{Listener, Machine};
 use keelbox_placement::Placer;
@@ -15,6 +16,8 @@ use keelbox_seal::{Bundle, PlatformKey, Role};
 use prometheus_client::{metrics::info::Info, registry::Registry};
 use tracing::level_filters::LevelFilter;
 use tracing_subscriber::{filter::Targets, layer::SubscriberExt, util::SubscriberInitExt};
+
+pub use crate::quantity::{parse_size, parse_time};
 
 /// Beyond this, more workers add wake-ups and no speed at a host's usual load.
 pub const MAX_DEFAULT_THREADS: usize = 8;
@@ -108,12 +111,6 @@ fn parse_via(text: &str) -> Result<(String, String)> {
     let (name, address) =
         text.split_once('=').context("expected NAME=ADDRESS, such as ledger-0=10.0.0.9:7400")?;
     Ok((name.trim().to_owned(), address.trim().to_owned()))
-}
-
-pub fn parse_size(text: &str) -> Result<u64> {
-    let size =
-        text.trim().parse::<bytesize::ByteSize>().ok().map(|size| size.0).filter(|&bytes| bytes < 1 << 63);
-    size.ok_or_else(|| anyhow!("expected a size under 8 EiB, such as 64MiB, 1.5GB or 4096"))
 }
 
 pub fn registry(bundle: &Bundle) -> Registry {

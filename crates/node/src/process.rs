@@ -30,6 +30,16 @@ const MAX_BLOCKING_THREADS: usize = 512;
 #[used]
 static ALLOCATOR_SETTINGS: &[u8; 45] = b"narenas:8,dirty_decay_ms:250,tcache_max:4096\0";
 
+/// A failure that starting the node again cannot mend.
+#[derive(Debug, thiserror::Error)]
+#[error("{0}")]
+pub struct Final(pub String);
+
+impl Final {
+    /// The units that `keelbox init` writes do not restart a node that ends with this.
+    pub const STATUS: u8 = 78;
+}
+
 /// Prepares the process, runs `command`, and ends the process with its status or its error.
 pub fn main(command: impl FnOnce() -> Result<ExitCode>) -> ! {
     // With huge pages, each short-lived disk thread pins megabytes, and zeroing them stalls commits.
@@ -45,7 +55,7 @@ pub fn main(command: impl FnOnce() -> Result<ExitCode>) -> ! {
     }));
     exit(command().unwrap_or_else(|error| {
         let _ = writeln!(io::stderr(), "error: {error:#}");
-        ExitCode::FAILURE
+        if error.is::<Final>() { Final::STATUS.into() } else { ExitCode::FAILURE }
     }))
 }
 

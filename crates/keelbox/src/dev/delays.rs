@@ -52,7 +52,7 @@ pub struct Args {
     #[arg(long, value_name = "ADDRESS")]
     to: String,
     /// Added to every round trip, half each way
-    #[arg(long, value_name = "TIME", value_parser = humantime::parse_duration)]
+    #[arg(long, value_name = "TIME", value_parser = keelbox_node::parse_time)]
     rtt: Duration,
 }
 

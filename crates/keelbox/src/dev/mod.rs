@@ -53,11 +53,11 @@ pub struct Args {
     #[arg(long, value_name = "N")]
     ledger_groups: Option<NonZeroUsize>,
     /// Delay every round trip between an enclave and the ledger by this much
-    #[arg(long, value_name = "TIME", default_value = "0", value_parser = humantime::parse_duration)]
+    #[arg(long, value_name = "TIME", default_value = "0", value_parser = keelbox_node::parse_time)]
     ledger_rtt: Duration,
     /// How long the ledger locks anchors [default: 1h]
-    #[arg(long, value_name = "TIME")]
-    anchor_retention: Option<humantime::Duration>,
+    #[arg(long, value_name = "TIME", value_parser = keelbox_node::parse_time)]
+    anchor_retention: Option<Duration>,
     /// Worker threads of each enclave [default: its share of the cores, at most 8]
     #[arg(long, value_name = "N")]
     threads: Option<NonZeroUsize>,
@@ -138,7 +138,7 @@ fn flags(args: &Args, fleet: &LocalFleet, kind: Kind) -> Vec<String> {
     let flags = match kind {
         Kind::Replica => vec![
             Some(("--threads", share(fleet.plan.replicas.len()).min(needed).to_string())),
-            args.anchor_retention.map(|time| ("--anchor-retention", time.to_string())),
+            args.anchor_retention.map(|time| ("--anchor-retention", humantime::format_duration(time).to_string())),
         ],
         Kind::Host => vec![
             Some((

@@ -25,7 +25,7 @@ pub struct Fleet {
     #[arg(long, value_name = "FILE", env = "KEELBOX_CONFIG", global = true)]
     config: Option<PathBuf>,
     /// How long an operator's command may make no headway before it gives up
-    #[arg(long, value_name = "TIME", default_value = "30s", value_parser = humantime::parse_duration)]
+    #[arg(long, value_name = "TIME", default_value = "30s", value_parser = keelbox_node::parse_time)]
     #[arg(global = true)]
     timeout: Duration,
 }

@@ -32,7 +32,7 @@ QUEUE, SYNC and PUBLISH are the mean waits of a commit, in milliseconds. Hosts i
 then the busiest.")]
 pub struct Args {
     /// The time between two frames
-    #[arg(long, value_name = "TIME", default_value = "1s", value_parser = humantime::parse_duration)]
+    #[arg(long, value_name = "TIME", default_value = "1s", value_parser = keelbox_node::parse_time)]
     interval: Duration,
     /// Stop after this many frames
     #[arg(long, value_name = "N")]
