@@ -31,7 +31,7 @@ use keelbox_seal::{Identity, LedgerLayout, Peer, Role};
 use keelbox_wire::{Node, rpc};
 use parking_lot::Mutex;
 pub use restore::Restored;
-pub use tenants::{Credentials, DEFAULT_QUOTA_BYTES};
+pub use tenants::{Credentials, DEFAULT_QUOTA_BYTES, Offers};
 use tokio::{
     sync::OnceCell,
     time::{Instant, sleep, timeout},
@@ -215,7 +215,7 @@ impl Admin {
     }
 
     /// Where a host was last heard from, or else where the fleet file has it.
-    async fn place_of(&self, host: &HostName) -> Result<Place> {
+    pub async fn place_of(&self, host: &HostName) -> Result<Place> {
         let heard = self.of_ledger(self.ledger.hosts()).await?;
         let places = heard.iter().map(|info| Place::from(&info.owner));
         let place = places.chain(self.known.iter().cloned()).find(|place| place.host == *host);

@@ -31,10 +31,28 @@ pub struct Credentials {
 /// The name was taken, and not by this call.
 #[derive(Debug, thiserror::Error)]
 #[error(
-    "the tenant {0} already exists; if an interrupted command of yours made it, \
-     `keelbox tenant rotate-secret {0}` gives you a secret"
+    "the tenant {0} already exists, and may be somebody else's; a `create` that must be safe to repeat takes \
+     --attempts FILE"
 )]
 struct Exists(TenantName);
+
+/// The secrets that a creator has offered. Only they tell its tenant from another creator's of the same name.
+pub trait Offers: Send {
+    fn made(&self) -> &[Secret];
+    /// It is called before the secret is sent anywhere.
+    fn add(&mut self, secret: Secret) -> Result<()>;
+}
+
+impl Offers for Vec<Secret> {
+    fn made(&self) -> &[Secret] {
+        self
+    }
+
+    fn add(&mut self, secret: Secret) -> Result<()> {
+        self.push(secret);
+        Ok(())
+    }
+}
 
 impl Credentials {
     fn new(head: &Head, secret: Secret) -> Self {
@@ -52,28 +70,43 @@ impl Admin {
         quota_bytes: u64,
         host: Option<&HostName>,
     ) -> Result<Credentials> {
+        self.create_after(&mut Vec::new(), name, quota_bytes, host).await
+    }
+
+    /// [`create`](Self::create) for a creator that may have been interrupted. A secret that it has `offered` is its own too.
+    pub async fn create_after(
+        &self,
+        offered: &mut impl Offers,
+        name: &TenantName,
+        quota_bytes: u64,
+        host: Option<&HostName>,
+    ) -> Result<Credentials> {
         let place = match host {
             Some(host) => Some(self.place_of(host).await?),
             None => None,
         };
-        self.create_at(name, quota_bytes, place.as_ref()).await
+        self.create_at(offered, name, quota_bytes, place.as_ref()).await
     }
 
     async fn create_at(
         &self,
+        offered: &mut impl Offers,
         name: &TenantName,
         quota_bytes: u64,
         place: Option<&Place>,
     ) -> Result<Credentials> {
-        let (deadline, mut offered) = (self.deadline(), Vec::<Secret>::new());
+        let deadline = self.deadline();
         loop {
             let attempt = match self.any_head(name).await?.filter(|head| !head.is_deleted()) {
                 Some(head) => {
                     // An unwritten tenant may be an interrupted command's, and is first seen to be served.
-                    ensure!(!offered.is_empty() || head.version() == Version::EMPTY, Exists(name.clone()));
+                    ensure!(
+                        !offered.made().is_empty() || head.version() == Version::EMPTY,
+                        Exists(name.clone())
+                    );
                     let found = self.once_served(head).await;
                     let is_ours = |found: &Credentials| {
-                        offered.iter().any(|secret| secret.matches(found.secret.as_str().as_bytes()))
+                        offered.made().iter().any(|secret| secret.matches(found.secret.as_str().as_bytes()))
                     };
                     ensure!(found.as_ref().map_or(true, is_ours), Exists(name.clone()));
                     found
@@ -81,7 +114,7 @@ impl Admin {
                 None => {
                     // An earlier try may have made a tenant that has since been deleted, which ended its secret.
                     let secret = Secret::generate(&self.machine);
-                    offered.push(secret.clone());
+                    offered.add(secret.clone())?;
                     self.ask_to_create(name, &secret, quota_bytes, place).await
                 }
             };
@@ -174,7 +207,7 @@ impl Admin {
             }
         }
         let create = async |(name, place): &(TenantName, Place)| {
-            let created = self.create_at(name, quota_bytes, Some(place)).await;
+            let created = self.create_at(&mut Vec::new(), name, quota_bytes, Some(place)).await;
             progress();
             match created {
                 Err(error) if !error.is::<Exists>() => Err(error.context(format!("cannot create {name}"))),

@@ -1,17 +1,18 @@
 //! What every tenant stores and has asked for, for billing.
 //!
-//! Each host counts what it has served, so a tenant's traffic is the sum over all hosts that have ever owned it.
+//! Each host counts what it has served, so a tenant's traffic is the sum over all hosts that have ever owned it. A host
+//! can hide its counts and show them again, so the sum is of the highest counts that have been [`Seen`].
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::Result;
 use futures::future::join_all;
-use keelbox_chain::{Head, HostName, TenantId, TenantName};
+use keelbox_chain::{Head, HostName, RunId, TenantId, TenantName};
 use keelbox_enclave::{
-    Traffic,
+    Counts, Totals, Traffic,
     admin::{Order, Outcome},
 };
-use serde::Serialize;
+use serde::{Deserialize, Serialize};
 
 use crate::{Admin, ORDER};
 
@@ -30,14 +31,53 @@ pub struct TenantUsage {
 
 #[derive(Clone, Debug, Serialize)]
 pub struct Usage {
-    /// The hosts that did not answer, and whose counts are therefore left out.
+    /// The hosts that did not answer, and whose newest counts are therefore left out.
     pub missing_hosts: Vec<HostName>,
     pub tenants: Vec<TenantUsage>,
 }
 
+/// The highest counts that hosts have reported. Its sums never fall, and never pass what was served.
+#[derive(Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Seen {
+    counters: BTreeMap<RunId, Totals>,
+    /// What was counted before 0.4.0, which a host can make up at any time. So it is asked for once, and only of the
+    /// hosts of the first reading. `None` stands for a host that has yet to answer.
+    inherited: BTreeMap<HostName, Option<Totals>>,
+}
+
+impl Seen {
+    fn expect(&mut self, hosts: impl Iterator<Item = HostName>) {
+        if self.inherited.is_empty() {
+            self.inherited.extend(hosts.map(|host| (host, None)));
+        }
+    }
+
+    fn hear(&mut self, host: &HostName, Counts { counter, totals, inherited }: Counts) {
+        if let Some(awaited @ None) = self.inherited.get_mut(host) {
+            *awaited = Some(inherited);
+        }
+        for (tenant, traffic) in totals {
+            let highest = self.counters.entry(counter).or_default().entry(tenant).or_default();
+            *highest = Traffic {
+                requests: highest.requests.max(traffic.requests),
+                received_bytes: highest.received_bytes.max(traffic.received_bytes),
+                sent_bytes: highest.sent_bytes.max(traffic.sent_bytes),
+            };
+        }
+    }
+
+    fn sums(&self) -> Totals {
+        let mut sums = Totals::new();
+        for (tenant, traffic) in self.counters.values().chain(self.inherited.values().flatten()).flatten() {
+            *sums.entry(*tenant).or_default() += *traffic;
+        }
+        sums
+    }
+}
+
 impl Admin {
     /// Every tenant, in the order of their names. A deleted one is there if it had any traffic.
-    pub async fn usage(&self) -> Result<Usage> {
+    pub async fn usage(&self, seen: &mut Seen) -> Result<Usage> {
         let (heads, heard) = tokio::try_join!(self.heads(), self.of_ledger(self.ledger.hosts()))?;
         let live = || heads.iter().filter(|head| !head.is_deleted());
         let places = self.places(live(), &heard);
@@ -47,22 +87,18 @@ impl Admin {
         let expected: BTreeSet<_> = listed.chain(live().map(|head| &head.descriptor().owner.host)).collect();
         let mut missing: BTreeSet<_> =
             places.iter().map(|place| &place.host).filter(|host| expected.contains(host)).collect();
-        let (mut stored, mut counted) = (BTreeMap::new(), BTreeMap::new());
+        seen.expect(places.iter().map(|place| place.host.clone()));
+        let mut stored = BTreeMap::new();
         for answer in answers {
-            let Ok(Outcome::Usage(report, totals)) = answer else { continue };
+            let Ok(Outcome::Usage(report, counts)) = answer else { continue };
             missing.remove(&report.me.host);
             for served in report.tenants.into_iter().filter_map(|tenant| tenant.served) {
                 let newest = stored.entry(served.tenant).or_insert((0, 0));
                 *newest = (served.generation, served.used_bytes).max(*newest);
             }
-            // A host and its clones began with the same counts, so only one of them is believed.
-            for (tenant, traffic) in totals {
-                let highest = counted.entry((tenant, report.me.host.clone())).or_default();
-                *highest = traffic.max(*highest);
-            }
+            seen.hear(&report.me.host, counts);
         }
-        let mut sums = BTreeMap::<_, Traffic>::new();
-        counted.into_iter().for_each(|((tenant, _), traffic)| *sums.entry(tenant).or_default() += traffic);
+        let sums = seen.sums();
 
         let usage = |head: &Head| TenantUsage {
             name: head.descriptor().name.clone(),

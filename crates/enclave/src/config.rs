@@ -61,7 +61,10 @@ impl Config {
         let cache_bytes = cache_bytes.unwrap_or(keelbox_region::Config::default().cache_bytes);
         match cap_bytes.map_or(DEFAULT_WORKING_BYTES, |cap| cap.saturating_sub(cache_bytes)) {
             bytes @ LEAST_WORKING_BYTES.. => Ok(bytes),
-            _ => Err(format!("the memory must be at least {} MiB more than the cache", LEAST_WORKING_BYTES >> 20)),
+            _ => Err(format!(
+                "the memory must be at least {} MiB more than the cache",
+                LEAST_WORKING_BYTES >> 20
+            )),
         }
     }
 }

@@ -110,7 +110,7 @@ impl Enclave {
             ledger_full_until: Mutex::default(),
             layout: bundle.ledger,
             copies: bundle.copies,
-            usage: crate::usage::Usage::start(&machine, &config.disk).await,
+            usage: crate::usage::Usage::start(&machine, &config.disk, &keys, &me).await,
             verify_full: config.verify_full,
             machine,
             me,

@@ -62,4 +62,4 @@ pub use report::{Report, Served, State};
 pub use rewind::{LEDGER_WENT_BACK, is_past};
 pub use session::{Arrived, SLICE_WORK, Session};
 pub use tenant::Tenant;
-pub use usage::{Totals, Traffic, Usage};
+pub use usage::{Counts, Totals, Traffic, Usage};

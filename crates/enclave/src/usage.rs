@@ -2,6 +2,9 @@
 //!
 //! The totals are kept in one small file, which is saved now and then, and before they are reported. So a crash loses
 //! only counts that nobody has seen. They are no tenant's data and have no anchor: a lost disk takes them with it.
+//!
+//! A host may make its counts too low, and never too high. The file is tagged with a key of this host's enclave, and names
+//! the counter that it continues. Whoever adds counters up believes each once, however many copies of it there are.
 
 use std::{
     collections::BTreeMap,
@@ -15,16 +18,20 @@ use std::{
     time::Duration,
 };
 
-use keelbox_chain::{Digest, TenantId};
+use keelbox_chain::{Digest, Owner, RunId, TenantId};
 use keelbox_machine::{Disk, Machine, Open};
+use keelbox_seal::{FleetKey, HostKey};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::time::{sleep, timeout};
 
 const FILE: &str = "usage";
 const UNFINISHED_FILE: &str = "usage.new";
-/// The file is this, a digest of the rest, and the totals in postcard.
-const MAGIC: &[u8] = b"keelbox usage 1\n";
+/// The file is this, a tag on the rest, and the [`Counts`] in postcard.
+const MAGIC: &[u8] = b"keelbox usage 2\n";
+/// Before 0.4.0 it had a plain digest, and only the totals.
+const UNTAGGED_MAGIC: &[u8] = b"keelbox usage 1\n";
+const KEY_CONTEXT: &str = "keelbox usage key v1";
 /// Room for a million tenants.
 const MAX_FILE_BYTES: u64 = 64 << 20;
 const SAVE_INTERVAL: Duration = Duration::from_secs(30);
@@ -49,6 +56,16 @@ impl AddAssign for Traffic {
 
 pub type Totals = BTreeMap<TenantId, Traffic>;
 
+/// What one host has counted.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Counts {
+    /// The run that started these totals from zero.
+    pub counter: RunId,
+    pub totals: Totals,
+    /// What a file from before 0.4.0 said. The host may have made it up.
+    pub inherited: Totals,
+}
+
 /// One tenant's running totals.
 #[derive(Default)]
 pub(crate) struct Meter([AtomicU64; 3]);
@@ -70,28 +87,36 @@ impl Meter {
 pub struct Usage {
     machine: Machine,
     dir: PathBuf,
+    key: HostKey,
+    counter: RunId,
+    inherited: Totals,
     meters: Mutex<BTreeMap<TenantId, Arc<Meter>>>,
     /// What the file holds. Whoever writes the file has the lock.
-    saved: Arc<tokio::sync::Mutex<Totals>>,
+    saved: Arc<tokio::sync::Mutex<Counts>>,
 }
 
 impl Usage {
     /// Goes on from the totals in `dir`, and keeps saving them.
-    pub(crate) async fn start(machine: &Machine, dir: &Path) -> Arc<Self> {
-        let (disk, path) = (machine.disk.clone(), dir.join(FILE));
-        let saved = machine.blocking(move || read(&*disk, &path)).await.unwrap_or_else(|error| {
+    pub(crate) async fn start(machine: &Machine, dir: &Path, fleet_key: &FleetKey, me: &Owner) -> Arc<Self> {
+        let (disk, path, key) =
+            (machine.disk.clone(), dir.join(FILE), fleet_key.host_key(KEY_CONTEXT, &me.host));
+        let (run, checker) = (me.run, key.clone());
+        let saved = machine.blocking(move || read(&*disk, &path, &checker, run)).await.unwrap_or_else(|error| {
             if error.kind() != io::ErrorKind::NotFound {
                 tracing::warn!(%error, "the usage file cannot be read, so this host's counts start from zero");
             }
-            Totals::new()
+            Counts { counter: run, totals: Totals::new(), inherited: Totals::new() }
         });
         let usage = Arc::new(Self {
             machine: machine.clone(),
             dir: dir.to_owned(),
+            key,
+            counter: saved.counter,
+            inherited: saved.inherited.clone(),
             meters: Mutex::default(),
             saved: Arc::new(saved.clone().into()),
         });
-        saved.into_iter().for_each(|(tenant, traffic)| usage.meter(tenant).add(traffic));
+        saved.totals.into_iter().for_each(|(tenant, traffic)| usage.meter(tenant).add(traffic));
         tokio::spawn(usage.clone().keep_saving());
         usage
     }
@@ -107,42 +132,52 @@ impl Usage {
         self.meters.lock().entry(tenant).or_default().clone()
     }
 
-    fn totals(&self) -> Totals {
+    fn counts(&self) -> Counts {
         let meters = self.meters.lock();
         let totals = meters.iter().map(|(tenant, meter)| (*tenant, meter.read()));
-        totals.filter(|(_, traffic)| *traffic != Traffic::default()).collect()
+        let totals = totals.filter(|(_, traffic)| *traffic != Traffic::default()).collect();
+        Counts { counter: self.counter, totals, inherited: self.inherited.clone() }
     }
 
-    /// Returns the totals, once they are durable or the disk has failed to make them so.
-    pub async fn save(&self) -> Totals {
+    /// Returns the counts, once they are durable or the disk has failed to make them so.
+    pub async fn save(&self) -> Counts {
         let save = async {
             let mut saved = self.saved.clone().lock_owned().await;
-            let (totals, disk, dir) = (self.totals(), self.machine.disk.clone(), self.dir.clone());
-            if totals == *saved {
-                return Ok(totals);
+            let (counts, disk, dir, key) =
+                (self.counts(), self.machine.disk.clone(), self.dir.clone(), self.key.clone());
+            if counts == *saved {
+                return Ok(counts);
             }
-            let save =
-                move || write(&*disk, &dir, &totals).map(|()| saved.clone_from(&totals)).map(|()| totals);
+            let save = move || {
+                write(&*disk, &dir, &key, &counts).map(|()| saved.clone_from(&counts)).map(|()| counts)
+            };
             self.machine.blocking(save).await
         };
         timeout(SAVE_DEADLINE, save).await.unwrap_or_else(|late| Err(late.into())).unwrap_or_else(|error| {
             tracing::warn!(%error, "the usage file cannot be saved");
-            self.totals()
+            self.counts()
         })
     }
 }
 
-fn read(disk: &dyn Disk, path: &Path) -> io::Result<Totals> {
+/// An untagged file starts a counter of this `run`'s.
+fn read(disk: &dyn Disk, path: &Path, key: &HostKey, run: RunId) -> io::Result<Counts> {
     let mut bytes = vec![0; disk.size(path)?.min(MAX_FILE_BYTES) as usize];
     disk.open(path, Open::Existing)?.read_at(&mut bytes, 0)?;
-    let parts = bytes.strip_prefix(MAGIC).and_then(<[u8]>::split_first_chunk);
-    let body = parts.filter(|(digest, body)| Digest::of(body).0 == **digest).map(|(_, body)| body);
-    body.and_then(|body| postcard::from_bytes(body).ok()).ok_or_else(|| io::Error::other("it is damaged"))
+    let parts = |magic| bytes.strip_prefix(magic).and_then(<[u8]>::split_first_chunk);
+    let counts = match (parts(MAGIC), parts(UNTAGGED_MAGIC)) {
+        (Some((tag, body)), _) if key.has_tagged(body, tag) => postcard::from_bytes(body).ok(),
+        (_, Some((digest, body))) if Digest::of(body).0 == *digest => postcard::from_bytes(body)
+            .ok()
+            .map(|inherited| Counts { counter: run, totals: Totals::new(), inherited }),
+        _ => None,
+    };
+    counts.ok_or_else(|| io::Error::other("it is damaged, or another host's"))
 }
 
-fn write(disk: &dyn Disk, dir: &Path, totals: &Totals) -> io::Result<()> {
-    let body = postcard::to_stdvec(totals).expect("numbers can be encoded");
-    let (unfinished, bytes) = (dir.join(UNFINISHED_FILE), [MAGIC, &Digest::of(&body).0, &body].concat());
+fn write(disk: &dyn Disk, dir: &Path, key: &HostKey, counts: &Counts) -> io::Result<()> {
+    let body = postcard::to_stdvec(counts).expect("numbers can be encoded");
+    let (unfinished, bytes) = (dir.join(UNFINISHED_FILE), [MAGIC, &key.tag(&body), &body].concat());
     let file = disk.open(&unfinished, Open::OrCreate)?;
     file.truncate(0)?;
     file.write_at(&bytes, 0)?;
@@ -160,26 +195,50 @@ mod tests {
     const TENANT: TenantId = TenantId([7; 16]);
     const TRAFFIC: Traffic = Traffic { requests: 1, received_bytes: 20, sent_bytes: 300 };
 
+    const RUN: RunId = RunId([9; 16]);
+
+    fn fleet_key() -> FleetKey {
+        postcard::from_bytes(&[3; 32]).unwrap()
+    }
+
+    async fn start(disk: &MemoryDisk) -> Arc<Usage> {
+        let me = Owner { host: "host".parse().unwrap(), run: RUN, address: String::new() };
+        Usage::start(&disk.machine(), "/".as_ref(), &fleet_key(), &me).await
+    }
+
     #[tokio::test]
     async fn what_was_reported_survives_a_power_cut_at_any_step_of_the_next_save() {
         for steps in 0..8 {
             let disk = MemoryDisk::new(steps);
-            let usage = Usage::start(&disk.machine(), "/".as_ref()).await;
+            let usage = start(&disk).await;
             usage.meter(TENANT).add(TRAFFIC);
             let first = usage.save().await;
             usage.meter(TENANT).add(TRAFFIC);
             disk.stop_after(steps);
             let second = usage.save().await;
-            assert_eq!((first[&TENANT], second[&TENANT].sent_bytes), (TRAFFIC, 600));
+            assert_eq!((first.totals[&TENANT], second.totals[&TENANT].sent_bytes), (TRAFFIC, 600));
             let after = disk.copy_after_power_cut(Loss::Random);
-            let found = Usage::start(&after.machine(), "/".as_ref()).await.totals();
+            let found = start(&after).await.counts();
             assert!(found == second || disk.has_stopped() && found == first, "after {steps} steps");
         }
     }
 
     #[test]
-    fn the_golden_file_opens() {
-        let golden = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/golden/usage-1");
-        assert_eq!(read(&keelbox_machine::Os, &golden).unwrap(), [(TENANT, TRAFFIC)].into());
+    fn the_golden_files_open_and_only_on_their_own_host() {
+        let open = |file: &str, host: &str| {
+            let golden = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/golden").join(file);
+            read(
+                &keelbox_machine::Os,
+                &golden,
+                &fleet_key().host_key(KEY_CONTEXT, &host.parse().unwrap()),
+                RUN,
+            )
+        };
+        let (some, none) = (Totals::from([(TENANT, TRAFFIC)]), Totals::new());
+        let first = Counts { counter: RUN, totals: none, inherited: some.clone() };
+        assert_eq!(open("usage-1", "host").unwrap(), first);
+        let second = Counts { counter: RunId([1; 16]), totals: some, ..first };
+        assert_eq!(open("usage-2", "host").unwrap(), second);
+        assert!(open("usage-2", "other").is_err());
     }
 }

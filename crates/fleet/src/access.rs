@@ -34,7 +34,7 @@ pub struct Access {
     pub path: PathBuf,
 }
 
-/// The tenant that an auditor's file is for. The key pins it, so a new tenant of the same name fails the audit.
+/// The tenant that an auditor's file is for. The key pins it, so not even the ledger can pass another off as it.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Audited {

@@ -16,7 +16,7 @@ use std::{
 };
 
 use anyhow::{Context, Result, bail, ensure};
-use keelbox_chain::HostName;
+use keelbox_chain::{Head, HostName};
 use keelbox_machine::Machine;
 use keelbox_seal::{Authority, Bundle, Peer, PlatformKey, Role};
 use serde::{Deserialize, Serialize};
@@ -194,7 +194,9 @@ impl FleetFolder {
         for (kind, node) in plan.nodes() {
             let (path, Some(&(old_kind, old))) = (self.unit(node), before.get(&node.name)) else { continue };
             let found = fs::read_to_string(&path).unwrap_or_default();
-            if let Some(line) = unit::edited_line(&found, &[unit::text(old_kind, old), unit::text(kind, node)]) {
+            if let Some(line) =
+                unit::edited_line(&found, &[unit::text(old_kind, old), unit::text(kind, node)])
+            {
                 bail!(
                     "{} was changed by hand, and this line would be lost:\n  {line}\nGive a flag as a key of the \
                      fleet file, such as memory = \"2GiB\", and anything else with `systemctl edit`. Then delete the \
@@ -220,10 +222,11 @@ impl FleetFolder {
     }
 
     /// Issues a credential that can read one tenant's chain from the ledger, and do nothing else.
-    pub fn auditor(&self, audits: Audited) -> Result<Access> {
+    pub fn auditor(&self, head: &Head) -> Result<Access> {
         let root = self.root()?.with_context(|| format!("{} is missing", self.root_file().display()))?;
-        let access = Self::access(&root, Peer::new(Role::Auditor, audits.tenant.as_str()));
-        Ok(Access { audits: Some(audits), ..access })
+        let audits =
+            Audited { tenant: head.descriptor().name.clone(), public_key: head.descriptor().public_key };
+        Ok(Access { audits: Some(audits), ..Self::access(&root, Peer::auditor(head)) })
     }
 }
 

@@ -226,7 +226,10 @@ impl Written {
             if written.is_empty() {
                 return Err((0..0, format!("a fleet needs at least one [[{table}]]")));
             }
-            written.into_iter().map(|node| node.check(kind, &mut taken, objection)).collect::<Checked<Vec<_>>>()
+            written
+                .into_iter()
+                .map(|node| node.check(kind, &mut taken, objection))
+                .collect::<Checked<Vec<_>>>()
         };
         let replicas = nodes(self.replica, Kind::Replica, "replica")?;
         let hosts = nodes(self.host, Kind::Host, "host")?;
@@ -283,7 +286,8 @@ fn server_name(name: Spanned<String>) -> Checked<String> {
 
 /// Such a path looks like a drive's, and is a new folder on the root filesystem.
 fn has_unseen_letters(path: &Path) -> bool {
-    let is_unseen = |letter: char| letter.is_control() || matches!(letter, '\u{200b}'..='\u{200f}' | '\u{feff}');
+    let is_unseen =
+        |letter: char| letter.is_control() || matches!(letter, '\u{200b}'..='\u{200f}' | '\u{feff}');
     path.iter().map(|name| name.to_string_lossy()).any(|name| name.trim() != name || name.contains(is_unseen))
 }
 
@@ -327,7 +331,8 @@ impl WrittenNode {
                 return Err((disk.span(), "disk must be an absolute path".into()));
             }
             Some(disk) if has_unseen_letters(disk.get_ref()) => {
-                let cause = format!("{:?} has a control character, or a space at an end of a name", disk.get_ref());
+                let cause =
+                    format!("{:?} has a control character, or a space at an end of a name", disk.get_ref());
                 return Err((disk.span(), cause));
             }
             Some(disk) => disk.get_ref().components().collect(),
@@ -343,7 +348,8 @@ impl WrittenNode {
         }
         let takes = self.takes.map(Spanned::into_inner);
         let everywhere = if address.contains(':') { IpAddr::from([0u16; 8]) } else { IpAddr::from([0u8; 4]) };
-        let node = Node { name, address, listen: self.listen.unwrap_or(everywhere), disk, ports, takes, settings };
+        let node =
+            Node { name, address, listen: self.listen.unwrap_or(everywhere), disk, ports, takes, settings };
         let own = [format!("the name {}", node.name), format!("{} on {}", node.disk.display(), node.address)];
         for claim in own.into_iter().chain(node.ports.keys().map(|port| node.advertised(port))) {
             if let Some(claim) = taken.replace(claim) {

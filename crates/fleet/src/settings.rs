@@ -30,7 +30,9 @@ impl Settings {
                 Value::Text(text) => vec![text.clone()],
                 Value::List(texts) => texts.clone(),
             };
-            values.into_iter().flat_map(|value| [format!("--{}", key.replace('_', "-")), value.trim().to_owned()])
+            values
+                .into_iter()
+                .flat_map(|value| [format!("--{}", key.replace('_', "-")), value.trim().to_owned()])
         })
     }
 }

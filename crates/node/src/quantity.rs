@@ -37,7 +37,9 @@ mod tests {
     fn no_spelling_changes_a_quantity() {
         let spellings = |number: u64, unit: &'static str| {
             let cases = (0..1 << unit.len()).map(move |bits: u32| {
-                let case = |(at, letter): (usize, char)| if bits >> at & 1 == 1 { letter.to_ascii_uppercase() } else { letter };
+                let case = |(at, letter): (usize, char)| {
+                    if bits >> at & 1 == 1 { letter.to_ascii_uppercase() } else { letter }
+                };
                 unit.chars().enumerate().map(case).collect::<String>()
             });
             cases.flat_map(move |unit| [format!("{number}{unit}"), format!(" {number} {unit}\n")])
@@ -46,11 +48,15 @@ mod tests {
             for (unit, seconds) in [("s", 1), ("m", 60), ("min", 60), ("h", 3600), ("d", 86_400)] {
                 assert_eq!(parse_time(&format!("{number}{unit}")).unwrap().as_secs(), number * seconds);
                 for text in spellings(number, unit) {
-                    assert!(parse_time(&text).map_or(true, |time| time.as_secs() == number * seconds), "{text}");
+                    assert!(
+                        parse_time(&text).map_or(true, |time| time.as_secs() == number * seconds),
+                        "{text}"
+                    );
                 }
             }
             for (unit, bytes) in [("b", 1), ("kib", 1 << 10), ("mb", 1_000_000), ("gib", 1 << 30)] {
-                spellings(number, unit).for_each(|text| assert_eq!(parse_size(&text).unwrap(), number * bytes));
+                spellings(number, unit)
+                    .for_each(|text| assert_eq!(parse_size(&text).unwrap(), number * bytes));
             }
             assert!(parse_size(&number.to_string()).is_err() && parse_time(&number.to_string()).is_err());
         }

@@ -2,6 +2,7 @@
 
 use std::{fmt, sync::Arc};
 
+use keelbox_chain::{Head, TenantName};
 use rustls::{
     ClientConfig, RootCertStore, ServerConfig,
     pki_types::{CertificateDer, PrivateKeyDer, PrivatePkcs8KeyDer, ServerName},
@@ -15,7 +16,7 @@ pub enum Role {
     Enclave,
     Ledger,
     Administrator,
-    /// May read the chain of the tenant that it is named after, and nothing else.
+    /// May read one tenant's chain, and nothing else. See [`Peer::auditor`].
     Auditor,
 }
 
@@ -50,6 +51,21 @@ const URI_SCHEME: &str = "keelbox://";
 impl Peer {
     pub fn new(role: Role, name: impl Into<String>) -> Self {
         Self { role, name: name.into() }
+    }
+
+    /// The auditor of this head's tenant. Its name has the tenant's id, since another tenant may get the same name.
+    pub fn auditor(head: &Head) -> Self {
+        Self::new(Role::Auditor, format!("{}/{}", head.descriptor().name, head.tenant()))
+    }
+
+    /// Whether this is the auditor of a tenant that has, or had, this name.
+    pub fn audits(&self, name: &TenantName) -> bool {
+        self.role == Role::Auditor && self.name.split_once('/').is_some_and(|(own, _)| own == name.as_str())
+    }
+
+    /// Whether this is the auditor of some other tenant than this head's.
+    pub fn is_barred_from(&self, head: &Head) -> bool {
+        self.role == Role::Auditor && *self != Self::auditor(head)
     }
 
     /// The name that TLS must verify when dialling this peer.

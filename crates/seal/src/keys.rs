@@ -4,7 +4,7 @@ use std::fmt;
 
 use aws_lc_rs::constant_time;
 use bytes::Bytes;
-use keelbox_chain::{SegmentId, SigningKey, TenantId};
+use keelbox_chain::{HostName, SegmentId, SigningKey, TenantId};
 use keelbox_machine::Machine;
 use serde::{Deserialize, Serialize};
 
@@ -90,6 +90,17 @@ impl FleetKey {
         Self(machine.random())
     }
 
+    /// A key for one host's own use. `context` is a constant that names the use.
+    pub fn host_key(&self, context: &'static str, host: &HostName) -> HostKey {
+        HostKey(
+            blake3::Hasher::new_derive_key(context)
+                .update(&self.0)
+                .update(host.as_str().as_bytes())
+                .finalize()
+                .into(),
+        )
+    }
+
     pub fn seal_key(&self, machine: &Machine, tenant: TenantId, key: &TenantKey) -> Bytes {
         envelope::seal(machine, &self.0, &purpose("key", tenant), &key.0).into()
     }
@@ -109,6 +120,21 @@ impl FleetKey {
     }
 }
 
+/// Lets an enclave tell a file of its own from one that its host has made up, or taken from another host.
+#[derive(Clone)]
+pub struct HostKey([u8; 32]);
+
+impl HostKey {
+    pub fn tag(&self, message: &[u8]) -> [u8; 32] {
+        blake3::keyed_hash(&self.0, message).into()
+    }
+
+    /// In constant time.
+    pub fn has_tagged(&self, message: &[u8], tag: &[u8; 32]) -> bool {
+        constant_time::verify_slices_are_equal(&self.tag(message), tag).is_ok()
+    }
+}
+
 macro_rules! debug_without_value {
     ($($name:ident),*) => {$(
         impl fmt::Debug for $name {
@@ -118,4 +144,4 @@ macro_rules! debug_without_value {
         }
     )*};
 }
-debug_without_value!(TenantKey, Secret, FleetKey);
+debug_without_value!(TenantKey, Secret, FleetKey, HostKey);

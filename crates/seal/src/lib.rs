@@ -20,7 +20,7 @@ pub use authority::Authority;
 pub use bundle::Bundle;
 pub use files::FileError;
 pub use identity::{Identity, Peer, Role, ServerCertificate, client_tls_config};
-pub use keys::{FleetKey, Secret, TenantKey};
+pub use keys::{FleetKey, HostKey, Secret, TenantKey};
 pub use layout::{LedgerLayout, ReplicaAddress};
 pub use sealer::{PlatformKey, Sealer};
 

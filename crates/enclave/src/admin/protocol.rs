@@ -5,7 +5,7 @@ use keelbox_region::{Chunk, Mismatch};
 use keelbox_seal::Secret;
 use serde::{Deserialize, Serialize};
 
-use crate::{Report, State, Totals};
+use crate::{Counts, Report, State};
 
 /// Answers each [`Order`] with a `Result` of an [`Outcome`].
 pub const ORDERS_SERVICE: &str = "admin";
@@ -64,7 +64,7 @@ pub enum Change {
 pub enum Outcome {
     Done,
     Report(HostReport),
-    Usage(HostReport, Totals),
+    Usage(HostReport, Counts),
     Secrets(Vec<Secret>),
     Copy(CopyState),
 }

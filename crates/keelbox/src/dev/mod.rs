@@ -138,7 +138,8 @@ fn flags(args: &Args, fleet: &LocalFleet, kind: Kind) -> Vec<String> {
     let flags = match kind {
         Kind::Replica => vec![
             Some(("--threads", share(fleet.plan.replicas.len()).min(needed).to_string())),
-            args.anchor_retention.map(|time| ("--anchor-retention", humantime::format_duration(time).to_string())),
+            args.anchor_retention
+                .map(|time| ("--anchor-retention", humantime::format_duration(time).to_string())),
         ],
         Kind::Host => vec![
             Some((

@@ -2,9 +2,10 @@
 
 use std::process::ExitCode;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, anyhow, ensure};
 use keelbox_admin::audit::{Findings, Slots, Standing};
 use keelbox_chain::{PublicKey, Record, TenantName};
+use keelbox_ledger_client::Forbidden;
 
 use super::Fleet;
 use crate::output::{self, Progress, progress, say};
@@ -43,12 +44,27 @@ pub async fn run(fleet: &Fleet, args: Args) -> Result<ExitCode> {
     let access = fleet.access()?;
     if let Some(audits) = &access.audits {
         ensure!(audits.tenant == args.name, "{} can audit only {}", access.path.display(), audits.tenant);
+        ensure!(
+            access.credential.peer.name != audits.tenant.as_str(),
+            "{} is from before 0.4.0, and the ledger no longer takes it; ask the operator for a new one",
+            access.path.display()
+        );
     }
     let (admin, bar) =
         (super::connect(&access, fleet.timeout)?, progress("reading the chain", Progress::Time));
     let findings =
         admin.audit(&args.name, args.receipt, |seen| bar.set_message(format!("{seen} records verified")));
-    let findings = findings.await?;
+    let findings = findings.await.map_err(|error| {
+        match error.is::<Forbidden>() && access.credential.peer.audits(&args.name) {
+            true => {
+                anyhow!(
+                    "this file's tenant has been deleted; a chain is named {}, and it is another tenant's",
+                    args.name
+                )
+            }
+            false => error,
+        }
+    })?;
     drop(bar);
     if let Some(expected) = args.public_key.or(access.audits.map(|audits| audits.public_key)) {
         let (name, found) = (&args.name, findings.public_key);

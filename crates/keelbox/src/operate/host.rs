@@ -1,8 +1,9 @@
 //! `keelbox host`.
 
-use anyhow::{Result, ensure};
+use anyhow::{Result, bail, ensure};
 use keelbox_admin::{Admin, Remaining};
 use keelbox_chain::HostName;
+use keelbox_fleet::Access;
 
 use crate::output::{Progress, progress, say};
 
@@ -31,7 +32,7 @@ pub enum Command {
     },
 }
 
-pub async fn run(admin: &Admin, command: Command) -> Result<()> {
+pub async fn run(admin: &Admin, access: &Access, command: Command) -> Result<()> {
     match command {
         Command::Drain { name } => {
             let bar = progress(format!("draining {name}"), Progress::Time);
@@ -56,11 +57,27 @@ pub async fn run(admin: &Admin, command: Command) -> Result<()> {
         }
         Command::Revoke { name, yes, retired } => {
             ensure!(yes, "no host can ever be named {name} again; add --yes to revoke it");
+            if let Some(other) = other_bearer(admin, access, &name).await {
+                bail!("{name} is {other}, and `host revoke` shuts out only hosts; nothing has been revoked");
+            }
             admin.revoke(&name, retired).await?;
             say!(
-                "{name} is revoked. Its bundle still holds the fleet's key: destroy it, and its platform key."
+                "The host {name} is revoked. Its bundle still holds the fleet's key: destroy it, and its platform key."
             );
         }
     }
     Ok(())
+}
+
+/// What else goes by this name, unless a host does too. It would carry on as before.
+async fn other_bearer(admin: &Admin, access: &Access, name: &HostName) -> Option<&'static str> {
+    if admin.place_of(name).await.is_ok() {
+        None
+    } else if access.credential.peer.name == name.as_str() {
+        Some("the administrator")
+    } else if access.replicas.iter().any(|replica| replica.name == *name) {
+        Some("a replica of the ledger")
+    } else {
+        admin.head(&name.as_str().parse().ok()?).await.ok().map(|_| "a tenant")
+    }
 }

@@ -1,5 +1,6 @@
 //! The commands that act on a running fleet.
 
+mod attempts;
 mod audit;
 mod backup;
 pub mod bulk;
@@ -96,14 +97,17 @@ pub fn run(fleet: &Fleet, command: Command) -> Result<ExitCode> {
         match command {
             Command::Audit(args) => return audit::run(fleet, args).await,
             Command::Tenant(command) => return tenant::run(fleet, command).await,
-            Command::Usage(args) => return usage::run(&fleet.as_administrator()?.0, &args).await,
+            Command::Usage(args) => return usage::run(fleet, &args).await,
             Command::Reinstate(args) => return reinstate::run(&fleet.as_administrator()?.0, &args).await,
             Command::Status(args) => status::run(&fleet.as_administrator()?.0, &args).await?,
             Command::Top(args) => {
                 let (admin, access) = fleet.as_administrator()?;
                 top::run(&admin, &access, &args).await?;
             }
-            Command::Host(command) => host::run(&fleet.as_administrator()?.0, command).await?,
+            Command::Host(command) => {
+                let (admin, access) = fleet.as_administrator()?;
+                host::run(&admin, &access, command).await?;
+            }
             Command::VerifyBackup(args) => backup::verify(&args).await?,
             Command::AuthoriseRestore(args) => backup::authorise(&args)?,
         }

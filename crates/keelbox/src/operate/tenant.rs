@@ -8,9 +8,9 @@ use keelbox_admin::{
     diagnosis::{Diagnosis, Holder},
 };
 use keelbox_chain::{HostName, TenantName};
-use keelbox_fleet::{Access, Audited, Cluster, FleetFolder, Node};
+use keelbox_fleet::{Access, Cluster, FleetFolder, Node};
 
-use super::{Fleet, backup, bulk, parse_size, size, status};
+use super::{Fleet, attempts::Attempts, backup, bulk, parse_size, size, status};
 use crate::output::{self, Progress, progress, say};
 
 #[derive(clap::Subcommand)]
@@ -32,6 +32,9 @@ pub enum Command {
         /// The host that will own it [default: a lightly loaded one]
         #[arg(long)]
         host: Option<HostName>,
+        /// Makes a repeat safe: with the same FILE, it succeeds only if an earlier run made the tenant
+        #[arg(long, value_name = "FILE")]
+        attempts: Option<PathBuf>,
         #[command(flatten)]
         format: Format,
     },
@@ -123,8 +126,16 @@ pub struct Format {
 pub async fn run(fleet: &Fleet, command: Command) -> Result<ExitCode> {
     let (admin, access) = fleet.as_administrator()?;
     match command {
-        Command::Create { name, quota, host, format } => {
-            let creation = admin.create(&name, quota.unwrap_or(DEFAULT_QUOTA_BYTES), host.as_ref());
+        Command::Create { name, quota, host, attempts, format } => {
+            let (quota, host) = (quota.unwrap_or(DEFAULT_QUOTA_BYTES), host.as_ref());
+            let creation = async {
+                match attempts {
+                    Some(path) => {
+                        admin.create_after(&mut Attempts::open(path, &name)?, &name, quota, host).await
+                    }
+                    None => admin.create(&name, quota, host).await,
+                }
+            };
             let credentials = waiting(format!("creating {name}"), creation).await?;
             hand_over(&credentials, &format)?;
         }
@@ -169,8 +180,7 @@ pub async fn run(fleet: &Fleet, command: Command) -> Result<ExitCode> {
         Command::Backup(args) => backup::take(&admin, &args).await?,
         Command::Restore(args) => return backup::restore(&admin, &args).await,
         Command::Auditor { name, out } => {
-            let public_key = admin.head(&name).await?.descriptor().public_key;
-            FleetFolder::new(access.folder())?.auditor(Audited { tenant: name, public_key })?.write(&out)?;
+            FleetFolder::new(access.folder())?.auditor(&admin.head(&name).await?)?.write(&out)?;
             say!("Wrote {}. It can read this tenant's chain, and nothing else.", out.display());
         }
     }

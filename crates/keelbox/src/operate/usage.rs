@@ -1,15 +1,18 @@
 //! `keelbox usage`.
 
-use std::process::ExitCode;
+use std::{path::PathBuf, process::ExitCode};
 
-use anyhow::Result;
-use keelbox_admin::{Admin, usage::TenantUsage};
+use anyhow::{Context, Result};
+use keelbox_admin::usage::{Seen, TenantUsage};
+use keelbox_fleet::files;
 
-use super::{size, tenant::Format};
+use super::{Fleet, size, tenant::Format};
 use crate::output::{self, say};
 
 /// What was printed lacks the counts of some host.
 const INCOMPLETE: u8 = 3;
+/// The file of what has been seen is this, and the rest in postcard.
+const MAGIC: &[u8] = b"keelbox usage seen 1\n";
 
 #[derive(clap::Args)]
 #[command(after_help = "\
@@ -18,14 +21,26 @@ Examples:
   keelbox --config admin.toml usage --json | jq -r '.tenants[] | [.name, .stored_bytes, .requests] | @csv'
 
 Requests and bytes are totals since each tenant was created: bill the difference between two runs.
-Exit status: 3 if a host did not answer, so that its counts are missing.")]
+Exit status: 3 if a host did not answer, so that its newest counts are missing.")]
 pub struct Args {
+    /// Keeps the highest counts so far, so that totals never fall [default: usage-seen, beside --config]
+    #[arg(long, value_name = "FILE")]
+    seen: Option<PathBuf>,
     #[command(flatten)]
     format: Format,
 }
 
-pub async fn run(admin: &Admin, args: &Args) -> Result<ExitCode> {
-    let usage = admin.usage().await?;
+pub async fn run(fleet: &Fleet, args: &Args) -> Result<ExitCode> {
+    let (admin, access) = fleet.as_administrator()?;
+    let path = args.seen.clone().unwrap_or_else(|| access.folder().join("usage-seen"));
+    let mut seen = Seen::default();
+    if path.exists() {
+        let found = files::read(&path)?.strip_prefix(MAGIC).and_then(|body| postcard::from_bytes(body).ok());
+        seen = found.with_context(|| format!("{} was not written by `keelbox usage`", path.display()))?;
+    }
+    let usage = admin.usage(&mut seen).await?;
+    files::write(&path, &[MAGIC, &postcard::to_stdvec(&seen)?].concat())
+        .context("cannot keep the counts; name another place with --seen FILE")?;
     let row = |TenantUsage { name, deleted, quota_bytes, stored_bytes, traffic, .. }: &TenantUsage| {
         let stored =
             if *deleted { "deleted".to_owned() } else { stored_bytes.map_or("unknown".to_owned(), size) };
@@ -41,6 +56,6 @@ pub async fn run(admin: &Admin, args: &Args) -> Result<ExitCode> {
     usage
         .missing_hosts
         .iter()
-        .for_each(|host| eprintln!("{host} does not answer, so its counts are left out."));
+        .for_each(|host| eprintln!("{host} does not answer, so its newest counts are left out."));
     Ok(if usage.missing_hosts.is_empty() { ExitCode::SUCCESS } else { INCOMPLETE.into() })
 }

@@ -69,6 +69,9 @@ fn a_retired_host_is_shown_until_it_is_revoked_and_then_cannot_come_back() {
 
     fleet.run("host revoke host-3").fails_with("add --yes");
     fleet.run("host revoke hots-3 --yes").fails_with("no host named hots-3");
+    for (name, what) in [("admin", "the administrator"), ("ledger-1", "a replica"), ("t00001", "a tenant")] {
+        fleet.run(&format!("host revoke {name} --yes --retired")).fails_with(&format!("{name} is {what}"));
+    }
     fleet.run("host revoke host-9 --yes --retired").ok();
     fleet.run("host revoke host-3 --yes").ok();
     fleet.run("host revoke host-3 --yes").ok();
@@ -78,7 +81,7 @@ fn a_retired_host_is_shown_until_it_is_revoked_and_then_cannot_come_back() {
         fleet.kill(replica);
         fleet.restart(replica);
     }
-    run_node(&fleet, "host-3").fails_with("host-3 has been revoked");
+    assert!(run_node(&fleet, "host-3").exits(78).stderr.contains("host-3 has been revoked"));
     assert!(relay(&fleet).is_err());
     assert_eq!(fleet.client("t00000").get("k"), Ok("v".to_owned()));
 }

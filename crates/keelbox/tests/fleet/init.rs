@@ -55,15 +55,30 @@ fn a_mistake_in_a_file_is_named_with_its_line() {
                 .replace("host-0.example.com", "10.0.0.1"),
             "f.toml:6: /var/lib/keelbox/ledger-0 on 10.0.0.1 is used twice",
         ),
-        (format!("{SMALLEST}disk = '/mnt/nvme '"), "f.toml:8: \"/mnt/nvme \" has a control character, or a space"),
+        (
+            format!("{SMALLEST}disk = '/mnt/nvme '"),
+            "f.toml:8: \"/mnt/nvme \" has a control character, or a space",
+        ),
         (format!("{SMALLEST}disk = '/mnt/nvme /keelbox'"), "or a space at an end of a name"),
-        (format!("{SMALLEST}memory = 4"), "f.toml:8: memory: invalid value '4' for '--memory <SIZE>': 4 needs a unit"),
-        (format!("{SMALLEST}memory = '1GiB'\ncache = '1GiB'"), "f.toml:8: memory: the memory must be at least"),
+        (
+            format!("{SMALLEST}memory = 4"),
+            "f.toml:8: memory: invalid value '4' for '--memory <SIZE>': 4 needs a unit",
+        ),
+        (
+            format!("{SMALLEST}memory = '1GiB'\ncache = '1GiB'"),
+            "f.toml:8: memory: the memory must be at least",
+        ),
         (format!("{SMALLEST}verify = 'all'"), "[possible values: root, full]"),
         (format!("{SMALLEST}threads = true"), "f.toml:8: expected text in quotes, a whole number"),
-        (format!("{SMALLEST}anchor_retention = '2h'"), "f.toml:8: anchor_retention: a host has no such setting"),
+        (
+            format!("{SMALLEST}anchor_retention = '2h'"),
+            "f.toml:8: anchor_retention: a host has no such setting",
+        ),
         (SMALLEST.replace("\n\n", "\nanchor_retention = '30M'\n"), "M could be minutes or months"),
-        (format!("{SMALLEST}[[replica]]\nname = 'b'\naddress = 'b'"), "f.toml:9: a ledger of two replicas stops"),
+        (
+            format!("{SMALLEST}[[replica]]\nname = 'b'\naddress = 'b'"),
+            "f.toml:9: a ledger of two replicas stops",
+        ),
         (format!("copies =\u{a0}1\n{SMALLEST}"), "the line has U+00A0 in place of a plain space"),
         (SMALLEST.replace("\"host-0\"", "“host-0”"), "the line has U+201C in place of a plain quote"),
     ] {
@@ -152,11 +167,14 @@ fn a_unit_has_its_nodes_settings_and_loses_no_edit() {
         Ran::of(&mut keelbox(dir.path(), "init f.toml --out out"))
     };
     init("").ok();
-    assert!(unit().contains("\nRequiresMountsFor=/var/lib/keelbox/host-0\n") && !unit().contains("Capabilities"));
+    assert!(
+        unit().contains("\nRequiresMountsFor=/var/lib/keelbox/host-0\n") && !unit().contains("Capabilities")
+    );
 
     // The last release's unit is brought up to date, though the fleet file is the same.
     let current = unit();
-    let is_old = |line: &&str| !line.starts_with(['#']) && !line.contains("MountsFor") && !line.contains("Prevent");
+    let is_old =
+        |line: &&str| !line.starts_with(['#']) && !line.contains("MountsFor") && !line.contains("Prevent");
     fs::write(&path, current.lines().filter(is_old).collect::<Vec<_>>().join("\n")).unwrap();
     assert!(init("").ok().starts_with("wrote out/nodes/host-0\n"));
     assert_eq!(unit(), current);
@@ -167,7 +185,8 @@ fn a_unit_has_its_nodes_settings_and_loses_no_edit() {
     assert_eq!(unit(), edited);
 
     fs::remove_file(&path).unwrap();
-    init("ports.files = 443\nmemory = '2GiB'\nthreads = 4\nvia = ['a=b:1', 'c=d:2']\ndisk = '/mnt/a $b 5%'").ok();
+    init("ports.files = 443\nmemory = '2GiB'\nthreads = 4\nvia = ['a=b:1', 'c=d:2']\ndisk = '/mnt/a $b 5%'")
+        .ok();
     for expected in [
         " --memory 2GiB --threads 4 --via \"a=b:1\" --via \"c=d:2\"\n",
         " --disk \"/mnt/a $$b 5%%\" ",

@@ -9,6 +9,7 @@ mod harness;
 mod hosts;
 mod init;
 mod monitoring;
+mod names;
 mod rewound_ledger;
 mod spread;
 mod tenants;

@@ -1,9 +1,16 @@
 //! What tenants are billed for.
 
+use std::fs;
+
+use keelbox_chain::Digest;
+use rand::{prelude::*, rngs::StdRng};
 use redis::Commands;
 use serde_json::Value;
 
 use crate::harness::{Fleet, eventually, login};
+
+/// The client's two `CLIENT SETINFO`, and `AUTH`.
+const LOGIN_REQUESTS: u64 = 3;
 
 fn usage_of(fleet: &Fleet, tenant: &str) -> [u64; 4] {
     let usage = fleet.run("usage --json").exits(0).json();
@@ -49,4 +56,40 @@ fn usage_adds_up_over_relays_moves_and_crashes() {
     assert_eq!(usage_of(&fleet, "t00000"), [0, before[1], before[2], before[3]]);
     fleet.run("tenant create t00000").ok();
     assert_eq!(usage_of(&fleet, "t00000"), [0; 4]);
+}
+
+/// Hosts copy, rewind, remove and forge their files at random, and hide. The operator bills as the guide says.
+#[test]
+fn nothing_that_hosts_do_with_their_files_raises_a_bill() {
+    let seed = std::env::var("USAGE_SEED").map_or(1, |seed| seed.parse().unwrap());
+    let mut random = StdRng::seed_from_u64(seed);
+    let mut fleet = Fleet::start(2, 2, 1);
+    let requests = |fleet: &Fleet| {
+        let usage = fleet.run("usage --json").json();
+        usage["tenants"].as_array().unwrap().iter().map(|it| it["requests"].as_u64().unwrap()).sum::<u64>()
+    };
+    let id = fleet.run("usage --json").json()["tenants"][0]["id"].as_str().unwrap().to_owned();
+    let forged = [&[1][..], &hex::decode(id).unwrap(), &[0xff, 0x7f, 1, 1]].concat();
+    let forged = [b"keelbox usage 1\n", &Digest::of(&forged).0[..], &forged].concat();
+    let (mut files, mut served, mut billed, mut last) = (vec![Vec::new(), forged], 0, 0, 0);
+    for round in 0..12 {
+        let number = random.random_range(0..2);
+        let (host, mut client) = (format!("host-{number}"), fleet.client(&format!("t0000{number}")));
+        for _ in 0..100 {
+            let () = redis::cmd("PING").query(&mut client).unwrap();
+        }
+        served += 100 + LOGIN_REQUESTS;
+        let now = requests(&fleet);
+        (billed, last) = (billed + now.saturating_sub(last), now);
+        assert!(billed <= served && billed >= 100, "seed {seed}, round {round}: {billed} billed of {served}");
+
+        let file = fleet.node(&host).disk.join("usage");
+        files.push(fs::read(&file).unwrap());
+        fleet.kill(&host);
+        if random.random_bool(0.5) {
+            last = requests(&fleet);
+        }
+        fs::write(file, files.choose(&mut random).unwrap()).unwrap();
+        fleet.restart(&host);
+    }
 }

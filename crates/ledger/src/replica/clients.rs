@@ -300,7 +300,7 @@ impl Connection<'_> {
             (_, Op::Write(write)) if write.is_leaders_own() => false,
             (Role::Enclave, op) => !matches!(op, Op::Write(Write::Revoke(_))),
             (Role::Administrator, op) => op.record().is_none(),
-            (Role::Auditor, Op::Read(Read::Head(name))) => name.as_str() == self.peer.name,
+            (Role::Auditor, Op::Read(Read::Head(name))) => self.peer.audits(name),
             _ => false,
         };
         if !allowed {
@@ -399,7 +399,10 @@ impl Connection<'_> {
             let (state, mut written) = (self.incarnation.store.state.lock(), written.into_iter());
             let answer = |step| match step {
                 Step::Written => written.next().expect("each write has an answer"),
-                Step::Read(asked) => reads::answer(&state, &leader, asked),
+                Step::Read(asked) => match reads::answer(&state, &leader, asked) {
+                    Answer::Head(Some(head)) if self.peer.is_barred_from(&head) => Answer::Forbidden,
+                    answer => answer,
+                },
                 Step::Refused(answer) => answer,
             };
             return ToClient::Reply {

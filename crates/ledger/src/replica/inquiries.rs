@@ -3,7 +3,7 @@
 use std::{io, sync::Arc, time::Duration};
 
 use futures::future::OptionFuture;
-use keelbox_chain::{TenantId, TenantName};
+use keelbox_chain::TenantId;
 use keelbox_seal::{Peer, Role};
 use keelbox_wire::{Link, rpc};
 use tokio::{sync::Mutex, time::sleep};
@@ -86,8 +86,7 @@ async fn search(
     job: impl FnOnce(&Store) -> Finding + Send + 'static,
 ) -> Option<Finding> {
     let incarnation = group.incarnation()?;
-    let name: TenantName = incarnation.store.state.lock().chain(tenant)?.head.descriptor().name.clone();
-    if peer.role == Role::Auditor && name.as_str() != peer.name {
+    if peer.is_barred_from(&incarnation.store.state.lock().chain(tenant)?.head) {
         return Some(Finding::Forbidden);
     }
     let _turn = incarnation.group.process.reading.acquire().await;

@@ -150,7 +150,11 @@ async fn a_barred_generation_leaves_a_gap_for_a_fence() {
 async fn only_enclaves_append_and_an_auditor_reads_only_its_own_tenant() {
     let cluster = Cluster::new().await;
     let (mine, theirs) = (cluster.create("mine").await, cluster.create("theirs").await);
-    let auditor = cluster.connect(Role::Auditor, "mine", ClientConfig::default());
+    let auditor = cluster.connect(
+        Role::Auditor,
+        &keelbox_seal::Peer::auditor(&mine.head).name,
+        ClientConfig::default(),
+    );
     let admin = cluster.connect(Role::Administrator, "admin", ClientConfig::default());
     for client in [&auditor, &admin] {
         assert_eq!(soon(client.append(0, mine.clone().anchor())).await, Verdict::Forbidden);

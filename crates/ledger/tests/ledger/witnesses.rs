@@ -135,9 +135,10 @@ async fn a_head_has_every_acknowledged_anchor() {
 async fn an_audit_finds_a_receipt_from_the_moment_of_its_reply() {
     for (replicas, kills_the_leader) in [(3, false), (3, true), (5, false), (5, true)] {
         let mut cluster = Cluster::with(replicas, 1, |_| ()).await;
-        let auditor = cluster.connect(Role::Auditor, "a", ClientConfig::default());
         let leader = cluster.leader(0).unwrap();
         let mut owner = Owner::cut_off_from(&cluster, &[leader]).await;
+        let name = keelbox_seal::Peer::auditor(&owner.writer.head).name;
+        let auditor = cluster.connect(Role::Auditor, &name, ClientConfig::default());
         let mut receipts = vec![owner.writer.head.last.clone()];
         for step in 0..20 {
             assert_eq!(owner.write().await, Some(PUBLISHED));

@@ -18,8 +18,8 @@ pub(super) async fn obey(placer: Placer, order: Order) -> Result<Outcome, Error>
     match order {
         Order::Report => return Ok(Outcome::Report(report(enclave))),
         Order::Usage => {
-            let totals = env.usage.save().await;
-            return Ok(Outcome::Usage(report(enclave), totals));
+            let counts = env.usage.save().await;
+            return Ok(Outcome::Usage(report(enclave), counts));
         }
         Order::Secrets(heads) => {
             let unseal =
