@@ -33,8 +33,10 @@ mod gate;
 mod pipeline;
 mod ranges;
 mod tally;
+mod tick;
 
 pub use gate::{Arrival, Check, Gate, Operation, Outcome, Published, Ticket};
 pub use pipeline::{Anchored, Failure, Outgoing, Pipeline, Stage, Verdict};
 pub use ranges::Ranges;
 pub use tally::{Durable, Quorum, Tally};
+pub use tick::{Batch, Tick};

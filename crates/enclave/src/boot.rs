@@ -161,8 +161,9 @@ impl<'a> Boot<'a> {
         let first_needs = opened.needs();
         let signal = env.signals.issue();
         let on_durable = signal.clone();
-        let shipper =
-            env.mirrors.ship(&head, self.folder.files(), first_needs.clone(), move || on_durable.raise());
+        let shipper = env
+            .mirrors
+            .ship(&head, self.folder.files(), first_needs.clone(), move || on_durable.note_durable());
         let group = env.layout.group_of(&self.entry.name);
         Ok(Serving {
             env: env.clone(),

@@ -1,26 +1,34 @@
 //! How a generation tells the host's committer that it has work.
 
-use std::sync::{
-    Arc,
-    atomic::{AtomicBool, AtomicU64, Ordering::SeqCst},
+use std::{
+    sync::{
+        Arc,
+        atomic::{AtomicBool, AtomicU64, Ordering::SeqCst},
+    },
+    task::Waker,
 };
 
 use parking_lot::Mutex;
-use tokio::sync::Notify;
 
 /// Names one generation to the committer.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) struct SignalId(u64);
 
-/// The generations that have work. Each is listed at most once.
+/// What generations have to tell. The two kinds are apart so that a busy committer can sleep through requests until its
+/// next tick, and still wake for a commit that has become durable.
 #[derive(Default)]
 pub(crate) struct Signals {
-    raised: Mutex<Vec<SignalId>>,
-    wake: Notify,
+    /// Those with something to seal or to confirm, or that are ending. Each is listed at most once.
+    pub work: List,
+    /// Those with a newly durable commit. Each is listed at most once for each commit.
+    pub durable: List,
     issued: AtomicU64,
 }
 
-/// One generation's way to wake the committer. Cheap to clone.
+#[derive(Default)]
+pub(crate) struct List(Mutex<(Vec<SignalId>, Option<Waker>)>);
+
+/// One generation's way to the committer. Cheap to clone.
 #[derive(Clone)]
 pub(crate) struct Signal(Arc<Flag>);
 
@@ -35,14 +43,32 @@ impl Signals {
         let id = SignalId(self.issued.fetch_add(1, SeqCst));
         Signal(Arc::new(Flag { id, is_raised: AtomicBool::new(false), signals: self.clone() }))
     }
+}
 
-    /// Resolves once a signal has been raised since the last [`take`](Self::take), and perhaps sooner.
-    pub async fn raised(&self) {
-        self.wake.notified().await;
+impl List {
+    fn push(&self, id: SignalId) {
+        let mut list = self.0.lock();
+        list.0.push(id);
+        let waker = list.1.take();
+        drop(list);
+        waker.into_iter().for_each(Waker::wake);
     }
 
+    /// Nobody is woken from now until the next [`listen`](Self::listen).
     pub fn take(&self, into: &mut Vec<SignalId>) {
-        into.append(&mut self.raised.lock());
+        let (ids, waker) = &mut *self.0.lock();
+        *waker = None;
+        into.append(ids);
+    }
+
+    /// Wakes `waker` once the list is not empty.
+    pub fn listen(&self, waker: &Waker) {
+        let mut list = self.0.lock();
+        if list.0.is_empty() {
+            list.1 = Some(waker.clone());
+        } else {
+            waker.wake_by_ref();
+        }
     }
 }
 
@@ -51,21 +77,20 @@ impl Signal {
         self.0.id
     }
 
+    /// Has the committer look at the generation in its next tick.
     pub fn raise(&self) {
-        if self.0.is_raised.swap(true, SeqCst) {
-            return;
-        }
-        let mut raised = self.0.signals.raised.lock();
-        raised.push(self.0.id);
-        let is_first = raised.len() == 1;
-        drop(raised);
-        if is_first {
-            self.0.signals.wake.notify_one();
+        if !self.0.is_raised.swap(true, SeqCst) {
+            self.0.signals.work.push(self.0.id);
         }
     }
 
     /// The committer calls this before it looks at the generation, so that it misses no later change.
     pub fn lower(&self) {
         self.0.is_raised.store(false, SeqCst);
+    }
+
+    /// Tells the committer that a commit has become durable.
+    pub fn note_durable(&self) {
+        self.0.signals.durable.push(self.0.id);
     }
 }

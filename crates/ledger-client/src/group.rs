@@ -6,6 +6,7 @@
 use std::{
     collections::BTreeSet,
     future::poll_fn,
+    pin::pin,
     sync::Arc,
     task::{Context, Poll},
 };
@@ -15,17 +16,18 @@ use keelbox_chain::HostName;
 use keelbox_machine::Machine;
 use tokio::{
     sync::{mpsc, oneshot, watch},
+    task::coop::unconstrained,
     time::{Instant, Interval, MissedTickBehavior, interval_at, sleep_until},
 };
 
 use crate::{
     ClientConfig,
     directory::Directory,
-    exchange::{Action, Event, Exchange, Route, Shared},
+    exchange::{Action, Exchange, Shared},
     inquiry::Inquirer,
-    link::ReplicaLink,
+    link::{Event, ReplicaLink},
     outbox::{Call, Caller, Mailbox},
-    protocol::{Answer, FIRST_GROUP, HEARTBEAT, Op, ToClient},
+    protocol::{Answer, BATCH_SERVICE, FIRST_GROUP, HEARTBEAT, Op, ToClient, ToReplica},
 };
 
 /// What a client's groups share.
@@ -39,14 +41,14 @@ pub(crate) struct Surroundings {
 
 pub(crate) enum Request {
     Call(Call),
-    Piped(Vec<(Call, Route)>),
+    Piped(Vec<Call>),
     Cancel(Mailbox, Vec<u64>),
     /// Opens the links, on which the group's present addresses come.
     Attend,
 }
 
 pub(crate) struct Group {
-    /// It holds only what its callers are waiting for, and is emptied at least every tick.
+    /// It holds only what its callers are waiting for.
     requests: mpsc::UnboundedSender<Request>,
     pub shared: Arc<Shared>,
 }
@@ -93,10 +95,11 @@ async fn run(
             around: &around,
             number,
             exchange: Exchange::new(members, around.config.presence.is_some(), shared.clone(), now),
-            links: (0..members).map(|member| ReplicaLink::new(around.clone(), number, member)).collect(),
+            links: (0..members)
+                .map(|member| ReplicaLink::new(around.clone(), BATCH_SERVICE, number, member))
+                .collect(),
             ticks,
-            exact: Alarm::default(),
-            coarse: Alarm::default(),
+            alarm: Alarm::default(),
             locating: None,
         };
         driver.take(first);
@@ -109,11 +112,9 @@ struct Driver<'a> {
     around: &'a Surroundings,
     number: usize,
     exchange: Exchange,
-    links: Vec<ReplicaLink>,
+    links: Vec<ReplicaLink<ToReplica, ToClient>>,
     ticks: Interval,
-    /// For what delays a write, and for what may be a millisecond late.
-    exact: Alarm,
-    coarse: Alarm,
+    alarm: Alarm,
     /// Asks the first group where this one's replicas are.
     locating: Option<BoxFuture<'a, ()>>,
 }
@@ -133,7 +134,9 @@ impl Driver<'_> {
         loop {
             let now = Instant::now();
             self.receive(context, now);
-            while let Ok(request) = requests.try_recv() {
+            // All of them, whatever the task's budget, so that they share a message.
+            while let Poll::Ready(request) = pin!(unconstrained(requests.recv())).poll(context) {
+                let Some(request) = request else { return Poll::Ready(()) };
                 self.take(request);
             }
             while self.ticks.poll_tick(context).is_ready() {
@@ -146,21 +149,7 @@ impl Driver<'_> {
             }
             self.locating.take_if(|locating| locating.poll_unpin(context).is_ready());
             self.transmit(context, now);
-            // During a pause, calls gather in their channel without waking this task.
-            let paused = self.exchange.paused_until(now);
-            if paused.is_none() {
-                match requests.poll_recv(context) {
-                    Poll::Ready(Some(request)) => {
-                        self.take(request);
-                        continue;
-                    }
-                    Poll::Ready(None) => return Poll::Ready(()),
-                    Poll::Pending => {}
-                }
-            }
-            if !self.exact.has_rung(context, paused, |at| self.around.machine.sleep_exact(at))
-                && !self.coarse.has_rung(context, self.exchange.wake_at(now), |at| sleep_until(at).boxed())
-            {
+            if !self.alarm.has_rung(context, self.exchange.wake_at(now)) {
                 return Poll::Pending;
             }
         }
@@ -169,7 +158,9 @@ impl Driver<'_> {
     fn receive(&mut self, context: &mut Context, now: Instant) {
         for (member, link) in self.links.iter_mut().enumerate() {
             while let Some(event) = link.poll_event(context, now) {
-                if let Event::Message(ToClient::Notice(notice)) = &event {
+                if let Event::Opened = event {
+                    link.send(&ToReplica::Open { presence: self.around.config.presence.clone() });
+                } else if let Event::Message(ToClient::Notice(notice)) = &event {
                     self.around.directory.learn_all(self.number, &notice.addresses);
                     self.around.revoked.send_if_modified(|revoked| {
                         let known = revoked.len();
@@ -201,14 +192,9 @@ impl Driver<'_> {
 struct Alarm(Option<(Instant, BoxFuture<'static, ()>)>);
 
 impl Alarm {
-    fn has_rung(
-        &mut self,
-        context: &mut Context,
-        at: Option<Instant>,
-        set: impl FnOnce(Instant) -> BoxFuture<'static, ()>,
-    ) -> bool {
+    fn has_rung(&mut self, context: &mut Context, at: Option<Instant>) -> bool {
         if let Some(at) = at.filter(|&at| self.0.as_ref().is_none_or(|(set_for, _)| at < *set_for)) {
-            self.0 = Some((at, set(at)));
+            self.0 = Some((at, sleep_until(at).boxed()));
         }
         self.0.take_if(|(_, timer)| timer.poll_unpin(context).is_ready()).is_some()
     }

@@ -12,14 +12,15 @@ mod hosts;
 mod inquiry;
 mod link;
 mod majority;
+mod open_calls;
 mod outbox;
 mod pacer;
 mod pipe;
 pub mod protocol;
-mod questions;
 mod reading;
 mod starts;
 mod time;
+mod witness_links;
 pub mod witness_protocol;
 mod witnesses;
 

@@ -1,4 +1,4 @@
-//! Keeps a link open to one replica of one group.
+//! Keeps a link open to one service of one replica of one group.
 
 use std::{
     io,
@@ -10,48 +10,56 @@ use std::{
 
 use futures::{FutureExt, future::BoxFuture};
 use keelbox_wire::{Link, Receiver, Sender};
-use tokio::time::{Instant, sleep};
-
-use crate::{
-    exchange::Event,
-    group::Surroundings,
-    protocol::{BATCH_SERVICE, ToClient, ToReplica},
+use serde::{Serialize, de::DeserializeOwned};
+use tokio::{
+    task::coop::unconstrained,
+    time::{Instant, sleep},
 };
+
+use crate::group::Surroundings;
 
 /// The first and the longest pause between dials.
 const REDIAL: (Duration, Duration) = (Duration::from_millis(10), Duration::from_millis(200));
 
-enum State {
+pub(crate) enum Event<In> {
+    Opened,
+    Message(In),
+    Closed,
+}
+
+enum State<Out, In> {
     Dialling(BoxFuture<'static, Link>),
-    Open(Sender<ToReplica>, Receiver<ToClient>),
+    Open(Sender<Out>, Receiver<In>),
     /// A write has failed. It is dialled again once the news is out, so that nothing meant for the old link goes on a new one.
     Ended,
 }
 
-pub(crate) struct ReplicaLink {
+pub(crate) struct ReplicaLink<Out, In> {
     around: Arc<Surroundings>,
+    service: &'static str,
     group: usize,
     member: usize,
-    state: State,
+    state: State<Out, In>,
     opened_at: Instant,
     needs_flush: bool,
 }
 
-impl ReplicaLink {
-    pub fn new(around: Arc<Surroundings>, group: usize, member: usize) -> Self {
-        let state = State::Dialling(dial(around.clone(), group, member, Duration::ZERO).boxed());
-        Self { around, group, member, state, opened_at: Instant::now(), needs_flush: false }
+impl<Out: Serialize, In: DeserializeOwned> ReplicaLink<Out, In> {
+    pub fn new(around: Arc<Surroundings>, service: &'static str, group: usize, member: usize) -> Self {
+        let state = State::Dialling(dial(around.clone(), service, group, member, Duration::ZERO).boxed());
+        Self { around, service, group, member, state, opened_at: Instant::now(), needs_flush: false }
     }
 
     /// Drops the connection and all that is under way on it, and dials again.
     pub fn redial(&mut self) {
         // A replica that closes each link at once is not dialled any quicker than one that is down.
         let pause = if self.opened_at.elapsed() > REDIAL.1 { REDIAL.0 } else { REDIAL.1 };
-        self.state = State::Dialling(dial(self.around.clone(), self.group, self.member, pause).boxed());
+        self.state =
+            State::Dialling(dial(self.around.clone(), self.service, self.group, self.member, pause).boxed());
     }
 
     /// Adds to what the next flush writes. A link that is not open drops the message.
-    pub fn send(&mut self, message: &ToReplica) {
+    pub fn send(&mut self, message: &Out) {
         let State::Open(sender, _) = &mut self.state else { return };
         self.needs_flush = true;
         if let Err(error) = sender.feed(message) {
@@ -59,13 +67,12 @@ impl ReplicaLink {
         }
     }
 
-    pub fn poll_event(&mut self, context: &mut Context, now: Instant) -> Option<Event> {
+    pub fn poll_event(&mut self, context: &mut Context, now: Instant) -> Option<Event<In>> {
         match &mut self.state {
             State::Dialling(dialling) => {
                 let Poll::Ready(link) = dialling.poll_unpin(context) else { return None };
                 let (sender, receiver) = link.split();
                 (self.state, self.opened_at) = (State::Open(sender, receiver), now);
-                self.send(&ToReplica::Open { presence: self.around.config.presence.clone() });
                 return Some(Event::Opened);
             }
             State::Open(_, receiver) => {
@@ -86,7 +93,8 @@ impl ReplicaLink {
         if let State::Open(sender, _) = &mut self.state
             && self.needs_flush
         {
-            let Poll::Ready(flushed) = pin!(sender.flush()).poll(context) else { return };
+            // A task that has used up its share of the runtime would otherwise send a turn later.
+            let Poll::Ready(flushed) = pin!(unconstrained(sender.flush())).poll(context) else { return };
             self.needs_flush = false;
             if let Err(error) = flushed {
                 self.end(&error);
@@ -103,12 +111,18 @@ impl ReplicaLink {
     }
 }
 
-async fn dial(around: Arc<Surroundings>, group: usize, member: usize, mut pause: Duration) -> Link {
+async fn dial(
+    around: Arc<Surroundings>,
+    service: &'static str,
+    group: usize,
+    member: usize,
+    mut pause: Duration,
+) -> Link {
     loop {
         if !pause.is_zero() {
             sleep(around.machine.jitter(pause)).await;
         }
-        match around.directory.connect(group, member, BATCH_SERVICE).await {
+        match around.directory.connect(group, member, service).await {
             Ok(link) => return link,
             Err(error) => tracing::debug!(%error, group, "cannot reach a ledger replica"),
         }

@@ -25,12 +25,6 @@ pub(crate) struct Call {
 }
 
 impl Call {
-    /// The same call of a pipe, which takes whichever answer comes first.
-    pub fn duplicate(&self) -> Self {
-        let Caller::Pipe(mailbox, number) = &self.caller else { unreachable!("only a pipe asks twice") };
-        Self { op: self.op.clone(), caller: Caller::Pipe(mailbox.clone(), *number) }
-    }
-
     /// Whether it is one of these calls of one pipe. `numbers` are in order.
     pub fn is_among(&self, pipe: &Mailbox, numbers: &[u64]) -> bool {
         matches!(&self.caller, Caller::Pipe(mailbox, number)
@@ -39,7 +33,7 @@ impl Call {
 }
 
 /// Gives each caller its answer, in one piece for each pipe.
-pub(crate) fn deliver(answered: impl IntoIterator<Item = (Call, Answer)>) {
+fn deliver(answered: impl IntoIterator<Item = (Call, Answer)>) {
     let answered = answered.into_iter();
     let (mut mail, count) = (Vec::<(Mailbox, Vec<_>)>::new(), answered.size_hint().0);
     for (Call { op, caller }, answer) in answered {
@@ -96,10 +90,6 @@ impl Outbox {
 
     pub fn is_empty(&self) -> bool {
         self.queued.is_empty() && self.sent.is_empty()
-    }
-
-    pub fn has_queued(&self) -> bool {
-        !self.queued.is_empty()
     }
 
     /// Whether this batch is the next to be answered.

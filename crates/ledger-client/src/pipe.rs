@@ -1,12 +1,13 @@
 //! Many tenants' anchors and confirmations from one task, with no channel or future for each.
 //!
-//! Each is decided by whichever answers first: a majority of its group's witnesses, or the leader.
+//! Each goes to its group's witnesses, on links that the pipe itself reads and writes. It goes to the leader too only if
+//! they decline it, are late or are too few. Whichever answers first decides it.
 
 use std::{
-    collections::{HashMap, VecDeque, hash_map::Entry},
     future::poll_fn,
     mem,
-    task::{Context, Poll},
+    task::{Context, Poll, Waker},
+    time::Duration,
 };
 
 use futures::{
@@ -16,14 +17,20 @@ use futures::{
 };
 use keelbox_chain::{Generation, Record, Rejection, TenantId};
 use keelbox_machine::planted::{self, Bug};
-use tokio::sync::mpsc;
+use tokio::{
+    sync::mpsc,
+    time::{Instant, Interval, MissedTickBehavior, interval},
+};
 
 use crate::{
     Client, LedgerTime, Verdict,
-    exchange::Route,
     group::Request,
+    open_calls::{CallId, Kind, Open, OpenCalls},
     outbox::{Call, Caller, Mailbox},
-    protocol::{Answer, Op, Read, Write},
+    protocol::{Answer, HEARTBEAT, Op, Read, Write},
+    witness_links::WitnessLinks,
+    witness_protocol::MAX_CLAIMS,
+    witnesses::Word,
 };
 
 /// The answer to one operation of a [`Pipe`].
@@ -39,101 +46,158 @@ pub enum Outcome {
 /// A queue of tagged operations, and one stream of their outcomes.
 ///
 /// An operation is sent until it is answered or cancelled, or the pipe is dropped. Each tenant's outcomes of one
-/// kind come in the order of its operations. The caller bounds how many are open.
+/// kind come in the order of its operations. The caller bounds how many are open, and must keep
+/// [receiving](Self::poll_recv), since nothing else tends the links to the witnesses.
 pub struct Pipe<Tag> {
     client: Client,
+    open: OpenCalls<Tag>,
+    routes: Vec<Route>,
+    /// Where the leaders' answers come.
     mailbox: Mailbox,
     answers: mpsc::UnboundedReceiver<Vec<(u64, Op, Answer)>>,
-    /// For each group, the calls since the last flush.
-    unflushed: Vec<Vec<(Call, Route)>>,
-    /// The calls whose outcomes have not been given out, oldest first.
-    open: HashMap<(TenantId, Kind), VecDeque<Open<Tag>>>,
-    calls: u64,
     /// Verdicts that are being looked up in the history.
-    lookups: FuturesUnordered<BoxFuture<'static, (TenantId, u64, Verdict)>>,
+    lookups: FuturesUnordered<BoxFuture<'static, (CallId, Verdict)>>,
     /// Anchors to send again, once the leader has collected the witnessed ones before them.
-    resends: FuturesOrdered<BoxFuture<'static, (TenantId, u64, Op)>>,
+    resends: FuturesOrdered<BoxFuture<'static, CallId>>,
+    reviews: Interval,
+    /// Wakes the task that last received.
+    waker: Waker,
 }
 
-#[derive(Clone, Copy, PartialEq, Eq, Hash)]
-enum Kind {
-    Anchor,
-    Confirmation,
-    Timed,
-}
-
-struct Open<Tag> {
-    number: u64,
-    group: usize,
-    generation: Generation,
-    tag: Tag,
-    /// Known, and waiting for those before it.
-    outcome: Option<Outcome>,
-    /// The leader has once found a gap before it.
-    has_met_gap: bool,
+/// The way to one group.
+#[derive(Default)]
+struct Route {
+    /// `None` for a group of one, and for one that is not attended.
+    links: Option<WitnessLinks<CallId>>,
+    unflushed: Vec<CallId>,
+    /// Flushed, and yet to be put to the witnesses. They stay here while no majority can be asked.
+    unasked: Vec<CallId>,
+    for_leader: Vec<Call>,
 }
 
 impl Client {
+    /// Needs a tokio runtime.
     pub fn pipe<Tag>(&self) -> Pipe<Tag> {
         let (mailbox, answers) = mpsc::unbounded_channel();
+        let mut reviews = interval(HEARTBEAT);
+        reviews.set_missed_tick_behavior(MissedTickBehavior::Delay);
         Pipe {
             client: self.clone(),
+            open: OpenCalls::new(),
+            routes: (0..self.groups()).map(|_| Route::default()).collect(),
             mailbox,
             answers,
-            unflushed: (0..self.groups()).map(|_| Vec::new()).collect(),
-            open: HashMap::new(),
-            calls: 0,
             lookups: FuturesUnordered::new(),
             resends: FuturesOrdered::new(),
+            reviews,
+            waker: Waker::noop().clone(),
         }
     }
 }
 
 impl<Tag> Pipe<Tag> {
+    /// Opens the links to a group's witnesses ahead of its first operation, which would otherwise wait for the leader.
+    pub fn attend(&mut self, group: usize) {
+        let around = &self.client.0.around;
+        if self.routes[group].links.is_none() && around.directory.members(group).len() > 1 {
+            self.routes[group].links = Some(WitnessLinks::new(around, group));
+            self.client.0.groups[group].request(Request::Attend);
+            self.waker.wake_by_ref();
+        }
+    }
+
     /// Appends an anchor to its chain, from the next [`flush`](Self::flush) on.
     pub fn append(&mut self, group: usize, anchor: Record, tag: Tag) {
-        let number = self.open(group, (anchor.tenant(), Kind::Anchor), anchor.generation(), tag);
-        self.queue(group, number, Op::Write(Write::Append(anchor)), Route::WitnessesOrLeader);
+        let (key, generation) = ((anchor.tenant(), Kind::Anchor), anchor.generation());
+        let call = self.open.open(group, key, generation, Op::Write(Write::Append(anchor)), false, tag);
+        self.routes[group].unflushed.push(call);
     }
 
     /// [`append`](Self::append) for an anchor that the ledger must reject once its time is past `deadline`. Only the
     /// leader answers it, so the time that has been heard by then is no earlier than the call.
     pub fn append_by(&mut self, group: usize, anchor: Record, deadline: LedgerTime, tag: Tag) {
-        let number = self.open(group, (anchor.tenant(), Kind::Anchor), anchor.generation(), tag);
-        self.queue(group, number, Op::Write(Write::AppendBy(anchor, deadline)), Route::Leader);
+        let (key, generation) = ((anchor.tenant(), Kind::Anchor), anchor.generation());
+        let op = Op::Write(Write::AppendBy(anchor, deadline));
+        let call = self.open.open(group, key, generation, op, true, tag);
+        self.routes[group].unflushed.push(call);
     }
 
     /// As [`Client::confirm`], from the next [`flush`](Self::flush) on.
     pub fn confirm(&mut self, group: usize, tenant: TenantId, generation: Generation, tag: Tag) {
-        let number = self.open(group, (tenant, Kind::Confirmation), generation, tag);
-        self.queue(group, number, Op::Read(Read::Confirm(tenant, generation)), Route::WitnessesOrLeader);
+        let op = Op::Read(Read::Confirm(tenant, generation));
+        let call = self.open.open(group, (tenant, Kind::Confirmation), generation, op, false, tag);
+        self.routes[group].unflushed.push(call);
     }
 
     /// [`confirm`](Self::confirm) for a reply that needs the time.
     pub fn confirm_with_time(&mut self, group: usize, tenant: TenantId, generation: Generation, tag: Tag) {
-        let number = self.open(group, (tenant, Kind::Timed), generation, tag);
-        let is_planted = planted::is_on(Bug::WitnessesTellTheTime);
-        let route = if is_planted { Route::WitnessesOrLeader } else { Route::Leader };
-        self.queue(group, number, Op::Read(Read::Confirm(tenant, generation)), route);
+        let op = Op::Read(Read::Confirm(tenant, generation));
+        let needs_leader = !planted::is_on(Bug::WitnessesTellTheTime);
+        let call = self.open.open(group, (tenant, Kind::Timed), generation, op, needs_leader, tag);
+        self.routes[group].unflushed.push(call);
     }
 
-    fn open(&mut self, group: usize, key: (TenantId, Kind), generation: Generation, tag: Tag) -> u64 {
-        self.calls += 1;
-        let open = Open { number: self.calls, group, generation, tag, outcome: None, has_met_gap: false };
-        self.open.entry(key).or_default().push_back(open);
-        self.calls
+    /// The least time that a busy caller should leave between flushes. It follows the witnesses' load.
+    pub fn gap(&self) -> Duration {
+        let links = self.routes.iter().filter_map(|route| route.links.as_ref());
+        links.map(|links| links.witnesses.gap()).max().unwrap_or_default()
     }
 
-    fn queue(&mut self, group: usize, number: u64, op: Op, route: Route) {
-        self.unflushed[group].push((Call { op, caller: Caller::Pipe(self.mailbox.clone(), number) }, route));
-    }
-
-    /// Sends what has been queued, in one message for each replica.
-    pub fn flush(&mut self) {
-        for (group, calls) in self.client.0.groups.iter().zip(&mut self.unflushed) {
-            if !calls.is_empty() {
-                group.request(Request::Piped(mem::take(calls)));
+    /// Sends what has been queued, in one message for each replica. False if nothing was.
+    pub fn flush(&mut self) -> bool {
+        let mut has_sent = false;
+        for group in 0..self.routes.len() {
+            if self.routes[group].unflushed.is_empty() {
+                continue;
             }
+            self.attend(group);
+            let are_prompt = self.routes[group].links.as_ref().is_some_and(|it| it.witnesses.are_prompt());
+            let mut calls = mem::take(&mut self.routes[group].unflushed);
+            for call in calls.drain(..) {
+                self.route(group, call, are_prompt);
+            }
+            self.routes[group].unflushed = calls;
+            self.send(group, &mut Context::from_waker(&self.waker.clone()), Instant::now());
+            has_sent = true;
+        }
+        has_sent
+    }
+
+    fn route(&mut self, group: usize, call: CallId, are_witnesses_prompt: bool) {
+        let Some(&Open { needs_leader, .. }) = self.open.get(call) else { return };
+        // Witnesses vouch for no anchor before they have applied the one that they have not witnessed.
+        let follows_unwitnessed =
+            call.kind == Kind::Anchor && self.open.up_to(call).any(|it| it.needs_leader);
+        if needs_leader || follows_unwitnessed || !are_witnesses_prompt {
+            self.turn_to_leader(call);
+        }
+        if !needs_leader && self.routes[group].links.is_some() {
+            self.routes[group].unasked.push(call);
+        }
+    }
+
+    /// Queues a call for the leader, behind those of its tenant that are still undecided.
+    fn turn_to_leader(&mut self, last: CallId) {
+        for open in self.open.up_to(last).filter(|it| !it.is_with_leader) {
+            open.is_with_leader = true;
+            let caller = Caller::Pipe(self.mailbox.clone(), open.number);
+            self.routes[open.group].for_leader.push(Call { op: open.op.clone(), caller });
+        }
+    }
+
+    /// Sends all that is ready for one group's witnesses and leader.
+    fn send(&mut self, group: usize, context: &mut Context, now: Instant) {
+        let Route { links, unasked, for_leader, .. } = &mut self.routes[group];
+        if let Some(links) = links {
+            while !unasked.is_empty() && links.witnesses.can_ask() {
+                let calls = unasked.drain(..unasked.len().min(MAX_CLAIMS));
+                let calls: Vec<_> = calls.filter_map(|it| Some((it, &self.open.get(it)?.op))).collect();
+                links.witnesses.ask(&calls, now);
+            }
+            links.transmit(context);
+        }
+        if !for_leader.is_empty() {
+            self.client.0.groups[group].request(Request::Piped(mem::take(for_leader)));
         }
     }
 
@@ -141,16 +205,11 @@ impl<Tag> Pipe<Tag> {
     /// that has been flushed may have left, and may still take effect.
     pub fn cancel(&mut self, tenant: TenantId, generation: Generation) {
         for kind in [Kind::Anchor, Kind::Confirmation, Kind::Timed] {
-            let Some(open) = self.open.remove(&(tenant, kind)) else { continue };
-            let (cancelled, kept): (VecDeque<_>, _) =
-                open.into_iter().partition(|it| it.generation == generation);
-            if !kept.is_empty() {
-                self.open.insert((tenant, kind), kept);
+            let cancelled = self.open.cancel((tenant, kind), generation);
+            if let Some(&Open { group, .. }) = cancelled.front() {
+                let numbers = cancelled.iter().map(|it| it.number).collect();
+                self.client.0.groups[group].request(Request::Cancel(self.mailbox.clone(), numbers));
             }
-            let Some(&Open { group, .. }) = cancelled.front() else { continue };
-            let numbers: Vec<_> = cancelled.iter().map(|it| it.number).collect();
-            self.unflushed[group].retain(|(call, _)| !call.is_among(&self.mailbox, &numbers));
-            self.client.0.groups[group].request(Request::Cancel(self.mailbox.clone(), numbers));
         }
     }
 
@@ -159,93 +218,100 @@ impl<Tag> Pipe<Tag> {
         poll_fn(|context| self.poll_recv(context, outcomes)).await;
     }
 
+    /// [`recv`](Self::recv) for a caller that polls. Even when it is ready, the task is woken for the next outcome.
     pub fn poll_recv(&mut self, context: &mut Context, outcomes: &mut Vec<(Tag, Outcome)>) -> Poll<()> {
-        let before = outcomes.len();
-        while let Poll::Ready(Some(answers)) = self.answers.poll_recv(context) {
-            for (number, op, answer) in answers {
-                self.sort(number, op, answer, outcomes);
+        self.waker.clone_from(context.waker());
+        let (before, now) = (outcomes.len(), Instant::now());
+        for group in 0..self.routes.len() {
+            if let Some(links) = &mut self.routes[group].links {
+                links.receive(context, now);
             }
         }
-        while let Poll::Ready(Some((tenant, number, verdict))) = self.lookups.poll_next_unpin(context) {
-            self.decide((tenant, Kind::Anchor), number, Outcome::Verdict(verdict), outcomes);
+        while self.reviews.poll_tick(context).is_ready() {
+            self.review(now);
         }
-        while let Poll::Ready(Some((tenant, number, op))) = self.resends.poll_next_unpin(context) {
-            if let Some(&mut Open { group, .. }) = self.undecided_anchor(tenant, number) {
-                self.queue(group, number, op, Route::Leader);
-                self.flush();
-            }
+        for group in 0..self.routes.len() {
+            self.hear_witnesses(group, outcomes);
+        }
+        self.hear_leaders(context, outcomes);
+        for group in 0..self.routes.len() {
+            self.send(group, context, now);
         }
         if outcomes.len() > before { Poll::Ready(()) } else { Poll::Pending }
     }
 
-    fn sort(&mut self, number: u64, op: Op, answer: Answer, outcomes: &mut Vec<(Tag, Outcome)>) {
-        if self.mend_gap(number, &op, &answer).is_some() {
-            return;
+    fn review(&mut self, now: Instant) {
+        for (group, Route { links, unasked, .. }) in self.routes.iter_mut().enumerate() {
+            unasked.retain(|&call| self.open.get(call).is_some());
+            links.take_if(|it| it.witnesses.is_idle() && unasked.is_empty() && !self.client.attends(group));
+            if let Some(links) = links {
+                links.witnesses.review(now);
+            }
         }
+    }
+
+    fn hear_witnesses(&mut self, group: usize, outcomes: &mut Vec<(Tag, Outcome)>) {
+        let Some(links) = &mut self.routes[group].links else { return };
+        for (call, word) in mem::take(&mut links.witnesses.words) {
+            if word == Word::Vouched {
+                let outcome = match call.kind {
+                    Kind::Anchor => Outcome::Verdict(Verdict::Published),
+                    Kind::Confirmation => Outcome::Confirmed(true),
+                    Kind::Timed => Outcome::Timed(true),
+                };
+                self.open.decide(call, outcome, outcomes);
+            } else if let Some(open) = self.open.get_mut(call) {
+                open.needs_leader |= word == Word::Declined;
+                self.turn_to_leader(call);
+            }
+        }
+    }
+
+    fn hear_leaders(&mut self, context: &mut Context, outcomes: &mut Vec<(Tag, Outcome)>) {
+        while let Poll::Ready(Some(answers)) = self.answers.poll_recv(context) {
+            for (number, op, answer) in answers {
+                self.hear_leader(number, op, answer, outcomes);
+            }
+        }
+        while let Poll::Ready(Some((call, verdict))) = self.lookups.poll_next_unpin(context) {
+            self.open.decide(call, Outcome::Verdict(verdict), outcomes);
+        }
+        while let Poll::Ready(Some(call)) = self.resends.poll_next_unpin(context) {
+            if let Some(open) = self.open.get_mut(call) {
+                open.is_with_leader = false;
+                self.turn_to_leader(call);
+            }
+        }
+    }
+
+    fn hear_leader(&mut self, number: u64, op: Op, answer: Answer, outcomes: &mut Vec<(Tag, Outcome)>) {
         match (op, answer) {
             (Op::Read(Read::Confirm(tenant, _)), Answer::Flag(is_newest)) => {
-                self.decide((tenant, Kind::Confirmation), number, Outcome::Confirmed(is_newest), outcomes);
-                self.decide((tenant, Kind::Timed), number, Outcome::Timed(is_newest), outcomes);
+                let call = |kind| CallId { tenant, kind, number };
+                self.open.decide(call(Kind::Confirmation), Outcome::Confirmed(is_newest), outcomes);
+                self.open.decide(call(Kind::Timed), Outcome::Timed(is_newest), outcomes);
             }
             (Op::Write(Write::Append(anchor) | Write::AppendBy(anchor, _)), answer) => {
-                let key = (anchor.tenant(), Kind::Anchor);
-                if let Answer::Verdict(verdict) = answer {
-                    return self.decide(key, number, Outcome::Verdict(verdict), outcomes);
-                }
-                if let Some(&mut Open { group, .. }) = self.undecided_anchor(key.0, number) {
-                    let verdict = self.client.clone().verdict(group, anchor, answer);
-                    self.lookups.push(verdict.map(move |verdict| (key.0, number, verdict)).boxed());
+                let call = CallId { tenant: anchor.tenant(), kind: Kind::Anchor, number };
+                let Some(open) = self.open.get_mut(call) else { return };
+                match answer {
+                    // The leader may lack an anchor that the other witnesses have published. A read of the head makes
+                    // it collect that one. The rejection stands if that does not move the head.
+                    Answer::Verdict(Verdict::Rejected { head: Some(head), why: Rejection::SlotAhead })
+                        if head.generation() == anchor.generation() && open.gap_after < Some(head.slot()) =>
+                    {
+                        open.gap_after = Some(head.slot());
+                        let collected = self.client.head(&head.descriptor().name);
+                        self.resends.push_back(collected.map(move |_| call).boxed());
+                    }
+                    Answer::Verdict(verdict) => self.open.decide(call, Outcome::Verdict(verdict), outcomes),
+                    answer => {
+                        let verdict = self.client.clone().verdict(open.group, anchor, answer);
+                        self.lookups.push(verdict.map(move |verdict| (call, verdict)).boxed());
+                    }
                 }
             }
             (_, other) => tracing::error!(?other, "the ledger does not answer this call"),
         }
     }
-
-    /// The leader may lack an anchor that witnesses have published, as when its disk was full for a moment. A read of
-    /// the head makes it collect that one. Returns `None` if `answer` stands.
-    fn mend_gap(&mut self, number: u64, op: &Op, answer: &Answer) -> Option<()> {
-        let Answer::Verdict(Verdict::Rejected { head: Some(head), why: Rejection::SlotAhead }) = answer
-        else {
-            return None;
-        };
-        let tenant = op.record()?.tenant();
-        let open = self.undecided_anchor(tenant, number)?;
-        if open.generation != head.generation() || mem::replace(&mut open.has_met_gap, true) {
-            return None;
-        }
-        let (collected, op) = (self.client.head(&head.descriptor().name), op.clone());
-        self.resends.push_back(collected.map(move |_| (tenant, number, op)).boxed());
-        Some(())
-    }
-
-    fn undecided_anchor(&mut self, tenant: TenantId, number: u64) -> Option<&mut Open<Tag>> {
-        undecided(self.open.get_mut(&(tenant, Kind::Anchor))?, number)
-    }
-
-    /// Takes an outcome, unless the call has had one or was cancelled.
-    fn decide(
-        &mut self,
-        key: (TenantId, Kind),
-        number: u64,
-        outcome: Outcome,
-        outcomes: &mut Vec<(Tag, Outcome)>,
-    ) {
-        let Entry::Occupied(mut open) = self.open.entry(key) else { return };
-        if let Some(call) = undecided(open.get_mut(), number) {
-            call.outcome = Some(outcome);
-        }
-        while let Some(Open { tag, outcome: Some(outcome), .. }) =
-            open.get_mut().pop_front_if(|oldest| oldest.outcome.is_some())
-        {
-            outcomes.push((tag, outcome));
-        }
-        if open.get().is_empty() {
-            open.remove();
-        }
-    }
-}
-
-fn undecided<Tag>(open: &mut VecDeque<Open<Tag>>, number: u64) -> Option<&mut Open<Tag>> {
-    let position = open.binary_search_by_key(&number, |it| it.number).ok()?;
-    Some(&mut open[position]).filter(|it| it.outcome.is_none())
 }

@@ -1,153 +1,260 @@
-//! The anchors and confirmations that a client has put to all of a group's replicas, and what those have said. No I/O.
+//! The anchors and confirmations that an enclave has put to one group's witnesses, and what those have said. No I/O.
 //!
-//! A majority's word decides a call. A refusal decides nothing: the leader has every anchor too, and gets a
-//! confirmation as soon as the witnesses refuse it or are late.
+//! A majority's word decides a call. Nothing else does: a call that the witnesses decline, or are late for, is only
+//! handed back, so that the leader can be asked.
+//!
+//! Silence is counted in reviews that really ran, so a pause of this process hangs up on nobody.
 
-use std::{collections::BTreeMap, mem, time::Duration};
+use std::{
+    collections::{BTreeMap, VecDeque},
+    mem,
+    time::Duration,
+};
 
+use keelbox_wire::RoundTrip;
 use tokio::time::Instant;
 
 use crate::{
-    Verdict, is_majority,
-    outbox::{Call, deliver},
-    protocol::{Answer, MAX_BATCH_OPS, Members, Op, Testimony},
+    LastAnchors, is_majority,
+    pacer::Pacer,
+    protocol::{HEARTBEAT, Members, Op, Testimony},
+    witness_protocol::{MAX_CLAIMS, MAX_QUESTIONS, Question, Testified, WITNESS_KEEPALIVE},
 };
 
-struct Asked {
-    call: Call,
-    /// The call is in the leader's queue too.
-    has_fallback: bool,
+/// Reviews in a row with an answer overdue, after which a link is dialled afresh.
+const REVIEWS_TO_HANG_UP: u32 = 30;
+
+/// What the witnesses make of one call.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Word {
+    /// A majority has synced the anchor, or has found the generation open.
+    Vouched,
+    /// Too few of those that answer are left to vouch for it.
+    Declined,
+    /// They may still vouch for it.
+    Late,
 }
 
-/// One message, which went to several members.
-struct Question {
+pub(crate) enum Action {
+    Send(Question),
+    HangUp,
+}
+
+pub(crate) struct Witnesses<Call> {
+    /// `None` for a member whose link is not open.
+    links: Vec<Option<Link>>,
+    ballots: BTreeMap<u64, Ballot<Call>>,
+    questions: u64,
+    /// The time that a majority takes to answer.
+    round_trip: RoundTrip,
+    pub actions: VecDeque<(usize, Action)>,
+    pub words: Vec<(Call, Word)>,
+}
+
+struct Link {
+    /// It has not said otherwise.
+    is_witnessing: bool,
+    last_anchors: LastAnchors,
+    /// The unanswered questions, oldest first, each with when it left.
+    sent: VecDeque<(u64, Instant)>,
+    sent_at: Instant,
+    /// Reviews that have found an answer overdue since the last one came.
+    missed: u32,
+    pacer: Pacer,
+}
+
+/// One question that has gone to several members, and their answers so far.
+struct Ballot<Call> {
     asked: Instant,
     awaited: Members,
-    /// `None` once decided.
-    calls: Vec<Option<Asked>>,
+    /// `None` once a majority has vouched for it. The flag is set once it has been handed back.
+    calls: Vec<Option<(Call, bool)>>,
     testimonies: Vec<(usize, Testimony)>,
 }
 
-pub(crate) struct Witnesses {
-    members: usize,
-    queued: Vec<Asked>,
-    open: BTreeMap<u64, Question>,
-    questions: u64,
-    /// `Some` once a call has to wait for the leader, with those that the leader does not have.
-    fallen_back: Option<Vec<Call>>,
-}
-
-impl Witnesses {
+impl<Call: Copy> Witnesses<Call> {
     pub fn new(members: usize) -> Self {
-        Self { members, queued: Vec::new(), open: BTreeMap::new(), questions: 0, fallen_back: None }
+        Self {
+            links: (0..members).map(|_| None).collect(),
+            ballots: BTreeMap::new(),
+            questions: 0,
+            round_trip: RoundTrip::default(),
+            actions: VecDeque::new(),
+            words: Vec::new(),
+        }
     }
 
-    pub fn push(&mut self, call: Call, has_fallback: bool) {
-        self.queued.push(Asked { call, has_fallback });
+    pub fn is_idle(&self) -> bool {
+        self.ballots.is_empty()
     }
 
-    pub fn has_queued(&self) -> bool {
-        !self.queued.is_empty()
+    /// Whether a majority can be asked.
+    pub fn can_ask(&self) -> bool {
+        self.members(Link::can_be_asked).count() > self.links.len() / 2
     }
 
-    pub fn has_asked(&self) -> bool {
-        !self.open.is_empty()
+    /// Whether a majority can be asked, and is answering.
+    pub fn are_prompt(&self) -> bool {
+        self.members(|link| link.can_be_asked() && link.missed == 0).count() > self.links.len() / 2
     }
 
-    /// The next message, which is to go to `members`.
-    pub fn ask(&mut self, members: Members, now: Instant) -> (u64, Vec<Op>) {
-        let count = self.queued.len().min(MAX_BATCH_OPS);
-        let ops = self.queued[..count].iter().map(|asked| asked.call.op.clone()).collect();
-        let calls = self.queued.drain(..count).map(Some).collect();
+    /// The gap between questions that the quickest majority can take.
+    pub fn gap(&self) -> Duration {
+        let gaps = || self.links.iter().flatten().filter(|it| it.can_be_asked()).map(|it| it.pacer.gap());
+        let suits_most = |gap: &Duration| gaps().filter(|other| other <= gap).count() > self.links.len() / 2;
+        gaps().filter(suits_most).min().unwrap_or_default()
+    }
+
+    /// Puts one question to every member that can be asked.
+    pub fn ask(&mut self, calls: &[(Call, &Op)], now: Instant) {
+        assert!(calls.len() <= MAX_CLAIMS, "a question is within the protocol's limit");
         self.questions += 1;
-        let mut question = Question { asked: now, awaited: members, calls, testimonies: Vec::new() };
-        if members.count() > self.members / 2 {
-            self.open.insert(self.questions, question);
-        } else {
-            question.fall_back(|_| true, &mut self.fallen_back);
+        let (id, awaited) = (self.questions, self.members(Link::can_be_asked));
+        for (member, link) in self.links.iter_mut().enumerate() {
+            if let Some(link) = link.as_mut().filter(|_| awaited.contains(member)) {
+                let question = link.ask(id, calls.iter().map(|(_, op)| *op), now);
+                self.actions.push_back((member, Action::Send(question)));
+            }
         }
-        (self.questions, ops)
+        let calls = calls.iter().map(|(call, _)| Some((*call, false))).collect();
+        self.ballots.insert(id, Ballot { asked: now, awaited, calls, testimonies: Vec::new() });
+        if awaited.count() <= self.links.len() / 2 {
+            self.count(id, now);
+        }
     }
 
-    /// Takes a member's answer, and hands out what it decides.
-    pub fn answered(&mut self, member: usize, id: u64, testimony: Option<Testimony>) {
-        let Some(question) = self.open.get_mut(&id).filter(|it| it.awaited.contains(member)) else { return };
-        question.awaited = question.awaited.without(member);
-        let mut decided = Vec::new();
-        if let Some(testimony) = testimony {
-            question.testimonies.push((member, testimony));
-            decided = question.decide(self.members);
-            let (_, newest) = question.testimonies.last().expect("one was added");
-            if !newest.refused.is_empty() {
-                let refused = newest.clone();
-                question.fall_back(|position| refused.refuses(position), &mut self.fallen_back);
-            }
-        } else if question.awaited.count() + question.testimonies.len() <= self.members / 2 {
-            question.fall_back(|_| true, &mut self.fallen_back);
-        }
-        if question.awaited.count() == 0 || question.calls.iter().all(Option::is_none) {
-            question.fall_back(|_| true, &mut self.fallen_back);
-            self.open.remove(&id);
-        }
-        deliver(decided);
+    pub fn opened(&mut self, member: usize, now: Instant) {
+        self.links[member] = Some(Link {
+            is_witnessing: true,
+            last_anchors: LastAnchors::default(),
+            sent: VecDeque::new(),
+            sent_at: now,
+            missed: 0,
+            pacer: Pacer::new(now),
+        });
     }
 
     /// `member` will answer nothing that it has been asked so far.
-    pub fn lost(&mut self, member: usize) {
-        let ids: Vec<_> = self.open.keys().copied().collect();
-        for id in ids {
-            self.answered(member, id, None);
+    pub fn closed(&mut self, member: usize, now: Instant) {
+        self.actions.retain(|(to, _)| *to != member);
+        for (id, _) in self.links[member].take().into_iter().flat_map(|link| link.sent) {
+            self.note(member, id, None, now);
         }
     }
 
-    /// Turns to the leader for what has waited longer than `late`. The witnesses may still be first.
-    pub fn review(&mut self, late: Duration, now: Instant) {
-        for question in self.open.values_mut().take_while(|question| now - question.asked > late) {
-            question.fall_back(|_| true, &mut self.fallen_back);
+    pub fn answered(
+        &mut self,
+        member: usize,
+        Testified { id, testimony, held, gap }: Testified,
+        now: Instant,
+    ) {
+        let Some(link) = &mut self.links[member] else { return };
+        let Ok(position) = link.sent.binary_search_by_key(&id, |sent| sent.0) else { return };
+        let (_, sent) = link.sent.remove(position).expect("it was found");
+        (link.is_witnessing, link.missed) = (testimony.is_some(), 0);
+        link.pacer.ask_for(gap);
+        link.pacer.note((now - sent).saturating_sub(held), now);
+        self.note(member, id, testimony, now);
+    }
+
+    /// To be called every [`HEARTBEAT`]. Hands back what is late, and probes the links that are quiet.
+    pub fn review(&mut self, now: Instant) {
+        // The leader needs a majority too, so it is quicker only when these links are at fault. Asking it any sooner
+        // would add to the load that makes the witnesses late.
+        let late = self.round_trip.timeout() + HEARTBEAT;
+        for ballot in self.ballots.values_mut().take_while(|ballot| now - ballot.asked > late) {
+            ballot.hand_back(|_| true, Word::Late, &mut self.words);
+        }
+        for member in 0..self.links.len() {
+            let Some(link) = &mut self.links[member] else { continue };
+            let oldest = link.sent.front().map(|&(_, sent)| now - sent);
+            link.missed += u32::from(oldest.is_some_and(|waited| waited > late));
+            // TCP finds a lost packet by the one behind it, and otherwise only after a time-out.
+            let needs_probe = match oldest {
+                Some(_) => now - link.sent_at > self.round_trip.timeout() && link.sent.len() < MAX_QUESTIONS,
+                None => !link.is_witnessing || now - link.sent_at >= WITNESS_KEEPALIVE - HEARTBEAT,
+            };
+            if link.missed >= REVIEWS_TO_HANG_UP {
+                self.closed(member, now);
+                self.actions.push_back((member, Action::HangUp));
+            } else if needs_probe {
+                self.questions += 1;
+                let question = link.ask(self.questions, [].into_iter(), now);
+                self.actions.push_back((member, Action::Send(question)));
+            }
         }
     }
 
-    /// Forgets the calls that `is_cancelled`, so that they are not sent again.
-    pub fn cancel(&mut self, is_cancelled: impl Fn(&Call) -> bool) {
-        self.queued.retain(|asked| !is_cancelled(&asked.call));
-        for asked in self.open.values_mut().flat_map(|question| &mut question.calls) {
-            asked.take_if(|asked| is_cancelled(&asked.call));
-        }
+    fn note(&mut self, member: usize, id: u64, testimony: Option<Testimony>, now: Instant) {
+        let Some(ballot) = self.ballots.get_mut(&id).filter(|it| it.awaited.contains(member)) else { return };
+        ballot.awaited = ballot.awaited.without(member);
+        ballot.testimonies.extend(testimony.map(|testimony| (member, testimony)));
+        self.count(id, now);
     }
 
-    /// `Some` if the leader's answers are now awaited, with the calls to add to its queue.
-    pub fn take_fallen_back(&mut self) -> Option<Vec<Call>> {
-        self.fallen_back.take()
+    /// Gives the words that one question's answers allow by now.
+    fn count(&mut self, id: u64, now: Instant) {
+        let (members, answering) = (self.links.len(), self.members(|link| link.missed == 0));
+        let ballot = self.ballots.get_mut(&id).expect("only an open question is counted");
+        ballot.decide(members, &mut self.words);
+        if ballot.calls.iter().all(Option::is_none) {
+            self.round_trip.note(now - ballot.asked);
+        } else if ballot.awaited.count() == 0 {
+            ballot.hand_back(|_| true, Word::Declined, &mut self.words);
+        } else {
+            let to_come = (0..members).filter(|&it| ballot.awaited.contains(it) && answering.contains(it));
+            let (to_come, testimonies) = (to_come.count(), mem::take(&mut ballot.testimonies));
+            let agreeing = |position| testimonies.iter().filter(|(_, it)| !it.refuses(position)).count();
+            let is_hopeless = |position| agreeing(position) + to_come <= members / 2;
+            ballot.hand_back(is_hopeless, Word::Declined, &mut self.words);
+            ballot.testimonies = testimonies;
+            return;
+        }
+        self.ballots.remove(&id);
+    }
+
+    fn members(&self, pick: impl Fn(&Link) -> bool) -> Members {
+        (0..self.links.len()).filter(|&member| self.links[member].as_ref().is_some_and(&pick)).collect()
     }
 }
 
-impl Question {
-    fn decide(&mut self, members: usize) -> Vec<(Call, Answer)> {
+impl Link {
+    /// A replica that is no witness has a log to catch up with, so it gets only probes.
+    fn can_be_asked(&self) -> bool {
+        self.is_witnessing && self.sent.len() < MAX_QUESTIONS
+    }
+
+    fn ask<'a>(&mut self, id: u64, ops: impl Iterator<Item = &'a Op>, now: Instant) -> Question {
+        self.sent.push_back((id, now));
+        self.sent_at = now;
+        Question { id, claims: ops.map(|op| self.last_anchors.shorten(op)).collect() }
+    }
+}
+
+impl<Call: Copy> Ballot<Call> {
+    fn decide(&mut self, members: usize, words: &mut Vec<(Call, Word)>) {
         let testimonies = self.testimonies.iter();
         if !is_majority(members, testimonies.clone().map(|(member, it)| (*member, &it.starts))) {
-            return Vec::new();
+            return;
         }
         let is_unanimous = testimonies.clone().all(|(_, it)| it.refused.is_empty());
-        let mut decided = Vec::with_capacity(self.calls.len());
         for (position, asked) in self.calls.iter_mut().enumerate() {
             let agreeing = testimonies.clone().filter(|(_, it)| !it.refuses(position));
             if (is_unanimous || is_majority(members, agreeing.map(|(member, it)| (*member, &it.starts))))
-                && let Some(Asked { call, .. }) = asked.take()
+                && let Some((call, _)) = asked.take()
             {
-                let is_anchor = call.op.record().is_some();
-                let answer = if is_anchor { Answer::Verdict(Verdict::Published) } else { Answer::Flag(true) };
-                decided.push((call, answer));
+                words.push((call, Word::Vouched));
             }
         }
-        decided
     }
 
-    fn fall_back(&mut self, at: impl Fn(usize) -> bool, fallen_back: &mut Option<Vec<Call>>) {
+    fn hand_back(&mut self, at: impl Fn(usize) -> bool, word: Word, words: &mut Vec<(Call, Word)>) {
         for (position, asked) in self.calls.iter_mut().enumerate() {
-            let Some(asked) = asked.as_mut().filter(|_| at(position)) else { continue };
-            let calls = fallen_back.get_or_insert_default();
-            if !mem::replace(&mut asked.has_fallback, true) {
-                calls.push(asked.call.duplicate());
+            if let Some((call, is_handed_back @ false)) = asked
+                && at(position)
+            {
+                *is_handed_back = true;
+                words.push((*call, word));
             }
         }
     }

@@ -159,6 +159,11 @@ impl Mirrors {
         self.shipping.ship(head, folder, needs, Box::new(on_durable))
     }
 
+    /// Sends all that [`Shipper::commit`] has queued, in one message to each mirror. It never waits.
+    pub fn send_commits(&self) {
+        self.pairs.send_commits();
+    }
+
     /// Makes `needs` durable on `to`. They are of the generation after `head`'s, so no copy drops them before that.
     pub async fn seed(
         &self,

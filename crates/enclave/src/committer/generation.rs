@@ -5,7 +5,7 @@ use std::{collections::VecDeque, ops::Range, sync::Arc};
 use bytes::Bytes;
 use futures::{FutureExt, future::BoxFuture, stream::FuturesUnordered};
 use keelbox_chain::{Rejection, SegmentId, SigningKey, TenantName};
-use keelbox_commit::{Anchored, Failure, Gate, Outgoing, Pipeline, Stage};
+use keelbox_commit::{Anchored, Batch, Failure, Gate, Outgoing, Pipeline, Stage, Tick};
 use keelbox_ledger_client::{LedgerTime, Outcome, Pipe, Verdict};
 use keelbox_machine::planted::{self, Bug};
 use keelbox_region::{Error as RegionError, Sealed};
@@ -37,6 +37,7 @@ pub(super) enum Job {
 /// Where a turn's output gathers.
 pub(super) struct Io {
     pub env: Arc<Env>,
+    pub tick: Tick,
     pub persister: Persister<(SignalId, Spans)>,
     pub ledger: Pipe<SignalId>,
     pub jobs: FuturesUnordered<BoxFuture<'static, (SignalId, Job)>>,
@@ -45,7 +46,18 @@ pub(super) struct Io {
 impl Io {
     pub fn new(env: Arc<Env>) -> Self {
         let (persister, ledger) = (Persister::new(env.log.clone()), env.ledger.pipe());
-        Self { env, persister, ledger, jobs: FuturesUnordered::new() }
+        Self { env, tick: Tick::default(), persister, ledger, jobs: FuturesUnordered::new() }
+    }
+
+    /// Sends the commits that have been sealed since `began` to the mirrors and the log. False if there are none.
+    pub fn send_batch(&mut self, began: std::time::Instant) -> bool {
+        let has_batch = self.tick.close_batch(began, Instant::now().into_std());
+        if has_batch {
+            // Theirs is the longer way.
+            self.env.mirrors.send_commits();
+            self.persister.submit();
+        }
+        has_batch
     }
 }
 
@@ -55,6 +67,10 @@ pub(super) struct Generation {
     sealed_key: Bytes,
     pipeline: Pipeline,
     is_sealing: bool,
+    /// It has something to seal, or is to end, as soon as the holders or the ledger allow.
+    is_held_up: bool,
+    /// The commits that are not yet durable, oldest first, by their numbers.
+    batches: VecDeque<(u64, Batch)>,
     /// This host's syncs that are under way, oldest first, each with its number and when it began.
     syncs: VecDeque<(u64, Instant)>,
     syncs_begun: u64,
@@ -71,6 +87,8 @@ impl Generation {
             sealed_key,
             pipeline: Pipeline::new(fence, key),
             is_sealing: false,
+            is_held_up: false,
+            batches: VecDeque::new(),
             syncs: VecDeque::new(),
             syncs_begun: 0,
             done,
@@ -81,6 +99,19 @@ impl Generation {
         self.serving.signal.id()
     }
 
+    pub fn attend(&self, io: &mut Io) {
+        io.ledger.attend(self.serving.group);
+    }
+
+    pub fn lower_signal(&self) {
+        self.serving.signal.lower();
+    }
+
+    /// Whether [`seal_or_finish`](Self::seal_or_finish) should be tried again after any event.
+    pub fn is_held_up(&self) -> bool {
+        self.is_held_up
+    }
+
     /// Seals the open commit, if it may. True if the generation has nothing left to wait for, and should [end](Self::end).
     pub fn seal_or_finish(&mut self, io: &mut Io) -> bool {
         // Read first: whatever was admitted before the drain is then seen by the steps below.
@@ -88,10 +119,12 @@ impl Generation {
         let (is_drained, wants_check) = (state.admission.is_drained(), state.gate.wants_check());
         let (is_live, is_abandoned) = (state.gate.is_live(), state.gate.is_abandoned());
         drop(state);
+        let may_seal = !self.is_sealing && self.pipeline.may_seal();
+        self.is_held_up = is_drained || !is_live || !may_seal;
         if !is_live {
             return is_abandoned || !self.pipeline.awaits_verdicts();
         }
-        if !self.is_sealing && self.pipeline.may_seal() {
+        if may_seal {
             self.seal(io);
         }
         is_drained && !wants_check && !self.is_sealing && self.pipeline.oldest().is_none()
@@ -153,6 +186,7 @@ impl Generation {
             applied.into_std(),
             now.into_std(),
         );
+        self.batches.push_back((sealed.version.number, io.tick.add_commit()));
         serving.shipper.commit(sealed.version.number, sealed.chunks(), &sealed.needs, &sealed.dropped);
 
         let mut spans: Vec<_> = sealed.chunks().iter().map(|it| (it.segment, it.offset..it.end())).collect();
@@ -171,10 +205,16 @@ impl Generation {
         }
     }
 
+    pub fn on_durable(&mut self, io: &mut Io) {
+        let (durable, now) = (self.serving.shipper.durable().number(), Instant::now().into_std());
+        while let Some((_, batch)) = self.batches.pop_front_if(|(number, _)| *number <= durable) {
+            io.tick.durable(batch, now);
+        }
+    }
+
     /// Sends the anchor of whatever has become durable, and a check of the head if a reply still needs one.
     pub fn send_to_ledger(&mut self, io: &mut Io) {
         let Serving { signal, shipper, replies, group, tenant, generation, .. } = &*self.serving;
-        signal.lower();
         let (durable, now) = (shipper.durable(), Instant::now().into_std());
         let anchor =
             self.pipeline.anchor(MutexGuard::map(replies.lock(), |state| &mut state.gate), durable, now);

@@ -1,27 +1,28 @@
 //! The host's committer: the one task that takes every tenant's writes from memory to the ledger.
 //!
-//! Each turn it looks at the generations that have work. It seals their commits, hands those to the host's log and
-//! to the mirrors, and signs an anchor for each that has become durable. Then one append goes to the log, one message
-//! to each mirror concerned, and one to each ledger group. A turn takes whatever arrived during the last, so batches
-//! follow the load and the machine.
+//! ```text
+//! tick: seal all -> one sync, one message to each mirror -> durable -> sign, one message to each witness -> release
+//! ```
 //!
-//! It decides nothing by itself. The rules are the machines of `keelbox_commit`, and this is their I/O.
+//! It decides nothing by itself. The rules and the pace are the machines of `keelbox_commit`, and this is their I/O.
 
 mod generation;
 
 use std::{
     collections::{BTreeMap, BTreeSet, VecDeque, btree_map::Entry},
     future::poll_fn,
+    mem,
+    pin::{Pin, pin},
     sync::Arc,
-    task::Poll,
+    task::{Context, Poll},
     time::Duration,
 };
 
-use futures::{FutureExt, StreamExt};
+use futures::{FutureExt, StreamExt, future::BoxFuture};
 use keelbox_chain::SigningKey;
 use tokio::{
     sync::{mpsc, oneshot},
-    time::{Instant, sleep_until},
+    time::{Instant, Sleep, sleep},
 };
 
 use self::generation::{Generation, Io, Job};
@@ -30,8 +31,9 @@ use crate::{Error, env::Env, serving::Serving, signal::SignalId};
 /// How often the committer looks for a disk, a mirror or a ledger that has stalled, while it waits for any.
 const STALL_CHECK: Duration = Duration::from_millis(100);
 
-/// How long a turn goes on sealing. What it has sealed must be on its way, and older writes anchored, before it seals more.
-const SEALING_LIMIT: Duration = Duration::from_micros(250);
+/// A tick seals for a period, or for this long if that is shorter. What it has sealed must then be on its way, and older
+/// writes anchored, before it seals more.
+const LEAST_SEALING: Duration = Duration::from_micros(250);
 
 /// The way to the committer's task. Cheap to clone.
 #[derive(Clone)]
@@ -43,13 +45,20 @@ pub(crate) struct Committer {
 impl Committer {
     pub fn start(env: Arc<Env>) -> Self {
         let (begun, arrivals) = mpsc::unbounded_channel();
-        let task = Task {
+        let mut task = Task {
             io: Io::new(env),
+            arrivals,
             generations: BTreeMap::new(),
-            due: Vec::new(),
             to_seal: Line::default(),
+            to_send: Line::default(),
+            signalled: Vec::new(),
+            next_tick: None,
+            stall_check: None,
         };
-        tokio::spawn(task.run(arrivals));
+        tokio::spawn(poll_fn(move |context| {
+            task.turn(context);
+            Poll::<()>::Pending
+        }));
         Self { begun }
     }
 
@@ -64,11 +73,16 @@ impl Committer {
 
 struct Task {
     io: Io,
+    arrivals: mpsc::UnboundedReceiver<Generation>,
     generations: BTreeMap<SignalId, Generation>,
-    /// The generations to look at in this turn.
-    due: Vec<SignalId>,
-    /// Those that have been looked at, and may have a commit to seal.
+    /// Those that may have a commit to seal, or be at their end.
     to_seal: Line,
+    /// Those that may have an anchor or a check to send.
+    to_send: Line,
+    signalled: Vec<SignalId>,
+    /// While it is set, requests do not wake the committer.
+    next_tick: Option<BoxFuture<'static, ()>>,
+    stall_check: Option<Pin<Box<Sleep>>>,
 }
 
 /// Generations in the order in which they came, each at most once.
@@ -83,8 +97,10 @@ impl Line {
         self.order.is_empty()
     }
 
-    fn extend(&mut self, ids: impl Iterator<Item = SignalId>) {
-        self.order.extend(ids.filter(|&id| self.members.insert(id)));
+    fn push(&mut self, id: SignalId) {
+        if self.members.insert(id) {
+            self.order.push_back(id);
+        }
     }
 
     fn pop(&mut self) -> Option<SignalId> {
@@ -95,55 +111,78 @@ impl Line {
 }
 
 impl Task {
-    async fn run(mut self, mut arrivals: mpsc::UnboundedReceiver<Generation>) {
+    /// Does all that is due, and arranges to be woken for the next thing.
+    fn turn(&mut self, context: &mut Context) {
+        let has_rung = self.next_tick.take_if(|timer| timer.poll_unpin(context).is_ready()).is_some();
+        self.hear(context);
+        self.io.tick.set_gap(self.io.ledger.gap());
+        // Anchors first: they are the older writes, and should not wait while the newer ones are sealed.
+        let has_anchored = self.speak(false);
+
+        let began = Instant::now().into_std();
+        let is_tick = has_rung || self.next_tick.is_none() && self.io.tick.paused_until(began).is_none();
+        if is_tick {
+            self.seal(began);
+            self.hear_jobs(context);
+        }
+        let has_batch = self.io.send_batch(began);
+        let has_spoken = self.speak(is_tick);
+        if has_batch {
+            // A sync that ends between two turns wakes the task only if it has been asked about.
+            self.hear_log(context);
+        }
+        self.end_stalled(context, has_anchored || has_batch || has_spoken);
+        self.sleep(context, has_rung && (has_batch || has_spoken));
+    }
+
+    /// Takes in all that has happened since the last turn.
+    fn hear(&mut self, context: &mut Context) {
         let signals = self.io.env.signals.clone();
-        let (mut persisted, mut outcomes) = (Vec::new(), Vec::new());
-        let (mut stall_check, mut is_waiting) = (std::pin::pin!(sleep_until(Instant::now())), false);
-        loop {
-            let Io { persister, ledger, jobs, .. } = &mut self.io;
-            let mut has_waited = false;
-            tokio::select! {
-                biased;
-                () = &mut stall_check, if is_waiting => is_waiting = self.end_stalled(),
-                Some(generation) = arrivals.recv() => {
-                    self.due.push(generation.id());
-                    self.generations.insert(generation.id(), generation);
-                }
-                Some((id, job)) = jobs.next() => self.with(id, |generation, io| generation.on_job(job, io)),
-                () = ledger.recv(&mut outcomes) => {}
-                () = persister.next(&mut persisted) => {}
-                () = signals.raised() => {}
-                () = std::future::ready(()), if !self.to_seal.is_empty() => {}
-                // Reached only when nothing else is ready, and never ready itself.
-                () = poll_fn(|_| {
-                    has_waited = true;
-                    Poll::Pending
-                }) => {}
-            }
-            // The tasks that write the last turn's messages are next on this thread.
-            if !has_waited {
-                tokio::task::yield_now().await;
-            }
-            // Whatever else is ready shares the turn.
-            while let Some(Some((id, job))) = self.io.jobs.next().now_or_never() {
+        signals.work.take(&mut self.signalled);
+        while let Poll::Ready(Some(generation)) = self.arrivals.poll_recv(context) {
+            generation.attend(&mut self.io);
+            self.signalled.push(generation.id());
+            self.generations.insert(generation.id(), generation);
+        }
+        for id in self.signalled.drain(..) {
+            let Some(generation) = self.generations.get(&id) else { continue };
+            generation.lower_signal();
+            self.to_seal.push(id);
+            self.to_send.push(id);
+        }
+
+        let mut outcomes = Vec::new();
+        let _ = self.io.ledger.poll_recv(context, &mut outcomes);
+        for (id, outcome) in outcomes {
+            self.with(id, |generation, _| generation.on_ledger(outcome));
+        }
+
+        // The disk's news raises these too, and need not wake this task again.
+        signals.durable.take(&mut self.signalled);
+        self.hear_jobs(context);
+        self.hear_log(context);
+        signals.durable.take(&mut self.signalled);
+        let mut durable = mem::take(&mut self.signalled);
+        for id in durable.drain(..) {
+            self.with(id, Generation::on_durable);
+            self.to_send.push(id);
+        }
+        self.signalled = durable;
+    }
+
+    fn hear_jobs(&mut self, context: &mut Context) {
+        while let Poll::Ready(Some((id, job))) = self.io.jobs.poll_next_unpin(context) {
+            self.with(id, |generation, io| generation.on_job(job, io));
+        }
+    }
+
+    fn hear_log(&mut self, context: &mut Context) {
+        let mut persisted = Vec::new();
+        while pin!(self.io.persister.next(&mut persisted)).poll(context).is_ready() {
+            for ((id, spans), outcome) in persisted.drain(..) {
+                let job = Job::Persisted(spans, outcome.map_err(Into::into));
                 self.with(id, |generation, io| generation.on_job(job, io));
             }
-            self.io.ledger.recv(&mut outcomes).now_or_never();
-            self.io.persister.next(&mut persisted).now_or_never();
-            for (id, outcome) in outcomes.drain(..) {
-                self.with(id, |generation, _| generation.on_ledger(outcome));
-            }
-            for ((id, spans), outcome) in persisted.drain(..) {
-                self.with(id, |generation, io| {
-                    generation.on_job(Job::Persisted(spans, outcome.map_err(Into::into)), io)
-                });
-            }
-            signals.take(&mut self.due);
-            is_waiting |= !self.due.is_empty() || !self.to_seal.is_empty();
-            if is_waiting && stall_check.is_elapsed() {
-                stall_check.as_mut().reset(Instant::now() + STALL_CHECK);
-            }
-            self.turn();
         }
     }
 
@@ -151,23 +190,15 @@ impl Task {
     fn with(&mut self, id: SignalId, event: impl FnOnce(&mut Generation, &mut Io)) {
         if let Some(generation) = self.generations.get_mut(&id) {
             event(generation, &mut self.io);
-            self.due.push(id);
+            if generation.is_held_up() {
+                self.to_seal.push(id);
+            }
         }
     }
 
-    fn turn(&mut self) {
-        self.due.sort_unstable();
-        self.due.dedup();
-        // Anchors first: they are the older writes, and should not wait while the newer ones are sealed.
-        for id in &self.due {
-            if let Some(generation) = self.generations.get_mut(id) {
-                generation.send_to_ledger(&mut self.io);
-            }
-        }
-        self.io.ledger.flush();
-        self.to_seal.extend(self.due.drain(..));
-        let began = Instant::now();
-        while began.elapsed() < SEALING_LIMIT
+    fn seal(&mut self, began: std::time::Instant) {
+        let until = began + self.io.tick.period().max(LEAST_SEALING);
+        while Instant::now().into_std() < until
             && let Some(id) = self.to_seal.pop()
         {
             let Entry::Occupied(mut generation) = self.generations.entry(id) else { continue };
@@ -175,15 +206,55 @@ impl Task {
                 generation.remove().end(&mut self.io);
             }
         }
-        self.io.persister.submit();
     }
 
-    /// Gives up the generations that have waited too long, and says whether any other is still waiting.
-    fn end_stalled(&mut self) -> bool {
-        let now = Instant::now();
-        for (_, stalled) in self.generations.extract_if(.., |_, it| it.fail_if_stalled(now)) {
-            stalled.end(&mut self.io);
+    /// Sends the ledger the anchors and checks that are ready, if it is time. True if any left.
+    fn speak(&mut self, is_tick: bool) -> bool {
+        let now = Instant::now().into_std();
+        if !self.io.tick.is_time_to_speak(is_tick, now) {
+            return false;
         }
-        self.generations.values().any(Generation::is_waiting)
+        while let Some(id) = self.to_send.pop() {
+            self.with(id, Generation::send_to_ledger);
+        }
+        let has_sent = self.io.ledger.flush();
+        self.io.tick.spoke(has_sent, now);
+        has_sent
+    }
+
+    /// Gives up the generations that have waited too long.
+    fn end_stalled(&mut self, context: &mut Context, mut is_waiting: bool) {
+        if self.stall_check.take_if(|timer| timer.poll_unpin(context).is_ready()).is_some() {
+            let now = Instant::now();
+            for (_, stalled) in self.generations.extract_if(.., |_, it| it.fail_if_stalled(now)) {
+                stalled.end(&mut self.io);
+            }
+            is_waiting = self.generations.values().any(Generation::is_waiting);
+        }
+        if is_waiting && self.stall_check.is_none() {
+            let _ = self.stall_check.insert(Box::pin(sleep(STALL_CHECK))).poll_unpin(context);
+        }
+    }
+
+    /// A host whose last tick had to be waited for, and found work, is busy. It sleeps until the next without a
+    /// wake-up for each request.
+    fn sleep(&mut self, context: &mut Context, is_busy: bool) {
+        let Env { signals, machine, .. } = &*self.io.env;
+        signals.durable.listen(context.waker());
+        if self.next_tick.is_some() {
+            return;
+        }
+        let now = Instant::now();
+        let paused_until = self.io.tick.paused_until(now.into_std()).map(Instant::from_std);
+        let next_tick = match paused_until {
+            Some(due) if is_busy || !self.to_seal.is_empty() || !self.to_send.is_empty() => due,
+            None if !self.to_seal.is_empty() => return context.waker().wake_by_ref(),
+            None if !self.to_send.is_empty() => now + self.io.tick.period().max(LEAST_SEALING),
+            _ => return signals.work.listen(context.waker()),
+        };
+        if self.next_tick.insert(machine.sleep_exact(next_tick)).poll_unpin(context).is_ready() {
+            self.next_tick = None;
+            context.waker().wake_by_ref();
+        }
     }
 }

@@ -142,7 +142,7 @@ pub async fn load(hosts: &mut [Host], args: &Args, began: Instant) -> Result<Tal
                     under_way += 1;
                     due += gap();
                 }
-                pipes.iter_mut().for_each(Pipe::flush);
+                pipes.iter_mut().for_each(|pipe| _ = pipe.flush());
                 timer = machine.sleep_exact(due);
                 tokio::task::yield_now().await;
             }

@@ -1,13 +1,16 @@
 //! Many tenants' operations from one task.
 
-use keelbox_ledger_client::{Outcome, Pipe, Verdict};
+use keelbox_ledger_client::{Outcome, Verdict};
 use tokio::time::sleep;
 
-use crate::cluster::{Cluster, never, seconds, soon};
+use crate::{
+    cluster::{Cluster, never, seconds, soon},
+    tended::Tended,
+};
 
 const PUBLISHED: Outcome = Outcome::Verdict(Verdict::Published);
 
-async fn outcomes<Tag>(pipe: &mut Pipe<Tag>, count: usize) -> Vec<(Tag, Outcome)> {
+async fn outcomes<Tag: Send + 'static>(pipe: &mut Tended<Tag>, count: usize) -> Vec<(Tag, Outcome)> {
     let mut outcomes = Vec::new();
     while outcomes.len() < count {
         soon(pipe.recv(&mut outcomes)).await;
@@ -19,12 +22,12 @@ async fn outcomes<Tag>(pipe: &mut Pipe<Tag>, count: usize) -> Vec<(Tag, Outcome)
 async fn a_flush_is_one_message_and_its_outcomes_survive_the_leader() {
     let mut cluster = Cluster::new().await;
     let (mut writers, mut pipe) =
-        ([cluster.create("a").await, cluster.create("b").await], cluster.client.pipe());
+        ([cluster.create("a").await, cluster.create("b").await], Tended::new(&cluster.client));
     let fenced = writers[1].head.generation();
     cluster.publish(&writers[1].clone(), [writers[1].boot()]).await;
     // The client learns that the replicas are witnesses, and they apply the fence.
-    pipe.confirm(0, writers[0].head.tenant(), writers[0].head.generation(), 0);
-    pipe.flush();
+    pipe.lock().confirm(0, writers[0].head.tenant(), writers[0].head.generation(), 0);
+    pipe.lock().flush();
     assert_eq!(outcomes(&mut pipe, 1).await, [(0, Outcome::Confirmed(true))]);
     sleep(seconds(1)).await;
     for kills in [false, true] {
@@ -35,11 +38,11 @@ async fn a_flush_is_one_message_and_its_outcomes_survive_the_leader() {
         for step in 0..100 {
             let writer = &mut writers[step % 2];
             let generation = if step % 2 == 0 { writer.head.generation() } else { fenced };
-            pipe.append(0, writer.anchor(), 2 * step);
-            pipe.confirm(0, writer.head.tenant(), generation, 2 * step + 1);
+            pipe.lock().append(0, writer.anchor(), 2 * step);
+            pipe.lock().confirm(0, writer.head.tenant(), generation, 2 * step + 1);
             expected.extend([(2 * step, PUBLISHED), (2 * step + 1, Outcome::Confirmed(step % 2 == 0))]);
         }
-        pipe.flush();
+        pipe.lock().flush();
         if kills {
             cluster.kill(leader);
         }
@@ -60,11 +63,11 @@ async fn a_verdict_from_the_history_holds_back_only_its_own_tenant() {
     let cluster = Cluster::new().await;
     let (mut old, mut other) = (cluster.create("a").await, cluster.create("b").await);
     let anchors = cluster.write(&mut old, 1000).await;
-    let mut pipe = cluster.client.pipe();
-    pipe.append(0, anchors[5].clone(), "looked up");
-    pipe.append(0, old.anchor(), "behind it");
-    pipe.append(0, other.anchor(), "other");
-    pipe.flush();
+    let mut pipe = Tended::new(&cluster.client);
+    pipe.lock().append(0, anchors[5].clone(), "looked up");
+    pipe.lock().append(0, old.anchor(), "behind it");
+    pipe.lock().append(0, other.anchor(), "other");
+    pipe.lock().flush();
     assert_eq!(outcomes(&mut pipe, 3).await, ["other", "looked up", "behind it"].map(|tag| (tag, PUBLISHED)));
 }
 
@@ -72,15 +75,15 @@ async fn a_verdict_from_the_history_holds_back_only_its_own_tenant() {
 async fn a_cancelled_generation_is_not_sent_again_and_gets_no_outcome() {
     let mut cluster = Cluster::new().await;
     let (mut given_up, mut kept) = (cluster.create("a").await, cluster.create("b").await);
-    let (head, mut pipe) = (given_up.head.clone(), cluster.client.pipe());
+    let (head, mut pipe) = (given_up.head.clone(), Tended::new(&cluster.client));
     (0..3).for_each(|member| cluster.net.hold("host", &cluster.members[member].name));
-    pipe.append(0, given_up.anchor(), "sent");
-    pipe.append(0, kept.anchor(), "kept");
-    pipe.flush();
+    pipe.lock().append(0, given_up.anchor(), "sent");
+    pipe.lock().append(0, kept.anchor(), "kept");
+    pipe.lock().flush();
     sleep(seconds(1)).await;
-    pipe.append(0, given_up.anchor(), "unflushed");
-    pipe.cancel(head.tenant(), head.generation());
-    pipe.flush();
+    pipe.lock().append(0, given_up.anchor(), "unflushed");
+    pipe.lock().cancel(head.tenant(), head.generation());
+    pipe.lock().flush();
     (0..3).for_each(|member| cluster.kill(member));
     cluster.net.heal();
     cluster.start_all().await;

@@ -3,7 +3,7 @@
 use futures::TryStreamExt;
 use keelbox_chain::{FenceKind, Record, Rejection};
 use keelbox_ledger::Writer;
-use keelbox_ledger_client::{Client, ClientConfig, LedgerTime, Outcome, Pipe, ReplicaState, Verdict};
+use keelbox_ledger_client::{Client, ClientConfig, LedgerTime, Outcome, ReplicaState, Verdict};
 use keelbox_machine::{
     memory::Loss,
     planted::{Bug, plant},
@@ -11,14 +11,17 @@ use keelbox_machine::{
 use keelbox_seal::Role;
 use tokio::time::{sleep, timeout};
 
-use crate::cluster::{Cluster, millis, never, rejected, seconds, soon, until};
+use crate::{
+    cluster::{Cluster, millis, never, rejected, seconds, soon, until},
+    tended::Tended,
+};
 
 const PUBLISHED: Outcome = Outcome::Verdict(Verdict::Published);
 
 /// A tenant's owner, which cannot reach some of the replicas.
 struct Owner {
     writer: Writer,
-    pipe: Pipe<()>,
+    pipe: Tended<()>,
     _client: Client,
 }
 
@@ -28,12 +31,12 @@ impl Owner {
         members.iter().for_each(|&member| cluster.net.cut("owner", &cluster.members[member].name));
         let client = cluster.connect(Role::Enclave, "owner", ClientConfig::default());
         sleep(millis(200)).await;
-        Self { writer, pipe: client.pipe(), _client: client }
+        Self { writer, pipe: Tended::new(&client), _client: client }
     }
 
     fn send(&mut self, anchor: Record) {
-        self.pipe.append(0, anchor, ());
-        self.pipe.flush();
+        self.pipe.lock().append(0, anchor, ());
+        self.pipe.lock().flush();
     }
 
     /// The next outcome, if it comes at once.
@@ -50,8 +53,8 @@ impl Owner {
     }
 
     async fn confirm(&mut self) -> Option<Outcome> {
-        self.pipe.confirm(0, self.writer.head.tenant(), self.writer.head.generation(), ());
-        self.pipe.flush();
+        self.pipe.lock().confirm(0, self.writer.head.tenant(), self.writer.head.generation(), ());
+        self.pipe.lock().flush();
         self.outcome().await
     }
 }
@@ -156,7 +159,7 @@ async fn an_audit_finds_a_receipt_from_the_moment_of_its_reply() {
 async fn a_close_that_cannot_finish_holds_up_no_other_tenant_on_its_link() {
     let mut cluster = Cluster::new().await;
     let (mut closing, writer) = (cluster.create("a").await, cluster.create("b").await);
-    let mut neighbour = Owner { writer, pipe: cluster.client.pipe(), _client: cluster.client.clone() };
+    let mut neighbour = Owner { writer, pipe: Tended::new(&cluster.client), _client: cluster.client.clone() };
     // Two replicas follow the leader, but cannot ask it what is committed. So they never answer a close.
     (0..3).for_each(|member| cluster.kill(member));
     cluster.start_all().await;
@@ -174,11 +177,11 @@ async fn a_close_that_cannot_finish_holds_up_no_other_tenant_on_its_link() {
     for _ in 0..100 {
         assert_eq!(neighbour.write().await, Some(PUBLISHED));
         assert_eq!(neighbour.confirm().await, Some(Outcome::Confirmed(true)));
-        neighbour.pipe.append_by(0, neighbour.writer.anchor(), LedgerTime::MAX, ());
-        neighbour.pipe.flush();
+        neighbour.pipe.lock().append_by(0, neighbour.writer.anchor(), LedgerTime::MAX, ());
+        neighbour.pipe.lock().flush();
         assert_eq!(neighbour.outcome().await, Some(PUBLISHED));
-        neighbour.pipe.confirm_with_time(0, tenant, generation, ());
-        neighbour.pipe.flush();
+        neighbour.pipe.lock().confirm_with_time(0, tenant, generation, ());
+        neighbour.pipe.lock().flush();
         assert_eq!(neighbour.outcome().await, Some(Outcome::Timed(true)));
         sleep(millis(50)).await;
     }
@@ -191,7 +194,7 @@ async fn a_close_that_cannot_finish_holds_up_no_other_tenant_on_its_link() {
 async fn a_close_that_cannot_be_committed_holds_up_no_other_tenants_witnesses() {
     let cluster = Cluster::new().await;
     let (mut closing, writer) = (cluster.create("a").await, cluster.create("b").await);
-    let mut neighbour = Owner { writer, pipe: cluster.client.pipe(), _client: cluster.client.clone() };
+    let mut neighbour = Owner { writer, pipe: Tended::new(&cluster.client), _client: cluster.client.clone() };
     sleep(millis(200)).await;
     assert_eq!(neighbour.write().await, Some(PUBLISHED));
     (0..3).for_each(|member| cluster.isolate(member));
@@ -243,8 +246,8 @@ async fn witnesses_neither_tell_the_time_nor_pass_an_anchor_that_has_a_deadline(
     (0..3).for_each(|member| cluster.isolate(member));
     assert_eq!(owner.write().await, Some(PUBLISHED));
     let (tenant, generation) = (owner.writer.head.tenant(), owner.writer.head.generation());
-    owner.pipe.confirm_with_time(0, tenant, generation, ());
-    owner.pipe.append_by(0, owner.writer.anchor(), LedgerTime::MAX, ());
+    owner.pipe.lock().confirm_with_time(0, tenant, generation, ());
+    owner.pipe.lock().append_by(0, owner.writer.anchor(), LedgerTime::MAX, ());
     assert_eq!(owner.write().await, None);
     never(owner.pipe.recv(&mut Vec::new())).await;
     cluster.net.heal();
@@ -325,13 +328,13 @@ async fn an_anchor_that_comes_early_outlasts_the_files_of_the_log() {
 async fn an_anchor_is_not_rejected_for_a_gap_that_the_witnesses_can_fill() {
     let cluster = Cluster::new().await;
     let (Owner { mut writer, .. }, _) = behind_the_leaders_back(&cluster).await;
-    let (mut pipe, mut outcomes) = (cluster.client.pipe(), Vec::new());
+    let (mut pipe, mut outcomes) = (Tended::new(&cluster.client), Vec::new());
     for _ in 0..2 {
-        pipe.append_by(0, writer.anchor(), LedgerTime::MAX, ());
+        pipe.lock().append_by(0, writer.anchor(), LedgerTime::MAX, ());
     }
     let [_never_sent, ahead] = [(); 2].map(|()| writer.anchor());
-    pipe.append_by(0, ahead, LedgerTime::MAX, ());
-    pipe.flush();
+    pipe.lock().append_by(0, ahead, LedgerTime::MAX, ());
+    pipe.lock().flush();
     while outcomes.len() < 3 {
         soon(pipe.recv(&mut outcomes)).await;
     }
@@ -367,9 +370,9 @@ async fn an_anchor_reaches_each_replica_once_and_one_that_misses_it_still_follow
         for _ in 0..50 {
             let anchor = owner.writer.anchor();
             whole += anchor.bytes().len();
-            owner.pipe.append(0, anchor, ());
+            owner.pipe.lock().append(0, anchor, ());
         }
-        owner.pipe.flush();
+        owner.pipe.lock().flush();
         assert_eq!(owner.outcome().await, Some(PUBLISHED));
         sleep(millis(5)).await;
     }

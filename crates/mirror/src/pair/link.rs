@@ -193,7 +193,6 @@ impl PairLink {
             let mut notices = Vec::new();
             // All that has arrived is queued before any work starts, so that it shares a sync.
             while let Some(frame) = next {
-                self.outbox.hear(&frame, now);
                 match frame {
                     Frame::Order(order) => {
                         if matches!(order, Order::Put(..)) {

@@ -7,7 +7,6 @@
 mod heartbeats;
 mod link;
 mod outbox;
-mod window;
 
 use std::{io, sync::Arc, time::Duration};
 
@@ -105,6 +104,12 @@ impl Pairs {
             links.push(link.clone());
         }
         Listed::new(self, link).run(receiver).await;
+    }
+
+    /// Writes the commits that are queued, in one message for each link.
+    pub fn send_commits(&self) {
+        let links = self.links.lock().clone();
+        links.iter().for_each(|link| link.outbox.flush());
     }
 
     /// Sends a heartbeat on every link.

@@ -1,13 +1,14 @@
 //! The sending end of a pair's link.
 //!
 //! Whoever has something to send writes it to the socket, and never waits. The link's own task is woken only for
-//! what could not go then: when the socket has room again, or the [`Window`] opens.
+//! what could not go then. The link has no pace of its own: commits come once a tick, and answers once a sync.
 
 use std::{
     collections::VecDeque,
     io,
     pin::{Pin, pin},
     task::{Context, Poll, Waker},
+    time::Duration,
 };
 
 use keelbox_store::Chunk;
@@ -19,8 +20,10 @@ use tokio::{
     time::{Instant, Sleep, sleep_until},
 };
 
-use super::window::Window;
 use crate::protocol::{Frame, Notice, Order, PIECE_BYTES, Span, Ticket};
+
+/// A link that has carried no commit or answer for this long is not worth waiting on for a ride.
+const LONGEST_RIDE_WAIT: Duration = Duration::from_millis(10);
 
 pub(crate) struct Outbox {
     queue: Mutex<Queue>,
@@ -32,7 +35,12 @@ struct Queue {
     orders: VecDeque<Order>,
     /// These go ahead of the orders, so that a backlog of commits delays no answer and never looks like silence.
     others: Vec<Frame>,
-    window: Window,
+    /// A write waits for one of `others`.
+    is_urgent: bool,
+    /// When the others must go, if no message has taken them along.
+    riders_due: Option<Instant>,
+    /// When a message last went that a write waited for.
+    busy_at: Option<Instant>,
     /// Wakes the link's task.
     waker: Waker,
 }
@@ -40,7 +48,7 @@ struct Queue {
 struct Writer {
     sender: Sender<Frame>,
     is_flushing: bool,
-    /// Set while something waits for the window. It is dropped when that goes sooner, so that it wakes nobody.
+    /// Set while something waits for a ride. It is dropped when that goes sooner, so that it wakes nobody.
     timer: Option<Pin<Box<Sleep>>>,
     failure: Option<io::Error>,
     messages: Counter,
@@ -51,27 +59,24 @@ impl Outbox {
         let queue = Queue {
             orders: VecDeque::new(),
             others: Vec::new(),
-            window: Window::default(),
+            is_urgent: false,
+            riders_due: None,
+            busy_at: None,
             waker: Waker::noop().clone(),
         };
         let writer = Writer { sender, is_flushing: false, timer: None, failure: None, messages };
         Self { queue: Mutex::new(queue), writer: Mutex::new(Some(writer)) }
     }
 
-    /// Has the link's task send a commit, when the window allows.
+    /// Queues a commit for the next [`flush`](Self::flush).
     pub fn put(&self, ticket: Ticket, chunks: &[Chunk]) {
-        let mut queue = self.queue.lock();
-        queue.orders.extend(chunks.iter().map(|chunk| Order::Put(ticket, chunk.clone())));
-        if chunks.last().is_some_and(|last| queue.window.queue_commit((ticket, last.end()))) {
-            queue.waker.wake_by_ref();
-        }
+        self.queue.lock().orders.extend(chunks.iter().map(|chunk| Order::Put(ticket, chunk.clone())));
     }
 
     /// Has the link's task send an order at once.
     pub fn order(&self, order: Order) {
         let mut queue = self.queue.lock();
         queue.orders.push_back(order);
-        queue.window.queue_urgent();
         queue.waker.wake_by_ref();
     }
 
@@ -84,7 +89,7 @@ impl Outbox {
     pub fn send_soon(&self, frame: Frame) {
         let mut queue = self.queue.lock();
         queue.others.push(frame);
-        queue.window.queue_urgent();
+        queue.is_urgent = true;
         queue.waker.wake_by_ref();
     }
 
@@ -92,33 +97,27 @@ impl Outbox {
     pub fn answer(&self, ticket: Ticket, span: Span) {
         let mut queue = self.queue.lock();
         queue.others.push(Frame::Notice(Notice::Synced(ticket, vec![span])));
-        queue.window.queue_answer();
+        queue.is_urgent = true;
     }
 
     /// Sends something that no write waits for. On a busy link it goes with the next message.
     pub fn ride(&self, frame: Frame) {
         let mut queue = self.queue.lock();
         queue.others.push(frame);
-        queue.window.queue_rider(Instant::now());
+        let due = queue.busy_at.map_or_else(Instant::now, |busy| busy + LONGEST_RIDE_WAIT);
+        queue.riders_due.get_or_insert(due);
         drop(queue);
         self.flush();
     }
 
-    /// Lets the window know what has come from the other end.
-    pub fn hear(&self, frame: &Frame, now: Instant) {
-        match frame {
-            Frame::Order(Order::Put(..)) => self.queue.lock().window.hear_commit(now),
-            Frame::Notice(Notice::Synced(ticket, spans)) => {
-                let mut queue = self.queue.lock();
-                spans.iter().for_each(|(_, range)| queue.window.hear_answer((*ticket, range.end), now));
-            }
-            _ => {}
-        }
-    }
-
     /// Sends what is due, and leaves the rest to the link's task.
     pub fn flush(&self) {
-        let waker = self.queue.lock().waker.clone();
+        let queue = self.queue.lock();
+        if queue.orders.is_empty() && queue.others.is_empty() {
+            return;
+        }
+        let waker = queue.waker.clone();
+        drop(queue);
         let Some(mut writer) = self.writer.try_lock() else { return waker.wake() };
         if let Some(writer) = writer.as_mut().filter(|writer| writer.failure.is_none())
             && let Poll::Ready(error) = self.write(writer, &mut Context::from_waker(&waker))
@@ -153,7 +152,8 @@ impl Outbox {
                 writer.is_flushing = false;
             }
             let (mut queue, now) = (self.queue.lock(), Instant::now());
-            let Some(due) = queue.window.due(now) else { return Poll::Pending };
+            let is_urgent = queue.is_urgent || !queue.orders.is_empty();
+            let Some(due) = is_urgent.then_some(now).or(queue.riders_due) else { return Poll::Pending };
             if due > now {
                 drop(queue);
                 writer.timer.take_if(|timer| timer.deadline() != due);
@@ -175,16 +175,16 @@ impl Outbox {
 impl Queue {
     /// The frames of the next message. Orders past its size stay for the one after, which is then due at once.
     fn take(&mut self, now: Instant) -> Vec<Frame> {
+        if std::mem::take(&mut self.is_urgent) || !self.orders.is_empty() {
+            self.busy_at = Some(now);
+        }
+        self.riders_due = None;
         let (mut frames, mut bytes) = (std::mem::take(&mut self.others), 0);
         while let Some(order) = self.orders.pop_front_if(|_| bytes < PIECE_BYTES) {
             if let Order::Put(_, chunk) = &order {
                 bytes += chunk.bytes.len() as u64;
             }
             frames.push(Frame::Order(order));
-        }
-        self.window.send(now);
-        if !self.orders.is_empty() {
-            self.window.queue_urgent();
         }
         frames
     }

@@ -66,8 +66,8 @@ impl Drop for Open {
 }
 
 impl Shipper {
-    /// Sends a sealed commit, and never waits. Commits come in order. A mirror that cannot take one now is sent
-    /// the bytes from disk later.
+    /// Queues a sealed commit for [`Mirrors::send_commits`](crate::Mirrors::send_commits). Commits come in order. A
+    /// mirror that cannot take one now is sent the bytes from disk later.
     pub fn commit(&self, number: u64, chunks: &[Chunk], needs: &[Extent], dropped: &[SegmentId]) {
         self.0.0.commit(number, chunks, needs, dropped);
     }

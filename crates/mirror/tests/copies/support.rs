@@ -113,7 +113,7 @@ impl Process {
             self.mirrors.ship(head, folder.files(), opened.needs(), move || on_durable.notify_one());
         let (region, sealed_key) =
             (opened.begin(head.generation().number, u64::MAX), head.descriptor().sealed_key.clone());
-        Writer { region, shipper, moved, log: self.log.clone(), sealed_key }
+        Writer { region, shipper, mirrors: self.mirrors.clone(), moved, log: self.log.clone(), sealed_key }
     }
 
     pub fn counter(&self, name: &str) -> u64 {
@@ -321,6 +321,7 @@ impl Fleet {
 pub struct Writer {
     pub region: Region,
     pub shipper: Shipper,
+    mirrors: Mirrors,
     moved: Arc<Notify>,
     log: Log,
     sealed_key: Bytes,
@@ -353,6 +354,7 @@ impl Writer {
     pub fn ship(&self) -> Option<Sealed> {
         let sealed = self.region.seal()?;
         self.shipper.commit(sealed.version.number, sealed.chunks(), &sealed.needs, &sealed.dropped);
+        self.mirrors.send_commits();
         Some(sealed)
     }
 

@@ -1,0 +1,123 @@
+//! A pipe's calls whose outcomes have not been given out. No I/O.
+//!
+//! Answers come from several places and in any order. This keeps the first for each call, and gives each tenant's
+//! outcomes of one kind in the order of its calls.
+
+use std::collections::{HashMap, VecDeque, hash_map::Entry};
+
+use keelbox_chain::{Generation, Slot, TenantId};
+
+use crate::{Outcome, protocol::Op};
+
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+pub(crate) enum Kind {
+    Anchor,
+    Confirmation,
+    Timed,
+}
+
+/// Names one call. Numbers rise in the order of a pipe's calls.
+#[derive(Clone, Copy)]
+pub(crate) struct CallId {
+    pub tenant: TenantId,
+    pub kind: Kind,
+    pub number: u64,
+}
+
+pub(crate) struct Open<Tag> {
+    pub number: u64,
+    pub group: usize,
+    pub op: Op,
+    pub is_with_leader: bool,
+    /// The witnesses have declined it, or are not to be asked.
+    pub needs_leader: bool,
+    /// Where the chain's head stood when the leader last found a gap before this anchor.
+    pub gap_after: Option<Slot>,
+    generation: Generation,
+    tag: Tag,
+    /// Known, and waiting for those before it.
+    outcome: Option<Outcome>,
+}
+
+pub(crate) struct OpenCalls<Tag> {
+    /// Oldest first.
+    lines: HashMap<(TenantId, Kind), VecDeque<Open<Tag>>>,
+    calls: u64,
+}
+
+impl<Tag> OpenCalls<Tag> {
+    pub fn new() -> Self {
+        Self { lines: HashMap::new(), calls: 0 }
+    }
+
+    pub fn open(
+        &mut self,
+        group: usize,
+        (tenant, kind): (TenantId, Kind),
+        generation: Generation,
+        op: Op,
+        needs_leader: bool,
+        tag: Tag,
+    ) -> CallId {
+        self.calls += 1;
+        self.lines.entry((tenant, kind)).or_default().push_back(Open {
+            number: self.calls,
+            group,
+            op,
+            is_with_leader: false,
+            needs_leader,
+            gap_after: None,
+            generation,
+            tag,
+            outcome: None,
+        });
+        CallId { tenant, kind, number: self.calls }
+    }
+
+    /// The call, unless it has had an outcome or was cancelled.
+    pub fn get(&self, call: CallId) -> Option<&Open<Tag>> {
+        let line = self.lines.get(&(call.tenant, call.kind))?;
+        position(line, call.number).map(|position| &line[position])
+    }
+
+    pub fn get_mut(&mut self, call: CallId) -> Option<&mut Open<Tag>> {
+        let line = self.lines.get_mut(&(call.tenant, call.kind))?;
+        position(line, call.number).map(|position| &mut line[position])
+    }
+
+    /// The tenant's undecided calls of this kind, up to and including `last`.
+    pub fn up_to(&mut self, last: CallId) -> impl Iterator<Item = &mut Open<Tag>> {
+        let line = self.lines.get_mut(&(last.tenant, last.kind)).into_iter().flatten();
+        line.take_while(move |it| it.number <= last.number).filter(|it| it.outcome.is_none())
+    }
+
+    /// Takes an outcome, unless the call has had one or was cancelled.
+    pub fn decide(&mut self, call: CallId, outcome: Outcome, outcomes: &mut Vec<(Tag, Outcome)>) {
+        let Entry::Occupied(mut line) = self.lines.entry((call.tenant, call.kind)) else { return };
+        if let Some(position) = position(line.get(), call.number) {
+            line.get_mut()[position].outcome = Some(outcome);
+        }
+        while let Some(Open { tag, outcome: Some(outcome), .. }) =
+            line.get_mut().pop_front_if(|oldest| oldest.outcome.is_some())
+        {
+            outcomes.push((tag, outcome));
+        }
+        if line.get().is_empty() {
+            line.remove();
+        }
+    }
+
+    /// Forgets one generation's calls of one kind, and returns them.
+    pub fn cancel(&mut self, key: (TenantId, Kind), generation: Generation) -> VecDeque<Open<Tag>> {
+        let line = self.lines.remove(&key).into_iter().flatten();
+        let (cancelled, kept): (VecDeque<_>, _) = line.partition(|it| it.generation == generation);
+        if !kept.is_empty() {
+            self.lines.insert(key, kept);
+        }
+        cancelled
+    }
+}
+
+fn position<Tag>(line: &VecDeque<Open<Tag>>, number: u64) -> Option<usize> {
+    line.binary_search_by_key(&number, |it| it.number).ok().filter(|&it| line[it].outcome.is_none())
+}
