@@ -6,6 +6,7 @@
 pub mod chain;
 pub mod mirrors;
 pub mod replicas;
+pub mod time;
 pub mod volumes;
 pub mod witnesses;
 
