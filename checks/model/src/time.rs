@@ -170,7 +170,8 @@ impl Clocks {
         let members = if self.has(Flaw::OneReplicaTellsTheTime) { 1 } else { self.members };
         require(answers.clone().count() > members / 2)?;
         let time = |time: Time| LedgerTime::from_millis(time.into());
-        let readings = answers.map(|(earliest, latest)| Reading { earliest: time(earliest), latest: time(latest) });
+        let readings =
+            answers.map(|(earliest, latest)| Reading { earliest: time(earliest), latest: time(latest) });
         let Reading { earliest, latest } = Reading::of_majority(members, readings);
         Some((earliest.as_millis() as Time, latest.as_millis() as Time))
     }
@@ -198,9 +199,13 @@ impl Clocks {
             Action::TimePasses => state.now += require(state.now < END).map(|()| 1)?,
             Action::Log(asked, wrong) => {
                 spend(&mut state.left.entries)?;
-                let said = |member: usize| state.replicas[member].said * Time::from(self.has(Flaw::LeaderLogsLatest));
-                let estimates = members(asked).map(|member| self.estimate(state, member, wrong).max(said(member)));
-                let time = if self.has(Flaw::LeaderLogsItsOwnEstimate) { estimates.max() } else { estimates.min() };
+                let said = |member: usize| {
+                    state.replicas[member].said * Time::from(self.has(Flaw::LeaderLogsLatest))
+                };
+                let estimates =
+                    members(asked).map(|member| self.estimate(state, member, wrong).max(said(member)));
+                let time =
+                    if self.has(Flaw::LeaderLogsItsOwnEstimate) { estimates.max() } else { estimates.min() };
                 state.logged = time.filter(|time| *time > state.logged)?;
             }
             Action::Apply(member) => state.replicas[member].logged = state.logged,
@@ -213,7 +218,13 @@ impl Clocks {
             Action::Ask => {
                 spend(&mut state.left.questions)?;
                 let (asked, passed, has_anchor) = (state.now, state.passed, state.write.is_some());
-                state.question = Some(Question { asked, passed, has_anchor, answers: vec![None; self.members], witnesses: 0 });
+                state.question = Some(Question {
+                    asked,
+                    passed,
+                    has_anchor,
+                    answers: vec![None; self.members],
+                    witnesses: 0,
+                });
             }
             Action::Answer(member, wrong) => {
                 let reading = self.read(state, member, wrong);
@@ -237,7 +248,8 @@ impl Clocks {
             Action::Judge => {
                 let (question, earliest, latest) = self.conclude(state)?;
                 let write = state.write.as_mut().filter(|it| question.has_anchor && !it.is_barred)?;
-                if write.deadline >= if self.has(Flaw::DeadlineByTheLogsTime) { state.logged } else { latest } {
+                if write.deadline >= if self.has(Flaw::DeadlineByTheLogsTime) { state.logged } else { latest }
+                {
                     write.chained.get_or_insert(state.logged);
                 }
                 match write.chained {
@@ -285,7 +297,8 @@ impl Clocks {
                 write.told = write.start;
             }
             Action::Inherit(asked) => {
-                let applied: Option<Vec<_>> = members(asked).map(|it| state.replicas[it].applied_at).collect();
+                let applied: Option<Vec<_>> =
+                    members(asked).map(|it| state.replicas[it].applied_at).collect();
                 let (_, latest) = self.of_majority(applied?.into_iter().map(|time| (time, time)))?;
                 let write = state.write.as_mut().filter(|it| !it.is_stored)?;
                 let start = if self.has(Flaw::InheritsTheLogsTime) { write.chained? } else { latest };
@@ -317,7 +330,9 @@ impl Model for Clocks {
     fn actions(&self, _: &State, actions: &mut Vec<Action>) {
         use Action::*;
         actions.extend([TimePasses, Ask, Conclude, Judge, Request, Collect, StoreStart, TellTtl]);
-        for asked in (0..1 << self.members).filter(|set: &Set| set.count_ones() as usize == self.members / 2 + 1) {
+        for asked in
+            (0..1 << self.members).filter(|set: &Set| set.count_ones() as usize == self.members / 2 + 1)
+        {
             actions.extend([Bar(asked), Inherit(asked)]);
             actions.extend(ESTIMATES.map(|wrong| Log(asked, wrong)));
         }
@@ -364,12 +379,19 @@ impl Model for Clocks {
                 Check::always("a write with no effect is not in the chain", |_, it| {
                     of_write(it, |it| !it.has_no_effect || it.chained.is_none() && !it.is_acknowledged)
                 }),
-                Check::always("only a wrong replica lets in a request that came after its deadline", |model, it| {
-                    let is_let_in = |it: &Write| members(it.kept_by).any(|member| member < model.wrong);
-                    of_write(it, |it| it.sent <= it.deadline || it.chained.is_none() || is_let_in(it))
+                Check::always(
+                    "only a wrong replica lets in a request that came after its deadline",
+                    |model, it| {
+                        let is_let_in = |it: &Write| members(it.kept_by).any(|member| member < model.wrong);
+                        of_write(it, |it| it.sent <= it.deadline || it.chained.is_none() || is_let_in(it))
+                    },
+                ),
+                Check::sometimes("a lifetime is acknowledged", |_, it| {
+                    it.write.is_some_and(|it| it.is_acknowledged)
                 }),
-                Check::sometimes("a lifetime is acknowledged", |_, it| it.write.is_some_and(|it| it.is_acknowledged)),
-                Check::sometimes("a late write has no effect", |_, it| it.write.is_some_and(|it| it.has_no_effect)),
+                Check::sometimes("a late write has no effect", |_, it| {
+                    it.write.is_some_and(|it| it.has_no_effect)
+                }),
             ]);
         }
         properties

@@ -5,9 +5,14 @@ use keelbox_model::{
     time::{Budget, Clocks, Flaw},
 };
 
-const ASKING: Clocks =
-    Clocks { members: 3, wrong: 1, budget: Budget { questions: 2, restarts: 2, entries: 1, writes: 0 }, flaw: None };
-const WRITING: Clocks = Clocks { budget: Budget { questions: 2, restarts: 0, entries: 0, writes: 1 }, ..ASKING };
+const ASKING: Clocks = Clocks {
+    members: 3,
+    wrong: 1,
+    budget: Budget { questions: 2, restarts: 2, entries: 1, writes: 0 },
+    flaw: None,
+};
+const WRITING: Clocks =
+    Clocks { budget: Budget { questions: 2, restarts: 0, entries: 0, writes: 1 }, ..ASKING };
 const ALL_WRONG: Clocks = Clocks { wrong: 3, budget: Budget { restarts: 1, ..ASKING.budget }, ..ASKING };
 const ALONE: Budget = Budget { questions: 3, restarts: 2, entries: 2, writes: 1 };
 
@@ -44,7 +49,11 @@ fn first_guesses_are_refuted() {
         (Flaw::LifetimeStartsAtEarliest, WRITING, SHORT),
         (Flaw::InheritsTheLogsTime, WRITING, SHORT),
         (Flaw::PublishedIsInTime, WRITING, SHORT),
-        (Flaw::DeadlineByTheLogsTime, WRITING, "only a wrong replica lets in a request that came after its deadline"),
+        (
+            Flaw::DeadlineByTheLogsTime,
+            WRITING,
+            "only a wrong replica lets in a request that came after its deadline",
+        ),
         (Flaw::LateIsFinal, WRITING, "a write with no effect is not in the chain"),
         (Flaw::TellsAnUnstoredStart, WRITING, "a key goes no earlier than a client was told"),
     ] {

@@ -163,8 +163,8 @@ impl Session {
     /// The generation that is being served, and a time of the ledger's by which all that it began with had been sent.
     pub async fn inherited_time(&self) -> Result<(u64, LedgerTime), Error> {
         let serving = self.serving().await?;
-        let asked = serving.env.ledger.inherited_time(serving.group, serving.tenant);
-        let time = timeout(serving.env.limits.stall, asked).await.ok().flatten();
+        let asked = serving.env.ledger.inherited_time(serving.group, serving.tenant, serving.generation);
+        let time = timeout(serving.env.limits.stall, asked).await.ok();
         Ok((serving.generation.number, time.ok_or_else(crate::ledger_out_of_reach)?))
     }
 

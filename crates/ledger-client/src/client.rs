@@ -13,7 +13,7 @@ use parking_lot::Mutex;
 use tokio::time::Instant;
 
 use crate::{
-    Forbidden, HeardTime, LedgerTime, Verdict,
+    Forbidden, HeardTime, Verdict,
     directory::Directory,
     group::{Group, Surroundings},
     hosts::HostList,
@@ -96,19 +96,6 @@ impl Client {
     pub fn head(&self, name: &TenantName) -> impl Future<Output = Option<Head>> + Send + use<> {
         self.read(self.group_of(name), Read::Head(name.clone()), |answer| match answer {
             Answer::Head(head) => Ok(head),
-            other => Err(other),
-        })
-    }
-
-    /// A time by which every anchor from before the tenant's newest fence had been published, if it has a chain.
-    /// It is at most 40 ms late, unless the leader has only a snapshot to go by. Linearizable.
-    pub fn inherited_time(
-        &self,
-        group: usize,
-        tenant: TenantId,
-    ) -> impl Future<Output = Option<LedgerTime>> + Send + use<> {
-        self.read(group, Read::InheritedTime(tenant), |answer| match answer {
-            Answer::Time(time) => Ok(time),
             other => Err(other),
         })
     }

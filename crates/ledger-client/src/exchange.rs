@@ -151,7 +151,7 @@ impl Exchange {
                 }
             }
             Event::Message(ToClient::Reply { id, answers, time, .. }) => {
-                self.shared.time.note(time);
+                self.shared.time.note(time.earliest);
                 self.answered(member, id, now);
                 let outbox = if self.anchors.awaits(id) { &mut self.anchors } else { &mut self.general };
                 if let Some(sent) = outbox.answer(id, answers) {

@@ -2,13 +2,17 @@
 
 use std::{collections::VecDeque, sync::Arc, time::Duration};
 
-use futures::{Stream, future::join_all, stream};
-use keelbox_chain::{Head, Record, Rejection};
+use futures::{
+    Stream,
+    future::join_all,
+    stream::{self, FuturesUnordered},
+};
+use keelbox_chain::{Generation, Head, Record, Rejection, TenantId};
 use keelbox_machine::Machine;
 use tokio::time::{Instant, sleep};
 
 use crate::{
-    Client, GroupStatus, ReplicaState, Verdict,
+    Client, GroupStatus, LedgerTime, Reading, ReplicaState, Verdict,
     directory::{Caller, Directory},
     group::Request,
     protocol::{Cursor, FIRST_GROUP, Finding, INQUIRY_SERVICE, Inquiry, Tier},
@@ -170,6 +174,25 @@ impl Client {
         (reading.cursor, reading.ended) = (next, next.is_none());
         reading.records.extend(newest.filter(|_| reading.ended).cloned());
         Ok(())
+    }
+
+    /// A time by which every anchor from before `generation` had been sent, as a majority says. It is a few tens of
+    /// milliseconds after the last of them, unless those replicas have started or caught up since.
+    pub async fn inherited_time(&self, group: usize, tenant: TenantId, generation: Generation) -> LedgerTime {
+        let inquirer = &self.0.around.inquirer;
+        let ask = |member| async move {
+            loop {
+                let inquiry = Inquiry::InheritedTime { tenant, generation };
+                if let Some(Finding::Time(time)) =
+                    inquirer.ask((group, member), inquiry, STATUS_DEADLINE).await
+                {
+                    return Reading { earliest: time, latest: time };
+                }
+                sleep(inquirer.machine.jitter(RETRY)).await;
+            }
+        };
+        let members = self.0.layout.groups[group].len();
+        Reading::gather(members, (0..members).map(ask).collect::<FuturesUnordered<_>>()).await.latest
     }
 
     /// The verdict on a record whose slot was taken long ago.

@@ -30,6 +30,6 @@ pub use inquiry::HistoryError;
 pub use majority::is_majority;
 pub use pipe::{Outcome, Pipe};
 pub use protocol::{Forbidden, GroupStatus, HostInfo, ReplicaState, ReplicaStatus, RunState, Ties, Verdict};
-pub use reading::{MAX_DOUBT, Reading};
+pub use reading::{MAX_DOUBT, Reading, majority_reaches};
 pub use starts::{StartId, Starts};
 pub use time::{HeardTime, LedgerTime};

@@ -256,10 +256,11 @@ pub enum ToClient {
     Reply {
         id: u64,
         answers: Vec<Answer>,
-        time: LedgerTime,
+        /// From after the batch arrived, in the lane for anchors. The other lane is told only what has passed.
+        time: Reading,
         held: Duration,
     },
-    /// A leader says how long ago it last knew that it could serve, and the last time that it told.
+    /// A leader says how long ago it last knew that it could serve, and a moment that a majority says has passed.
     Pong {
         id: u64,
         serving: Option<(Duration, LedgerTime)>,
@@ -313,7 +314,7 @@ pub enum Write {
     Bar(TenantId, Generation),
     SetDraining(HostName, bool),
     Revoke(HostName),
-    /// An append that is taken only if its log entry's time is no later than this. A resend must repeat it.
+    /// An append that a witness keeps, and the log takes, only until this time. A resend must repeat it.
     AppendBy(Record, LedgerTime),
     /// Stops the witnessing of these tenants, in place of the close before. This and the next two are a leader's own.
     Close(BTreeSet<TenantId>),
@@ -352,7 +353,6 @@ impl Write {
 pub enum Read {
     Confirm(TenantId, Generation),
     Head(TenantName),
-    InheritedTime(TenantId),
     /// A page of heads in the order of their names: all, or those that `host` keeps a copy of.
     Heads {
         host: Option<HostName>,
@@ -376,7 +376,6 @@ pub enum Answer {
     Flag(bool),
     Head(Option<Head>),
     Heads(Vec<Head>),
-    Time(Option<LedgerTime>),
     Silence(Vec<Duration>),
     Runs(Vec<RunState>),
     Hosts(Box<HostChanges>),
@@ -425,6 +424,11 @@ pub enum Inquiry {
         slot: Slot,
         generation: Generation,
     },
+    /// A time by which this replica had applied every anchor from before the fence of `generation`.
+    InheritedTime {
+        tenant: TenantId,
+        generation: Generation,
+    },
 }
 
 /// Where a reading of history goes on.
@@ -443,6 +447,7 @@ pub enum Finding {
         next: Option<Cursor>,
     },
     Holder(Record),
+    Time(LedgerTime),
     /// Retention has ended for what was asked.
     Expired,
     /// This replica is starting or behind. Ask again.

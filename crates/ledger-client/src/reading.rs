@@ -7,15 +7,19 @@
 //!
 //! A wrong clock can only widen the doubt between the two.
 
-use std::time::Duration;
+use std::{cmp::Reverse, pin::pin, time::Duration};
 
+use futures::{Stream, StreamExt};
 use keelbox_machine::planted::{self, Bug};
 use serde::{Deserialize, Serialize};
+use tokio::time::{Instant, timeout_at};
 
 use crate::LedgerTime;
 
 /// With no more doubt than this, a majority's reading is not worth improving by another replica's.
-pub const CLOSE_DOUBT: Duration = Duration::from_millis(25);
+const CLOSE_DOUBT: Duration = Duration::from_millis(25);
+/// How long the other members are awaited when a majority leaves more.
+const STRAGGLER_PATIENCE: Duration = Duration::from_millis(100);
 /// With more doubt than this, a reading dates no write and answers no request for the time.
 pub const MAX_DOUBT: Duration = Duration::from_millis(2500);
 
@@ -34,15 +38,28 @@ impl Reading {
 
     /// What a majority of a group's `members` agree on. `readings` must be from different members, and answer one question.
     pub fn of_majority(members: usize, readings: impl Iterator<Item = Self> + Clone) -> Self {
-        let needed = if planted::is_on(Bug::OneReplicaTellsTheTime) { 1 } else { members / 2 + 1 };
-        let is_agreed =
-            |agrees: &dyn Fn(Self) -> bool| readings.clone().filter(|it| agrees(*it)).count() >= needed;
-        let passed =
-            readings.clone().map(|it| it.earliest).filter(|time| is_agreed(&|it| it.earliest >= *time));
-        let to_come = readings.clone().map(|it| it.latest).filter(|time| is_agreed(&|it| it.latest <= *time));
-        Self {
-            earliest: passed.max().unwrap_or(LedgerTime::ZERO),
-            latest: to_come.min().unwrap_or(LedgerTime::MAX),
+        let members = if planted::is_on(Bug::OneReplicaTellsTheTime) { 1 } else { members };
+        let earliest = majority_reaches(members, readings.clone().map(|it| it.earliest));
+        let latest = majority_reaches(members, readings.map(|it| Reverse(it.latest)));
+        earliest.zip(latest).map_or(Self::UNKNOWN, |(earliest, Reverse(latest))| Self { earliest, latest })
+    }
+
+    /// [`of_majority`](Self::of_majority) for answers as they come. If the first majority leaves a doubt, the other
+    /// members get a moment to remove it.
+    pub async fn gather(members: usize, answers: impl Stream<Item = Self>) -> Self {
+        let (mut answers, mut readings) = (pin!(answers), Vec::new());
+        while readings.len() <= members / 2 {
+            let Some(reading) = answers.next().await else { return Self::UNKNOWN };
+            readings.push(reading);
+        }
+        let until = Instant::now() + STRAGGLER_PATIENCE;
+        loop {
+            let time = Self::of_majority(members, readings.iter().copied());
+            if time.is_close() {
+                return time;
+            }
+            let Ok(Some(reading)) = timeout_at(until, answers.next()).await else { return time };
+            readings.push(reading);
         }
     }
 
@@ -53,6 +70,11 @@ impl Reading {
     pub fn is_close(self) -> bool {
         self.doubt() <= CLOSE_DOUBT
     }
+}
+
+/// The greatest value that more than half of a group's `members` reach, among `values` from different ones.
+pub fn majority_reaches<T: Ord + Copy>(members: usize, values: impl Iterator<Item = T> + Clone) -> Option<T> {
+    values.clone().filter(|value| values.clone().filter(|other| other >= value).count() > members / 2).max()
 }
 
 #[cfg(test)]

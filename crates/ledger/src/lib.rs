@@ -4,6 +4,7 @@
 //! [`Replica`] is one process of it, and `keelbox_ledger_client` is the way in. `docs/ledger.md` has the
 //! protocol and the formats.
 
+mod dial;
 mod raft;
 mod recovery;
 mod replica;

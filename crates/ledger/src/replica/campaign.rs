@@ -94,8 +94,7 @@ async fn watch(incarnation: &Incarnation, raft: &Raft, ask_again: &Notify) -> io
 }
 
 fn look(incarnation: &Incarnation, raft: &Raft) -> io::Result<Seen> {
-    // The clock must be read often to be believed.
-    incarnation.time();
+    incarnation.keep_time();
     let metrics = raft.metrics();
     let metrics = metrics.borrow_watched();
     metrics.running_state.clone().map_err(io::Error::other)?;

@@ -19,7 +19,7 @@ use futures::{
     future::{MaybeDone, maybe_done},
 };
 use keelbox_chain::{Owner, Record, Rejection, TenantName};
-use keelbox_ledger_client::LastAnchors;
+use keelbox_ledger_client::{LastAnchors, Reading};
 use keelbox_seal::{Peer, Role};
 use keelbox_wire::{Link, Receiver, Sender};
 use tokio::{
@@ -71,6 +71,7 @@ struct Pending {
     arrived: Instant,
     leader: Arc<Leader>,
     steps: Vec<Step>,
+    time: Reading,
     written: MaybeDone<oneshot::Receiver<Written>>,
 }
 
@@ -248,7 +249,8 @@ impl Connection<'_> {
         mut arrivals: mpsc::Receiver<Arrival>,
         pending: mpsc::Sender<Pending>,
     ) -> io::Result<()> {
-        while let Some(Arrival { batch: Batch { id, lane, ops, .. }, at, leader }) = arrivals.recv().await {
+        while let Some(Arrival { batch: Batch { id, lane, mut ops, .. }, at, leader }) = arrivals.recv().await
+        {
             self.incarnation.group.metrics.batches.inc();
             if ops.iter().any(is_live_traffic) {
                 self.is_serving.store(true, Relaxed);
@@ -256,6 +258,12 @@ impl Connection<'_> {
             if lane == Lane::Anchors && !ops.iter().all(is_live_traffic) {
                 return Err(io::Error::other("the lane for anchors has other operations"));
             }
+            let time = match lane {
+                Lane::Anchors => self.incarnation.time_batch(&mut ops).await,
+                Lane::General => {
+                    Reading { earliest: self.incarnation.clock.lock().passed(), ..Reading::UNKNOWN }
+                }
+            };
             let mut forged = self.check_fences(&ops, self.is_serving.load(Relaxed)).await.into_iter();
             let mut writes = Vec::with_capacity(ops.len());
             let plan = |op: Op| match (self.refusal(&op, &mut forged), op) {
@@ -275,7 +283,7 @@ impl Connection<'_> {
                     leader.submit_collected(writes, heads_read(&self.incarnation.store.state.lock(), &steps))
                 }
             };
-            place.send(Pending { id, arrived: at, steps, written: maybe_done(written), leader });
+            place.send(Pending { id, arrived: at, steps, time, written: maybe_done(written), leader });
         }
         Ok(())
     }
@@ -348,6 +356,7 @@ impl Connection<'_> {
                 _ = probes.changed() => {
                     let (leader, raft) = (self.incarnation.leader.borrow().clone(), self.incarnation.raft.get());
                     let serving = leader.zip(raft).and_then(|(leader, raft)| leader.serving(raft));
+                    let serving = serving.map(|ago| (ago, self.incarnation.clock.lock().passed()));
                     sender.feed(&ToClient::Pong { id: *probes.borrow_and_update(), serving })?;
                 }
                 Some(testimony) = testified.recv() => sender.feed(&testimony)?,
@@ -390,9 +399,9 @@ impl Connection<'_> {
                 _turn = Some(self.incarnation.group.process.paging.acquire().await);
                 tokio::task::yield_now().await;
             }
-            let Pending { id, arrived, leader, steps, mut written } =
+            let Pending { id, arrived, leader, steps, time, mut written } =
                 oldest.take().expect("it was waited for");
-            let Some(Ok((written, time))) = Pin::new(&mut written).take_output() else { continue };
+            let Some(Ok(written)) = Pin::new(&mut written).take_output() else { continue };
             if written.len() == steps.len() {
                 return ToClient::Reply { id, answers: written, time, held: arrived.elapsed() };
             }

@@ -1,135 +1,112 @@
-//! One replica's reading of its group's time. No I/O.
+//! One replica's estimate of its group's time. No I/O.
 //!
-//! It never goes back, and no one replica's clock can make it jump:
+//! The estimate runs on the monotonic clock, and is kept between two bounds: the time that a majority of the wall clocks
+//! have reached, and the time that a majority have not passed. Both bounds hold the true time while most clocks are
+//! right. So a replica whose own two clocks are right is right whatever a minority says, which is all that safety needs.
+//! The rest is so that a replica with a wrong clock is nearly always right too, and leaves no doubt.
 //!
-//! - It jumps forward only to a time that a majority of the wall clocks have reached.
-//! - While it is ahead of a majority of them, it runs at half speed.
-//! - In between it runs on this replica's monotonic clock. A long gap between two readings of that may be a stall
-//!   or a jump, so it counts for nothing, and a majority has to be asked how much time has really passed.
-//!   If they disagree, the wrong clock may be among them, so the others are asked too.
-//!
-//! The log carries it from one leader to the next: see [`LEAD`].
+//! If a majority of the wall clocks fall behind the log's time, the estimate goes on from that at half speed.
 
-use std::time::Duration;
+use std::{cmp::Reverse, time::Duration};
 
+use keelbox_ledger_client::{Reading, majority_reaches};
+use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 
-use crate::LedgerTime;
+use crate::{
+    LedgerTime,
+    dial::{LEAD, Setting},
+};
 
-/// A log entry names a time this far ahead. Its leader may tell any time up to that without another entry, and
-/// the next leader starts from there.
-pub(super) const LEAD: Duration = Duration::from_millis(40);
-/// The longest gap between two readings of the monotonic clock that is believed.
-const MAX_GAP: Duration = Duration::from_millis(60);
-/// Wall clocks that are this close agree.
-const AGREEMENT: Duration = Duration::from_millis(5);
-/// A peer's wall clock counts for this long after it was read.
-const SAMPLE_LIFETIME: Duration = Duration::from_secs(10);
+/// A member's wall clock counts for this long after it was asked for.
+const SAMPLE_LIFETIME: Duration = Duration::from_secs(1);
+
+/// What a replica says of the time with every answer to a peer.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(super) struct Clocks {
+    pub wall: Duration,
+    /// `None` until it has applied what was committed before its start.
+    pub estimate: Option<LedgerTime>,
+    pub reading: Reading,
+}
+
+/// `clocks` were read at some moment between `asked` and `answered`.
+#[derive(Clone, Copy)]
+struct Sample {
+    clocks: Clocks,
+    asked: Instant,
+    answered: Instant,
+}
 
 pub(super) struct Clock {
     me: usize,
-    /// When the monotonic clock was last read, the sum of the gaps that were believed, and how many were not.
-    read_at: Instant,
-    steady: Duration,
-    gaps: u64,
-    /// The gap after which the missing members have been waited for in vain.
-    abandoned_gap: Option<u64>,
-    time: Duration,
-    /// The newest reading of each member's wall clock.
+    at: Instant,
+    estimate: Duration,
+    /// Runs at half speed between the log's time and the horizon. `None` until the log has been applied.
+    least: Option<Duration>,
+    /// The newest from each member.
     samples: Vec<Option<Sample>>,
-}
-
-/// When a peer was asked for its wall clock.
-#[derive(Clone, Copy)]
-pub(super) struct Asked {
-    steady: Duration,
-    gaps: u64,
-}
-
-/// `wall` was read at some moment between `asked` and `answered`.
-#[derive(Clone, Copy)]
-struct Sample {
-    wall: Duration,
-    asked: Asked,
-    answered: Duration,
+    passed: LedgerTime,
 }
 
 impl Clock {
-    pub fn new(me: usize, members: usize, now: Instant) -> Self {
-        let (steady, time) = Default::default();
-        Self { me, read_at: now, steady, gaps: 0, abandoned_gap: None, time, samples: vec![None; members] }
-    }
-
-    /// To be called well within every [`MAX_GAP`], with this replica's two clocks.
-    pub fn read(&mut self, now: Instant, wall: Duration) -> LedgerTime {
-        let here = self.ask(now);
-        self.answered(self.me, here, wall, now);
-        let mut reached = self.readings(|sample| sample.answered);
-        reached.reverse();
-        self.time = self.time.max(reached.get(self.majority() - 1).copied().unwrap_or_default());
-        LedgerTime::default() + self.time
-    }
-
-    /// Notes the moment at which a peer is asked.
-    pub fn ask(&mut self, now: Instant) -> Asked {
-        let gap = now.saturating_duration_since(self.read_at);
-        self.read_at = self.read_at.max(now);
-        if gap > MAX_GAP {
-            self.gaps += 1;
-        } else {
-            let at_most = self.readings(|sample| sample.asked.steady).get(self.majority() - 1).copied();
-            self.steady += gap;
-            self.time += if at_most.is_some_and(|at_most| self.time > at_most) { gap / 2 } else { gap };
-        }
-        Asked { steady: self.steady, gaps: self.gaps }
-    }
-
-    pub fn answered(&mut self, member: usize, asked: Asked, wall: Duration, now: Instant) {
-        let answered = self.ask(now).steady;
-        if self.samples[member].is_none_or(|known| known.asked.gaps <= asked.gaps) {
-            let wall = wall.min(LedgerTime::MAX.since_epoch());
-            self.samples[member] = Some(Sample { wall, asked, answered });
+    pub fn new(me: usize, members: usize, now: Instant, wall: Duration) -> Self {
+        Self {
+            me,
+            at: now,
+            estimate: wall,
+            least: None,
+            samples: vec![None; members],
+            passed: LedgerTime::ZERO,
         }
     }
 
-    /// Whether a majority has been read since the last gap. Until then the time may be behind by that gap.
-    pub fn is_current(&self) -> bool {
-        self.read_since_gap().count() >= self.majority()
+    pub fn answered(&mut self, member: usize, clocks: Clocks, asked: Instant, answered: Instant) {
+        if self.samples[member].is_none_or(|known| known.asked <= asked) {
+            self.samples[member] = Some(Sample { clocks, asked, answered });
+        }
     }
 
-    /// Whether a member that has not been read since the last gap could still move the time forward. A majority
-    /// with one slow clock in it confirms nothing of the gap.
-    pub fn is_in_doubt(&self) -> bool {
-        let is_reached = |it: &&Sample| it.wall + (self.steady - it.answered) <= self.time + AGREEMENT;
-        self.abandoned_gap != Some(self.gaps)
-            && self.read_since_gap().count() < self.samples.len()
-            && self.read_since_gap().filter(is_reached).count() < self.majority()
+    /// Moves on to `now`. `logged` is the log's time, once that covers all that was committed before this start.
+    pub fn advance(&mut self, now: Instant, own: Clocks, logged: Option<LedgerTime>) -> Option<Setting> {
+        self.answered(self.me, own, now, now);
+        let elapsed = now.saturating_duration_since(self.at);
+        self.at += elapsed;
+        self.estimate += elapsed;
+        let recent = self.samples.iter().flatten().filter(|it| now - it.asked < SAMPLE_LIFETIME);
+        // A late answer only widens the bounds.
+        let reached = self.most_reach(recent.clone().map(|it| it.clocks.wall + (now - it.answered)));
+        let unpassed = self.most_reach(recent.map(|it| Reverse(it.clocks.wall + (now - it.asked))));
+        if let (Some(reached), Some(Reverse(unpassed))) = (reached, unpassed) {
+            self.estimate = self.estimate.min(unpassed).max(reached);
+        }
+        let logged = logged?;
+        let (floor, horizon) = (logged.since_epoch(), logged.since_epoch() + LEAD);
+        // Clocks that are far behind the log at a start would leave a doubt that takes long to close.
+        let first = if self.estimate + LEAD < floor { horizon } else { floor };
+        let least = self.least.map_or(first, |least| (least + elapsed / 2).clamp(floor, horizon));
+        (self.least, self.estimate) = (Some(least), self.estimate.max(least));
+        let checked = self.most_reach(self.samples.iter().flatten().map(|it| it.asked));
+        let checked_until = checked.map(|asked| asked + SAMPLE_LIFETIME);
+        Some(Setting { at: now, estimate: self.estimate, logged, checked_until })
     }
 
-    /// Does without the members that have not been read since the last gap.
-    pub fn abandon_doubt(&mut self) {
-        self.abandoned_gap = Some(self.gaps);
+    /// What a majority's estimates had reached when they last answered. The log may take it as its time.
+    pub fn reached(&self) -> LedgerTime {
+        let estimates = self.samples.iter().flatten().filter_map(|it| it.clocks.estimate);
+        self.most_reach(estimates).unwrap_or(LedgerTime::ZERO)
     }
 
-    /// Goes on from a time that the log has reached.
-    pub fn resume(&mut self, logged: LedgerTime) {
-        self.time = self.time.max(logged.since_epoch());
+    /// The latest moment that this replica has heard a majority say has passed.
+    pub fn passed(&mut self) -> LedgerTime {
+        let readings = self.samples.iter().flatten().map(|it| it.clocks.reading);
+        self.passed = self.passed.max(Reading::of_majority(self.samples.len(), readings).earliest);
+        self.passed
     }
 
-    fn read_since_gap(&self) -> impl Iterator<Item = &Sample> {
-        self.samples.iter().flatten().filter(|it| it.asked.gaps == self.gaps)
-    }
-
-    fn majority(&self) -> usize {
-        self.samples.len() / 2 + 1
-    }
-
-    /// What the wall clocks would show now if each was read at `moment`, earliest first.
-    fn readings(&self, moment: impl Fn(&Sample) -> Duration) -> Vec<Duration> {
-        let recent = self.samples.iter().flatten().filter(|it| self.steady - it.answered < SAMPLE_LIFETIME);
-        let mut readings: Vec<_> = recent.map(|it| it.wall + (self.steady - moment(it))).collect();
-        readings.sort_unstable();
-        readings
+    /// The greatest value that a majority of the members' reach.
+    fn most_reach<T: Ord + Copy>(&self, values: impl Iterator<Item = T> + Clone) -> Option<T> {
+        majority_reaches(self.samples.len(), values)
     }
 }
 
@@ -145,30 +122,42 @@ mod tests {
         clock: Clock,
         now: Instant,
         truth: i64,
+        logged: LedgerTime,
+        /// How many times too fast its monotonic clock runs.
+        speed: u32,
+    }
+
+    fn duration(millis: i64) -> Duration {
+        Duration::from_millis(millis as u64)
     }
 
     impl Rig {
         fn new(members: usize) -> Self {
             let now = Instant::now();
-            Self { clock: Clock::new(0, members, now), now, truth: START_MILLIS }
+            let clock = Clock::new(0, members, now, duration(START_MILLIS));
+            Self { clock, now, truth: START_MILLIS, logged: LedgerTime::ZERO, speed: 1 }
         }
 
-        /// Lets a second pass, in which the first members answer with these errors. Returns the clock's own.
+        /// Lets a second pass, in which the first members' wall clocks have these errors. Returns the estimate's.
         fn second(&mut self, errors: &[i64]) -> i64 {
-            let mut told = LedgerTime::default();
             for _ in 0..1000 / STEP_MILLIS {
                 self.truth += STEP_MILLIS;
-                self.now += Duration::from_millis(STEP_MILLIS as u64);
-                let wall = |member: usize| Duration::from_millis((self.truth + errors[member]) as u64);
-                for peer in 1..errors.len() {
-                    let asked = self.clock.ask(self.now);
-                    self.clock.answered(peer, asked, wall(peer), self.now);
-                }
-                let next = self.clock.read(self.now, wall(0));
-                assert!(next >= told);
-                told = next;
+                self.now += duration(STEP_MILLIS) * self.speed;
+                let clocks = |member: usize| Clocks {
+                    wall: duration(self.truth + errors[member]),
+                    estimate: None,
+                    reading: Reading::UNKNOWN,
+                };
+                (1..errors.len())
+                    .for_each(|peer| self.clock.answered(peer, clocks(peer), self.now, self.now));
+                let setting = self.clock.advance(self.now, clocks(0), Some(self.logged)).unwrap();
+                assert!(setting.estimate >= self.logged.since_epoch());
             }
-            told.as_millis() as i64 - self.truth
+            self.clock.estimate.as_millis() as i64 - self.truth
+        }
+
+        fn log(&mut self) {
+            self.logged = LedgerTime::ZERO + self.clock.estimate;
         }
     }
 
@@ -185,52 +174,32 @@ mod tests {
     }
 
     #[test]
+    fn a_wrong_monotonic_clock_changes_nothing_even_with_a_member_down() {
+        for (speed, up) in [(0, 2), (0, 3), (4, 2), (4, 3), (10_000, 2)] {
+            let mut rig = Rig { speed, ..Rig::new(3) };
+            (0..6).for_each(|_| assert_eq!(rig.second(&vec![0; up]), 0, "{speed} times, with {up} up"));
+        }
+    }
+
+    #[test]
+    fn a_pause_counts_in_full_beside_a_slow_wall_clock_and_a_member_that_is_down() {
+        for errors in [[-DAY_MILLIS, 0], [0, -DAY_MILLIS]] {
+            let mut rig = Rig::new(3);
+            rig.second(&errors);
+            rig.now += Duration::from_secs(12);
+            rig.truth += 12_000;
+            assert_eq!(rig.second(&errors), 0);
+        }
+    }
+
+    #[test]
     fn it_follows_a_majority_forward_at_once_and_back_by_running_slowly() {
         let mut rig = Rig::new(3);
         assert_eq!(rig.second(&[0, 2000, 3000]), 2000);
-        let errors = [0; 5].map(|_| rig.second(&[0; 3]));
+        let errors = [0; 5].map(|_| {
+            rig.log();
+            rig.second(&[0; 3])
+        });
         assert!((1490..=1520).contains(&errors[0]) && errors[4] == 0, "{errors:?}");
-    }
-
-    #[test]
-    fn a_gap_in_the_monotonic_clock_counts_only_as_far_as_a_majority_confirms() {
-        for passed in [0, DAY_MILLIS] {
-            let mut rig = Rig::new(3);
-            rig.second(&[0; 3]);
-            let (before, early) = (rig.truth, rig.clock.ask(rig.now));
-            rig.now += Duration::from_millis(DAY_MILLIS as u64);
-            rig.truth += passed;
-            rig.clock.answered(1, early, Duration::from_millis(before as u64), rig.now);
-            let told = rig.clock.read(rig.now, Duration::from_millis((before + DAY_MILLIS) as u64));
-            assert_eq!((told.as_millis() as i64, rig.clock.is_current()), (before, false));
-            assert_eq!((rig.second(&[DAY_MILLIS - passed, 0, 0]), rig.clock.is_current()), (0, true));
-        }
-    }
-
-    #[test]
-    fn a_stall_is_in_doubt_until_a_majority_agrees_or_every_clock_has_been_read() {
-        for (errors, needs_third) in [([0, 0], false), ([-DAY_MILLIS, 0], true), ([0, -1000], true)] {
-            let mut rig = Rig::new(3);
-            rig.second(&[errors[0], errors[1], 0]);
-            rig.now += Duration::from_secs(2);
-            rig.truth += 2000;
-            let error = rig.second(&errors);
-            assert!(rig.clock.is_current());
-            assert_eq!((error < 0, rig.clock.is_in_doubt()), (needs_third, needs_third), "{errors:?}");
-            assert_eq!((rig.second(&[errors[0], errors[1], 0]), rig.clock.is_in_doubt()), (0, false));
-        }
-    }
-
-    #[test]
-    fn a_member_that_is_down_is_waited_for_once_after_each_stall() {
-        let mut rig = Rig::new(3);
-        for _ in 0..2 {
-            rig.now += Duration::from_secs(2);
-            rig.truth += 2000;
-            rig.second(&[DAY_MILLIS, 0]);
-            assert!(rig.clock.is_in_doubt());
-            rig.clock.abandon_doubt();
-            assert_eq!((rig.second(&[DAY_MILLIS, 0]), rig.clock.is_in_doubt()), (0, false));
-        }
     }
 }

@@ -103,7 +103,7 @@ async fn serve_writes(
             collect_and_propose(incarnation, leader, None, errands).await;
             continue;
         }
-        let (answers, _) = leader.submit(vec![Write::Close(ending.clone())]).await.ok()?;
+        let answers = leader.submit(vec![Write::Close(ending.clone())]).await.ok()?;
         let [Answer::Closed(id)] = answers[..] else { unreachable!("a close is answered with its id") };
         collect_and_propose(incarnation, leader, Some((id, ending)), errands).await;
         leader.submit(vec![Write::Reopen]);

@@ -10,14 +10,13 @@ use std::{
     time::Duration,
 };
 
-use futures::{StreamExt, stream::FuturesUnordered};
 use keelbox_ledger_client::{StartId, Starts};
 use keelbox_seal::{Peer, Role};
 use openraft::{Config, SnapshotPolicy};
 use parking_lot::Mutex;
 use tokio::{
     sync::{Semaphore, SetOnce, watch},
-    time::{Instant, timeout},
+    time::Instant,
 };
 use tokio_util::{sync::CancellationToken, task::AbortOnDropHandle};
 
@@ -28,13 +27,14 @@ use super::{
     election::{HEARTBEAT, LOYALTY},
     group::Group,
     leader::{self, Leader},
-    messages::{self, Health, Request},
+    messages::{self, Health},
     network::Network,
     reach::{self, Reach, Words},
+    time::Surveys,
     volumes,
 };
 use crate::{
-    LedgerTime, Recovery,
+    Recovery,
     directory::Caller,
     protocol::Term,
     raft::{Position, Raft},
@@ -44,8 +44,6 @@ use crate::{
 
 /// A sync that has taken this long counts as hung.
 const HUNG_DISK: Duration = Duration::from_secs(1);
-/// How long the time waits for one more wall clock, when those that have been read since a stall disagree.
-const DOUBT_DEADLINE: Duration = HEARTBEAT.saturating_mul(8);
 /// Collections that may wait for a start to become a witness. They share a link with the leader's other calls.
 const MAX_WAITING_COLLECTIONS: usize = 16;
 
@@ -55,7 +53,9 @@ pub(super) struct Incarnation {
     pub start: StartId,
     pub store: Arc<Store>,
     pub recovery: Mutex<Recovery<Term, Option<Position>>>,
+    /// Locked before the state, if both are.
     pub clock: Mutex<Clock>,
+    pub surveys: Surveys,
     /// Empty until the peers have agreed and the highest vote is durable.
     pub raft: OnceLock<Raft>,
     /// `Some` while this replica leads.
@@ -94,7 +94,8 @@ impl Incarnation {
         Arc::new(Self {
             start,
             recovery: Mutex::new(Recovery::new(group.me, members, start)),
-            clock: Mutex::new(Clock::new(group.me, members, Instant::now())),
+            clock: Mutex::new(Clock::new(group.me, members, Instant::now(), store.dial.wall_time())),
+            surveys: Surveys::default(),
             raft: OnceLock::new(),
             leader: watch::Sender::new(None),
             peers: Mutex::new(vec![PeerView::default(); members]),
@@ -154,42 +155,6 @@ impl Incarnation {
     /// The start that this one takes for each member, at this moment.
     pub fn starts(&self) -> Starts {
         self.recovery.lock().starts().clone()
-    }
-
-    #[allow(clippy::disallowed_methods, reason = "the ledger's time is made of its replicas' wall clocks")]
-    pub fn wall_time(&self) -> Duration {
-        self.group.process.machine.wall_time()
-    }
-
-    /// The group's time, unless this process has stalled since it last read its peers' clocks.
-    pub fn time(&self) -> Option<LedgerTime> {
-        self.read_clock().0
-    }
-
-    /// Also says whether the peers that have not answered since a stall could still move it forward.
-    fn read_clock(&self) -> (Option<LedgerTime>, bool) {
-        let mut clock = self.clock.lock();
-        let time = clock.read(Instant::now(), self.wall_time());
-        (clock.is_current().then_some(time), clock.is_in_doubt())
-    }
-
-    /// The group's time, read from a majority if need be. `None` if none answers.
-    pub async fn current_time(&self) -> Option<LedgerTime> {
-        let mut polls = None;
-        loop {
-            let (time, is_in_doubt) = self.read_clock();
-            if time.is_some() && !is_in_doubt {
-                return time;
-            }
-            let poll = |peer| self.call(&self.calls, peer, Request::Poll);
-            let all = || self.group.peers().map(poll).collect::<FuturesUnordered<_>>();
-            let answer = polls.get_or_insert_with(all).next();
-            if time.is_none() {
-                drop(answer.await?);
-            } else if timeout(DOUBT_DEADLINE, answer).await.ok().flatten().is_none() {
-                self.clock.lock().abandon_doubt();
-            }
-        }
     }
 
     pub fn is_lost(&self) -> bool {

@@ -70,6 +70,10 @@ async fn answer(group: &Group, peer: &Peer, inquiry: Inquiry) -> Option<Finding>
             (asked < directory.groups()).then(|| Finding::Addresses(directory.advertised(asked)))
         }
         _ if peer.role == Role::Ledger => Some(Finding::Forbidden),
+        Inquiry::InheritedTime { .. } if peer.role != Role::Enclave => Some(Finding::Forbidden),
+        Inquiry::InheritedTime { tenant, generation } => {
+            group.incarnation()?.inherited_time(tenant, generation).map(Finding::Time)
+        }
         Inquiry::History { tenant, tier, cursor, until } => {
             search(group, peer, tenant, move |store| store.history(tenant, tier, cursor, until)).await
         }

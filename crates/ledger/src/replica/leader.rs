@@ -20,7 +20,6 @@ use tokio::{
 
 use super::{
     abridged::abridge,
-    clock::LEAD,
     collector::{self, Errand, Errands},
     incarnation::Incarnation,
     presence::{MAX_GRACE, Presence},
@@ -40,7 +39,7 @@ const ROUND_GAP: Duration = Duration::from_micros(400);
 /// A round closes once it has this many writes.
 const ROUND_WRITES: usize = 1024;
 const TICK: Duration = Duration::from_millis(50);
-/// An idle leader writes an empty entry this often, so that the history ages.
+/// An idle leader writes an empty entry this often, so that the history ages and the horizon moves.
 const IDLE_ENTRY: Duration = MAX_TIME_STEP.checked_div(2).unwrap();
 const QUORUM_DEADLINE: Duration = Duration::from_secs(1);
 /// A round that has taken this long may never end.
@@ -54,18 +53,12 @@ pub(super) struct Leader {
     /// Anchors that it has witnessed, for the front of the next round.
     pub gathered: Mutex<Vec<Write>>,
     pub has_gathered: tokio::sync::Notify,
-    progress: Mutex<Progress>,
+    /// When the oldest round under way began.
+    oldest_round: Mutex<Option<Instant>>,
     /// Each link has only so many batches under way.
     submissions: mpsc::UnboundedSender<Submission>,
     /// A group of one has no witnesses to collect from.
     errands: Option<Errands>,
-}
-
-#[derive(Clone, Copy, Default)]
-struct Progress {
-    /// When the oldest round under way began.
-    oldest: Option<Instant>,
-    told: LedgerTime,
 }
 
 pub(super) struct Submission {
@@ -73,8 +66,8 @@ pub(super) struct Submission {
     done: oneshot::Sender<Written>,
 }
 
-/// The answers to a submission's writes, and the ledger's time after it arrived.
-pub(super) type Written = (Vec<Answer>, LedgerTime);
+/// The answers to a submission's writes.
+pub(super) type Written = Vec<Answer>;
 
 impl Leader {
     /// Gives the answers to `writes` once reads may be answered too, or nothing if the tenure ends first.
@@ -103,16 +96,16 @@ impl Leader {
         drop(self.submissions.send(submission));
     }
 
-    /// How long ago it last knew that it could serve, and the last time that it told.
-    pub fn serving(&self, raft: &Raft) -> Option<(Duration, LedgerTime)> {
-        let (progress, metrics) = (*self.progress.lock(), raft.metrics());
+    /// How long ago it last knew that it could serve.
+    pub fn serving(&self, raft: &Raft) -> Option<Duration> {
+        let (oldest, metrics) = (*self.oldest_round.lock(), raft.metrics());
         let metrics = metrics.borrow_watched();
         // A lone voter is its own quorum, but sends no heartbeat that would renew the time of it.
         let is_alone = metrics.membership_config.membership().voter_ids().count() == 1;
         let unconfirmed =
             if is_alone { Duration::ZERO } else { openraft::Instant::elapsed(&*metrics.last_quorum_acked?) };
-        let waited = progress.oldest.map_or(Duration::ZERO, |oldest| oldest.elapsed());
-        Some((waited.max(unconfirmed), progress.told))
+        let waited = oldest.map_or(Duration::ZERO, |oldest| oldest.elapsed());
+        Some(waited.max(unconfirmed))
     }
 }
 
@@ -155,15 +148,15 @@ async fn lead(incarnation: &Incarnation, raft: &Raft, term: Term) -> io::Result<
             began: Instant::now(),
             gathered: Mutex::default(),
             has_gathered: Default::default(),
-            progress: Mutex::default(),
+            oldest_round: Mutex::default(),
             submissions,
             errands: incarnation.has_witnesses().then_some(errands),
         });
         incarnation.leader.send_replace(Some(leader.clone()));
-        let logged = incarnation.store.state.lock().stored.time;
-        incarnation.clock.lock().resume(logged);
+        incarnation.keep_time();
+        let (now, logged) = (Instant::now(), incarnation.store.state.lock().stored.time);
         let proposer =
-            Proposer { incarnation, raft, leader: &leader, stamped: (Instant::now(), logged), logged };
+            Proposer { incarnation, raft, leader: &leader, last_entry: now, stamped: (now, logged) };
         tokio::select! {
             biased;
             () = collector.run(incarnation, &leader), if incarnation.has_witnesses() => {}
@@ -201,14 +194,12 @@ struct Round {
     command: Option<Arc<Command>>,
     /// Each submission's number of writes, and where its answers go.
     waiting: Vec<(usize, oneshot::Sender<Written>)>,
-    time: LedgerTime,
     began: Instant,
 }
 
 impl Round {
     fn new() -> Self {
-        let (writes, command, waiting, time) = Default::default();
-        Self { writes, command, waiting, time, began: Instant::now() }
+        Self { writes: Vec::new(), command: None, waiting: Vec::new(), began: Instant::now() }
     }
 
     fn is_full(&self) -> bool {
@@ -228,9 +219,9 @@ struct Proposer<'a> {
     incarnation: &'a Incarnation,
     raft: &'a Raft,
     leader: &'a Leader,
-    /// When the last entry was made, on both clocks, and the latest time that it lets this leader tell.
+    last_entry: Instant,
+    /// When an entry last moved the log's time, and to what.
     stamped: (Instant, LedgerTime),
-    logged: LedgerTime,
 }
 
 impl Proposer<'_> {
@@ -255,8 +246,6 @@ impl Proposer<'_> {
                             if !self.has_quorum().await {
                                 return Ok(());
                             }
-                            // The entries that failed allow no time.
-                            self.logged = self.incarnation.store.state.lock().stored.time;
                             for round in &mut rounds {
                                 attempts.push_back(self.attempt(round).await?);
                             }
@@ -269,7 +258,7 @@ impl Proposer<'_> {
                         return Ok(());
                     }
                     self.leader.presence.lock().tick(TICK);
-                    is_time_due = self.stamped.0.elapsed() >= IDLE_ENTRY;
+                    is_time_due = self.is_time_due();
                 }
                 Some(first) = queue.recv(), if !next.is_full() => next.add(first),
             }
@@ -281,19 +270,20 @@ impl Proposer<'_> {
             let is_spaced = rounds.back().is_some_and(|newest| newest.began.elapsed() >= ROUND_GAP);
             let most = if next.is_full() || is_spaced { MAX_ROUNDS } else { USUAL_ROUNDS };
             if (mem::take(&mut is_time_due) || !next.waiting.is_empty()) && rounds.len() < most {
-                let Ok(Some(time)) = timeout(QUORUM_DEADLINE, self.incarnation.current_time()).await else {
-                    return Ok(());
-                };
-                let mut round =
-                    Round { began: Instant::now(), time, ..mem::replace(&mut next, Round::new()) };
+                let mut round = Round { began: Instant::now(), ..mem::replace(&mut next, Round::new()) };
                 let gathered = mem::take(&mut *self.leader.gathered.lock());
                 round.waiting.insert(0, (gathered.len(), oneshot::channel().0));
                 round.writes.splice(..0, gathered);
                 attempts.push_back(self.attempt(&mut round).await?);
                 rounds.push_back(round);
             }
-            self.leader.progress.lock().oldest = rounds.front().map(|oldest| oldest.began);
+            *self.leader.oldest_round.lock() = rounds.front().map(|oldest| oldest.began);
         }
+    }
+
+    fn is_time_due(&self) -> bool {
+        self.last_entry.elapsed() >= IDLE_ENTRY
+            || self.incarnation.clock.lock().reached() >= self.stamped.1 + IDLE_ENTRY
     }
 
     async fn has_quorum(&self) -> bool {
@@ -304,17 +294,19 @@ impl Proposer<'_> {
         if let Some(failed) = round.command.take() {
             round.writes = failed.writes.clone();
         }
-        let is_covered = round.time <= self.logged;
-        if round.writes.is_empty() && is_covered && self.stamped.0.elapsed() < IDLE_ENTRY {
+        if round.writes.is_empty() && !self.is_time_due() {
             return Ok(read_index(self.raft));
         }
         let (config, now) = (&self.incarnation.group.process.config, Instant::now());
         let (then, time_then) = self.stamped;
-        self.stamped = (now, round.time.max(time_then));
-        self.logged = self.logged.max(round.time + LEAD);
+        let time = self.incarnation.clock.lock().reached().max(time_then);
+        self.last_entry = now;
+        if time > time_then {
+            self.stamped = (now, time);
+        }
         let command = Command {
-            time: self.logged,
-            elapsed: (now - then).min(round.time.since_epoch().saturating_sub(time_then.since_epoch())),
+            time,
+            elapsed: (now - then).min(time.since_epoch() - time_then.since_epoch()),
             retention: config.retention,
             volume_bytes: config.volume_bytes,
             full: self.incarnation.group_is_full(),
@@ -333,7 +325,6 @@ impl Proposer<'_> {
     fn finish(&self, round: Round, answers: Vec<Answer>) {
         let writes = round.command.as_ref().map_or(&[][..], |command| &command.writes);
         self.incarnation.group.metrics.count(writes, &answers, round.began.elapsed());
-        self.leader.progress.lock().told = round.time;
         *self.incarnation.led_at.lock() = Some(round.began);
         if writes.iter().any(|write| matches!(write, Write::Revoke(_))) {
             // Every link looks at its notice again.
@@ -341,7 +332,7 @@ impl Proposer<'_> {
         }
         let mut answers = answers.into_iter();
         for (writes, done) in round.waiting {
-            drop(done.send((answers.by_ref().take(writes).collect(), round.time)));
+            drop(done.send(answers.by_ref().take(writes).collect()));
         }
     }
 }

@@ -1,6 +1,6 @@
 //! What a group's replicas say to each other.
 
-use std::{io, time::Duration};
+use std::io;
 
 use bytes::Bytes;
 use keelbox_chain::{Record, TenantId};
@@ -11,7 +11,7 @@ use openraft::raft::{
 };
 use serde::{Deserialize, Serialize};
 
-use super::{abridged::Entries, reach::Reach};
+use super::{abridged::Entries, clock::Clocks, reach::Reach};
 use crate::{
     Collection, Probe, Report,
     directory::Caller,
@@ -26,9 +26,7 @@ pub(super) const CALL_SERVICE: &str = "ledger-peer";
 /// The service that takes a leader's entries, or one snapshot.
 pub(super) const STREAM_SERVICE: &str = "ledger-log";
 
-pub(super) type Calls = Caller<Envelope<Request>, Outcome<(Reply, WallTime)>>;
-/// The answering replica's wall clock.
-pub(super) type WallTime = Duration;
+pub(super) type Calls = Caller<Envelope<Request>, Outcome<(Reply, Clocks)>>;
 /// The answering start and its answer.
 pub(super) type Outcome<T> = Result<(StartId, T), Refusal>;
 
@@ -63,6 +61,8 @@ pub(super) enum Refusal {
 pub(super) enum Request {
     Probe(Probe),
     Poll,
+    /// Only for the clocks, which come with every answer.
+    Time,
     Fetch {
         volume: VolumeId,
         offset: u64,
@@ -91,6 +91,7 @@ pub(super) enum Reply {
         addresses: Vec<Option<String>>,
     },
     Health(Health),
+    Time,
     Piece(Bytes),
     Appended(Appended),
     Voted(VoteResponse<Types>),

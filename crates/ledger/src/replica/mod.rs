@@ -23,6 +23,7 @@ mod reach;
 mod reads;
 mod rounds;
 mod stream;
+mod time;
 mod volumes;
 mod witnessing;
 

@@ -21,9 +21,10 @@ use tokio::time::Instant;
 
 use super::{
     abridged, campaign,
+    clock::Clocks,
     group::Group,
     incarnation::Incarnation,
-    messages::{Calls, Envelope, Health, Outcome, Refusal, Reply, Request, WallTime, other_start},
+    messages::{Calls, Envelope, Health, Outcome, Refusal, Reply, Request, other_start},
 };
 use crate::{
     Probe, Replaced,
@@ -62,7 +63,7 @@ impl Incarnation {
         calls: &Calls,
         peer: usize,
         request: Request,
-    ) -> io::Result<(StartId, (Reply, WallTime))> {
+    ) -> io::Result<(StartId, (Reply, Clocks))> {
         let directory = &self.group.process.directory;
         let outcome =
             calls.call(directory, (self.group.number, peer), self.envelope(request), CALL_DEADLINE).await;
@@ -70,11 +71,20 @@ impl Incarnation {
     }
 
     pub async fn call(&self, calls: &Calls, peer: usize, request: Request) -> io::Result<Reply> {
-        let asked = self.clock.lock().ask(Instant::now());
+        Ok(self.call_with_clocks(calls, peer, request).await?.0)
+    }
+
+    pub async fn call_with_clocks(
+        &self,
+        calls: &Calls,
+        peer: usize,
+        request: Request,
+    ) -> io::Result<(Reply, Clocks)> {
+        let asked = Instant::now();
         let answer = self.call_any_start(calls, peer, request).await?;
-        let (_, (reply, wall)) = self.accept(peer, Ok(answer))?;
-        self.clock.lock().answered(peer, asked, wall, Instant::now());
-        Ok(reply)
+        let (_, (reply, clocks)) = self.accept(peer, Ok(answer))?;
+        self.clock.lock().answered(peer, clocks, asked, Instant::now());
+        Ok((reply, clocks))
     }
 
     /// Lets a message in if this replica talks to the start that sent it.
@@ -143,6 +153,10 @@ impl Incarnation {
                     applied,
                     reach: self.reach(),
                 })
+            }
+            Request::Time => {
+                self.keep_time();
+                Reply::Time
             }
             Request::Fetch { volume, offset } => {
                 let store = self.store.clone();
@@ -214,7 +228,7 @@ pub(super) async fn serve(group: Arc<Group>, from: Peer, link: Link) -> io::Resu
         let admitted = admit(&group, &from, &envelope, probe);
         async move {
             let (incarnation, peer) = admitted?;
-            let reply = (incarnation.answer(envelope.body).await?, incarnation.wall_time());
+            let reply = (incarnation.answer(envelope.body).await?, incarnation.clocks());
             // What this replica has told a later start may not include what it has just done for this one.
             if probe.is_none() {
                 incarnation.check_sender(peer, envelope.start)?;

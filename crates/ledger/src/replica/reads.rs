@@ -12,7 +12,6 @@ pub(super) fn answer(state: &State, leader: &Leader, read: Read) -> Answer {
             Answer::Flag(state.chain(tenant).is_some_and(|chain| chain.head.generation() == generation))
         }
         Read::Head(name) => Answer::Head(state.head(&name).cloned()),
-        Read::InheritedTime(tenant) => Answer::Time(state.inherited_time(tenant)),
         Read::Heads { host, after, limit } => {
             Answer::Heads(state.heads(host.as_ref(), after.as_ref(), limit.min(MAX_PAGE_HEADS)))
         }

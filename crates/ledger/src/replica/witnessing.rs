@@ -10,7 +10,7 @@ use std::{
 
 use futures::future::{select_all, try_join_all};
 use keelbox_chain::{Record, TenantId};
-use keelbox_ledger_client::{Reading, Starts};
+use keelbox_ledger_client::Starts;
 use keelbox_machine::planted::{self, Bug};
 use openraft::ReadPolicy;
 use tokio::time::sleep;
@@ -79,7 +79,10 @@ impl Incarnation {
         }
         let state = self.store.state.lock();
         self.store.witness.lock().forget_all(&state);
-        self.witnessing.set(()).map_err(io::Error::other)
+        drop(state);
+        self.witnessing.set(()).map_err(io::Error::other)?;
+        self.keep_time();
+        Ok(())
     }
 
     async fn await_read_index(&self, member: usize) -> u64 {
@@ -145,7 +148,8 @@ impl Incarnation {
         }
         for (position, op) in ops.iter().enumerate() {
             let is_vouched_for = match op {
-                Op::Write(Write::Append(anchor)) if has_room => {
+                Op::Write(Write::AppendBy(_, deadline)) if !self.store.dial.is_in_time(*deadline) => false,
+                Op::Write(Write::Append(anchor) | Write::AppendBy(anchor, _)) if has_room => {
                     let heard = witness.hear(&state, anchor);
                     new.extend(heard.is_new.then(|| anchor.clone()));
                     needs_sync |= heard.is_new || heard.is_witnessed;
@@ -166,7 +170,7 @@ impl Incarnation {
             answer(result.ok().map(|()| Testimony {
                 starts: this.starts(),
                 refused,
-                time: Reading::UNKNOWN,
+                time: this.store.dial.read(),
             }));
         };
         if !needs_sync {

@@ -19,7 +19,7 @@ use std::{
 pub(crate) use catalogue::Catalogue;
 pub use chain::Chain;
 use closure::Closure;
-use keelbox_chain::{FenceKind, Head, HostName, Record, Rejection, TenantId, TenantName};
+use keelbox_chain::{FenceKind, Generation, Head, HostName, Record, Rejection, TenantId, TenantName};
 use keelbox_machine::planted::{self, Bug};
 use serde::{Deserialize, Deserializer, Serialize};
 
@@ -47,7 +47,7 @@ pub struct Command {
     /// Anchors are turned away.
     pub full: bool,
     pub writes: Vec<Write>,
-    /// The leader may tell times up to this once the command is committed.
+    /// A majority's estimates had reached this. It moves the horizon once the command is committed.
     #[serde(deserialize_with = "absent_in_old_formats")]
     pub time: LedgerTime,
     /// Anchors may have been witnessed, so a generation ends only under a close.
@@ -77,7 +77,7 @@ pub(crate) struct Stored {
     pub draining: BTreeSet<HostName>,
     /// In the order of their creation.
     chains: Vec<Chain>,
-    /// No leader has told a later time.
+    /// The log's time: the latest of its commands'.
     #[serde(deserialize_with = "absent_in_old_formats")]
     pub time: LedgerTime,
     /// Hosts that are shut out for good.
@@ -98,8 +98,9 @@ impl Stored {
 pub struct State {
     pub(crate) stored: Stored,
     by_id: HashMap<TenantId, usize>,
-    /// For each chain, by when its last anchor was published, and its last before its newest fence. A snapshot
-    /// does not keep these, since its own time is such a bound too.
+    /// This replica's `latest`, as it applies a command. It is not replicated, and decides no answer to one.
+    pub(crate) now: LedgerTime,
+    /// For each chain, that time at its last anchor, and at its last before its newest fence. No snapshot keeps these.
     anchored_by: Vec<(LedgerTime, LedgerTime)>,
     /// Each name's newest chain.
     by_name: BTreeMap<TenantName, usize>,
@@ -120,8 +121,10 @@ impl State {
         self.by_id.get(&tenant).map(|&place| &self.stored.chains[place])
     }
 
-    pub fn inherited_time(&self, tenant: TenantId) -> Option<LedgerTime> {
-        self.by_id.get(&tenant).map(|&place| self.anchored_by[place].1)
+    pub fn inherited_time(&self, tenant: TenantId, generation: Generation) -> Option<LedgerTime> {
+        let place = *self.by_id.get(&tenant)?;
+        (self.stored.chains[place].head.generation().number >= generation.number)
+            .then(|| self.anchored_by[place].1)
     }
 
     pub fn chains(&self) -> usize {
@@ -230,7 +233,7 @@ impl State {
         has_reached
     }
 
-    /// `Late` is final: no earlier send has taken the slot, and the time never goes back for a later one.
+    /// `Late` is not final, since a witness may have kept the anchor in time.
     fn turn_away_late(&self, record: &Record) -> Answer {
         let chain = self.chain(record.tenant());
         if let Some(Err(answer)) = chain.map(|chain| chain.admits(record, false)) {
@@ -249,7 +252,7 @@ impl State {
         };
         let (last, inherited) = &mut self.anchored_by[place];
         match record.fence().map(|fence| fence.kind) {
-            None => *last = self.stored.time,
+            None => *last = self.now,
             // It brings in anchors that this ledger never saw published.
             Some(FenceKind::Reinstate { .. }) => (*last, *inherited) = (self.stored.time, self.stored.time),
             Some(_) => *inherited = *last,
@@ -292,7 +295,7 @@ impl State {
     /// Indexes a chain that is newer than all those that are indexed.
     fn index(&mut self, place: usize) {
         let head = &self.stored.chains[place].head;
-        self.anchored_by.push((self.stored.time, self.stored.time));
+        self.anchored_by.push((LedgerTime::MAX, LedgerTime::MAX));
         self.by_id.insert(head.tenant(), place);
         if let Some(earlier) = self.by_name.insert(head.descriptor().name.clone(), place) {
             self.unlist(&self.stored.chains[earlier].head.clone());

@@ -61,6 +61,10 @@ impl Folder {
         Self(Arc::new(Inner { machine, path, group, jobs: TaskTracker::new() }))
     }
 
+    pub fn machine(&self) -> &Machine {
+        &self.0.machine
+    }
+
     /// Starts `job` where it may block, unless the folder is closed.
     pub fn blocking<T, F>(&self, job: F) -> impl Future<Output = io::Result<T>> + Send + use<T, F>
     where

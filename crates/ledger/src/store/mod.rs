@@ -30,6 +30,7 @@ use tokio::sync::oneshot;
 use self::snapshot::Saved;
 use crate::{
     Witness,
+    dial::Dial,
     state::{State, Stored},
 };
 
@@ -43,6 +44,7 @@ pub(crate) struct Store {
     pub state: Mutex<State>,
     /// Locked after `state`, if both are.
     pub witness: Mutex<Witness>,
+    pub dial: Dial,
     /// The snapshot on disk.
     saved: Mutex<Option<Saved>>,
     /// The log is to be dropped from memory up to this index.
@@ -82,6 +84,7 @@ impl Store {
         let archive = Archive::open(folder.clone(), &names);
         let (state, saved) = (Mutex::new(stored.unwrap_or_default().into()), Mutex::new(saved));
         Ok(Arc::new(Self {
+            dial: Dial::new(folder.machine().clone()),
             folder,
             log,
             archive,

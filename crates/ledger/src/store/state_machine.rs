@@ -64,6 +64,7 @@ impl StateMachine {
         }
         self.log_bytes += ENTRY_BYTES;
         let mut state = self.store.state.lock();
+        state.now = self.store.dial.read().latest;
         let (answers, closed) = command.as_ref().map(|command| state.apply(command)).unwrap_or_default();
         if let Some(command) = &command {
             self.store.witness.lock().applied(&state, command);
