@@ -256,7 +256,7 @@ pub enum ToClient {
     Reply {
         id: u64,
         answers: Vec<Answer>,
-        /// From after the batch arrived, in the lane for anchors. The other lane is told only what has passed.
+        /// From after the batch arrived, if it has an anchor or a confirmation. Others are told only what has passed.
         time: Reading,
         held: Duration,
     },

@@ -16,7 +16,7 @@ use std::{
 
 use futures::{
     FutureExt,
-    future::{MaybeDone, maybe_done},
+    future::{BoxFuture, MaybeDone, maybe_done, ready},
 };
 use keelbox_chain::{Owner, Record, Rejection, TenantName};
 use keelbox_ledger_client::{LastAnchors, Reading};
@@ -71,8 +71,10 @@ struct Pending {
     arrived: Instant,
     leader: Arc<Leader>,
     steps: Vec<Step>,
-    time: Reading,
     written: MaybeDone<oneshot::Receiver<Written>>,
+    /// Known as soon as its round is over, and then waiting only for the time.
+    answers: Option<Vec<Answer>>,
+    time: BoxFuture<'static, Reading>,
 }
 
 pub(super) async fn serve(group: Arc<Group>, peer: Peer, link: Link) -> io::Result<()> {
@@ -252,18 +254,16 @@ impl Connection<'_> {
         while let Some(Arrival { batch: Batch { id, lane, mut ops, .. }, at, leader }) = arrivals.recv().await
         {
             self.incarnation.group.metrics.batches.inc();
-            if ops.iter().any(is_live_traffic) {
+            let time = if ops.iter().any(is_live_traffic) {
                 self.is_serving.store(true, Relaxed);
-            }
+                self.incarnation.time_batch(&leader, &mut ops).await
+            } else {
+                ready(Reading { earliest: self.incarnation.clock.lock().passed(), ..Reading::UNKNOWN })
+                    .boxed()
+            };
             if lane == Lane::Anchors && !ops.iter().all(is_live_traffic) {
                 return Err(io::Error::other("the lane for anchors has other operations"));
             }
-            let time = match lane {
-                Lane::Anchors => self.incarnation.time_batch(&mut ops).await,
-                Lane::General => {
-                    Reading { earliest: self.incarnation.clock.lock().passed(), ..Reading::UNKNOWN }
-                }
-            };
             let mut forged = self.check_fences(&ops, self.is_serving.load(Relaxed)).await.into_iter();
             let mut writes = Vec::with_capacity(ops.len());
             let plan = |op: Op| match (self.refusal(&op, &mut forged), op) {
@@ -283,7 +283,15 @@ impl Connection<'_> {
                     leader.submit_collected(writes, heads_read(&self.incarnation.store.state.lock(), &steps))
                 }
             };
-            place.send(Pending { id, arrived: at, steps, time, written: maybe_done(written), leader });
+            place.send(Pending {
+                id,
+                arrived: at,
+                leader,
+                steps,
+                written: maybe_done(written),
+                answers: None,
+                time,
+            });
         }
         Ok(())
     }
@@ -393,34 +401,38 @@ impl Connection<'_> {
                 *oldest = Some(others.recv().await.expect("the link's two halves end together"));
                 continue;
             };
-            (&mut pending.written).await;
-            let mut _turn = None;
-            if pending.steps.iter().any(|step| matches!(step, Step::Read(Read::Heads { .. }))) {
-                _turn = Some(self.incarnation.group.process.paging.acquire().await);
-                tokio::task::yield_now().await;
+            if pending.answers.is_none() {
+                pending.answers = self.answers(pending).await;
             }
-            let Pending { id, arrived, leader, steps, time, mut written } =
-                oldest.take().expect("it was waited for");
-            let Some(Ok(written)) = Pin::new(&mut written).take_output() else { continue };
-            if written.len() == steps.len() {
-                return ToClient::Reply { id, answers: written, time, held: arrived.elapsed() };
+            let time = if pending.answers.is_some() { (&mut pending.time).await } else { Reading::UNKNOWN };
+            if let Some(Pending { id, arrived, answers: Some(answers), .. }) = oldest.take() {
+                return ToClient::Reply { id, answers, time, held: arrived.elapsed() };
             }
-            let (state, mut written) = (self.incarnation.store.state.lock(), written.into_iter());
-            let answer = |step| match step {
-                Step::Written => written.next().expect("each write has an answer"),
-                Step::Read(asked) => match reads::answer(&state, &leader, asked) {
-                    Answer::Head(Some(head)) if self.peer.is_barred_from(&head) => Answer::Forbidden,
-                    answer => answer,
-                },
-                Step::Refused(answer) => answer,
-            };
-            return ToClient::Reply {
-                id,
-                answers: steps.into_iter().map(answer).collect(),
-                time,
-                held: arrived.elapsed(),
-            };
         }
+    }
+
+    /// `None` if the tenure ends first.
+    async fn answers(&self, pending: &mut Pending) -> Option<Vec<Answer>> {
+        (&mut pending.written).await;
+        let mut _turn = None;
+        if pending.steps.iter().any(|step| matches!(step, Step::Read(Read::Heads { .. }))) {
+            _turn = Some(self.incarnation.group.process.paging.acquire().await);
+            tokio::task::yield_now().await;
+        }
+        let written = Pin::new(&mut pending.written).take_output()?.ok()?;
+        if written.len() == pending.steps.len() {
+            return Some(written);
+        }
+        let (state, mut written) = (self.incarnation.store.state.lock(), written.into_iter());
+        let answer = |step| match step {
+            Step::Written => written.next().expect("each write has an answer"),
+            Step::Read(asked) => match reads::answer(&state, &pending.leader, asked) {
+                Answer::Head(Some(head)) if self.peer.is_barred_from(&head) => Answer::Forbidden,
+                answer => answer,
+            },
+            Step::Refused(answer) => answer,
+        };
+        Some(pending.steps.drain(..).map(answer).collect())
     }
 }
 

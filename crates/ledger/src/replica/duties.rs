@@ -36,6 +36,7 @@ pub(super) async fn run(incarnation: &Incarnation, raft: &Raft) -> io::Result<()
         ended = campaign::run(incarnation, raft) => ended,
         ended = choose_leader(incarnation, raft) => ended,
         () = polling => Ok(()),
+        () = incarnation.take_surveys() => Ok(()),
     }
 }
 

@@ -95,7 +95,7 @@ impl Incarnation {
             start,
             recovery: Mutex::new(Recovery::new(group.me, members, start)),
             clock: Mutex::new(Clock::new(group.me, members, Instant::now(), store.dial.wall_time())),
-            surveys: Surveys::default(),
+            surveys: Surveys::new(),
             raft: OnceLock::new(),
             leader: watch::Sender::new(None),
             peers: Mutex::new(vec![PeerView::default(); members]),

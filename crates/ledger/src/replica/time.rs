@@ -1,38 +1,53 @@
 //! A replica's part in its group's time: it keeps its clock, and asks a majority for clients that turn to the leader.
 
 use std::{
-    sync::atomic::{AtomicU64, Ordering::SeqCst},
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering::SeqCst},
+    },
     time::Duration,
 };
 
-use futures::{StreamExt, future::ready, stream::FuturesUnordered};
+use futures::{
+    FutureExt, StreamExt,
+    future::{BoxFuture, ready},
+    stream::FuturesUnordered,
+};
 use keelbox_chain::{Generation, TenantId};
 use keelbox_ledger_client::{MAX_DOUBT, Reading};
 use tokio::{
-    sync::Mutex,
+    sync::{Notify, watch},
     time::{Instant, sleep},
 };
 
-use super::{clock::Clocks, incarnation::Incarnation, messages::Request, rounds::ASK_AGAIN};
+use super::{clock::Clocks, incarnation::Incarnation, leader::Leader, messages::Request, rounds::ASK_AGAIN};
 use crate::{
     LedgerTime,
     dial::LEAD,
-    protocol::{Op, Write},
+    protocol::{Op, Read, Write},
 };
 
-/// For how long a batch that needs the time waits for the first horizon after an outage.
+/// For how long into a tenure a confirmation or a deadline waits for the first horizon after an outage.
 const HORIZON_PATIENCE: Duration = LEAD.checked_div(2).unwrap();
 
 /// The times that the leader has asked a majority. One survey serves all the batches that came before it began.
 pub(super) struct Surveys {
     begun: AtomicU64,
-    /// The last that ended, by number. It is locked while one is under way.
-    last: Mutex<(u64, Reading)>,
+    wanted: Notify,
+    /// The last that ended, by number.
+    last: watch::Sender<(u64, Reading)>,
 }
 
-impl Default for Surveys {
-    fn default() -> Self {
-        Self { begun: 0.into(), last: Mutex::new((0, Reading::UNKNOWN)) }
+impl Surveys {
+    pub fn new() -> Self {
+        Self { begun: 0.into(), wanted: Notify::new(), last: watch::Sender::new((0, Reading::UNKNOWN)) }
+    }
+
+    /// The reading of a survey that begins after this call.
+    fn next(&self) -> impl Future<Output = Reading> + use<> {
+        let (begun, mut last) = (self.begun.load(SeqCst), self.last.subscribe());
+        self.wanted.notify_one();
+        async move { last.wait_for(|(number, _)| *number > begun).await.map_or(Reading::UNKNOWN, |it| it.1) }
     }
 }
 
@@ -53,15 +68,28 @@ impl Incarnation {
         }
     }
 
-    /// Gives a batch of anchors and confirmations what witnesses would have: a majority's reading from after it arrived,
-    /// and a judgement of its deadlines by that.
-    pub async fn time_batch(&self, ops: &mut [Op]) -> Reading {
-        let is_plain = ops.iter().all(|op| matches!(op, Op::Write(Write::Append(_))));
-        let (began, mut time) = (Instant::now(), self.survey().await);
-        while !is_plain && time.doubt() > MAX_DOUBT && began.elapsed() < HORIZON_PATIENCE {
-            sleep(ASK_AGAIN).await;
-            time = self.survey().await;
+    /// Gives a batch what witnesses would have: a judgement of its deadlines, and a majority's reading from after it
+    /// arrived. Only a deadline makes it wait for that before its round.
+    pub async fn time_batch(
+        self: &Arc<Self>,
+        leader: &Leader,
+        ops: &mut [Op],
+    ) -> BoxFuture<'static, Reading> {
+        let is_dated = ops.iter().any(|op| matches!(op, Op::Write(Write::AppendBy(..))));
+        let is_patient = is_dated || ops.iter().any(|op| matches!(op, Op::Read(Read::Confirm(..))));
+        let (this, first, until) = (self.clone(), self.surveys.next(), leader.began + HORIZON_PATIENCE);
+        let time = async move {
+            let mut time = first.await;
+            while is_patient && time.doubt() > MAX_DOUBT && Instant::now() < until {
+                sleep(ASK_AGAIN).await;
+                time = this.surveys.next().await;
+            }
+            time
+        };
+        if !is_dated {
+            return time.boxed();
         }
+        let time = time.await;
         for op in ops {
             // The log's time is only a lower bound, so the log is given a deadline that even that has passed.
             if let Op::Write(Write::AppendBy(_, deadline)) = op
@@ -70,17 +98,16 @@ impl Incarnation {
                 *deadline = LedgerTime::ZERO;
             }
         }
-        time
+        ready(time).boxed()
     }
 
-    async fn survey(&self) -> Reading {
-        let wanted = self.surveys.begun.load(SeqCst) + 1;
-        let mut last = self.surveys.last.lock().await;
-        if last.0 < wanted {
+    /// Never returns.
+    pub async fn take_surveys(&self) {
+        loop {
+            self.surveys.wanted.notified().await;
             let number = self.surveys.begun.fetch_add(1, SeqCst) + 1;
-            *last = (number, self.ask_majority().await);
+            self.surveys.last.send_replace((number, self.ask_majority().await));
         }
-        last.1
     }
 
     async fn ask_majority(&self) -> Reading {
