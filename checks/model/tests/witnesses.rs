@@ -99,6 +99,7 @@ fn each_shortcut_is_found() {
     for (flaw, bounds, property) in [
         (Flaw::AsksBeforeCloseCommits, CONFIRM.with(1, &[Fault::PowerCut]), CONFIRMATIONS),
         (Flaw::StaysOpenUntilApplied, WRITE, WRITES),
+        (Flaw::ClosesPassHeads, CONFIRM, CONFIRMATIONS),
         (Flaw::AnyCloseCounts, Bounds { closes: 2, ..WRITE }, WRITES),
         (
             Flaw::ReadIndexBeforeTakeOver,

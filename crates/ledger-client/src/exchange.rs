@@ -142,7 +142,6 @@ impl Exchange {
                 self.probe(member, now);
             }
             Event::Closed => self.members[member].link = None,
-            Event::Message(ToClient::Testified { .. }) => return,
             Event::Message(ToClient::Notice(notice)) => {
                 let Some(link) = &mut self.members[member].link else { return };
                 link.leading = notice.leading.filter(|tenure| usize::from(tenure.term.member) == member);

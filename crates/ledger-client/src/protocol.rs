@@ -4,7 +4,7 @@
 //! leads, and the client sends its [`Batch`]es to the one that leads in the highest term. A leader answers a
 //! link's batches of each [`Lane`] in order, and answers none once its [`Tenure`] has ended.
 //!
-//! Anchors and confirmations also go to every replica as a witness, which answers with a [`Testimony`].
+//! Anchors and confirmations go first to every replica as a witness, on another link, and are answered with a [`Testimony`].
 
 use std::{collections::BTreeSet, time::Duration};
 
@@ -13,7 +13,7 @@ use keelbox_chain::{
 };
 use serde::{Deserialize, Serialize};
 
-use crate::{Claim, LedgerTime, Reading, Starts};
+use crate::{LedgerTime, Reading, Starts};
 
 /// The service that carries batches.
 pub const BATCH_SERVICE: &str = "ledger";
@@ -24,10 +24,8 @@ pub const INQUIRY_SERVICE: &str = "ledger-inquiry";
 pub const MAX_BATCH_OPS: usize = 1024;
 /// The most heads in one answer. A batch asks for at most one such page.
 pub const MAX_PAGE_HEADS: usize = 1024;
-/// One link's batches that may be under way in each lane, and likewise its questions to a witness.
+/// One link's batches that may be under way in each lane.
 pub const MAX_BATCHES: usize = 256;
-/// The most anchors that a link remembers.
-pub const MAX_REMEMBERED: usize = 16 * MAX_BATCH_OPS;
 /// How often a leader hears from an enclave that has nothing to send.
 pub const HEARTBEAT: Duration = Duration::from_millis(100);
 /// A host's silence is news in the list of hosts once it is this long.
@@ -204,13 +202,6 @@ pub enum ToReplica {
         id: u64,
         unreachable: Members,
     },
-    /// Anchors and confirmations for a witness. These messages have numbers of their own.
-    Witness {
-        id: u64,
-        claims: Vec<Claim>,
-        /// The link is to remember these anchors, for the [`Op::Repeat`]s of later batches. Otherwise it forgets all.
-        is_repeated: bool,
-    },
 }
 
 /// The two orders in which a leader answers a link's batches.
@@ -265,14 +256,6 @@ pub enum ToClient {
         id: u64,
         serving: Option<(Duration, LedgerTime)>,
     },
-    /// A witness's answer, in any order, and for how long it had the question. `None` while it witnesses nothing.
-    Testified {
-        id: u64,
-        testimony: Option<Testimony>,
-        held: Duration,
-        /// The least that it asks this client to leave between messages.
-        gap: Duration,
-    },
 }
 
 /// Sent when a link opens, and whenever it changes.
@@ -290,8 +273,6 @@ pub struct Notice {
 pub enum Op {
     Write(Write),
     Read(Read),
-    /// Appends an anchor that the link remembers, and forgets it with this many before it.
-    Repeat(usize),
 }
 
 impl Op {

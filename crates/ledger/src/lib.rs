@@ -17,6 +17,6 @@ pub use keelbox_ledger_client::StartId;
 use keelbox_ledger_client::{LedgerTime, ReplicaState, ReplicaStatus, Verdict, directory, protocol};
 pub use recovery::{Probe, Recovery, Replaced, Report};
 pub use replica::{Replica, ReplicaConfig, Retention};
-pub use state::{Command, State};
+pub use state::{Change, Command, State};
 pub use witness::{Collection, Heard, Witness};
 pub use writer::Writer;

@@ -1,13 +1,10 @@
 //! The types that openraft runs on, and their forms on disk, which do not depend on openraft.
 
-use std::{
-    collections::BTreeSet,
-    fmt,
-    sync::{Arc, Weak},
-};
+use std::{collections::BTreeSet, fmt, sync::Arc};
 
 use bytes::Bytes;
 use openraft::{EmptyNode, Membership, StoredMembership, alias, impls};
+use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 
@@ -37,10 +34,10 @@ type LeaderId = alias::LeaderIdOf<Types>;
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct Encoded {
     pub bytes: Bytes,
-    /// On the leader that made it, while its round is under way: the command itself, parsed and hashed.
+    /// Until it is applied, on a replica that has made it or made it whole: the command itself, parsed and hashed.
     #[serde(skip)]
-    pub original: Weak<Command>,
-    /// Likewise, for as long as it is in memory: when it was made, and a shorter form for the followers.
+    parsed: Arc<Mutex<Option<Arc<Command>>>>,
+    /// On the leader that made it: when it was made, and a shorter form for the followers.
     #[serde(skip)]
     pub abridged: Option<(Instant, Bytes)>,
 }
@@ -53,17 +50,25 @@ pub(crate) fn encode(value: &impl Serialize) -> Bytes {
 
 impl From<Bytes> for Encoded {
     fn from(bytes: Bytes) -> Self {
-        Self { bytes, original: Weak::new(), abridged: None }
+        Self { bytes, parsed: Arc::default(), abridged: None }
     }
 }
 
 impl Encoded {
     pub fn of(command: &Arc<Command>) -> Self {
-        Self { bytes: encode(command), original: Arc::downgrade(command), abridged: None }
+        Self { bytes: encode(command), parsed: Arc::new(Mutex::new(Some(command.clone()))), abridged: None }
     }
 
     pub fn command(&self) -> postcard::Result<Arc<Command>> {
-        self.original.upgrade().map_or_else(|| postcard::from_bytes(&self.bytes).map(Arc::new), Ok)
+        let parsed = self.parsed.lock().clone();
+        parsed.map_or_else(|| postcard::from_bytes(&self.bytes).map(Arc::new), Ok)
+    }
+
+    /// The same for the one who applies it, after which the log keeps only the bytes.
+    pub fn take_command(&self) -> postcard::Result<Arc<Command>> {
+        let command = self.command();
+        self.parsed.lock().take();
+        command
     }
 }
 

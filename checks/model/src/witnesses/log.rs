@@ -11,7 +11,7 @@ use std::{
 };
 
 use keelbox_chain::{Digest, FenceKind, Head, Record, Rejection, SigningKey, TenantId, Version};
-use keelbox_ledger::{Command, Retention, State};
+use keelbox_ledger::{Change, Command, Retention, State};
 use keelbox_ledger_client::{
     LedgerTime, Verdict,
     protocol::{Answer, CloseId, Write},
@@ -50,7 +50,7 @@ pub(super) struct Log {
     /// Its shorter prefixes, by their lengths.
     prefixes: Vec<Arc<Log>>,
     /// The last entry.
-    pub command: Command,
+    command: Command,
     pub state: State,
     /// The anchors whose generations have begun, those that are in the chain, and those whose generations have ended.
     pub begun: Set,
@@ -58,18 +58,14 @@ pub(super) struct Log {
     pub ended: Set,
     /// The anchors whose owners have been told that they never will be in the chain.
     pub late: Set,
-    /// The last entry changed something that a witness looks at.
-    pub is_news: bool,
+    /// What all its entries have changed. A witness's table has taken some of these, in order.
+    pub changes: Vec<Change>,
 }
 
 impl Log {
-    /// The creation of the tenant has the index zero.
-    pub fn last_index(&self) -> usize {
-        self.prefixes.len()
-    }
-
-    pub fn through(&self, index: usize) -> &Self {
-        self.prefixes.get(index).map_or(self, |prefix| prefix)
+    /// The creation of the tenant is change zero.
+    pub fn last_change(&self) -> usize {
+        self.changes.len() - 1
     }
 }
 
@@ -87,7 +83,8 @@ impl Hash for Log {
 
 impl fmt::Debug for Log {
     fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
-        f.debug_list().entries((0..=self.last_index()).map(|it| &self.through(it).command.writes)).finish()
+        let entries = self.prefixes.iter().map(|prefix| &**prefix).chain([self]);
+        f.debug_list().entries(entries.map(|it| &it.command.writes)).finish()
     }
 }
 
@@ -210,6 +207,8 @@ impl Logs {
         {
             late |= self.set_of(command.writes[0].record());
         }
+        let mut changes = prefixes.last().map_or(Vec::new(), |before| before.changes.clone());
+        changes.extend(state.take_changes());
         let chain = state.chain(self.tenant()).expect("every log begins with the creation");
         let [anchors, fences] = &chain.open;
         let has_begun = |anchor: &&Record| fences.iter().any(|it| it.generation() == anchor.generation());
@@ -217,11 +216,7 @@ impl Logs {
         let begun = self.set_of(self.anchors.iter().filter(has_begun));
         let ended = begun & self.set_of(self.anchors.iter().filter(has_ended));
         let chained = self.set_of(anchors);
-        let view = |state: &State| {
-            (state.chain(self.tenant()).cloned(), state.closure().id(), state.closure().is_in_force())
-        };
-        let is_news = prefixes.last().is_none_or(|before| view(&before.state) != view(&state));
-        Log { id, prefixes, command, state, begun, chained, ended, late, is_news }
+        Log { id, prefixes, command, state, begun, chained, ended, late, changes }
     }
 }
 

@@ -2,8 +2,9 @@
 //!
 //! The witness, the replicated state, a start's two rounds and the rule for a majority are the real ones.
 //!
-//! Raft is one committed log, of which each replica has applied a prefix. The leader is not a process, and keeps no
-//! order. A close, a fence, a bar, a reopening or an anchor may be committed at any moment, and so may a majority's
+//! Raft is one committed log. Each witness's table has taken a prefix of its changes, which may end inside an entry.
+//! The leader is not a process, and keeps no order.
+//! A close, a fence, a bar, a reopening or an anchor may be committed at any moment, and so may a majority's
 //! anchors once they are gathered, any number of times. That covers every change of leader, and every entry that Raft
 //! drops or takes twice. Hosts likewise send any anchor to any replica at any moment, and count answers of any age.
 
@@ -33,6 +34,8 @@ pub enum Flaw {
     AsksBeforeCloseCommits,
     /// A witness gives its anchors, and stays open until it has applied the close.
     StaysOpenUntilApplied,
+    /// A witness's table learns of closes and reopenings by a quicker way than of heads.
+    ClosesPassHeads,
     /// Answers to an earlier close count for the one in force.
     AnyCloseCounts,
     /// A start applies what was committed before it took over its peers' anchors, and no more.
@@ -149,7 +152,7 @@ pub enum Action {
     Commit(Entry),
     BeginRead,
     AnswerRead,
-    /// A process applies the log up to an index, and then takes a step. Applying alone shows nobody anything.
+    /// A process's table takes the changes up to one, and it then takes a step. The first alone shows nobody anything.
     Process {
         process: usize,
         applied: usize,
@@ -190,6 +193,10 @@ impl Witnesses {
         let mut entries: Vec<_> = members(log.begun & !log.chained).map(Entry::Anchor).collect();
         entries.extend(bounds.dated.map(Entry::Overdue));
         entries.push(Entry::Reopen);
+        // A leader proposes what it has heard by itself. Only on a full disk is that more than the anchors one by one.
+        for process in state.processes.iter().filter(|_| bounds.is_full) {
+            entries.push(Entry::Collected(None, process.kept(&self.logs)));
+        }
         let close = log.state.closure().id();
         if close.0 < bounds.closes {
             entries.push(Entry::Close);
@@ -280,9 +287,8 @@ impl Model for Witnesses {
             for step in self.steps(state, me) {
                 // Raft does not run before the take-over, and a sync does not look at the state.
                 let applies = process.is_witness() && step != Step::Sync;
-                let last = if applies { state.log.last_index() } else { process.applied };
-                let news = (process.applied + 1..=last).filter(|&index| state.log.through(index).is_news);
-                actions.extend([process.applied].into_iter().chain(news).map(|applied| Action::Process {
+                let last = if applies { state.log.last_change() } else { process.applied };
+                actions.extend((process.applied..=last).map(|applied| Action::Process {
                     process: me,
                     applied,
                     step,

@@ -1,8 +1,8 @@
-//! One start of one replica: the real witness and the real recovery, with a disk and an applied index.
+//! One start of one replica: the real witness and the real recovery, with a disk.
 
 use std::sync::Arc;
 
-use keelbox_ledger::{Recovery, Report, Witness};
+use keelbox_ledger::{Change, Recovery, Report, Witness};
 
 use super::{
     answers::{Answer, start_id},
@@ -21,6 +21,7 @@ pub(super) struct Process {
     pub to_take_over: Set,
     /// Its disk may lack what its member has witnessed, until it has taken over.
     pub is_suspect: bool,
+    /// How many changes its table has taken after the creation. Raft may have applied any number more.
     pub applied: usize,
     pub witness: Witness,
     /// The anchors on its disk, and those that it will vouch for after its next sync.
@@ -34,6 +35,7 @@ impl Process {
         let mut recovery = Recovery::new(member, group, start_id(number));
         recovery.ask(0, REPORT);
         let mut witness = Witness::default();
+        witness.apply(Change::Appended(logs.creation.fence.clone()));
         for anchor in members(synced) {
             witness.inherit(&logs.anchors[anchor]);
         }
@@ -83,16 +85,21 @@ impl Process {
     }
 
     pub fn kept(&self, logs: &Logs) -> Set {
-        logs.set_of(self.witness.after(None))
+        logs.set_of(self.witness.kept())
     }
 
     /// What it forgets leaves its disk at once, which is the earliest that the product could rewrite its anchors.
-    pub fn apply_through(&mut self, index: usize, log: &Log, logs: &Logs) {
-        for index in self.applied + 1..=index {
-            let Log { state, command, .. } = log.through(index);
-            self.witness.applied(state, command);
-            self.applied = index;
-            self.synced &= self.kept(logs);
+    pub fn apply_through(&mut self, last: usize, log: &Log, logs: &Logs, closes_pass_heads: bool) {
+        for (position, change) in log.changes.iter().enumerate().skip(self.applied + 1) {
+            let is_taken = match change {
+                Change::Closure(_) if closes_pass_heads => position == log.changes.len() - 1,
+                _ => position <= last,
+            };
+            if is_taken {
+                self.witness.apply(change.clone());
+            }
         }
+        self.applied = last;
+        self.synced &= self.kept(logs);
     }
 }

@@ -38,10 +38,7 @@ pub(super) fn of(bounds: &Bounds) -> Vec<Property<Witnesses>> {
     );
     reaches(closes, "a witness is closed before it has applied the close", |model, state| {
         let (tenant, generation) = (model.logs.tenant(), model.logs.creation.generation());
-        state
-            .processes
-            .iter()
-            .any(|it| it.applied == 0 && !it.witness.is_open(&state.log.through(0).state, tenant, generation))
+        state.processes.iter().any(|it| it.applied == 0 && !it.witness.is_open(tenant, generation))
     });
     reaches(writes && bounds.closes > 1, "a second close finds what the first could not", |_, state| {
         let has_found = |it: &Collection| it.anchors & state.acknowledged != 0;

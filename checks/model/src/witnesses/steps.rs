@@ -46,7 +46,12 @@ impl Witnesses {
             Action::Process { process, applied, step } => {
                 let mut state = before.clone();
                 if applied > state.processes[process].applied {
-                    state.process(process).apply_through(applied, &before.log, &self.logs);
+                    state.process(process).apply_through(
+                        applied,
+                        &before.log,
+                        &self.logs,
+                        self.has(Flaw::ClosesPassHeads),
+                    );
                 }
                 self.step(&mut state, process, step)?;
                 Some(state)
@@ -93,7 +98,7 @@ impl Witnesses {
                 let [asker, peer] = state.processes.get_disjoint_mut([me, peer]).ok()?.map(Arc::make_mut);
                 asker.probe(peer)?;
                 if asker.has_agreed() && self.has(Flaw::ReadIndexBeforeTakeOver) {
-                    asker.applied = state.log.last_index();
+                    asker.apply_through(state.log.last_change(), &state.log, &self.logs, false);
                 }
                 Some(())
             }
@@ -103,9 +108,9 @@ impl Witnesses {
     }
 
     fn hear(&self, state: &mut State, me: usize, anchor: usize) -> Option<()> {
-        let (log, undecided) = (state.log.clone(), !(state.acknowledged | state.log.chained));
+        let undecided = !(state.acknowledged | state.log.chained);
         let process = state.process(me);
-        let heard = process.witness.hear(&log.through(process.applied).state, &self.logs.anchors[anchor]);
+        let heard = process.witness.hear(&self.logs.anchors[anchor]);
         let owed = u8::from(heard.is_witnessed) << anchor & undecided;
         require(heard.is_new || owed != 0)?;
         process.owed |= owed;
@@ -141,8 +146,7 @@ impl Witnesses {
 
     fn confirm(&self, state: &mut State, me: usize) -> Option<()> {
         let process = &state.processes[me];
-        let applied = &state.log.through(process.applied).state;
-        require(process.witness.is_open(applied, self.logs.tenant(), self.logs.creation.generation()))?;
+        require(process.witness.is_open(self.logs.tenant(), self.logs.creation.generation()))?;
         state.is_confirmed |= state.confirmations.add(process.answer(), self.bounds.members);
         Some(())
     }
@@ -158,7 +162,7 @@ impl Witnesses {
             }
             None => keelbox_ledger::Collection { close: None, tenants: Some(tenants) },
         };
-        let anchors = process.witness.collect(&state.log.through(process.applied).state, &request);
+        let anchors = process.witness.collect(&request);
         collection.anchors |= self.logs.set_of(&anchors) & !state.log.chained;
         collection.has_majority = collection.answers.add(process.answer(), self.bounds.members)
             || self.has_bug(Bug::OneWitnessCloses);
@@ -171,16 +175,15 @@ impl Witnesses {
         let taker = state.process(to);
         require(giver.knows(taker) && taker.knows(&giver))?;
         if !self.has_bug(Bug::StartTakesNoAnchors) {
-            for anchor in giver.witness.after(None) {
+            for anchor in giver.witness.kept() {
                 taker.witness.inherit(anchor);
             }
         }
         taker.to_take_over &= !(1 << giver.member);
         if taker.is_witness() {
             if !self.has_bug(Bug::StartForgetsCloses) && !self.has(Flaw::ReadIndexBeforeTakeOver) {
-                taker.apply_through(log.last_index(), &log, &self.logs);
+                taker.apply_through(log.last_change(), &log, &self.logs, false);
             }
-            taker.witness.forget_all(&log.through(taker.applied).state);
             taker.is_suspect = false;
         }
         taker.synced = taker.kept(&self.logs);

@@ -3,7 +3,7 @@
 //! Otherwise a follower would receive every anchor twice, and its hosts' messages would queue behind the second copies.
 //! This changes only the transport: a follower makes each entry whole again, and checks its hash, before Raft sees it.
 
-use std::{io, time::Duration};
+use std::{io, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use futures::future::try_join_all;
@@ -20,7 +20,7 @@ use crate::{
     Command, Witness,
     protocol::Write,
     raft::{Encoded, Entry, Position, Types, encode},
-    witness::{Place, place},
+    witness::{MAX_UNAPPLIED_ANCHORS, Place, place},
 };
 
 /// An older entry goes whole, since it is for a follower that has been away. So do all entries, for this long, to a
@@ -31,15 +31,10 @@ const RECENT: Duration = Duration::from_secs(1);
 struct Abridged {
     /// Of the whole command's bytes.
     digest: Digest,
-    /// With no writes.
-    command: Command,
-    writes: Vec<Piece>,
-}
-
-#[derive(Serialize, Deserialize)]
-enum Piece {
-    Whole(Write),
-    Anchor(TenantId, Place),
+    /// The anchors of its first write.
+    named: Vec<(TenantId, Place)>,
+    /// With the other writes.
+    rest: Command,
 }
 
 /// A leader's request, and which of its entries are abridged.
@@ -49,25 +44,17 @@ pub(super) struct Entries {
     is_abridged: Vec<bool>,
 }
 
-/// `command`, whose bytes are `whole`, without the anchors that this leader has witnessed. `None` if it has none.
-pub(super) fn abridge(
-    command: &Command,
-    whole: &Bytes,
-    witness: &parking_lot::Mutex<Witness>,
-) -> Option<Bytes> {
-    let writes: Vec<_> = {
-        let witness = witness.lock();
-        let piece = |write: &Write| match write {
-            Write::Append(anchor) if witness.find(anchor.tenant(), place(anchor)) == Some(anchor) => {
-                Piece::Anchor(anchor.tenant(), place(anchor))
-            }
-            other => Piece::Whole(other.clone()),
-        };
-        command.writes.iter().map(piece).collect()
-    };
-    writes.iter().find(|piece| matches!(piece, Piece::Anchor(..)))?;
-    let command = Command { writes: Vec::new(), ..*command };
-    Some(encode(&Abridged { digest: Digest::of(whole), command, writes }))
+/// The anchors that a command begins with, if a leader has heard or collected them as a witness.
+fn leading_anchors(command: &Command) -> Option<&[Record]> {
+    let Write::Collected(None, anchors) = command.writes.first()? else { return None };
+    Some(anchors)
+}
+
+/// `command`, whose bytes are `whole`, with only the names of the anchors that it begins with.
+pub(super) fn abridge(command: &Command, whole: &Bytes) -> Option<Bytes> {
+    let named = leading_anchors(command)?.iter().map(|anchor| (anchor.tenant(), place(anchor))).collect();
+    let rest = Command { writes: command.writes[1..].to_vec(), ..*command };
+    Some(encode(&Abridged { digest: Digest::of(whole), named, rest }))
 }
 
 impl Entries {
@@ -96,47 +83,42 @@ impl Entries {
 
 async fn restore(incarnation: &Incarnation, leader: usize, entry: &mut Entry) -> io::Result<()> {
     let EntryPayload::Normal(encoded) = &mut entry.payload else { return Err(unexpected()) };
-    let Abridged { digest, command, writes } =
+    let Abridged { digest, named, mut rest } =
         postcard::from_bytes(&encoded.bytes).map_err(io::Error::other)?;
-    let mut writes: Vec<_> = {
-        let witness = incarnation.store.witness.lock();
-        let find = |piece| match piece {
-            Piece::Whole(write) => Some(write),
-            Piece::Anchor(tenant, place) => witness.find(tenant, place).cloned().map(Write::Append),
-        };
-        writes.into_iter().map(find).collect()
-    };
-    let missing: Vec<_> = (0..writes.len()).filter(|&position| writes[position].is_none()).collect();
-    if missing.len() > writes.len() / 2 {
+    let find =
+        |witness: &Witness| named.into_iter().map(|(tenant, at)| witness.find(tenant, at).cloned()).collect();
+    let mut anchors: Vec<_> = incarnation.witness.read(find).await;
+    let missing: Vec<_> = (0..anchors.len()).filter(|&position| anchors[position].is_none()).collect();
+    if missing.len() > anchors.len() / 2 {
         *incarnation.lacked_anchors_at.lock() = Some(Instant::now());
     }
     if !missing.is_empty() {
         incarnation.group.metrics.fetched_anchors.inc_by(missing.len() as u64);
         let request = Request::Logged(entry.log_id.into(), missing.clone());
-        let Reply::Logged(anchors) = incarnation.call(&incarnation.anchor_calls, leader, request).await?
+        let Reply::Logged(fetched) = incarnation.call(&incarnation.anchor_calls, leader, request).await?
         else {
             return Err(unexpected());
         };
-        for (position, anchor) in missing.into_iter().zip(anchors) {
-            writes[position] = Some(Write::Append(anchor));
+        for (position, anchor) in missing.into_iter().zip(fetched) {
+            anchors[position] = Some(anchor);
         }
     }
-    let bytes = encode(&Command { writes: writes.into_iter().flatten().collect(), ..command });
-    if Digest::of(&bytes) != digest {
+    rest.writes.insert(0, Write::Collected(None, anchors.into_iter().flatten().collect()));
+    *encoded = Encoded::of(&Arc::new(rest));
+    if Digest::of(&encoded.bytes) != digest {
         return Err(io::Error::other("an entry is not the same once its anchors are put back"));
     }
-    *encoded = Encoded::from(bytes);
     Ok(())
 }
 
 /// Whether this follower should be sent abridged entries.
 pub(super) fn has_anchors(incarnation: &Incarnation) -> bool {
     let has_lacked = incarnation.lacked_anchors_at.lock().is_some_and(|at| at.elapsed() < RECENT);
-    incarnation.is_witness() && !has_lacked && !incarnation.store.witness.lock().is_full()
+    incarnation.is_witness() && !has_lacked && incarnation.witness.kept() < MAX_UNAPPLIED_ANCHORS
 }
 
-/// The records at these positions among the writes of the entry `at`, if the log in memory has it.
+/// Those at these positions among the anchors that the entry `at` begins with, if the log in memory has it.
 pub(super) fn logged(incarnation: &Incarnation, at: Position, positions: &[usize]) -> Option<Vec<Record>> {
     let command = incarnation.store.log.command_at(at)?.command().ok()?;
-    positions.iter().map(|&position| command.writes.get(position)?.record().cloned()).collect()
+    positions.iter().map(|&position| leading_anchors(&command)?.get(position).cloned()).collect()
 }

@@ -4,7 +4,6 @@
 //! slow disk or a storm of boots for the other's silence.
 
 use std::{
-    collections::VecDeque,
     io,
     pin::Pin,
     sync::{
@@ -19,7 +18,7 @@ use futures::{
     future::{BoxFuture, MaybeDone, maybe_done, ready},
 };
 use keelbox_chain::{Owner, Record, Rejection, TenantName};
-use keelbox_ledger_client::{LastAnchors, Reading};
+use keelbox_ledger_client::Reading;
 use keelbox_seal::{Peer, Role};
 use keelbox_wire::{Link, Receiver, Sender};
 use tokio::{
@@ -28,7 +27,6 @@ use tokio::{
 };
 
 use super::{
-    crowd,
     group::Group,
     incarnation::Incarnation,
     leader::{Leader, Written},
@@ -37,12 +35,12 @@ use super::{
 use crate::{
     State, Verdict,
     protocol::{
-        Answer, Batch, HEARTBEAT, Lane, MAX_BATCH_OPS, MAX_BATCHES, MAX_REMEMBERED, Members, Notice, Op,
-        Read, Tenure, ToClient, ToReplica, Write,
+        Answer, Batch, HEARTBEAT, Lane, MAX_BATCH_OPS, MAX_BATCHES, Members, Notice, Op, Read, Tenure,
+        ToClient, ToReplica, Write,
     },
 };
 
-/// The time that a client has to open its link, and the group to read its disk.
+/// The time that a client has to open its link.
 const OPEN_DEADLINE: Duration = Duration::from_secs(10);
 /// How often a link's notice is looked at, and after how many looks without a message the link is closed.
 const REVIEW: Duration = Duration::from_secs(1);
@@ -82,12 +80,9 @@ pub(super) async fn serve(group: Arc<Group>, peer: Peer, link: Link) -> io::Resu
     let ToReplica::Open { presence } = timeout(OPEN_DEADLINE, receiver.recv()).await?? else {
         return Err(io::Error::other("a client did not open its link"));
     };
-    let mut incarnations = group.incarnation.subscribe();
-    let opened = timeout(OPEN_DEADLINE, incarnations.wait_for(Option::is_some));
-    let incarnation = opened.await?.map_err(io::Error::other)?.clone().expect("it was waited for");
+    let incarnation = group.await_incarnation().await?;
     let owner = presence.filter(|owner| peer.role == Role::Enclave && owner.host.as_str() == peer.name);
     let number = group.process.links.fetch_add(1, Relaxed);
-    let (testimonies, testified) = mpsc::unbounded_channel();
     let connection = Connection {
         incarnation: &incarnation,
         peer,
@@ -95,14 +90,13 @@ pub(super) async fn serve(group: Arc<Group>, peer: Peer, link: Link) -> io::Resu
         number,
         is_serving: false.into(),
         probes: watch::Sender::new(0),
-        testimonies,
     };
     let (anchor_arrivals, anchors, anchor_replies) = connection.lane();
     let (general_arrivals, general, general_replies) = connection.lane();
     // Replying comes first, so that a revoked host's first batch is never read.
     tokio::select! {
         biased;
-        ended = connection.reply(sender, [anchor_replies, general_replies], testified) => ended,
+        ended = connection.reply(sender, [anchor_replies, general_replies]) => ended,
         ended = connection.receive(receiver, [anchor_arrivals, general_arrivals]) => ended,
         ended = anchors => ended,
         ended = general => ended,
@@ -119,8 +113,6 @@ struct Connection<'a> {
     is_serving: AtomicBool,
     /// The newest probe.
     probes: watch::Sender<u64>,
-    /// The client has only so many questions under way.
-    testimonies: mpsc::UnboundedSender<ToClient>,
 }
 
 /// One lane's batches that the leader has, oldest first.
@@ -146,8 +138,6 @@ impl Connection<'_> {
         let mut reviews = tokio::time::interval(REVIEW);
         reviews.set_missed_tick_behavior(MissedTickBehavior::Delay);
         let (mut silent, mut noted) = (0, None);
-        let (mut last_anchors, mut remembered) = (LastAnchors::default(), VecDeque::new());
-        let (mut counted, mut gap) = (None, Duration::ZERO);
         while silent < SILENT_REVIEWS {
             let message = tokio::select! {
                 biased;
@@ -158,50 +148,13 @@ impl Connection<'_> {
                 }
             };
             silent = 0;
-            let count = match &message {
-                Ok(ToReplica::Batch(batch)) => batch.ops.len(),
-                Ok(ToReplica::Witness { claims, .. }) => claims.len(),
-                _ => 0,
-            };
-            if count > MAX_BATCH_OPS {
+            if matches!(&message, Ok(ToReplica::Batch(batch)) if batch.ops.len() > MAX_BATCH_OPS) {
                 return Err(io::Error::other(format!("a batch has more than {MAX_BATCH_OPS} operations")));
             }
             let (at, leader) = (Instant::now(), self.incarnation.leader.borrow().clone());
             let (batch, unreachable) = match message {
                 Ok(ToReplica::Open { .. }) => return Err(io::Error::other("a client opened its link twice")),
-                Ok(ToReplica::Witness { .. }) if self.peer.role != Role::Enclave => {
-                    return Err(io::Error::other("only an enclave has anchors to be witnessed"));
-                }
-                Ok(ToReplica::Witness { id, claims, is_repeated }) => {
-                    let ops = claims.into_iter().map(|claim| last_anchors.restore(claim));
-                    let ops = ops.collect::<io::Result<Vec<_>>>()?;
-                    if is_repeated {
-                        remembered.extend(ops.iter().filter_map(Op::record).cloned());
-                    } else {
-                        remembered.clear();
-                    }
-                    if remembered.len() > MAX_REMEMBERED {
-                        return Err(io::Error::other("a client has its link remember too many anchors"));
-                    }
-                    if counted.is_none_or(|counted| at - counted >= crowd::PERIOD) {
-                        counted = Some(at);
-                        gap = self.incarnation.group.process.crowd.lock().join(at);
-                    }
-                    let testimonies = self.testimonies.clone();
-                    self.incarnation.testify(&self.peer.name, &ops, move |testimony| {
-                        drop(testimonies.send(ToClient::Testified {
-                            id,
-                            testimony,
-                            held: at.elapsed(),
-                            gap,
-                        }));
-                    });
-                    continue;
-                }
-                Ok(ToReplica::Batch(mut batch @ Batch { unreachable, .. })) => {
-                    batch.ops.iter_mut().try_for_each(|op| recall(op, &mut remembered))?;
-                    (Some(batch), unreachable)
-                }
+                Ok(ToReplica::Batch(batch @ Batch { unreachable, .. })) => (Some(batch), unreachable),
                 Ok(ToReplica::Probe { id, unreachable }) => {
                     self.probes.send_replace(id);
                     (None, unreachable)
@@ -268,7 +221,6 @@ impl Connection<'_> {
             let mut writes = Vec::with_capacity(ops.len());
             let plan = |op: Op| match (self.refusal(&op, &mut forged), op) {
                 (Some(answer), _) => Step::Refused(answer),
-                (None, Op::Repeat(_)) => unreachable!("it was recalled when it arrived"),
                 (None, Op::Read(read)) => Step::Read(read),
                 (None, Op::Write(write)) => {
                     writes.push(write);
@@ -339,7 +291,6 @@ impl Connection<'_> {
         &self,
         mut sender: Sender<ToClient>,
         [mut anchors, mut general]: [Unanswered; 2],
-        mut testified: mpsc::UnboundedReceiver<ToClient>,
     ) -> io::Result<()> {
         let (mut leaders, mut probes) = (self.incarnation.leader.subscribe(), self.probes.subscribe());
         let mut reviews = tokio::time::interval(REVIEW);
@@ -367,14 +318,10 @@ impl Connection<'_> {
                     let serving = serving.map(|ago| (ago, self.incarnation.clock.lock().passed()));
                     sender.feed(&ToClient::Pong { id: *probes.borrow_and_update(), serving })?;
                 }
-                Some(testimony) = testified.recv() => sender.feed(&testimony)?,
                 reply = self.next_reply(&mut anchors) => sender.feed(&reply)?,
                 reply = self.next_reply(&mut general) => sender.feed(&reply)?,
             }
             // Whatever else is ready shares the packet.
-            while let Ok(testimony) = testified.try_recv() {
-                sender.feed(&testimony)?;
-            }
             for lane in [&mut anchors, &mut general] {
                 while sender.buffered_bytes() < FLUSH_BYTES
                     && let Some(reply) = self.next_reply(lane).now_or_never()
@@ -434,16 +381,6 @@ impl Connection<'_> {
         };
         Some(pending.steps.drain(..).map(answer).collect())
     }
-}
-
-/// Puts the anchor itself in the place of a repeat.
-fn recall(op: &mut Op, remembered: &mut VecDeque<Record>) -> io::Result<()> {
-    if let Op::Repeat(skipped) = *op {
-        remembered.drain(..skipped.min(remembered.len()));
-        let anchor = remembered.pop_front().ok_or_else(|| io::Error::other("a client repeats nothing"))?;
-        *op = Op::Write(Write::Append(anchor));
-    }
-    Ok(())
 }
 
 /// The tenants whose heads a batch reads, or `None` if it lists them all. A tenant that comes to a host later

@@ -28,15 +28,13 @@ use super::{
     rounds::ASK_AGAIN,
 };
 use crate::{
-    Collection,
+    Collection, Witness,
     protocol::{Answer, CloseId, Write},
     witness::place,
 };
 
 /// How often the witnesses are asked what they keep. An anchor that is still not applied the next time is collected.
 const SWEEP: Duration = Duration::from_millis(500);
-/// For how long the leader gathers the anchors that it witnesses, before it proposes them.
-const GATHER: Duration = Duration::from_millis(10);
 /// The most batches in one cycle.
 const MAX_ERRANDS: usize = 1024;
 /// Collections for reads that are under way at once. More reads wait, and share the next.
@@ -84,7 +82,6 @@ impl Collector {
             _ = serve_writes(incarnation, leader, self.writes) => {}
             () = serve_reads(incarnation, leader, self.reads) => {}
             () = sweep(incarnation, leader) => {}
-            () = propose_own(leader) => {}
         }
     }
 }
@@ -124,22 +121,12 @@ async fn serve_reads(incarnation: &Incarnation, leader: &Leader, mut queue: mpsc
     }
 }
 
-async fn propose_own(leader: &Leader) {
-    loop {
-        leader.has_gathered.notified().await;
-        sleep(GATHER).await;
-        if !leader.gathered.lock().is_empty() {
-            leader.submit(Vec::new());
-        }
-    }
-}
-
-/// Nearly all anchors are on their way from their owners, and collecting those too would swamp a log that is behind.
+/// Nearly all anchors are on their way into the log already, and collecting those too would swamp a log that is behind.
 async fn sweep(incarnation: &Incarnation, leader: &Leader) {
     loop {
         let ask = |peer| incarnation.call(&incarnation.anchor_calls, peer, Request::Waiting);
         let mut answers: FuturesUnordered<_> = incarnation.group.peers().map(ask).collect();
-        let mut waiting = incarnation.waiting_anchors();
+        let mut waiting = incarnation.witness.read(Witness::waiting).await;
         let mut pause = pin!(sleep(SWEEP));
         loop {
             tokio::select! {
@@ -231,7 +218,7 @@ async fn collect(incarnation: &Incarnation, collection: &Collection) -> Vec<Reco
     anchors.sort_unstable_by_key(|anchor| (anchor.tenant(), anchor.generation().number, anchor.slot()));
     anchors.dedup();
     let state = incarnation.store.state.lock();
-    anchors.retain(|anchor| state.chain(anchor.tenant()).is_none_or(|chain| !chain.has_settled(anchor)));
+    anchors.retain(|anchor| !state.has_settled(anchor));
     anchors
 }
 

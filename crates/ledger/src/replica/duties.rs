@@ -48,6 +48,7 @@ async fn poll(incarnation: &Incarnation, peer: usize) {
             _ => None,
         };
         incarnation.peers.lock()[peer].health = health;
+        note_room(incarnation);
         sleep(POLL_INTERVAL).await;
     }
 }
@@ -65,7 +66,12 @@ pub(super) async fn measure_disk(incarnation: &Incarnation) -> io::Result<()> {
             "the disk has crossed its reserve"
         );
     }
+    note_room(incarnation);
     Ok(())
+}
+
+fn note_room(incarnation: &Incarnation) {
+    incarnation.witness.set_has_room(!incarnation.full.load(Relaxed) && !incarnation.group_is_full());
 }
 
 async fn choose_leader(incarnation: &Incarnation, raft: &Raft) -> io::Result<()> {
@@ -78,7 +84,6 @@ async fn choose_leader(incarnation: &Incarnation, raft: &Raft) -> io::Result<()>
         group.metrics.show(&status, &group.members()[group.me]);
         group.metrics.log_entries.set(incarnation.store.log.entries_in_memory() as i64);
         group.metrics.witnessing.set(incarnation.is_witness().into());
-        group.metrics.unapplied_anchors.set(incarnation.store.witness.lock().count() as i64);
         applied = [applied[1], applied[2], status.applied];
         let better = better_leader(incarnation, applied[0]);
         if better != candidate {

@@ -14,7 +14,7 @@ use keelbox_machine::Machine;
 use keelbox_seal::Bundle;
 use tokio::{
     sync::watch,
-    time::{Instant, sleep},
+    time::{Instant, sleep, timeout},
 };
 
 use super::{Process, incarnation::Incarnation, metrics::GroupMetrics};
@@ -26,6 +26,8 @@ use crate::{
 
 /// The first and the longest pause before a group that has failed starts again.
 const RESTART: (Duration, Duration) = (Duration::from_millis(50), Duration::from_secs(2));
+/// For how long a new link waits for the group to read its disk.
+const READING_DEADLINE: Duration = Duration::from_secs(10);
 
 pub(super) struct Group {
     pub process: Arc<Process>,
@@ -63,6 +65,13 @@ impl Group {
         self.incarnation.borrow().clone()
     }
 
+    /// The same for a client, which waits while the disk is being read.
+    pub async fn await_incarnation(&self) -> io::Result<Arc<Incarnation>> {
+        let mut incarnations = self.incarnation.subscribe();
+        let opened = timeout(READING_DEADLINE, incarnations.wait_for(Option::is_some)).await?;
+        Ok(opened.map_err(io::Error::other)?.clone().expect("it was waited for"))
+    }
+
     /// Runs until the process stops. A failed write is never retried in place: the group starts again from
     /// its disk, and distrusts it as at any start. Returns an error only for a disk that it must not touch.
     pub async fn run(self: Arc<Self>) -> io::Result<()> {
@@ -96,9 +105,9 @@ impl Group {
         let (members, volume_bytes) = (self.members().len(), self.process.config.volume_bytes);
         self.incarnation.send_replace(None);
         let (opened, syncs) = (folder.clone(), self.metrics.sync_seconds.clone());
-        match folder.blocking(move || Store::open(opened, members, volume_bytes, syncs)).await {
-            Ok(store) => {
-                let incarnation = Incarnation::new(self.clone(), store);
+        let store = folder.blocking(move || Store::open(opened, members, volume_bytes, syncs)).await;
+        match store.and_then(|store| Incarnation::new(self.clone(), store)) {
+            Ok(incarnation) => {
                 self.incarnation.send_replace(Some(incarnation.clone()));
                 incarnation.run().await.err().unwrap_or_else(|| io::Error::other("Raft has stopped"))
             }

@@ -31,7 +31,7 @@ use super::{
     network::Network,
     reach::{self, Reach, Words},
     time::Surveys,
-    volumes,
+    volumes, witness_loop,
 };
 use crate::{
     Recovery,
@@ -53,6 +53,9 @@ pub(super) struct Incarnation {
     pub start: StartId,
     pub store: Arc<Store>,
     pub recovery: Mutex<Recovery<Term, Option<Position>>>,
+    /// The starts that `recovery` names, for the witness loop.
+    starts: watch::Sender<Starts>,
+    pub witness: witness_loop::Handle,
     /// Locked before the state, if both are.
     pub clock: Mutex<Clock>,
     pub surveys: Surveys,
@@ -89,11 +92,15 @@ pub(super) struct PeerView {
 }
 
 impl Incarnation {
-    pub fn new(group: Arc<Group>, store: Arc<Store>) -> Arc<Self> {
+    pub fn new(group: Arc<Group>, store: Arc<Store>) -> io::Result<Arc<Self>> {
         let (start, members) = (StartId(group.process.machine.random()), group.members().len());
-        Arc::new(Self {
+        let (recovery, ended) = (Recovery::new(group.me, members, start), CancellationToken::new());
+        let starts = watch::Sender::new(recovery.starts().clone());
+        Ok(Arc::new(Self {
             start,
-            recovery: Mutex::new(Recovery::new(group.me, members, start)),
+            recovery: Mutex::new(recovery),
+            witness: witness_loop::Handle::start(&group, &store, starts.subscribe(), ended.clone())?,
+            starts,
             clock: Mutex::new(Clock::new(group.me, members, Instant::now(), store.dial.wall_time())),
             surveys: Surveys::new(),
             raft: OnceLock::new(),
@@ -110,10 +117,10 @@ impl Incarnation {
             full: false.into(),
             witnessing: SetOnce::new(),
             waiting_collections: Semaphore::new(MAX_WAITING_COLLECTIONS),
-            ended: CancellationToken::new(),
+            ended,
             group,
             store,
-        })
+        }))
     }
 
     pub async fn run(self: &Arc<Self>) -> io::Result<()> {
@@ -128,7 +135,7 @@ impl Incarnation {
         duties::measure_disk(self).await?;
         let vote = self.agree_with_peers().await;
         self.take_over_from_peers(vote).await?;
-        let (state_machine, chores) = StateMachine::new(self.store.clone());
+        let (state_machine, chores) = StateMachine::new(self.store.clone(), self.witness.clone());
         let (network, log) = (Network(self.clone()), self.store.log.clone());
         let raft = Raft::new(self.group.me as u8, raft_config(), network, log, state_machine).await;
         let raft = raft.map_err(io::Error::other)?;
@@ -139,6 +146,7 @@ impl Incarnation {
         tokio::select! {
             biased;
             ended = self.store.do_chores(chores, raft, || self.slowest_follower()) => ended,
+            error = self.witness.failed() => Err(error),
             ended = duties::run(self, raft) => ended,
             Err(error) = self.become_witness(raft), if self.has_witnesses() => Err(error),
             ended = volumes::run(self) => ended,
@@ -152,9 +160,9 @@ impl Incarnation {
         self.take_over_anchors().await
     }
 
-    /// The start that this one takes for each member, at this moment.
-    pub fn starts(&self) -> Starts {
-        self.recovery.lock().starts().clone()
+    /// To be called, with the lock still held, after whatever may have changed the starts that `recovery` names.
+    pub fn note_starts(&self, recovery: &Recovery<Term, Option<Position>>) {
+        self.starts.send_replace(recovery.starts().clone());
     }
 
     pub fn is_lost(&self) -> bool {

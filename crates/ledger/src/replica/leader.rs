@@ -21,6 +21,7 @@ use tokio::{
 use super::{
     abridged::abridge,
     collector::{self, Errand, Errands},
+    gathered::Gathered,
     incarnation::Incarnation,
     presence::{MAX_GRACE, Presence},
 };
@@ -28,7 +29,7 @@ use crate::{
     LedgerTime,
     protocol::{Answer, Tenure, Term, Write},
     raft::{Encoded, Raft, term_of},
-    state::{Command, MAX_TIME_STEP},
+    state::{Command, MAX_TIME_STEP, State},
 };
 
 /// Rounds under way at once. More batches wait, and so make the next round larger.
@@ -50,9 +51,6 @@ pub(super) struct Leader {
     pub tenure: Tenure,
     pub presence: Mutex<Presence>,
     pub began: Instant,
-    /// Anchors that it has witnessed, for the front of the next round.
-    pub gathered: Mutex<Vec<Write>>,
-    pub has_gathered: tokio::sync::Notify,
     /// When the oldest round under way began.
     oldest_round: Mutex<Option<Instant>>,
     /// Each link has only so many batches under way.
@@ -138,6 +136,7 @@ async fn lead(incarnation: &Incarnation, raft: &Raft, term: Term) -> io::Result<
     for stretch in 0.. {
         await_quorum(raft).await;
         tracing::info!(group = incarnation.group.number, term = term.number, "leading");
+        let gathered = incarnation.witness.lead().await;
         let (submissions, queue) = mpsc::unbounded_channel();
         let (errands, collector) = collector::new();
         let outage = incarnation.led_at.lock().map_or(MAX_GRACE, |at| at.elapsed());
@@ -146,8 +145,6 @@ async fn lead(incarnation: &Incarnation, raft: &Raft, term: Term) -> io::Result<
             tenure,
             presence,
             began: Instant::now(),
-            gathered: Mutex::default(),
-            has_gathered: Default::default(),
             oldest_round: Mutex::default(),
             submissions,
             errands: incarnation.has_witnesses().then_some(errands),
@@ -160,7 +157,7 @@ async fn lead(incarnation: &Incarnation, raft: &Raft, term: Term) -> io::Result<
         tokio::select! {
             biased;
             () = collector.run(incarnation, &leader), if incarnation.has_witnesses() => {}
-            ended = proposer.run(queue) => ended?,
+            ended = proposer.run(queue, gathered) => ended?,
         }
         tracing::warn!(
             group = incarnation.group.number,
@@ -192,6 +189,9 @@ struct Round {
     /// Its writes, until they have moved into `command`.
     writes: Vec<Write>,
     command: Option<Arc<Command>>,
+    /// The first writes are the leader's own, and the followers should have the anchors of the very first.
+    own: usize,
+    is_abridged: bool,
     /// Each submission's number of writes, and where its answers go.
     waiting: Vec<(usize, oneshot::Sender<Written>)>,
     began: Instant,
@@ -199,7 +199,14 @@ struct Round {
 
 impl Round {
     fn new() -> Self {
-        Self { writes: Vec::new(), command: None, waiting: Vec::new(), began: Instant::now() }
+        Self {
+            writes: Vec::new(),
+            command: None,
+            own: 0,
+            is_abridged: false,
+            waiting: Vec::new(),
+            began: Instant::now(),
+        }
     }
 
     fn is_full(&self) -> bool {
@@ -209,6 +216,26 @@ impl Round {
     fn add(&mut self, Submission { writes, done }: Submission) {
         self.waiting.push((writes.len(), done));
         self.writes.extend(writes);
+    }
+
+    /// Puts the leader's own anchors in front, if they are due or if a client's may follow on from them.
+    fn lead_with(&mut self, gathered: &mut Gathered, are_due: bool, state: &Mutex<State>) {
+        let has_anchors = self.writes.iter().filter_map(Write::record).any(|it| it.fence().is_none());
+        let mut ripe = if are_due || has_anchors { gathered.take_ripe() } else { Vec::new() };
+        if !ripe.is_empty() {
+            // An owner that turned to the leader has had its anchor applied, and the followers no longer keep it.
+            let state = state.lock();
+            ripe.retain(|anchor| !state.has_settled(anchor));
+        }
+        let fresh = if has_anchors { gathered.take_all() } else { Vec::new() };
+        self.is_abridged = !ripe.is_empty();
+        let own: Vec<_> = [ripe, fresh]
+            .into_iter()
+            .filter(|it| !it.is_empty())
+            .map(|it| Write::Collected(None, it))
+            .collect();
+        self.own = own.len();
+        self.writes.splice(..0, own);
     }
 }
 
@@ -226,11 +253,16 @@ struct Proposer<'a> {
 
 impl Proposer<'_> {
     /// Returns when the quorum is lost.
-    async fn run(mut self, mut queue: mpsc::UnboundedReceiver<Submission>) -> io::Result<()> {
+    async fn run(
+        mut self,
+        mut queue: mpsc::UnboundedReceiver<Submission>,
+        mut gathered: Gathered,
+    ) -> io::Result<()> {
         let (mut rounds, mut attempts) = (VecDeque::new(), FuturesOrdered::<Attempt>::new());
         let mut ticks = tokio::time::interval(TICK);
         ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
         let (mut next, mut is_time_due) = (Round::new(), false);
+        let mut are_anchors_due = false;
         loop {
             tokio::select! {
                 biased;
@@ -260,6 +292,7 @@ impl Proposer<'_> {
                     self.leader.presence.lock().tick(TICK);
                     is_time_due = self.is_time_due();
                 }
+                () = gathered.due(), if !are_anchors_due => are_anchors_due = true,
                 Some(first) = queue.recv(), if !next.is_full() => next.add(first),
             }
             while !next.is_full()
@@ -269,11 +302,15 @@ impl Proposer<'_> {
             }
             let is_spaced = rounds.back().is_some_and(|newest| newest.began.elapsed() >= ROUND_GAP);
             let most = if next.is_full() || is_spaced { MAX_ROUNDS } else { USUAL_ROUNDS };
-            if (mem::take(&mut is_time_due) || !next.waiting.is_empty()) && rounds.len() < most {
+            if (mem::take(&mut is_time_due) || are_anchors_due || !next.waiting.is_empty())
+                && rounds.len() < most
+            {
                 let mut round = Round { began: Instant::now(), ..mem::replace(&mut next, Round::new()) };
-                let gathered = mem::take(&mut *self.leader.gathered.lock());
-                round.waiting.insert(0, (gathered.len(), oneshot::channel().0));
-                round.writes.splice(..0, gathered);
+                round.lead_with(
+                    &mut gathered,
+                    mem::take(&mut are_anchors_due),
+                    &self.incarnation.store.state,
+                );
                 attempts.push_back(self.attempt(&mut round).await?);
                 rounds.push_back(round);
             }
@@ -316,7 +353,7 @@ impl Proposer<'_> {
         let command = round.command.insert(Arc::new(command));
         let mut encoded = Encoded::of(command);
         encoded.abridged =
-            abridge(command, &encoded.bytes, &self.incarnation.store.witness).map(|it| (now, it));
+            round.is_abridged.then(|| abridge(command, &encoded.bytes)).flatten().map(|it| (now, it));
         let (responder, response) = OneshotResponder::new_pair();
         self.raft.client_write_ff(encoded, Some(responder)).await.map_err(io::Error::other)?;
         Ok(async move { Some(response.await.ok()?.ok()?.data) }.boxed())
@@ -330,7 +367,7 @@ impl Proposer<'_> {
             // Every link looks at its notice again.
             self.incarnation.leader.send_modify(|_| ());
         }
-        let mut answers = answers.into_iter();
+        let mut answers = answers.into_iter().skip(round.own);
         for (writes, done) in round.waiting {
             drop(done.send(answers.by_ref().take(writes).collect()));
         }

@@ -77,7 +77,7 @@ pub(super) enum Request {
     Collect(Collection),
     /// The anchors that it has for the log to take next.
     Waiting,
-    /// The records at these positions in an entry of its log.
+    /// Those at these positions among the anchors that an entry of its log begins with.
     Logged(Position, Vec<usize>),
 }
 

@@ -34,6 +34,7 @@ macro_rules! metrics {
             $($name: $family,)*
         }
 
+        #[derive(Clone)]
         pub(super) struct GroupMetrics {
             $(pub $name: $one,)*
         }
@@ -71,7 +72,7 @@ metrics! {
     disk_free_bytes: Gauge, Gauges = Family::default(), "Free space on the disk";
     disk_full: Gauge, Gauges = Family::default(), "1 if the disk is down to its reserve";
     restarts: Counter, Counters = Family::default(), "Times that the group failed here and started again";
-    anchors: Counter, Counters = Family::default(), "Anchors that this leader answered as published";
+    anchors: Counter, Counters = Family::default(), "Anchors that this leader has put in the log, or answered as published";
     fences: Counter, Counters = Family::default(), "Fences that this leader answered as published";
     rejected_records: Counter, Counters = Family::default(), "Records that this leader's log rejected";
     refused_when_full: Counter, Counters = Family::default(), "Anchors that were turned away for lack of disk";
@@ -79,12 +80,15 @@ metrics! {
     witnessing: Gauge, Gauges = Family::default(), "1 once this start answers as a witness";
     unapplied_anchors: Gauge, Gauges = Family::default(), "Anchors that it keeps as a witness, and has yet to apply";
     witness_messages: Counter, Counters = Family::default(), "Messages that it took from hosts as a witness";
+    witness_turns: Counter, Counters = Family::default(), "Turns in which its witness loop read messages";
+    witness_gap_microseconds: Gauge, Gauges = Family::default(), "The gap that it asks busy hosts to leave between messages";
     witnessed: Counter, Counters = Family::default(), "Anchors and confirmations that it vouched for";
     unwitnessed: Counter, Counters = Family::default(), "Anchors and confirmations that it left to the leader";
     fetched_anchors: Counter, Counters = Family::default(), "Anchors of entries that it had not witnessed, and fetched";
     entry_writes: Histogram, Histograms = sizes(), "Writes in one log entry";
     round_seconds: Histogram, Histograms = seconds(), "The time to commit an entry or confirm a read";
     sync_seconds: Histogram, Histograms = seconds(), "The time to write and sync the log";
+    witness_sync_seconds: Histogram, Histograms = seconds(), "The time to write and sync witnessed anchors";
 }
 
 impl GroupMetrics {
@@ -105,10 +109,14 @@ impl GroupMetrics {
     /// Counts a round that has ended.
     pub fn count(&self, writes: &[Write], answers: &[Answer], took: Duration) {
         self.round_seconds.observe(took.as_secs_f64());
+        let size = |write: &Write| if let Write::Collected(_, anchors) = write { anchors.len() } else { 1 };
         if !writes.is_empty() {
-            self.entry_writes.observe(writes.len() as f64);
+            self.entry_writes.observe(writes.iter().map(size).sum::<usize>() as f64);
         }
         for (write, answer) in writes.iter().zip(answers) {
+            if let Write::Collected(_, anchors) = write {
+                self.anchors.inc_by(anchors.len() as u64);
+            }
             let (Some(record), Answer::Verdict(verdict)) = (write.record(), answer) else { continue };
             match verdict {
                 Verdict::Published if record.fence().is_some() => self.fences.inc(),

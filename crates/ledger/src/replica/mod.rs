@@ -6,9 +6,9 @@ mod clients;
 mod clock;
 mod collector;
 mod config;
-mod crowd;
 mod duties;
 mod election;
+mod gathered;
 mod group;
 mod incarnation;
 mod inquiries;
@@ -18,13 +18,13 @@ mod metrics;
 mod network;
 mod peers;
 mod presence;
-mod questions;
 mod reach;
 mod reads;
 mod rounds;
 mod stream;
 mod time;
 mod volumes;
+pub(crate) mod witness_loop;
 mod witnessing;
 
 use std::{
@@ -73,7 +73,6 @@ struct Process {
     reading: Semaphore,
     /// Numbers the clients' links.
     links: AtomicU64,
-    crowd: parking_lot::Mutex<crowd::Crowd>,
     stopping: CancellationToken,
 }
 
@@ -111,7 +110,6 @@ impl Replica {
             paging: Semaphore::new(1),
             reading: Semaphore::new(READING_THREADS),
             links: 0.into(),
-            crowd: parking_lot::Mutex::new(crowd::Crowd::new(tokio::time::Instant::now())),
             stopping: CancellationToken::new(),
         });
         let metrics = Metrics::register(registry);
@@ -196,7 +194,7 @@ fn services(groups: &Groups, stopping: &CancellationToken) -> Services {
         };
     }
     serve!(BATCH_SERVICE, CLIENTS, clients::serve);
-    serve!(WITNESS_SERVICE, &[Role::Enclave], questions::serve);
+    serve!(WITNESS_SERVICE, &[Role::Enclave], witnessing::serve);
     serve!(
         INQUIRY_SERVICE,
         &[Role::Enclave, Role::Administrator, Role::Auditor, Role::Ledger],

@@ -27,7 +27,7 @@ use super::{
     messages::{Calls, Envelope, Health, Outcome, Refusal, Reply, Request, other_start},
 };
 use crate::{
-    Probe, Replaced,
+    Probe, Replaced, Witness,
     raft::{Raft, Types, term_of},
 };
 
@@ -102,6 +102,7 @@ impl Incarnation {
         let mut recovery = self.recovery.lock();
         let before = recovery.starts().of(peer);
         recovery.probed(peer, start, probe).map_err(|Replaced| Refusal::Superseded)?;
+        self.note_starts(&recovery);
         if before.is_some() && before != recovery.starts().of(peer) {
             self.calls.hang_up(self.group.number, peer);
             self.anchor_calls.hang_up(self.group.number, peer);
@@ -163,8 +164,8 @@ impl Incarnation {
                 let piece = self.store.folder.blocking(move || store.archive.piece(volume, offset));
                 Reply::Piece(piece.await.map_err(|_| Refusal::NoVolume)?)
             }
-            Request::Kept(after) => Reply::Kept(self.kept_anchors(after.as_ref())),
-            Request::Waiting => Reply::Waiting(self.waiting_anchors()),
+            Request::Kept(after) => Reply::Kept(self.kept_anchors(after).await),
+            Request::Waiting => Reply::Waiting(self.witness.read(Witness::waiting).await),
             Request::Logged(at, positions) => {
                 Reply::Logged(abridged::logged(self, at, &positions).ok_or(Refusal::NoEntry)?)
             }

@@ -73,7 +73,11 @@ impl Incarnation {
             return Err(messages::unexpected());
         };
         self.group.process.directory.learn_all(self.group.number, &addresses);
-        self.recovery.lock().answered(peer, nonce, &starts, report);
+        {
+            let mut recovery = self.recovery.lock();
+            recovery.answered(peer, nonce, &starts, report);
+            self.note_starts(&recovery);
+        }
         // A replica whose disk is too full to follow the log can still drop what has expired.
         let store = self.store.clone();
         let expire = move |tier: Tier| store.archive.expire(tier, first_retained[tier as usize]);

@@ -1,34 +1,36 @@
-//! A replica's part as a witness: how a start becomes one, and its answers to hosts and to the leader.
+//! A replica's part as a witness: how a start becomes one, and its answers to peers. The loop answers hosts.
 //!
 //! An earlier start may have witnessed anchors and been told of closes, and this disk may have neither. So a start
 //! answers nothing until it has synced every anchor that its peers keep, and then applied all that was committed.
 
-use std::{
-    io,
-    sync::{Arc, atomic::Ordering::Relaxed},
-};
+use std::{io, sync::Arc};
 
 use futures::future::{select_all, try_join_all};
-use keelbox_chain::{Record, TenantId};
+use keelbox_chain::Record;
 use keelbox_ledger_client::Starts;
 use keelbox_machine::planted::{self, Bug};
+use keelbox_seal::Peer;
+use keelbox_wire::Link;
 use openraft::ReadPolicy;
 use tokio::time::sleep;
 
 use super::{
+    group::Group,
     incarnation::Incarnation,
     messages::{Reply, Request},
     rounds::ASK_AGAIN,
 };
-use crate::{
-    Collection,
-    protocol::{Op, Read, Testimony, Write},
-    raft::Raft,
-    witness::Place,
-};
+use crate::{Collection, raft::Raft};
 
 /// The most anchors in one answer to a peer that is starting.
 const PAGE_ANCHORS: usize = 8192;
+
+/// Hands an enclave's link to the witness loop.
+pub(super) async fn serve(group: Arc<Group>, peer: Peer, link: Link) -> io::Result<()> {
+    let witness = group.await_incarnation().await?.witness.clone();
+    witness.serve(peer.name, link).await;
+    Ok(())
+}
 
 impl Incarnation {
     pub fn has_witnesses(&self) -> bool {
@@ -52,22 +54,18 @@ impl Incarnation {
                 sleep(ASK_AGAIN).await;
                 continue;
             };
-            self.store.inherit(&anchors).await?;
-            if anchors.len() < PAGE_ANCHORS {
+            let is_last_page = anchors.len() < PAGE_ANCHORS;
+            after = anchors.last().cloned();
+            self.witness.inherit(anchors).await?;
+            if is_last_page {
                 return Ok(());
             }
-            after = anchors.last().cloned();
         }
     }
 
     /// A page of all the anchors that this replica keeps. It is given while starting too, from the disk.
-    pub fn kept_anchors(&self, after: Option<&Record>) -> Vec<Record> {
-        self.store.witness.lock().after(after).take(PAGE_ANCHORS).cloned().collect()
-    }
-
-    pub fn waiting_anchors(&self) -> Vec<(TenantId, Place)> {
-        let state = self.store.state.lock();
-        self.store.witness.lock().waiting(&state)
+    pub async fn kept_anchors(&self, after: Option<Record>) -> Vec<Record> {
+        self.witness.read(move |it| it.kept_after(after.as_ref()).take(PAGE_ANCHORS).cloned().collect()).await
     }
 
     /// The second step, once Raft runs.
@@ -77,9 +75,7 @@ impl Incarnation {
             let (index, ..) = select_all(members.map(|member| Box::pin(self.await_read_index(member)))).await;
             raft.wait(None).applied_index_at_least(Some(index), "witness").await.map_err(io::Error::other)?;
         }
-        let state = self.store.state.lock();
-        self.store.witness.lock().forget_all(&state);
-        drop(state);
+        self.witness.begin_witnessing().await;
         self.witnessing.set(()).map_err(io::Error::other)?;
         self.keep_time();
         Ok(())
@@ -116,72 +112,6 @@ impl Incarnation {
             let _place = self.waiting_collections.try_acquire().ok()?;
             self.ended.run_until_cancelled(self.witnessing.wait()).await?;
         }
-        let anchors = {
-            let state = self.store.state.lock();
-            self.store.witness.lock().collect(&state, collection)
-        };
-        Some((self.starts(), anchors))
-    }
-
-    /// Takes a host's anchors and confirmations, and calls `answer` once the anchors are synced. Returns the new anchors.
-    pub fn testify(
-        self: &Arc<Self>,
-        host: &str,
-        ops: &[Op],
-        answer: impl FnOnce(Option<Testimony>) + Send + 'static,
-    ) -> Vec<Record> {
-        let metrics = &self.group.metrics;
-        metrics.witness_messages.inc();
-        if !self.is_witness() {
-            answer(None);
-            return Vec::new();
-        }
-        // Raft takes witnessed anchors even on a full disk, so none may be witnessed then.
-        let has_room = !self.full.load(Relaxed) && !self.group_is_full();
-        let (mut refused, mut new, mut needs_sync) = (Vec::new(), Vec::new(), false);
-        let state = self.store.state.lock();
-        let mut witness = self.store.witness.lock();
-        if state.stored.revoked.contains(host) || witness.is_full() {
-            drop((state, witness));
-            answer(None);
-            return Vec::new();
-        }
-        for (position, op) in ops.iter().enumerate() {
-            let is_vouched_for = match op {
-                Op::Write(Write::AppendBy(_, deadline)) if !self.store.dial.is_in_time(*deadline) => false,
-                Op::Write(Write::Append(anchor) | Write::AppendBy(anchor, _)) if has_room => {
-                    let heard = witness.hear(&state, anchor);
-                    new.extend(heard.is_new.then(|| anchor.clone()));
-                    needs_sync |= heard.is_new || heard.is_witnessed;
-                    heard.is_witnessed
-                }
-                Op::Read(Read::Confirm(tenant, generation)) => witness.is_open(&state, *tenant, *generation),
-                _ => false,
-            };
-            if !is_vouched_for {
-                refused.push(position as u16);
-            }
-        }
-        drop(state);
-        metrics.witnessed.inc_by((ops.len() - refused.len()) as u64);
-        metrics.unwitnessed.inc_by(refused.len() as u64);
-        let this = self.clone();
-        let synced = move |result: io::Result<()>| {
-            answer(result.ok().map(|()| Testimony {
-                starts: this.starts(),
-                refused,
-                time: this.store.dial.read(),
-            }));
-        };
-        if !needs_sync {
-            drop(witness);
-            synced(Ok(()));
-        } else if planted::is_on(Bug::WitnessAnswersBeforeSync) {
-            self.store.log.keep_anchors(&witness, new.clone(), Box::new(drop));
-            synced(Ok(()));
-        } else {
-            self.store.log.keep_anchors(&witness, new.clone(), Box::new(synced));
-        }
-        new
+        Some(self.witness.collect(collection.clone()).await)
     }
 }

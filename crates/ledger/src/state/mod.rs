@@ -5,6 +5,7 @@
 
 mod catalogue;
 mod chain;
+mod changes;
 mod closure;
 #[cfg(test)]
 mod tests;
@@ -18,7 +19,8 @@ use std::{
 
 pub(crate) use catalogue::Catalogue;
 pub use chain::Chain;
-use closure::Closure;
+pub use changes::{Change, Table};
+pub use closure::Closure;
 use keelbox_chain::{FenceKind, Generation, Head, HostName, Record, Rejection, TenantId, TenantName};
 use keelbox_machine::planted::{self, Bug};
 use serde::{Deserialize, Deserializer, Serialize};
@@ -106,6 +108,8 @@ pub struct State {
     by_name: BTreeMap<TenantName, usize>,
     /// The names whose heads list each host.
     by_host: BTreeMap<HostName, BTreeSet<TenantName>>,
+    /// What the last command has changed.
+    changes: Vec<Change>,
 }
 
 impl From<Stored> for State {
@@ -119,6 +123,11 @@ impl From<Stored> for State {
 impl State {
     pub fn chain(&self, tenant: TenantId) -> Option<&Chain> {
         self.by_id.get(&tenant).map(|&place| &self.stored.chains[place])
+    }
+
+    /// Whether `anchor` holds its slot already, or never can.
+    pub fn has_settled(&self, anchor: &Record) -> bool {
+        self.chain(anchor.tenant()).is_some_and(|chain| chain.has_settled(anchor))
     }
 
     pub fn inherited_time(&self, tenant: TenantId, generation: Generation) -> Option<LedgerTime> {
@@ -165,6 +174,7 @@ impl State {
 
     /// Returns an answer for each write, and the volumes that have closed.
     pub fn apply(&mut self, command: &Command) -> (Vec<Answer>, Vec<(VolumeId, Runs)>) {
+        self.changes.clear();
         self.stored.age += command.elapsed.min(MAX_TIME_STEP);
         self.stored.time = self.stored.time.max(command.time);
         let mut answers: Vec<_> = command.writes.iter().map(|write| self.write(write, command)).collect();
@@ -187,10 +197,15 @@ impl State {
         }
         let full = command.full;
         match write {
-            Write::Close(tenants) => Answer::Closed(self.stored.closure.close(tenants)),
+            Write::Close(tenants) => {
+                let id = self.stored.closure.close(tenants);
+                self.changes.push(Change::Closure(self.stored.closure.clone()));
+                Answer::Closed(id)
+            }
             Write::Collected(close, anchors) => Answer::Flag(self.take_collected(*close, anchors)),
             Write::Reopen => {
                 self.stored.closure.reopen();
+                self.changes.push(Change::Closure(self.stored.closure.clone()));
                 Answer::Flag(true)
             }
             Write::Append(record) => self.append(record, full).err().unwrap_or(PUBLISHED),
@@ -199,9 +214,13 @@ impl State {
             Write::Bar(tenant, generation) => Answer::Head(self.by_id.get(tenant).map(|&place| {
                 let chain = &mut self.stored.chains[place];
                 chain.barred |= chain.head.generation() == *generation;
+                self.changes.extend(chain.barred.then_some(Change::Barred(*tenant)));
                 chain.head.clone()
             })),
-            Write::Revoke(host) => Answer::Flag(self.stored.revoked.insert(host.clone())),
+            Write::Revoke(host) => {
+                self.changes.push(Change::Revoked(host.clone()));
+                Answer::Flag(self.stored.revoked.insert(host.clone()))
+            }
             Write::SetDraining(host, true) => Answer::Flag(self.stored.draining.insert(host.clone())),
             Write::SetDraining(host, false) => Answer::Flag(self.stored.draining.remove(host)),
         }
@@ -224,8 +243,7 @@ impl State {
     fn take_collected(&mut self, close: Option<CloseId>, anchors: &[Record]) -> bool {
         let mut has_reached = true;
         for anchor in anchors {
-            has_reached &= self.append(anchor, false).is_ok()
-                || self.chain(anchor.tenant()).is_some_and(|chain| chain.has_settled(anchor));
+            has_reached &= self.append(anchor, false).is_ok() || self.has_settled(anchor);
         }
         if let Some(close) = close.filter(|_| has_reached) {
             self.stored.closure.collected(close);
@@ -260,6 +278,7 @@ impl State {
         let tier = Tier::of(record) as usize;
         self.stored.chains[place].open[tier].push(record.clone());
         self.stored.catalogues[tier].add(self.stored.age, record.bytes().len());
+        self.changes.push(Change::Appended(record.clone()));
         Ok(())
     }
 

@@ -18,8 +18,8 @@ use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use tokio_util::task::TaskTracker;
 
 /// The version of every file's format. In format 1, commands and snapshots end before the ledger's time.
-/// Before format 3, no append has a deadline.
-const VERSION: u32 = 3;
+/// Before format 3, no append has a deadline. Format 3 keeps witnessed anchors in the log.
+const VERSION: u32 = 4;
 const CHECK_BYTES: usize = 16;
 const PREFIX_BYTES: usize = 4 + CHECK_BYTES;
 /// The piece of a file that a disk can read or not as one.

@@ -2,8 +2,6 @@
 //!
 //! The entries since about the last snapshot are all in memory. Changes take effect there at once and reach
 //! the disk in order, and one sync covers all that arrived during the sync before it.
-//!
-//! The anchors that the replica keeps as a witness go into the same files, and share those syncs.
 
 use std::{
     collections::VecDeque,
@@ -29,16 +27,13 @@ use super::{
     segments::{Change, Frame, Segments},
 };
 use crate::{
-    Report, Witness,
+    Report,
     protocol::Term,
     raft::{Encoded, Entry, LogId, Position, Types, Vote, leader_of, term_of},
 };
 
 /// The most that one message to a follower carries, beyond its first entry.
 const MAX_REPLICATED_BYTES: usize = 1 << 20;
-/// A witness's anchors are written afresh after this many more, or as many as it keeps. That bounds what a start reads
-/// back and passes to its peers, of which most have long been applied.
-const REWRITE_AFTER_ANCHORS: usize = 16_384;
 
 type Synced = Box<dyn FnOnce(io::Result<()>) + Send>;
 
@@ -70,8 +65,6 @@ struct Memory {
     /// Files that a snapshot has made needless, oldest first.
     needless: Vec<String>,
     failure: Option<(io::ErrorKind, String)>,
-    /// A witness's anchors that have been written since all were.
-    more_anchors: usize,
 }
 
 impl Memory {
@@ -118,11 +111,6 @@ impl Memory {
         self.unsynced.push(change);
     }
 
-    fn rewrite_anchors(&mut self, witness: &Witness) {
-        self.more_anchors = 0;
-        self.unsynced.push(Change::AllAnchors(witness.after(None).cloned().collect()));
-    }
-
     /// Whether the entries go on from a snapshot at `base`.
     fn continues(&self, base: Option<Position>) -> bool {
         let (Some(base), Some(first)) = (base, self.entries.front()) else { return self.entries.is_empty() };
@@ -146,7 +134,7 @@ impl Memory {
 }
 
 impl Log {
-    /// Reads the log that follows a snapshot at `base`, and the anchors that it has for the witness. Blocks.
+    /// Reads the log that follows a snapshot at `base`, and the witnessed anchors that it has if it is of format 3. Blocks.
     ///
     /// If the disk takes no writes, the log opens as one that has failed. The replica can then still answer its
     /// peers, and learn from them which volumes it may drop to make room.
@@ -174,7 +162,6 @@ impl Log {
             }
             follows
         })?;
-        memory.more_anchors = anchors.len();
         let last_known = memory.last().max(base).unwrap_or_default();
         if last_known.term > memory.vote {
             (memory.vote, memory.elected) = (last_known.term, false);
@@ -239,27 +226,6 @@ impl Log {
             }
         })
         .await
-    }
-
-    /// Calls `synced` once all that `witness` keeps is durable, of which `new` have not been written yet. The caller
-    /// holds the witness's lock, so that the log has its changes in order.
-    pub fn keep_anchors(&self, witness: &Witness, new: Vec<Record>, synced: Synced) {
-        let record = |memory: &mut Memory| {
-            memory.more_anchors += new.len();
-            if memory.more_anchors > REWRITE_AFTER_ANCHORS.max(witness.count()) {
-                memory.rewrite_anchors(witness);
-            } else if let Some(Change::MoreAnchors(more)) = memory.unsynced.last_mut() {
-                more.extend(new);
-            } else if !new.is_empty() {
-                memory.unsynced.push(Change::MoreAnchors(new));
-            }
-        };
-        self.change(record, synced);
-    }
-
-    /// Writes the witness's anchors afresh with the next sync, so that the older files need not stay for them.
-    pub(super) fn rewrite_anchors(&self, witness: &Witness) {
-        self.0.memory.lock().rewrite_anchors(witness);
     }
 
     /// Removes the files that a durable snapshot at `index` has made needless.

@@ -1,4 +1,4 @@
-//! One group's files on one replica: the log, the snapshot and the volumes of locked history.
+//! One group's files on one replica: the log, the snapshot, the witnessed anchors and the volumes of locked history.
 //!
 //! Whatever is missing or damaged is treated as never written. That makes the disk an old one, which a replica
 //! expects at every start. Only files of another ledger or a later release are refused.
@@ -12,6 +12,7 @@ mod state_machine;
 #[cfg(test)]
 mod tests;
 mod volume;
+mod witnessed;
 
 use std::{
     io,
@@ -20,12 +21,11 @@ use std::{
 
 pub(crate) use archive::{Archive, FETCH_BYTES};
 pub(crate) use folder::Folder;
-use keelbox_chain::Record;
 pub(crate) use log::Log;
 use parking_lot::Mutex;
 use prometheus_client::metrics::histogram::Histogram;
 pub(crate) use state_machine::StateMachine;
-use tokio::sync::oneshot;
+pub(crate) use witnessed::Witnessed;
 
 use self::snapshot::Saved;
 use crate::{
@@ -36,15 +36,17 @@ use crate::{
 
 /// Segments of the log are this many times smaller than volumes.
 const SEGMENT_DIVISOR: u64 = 4;
+/// Likewise for the files of witnessed anchors.
+const LAP_DIVISOR: u64 = 8;
 
 pub(crate) struct Store {
     pub folder: Folder,
     pub log: Log,
     pub archive: Archive,
     pub state: Mutex<State>,
-    /// Locked after `state`, if both are.
-    pub witness: Mutex<Witness>,
-    pub dial: Dial,
+    /// Until the witness loop takes them.
+    witness: Mutex<Option<(Witness, Witnessed)>>,
+    pub dial: Arc<Dial>,
     /// The snapshot on disk.
     saved: Mutex<Option<Saved>>,
     /// The log is to be dropped from memory up to this index.
@@ -75,21 +77,23 @@ impl Store {
         let names = folder.prepare()?;
         let (saved, stored) = Saved::read(&folder)?.unzip();
         let base = saved.as_ref().map(|saved| saved.applied);
-        let (log, anchors) =
+        let (log, mut anchors) =
             Log::open(&folder, &names, base, members == 1, volume_bytes / SEGMENT_DIVISOR, syncs)?;
-        let mut witness = Witness::default();
+        let witnessed = Witnessed::open(&folder, &names, volume_bytes / LAP_DIVISOR, &mut anchors)?;
+        let (state, mut witness) = (State::from(stored.unwrap_or_default()), Witness::default());
+        witness.install(state.table());
         for anchor in &anchors {
             witness.inherit(anchor);
         }
         let archive = Archive::open(folder.clone(), &names);
-        let (state, saved) = (Mutex::new(stored.unwrap_or_default().into()), Mutex::new(saved));
+        let (state, saved) = (Mutex::new(state), Mutex::new(saved));
         Ok(Arc::new(Self {
-            dial: Dial::new(folder.machine().clone()),
+            dial: Arc::new(Dial::new(folder.machine().clone())),
             folder,
             log,
             archive,
             state,
-            witness: Mutex::new(witness),
+            witness: Mutex::new(Some((witness, witnessed))),
             saved,
             forgotten: 0.into(),
             members,
@@ -97,20 +101,8 @@ impl Store {
         }))
     }
 
-    /// Durably takes over a peer's witnessed anchors.
-    pub async fn inherit(&self, anchors: &[Record]) -> io::Result<()> {
-        let (done, synced) = oneshot::channel();
-        {
-            let mut witness = self.witness.lock();
-            let new: Vec<_> = anchors.iter().filter(|anchor| witness.inherit(anchor)).cloned().collect();
-            self.log.keep_anchors(&witness, new, Box::new(|result| drop(done.send(result))));
-        }
-        synced.await.map_err(io::Error::other)?
-    }
-
-    /// Removes the files of the log that a durable snapshot at `index` has made needless.
-    async fn release_log(&self, index: u64) -> io::Result<()> {
-        self.log.rewrite_anchors(&self.witness.lock());
-        self.log.release(index).await
+    /// The witness as the disk has left it, and its files.
+    pub fn take_witness(&self) -> (Witness, Witnessed) {
+        self.witness.lock().take().expect("a store has one witness loop")
     }
 }

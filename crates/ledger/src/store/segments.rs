@@ -21,7 +21,7 @@ use crate::{
 
 const KIND: &str = "log";
 /// The zeros written at a time.
-const AHEAD_BYTES: u64 = 128 << 10;
+pub(super) const AHEAD_BYTES: u64 = 128 << 10;
 /// A longer frame would use them up too soon to be worth writing its bytes twice.
 const SHORT_FRAME_BYTES: usize = 16 << 10;
 
@@ -41,7 +41,7 @@ pub(super) enum Change {
     Truncate(u64),
     /// Opens a file, with the length of the file before it. Format 1 has none.
     Follows(u64),
-    /// Anchors that this replica keeps as a witness.
+    /// Anchors that this replica keeps as a witness. Only format 3 has this and the next.
     MoreAnchors(Vec<Record>),
     /// All that it keeps, in place of those written before.
     AllAnchors(Vec<Record>),
@@ -52,17 +52,6 @@ impl Frame {
         let index = |change: &Change| if let Change::Append(at, _) = change { at.index } else { 0 };
         self.changes.iter().map(index).max().unwrap_or(0)
     }
-
-    /// Moves `first` to the first file that has anchors which a witness may still keep, for a frame in file `number`.
-    fn note_anchors(&self, number: u64, first: &mut Option<u64>) {
-        for change in &self.changes {
-            match change {
-                Change::MoreAnchors(_) => *first = first.or(Some(number)),
-                Change::AllAnchors(anchors) => *first = (!anchors.is_empty()).then_some(number),
-                _ => {}
-            }
-        }
-    }
 }
 
 pub(super) struct Segments {
@@ -71,8 +60,6 @@ pub(super) struct Segments {
     /// Each file's number, and the highest index in it. Each has at least one frame.
     files: VecDeque<(u64, u64)>,
     tail: Option<Tail>,
-    /// This file and the later ones have a witness's anchors, which no snapshot covers.
-    anchors_from: Option<u64>,
 }
 
 struct Tail {
@@ -81,6 +68,8 @@ struct Tail {
     size: u64,
     /// Where the zeros end.
     ahead: u64,
+    /// It is of an earlier format, and so takes no more. The next file then makes an earlier release refuse the folder.
+    is_old: bool,
 }
 
 /// What reading has found, and what must be done before any of it counts as durable.
@@ -103,13 +92,7 @@ impl Segments {
         mut replay: impl FnMut(&Frame) -> bool,
     ) -> io::Result<(Self, Repair)> {
         let numbers: Vec<_> = names.iter().filter_map(|name| number_in(name, KIND)).collect();
-        let mut segments = Self {
-            folder: folder.clone(),
-            segment_bytes,
-            files: VecDeque::new(),
-            tail: None,
-            anchors_from: None,
-        };
+        let mut segments = Self { folder: folder.clone(), segment_bytes, files: VecDeque::new(), tail: None };
         let (mut unsure, mut damaged) = (VecDeque::new(), false);
         for (read, &number) in numbers.iter().enumerate() {
             if number != numbers[0] + read as u64 {
@@ -119,13 +102,7 @@ impl Segments {
             let (mut file, before) = (segments.tail(number), segments.tail.as_ref().map(|tail| tail.size));
             let (bytes, is_readable) = folder.read_good_part(&file.name)?;
             let is_short = |change: &Change| matches!(change, Change::Follows(size) if before.is_some_and(|found| found != *size));
-            let follows = |frame: &Frame| {
-                let follows = !frame.changes.first().is_some_and(is_short) && replay(frame);
-                if follows {
-                    frame.note_anchors(number, &mut segments.anchors_from);
-                }
-                follows
-            };
+            let follows = |frame: &Frame| !frame.changes.first().is_some_and(is_short) && replay(frame);
             let Scan { ends, last_index, has_gap } = scan(&file.frames, &bytes, follows)?;
             let end = *ends.last().expect("it starts with zero");
             let whole = is_readable && end == bytes.len() && end > 0;
@@ -138,7 +115,7 @@ impl Segments {
             unsure.drain(..unsure.len().saturating_sub(Overlap::MAX_APPENDS));
             if end > 0 {
                 segments.files.push_back((number, last_index));
-                file.size = end as u64;
+                (file.size, file.is_old) = (end as u64, !bytes.starts_with(&file.frames.header()));
                 segments.tail = Some(file);
             }
             if !whole {
@@ -176,12 +153,12 @@ impl Segments {
 
     fn tail(&self, number: u64) -> Tail {
         let name = numbered(KIND, number);
-        Tail { frames: self.folder.frames(&name), name, size: 0, ahead: 0 }
+        Tail { frames: self.folder.frames(&name), name, size: 0, ahead: 0, is_old: false }
     }
 
     /// Writes `frame`, and returns the sync that makes it durable. After an error the log must be opened again.
     pub fn append(&mut self, mut frame: Frame) -> io::Result<impl FnOnce() -> io::Result<()> + use<>> {
-        if self.tail.as_ref().is_none_or(|tail| tail.size >= self.segment_bytes) {
+        if self.tail.as_ref().is_none_or(|tail| tail.is_old || tail.size >= self.segment_bytes) {
             let number = self.files.back().map_or(0, |(number, _)| number + 1);
             if let Some(full) = self.tail.replace(self.tail(number)) {
                 frame.changes.insert(0, Change::Follows(full.size));
@@ -201,21 +178,16 @@ impl Segments {
         }
         file.write_at(&bytes, tail.size)?;
         tail.size = end;
-        let (number, last_index) = self.files.back_mut().expect("the tail is listed");
-        frame.note_anchors(*number, &mut self.anchors_from);
+        let (_, last_index) = self.files.back_mut().expect("the tail is listed");
         *last_index = frame.last_index().max(*last_index);
         let new_in = is_new.then(|| self.folder.clone());
         Ok(move || file.sync().and_then(|()| new_in.map_or(Ok(()), |folder| folder.sync())))
     }
 
-    /// Forgets the oldest files, as far as they hold nothing past `index` and no witnessed anchors, and returns their
-    /// names in order.
+    /// Forgets the oldest files, as far as they hold nothing past `index`, and returns their names in order.
     pub fn release(&mut self, index: u64) -> Vec<String> {
         let older = self.files.iter().take(self.files.len().saturating_sub(1));
-        let is_covered = |&&(number, last_index): &&(u64, u64)| {
-            last_index <= index && self.anchors_from.is_none_or(|first| number < first)
-        };
-        let covered = older.take_while(is_covered).count();
+        let covered = older.take_while(|(_, last_index)| *last_index <= index).count();
         self.files.drain(..covered).map(|(number, _)| numbered(KIND, number)).collect()
     }
 }

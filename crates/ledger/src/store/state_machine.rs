@@ -21,7 +21,8 @@ use super::{Store, snapshot::Saved};
 use crate::{
     protocol::{Answer, Tier},
     raft::{self, Entry, LogId, Raft, Snapshot, Types},
-    state::{Runs, State, Stored, VolumeId},
+    replica::witness_loop,
+    state::{Change, Runs, State, Stored, VolumeId},
 };
 
 /// Chores that may wait. With more, applying waits for the disk, which keeps memory bounded.
@@ -44,6 +45,7 @@ pub(crate) enum Chore {
 
 pub(crate) struct StateMachine {
     store: Arc<Store>,
+    witness: witness_loop::Handle,
     chores: mpsc::Sender<Chore>,
     /// The size of the log since the last snapshot.
     log_bytes: u64,
@@ -51,24 +53,27 @@ pub(crate) struct StateMachine {
 
 impl StateMachine {
     /// The chores go to [`Store::do_chores`].
-    pub fn new(store: Arc<Store>) -> (Self, mpsc::Receiver<Chore>) {
+    pub fn new(store: Arc<Store>, witness: witness_loop::Handle) -> (Self, mpsc::Receiver<Chore>) {
         let (chores, queue) = mpsc::channel(MAX_CHORES);
-        (Self { store, chores, log_bytes: 0 }, queue)
+        (Self { store, witness, chores, log_bytes: 0 }, queue)
     }
 
-    fn apply_one(&mut self, entry: &Entry, chores: &mut Vec<Chore>) -> io::Result<Vec<Answer>> {
+    fn apply_one(
+        &mut self,
+        entry: &Entry,
+        chores: &mut Vec<Chore>,
+        changes: &mut Vec<Change>,
+    ) -> io::Result<Vec<Answer>> {
         let mut command = None;
         if let EntryPayload::Normal(encoded) = &entry.payload {
             self.log_bytes += encoded.bytes.len() as u64;
-            command = Some(encoded.command().map_err(io::Error::other)?);
+            command = Some(encoded.take_command().map_err(io::Error::other)?);
         }
         self.log_bytes += ENTRY_BYTES;
         let mut state = self.store.state.lock();
         state.now = self.store.dial.read().latest;
         let (answers, closed) = command.as_ref().map(|command| state.apply(command)).unwrap_or_default();
-        if let Some(command) = &command {
-            self.store.witness.lock().applied(&state, command);
-        }
+        changes.append(&mut state.take_changes());
         state.stored.applied = Some(entry.log_id.into());
         // A snapshot is smallest just after a volume of anchors has closed, and is worth writing once the log
         // is well larger than it.
@@ -107,8 +112,10 @@ impl RaftStateMachine<Types> for StateMachine {
     {
         let mut yielded_at = self.log_bytes;
         while let Some((entry, responder)) = entries.try_next().await? {
-            let mut chores = Vec::new();
-            let answers = self.apply_one(&entry, &mut chores)?;
+            let (mut chores, mut changes) = (Vec::new(), Vec::new());
+            let answers = self.apply_one(&entry, &mut chores, &mut changes)?;
+            // Before anyone hears that the entry is applied, so that their orders to the witness come after it.
+            self.witness.apply(changes).await;
             if let Some(responder) = responder {
                 responder.send(answers);
             }
@@ -131,9 +138,9 @@ impl RaftStateMachine<Types> for StateMachine {
         let (done, installed) = oneshot::channel();
         self.order(Chore::Install(bytes, done)).await?;
         let state = installed.await.map_err(io::Error::other)?;
+        let table = state.table();
         let _freed_unlocked = std::mem::replace(&mut *self.store.state.lock(), state);
-        let state = self.store.state.lock();
-        self.store.witness.lock().forget_all(&state);
+        self.witness.install(table).await;
         self.log_bytes = 0;
         Ok(())
     }
@@ -177,7 +184,7 @@ impl Store {
                 }
                 Chore::Snapshot(stored) => {
                     let index = self.folder.blocking(move || store.save(Saved::of(&stored))).await?;
-                    self.release_log(index).await?;
+                    self.log.release(index).await?;
                     raft.trigger().snapshot().await.map_err(io::Error::other)?;
                     snapshots.push_back(index);
                     // The entries since the snapshot before stay in memory, and more for a follower that is behind.
@@ -195,7 +202,7 @@ impl Store {
                         Ok((store.save(saved)?, State::from(stored)))
                     };
                     let (index, state) = self.folder.blocking(install).await?;
-                    self.release_log(index).await?;
+                    self.log.release(index).await?;
                     drop(done.send(state));
                 }
             }

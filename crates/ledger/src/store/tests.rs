@@ -1,6 +1,7 @@
 mod bad_disks;
 mod interleaved;
 mod overlap;
+mod witnessed;
 
 use std::{fs, path::Path, time::Duration};
 
@@ -24,7 +25,8 @@ use crate::{
     state::Command,
 };
 
-const GOLDEN: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/golden/v3");
+const GOLDEN: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/golden/v4");
+const GOLDEN_V3: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/golden/v3");
 const GOLDEN_V2: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/golden/v2");
 const GOLDEN_V1: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/golden/v1");
 const GOLDEN_MILLIS: u64 = 1_800_000_000_000;
@@ -248,6 +250,7 @@ async fn a_volume_that_reads_whole_again_is_no_longer_missing() {
 async fn the_golden_files_open_whole() {
     check_golden(GOLDEN_V1, [0, 0]).await;
     check_golden(GOLDEN_V2, [GOLDEN_MILLIS + 6, GOLDEN_MILLIS + 9]).await;
+    check_golden(GOLDEN_V3, [GOLDEN_MILLIS + 6, GOLDEN_MILLIS + 9]).await;
     check_golden(GOLDEN, [GOLDEN_MILLIS + 6, GOLDEN_MILLIS + 9]).await;
 }
 
@@ -255,9 +258,9 @@ async fn the_golden_files_open_whole() {
 async fn check_golden(files: &str, millis: [u64; 2]) {
     let store = open(&disk_with(files)).unwrap();
     assert_eq!(store.state.lock().stored.time.as_millis(), millis[0]);
-    let has_witnesses = files == GOLDEN;
+    let has_witnesses = [GOLDEN_V3, GOLDEN].contains(&files);
     assert_eq!(store.state.lock().closure().is_in_force(), has_witnesses);
-    let witnessed: Vec<_> = store.witness.lock().after(None).map(Record::slot).collect();
+    let witnessed: Vec<_> = store.take_witness().0.kept().map(Record::slot).collect();
     assert_eq!(witnessed, if has_witnesses { vec![Slot(34), Slot(35)] } else { vec![] });
     assert_eq!(store.log.report().vote, TERM);
     assert_eq!(
@@ -349,9 +352,10 @@ async fn write_the_golden_files() {
     }
     append(&store, entry(TERM, 10, Bytes::new())).await.unwrap();
     store.log.clone().truncate_after(Some(Position { term: TERM, index: 9 }.into())).await.unwrap();
-    store.inherit(&[a.anchor()]).await.unwrap();
-    store.release_log(6).await.unwrap();
-    store.inherit(&[a.anchor()]).await.unwrap();
+    let mut keeper = witnessed::Keeper::of(&store);
+    keeper.keep(&[a.anchor()]).await.unwrap();
+    store.log.release(6).await.unwrap();
+    keeper.keep(&[a.anchor()]).await.unwrap();
     fs::create_dir(GOLDEN).unwrap();
     for name in store.folder.prepare().unwrap() {
         fs::write(Path::new(GOLDEN).join(&name), store.folder.read(&name).unwrap()).unwrap();

@@ -4,7 +4,7 @@ use keelbox_ledger_client::{Outcome, Verdict};
 use tokio::time::sleep;
 
 use crate::{
-    cluster::{Cluster, never, seconds, soon},
+    cluster::{Cluster, millis, never, seconds, soon},
     tended::Tended,
 };
 
@@ -62,8 +62,16 @@ async fn a_flush_is_one_message_and_its_outcomes_survive_the_leader() {
 async fn a_verdict_from_the_history_holds_back_only_its_own_tenant() {
     let cluster = Cluster::new().await;
     let (mut old, mut other) = (cluster.create("a").await, cluster.create("b").await);
-    let anchors = cluster.write(&mut old, 1000).await;
     let mut pipe = Tended::new(&cluster.client);
+    sleep(seconds(1)).await;
+    // The witnesses hear these and forget them, so that only the history knows who holds an old slot.
+    let anchors: Vec<_> = (0..1000).map(|_| old.anchor()).collect();
+    for some in anchors.chunks(20) {
+        some.iter().for_each(|anchor| pipe.lock().append(0, anchor.clone(), "old"));
+        pipe.lock().flush();
+        outcomes(&mut pipe, some.len()).await;
+        sleep(millis(30)).await;
+    }
     pipe.lock().append(0, anchors[5].clone(), "looked up");
     pipe.lock().append(0, old.anchor(), "behind it");
     pipe.lock().append(0, other.anchor(), "other");

@@ -1,0 +1,184 @@
+//! How the rest of a replica reaches its witness loop. Orders are obeyed in the order in which they were given.
+
+use std::{
+    collections::VecDeque,
+    io,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed},
+    },
+};
+
+use keelbox_chain::Record;
+use keelbox_ledger_client::Starts;
+use keelbox_wire::Link;
+use tokio::{
+    sync::{SetOnce, mpsc, oneshot, watch},
+    time::Instant,
+};
+use tokio_util::sync::CancellationToken;
+
+use super::{Links, Loop, Owed, Pace, unconstrained};
+use crate::{
+    Collection, Witness,
+    replica::{gathered::Gathered, group::Group},
+    state::{Change, Table},
+    store::Store,
+};
+
+/// Orders that may wait. With more, whoever gives them waits, and Raft applies no further.
+const MAX_ORDERS: usize = 256;
+/// The most changes in one order.
+const ORDER_CHANGES: usize = 2048;
+
+pub(super) type Order = Box<dyn FnOnce(&mut Loop) + Send>;
+
+/// What decides no safety, and so needs no place in the queue.
+#[derive(Default)]
+pub(super) struct Shared {
+    pub has_room: AtomicBool,
+    pub kept: AtomicUsize,
+    pub failure: SetOnce<(io::ErrorKind, String)>,
+}
+
+/// The loop ends when the last clone is dropped.
+#[derive(Clone)]
+pub(crate) struct Handle {
+    orders: mpsc::Sender<Order>,
+    shared: Arc<Shared>,
+}
+
+impl Handle {
+    /// Starts a loop, which closes its links once `ended` is cancelled.
+    pub(in crate::replica) fn start(
+        group: &Group,
+        store: &Store,
+        starts: watch::Receiver<Starts>,
+        ended: CancellationToken,
+    ) -> io::Result<Self> {
+        let ((sender, orders), shared) = (mpsc::channel(MAX_ORDERS), Arc::<Shared>::default());
+        let (handle, metrics) = (Self { orders: sender, shared: shared.clone() }, group.metrics.clone());
+        let ((witness, disk), dial) = (store.take_witness(), store.dial.clone());
+        let run = async move {
+            let state = Loop {
+                witness,
+                disk,
+                dial,
+                // Its timer belongs to the reactor that makes it.
+                links: Links::new(),
+                pace: Pace::new(Instant::now()),
+                orders,
+                taken: Vec::new(),
+                owed: VecDeque::new(),
+                starts,
+                leader: None,
+                is_witness: false,
+                shared,
+                ended,
+                metrics,
+            };
+            // It bounds its own turns.
+            unconstrained(state.run()).await;
+        };
+        group.process.machine.system.spawn_loop(&format!("witness-{}", group.number), Box::pin(run))?;
+        Ok(handle)
+    }
+
+    /// The loop outlives its handles, unless the process is ending.
+    async fn order(&self, order: impl FnOnce(&mut Loop) + Send + 'static) {
+        drop(self.orders.send(Box::new(order)).await);
+    }
+
+    async fn ask<T: Send + 'static>(&self, question: impl FnOnce(&mut Loop) -> T + Send + 'static) -> T {
+        let (done, answer) = oneshot::channel();
+        self.order(|it| drop(done.send(question(it)))).await;
+        match answer.await {
+            Ok(answer) => answer,
+            Err(_) => std::future::pending().await,
+        }
+    }
+
+    pub async fn read<T: Send + 'static>(&self, read: impl FnOnce(&Witness) -> T + Send + 'static) -> T {
+        self.ask(|it| read(&it.witness)).await
+    }
+
+    pub async fn apply(&self, mut changes: Vec<Change>) {
+        while !changes.is_empty() {
+            let rest = changes.split_off(changes.len().min(ORDER_CHANGES));
+            self.order(|it| changes.into_iter().for_each(|change| it.witness.apply(change))).await;
+            changes = rest;
+        }
+    }
+
+    pub async fn install(&self, table: Table) {
+        self.order(|it| it.witness.install(table)).await;
+    }
+
+    /// Takes a peer's anchors over, and returns once all that the witness keeps is durable.
+    pub async fn inherit(&self, anchors: Vec<Record>) -> io::Result<()> {
+        let (done, synced) = oneshot::channel();
+        let inherit = |it: &mut Loop| {
+            if !it.has_failed() {
+                anchors
+                    .into_iter()
+                    .filter(|anchor| it.witness.inherit(anchor))
+                    .for_each(|new| it.disk.push(new));
+                it.owed.push_back((it.disk.needed(), Owed::Done(done)));
+            }
+        };
+        self.order(inherit).await;
+        match synced.await {
+            Ok(()) => Ok(()),
+            Err(_) => Err(self.failed().await),
+        }
+    }
+
+    /// Lets it testify, once its table has taken the changes that it has been sent so far.
+    pub async fn begin_witnessing(&self) {
+        self.ask(|it| it.is_witness = true).await;
+    }
+
+    /// The wanted anchors, and the starts as of after it has given them.
+    pub async fn collect(&self, collection: Collection) -> (Starts, Vec<Record>) {
+        let collect = move |it: &mut Loop| {
+            assert!(it.is_witness, "a start that is incomplete answers no collection");
+            let anchors = it.witness.collect(&collection);
+            (it.starts.borrow().clone(), anchors)
+        };
+        self.ask(collect).await
+    }
+
+    /// The anchors for this replica to propose, beginning with all that it has by now.
+    pub(in crate::replica) async fn lead(&self) -> Gathered {
+        let (leader, gathered) = Gathered::new();
+        let lead = |it: &mut Loop| {
+            it.witness.lead();
+            it.leader = Some(leader);
+            it.give_proposals(Instant::now());
+        };
+        self.ask(lead).await;
+        gathered
+    }
+
+    /// Answers an enclave's questions until its link closes.
+    pub async fn serve(&self, host: String, link: Link) {
+        let (open, closed) = oneshot::channel();
+        self.order(|it| it.links.add(host, link, open)).await;
+        drop(closed.await);
+    }
+
+    /// Returns if its disk has failed, after which it witnesses nothing.
+    pub async fn failed(&self) -> io::Error {
+        let (kind, cause) = self.shared.failure.wait().await;
+        io::Error::new(*kind, cause.clone())
+    }
+
+    pub fn set_has_room(&self, has_room: bool) {
+        self.shared.has_room.store(has_room, Relaxed);
+    }
+
+    /// How many anchors it kept at the end of its last turn.
+    pub fn kept(&self) -> usize {
+        self.shared.kept.load(Relaxed)
+    }
+}

@@ -1,0 +1,296 @@
+//! The hosts' links to the witness loop, and each host's share of a turn.
+//!
+//! Nothing here waits. A link that has bytes to read, or room for more to be written, rings its bell, and is served in
+//! the order of the bells. An enclave that breaks a limit of the protocol loses its link.
+
+use std::{
+    collections::{BTreeMap, VecDeque},
+    convert::Infallible,
+    io, mem,
+    pin::pin,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
+    task::{Context, Poll, Wake, Waker},
+};
+
+use futures::task::AtomicWaker;
+use keelbox_ledger_client::{
+    LastAnchors,
+    witness_protocol::{MAX_CLAIMS, MAX_QUESTIONS, Question, Testified, WITNESS_KEEPALIVE},
+};
+use keelbox_wire::{Link, Receiver, Sender};
+use parking_lot::Mutex;
+use tokio::{
+    sync::oneshot,
+    time::{Instant, Interval, MissedTickBehavior, interval},
+};
+
+use crate::protocol::Op;
+
+/// A turn reads no more once it has this many claims, and no more of one host once it has the second many.
+const TURN_CLAIMS: usize = 8 * MAX_CLAIMS;
+const HOST_CLAIMS: usize = MAX_CLAIMS;
+/// A question counts as this many claims more, for what its packets cost.
+const QUESTION_CLAIMS: usize = 16;
+/// One more link of a host closes the one that it has used least lately.
+const MAX_HOST_LINKS: usize = 16;
+/// Room for the most claims, each a whole anchor.
+const MAX_QUESTION_BYTES: usize = MAX_CLAIMS * 512;
+/// Room for the most answers, each refusing every claim.
+const MAX_UNSENT_BYTES: usize = MAX_QUESTIONS * (2 * MAX_CLAIMS + 256);
+/// A link is closed after this many reviews without a question.
+const SILENT_REVIEWS: u32 = 10;
+
+pub(super) type LinkId = u64;
+
+pub(super) struct Asked {
+    pub link: LinkId,
+    pub id: u64,
+    pub read_at: Instant,
+}
+
+pub(super) struct Links {
+    open: BTreeMap<LinkId, Open>,
+    added: LinkId,
+    /// Every host that has had a link. The fleet's certificates bound them.
+    hosts: Vec<Host>,
+    board: Arc<Board>,
+    /// Those that this turn has yet to serve, and those that it has passed over.
+    ready: VecDeque<LinkId>,
+    passed: Vec<LinkId>,
+    /// Those with answers to be flushed.
+    answered: Vec<LinkId>,
+    turn: u64,
+    turn_claims: usize,
+    reviews: Interval,
+}
+
+struct Host {
+    name: String,
+    /// The last turn in which it was read, and how much.
+    share: (u64, usize),
+}
+
+struct Open {
+    host: usize,
+    sender: Sender<Testified>,
+    receiver: Receiver<Question>,
+    last_anchors: LastAnchors,
+    bell: Arc<Bell>,
+    waker: Waker,
+    unanswered: usize,
+    is_flushed: bool,
+    /// It has had claims since the busy links were last counted.
+    is_busy: bool,
+    last_turn: u64,
+    silent_reviews: u32,
+    _open: oneshot::Sender<Infallible>,
+}
+
+/// In production only the loop's own thread rings a bell, so nobody contends for the lock.
+#[derive(Default)]
+struct Board {
+    rung: Mutex<Vec<LinkId>>,
+    waiting: AtomicWaker,
+}
+
+struct Bell {
+    link: LinkId,
+    /// The link is on the board, or among those that are ready.
+    is_rung: AtomicBool,
+    board: Arc<Board>,
+}
+
+impl Wake for Bell {
+    fn wake(self: Arc<Self>) {
+        self.wake_by_ref();
+    }
+
+    fn wake_by_ref(self: &Arc<Self>) {
+        if !self.is_rung.swap(true, Relaxed) {
+            self.board.rung.lock().push(self.link);
+            self.board.waiting.wake();
+        }
+    }
+}
+
+impl Links {
+    pub fn new() -> Self {
+        let mut reviews = interval(WITNESS_KEEPALIVE);
+        reviews.set_missed_tick_behavior(MissedTickBehavior::Delay);
+        Self {
+            open: BTreeMap::new(),
+            added: 0,
+            hosts: Vec::new(),
+            board: Arc::default(),
+            ready: VecDeque::new(),
+            passed: Vec::new(),
+            answered: Vec::new(),
+            turn: 0,
+            turn_claims: 0,
+            reviews,
+        }
+    }
+
+    /// `open` is dropped when the link closes.
+    pub fn add(&mut self, name: String, link: Link, open: oneshot::Sender<Infallible>) {
+        let host = self.hosts.iter().position(|host| host.name == name).unwrap_or_else(|| {
+            self.hosts.push(Host { name, share: (0, 0) });
+            self.hosts.len() - 1
+        });
+        let others = self.open.iter().filter(|(_, it)| it.host == host).map(|(&id, it)| (it.last_turn, id));
+        if let Some((_, stalest)) = others.clone().min().filter(|_| others.count() >= MAX_HOST_LINKS) {
+            self.open.remove(&stalest);
+        }
+        self.added += 1;
+        let (sender, receiver) = link.receiving_at_most(MAX_QUESTION_BYTES).split();
+        let bell = Arc::new(Bell { link: self.added, is_rung: false.into(), board: self.board.clone() });
+        bell.wake_by_ref();
+        let link = Open {
+            host,
+            sender,
+            receiver,
+            last_anchors: LastAnchors::default(),
+            waker: bell.clone().into(),
+            bell,
+            unanswered: 0,
+            is_flushed: true,
+            is_busy: false,
+            last_turn: self.turn,
+            silent_reviews: 0,
+            _open: open,
+        };
+        self.open.insert(self.added, link);
+    }
+
+    pub fn close_all(&mut self) {
+        self.open.clear();
+    }
+
+    /// Ready if a link is. Also closes the links that have gone silent.
+    pub fn poll_ready(&mut self, context: &mut Context) -> Poll<()> {
+        while !self.open.is_empty() && self.reviews.poll_tick(context).is_ready() {
+            self.open.retain(|_, link| {
+                link.silent_reviews += 1;
+                link.silent_reviews <= SILENT_REVIEWS
+            });
+        }
+        self.board.waiting.register(context.waker());
+        if self.has_more() || !self.board.rung.lock().is_empty() { Poll::Ready(()) } else { Poll::Pending }
+    }
+
+    /// Whether the last turn left something unread.
+    pub fn has_more(&self) -> bool {
+        !self.ready.is_empty() || !self.passed.is_empty()
+    }
+
+    pub fn begin_turn(&mut self) {
+        (self.turn, self.turn_claims) = (self.turn + 1, 0);
+        // A link that has had nothing of its host's share goes before the one that used it up.
+        self.passed.sort_by_key(|id| self.open.get(id).map(|link| link.last_turn));
+        self.ready.extend(self.passed.drain(..).chain(self.board.rung.lock().drain(..)));
+    }
+
+    /// Reads this turn's next question into `ops`.
+    pub fn next_question(&mut self, ops: &mut Vec<Op>) -> Option<Asked> {
+        while self.turn_claims < TURN_CLAIMS {
+            let id = *self.ready.front()?;
+            let Some(link) = self.open.get_mut(&id) else {
+                self.ready.pop_front();
+                continue;
+            };
+            let (turn, claims) = &mut self.hosts[link.host].share;
+            if mem::replace(turn, self.turn) != self.turn {
+                *claims = 0;
+            }
+            if *claims >= HOST_CLAIMS {
+                self.passed.extend(self.ready.pop_front());
+                continue;
+            }
+            match link.read(ops) {
+                Ok(Some((question, read_at))) => {
+                    *claims += ops.len() + QUESTION_CLAIMS;
+                    self.turn_claims += ops.len() + QUESTION_CLAIMS;
+                    link.last_turn = self.turn;
+                    return Some(Asked { link: id, id: question, read_at });
+                }
+                Ok(None) => drop(self.ready.pop_front()),
+                Err(error) => self.close(id, &error),
+            }
+        }
+        None
+    }
+
+    /// The name of the host that has just asked on `link`.
+    pub fn host(&self, link: LinkId) -> &str {
+        &self.hosts[self.open[&link].host].name
+    }
+
+    /// Adds an answer to those that the next [`flush`](Self::flush) sends, unless its link has closed.
+    pub fn answer(&mut self, id: LinkId, answer: &Testified) {
+        let Some(link) = self.open.get_mut(&id) else { return };
+        link.unanswered = link.unanswered.checked_sub(1).expect("a question is answered once");
+        link.sender.feed(answer).expect("an answer fits in a frame");
+        link.is_flushed = false;
+        self.answered.push(id);
+    }
+
+    pub fn flush(&mut self) {
+        for position in 0..self.answered.len() {
+            let id = self.answered[position];
+            if let Some(Err(error)) = self.open.get_mut(&id).map(Open::flush) {
+                self.close(id, &error);
+            }
+        }
+        self.answered.clear();
+    }
+
+    /// How many links have had claims since the last call.
+    pub fn take_busy(&mut self) -> u32 {
+        self.open.values_mut().map(|link| u32::from(mem::take(&mut link.is_busy))).sum()
+    }
+
+    fn close(&mut self, id: LinkId, error: &io::Error) {
+        let host = self.open.remove(&id).map(|link| &self.hosts[link.host].name);
+        tracing::debug!(host, %error, "a link to the witness closed");
+    }
+}
+
+impl Open {
+    /// The next question's id, and when it was read. Without one, the bell will ring for it.
+    fn read(&mut self, ops: &mut Vec<Op>) -> io::Result<Option<(u64, Instant)>> {
+        self.bell.is_rung.store(false, Relaxed);
+        let Poll::Ready(question) = pin!(self.receiver.recv()).poll(&mut Context::from_waker(&self.waker))
+        else {
+            // The bell may have rung for room to write.
+            return self.flush().map(|()| None);
+        };
+        self.bell.is_rung.store(true, Relaxed);
+        let (Question { id, claims }, read_at) = (question?, Instant::now());
+        (self.unanswered, self.silent_reviews) = (self.unanswered + 1, 0);
+        if claims.len() > MAX_CLAIMS || self.unanswered > MAX_QUESTIONS {
+            return Err(io::Error::other("an enclave asks too much at once"));
+        }
+        self.is_busy |= !claims.is_empty();
+        ops.clear();
+        for claim in claims {
+            ops.push(self.last_anchors.restore(claim)?);
+        }
+        Ok(Some((id, read_at)))
+    }
+
+    /// Writes what the socket takes. The bell will ring when it takes more.
+    fn flush(&mut self) -> io::Result<()> {
+        if self.is_flushed {
+            return Ok(());
+        }
+        let flushed = pin!(self.sender.flush()).poll(&mut Context::from_waker(&self.waker))?;
+        self.is_flushed = flushed.is_ready();
+        if self.sender.buffered_bytes() > MAX_UNSENT_BYTES {
+            return Err(io::Error::other("an enclave does not read its answers"));
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,264 @@
+//! The witness loop: one thread that owns the hosts' links, the [`Witness`] and its files.
+//!
+//! ```text
+//! turn:  obey the orders -> answer what is synced -> read every ready link -> judge -> begin one sync
+//! ```
+//!
+//! - It waits for nothing but its next turn: not for Raft, its locks, a socket or the disk.
+//! - Everything else reaches it through the [`Handle`], in one queue. So a collection or a take-over sees all that was
+//!   heard before it, and whatever is heard after a close is declined.
+//! - An anchor is vouched for only after a sync that covers all that was heard by then.
+//! - A turn is bounded by count. What it leaves waits in the hosts' sockets, and makes the next batches larger.
+
+mod handle;
+mod links;
+mod pace;
+
+use std::{
+    collections::VecDeque,
+    future::poll_fn,
+    io,
+    sync::{Arc, atomic::Ordering::Relaxed},
+    task::{Context, Poll},
+};
+
+pub(crate) use handle::Handle;
+use handle::{Order, Shared};
+use keelbox_ledger_client::{Starts, witness_protocol::Testified};
+use keelbox_machine::{
+    doze,
+    planted::{self, Bug},
+};
+use links::{Asked, LinkId, Links};
+use pace::Pace;
+use tokio::{
+    sync::{mpsc, oneshot, watch},
+    task::{coop::unconstrained, yield_now},
+    time::Instant,
+};
+use tokio_util::sync::CancellationToken;
+
+use super::{gathered::Batch, metrics::GroupMetrics};
+use crate::{
+    Witness,
+    dial::Dial,
+    protocol::{Op, Read, Testimony, Write},
+    store::Witnessed,
+    witness::MAX_UNAPPLIED_ANCHORS,
+};
+
+/// The most orders in one turn. That is Raft's share, which no crowd of hosts can take.
+const TURN_ORDERS: usize = 8;
+/// The most answers that wait for the disk. Further questions get no testimony.
+const MAX_OWED: usize = 65_536;
+
+struct Loop {
+    witness: Witness,
+    disk: Witnessed,
+    dial: Arc<Dial>,
+    links: Links,
+    pace: Pace,
+    orders: mpsc::Receiver<Order>,
+    /// Those for this turn.
+    taken: Vec<Order>,
+    /// Each with the number of the append that it waits for, in order.
+    owed: VecDeque<(u64, Owed)>,
+    /// A change of these is seen before any order that was given after it.
+    starts: watch::Receiver<Starts>,
+    /// Where the anchors go that this replica is to propose.
+    leader: Option<mpsc::Sender<Batch>>,
+    is_witness: bool,
+    shared: Arc<Shared>,
+    ended: CancellationToken,
+    metrics: GroupMetrics,
+}
+
+enum Owed {
+    Answer(Answer),
+    Done(oneshot::Sender<()>),
+}
+
+struct Answer {
+    link: LinkId,
+    id: u64,
+    read_at: Instant,
+    /// `None` for no testimony.
+    refused: Option<Vec<u16>>,
+}
+
+impl Loop {
+    /// Runs until nobody can give it orders. One that has failed or ended still hands its anchors to starting peers.
+    async fn run(mut self) {
+        let mut ops = Vec::new();
+        while let Some(has_heard_sockets) = self.wait().await {
+            let began = Instant::now();
+            if self.ended.is_cancelled() {
+                self.links.close_all();
+            }
+            self.obey();
+            let obeyed = Instant::now();
+            self.pay_what_is_owed(obeyed);
+            if self.pace.is_read_due(obeyed) || self.disk.is_due() {
+                if !has_heard_sockets {
+                    yield_now().await;
+                }
+                self.read(&mut ops);
+            }
+            if !self.has_failed() && (self.disk.unwritten() > 0 || !self.owed.is_empty()) {
+                self.disk.begin(&self.witness, &self.metrics.witness_sync_seconds);
+            }
+            self.links.flush();
+            self.give_proposals(obeyed);
+            self.metrics.unapplied_anchors.set(self.witness.count() as i64);
+            self.shared.kept.store(self.witness.count(), Relaxed);
+            self.pace.worked_on_anchors(obeyed - began);
+            self.pace.end_turn(began, Instant::now(), || self.links.take_busy());
+        }
+    }
+
+    /// Waits for something to do. Says whether the reactor has had its turn meanwhile, or `None` at the end.
+    async fn wait(&mut self) -> Option<bool> {
+        if let Some(until) = self.pace.doze_until(Instant::now()) {
+            match doze(until, poll_fn(|context| self.poll_orders_and_disk(context))).await {
+                Some(goes_on) => return goes_on.then_some(false),
+                None => self.pace.woke(until, Instant::now()),
+            }
+        }
+        let mut has_waited = false;
+        let anything =
+            poll_fn(|context| match (self.links.poll_ready(context), self.poll_orders_and_disk(context)) {
+                (_, Poll::Ready(goes_on)) => Poll::Ready(goes_on.then_some(has_waited)),
+                (Poll::Ready(()), _) => Poll::Ready(Some(has_waited)),
+                _ => {
+                    has_waited = true;
+                    Poll::Pending
+                }
+            });
+        anything.await
+    }
+
+    /// Gives whether more orders can come.
+    fn poll_orders_and_disk(&mut self, context: &mut Context) -> Poll<bool> {
+        let mut has_news = false;
+        while !self.has_failed()
+            && let Poll::Ready(synced) = self.disk.poll_durable(context)
+        {
+            synced.unwrap_or_else(|error| self.fail(&error));
+            has_news = true;
+        }
+        match self.orders.poll_recv_many(context, &mut self.taken, TURN_ORDERS) {
+            Poll::Ready(taken) => Poll::Ready(taken > 0),
+            Poll::Pending if has_news => Poll::Ready(true),
+            Poll::Pending => Poll::Pending,
+        }
+    }
+
+    fn obey(&mut self) {
+        let mut taken = std::mem::take(&mut self.taken);
+        taken.drain(..).for_each(|order| order(self));
+        self.taken = taken;
+    }
+
+    fn fail(&mut self, error: &io::Error) {
+        self.shared.failure.set((error.kind(), error.to_string())).expect("it fails only once");
+        self.links.close_all();
+        self.owed.clear();
+    }
+
+    fn has_failed(&self) -> bool {
+        self.shared.failure.initialized()
+    }
+
+    fn read(&mut self, ops: &mut Vec<Op>) {
+        let began = Instant::now();
+        self.links.begin_turn();
+        let mut questions = 0;
+        while let Some(Asked { link, id, read_at }) = self.links.next_question(ops) {
+            let (refused, needs_sync) = self.judge(link, ops).unzip();
+            let answer = Answer { link, id, read_at, refused };
+            if needs_sync == Some(true) && !planted::is_on(Bug::WitnessAnswersBeforeSync) {
+                self.owed.push_back((self.disk.needed(), Owed::Answer(answer)));
+            } else {
+                self.answer(answer, read_at);
+            }
+            self.pace.worked_on_anchors(read_at.elapsed());
+            questions += 1;
+        }
+        if questions > 0 {
+            self.pace.has_read(began, questions, self.links.has_more());
+            self.metrics.witness_messages.inc_by(questions.into());
+            self.metrics.witness_turns.inc();
+            self.metrics.witness_gap_microseconds.set(self.pace.gap().as_micros() as i64);
+            // A resend may need no more than what is durable already.
+            self.pay_what_is_owed(began);
+        }
+    }
+
+    /// The positions of the operations that it does not vouch for, and whether the others need a sync.
+    fn judge(&mut self, link: LinkId, ops: &[Op]) -> Option<(Vec<u16>, bool)> {
+        let is_overrun = self.witness.is_full()
+            || self.disk.unwritten() >= MAX_UNAPPLIED_ANCHORS
+            || self.owed.len() >= MAX_OWED;
+        if !self.is_witness
+            || self.has_failed()
+            || is_overrun
+            || self.witness.has_revoked(self.links.host(link))
+        {
+            return None;
+        }
+        // Raft takes witnessed anchors even on a full disk, so none may be witnessed then.
+        let has_room = self.shared.has_room.load(Relaxed);
+        let (mut refused, mut needs_sync) = (Vec::new(), false);
+        for (position, op) in ops.iter().enumerate() {
+            let is_vouched_for = match op {
+                Op::Write(Write::AppendBy(_, deadline)) if !self.dial.is_in_time(*deadline) => false,
+                Op::Write(Write::Append(anchor) | Write::AppendBy(anchor, _)) if has_room => {
+                    let heard = self.witness.hear(anchor);
+                    if heard.is_new {
+                        self.disk.push(anchor.clone());
+                    }
+                    needs_sync |= heard.is_witnessed;
+                    heard.is_witnessed
+                }
+                Op::Read(Read::Confirm(tenant, generation)) => self.witness.is_open(*tenant, *generation),
+                _ => false,
+            };
+            if !is_vouched_for {
+                refused.push(position as u16);
+            }
+        }
+        self.metrics.witnessed.inc_by((ops.len() - refused.len()) as u64);
+        self.metrics.unwitnessed.inc_by(refused.len() as u64);
+        Some((refused, needs_sync))
+    }
+
+    fn pay_what_is_owed(&mut self, now: Instant) {
+        let durable = self.disk.durable();
+        while let Some((_, owed)) = self.owed.pop_front_if(|(needed, _)| *needed <= durable) {
+            match owed {
+                Owed::Answer(answer) => self.answer(answer, now),
+                Owed::Done(done) => _ = done.send(()),
+            }
+        }
+        self.links.flush();
+    }
+
+    fn answer(&mut self, Answer { link, id, read_at, refused }: Answer, now: Instant) {
+        let testimony = refused.map(|refused| Testimony {
+            starts: self.starts.borrow().clone(),
+            refused,
+            time: self.dial.read(),
+        });
+        self.links.answer(link, &Testified { id, testimony, held: now - read_at, gap: self.pace.gap() });
+    }
+
+    /// A leader that is behind leaves them with the witness, and gets them later in one batch.
+    fn give_proposals(&mut self, now: Instant) {
+        let Some(leader) = self.leader.as_ref().filter(|_| self.witness.has_proposals()) else { return };
+        match leader.try_reserve() {
+            Ok(place) => place.send((now, self.witness.take_proposals())),
+            Err(mpsc::error::TrySendError::Full(())) => {}
+            Err(mpsc::error::TrySendError::Closed(())) => self.witness.follow(),
+        }
+    }
+}

@@ -1,0 +1,172 @@
+//! The gap that a witness asks hosts to leave between questions, and how often it reads them. No I/O.
+//!
+//! A message costs far more than an anchor does, and only the messages can be made fewer. So the loop times both, by the
+//! clock, which counts the kernel's part and any wait for a core. It asks for the gap at which the busy hosts' messages
+//! take a third of the time that the anchors leave.
+
+use std::{mem, time::Duration};
+
+use tokio::time::Instant;
+
+/// The burst that there is room for.
+const BURST: f64 = 3.0;
+/// Hosts send their heartbeats with their questions, and those bear no longer a gap.
+const MAX_GAP: Duration = Duration::from_millis(25);
+/// The load is measured over this long, and the gap follows the median of so many measures, which one stall does not move.
+const PERIOD: Duration = Duration::from_millis(40);
+const MEASURES: usize = 5;
+/// The links are read this many times in a gap, so that many questions share a wake-up and a sync.
+const READS_IN_GAP: u32 = 4;
+const MAX_READ_GAP: Duration = Duration::from_millis(2);
+/// A shorter doze would overrun by as much as it lasts.
+const MIN_DOZE: Duration = Duration::from_micros(100);
+
+pub(super) struct Pace {
+    gap: Duration,
+    next_read: Instant,
+    period_began: Instant,
+    load: Load,
+    /// The gaps that the last periods called for, newest first.
+    measures: [Duration; MEASURES],
+}
+
+#[derive(Default)]
+struct Load {
+    /// The time spent in turns, or late for them.
+    busy: Duration,
+    /// The part of it that does not depend on how many messages the anchors come in.
+    on_anchors: Duration,
+    questions: u32,
+}
+
+impl Pace {
+    pub fn new(now: Instant) -> Self {
+        let (gap, measures) = (Duration::ZERO, [Duration::ZERO; MEASURES]);
+        Self { gap, next_read: now, period_began: now, load: Load::default(), measures }
+    }
+
+    pub fn gap(&self) -> Duration {
+        self.gap
+    }
+
+    pub fn is_read_due(&self, now: Instant) -> bool {
+        self.doze_until(now).is_none()
+    }
+
+    /// Until when the links should not be read, if that is worth a doze.
+    pub fn doze_until(&self, now: Instant) -> Option<Instant> {
+        (self.next_read > now + MIN_DOZE).then_some(self.next_read)
+    }
+
+    pub fn woke(&mut self, due: Instant, now: Instant) {
+        self.load.busy += now - due;
+    }
+
+    pub fn has_read(&mut self, began: Instant, questions: u32, has_more: bool) {
+        self.load.questions += questions;
+        self.next_read = if has_more { began } else { began + MAX_READ_GAP.min(self.gap / READS_IN_GAP) };
+    }
+
+    pub fn worked_on_anchors(&mut self, took: Duration) {
+        self.load.on_anchors += took;
+    }
+
+    /// `busy_links` counts those that have had claims since it was last called.
+    pub fn end_turn(&mut self, began: Instant, now: Instant, busy_links: impl FnOnce() -> u32) {
+        self.load.busy += now - began;
+        let period = now - self.period_began;
+        if period < PERIOD {
+            return;
+        }
+        let called_for = mem::take(&mut self.load).gap(period, busy_links(), self.gap);
+        // A loop that was quiet for several periods has measured them all, but one that stalled has not.
+        let quiet = period.saturating_sub(now - began).div_duration_f64(PERIOD) as usize;
+        let periods = if called_for < self.gap { quiet.clamp(1, MEASURES) } else { 1 };
+        self.measures.rotate_right(periods);
+        self.measures[..periods].fill(called_for);
+        let mut sorted = self.measures;
+        sorted.sort_unstable();
+        (self.gap, self.period_began) = (sorted[MEASURES / 2], now);
+    }
+}
+
+impl Load {
+    /// The gap that it calls for, if it took `period` and hosts were asked for `asked`.
+    fn gap(&self, period: Duration, busy_links: u32, asked: Duration) -> Duration {
+        if self.questions == 0 {
+            return Duration::ZERO;
+        }
+        let message = self.busy.saturating_sub(self.on_anchors).as_secs_f64() / f64::from(self.questions);
+        let left = (1.0 - self.on_anchors.div_duration_f64(period)).max(f64::EPSILON);
+        // A host that has little to send does not ask in every gap, and would not in a burst either.
+        let in_one_gap = f64::from(self.questions) * asked.div_duration_f64(period);
+        let hosts = (BURST * in_one_gap).max(1.0).min(busy_links.into());
+        Duration::from_secs_f64((BURST * hosts * message / left).min(MAX_GAP.as_secs_f64()))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const MICRO: Duration = Duration::from_micros(1);
+
+    /// Hosts that each have `rate` anchors a second, and keep to the gap.
+    struct Crowd {
+        pace: Pace,
+        now: Instant,
+    }
+
+    impl Crowd {
+        fn new() -> Self {
+            let now = Instant::now();
+            Self { pace: Pace::new(now), now }
+        }
+
+        /// The gap in microseconds after so many periods in which a message and an anchor cost what is given.
+        fn run(
+            &mut self,
+            periods: usize,
+            hosts: u32,
+            rate: f64,
+            (message, anchor): (Duration, Duration),
+        ) -> u128 {
+            for _ in 0..periods {
+                let each = PERIOD.as_secs_f64() * f64::from(hosts);
+                let on_anchors = anchor.mul_f64(each * rate).min(PERIOD.mul_f64(0.99));
+                let sent = each / (self.pace.gap().as_secs_f64()).max(1.0 / rate);
+                let questions = sent.min((PERIOD - on_anchors).div_duration_f64(message)) as u32;
+                self.pace.has_read(self.now, questions, false);
+                self.pace.worked_on_anchors(on_anchors);
+                self.now += PERIOD;
+                self.pace.end_turn(self.now - (on_anchors + message * questions), self.now, || hosts);
+            }
+            self.pace.gap().as_micros()
+        }
+    }
+
+    #[test]
+    fn the_gap_follows_the_cost_of_the_hosts_that_are_busy() {
+        let gap = |hosts, rate, message| Crowd::new().run(25, hosts, rate, (MICRO * message, MICRO));
+        assert!((2_300..2_400).contains(&gap(72, 1200.0, 10)));
+        assert!((4_700..4_800).contains(&gap(72, 1200.0, 20)));
+        assert!(gap(3, 1200.0, 20) < 200 && gap(72, 10.0, 40) < 200);
+    }
+
+    #[test]
+    fn overload_lengthens_the_gap_up_to_its_bound_and_it_shrinks_again() {
+        let mut crowd = Crowd::new();
+        let gaps =
+            [1200.0, 4800.0, 9600.0, 1200.0].map(|rate| crowd.run(25, 72, rate, (10 * MICRO, 2 * MICRO)));
+        assert!(gaps[0] < gaps[1] && gaps[2] == MAX_GAP.as_micros() && gaps[3] == gaps[0], "{gaps:?}");
+    }
+
+    #[test]
+    fn one_stall_does_not_move_the_gap() {
+        let (mut crowd, costs) = (Crowd::new(), (10 * MICRO, MICRO));
+        let before = crowd.run(25, 72, 1200.0, costs);
+        crowd.pace.woke(crowd.now, crowd.now + 50 * PERIOD);
+        crowd.now += 50 * PERIOD;
+        assert!((0..MEASURES).all(|_| crowd.run(1, 72, 1200.0, costs).abs_diff(before) < 10));
+    }
+}
