@@ -2,7 +2,7 @@
 
 use std::{sync::Arc, time::Duration};
 
-use keelbox_chain::SegmentId;
+use keelbox_chain::{Head, SegmentId};
 use keelbox_region::{Chore, Error as RegionError};
 use keelbox_shares::contain;
 use tokio::time::{Instant, sleep, timeout, timeout_at};
@@ -133,23 +133,22 @@ async fn remove_dead(serving: &Arc<Serving>) {
     let published = serving.head.lock().version().number;
     for dead in serving.region.published(published) {
         serving.shipper.release(&[dead]);
-        remove(serving, move |serving| serving.folder.remove(&[dead])).await;
+        remove(serving, move |serving, head| serving.env.mirrors.release(head, &[dead])).await;
     }
 }
 
-/// Removes what older generations left and this one's first version does not need.
+/// Gives up what older generations left and this one's first version does not need.
 async fn remove_strays(serving: &Arc<Serving>) {
-    remove(serving, |serving| serving.folder.remove_strays(serving.generation.number, &serving.first_needs))
-        .await;
+    remove(serving, |serving, head| serving.env.mirrors.release_strays(head, &serving.first_needs)).await;
 }
 
 async fn remove(
     serving: &Arc<Serving>,
-    job: impl FnOnce(&Serving) -> Result<(), keelbox_store::Error> + Send + 'static,
+    job: impl FnOnce(&Serving, &Head) -> Result<(), keelbox_store::Error> + Send + 'static,
 ) {
-    let owned = serving.clone();
+    let (owned, head) = (serving.clone(), serving.head.lock().clone());
     // What cannot be removed now is a stray to the next generation.
-    if let Err(error) = serving.env.machine.blocking(move || job(&owned)).await {
+    if let Err(error) = serving.env.machine.blocking(move || job(&owned, &head)).await {
         tracing::warn!(tenant = %serving.head.lock().descriptor().name, %error, "cannot remove a segment");
     }
 }

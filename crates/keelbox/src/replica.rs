@@ -42,6 +42,7 @@ async fn serve(args: &Args) -> Result<()> {
     let Common { files, peers, metrics, .. } = &args.common;
     let bundle = files.unseal(Role::Ledger)?;
     let _lock = keelbox_fleet::lock(&files.disk, "another ledger replica")?;
+    let drive = files.drive()?;
     let name = bundle.identity.peer.name.clone();
     let (mut registry, tls) = (registry(&bundle), bundle.server.tls_config()?);
     let metrics = listen_if_given("--metrics", metrics).await?;
@@ -54,7 +55,7 @@ async fn serve(args: &Args) -> Result<()> {
     config.group = args.group;
     config.retention.anchors = args.anchor_retention.unwrap_or(config.retention.anchors);
     config.retention.fences = args.fence_retention.unwrap_or(config.retention.fences);
-    let replica = Replica::start(Machine::os(), config, &mut registry).await;
+    let replica = Replica::start(drive.machine(), config, &mut registry).await;
     let replica = Arc::new(replica.with_context(|| format!("cannot start the replica on {peers}"))?);
     let watched = Arc::downgrade(&replica);
     let health =
@@ -63,6 +64,7 @@ async fn serve(args: &Args) -> Result<()> {
     tracing::info!(peers, "the replica has started");
     tokio::select! {
         cause = replica.failed() => return Err(cause).context("the replica cannot go on"),
+        cause = drive.displaced() => return Err(cause.into()),
         () = stop => tracing::info!("stopping"),
     }
     if let Some(replica) = Arc::into_inner(replica) {

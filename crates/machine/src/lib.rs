@@ -4,6 +4,7 @@
 //! the same code over its own disk and network, and a seed replays exactly.
 
 mod disk;
+mod drive;
 mod loops;
 pub mod memory;
 mod names;
@@ -17,6 +18,7 @@ mod steps;
 use std::{io, sync::Arc, time::Duration};
 
 pub use disk::{Disk, File, Open, Space, is_bad_block, is_foreign_dir, is_out_of_space};
+pub use drive::Drive;
 use futures::future::BoxFuture;
 pub use loops::doze;
 pub use net::{Io, Listener, Net, Stream};

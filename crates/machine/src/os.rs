@@ -8,13 +8,11 @@ use std::{
         fd::{AsFd, AsRawFd},
         unix::fs::FileExt,
     },
-    path::Path,
-    sync::Arc,
     time::{Duration, SystemTime},
 };
 
 use futures::{FutureExt, future::BoxFuture};
-use rustix::fs::{Advice, AtFlags, FileType, StatxFlags};
+use rustix::fs::{Advice, AtFlags, StatxFlags};
 use rustix::time::{Itimerspec, TimerfdClockId, TimerfdFlags, TimerfdTimerFlags, Timespec};
 use tokio::{
     io::{Interest, unix::AsyncFd},
@@ -22,7 +20,7 @@ use tokio::{
     time::Instant,
 };
 
-use crate::{Disk, File, Listener, Net, Open, Space, Stream, System, is_bad_block, loops, names::resolve};
+use crate::{File, Listener, Net, Stream, System, is_bad_block, loops, names::resolve};
 
 /// Connections that may wait for `accept`: a restarted host's clients all come back at once.
 const BACKLOG_CONNECTIONS: u32 = 4096;
@@ -32,7 +30,7 @@ const BACKLOG_CONNECTIONS: u32 = 4096;
 pub const LIFELINE: &str = "KEELBOX_STOP_WITH_STDIN";
 
 /// Once a file's times have been looked at, Linux stamps its next write afresh, and its next sync has an inode to write.
-const WITHOUT_TIMES: StatxFlags = StatxFlags::TYPE.union(StatxFlags::SIZE);
+pub(crate) const WITHOUT_TIMES: StatxFlags = StatxFlags::TYPE.union(StatxFlags::SIZE);
 
 /// The operating system's disk, network and clock.
 pub struct Os;
@@ -79,54 +77,6 @@ async fn timer(until: Instant) -> io::Result<()> {
     #[allow(unsafe_code)]
     let timer = unsafe { AsyncFd::register_with_interest(timer, Interest::READABLE) }?;
     timer.readable().await.map(drop)
-}
-
-impl Disk for Os {
-    fn open(&self, path: &Path, how: Open) -> io::Result<Arc<dyn File>> {
-        let mut options = fs::File::options();
-        options.read(true).write(true).create(how == Open::OrCreate).create_new(how == Open::New);
-        Ok(Arc::new(options.truncate(false).open(path)?))
-    }
-
-    fn size(&self, path: &Path) -> io::Result<u64> {
-        let stat = rustix::fs::statx(rustix::fs::CWD, path, AtFlags::empty(), WITHOUT_TIMES)?;
-        let is_file = FileType::from_raw_mode(stat.stx_mode.into()).is_file();
-        if is_file { Ok(stat.stx_size) } else { Err(io::Error::other("not a regular file")) }
-    }
-
-    fn list(&self, dir: &Path) -> io::Result<Vec<String>> {
-        let names = fs::read_dir(dir)?.map(|entry| Ok(entry?.file_name().to_string_lossy().into_owned()));
-        let mut names = names.collect::<io::Result<Vec<_>>>()?;
-        names.sort_unstable();
-        Ok(names)
-    }
-
-    fn create_dir(&self, dir: &Path) -> io::Result<()> {
-        fs::create_dir_all(dir)
-    }
-
-    fn sync_dir(&self, dir: &Path) -> io::Result<()> {
-        // Without `DIRECTORY`, a pipe put in the folder's place would block the open forever.
-        let flags = rustix::fs::OFlags::DIRECTORY | rustix::fs::OFlags::CLOEXEC;
-        Ok(rustix::fs::fsync(rustix::fs::open(dir, flags, rustix::fs::Mode::empty())?)?)
-    }
-
-    fn rename(&self, from: &Path, to: &Path) -> io::Result<()> {
-        fs::rename(from, to)
-    }
-
-    fn remove(&self, path: &Path) -> io::Result<()> {
-        crate::reaper::remove(path)
-    }
-
-    fn remove_dir(&self, dir: &Path) -> io::Result<()> {
-        fs::remove_dir(dir)
-    }
-
-    fn space(&self, dir: &Path) -> io::Result<Space> {
-        let stat = rustix::fs::statvfs(dir)?;
-        Ok(Space { free_bytes: stat.f_bavail * stat.f_frsize, total_bytes: stat.f_blocks * stat.f_frsize })
-    }
 }
 
 impl File for fs::File {

@@ -5,8 +5,11 @@
 
 use std::{
     fs, io,
-    os::unix::fs::MetadataExt,
-    path::{Path, PathBuf},
+    os::{
+        fd::{BorrowedFd, OwnedFd},
+        unix::fs::MetadataExt,
+    },
+    path::Path,
     sync::{
         LazyLock,
         mpsc::{SyncSender, sync_channel},
@@ -15,9 +18,9 @@ use std::{
     time::Instant,
 };
 
-use rustix::fs::{Mode, OFlags};
+use rustix::fs::{AtFlags, Mode, OFlags};
 
-use crate::{Disk, Os};
+use crate::drive::open_folder;
 
 /// What is freed at once.
 const PIECE_BYTES: u64 = 512 << 10;
@@ -30,24 +33,25 @@ const MAX_FILE_BYTES: u64 = 128 << 20;
 const ROOMY_BYTES: u64 = 2 * MAX_WAITING_FILES as u64 * MAX_FILE_BYTES;
 
 /// Each file, with the folder that named it.
-static WAITING: LazyLock<SyncSender<(PathBuf, fs::File)>> = LazyLock::new(|| {
+static WAITING: LazyLock<SyncSender<(OwnedFd, fs::File)>> = LazyLock::new(|| {
     let (waiting, files) = sync_channel(MAX_WAITING_FILES);
     // The removal is made durable first, or a power cut could bring the name back on a shortened file.
-    let reap = |(dir, file): (PathBuf, _)| drop(Os.sync_dir(&dir).and_then(|()| shrink(&file)));
+    let reap = |(dir, file): (OwnedFd, _)| drop(rustix::fs::fsync(dir).map(|()| shrink(&file)));
     // With no thread the channel is closed, and every file is freed at once.
     drop(thread::Builder::new().name("reaper".into()).spawn(move || files.into_iter().for_each(reap)));
     waiting
 });
 
-pub(crate) fn remove(path: &Path) -> io::Result<()> {
+pub(crate) fn remove(base: BorrowedFd, path: &Path) -> io::Result<()> {
     // The host may have put a link or a pipe in the file's place.
     let flags = OFlags::WRONLY | OFlags::NOFOLLOW | OFlags::NONBLOCK | OFlags::CLOEXEC;
-    let file = rustix::fs::open(path, flags, Mode::empty()).map(fs::File::from);
-    fs::remove_file(path)?;
+    let file = rustix::fs::openat(base, path, flags, Mode::empty()).map(fs::File::from);
+    rustix::fs::unlinkat(base, path, AtFlags::empty())?;
     if let (Ok(file), Some(dir)) = (file, path.parent())
         && is_worth_pacing(&file).unwrap_or(false)
+        && let Ok(dir) = open_folder(base, dir, OFlags::RDONLY)
     {
-        drop(WAITING.try_send((dir.to_owned(), file)));
+        drop(WAITING.try_send((dir, file)));
     }
     Ok(())
 }
@@ -76,6 +80,7 @@ mod tests {
 
     #[test]
     fn a_file_with_another_name_is_left_whole() {
+        let remove = |path| remove(rustix::fs::CWD, path);
         let dir = tempfile::tempdir().unwrap();
         let [file, hard, soft] = ["file", "hard", "soft"].map(|name| dir.path().join(name));
         fs::write(&file, vec![7; 3 * PIECE_BYTES as usize]).unwrap();

@@ -1,9 +1,9 @@
 //! What shipping, holding and healing share.
 
-use std::{sync::Arc, time::Duration};
+use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use futures::FutureExt;
-use keelbox_chain::{Head, Owner};
+use keelbox_chain::{Head, Owner, TenantId, TenantName};
 use keelbox_ledger_client::Client;
 use keelbox_machine::Machine;
 use keelbox_seal::FleetKey;
@@ -11,7 +11,10 @@ use keelbox_store::{Folder, Log};
 use keelbox_wire::Node;
 use parking_lot::Mutex;
 use prometheus_client::registry::Registry;
-use tokio::{sync::Semaphore, time::timeout};
+use tokio::{
+    sync::{Semaphore, watch},
+    time::timeout,
+};
 use tokio_util::sync::CancellationToken;
 
 use crate::{directory::Directory, metrics::Metrics, pace::Pace, seen::HeadsFile};
@@ -37,6 +40,8 @@ pub(crate) struct Host {
     /// Heads that have superseded generations of this host, until the enclave takes them.
     pub successors: Mutex<Vec<Head>>,
     pub keys: FleetKey,
+    /// Tenants of which the disk may have something that is no longer needed.
+    pub suspects: watch::Sender<BTreeSet<(TenantName, TenantId)>>,
     stopped: CancellationToken,
 }
 
@@ -61,6 +66,7 @@ impl Host {
             outgoing: Pace::new(BACKGROUND_BYTES_PER_SECOND),
             incoming: Pace::new(BACKGROUND_BYTES_PER_SECOND),
             successors: Mutex::default(),
+            suspects: watch::Sender::default(),
             comparisons: Semaphore::new(COMPARISONS_AT_ONCE),
             keys,
             stopped: CancellationToken::new(),
@@ -80,6 +86,11 @@ impl Host {
     /// Whether `head` gives this host a copy to keep.
     pub fn keeps(&self, head: &Head) -> bool {
         !head.is_deleted() && head.descriptor().holders().any(|holder| *holder == self.me.host)
+    }
+
+    /// Has the tenant's files looked at soon, for leftovers.
+    pub fn suspect(&self, name: &TenantName, tenant: TenantId) {
+        self.suspects.send_if_modified(|suspects| suspects.insert((name.clone(), tenant)));
     }
 
     /// Runs a blocking job that compares a folder, when its turn has come.

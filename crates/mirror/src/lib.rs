@@ -23,11 +23,11 @@ mod ship;
 use std::{io, sync::Arc, time::Duration};
 
 pub use heal::HealError;
-pub use hold::Held;
-use keelbox_chain::{Head, HostName, Owner, TenantId, TenantName};
+pub use hold::{Held, Leftover, Reason};
+use keelbox_chain::{Head, HostName, Owner, SegmentId, TenantId, TenantName};
 use keelbox_ledger_client::Client;
 use keelbox_machine::Machine;
-use keelbox_seal::{FleetKey, Role};
+use keelbox_seal::{FleetKey, Label, Role};
 use keelbox_store::{Extent, Folder, Log, Mismatch};
 use keelbox_wire::{Node, Services};
 pub use pair::Heartbeats;
@@ -39,7 +39,13 @@ pub use seen::{Seen, lacks, rest_after};
 use serde::Serialize;
 pub use ship::{Progress, Shipper};
 
-use crate::{heal::Healer, hold::Holder, host::Host, pair::Pairs, ship::Shipping};
+use crate::{
+    heal::Healer,
+    hold::{Holder, Leftovers},
+    host::Host,
+    pair::Pairs,
+    ship::Shipping,
+};
 
 /// One host's mirroring. Cheap to clone.
 #[derive(Clone)]
@@ -47,6 +53,7 @@ pub struct Mirrors {
     host: Arc<Host>,
     healer: Arc<Healer>,
     holder: Arc<Holder>,
+    leftovers: Arc<Leftovers>,
     pairs: Arc<Pairs>,
     shipping: Arc<Shipping>,
 }
@@ -66,7 +73,8 @@ impl Mirrors {
         let healer = Healer::new(&host);
         let holder = Holder::start(&host, &healer);
         let pairs = Pairs::new(&holder);
-        Self { shipping: Shipping::start(&host, &healer, &pairs), holder, pairs, healer, host }
+        let shipping = Shipping::start(&host, &healer, &pairs);
+        Self { leftovers: Leftovers::start(&holder, &shipping), shipping, holder, pairs, healer, host }
     }
 
     /// Reads the heads that earlier processes have seen, and keeps them saved from then on. Call it before any head is acted on.
@@ -101,22 +109,47 @@ impl Mirrors {
                 }
             })
         });
-        let holder = self.holder.clone();
+        let (holder, shipping) = (self.holder.clone(), self.shipping.clone());
         services.add(protocol::BULK, &[Role::Enclave], move |_, link| {
-            holder.host.until_stopped(holder.clone().serve_bulk(link))
+            holder.host.until_stopped(holder.clone().serve_bulk(shipping.clone(), link))
         });
     }
 
     /// Takes note of a head that the ledger gave. If it names this host, the host keeps a copy. If it is a
-    /// tombstone or no longer names this host, the copy is removed. An older head than one already seen
+    /// tombstone or no longer names this host, the copy is a leftover. An older head than one already seen
     /// changes nothing.
     pub fn hold(&self, head: &Head) {
         self.holder.learn(head);
     }
 
-    /// Removes what is left of a tenant that the ledger shows to be deleted, as its name has been reused.
-    pub fn discard(&self, tenant: TenantId) {
-        self.holder.discard(tenant);
+    /// Stops watching a tenant whose name the ledger gives to another. Its copy is then a leftover.
+    pub fn let_go(&self, tenant: TenantId) {
+        self.holder.let_go(tenant);
+    }
+
+    /// Blocking. Gives up segments that a published version of `head`'s generation has left behind.
+    pub fn release(&self, head: &Head, segments: &[SegmentId]) -> Result<(), keelbox_store::Error> {
+        self.holder.release(head, segments)
+    }
+
+    /// Blocking. Gives up what earlier generations left, but for the `needs` of the first version of `head`'s.
+    pub fn release_strays(&self, head: &Head, needs: &[Extent]) -> Result<(), keelbox_store::Error> {
+        self.holder.find_strays(head, needs)
+    }
+
+    /// What the ledger gives this host no reason to keep, and it has no proof that it may remove.
+    pub fn leftovers(&self) -> Vec<Leftover> {
+        self.leftovers.kept()
+    }
+
+    /// Looks through the disk for leftovers, now and then. A disk with no label gets `label` once it proves to be this host's.
+    pub fn watch_disk(&self, label: Label) {
+        self.host.spawn(self.leftovers.clone().watch_disk(label));
+    }
+
+    /// Gives up a tenant's lost heads, on the operator's word, and with them whatever was kept for their sake.
+    pub async fn discard(&self, name: &TenantName, tenant: TenantId) -> Result<(), Reason> {
+        self.leftovers.discard(name, tenant).await
     }
 
     /// The copies that this host keeps, does not ship, and has heard no owner claim for `at_least`.

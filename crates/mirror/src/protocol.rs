@@ -6,7 +6,7 @@
 use std::ops::Range;
 
 use bytes::Bytes;
-use keelbox_chain::{Head, RunId, SegmentId};
+use keelbox_chain::{Generation, Head, RunId, SegmentId, TenantId};
 use keelbox_store::{Chunk, Extent, Room};
 use serde::{Deserialize, Serialize};
 
@@ -94,11 +94,14 @@ pub(crate) enum Request {
     Read { head: Head, segment: SegmentId, offset: u64, max_bytes: u64 },
     /// Puts and syncs a chunk of a generation that has no fence yet. `head` only gives the tenant and its key.
     Seed { head: Head, chunk: Chunk },
+    /// Asks an owner whether it serves this generation, with every mirror whole.
+    IsWhole(TenantId, Generation),
 }
 
 #[derive(Serialize, Deserialize)]
 pub(crate) enum Response {
     Synced,
+    Whole,
     Chunk(Chunk),
     /// The host does not have authentic bytes for that place.
     Absent,

@@ -5,7 +5,6 @@ use std::{pin::pin, time::Duration};
 use anyhow::{Context, Result, bail, ensure};
 use futures::FutureExt;
 use keelbox_enclave::{Config, Enclave};
-use keelbox_machine::Machine;
 use keelbox_placement::Placer;
 use keelbox_seal::Role;
 
@@ -81,8 +80,7 @@ async fn serve(args: &Args, program: impl AsyncFnOnce(Enclave) -> Result<()>) ->
         "other nodes cannot dial {peers}; add --advertise ADDRESS"
     );
     let bundle = files.unseal(Role::Enclave)?;
-    std::fs::create_dir_all(&files.disk)
-        .with_context(|| format!("cannot create {}", files.disk.display()))?;
+    let drive = files.drive()?;
     let (mut registry, tls) = (registry(&bundle), bundle.server.tls_config()?);
     // Every port is bound before any tenant is fenced, so a second start by mistake evicts nobody.
     let records = listen_if_given("--records", &args.records).await?;
@@ -93,7 +91,7 @@ async fn serve(args: &Args, program: impl AsyncFnOnce(Enclave) -> Result<()>) ->
     config.verify_full = args.verify == Verify::Full;
     config.region.cache_bytes = args.cache.unwrap_or(config.region.cache_bytes);
     config.limit_memory(args.memory).map_err(anyhow::Error::msg).context("--memory is too small")?;
-    let (enclave, placer) = crate::start(Machine::os(), config, &mut registry).await?;
+    let (enclave, placer) = crate::start(drive.machine(), config, &mut registry).await?;
     if let Some(listener) = records {
         tokio::spawn(keelbox_resp::serve(enclave.clone(), listener, tls.clone()));
     }
@@ -108,6 +106,7 @@ async fn serve(args: &Args, program: impl AsyncFnOnce(Enclave) -> Result<()>) ->
     let outcome = tokio::select! {
         () = stop => Ok(()),
         ended = &mut program => ended,
+        cause = drive.displaced() => Err(cause.into()),
         Ok(_) = revoked.wait_for(|revoked| revoked.contains(host)) => {
             bail!(process::Final(format!("{host} has been revoked; a host that rejoins the fleet needs a new name")))
         }

@@ -1,18 +1,19 @@
 //! The enclave as a program, and what it shares with the ledger's replica: flags, logs and the monitoring port.
 
 mod admin;
+mod disk;
 pub mod enclave;
 pub mod monitor;
 pub mod process;
 mod quantity;
 
-use std::{collections::BTreeMap, io, num::NonZeroUsize, path::PathBuf};
+use std::{collections::BTreeMap, io, num::NonZeroUsize, path::PathBuf, sync::Arc};
 
 use anyhow::{Context, Result, ensure};
 use keelbox_enclave::{Config, Enclave};
-use keelbox_machine::{Listener, Machine};
+use keelbox_machine::{Drive, Listener, Machine};
 use keelbox_placement::Placer;
-use keelbox_seal::{Bundle, PlatformKey, Role};
+use keelbox_seal::{Bundle, Label, PlatformKey, Role};
 use prometheus_client::{metrics::info::Info, registry::Registry};
 use tracing::level_filters::LevelFilter;
 use tracing_subscriber::{filter::Targets, layer::SubscriberExt, util::SubscriberInitExt};
@@ -22,16 +23,22 @@ pub use crate::quantity::{parse_size, parse_time};
 /// Beyond this, more workers add wake-ups and no speed at a host's usual load.
 pub const MAX_DEFAULT_THREADS: usize = 8;
 
-/// Starts an enclave that takes its part in a fleet, and returns once its peer port is open.
+/// Starts an enclave that takes its part in a fleet, and returns once its peer port is open. Fails with `Unsupported`
+/// on a disk that is not its own.
 pub async fn start(
     machine: Machine,
     config: Config,
     registry: &mut Registry,
 ) -> io::Result<(Enclave, Placer)> {
-    let disk = config.disk.clone();
+    let (disk, label) = (config.disk.clone(), Label::of(&config.bundle.identity));
+    if let Some(keys) = config.bundle.fleet_key.clone() {
+        let (os, disk, label) = (machine.clone(), disk.clone(), label.clone());
+        machine.blocking(move || disk::claim(os, &disk, &label, &keys)).await?;
+    }
     Enclave::start_with(machine, config, registry, |enclave, services, registry| {
         let placer = Placer::start(enclave, services, registry);
         tokio::spawn(refuse_revoked_hosts(enclave.clone()));
+        enclave.env().mirrors.watch_disk(label);
         admin::register(&placer, &disk, services);
         placer
     })
@@ -61,6 +68,10 @@ pub struct Files {
 }
 
 impl Files {
+    pub fn drive(&self) -> Result<Arc<Drive>> {
+        Drive::open(&self.disk).with_context(|| format!("cannot create {}", self.disk.display()))
+    }
+
     pub fn unseal(&self, role: Role) -> Result<Bundle> {
         let bundle = Bundle::read(&self.bundle, &PlatformKey::read(&self.platform_key)?)?;
         let (file, peer) = (self.bundle.display(), &bundle.identity.peer);

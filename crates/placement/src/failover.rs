@@ -164,7 +164,7 @@ impl Placer {
             return Some(RECHECK);
         }
         if head.tenant() != known.tenant() {
-            env.mirrors.discard(known.tenant());
+            env.mirrors.let_go(known.tenant());
         }
         if head.generation() != known.generation() {
             self.enclave.take_up(head);

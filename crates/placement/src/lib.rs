@@ -15,7 +15,6 @@ mod health;
 mod heartbeats;
 mod hosts;
 mod leave;
-mod leftovers;
 mod liveness;
 mod offers;
 mod regroup;
@@ -126,7 +125,6 @@ impl Placer {
         placer.background(placer.clone().offer_what_fails());
         placer.background(placer.clone().keep_up());
         placer.background(placer.clone().even_out());
-        placer.background(placer.clone().clear_leftovers());
         placer
     }
 

@@ -12,6 +12,7 @@ mod envelope;
 mod files;
 mod identity;
 mod keys;
+mod label;
 mod layout;
 mod sealer;
 
@@ -21,6 +22,7 @@ pub use bundle::Bundle;
 pub use files::FileError;
 pub use identity::{Identity, Peer, Role, ServerCertificate, client_tls_config};
 pub use keys::{FleetKey, HostKey, Secret, TenantKey};
+pub use label::Label;
 pub use layout::{LedgerLayout, ReplicaAddress};
 pub use sealer::{PlatformKey, Sealer};
 

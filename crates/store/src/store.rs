@@ -10,7 +10,7 @@ use std::{
     },
 };
 
-use keelbox_chain::{TenantId, TenantName};
+use keelbox_chain::{SegmentId, TenantId, TenantName};
 use keelbox_machine::{Disk, Machine, is_foreign_dir};
 use keelbox_seal::TenantKey;
 use parking_lot::Mutex;
@@ -105,10 +105,33 @@ impl Store {
         Ok(ids)
     }
 
-    /// Blocking. Removes every file that carries the id of a deleted tenant, and then its folder if that is empty.
+    /// Blocking. The size of a tenant's files, or of those `segments` only. `None` if it has no file and no buffered byte.
+    pub fn bytes_of(
+        &self,
+        name: &TenantName,
+        id: TenantId,
+        segments: Option<&BTreeSet<SegmentId>>,
+    ) -> Result<Option<u64>, Error> {
+        let (dir, mut files) = (self.0.dir(name), self.0.list(&self.0.dir(name))?);
+        files.retain(|file| names::owner(file) == Some(id));
+        if files.is_empty() && self.open(name, id).is_none_or(|folder| folder.buffered_segments().is_empty())
+        {
+            return Ok(None);
+        }
+        let segment = |file| names::parse_segment(id, file).or_else(|| names::parse_aside(id, file));
+        let counts =
+            |file| segments.is_none_or(|chosen| segment(file).is_some_and(|it| chosen.contains(&it)));
+        let counted = files.iter().filter(|file| counts(file.as_str()));
+        Ok(Some(counted.filter_map(|file| self.0.disk().size(&dir.join(file)).ok()).sum()))
+    }
+
+    fn open(&self, name: &TenantName, id: TenantId) -> Option<Folder> {
+        self.0.folders.lock().get(&(name.clone(), id)).and_then(Weak::upgrade).map(Folder)
+    }
+
+    /// Blocking. Removes every file that carries a tenant's id, and then its folder if that is empty.
     pub fn destroy(&self, name: &TenantName, id: TenantId) -> Result<(), Error> {
-        let open = self.0.folders.lock().get(&(name.clone(), id)).and_then(Weak::upgrade);
-        open.map(Folder).inspect(|folder| folder.unbuffer(|_| true));
+        self.open(name, id).inspect(|folder| folder.unbuffer(|_| true));
         let dir = self.0.dir(name);
         for file in self.0.list(&dir)?.iter().filter(|file| names::owner(file) == Some(id)) {
             self.0.remove(&dir.join(file))?;

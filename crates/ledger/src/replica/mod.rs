@@ -38,7 +38,7 @@ pub use config::{ReplicaConfig, Retention};
 use futures::future::join_all;
 use keelbox_ledger_client::witness_protocol::WITNESS_SERVICE;
 use keelbox_machine::Machine;
-use keelbox_seal::{Bundle, Role};
+use keelbox_seal::{Bundle, Label, Role};
 use keelbox_wire::{Node, Services};
 use prometheus_client::registry::Registry;
 use tokio::sync::{Semaphore, mpsc};
@@ -91,12 +91,18 @@ impl Replica {
     /// starts on an empty disk instead. Blocks. Fails with `AlreadyExists` if the disk holds a ledger.
     pub fn format(machine: &Machine, bundle: &Bundle, disk: &Path) -> io::Result<()> {
         let folder = |(number, _)| group::folder(machine, bundle, disk, number);
-        memberships(bundle, None)?.into_iter().map(folder).try_for_each(|folder| Store::format(&folder))
+        let (groups, label) = (memberships(bundle, None)?, Label::of(&bundle.identity));
+        label.is_on(&*machine.disk, disk)?;
+        groups.into_iter().map(folder).try_for_each(|folder| Store::format(&folder))?;
+        label.put_on(&*machine.disk, disk)
     }
 
-    /// Returns once it is listening. Its groups join their peers in the background.
+    /// Returns once it is listening. Its groups join their peers in the background. Fails with `Unsupported` on
+    /// a disk that is not its own.
     pub async fn start(machine: Machine, config: ReplicaConfig, registry: &mut Registry) -> io::Result<Self> {
         let memberships = memberships(&config.bundle, config.group)?;
+        let (os, bundle, disk) = (machine.clone(), config.bundle.clone(), config.disk.clone());
+        machine.blocking(move || claim(&os, &bundle, &disk)).await?;
         let node = Node::new(machine.clone(), &config.bundle.identity, config.via.clone())?;
         let listener = machine.net.listen(&config.listen).await.map_err(|error| {
             io::Error::new(error.kind(), format!("cannot listen on {}: {error}", config.listen))
@@ -152,6 +158,21 @@ impl Replica {
         drop(self.running);
         self.tasks.wait().await;
     }
+}
+
+/// Blocks. Fails, having changed nothing, on the disk of another node or ledger. Labels one that has no label.
+fn claim(machine: &Machine, bundle: &Bundle, disk: &Path) -> io::Result<()> {
+    let label = Label::of(&bundle.identity);
+    if label.is_on(&*machine.disk, disk)? {
+        return Ok(());
+    }
+    let check = |number| Store::check_owner(&group::folder(machine, bundle, disk, number));
+    match (0..bundle.ledger.groups.len()).try_for_each(check) {
+        Err(error) if error.kind() == io::ErrorKind::Unsupported => return Err(error),
+        // A full or failing disk gets its label at a later start.
+        checked => drop(checked.and_then(|()| label.put_on(&*machine.disk, disk))),
+    }
+    Ok(())
 }
 
 /// The groups to run with this bundle, and its position in each.

@@ -67,6 +67,11 @@ impl Store {
         Saved::of(&Stored::formatted()).write(folder)
     }
 
+    /// Fails with `Unsupported` if the folder is another ledger's. Changes nothing. Blocks.
+    pub fn check_owner(folder: &Folder) -> io::Result<()> {
+        Saved::check_header(folder)
+    }
+
     /// Reads the folder, and leaves all that it found durable. Blocks.
     pub fn open(
         folder: Folder,

@@ -39,6 +39,14 @@ impl Saved {
         folder.replace(NAME, &file)
     }
 
+    /// Passes if there is no snapshot, or it is damaged.
+    pub fn check_header(folder: &Folder) -> io::Result<()> {
+        match folder.read(NAME).and_then(|file| folder.frames(NAME).check_header(&file)) {
+            Err(error) if !is_lost(&error) => Err(error),
+            _ => Ok(()),
+        }
+    }
+
     /// `None` if there is none, or it is damaged.
     pub fn read(folder: &Folder) -> io::Result<Option<(Self, Stored)>> {
         let read = || {

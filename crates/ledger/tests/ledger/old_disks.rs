@@ -189,15 +189,26 @@ async fn each_replica_in_turn_is_replaced_by_an_empty_one() {
 async fn another_ledgers_disk_is_refused_and_left_alone() {
     let (mut cluster, other) = (Cluster::new().await, Cluster::new().await);
     cluster.kill(0);
-    let foreign = other.members[0].disk.copy();
-    let before = foreign.snapshot();
-    let formatted = Replica::format(&foreign.machine(), &cluster.members[0].config.bundle, Path::new(DISK));
-    assert_eq!(formatted.unwrap_err().kind(), ErrorKind::AlreadyExists);
-    cluster.members[0].disk = foreign.clone();
-    cluster.start(0).await;
-    let error = soon(cluster.members[0].running.as_ref().unwrap().replica.failed()).await;
-    assert!(error.to_string().contains("belongs to another ledger"), "{error}");
-    assert!(foreign.snapshot().0 == before.0);
+    let config = &cluster.members[0].config;
+    for (owner, has_label, kind, whose) in [
+        (&other.members[0], false, ErrorKind::AlreadyExists, "belongs to another ledger"),
+        (&other.members[0], true, ErrorKind::Unsupported, "of ledger ledger-0 of another fleet"),
+        (&cluster.members[1], true, ErrorKind::Unsupported, "of ledger ledger-1 of this fleet"),
+    ] {
+        let foreign = owner.disk.copy();
+        if !has_label {
+            foreign.machine().disk.remove(&Path::new(DISK).join("label")).unwrap();
+        }
+        let before = foreign.snapshot();
+        assert_eq!(
+            Replica::format(&foreign.machine(), &config.bundle, Path::new(DISK)).unwrap_err().kind(),
+            kind
+        );
+        let error =
+            Replica::start(foreign.machine(), config.clone(), &mut Default::default()).await.err().unwrap();
+        assert!(error.to_string().contains(whose), "{error}");
+        assert!(foreign.snapshot().0 == before.0);
+    }
 }
 
 #[tokio::test(start_paused = true)]

@@ -3,15 +3,21 @@
 //! The jobs of a copy run in order, and the copies run side by side, so a slow folder holds up no other. Once the
 //! folder has been compared, commits go by its buffer and the log instead. A copy has at most one claim. Any fault ends the claim,
 //! and the owner then compares afresh.
+//!
+//! A copy removes by itself only segments that its own generation has made and left behind. All else is a leftover.
 
-use std::{collections::VecDeque, sync::Arc, time::Duration};
+use std::{
+    collections::{BTreeSet, VecDeque},
+    sync::Arc,
+    time::Duration,
+};
 
 use bytes::Bytes;
-use keelbox_chain::{Head, SegmentId, TenantId, TenantName};
+use keelbox_chain::{Generation, Head, SegmentId, TenantId, TenantName};
 use keelbox_commit::Ranges;
 use keelbox_store::{Buffered, Chunk, Error, Extent, Faults, Folder, SetAside};
 use parking_lot::Mutex;
-use tokio::time::Instant;
+use tokio::{sync::oneshot, time::Instant};
 
 use super::{Held, threads::Threads};
 use crate::{
@@ -19,6 +25,8 @@ use crate::{
     pair::PairLink,
     protocol::{Notice, Span, Ticket, span},
 };
+
+const NOT_KEPT: &str = "this host keeps no copy of the tenant";
 
 pub(crate) struct Copy {
     host: Arc<Host>,
@@ -32,7 +40,7 @@ pub(crate) struct Copy {
 
 struct State {
     head: Head,
-    /// False once a head has shown that this host is to keep nothing.
+    /// False once a head has given this host no copy to keep current. The files stay until there is proof.
     wanted: bool,
     claim: Option<Claim>,
     last_claimed: Instant,
@@ -42,6 +50,8 @@ struct State {
     /// The bytes that have been put or found for the claim. They are durable, here or in the log, by the
     /// time that it is told.
     promised: Ranges,
+    /// Segments of earlier generations that this one does not need.
+    strays: BTreeSet<SegmentId>,
     jobs: VecDeque<Job>,
     working: bool,
 }
@@ -54,10 +64,18 @@ pub(crate) struct Claim {
 }
 
 enum Job {
-    Compare { claim: Claim, generation: u64, keep: Vec<Extent> },
+    Compare {
+        claim: Claim,
+        generation: u64,
+        keep: Vec<Extent>,
+    },
     Put(Claim, Vec<Chunk>),
-    Remove(Vec<SegmentId>),
-    Destroy,
+    Remove {
+        generation: u64,
+        segments: Vec<SegmentId>,
+    },
+    /// Work that must not pass a comparison.
+    InTurn(Box<dyn FnOnce(&Copy) + Send>),
 }
 
 impl State {
@@ -83,6 +101,7 @@ impl Copy {
             was_claimed: false,
             compared: None,
             promised: Ranges::default(),
+            strays: BTreeSet::new(),
             jobs: VecDeque::new(),
             working: false,
         };
@@ -108,24 +127,91 @@ impl Copy {
             if let Some(Claim { ticket, link }) = state.claim.take() {
                 link.outbox.tell(Notice::Superseded(ticket, head.clone()));
             }
-            (state.head, state.last_claimed, state.wanted) = (head.clone(), Instant::now(), true);
+            (state.head, state.last_claimed) = (head.clone(), Instant::now());
+            state.strays.clear();
         }
-        drop(state);
-        if !self.host.keeps(head) {
-            self.discard();
+        state.wanted = self.host.keeps(&state.head);
+        if !state.wanted {
+            state.end_claim(NOT_KEPT);
         }
     }
 
-    /// Empties the folder even if that has been done before: a boot on an old head may have healed it since.
-    pub(super) fn discard(self: &Arc<Self>) {
+    /// Stops keeping the copy current.
+    pub(super) fn let_go(&self) {
         let mut state = self.state.lock();
         state.wanted = false;
-        state.end_claim("this host keeps no copy of the tenant");
-        if !matches!(state.jobs.back(), Some(Job::Destroy)) {
-            state.jobs.push_back(Job::Destroy);
-            drop(state);
-            self.work();
+        state.end_claim(NOT_KEPT);
+        drop(state);
+        self.host.suspect(&self.name, self.tenant);
+    }
+
+    /// Notes segments that `generation` does not need, unless a later one is known.
+    pub(super) fn add_strays(&self, generation: u64, strays: impl IntoIterator<Item = SegmentId>) {
+        let mut state = self.state.lock();
+        let before = state.strays.len();
+        if state.head.generation().number == generation {
+            state.strays.extend(strays);
         }
+        if state.strays.len() > before {
+            self.host.suspect(&self.name, self.tenant);
+        }
+    }
+
+    pub(super) fn strays(&self) -> BTreeSet<SegmentId> {
+        self.state.lock().strays.clone()
+    }
+
+    /// Removes the strays of generations after `spared`, if the copy is at `generation`.
+    pub(super) async fn remove_strays(
+        self: &Arc<Self>,
+        generation: Generation,
+        spared: u64,
+    ) -> Result<(), Error> {
+        self.in_turn(move |copy| {
+            let state = copy.state.lock();
+            let mut strays = state.strays.clone();
+            strays.retain(|stray| stray.generation > spared && state.head.generation() == generation);
+            drop(state);
+            copy.unpromise(&strays, || copy.folder.remove_strays(&strays))?;
+            copy.state.lock().strays.retain(|stray| !strays.contains(stray));
+            Ok(())
+        })
+        .await
+    }
+
+    /// [`Folder::set_aside`], unless the copy is wanted again.
+    pub(super) async fn set_aside(self: &Arc<Self>, newest: u64) -> Result<Option<SetAside>, Error> {
+        let mark = self.host.machine.random();
+        self.in_turn(
+            move |copy| if copy.is_wanted() { Ok(None) } else { copy.folder.set_aside(newest, mark) },
+        )
+        .await
+    }
+
+    async fn in_turn<T: Send + 'static>(
+        self: &Arc<Self>,
+        job: impl FnOnce(&Self) -> Result<T, Error> + Send + 'static,
+    ) -> Result<T, Error> {
+        let (done, outcome) = oneshot::channel();
+        self.state.lock().jobs.push_back(Job::InTurn(Box::new(|copy| drop(done.send(job(copy))))));
+        self.work();
+        outcome.await.unwrap_or_else(|_| Err(Error::Io("the host is stopping".to_owned())))
+    }
+
+    /// Takes back what was promised of segments that `remove` removes: before, so that no check misses them; and
+    /// after, for a put that came in between.
+    fn unpromise<'a>(
+        &self,
+        segments: impl IntoIterator<Item = &'a SegmentId> + Clone,
+        remove: impl FnOnce() -> Result<(), Error>,
+    ) -> Result<(), Error> {
+        let forget = || segments.clone().into_iter().for_each(|&it| self.state.lock().promised.remove(it));
+        forget();
+        remove().map(|()| forget())
+    }
+
+    pub(super) fn tombstone(&self) -> Option<Head> {
+        Some(self.state.lock().head.clone()).filter(Head::is_deleted)
     }
 
     pub fn is_wanted(&self) -> bool {
@@ -199,7 +285,8 @@ impl Copy {
     pub(super) fn queue_removal(&self, ticket: Ticket, segments: Vec<SegmentId>) {
         let mut state = self.state.lock();
         if state.is_claimed_by(ticket) {
-            state.jobs.push_back(Job::Remove(segments));
+            let generation = state.head.generation().number;
+            state.jobs.push_back(Job::Remove { generation, segments });
         }
     }
 
@@ -234,12 +321,14 @@ impl Copy {
     fn run(&self, job: Job) -> Result<(), Error> {
         match job {
             Job::Compare { claim, generation, keep } => {
-                self.folder.remove_strays(generation, &keep)?;
+                let strays = self.folder.strays(generation, &keep)?;
                 let (mut holdings, faults) = self.folder.compare()?;
                 // A replay can bring back the end of a released segment, which the owner must hear of to remove.
                 let mut headless = self.folder.segments()?;
                 headless.retain(|&segment| !self.folder.holds(Extent { segment, len: 1 }));
                 holdings.extend(headless.into_iter().map(|segment| Extent { segment, len: 0 }));
+                holdings.retain(|extent| !strays.contains(&extent.segment));
+                self.add_strays(generation, strays);
                 let mut promised = Ranges::default();
                 holdings.iter().for_each(|extent| promised.add(extent.segment, 0..extent.len));
                 if let Some(mut state) =
@@ -253,36 +342,20 @@ impl Copy {
                 let spans = self.store(claim.ticket, &chunks)?;
                 claim.link.outbox.tell(Notice::Synced(claim.ticket, spans));
             }
-            Job::Remove(segments) => {
-                // Before, so that no check misses them; and after, for a put that came in between.
-                let forget =
-                    || segments.iter().for_each(|&segment| self.state.lock().promised.remove(segment));
-                forget();
-                self.folder.remove(&segments)?;
-                forget();
+            Job::Remove { generation, segments } => {
+                self.unpromise(&segments, || self.release(generation, &segments))?
             }
-            Job::Destroy => {
-                let head = self.state.lock().head.clone();
-                // A restore stores the next generation ahead of its fence, which may give this host a copy.
-                let newest = if head.is_deleted() { u64::MAX } else { head.generation().number };
-                let files = self.folder.set_aside(newest, self.host.machine.random())?;
-                // Nothing follows a tombstone, so there is no need to ask again.
-                if head.is_deleted() { self.folder.discard(files)? } else { self.discard_if_unwanted(files) }
-            }
+            Job::InTurn(job) => job(self),
         }
         Ok(())
     }
 
-    /// Removes files that have been set aside, unless the tenant has come back to this host meanwhile.
-    fn discard_if_unwanted(&self, files: SetAside) {
-        let (host, folder, tenant) = (self.host.clone(), self.folder.clone(), self.tenant);
-        let head = host.ledger.head(&self.name);
-        self.host.spawn(async move {
-            if head.await.is_some_and(|head| head.tenant() != tenant || !host.keeps(&head)) {
-                // What cannot be removed now is found again among the disk's leftovers.
-                let _ = host.machine.blocking(move || folder.discard(files)).await;
-            }
-        });
+    /// Blocking. A published version of `generation` has left these segments behind. No head of another branch can
+    /// need those that the generation made itself.
+    pub(super) fn release(&self, generation: u64, segments: &[SegmentId]) -> Result<(), Error> {
+        let (own, inherited): (Vec<_>, Vec<_>) = segments.iter().partition(|it| it.generation == generation);
+        self.add_strays(generation, inherited);
+        self.folder.remove(&own)
     }
 
     /// Blocking. Puts and syncs chunks, and returns where they lie.
@@ -304,7 +377,7 @@ impl Copy {
         put: impl FnOnce() -> Result<T, Error>,
     ) -> Result<T, Error> {
         if !self.is_wanted() {
-            return Err(Error::Io("this host keeps no copy of the tenant".to_owned()));
+            return Err(Error::Io(NOT_KEPT.to_owned()));
         }
         if range.end - range.start > self.host.log.store().headroom().room_for_mirrors().spare_bytes {
             return Err(Error::DiskFull);

@@ -1,6 +1,8 @@
 //! The mirror's side: the copies that this host keeps.
 
 mod copy;
+mod leftovers;
+mod proof;
 mod scrub;
 mod serve;
 mod session;
@@ -8,12 +10,14 @@ mod threads;
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
-use keelbox_chain::{Head, TenantId, TenantName};
+use keelbox_chain::{Head, SegmentId, TenantId, TenantName};
+use keelbox_store::{Error, Extent};
 use parking_lot::Mutex;
 use tokio::time::Instant;
 
 use self::copy::Copy;
-pub(crate) use self::session::Session;
+pub use self::leftovers::{Leftover, Reason};
+pub(crate) use self::{leftovers::Leftovers, session::Session};
 use crate::{heal::Healer, host::Host, protocol::Ticket};
 
 /// A copy that this host keeps.
@@ -45,6 +49,15 @@ impl Holder {
 
     /// Returns the tenant's copy, if there is one. A head that lacks one that was seen changes nothing.
     pub fn learn(&self, head: &Head) -> Option<Arc<Copy>> {
+        let copy = self.learn_quietly(head)?;
+        // Even if the folder has been emptied before: a boot on an old head may have healed it since.
+        if !copy.is_wanted() {
+            self.host.suspect(&copy.name, copy.tenant);
+        }
+        Some(copy)
+    }
+
+    fn learn_quietly(&self, head: &Head) -> Option<Arc<Copy>> {
         self.host.directory.hint(&head.descriptor().owner);
         let seen = &self.host.heads.seen;
         if seen.disputes_fence(head) {
@@ -64,8 +77,26 @@ impl Holder {
         Some(copy)
     }
 
-    pub fn discard(&self, tenant: TenantId) {
-        self.copies.lock().get(&tenant).inspect(|copy| copy.discard());
+    fn copy(&self, tenant: TenantId) -> Option<Arc<Copy>> {
+        self.copies.lock().get(&tenant).cloned()
+    }
+
+    pub fn let_go(&self, tenant: TenantId) {
+        self.copy(tenant).inspect(|copy| copy.let_go());
+    }
+
+    /// Blocking. See [`Copy::release`].
+    pub fn release(&self, head: &Head, segments: &[SegmentId]) -> Result<(), Error> {
+        self.copy(head.tenant()).map_or(Ok(()), |copy| copy.release(head.generation().number, segments))
+    }
+
+    /// Blocking. Notes what earlier generations have left, and the one of `head` does not need.
+    pub fn find_strays(&self, head: &Head, needs: &[Extent]) -> Result<(), Error> {
+        let (Some(copy), generation) = (self.copy(head.tenant()), head.generation().number) else {
+            return Ok(());
+        };
+        copy.add_strays(generation, copy.folder.strays(generation, needs)?);
+        Ok(())
     }
 
     pub fn unclaimed(&self, at_least: Duration) -> Vec<Held> {

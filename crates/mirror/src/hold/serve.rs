@@ -1,17 +1,27 @@
 //! The mirror's end of the bulk link.
 
-use std::sync::Arc;
+use std::{future::ready, sync::Arc};
 
+use futures::FutureExt;
 use keelbox_store::Error;
 use keelbox_wire::{Link, rpc};
 
 use super::Holder;
-use crate::protocol::{PIECE_BYTES, Request, Response};
+use crate::{
+    protocol::{PIECE_BYTES, Request, Response},
+    ship::Shipping,
+};
 
 impl Holder {
-    pub async fn serve_bulk(self: Arc<Self>, link: Link) {
+    pub async fn serve_bulk(self: Arc<Self>, shipping: Arc<Shipping>, link: Link) {
         self.host.log.first_replay().await;
-        rpc::serve(link, |request| self.clone().answer_fully(request)).await;
+        rpc::serve(link, |request| match request {
+            Request::IsWhole(tenant, generation) if shipping.is_whole(tenant, generation) => {
+                ready(Response::Whole).left_future()
+            }
+            request => self.clone().answer_fully(request).right_future(),
+        })
+        .await;
     }
 
     /// Denies having bytes only once the log of every other process on this disk has been looked through too.
@@ -35,6 +45,7 @@ impl Holder {
             Request::Read { head, .. } | Request::Seed { head, .. } => {
                 self.copies.lock().get(&head.tenant()).cloned()
             }
+            Request::IsWhole(..) => None,
         };
         let (machine, answer) = (self.host.machine.clone(), move || self.answer(request));
         match copy {
@@ -60,6 +71,7 @@ impl Holder {
                     Err(_) => Response::Failed,
                 }
             }
+            Request::IsWhole(..) => Response::Absent,
             Request::Seed { head, chunk } => {
                 let Some(folder) = self.host.folder(&head) else { return Response::Failed };
                 // A folder goes on failing until it has been compared, and a refused tenant has no owner to ask for

@@ -11,7 +11,7 @@ use std::{
     time::Duration,
 };
 
-use keelbox_chain::{Head, HostName, SegmentId, TenantId};
+use keelbox_chain::{Generation, Head, HostName, SegmentId, TenantId};
 use keelbox_commit::Durable;
 use keelbox_store::{Chunk, Error, Extent, Folder};
 use parking_lot::Mutex;
@@ -203,6 +203,16 @@ impl Shipping {
     pub fn ships(&self, tenant: TenantId) -> bool {
         let shipment = self.shipments.lock().get(&tenant).and_then(Weak::upgrade);
         shipment.is_some_and(|shipment| shipment.is_open())
+    }
+
+    /// Whether this process serves `generation`, has lost no byte of it, and knows every mirror to be whole.
+    pub fn is_whole(&self, tenant: TenantId, generation: Generation) -> bool {
+        let shipment = self.shipments.lock().get(&tenant).and_then(Weak::upgrade);
+        shipment.filter(|it| it.is_open() && it.head.generation() == generation).is_some_and(|it| {
+            let whole = it.progress.borrow().whole.clone();
+            it.head.descriptor().mirrors.iter().all(|mirror| whole.contains(mirror))
+                && it.folder.check_faults(it.faults).is_ok()
+        })
     }
 
     pub fn count(&self) -> usize {

@@ -260,7 +260,7 @@ fn a_fenced_clone_on_the_same_disk_cannot_harm_its_successor() {
         }
         clone.region.persist(clone.region.seal().as_slice()).unwrap();
         clone.region.folder().remove(&clone.region.published(clone.anchored.number)).unwrap();
-        clone.region.folder().remove_strays(1, &[]).unwrap();
+        clone.region.folder().remove_strays(&clone.region.folder().strays(1, &[]).unwrap()).unwrap();
         successor.put("own", vec![round; 100].into());
         successor.commit();
     }

@@ -170,9 +170,9 @@ fn removal_spares_another_tenant_of_the_same_name() {
     new.persist(std::slice::from_ref(&sealed)).unwrap();
     assert_eq!(old.store.ids(&name).unwrap(), [rig::TENANT, id]);
 
-    old.region.folder().remove_strays(7, &[]).unwrap();
+    old.region.folder().remove_strays(&old.region.folder().strays(7, &[]).unwrap()).unwrap();
     let folder = old.region.folder();
-    folder.discard(folder.set_aside(u64::MAX, [0; 8]).unwrap()).unwrap();
+    folder.discard(folder.set_aside(u64::MAX, [0; 8]).unwrap().unwrap()).unwrap();
     assert_eq!(old.store.ids(&name).unwrap(), [id]);
     new.folder().open(&sealed.version).unwrap();
     old.store.destroy(&name, id).unwrap();
@@ -230,7 +230,7 @@ fn a_folder_that_a_clone_removed_and_made_again_is_made_durable() {
     folder.put(&chunks[0]).unwrap();
     folder.sync().unwrap();
     folder.remove(&[chunks[0].segment]).unwrap();
-    clone.discard(clone.set_aside(u64::MAX, [0; 8]).unwrap()).unwrap();
+    clone.discard(clone.set_aside(u64::MAX, [0; 8]).unwrap().unwrap()).unwrap();
     disk.machine().disk.sync_dir("/disk/tenants".as_ref()).unwrap();
     clone.put(&chunks[0]).unwrap();
     folder.put(&chunks[0]).unwrap();

@@ -173,7 +173,7 @@ impl World {
         let opened = folder.open(&self.anchored.0).expect("a crash refuses nobody");
         opened.verify_all().unwrap();
         let region = opened.begin(self.generation, self.quota_bytes);
-        folder.remove_strays(self.generation, &region.needs()).unwrap();
+        folder.remove_strays(&folder.strays(self.generation, &region.needs()).unwrap()).unwrap();
         self.assert_holds_anchored(&self.disk);
         self.disk.set_faults(self.faults);
         Running {

@@ -141,7 +141,10 @@ impl Rig {
         self.store = store(&self.disk, &self.config);
         self.generation += 1;
         self.region = folder(&self.store).open(&self.anchored).unwrap().begin(self.generation, quota_bytes);
-        self.region.folder().remove_strays(self.generation, &self.region.needs()).unwrap();
+        self.region
+            .folder()
+            .remove_strays(&self.region.folder().strays(self.generation, &self.region.needs()).unwrap())
+            .unwrap();
     }
 
     pub fn try_put(&mut self, key: &str, value: Bytes) -> Result<(), Error> {

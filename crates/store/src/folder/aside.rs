@@ -14,12 +14,13 @@ use crate::{Error, Want, store::unless_absent};
 pub struct SetAside(Vec<String>);
 
 impl Folder {
-    /// Renames every segment out of use, or none if one is of a generation after `newest`. `mark` must be fresh and
+    /// Renames every segment out of use, unless one is of a generation after `newest`. `mark` must be fresh and
     /// random. With `u64::MAX`, for a deleted tenant, it needs no room on the disk.
-    pub fn set_aside(&self, newest: u64, mark: [u8; 8]) -> Result<SetAside, Error> {
+    pub fn set_aside(&self, newest: u64, mark: [u8; 8]) -> Result<Option<SetAside>, Error> {
         let (dir, segments) = (&self.0.dir, self.segments()?);
-        if segments.iter().any(|segment| segment.generation > newest) {
-            return Ok(SetAside(Vec::new()));
+        let aside = self.files_aside()?.into_iter().map(|(segment, _)| segment);
+        if segments.iter().copied().chain(aside).any(|segment| segment.generation > newest) {
+            return Ok(None);
         }
         if newest == u64::MAX {
             self.unbuffer(|_| true);
@@ -33,7 +34,7 @@ impl Folder {
             let aside = dir.join(names::aside(self.0.id, segment, mark));
             unless_absent(self.store().disk().rename(&self.path(segment), &aside))?;
         }
-        Ok(SetAside(self.files_aside()?.into_iter().map(|(_, file)| file).collect()))
+        Ok(Some(SetAside(self.files_aside()?.into_iter().map(|(_, file)| file).collect())))
     }
 
     /// Removes what was set aside, and then the folder if that is empty.

@@ -334,7 +334,7 @@ impl Folder {
         self.store().buffered_bytes.fetch_sub(bytes, Relaxed);
     }
 
-    pub(super) fn buffered_segments(&self) -> Vec<SegmentId> {
+    pub(crate) fn buffered_segments(&self) -> Vec<SegmentId> {
         self.0.buffer.lock().close().iter().map(|chunk| chunk.segment).collect()
     }
 

@@ -10,6 +10,7 @@ pub mod names;
 mod scrub;
 
 use std::{
+    collections::BTreeSet,
     io,
     path::PathBuf,
     sync::{Arc, atomic::Ordering::Relaxed},
@@ -192,17 +193,21 @@ impl Folder {
         Ok(())
     }
 
-    /// Removes this tenant's segments of generations before `before_generation`, except `keep`.
-    pub fn remove_strays(&self, before_generation: u64, keep: &[Extent]) -> Result<(), Error> {
-        let keep: std::collections::BTreeSet<_> = keep.iter().map(|extent| extent.segment).collect();
-        let is_stray =
-            |segment: &SegmentId| segment.generation < before_generation && !keep.contains(segment);
-        for (_, file) in self.files_aside()?.iter().filter(|(segment, _)| is_stray(segment)) {
+    /// This tenant's segments of generations before `before_generation`, except `keep`. Those set aside are included.
+    pub fn strays(&self, before_generation: u64, keep: &[Extent]) -> Result<BTreeSet<SegmentId>, Error> {
+        let mut strays = BTreeSet::from_iter(self.segments()?);
+        strays.extend(self.files_aside()?.into_iter().map(|(segment, _)| segment));
+        strays.retain(|segment| segment.generation < before_generation);
+        keep.iter().for_each(|extent| _ = strays.remove(&extent.segment));
+        Ok(strays)
+    }
+
+    /// Removes these segments, and what has been set aside of them.
+    pub fn remove_strays(&self, strays: &BTreeSet<SegmentId>) -> Result<(), Error> {
+        for (_, file) in self.files_aside()?.iter().filter(|(segment, _)| strays.contains(segment)) {
             self.store().remove(&self.0.dir.join(file))?;
         }
-        let mut strays = self.segments()?;
-        strays.retain(is_stray);
-        self.remove(&strays)
+        self.remove(&Vec::from_iter(strays.iter().copied()))
     }
 
     pub(crate) fn store(&self) -> &Arc<store::Shared> {

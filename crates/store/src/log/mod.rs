@@ -46,6 +46,7 @@ use self::{
 };
 use crate::{Buffered, Folder, Store, folder::Mark};
 
+const DIR: &str = "log";
 /// How often the log moves on to another file. The folders are synced within the next such time.
 pub(crate) const INTERVAL: Duration = Duration::from_secs(2);
 /// With this many files waiting for their folders, the log takes nothing more.
@@ -199,7 +200,7 @@ impl Log {
 
 impl Shared {
     fn dir(&self) -> PathBuf {
-        self.store.disk_dir().join("log")
+        self.store.disk_dir().join(DIR)
     }
 
     /// The size at which the log moves on to another file. On a small disk the files are small too.

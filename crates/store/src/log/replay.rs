@@ -24,11 +24,11 @@ use tokio::{
 };
 
 use super::{
-    Closed, Log, Owed, Shared,
+    Closed, DIR, Log, Owed, Shared,
     file::{self, Entry},
     reader::{self, Reading},
 };
-use crate::{Chunk, Folder, store::unless_absent};
+use crate::{Chunk, Folder, Store, store::unless_absent};
 
 /// Where the first release kept the log of a mirror, in the same format.
 const FORMER_DIR: &str = "journal";
@@ -80,6 +80,26 @@ impl Log {
             is_complete
         };
         self.0.store.machine().blocking(replay).await
+    }
+
+    /// Blocking. Passes on each tenant that the log on a disk names, with its sealed key. Changes nothing.
+    pub fn sealed_keys(store: &Store, mut each: impl FnMut(TenantId, &[u8])) {
+        let disk = &store.machine().disk;
+        for dir in [DIR, FORMER_DIR].map(|dir| store.disk_dir().join(dir)) {
+            let names = disk.list(&dir).unwrap_or_default();
+            for file in names.iter().filter_map(|name| disk.open(&dir.join(name), Open::Existing).ok()) {
+                drop(reader::read(&*file, |entries| {
+                    // A damaged key would pass for another fleet's, so it must come whole, with a chunk behind it.
+                    for pair in entries.windows(2) {
+                        if let [Entry::Tenant { id, sealed_key, .. }, Entry::Chunk { id: same, .. }] = pair
+                            && id == same
+                        {
+                            each(*id, sealed_key);
+                        }
+                    }
+                }));
+            }
+        }
     }
 
     /// Waits for the first try at a replay.

@@ -1,0 +1,260 @@
+//! The real disk, and how a node stays on the drive that it started on.
+//!
+//! A drive that is mounted late gives a node's paths other files, which the node has never read and would write over.
+//! So a [`Drive`] opens its folder once, and finds every path inside it from there. That costs no further calls.
+#![allow(clippy::disallowed_methods)]
+
+use std::{
+    fs, io,
+    os::fd::{AsFd, BorrowedFd, OwnedFd},
+    path::{Path, PathBuf},
+    sync::Arc,
+    time::Duration,
+};
+
+use parking_lot::RwLock;
+use rustix::{
+    fs::{AtFlags, CWD, Dir, FileType, Mode, OFlags, StatxFlags, mkdirat, openat, statx},
+    io::Errno,
+};
+
+use crate::{Disk, File, Machine, Open, Os, Space, os::WITHOUT_TIMES};
+
+const LOOK_EVERY: Duration = Duration::from_millis(250);
+
+/// A node's folder, on the filesystem that held it when it was opened.
+pub struct Drive {
+    path: PathBuf,
+    mount: u64,
+    folder: RwLock<Arc<OwnedFd>>,
+}
+
+impl Drive {
+    /// Blocking. Creates the folder if need be.
+    pub fn open(path: &Path) -> io::Result<Arc<Self>> {
+        fs::create_dir_all(path)?;
+        let folder = open_folder(CWD, path, OFlags::PATH)?;
+        Ok(Arc::new(Self { path: path.into(), mount: identify(&folder)?.0, folder: Arc::new(folder).into() }))
+    }
+
+    /// The real machine, with this drive as its disk.
+    pub fn machine(self: &Arc<Self>) -> Machine {
+        Machine { disk: self.clone(), ..Machine::os() }
+    }
+
+    /// Returns once the path leads to another filesystem. The node should then stop, and start again on that one.
+    pub async fn displaced(self: Arc<Self>) -> io::Error {
+        let machine = self.machine();
+        loop {
+            tokio::time::sleep(LOOK_EVERY).await;
+            let drive = self.clone();
+            if let Ok(Found::OtherMount) = machine.blocking(move || drive.follow()).await {
+                return io::Error::other(format!(
+                    "a drive has been mounted or unmounted at {} since this node started. It has left the files \
+                     that are there now untouched; start it again",
+                    self.path.display()
+                ));
+            }
+        }
+    }
+
+    /// Takes up a folder that has replaced this one on the same filesystem, which is how a disk is emptied.
+    fn follow(&self) -> io::Result<Found> {
+        let open = |(depth, path): (usize, &Path)| Some((depth, open_folder(CWD, path, OFlags::PATH).ok()?));
+        let (depth, nearest) = self.path.ancestors().enumerate().find_map(open).ok_or(Errno::NOENT)?;
+        let (found, current) = (identify(&nearest)?, self.folder.read().clone());
+        Ok(if found.0 != self.mount {
+            Found::OtherMount
+        } else if depth > 0 {
+            Found::Nothing
+        } else if found == identify(&current)? {
+            Found::Same
+        } else {
+            *self.folder.write() = Arc::new(nearest);
+            Found::Successor
+        })
+    }
+}
+
+/// What a drive's path leads to.
+enum Found {
+    Same,
+    Successor,
+    Nothing,
+    OtherMount,
+}
+
+/// A folder's mount and inode. Before Linux 5.8, its device stands for the mount.
+fn identify(folder: &OwnedFd) -> io::Result<(u64, u64)> {
+    let stat = statx(folder, "", AtFlags::EMPTY_PATH, StatxFlags::MNT_ID | StatxFlags::INO)?;
+    let device = rustix::fs::makedev(stat.stx_dev_major, stat.stx_dev_minor);
+    let has_mount = StatxFlags::from_bits_retain(stat.stx_mask).contains(StatxFlags::MNT_ID);
+    Ok((if has_mount { stat.stx_mnt_id } else { device }, stat.stx_ino))
+}
+
+/// Without `DIRECTORY`, a pipe put in the folder's place would block the open forever.
+pub(crate) fn open_folder(base: BorrowedFd, path: &Path, flags: OFlags) -> io::Result<OwnedFd> {
+    let path = if path.as_os_str().is_empty() { Path::new(".") } else { path };
+    Ok(openat(base, path, flags | OFlags::DIRECTORY | OFlags::CLOEXEC, Mode::empty())?)
+}
+
+/// Says where a path starts from.
+trait Base: Send + Sync + 'static {
+    /// Makes `call` with a folder and the way from there to `path`.
+    fn at<T>(&self, path: &Path, call: impl Fn(BorrowedFd, &Path) -> io::Result<T>) -> io::Result<T>;
+
+    /// Called before a folder is made.
+    fn restore(&self) -> io::Result<()> {
+        Ok(())
+    }
+}
+
+impl Base for Os {
+    fn at<T>(&self, path: &Path, call: impl Fn(BorrowedFd, &Path) -> io::Result<T>) -> io::Result<T> {
+        call(CWD, path)
+    }
+}
+
+impl Base for Drive {
+    fn at<T>(&self, path: &Path, call: impl Fn(BorrowedFd, &Path) -> io::Result<T>) -> io::Result<T> {
+        let Ok(inside) = path.strip_prefix(&self.path) else { return call(CWD, path) };
+        let folder = self.folder.read().clone();
+        let outcome = call(folder.as_fd(), inside);
+        if outcome.as_ref().is_err_and(|error| error.kind() == io::ErrorKind::NotFound) {
+            drop(self.follow());
+            let successor = self.folder.read().clone();
+            if !Arc::ptr_eq(&folder, &successor) {
+                return call(successor.as_fd(), inside);
+            }
+        }
+        outcome
+    }
+
+    fn restore(&self) -> io::Result<()> {
+        if let Found::Nothing = self.follow()? {
+            fs::create_dir_all(&self.path)?;
+            self.follow()?;
+        }
+        Ok(())
+    }
+}
+
+impl<T: Base> Disk for T {
+    fn open(&self, path: &Path, how: Open) -> io::Result<Arc<dyn File>> {
+        let creation = match how {
+            Open::Existing => OFlags::empty(),
+            Open::OrCreate => OFlags::CREATE,
+            Open::New => OFlags::CREATE | OFlags::EXCL,
+        };
+        let (flags, mode) = (OFlags::RDWR | OFlags::CLOEXEC | creation, Mode::from_raw_mode(0o666));
+        let open = |base: BorrowedFd, path: &Path| {
+            Ok(rustix::io::retry_on_intr(|| openat(base, path, flags, mode))?)
+        };
+        Ok(Arc::new(fs::File::from(self.at(path, open)?)))
+    }
+
+    fn size(&self, path: &Path) -> io::Result<u64> {
+        let stat = self.at(path, |base, path| Ok(statx(base, path, AtFlags::empty(), WITHOUT_TIMES)?))?;
+        let is_file = FileType::from_raw_mode(stat.stx_mode.into()).is_file();
+        if is_file { Ok(stat.stx_size) } else { Err(io::Error::other("not a regular file")) }
+    }
+
+    fn list(&self, dir: &Path) -> io::Result<Vec<String>> {
+        let entries = Dir::new(self.at(dir, |base, dir| open_folder(base, dir, OFlags::RDONLY))?)?;
+        let names = entries.map(|entry| Ok(entry?.file_name().to_string_lossy().into_owned()));
+        let mut names = names.collect::<io::Result<Vec<_>>>()?;
+        names.retain(|name| name != "." && name != "..");
+        names.sort_unstable();
+        Ok(names)
+    }
+
+    fn create_dir(&self, dir: &Path) -> io::Result<()> {
+        self.restore()?;
+        self.at(dir, create_with_parents)
+    }
+
+    fn sync_dir(&self, dir: &Path) -> io::Result<()> {
+        Ok(rustix::fs::fsync(self.at(dir, |base, dir| open_folder(base, dir, OFlags::RDONLY))?)?)
+    }
+
+    fn rename(&self, from: &Path, to: &Path) -> io::Result<()> {
+        self.at(from, |old, from| self.at(to, |new, to| Ok(rustix::fs::renameat(old, from, new, to)?)))
+    }
+
+    fn remove(&self, path: &Path) -> io::Result<()> {
+        self.at(path, crate::reaper::remove)
+    }
+
+    fn remove_dir(&self, dir: &Path) -> io::Result<()> {
+        self.at(dir, |base, dir| Ok(rustix::fs::unlinkat(base, dir, AtFlags::REMOVEDIR)?))
+    }
+
+    fn space(&self, dir: &Path) -> io::Result<Space> {
+        let stat = rustix::fs::fstatvfs(self.at(dir, |base, dir| open_folder(base, dir, OFlags::PATH))?)?;
+        Ok(Space { free_bytes: stat.f_bavail * stat.f_frsize, total_bytes: stat.f_blocks * stat.f_frsize })
+    }
+}
+
+fn create_with_parents(base: BorrowedFd, dir: &Path) -> io::Result<()> {
+    let create = || match mkdirat(base, dir, Mode::from_raw_mode(0o777)) {
+        Err(_) if open_folder(base, dir, OFlags::PATH).is_ok() => Ok(()),
+        created => created,
+    };
+    match (create(), dir.parent()) {
+        (Err(Errno::NOENT), Some(parent)) => create_with_parents(base, parent).and_then(|()| Ok(create()?)),
+        (created, _) => Ok(created?),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_folder_that_is_emptied_or_removed_is_followed() {
+        let scratch = tempfile::tempdir().unwrap();
+        let path = scratch.path().join("a/disk");
+        let (drive, file) = (Drive::open(&path).unwrap(), path.join("x/y/file"));
+        for is_made_again in [true, false] {
+            drive.create_dir(file.parent().unwrap()).unwrap();
+            Disk::open(&*drive, &file, Open::New).unwrap().write_at(b"abc", 0).unwrap();
+            assert_eq!(
+                Disk::open(&*drive, &file, Open::New).err().unwrap().kind(),
+                io::ErrorKind::AlreadyExists
+            );
+            assert_eq!(
+                (fs::read(&file).unwrap(), drive.list(&path).unwrap()),
+                (b"abc".into(), vec!["x".into()])
+            );
+            fs::remove_dir_all(scratch.path().join("a")).unwrap();
+            if is_made_again {
+                fs::create_dir_all(&path).unwrap();
+                fs::write(path.join("other"), "four").unwrap();
+                assert_eq!(drive.size(&path.join("other")).unwrap(), 4);
+                drive.remove(&path.join("other")).unwrap();
+            }
+        }
+        drive.create_dir(&path).unwrap();
+        assert!(path.is_dir());
+    }
+
+    /// A link that is pointed at another filesystem does to a path what a mount does, and needs no privilege.
+    #[tokio::test]
+    async fn files_that_appear_with_another_mount_are_left_alone() {
+        let (early, late) = (tempfile::tempdir().unwrap(), tempfile::tempdir_in("/dev/shm").unwrap());
+        let (path, log) = (early.path().join("disk"), early.path().join("disk/log"));
+        fs::create_dir(early.path().join("under")).unwrap();
+        std::os::unix::fs::symlink("under", &path).unwrap();
+        let drive = Drive::open(&path).unwrap();
+        fs::write(late.path().join("log"), "real").unwrap();
+        fs::remove_file(&path).and_then(|()| std::os::unix::fs::symlink(late.path(), &path)).unwrap();
+
+        assert_eq!(drive.size(&log).unwrap_err().kind(), io::ErrorKind::NotFound);
+        Disk::open(&*drive, &log, Open::OrCreate).unwrap().write_at(b"fake", 0).unwrap();
+        drive.create_dir(&path.join("folder")).unwrap();
+        drive.rename(&log, &path.join("snapshot")).unwrap();
+        drive.remove(&log).unwrap_err();
+        assert_eq!((Os.list(&path).unwrap(), fs::read(&log).unwrap()), (vec!["log".into()], b"real".into()));
+        assert!(drive.displaced().await.to_string().contains("start it again"));
+    }
+}

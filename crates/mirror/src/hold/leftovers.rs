@@ -1,0 +1,261 @@
+//! Leftovers: a copy that no head gives this host, and strays in a copy that it keeps. Nothing else removes either.
+//!
+//! Each tenant with a leftover has one task, which looks for the [proof](super::proof) until it has it. Meanwhile the
+//! files stay as they are, and the host reports them with the reason.
+
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
+
+use futures::FutureExt;
+use keelbox_chain::{Head, TenantId, TenantName};
+use keelbox_seal::Label;
+use keelbox_store::Error;
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+use tokio::{
+    sync::Notify,
+    time::{Instant, sleep, timeout},
+};
+
+use super::{Holder, copy::Copy};
+use crate::{host::Host, ship::Shipping};
+
+/// Also the wait for the first look through the disk, and after one that failed.
+const LABEL_CHECK_EVERY: Duration = Duration::from_secs(10);
+const LOOK_THROUGH_EVERY: Duration = Duration::from_secs(600);
+/// The first and the longest pause between two searches for a proof.
+const RETRY: (Duration, Duration) = (Duration::from_millis(100), Duration::from_secs(20));
+/// Holders are not whole for a moment after every fence, which is not worth reporting.
+const REPORTED_AFTER: Duration = Duration::from_secs(2);
+
+/// Files that this host keeps for lack of proof that nobody needs them.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Leftover {
+    pub name: TenantName,
+    pub tenant: TenantId,
+    pub bytes: u64,
+    pub reason: Reason,
+}
+
+/// Why a leftover stays.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, thiserror::Error)]
+pub enum Reason {
+    #[error("the ledger does not know this tenant")]
+    Unknown,
+    #[error("it may hold writes that the ledger has lost")]
+    LostHead,
+    #[error("it has a later generation than the ledger")]
+    Ahead,
+    #[error("the tenant's own holders are not all whole")]
+    HoldersNotWhole,
+    #[error("another tenant of that name is not served yet")]
+    FolderInUse,
+    #[error("{0}")]
+    Disk(String),
+}
+
+impl From<Error> for Reason {
+    fn from(error: Error) -> Self {
+        Self::Disk(error.to_string())
+    }
+}
+
+pub(crate) struct Leftovers {
+    pub(super) host: Arc<Host>,
+    pub(super) shipping: Arc<Shipping>,
+    holder: Arc<Holder>,
+    cases: Mutex<BTreeMap<(TenantName, TenantId), Arc<Case>>>,
+}
+
+/// What a tenant's task shares.
+#[derive(Default)]
+struct Case {
+    changed: Notify,
+    kept: Mutex<Option<Leftover>>,
+    /// The generation in which the operator gave up whatever is ahead of the ledger.
+    discarded_in: Mutex<Option<u64>>,
+}
+
+impl Leftovers {
+    pub fn start(holder: &Arc<Holder>, shipping: &Arc<Shipping>) -> Arc<Self> {
+        let (host, holder, shipping) = (holder.host.clone(), holder.clone(), shipping.clone());
+        let leftovers = Arc::new(Self { host, holder, shipping, cases: Mutex::default() });
+        leftovers.host.spawn(leftovers.clone().take_suspects());
+        leftovers
+    }
+
+    pub fn kept(&self) -> Vec<Leftover> {
+        self.cases.lock().values().filter_map(|case| case.kept.lock().clone()).collect()
+    }
+
+    async fn take_suspects(self: Arc<Self>) {
+        let mut suspects = self.host.suspects.subscribe();
+        while suspects.wait_for(|suspects| !suspects.is_empty()).await.is_ok() {
+            for (name, tenant) in self.host.suspects.send_replace(Default::default()) {
+                self.open_case(name, tenant);
+            }
+        }
+    }
+
+    /// Starts the tenant's task, or has it look again.
+    fn open_case(self: &Arc<Self>, name: TenantName, tenant: TenantId) -> Arc<Case> {
+        let mut cases = self.cases.lock();
+        let case = cases.entry((name.clone(), tenant)).or_insert_with(|| {
+            let case = Arc::<Case>::default();
+            self.host.spawn(self.clone().pursue(name, tenant, case.clone()));
+            case
+        });
+        case.changed.notify_one();
+        case.clone()
+    }
+
+    async fn pursue(self: Arc<Self>, name: TenantName, tenant: TenantId, case: Arc<Case>) {
+        let (mut pause, mut since) = (RETRY.0, Instant::now());
+        // A replay would bring back what was removed before it.
+        self.host.log.first_replay().await;
+        loop {
+            case.changed.notified().now_or_never();
+            let Err(reason) = self.clear(&name, tenant, &case, pause == RETRY.0).await else {
+                let mut cases = self.cases.lock();
+                if case.changed.notified().now_or_never().is_none() {
+                    return drop(cases.remove(&(name, tenant)));
+                }
+                (*case.kept.lock(), pause, since) = (None, RETRY.0, Instant::now());
+                continue;
+            };
+            if since.elapsed() >= REPORTED_AFTER {
+                let bytes = self.bytes(&name, tenant).await.ok().flatten().unwrap_or(0);
+                let leftover = Leftover { name: name.clone(), tenant, bytes, reason: reason.clone() };
+                if case.kept.lock().replace(leftover).is_none_or(|before| before.reason != reason) {
+                    tracing::warn!(tenant = %name, id = %tenant, bytes, %reason, "a leftover is kept");
+                }
+            }
+            let has_changed = timeout(self.host.machine.jitter(pause), case.changed.notified()).await.is_ok();
+            pause = if has_changed { RETRY.0 } else { (pause * 2).min(RETRY.1) };
+        }
+    }
+
+    fn wanted(&self, tenant: TenantId) -> Option<Arc<Copy>> {
+        self.holder.copy(tenant).filter(|copy| copy.is_wanted())
+    }
+
+    /// Whether another tenant of that name is this host's, and not served. An operator may be at work in its folder.
+    fn is_being_mended(&self, name: &TenantName, tenant: TenantId) -> bool {
+        let mut others =
+            self.holder.named(name).into_iter().map(|held| held.head).filter(|it| it.tenant() != tenant);
+        others.any(|it| it.descriptor().owner.host == self.host.me.host && !self.shipping.ships(it.tenant()))
+    }
+
+    /// The size of the tenant's leftover, if it has one.
+    async fn bytes(&self, name: &TenantName, tenant: TenantId) -> Result<Option<u64>, Error> {
+        let strays = self.wanted(tenant).map(|copy| copy.strays());
+        if strays.as_ref().is_some_and(|strays| strays.is_empty()) {
+            return Ok(None);
+        }
+        let (store, name) = (self.host.log.store().clone(), name.clone());
+        self.host.machine.blocking(move || store.bytes_of(&name, tenant, strays.as_ref())).await
+    }
+
+    /// Removes what there is proof for, and says why the rest stays.
+    async fn clear(
+        self: &Arc<Self>,
+        name: &TenantName,
+        tenant: TenantId,
+        case: &Case,
+        is_news: bool,
+    ) -> Result<(), Reason> {
+        // A tombstone that the ledger has just given needs no second read.
+        let tombstone = self.holder.copy(tenant).filter(|_| is_news).and_then(|copy| copy.tombstone());
+        if self.bytes(name, tenant).await?.is_none() {
+            return Ok(());
+        }
+        let head = match tombstone {
+            Some(head) => head,
+            None if self.is_being_mended(name, tenant) => return Err(Reason::FolderInUse),
+            None => self.read_head(name, tenant).await?,
+        };
+        let copy = self.holder.learn_quietly(&head).ok_or(Reason::LostHead)?;
+        if !self.host.keeps(&head) {
+            return self.remove_copy(&copy, &head, case).await;
+        }
+        let spared = self.last_spared(&head).await;
+        copy.remove_strays(head.generation(), spared).await?;
+        let is_clear = copy.is_wanted() && copy.strays().iter().all(|stray| stray.generation > spared);
+        if is_clear { Ok(()) } else { Err(Reason::LostHead) }
+    }
+
+    async fn remove_copy(self: &Arc<Self>, copy: &Arc<Copy>, head: &Head, case: &Case) -> Result<(), Reason> {
+        self.prove_needless(head).await?;
+        let newest = match head.generation().number {
+            _ if head.is_deleted() => u64::MAX,
+            generation if *case.discarded_in.lock() == Some(generation) => u64::MAX - 1,
+            // A restore stores the next generation ahead of its fence, which may give this host a copy.
+            generation => generation,
+        };
+        let files = copy.set_aside(newest).await?.ok_or(Reason::Ahead)?;
+        // A clone on this disk may have been given the tenant meanwhile. Nothing follows a tombstone.
+        if !head.is_deleted()
+            && self.read_head(&copy.name, copy.tenant).await?.generation() != head.generation()
+        {
+            return Err(Reason::HoldersNotWhole);
+        }
+        let folder = copy.folder.clone();
+        Ok(self.host.machine.blocking(move || folder.discard(files)).await?)
+    }
+
+    /// The operator's word stands in for the lost heads, and never for the holders of a living tenant.
+    pub async fn discard(self: &Arc<Self>, name: &TenantName, tenant: TenantId) -> Result<(), Reason> {
+        let head = self.read_head(name, tenant).await;
+        self.host.heads.seen.forget(name, tenant);
+        if head.is_err() {
+            self.holder.let_go(tenant);
+            let (store, name) = (self.host.log.store().clone(), name.clone());
+            self.host.machine.blocking(move || store.destroy(&name, tenant)).await?;
+        }
+        tracing::warn!(tenant = %name, id = %tenant, "the operator has discarded what was kept of a tenant");
+        *self.open_case(name.clone(), tenant).discarded_in.lock() =
+            head.ok().map(|it| it.generation().number);
+        Ok(())
+    }
+
+    /// Only the disk knows of copies that this host stopped holding while it was down.
+    pub async fn watch_disk(self: Arc<Self>, label: Label) {
+        let mut due = Instant::now();
+        loop {
+            sleep(self.host.machine.jitter(LABEL_CHECK_EVERY)).await;
+            let (leftovers, label, is_due) = (self.clone(), label.clone(), due <= Instant::now());
+            match self.host.machine.blocking(move || leftovers.look_through(&label, is_due)).await {
+                Ok(()) if is_due => due = Instant::now() + self.host.machine.jitter(LOOK_THROUGH_EVERY),
+                Ok(()) => {}
+                Err(error) => tracing::warn!(%error, "cannot look through the disk"),
+            }
+        }
+    }
+
+    /// Blocking. A disk gets its label when most of its copies are this host's. So one that has none, and is started
+    /// under a wrong name by mistake, can go back to its own host.
+    fn look_through(&self, label: &Label, is_due: bool) -> Result<(), Error> {
+        let store = self.host.log.store();
+        let (disk, dir) = (&*store.machine().disk, store.disk_dir());
+        let is_labelled = label.is_on(disk, dir)?;
+        if is_labelled && !is_due {
+            return Ok(());
+        }
+        let (mut own, mut others) = (0, 0);
+        for name in store.tenants()? {
+            for tenant in store.ids(&name)? {
+                if self.wanted(tenant).is_some() {
+                    own += 1;
+                } else {
+                    others += 1;
+                    if is_due {
+                        self.host.suspect(&name, tenant);
+                    }
+                }
+            }
+        }
+        if !is_labelled && (others == 0 || own > others) {
+            label.put_on(disk, dir)?;
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,66 @@
+//! What a host must know before it removes bytes that its own generation did not make.
+//!
+//! That a head does not name this host proves nothing, since this may be another host's disk. Nor does another id
+//! under the same name, since the ledger may be old. Every proof therefore begins with a fresh read of the very
+//! tenant's chain, and takes in the heads that this host and the other holders have seen.
+
+use std::{sync::Arc, time::Duration};
+
+use futures::future::join_all;
+use keelbox_chain::{Digest, Generation, Head, TenantId, TenantName};
+
+use super::{Leftovers, Reason};
+use crate::protocol::{Request, Response};
+
+/// No chain has this generation, so barring it only reads the chain's head.
+const NO_GENERATION: Generation = Generation { number: 0, fence: Digest::ZERO };
+const OWNER_DEADLINE: Duration = Duration::from_secs(2);
+
+impl Leftovers {
+    /// The head of this very tenant, by a read that begins now. It waits for as long as the ledger is out of reach.
+    pub(super) async fn read_head(&self, name: &TenantName, tenant: TenantId) -> Result<Head, Reason> {
+        let ledger = &self.host.ledger;
+        let head = match ledger.head(name).await {
+            Some(other) if other.tenant() != tenant => {
+                ledger.bar(ledger.group_of(name), tenant, NO_GENERATION).await.unwrap_or_default()
+            }
+            head => head,
+        };
+        head.filter(|head| head.descriptor().name == *name && head.verify().is_ok()).ok_or(Reason::Unknown)
+    }
+
+    /// The heads that this host or another holder has seen, and that `head` is not proved to descend from. A holder
+    /// that does not answer is left out, or a dead one would keep a full disk from making room.
+    async fn heads_beyond(self: &Arc<Self>, head: &Head) -> Vec<Head> {
+        let others = head.descriptor().holders().filter(|holder| **holder != self.host.me.host);
+        let shown =
+            join_all(others.map(|holder| self.shipping.compare_heads(holder, vec![head.clone()]))).await;
+        shown.into_iter().flatten().flatten().chain(self.host.heads.seen.beyond(head)).collect()
+    }
+
+    /// The last generation whose segments a lost head may need. Later anchors of `head`'s own generation need no stray.
+    pub(super) async fn last_spared(self: &Arc<Self>, head: &Head) -> u64 {
+        let generations = self.heads_beyond(head).await.into_iter().map(|beyond| beyond.generation());
+        generations.filter(|&it| it != head.generation()).map(|it| it.number).max().unwrap_or(0)
+    }
+
+    /// Proves that nobody needs this host's copy, which `head` does not name. `head` has just been read.
+    pub(super) async fn prove_needless(self: &Arc<Self>, head: &Head) -> Result<(), Reason> {
+        if self.host.heads.seen.beyond(head).is_some() {
+            return Err(Reason::LostHead);
+        }
+        if head.is_deleted() {
+            return Ok(());
+        }
+        if self.last_spared(head).await > 0 {
+            return Err(Reason::LostHead);
+        }
+        // An owner that serves this generation has itself checked the ledger against its later anchors.
+        let (owner, question) =
+            (&head.descriptor().owner, Request::IsWhole(head.tenant(), head.generation()));
+        match self.host.directory.call(&owner.host, question, OWNER_DEADLINE).await {
+            Some(Response::Whole) => Ok(()),
+            _ => Err(Reason::HoldersNotWhole),
+        }
+    }
+}
