@@ -6,15 +6,20 @@
 pub mod chain;
 pub mod mirrors;
 pub mod replicas;
+pub mod starts;
 pub mod time;
 pub mod volumes;
 pub mod witnesses;
 
-use std::{fmt::Debug, hash::Hash};
+use std::{fmt::Debug, hash::Hash, ops::Range};
 
 use keelbox_chain::{Descriptor, Head, Owner, Record, RunId, SigningKey, TenantId};
 use keelbox_machine::planted::plant;
+use rand::{SeedableRng, rngs::SmallRng, seq::SliceRandom};
 use stateright::{Checker, Expectation, HasDiscoveries, Model};
+
+/// Starts that wait for each other can ask for ever.
+const MAX_WALK_STEPS: usize = 300;
 
 /// What a search found.
 #[derive(Debug)]
@@ -69,6 +74,39 @@ where
         }
     }
     search
+}
+
+/// Takes random steps until none is left, once for each seed. It is for a model that is too large to search.
+pub fn walk<M: Model>(model: M, seeds: Range<u64>) -> Search
+where
+    M::Action: Debug + Clone,
+{
+    let (always, mut sometimes): (Vec<_>, Vec<_>) =
+        model.properties().into_iter().partition(|property| property.expectation == Expectation::Always);
+    let mut states = 0;
+    for seed in seeds {
+        let (mut random, mut steps) = (SmallRng::seed_from_u64(seed), Vec::new());
+        let mut next = model.init_states().pop();
+        while let Some(state) = next {
+            states += 1;
+            sometimes.retain(|property| !(property.condition)(&model, &state));
+            if let Some(broken) = always.iter().find(|property| !(property.condition)(&model, &state)) {
+                let steps = steps.iter().map(|step| format!("{step:?}")).collect();
+                return Search { states, counterexample: Some((broken.name, steps)), unreached: Vec::new() };
+            }
+            let mut actions = Vec::new();
+            model.actions(&state, &mut actions);
+            actions.shuffle(&mut random);
+            let take =
+                |action: M::Action| model.next_state(&state, action.clone()).inspect(|_| steps.push(action));
+            next = actions.into_iter().find_map(take).filter(|_| steps.len() < MAX_WALK_STEPS);
+        }
+    }
+    Search {
+        states,
+        counterexample: None,
+        unreached: sometimes.iter().map(|property| property.name).collect(),
+    }
 }
 
 /// The head of a tenant that has just been created.

@@ -8,11 +8,13 @@ use keelbox_model::{
     mirrors::{self, Mirrors},
     replicas::{self, Replicas},
     search,
+    starts::{Grain, Starts},
     volumes::{self, Volumes},
+    walk,
     witnesses::{Bounds, Fault, Witnesses},
 };
 
-const MODELS: [&str; 5] = ["chain", "mirrors", "replicas", "volumes", "witnesses"];
+const MODELS: [&str; 6] = ["chain", "mirrors", "replicas", "starts", "volumes", "witnesses"];
 
 fn main() -> ExitCode {
     let threads = thread::available_parallelism().map_or(1, usize::from);
@@ -48,6 +50,15 @@ fn main() -> ExitCode {
                 for (campaigns, entries, restarts, twins, late_probes) in [(2, 2, 2, 0, 0), (1, 1, 1, 1, 1)] {
                     let budget = replicas::Budget { campaigns, entries, restarts, twins, late_probes };
                     report(format!("replicas {budget:?}"), search(Replicas { budget, flaw: None }, threads));
+                }
+            }
+            "starts" => {
+                let (begins_replaced, grain, bug) = (false, Grain::Probe, None);
+                let three = Starts { members: 3, twins: 1, restarts: 3, begins_replaced, grain, bug };
+                report(format!("{three:?}"), search(three, threads));
+                for begins_replaced in [false, true] {
+                    let five = Starts { members: 5, twins: 2, restarts: 6, begins_replaced, grain, bug };
+                    report(format!("walks of {five:?}"), walk(five, 0..200_000));
                 }
             }
             "volumes" => {
