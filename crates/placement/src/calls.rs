@@ -65,6 +65,8 @@ pub(crate) struct Status {
     pub well_for: Duration,
     /// How long its log usually takes to sync.
     pub disk_lag: Duration,
+    /// The room on its disk that a chore of its largest tenant needs, and so on its mirrors' too.
+    pub chore_bytes: u64,
     pub owned: usize,
     /// Copies, those of its own tenants included.
     pub held: usize,

@@ -98,6 +98,7 @@ impl Placer {
             leaving: self.is_leaving(),
             well_for: health.well_for(),
             disk_lag: health.disk.usual_lag(),
+            chore_bytes: self.env.store.headroom().chore_bytes(),
             owned,
             held,
         }
@@ -117,15 +118,20 @@ impl Placer {
         is_slow || self.env.store.stats().is_full
     }
 
-    /// Says whether the disk is slow, with one more sample.
-    fn sample_disk(&self) -> bool {
-        // Standbys sync other commits, and may be idle while this host's cell is busy.
+    /// How the neighbours that are alive are doing, but for the standbys. Those hold other tenants, and may be idle while
+    /// this host's cell is busy.
+    fn fellows(&self) -> Vec<Status> {
         let standbys = self.hosts.lock().standbys().to_vec();
-        let lag_of = |(port, opinion): (&Endpoint, Opinion)| match opinion {
-            Opinion::Alive(heartbeat, _) if !standbys.contains(&port.host) => Some(heartbeat.status.disk_lag),
+        let status_of = |(port, opinion): (&Endpoint, Opinion)| match opinion {
+            Opinion::Alive(heartbeat, _) if !standbys.contains(&port.host) => Some(heartbeat.status.clone()),
             _ => None,
         };
-        let neighbours = self.liveness.lock().opinions(Instant::now()).filter_map(lag_of).collect();
+        self.liveness.lock().opinions(Instant::now()).filter_map(status_of).collect()
+    }
+
+    /// Says whether the disk is slow, with one more sample.
+    fn sample_disk(&self, fellows: &[Status]) -> bool {
+        let neighbours = fellows.iter().map(|status| status.disk_lag).collect();
         let mut health = self.health.lock();
         let lateness = health.last_tick.elapsed().saturating_sub(HEARTBEAT);
         health.disk.note(self.env.log.lag(), lateness, neighbours);
@@ -159,7 +165,11 @@ impl Placer {
             if self.hosts.lock().is_cloned(&self.env.me.host) {
                 conditions.insert(Condition::Cloned);
             }
-            conditions.extend(self.sample_disk().then_some(Condition::SlowDisk));
+            let fellows = self.fellows();
+            for fellow in &fellows {
+                self.env.store.headroom().keep_room_for_mirrored(fellow.chore_bytes);
+            }
+            conditions.extend(self.sample_disk(&fellows).then_some(Condition::SlowDisk));
             let is_well = conditions.is_empty() && self.is_willing();
             self.health.lock().tick(is_well);
             let lasting = misses.iter().filter(|(_, length)| *length >= LASTING);

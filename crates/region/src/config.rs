@@ -2,6 +2,8 @@
 
 use std::time::Duration;
 
+use crate::format::entry::{self, MAX_INLINE_BYTES};
+
 /// The longest key. Records stop at 1 KiB; the rest is room for a file's bucket and suffix.
 pub const MAX_KEY_BYTES: usize = 2048;
 /// The longest value, staged or put.
@@ -94,6 +96,11 @@ impl Config {
             note_interval: self.busy_window / 5,
             sync_bytes: self.sync_bytes,
         }
+    }
+
+    /// The longest value that the entry of this stored key holds itself.
+    pub(crate) fn inline_bytes_for(&self, key: &[u8]) -> usize {
+        if entry::is_metadata(key) { MAX_INLINE_BYTES } else { self.inline_bytes.min(MAX_INLINE_BYTES) }
     }
 
     /// Sizes at which a few dozen writes cause cache misses, new segments, checkpoints and cleaning.

@@ -1,6 +1,6 @@
 //! Keeps room on the disk for deletes and cleaning.
 //!
-//! Tenants' own writes stop at the reserve. If something else takes the rest, the ballast file counts as free,
+//! Tenants' own writes stop at the reserve, and all that leave anything behind stop at the floor. If something else takes the rest, the ballast file counts as free,
 //! and its space lets deletes and cleaning go on. It is given up only just before a write, and only as much as that
 //! needs, since whatever filled the disk would take it too. A chore frees nothing until it has finished, and leaves dead
 //! nodes behind, so both grow with the largest tree on the host. What the log has made durable must reach the folders
@@ -30,10 +30,12 @@ pub struct Room {
     /// What cleaning may use.
     pub spare_bytes: u64,
     pub reserve_bytes: u64,
+    /// The part of the reserve that only deletes and cleaning may use.
+    pub floor_bytes: u64,
 }
 
 impl Room {
-    /// Only deletes and cleaning may write.
+    /// Nothing may be added.
     pub fn is_full(&self) -> bool {
         self.free_bytes < self.reserve_bytes
     }
@@ -49,7 +51,23 @@ impl Room {
     }
 
     fn scarce_bytes(&self) -> u64 {
-        self.reserve_bytes / 4 * 3
+        self.floor_bytes.max(self.reserve_bytes / 4 * 3)
+    }
+
+    pub fn bytes_above_floor(&self) -> u64 {
+        self.free_bytes.saturating_sub(self.floor_bytes)
+    }
+
+    /// The room for what must be written to both disks.
+    pub fn shared_with(self, other: Self) -> Self {
+        let margin = |room: &Self| i128::from(room.free_bytes) - i128::from(room.reserve_bytes);
+        let shorter = std::cmp::min_by_key(self, other, margin);
+        let above_floor = self.bytes_above_floor().min(other.bytes_above_floor());
+        Self {
+            spare_bytes: self.spare_bytes.min(other.spare_bytes),
+            floor_bytes: shorter.floor_bytes.max(shorter.free_bytes - above_floor),
+            ..shorter
+        }
     }
 }
 
@@ -58,8 +76,9 @@ pub struct Headroom {
     dir: PathBuf,
     max_reserve_bytes: u64,
     max_ballast_bytes: u64,
-    /// The most that any region has needed for one chore.
+    /// The most that any region has needed for one chore: of those owned here, and of those of the hosts that it mirrors.
     chore_bytes: AtomicU64,
+    mirrored_chore_bytes: AtomicU64,
     /// The most that the folders have been behind the log.
     backlog_bytes: AtomicU64,
     total_bytes: AtomicU64,
@@ -81,6 +100,7 @@ impl Headroom {
             max_reserve_bytes: config.reserve_bytes,
             max_ballast_bytes: config.ballast_bytes,
             chore_bytes: AtomicU64::new(0),
+            mirrored_chore_bytes: AtomicU64::new(0),
             backlog_bytes: AtomicU64::new(0),
             total_bytes: AtomicU64::new(u64::MAX),
             free_bytes: AtomicU64::new(i64::MAX as u64),
@@ -97,6 +117,16 @@ impl Headroom {
         }
     }
 
+    /// The most that a chore of one of the host's own tenants needs. Its mirrors must keep as much.
+    pub fn chore_bytes(&self) -> u64 {
+        self.chore_bytes.load(Relaxed)
+    }
+
+    /// Takes the [`chore_bytes`](Self::chore_bytes) of a host whose tenants may have copies here.
+    pub fn keep_room_for_mirrored(&self, chore_bytes: u64) {
+        self.mirrored_chore_bytes.fetch_max(chore_bytes, Relaxed);
+    }
+
     pub(crate) fn keep_room_for_backlog(&self, bytes: u64) {
         self.backlog_bytes.fetch_max(bytes, Relaxed);
     }
@@ -108,8 +138,9 @@ impl Headroom {
 
     /// What the reserve and the ballast have grown by.
     fn grown_bytes(&self) -> u64 {
-        let chore_bytes = self.chore_bytes.load(Relaxed).min(self.total_bytes() / 4);
-        chore_bytes + self.backlog_bytes.load(Relaxed).min(self.max_backlog_bytes())
+        let chore_bytes = self.chore_bytes().max(self.mirrored_chore_bytes.load(Relaxed));
+        chore_bytes.min(self.total_bytes() / 4)
+            + self.backlog_bytes.load(Relaxed).min(self.max_backlog_bytes())
     }
 
     fn reserve_bytes(&self) -> u64 {
@@ -146,13 +177,16 @@ impl Headroom {
             free_bytes: self.free_bytes(),
             spare_bytes: self.spare_bytes(),
             reserve_bytes: self.reserve_bytes(),
+            // Less than the ballast, so that a disk that something else has filled still has a little above it.
+            floor_bytes: self.least_ballast_bytes() / 2 + self.grown_bytes(),
         }
     }
 
-    /// What other hosts' tenants get. They leave enough for this host's own to clean.
+    /// What other hosts' tenants get. They leave half of what the ballast holds for this host's own.
     pub fn room_for_mirrors(&self) -> Room {
         let room = self.room();
-        Room { spare_bytes: room.spare_bytes.saturating_sub(room.reserve_bytes / 8), ..room }
+        let own_bytes = self.least_ballast_bytes() + self.chore_bytes().min(self.total_bytes() / 4);
+        Room { spare_bytes: room.free_bytes.saturating_sub(own_bytes / 2), ..room }
     }
 
     /// Blocking.

@@ -43,6 +43,8 @@ pub struct Upkeep {
     pub steps_planned: u64,
     /// Dead bytes come to light only at a checkpoint, so they are reviewed only after one.
     wants_review: bool,
+    /// A write that cannot fail, such as a store through a mapping, waits for room. Any dead byte is then worth cleaning.
+    pub is_starved: bool,
     /// Segments with a damaged dead block, which the next chore dooms.
     condemned: Vec<u32>,
     /// Bytes committed, fading over the busy window, as of `recent_at`.
@@ -63,6 +65,7 @@ impl Upkeep {
             steps_done: 0,
             steps_planned: 1,
             wants_review: true,
+            is_starved: false,
             condemned: Vec::new(),
             recent_bytes: 0.0,
             recent_at: Instant::now(),
@@ -189,6 +192,7 @@ pub fn plan(state: &mut State, idle: bool) -> bool {
     }
     if may_clean && !is_sweeping {
         victims.extend(choose_victims(state, Class::Values, is_tight));
+        state.upkeep.is_starved = false;
     }
     let has_new_victims = !victims.is_empty();
     for number in victims {
@@ -397,13 +401,18 @@ fn choose_victims(state: &State, class: Class, is_tight: bool) -> Vec<u32> {
     rows.sort_by_key(|(row, dead_bytes)| {
         u128::from(row.live_bytes) * 1024 / u128::from((row.live_bytes + dead_bytes).max(1))
     });
-    let (mut room, all_dead, mut is_short_of_room) = (fold_bytes(state), dead, false);
+    let all_room = fold_bytes(state);
+    let (mut room, all_dead, mut is_short_of_room) = (all_room, dead, false);
     let mut victims = Vec::new();
     for (row, dead_bytes) in rows {
         // Moving a node also rewrites the branches above it.
-        let is_worth_it = dead_bytes > row.live_bytes / if class == Class::Nodes { 2 } else { 8 };
+        let is_worth_it = match class {
+            Class::Nodes => dead_bytes > row.live_bytes / 2,
+            Class::Values => dead_bytes > if state.upkeep.is_starved { 0 } else { row.live_bytes / 8 },
+        };
         let is_wanted = is_wasteful && dead > end && is_worth_it || is_scattered && is_small(state, row);
-        let fits = row.live_bytes <= room || victims.is_empty() && row.live_bytes <= 4 * room;
+        // One may be larger than the room. The last checkpoint's own segment, which is all dead, must not take that place.
+        let fits = row.live_bytes <= room || room >= all_room / 2 && row.live_bytes <= 4 * room;
         if is_wanted && fits {
             (room, dead) = (room.saturating_sub(row.live_bytes), dead - dead_bytes);
             victims.push(row.segment.number);

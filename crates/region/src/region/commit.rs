@@ -12,7 +12,7 @@ use crate::{
     blob::Location,
     format::{
         commit::{self, Checkpoint, Commit, Header, Link, PIECE_BYTES, Previous},
-        entry::{self, MAX_INLINE_BYTES, Payload},
+        entry::{self, Payload},
         frame::Kind,
     },
     segment::{Appender, Segment},
@@ -116,11 +116,11 @@ impl Region {
 
     /// Gives each value that is too long for a leaf its own frame, and returns the commit's entries.
     fn append_values(&self, log: &mut Appender, changes: &Changes) -> Bytes {
-        let inline_bytes = self.config().inline_bytes.min(MAX_INLINE_BYTES);
+        let config = self.config();
         log.expect(changes.bytes as usize + 128);
         let mut run = Vec::with_capacity(changes.map.len() * 64);
         for (key, change) in &changes.map {
-            let limit = if entry::is_metadata(key) { MAX_INLINE_BYTES } else { inline_bytes };
+            let limit = config.inline_bytes_for(key);
             let payload = match change.value.as_ref().map(|value| &value.0) {
                 None => Payload::Deleted,
                 Some(Location::Memory(value, _)) if value.len() <= limit => Payload::Inline(value),

@@ -188,11 +188,7 @@ impl Region {
     /// theirs is full.
     pub fn set_mirror_room(&self, room: Option<Room>) -> bool {
         let state = &mut *self.0.state.lock();
-        // A mirror's reserve is made for its own tenants, which may all be smaller.
-        let needed_bytes = |room: Room| {
-            policy::room_bytes(state).clamp(room.reserve_bytes, room.reserve_bytes.saturating_mul(4))
-        };
-        state.mirror_room = room.map(|room| Room { reserve_bytes: needed_bytes(room), ..room });
+        state.mirror_room = room;
         state.room().is_full()
     }
 

@@ -117,10 +117,7 @@ impl State {
     /// Of this disk or the mirrors', whichever is shorter.
     pub fn room(&self) -> Room {
         let own = self.store.headroom.room();
-        let margin = |room: &Room| i128::from(room.free_bytes) - i128::from(room.reserve_bytes);
-        let Some(mirrors) = self.mirror_room else { return own };
-        let shorter = std::cmp::min_by_key(own, mirrors, margin);
-        Room { spare_bytes: own.spare_bytes.min(mirrors.spare_bytes), ..shorter }
+        self.mirror_room.map_or(own, |mirrors| own.shared_with(mirrors))
     }
 
     pub fn is_dirty(&self) -> bool {

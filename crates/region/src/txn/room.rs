@@ -2,9 +2,15 @@
 //!
 //! A write that has been applied cannot be refused any more, and a tenant's deletes reach the disk only after it. So a
 //! write is judged by its size, and by all that is still on its way to the disk.
+//!
+//! **Whatever was admitted, a delete and its cleaning still fit on every holder.** Net growth says nothing about that:
+//! a value that is replaced keeps its room until the cleaner finds its segment worth emptying, which may be never. So
+//! no write may leave a value behind unless the disk's floor stays free. The floor follows from the free space alone,
+//! so it holds for all tenants together and through restarts. Below it, only the tree's entries may change, and
+//! what those leave dead is bounded by the size of the tree.
 
 use super::{Mode, Txn};
-use crate::{Error, region::state::State};
+use crate::{Error, blob::Location, format::entry::MAX_OVERHEAD_BYTES, region::state::State};
 
 /// What transactions that waive the quota have taken, since the disk last had room.
 #[derive(Clone, Copy, Default)]
@@ -29,6 +35,10 @@ impl State {
     /// What can be written before room is scarce.
     fn bytes_until_scarce(&self) -> u64 {
         self.room().bytes_until_scarce().saturating_sub(self.pending_bytes())
+    }
+
+    fn keeps_floor(&self, bytes: u64) -> bool {
+        self.pending_bytes() + bytes <= self.room().bytes_above_floor()
     }
 
     /// Whether `bytes` that make no room may be written.
@@ -61,7 +71,8 @@ impl Txn<'_> {
             let (room, promised_bytes) = (state.room(), state.overdraft.promised_bytes + bytes);
             let share_bytes = room.reserve_bytes / PROMISED_SHARE;
             let fits = promised_bytes <= share_bytes
-                && state.pending_bytes() + bytes + share_bytes <= room.free_bytes;
+                && state.pending_bytes() + bytes + share_bytes <= room.free_bytes
+                && state.keeps_floor(bytes);
             if fits && !is_dry {
                 state.overdraft.promised_bytes = promised_bytes;
             }
@@ -72,14 +83,24 @@ impl Txn<'_> {
         }
         self.settle_writes()?;
         let (config, growth) = (self.region.config(), self.writes.growth.bytes);
-        // Even an overwrite takes room until the cleaner has been.
-        let makes_room = growth <= 0 && self.writes.map.values().any(|change| change.value.is_none());
+        let (value_bytes, removed_keys) = (self.value_bytes(), -self.writes.growth.keys());
+        let deletes = growth <= 0 && self.writes.map.values().any(|change| change.value.is_none());
+        // A delete of many keys may note how far it has got, in a small part of what their entries took.
+        let leaves_values = value_bytes as i64 > removed_keys.max(0) * (MAX_OVERHEAD_BYTES as i64 / 8);
+        let only_deletes = deletes && removed_keys >= 0 && !leaves_values;
         self.access.with(|state| {
             let growth_bytes = state.overdraft.growth_bytes.saturating_add_signed(growth);
             let may_overdraw = uses_reserve && growth_bytes <= config.ballast_bytes / GROWTH_SHARE;
             // A short one is always tried, since a filesystem can give more than it shows.
             let can_fit = bytes <= state.room().free_bytes.max(config.step_bytes);
-            if !(can_fit && (makes_room || may_overdraw)) {
+            let is_admitted = if only_deletes || may_overdraw && !leaves_values {
+                can_fit
+            } else {
+                // The rest of the reserve is for the writes that have no caller to refuse.
+                may_overdraw && state.keeps_floor(bytes) || deletes && bytes <= state.bytes_until_scarce()
+            };
+            if !is_admitted {
+                state.upkeep.is_starved |= may_overdraw;
                 return Err(Error::DiskFull);
             }
             if !is_dry {
@@ -87,5 +108,17 @@ impl Txn<'_> {
             }
             Ok(())
         })
+    }
+
+    /// The new values that are too long for the tree, and so stay where they are written.
+    fn value_bytes(&self) -> u64 {
+        let config = self.region.config();
+        let values = self.writes.map.iter().filter_map(|(key, change)| match &change.value.as_ref()?.0 {
+            Location::Memory(value, _) if value.len() > config.inline_bytes_for(key) => {
+                Some(value.len() as u64)
+            }
+            _ => None,
+        });
+        values.sum()
     }
 }

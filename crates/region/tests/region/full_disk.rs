@@ -14,6 +14,20 @@ use crate::rig::{self, transact};
 const DISK_BYTES: u64 = 8 << 20;
 const BATCH: usize = 200;
 
+pub fn small_disk_config() -> Config {
+    Config {
+        ballast_bytes: 256 << 10,
+        min_segment_bytes: 32 << 10,
+        node_bytes: 1024,
+        plain_tree_bytes: 16 << 10,
+        checkpoint_bytes: 16 << 10,
+        step_bytes: 32 << 10,
+        slack_bytes: 8 << 10,
+        busy_window: Duration::ZERO,
+        ..Config::default()
+    }
+}
+
 struct Host {
     stores: Vec<Store>,
     region: Region,
@@ -23,17 +37,7 @@ struct Host {
 
 impl Host {
     fn new(copies: usize) -> Self {
-        let config = Config {
-            ballast_bytes: 256 << 10,
-            min_segment_bytes: 32 << 10,
-            node_bytes: 1024,
-            plain_tree_bytes: 16 << 10,
-            checkpoint_bytes: 16 << 10,
-            step_bytes: 32 << 10,
-            slack_bytes: 8 << 10,
-            busy_window: Duration::ZERO,
-            ..Config::default()
-        };
+        let config = small_disk_config();
         let disk = MemoryDisk::new(0);
         disk.set_capacity(Some(DISK_BYTES));
         let store = |copy| Store::new(disk.machine(), Path::new(&format!("/host-{copy}")), config.clone());

@@ -1,5 +1,6 @@
 //! The region through its public interface, on a disk that can lose power and be tampered with.
 
+mod any_workload;
 mod bad_blocks;
 mod damage;
 mod full_disk;

@@ -359,7 +359,7 @@ fn assert_all_is_given_back(world: &mut World) {
     assert!(stats.live_bytes == 0 || stats.disk_bytes <= world.config.idle_slack_bytes, "{stats:?}");
 }
 
-fn seeds(default: &str) -> std::ops::Range<u64> {
+pub fn seeds(default: &str) -> std::ops::Range<u64> {
     let seeds = std::env::var("REGION_SEEDS").unwrap_or(default.into());
     let (from, to) = seeds.split_once("..").unwrap();
     from.parse().unwrap()..to.parse().unwrap()
