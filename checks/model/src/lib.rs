@@ -4,6 +4,7 @@
 //! sound design has no counterexample, and that each flaw has one.
 
 pub mod chain;
+pub mod eras;
 pub mod mirrors;
 pub mod replicas;
 pub mod starts;
