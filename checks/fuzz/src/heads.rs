@@ -5,9 +5,9 @@ use std::{
     sync::{Arc, LazyLock},
 };
 
-use keelbox_chain::{Descriptor, Head, Record, TenantId, Version};
+use keelbox_chain::{Descriptor, FenceKind, Head, Lineage, Record, TenantId, Version};
 use keelbox_machine::{Disk, memory::MemoryDisk};
-use keelbox_mirror::{HeadsFile, lacks};
+use keelbox_mirror::HeadsFile;
 use keelbox_seal::{FleetKey, TenantKey};
 
 use crate::{edits, log::store, records::descriptor};
@@ -41,6 +41,10 @@ static GOOD: LazyLock<Good> = LazyLock::new(|| {
             file.save(true).expect("the disk works");
             saved.push((head.clone(), edits::read(&disk, Path::new(FILE))));
             head.advance(head.anchor(Version { number, ..Version::EMPTY }, &key));
+            // Enough boots for bob's entries to hold more generations than his fences name.
+            for boot in (0..3).filter(|_| name == "bob") {
+                head.advance(head.next_fence(FenceKind::Boot, head.descriptor().clone(), [boot; 16], &key));
+            }
         }
     }
     Good { disk, keys, saved }
@@ -52,7 +56,7 @@ fn load(disk: &MemoryDisk, keys: &FleetKey) -> Arc<HeadsFile> {
     file
 }
 
-fn all(file: &HeadsFile) -> Vec<Head> {
+fn all(file: &HeadsFile) -> Vec<Lineage> {
     file.seen.names().iter().flat_map(|name| file.seen.named(name)).collect()
 }
 
@@ -69,11 +73,11 @@ pub fn check(input: &[u8]) {
 
     let file = load(&disk, keys);
     let loaded = all(&file);
-    for head in &loaded {
+    for head in loaded.iter().map(Lineage::head) {
         assert!(saved.iter().any(|(published, _)| published == head), "{head:?} was never published");
     }
     for (head, _) in saved.iter().filter(|(_, bytes)| edited.starts_with(bytes)) {
-        let is_covered = loaded.iter().any(|it| it.tenant() == head.tenant() && !lacks(it, head));
+        let is_covered = loaded.iter().any(|it| it.has(&head.last) == Some(true));
         assert!(is_covered, "{head:?} is forgotten");
     }
 
@@ -81,5 +85,6 @@ pub fn check(input: &[u8]) {
     let (newest, _) = &saved[saved.len() - 1];
     file.seen.note(newest);
     file.save(true).expect("the disk works");
-    assert_eq!(all(&load(&disk, keys)), all(&file));
+    let set = |file: &HeadsFile| all(file).into_iter().collect::<std::collections::HashSet<_>>();
+    assert!(set(&load(&disk, keys)) == set(&file));
 }

@@ -37,6 +37,7 @@ fn check_links(tenant: Tenant, chain: &[Published], report: &mut Report) {
         report.count(Promise::OneGeneration, 1);
         let sound = match record.slot == before.slot + 1 {
             true if record.previous != before.hash => false,
+            true if record.kept.is_some() => record.generation > before.generation,
             true if record.is_fence => {
                 record.generation == before.generation + 1
                     && (record.is_restore || record.version == before.version)
@@ -52,6 +53,11 @@ fn check_links(tenant: Tenant, chain: &[Published], report: &mut Report) {
 }
 
 fn check_published(receipt: &Receipt, chain: &[Published], report: &mut Report) {
+    // The ledger had lost what a reinstatement kept, so that is in none of its slots.
+    let place = (receipt.record.generation, receipt.record.slot);
+    if chain.iter().any(|record| record.kept >= Some(place) && record.slot <= place.1) {
+        return;
+    }
     let found = match chain.binary_search_by_key(&receipt.record.slot, |record| record.slot) {
         Ok(index) if chain[index] == receipt.record => return report.count(Promise::Anchored, 1),
         Ok(index) => format!("holds another record there, {}", describe(&chain[index])),
@@ -94,7 +100,7 @@ fn check_coverage(operations: &[&Operation], mut receipts: Vec<&Receipt>, report
         let stores = write.steps.iter().any(|step| matches!(step, crate::Step::Write(_, Some(_))));
         let promise = if cover.generation < newest.generation {
             Promise::OneGeneration
-        } else if stores && cover.slot <= newest.slot {
+        } else if stores && (cover.generation, cover.slot) <= (newest.generation, newest.slot) {
             Promise::Anchored
         } else {
             continue;

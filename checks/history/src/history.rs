@@ -80,6 +80,8 @@ pub struct Published {
     pub previous: [u8; 32],
     pub is_fence: bool,
     pub is_restore: bool,
+    /// For a reinstatement, the generation and the slot of the record that it kept.
+    pub kept: Option<(u64, u64)>,
 }
 
 impl Published {
@@ -93,6 +95,8 @@ impl Published {
             previous: record.previous().0,
             is_fence: kind.is_some(),
             is_restore: matches!(kind, Some(FenceKind::Restore { .. })),
+            kept: (record.ancestors().last().filter(|_| matches!(kind, Some(FenceKind::Reinstate { .. }))))
+                .map(|span| (span.generation.number, span.last.0)),
         }
     }
 }

@@ -127,7 +127,16 @@ fn an_answer_faster_than_the_ledger_is_caught() {
 
 fn record(slot: u8, generation: u64, version: u64, is_fence: bool) -> Published {
     let (hash, previous) = ([slot + 1; 32], [slot; 32]);
-    Published { slot: slot.into(), generation, version, hash, previous, is_fence, is_restore: false }
+    Published {
+        slot: slot.into(),
+        generation,
+        version,
+        hash,
+        previous,
+        is_fence,
+        is_restore: false,
+        kept: None,
+    }
 }
 
 #[test]

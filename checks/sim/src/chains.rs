@@ -40,7 +40,12 @@ impl Fleet {
         let owners: Vec<_> =
             records.iter().filter_map(Record::fence).map(|fence| &fence.descriptor.owner.host).collect();
         let keeps_anchors = self.shape.retention.anchors.as_millis() >= LASTING_RETENTION_MILLIS.into();
-        if owners.len() as u64 != head.generation().number
+        // A reinstatement skips the generations that the ledger had lost.
+        let fences = records.iter().filter(|record| record.fence().is_some()).map(Published::of);
+        let (skipped, _) = fences.fold((0, 0), |(skipped, before), fence| {
+            (skipped + fence.kept.map_or(0, |_| fence.generation - before - 1), fence.generation)
+        });
+        if owners.len() as u64 + skipped != head.generation().number
             || keeps_anchors && records.len() as u64 != head.slot().0 + 1
         {
             log.violate(

@@ -1,9 +1,12 @@
 //! Checking a chain with its public key alone.
 //!
 //! Anchors expire long before fences, so a chain is read with gaps. Across a gap nothing is assumed: the audit
-//! checks what the two sides must still agree on, and reports the slots that it could not see.
+//! checks what the two sides must still agree on, and reports the slots that it could not see. A receipt is judged by
+//! the fences, which prove descent with no anchor.
 
-use keelbox_chain::{FenceKind, Head, PublicKey, Record, Rejection, Slot, TenantId, TenantName};
+use keelbox_chain::{
+    Era, FenceKind, Head, Lineage, PublicKey, Record, Rejection, Slot, TenantId, TenantName,
+};
 use serde::Serialize;
 
 /// The chain breaks its rules: the ledger, or what was read from it, cannot be trusted.
@@ -29,21 +32,31 @@ pub struct Slots {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize)]
 #[serde(tag = "verdict", rename_all = "kebab-case")]
 pub enum Standing {
-    /// An unbroken run of hashes leads from the receipt to the head.
+    /// The head descends from the receipt.
     Descends,
-    /// Nothing contradicts the receipt, but expiry has removed links between it and the head.
-    Unprovable {
-        /// The first missing slots at or after the receipt.
-        expired: Slots,
-        /// The fence of the receipt's generation is still there, and is the one that the receipt names.
-        generation_confirmed: bool,
-    },
-    /// A later restore or deletion gave up the tenant's state, openly.
+    /// Nothing contradicts the receipt, but the fences that lead back to its generation have expired.
+    Unprovable,
+    /// A later restore, reinstatement or deletion gave up the tenant's state, openly.
     GivenUp { slot: Slot, by: &'static str },
     /// The tenant's key signed the receipt, and yet the chain does not hold it.
     Contradicted { cause: &'static str },
     /// The tenant's key did not sign it.
     Foreign,
+}
+
+/// What an operator kept after the ledger had gone back.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
+pub struct Reinstatement {
+    pub slot: Slot,
+    pub era: Era,
+    /// The head that was kept, by its place on its own branch.
+    pub kept_generation: u64,
+    pub kept_slot: Slot,
+    pub kept_version: u64,
+    /// That head was the ledger's own, so all that the ledger had lost was given up.
+    pub kept_the_ledger: bool,
+    /// How many of the ledger's own anchors were on another branch, and so were given up.
+    pub anchors_given_up: u64,
 }
 
 #[derive(Clone, Debug, Serialize)]
@@ -59,6 +72,7 @@ pub struct Findings {
     pub anchors: u64,
     pub expired: Vec<Slots>,
     pub restores: Vec<Slot>,
+    pub reinstatements: Vec<Reinstatement>,
     pub receipt: Option<Standing>,
 }
 
@@ -67,10 +81,10 @@ pub struct Audit {
     head: Head,
     receipt: Option<Record>,
     findings: Findings,
-    fence: Option<Record>,
+    fences: Vec<Record>,
     last: Option<Record>,
-    contradiction: Option<&'static str>,
-    generation_confirmed: bool,
+    /// The receipt's generation has published another record in its slot.
+    is_displaced: bool,
 }
 
 /// Records whose signatures have been checked, which is the slow part and can be done on many threads.
@@ -97,17 +111,10 @@ impl Audit {
             anchors: 0,
             expired: Vec::new(),
             restores: Vec::new(),
+            reinstatements: Vec::new(),
             receipt: None,
         };
-        Ok(Self {
-            head,
-            receipt,
-            findings,
-            fence: None,
-            last: None,
-            contradiction: None,
-            generation_confirmed: false,
-        })
+        Ok(Self { head, receipt, findings, fences: Vec::new(), last: None, is_displaced: false })
     }
 
     pub fn records_seen(&self) -> u64 {
@@ -130,11 +137,17 @@ impl Audit {
         self.compare_with_receipt(&record);
         match record.fence() {
             Some(fence) => {
-                if matches!(fence.kind, FenceKind::Restore { .. }) {
-                    self.findings.restores.push(record.slot());
+                match fence.kind {
+                    FenceKind::Restore { .. } => self.findings.restores.push(record.slot()),
+                    FenceKind::Reinstate { kept, .. } => {
+                        self.findings
+                            .reinstatements
+                            .push(self.reinstatement(&record, kept == record.previous()));
+                    }
+                    _ => {}
                 }
                 self.findings.fences += 1;
-                self.fence = Some(record.clone());
+                self.fences.push(record.clone());
             }
             None => self.findings.anchors += 1,
         }
@@ -157,7 +170,9 @@ impl Audit {
             return if record.slot() == Slot(0) { Head::start(record.clone()).map(drop) } else { Ok(()) };
         };
         let adjacent = record.slot() == last.slot().next();
-        if let Some(fence) = self.fence.clone().filter(|fence| fence.generation() == last.generation()) {
+        if let Some(fence) =
+            self.fences.last().cloned().filter(|fence| fence.generation() == last.generation())
+        {
             let before = Head { fence, last: last.clone() };
             if adjacent {
                 return before.admits(record);
@@ -176,20 +191,41 @@ impl Audit {
 
     fn compare_with_receipt(&mut self, record: &Record) {
         let Some(receipt) = &self.receipt else { return };
-        let (ours, theirs) = (record.generation(), receipt.generation());
-        self.generation_confirmed |= ours == theirs;
-        let other_holder = (record.slot() == receipt.slot() && record != receipt)
-            || (record.slot() == receipt.slot().next() && record.previous() != receipt.hash());
-        if other_holder {
-            self.contradiction = Some("another record holds its slot");
-        } else if ours.number == theirs.number && ours != theirs {
-            self.contradiction = Some("its generation never owned the chain");
-        } else if ours.number > theirs.number && record.slot() <= receipt.slot() {
-            self.contradiction = Some("its generation had been fenced before its slot");
-        } else if ours.number < theirs.number && record.slot() > receipt.slot() {
-            self.contradiction = Some("its generation had not begun at its slot");
-        } else if record.slot() > receipt.slot() && record.version().number < receipt.version().number {
-            self.contradiction = Some("a later record names an older version");
+        let is_same_generation = |other: &Record| other.generation() == receipt.generation();
+        let follows_that_generation =
+            is_same_generation(record) || self.fences.last().is_some_and(is_same_generation);
+        self.is_displaced |=
+            (record.slot() == receipt.slot() && is_same_generation(record) && record != receipt)
+                || (record.slot() == receipt.slot().next()
+                    && follows_that_generation
+                    && record.previous() != receipt.hash());
+    }
+
+    /// Describes `fence`, which is the next record.
+    fn reinstatement(&self, fence: &Record, kept_the_ledger: bool) -> Reinstatement {
+        let carried = fence.ancestors();
+        let (oldest, kept) = (carried[0], carried[carried.len() - 1]);
+        // Back through the ledger's own generations, to the fork.
+        let (mut anchors_given_up, mut end) = (0, fence.slot().0);
+        for own in
+            self.fences.iter().rev().take_while(|it| it.generation().number >= oldest.generation.number)
+        {
+            let shared = carried.iter().find(|span| span.generation == own.generation());
+            anchors_given_up += (end - 1).saturating_sub(shared.map_or(own.slot(), |span| span.last).0);
+            end = own.slot().0;
+            if shared.is_some() || matches!(own.fence().map(|it| it.kind), Some(FenceKind::Reinstate { .. }))
+            {
+                break;
+            }
+        }
+        Reinstatement {
+            slot: fence.slot(),
+            era: Head { fence: fence.clone(), last: fence.clone() }.era(),
+            kept_generation: kept.generation.number,
+            kept_slot: kept.last,
+            kept_version: fence.version().number,
+            kept_the_ledger,
+            anchors_given_up,
         }
     }
 
@@ -197,7 +233,7 @@ impl Audit {
         if self.next_slot() <= self.head.slot() {
             self.step(self.head.last.clone())?;
         }
-        if self.last.as_ref() != Some(&self.head.last) || self.fence.as_ref() != Some(&self.head.fence) {
+        if self.last.as_ref() != Some(&self.head.last) || self.fences.last() != Some(&self.head.fence) {
             return Err(broken(&self.head.last, "the history does not end in the head"));
         }
         self.findings.receipt = self.receipt.as_ref().map(|receipt| self.standing(receipt));
@@ -209,23 +245,41 @@ impl Audit {
         if receipt.tenant() != findings.id || receipt.verify(&findings.public_key).is_err() {
             return Standing::Foreign;
         }
-        let past_the_end = (receipt.slot() > findings.anchor).then_some("the chain ends before its slot");
-        if let Some(cause) = past_the_end.or(self.contradiction) {
-            return Standing::Contradicted { cause };
+        if self.is_displaced {
+            return Standing::Contradicted { cause: "another record holds its slot" };
         }
-        if let Some(&slot) = findings.restores.iter().find(|&&slot| slot > receipt.slot()) {
-            return Standing::GivenUp { slot, by: "a restore" };
+        let (lineage, generation) = (Lineage::read(&self.fences, &self.head), receipt.generation());
+        let is_later = |number: u64| number > generation.number;
+        let has = lineage.has(receipt);
+        if has == Some(false) {
+            // A reinstatement has a higher generation than every head that its operator was told of.
+            let is_reinstatement =
+                |it: &&Record| matches!(it.fence().map(|it| it.kind), Some(FenceKind::Reinstate { .. }));
+            let later =
+                self.fences.iter().filter(is_reinstatement).filter(|it| is_later(it.generation().number));
+            let head_at = |fence: &Record| Head { fence: fence.clone(), last: fence.clone() };
+            let mut lacking =
+                later.filter(|it| Lineage::read(&self.fences, &head_at(it)).has(receipt) != Some(true));
+            return match lacking.next() {
+                Some(fence) => Standing::GivenUp { slot: fence.slot(), by: "a reinstatement" },
+                None if findings.generation < generation.number => {
+                    Standing::Contradicted { cause: "the chain ends before its generation" }
+                }
+                None if lineage.spans().any(|span| span.generation == generation) => {
+                    Standing::Contradicted { cause: "its generation ends before its slot" }
+                }
+                None => Standing::Contradicted { cause: "its generation never owned the chain" },
+            };
         }
-        if findings.deleted {
-            return Standing::GivenUp { slot: findings.anchor, by: "the tenant's deletion" };
+        if let Some(restore) =
+            lineage.spans().find(|span| span.is_restore && is_later(span.generation.number))
+        {
+            return Standing::GivenUp { slot: restore.first, by: "a restore" };
         }
-        // A gap that ends with the receipt itself does no harm, since the next record names its hash.
-        match findings.expired.iter().find(|gap| gap.last > receipt.slot()) {
-            None => Standing::Descends,
-            Some(gap) => Standing::Unprovable {
-                expired: Slots { first: gap.first.max(receipt.slot().next()), last: gap.last },
-                generation_confirmed: self.generation_confirmed,
-            },
+        match has {
+            _ if findings.deleted => Standing::GivenUp { slot: findings.anchor, by: "the tenant's deletion" },
+            Some(_) => Standing::Descends,
+            None => Standing::Unprovable,
         }
     }
 }

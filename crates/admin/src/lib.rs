@@ -77,6 +77,7 @@ pub struct Admin {
     /// How many hosts should keep each tenant, if the fleet file is known to say.
     copies: Option<usize>,
     sampled_copies: OnceCell<usize>,
+    takes_lost_names: bool,
     patience: Duration,
     links: Mutex<BTreeMap<Place, OrderLink>>,
 }
@@ -133,6 +134,7 @@ impl Admin {
             known,
             copies: None,
             sampled_copies: OnceCell::new(),
+            takes_lost_names: false,
             patience,
             links: Mutex::default(),
         })
@@ -141,6 +143,11 @@ impl Admin {
     /// Without this, the fleet is taken to have the most copies that any host's bundle names.
     pub fn with_copies(self, copies: Option<usize>) -> Self {
         Self { copies, ..self }
+    }
+
+    /// With this, a new tenant may take the name of one that the ledger has lost.
+    pub fn taking_lost_names(self, takes_lost_names: bool) -> Self {
+        Self { takes_lost_names, ..self }
     }
 
     fn wanted_copies<'a>(&self, reports: impl IntoIterator<Item = &'a HostReport>) -> usize {

@@ -81,6 +81,7 @@ impl Admin {
         quota_bytes: u64,
         host: Option<&HostName>,
     ) -> Result<Credentials> {
+        self.require_not_lost(std::slice::from_ref(name)).await?;
         let place = match host {
             Some(host) => Some(self.place_of(host).await?),
             None => None,
@@ -145,7 +146,8 @@ impl Admin {
             }
             (None, _) => self.emptiest_host(name).await?,
         };
-        let order = Order::Create { name: name.clone(), secret: secret.clone(), quota_bytes, copies };
+        let force = self.takes_lost_names;
+        let order = Order::Create { name: name.clone(), secret: secret.clone(), quota_bytes, copies, force };
         self.order(&place, order, ORDER).await?;
         Ok(Credentials { name: name.clone(), secret: secret.clone(), host: place.host })
     }
@@ -206,6 +208,7 @@ impl Admin {
                 None => break,
             }
         }
+        self.require_not_lost(&tenants.iter().map(|(name, _)| name.clone()).collect::<Vec<_>>()).await?;
         let create = async |(name, place): &(TenantName, Place)| {
             let created = self.create_at(&mut Vec::new(), name, quota_bytes, Some(place)).await;
             progress();

@@ -1,8 +1,8 @@
 //! The audit against chains that are whole, partly expired, and wrong.
 
-use keelbox_admin::audit::{Audit, Broken, Findings, Signed, Slots, Standing};
+use keelbox_admin::audit::{Audit, Broken, Findings, Reinstatement, Signed, Slots, Standing};
 use keelbox_chain::{
-    Descriptor, Digest, FenceKind, Head, Owner, Record, SigningKey, Slot, TenantId, Version,
+    Descriptor, Digest, Era, FenceKind, Head, Lineage, Owner, Record, SigningKey, Slot, TenantId, Version,
 };
 
 #[derive(Clone)]
@@ -50,6 +50,14 @@ impl Chain {
         self
     }
 
+    fn reinstate(mut self, kept: &Self, generation: u64) -> Self {
+        let (kept, rank) =
+            (Lineage::read(&kept.records, &kept.head), (Era(self.head.era().0 + 1), generation));
+        self.records.push(Head::reinstate(Some(&self.head), &kept, rank, [0; 16], &self.key));
+        self.head.advance(self.records[self.records.len() - 1].clone());
+        self
+    }
+
     fn expire_anchors_before(mut self, slot: u64) -> Self {
         self.records.retain(|record| record.fence().is_some() || record.slot().0 >= slot);
         self
@@ -79,25 +87,64 @@ fn a_whole_chain_descends_from_each_of_its_records() {
 }
 
 #[test]
-fn expiry_leaves_exactly_the_older_receipts_unprovable() {
+fn a_receipt_needs_no_retained_anchor() {
     let whole = Chain::new(1, "aaafaaaa");
     let chain = whole.clone().expire_anchors_before(7);
     assert_eq!(chain.audit(None).unwrap().expired, [slots(1, 3), slots(5, 6)]);
-    let unprovable =
-        |first, last| Standing::Unprovable { expired: slots(first, last), generation_confirmed: true };
-    assert_eq!(chain.standing(&whole.records[1]), unprovable(2, 3));
-    assert_eq!(chain.standing(&whole.records[3]), unprovable(5, 6));
-    assert_eq!(chain.standing(&whole.records[5]), unprovable(6, 6));
-    assert_eq!(chain.standing(&whole.records[6]), Standing::Descends, "slot 7 names its hash");
+    assert!(whole.records.iter().all(|receipt| chain.standing(receipt) == Standing::Descends));
 }
 
 #[test]
-fn a_chain_of_which_only_the_head_is_left_still_audits() {
-    let whole = Chain::new(1, "afaa");
+fn a_chain_of_which_only_the_head_is_left_proves_the_generations_that_its_fence_names() {
+    let whole = Chain::new(1, "afaffffaa");
     let chain = Chain { records: Vec::new(), ..whole.clone() };
-    assert_eq!(chain.audit(None).unwrap().expired, [slots(0, 1), slots(3, 3)]);
-    let expected = Standing::Unprovable { expired: slots(3, 3), generation_confirmed: false };
-    assert_eq!(chain.standing(&whole.records[1]), expected);
+    assert_eq!(chain.audit(None).unwrap().expired, [slots(0, 6), slots(8, 8)]);
+    assert_eq!(chain.standing(&whole.records[1]), Standing::Unprovable);
+    assert_eq!(chain.standing(&whole.records[3]), Standing::Descends);
+}
+
+#[test]
+fn a_reinstatement_that_loses_nothing_leaves_every_receipt_good() {
+    let old = Chain::new(1, "afa");
+    let lost = old.clone().then(0, "aafaffffffa");
+    for in_ledger in ["", "ff"] {
+        let chain = old.clone().then(1, in_ledger).reinstate(&lost, 10).then(0, "afa");
+        assert!(lost.records.iter().all(|receipt| chain.standing(receipt) == Standing::Descends));
+        let expected = Reinstatement {
+            slot: Slot(4 + in_ledger.len() as u64),
+            era: Era(1),
+            kept_generation: 9,
+            kept_slot: Slot(14),
+            kept_version: 6,
+            kept_the_ledger: false,
+            anchors_given_up: 0,
+        };
+        assert_eq!(chain.audit(None).unwrap().reinstatements, [expected]);
+    }
+}
+
+#[test]
+fn a_choice_between_branches_gives_up_exactly_the_other_one() {
+    let old = Chain::new(1, "afa");
+    let (lost, rival) = (old.clone().then(0, "afa"), old.clone().then(1, "faafa"));
+    for (kept, other, anchors_given_up) in [(&lost, &rival, 3), (&rival, &lost, 0)] {
+        let chain = rival.clone().reinstate(kept, 5).then(0, "a");
+        assert!(kept.records.iter().all(|receipt| chain.standing(receipt) == Standing::Descends));
+        let given_up = Standing::GivenUp { slot: Slot(9), by: "a reinstatement" };
+        assert!(other.records[4..].iter().all(|receipt| chain.standing(receipt) == given_up));
+        let found = &chain.audit(None).unwrap().reinstatements[0];
+        assert_eq!(
+            (found.anchors_given_up, found.kept_the_ledger),
+            (anchors_given_up, anchors_given_up == 0)
+        );
+        // It excuses no later loss.
+        assert!(matches!(
+            chain.standing(&chain.clone().then(0, "a").head.last),
+            Standing::Contradicted { .. }
+        ));
+    }
+    let restored = old.clone().reinstate(&old.clone().then(0, "ara"), 4);
+    assert_eq!(restored.standing(&old.head.last), Standing::GivenUp { slot: Slot(5), by: "a restore" });
 }
 
 #[test]

@@ -112,7 +112,9 @@ impl Lineage {
     pub fn learn_from(&mut self, other: &Self) {
         let oldest = self.earlier.first().map_or(self.head.generation(), |span| span.generation);
         let theirs: Vec<_> = other.spans().collect();
-        let shared = position(&theirs, oldest).unwrap_or(0);
+        // An earlier release's fence names no ancestors, but it does name the record before it.
+        let is_parent = self.earlier.is_empty() && self.head.fence.previous() == other.head.last.hash();
+        let shared = if is_parent { theirs.len() } else { position(&theirs, oldest).unwrap_or(0) };
         self.earlier.splice(..0, theirs[..shared].iter().copied());
     }
 

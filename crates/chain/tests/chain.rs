@@ -218,6 +218,9 @@ fn a_released_chain_keeps_its_bytes_and_is_of_era_0() {
     let (restored, deleted) = (follow(&stored[1..4]), follow(&stored[1..]));
     assert!(deleted.is_deleted() && deleted.era() == Era(0));
     assert_eq!(Lineage::of(&deleted).has(&stored[1]), None);
+    let mut child = Lineage::of(&restored);
+    child.learn_from(&Lineage::of(&follow(&stored[1..3])));
+    assert_eq!([&stored[1], &stored[2]].map(|record| child.has(record)), [None, Some(true)]);
     let upgraded = grown(&restored, "a1");
     let lineage = Lineage::read(&stored[..4], &upgraded);
     assert!(stored[..4].iter().all(|record| lineage.has(record) == Some(true)));

@@ -22,17 +22,20 @@ pub enum Condition {
     },
     /// The ledger lacks a head that this host has seen published.
     LedgerWentBack,
+    /// It has seen writes published that a reinstatement has since left out.
+    KeepsGivenUpWrites,
 }
 
 impl Condition {
     /// Every value of [`kind`](Self::kind).
-    pub const KINDS: [&str; 6] = [
+    pub const KINDS: [&str; 7] = [
         "cut-off-from-hosts",
         "cut-off-from-ledger",
         "slow-disk",
         "cloned",
         "misses-host",
         "ledger-went-back",
+        "keeps-given-up-writes",
     ];
 
     /// Its name in metrics and JSON.
@@ -44,6 +47,7 @@ impl Condition {
             Self::Cloned => 3,
             Self::Misses { .. } => 4,
             Self::LedgerWentBack => 5,
+            Self::KeepsGivenUpWrites => 6,
         }]
     }
 }
@@ -57,6 +61,7 @@ impl fmt::Display for Condition {
             Self::Cloned => f.write_str("cloned"),
             Self::Misses { host } => write!(f, "not hearing {host}"),
             Self::LedgerWentBack => f.write_str(crate::LEDGER_WENT_BACK),
+            Self::KeepsGivenUpWrites => f.write_str("keeping writes that `keelbox reinstate` has left out"),
         }
     }
 }

@@ -36,7 +36,23 @@ pub struct Pinned {
 
 impl Enclave {
     /// Creates a tenant that this host owns, and serves it. Its key is made here and never leaves unsealed.
+    /// It does not take the name of a tenant that the ledger is known to have lost.
     pub async fn create(
+        &self,
+        name: &TenantName,
+        secret: &Secret,
+        quota_bytes: u64,
+        mirrors: Vec<HostName>,
+    ) -> Result<Head, Error> {
+        if !self.env.mirrors.seen().named(name).is_empty() {
+            self.env.read_head(name).await?;
+        }
+        self.env.require_not_missing(name)?;
+        self.create_by_force(name, secret, quota_bytes, mirrors).await
+    }
+
+    /// As [`create`](Self::create), whatever the ledger has lost.
+    pub async fn create_by_force(
         &self,
         name: &TenantName,
         secret: &Secret,

@@ -12,7 +12,7 @@ use keelbox_wire::{Node, Services};
 use parking_lot::{Mutex, RwLock};
 use prometheus_client::registry::Registry;
 use tokio::{
-    sync::{Semaphore, broadcast, mpsc, watch},
+    sync::{Semaphore, broadcast, watch},
     time::{sleep, timeout},
 };
 use tokio_util::sync::CancellationToken;
@@ -92,7 +92,6 @@ impl Enclave {
             registry,
         );
         mirrors.load_seen().await;
-        let (rewound, rewound_names) = mpsc::unbounded_channel();
         let groups = bundle.ledger.groups.len();
         let stopping = CancellationToken::new();
         let env = Arc::new(Env {
@@ -104,8 +103,7 @@ impl Enclave {
             leaving: stopping.child_token(),
             stopping,
             conditions: Mutex::default(),
-            lost_heads: Mutex::default(),
-            rewound,
+            missing: Mutex::default(),
             events: broadcast::Sender::new(EVENT_QUEUE_EVENTS),
             ledger_full_until: Mutex::default(),
             layout: bundle.ledger,
@@ -136,12 +134,10 @@ impl Enclave {
         let mut services = Services::new();
         env.mirrors.register(&mut services);
         crate::relay::register(&enclave, &mut services);
-        tokio::spawn(crate::rewind::tell_holders(env.clone()));
+        crate::rewind::start(&enclave, &mut services);
         let extension = extend(&enclave, &mut services, registry);
         tokio::spawn(env.node.serve(listener, services));
-        tokio::spawn(enclave.clone().refuse_rewound(rewound_names));
         for group in 0..groups {
-            tokio::spawn(enclave.clone().watch_for_rewind(group));
             tokio::spawn(enclave.clone().sweep(group));
         }
         Ok((enclave, extension))

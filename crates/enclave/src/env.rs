@@ -12,7 +12,7 @@ use keelbox_store::Log;
 use keelbox_wire::Node;
 use parking_lot::Mutex;
 use tokio::{
-    sync::{Semaphore, broadcast, mpsc},
+    sync::{Semaphore, broadcast},
     time::Instant,
 };
 use tokio_util::sync::CancellationToken;
@@ -50,10 +50,8 @@ pub struct Env {
     pub(crate) chores: Semaphore,
     pub(crate) signals: Arc<Signals>,
     pub(crate) conditions: Mutex<Vec<Condition>>,
-    /// For each name, a head that was published and that the ledger lacked when it was last asked.
-    pub(crate) lost_heads: Mutex<BTreeMap<TenantName, Head>>,
-    /// Takes each name as it enters `lost_heads`.
-    pub(crate) rewound: mpsc::UnboundedSender<TenantName>,
+    /// Names whose tenants another host has lately said that the ledger has lost, and when.
+    pub(crate) missing: Mutex<BTreeMap<TenantName, Instant>>,
     pub(crate) events: broadcast::Sender<Event>,
     pub(crate) ledger_full_until: Mutex<BTreeMap<usize, Instant>>,
 }
@@ -75,9 +73,9 @@ impl Env {
     /// What is wrong with this host as a whole.
     pub fn conditions(&self) -> Vec<Condition> {
         let mut conditions = self.conditions.lock().clone();
-        if !self.lost_heads.lock().is_empty() {
-            conditions.push(Condition::LedgerWentBack);
-        }
+        let seen = self.mirrors.seen();
+        conditions.extend(seen.has_lost(|lost| lost.refuses).then_some(Condition::LedgerWentBack));
+        conditions.extend(seen.has_lost(|lost| !lost.refuses).then_some(Condition::KeepsGivenUpWrites));
         conditions
     }
 
@@ -96,7 +94,7 @@ impl Env {
 
     /// The newest head of a name, with its signatures checked. It may be a tombstone. Refused if the ledger has gone back.
     pub async fn head(&self, name: &TenantName) -> Result<Head, Error> {
-        checked(self.read_head_soon(name, &[]).await?.ok_or(Error::NoSuchTenant)?)
+        checked(self.read_head(name).await?.ok_or(Error::NoSuchTenant)?)
     }
 
     /// A mirror watches only the tenants that it knows of, and an owner can die before it has told any.

@@ -59,7 +59,7 @@ pub use keelbox_shares::{
 pub use relay::{Protocol, Route};
 pub use replies::Pending;
 pub use report::{Report, Served, State};
-pub use rewind::{LEDGER_WENT_BACK, is_past};
+pub use rewind::LEDGER_WENT_BACK;
 pub use session::{Arrived, SLICE_WORK, Session};
 pub use tenant::Tenant;
 pub use usage::{Counts, Totals, Traffic, Usage};

@@ -182,10 +182,12 @@ impl Enclave {
         {
             return Ok(Place::At(Box::new(held.head.clone())));
         }
-        let head = env.head(name).await?;
-        if head.is_deleted() {
-            Err(Error::NoSuchTenant)
-        } else if head.descriptor().owner.host == env.me.host {
+        let Some(head) =
+            env.read_head(name).await?.map(crate::checked).transpose()?.filter(|it| !it.is_deleted())
+        else {
+            return env.require_not_missing(name).and(Err(Error::NoSuchTenant));
+        };
+        if head.descriptor().owner.host == env.me.host {
             let tenant = self.entry(name);
             if tenant.is_elsewhere() {
                 tenant.adopt(head);

@@ -153,6 +153,16 @@ impl Client {
         self.head_or_forbidden(group, Op::Write(Write::Bar(tenant, generation))).await
     }
 
+    /// The head of `tenant`, even if its name has been used again. It costs an entry of the log.
+    pub async fn head_of(&self, name: &TenantName, tenant: TenantId) -> Option<Head> {
+        // No chain has this generation, so nothing is barred.
+        let none = Generation { number: 0, fence: Default::default() };
+        match self.bar(self.group_of(name), tenant, none).await {
+            Ok(head) => head,
+            Err(Forbidden) => unanswered(Answer::Forbidden).await,
+        }
+    }
+
     async fn head_or_forbidden(&self, group: usize, op: Op) -> Result<Option<Head>, Forbidden> {
         match self.0.groups[group].submit(op).await {
             Answer::Head(head) => Ok(head),

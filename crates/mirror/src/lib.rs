@@ -35,7 +35,7 @@ use prometheus_client::registry::Registry;
 /// Public only so that it can be fuzzed.
 #[doc(hidden)]
 pub use seen::HeadsFile;
-pub use seen::{Seen, lacks, rest_after};
+pub use seen::{Lost, Reading, Seen, rest_after, saved_heads};
 use serde::Serialize;
 pub use ship::{Progress, Shipper};
 
@@ -70,6 +70,7 @@ impl Mirrors {
         registry: &mut Registry,
     ) -> Self {
         let host = Host::start(machine, node, ledger, log, keys, me, registry);
+        host.spawn(host.clone().settle_doubts());
         let healer = Healer::new(&host);
         let holder = Holder::start(&host, &healer);
         let pairs = Pairs::new(&holder);
@@ -77,13 +78,14 @@ impl Mirrors {
         Self { leftovers: Leftovers::start(&holder, &shipping), shipping, holder, pairs, healer, host }
     }
 
-    /// Reads the heads that earlier processes have seen, and keeps them saved from then on. Call it before any head is acted on.
+    /// Reads the heads that earlier processes have seen, and keeps them saved and checked from then on. Call it before any head is acted on.
     pub async fn load_seen(&self) {
         let heads = self.host.heads.clone();
         if let Err(error) = self.host.machine.blocking(move || heads.load()).await {
             tracing::warn!(%error, "cannot read the heads that were seen");
         }
         self.host.spawn(self.host.heads.clone().keep_saved());
+        self.host.spawn(self.host.clone().watch_for_rewinds());
     }
 
     /// Syncs the heads that have been seen, before a clean stop.
@@ -96,6 +98,17 @@ impl Mirrors {
 
     pub fn seen(&self) -> &Seen {
         &self.host.heads.seen
+    }
+
+    /// Reads a name's head, and finds which of the heads that were seen under that name the ledger has lost.
+    pub async fn read_head(&self, name: &TenantName) -> Reading {
+        self.host.read_head(name).await
+    }
+
+    /// Checks every head that was seen against the ledger, which brings [`Seen::lost`] up to date.
+    pub async fn check_heads(&self) {
+        futures::future::join_all((0..self.host.ledger.groups()).map(|group| self.host.check_group(group)))
+            .await;
     }
 
     /// Adds the services that other enclaves ship to and heal from.

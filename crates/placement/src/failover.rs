@@ -158,9 +158,7 @@ impl Placer {
         let Some(head) = head else { return Some(RECOVERY) };
         // Nor is one that has gone back, which a fresh read finds out.
         let seen = env.mirrors.seen();
-        if (seen.disputes_fence(&head) || seen.has_namesake(&head))
-            && env.head(&head.descriptor().name).await.is_err()
-        {
+        if seen.disputes_fence(&head) && env.head(&head.descriptor().name).await.is_err() {
             return Some(RECHECK);
         }
         if head.tenant() != known.tenant() {

@@ -11,6 +11,7 @@ mod log;
 mod neighbours;
 mod regressions;
 mod restores;
+mod rewinds_at_random;
 mod rewound_ledger;
 mod runbook;
 

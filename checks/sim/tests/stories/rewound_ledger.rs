@@ -2,6 +2,7 @@
 
 use std::path::Path;
 
+use keelbox_admin::rewind::{Keep, Obstacle};
 use keelbox_enclave::{Condition, Error, LEDGER_WENT_BACK};
 use keelbox_machine::memory::{Loss, Snapshot};
 use keelbox_sim::{
@@ -15,7 +16,7 @@ use crate::{
 };
 
 /// By then a host has synced the heads that it has seen, and emptied its log.
-const SAVED: Millis = 6000;
+pub const SAVED: Millis = 6000;
 /// By then a host has removed whatever it takes for strays and leftovers.
 const TIDIED: Millis = 25_000;
 
@@ -23,15 +24,19 @@ fn mirrored() -> Shape {
     Shape { hosts: 3, copies: 3, tenants: 1, ..Shape::default() }
 }
 
-fn copy_ledger(fleet: &Fleet) -> Vec<Snapshot> {
+pub fn copy_ledger(fleet: &Fleet) -> Vec<Snapshot> {
     fleet.replicas.iter().map(|replica| fleet.world.disk(*replica).snapshot()).collect()
 }
 
 /// Returns the ledger that it replaces.
 fn put_back(fleet: &mut Fleet, ledger: &[Snapshot]) -> Vec<Snapshot> {
+    put_back_after(fleet, ledger, 1000)
+}
+
+pub fn put_back_after(fleet: &mut Fleet, ledger: &[Snapshot], outage: Millis) -> Vec<Snapshot> {
     fleet.replicas.clone().into_iter().for_each(|replica| fleet.world.kill(replica));
     let replaced = copy_ledger(fleet);
-    fleet.run_for(1000);
+    fleet.run_for(outage);
     for (replica, snapshot) in fleet.replicas.clone().into_iter().zip(ledger) {
         fleet.world.disk(replica).rewind(snapshot, Path::new("/"));
         fleet.restart(replica);
@@ -57,7 +62,7 @@ fn segments(fleet: &Fleet) -> Vec<(Site, std::path::PathBuf)> {
         .collect()
 }
 
-fn has_noticed(fleet: &mut Fleet, host: Site) -> bool {
+pub fn has_noticed(fleet: &mut Fleet, host: Site) -> bool {
     let conditions = fleet.in_enclave(host, async |enclave| enclave.env().conditions());
     fleet.wait(conditions).flatten().unwrap().contains(&Condition::LedgerWentBack)
 }
@@ -77,12 +82,32 @@ fn assert_refused(fleet: &mut Fleet) {
     assert!(before.iter().all(|segment| after.contains(segment)));
 }
 
-fn reinstate(fleet: &mut Fleet) {
+/// Puts back `ledger`, and starts the hosts that are down after `delay`. Returns the ledger that it replaces.
+#[track_caller]
+fn assert_refused_on(fleet: &mut Fleet, ledger: &[Snapshot], delay: Millis) -> Vec<Snapshot> {
+    let replaced = put_back(fleet, ledger);
+    fleet.run_for(delay);
+    fleet.start_all();
+    assert_refused(fleet);
+    replaced
+}
+
+#[track_caller]
+fn assert_refused_until_replaced(fleet: &mut Fleet, ledger: &[Snapshot], delay: Millis) {
+    let right = assert_refused_on(fleet, ledger, delay);
+    put_back(fleet, &right);
+    assert_served(fleet);
+}
+
+/// Reinstates the one tenant in dispute by default, unless something is in the way.
+fn reinstate(fleet: &mut Fleet) -> Result<(), Obstacle> {
     let reinstated = fleet.administer(async |admin| {
-        let rewind = admin.rewind().await.unwrap();
-        admin.reinstate(&rewind.tenants[0], false).await.unwrap();
+        let rewind = admin.rewind(None).await.unwrap();
+        let (dispute, kept) = rewind.names[0].choose(&Keep::All, &[]).remove(0);
+        admin.reinstate(dispute, kept?).await.unwrap();
+        Ok(())
     });
-    fleet.wait(reinstated).unwrap();
+    fleet.wait(reinstated).unwrap()
 }
 
 #[track_caller]
@@ -98,10 +123,7 @@ fn running_hosts_refuse_until_the_right_ledger_is_back() {
             let old = copy_ledger(fleet);
             insist(fleet, host, Request::Put(1));
             fleet.run_for(SAVED);
-            let right = put_back(fleet, &old);
-            assert_refused(fleet);
-            put_back(fleet, &right);
-            assert_served(fleet);
+            assert_refused_until_replaced(fleet, &old, 0);
         });
     }
 }
@@ -113,12 +135,7 @@ fn disks_remember_through_a_power_cut() {
             let old = copy_ledger(fleet);
             insist(fleet, host, Request::Put(1));
             cut_hosts_power(fleet);
-            let right = put_back(fleet, &old);
-            fleet.run_for(3000);
-            fleet.start_all();
-            assert_refused(fleet);
-            put_back(fleet, &right);
-            assert_served(fleet);
+            assert_refused_until_replaced(fleet, &old, 3000);
         });
     }
 }
@@ -130,12 +147,7 @@ fn a_mirror_tells_an_owner_whose_disk_is_as_old_as_the_ledger() {
         insist(fleet, host, Request::Put(1));
         cut_hosts_power(fleet);
         fleet.world.disk(host).rewind(&old_disk, Path::new("/"));
-        let right = put_back(fleet, &old);
-        fleet.run_for(3000);
-        fleet.start_all();
-        assert_refused(fleet);
-        put_back(fleet, &right);
-        assert_served(fleet);
+        assert_refused_until_replaced(fleet, &old, 3000);
     });
 }
 
@@ -152,8 +164,66 @@ fn an_owner_that_started_alone_stops_once_a_mirror_is_back() {
         assert!(fleet.run_until(|fleet| generation(fleet) > first));
         fleet.start_all();
         assert_refused(fleet);
+        // Its fence was published too, so the right ledger lacks that. The default keeps the writes.
+        put_back(fleet, &right);
+        assert_refused(fleet);
+        reinstate(fleet).unwrap();
+        assert_served(fleet);
+    });
+}
+
+#[test]
+fn there_is_no_default_while_a_holder_is_silent() {
+    play(mirrored(), |fleet, host| {
+        let old = copy_ledger(fleet);
+        insist(fleet, host, Request::Put(1));
+        fleet.run_for(SAVED);
+        assert_refused_on(fleet, &old, 0);
+        fleet.world.kill(fleet.hosts[2]);
+        assert_eq!(reinstate(fleet), Err(Obstacle::Silent(vec![fleet.host_name(fleet.hosts[2])])));
+        fleet.start_all();
+        fleet.run_for(1000);
+        reinstate(fleet).unwrap();
+        assert_served(fleet);
+    });
+}
+
+#[test]
+fn a_choice_is_not_applied_to_a_chain_that_has_moved_since() {
+    play(mirrored(), |fleet, host| {
+        let old = copy_ledger(fleet);
+        insist(fleet, host, Request::Put(1));
+        fleet.run_for(SAVED);
+        let right = assert_refused_on(fleet, &old, 0);
+        let surveyed = fleet.administer(async |admin| admin.rewind(None).await.unwrap());
+        let rewind = fleet.wait(surveyed).unwrap();
         put_back(fleet, &right);
         assert_served(fleet);
+        let late = fleet.administer(async move |admin| {
+            let (dispute, kept) = rewind.names[0].choose(&Keep::All, &[]).remove(0);
+            admin.reinstate(dispute, kept.unwrap()).await.unwrap_err().to_string()
+        });
+        assert!(fleet.wait(late).unwrap().contains("has moved"));
+    });
+}
+
+#[test]
+fn a_mirror_that_has_missed_many_fences_takes_them_for_no_dispute() {
+    play(mirrored(), |fleet, host| {
+        fleet.run_for(SAVED);
+        let (away, name) = (fleet.hosts[2], fleet.names[0].clone());
+        fleet.world.kill(away);
+        let changed = fleet.administer(async move |admin| {
+            for bytes in 1..20 {
+                admin.set_quota(&name, bytes << 30).await.unwrap();
+            }
+        });
+        fleet.wait(changed).unwrap();
+        fleet.restart(away);
+        fleet.run_for(SAVED);
+        assert!(!has_noticed(fleet, away));
+        fleet.world.kill(fleet.hosts[1]);
+        insist(fleet, host, Request::Put(1));
     });
 }
 
@@ -166,12 +236,10 @@ fn a_tenant_that_the_ledger_never_knew_keeps_its_files_and_its_name() {
         fleet.wait(created).unwrap().unwrap();
         insist(fleet, host, Request::Put(1));
         cut_hosts_power(fleet);
-        put_back(fleet, &old);
-        fleet.start_all();
-        assert_refused(fleet);
+        assert_refused_on(fleet, &old, 0);
         let created = create(fleet, host);
         assert!(fleet.wait(created).unwrap().unwrap_err().contains(LEDGER_WENT_BACK));
-        reinstate(fleet);
+        reinstate(fleet).unwrap();
         assert_served(fleet);
     });
 }
@@ -196,9 +264,8 @@ fn no_forged_or_replayed_head_moves_another_host() {
         fleet.run_for(SAVED);
         assert!(!has_noticed(fleet, liar));
 
-        put_back(fleet, &old);
-        assert_refused(fleet);
-        reinstate(fleet);
+        assert_refused_on(fleet, &old, 0);
+        reinstate(fleet).unwrap();
         assert_served(fleet);
         fleet.world.kill(liar);
         fleet.world.disk(liar).rewind(&kept, file);
@@ -206,11 +273,7 @@ fn no_forged_or_replayed_head_moves_another_host() {
         fleet.restart(host);
         fleet.run_for(SAVED);
         assert_eq!(fleet.ask_owner(0, &[Request::Put(3)]), Ok(()));
-        assert!(!has_noticed(fleet, host) && !has_noticed(fleet, fleet.hosts[2]));
-        // It has lied only to itself, which the operator mends in the same way.
-        if has_noticed(fleet, liar) {
-            reinstate(fleet);
-        }
+        assert!(!fleet.hosts.clone().into_iter().any(|host| has_noticed(fleet, host)));
         assert_served(fleet);
     });
 }
@@ -246,4 +309,18 @@ fn no_client_under_load_is_given_an_old_answer() {
             fleet.run_for(3000);
         });
     }
+}
+
+#[test]
+fn a_reinstatement_under_load_loses_no_acknowledged_write() {
+    play(Shape { tenants: 3, ..mirrored() }, |fleet, _| {
+        fleet.start_load();
+        fleet.run_for(1500);
+        let old = copy_ledger(fleet);
+        fleet.run_for(1500);
+        put_back_after(fleet, &old, 0);
+        fleet.run_for(2000);
+        (0..3).for_each(|_| reinstate(fleet).unwrap());
+        fleet.run_for(3000);
+    });
 }

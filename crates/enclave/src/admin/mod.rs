@@ -2,7 +2,8 @@
 
 mod protocol;
 
+pub use keelbox_mirror::Lost;
 pub use protocol::{
     BACKUP_SERVICE, Change, CopyState, HostReport, ORDERS_SERVICE, Order, Outcome, Piece, RESTORE_SERVICE,
-    RestoreOrder, RestoreRequest, ServedReport, Tally, TenantReport,
+    Reinstatement, RestoreOrder, RestoreRequest, ServedReport, Tally, TenantReport,
 };

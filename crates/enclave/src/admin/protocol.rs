@@ -1,6 +1,9 @@
 //! What the administrator and an enclave say to each other.
 
-use keelbox_chain::{Digest, Generation, Head, HostName, Owner, Slot, TenantId, TenantName, Version};
+use keelbox_chain::{
+    Digest, Era, Generation, Head, HostName, Lineage, Owner, Slot, TenantId, TenantName, Version,
+};
+use keelbox_mirror::Lost;
 use keelbox_region::{Chunk, Mismatch};
 use keelbox_seal::Secret;
 use serde::{Deserialize, Serialize};
@@ -21,12 +24,13 @@ pub enum Order {
     Report,
     /// The report, and the traffic that this host has served.
     Usage,
-    /// Refused if the host would keep fewer than `copies`.
+    /// Refused if the host would keep fewer than `copies`, or without `force` if the name is a lost tenant's.
     Create {
         name: TenantName,
         secret: Secret,
         quota_bytes: u64,
         copies: usize,
+        force: bool,
     },
     /// The secrets that these heads' fences seal.
     Secrets(Vec<Head>),
@@ -44,13 +48,21 @@ pub enum Order {
     Inspect(Head),
     /// Takes the tenant over from its owner. The reply comes once it is served here.
     MoveHere(TenantName),
-    /// Brings the ledger forward to the head that this host has seen and it has lost, or else only past it.
-    Reinstate {
-        name: TenantName,
-        keep_ledger: bool,
-    },
-    /// Forgets the heads that were seen of a name.
-    AcceptLedger(TenantName),
+    /// Checks the heads that were seen of these names, or of all, against the ledger, and gives the lost ones.
+    Recheck(Option<Vec<TenantName>>),
+    /// All that was seen of these names, whatever the ledger has.
+    Seen(Vec<TenantName>),
+    Reinstate(Box<Reinstatement>),
+}
+
+/// An operator's choice. It holds all that the fence needs, so any enclave can carry it out, whatever that remembers.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Reinstatement {
+    pub kept: Lineage,
+    /// The ledger's head of that tenant when the choice was made. The fence follows it or nothing.
+    pub expected: Option<Head>,
+    /// The fence's era and generation, each above all that were reported.
+    pub rank: (Era, u64),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -67,6 +79,8 @@ pub enum Outcome {
     Usage(HostReport, Counts),
     Secrets(Vec<Secret>),
     Copy(CopyState),
+    Lost(Vec<Lost>),
+    Seen(Vec<Lineage>),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -79,8 +93,6 @@ pub struct HostReport {
     pub knows_its_tenants: bool,
     pub conditions: Vec<crate::Condition>,
     pub tenants: Vec<TenantReport>,
-    /// Heads that it has seen published, and that the ledger lacks.
-    pub lost_heads: Vec<Head>,
 }
 
 /// A [`Report`], cut down so that a whole fleet's are quick to gather.

@@ -233,8 +233,7 @@ impl Lifecycle {
 
     /// Fails if `head` lacks one that is known to have been published. Only a fresh read tells a stale head from an old ledger.
     async fn require_unrewound(&self, head: &Head) -> Result<(), BootError> {
-        let seen = self.env.mirrors.seen();
-        if seen.beyond(head).is_some() || seen.has_namesake(head) {
+        if !self.env.mirrors.seen().beyond(head).is_empty() {
             let fresh = self.head(None).await.map_err(BootError::Failed)?;
             if fresh != *head {
                 return Err(BootError::Overtaken(fresh));
@@ -264,8 +263,10 @@ impl Lifecycle {
 
     fn is_mine(&self, head: &Head) -> bool {
         let (owner, me) = (&head.descriptor().owner, &self.env.me);
-        owner.run == me.run
-            || (owner.host == me.host && self.served.as_ref().map(Head::tenant) != Some(head.tenant()))
+        // A new era is an operator's order, and may name a process from before this one.
+        let has_served =
+            self.served.as_ref().is_some_and(|it| (it.tenant(), it.era()) == (head.tenant(), head.era()));
+        owner.run == me.run || (owner.host == me.host && !has_served)
     }
 
     async fn head(&self, known: Option<Head>) -> Result<Head, Error> {

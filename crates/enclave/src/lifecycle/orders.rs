@@ -1,6 +1,6 @@
 //! Orders that end a generation, or start one where none would have begun.
 
-use keelbox_chain::{Descriptor, FenceKind, Head, Record};
+use keelbox_chain::{Descriptor, FenceKind, Head, Record, TenantId};
 use tokio::sync::oneshot;
 
 use super::{Lifecycle, Next, phases::owned_by};
@@ -36,7 +36,7 @@ impl Lifecycle {
         let head = serving.head.lock().clone();
         let (answer, error) = match order {
             Order::Notice(seen) if !supersedes(&seen, &head) => return None,
-            Order::Recheck if !self.env.lost_heads.lock().contains_key(&self.entry.name) => return None,
+            Order::Recheck if !self.disputed().contains(&serving.tenant) => return None,
             Order::Fence { kind, claim, newest, edit, answer } => match edited(&self.env, &head, &edit) {
                 Ok(_) => return Some(Order::Fence { kind, claim, newest, edit, answer }),
                 Err(error) => (answer, error),
@@ -74,7 +74,7 @@ impl Lifecycle {
     /// A noticed head may be old. A first boot trusts it, since its fence will find out. So does an owner that it
     /// shows to have been replaced, which may have no way to the ledger.
     fn notice(&mut self, head: Head) -> Next {
-        if self.env.lost_heads.lock().contains_key(&self.entry.name) {
+        if !self.disputed().is_empty() {
             return Next::Boot(None);
         }
         let is_first = self.served.is_none() && self.is_mine(&head);
@@ -109,15 +109,18 @@ impl Lifecycle {
         let entry = self.entry.clone();
         self.announce_boot();
         let published = async {
-            if self.env.mirrors.seen().has_namesake(&head) {
-                self.env.read_head_soon(&entry.name, &[]).await.map_err(BootError::Failed)?;
-            }
             let boot = Boot::new(&entry, &head)?;
             let opened = boot.verify(&head, true).await?;
             boot.fence(&head.fence).await?;
             self.begin(boot, head.clone(), opened)
         };
         published.await.map(|next| (head, next)).map_err(|setback| setback.error())
+    }
+
+    /// The tenants of this name that are refused because the ledger has gone back.
+    fn disputed(&self) -> Vec<TenantId> {
+        let lost = self.env.mirrors.seen().lost_named(&self.entry.name);
+        lost.iter().filter(|lost| lost.refuses).map(|lost| lost.head.tenant()).collect()
     }
 
     fn owned(&self, head: Head) -> Result<Head, Error> {
@@ -135,5 +138,5 @@ fn edited(env: &Env, head: &Head, edit: &Edit) -> Result<Descriptor, Error> {
 }
 
 pub(super) fn supersedes(seen: &Head, ours: &Head) -> bool {
-    seen.tenant() == ours.tenant() && seen.generation().number > ours.generation().number
+    seen.tenant() == ours.tenant() && seen.rank() > ours.rank()
 }

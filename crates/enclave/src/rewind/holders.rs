@@ -28,7 +28,8 @@ impl Env {
                     .await;
             let shown: Vec<_> = answers.iter().flatten().flatten().cloned().collect();
             if !shown.is_empty() {
-                return self.read_head_soon(&head.descriptor().name, &shown).await.map(drop);
+                shown.iter().for_each(|head| self.mirrors.seen().note(head));
+                return self.read_head(&head.descriptor().name).await.map(drop);
             }
             if others.is_empty() || answers.iter().any(Option::is_some) || began.elapsed() >= START_WAIT {
                 return Ok(());
@@ -59,16 +60,11 @@ pub(crate) async fn tell_holders(env: Arc<Env>) {
     }
 }
 
-async fn tell(env: &Arc<Env>, host: &HostName, heads: &mut BTreeMap<TenantId, Head>) {
+async fn tell(env: &Env, host: &HostName, heads: &mut BTreeMap<TenantId, Head>) {
     while !heads.is_empty() {
         let some: Vec<_> = heads.values().take(CALL_HEADS).cloned().collect();
         let Some(shown) = env.mirrors.compare_heads(host, some.clone()).await else { return };
         some.iter().for_each(|head| drop(heads.remove(&head.tenant())));
-        for head in shown {
-            let env = env.clone();
-            tokio::spawn(async move {
-                env.read_head(&head.descriptor().name, std::slice::from_ref(&head)).await.ok()
-            });
-        }
+        shown.iter().for_each(|head| env.mirrors.seen().note_doubt(head));
     }
 }

@@ -1,123 +1,76 @@
-//! Noticing that the ledger has gone back, as it does when old copies of all its replicas are put back.
+//! Refusing the tenants of a ledger that has gone back, as it does when old copies of all its replicas are put back.
 //!
-//! The proof is a head that was seen published before a linearizable read began, and that the answer lacks. An honest
-//! ledger never gives such an answer. While it stands, this host refuses the tenant, signs no fence for it and
-//! removes none of its files. It ends when the right ledger is back, or when the operator reinstates the tenant.
+//! The mirror crate keeps the heads that were seen published, and finds which of them the ledger has lost. While one
+//! stands, this host refuses its tenant and signs no fence for it. That ends when the right ledger is back, or when the
+//! operator raises the tenant's era.
 
+mod alarm;
 mod holders;
 mod reinstate;
 
-use std::time::Duration;
+use std::sync::Arc;
 
-use futures::{StreamExt, stream};
-use keelbox_chain::{Digest, Generation, Head, TenantName};
-use keelbox_mirror::lacks;
-use tokio::time::{sleep_until, timeout};
+use futures::future::join_all;
+use keelbox_chain::{Head, TenantName};
+use keelbox_mirror::{Lost, Reading};
+use keelbox_wire::Services;
+use tokio::{sync::Notify, time::timeout};
 
-pub(crate) use self::holders::tell_holders;
-pub use self::reinstate::is_past;
 use crate::{Enclave, Env, Error, ledger_out_of_reach, lifecycle::Order};
 
 /// How every refusal for this cause begins.
 pub const LEDGER_WENT_BACK: &str = "the ledger has gone back";
-/// A group cannot go back without an outage, so its heads are checked after any silence of this length.
-const OUTAGE: Duration = Duration::from_millis(500);
-const CHECKS_AT_ONCE: usize = 256;
-/// No chain has this generation, so barring it only reads the chain's head.
-const NO_GENERATION: Generation = Generation { number: 0, fence: Digest::ZERO };
 
-impl Env {
-    /// Reads a name's head, and fails if it lacks one that this host has seen, or that another holder has `shown` it.
-    pub(crate) async fn read_head(&self, name: &TenantName, shown: &[Head]) -> Result<Option<Head>, Error> {
-        let seen = self.mirrors.seen();
-        let before = seen.named(name);
-        let head = self.ledger.head(name).await;
-        if let Some(head) = &head
-            && let Some(proof) = shown.iter().find(|it| reinstate::is_lost(it, head))
-        {
-            if seen.beyond(head).is_none() {
-                seen.forget(name, head.tenant());
-            }
-            seen.note(proof);
-            return Err(self.went_back(proof, Some(head)));
+pub(crate) fn start(enclave: &Enclave, services: &mut Services) {
+    alarm::register(&enclave.env, services);
+    tokio::spawn(holders::tell_holders(enclave.env.clone()));
+    tokio::spawn(refuse_disputed(enclave.clone()));
+}
+
+/// Has each disputed tenant look again, which refuses it for as long as the dispute lasts.
+async fn refuse_disputed(enclave: Enclave) {
+    let (env, alarm) = (&enclave.env, Arc::new(Notify::new()));
+    tokio::spawn(alarm::sound(env.clone(), alarm.clone()));
+    loop {
+        for name in env.mirrors.seen().newly_disputed().await {
+            enclave.entry(&name).order(Order::Recheck);
         }
-        for proof in &before {
-            let is_namesake = head.as_ref().is_some_and(|head| head.tenant() != proof.tenant());
-            let end = match is_namesake {
-                true => self.end_of_chain(proof).await?,
-                false => head.clone(),
-            };
-            if end.as_ref().is_none_or(|end| lacks(end, proof)) {
-                return Err(self.went_back(proof, end.as_ref()));
-            }
-            if is_namesake {
-                seen.forget(name, proof.tenant());
-            }
-        }
-        let mut lost = self.lost_heads.lock();
-        // A proof that arrived during the read has not been answered by it.
-        if lost.get(name).is_some_and(|proof| before.contains(proof) || !seen.named(name).contains(proof)) {
-            lost.remove(name);
-        }
-        Ok(head)
-    }
-
-    /// As [`read_head`](Self::read_head), for no longer than a client waits.
-    pub(crate) async fn read_head_soon(
-        &self,
-        name: &TenantName,
-        shown: &[Head],
-    ) -> Result<Option<Head>, Error> {
-        timeout(self.limits.boot_wait, self.read_head(name, shown))
-            .await
-            .map_err(|_| ledger_out_of_reach())?
-    }
-
-    /// The ledger's head of the same tenant as `seen`, even if its name has been used again.
-    async fn end_of_chain(&self, seen: &Head) -> Result<Option<Head>, Error> {
-        let group = self.layout.group_of(&seen.descriptor().name);
-        self.ledger.bar(group, seen.tenant(), NO_GENERATION).await.map_err(Error::try_again)
-    }
-
-    fn went_back(&self, proof: &Head, head: Option<&Head>) -> Error {
-        let place =
-            |head: &Head| format!("slot {} of generation {}", head.slot().0, head.generation().number);
-        let now = head.map_or("does not know the tenant".into(), |head| format!("is at {}", place(head)));
-        let cause = format!("{LEDGER_WENT_BACK}: it had published {}, and now {now}", place(proof));
-        let name = &proof.descriptor().name;
-        if self.lost_heads.lock().insert(name.clone(), proof.clone()).is_none() {
-            self.rewound.send(name.clone()).ok();
-        }
-        Error::Refused(cause)
-    }
-
-    /// The heads that this host has seen published, and that the ledger has lost.
-    pub fn lost_heads(&self) -> Vec<Head> {
-        self.lost_heads.lock().values().cloned().collect()
+        alarm.notify_one();
     }
 }
 
-impl Enclave {
-    /// Has each tenant that the ledger has lost look again, which refuses it for as long as that lasts.
-    pub(crate) async fn refuse_rewound(self, mut names: tokio::sync::mpsc::UnboundedReceiver<TenantName>) {
-        while let Some(name) = names.recv().await {
-            self.entry(&name).order(Order::Recheck);
+impl Env {
+    /// Reads a name's head, for no longer than a client waits. Fails if the ledger has lost a head of that tenant or,
+    /// where the name has no living tenant, of any that had it.
+    pub(crate) async fn read_head(&self, name: &TenantName) -> Result<Option<Head>, Error> {
+        let reading = timeout(self.limits.boot_wait, self.mirrors.read_head(name));
+        let Reading { head, lost } = reading.await.map_err(|_| ledger_out_of_reach())?;
+        let living = head.as_ref().filter(|head| !head.is_deleted()).map(Head::tenant);
+        match lost.iter().find(|lost| lost.refuses && living.is_none_or(|it| it == lost.head.tenant())) {
+            Some(lost) => Err(went_back(lost)),
+            None => Ok(head),
         }
     }
 
-    /// Checks a group's heads at the start and after each outage, since an idle tenant reads none.
-    pub(crate) async fn watch_for_rewind(self, group: usize) {
-        let env = &self.env;
-        loop {
-            let mut names = env.mirrors.seen().names();
-            names.retain(|name| env.layout.group_of(name) == group);
-            let check = |name| async move { drop(env.read_head(&name, &[]).await) };
-            stream::iter(names).for_each_concurrent(CHECKS_AT_ONCE, check).await;
-            while env.ledger.last_heard(group).elapsed() < OUTAGE {
-                sleep_until(env.ledger.last_heard(group) + OUTAGE).await;
-            }
-            // Any read, to wait for the outage's end.
-            env.ledger.list(group, None, 1).await;
-        }
+    /// The heads of these names, or of all, that this host has seen published and that the ledger lacks now.
+    pub async fn recheck(&self, names: Option<&[TenantName]>) -> Vec<Lost> {
+        let seen = self.mirrors.seen();
+        let Some(names) = names else {
+            self.mirrors.check_heads().await;
+            return seen.lost();
+        };
+        let known = names.iter().filter(|name| !seen.named(name).is_empty());
+        join_all(known.map(|name| self.mirrors.read_head(name)))
+            .await
+            .into_iter()
+            .flat_map(|it| it.lost)
+            .collect()
     }
+}
+
+fn went_back(Lost { head, in_ledger, .. }: &Lost) -> Error {
+    let place = |head: &Head| format!("slot {} of generation {}", head.slot(), head.generation());
+    let now =
+        in_ledger.as_ref().map_or("does not know the tenant".into(), |it| format!("is at {}", place(it)));
+    Error::Refused(format!("{LEDGER_WENT_BACK}: it had published {}, and now {now}", place(head)))
 }

@@ -3,7 +3,7 @@
 use std::process::ExitCode;
 
 use anyhow::{Context, Result, anyhow, ensure};
-use keelbox_admin::audit::{Findings, Slots, Standing};
+use keelbox_admin::audit::{Findings, Reinstatement, Slots, Standing};
 use keelbox_chain::{PublicKey, Record, TenantName};
 use keelbox_ledger_client::Forbidden;
 
@@ -79,7 +79,7 @@ pub async fn run(fleet: &Fleet, args: Args) -> Result<ExitCode> {
     }
     Ok(match findings.receipt {
         None | Some(Standing::Descends) => ExitCode::SUCCESS,
-        Some(Standing::Unprovable { .. }) => UNPROVABLE.into(),
+        Some(Standing::Unprovable) => UNPROVABLE.into(),
         Some(Standing::GivenUp { .. } | Standing::Contradicted { .. } | Standing::Foreign) => {
             ExitCode::FAILURE
         }
@@ -100,20 +100,18 @@ fn describe(findings: &Findings) {
         say!("Expired, and so not checked: slots {}{more}.", shown.join(", "));
     }
     findings.restores.iter().for_each(|slot| say!("Slot {slot} is a restore from a backup."));
+    findings.reinstatements.iter().for_each(describe_reinstatement);
     if findings.deleted {
         say!("Slot {anchor} deleted the tenant.");
     }
     match &findings.receipt {
         None => {}
-        Some(Standing::Descends) => say!("The chain descends from the receipt, link by link."),
-        Some(Standing::Unprovable { expired, generation_confirmed }) => say!(
-            "UNPROVABLE: nothing contradicts the receipt, but slots {} between it and the head have expired. {}",
-            slots(expired),
-            match generation_confirmed {
-                true => "The generation that signed it did own the chain at its slot.",
-                false => "So has the fence of the generation that signed it.",
-            }
-        ),
+        Some(Standing::Descends) => say!("The chain descends from the receipt."),
+        Some(Standing::Unprovable) => {
+            say!(
+                "UNPROVABLE: nothing contradicts the receipt, but the fences that lead back to it have expired."
+            );
+        }
         Some(Standing::GivenUp { slot, by }) => {
             say!("GIVEN UP: {by} in slot {slot} came after the receipt, so its writes may be gone.");
         }
@@ -122,4 +120,19 @@ fn describe(findings: &Findings) {
         }
         Some(Standing::Foreign) => say!("FOREIGN: this tenant's key did not sign the receipt."),
     }
+}
+
+fn describe_reinstatement(it: &Reinstatement) {
+    let Reinstatement { slot, era, kept_generation, kept_slot, kept_version, .. } = it;
+    let source = match (it.kept_the_ledger, it.anchors_given_up) {
+        (true, _) => "the ledger's own head, and gave up any write that the ledger had lost".into(),
+        (false, 0) => "a head that the ledger had lost, and gave up none of the ledger's anchors".into(),
+        (false, count) => {
+            format!("a head that the ledger had lost, and gave up {count} of the ledger's anchors")
+        }
+    };
+    say!(
+        "Slot {slot} began era {era}, after the ledger had gone back. It kept version {kept_version} (slot {kept_slot} of \
+         generation {kept_generation}), {source}."
+    );
 }

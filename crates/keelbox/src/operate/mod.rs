@@ -82,7 +82,7 @@ pub enum Command {
     /// Drain a host, bring it back, or revoke it
     #[command(subcommand)]
     Host(host::Command),
-    /// Carry on with a ledger that has gone back, from the newest anchors that the hosts saw
+    /// Carry on with a ledger that has gone back, from the heads that the hosts saw
     Reinstate(reinstate::Args),
     /// Verify a tenant's chain, and whether it still holds a receipt
     Audit(audit::Args),

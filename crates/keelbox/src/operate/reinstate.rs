@@ -2,82 +2,167 @@
 
 use std::process::ExitCode;
 
-use anyhow::{Context, Result};
-use futures::{StreamExt, TryStreamExt, stream};
-use keelbox_admin::{Admin, rewind::Lost};
+use anyhow::{Context, Result, bail, ensure};
+use futures::{StreamExt, stream};
+use keelbox_admin::{
+    Admin,
+    rewind::{Dispute, Keep, Obstacle},
+};
+use keelbox_chain::{HostName, Lineage, TenantName};
 
 use crate::output::{self, say};
 
-const TENANTS_AT_ONCE: usize = 64;
+const NAMES_AT_ONCE: usize = 64;
+/// Some tenant is still refused, and waits for the operator.
+const UNDECIDED: u8 = 3;
+/// How much of a head's hash is shown, and the least that `--keep` takes.
+const HASH_DIGITS: usize = 12;
 
 #[derive(clap::Args)]
 #[command(after_help = "\
 Examples:
   keelbox --config admin.toml reinstate
   keelbox --config admin.toml reinstate --yes
+  keelbox --config admin.toml reinstate acme --keep 5d0c81f3a2be --yes
 
-Put the replicas' newest disks back instead, if they exist. That loses nothing.")]
+Put the replicas' newest disks back instead, if they exist.
+
+Exit status: 0 if no tenant is left refused, 3 if some wait for --yes or a choice, and else 1.")]
 pub struct Args {
+    /// Only the tenants with these names [default: all that the ledger has lost]
+    names: Vec<TenantName>,
+    /// Carry on from this head, as the table shows it, or from `ledger`. The other heads' writes are given up
+    #[arg(long, value_name = "HEAD", requires = "names", value_parser = parse_keep)]
+    keep: Option<Keep>,
+    /// Do not wait for this host, and give up any write that it alone has seen
+    #[arg(long, value_name = "HOST", value_delimiter = ',')]
+    without: Vec<HostName>,
     /// Confirm; without it, nothing changes
     #[arg(long)]
     yes: bool,
-    /// Serve the versions that the ledger has, and give up every later write
-    #[arg(long)]
-    keep_ledger: bool,
 }
 
+fn parse_keep(text: &str) -> Result<Keep> {
+    match text.trim().to_ascii_lowercase() {
+        text if text == "ledger" => Ok(Keep::Ledger),
+        hash if hash.len() >= HASH_DIGITS && hash.bytes().all(|it| it.is_ascii_hexdigit()) => {
+            Ok(Keep::Head(hash))
+        }
+        _ => {
+            bail!("give `ledger`, or the {HASH_DIGITS} hex digits that `keelbox reinstate` shows under HEAD")
+        }
+    }
+}
+
+type Choice<'a> = (&'a Dispute, Result<&'a Lineage, Obstacle>);
+
 pub async fn run(admin: &Admin, args: &Args) -> Result<ExitCode> {
-    let rewind = admin.rewind().await?;
+    let rewind = admin.rewind((!args.names.is_empty()).then_some(&args.names)).await?;
     rewind
         .silent_hosts
         .iter()
-        .for_each(|host| say!("{host} does not answer, and may have seen newer anchors."));
-    if rewind.tenants.is_empty() {
+        .for_each(|host| say!("{host} does not answer, and may have seen newer heads."));
+    let keep = args.keep.clone().unwrap_or_default();
+    if rewind.names.is_empty() {
         say!("No host that answers has seen anything that the ledger lacks.");
+        ensure!(keep == Keep::All, "there is nothing to choose, so nothing was done");
         return Ok(ExitCode::SUCCESS);
     }
-    say!(
-        "{}",
-        output::table(
-            ["TENANT", "LEDGER HAS", "HOSTS SAW", "OUTCOME"],
-            rewind.tenants.iter().map(|lost| row(lost, args.keep_ledger))
-        )
-    );
-    if !args.yes {
-        say!("\nAny write that is not in those versions would be lost. Add --yes to go ahead.");
-        return Ok(ExitCode::from(3));
+    let plan: Vec<_> = rewind.names.iter().map(|it| (&it.name, it.choose(&keep, &args.without))).collect();
+    let choices = || plan.iter().flat_map(|(name, choices)| choices.iter().map(|choice| (*name, choice)));
+    let header = ["TENANT", "ID", "HEAD", "ERA", "GENERATION", "VERSION", "SEEN BY", "OUTCOME"];
+    say!("{}\n", output::table(header, choices().flat_map(|(name, choice)| rows(name, choice))));
+    if let Keep::Head(hash) = &keep {
+        let is_shown = choices().any(|(_, (dispute, _))| dispute.find(hash).is_some());
+        ensure!(is_shown, "no head is {hash}, so nothing was done; choose one of the above");
     }
-    let reinstate = async |lost: &Lost| {
-        admin
-            .reinstate(lost, args.keep_ledger)
-            .await
-            .with_context(|| format!("cannot reinstate {}", lost.seen.descriptor().name))
+    let mut undecided = 0;
+    for (name, (dispute, choice)) in choices() {
+        if let Err(obstacle) = choice {
+            say!("{name}: {}.", advice(name, dispute, obstacle));
+            undecided += usize::from(*obstacle != Obstacle::Settled);
+        }
+    }
+    let ready = choices().filter(|(_, (_, choice))| choice.is_ok()).count();
+    if ready > 0 && !args.yes {
+        say!("Nothing has changed. Add --yes to carry on from the heads that are marked as kept.");
+        return Ok(UNDECIDED.into());
+    }
+    // A name's earlier tenant must be deleted again before its next can come back.
+    let carry_out = async |(name, choices): &(&TenantName, Vec<Choice>)| {
+        for (dispute, kept) in
+            choices.iter().filter_map(|(dispute, kept)| Some((dispute, kept.as_ref().ok()?)))
+        {
+            admin.reinstate(dispute, kept).await.with_context(|| format!("cannot reinstate {name}"))?;
+        }
+        anyhow::Ok(())
     };
-    stream::iter(&rewind.tenants)
-        .map(reinstate)
-        .buffer_unordered(TENANTS_AT_ONCE)
-        .try_collect::<()>()
-        .await?;
-    say!(
-        "\nDone. Take a backup of each tenant, and repeat any `host revoke` or `host drain` that the ledger has lost."
-    );
-    Ok(ExitCode::SUCCESS)
+    let outcomes: Vec<_> = stream::iter(&plan).map(carry_out).buffered(NAMES_AT_ONCE).collect().await;
+    let failures: Vec<_> =
+        outcomes.iter().filter_map(|it| Some(format!("{:#}", it.as_ref().err()?))).collect();
+    ensure!(failures.is_empty(), "{}", failures.join("\n"));
+    if ready > 0 {
+        say!("Reinstated: {ready}. Repeat any `host revoke` or `host drain` that the ledger has lost.");
+    }
+    if undecided > 0 {
+        say!("Still refused: {undecided}.");
+    }
+    Ok(if undecided > 0 { UNDECIDED.into() } else { ExitCode::SUCCESS })
 }
 
-fn row(Lost { seen, head, .. }: &Lost, keep_ledger: bool) -> [String; 4] {
-    let place = |head: &keelbox_chain::Head| {
-        format!("generation {}, version {}", head.generation().number, head.version().number)
+/// One for each head.
+fn rows(name: &TenantName, (dispute, kept): &Choice) -> Vec<[String; 8]> {
+    let seers = dispute.lost.iter().map(|branch| list(&branch.hosts));
+    let seers = dispute.in_ledger.iter().map(|_| "the ledger".to_owned()).chain(seers);
+    let row = |(lineage, seers): (&Lineage, String)| {
+        let head = lineage.head();
+        let outcome = match kept {
+            Ok(kept) if kept.head() == head && head.is_deleted() => "kept: deleted again",
+            Ok(kept) if kept.head() == head => "kept",
+            Ok(kept) if kept.has_writes_of(lineage) && !head.is_deleted() => "has no other writes",
+            Ok(_) => "GIVEN UP",
+            Err(Obstacle::Settled) if dispute.in_ledger.as_ref() == Some(lineage) => "served",
+            Err(Obstacle::Settled) => "left out earlier",
+            Err(_) => "undecided",
+        };
+        [
+            name.to_string(),
+            dispute.tenant.to_string(),
+            format!("{:.HASH_DIGITS$}", head.last.hash()),
+            head.era().to_string(),
+            head.generation().number.to_string(),
+            if head.is_deleted() { "deleted".into() } else { head.version().number.to_string() },
+            seers,
+            outcome.into(),
+        ]
     };
-    let is_taken = head.as_ref().is_some_and(|head| head.tenant() != seen.tenant() && !head.is_deleted());
-    let own = head.as_ref().filter(|head| head.tenant() == seen.tenant());
-    let is_settled = own.is_some_and(|head| head.is_deleted() || keelbox_admin::rewind::is_past(head, seen));
-    let outcome = match () {
-        () if is_taken => "another tenant has the name: the one that the hosts saw is deleted",
-        () if is_settled => "the ledger has moved on, and stays as it is",
-        () if keep_ledger && own.is_none() => "left out of the ledger",
-        () if keep_ledger => "served at the version that the ledger has",
-        () if seen.is_deleted() => "deleted again",
-        () => "served at the version that the hosts saw",
-    };
-    [seen.descriptor().name.to_string(), own.map_or("nothing".into(), place), place(seen), outcome.into()]
+    dispute.heads().zip(seers).map(row).collect()
+}
+
+fn advice(name: &TenantName, dispute: &Dispute, obstacle: &Obstacle) -> String {
+    let (choose, discard) = (
+        format!("`keelbox reinstate {name} --keep HEAD`"),
+        format!("`keelbox tenant discard {}`", dispute.tenant),
+    );
+    match obstacle {
+        Obstacle::Settled => {
+            format!("it is served; {choose} goes over to another head, and {discard} frees their files")
+        }
+        Obstacle::Silent(hosts) => {
+            format!("start {}, which may have seen more, or give --without", list(hosts))
+        }
+        Obstacle::Forked => {
+            format!("no head is proved to have all that the others have, so choose with {choose}")
+        }
+        Obstacle::NotInLedger => format!("the ledger has no head of it; {discard} gives it up"),
+        Obstacle::NameTaken(other) => {
+            format!(
+                "the tenant {other} has the name now; delete that one to bring this one back, or {discard} gives this one up"
+            )
+        }
+    }
+}
+
+fn list<'a>(hosts: impl IntoIterator<Item = &'a HostName>) -> String {
+    hosts.into_iter().map(HostName::as_str).collect::<Vec<_>>().join(", ")
 }

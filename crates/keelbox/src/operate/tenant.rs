@@ -35,6 +35,9 @@ pub enum Command {
         /// Makes a repeat safe: with the same FILE, it succeeds only if an earlier run made the tenant
         #[arg(long, value_name = "FILE")]
         attempts: Option<PathBuf>,
+        /// Take the name even if it is that of a tenant which the ledger has lost
+        #[arg(long)]
+        force: bool,
         #[command(flatten)]
         format: Format,
     },
@@ -126,7 +129,8 @@ pub struct Format {
 pub async fn run(fleet: &Fleet, command: Command) -> Result<ExitCode> {
     let (admin, access) = fleet.as_administrator()?;
     match command {
-        Command::Create { name, quota, host, attempts, format } => {
+        Command::Create { name, quota, host, attempts, force, format } => {
+            let admin = admin.taking_lost_names(force);
             let (quota, host) = (quota.unwrap_or(DEFAULT_QUOTA_BYTES), host.as_ref());
             let creation = async {
                 match attempts {

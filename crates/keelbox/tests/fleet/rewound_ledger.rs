@@ -1,6 +1,11 @@
 //! An operator puts back old copies of all the ledger's replicas.
 
-use std::{fs, path::Path, process::Command};
+use std::{
+    fs,
+    path::Path,
+    process::Command,
+    time::{Duration, Instant},
+};
 
 use redis::Commands;
 
@@ -41,6 +46,15 @@ fn get(fleet: &Fleet, tenant: &str, secret: &str) -> String {
     eventually("a read is answered", || login(&fleet.cluster, "host-0", tenant, secret).ok()?.get("k").ok())
 }
 
+fn receipt(fleet: &Fleet, tenant: &str, secret: &str) -> String {
+    let mut client = login(&fleet.cluster, "host-0", tenant, secret).unwrap();
+    redis::cmd("KEELBOX.RECEIPT").query(&mut client).unwrap()
+}
+
+fn create(fleet: &Fleet, arguments: &str) -> String {
+    fleet.run(&format!("tenant create {arguments} --json")).json()["secret"].as_str().unwrap().to_owned()
+}
+
 #[track_caller]
 fn await_refusals(fleet: &Fleet, tenants: &[(&str, &str)]) {
     for (tenant, secret) in tenants {
@@ -65,7 +79,7 @@ fn an_old_ledger_is_refused_until_it_is_replaced_or_brought_forward() {
     set(&fleet, "t00000", &first, "old");
     save_ledger(&mut fleet, "other");
     set(&fleet, "t00000", &first, "new");
-    let late = fleet.run("tenant create late --json").json()["secret"].as_str().unwrap().to_owned();
+    let late = create(&fleet, "late");
     set(&fleet, "late", &late, "new");
     let tenants = [("t00000", &*first), ("late", &*late)];
 
@@ -104,6 +118,70 @@ fn an_old_ledger_is_refused_until_it_is_replaced_or_brought_forward() {
 }
 
 #[test]
+fn a_name_that_was_used_again_comes_back_as_its_living_tenant() {
+    let mut fleet = Fleet::start(4, 1, 3);
+    let first = fleet.secret("t00000").to_owned();
+    set(&fleet, "t00000", &first, "old");
+    save_ledger(&mut fleet, "other");
+    fleet.run("tenant delete t00000 --yes").ok();
+    let (second, late) = (create(&fleet, "t00000"), create(&fleet, "late"));
+    let tenants = [("t00000", &*second), ("late", &*late)];
+    tenants.iter().for_each(|(tenant, secret)| set(&fleet, tenant, secret, "new"));
+    let receipts = tenants.map(|(tenant, secret)| receipt(&fleet, tenant, secret));
+
+    swap_ledger(&mut fleet, "other");
+    // One of the four hosts has no copy.
+    await_refusals(&fleet, &tenants[1..]);
+    fleet.run("tenant create late").fails_with("--force");
+    fleet.run("reinstate --yes").ok();
+    for ((tenant, secret), receipt) in tenants.into_iter().zip(receipts) {
+        assert_eq!(get(&fleet, tenant, secret), "new");
+        let audit = fleet.run(&format!("audit {tenant} --receipt {receipt}")).ok();
+        assert!(audit.contains("began era 1") && audit.contains("descends from the receipt"));
+    }
+    assert!(login(&fleet.cluster, "host-0", "t00000", &first).is_err());
+}
+
+#[test]
+fn a_name_that_is_taken_by_force_costs_neither_tenant_its_writes() {
+    let mut fleet = Fleet::start(1, 1, 1);
+    save_ledger(&mut fleet, "other");
+    let lost = create(&fleet, "late");
+    set(&fleet, "late", &lost, "lost");
+    swap_ledger(&mut fleet, "other");
+    await_refusals(&fleet, &[("late", &lost)]);
+    let forced = create(&fleet, "late --force");
+    set(&fleet, "late", &forced, "forced");
+    assert!(fleet.run("reinstate --yes").exits(3).stdout.contains("has the name now"));
+    assert_eq!(get(&fleet, "late", &forced), "forced");
+    fleet.run("tenant delete late --yes").ok();
+    fleet.run("reinstate --yes").ok();
+    assert_eq!(get(&fleet, "late", &lost), "lost");
+}
+
+#[test]
+fn a_lifetime_that_the_ledger_had_lost_does_not_end_early() {
+    let mut fleet = Fleet::start(1, 1, 1);
+    let secret = fleet.secret("t00000").to_owned();
+    set(&fleet, "t00000", &secret, "old");
+    save_ledger(&mut fleet, "other");
+    // The old ledger's last anchor is now this much older than the key.
+    std::thread::sleep(Duration::from_secs(3));
+    let mut client = eventually("a login", || login(&fleet.cluster, "host-0", "t00000", &secret).ok());
+    let sent = Instant::now();
+    let () = client.set_ex("k", "new", 600).unwrap();
+    swap_ledger(&mut fleet, "other");
+    await_refusals(&fleet, &[("t00000", &secret)]);
+    fleet.run("reinstate --yes").ok();
+    assert_eq!(get(&fleet, "t00000", &secret), "new");
+    let left: u64 = login(&fleet.cluster, "host-0", "t00000", &secret).unwrap().pttl("k").unwrap();
+    assert!(
+        sent.elapsed() + Duration::from_millis(left + 1) >= Duration::from_secs(600),
+        "{left} ms are left"
+    );
+}
+
+#[test]
 fn an_operator_can_knowingly_keep_the_old_ledger() {
     let mut fleet = Fleet::start(1, 1, 1);
     let first = fleet.secret("t00000").to_owned();
@@ -111,6 +189,7 @@ fn an_operator_can_knowingly_keep_the_old_ledger() {
     save_ledger(&mut fleet, "other");
     let backup = fleet.snapshot("host-0", "t00000");
     set(&fleet, "t00000", &first, "new");
+    let receipt = receipt(&fleet, "t00000", &first);
     swap_ledger(&mut fleet, "other");
     fleet.kill("host-0");
     fleet.restart("host-0");
@@ -121,6 +200,13 @@ fn an_operator_can_knowingly_keep_the_old_ledger() {
         .iter()
         .filter(|(_, path)| !path.exists())
         .for_each(|(bytes, path)| fs::write(path, bytes).unwrap());
-    fleet.run("reinstate --keep-ledger --yes").ok();
+    fleet.run("reinstate --keep ledger --yes").exits(2);
+    fleet.run("reinstate t00000 --keep 0123456789ab --yes").fails_with("no head is");
+    assert!(fleet.run("reinstate t00000 --keep ledger --yes").ok().contains("GIVEN UP"));
     assert_eq!(get(&fleet, "t00000", &first), "old");
+    assert!(fleet.run("audit t00000").ok().contains("the ledger's own head"));
+    let audit = fleet.run(&format!("audit t00000 --receipt {receipt}"));
+    assert!(audit.exits(1).stdout.contains("GIVEN UP: a reinstatement"));
+    let status = fleet.run("status").ok();
+    assert!(status.contains("has left out") && !status.contains(WENT_BACK));
 }

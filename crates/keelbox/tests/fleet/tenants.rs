@@ -105,18 +105,16 @@ fn a_tenant_audits_its_receipt_without_the_administrator() {
 }
 
 #[test]
-fn an_audit_says_what_expiry_has_left_unprovable() {
+fn an_audit_proves_a_receipt_whose_anchors_have_expired() {
     let fleet = Fleet::with_flags("--hosts 1 --tenants 1 --anchor-retention 1s");
     let mut client = fleet.client("t00000");
     let () = client.set("k", "v").unwrap();
     let receipt: String = redis::cmd("KEELBOX.RECEIPT").query(&mut client).unwrap();
     let findings = eventually("the anchors after the receipt expire", || {
         let () = client.set("k", "v").unwrap();
-        let audit = fleet.run(&format!("audit t00000 --json --receipt {receipt}"));
-        (audit.code != Some(0)).then(|| audit.exits(3).json())
+        let findings = fleet.run(&format!("audit t00000 --json --receipt {receipt}")).json();
+        findings["expired"][0]["last"].as_u64().is_some_and(|last| last > 1).then_some(findings)
     });
-    let standing = &findings["receipt"];
-    assert_eq!((&standing["expired"]["first"], &standing["generation_confirmed"]), (&2.into(), &true.into()));
-    assert_eq!(standing["expired"]["last"], findings["expired"][0]["last"]);
+    assert_eq!(findings["receipt"]["verdict"], "descends");
     fleet.run("audit t00000").ok();
 }

@@ -118,7 +118,7 @@ impl Copy {
 
     pub(super) fn learn(self: &Arc<Self>, head: &Head) {
         let mut state = self.state.lock();
-        let (known, seen) = (state.head.generation().number, head.generation().number);
+        let (known, seen) = (state.head.rank(), head.rank());
         if seen < known {
             return;
         }

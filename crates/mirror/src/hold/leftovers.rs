@@ -205,7 +205,9 @@ impl Leftovers {
     /// The operator's word stands in for the lost heads, and never for the holders of a living tenant.
     pub async fn discard(self: &Arc<Self>, name: &TenantName, tenant: TenantId) -> Result<(), Reason> {
         let head = self.read_head(name, tenant).await;
-        self.host.heads.seen.forget(name, tenant);
+        if !self.host.heads.seen.discard(tenant) {
+            return Err(Reason::LostHead);
+        }
         if head.is_err() {
             self.holder.let_go(tenant);
             let (store, name) = (self.host.log.store().clone(), name.clone());

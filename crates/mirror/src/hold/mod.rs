@@ -60,11 +60,11 @@ impl Holder {
     fn learn_quietly(&self, head: &Head) -> Option<Arc<Copy>> {
         self.host.directory.hint(&head.descriptor().owner);
         let seen = &self.host.heads.seen;
-        if seen.disputes_fence(head) {
-            return self.copies.lock().get(&head.tenant()).cloned();
-        }
         if self.host.keeps(head) || !seen.named(&head.descriptor().name).is_empty() {
             seen.note(head);
+        }
+        if seen.disputes_fence(head) {
+            return self.copies.lock().get(&head.tenant()).cloned();
         }
         let mut copies = self.copies.lock();
         let copy = match copies.get(&head.tenant()) {

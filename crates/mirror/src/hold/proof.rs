@@ -7,23 +7,18 @@
 use std::{sync::Arc, time::Duration};
 
 use futures::future::join_all;
-use keelbox_chain::{Digest, Generation, Head, TenantId, TenantName};
+use keelbox_chain::{Head, TenantId, TenantName};
 
 use super::{Leftovers, Reason};
 use crate::protocol::{Request, Response};
 
-/// No chain has this generation, so barring it only reads the chain's head.
-const NO_GENERATION: Generation = Generation { number: 0, fence: Digest::ZERO };
 const OWNER_DEADLINE: Duration = Duration::from_secs(2);
 
 impl Leftovers {
     /// The head of this very tenant, by a read that begins now. It waits for as long as the ledger is out of reach.
     pub(super) async fn read_head(&self, name: &TenantName, tenant: TenantId) -> Result<Head, Reason> {
-        let ledger = &self.host.ledger;
-        let head = match ledger.head(name).await {
-            Some(other) if other.tenant() != tenant => {
-                ledger.bar(ledger.group_of(name), tenant, NO_GENERATION).await.unwrap_or_default()
-            }
+        let head = match self.host.read_head(name).await.head {
+            Some(other) if other.tenant() != tenant => self.host.ledger.head_of(name, tenant).await,
             head => head,
         };
         head.filter(|head| head.descriptor().name == *name && head.verify().is_ok()).ok_or(Reason::Unknown)
@@ -35,7 +30,7 @@ impl Leftovers {
         let others = head.descriptor().holders().filter(|holder| **holder != self.host.me.host);
         let shown =
             join_all(others.map(|holder| self.shipping.compare_heads(holder, vec![head.clone()]))).await;
-        shown.into_iter().flatten().flatten().chain(self.host.heads.seen.beyond(head)).collect()
+        shown.into_iter().flatten().flatten().chain(self.host.heads.seen.beyond_in_any_era(head)).collect()
     }
 
     /// The last generation whose segments a lost head may need. Later anchors of `head`'s own generation need no stray.
@@ -46,7 +41,7 @@ impl Leftovers {
 
     /// Proves that nobody needs this host's copy, which `head` does not name. `head` has just been read.
     pub(super) async fn prove_needless(self: &Arc<Self>, head: &Head) -> Result<(), Reason> {
-        if self.host.heads.seen.beyond(head).is_some() {
+        if !self.host.heads.seen.beyond_in_any_era(head).is_empty() {
             return Err(Reason::LostHead);
         }
         if head.is_deleted() {

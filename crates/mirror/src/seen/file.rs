@@ -1,16 +1,17 @@
 //! `<disk>/heads`, which keeps the heads that were seen from one process to the next.
 //!
 //! ```text
-//! file  = format:u8 (1)  entry*
-//! entry = postcard(bytes(postcard(head, mac)))
+//! file  = format:u8 (2)  entry*
+//! entry = postcard(bytes(postcard(head, earlier generations, mac)))
 //! ```
 //!
-//! A later entry replaces an earlier one of its tenant. Each has a MAC under the tenant's key, so the host can
-//! withhold or replay a head that was published, and cannot make one up.
+//! An entry replaces the earlier ones that it descends from, and inherits their generations. Each has a MAC under the
+//! tenant's key, so the host can withhold or replay a head that was published, and cannot make one up. Format 1 has no
+//! earlier generations.
 
 use std::{io, sync::Arc, time::Duration};
 
-use keelbox_chain::Head;
+use keelbox_chain::{Head, Lineage};
 use keelbox_machine::{File, Machine, Open};
 use keelbox_seal::FleetKey;
 use keelbox_store::Store;
@@ -19,7 +20,7 @@ use tokio::time::{Instant, sleep, timeout_at};
 
 use super::Seen;
 
-const FORMAT: u8 = 1;
+const FORMAT: u8 = 2;
 const MAX_FILE_BYTES: u64 = 256 << 20;
 /// The file is written afresh when it has grown by this much, and by its own size.
 const GROWTH_BYTES: u64 = 32 << 10;
@@ -60,23 +61,12 @@ impl HeadsFile {
 
     /// Blocking. Reads what an earlier process saved.
     pub fn load(&self) -> io::Result<()> {
-        let file = match self.machine.disk.open(&self.store.disk_dir().join("heads"), Open::Existing) {
-            Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(()),
-            file => file?,
-        };
-        let mut bytes = vec![0; file.size()?.min(MAX_FILE_BYTES) as usize];
-        file.read_at(&mut bytes, 0)?;
-        let Some((&FORMAT, mut rest)) = bytes.split_first() else { return Ok(()) };
-        let mut table = self.seen.table.lock();
-        while let Ok((entry, after)) = postcard::take_from_bytes::<&[u8]>(rest) {
-            rest = after;
-            if let Ok((head, mac)) = postcard::from_bytes::<(Head, [u8; 32])>(entry)
-                && self.mac(&head).is_some_and(|right| right == mac)
-            {
-                table.note(&head);
+        for (lineage, mac) in entries(&self.store)? {
+            if self.mac(&lineage).is_some_and(|right| right == mac) {
+                self.seen.table.lock().merge(lineage);
             }
         }
-        table.unsaved.clear();
+        self.seen.table.lock().unsaved.clear();
         Ok(())
     }
 
@@ -112,7 +102,11 @@ impl HeadsFile {
             (std::mem::take(&mut table.unsaved), std::mem::take(&mut table.has_dropped));
         let appending = match open.take().filter(|it| !has_dropped && it.len < it.max_len) {
             Some(mut appending) => {
-                let heads: Vec<_> = unsaved.iter().flat_map(|name| &table.heads[name]).cloned().collect();
+                let mut heads = Vec::new();
+                for (name, &is_whole) in &unsaved {
+                    let entry = |it: &Lineage| if is_whole { it.clone() } else { Lineage::of(it.head()) };
+                    heads.extend(table.branches(name).iter().map(entry));
+                }
                 drop(table);
                 let bytes = self.encode(Vec::new(), &heads);
                 if !bytes.is_empty() {
@@ -125,9 +119,9 @@ impl HeadsFile {
                 }
                 appending
             }
-            None if table.heads.is_empty() => return Ok(0),
+            None if table.names.is_empty() => return Ok(0),
             None => {
-                let heads: Vec<_> = table.heads.values().flatten().cloned().collect();
+                let heads: Vec<_> = table.names.values().flat_map(|it| &it.branches).cloned().collect();
                 drop(table);
                 self.replace(&self.encode(vec![FORMAT], &heads))?
             }
@@ -157,15 +151,41 @@ impl HeadsFile {
         if has_room { Ok(()) } else { Err(io::ErrorKind::StorageFull.into()) }
     }
 
-    fn encode(&self, start: Vec<u8>, heads: &[Head]) -> Vec<u8> {
+    fn encode(&self, start: Vec<u8>, heads: &[Lineage]) -> Vec<u8> {
         heads.iter().filter_map(|head| Some((head, self.mac(head)?))).fold(start, |bytes, entry| {
             let entry = postcard::to_extend(&entry, Vec::new()).expect("a head can be encoded");
             postcard::to_extend(&entry[..], bytes).expect("bytes can be encoded")
         })
     }
 
-    fn mac(&self, head: &Head) -> Option<[u8; 32]> {
+    fn mac(&self, lineage: &Lineage) -> Option<[u8; 32]> {
+        let head = lineage.head();
         let key = self.keys.unseal_key(head.tenant(), &head.descriptor().sealed_key).ok()?;
-        Some(key.derive("keelbox published head v1", &[head.fence.hash().0, head.last.hash().0].concat()))
+        // The fence's hash covers the generations that it names, so an entry of format 1 needs no other MAC.
+        let mut message = [head.fence.hash().0, head.last.hash().0].concat();
+        if *lineage != Lineage::of(head) {
+            message = postcard::to_extend(lineage, message).expect("a lineage can be encoded");
+        }
+        Some(key.derive("keelbox published head v1", &message))
     }
+}
+
+/// Blocking. Each entry of a disk's file that can be read, with its MAC unchecked.
+pub fn entries(store: &Store) -> io::Result<Vec<(Lineage, [u8; 32])>> {
+    let file = match store.machine().disk.open(&store.disk_dir().join("heads"), Open::Existing) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(Vec::new()),
+        file => file?,
+    };
+    let mut bytes = vec![0; file.size()?.min(MAX_FILE_BYTES) as usize];
+    file.read_at(&mut bytes, 0)?;
+    let Some((&format @ 1..=FORMAT, mut rest)) = bytes.split_first() else { return Ok(Vec::new()) };
+    let mut entries = Vec::new();
+    while let Ok((entry, after)) = postcard::take_from_bytes::<&[u8]>(rest) {
+        rest = after;
+        entries.extend(match format {
+            1 => postcard::from_bytes::<(Head, _)>(entry).map(|(head, mac)| (Lineage::of(&head), mac)),
+            _ => postcard::from_bytes(entry),
+        });
+    }
+    Ok(entries)
 }

@@ -1,73 +1,128 @@
-//! The newest head of each tenant that this host has seen published, which shows a ledger that has gone back.
+//! The heads that this host has seen published, which show a ledger that has gone back.
 //!
 //! Only a head that the ledger has given out is noted, never a commit, a segment or a record on its way there. So no
-//! crash leaves anything here that an honest ledger lacks. The table reaches the disk behind the writes, and nothing waits for it.
+//! crash leaves anything here that an honest ledger lacks. A head leaves only for one that is proved to descend from it,
+//! or on the word of a fresh read. The table reaches the disk behind the writes, and nothing waits for it.
 
+mod check;
 mod file;
 
-use std::{
-    cmp::Ordering,
-    collections::{BTreeMap, BTreeSet},
-};
+use std::collections::{BTreeMap, BTreeSet};
 
-use keelbox_chain::{Head, TenantId, TenantName};
+use keelbox_chain::{Head, Lineage, TenantId, TenantName};
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 
-pub use self::file::{HeadsFile, rest_after};
+pub use self::{
+    check::{Lost, Reading},
+    file::{HeadsFile, entries as saved_heads, rest_after},
+};
 
-/// Whether `head` is older than `seen`, or on another branch of the same chain.
-pub fn lacks(head: &Head, seen: &Head) -> bool {
-    match head.generation().number.cmp(&seen.generation().number) {
-        Ordering::Less => true,
-        Ordering::Equal if head.slot() == seen.slot() => head.last.hash() != seen.last.hash(),
-        Ordering::Equal => head.generation() != seen.generation() || head.slot() < seen.slot(),
-        Ordering::Greater => head.fence.slot() <= seen.slot() || seen.is_deleted(),
-    }
-}
+/// A deleted tenant is remembered so that it can be deleted again. This many are, of those that have had one name.
+const TOMBSTONES_PER_NAME: usize = 8;
 
 #[derive(Default)]
 pub struct Seen {
     table: Mutex<Table>,
     changed: Notify,
     anchored: Notify,
+    doubted: Notify,
+    disputed: Notify,
 }
 
 #[derive(Default)]
 struct Table {
-    /// A name that has been used again has one head for each tenant, until the ledger shows the older one deleted.
-    heads: BTreeMap<TenantName, Vec<Head>>,
-    unsaved: BTreeSet<TenantName>,
+    names: BTreeMap<TenantName, Named>,
+    /// With whether a lineage has more to save than its head.
+    unsaved: BTreeMap<TenantName, bool>,
     /// A head has been dropped, which only a new file can record.
     has_dropped: bool,
     /// Anchors of this host's own that the other holders have yet to be told.
     untold: BTreeMap<TenantId, Head>,
+    /// Names whose heads are to be checked against the ledger.
+    doubted: BTreeSet<TenantName>,
+    /// What each name's last check found, where that is anything.
+    lost: BTreeMap<TenantName, Vec<Lost>>,
+    /// Names that a check has begun to refuse, until the enclave takes them.
+    disputed: BTreeSet<TenantName>,
+    checks_begun: u64,
+}
+
+#[derive(Default)]
+struct Named {
+    /// The end of each branch of each tenant that has had the name. No one of them is proved to descend from another.
+    branches: Vec<Lineage>,
+    /// The number of the newest check that has ended.
+    checked: u64,
 }
 
 impl Table {
+    fn branches(&self, name: &TenantName) -> &[Lineage] {
+        self.names.get(name).map_or(&[], |named| &named.branches)
+    }
+
+    /// Returns whether `head` is news.
     fn note(&mut self, head: &Head) -> bool {
         let name = &head.descriptor().name;
-        let heads = match self.heads.get_mut(name) {
-            Some(heads) => heads,
-            None => self.heads.entry(name.clone()).or_default(),
-        };
-        match heads.iter_mut().find(|seen| seen.tenant() == head.tenant()) {
-            Some(seen) if seen.slot() >= head.slot() || lacks(head, seen) => return false,
-            Some(seen) => *seen = head.clone(),
-            None => heads.push(head.clone()),
+        let branches = self.names.get_mut(name).map_or(&mut [][..], |named| &mut named.branches);
+        if branches.iter().any(|branch| branch.has(&head.last) == Some(true)) {
+            return false;
         }
-        if !self.unsaved.contains(name) {
-            self.unsaved.insert(name.clone());
+        if !branches.iter_mut().any(|branch| branch.advance(head)) {
+            self.merge(Lineage::of(head));
+            if self.branches(name).iter().filter(|branch| branch.head().tenant() == head.tenant()).count() > 1
+            {
+                self.doubted.insert(name.clone());
+            }
+        } else if !self.unsaved.contains_key(name) {
+            self.unsaved.insert(name.clone(), false);
         }
         true
+    }
+
+    /// Puts `new` in the place of the branches that it descends from.
+    fn merge(&mut self, mut new: Lineage) {
+        let name = new.head().descriptor().name.clone();
+        let branches = &mut self.names.entry(name.clone()).or_default().branches;
+        branches.iter().for_each(|branch| new.learn_from(branch));
+        self.unsaved.insert(name, true);
+        if let Some(later) = branches.iter_mut().find(|branch| branch.has(&new.head().last) == Some(true)) {
+            later.learn_from(&new);
+            new = later.clone();
+        }
+        branches.retain(|branch| new.has(&branch.head().last) != Some(true));
+        new.trim();
+        branches.push(new);
+        let tombstones: Vec<_> = (0..branches.len()).filter(|&at| branches[at].head().is_deleted()).collect();
+        if tombstones.len() > TOMBSTONES_PER_NAME {
+            branches.remove(tombstones[0]);
+        }
+    }
+
+    fn drop_branch(&mut self, head: &Head) {
+        let Some(Named { branches, .. }) = self.names.get_mut(&head.descriptor().name) else { return };
+        self.has_dropped |= branches.extract_if(.., |branch| branch.head() == head).count() > 0;
+    }
+
+    /// The heads seen of `head`'s tenant that it is not proved to descend from.
+    fn beyond(&self, head: &Head) -> Vec<Head> {
+        let all = self.branches(&head.descriptor().name);
+        let mut lineage = Lineage::of(head);
+        all.iter().for_each(|branch| lineage.learn_from(branch));
+        let own = all.iter().map(Lineage::head).filter(|seen| seen.tenant() == head.tenant());
+        own.filter(|seen| lineage.has(&seen.last) != Some(true)).cloned().collect()
     }
 }
 
 impl Seen {
-    /// Notes a published head, if it follows the one that is known.
+    /// Notes a published head. If it is on another branch than one that is known, both are checked against the ledger.
     pub fn note(&self, head: &Head) {
-        if self.table.lock().note(head) {
+        let mut table = self.table.lock();
+        if table.note(head) {
             self.changed.notify_one();
+            if !table.doubted.is_empty() {
+                self.doubted.notify_one();
+            }
         }
     }
 
@@ -80,6 +135,13 @@ impl Seen {
         }
     }
 
+    /// Notes a head that the ledger may lack, by another holder's word, and has it checked.
+    pub fn note_doubt(&self, head: &Head) {
+        self.note(head);
+        self.table.lock().doubted.insert(head.descriptor().name.clone());
+        self.doubted.notify_one();
+    }
+
     /// Waits until [`note_own`](Self::note_own) may have been called again.
     pub async fn anchored(&self) {
         self.anchored.notified().await;
@@ -89,44 +151,68 @@ impl Seen {
         std::mem::take(&mut self.table.lock().untold).into_values().collect()
     }
 
-    /// Drops what is known of a tenant.
-    pub fn forget(&self, name: &TenantName, tenant: TenantId) {
-        let mut table = self.table.lock();
-        if let Some(heads) = table.heads.get_mut(name) {
-            heads.retain(|seen| seen.tenant() != tenant);
-            table.has_dropped = true;
-            self.changed.notify_one();
-        }
-    }
-
-    pub fn named(&self, name: &TenantName) -> Vec<Head> {
-        self.table.lock().heads.get(name).cloned().unwrap_or_default()
+    /// The end of each branch of each tenant that has had this name.
+    pub fn named(&self, name: &TenantName) -> Vec<Lineage> {
+        self.table.lock().branches(name).to_vec()
     }
 
     pub fn names(&self) -> Vec<TenantName> {
-        self.table.lock().heads.keys().cloned().collect()
+        self.table.lock().names.keys().cloned().collect()
     }
 
-    /// The head seen of the same tenant, if `head` lacks it. Either `head` is stale, or the ledger has gone back.
-    pub fn beyond(&self, head: &Head) -> Option<Head> {
-        let table = self.table.lock();
-        let heads = table.heads.get(&head.descriptor().name)?;
-        heads.iter().find(|seen| seen.tenant() == head.tenant() && lacks(head, seen)).cloned()
+    /// The heads of `head`'s tenant that it is not proved to descend from, whatever their eras.
+    pub(crate) fn beyond_in_any_era(&self, head: &Head) -> Vec<Head> {
+        self.table.lock().beyond(head)
     }
 
-    /// Notes the heads that another holder has shown, and returns the ones seen here that they lack.
+    /// The heads of `head`'s era or later that it is not proved to descend from. Either it is stale, or the ledger has gone back.
+    pub fn beyond(&self, head: &Head) -> Vec<Head> {
+        let mut beyond = self.beyond_in_any_era(head);
+        beyond.retain(|seen| seen.era() >= head.era());
+        beyond
+    }
+
+    /// Notes the heads that another holder has shown, and returns the ones seen here that are [beyond](Self::beyond) them.
     pub(crate) fn compare(&self, heads: &[Head]) -> Vec<Head> {
         heads.iter().for_each(|head| self.note(head));
-        heads.iter().filter_map(|head| self.beyond(head)).collect()
+        heads.iter().flat_map(|head| self.beyond(head)).collect()
     }
 
     /// Whether what `head`'s fence says of the holders cannot be acted on.
     pub fn disputes_fence(&self, head: &Head) -> bool {
-        self.beyond(head).is_some_and(|seen| seen.generation() != head.generation())
+        self.beyond(head).iter().any(|seen| seen.generation() != head.generation())
     }
 
-    /// Whether a tenant other than `head`'s has been seen under its name, and is not known to be an older one.
-    pub fn has_namesake(&self, head: &Head) -> bool {
-        self.named(&head.descriptor().name).iter().any(|seen| seen.tenant() != head.tenant())
+    /// The heads that the ledger lacked when they were last checked.
+    pub fn lost(&self) -> Vec<Lost> {
+        self.table.lock().lost.values().flatten().cloned().collect()
+    }
+
+    pub fn lost_named(&self, name: &TenantName) -> Vec<Lost> {
+        self.table.lock().lost.get(name).cloned().unwrap_or_default()
+    }
+
+    /// Whether any of the [lost](Self::lost) heads is `such`.
+    pub fn has_lost(&self, such: impl Fn(&Lost) -> bool) -> bool {
+        self.table.lock().lost.values().flatten().any(such)
+    }
+
+    /// Waits for names under which a check has begun to refuse a tenant.
+    pub async fn newly_disputed(&self) -> BTreeSet<TenantName> {
+        self.disputed.notified().await;
+        std::mem::take(&mut self.table.lock().disputed)
+    }
+
+    /// On the operator's word, forgets a tenant's lost heads, and returns whether all have gone. One that disputes a
+    /// chain of the ledger stays, as only a new era ends that.
+    pub(crate) fn discard(&self, tenant: TenantId) -> bool {
+        let mut table = self.table.lock();
+        let is_meant =
+            |lost: &mut Lost| lost.head.tenant() == tenant && (!lost.refuses || lost.in_ledger.is_none());
+        let gone: Vec<_> = table.lost.values_mut().flat_map(|lost| lost.extract_if(.., is_meant)).collect();
+        table.lost.retain(|_, lost| !lost.is_empty());
+        gone.iter().for_each(|lost| table.drop_branch(&lost.head));
+        self.changed.notify_one();
+        !table.lost.values().flatten().any(|lost| lost.head.tenant() == tenant)
     }
 }

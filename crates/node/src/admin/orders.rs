@@ -38,6 +38,9 @@ pub(super) async fn obey(placer: Placer, order: Order) -> Result<Outcome, Error>
                 "its bundle has copies = {own}, and the fleet has copies = {copies}; give it its new bundle"
             )));
         }
+        Order::Create { name, secret, quota_bytes, force: true, .. } => {
+            enclave.create_by_force(&name, &secret, quota_bytes, placer.pick_mirrors().await?).await?;
+        }
         Order::Create { name, secret, quota_bytes, .. } => {
             enclave.create(&name, &secret, quota_bytes, placer.pick_mirrors().await?).await?;
         }
@@ -53,8 +56,11 @@ pub(super) async fn obey(placer: Placer, order: Order) -> Result<Outcome, Error>
             }
         }
         Order::MoveHere(name) => drop(placer.move_here(&name).await?),
-        Order::Reinstate { name, keep_ledger } => enclave.reinstate(&name, keep_ledger).await?,
-        Order::AcceptLedger(name) => enclave.accept_ledger(&name).await?,
+        Order::Recheck(names) => return Ok(Outcome::Lost(env.recheck(names.as_deref()).await)),
+        Order::Seen(names) => {
+            return Ok(Outcome::Seen(names.iter().flat_map(|name| env.mirrors.seen().named(name)).collect()));
+        }
+        Order::Reinstate(choice) => env.reinstate(&choice).await?,
         Order::Notice(name) => enclave.take_up(env.head(&name).await?),
     }
     Ok(Outcome::Done)
@@ -68,7 +74,6 @@ fn report(enclave: &Enclave) -> HostReport {
         knows_its_tenants: enclave.knows_its_tenants(),
         conditions: enclave.env().conditions(),
         tenants: enclave.report().into_iter().map(Into::into).collect(),
-        lost_heads: enclave.env().lost_heads(),
     }
 }
 

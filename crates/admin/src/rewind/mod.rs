@@ -1,0 +1,201 @@
+//! Carrying on with a ledger that has gone back: asking the hosts what they saw, and appending the operator's choice.
+//!
+//! The ledger's head is read before the hosts are asked, and the fence follows that very head or nothing. So a choice
+//! is never applied to a chain that has had a write since the choice was made.
+
+mod choice;
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
+
+use anyhow::{Result, bail, ensure};
+use futures::{StreamExt, TryStreamExt, future::join_all, stream};
+use keelbox_chain::{FenceKind, Head, HostName, Lineage, Record, TenantId, TenantName};
+pub use keelbox_enclave::LEDGER_WENT_BACK;
+use keelbox_enclave::admin::{Lost, Order, Outcome, Reinstatement};
+use keelbox_wire::rpc;
+
+pub use self::choice::{Branch, Dispute, Disputed, Keep, Obstacle};
+use crate::{Admin, Failure, ORDER, Place, QUESTION};
+
+pub const WENT_BACK_ADVICE: &str = "\
+The ledger is older than what the hosts hold, so they refuse those tenants and keep their files.
+Stop the replicas and put their newest disks back; the tenants then start by themselves.
+If those disks are gone for good, start every host, and `keelbox reinstate` shows what they saw.";
+
+const NAMES_AT_ONCE: usize = 256;
+
+/// What the ledger has lost, by the hosts that answer.
+pub struct Rewind {
+    pub names: Vec<Disputed>,
+    /// These may have seen more.
+    pub silent_hosts: BTreeSet<HostName>,
+}
+
+impl Admin {
+    /// Has every host check its heads of these names, or of all, and gathers what they saw of each that the ledger has lost.
+    pub async fn rewind(&self, names: Option<&[TenantName]>) -> Result<Rewind> {
+        let heard = self.of_ledger(self.ledger.hosts()).await?;
+        let places = self.places(std::iter::empty(), &heard);
+        let lost = self.lost(&places, names, ORDER).await;
+        let mut silent_hosts: BTreeSet<_> = places.iter().map(|place| place.host.clone()).collect();
+        silent_hosts.retain(|host| lost.iter().all(|(place, _)| place.host != *host));
+
+        let lost = || lost.iter().flat_map(|(_, lost)| lost).map(|lost| &lost.head);
+        let names: BTreeSet<_> = lost().map(|head| head.descriptor().name.clone()).collect();
+        let read = async |name: TenantName| anyhow::Ok((self.any_head(&name).await?, name));
+        let heads: Vec<_> =
+            stream::iter(names.clone()).map(read).buffered(NAMES_AT_ONCE).try_collect().await?;
+
+        let places = self.places(lost(), &heard);
+        let places = places.iter().filter(|_| !names.is_empty());
+        let answers = self.ask_all(places, Order::Seen(names.iter().cloned().collect()), ORDER).await;
+        let (mut answered, mut seen) = (BTreeSet::new(), BTreeMap::<_, BTreeMap<TenantId, Vec<_>>>::new());
+        for (place, outcome) in answers {
+            let Outcome::Seen(lineages) = outcome else { continue };
+            answered.insert(place.host.clone());
+            for lineage in lineages {
+                let tenants = seen.entry(lineage.head().descriptor().name.clone()).or_default();
+                tenants.entry(lineage.head().tenant()).or_default().push((place.clone(), lineage));
+            }
+        }
+        let weigh = |(head, name)| self.weigh(seen.remove(&name).unwrap_or_default(), name, head, &answered);
+        let mut names: Vec<_> = stream::iter(heads).map(weigh).buffered(NAMES_AT_ONCE).try_collect().await?;
+        names.retain(|disputed| !disputed.tenants.is_empty());
+        Ok(Rewind { names, silent_hosts })
+    }
+
+    /// Sets what was `seen` under one name against the ledger, whose head of that name is `head`.
+    async fn weigh(
+        &self,
+        seen: BTreeMap<TenantId, Vec<(Place, Lineage)>>,
+        name: TenantName,
+        head: Option<Head>,
+        answered: &BTreeSet<HostName>,
+    ) -> Result<Disputed> {
+        let mut tenants = Vec::new();
+        for (tenant, seen) in seen {
+            let end = self.end_of_chain(&name, tenant, head.clone()).await?;
+            let mut in_ledger = end.as_ref().map(Lineage::of);
+            if let Some(lineage) = &mut in_ledger
+                && seen.iter().any(|(_, seen)| lineage.has(&seen.head().last).is_none())
+            {
+                let fences = self.of_ledger(self.ledger.fences(lineage.head())).await?.unwrap_or_default();
+                *lineage = Lineage::read(&fences, lineage.head());
+            }
+            tenants.extend(Dispute::new(in_ledger, seen, answered));
+        }
+        Ok(Disputed {
+            name,
+            living: head.filter(|head| !head.is_deleted()).map(|head| head.tenant()),
+            tenants,
+        })
+    }
+
+    /// The ledger's head of `tenant`, given its head of the name.
+    async fn end_of_chain(
+        &self,
+        name: &TenantName,
+        tenant: TenantId,
+        head: Option<Head>,
+    ) -> Result<Option<Head>> {
+        match head {
+            Some(head) if head.tenant() != tenant => self.of_ledger(self.ledger.head_of(name, tenant)).await,
+            head => Ok(head),
+        }
+    }
+
+    /// Starts a new era of a tenant at `kept`. It succeeds only once the ledger shows that.
+    pub async fn reinstate(&self, dispute: &Dispute, kept: &Lineage) -> Result<()> {
+        let (name, deadline) = (&kept.head().descriptor().name, self.deadline());
+        let expected = dispute.in_ledger.as_ref().map(|lineage| lineage.head().clone());
+        let choice = Reinstatement { kept: kept.clone(), expected, rank: dispute.next_rank };
+        let end = loop {
+            let outcome = self.order_any(Order::Reinstate(Box::new(choice.clone()))).await;
+            match self.end_of_chain(name, dispute.tenant, self.any_head(name).await?).await? {
+                end if end == choice.expected => {
+                    let setback =
+                        outcome.err().map_or("the ledger does not show it".into(), |e| e.to_string());
+                    deadline.retry_after(setback).await?;
+                }
+                end => break end,
+            }
+        };
+        let kind =
+            FenceKind::Reinstate { kept: kept.head().last.hash(), is_tombstone: kept.head().is_deleted() };
+        let is_ours = |it: &Record| {
+            it.fence().is_some_and(|fence| fence.kind == kind) && it.generation().number == choice.rank.1
+        };
+        let is_in = match &end {
+            Some(end) if is_ours(&end.fence) => true,
+            Some(end) if end.era() >= choice.rank.0 => {
+                self.of_ledger(self.ledger.fences(end)).await??.iter().any(is_ours)
+            }
+            _ => false,
+        };
+        ensure!(
+            is_in,
+            "its chain has moved since the hosts were asked, so nothing was done; run the command again"
+        );
+        // Those that miss this read the head by themselves, only later.
+        let holders = join_all(kept.head().descriptor().holders().map(|host| self.place_of(host))).await;
+        let places: BTreeSet<_> = holders.iter().flatten().chain(&dispute.places).collect();
+        self.ask_all(places, Order::Notice(name.clone()), QUESTION).await;
+        Ok(())
+    }
+
+    /// Fails if a running host says that one of `names`, which are about to be given to new tenants, is a lost tenant's.
+    pub(crate) async fn require_not_lost(&self, names: &[TenantName]) -> Result<()> {
+        if self.takes_lost_names || names.is_empty() {
+            return Ok(());
+        }
+        let heard = self.of_ledger(self.ledger.hosts()).await?;
+        let mut places = self.places(std::iter::empty(), &heard);
+        places.retain(|place| !heard.iter().any(|it| it.owner.host == place.host && it.silence >= QUESTION));
+        for (place, lost) in self.lost(&places, Some(names), QUESTION).await {
+            if let Some(Lost { head, .. }) = lost.iter().find(|lost| lost.in_ledger.is_none()) {
+                bail!(
+                    "{LEDGER_WENT_BACK}: {} keeps a tenant named {}, which the ledger has lost; `keelbox reinstate` \
+                     brings it back, and --force gives its name to a new one",
+                    place.host,
+                    head.descriptor().name,
+                );
+            }
+        }
+        Ok(())
+    }
+
+    /// What each host that answers finds lost, by a fresh check.
+    async fn lost<'a>(
+        &self,
+        places: &'a BTreeSet<Place>,
+        names: Option<&[TenantName]>,
+        limit: Duration,
+    ) -> Vec<(&'a Place, Vec<Lost>)> {
+        let answers = self.ask_all(places, Order::Recheck(names.map(<[_]>::to_vec)), limit).await;
+        let lost =
+            |(place, outcome)| if let Outcome::Lost(lost) = outcome { Some((place, lost)) } else { None };
+        answers.into_iter().filter_map(lost).collect()
+    }
+
+    async fn ask_all<'a>(
+        &self,
+        places: impl IntoIterator<Item = &'a Place>,
+        order: Order,
+        limit: Duration,
+    ) -> Vec<(&'a Place, Outcome)> {
+        let places: Vec<_> = places.into_iter().collect();
+        let outcomes = join_all(places.iter().map(|place| self.ask(place, &order, limit))).await;
+        places.into_iter().zip(outcomes).filter_map(|(place, outcome)| Some((place, outcome.ok()?))).collect()
+    }
+
+    /// For an order that can be repeated. A link that breaks may have been to a process that has been replaced since.
+    async fn ask(&self, place: &Place, order: &Order, limit: Duration) -> Result<Outcome, Failure> {
+        match self.order(place, order.clone(), limit).await {
+            Err(Failure::Silent(_, rpc::Error::Lost)) => self.order(place, order.clone(), limit).await,
+            outcome => outcome,
+        }
+    }
+}

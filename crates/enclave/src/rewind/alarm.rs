@@ -1,0 +1,98 @@
+//! A host that has found the ledger to have gone back tells the hosts that could not know.
+//!
+//! The holders that the ledger now names may never have seen the lost head, so they are shown it, and check it for
+//! themselves. Where the ledger has lost a whole tenant, every host is told its name, so that none answers that there is no
+//! such tenant. The alarm is repeated for as long as it is true, and nothing is sent while all is well.
+
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
+
+use futures::future::join_all;
+use keelbox_chain::{Head, HostName, TenantName};
+use keelbox_seal::{Peer, Role};
+use keelbox_wire::{Services, rpc};
+use serde::{Deserialize, Serialize};
+use tokio::{
+    sync::Notify,
+    time::{Instant, sleep},
+};
+
+use super::LEDGER_WENT_BACK;
+use crate::{Env, Error};
+
+const SERVICE: &str = "lost-heads";
+const REPEAT: Duration = Duration::from_secs(1);
+/// A name counts as a lost tenant's for this long after the last alarm, which lets a few of those go astray.
+const BELIEVED: Duration = REPEAT.saturating_mul(5);
+
+#[derive(Serialize, Deserialize)]
+struct Alarm {
+    heads: Vec<Head>,
+    missing: Vec<TenantName>,
+}
+
+pub(super) fn register(env: &Arc<Env>, services: &mut Services) {
+    let env = env.clone();
+    services.add(SERVICE, &[Role::Enclave], move |_, link| {
+        let env = env.clone();
+        rpc::serve(link, move |alarm| {
+            env.hear(alarm);
+            std::future::ready(())
+        })
+    });
+}
+
+/// `raised` is told of each new dispute.
+pub(super) async fn sound(env: Arc<Env>, raised: Arc<Notify>) {
+    loop {
+        raised.notified().await;
+        repeat_while_disputed(&env).await;
+    }
+}
+
+async fn repeat_while_disputed(env: &Env) {
+    let (seen, links) = (env.mirrors.seen(), rpc::Clients::<Alarm, ()>::new(&env.node, SERVICE));
+    while seen.has_lost(|lost| lost.refuses) {
+        let mut hosts = env.ledger.hosts().await;
+        hosts.retain(|info| info.owner.host != env.me.host && !info.revoked);
+        let (mut heads, mut missing) = (BTreeMap::<HostName, Vec<Head>>::new(), Vec::new());
+        for lost in seen.lost().into_iter().filter(|lost| lost.refuses) {
+            match &lost.in_ledger {
+                Some(head) => {
+                    for host in head.descriptor().holders() {
+                        heads.entry(host.clone()).or_default().push(lost.head.clone());
+                    }
+                }
+                None => missing.push(lost.head.descriptor().name.clone()),
+            }
+        }
+        let calls = hosts.iter().filter_map(|info| {
+            let (host, address) = (&info.owner.host, &info.owner.address);
+            let alarm = Alarm { heads: heads.remove(host).unwrap_or_default(), missing: missing.clone() };
+            let is_empty = alarm.heads.is_empty() && alarm.missing.is_empty();
+            (!is_empty)
+                .then(|| links.at(address, &Peer::new(Role::Enclave, host.as_str())).call(alarm, REPEAT))
+        });
+        tokio::join!(join_all(calls.collect::<Vec<_>>()), sleep(REPEAT));
+    }
+}
+
+impl Env {
+    fn hear(&self, Alarm { heads, missing }: Alarm) {
+        let seen = self.mirrors.seen();
+        let is_news =
+            |head: &&Head| !seen.lost_named(&head.descriptor().name).iter().any(|it| it.head == **head);
+        heads.iter().filter(is_news).for_each(|head| seen.note_doubt(head));
+        let now = Instant::now();
+        self.missing.lock().extend(missing.into_iter().map(|name| (name, now)));
+    }
+
+    /// For a name that has no living tenant in the ledger: fails if another host says that it should have.
+    pub(crate) fn require_not_missing(&self, name: &TenantName) -> Result<(), Error> {
+        match self.missing.lock().get(name).is_some_and(|heard| heard.elapsed() < BELIEVED) {
+            true => Err(Error::Refused(format!(
+                "{LEDGER_WENT_BACK}: it has lost this tenant, which another host keeps"
+            ))),
+            false => Ok(()),
+        }
+    }
+}
