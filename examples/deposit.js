@@ -10,15 +10,16 @@ const client = new Redis({
   tls: { ca: readFileSync(process.env.KEELBOX_CA) },
 });
 
-// The record holds the balance, then the ids of the last 100 deposits.
+// The account holds the balance and the last deposit's id. Each earlier id has a key of its own.
 async function deposit(id, amount) {
   for (;;) {
-    const old = await client.get("account");
-    const [balance, ...ids] = (old ?? "0").split(" ");
-    if (ids.includes(id)) return Number(balance);
-    const next = [Number(balance) + amount, id, ...ids.slice(0, 99)].join(" ");
+    const [old, isPaid] = await client.mget("account", `paid:${id}`);
+    const [, balance, lastId] = (old ?? "0").match(/^(\S+) ?(.*)$/s);
+    if (isPaid || lastId === id) return Number(balance);
+    if (lastId) await client.set(`paid:${lastId}`, 1);
+    const next = Number(balance) + amount;
     const condition = old === null ? ["NX"] : ["IFEQ", old];
-    if (await client.set("account", next, ...condition)) return Number(balance) + amount;
+    if (await client.set("account", `${next} ${id}`, ...condition)) return next;
   }
 }
 

@@ -19,14 +19,15 @@ client: Any = redis.Redis(
 
 
 def deposit(deposit_id: str, amount: int) -> int:
-    """The record holds the balance, then the ids of the last 100 deposits."""
+    """The account holds the balance and the last deposit's id. Each earlier id has a key of its own."""
     while True:
-        old = client.get("account")
-        balance, *ids = (old or "0").split()
-        if deposit_id in ids:
+        old, is_paid = client.mget("account", f"paid:{deposit_id}")
+        balance, _, last_id = (old or "0").partition(" ")
+        if is_paid or last_id == deposit_id:
             return int(balance)
-        new = " ".join([str(int(balance) + amount), deposit_id, *ids[:99]])
-        if client.set("account", new, ifeq=old, nx=old is None):
+        if last_id:
+            client.set(f"paid:{last_id}", 1)
+        if client.set("account", f"{int(balance) + amount} {deposit_id}", ifeq=old, nx=old is None):
             return int(balance) + amount
 
 

@@ -3,22 +3,27 @@
 import contextlib
 import json
 import os
+import random
 import re
 import select
+import signal
 import socket
 import socketserver
 import subprocess
 import sys
 import threading
+import time
 from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Any
 
 import pytest
 import redis
-from fleet import KEELBOX, ROOT, Fleet, Tenant
+from fleet import KEELBOX, ROOT, Fleet, Tenant, running
 from redis.backoff import NoBackoff
 from redis.retry import Retry
+from retrying import Restarts, balancer, redis_py
 
 SOURCES = {
     "python": "examples/deposit.py",
@@ -59,11 +64,43 @@ def lossy_port(fleet: Fleet, tenant: Tenant) -> Iterator[int]:
     assert lost.is_set()
 
 
+def environment(fleet: Fleet, tenant: Tenant, port: int) -> dict[str, str]:
+    settings = {"HOST": "127.0.0.1", "PORT": port, "TENANT": tenant.name, "SECRET": tenant.secret}
+    env = os.environ | {f"KEELBOX_{name}": str(value) for name, value in settings.items()}
+    return env | {"KEELBOX_CA": fleet.ca, "NODE_PATH": str(ROOT / ".tools/node_modules")}
+
+
+@pytest.mark.needs("npm")
+def test_deposits_count_once_through_kills_however_late_they_are_repeated(tmp_path: Path) -> None:
+    flags = ["--hosts", "3", "--tenants", "1", "--ledger-rtt", "10ms"]
+    with running(tmp_path, *flags) as fleet, balancer(fleet) as port, Restarts(fleet) as hosts:
+        tenant, chance = fleet.tenants[0], random.Random(1)
+        env = environment(fleet, tenant, port)
+
+        def deposit(number: int, language: str) -> None:
+            """A program that fails is run again, as the examples say."""
+            command = [*COMMANDS[language], f"deposit {number}", str(1 << number % 40)]
+            assert any(
+                subprocess.run(command, env=env, cwd=ROOT, capture_output=True).returncode == 0
+                for _ in range(5)
+            )
+
+        languages = [*COMMANDS, "rust", "rust", "rust"]
+        with ThreadPoolExecutor(4) as threads:
+            made = [threads.submit(deposit, number, chance.choice(languages)) for number in range(110)]
+            while not made[-1].done():
+                hosts.restart(hosts.status()["host"], signal.SIGKILL)
+                time.sleep(chance.uniform(0.2, 0.8))
+        assert hosts.started and not any(it.exception() for it in made)
+        for number, language in enumerate(COMMANDS):
+            deposit(number, language)
+        account = bytes(redis_py(fleet, tenant, port).get("account"))
+        assert int(account.split()[0]) == sum(1 << number % 40 for number in range(110))
+
+
 @pytest.mark.parametrize("language", ["python", pytest.param("js", marks=pytest.mark.needs("npm")), "rust"])
 def test_a_deposit_counts_once(fleet: Fleet, tenant: Tenant, lossy_port: int, language: str) -> None:
-    settings = {"HOST": "127.0.0.1", "PORT": lossy_port, "TENANT": tenant.name, "SECRET": tenant.secret}
-    env = os.environ | {f"KEELBOX_{name}": str(value) for name, value in settings.items()}
-    env |= {"KEELBOX_CA": fleet.ca, "NODE_PATH": str(ROOT / ".tools/node_modules")}
+    env = environment(fleet, tenant, lossy_port)
     for deposit, balance in [("first 5", 5), ("second 2", 7), ("first 5", 7)]:
         assert (
             int(subprocess.check_output(COMMANDS[language] + deposit.split(), env=env, cwd=ROOT)) == balance

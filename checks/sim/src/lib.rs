@@ -14,6 +14,7 @@ mod log;
 mod programs;
 mod recovery;
 mod shape;
+pub mod stock;
 mod values;
 pub mod world;
 

@@ -101,7 +101,8 @@ impl Enclave {
                 Place::Here(tenant) => return Ok(Route::Local(tenant)),
                 Place::At(head) => head,
             };
-            if self.env.stopping.is_cancelled() {
+            // An S3 client tries again by itself after an error, and a Redis client does not.
+            if self.env.stopping.is_cancelled() && protocol == Protocol::Files {
                 return Err(stopping());
             }
             if self.env.conditions().contains(&Condition::CutOffFromHosts) {
@@ -169,7 +170,9 @@ impl Enclave {
         if let Some(tenant) = self.known(name) {
             // The end of a boot may be that the tenant has moved.
             let waited = tenant.serving().await;
-            if waited.is_ok() || !matches!(*tenant.0.phase.borrow(), Phase::Elsewhere | Phase::Fenced(_)) {
+            if waited.is_ok()
+                || !matches!(*tenant.0.phase.borrow(), Phase::Elsewhere | Phase::Fenced(_) | Phase::Stopped)
+            {
                 return Ok(Place::Here(tenant));
             }
         }

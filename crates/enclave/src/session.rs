@@ -104,6 +104,11 @@ impl Session {
         self.access.closed.cancelled().await;
     }
 
+    /// Whether the tenant is no longer this enclave's to serve. Another host may have it.
+    pub fn has_left(&self) -> bool {
+        matches!(*self.tenant.0.phase.borrow(), Phase::Elsewhere | Phase::Stopped)
+    }
+
     pub fn is_closed(&self) -> bool {
         self.access.closed.is_cancelled()
     }

@@ -17,7 +17,7 @@ const DEADLINE: Duration = Duration::from_secs(3);
 /// Tenants go a few at a time, or each would stand drained while its heir opened all the others. This many turns fit
 /// the deadline.
 const WAVES: usize = 12;
-/// While the fleet carries on, clients are told for this long to go elsewhere. A write that met a closed
+/// While the fleet carries on, clients' last requests are relayed for this long. A write that met a broken
 /// connection instead would have an unknown fate.
 const LINGER: Duration = Duration::from_millis(500);
 const NEIGHBOURS_DEADLINE: Duration = Duration::from_secs(1);

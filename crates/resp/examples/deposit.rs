@@ -16,16 +16,19 @@ fn client() -> Result<Client> {
     Ok(Client::build_with_tls(address.into_connection_info()?.set_redis_settings(login), tls)?)
 }
 
-/// The record holds the balance, then the ids of the last 100 deposits.
+/// The account holds the balance and the last deposit's id. Each earlier id has a key of its own.
 fn deposit(connection: &mut Connection, id: &str, amount: i64) -> Result<i64> {
     loop {
-        let old: Option<String> = connection.get("account")?;
-        let mut words = old.as_deref().unwrap_or("0").split(' ');
-        let balance: i64 = words.next().unwrap_or_default().parse()?;
-        if words.clone().any(|seen| seen == id) {
+        let (old, is_paid): (Option<String>, bool) = connection.mget(&["account", &format!("paid:{id}")])?;
+        let (balance, last_id) = old.as_deref().and_then(|old| old.split_once(' ')).unwrap_or(("0", ""));
+        let balance: i64 = balance.parse()?;
+        if is_paid || last_id == id {
             return Ok(balance);
         }
-        let new = words.take(99).fold(format!("{} {id}", balance + amount), |new, seen| new + " " + seen);
+        if !last_id.is_empty() {
+            let () = connection.set(format!("paid:{last_id}"), 1)?;
+        }
+        let new = format!("{} {id}", balance + amount);
         let condition = old.as_deref().map_or(vec!["NX"], |old| vec!["IFEQ", old]);
         if redis::cmd("SET").arg("account").arg(new).arg(condition).query::<bool>(connection)? {
             return Ok(balance + amount);

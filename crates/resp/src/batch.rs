@@ -13,6 +13,7 @@ use tokio::time::{Instant, sleep};
 use crate::{
     channel::{Answers, Channel, Gated, Writers},
     commands::{Call, Command},
+    flight,
     keyspace::{Agenda, Keyspace, Moment, READ_MARGIN_MILLIS, Result, Stop, Wait},
     prefetch,
     reply::{Dialect, Reply},
@@ -33,6 +34,9 @@ const ROOM_PATIENCE: Duration = Duration::from_secs(2);
 const FLUSH_PATIENCE: Duration = Duration::from_secs(60);
 const FLUSH_POLL: Duration = Duration::from_millis(20);
 
+/// No step is under way.
+const NO_TICKET: u64 = u64::MAX;
+
 type Watches = Vec<(Bytes, Watch)>;
 
 /// Commands that have been parsed and have not run.
@@ -46,7 +50,12 @@ pub struct Batch {
     limit: Option<usize>,
     /// Since when the next command has been kept waiting.
     waiting_since: Option<Instant>,
+    /// The connection has been told that its tenant has left.
+    has_told_of_leaving: bool,
 }
+
+/// The tenant has left this host, and the commands that remain have not run. If they are run here anyway, they fail.
+pub struct TenantLeft;
 
 /// What a transaction's body shares with its connection.
 struct Job {
@@ -86,7 +95,14 @@ struct Step {
 impl Batch {
     pub fn new(shared: Arc<Shared>, share: Share, server_began: Instant) -> Self {
         let job = Job { commands: Vec::new(), shared, share, server_began, progress: Mutex::default() };
-        Self { job: Arc::new(job), done: 0, bytes: 0, limit: None, waiting_since: None }
+        Self {
+            job: Arc::new(job),
+            done: 0,
+            bytes: 0,
+            limit: None,
+            waiting_since: None,
+            has_told_of_leaving: false,
+        }
     }
 
     pub fn is_empty(&self) -> bool {
@@ -104,6 +120,10 @@ impl Batch {
         self.bytes
     }
 
+    pub fn unrun(&self) -> impl Iterator<Item = &Command> {
+        self.job.commands[self.done..].iter().map(|(command, _)| command)
+    }
+
     pub fn push(&mut self, command: Command, bytes: usize) {
         Arc::get_mut(&mut self.job).expect("no transaction is running").commands.push((command, bytes));
         self.bytes += bytes;
@@ -111,8 +131,36 @@ impl Batch {
 
     /// Runs the next commands as one transaction, and queues their replies. It may instead wait for something that
     /// they need. `charge` is the connection's.
-    pub async fn step(&mut self, session: &Session, channel: &mut Channel, charge: &mut Charge) {
-        let end = self.limit.map_or(usize::MAX, |limit| self.done + limit).min(self.job.commands.len());
+    pub async fn step(
+        &mut self,
+        session: &Session,
+        channel: &mut Channel,
+        charge: &mut Charge,
+    ) -> Result<(), TenantLeft> {
+        let mut count = self.limit.unwrap_or(usize::MAX).min(self.job.commands.len() - self.done);
+        let first_write = self.unrun().take(count).position(Command::may_write);
+        match first_write {
+            Some(_) if channel.may_write().await => channel.flight.is_write_due = true,
+            Some(0) => {
+                self.advance(1);
+                channel.reply(flight::not_run());
+                return Ok(());
+            }
+            Some(reads) => count = reads,
+            None => {}
+        }
+        let outcome = self.run_until(self.done + count, session, channel, charge).await;
+        channel.flight.is_write_due = false;
+        outcome
+    }
+
+    async fn run_until(
+        &mut self,
+        end: usize,
+        session: &Session,
+        channel: &mut Channel,
+        charge: &mut Charge,
+    ) -> Result<(), TenantLeft> {
         let commands = || self.job.commands[self.done..end].iter().map(|(command, _)| command);
         if channel.arrived.is_none()
             && !commands().any(Command::may_write)
@@ -132,7 +180,13 @@ impl Batch {
         let (job, arrived) = (self.job.clone(), channel.arrived.clone());
         let parts = || prefetch::parts(commands(), timeline.has_had_meta());
         let submission = session.submit_many(move |txn| job.run(txn, &step), arrived.as_ref(), parts);
-        let mut pending = channel.sending_during(submission).await;
+        let Ok(mut pending) = channel.in_time(submission).await else {
+            self.give_up(end, session, channel);
+            return Ok(());
+        };
+        if pending.is_failed() {
+            self.stop_if_left(session)?;
+        }
         let progress = self.job.progress.lock().1.take().filter(|_| !pending.is_failed());
         match progress {
             Some(Progress::Ran { commands, reply_bytes, agenda, has_presumed, charge: replies_charge }) => {
@@ -154,6 +208,7 @@ impl Batch {
             Some(Progress::Waits { at, wait: Wait::Room(_) }) if at > 0 => self.limit = Some(at),
             Some(Progress::Waits { wait, .. }) => {
                 if let Err(error) = Box::pin(self.wait(wait, session, channel)).await {
+                    self.stop_if_left(session)?;
                     // It had no effect, whatever became of the ledger's answer.
                     let error = if let Error::Unknown(why) = error { Error::TryAgain(why) } else { error };
                     let commands = if matches!(wait, Wait::Room(_)) { 1 } else { end - self.done };
@@ -170,6 +225,36 @@ impl Batch {
                     request_bytes,
                 );
             }
+        }
+        Ok(())
+    }
+
+    fn stop_if_left(&mut self, session: &Session) -> Result<(), TenantLeft> {
+        if session.has_left() && !std::mem::replace(&mut self.has_told_of_leaving, true) {
+            Err(TenantLeft)
+        } else {
+            Ok(())
+        }
+    }
+
+    /// Answers a step whose submission has been dropped. Its body may be running on another thread, and undoes itself
+    /// unless it has already got to its end.
+    fn give_up(&mut self, end: usize, session: &Session, channel: &mut Channel) {
+        let (_, progress) = std::mem::replace(&mut *self.job.progress.lock(), (NO_TICKET, None));
+        let mut ran = 0;
+        if let Some(Progress::Ran { commands, agenda, .. }) = progress {
+            if !agenda.is_empty() {
+                sweeper::schedule(&self.job.shared, session, agenda);
+            }
+            ran = commands;
+        }
+        let count = end - self.done;
+        let (writers, _) = self.advance(count);
+        for index in 0..count {
+            let is_in_doubt = index < ran && writers >> index & 1 == 1;
+            let error = if is_in_doubt { Error::Unknown } else { Error::TryAgain };
+            channel.flight.may_have_effect |= is_in_doubt;
+            channel.reply(Reply::failure(&error(flight::lateness()), true));
         }
     }
 
@@ -197,9 +282,9 @@ impl Batch {
                 });
                 Ok(())
             };
-            let pending = channel.sending_during(session.submit(body)).await;
+            let pending = channel.in_time(session.submit(body)).await?;
             if pending.is_failed() {
-                return Err(channel.sending_during(pending).await.expect_err("it has failed"));
+                return Err(channel.in_time(pending).await?.expect_err("it has failed"));
             }
             let Some((watches, agenda)) = outcome.lock().take() else {
                 return Err(Error::try_again("the watch failed"));
@@ -245,16 +330,16 @@ impl Batch {
                 // One answer serves all the requests that are here by now, and confirms their reads too.
                 channel.read_what_has_come().await;
                 channel.arrived = channel.sending_during(session.arrived()).await;
-                channel.sending_during(timeline.now(session)).await?;
+                channel.in_time(timeline.now(session)).await??;
                 channel.is_timed = true;
             }
-            Wait::InheritedTime => channel.sending_during(timeline.inherit(session)).await?,
+            Wait::InheritedTime => channel.in_time(timeline.inherit(session)).await??,
             Wait::Flush if waited > FLUSH_PATIENCE => {
                 return Err(Error::TryAgain("a FLUSHDB is under way".into()));
             }
-            Wait::Flush => channel.sending_during(sleep(FLUSH_POLL)).await,
+            Wait::Flush => channel.in_time(sleep(FLUSH_POLL)).await?,
             Wait::Room(_) if waited > ROOM_PATIENCE => return Err(Exhausted.into()),
-            Wait::Room(bytes) => drop(channel.sending_during(session.share().charge(bytes)).await?),
+            Wait::Room(bytes) => drop(channel.in_time(session.share().charge(bytes)).await??),
         }
         Ok(())
     }
@@ -313,17 +398,20 @@ impl Job {
                     Progress::Waits { at: commands, wait }
                 }
             };
-            self.report(step, Some(progress));
+            if !self.report(step, Some(progress)) {
+                txn.rollback();
+            }
             return Ok(answers);
         }
     }
 
-    /// A read of the disk that timed out may still be running an earlier step's body.
-    fn report(&self, step: &Step, progress: Option<Progress>) {
+    /// Says whether the step is still wanted. One that has timed out may be running on.
+    fn report(&self, step: &Step, progress: Option<Progress>) -> bool {
         let (ticket, reported) = &mut *self.progress.lock();
         if *ticket == step.moment.ticket {
             *reported = progress;
         }
+        *ticket == step.moment.ticket
     }
 
     fn run_commands(&self, call: &mut Call, step: &Step, answers: &mut Answers) -> Result<()> {

@@ -10,14 +10,15 @@ use std::{
 };
 
 use bytes::{Buf, BytesMut};
-use keelbox_enclave::{Arrived, Error, Pending, Session, Traffic};
+use keelbox_enclave::{Arrived, Error, FREE_BYTES, Pending, Session, Traffic};
 use keelbox_machine::Stream;
 use tokio::{
     io::{AsyncReadExt, AsyncWrite, AsyncWriteExt},
-    time::{Sleep, sleep, timeout},
+    time::{Instant, Sleep, sleep, timeout},
 };
 
 use crate::{
+    flight::{self, Flight},
     reply::{Dialect, Encoder, Output, Reply},
     tenants::Shared,
 };
@@ -30,6 +31,8 @@ const BULK_READ_BYTES: usize = 16 << 10;
 const WRITE_BYTES: usize = 64 << 10;
 /// The most that is read at once to share one question to the ledger.
 const SHARED_WAIT_BYTES: usize = 256 << 10;
+/// What a cut flight's replies may hold while they are kept back. More would stop the connection from reading.
+const HELD_BACK_BYTES: usize = FREE_BYTES / 4;
 /// A client that takes none of its replies for this long is dropped.
 pub const STALL_LIMIT: Duration = Duration::from_secs(60);
 /// How long a closing connection goes on reading, since unread input would reset it and destroy the last replies.
@@ -58,7 +61,8 @@ pub struct Gated {
 
 enum Entry {
     Ready(Vec<Reply>),
-    Gated(Gated),
+    /// With the time by which it must be answered, if a write is at stake.
+    Gated(Gated, Instant),
 }
 
 pub struct Channel {
@@ -80,6 +84,9 @@ pub struct Channel {
     /// Change these only when no reply is waiting.
     pub dialect: Dialect,
     pub tenant: Option<(Session, Arc<Shared>)>,
+    pub flight: Flight,
+    /// The caller needs every reply out, even of a cut flight.
+    is_settling: bool,
     /// What has yet to be counted toward the tenant's bill.
     pub traffic: Traffic,
     /// Each with the memory that it and its request hold.
@@ -109,6 +116,8 @@ impl Channel {
             is_broken: false,
             dialect: Dialect::Resp2,
             tenant: None,
+            flight: Flight::new(),
+            is_settling: false,
             traffic: Traffic::default(),
             waiting: VecDeque::new(),
             cleared: 0,
@@ -122,7 +131,9 @@ impl Channel {
     }
 
     pub fn push(&mut self, gated: Gated, bytes: usize) {
-        self.push_entry(Entry::Gated(gated), bytes);
+        self.flight.has_written |= gated.writers != 0 && !gated.pending.is_failed();
+        self.cut_if_late();
+        self.push_entry(Entry::Gated(gated, self.flight.deadline()), bytes);
     }
 
     pub fn reply(&mut self, reply: Reply) {
@@ -134,6 +145,46 @@ impl Channel {
         let bytes = bytes + 2 * size_of::<Entry>();
         self.waiting_bytes += bytes;
         self.waiting.push_back((entry, bytes));
+    }
+
+    /// Time in which the client takes no replies is no silence.
+    fn cut_if_late(&mut self) {
+        if self.is_stalled() {
+            self.flight.renew();
+        }
+        self.flight.cut_if_late();
+    }
+
+    /// Whether another write of this flight may run.
+    pub async fn may_write(&mut self) -> bool {
+        if self.flight.is_first_owed && !self.waiting.is_empty() {
+            poll_fn(|context| {
+                self.clear(context);
+                Poll::Ready(())
+            })
+            .await;
+        }
+        self.cut_if_late();
+        !self.flight.is_cut()
+    }
+
+    /// Notes input that the connection was waiting for. It `is_fresh` if it cannot have lain unread, and `may_begin` a
+    /// flight if it continues nothing.
+    pub fn note_arrival(&mut self, is_fresh: bool, may_begin: bool) {
+        let is_owed = self.backlog_bytes() > 0;
+        if self.flight.is_cut() {
+        } else if may_begin && !is_owed {
+            self.flight = Flight::new();
+        } else if is_fresh || !is_owed {
+            self.flight.renew();
+        }
+    }
+
+    /// Lets a cut flight's replies go once it has ended. Call it when all input has been read and run.
+    pub fn mend_flight(&mut self, is_within_request: bool, context: &mut Context) {
+        if self.cleared == self.waiting.len() && self.flight.mend(is_within_request, context) {
+            self.send(context);
+        }
     }
 
     /// The memory held by requests that have run and whose replies the client has not taken.
@@ -180,7 +231,12 @@ impl Channel {
                 return;
             };
             match sent {
-                Poll::Ready(result) => (self.is_broken, self.stall) = (result.is_err(), None),
+                Poll::Ready(result) => {
+                    self.is_broken = result.is_err();
+                    if self.stall.take().is_some() {
+                        self.flight.renew();
+                    }
+                }
                 Poll::Pending => {
                     let stall = self.stall.get_or_insert_with(|| Box::pin(sleep(STALL_LIMIT)));
                     self.is_broken = stall.as_mut().poll(context).is_ready();
@@ -194,10 +250,27 @@ impl Channel {
     /// that moment is a part of the answer.
     fn clear(&mut self, context: &mut Context) {
         while let Some((entry, _)) = self.waiting.get_mut(self.cleared) {
-            if let Entry::Gated(gated) = entry {
-                let Poll::Ready(outcome) = gated.poll(context) else { return };
+            if let Entry::Gated(gated, deadline) = entry {
+                let outcome = match gated.poll(context) {
+                    Poll::Ready(outcome) => outcome,
+                    Poll::Pending if self.flight.has_written && self.flight.is_past(*deadline, context) => {
+                        Err(Error::Unknown(format!(
+                            "the write may or may not take effect: {}",
+                            flight::lateness()
+                        )))
+                    }
+                    Poll::Pending => return,
+                };
+                self.flight.may_have_effect |=
+                    gated.writers != 0 && matches!(outcome, Ok(_) | Err(Error::Unknown(_)));
+                if outcome.is_ok() {
+                    self.flight.renew();
+                }
                 let (_, shared) = self.tenant.as_ref().expect("only a tenant has transactions");
                 *entry = Entry::Ready(gated.replies(outcome, shared));
+            }
+            if let (Entry::Ready(replies), Some(_)) = (entry, &self.tenant) {
+                replies.first().inspect(|reply| self.flight.note(reply));
             }
             self.cleared += 1;
         }
@@ -208,8 +281,13 @@ impl Channel {
         let mut output = Output { bytes: &mut self.output, dialect: self.dialect, cursors };
         while self.encoder.write(&mut output, WRITE_BYTES) {
             self.waiting_bytes -= std::mem::take(&mut self.encoding_bytes);
-            let next = if self.cleared > 0 { self.waiting.pop_front() } else { None };
-            let Some((Entry::Ready(replies), bytes)) = next else { return };
+            let is_held_back =
+                self.flight.is_cut() && !self.is_settling && self.waiting_bytes < HELD_BACK_BYTES
+                    || self.flight.is_first_in_doubt
+                        && (self.cleared < self.waiting.len() || self.flight.is_write_due);
+            let next = if self.cleared > 0 && !is_held_back { self.waiting.pop_front() } else { None };
+            let Some((Entry::Ready(mut replies), bytes)) = next else { return };
+            replies.iter_mut().take(1).for_each(|first| self.flight.settle_first(first));
             self.encoder.begin(replies);
             (self.cleared, self.encoding_bytes) = (self.cleared - 1, bytes);
         }
@@ -221,6 +299,7 @@ impl Channel {
             self.output = BytesMut::new();
         }
         if self.waiting.is_empty() {
+            self.flight.rest();
             self.waiting.shrink_to(SMALL_BUFFER_BYTES / size_of::<Entry>());
         }
     }
@@ -256,6 +335,7 @@ impl Channel {
         };
         let count = count.unwrap_or(0);
         self.traffic.received_bytes += count as u64;
+        self.flight.hear(count);
         (self.arrived, self.is_timed, self.is_input_ended) = (None, false, count == 0);
         Poll::Ready(())
     }
@@ -285,17 +365,36 @@ impl Channel {
         .await
     }
 
+    /// [`sending_during`](Self::sending_during), but it drops `work` rather than let the client give up on a write.
+    pub async fn in_time<T>(&mut self, work: impl Future<Output = T>) -> Result<T, Error> {
+        let mut work = pin!(work);
+        poll_fn(|context| {
+            if let Poll::Ready(done) = work.as_mut().poll(context) {
+                return Poll::Ready(Ok(done));
+            }
+            self.send(context);
+            let is_watched = self.flight.is_write_at_stake() && !self.is_stalled();
+            if is_watched && self.flight.is_past(self.flight.deadline(), context) {
+                return Poll::Ready(Err(Error::TryAgain(flight::lateness())));
+            }
+            Poll::Pending
+        })
+        .await
+    }
+
     /// Waits until every reply has been encoded. They may not have left yet.
     pub async fn settle(&mut self) {
         self.send_until(|channel| channel.waiting_bytes == 0).await;
     }
 
     async fn send_until(&mut self, is_done: impl Fn(&Self) -> bool) {
+        self.is_settling = true;
         poll_fn(|context| {
             self.send(context);
             if self.is_broken || is_done(self) { Poll::Ready(()) } else { Poll::Pending }
         })
         .await;
+        self.is_settling = false;
     }
 
     /// Sends every reply, and gives up the stream with what is left of its input.

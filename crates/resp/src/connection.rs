@@ -4,11 +4,12 @@
 //! anchor, for as long as the backlog of unanswered work has room.
 
 mod binding;
+mod departure;
 mod dispatch;
 
 use std::{future::poll_fn, pin::Pin, sync::Arc, task::Poll, time::Duration};
 
-use bytes::Buf;
+use bytes::{Buf, Bytes};
 use futures::{StreamExt, stream::FuturesUnordered};
 use keelbox_enclave::{Charge, Client, Exhausted, FREE_BYTES, Session, pause};
 use keelbox_machine::Stream;
@@ -16,12 +17,12 @@ use tokio::time::{Instant, Sleep, sleep};
 
 use crate::{
     Server,
-    batch::Batch,
+    batch::{Batch, TenantLeft},
     channel::{self, Channel},
-    commands::about::Profile,
+    commands::{about::Profile, table},
     multi::Multi,
     parser::{Excess, Limits, Parser, Request},
-    relay::Relay,
+    relay::{Departure, Relay},
     reply::Reply,
 };
 
@@ -34,7 +35,7 @@ const REQUESTS_PER_LOOK: usize = 32;
 /// How long an unfinished request waits for memory before it is refused.
 const ROOM_PATIENCE: Duration = Duration::from_secs(2);
 const ROOM_POLL: Duration = Duration::from_millis(10);
-/// When the session has ended, requests that keep coming are turned down for this long. A client learns from that
+/// When the session has ended and the client cannot follow its tenant, requests that keep coming are turned down for this long. A client learns from that
 /// that they had no effect, which it could not from a closed connection.
 pub const CLOSING_LIMIT: Duration = Duration::from_millis(500);
 
@@ -53,6 +54,8 @@ enum End {
     Close,
     /// With the charge for the relay's buffers.
     Relay(Box<Relay>, Charge),
+    /// The tenant has left this host, and the client is to follow it.
+    Follow(Box<Departure>, Charge),
     Volumes(Session),
 }
 
@@ -86,7 +89,15 @@ pub async fn serve(server: Arc<Server>, stream: Stream, client: Client) {
     drop((connection.bound, connection.multi, connection.parser));
     match connection.end {
         Some(End::Relay(relay, _charge)) => {
-            Box::pin(relay.run(&connection.server, &mut stream, &unread)).await;
+            Box::pin(relay.run(&connection.server, &mut stream, unread[..].into())).await;
+        }
+        Some(End::Follow(departure, _charge)) => {
+            let has_answered =
+                Box::pin(departure.follow(&connection.server, &mut stream, &unread)).await.is_some();
+            // Another relay would take an orderly end to mean that no unanswered request has run.
+            if !has_answered && connection.client.is_relayed() {
+                return;
+            }
         }
         Some(End::Volumes(session)) => Box::pin(keelbox_volume::serve(session, &mut stream, &unread)).await,
         Some(End::Close) | None => {}
@@ -104,7 +115,7 @@ impl Connection {
                 continue;
             }
             if self.bound.as_ref().is_some_and(|bound| bound.batch.is_full()) {
-                self.run_batch().await;
+                self.run_batch_or_leave(&[]).await;
                 continue;
             }
             let limits = if self.bound.is_some() { Limits::AFTER_AUTH } else { Limits::BEFORE_AUTH };
@@ -116,7 +127,7 @@ impl Connection {
                 Ok(Some(Request::Words(words))) => self.request(words).await,
                 Ok(Some(Request::TooLarge(excess))) => Box::pin(self.too_large(excess, limits)).await,
                 // Running the batch may read ahead, so the input is parsed again before waiting for more.
-                Ok(None) if self.has_batch() => self.run_batch().await,
+                Ok(None) if self.has_batch() => self.run_batch_or_leave(&[]).await,
                 Ok(None) if self.parser.held_bytes() > FREE_BYTES / 2 && !self.charge() => {
                     Box::pin(self.wait_to_receive()).await
                 }
@@ -184,26 +195,35 @@ impl Connection {
             }
         }
         self.parser.abandon();
-        self.refuse(overloaded()).await;
+        self.refuse_skipped(overloaded()).await;
     }
 
     /// Waits for more input, or for the connection's end.
     async fn receive(&mut self) {
+        let is_within_request = self.parser.is_within_request() || !self.channel.input.is_empty();
+        let (mut has_waited, mut has_ended) = (false, false);
         let is_open = poll_fn(|context| {
             self.channel.send(context);
-            if self.bound.as_mut().is_some_and(|bound| bound.closed.poll_next_unpin(context).is_ready()) {
-                self.closing.get_or_insert_with(|| Box::pin(sleep(CLOSING_LIMIT)));
+            if self.closing.is_none()
+                && self.bound.as_mut().is_some_and(|bound| bound.closed.poll_next_unpin(context).is_ready())
+            {
+                (self.closing, has_ended) = (Some(Box::pin(sleep(CLOSING_LIMIT))), true);
+                return Poll::Ready(true);
             }
             let is_overdue =
                 self.closing.as_mut().is_some_and(|limit| limit.as_mut().poll(context).is_ready());
             if is_overdue || self.channel.is_broken || self.channel.is_input_ended {
                 return Poll::Ready(false);
             }
-            let expects_bulk =
-                self.bound.is_some() && (self.parser.is_within_request() || self.channel.is_input_deep);
-            match self.channel.poll_receive(context, expects_bulk) {
-                Poll::Ready(()) => Poll::Ready(true),
+            let is_continued = self.parser.is_within_request() || self.channel.is_input_deep;
+            match self.channel.poll_receive(context, self.bound.is_some() && is_continued) {
+                Poll::Ready(()) => {
+                    self.channel.note_arrival(has_waited, !is_continued && !is_within_request);
+                    Poll::Ready(true)
+                }
                 Poll::Pending => {
+                    has_waited = true;
+                    self.channel.mend_flight(is_within_request, context);
                     self.charge();
                     Poll::Pending
                 }
@@ -211,19 +231,34 @@ impl Connection {
         });
         if !is_open.await {
             self.end = Some(End::Close);
+        } else if has_ended {
+            self.channel.note_arrival(true, false);
+            Box::pin(self.leave(&[])).await;
+        }
+    }
+
+    /// Runs the batch, unless the tenant leaves and the client can follow it. `next` is a request that has been parsed since.
+    async fn run_batch_or_leave(&mut self, next: &[Bytes]) {
+        while self.try_batch().await.is_err() {
+            Box::pin(self.leave(next)).await;
         }
     }
 
     async fn run_batch(&mut self) {
+        while self.try_batch().await.is_err() {}
+    }
+
+    async fn try_batch(&mut self) -> Result<(), TenantLeft> {
         while self.has_batch() && self.end.is_none() {
             self.charge();
             let Bound { session, batch, charge, .. } = self.bound.as_mut().expect("a batch has a tenant");
-            batch.step(session, &mut self.channel, charge).await;
+            batch.step(session, &mut self.channel, charge).await?;
             if !self.has_room() {
                 self.wait_for_room().await;
             }
             self.channel.sending_during(pause()).await;
         }
+        Ok(())
     }
 
     /// Queues a reply that is known already, behind those of all earlier commands.
@@ -238,6 +273,14 @@ impl Connection {
     async fn refuse(&mut self, error: Reply) {
         self.multi.doom();
         self.reply(error).await;
+    }
+
+    /// Answers a request that the parser has dropped.
+    async fn refuse_skipped(&mut self, error: Reply) {
+        if self.parser.skipped_name().is_some_and(|name| table::is(name, "watch")) {
+            self.multi.lose_watch(&error);
+        }
+        self.refuse(error).await;
     }
 
     async fn last_words(&mut self, reply: Reply) {
@@ -256,7 +299,7 @@ impl Connection {
                 format!("ERR Protocol error: before AUTH, {what} is over its limit of {limit} {unit}");
             return self.last_words(Reply::error(error)).await;
         }
-        self.refuse(Reply::error(format!("ERR {what} is over its limit of {limit} {unit}"))).await;
+        self.refuse_skipped(Reply::error(format!("ERR {what} is over its limit of {limit} {unit}"))).await;
     }
 }
 

@@ -13,6 +13,7 @@ mod channel;
 mod commands;
 mod connection;
 mod cursors;
+mod flight;
 mod glob;
 mod keyspace;
 mod login;
@@ -53,7 +54,7 @@ impl Server {
         server
     }
 
-    /// Serves one client whose stream needs no TLS, such as one in the same process. It is never relayed.
+    /// Serves one client whose stream needs no TLS, such as one in the same process. Its login is never relayed.
     pub fn attach(self: &Arc<Self>, stream: Stream) {
         let serve = |stream, client| connection::serve(self.clone(), stream, client);
         self.enclave.env().shares.accept_relayed(stream, serve);

@@ -12,8 +12,10 @@ const MAX_TRANSACTION_WORDS: usize = 2 * Limits::AFTER_AUTH.arguments;
 #[derive(Default)]
 pub struct Multi {
     watches: Vec<(Bytes, Watch)>,
-    /// A `WATCH` failed, so nobody knows whether its keys have changed.
-    is_watch_lost: bool,
+    /// A `WATCH` got this error, so nobody knows whether its keys have changed.
+    watch_failure: Option<Box<str>>,
+    /// Keys were watched at an earlier owner, and count as changed.
+    is_watch_stale: bool,
     queue: Queue,
     bytes: usize,
     words: usize,
@@ -72,16 +74,36 @@ impl Multi {
         self.watches.extend(watches);
     }
 
-    pub fn lose_watch(&mut self) {
-        self.is_watch_lost = true;
+    pub fn lose_watch(&mut self, failure: &Reply) {
+        if let Reply::Error(why) = failure {
+            self.watch_failure.get_or_insert_with(|| why.clone());
+        }
+    }
+
+    pub fn inherit_watch(&mut self) {
+        self.is_watch_stale = true;
+    }
+
+    /// Whether keys are watched, and the commands of an open transaction. `None` if `EXEC` has an error in store.
+    pub fn unfinished(&self) -> Option<(bool, Option<&[Command]>)> {
+        let is_watching = self.is_watch_stale || !self.watches.is_empty();
+        match (&self.watch_failure, &self.queue) {
+            (None, Queue::Closed) => Some((is_watching, None)),
+            (None, Queue::Open(commands)) => Some((is_watching, Some(commands))),
+            _ => None,
+        }
     }
 
     /// Ends the open transaction, and gives the command that runs it, with its size.
     pub fn exec(&mut self) -> Result<(Command, usize), Reply> {
-        let Self { watches, is_watch_lost, queue, bytes, .. } = std::mem::take(self);
-        match queue {
-            Queue::Open(_) if is_watch_lost => Err(Reply::Aborted),
-            Queue::Open(commands) => Ok((Command::Exec(watches, commands), bytes)),
+        let Self { watches, watch_failure, is_watch_stale, queue, bytes, .. } = std::mem::take(self);
+        match (queue, watch_failure) {
+            // Not nil, which a client that has given up on its `WATCH` takes for the success of a plain transaction.
+            (Queue::Open(_), Some(why)) => Err(Reply::error(format_args!(
+                "EXECABORT Transaction discarded because an earlier WATCH on this connection failed: {why}"
+            ))),
+            (Queue::Open(_), None) if is_watch_stale => Err(Reply::Aborted),
+            (Queue::Open(commands), None) => Ok((Command::Exec(watches, commands), bytes)),
             _ => Err(Reply::error("EXECABORT Transaction discarded because of previous errors.")),
         }
     }

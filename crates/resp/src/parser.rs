@@ -184,16 +184,31 @@ impl Parser {
 
     /// Drops the unfinished request. The rest of it is skipped as it arrives.
     pub fn abandon(&mut self) {
+        self.skipped_name = self.words.first().filter(|name| name.len() <= MAX_HEADER_BYTES).cloned();
         (self.words, self.string, self.held_bytes, self.is_skipping) = (Vec::new(), Vec::new(), 0, true);
     }
 
     fn skip(&mut self, excess: Excess) -> Request {
-        self.skipped_name = self.words.first().filter(|name| name.len() <= MAX_HEADER_BYTES).cloned();
         self.abandon();
         Request::TooLarge(excess)
     }
 
-    /// The command of the last array that was too large, if that much had come.
+    /// What has been consumed of the unfinished request, unless that is being skipped.
+    pub(crate) fn unparse(&self) -> Option<Vec<u8>> {
+        if !self.is_within_request() {
+            return Some(Vec::new());
+        }
+        let mut bytes = format!("*{}\r\n", self.words.len() + self.strings_left).into_bytes();
+        for word in &self.words {
+            bytes.extend([format!("${}\r\n", word.len()).as_bytes(), word, b"\r\n"].concat());
+        }
+        if let Some(left) = self.bytes_left {
+            bytes.extend([format!("${}\r\n", self.string.len() + left).as_bytes(), &self.string].concat());
+        }
+        (!self.is_skipping).then_some(bytes)
+    }
+
+    /// The command of the last array that was dropped, if that much had come.
     pub(crate) fn skipped_name(&self) -> Option<&Bytes> {
         self.skipped_name.as_ref()
     }

@@ -12,6 +12,7 @@ use super::{
 };
 use crate::{
     glob,
+    relay::Script,
     reply::{Dialect, Reply, quote},
 };
 
@@ -81,6 +82,14 @@ impl Profile {
             )),
             _ => wrong_arity(name),
         })
+    }
+
+    /// The requests that give another connection this profile.
+    pub fn restate(&self, script: &mut Script) {
+        let verbs: [&[&[u8]]; 3] = [&[b"SETNAME"], &[b"SETINFO", b"LIB-NAME"], &[b"SETINFO", b"LIB-VER"]];
+        for (verb, text) in verbs.into_iter().zip([&self.name, &self.library[0], &self.library[1]]) {
+            text.iter().for_each(|text| script.add(&[&[b"CLIENT".as_slice()], verb, &[text]].concat()));
+        }
     }
 
     /// The host chooses what addresses the enclave sees, so there are none here.

@@ -145,6 +145,7 @@ pub static COMMANDS: &[Spec] = &[
     reads("info", -1, Keys::None, info::info, "Describes the server and the tenant."),
     other("keelbox.receipt", 1, Keys::None, "Gives the signed record that covers the writes so far."),
     other("keelbox.volumes", 2, Keys::None, "Turns the connection over to the protocol of `keelbox run`."),
+    other("keelbox.stalewatch", 1, Keys::None, "Makes the next transaction find that a watched key has changed."),
     other("ping", -1, Keys::None, "Tests the connection."),
     other("echo", 2, Keys::None, "Repeats its argument."),
     other("auth", -2, Keys::None, "Binds the connection to a tenant."),

@@ -13,7 +13,6 @@ use crate::{
 
 impl Connection {
     pub(super) async fn log_in(&mut self, name: &str, words: &[Bytes]) {
-        self.run_batch().await;
         self.channel.settle().await;
         match self.try_log_in(name == "hello", words).await {
             Err(Reply::Error(why)) if self.bound.is_none() && why.starts_with("WRONGPASS") => {

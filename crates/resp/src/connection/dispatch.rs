@@ -15,7 +15,7 @@ use crate::{
 const WATCH_BYTES: usize = 128;
 
 impl Connection {
-    pub(super) async fn request(&mut self, mut words: Vec<Bytes>) {
+    pub(super) async fn request(&mut self, words: Vec<Bytes>) {
         self.channel.traffic.requests += 1;
         let spec = match table::find(&words) {
             Ok(spec) => spec,
@@ -23,8 +23,19 @@ impl Connection {
                 self.multi = Multi::default();
                 return self.reply(Reply::error("EXECABORT Transaction discarded because of: wrong number of arguments for 'exec' command")).await;
             }
-            Err(error) => return self.refuse(error).await,
+            Err(error) => {
+                if table::is(&words[0], "watch") && words.len() > 1 {
+                    self.multi.lose_watch(&error);
+                }
+                return self.refuse(error).await;
+            }
         };
+        if spec.run.is_none() && self.has_batch() {
+            Box::pin(self.run_batch_or_leave(&words)).await;
+            if self.end.is_some() {
+                return;
+            }
+        }
         let (name, count) = (spec.name, words.len());
         let bytes = words.iter().map(|word| word.len() + ARGUMENT_OVERHEAD_BYTES).sum();
         if let Some(bound) = self.bound.as_mut().filter(|_| spec.run.is_some()) {
@@ -36,7 +47,11 @@ impl Connection {
         match (name, self.multi.is_open()) {
             ("quit", _) => return self.last_words(Reply::OK).await,
             ("auth" | "hello", false) => return Box::pin(self.log_in(name, &words)).await,
-            ("auth" | "hello" | "multi" | "watch" | "keelbox.receipt" | "keelbox.volumes", true) => {
+            (
+                "auth" | "hello" | "multi" | "watch" | "keelbox.receipt" | "keelbox.stalewatch"
+                | "keelbox.volumes",
+                true,
+            ) => {
                 let error = format!("ERR Command '{name}' not allowed inside a transaction");
                 return self.refuse(Reply::error(error)).await;
             }
@@ -52,11 +67,7 @@ impl Connection {
             }
             ("exec", true) => match self.multi.exec() {
                 Ok((command, bytes)) => {
-                    Box::pin(self.run_batch()).await;
-                    if let Some(bound) = self.bound.as_mut().filter(|_| self.end.is_none()) {
-                        bound.batch.push(command, bytes);
-                    }
-                    return;
+                    return self.bound.as_mut().expect("it has logged in").batch.push(command, bytes);
                 }
                 Err(reply) => reply,
             },
@@ -67,14 +78,18 @@ impl Connection {
             ("exec" | "discard", false) => {
                 Reply::error(format_args!("ERR {} without MULTI", name.to_uppercase()))
             }
-            ("watch", _) => Box::pin(self.watch(words.split_off(1), 2 * bytes + count * WATCH_BYTES)).await,
+            ("watch", _) => return Box::pin(self.watch(words, 2 * bytes + count * WATCH_BYTES)).await,
+            ("keelbox.stalewatch", _) => {
+                self.multi.inherit_watch();
+                Reply::OK
+            }
             ("keelbox.volumes", _) if words[1] == keelbox_volume::protocol::VERSION => {
                 let end = super::End::Volumes(bound.session.clone());
                 self.last_words(Reply::OK).await;
                 return self.end = Some(end);
             }
             ("keelbox.volumes", _) => Reply::error("ERR unsupported version of the volume protocol"),
-            ("keelbox.receipt", _) => Box::pin(self.receipt()).await,
+            ("keelbox.receipt", _) => return Box::pin(self.receipt(&words)).await,
             ("unwatch", true) => return self.queue(Command::Answered(Reply::OK), count, bytes).await,
             (_, is_queued) => {
                 let answer =
@@ -105,30 +120,37 @@ impl Connection {
     }
 
     /// Its `OK` says nothing about the records, so it does not wait for the ledger: `EXEC` does.
-    async fn watch(&mut self, keys: Vec<Bytes>, bytes: usize) -> Reply {
-        self.run_batch().await;
-        let kept = self.keep(keys.len(), bytes);
+    async fn watch(&mut self, words: Vec<Bytes>, bytes: usize) {
+        let kept = self.keep(words.len() - 1, bytes);
         let Bound { session, batch, .. } = self.bound.as_mut().expect("only a tenant watches keys");
         let failure = match kept {
-            Ok(()) => match batch.watch(keys, session, &mut self.channel).await {
+            Ok(()) => match batch.watch(words[1..].to_vec(), session, &mut self.channel).await {
                 Ok(watches) => {
                     self.multi.watch(watches);
-                    return Reply::OK;
+                    return self.channel.reply(Reply::OK);
                 }
                 Err(error) => Reply::failure(&error, false),
             },
             Err(refusal) => refusal,
         };
-        self.multi.lose_watch();
-        failure
+        self.leave(&words).await;
+        if self.end.is_none() {
+            self.multi.lose_watch(&failure);
+            self.channel.reply(failure);
+        }
     }
 
-    async fn receipt(&mut self) -> Reply {
-        self.run_batch().await;
+    async fn receipt(&mut self, words: &[Bytes]) {
         let session = &self.bound.as_ref().expect("only a tenant asks for a receipt").session;
-        match self.channel.sending_during(session.receipt()).await {
+        let reply = match self.channel.in_time(session.receipt()).await.flatten() {
             Ok(head) => Reply::string(hex::encode(head.last.bytes())),
-            Err(error) => Reply::failure(&error, false),
+            Err(error) => {
+                self.leave(words).await;
+                Reply::failure(&error, false)
+            }
+        };
+        if self.end.is_none() {
+            self.channel.reply(reply);
         }
     }
 }

@@ -1,9 +1,14 @@
 //! Carries a client's connection to its tenant's owner, and on to the next owner after a failover or a move.
+//!
+//! A host that is stopping goes on relaying, and closes each connection at a moment when it owes no reply. A stock client
+//! then connects again and loses nothing, which it would not do after an error.
 
+mod departure;
 mod frames;
+mod script;
 mod transcript;
 
-use std::{io, pin::pin, sync::Arc, time::Duration};
+use std::{future::poll_fn, io, pin::pin, sync::Arc, task::Poll, time::Duration};
 
 use bytes::{Bytes, BytesMut};
 use keelbox_chain::{Owner, TenantName};
@@ -12,20 +17,16 @@ use keelbox_machine::Stream;
 use parking_lot::Mutex;
 use tokio::{
     io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt},
-    time::{Instant, sleep, timeout},
+    time::{Instant, sleep, timeout, timeout_at},
 };
 use tokio_io_timeout::TimeoutWriter;
 
+pub use self::{departure::Departure, script::Script};
 use self::{
     frames::Frames,
-    transcript::{Ending, Transcript},
+    transcript::{Ending, LEFT, Parting, Transcript},
 };
-use crate::{
-    Server,
-    channel::STALL_LIMIT,
-    connection::CLOSING_LIMIT,
-    reply::{Dialect, Output, Reply},
-};
+use crate::{Server, channel::STALL_LIMIT, connection::CLOSING_LIMIT, flight, reply::Reply};
 
 /// What a relay holds besides its client's connection: the link to the owner, the buffers and the transcript.
 pub const RELAY_BYTES: usize = 160 << 10;
@@ -36,6 +37,11 @@ const OWNER_ANSWER_LIMIT: Duration = Duration::from_secs(20);
 const MAX_GREETING_BYTES: usize = 64 << 10;
 /// For how long one owner after another is tried, while they turn out to be gone, and the pause between two.
 const SEARCH: (Duration, Duration) = (Duration::from_millis(2500), Duration::from_millis(5));
+/// How long a client hears nothing while a write is at stake. An owner that is well has answered by then.
+const PATIENCE: Duration = flight::PATIENCE.saturating_add(Duration::from_millis(500));
+/// How long a stopping host waits for a connection to be owed nothing, before it passes on no more requests. The replies
+/// must be back before the process ends.
+const PARTING_LIMIT: Duration = Duration::from_millis(200);
 
 const STOPPING: &[u8] = b"-FENCED this host is stopping: connect to another\r\n";
 const NO_OWNER: &[u8] = b"-TRYAGAIN the tenant's owner is out of reach\r\n";
@@ -57,19 +63,23 @@ pub struct Relay {
     name: TenantName,
     upstream: Upstream,
     transcript: Transcript,
+    /// Since when the client has been waiting for a reply, if it may be.
+    since: Option<Instant>,
+    /// The client is another host's relay.
+    is_relayed: bool,
 }
 
 /// Finds the tenant. If it is elsewhere, its owner is given `login`, and an error is the owner's own.
 pub async fn find(enclave: &Enclave, name: &TenantName, login: &[Bytes]) -> Result<Found, Reply> {
-    let mut request = BytesMut::new();
-    let mut output = Output { bytes: &mut request, dialect: Dialect::Resp2, cursors: None };
-    output.number(b"*", login.len());
-    login.iter().for_each(|word| output.string(word));
-    Ok(match search(enclave, name, (&request, 1), None).await? {
+    let mut settings = Script::default();
+    settings.add(login);
+    Ok(match search(enclave, name, &settings, None).await? {
         Ok(upstream) => Found::Relayed(Box::new(Relay {
             name: name.clone(),
             upstream,
-            transcript: Transcript::new(&request),
+            transcript: Transcript::new(settings),
+            since: None,
+            is_relayed: false,
         })),
         Err(tenant) => Found::Here(tenant),
     })
@@ -79,7 +89,7 @@ pub async fn find(enclave: &Enclave, name: &TenantName, login: &[Bytes]) -> Resu
 async fn search(
     enclave: &Enclave,
     name: &TenantName,
-    settings: (&[u8], usize),
+    settings: &Script,
     mut stale: Option<Owner>,
 ) -> Result<Result<Upstream, Tenant>, Reply> {
     let began = Instant::now();
@@ -103,17 +113,17 @@ async fn search(
     }
 }
 
-/// Sends `count` requests and takes their replies. The inner error is the first of them that failed.
+/// Sends the requests and takes their replies. The inner error is the first of them that failed.
 async fn greet(
     mut stream: Stream,
     owner: Owner,
-    (requests, count): (&[u8], usize),
+    Script { bytes: requests, count }: &Script,
 ) -> io::Result<Result<Upstream, String>> {
     let greeted = async {
         write(&mut stream, requests).await?;
         let (mut frames, mut greeting, mut followed, mut replies) =
             (Frames::default(), BytesMut::new(), 0, 0);
-        while replies < count {
+        while replies < *count {
             match frames.next(&greeting[followed..]) {
                 Some(piece) if piece.is_first && greeting[followed] == b'-' => {
                     return Ok(Err(String::from_utf8_lossy(&greeting[followed + 1..followed + piece.len])
@@ -134,14 +144,15 @@ async fn greet(
 
 impl Relay {
     /// Passes requests and replies, starting with the client's that have been read already, until either side ends.
-    pub async fn run(self, server: &Arc<Server>, client: &mut Stream, unread: &[u8]) -> Option<()> {
-        let (Self { name, mut upstream, transcript }, enclave) = (self, &server.enclave);
+    pub async fn run(self, server: &Arc<Server>, client: &mut Stream, mut input: BytesMut) -> Option<()> {
+        let (Self { name, mut upstream, transcript, mut since, is_relayed }, enclave) =
+            (self, &server.enclave);
         let (mut from_client, to_client) = tokio::io::split(client);
         let mut to_client = pin!(impatient(to_client));
         write(&mut to_client, &upstream.greeting).await.ok()?;
-        let (transcript, mut input, mut output) =
-            (Mutex::new(transcript), BytesMut::from(unread), BytesMut::new());
+        let (transcript, mut output) = (Mutex::new(transcript), BytesMut::new());
         let stopping = &enclave.env().stopping;
+        let mut parting = pin!(part(&transcript, stopping.cancelled()));
         // The runs that may yet apply a write that was answered `UNKNOWN`, which nothing later may pass.
         let mut in_doubt = Vec::new();
         loop {
@@ -150,46 +161,72 @@ impl Relay {
             let ending = tokio::select! {
                 biased;
                 () = pass_requests(&transcript, &mut from_client, &mut input, to_owner) => return None,
-                ending = pass_replies(&transcript, from_owner, &mut to_client, stopping.cancelled()) => ending.ok()?,
+                () = &mut parting => return None,
+                ending = pass_replies(&transcript, from_owner, &mut to_client, &mut since) => ending.ok()?,
             };
             // A link's end is authenticated. A pipe within this process also ends when its other side has panicked.
-            let ending = if owner == *enclave.me() { Ending::Broken } else { ending };
+            let ending =
+                if owner == *enclave.me() && ending == Ending::Orderly { Ending::Broken } else { ending };
             let resumption = transcript.lock().settle(ending, &mut output);
             write(&mut to_client, &output.split()).await.ok()?;
             if resumption?.needs_new_owner {
                 in_doubt.push(owner.run);
             }
-            let settings = transcript.lock().settings();
-            let next = stopping
-                .run_until_cancelled(reconnect(server, &name, (&settings.0, settings.1), &owner))
-                .await;
-            match next.flatten().filter(|next| !in_doubt.contains(&next.owner.run)) {
+            let (parting, settings) = Some(transcript.lock()).map(|it| (it.parting(), it.settings()))?;
+            match parting {
+                Some(Parting::Silently) => {
+                    return write(&mut to_client, if is_relayed { LEFT } else { b"" }).await.ok();
+                }
+                Some(Parting::WithErrors) => break,
+                None => {}
+            }
+            let deadline = *since.get_or_insert_with(Instant::now) + PATIENCE;
+            let next = timeout_at(deadline, reconnect(server, &name, &settings, &owner)).await;
+            match next.ok().flatten().filter(|next| !in_doubt.contains(&next.owner.run)) {
                 Some(next) => upstream = next,
                 None => break,
             }
         }
-        // A client learns from an error that its request had no effect, which it could not from a closed connection.
         let error = if stopping.is_cancelled() { STOPPING } else { NO_OWNER };
-        let refuse = async {
-            loop {
-                let can_go_on = {
-                    let mut transcript = transcript.lock();
-                    transcript.send(&mut input);
-                    transcript.turn_down(error, &mut output)
-                };
-                write(&mut to_client, &output.split()).await.ok().filter(|()| can_go_on)?;
-                read(&mut from_client, &mut input).await.ok().filter(|count| *count > 0)?;
-            }
-        };
-        timeout(CLOSING_LIMIT, refuse).await.ok()?
+        let mut transcript = std::mem::replace(&mut *transcript.lock(), Transcript::new(Script::default()));
+        turn_down(error, &mut transcript, &mut input, &mut from_client, &mut to_client).await
     }
+}
+
+/// Never returns. It tells the transcript when the host is `stopping`, and again when that can wait no longer.
+async fn part(transcript: &Mutex<Transcript>, stopping: impl Future<Output = ()>) {
+    stopping.await;
+    transcript.lock().is_parting = true;
+    sleep(PARTING_LIMIT).await;
+    transcript.lock().part_now();
+    std::future::pending().await
+}
+
+/// A client learns from an error that its request had no effect, which it could not from a closed connection.
+async fn turn_down(
+    error: &[u8],
+    transcript: &mut Transcript,
+    input: &mut BytesMut,
+    from_client: &mut (impl AsyncRead + Unpin),
+    to_client: &mut (impl AsyncWrite + Unpin),
+) -> Option<()> {
+    let mut output = BytesMut::new();
+    let refuse = async {
+        loop {
+            transcript.send(input);
+            let can_go_on = transcript.turn_down(error, &mut output);
+            write(to_client, &output.split()).await.ok().filter(|()| can_go_on)?;
+            read(from_client, input).await.ok().filter(|count| *count > 0)?;
+        }
+    };
+    timeout(CLOSING_LIMIT, refuse).await.ok()?
 }
 
 /// If this host has become the owner, it is reached through a pipe, so that the client can follow the next move too.
 async fn reconnect(
     server: &Arc<Server>,
     name: &TenantName,
-    settings: (&[u8], usize),
+    settings: &Script,
     stale: &Owner,
 ) -> Option<Upstream> {
     if let Ok(upstream) = search(&server.enclave, name, settings, Some(stale.clone())).await.ok()? {
@@ -229,29 +266,46 @@ async fn pass_requests(
     std::future::pending().await
 }
 
-/// Returns when the owner has gone, or is being left and owes nothing. An error is the client's.
+/// Returns when the owner has gone or is too late, or is being left and owes nothing. An error is the client's.
 async fn pass_replies(
     transcript: &Mutex<Transcript>,
     mut owner: impl AsyncRead + Unpin,
     client: &mut (impl AsyncWrite + Unpin),
-    stopping: impl Future<Output = ()>,
+    since: &mut Option<Instant>,
 ) -> io::Result<Ending> {
     let (mut input, mut output) = (BytesMut::new(), BytesMut::new());
-    let mut stopping = pin!(futures::FutureExt::fuse(stopping));
-    while !transcript.lock().has_left() {
+    let mut alarm = None;
+    loop {
+        // The rest of this task changes the transcript, and runs before this does.
+        let ending = poll_fn(|context| {
+            let transcript = transcript.lock();
+            if transcript.has_left() {
+                return Poll::Ready(Ending::Agreed);
+            }
+            if !transcript.is_write_at_stake() {
+                (*since, alarm) = (None, None);
+                return Poll::Pending;
+            }
+            let deadline = *since.get_or_insert_with(Instant::now) + PATIENCE;
+            let alarm = alarm.get_or_insert_with(|| Box::pin(tokio::time::sleep_until(deadline)));
+            alarm.as_mut().poll(context).map(|()| Ending::Broken)
+        });
         tokio::select! {
             biased;
             count = read(&mut owner, &mut input) => match count {
+                Ok(0) | Err(_) if transcript.lock().has_left() => return Ok(Ending::Agreed),
                 Ok(0) if input.is_empty() => return Ok(Ending::Orderly),
                 Ok(0) | Err(_) => return Ok(Ending::Broken),
                 Ok(_) => transcript.lock().hear(&mut input, &mut output),
             },
-            () = &mut stopping => transcript.lock().is_leaving = true,
+            ending = ending => return Ok(ending),
         }
-        write(client, &output).await?;
+        if !output.is_empty() {
+            write(client, &output).await?;
+            (*since, alarm) = (None, None);
+        }
         output.clear();
     }
-    Ok(Ending::Orderly)
 }
 
 async fn read(from: &mut (impl AsyncRead + Unpin), into: &mut BytesMut) -> io::Result<usize> {
@@ -282,8 +336,9 @@ mod tests {
     async fn a_relay_ends_when_its_client_takes_no_replies() {
         let ((near, _client), (far, mut owner)) = (tokio::io::duplex(64), tokio::io::duplex(1024));
         owner.write_all(&b"+OK\r\n".repeat(200)).await.unwrap();
-        let (transcript, mut near) = (Mutex::new(Transcript::new(b"")), pin!(impatient(near)));
-        let passed = pass_replies(&transcript, far, &mut near, std::future::pending());
+        let (transcript, mut near) = (Mutex::new(Transcript::new(Script::default())), pin!(impatient(near)));
+        let mut since = None;
+        let passed = pass_replies(&transcript, far, &mut near, &mut since);
         assert!(matches!(timeout(2 * STALL_LIMIT, passed).await, Ok(Err(_))));
     }
 }

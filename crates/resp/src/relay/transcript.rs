@@ -2,13 +2,14 @@
 //!
 //! A request is sent again only if it cannot have changed anything: it only reads, or the old owner said that it did not
 //! run it. So must every request after it be, which keeps their order. Any other write is answered `UNKNOWN`. A
-//! transaction or a `WATCH` that the old owner knew of cannot be carried over, and ends the connection.
+//! transaction or a `WATCH` that a lost owner knew of cannot be carried over, and ends the connection. An owner that hands its
+//! tenant over carries those on by itself, as a [`Departure`](super::Departure).
 
 use std::collections::VecDeque;
 
 use bytes::{Buf, Bytes, BytesMut};
 
-use super::frames::Frames;
+use super::{Script, frames::Frames};
 use crate::{
     commands::table::{self, Effect, Spec},
     parser::{Limits, Parser, Request},
@@ -25,7 +26,10 @@ const MAX_ERRORS: usize = 1024;
 const LIMITS: Limits = Limits { argument_bytes: 2 << 10, request_bytes: 4 << 10, ..Limits::AFTER_AUTH };
 
 const UNKNOWN: &[u8] = b"-UNKNOWN the tenant's owner was lost before it answered\r\n";
-const TRY_AGAIN: &[u8] = b"-TRYAGAIN the tenant's owner was lost before it answered\r\n";
+/// Not `TRYAGAIN`, on which go-redis would send the writes behind it again too.
+const NO_EFFECT: &[u8] = b"-FENCED the tenant's owner was lost before it answered\r\n";
+/// An owner's last word to a relay: no request that is unanswered has run, or will.
+pub const LEFT: &[u8] = b"-FENCED the tenant has left, and so must this connection\r\n";
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Kind {
@@ -50,7 +54,17 @@ struct Sent {
 pub enum Ending {
     /// The owner has answered every request that it ran.
     Orderly,
+    /// The same, and the replies themselves have shown it.
+    Agreed,
     Broken,
+}
+
+/// How a host that is giving up a client ends the connection.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Parting {
+    Silently,
+    /// The client is in the middle of a long pipeline, all of which it would send again if the connection just closed.
+    WithErrors,
 }
 
 /// The client can carry on.
@@ -74,17 +88,23 @@ pub struct Transcript {
     kept_bytes: usize,
     /// How many of `sent`, from the front, the owner has refused.
     refused: usize,
-    settings: Vec<u8>,
-    setting_count: usize,
+    settings: Script,
+    /// A write has been sent since the client last had all its replies.
+    has_written: bool,
     /// Bytes are only passed on from here, and the connection ends with this owner's.
     is_opaque: bool,
     /// No more is to be sent to this owner.
-    pub is_leaving: bool,
+    is_leaving: bool,
+    has_owner_left: bool,
+    /// The connection is to end as soon as nothing is under way on it.
+    pub is_parting: bool,
+    /// It is to end once the requests that have been sent have their replies.
+    forced_parting: Option<Parting>,
 }
 
 impl Transcript {
-    /// Starts after `login`, whose reply has been dealt with.
-    pub fn new(login: &[u8]) -> Self {
+    /// Starts after `settings`, whose replies have been dealt with.
+    pub fn new(settings: Script) -> Self {
         Self {
             parser: Parser::default(),
             frames: Frames::default(),
@@ -96,16 +116,37 @@ impl Transcript {
             sent: VecDeque::new(),
             kept_bytes: 0,
             refused: 0,
-            settings: login.to_vec(),
-            setting_count: 1,
+            settings,
+            has_written: false,
             is_opaque: false,
             is_leaving: false,
+            has_owner_left: false,
+            is_parting: false,
+            forced_parting: None,
         }
     }
 
-    /// What a new owner must be told first, and how many requests that is.
-    pub fn settings(&self) -> (Vec<u8>, usize) {
-        (self.settings.clone(), self.setting_count)
+    /// Starts within a transaction or a `WATCH`, of which this much has been answered.
+    pub fn after(settings: Script, unfinished: &Script) -> Self {
+        let mut transcript = Self::new(settings);
+        transcript.send(&mut unfinished.bytes[..].into());
+        (transcript.forgotten, transcript.kept_bytes) = (0, 0);
+        transcript.sent.clear();
+        transcript
+    }
+
+    /// Whether a relay that has sent these requests has kept them all.
+    pub fn could_repeat(requests: &[u8]) -> bool {
+        let mut transcript = Self::new(Script::default());
+        transcript.send(&mut requests[..requests.len().min(2 * KEPT_BYTES)].into());
+        let is_whole =
+            transcript.partial.is_some() && transcript.sent.iter().all(|sent| sent.bytes.is_some());
+        is_whole && transcript.forgotten == 0 && transcript.skipped.is_none() && !transcript.is_opaque
+    }
+
+    /// What a new owner must be told first.
+    pub fn settings(&self) -> Script {
+        self.settings.clone()
     }
 
     /// What a new owner must be sent after that.
@@ -115,7 +156,38 @@ impl Transcript {
 
     /// Whether the owner is being left, and owes nothing more.
     pub fn has_left(&self) -> bool {
-        self.is_leaving && !self.is_opaque && self.forgotten == 0 && self.refused == self.sent.len()
+        let owes_nothing = self.forgotten == 0 && self.refused == self.sent.len();
+        self.has_owner_left
+            || !self.is_opaque && (self.is_leaving && owes_nothing || self.is_parting && self.is_idle())
+    }
+
+    fn is_within_request(&self) -> bool {
+        self.partial.as_ref().is_none_or(|partial| !partial.is_empty())
+    }
+
+    fn is_owed(&self) -> bool {
+        self.forgotten > 0 || !self.sent.is_empty()
+    }
+
+    fn is_idle(&self) -> bool {
+        !self.is_owed() && self.is_afresh() && !self.is_within_request()
+    }
+
+    /// Whether a client that gave up now would send a write again.
+    pub fn is_write_at_stake(&self) -> bool {
+        self.has_written && self.is_owed() && !self.is_opaque
+    }
+
+    /// Passes no more requests on, to any owner.
+    pub fn part_now(&mut self) {
+        let is_deep = self.forgotten > 0 || self.is_within_request();
+        self.forced_parting = Some(if is_deep { Parting::WithErrors } else { Parting::Silently });
+        self.is_leaving = true;
+    }
+
+    /// How the connection ends, if it is not to go on with another owner.
+    pub fn parting(&self) -> Option<Parting> {
+        self.forced_parting.or((self.is_parting && self.is_idle()).then_some(Parting::Silently))
     }
 
     /// Whether requests may be sent to the owner.
@@ -167,7 +239,7 @@ impl Transcript {
         let name = spec.map_or("", |spec| spec.name);
         match name {
             "multi" => self.in_transaction = true,
-            "watch" => self.is_watching = true,
+            "watch" | "keelbox.stalewatch" => self.is_watching = true,
             "unwatch" if !self.in_transaction => self.is_watching = false,
             "exec" | "discard" if self.in_transaction => {
                 (self.in_transaction, self.is_watching) = (false, false)
@@ -183,6 +255,7 @@ impl Transcript {
             }
             _ => Kind::Harmless,
         };
+        self.has_written = kind == Kind::MayWrite || self.has_written && self.is_owed();
         let bytes = self.partial.replace(Vec::new());
         self.kept_bytes += bytes.as_ref().map_or(0, Vec::len);
         self.sent.push_back(Sent { kind, bytes, starts_afresh, refusal: None });
@@ -208,6 +281,10 @@ impl Transcript {
             && let Some(piece) = self.frames.next(input)
         {
             let bytes = &input[..piece.len];
+            if piece.is_first && bytes == LEFT {
+                self.has_owner_left = true;
+                return input.clear();
+            }
             let is_refusal = piece.is_first && bytes.starts_with(b"-FENCED ");
             self.is_leaving |= is_refusal;
             if is_refusal
@@ -244,9 +321,9 @@ impl Transcript {
         match self.pop() {
             Some(Sent { kind: Kind::Setting, bytes, .. }) if !is_error => {
                 self.is_opaque |=
-                    bytes.as_ref().is_none_or(|it| self.settings.len() + it.len() > SETTINGS_BYTES);
-                self.settings.extend(bytes.into_iter().flatten());
-                self.setting_count += 1;
+                    bytes.as_ref().is_none_or(|it| self.settings.bytes.len() + it.len() > SETTINGS_BYTES);
+                self.settings.bytes.extend(bytes.into_iter().flatten());
+                self.settings.count += 1;
             }
             Some(_) => {}
             // The owner refuses a request that is too large before it has ended.
@@ -270,16 +347,16 @@ impl Transcript {
 
         let mut needs_new_owner = ending == Ending::Broken && self.forgotten > 0;
         for _ in 0..std::mem::take(&mut self.forgotten) {
-            output.extend_from_slice(if needs_new_owner { UNKNOWN } else { TRY_AGAIN });
+            output.extend_from_slice(if needs_new_owner { UNKNOWN } else { NO_EFFECT });
         }
         for _ in 0..lost {
             let sent = self.pop()?;
             needs_new_owner |= is_unknown(&sent);
-            let error = if is_unknown(&sent) { UNKNOWN } else { TRY_AGAIN };
+            let error = if is_unknown(&sent) { UNKNOWN } else { NO_EFFECT };
             output.extend_from_slice(sent.refusal.as_deref().unwrap_or(error));
         }
         self.sent.iter_mut().for_each(|sent| sent.refusal = None);
-        (self.refused, self.is_leaving) = (0, false);
+        (self.refused, self.is_leaving, self.has_owner_left) = (0, false, false);
         can_resume.then_some(Resumption { needs_new_owner })
     }
 

@@ -4,7 +4,7 @@ use super::{Ending::*, *};
 /// each line that the client gets, and what the next owner is sent, if the client can carry on.
 fn lose(requests: &str, replies: &str, ending: Ending) -> (String, Option<String>) {
     let outcomes = [1, 3, 1 << 20].map(|size| {
-        let mut transcript = Transcript::new(b"AUTH\n");
+        let mut transcript = Transcript::new(Script { bytes: b"AUTH\n".into(), count: 1 });
         let (mut input, mut passed, mut output) = (BytesMut::new(), Vec::new(), BytesMut::new());
         for piece in requests.as_bytes().chunks(size) {
             input.extend_from_slice(piece);
@@ -16,7 +16,7 @@ fn lose(requests: &str, replies: &str, ending: Ending) -> (String, Option<String
             transcript.hear(&mut input, &mut output);
         }
         let resumed = transcript.settle(ending, &mut output);
-        let again = resumed.map(|_| [transcript.settings().0, transcript.unanswered()].concat());
+        let again = resumed.map(|_| [transcript.settings().bytes, transcript.unanswered()].concat());
         let told = String::from_utf8_lossy(&output)
             .lines()
             .flat_map(|it| it.split(' ').next())
@@ -40,7 +40,7 @@ fn check(requests: &str, replies: &str, ending: Ending, told: &str, again: Optio
 
 #[test]
 fn a_write_of_unknown_fate_is_never_sent_again_and_neither_is_a_read_before_it() {
-    check("GET a\nINCR a\nGET a\n", "", Broken, "-TRYAGAIN -UNKNOWN", Some("GET a\n"));
+    check("GET a\nINCR a\nGET a\n", "", Broken, "-FENCED -UNKNOWN", Some("GET a\n"));
     check("INCR a\nGET a\n", ":1\n", Broken, ":1", Some("GET a\n"));
     check("INCR a\nINCR a\n", "-FENCED gone\n", Broken, "-FENCED -UNKNOWN", Some(""));
 }
@@ -48,6 +48,8 @@ fn a_write_of_unknown_fate_is_never_sent_again_and_neither_is_a_read_before_it()
 #[test]
 fn what_the_owner_did_not_run_is_sent_again() {
     check("INCR a\nINCR a\n", "-FENCED gone\n-FENCED gone\n", Broken, "", Some("INCR a\nINCR a\n"));
+    let left = format!(":1\n{}\n", str::from_utf8(LEFT).unwrap().trim_end());
+    check("INCR a\nINCR b\nINCR c\n", &left, Agreed, ":1", Some("INCR b\nINCR c\n"));
     check("INCR a\nINCR b\n", ":1\n", Orderly, ":1", Some("INCR b\n"));
     check("INCR a\nPING\n", "-FENCED gone\n+PONG\n", Orderly, "-FENCED +PONG", Some(""));
     check("*2\r\n$4\r\nINCR\r\n$5\r\nab", "", Broken, "", Some("*2\r\n$4\r\nINCR\r\n$5\r\nab"));
@@ -63,9 +65,9 @@ fn nested_replies_and_values_that_look_like_errors_count_once() {
 #[test]
 fn a_transaction_or_a_watch_is_never_carried_over_in_part() {
     check("MULTI\nINCR a\nEXEC\n", "+OK\n+QUEUED\n", Broken, "+OK +QUEUED -UNKNOWN", Some(""));
-    check("MULTI\nINCR a\nEXEC\n", "+OK\n", Orderly, "+OK -TRYAGAIN -TRYAGAIN", Some(""));
+    check("MULTI\nINCR a\nEXEC\n", "+OK\n", Orderly, "+OK -FENCED -FENCED", Some(""));
     check("MULTI\nINCR a\nEXEC\n", "", Orderly, "", Some("MULTI\nINCR a\nEXEC\n"));
-    check("MULTI\nGET a\n", "+OK\n", Broken, "+OK -TRYAGAIN", None);
+    check("MULTI\nGET a\n", "+OK\n", Broken, "+OK -FENCED", None);
     check("WATCH a\n", "+OK\n", Orderly, "+OK", None);
     check(
         "WATCH a\nEXEC\nDISCARD x\nUNWATCH x\n",

@@ -1,0 +1,338 @@
+//! Clients that retry as stock Redis clients do by default, behind a balancer, on the hosts' real `records` ports.
+//!
+//! They have the boldest rules of redis-py, ioredis and go-redis together. A pipeline is sent again, whole, if its replies
+//! take five seconds, if its connection ends first, or if its first reply is `TRYAGAIN`. Each write adds one to a key of its
+//! own, so the keys say afterwards how often each took effect.
+
+use std::{collections::BTreeMap, io, sync::Arc, time::Duration};
+
+use keelbox_machine::{Machine, Stream};
+use keelbox_seal::{Peer, Role, ServerCertificate, client_tls_config};
+use parking_lot::Mutex;
+use rand::{Rng, SeedableRng, rngs::SmallRng};
+use tokio::{
+    io::{AsyncBufReadExt, AsyncWriteExt, BufReader},
+    time::{sleep, timeout},
+};
+use tokio_rustls::TlsConnector;
+
+use crate::{Fleet, Shape, shape::pick, world::Site};
+
+const TIME_OUT: Duration = Duration::from_secs(5);
+const RETRIES: usize = 10;
+const CLIENTS: usize = 6;
+const FAULTS: usize = 6;
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Weather {
+    /// The ledger, disks and links between hosts stop for a while. No host is paused or killed.
+    Stalls,
+    /// Tenants are moved, and hosts are drained or asked to stop.
+    Upkeep,
+}
+
+/// What the clients' programs were told, and what went wrong.
+#[derive(Debug, Default)]
+pub struct Told {
+    /// By the first word.
+    pub errors: BTreeMap<String, u64>,
+    pub resends: u64,
+    pub writes: u64,
+    /// Each write that took effect twice, or that did not do as its program was told.
+    pub misled: Vec<String>,
+    pub story: Vec<String>,
+    /// The last word on each write, by its key.
+    replies: BTreeMap<String, String>,
+    is_over: bool,
+}
+
+#[derive(Clone)]
+struct Dialler {
+    machine: Machine,
+    tls: TlsConnector,
+    ports: Vec<String>,
+    login: String,
+}
+
+type Link = BufReader<Stream>;
+
+fn any_host() -> Peer {
+    Peer::new(Role::Enclave, "any")
+}
+
+impl Dialler {
+    /// The first port that takes the connection, from `first` on.
+    async fn connect(&self, first: usize) -> io::Result<(Link, String)> {
+        for port in self.ports.iter().cycle().skip(first).take(self.ports.len()) {
+            if let Ok(stream) = self.machine.net.connect(port).await {
+                let stream = self.tls.connect(any_host().server_name(), stream).await?;
+                let mut link = BufReader::new(Box::new(stream) as Stream);
+                let verdict =
+                    exchange(&mut link, std::slice::from_ref(&self.login), usize::MAX).await?.remove(0);
+                return Ok((link, verdict));
+            }
+        }
+        Err(io::ErrorKind::ConnectionRefused.into())
+    }
+
+    /// The replies of the last attempt, and how many attempts came before it.
+    async fn call(
+        &self,
+        link: &mut Option<Link>,
+        requests: &[String],
+        rng: &mut SmallRng,
+    ) -> (Vec<String>, u64) {
+        let mut replies = Vec::new();
+        for attempt in 0..=RETRIES as u64 {
+            let attempted = async {
+                if link.is_none() {
+                    match timeout(TIME_OUT, self.connect(rng.random_range(0..self.ports.len()))).await?? {
+                        (new, verdict) if verdict == "+OK" => *link = Some(new),
+                        (_, verdict) => return Ok(vec![verdict; requests.len()]),
+                    }
+                }
+                let piece_bytes = pick(rng, &[40, 1200, usize::MAX]);
+                timeout(TIME_OUT, exchange(link.as_mut().expect("it is open"), requests, piece_bytes)).await?
+            };
+            replies = attempted.await.unwrap_or_else(|_: io::Error| {
+                *link = None;
+                vec!["-BROKEN".to_owned(); requests.len()]
+            });
+            if !replies[0].starts_with("-TRYAGAIN ") && replies[0] != "-BROKEN" {
+                return (replies, attempt);
+            }
+            sleep(Duration::from_millis(rng.random_range(0..(10 << attempt).min(1000)))).await;
+        }
+        (replies, RETRIES as u64)
+    }
+}
+
+/// Writes all the requests, in pieces, and then reads the first line of each reply.
+async fn exchange(link: &mut Link, requests: &[String], piece_bytes: usize) -> io::Result<Vec<String>> {
+    let encode = |request: &String| {
+        let words = request.split(' ').map(|word| format!("${}\r\n{word}\r\n", word.len()));
+        format!("*{}\r\n{}", request.split(' ').count(), String::from_iter(words))
+    };
+    let bytes = String::from_iter(requests.iter().map(encode)).into_bytes();
+    for (number, piece) in bytes.chunks(piece_bytes.max(bytes.len() / 4)).enumerate() {
+        sleep(Duration::from_millis(number.min(1) as u64)).await;
+        link.write_all(piece).await?;
+        link.flush().await?;
+    }
+    let mut replies = Vec::new();
+    for _ in requests {
+        let (mut lines, mut left) = (Vec::new(), 1);
+        while left > 0 {
+            let mut line = String::new();
+            if link.read_line(&mut line).await? == 0 {
+                return Err(io::ErrorKind::UnexpectedEof.into());
+            }
+            left += match (&line[..1], line[1..].trim_end().parse::<usize>()) {
+                ("*", Ok(items)) => items,
+                ("$", Ok(_)) => 1,
+                _ => 0,
+            };
+            left -= 1;
+            lines.push(line.trim_end().to_owned());
+        }
+        replies.push(lines.join(" "));
+    }
+    Ok(replies)
+}
+
+/// A pipeline, and the key of each write in it with the place of the reply that speaks for it.
+fn draw(rng: &mut SmallRng, prefix: &str) -> (Vec<String>, Vec<(String, usize)>) {
+    let (mut requests, mut writes) = (Vec::new(), Vec::new());
+    for number in 0..pick(rng, &[1, 1, 2, 3, 6]) {
+        let key = format!("{prefix}-{number}");
+        match rng.random_range(0..12) {
+            0..3 => requests.push("GET other".to_owned()),
+            3 => requests
+                .push(pick(rng, &["PING", "TTL timed", "SET timed 1 EX 100", "PERSIST timed"]).to_owned()),
+            4 => requests.push(format!("SET large {}", "v".repeat(pick(rng, &[100, 100, 100, 20_000])))),
+            kind @ 5..8 => {
+                requests.extend((kind == 5).then(|| format!("WATCH {key}")));
+                requests.extend(["MULTI".to_owned(), format!("INCR {key}"), "EXEC".to_owned()]);
+                writes.push((key, requests.len() - 1));
+            }
+            _ => {
+                requests.push(format!("INCR {key}"));
+                writes.push((key, requests.len() - 1));
+            }
+        }
+    }
+    (requests, writes)
+}
+
+async fn keep_calling(dialler: Dialler, told: Arc<Mutex<Told>>, client: usize, seed: u64) {
+    let (rng, mut link) = (&mut SmallRng::seed_from_u64(seed), None);
+    let think = pick(rng, &[0, 30, 300]);
+    for round in 0.. {
+        sleep(Duration::from_millis(rng.random_range(0..=think))).await;
+        if told.lock().is_over {
+            return;
+        }
+        let (requests, writes) = draw(rng, &format!("k{client}-{round}"));
+        let (replies, resends) = dialler.call(&mut link, &requests, rng).await;
+        let told = &mut *told.lock();
+        told.resends += resends;
+        for error in replies.iter().filter(|reply| reply.starts_with('-')) {
+            *told.errors.entry(error[1..].split(' ').next().unwrap_or_default().to_owned()).or_default() += 1;
+        }
+        for (key, at) in writes {
+            let is_plain =
+                at >= 2 && requests[at] == "EXEC" && (at == 2 || !requests[at - 3].starts_with("WATCH"));
+            if is_plain && replies[at] == "*-1" {
+                told.misled.push(format!("{key}: a transaction with no WATCH got nil"));
+            }
+            told.replies.insert(key, replies[at].clone());
+        }
+    }
+}
+
+/// Plays one seed.
+pub fn run(seed: u64, weather: Weather) -> Told {
+    let mut fleet = Fleet::start(seed, Shape { hosts: 4, copies: 3, tenants: 1, ..Shape::default() });
+    let site = fleet.world.add_site("customers", None);
+    let machine = fleet.world.boot(site);
+    // Unlike the certificate for stock clients, a node's has signatures of one length, so a seed replays.
+    let identity = fleet.authority.identity(&machine, any_host());
+    let server = ServerCertificate { certificate: identity.certificate, key: identity.key };
+    let server = server.tls_config().expect("the identity is whole");
+    let port = |fleet: &Fleet, host: Site| format!("{}:2", fleet.world.name(host));
+    let open_port = |fleet: &mut Fleet, host: Site| {
+        let (address, tls) = (port(fleet, host), server.clone());
+        fleet.in_enclave(host, async move |enclave| {
+            let listener = enclave.machine().net.listen(&address).await.expect("the port is free");
+            keelbox_resp::serve(enclave, listener, tls).await;
+        });
+    };
+    let (hosts, name) = (fleet.hosts.clone(), fleet.names[0].clone());
+    hosts.iter().for_each(|host| open_port(&mut fleet, *host));
+    let head = fleet.head(0).expect("the tenant exists");
+    let secret = fleet.authority.fleet_key().unseal_secret(head.tenant(), &head.descriptor().sealed_secret);
+    let dialler = Dialler {
+        machine,
+        tls: client_tls_config(identity.ca.into()).into(),
+        ports: hosts.iter().map(|host| port(&fleet, *host)).collect(),
+        login: format!("AUTH {name} {}", secret.expect("the fleet has sealed it").as_str()),
+    };
+    fleet.run_for(1000);
+    let told = Arc::new(Mutex::new(Told::default()));
+    let clients: Vec<_> = (0..CLIENTS)
+        .map(|client| {
+            let seed = fleet.world.rng.random();
+            fleet.world.spawn(site, keep_calling(dialler.clone(), told.clone(), client, seed))
+        })
+        .collect();
+
+    for _ in 0..FAULTS {
+        let calm = fleet.world.rng.random_range(300..1500);
+        fleet.run_for(calm);
+        let began = fleet.world.now();
+        let what = match weather {
+            Weather::Stalls => stall(&mut fleet),
+            Weather::Upkeep => keep_up(&mut fleet, open_port),
+        };
+        told.lock().story.push(format!("{began} to {}: {what}", fleet.world.now()));
+    }
+    told.lock().is_over = true;
+    assert!(fleet.run_until(|_| clients.iter().all(|client| client.has_ended())), "the clients never finish");
+    let mut told = std::mem::take(&mut *told.lock());
+    judge(&mut fleet, site, dialler, &mut told);
+    told
+}
+
+fn owner(fleet: &mut Fleet) -> Site {
+    let head = fleet.head(0).expect("the tenant exists");
+    fleet.site_of(&head.descriptor().owner.host).expect("no host is destroyed")
+}
+
+fn stall(fleet: &mut Fleet) -> String {
+    let (owner, hosts, replicas) = (owner(fleet), fleet.hosts.clone(), fleet.replicas.clone());
+    let lasts = pick(&mut fleet.world.rng, &[1500, 3800, 4600, 5200, 7000, 12_000]);
+    let kinds = [
+        "the ledger pauses",
+        "every disk hangs",
+        "the owner is cut off from the hosts",
+        "a move meets a pause",
+    ];
+    let kind = pick(&mut fleet.world.rng, &[0, 0, 1, 2, 3]);
+    match kind {
+        1 => hosts.iter().for_each(|host| fleet.world.hang_disk(*host, lasts)),
+        2 => hosts.iter().for_each(|host| {
+            fleet.world.net.cut(owner, *host);
+            fleet.world.net.cut(*host, owner);
+        }),
+        _ => {
+            if kind == 3 {
+                let (name, to) = (fleet.names[0].clone(), pick(&mut fleet.world.rng, &hosts));
+                let (to, delay) = (fleet.host_name(to), fleet.world.rng.random_range(0..80));
+                fleet.administer(async move |admin| admin.move_tenant(&name, &to).await);
+                fleet.run_for(delay);
+            }
+            replicas.iter().for_each(|replica| fleet.world.pause(*replica));
+        }
+    }
+    fleet.run_for(lasts);
+    fleet.world.net.mend_all();
+    replicas.iter().for_each(|replica| fleet.world.resume(*replica, true));
+    kinds[kind].to_owned()
+}
+
+fn keep_up(fleet: &mut Fleet, open_port: impl Fn(&mut Fleet, Site)) -> String {
+    let (any, owner) = (pick(&mut fleet.world.rng, &fleet.hosts), owner(fleet));
+    let site = if fleet.world.rng.random_bool(0.7) { owner } else { any };
+    let (name, host, to) = (fleet.names[0].clone(), fleet.host_name(site), fleet.host_name(any));
+    let kind = pick(&mut fleet.world.rng, &["move", "drain", "stop", "stop"]);
+    let what = format!("{kind} {}", if kind == "move" { &to } else { &host });
+    if kind == "stop" {
+        fleet.drain(site);
+        assert!(fleet.run_until(|fleet| !fleet.world.is_up(site)), "the host never stops");
+        fleet.restart(site);
+        open_port(fleet, site);
+    } else {
+        let ordered = fleet.administer(async move |admin| match kind {
+            "move" => admin.move_tenant(&name, &to).await,
+            _ => admin.drain(&host, |_| ()).await.and(admin.resume(&host).await),
+        });
+        fleet.wait(ordered).expect("the administrator lives").expect("a healthy fleet obeys");
+    }
+    // As the operator's guide says, the next host waits until no tenant is short of a copy.
+    let is_whole = |fleet: &mut Fleet| {
+        let survey = fleet.administer(async |admin| admin.survey().await);
+        fleet.wait(survey).is_some_and(|survey| survey.tenants.iter().all(|tenant| tenant.copies == 3))
+    };
+    assert!(fleet.run_until(is_whole), "the tenant never has three copies again");
+    what
+}
+
+fn judge(fleet: &mut Fleet, site: Site, dialler: Dialler, told: &mut Told) {
+    let reads: Vec<_> = told.replies.keys().map(|key| format!("GET {key}")).collect();
+    let counts = fleet.world.spawn(site, async move {
+        let (rng, mut counts) = (&mut SmallRng::seed_from_u64(0), Vec::new());
+        for page in reads.chunks(500) {
+            loop {
+                let (found, _) = dialler.call(&mut None, page, rng).await;
+                if found.iter().all(|reply| reply.starts_with('$')) {
+                    break counts.extend(found);
+                }
+                sleep(Duration::from_millis(100)).await;
+            }
+        }
+        counts
+    });
+    for ((key, reply), count) in
+        told.replies.iter().zip(fleet.wait(counts).expect("the tenant is served again"))
+    {
+        let allowed: &[&str] = match reply.split(' ').next() {
+            Some("-UNKNOWN" | "-BROKEN") => &["$-1", "$1 1"],
+            Some(word) if word.starts_with('-') || word == "*-1" => &["$-1"],
+            _ => &["$1 1"],
+        };
+        told.writes += 1;
+        if !allowed.contains(&count.as_str()) {
+            told.misled.push(format!("{key} was told {reply:?}, and holds {count:?}"));
+        }
+    }
+}

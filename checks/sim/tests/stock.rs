@@ -1,0 +1,34 @@
+//! No answer misleads a client that retries as the stock ones do. `STOCK_SEEDS=100..400` searches further.
+
+use std::collections::BTreeMap;
+
+use keelbox_sim::stock::{Weather, run};
+
+/// Fails with every seed that misled a client, and otherwise returns how often each error was given.
+fn errors_in(weather: Weather, default_seeds: u64) -> BTreeMap<String, u64> {
+    let asked = std::env::var("STOCK_SEEDS").unwrap_or(format!("0..{default_seeds}"));
+    let (first, end) = asked.split_once("..").expect("STOCK_SEEDS is FIRST..END");
+    let (mut errors, mut failed) = (BTreeMap::new(), Vec::new());
+    for seed in first.parse().unwrap()..end.parse().unwrap() {
+        let told = run(seed, weather);
+        println!("seed {seed}: {} writes, {} resends, {:?}", told.writes, told.resends, told.errors);
+        assert!(told.writes > 100, "seed {seed} did next to nothing");
+        if !told.misled.is_empty() || weather == Weather::Upkeep && !told.errors.is_empty() {
+            println!("{:#?}\n{:#?}", told.story, &told.misled[..told.misled.len().min(5)]);
+            failed.push(seed);
+        }
+        told.errors.into_iter().for_each(|(word, count)| *errors.entry(word).or_default() += count);
+    }
+    assert!(failed.is_empty(), "seeds {failed:?}");
+    errors
+}
+
+#[test]
+fn no_stall_makes_a_client_repeat_a_write_or_believe_that_it_had_no_effect() {
+    assert!(errors_in(Weather::Stalls, 8).contains_key("UNKNOWN"), "no write met a stall");
+}
+
+#[test]
+fn moves_drains_and_stops_give_no_error() {
+    assert_eq!(errors_in(Weather::Upkeep, 8), BTreeMap::new());
+}

@@ -1,0 +1,23 @@
+//! Requests that this host says in a client's name.
+
+#[derive(Clone, Default)]
+pub struct Script {
+    pub bytes: Vec<u8>,
+    pub count: usize,
+}
+
+impl Script {
+    pub fn add(&mut self, words: &[impl AsRef<[u8]>]) {
+        self.bytes.extend(format!("*{}\r\n", words.len()).bytes());
+        for word in words.iter().map(AsRef::as_ref) {
+            self.bytes.extend(format!("${}\r\n", word.len()).bytes());
+            self.bytes.extend_from_slice(word);
+            self.bytes.extend_from_slice(b"\r\n");
+        }
+        self.count += 1;
+    }
+
+    pub fn then(&self, next: &Self) -> Self {
+        Self { bytes: [&self.bytes[..], &next.bytes].concat(), count: self.count + next.count }
+    }
+}
