@@ -40,6 +40,7 @@ pub struct Told {
     pub writes: u64,
     /// Each write that took effect twice, or that did not do as its program was told.
     pub misled: Vec<String>,
+    /// The faults, and each error's first appearance.
     pub story: Vec<String>,
     /// The last word on each write, by its key.
     replies: BTreeMap<String, String>,
@@ -178,6 +179,9 @@ async fn keep_calling(dialler: Dialler, told: Arc<Mutex<Told>>, client: usize, s
         told.resends += resends;
         for error in replies.iter().filter(|reply| reply.starts_with('-')) {
             *told.errors.entry(error[1..].split(' ').next().unwrap_or_default().to_owned()).or_default() += 1;
+            if !told.story.contains(error) {
+                told.story.push(error.clone());
+            }
         }
         for (key, at) in writes {
             let is_plain =
