@@ -34,7 +34,7 @@ impl Departure {
         let mut input = BytesMut::from(&unrun[..]);
         input.extend_from_slice(unread);
         drop(unrun);
-        // The other relay finds the next owner by itself, but it keeps no transaction and no long request.
+        // The other relay finds the next owner by itself, but it keeps no transaction, and perhaps no long request.
         if is_relayed && unfinished.count == 0 && Transcript::could_repeat(&input) {
             return write(client, LEFT).await.ok();
         }

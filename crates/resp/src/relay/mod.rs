@@ -151,6 +151,7 @@ impl Relay {
         let mut to_client = pin!(impatient(to_client));
         write(&mut to_client, &upstream.greeting).await.ok()?;
         let (transcript, mut output) = (Mutex::new(transcript), BytesMut::new());
+        transcript.lock().charge = Some(enclave.share(&name).empty_charge());
         let stopping = &enclave.env().stopping;
         let mut parting = pin!(part(&transcript, stopping.cancelled()));
         // The runs that may yet apply a write that was answered `UNKNOWN`, which nothing later may pass.

@@ -8,6 +8,7 @@
 use std::collections::VecDeque;
 
 use bytes::{Buf, Bytes, BytesMut};
+use keelbox_enclave::Charge;
 
 use super::{Script, frames::Frames};
 use crate::{
@@ -15,9 +16,11 @@ use crate::{
     parser::{Limits, Parser, Request},
 };
 
-/// The most that is kept for sending again, in bytes and in requests. The oldest are forgotten first.
+/// What is always kept for sending again, in bytes and in requests. The oldest are forgotten first.
 const KEPT_BYTES: usize = 16 << 10;
 const KEPT_REQUESTS: usize = 256;
+/// This much is kept while the tenant has room for it, so that the longest value can cross its owner's last word.
+const MOST_KEPT_BYTES: usize = 2 * Limits::AFTER_AUTH.argument_bytes;
 /// The login and the later requests that shape the connection. A client that sends more cannot be carried over.
 const SETTINGS_BYTES: usize = 4 << 10;
 /// With more unanswered requests than this, the connection is closed rather than each be answered.
@@ -86,6 +89,8 @@ pub struct Transcript {
     forgotten: usize,
     sent: VecDeque<Sent>,
     kept_bytes: usize,
+    /// For what is kept beyond [`KEPT_BYTES`].
+    pub charge: Option<Charge>,
     /// How many of `sent`, from the front, the owner has refused.
     refused: usize,
     settings: Script,
@@ -115,6 +120,7 @@ impl Transcript {
             forgotten: 0,
             sent: VecDeque::new(),
             kept_bytes: 0,
+            charge: None,
             refused: 0,
             settings,
             has_written: false,
@@ -135,7 +141,7 @@ impl Transcript {
         transcript
     }
 
-    /// Whether a relay that has sent these requests has kept them all.
+    /// Whether a relay that has sent these requests is sure to have kept them all.
     pub fn could_repeat(requests: &[u8]) -> bool {
         let mut transcript = Self::new(Script::default());
         transcript.send(&mut requests[..requests.len().min(2 * KEPT_BYTES)].into());
@@ -180,7 +186,7 @@ impl Transcript {
 
     /// Passes no more requests on, to any owner.
     pub fn part_now(&mut self) {
-        let is_deep = self.forgotten > 0 || self.is_within_request();
+        let is_deep = self.forgotten > 0 || self.kept_bytes > KEPT_BYTES || self.is_within_request();
         self.forced_parting = Some(if is_deep { Parting::WithErrors } else { Parting::Silently });
         self.is_leaving = true;
     }
@@ -206,7 +212,10 @@ impl Transcript {
             let before = rest;
             let parsed = self.parser.next_or_end_of_skip(&mut rest, &LIMITS);
             let consumed = &before[..before.len() - rest.len()];
-            self.partial.take_if(|partial| partial.len() + consumed.len() > KEPT_BYTES);
+            let len = self.partial.as_ref().map_or(0, |partial| partial.len() + consumed.len());
+            if len > KEPT_BYTES && !self.make_room(self.kept_bytes + len) {
+                self.partial = None;
+            }
             self.partial.iter_mut().for_each(|partial| partial.extend_from_slice(consumed));
             match parsed {
                 Ok(Some(Request::Words(words))) => match table::find(&words) {
@@ -256,12 +265,25 @@ impl Transcript {
             _ => Kind::Harmless,
         };
         self.has_written = kind == Kind::MayWrite || self.has_written && self.is_owed();
-        let bytes = self.partial.replace(Vec::new());
+        let mut bytes = self.partial.replace(Vec::new());
+        bytes.iter_mut().for_each(|bytes| bytes.shrink_to(KEPT_BYTES));
         self.kept_bytes += bytes.as_ref().map_or(0, Vec::len);
         self.sent.push_back(Sent { kind, bytes, starts_afresh, refusal: None });
-        while self.refused == 0 && (self.kept_bytes > KEPT_BYTES || self.sent.len() > KEPT_REQUESTS) {
+        while self.refused == 0 && (!self.make_room(self.kept_bytes) || self.sent.len() > KEPT_REQUESTS) {
             self.is_opaque |= self.pop().is_some_and(|oldest| oldest.kind == Kind::Setting);
             self.forgotten += 1;
+        }
+    }
+
+    /// Whether this much may be kept in all.
+    fn make_room(&mut self, bytes: usize) -> bool {
+        let beyond = bytes.saturating_sub(KEPT_BYTES).next_multiple_of(KEPT_BYTES);
+        match &mut self.charge {
+            Some(charge) if charge.bytes() != beyond => {
+                bytes <= MOST_KEPT_BYTES && charge.try_resize(beyond).is_ok()
+            }
+            Some(_) => true,
+            None => beyond == 0,
         }
     }
 
@@ -301,6 +323,7 @@ impl Transcript {
             }
             input.advance(piece.len);
         }
+        self.make_room(self.kept_bytes + self.partial.as_ref().map_or(0, Vec::len));
         if self.is_opaque {
             self.pass_refusals_on(output);
             output.extend_from_slice(&input.split());
