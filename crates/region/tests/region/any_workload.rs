@@ -275,10 +275,13 @@ impl Cell {
         tenant.chore = None;
         tenant.region = folder.open(&tenant.sealed).unwrap().begin(generation, u64::MAX);
         let needs = tenant.region.needs();
-        folder.remove_strays(generation, &needs).unwrap();
+        folder.remove_strays(&folder.strays(generation, &needs).unwrap()).unwrap();
         for Mirror { folder, lacks, .. } in &mut tenant.mirrors {
             lacks.retain(|chunk| needs.iter().any(|need| need.segment == chunk.segment));
-            folder.sync().and_then(|()| folder.remove_strays(generation, &needs)).unwrap();
+            folder
+                .sync()
+                .and_then(|()| folder.remove_strays(&folder.strays(generation, &needs).unwrap()))
+                .unwrap();
         }
     }
 
