@@ -63,7 +63,7 @@ impl Pacer {
     }
 
     pub fn gap(&self) -> Duration {
-        (self.asked_for + self.gap).min(MAX_GAP)
+        (self.asked_for + self.gap).min(MAX_GAP.max(self.asked_for))
     }
 }
 

@@ -98,9 +98,12 @@ impl<Call: Copy> Witnesses<Call> {
         self.members(|link| link.can_be_asked() && link.missed == 0).count() > self.links.len() / 2
     }
 
-    /// The gap between questions that the quickest majority can take.
+    /// The gap between questions that the quickest majority can take. Witnesses that are too far behind to be asked
+    /// count when no majority is left without them, or their load would fall on the leader at full pace.
     pub fn gap(&self) -> Duration {
-        let gaps = || self.links.iter().flatten().filter(|it| it.can_be_asked()).map(|it| it.pacer.gap());
+        let can_ask = self.can_ask();
+        let counted = || self.links.iter().flatten().filter(|it| !can_ask || it.can_be_asked());
+        let gaps = || counted().map(|it| it.pacer.gap());
         let suits_most = |gap: &Duration| gaps().filter(|other| other <= gap).count() > self.links.len() / 2;
         gaps().filter(suits_most).min().unwrap_or_default()
     }
