@@ -304,5 +304,5 @@ stories! {
     a_replaced_replica_runs_on:
         catches_a_start_with_one_round = OneRound breaks Durable,
         catches_a_start_with_no_agreement = NoAgreement breaks Durable;
-    a_key_expires_while_the_leader_is_unheard: catches_witnesses_that_tell_the_time = WitnessesTellTheTime breaks Expiry;
+    a_key_expires_while_the_leader_is_unheard: catches_witnesses_that_tell_no_time = WitnessesTellNoTime breaks Expiry;
 }

@@ -2,9 +2,8 @@
 //!
 //! It guarantees that a reply leaves only when
 //!
-//! - the version that the request saw is anchored,
+//! - the version that the request saw is anchored, and
 //! - a ledger operation begun after the request arrived has confirmed that this generation owns the chain,
-//! - if it needs the time, the ledger's leader has answered such an operation, since witnesses do not tell the time,
 //!
 //! and that a write is called "not applied" only if its anchor was never sent and never will be, or is
 //! proved to have lost its slot.
@@ -23,21 +22,6 @@ pub struct Ticket {
     version: u64,
     /// The first operation that can confirm it. A write has none: its own anchor is sent after it.
     confirmed_by: Option<Operation>,
-    /// If it needs the time, the first operation that can bring it.
-    timed_by: Option<Operation>,
-}
-
-impl Ticket {
-    pub fn needs_time(&self) -> bool {
-        self.timed_by.is_some()
-    }
-}
-
-/// A check of the head that is to be sent.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Check {
-    pub operation: Operation,
-    pub needs_time: bool,
 }
 
 /// The first operation that can confirm the requests that had arrived at some moment.
@@ -47,7 +31,7 @@ pub struct Arrival(Operation);
 impl Arrival {
     /// The place of one such request, which has since seen version `saw` and written nothing.
     pub fn ticket(self, saw: u64) -> Ticket {
-        Ticket { version: saw, confirmed_by: Some(self.0), timed_by: None }
+        Ticket { version: saw, confirmed_by: Some(self.0) }
     }
 }
 
@@ -60,7 +44,6 @@ pub enum Outcome {
     Open(Published),
     AwaitVersion(u64),
     AwaitConfirmation(Operation),
-    AwaitTime(Operation),
     /// The request had no effect and never will.
     NotApplied,
     /// The write's anchor was sent, and its fate cannot be learned.
@@ -75,12 +58,6 @@ pub struct Gate {
     begun: Operation,
     confirmed: Operation,
     check_wanted: bool,
-    /// The newest operation that the leader has answered, and the newest check that only it may answer.
-    timed: Operation,
-    timing: Operation,
-    /// The next check must bring the time, and so must the anchors up to this version.
-    time_wanted: bool,
-    timed_version: u64,
     phase: Phase,
 }
 
@@ -102,10 +79,6 @@ impl Gate {
             begun: none,
             confirmed: none,
             check_wanted: false,
-            timed: none,
-            timing: none,
-            time_wanted: false,
-            timed_version: version,
             phase: Phase::Live,
         }
     }
@@ -113,7 +86,7 @@ impl Gate {
     /// Admits a request that has been applied, and saw (or wrote into) version `saw`.
     pub fn admit(&mut self, saw: u64, wrote: bool) -> Ticket {
         if wrote || planted::is_on(Bug::ReadSkipsFence) {
-            return Ticket { version: saw, confirmed_by: None, timed_by: None };
+            return Ticket { version: saw, confirmed_by: None };
         }
         // If the version's anchor is still to be sent, that anchor will do as the confirmation.
         self.check_wanted |= saw <= self.sent;
@@ -124,24 +97,6 @@ impl Gate {
     pub fn arrive(&mut self) -> Arrival {
         self.check_wanted = true;
         self.now()
-    }
-
-    /// The place of an admitted request whose reply needs a time that is no earlier than its arrival.
-    pub fn ask_time(&mut self, ticket: Ticket) -> Ticket {
-        if ticket.confirmed_by.is_some_and(|operation| operation <= self.timing) {
-            return Ticket { timed_by: ticket.confirmed_by, ..ticket };
-        }
-        if ticket.version > self.sent {
-            self.timed_version = self.timed_version.max(ticket.version);
-        } else {
-            self.time_wanted = true;
-        }
-        Ticket { timed_by: Some(self.now().0), ..ticket }
-    }
-
-    /// Whether the next anchor must be answered by the leader.
-    pub fn anchor_needs_time(&self) -> bool {
-        self.timed_version > self.sent
     }
 
     fn now(&self) -> Arrival {
@@ -160,15 +115,8 @@ impl Gate {
     }
 
     /// Asks for a head check, if a reply is waiting for one.
-    pub fn begin_check(&mut self) -> Option<Check> {
-        if !self.wants_check() {
-            return None;
-        }
-        let check = Check { operation: self.begin()?, needs_time: std::mem::take(&mut self.time_wanted) };
-        if check.needs_time {
-            self.timing = check.operation;
-        }
-        Some(check)
+    pub fn begin_check(&mut self) -> Option<Operation> {
+        if self.check_wanted { self.begin() } else { None }
     }
 
     fn begin(&mut self) -> Option<Operation> {
@@ -189,11 +137,6 @@ impl Gate {
     /// The head check `operation` found this generation's fence to be the newest.
     pub fn confirmed(&mut self, operation: Operation) {
         self.confirmed = self.confirmed.max(operation);
-    }
-
-    /// The leader has answered `operation`, so the time that has been heard is no earlier than its sending.
-    pub fn timed(&mut self, operation: Operation) {
-        self.timed = self.timed.max(operation);
     }
 
     /// Another record holds the slot of the first anchor that covers `version`, or an earlier slot of ours.
@@ -223,7 +166,7 @@ impl Gate {
     }
 
     pub fn wants_check(&self) -> bool {
-        self.check_wanted || self.time_wanted
+        self.check_wanted
     }
 
     /// The newest anchored version, and the newest operation that confirmed ownership.
@@ -231,19 +174,12 @@ impl Gate {
         (self.published, self.confirmed)
     }
 
-    /// The newest operation that brought the time.
-    pub fn last_timed(&self) -> Operation {
-        self.timed
-    }
-
     pub fn outcome(&self, ticket: Ticket) -> Outcome {
         let unconfirmed = ticket.confirmed_by.filter(|&operation| self.confirmed < operation);
-        let untimed = ticket.timed_by.filter(|&operation| self.timed < operation);
-        let waiting = match (unconfirmed, untimed) {
+        let waiting = match unconfirmed {
             _ if self.published < ticket.version => Outcome::AwaitVersion(ticket.version),
-            (_, Some(operation)) => Outcome::AwaitTime(operation),
-            (Some(operation), None) => Outcome::AwaitConfirmation(operation),
-            (None, None) => return Outcome::Open(Published(())),
+            Some(operation) => Outcome::AwaitConfirmation(operation),
+            None => return Outcome::Open(Published(())),
         };
         let may_land = ticket.confirmed_by.is_none() && ticket.version <= self.sent;
         match self.phase {
@@ -280,7 +216,7 @@ mod tests {
         let read = gate.admit(5, false);
         gate.anchored(anchor, 5);
         assert!(matches!(gate.outcome(read), Outcome::AwaitConfirmation(_)));
-        let check = gate.begin_check().unwrap().operation;
+        let check = gate.begin_check().unwrap();
         let later_read = gate.admit(5, false);
         gate.confirmed(check);
         assert_eq!(gate.outcome(read), OPEN);
@@ -291,9 +227,9 @@ mod tests {
     fn a_read_that_is_confirmed_before_it_runs_still_waits_for_what_it_saw() {
         let mut gate = Gate::new(4);
         gate.admit(4, false);
-        let earlier = gate.begin_check().unwrap().operation;
+        let earlier = gate.begin_check().unwrap();
         let arrival = gate.arrive();
-        let check = gate.begin_check().unwrap().operation;
+        let check = gate.begin_check().unwrap();
         gate.confirmed(earlier);
         assert_eq!(gate.outcome(arrival.ticket(4)), Outcome::AwaitConfirmation(check));
         gate.confirmed(check);
@@ -308,34 +244,6 @@ mod tests {
         let anchor = gate.begin_anchor(Durable::assumed(5)).unwrap();
         gate.anchored(anchor, 5);
         assert_eq!(gate.outcome(read), OPEN);
-    }
-
-    #[test]
-    fn a_reply_that_needs_the_time_is_not_released_by_witnesses() {
-        let mut gate = Gate::new(4);
-        let read = gate.admit(4, false);
-        let witnessed = gate.begin_check().unwrap();
-        let read = gate.ask_time(read);
-        let timed = gate.begin_check().unwrap();
-        assert_eq!([witnessed.needs_time, timed.needs_time], [false, true]);
-        gate.confirmed(witnessed.operation);
-        assert_eq!(gate.outcome(read), Outcome::AwaitTime(timed.operation));
-        gate.timed(timed.operation);
-        assert_eq!(gate.outcome(read), OPEN);
-    }
-
-    #[test]
-    fn a_write_that_needs_the_time_has_its_own_anchor_bring_it() {
-        let mut gate = Gate::new(4);
-        let write = gate.admit(5, true);
-        let write = gate.ask_time(write);
-        assert!(gate.anchor_needs_time() && !gate.wants_check());
-        let anchor = gate.begin_anchor(Durable::assumed(5)).unwrap();
-        assert!(!gate.anchor_needs_time());
-        gate.anchored(anchor, 5);
-        assert_eq!(gate.outcome(write), Outcome::AwaitTime(anchor));
-        gate.timed(anchor);
-        assert_eq!(gate.outcome(write), OPEN);
     }
 
     #[test]

@@ -35,7 +35,7 @@ mod ranges;
 mod tally;
 mod tick;
 
-pub use gate::{Arrival, Check, Gate, Operation, Outcome, Published, Ticket};
+pub use gate::{Arrival, Gate, Operation, Outcome, Published, Ticket};
 pub use pipeline::{Anchored, Failure, Outgoing, Pipeline, Stage, Verdict};
 pub use ranges::Ranges;
 pub use tally::{Durable, Quorum, Tally};

@@ -7,7 +7,7 @@ use std::{collections::VecDeque, ops::DerefMut, time::Instant};
 
 use keelbox_chain::{Head, Record, SigningKey, Version};
 
-use crate::{Check, Durable, Gate, Operation};
+use crate::{Durable, Gate, Operation};
 
 /// Commits of one tenant that may wait to be durable. The next takes whatever arrives meanwhile, so a tenant's
 /// commits grow with its load and with the disks' delay. With two, a write seldom waits for a sync before its own.
@@ -23,6 +23,8 @@ pub enum Verdict {
     Rejected(Option<Head>),
     /// Its deadline passed before any send of it took its slot, so none will.
     Late,
+    /// It holds its slot, but nothing shows that it came by its deadline.
+    Overdue,
 }
 
 /// Why a generation must end. Its gate has been closed.
@@ -39,8 +41,7 @@ pub enum Failure {
 /// An anchor to send.
 pub struct Outgoing {
     pub record: Record,
-    /// The earliest deadline of the commits that it covers, in the ledger's milliseconds. Only the leader answers
-    /// an anchor that has one, so one that must bring the time has the last of all.
+    /// The earliest deadline of the commits that it covers, in the ledger's milliseconds.
     pub deadline: Option<u64>,
 }
 
@@ -73,7 +74,7 @@ struct Anchor {
     /// The oldest commit that no earlier anchor covers.
     first: u64,
     operation: Operation,
-    brings_time: bool,
+    deadline: Option<u64>,
 }
 
 pub struct Pipeline {
@@ -82,13 +83,22 @@ pub struct Pipeline {
     tip: Head,
     commits: VecDeque<Commit>,
     anchors: VecDeque<Anchor>,
-    checks: VecDeque<(Check, Instant)>,
+    checks: VecDeque<(Operation, Instant)>,
+    /// An anchor was overdue, so no later one may release its writes.
+    is_overdue: bool,
 }
 
 impl Pipeline {
     /// Starts at a generation's fence.
     pub fn new(fence: Head, key: SigningKey) -> Self {
-        Self { key, tip: fence, commits: VecDeque::new(), anchors: VecDeque::new(), checks: VecDeque::new() }
+        Self {
+            key,
+            tip: fence,
+            commits: VecDeque::new(),
+            anchors: VecDeque::new(),
+            checks: VecDeque::new(),
+            is_overdue: false,
+        }
     }
 
     pub fn may_seal(&self) -> bool {
@@ -118,38 +128,25 @@ impl Pipeline {
         now: Instant,
     ) -> Option<Outgoing> {
         let newest = self.commits.iter().position(|commit| commit.version.number == durable.number())?;
-        let needs_time = gate.anchor_needs_time();
         let operation = gate.begin_anchor(durable)?;
         drop(gate);
         let record = self.tip.anchor(self.commits[newest].version, &self.key);
         self.tip.advance(record.clone());
         let deadline = self.commits.range(..=newest).filter_map(|commit| commit.deadline).min();
-        let deadline = deadline.or(needs_time.then_some(u64::MAX));
         let Commit { version, applied, sealed, .. } = self.commits.drain(..=newest).next()?;
         let anchored = Anchored { record: record.clone(), applied, sealed, sent: now };
-        self.anchors.push_back(Anchor {
-            anchored,
-            first: version.number,
-            operation,
-            brings_time: deadline.is_some(),
-        });
+        self.anchors.push_back(Anchor { anchored, first: version.number, operation, deadline });
         Some(Outgoing { record, deadline })
     }
 
-    /// The check of the head to send, if a reply is waiting for one.
-    pub fn check(&mut self, gate: &mut Gate, now: Instant) -> Option<Check> {
-        gate.begin_check().inspect(|&check| self.checks.push_back((check, now)))
+    /// Whether a check of the head is to be sent, since a reply is waiting for one.
+    pub fn check(&mut self, gate: &mut Gate, now: Instant) -> bool {
+        gate.begin_check().inspect(|&check| self.checks.push_back((check, now))).is_some()
     }
 
-    /// Takes the answer to the oldest check that needs the time, or that does not: whether this generation is still
-    /// the newest.
-    pub fn confirmation(&mut self, gate: &mut Gate, has_time: bool, is_newest: bool) {
-        let oldest = self.checks.iter().position(|(check, _)| check.needs_time == has_time);
-        let (Check { operation, .. }, _) =
-            oldest.and_then(|oldest| self.checks.remove(oldest)).expect("each confirmation has its check");
-        if has_time {
-            gate.timed(operation);
-        }
+    /// Takes the answer to the oldest check: whether this generation is still the newest.
+    pub fn confirmation(&mut self, gate: &mut Gate, is_newest: bool) {
+        let (operation, _) = self.checks.pop_front().expect("each confirmation has its check");
         if is_newest {
             gate.confirmed(operation);
         } else {
@@ -157,16 +154,23 @@ impl Pipeline {
         }
     }
 
+    /// The deadline of the oldest anchor that awaits its verdict.
+    pub fn next_deadline(&self) -> Option<u64> {
+        self.anchors.front()?.deadline
+    }
+
     /// Takes the verdict on the oldest anchor. It can be both anchored and the generation's last.
     pub fn verdict(&mut self, gate: &mut Gate, verdict: Verdict) -> (Option<Anchored>, Option<Failure>) {
-        let Anchor { anchored, first, operation, brings_time } =
+        let Anchor { anchored, first, operation, .. } =
             self.anchors.pop_front().expect("each verdict has its anchor");
         let (ours, mut failure) = (self.tip.generation().number, None);
-        if brings_time {
-            gate.timed(operation);
+        self.is_overdue |= matches!(verdict, Verdict::Overdue);
+        if self.is_overdue {
+            gate.abandon();
+            return (None, Some(Failure::Rejected));
         }
         let holds_its_slot = match verdict {
-            Verdict::Published => true,
+            Verdict::Published | Verdict::Overdue => true,
             Verdict::Late => {
                 gate.lost(first);
                 failure = Some(Failure::Late);

@@ -29,7 +29,22 @@ pub(crate) struct State {
     cause: Option<Error>,
     for_version: BTreeMap<u64, Vec<Waker>>,
     for_confirmation: BTreeMap<Operation, Vec<Waker>>,
-    for_time: BTreeMap<Operation, Vec<Waker>>,
+    /// The ledger's time was no later than this when the newest operation that has confirmed the generation was sent.
+    latest: LedgerTime,
+    /// The least such bound of any of its operations, and so a time by which it had begun.
+    began_by: LedgerTime,
+}
+
+impl State {
+    /// Moves the gate by the ledger's answer to an operation, which came with `latest`.
+    pub fn answered<T>(&mut self, latest: LedgerTime, step: impl FnOnce(&mut Gate) -> T) -> T {
+        let (_, confirmed) = self.gate.progress();
+        let result = step(&mut self.gate);
+        if self.gate.progress().1 > confirmed {
+            (self.latest, self.began_by) = (latest, self.began_by.min(latest));
+        }
+        result
+    }
 }
 
 impl Replies {
@@ -40,13 +55,19 @@ impl Replies {
             cause: None,
             for_version: BTreeMap::new(),
             for_confirmation: BTreeMap::new(),
-            for_time: BTreeMap::new(),
+            latest: LedgerTime::MAX,
+            began_by: LedgerTime::MAX,
         };
         Self { state: Mutex::new(state), time, committer }
     }
 
     pub fn time(&self) -> &HeardTime {
         &self.time
+    }
+
+    /// Whether the time heard here has passed all that an earlier generation can have heard.
+    pub fn has_heard_its_beginning(&self) -> bool {
+        self.lock().began_by <= self.time.get()
     }
 
     /// A change made through this releases no reply.
@@ -79,7 +100,6 @@ impl Replies {
             let live = state.gate.is_live();
             take_until(&mut state.for_version, live.then_some(version), &mut woken);
             take_until(&mut state.for_confirmation, live.then_some(operation), &mut woken);
-            take_until(&mut state.for_time, live.then_some(state.gate.last_timed()), &mut woken);
         }
         woken.into_iter().flatten().for_each(Waker::wake);
     }
@@ -95,11 +115,11 @@ impl Replies {
         self.lock().cause.clone()
     }
 
-    fn poll(&self, ticket: Ticket, waker: &Waker) -> Poll<Result<Published, Error>> {
+    fn poll(&self, ticket: Ticket, waker: &Waker) -> Poll<Result<(Published, LedgerTime), Error>> {
         let mut state = self.lock();
         let cause = |state: &State| state.cause.clone().expect("a gate closes with a cause");
         let wakers = match state.gate.outcome(ticket) {
-            Outcome::Open(cleared) => return Poll::Ready(Ok(cleared)),
+            Outcome::Open(cleared) => return Poll::Ready(Ok((cleared, state.latest))),
             Outcome::NotApplied => return Poll::Ready(Err(cause(&state))),
             Outcome::Unknown => {
                 let text = format!("the write may or may not have taken effect: {}", cause(&state));
@@ -107,7 +127,6 @@ impl Replies {
             }
             Outcome::AwaitVersion(version) => state.for_version.entry(version).or_default(),
             Outcome::AwaitConfirmation(operation) => state.for_confirmation.entry(operation).or_default(),
-            Outcome::AwaitTime(operation) => state.for_time.entry(operation).or_default(),
         };
         if !wakers.last().is_some_and(|last| last.will_wake(waker)) {
             wakers.push(waker.clone());
@@ -153,33 +172,18 @@ impl<T> Pending<T> {
     }
 
     /// The reply, with a time of the ledger's that is no earlier than when the request arrived.
-    ///
-    /// Every reply that needs the current time is taken this way. Awaiting a reply promises nothing of the time.
+    /// It costs nothing more, but a wrong clock in the ledger can make it far too late.
     pub async fn timed(mut self) -> Result<(T, LedgerTime), Error> {
         poll_fn(|context| self.poll_timed(context)).await
     }
 
-    /// Says now that the reply will be taken with the time, which saves a caller that polls it later a round trip.
-    pub fn ask_time(&mut self) {
-        if let Some(Held::AtGate { replies, ticket, .. }) = &mut self.0
-            && !ticket.needs_time()
-            && replies.with(|gate| {
-                *ticket = gate.ask_time(*ticket);
-                gate.wants_check()
-            })
-        {
-            replies.committer.raise();
-        }
-    }
-
     /// [`timed`](Self::timed), for a caller that polls.
     pub fn poll_timed(&mut self, context: &mut Context<'_>) -> Poll<Result<(T, LedgerTime), Error>> {
-        self.ask_time();
         match self.0.as_ref().expect("a reply is not polled after it is ready") {
             Held::Failed(error) => Poll::Ready(Err(error.clone())),
             Held::AtGate { replies, ticket, .. } => {
-                let cleared = ready!(replies.poll(*ticket, context.waker()))?;
-                let now = replies.time().get();
+                let (cleared, latest) = ready!(replies.poll(*ticket, context.waker()))?;
+                let now = latest.max(replies.time().get());
                 Poll::Ready(self.release(cleared).map(|reply| (reply, now)))
             }
         }
@@ -216,11 +220,6 @@ impl<T> Future for Pending<T> {
     type Output = Result<T, Error>;
 
     fn poll(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<Self::Output> {
-        match self.0.as_ref().expect("a reply is not polled after it is ready") {
-            Held::Failed(error) => Poll::Ready(Err(error.clone())),
-            Held::AtGate { replies, ticket, .. } => {
-                replies.poll(*ticket, context.waker()).map(|cleared| self.release(cleared?))
-            }
-        }
+        self.poll_timed(context).map_ok(|(reply, _)| reply)
     }
 }

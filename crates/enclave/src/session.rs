@@ -1,6 +1,7 @@
 //! The tenant API: transactions whose results wait at the gate.
 
 mod submit;
+mod time;
 mod ungated;
 
 use std::{
@@ -9,10 +10,9 @@ use std::{
 };
 
 use bytes::Bytes;
-use futures::future::BoxFuture;
 use keelbox_chain::{Head, TenantName};
 use keelbox_commit::{Arrival, Gate};
-use keelbox_ledger_client::{HeardTime, LedgerTime};
+use keelbox_ledger_client::HeardTime;
 use keelbox_machine::Machine;
 use keelbox_region::{Blob, Error as RegionError, Txn};
 use keelbox_seal::Secret;
@@ -150,27 +150,6 @@ impl Session {
     /// Succeeds once the ledger has confirmed that this session still stands.
     pub async fn confirm(&self) -> Result<(), Error> {
         self.transact(|_| Ok(())).await
-    }
-
-    /// The newest time heard from the ledger. It costs nothing, and is only a lower bound: enough to say that
-    /// something has expired, but neither that it is still valid, nor when a lifetime begins.
-    pub fn time(&self) -> LedgerTime {
-        self.time.get()
-    }
-
-    /// [`confirm`](Self::confirm), with a time of the ledger's that is no earlier than this call. Only this and
-    /// [`Pending::timed`] give a current time: [`time`](Self::time) is not one, even after another reply.
-    pub fn now(&self) -> BoxFuture<'_, Result<LedgerTime, Error>> {
-        // Boxed, since a transaction may have to ask, and asking is a transaction.
-        Box::pin(async { Ok(self.submit(|_| Ok(())).await.timed().await?.1) })
-    }
-
-    /// The generation that is being served, and a time of the ledger's by which all that it began with had been sent.
-    pub async fn inherited_time(&self) -> Result<(u64, LedgerTime), Error> {
-        let serving = self.serving().await?;
-        let asked = serving.env.ledger.inherited_time(serving.group, serving.tenant, serving.generation);
-        let time = timeout(serving.env.limits.stall, asked).await.ok();
-        Ok((serving.generation.number, time.ok_or_else(crate::ledger_out_of_reach)?))
     }
 
     /// The signed fence and record that cover every write submitted before this call.

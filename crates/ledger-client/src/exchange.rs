@@ -19,7 +19,7 @@ use parking_lot::Mutex;
 use tokio::time::Instant;
 
 use crate::{
-    HeardTime, LedgerTime,
+    HeardTime,
     link::Event,
     outbox::{Call, Outbox},
     protocol::{Batch, HEARTBEAT, Lane, MAX_BATCHES, Members, Tenure, ToClient, ToReplica},
@@ -150,11 +150,10 @@ impl Exchange {
                 }
             }
             Event::Message(ToClient::Reply { id, answers, time, .. }) => {
-                self.shared.time.note(time.earliest);
                 self.answered(member, id, now);
                 let outbox = if self.anchors.awaits(id) { &mut self.anchors } else { &mut self.general };
-                if let Some(sent) = outbox.answer(id, answers) {
-                    self.shared.time.note_asked(sent);
+                self.shared.time.note(time, outbox.sent_at(id));
+                if let Some(sent) = outbox.answer(id, answers, time) {
                     *self.shared.last_heard.lock() = Some(now);
                     self.round_trip.note(now - sent);
                 }
@@ -170,13 +169,7 @@ impl Exchange {
                 }
                 self.answered(member, id, now);
                 if let Some((ago, time)) = serving {
-                    self.shared.time.note(time);
-                    // A leader that has just begun has told no time yet.
-                    if let Some(asked) = asked.and_then(|asked| asked.checked_sub(ago))
-                        && time > LedgerTime::default()
-                    {
-                        self.shared.time.note_asked(asked);
-                    }
+                    self.shared.time.note(time, asked);
                     let mut last_heard = self.shared.last_heard.lock();
                     *last_heard = (*last_heard).max(now.checked_sub(ago));
                 }

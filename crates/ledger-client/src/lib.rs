@@ -28,7 +28,7 @@ pub use claims::{Claim, LastAnchors};
 pub use client::{Client, ClientConfig};
 pub use inquiry::HistoryError;
 pub use majority::is_majority;
-pub use pipe::{Outcome, Pipe};
+pub use pipe::{Outcome, Outcomes, Pipe};
 pub use protocol::{Forbidden, GroupStatus, HostInfo, ReplicaState, ReplicaStatus, RunState, Ties, Verdict};
 pub use reading::{MAX_DOUBT, Reading, majority_reaches};
 pub use starts::{StartId, Starts};

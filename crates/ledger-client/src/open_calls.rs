@@ -7,13 +7,12 @@ use std::collections::{HashMap, VecDeque, hash_map::Entry};
 
 use keelbox_chain::{Generation, Slot, TenantId};
 
-use crate::{Outcome, protocol::Op};
+use crate::{Outcome, Outcomes, Reading, protocol::Op};
 
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
 pub(crate) enum Kind {
     Anchor,
     Confirmation,
-    Timed,
 }
 
 /// Names one call. Numbers rise in the order of a pipe's calls.
@@ -29,14 +28,14 @@ pub(crate) struct Open<Tag> {
     pub group: usize,
     pub op: Op,
     pub is_with_leader: bool,
-    /// The witnesses have declined it, or are not to be asked.
-    pub needs_leader: bool,
+    /// The witnesses have declined it.
+    pub is_declined: bool,
     /// Where the chain's head stood when the leader last found a gap before this anchor.
     pub gap_after: Option<Slot>,
     generation: Generation,
     tag: Tag,
     /// Known, and waiting for those before it.
-    outcome: Option<Outcome>,
+    outcome: Option<(Outcome, Reading)>,
 }
 
 pub(crate) struct OpenCalls<Tag> {
@@ -56,7 +55,6 @@ impl<Tag> OpenCalls<Tag> {
         (tenant, kind): (TenantId, Kind),
         generation: Generation,
         op: Op,
-        needs_leader: bool,
         tag: Tag,
     ) -> CallId {
         self.calls += 1;
@@ -65,7 +63,7 @@ impl<Tag> OpenCalls<Tag> {
             group,
             op,
             is_with_leader: false,
-            needs_leader,
+            is_declined: false,
             gap_after: None,
             generation,
             tag,
@@ -92,15 +90,15 @@ impl<Tag> OpenCalls<Tag> {
     }
 
     /// Takes an outcome, unless the call has had one or was cancelled.
-    pub fn decide(&mut self, call: CallId, outcome: Outcome, outcomes: &mut Vec<(Tag, Outcome)>) {
+    pub fn decide(&mut self, call: CallId, outcome: Outcome, time: Reading, outcomes: &mut Outcomes<Tag>) {
         let Entry::Occupied(mut line) = self.lines.entry((call.tenant, call.kind)) else { return };
         if let Some(position) = position(line.get(), call.number) {
-            line.get_mut()[position].outcome = Some(outcome);
+            line.get_mut()[position].outcome = Some((outcome, time));
         }
-        while let Some(Open { tag, outcome: Some(outcome), .. }) =
+        while let Some(Open { tag, outcome: Some((outcome, time)), .. }) =
             line.get_mut().pop_front_if(|oldest| oldest.outcome.is_some())
         {
-            outcomes.push((tag, outcome));
+            outcomes.push((tag, outcome, time));
         }
         if line.get().is_empty() {
             line.remove();

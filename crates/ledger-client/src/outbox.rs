@@ -11,13 +11,17 @@ use tokio::{
     time::Instant,
 };
 
-use crate::protocol::{Answer, MAX_BATCH_OPS, MAX_BATCHES, Op, Read};
+use crate::{
+    Reading,
+    protocol::{Answer, MAX_BATCH_OPS, MAX_BATCHES, Op, Read},
+};
 
 /// The most operations under way, which bounds what one link costs the leader.
 const MAX_SENT_OPS: usize = 64 * MAX_BATCH_OPS;
 
-/// Takes a pipe's answers from one reply, each with its call's number and operation.
-pub(crate) type Mailbox = mpsc::UnboundedSender<Vec<(u64, Op, Answer)>>;
+/// Takes a pipe's answers from one reply, each with its call's number and operation, and that reply's time.
+pub(crate) type Mailbox = mpsc::UnboundedSender<Mail>;
+pub(crate) type Mail = (Vec<(u64, Op, Answer)>, Reading);
 
 pub(crate) struct Call {
     pub op: Op,
@@ -33,7 +37,7 @@ impl Call {
 }
 
 /// Gives each caller its answer, in one piece for each pipe.
-fn deliver(answered: impl IntoIterator<Item = (Call, Answer)>) {
+fn deliver(answered: impl IntoIterator<Item = (Call, Answer)>, time: Reading) {
     let answered = answered.into_iter();
     let (mut mail, count) = (Vec::<(Mailbox, Vec<_>)>::new(), answered.size_hint().0);
     for (Call { op, caller }, answer) in answered {
@@ -50,7 +54,7 @@ fn deliver(answered: impl IntoIterator<Item = (Call, Answer)>) {
             Caller::Gone => {}
         }
     }
-    mail.into_iter().for_each(|(mailbox, answers)| drop(mailbox.send(answers)));
+    mail.into_iter().for_each(|(mailbox, answers)| drop(mailbox.send((answers, time))));
 }
 
 pub(crate) enum Caller {
@@ -94,7 +98,12 @@ impl Outbox {
 
     /// Whether this batch is the next to be answered.
     pub fn awaits(&self, id: u64) -> bool {
-        self.sent.front().is_some_and(|oldest| oldest.id == id)
+        self.sent_at(id).is_some()
+    }
+
+    /// When that batch was sent, if it is the next to be answered.
+    pub fn sent_at(&self, id: u64) -> Option<Instant> {
+        self.sent.front().filter(|oldest| oldest.id == id).map(|oldest| oldest.at)
     }
 
     pub fn has_sent(&self) -> bool {
@@ -118,10 +127,10 @@ impl Outbox {
     }
 
     /// Hands out a batch's answers, and returns when it was sent. `None` for a batch that was taken back.
-    pub fn answer(&mut self, id: u64, answers: Vec<Answer>) -> Option<Instant> {
+    pub fn answer(&mut self, id: u64, answers: Vec<Answer>, time: Reading) -> Option<Instant> {
         let Sent { at, calls, .. } = self.sent.pop_front_if(|oldest| oldest.id == id)?;
         self.sent_ops -= calls.len();
-        deliver(calls.into_iter().zip(answers));
+        deliver(calls.into_iter().zip(answers), time);
         Some(at)
     }
 

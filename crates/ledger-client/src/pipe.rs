@@ -23,10 +23,10 @@ use tokio::{
 };
 
 use crate::{
-    Client, LedgerTime, Verdict,
+    Client, LedgerTime, Reading, Verdict,
     group::Request,
     open_calls::{CallId, Kind, Open, OpenCalls},
-    outbox::{Call, Caller, Mailbox},
+    outbox::{Call, Caller, Mail, Mailbox},
     protocol::{Answer, HEARTBEAT, Op, Read, Write},
     witness_links::WitnessLinks,
     witness_protocol::MAX_CLAIMS,
@@ -39,9 +39,10 @@ pub enum Outcome {
     Verdict(Verdict),
     /// Whether the generation is the tenant's newest.
     Confirmed(bool),
-    /// The same from the leader, so the time that has been heard is no earlier than the call.
-    Timed(bool),
 }
+
+/// Each with its operation's tag, and with the time as a majority gave it after that operation was made.
+pub type Outcomes<Tag> = Vec<(Tag, Outcome, Reading)>;
 
 /// A queue of tagged operations, and one stream of their outcomes.
 ///
@@ -54,9 +55,9 @@ pub struct Pipe<Tag> {
     routes: Vec<Route>,
     /// Where the leaders' answers come.
     mailbox: Mailbox,
-    answers: mpsc::UnboundedReceiver<Vec<(u64, Op, Answer)>>,
-    /// Verdicts that are being looked up in the history.
-    lookups: FuturesUnordered<BoxFuture<'static, (CallId, Verdict)>>,
+    answers: mpsc::UnboundedReceiver<Mail>,
+    /// Verdicts that are being looked up in the history, or made final.
+    lookups: FuturesUnordered<BoxFuture<'static, (CallId, Verdict, Reading)>>,
     /// Anchors to send again, once the leader has collected the witnessed ones before them.
     resends: FuturesOrdered<BoxFuture<'static, CallId>>,
     reviews: Interval,
@@ -109,31 +110,22 @@ impl<Tag> Pipe<Tag> {
     /// Appends an anchor to its chain, from the next [`flush`](Self::flush) on.
     pub fn append(&mut self, group: usize, anchor: Record, tag: Tag) {
         let (key, generation) = ((anchor.tenant(), Kind::Anchor), anchor.generation());
-        let call = self.open.open(group, key, generation, Op::Write(Write::Append(anchor)), false, tag);
+        let call = self.open.open(group, key, generation, Op::Write(Write::Append(anchor)), tag);
         self.routes[group].unflushed.push(call);
     }
 
-    /// [`append`](Self::append) for an anchor that the ledger must reject once its time is past `deadline`. Only the
-    /// leader answers it, so the time that has been heard by then is no earlier than the call.
+    /// [`append`](Self::append) for an anchor that must reach the ledger by `deadline`. If it does not, its generation is
+    /// barred. One that is published was in time unless its outcome's `latest` is past the deadline.
     pub fn append_by(&mut self, group: usize, anchor: Record, deadline: LedgerTime, tag: Tag) {
         let (key, generation) = ((anchor.tenant(), Kind::Anchor), anchor.generation());
-        let op = Op::Write(Write::AppendBy(anchor, deadline));
-        let call = self.open.open(group, key, generation, op, true, tag);
+        let call = self.open.open(group, key, generation, Op::Write(Write::AppendBy(anchor, deadline)), tag);
         self.routes[group].unflushed.push(call);
     }
 
     /// As [`Client::confirm`], from the next [`flush`](Self::flush) on.
     pub fn confirm(&mut self, group: usize, tenant: TenantId, generation: Generation, tag: Tag) {
         let op = Op::Read(Read::Confirm(tenant, generation));
-        let call = self.open.open(group, (tenant, Kind::Confirmation), generation, op, false, tag);
-        self.routes[group].unflushed.push(call);
-    }
-
-    /// [`confirm`](Self::confirm) for a reply that needs the time.
-    pub fn confirm_with_time(&mut self, group: usize, tenant: TenantId, generation: Generation, tag: Tag) {
-        let op = Op::Read(Read::Confirm(tenant, generation));
-        let needs_leader = !planted::is_on(Bug::WitnessesTellTheTime);
-        let call = self.open.open(group, (tenant, Kind::Timed), generation, op, needs_leader, tag);
+        let call = self.open.open(group, (tenant, Kind::Confirmation), generation, op, tag);
         self.routes[group].unflushed.push(call);
     }
 
@@ -164,14 +156,15 @@ impl<Tag> Pipe<Tag> {
     }
 
     fn route(&mut self, group: usize, call: CallId, are_witnesses_prompt: bool) {
-        let Some(&Open { needs_leader, .. }) = self.open.get(call) else { return };
+        if self.open.get(call).is_none() {
+            return;
+        }
         // Witnesses vouch for no anchor before they have applied the one that they have not witnessed.
-        let follows_unwitnessed =
-            call.kind == Kind::Anchor && self.open.up_to(call).any(|it| it.needs_leader);
-        if needs_leader || follows_unwitnessed || !are_witnesses_prompt {
+        let follows_unwitnessed = call.kind == Kind::Anchor && self.open.up_to(call).any(|it| it.is_declined);
+        if follows_unwitnessed || !are_witnesses_prompt {
             self.turn_to_leader(call);
         }
-        if !needs_leader && self.routes[group].links.is_some() {
+        if self.routes[group].links.is_some() {
             self.routes[group].unasked.push(call);
         }
     }
@@ -204,7 +197,7 @@ impl<Tag> Pipe<Tag> {
     /// Gives up on one generation's operations that have had no outcome. They get none and are not sent again. One
     /// that has been flushed may have left, and may still take effect.
     pub fn cancel(&mut self, tenant: TenantId, generation: Generation) {
-        for kind in [Kind::Anchor, Kind::Confirmation, Kind::Timed] {
+        for kind in [Kind::Anchor, Kind::Confirmation] {
             let cancelled = self.open.cancel((tenant, kind), generation);
             if let Some(&Open { group, .. }) = cancelled.front() {
                 let numbers = cancelled.iter().map(|it| it.number).collect();
@@ -214,12 +207,12 @@ impl<Tag> Pipe<Tag> {
     }
 
     /// Waits for at least one outcome, and adds all that have come to `outcomes`. Cancelling loses nothing.
-    pub async fn recv(&mut self, outcomes: &mut Vec<(Tag, Outcome)>) {
+    pub async fn recv(&mut self, outcomes: &mut Outcomes<Tag>) {
         poll_fn(|context| self.poll_recv(context, outcomes)).await;
     }
 
     /// [`recv`](Self::recv) for a caller that polls. Even when it is ready, the task is woken for the next outcome.
-    pub fn poll_recv(&mut self, context: &mut Context, outcomes: &mut Vec<(Tag, Outcome)>) -> Poll<()> {
+    pub fn poll_recv(&mut self, context: &mut Context, outcomes: &mut Outcomes<Tag>) -> Poll<()> {
         self.waker.clone_from(context.waker());
         let (before, now) = (outcomes.len(), Instant::now());
         for group in 0..self.routes.len() {
@@ -250,31 +243,39 @@ impl<Tag> Pipe<Tag> {
         }
     }
 
-    fn hear_witnesses(&mut self, group: usize, outcomes: &mut Vec<(Tag, Outcome)>) {
+    fn hear_witnesses(&mut self, group: usize, outcomes: &mut Outcomes<Tag>) {
         let Some(links) = &mut self.routes[group].links else { return };
+        let heard = self.client.heard_time(group);
+        for (time, asked) in links.witnesses.times.drain(..) {
+            if !planted::is_on(Bug::WitnessesTellNoTime) {
+                heard.note(time, Some(asked));
+            }
+        }
         for (call, word) in mem::take(&mut links.witnesses.words) {
-            if word == Word::Vouched {
+            if let Word::Vouched(mut time) = word {
+                if planted::is_on(Bug::WitnessesTellNoTime) {
+                    time.latest = self.client.heard_time(group).get();
+                }
                 let outcome = match call.kind {
                     Kind::Anchor => Outcome::Verdict(Verdict::Published),
                     Kind::Confirmation => Outcome::Confirmed(true),
-                    Kind::Timed => Outcome::Timed(true),
                 };
-                self.open.decide(call, outcome, outcomes);
+                self.open.decide(call, outcome, time, outcomes);
             } else if let Some(open) = self.open.get_mut(call) {
-                open.needs_leader |= word == Word::Declined;
+                open.is_declined |= word == Word::Declined;
                 self.turn_to_leader(call);
             }
         }
     }
 
-    fn hear_leaders(&mut self, context: &mut Context, outcomes: &mut Vec<(Tag, Outcome)>) {
-        while let Poll::Ready(Some(answers)) = self.answers.poll_recv(context) {
+    fn hear_leaders(&mut self, context: &mut Context, outcomes: &mut Outcomes<Tag>) {
+        while let Poll::Ready(Some((answers, time))) = self.answers.poll_recv(context) {
             for (number, op, answer) in answers {
-                self.hear_leader(number, op, answer, outcomes);
+                self.hear_leader(number, op, answer, time, outcomes);
             }
         }
-        while let Poll::Ready(Some((call, verdict))) = self.lookups.poll_next_unpin(context) {
-            self.open.decide(call, Outcome::Verdict(verdict), outcomes);
+        while let Poll::Ready(Some((call, verdict, time))) = self.lookups.poll_next_unpin(context) {
+            self.open.decide(call, Outcome::Verdict(verdict), time, outcomes);
         }
         while let Poll::Ready(Some(call)) = self.resends.poll_next_unpin(context) {
             if let Some(open) = self.open.get_mut(call) {
@@ -284,12 +285,18 @@ impl<Tag> Pipe<Tag> {
         }
     }
 
-    fn hear_leader(&mut self, number: u64, op: Op, answer: Answer, outcomes: &mut Vec<(Tag, Outcome)>) {
+    fn hear_leader(
+        &mut self,
+        number: u64,
+        op: Op,
+        answer: Answer,
+        time: Reading,
+        outcomes: &mut Outcomes<Tag>,
+    ) {
         match (op, answer) {
             (Op::Read(Read::Confirm(tenant, _)), Answer::Flag(is_newest)) => {
-                let call = |kind| CallId { tenant, kind, number };
-                self.open.decide(call(Kind::Confirmation), Outcome::Confirmed(is_newest), outcomes);
-                self.open.decide(call(Kind::Timed), Outcome::Timed(is_newest), outcomes);
+                let call = CallId { tenant, kind: Kind::Confirmation, number };
+                self.open.decide(call, Outcome::Confirmed(is_newest), time, outcomes);
             }
             (Op::Write(Write::Append(anchor) | Write::AppendBy(anchor, _)), answer) => {
                 let call = CallId { tenant: anchor.tenant(), kind: Kind::Anchor, number };
@@ -304,14 +311,35 @@ impl<Tag> Pipe<Tag> {
                         let collected = self.client.head(&head.descriptor().name);
                         self.resends.push_back(collected.map(move |_| call).boxed());
                     }
-                    Answer::Verdict(verdict) => self.open.decide(call, Outcome::Verdict(verdict), outcomes),
+                    Answer::Verdict(Verdict::Rejected { why: Rejection::Late, .. })
+                        if !planted::is_on(Bug::LateIsFinal) =>
+                    {
+                        let verdict = bar_late(self.client.clone(), open.group, anchor);
+                        self.lookups.push(verdict.map(move |verdict| (call, verdict, time)).boxed());
+                    }
+                    Answer::Verdict(verdict) => {
+                        self.open.decide(call, Outcome::Verdict(verdict), time, outcomes)
+                    }
                     answer => {
                         let verdict = self.client.clone().verdict(open.group, anchor, answer);
-                        self.lookups.push(verdict.map(move |verdict| (call, verdict)).boxed());
+                        self.lookups.push(verdict.map(move |verdict| (call, verdict, time)).boxed());
                     }
                 }
             }
             (_, other) => tracing::error!(?other, "the ledger does not answer this call"),
         }
     }
+}
+
+/// A witness may have kept an anchor that reached the leader late, and Raft would take it from there. Only a bar makes
+/// sure that it never will.
+async fn bar_late(client: Client, group: usize, anchor: Record) -> Verdict {
+    let Ok(head) = client.bar(group, anchor.tenant(), anchor.generation()).await else {
+        return Verdict::Forbidden;
+    };
+    if head.as_ref().is_some_and(|it| it.generation() == anchor.generation() && it.slot() < anchor.slot()) {
+        return Verdict::Rejected { head, why: Rejection::Late };
+    }
+    // Nothing more can land, so this only learns what holds the slot.
+    client.append(group, anchor).await
 }

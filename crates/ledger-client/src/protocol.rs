@@ -247,14 +247,14 @@ pub enum ToClient {
     Reply {
         id: u64,
         answers: Vec<Answer>,
-        /// From after the batch arrived, if it has an anchor or a confirmation. Others are told only what has passed.
+        /// From after the batch arrived, if it has a record or a confirmation. Others are told only what has passed.
         time: Reading,
         held: Duration,
     },
-    /// A leader says how long ago it last knew that it could serve, and a moment that a majority says has passed.
+    /// A leader says how long ago it last knew that it could serve, and the time. The `latest` of that is only its own.
     Pong {
         id: u64,
-        serving: Option<(Duration, LedgerTime)>,
+        serving: Option<(Duration, Reading)>,
     },
 }
 

@@ -16,9 +16,9 @@ use tokio::time::{Instant, timeout_at};
 
 use crate::LedgerTime;
 
-/// With no more doubt than this, a majority's reading is not worth improving by another replica's.
-const CLOSE_DOUBT: Duration = Duration::from_millis(25);
-/// How long the other members are awaited when a majority leaves more.
+/// Clocks that are this close agree.
+const CLOCKS_AGREE: Duration = Duration::from_millis(25);
+/// How long the other members are awaited when those of a majority do not.
 const STRAGGLER_PATIENCE: Duration = Duration::from_millis(100);
 /// With more doubt than this, a reading dates no write and answers no request for the time.
 pub const MAX_DOUBT: Duration = Duration::from_millis(2500);
@@ -47,7 +47,7 @@ impl Reading {
     /// [`of_majority`](Self::of_majority) for answers as they come. If the first majority leaves a doubt, the other
     /// members get a moment to remove it.
     pub async fn gather(members: usize, answers: impl Stream<Item = Self>) -> Self {
-        let (mut answers, mut readings) = (pin!(answers), Vec::new());
+        let (mut answers, mut readings, asked) = (pin!(answers), Vec::new(), Instant::now());
         while readings.len() <= members / 2 {
             let Some(reading) = answers.next().await else { return Self::UNKNOWN };
             readings.push(reading);
@@ -55,7 +55,7 @@ impl Reading {
         let until = Instant::now() + STRAGGLER_PATIENCE;
         loop {
             let time = Self::of_majority(members, readings.iter().copied());
-            if time.is_close() {
+            if time.is_close(asked.elapsed()) {
                 return time;
             }
             let Ok(Some(reading)) = timeout_at(until, answers.next()).await else { return time };
@@ -67,8 +67,9 @@ impl Reading {
         self.latest.since_epoch().saturating_sub(self.earliest.since_epoch())
     }
 
-    pub fn is_close(self) -> bool {
-        self.doubt() <= CLOSE_DOUBT
+    /// Whether clocks that agree could have given this, if they were read at any moments within `span`.
+    pub(crate) fn is_close(self, span: Duration) -> bool {
+        self.doubt() <= span + CLOCKS_AGREE
     }
 }
 

@@ -13,7 +13,9 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 
-/// Milliseconds since 1970 on one group's clock, which never goes back, and follows a majority of its replicas.
+use crate::Reading;
+
+/// Milliseconds since 1970 on one group's clock, which is what a majority of its replicas say.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct LedgerTime(u64);
 
@@ -45,17 +47,18 @@ impl Add<Duration> for LedgerTime {
     }
 }
 
-/// The newest time that a client has heard from one group. Cheap to clone.
+/// The latest moment that a client has heard a majority of one group say has passed. Cheap to clone.
 ///
-/// It is only a lower bound, since the host can delay the ledger's answers. Read after the answer to a call, it
-/// is no earlier than the group's time when that call was made.
+/// It is only a lower bound, since the host can delay the ledger's answers.
 #[derive(Clone, Debug, Default)]
 pub struct HeardTime(Arc<Heard>);
 
 #[derive(Debug, Default)]
 struct Heard {
     millis: AtomicU64,
-    asked: Mutex<Option<Instant>>,
+    doubt_millis: AtomicU64,
+    /// The ledger's time was no later than `millis` at this moment.
+    current_at: Mutex<Option<Instant>>,
 }
 
 impl HeardTime {
@@ -64,19 +67,23 @@ impl HeardTime {
         LedgerTime(self.0.millis.load(SeqCst))
     }
 
-    /// How long ago the newest question was asked that has been answered with a time. It is counted from the question,
-    /// since an answer can lie unread through a pause. The host's clock measures it, so it must not decide safety.
+    /// How far the ledger's time may be past [`get`](Self::get) by now. It is counted from the question, since an answer
+    /// can lie unread through a pause. The host's clock measures it, so it must not decide safety.
     pub fn age(&self) -> Duration {
-        self.0.asked.lock().map_or(Duration::MAX, |asked| asked.elapsed())
+        self.0.current_at.lock().map_or(Duration::MAX, |at| at.elapsed())
     }
 
-    pub(crate) fn note(&self, time: LedgerTime) {
-        self.0.millis.fetch_max(time.0, SeqCst);
+    /// The doubt in the last reading, and so probably in the next.
+    pub fn doubt(&self) -> Duration {
+        Duration::from_millis(self.0.doubt_millis.load(SeqCst))
     }
 
-    /// The time that was noted last answers a question that was asked at this moment.
-    pub(crate) fn note_asked(&self, at: Instant) {
-        let asked = &mut *self.0.asked.lock();
-        *asked = (*asked).max(Some(at));
+    /// `asked` is when the question left, if that is known.
+    pub(crate) fn note(&self, time: Reading, asked: Option<Instant>) {
+        self.0.millis.fetch_max(time.earliest.0, SeqCst);
+        let Some(asked) = asked.filter(|_| time.latest < LedgerTime::MAX) else { return };
+        self.0.doubt_millis.store(time.doubt().as_millis() as u64, SeqCst);
+        let current_at = &mut *self.0.current_at.lock();
+        *current_at = (*current_at).max(asked.checked_sub(time.doubt()));
     }
 }

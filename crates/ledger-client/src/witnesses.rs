@@ -15,7 +15,8 @@ use keelbox_wire::RoundTrip;
 use tokio::time::Instant;
 
 use crate::{
-    LastAnchors, is_majority,
+    LastAnchors, Reading, is_majority,
+    majority::majority,
     pacer::Pacer,
     protocol::{HEARTBEAT, Members, Op, Testimony},
     witness_protocol::{MAX_CLAIMS, MAX_QUESTIONS, Question, Testified, WITNESS_KEEPALIVE},
@@ -27,8 +28,8 @@ const REVIEWS_TO_HANG_UP: u32 = 30;
 /// What the witnesses make of one call.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Word {
-    /// A majority has synced the anchor, or has found the generation open.
-    Vouched,
+    /// A majority has synced the anchor, or has found the generation open. With the time that it gave.
+    Vouched(Reading),
     /// Too few of those that answer are left to vouch for it.
     Declined,
     /// They may still vouch for it.
@@ -49,6 +50,8 @@ pub(crate) struct Witnesses<Call> {
     round_trip: RoundTrip,
     pub actions: VecDeque<(usize, Action)>,
     pub words: Vec<(Call, Word)>,
+    /// The time that each majority has given, and when it was asked.
+    pub times: Vec<(Reading, Instant)>,
 }
 
 struct Link {
@@ -67,6 +70,7 @@ struct Link {
 struct Ballot<Call> {
     asked: Instant,
     awaited: Members,
+    is_late: bool,
     /// `None` once a majority has vouched for it. The flag is set once it has been handed back.
     calls: Vec<Option<(Call, bool)>>,
     testimonies: Vec<(usize, Testimony)>,
@@ -81,6 +85,7 @@ impl<Call: Copy> Witnesses<Call> {
             round_trip: RoundTrip::default(),
             actions: VecDeque::new(),
             words: Vec::new(),
+            times: Vec::new(),
         }
     }
 
@@ -120,7 +125,8 @@ impl<Call: Copy> Witnesses<Call> {
             }
         }
         let calls = calls.iter().map(|(call, _)| Some((*call, false))).collect();
-        self.ballots.insert(id, Ballot { asked: now, awaited, calls, testimonies: Vec::new() });
+        self.ballots
+            .insert(id, Ballot { asked: now, awaited, is_late: false, calls, testimonies: Vec::new() });
         if awaited.count() <= self.links.len() / 2 {
             self.count(id, now);
         }
@@ -165,8 +171,13 @@ impl<Call: Copy> Witnesses<Call> {
         // The leader needs a majority too, so it is quicker only when these links are at fault. Asking it any sooner
         // would add to the load that makes the witnesses late.
         let late = self.round_trip.timeout() + HEARTBEAT;
-        for ballot in self.ballots.values_mut().take_while(|ballot| now - ballot.asked > late) {
-            ballot.hand_back(|_| true, Word::Late, &mut self.words);
+        let overdue = self.ballots.iter_mut().take_while(|(_, ballot)| now - ballot.asked > late);
+        let newly_late = overdue.filter_map(|(id, it)| (!mem::replace(&mut it.is_late, true)).then_some(*id));
+        for id in newly_late.collect::<Vec<_>>() {
+            self.count(id, now);
+            if let Some(ballot) = self.ballots.get_mut(&id) {
+                ballot.hand_back(|_| true, Word::Late, &mut self.words);
+            }
         }
         for member in 0..self.links.len() {
             let Some(link) = &mut self.links[member] else { continue };
@@ -199,14 +210,20 @@ impl<Call: Copy> Witnesses<Call> {
     fn count(&mut self, id: u64, now: Instant) {
         let (members, answering) = (self.links.len(), self.members(|link| link.missed == 0));
         let ballot = self.ballots.get_mut(&id).expect("only an open question is counted");
-        ballot.decide(members, &mut self.words);
+        let to_come =
+            (0..members).filter(|&it| ballot.awaited.contains(it) && answering.contains(it)).count();
+        // Clocks that disagree by more than the question has taken are wrong, and one more answer may say which.
+        let is_final = |time: &Reading| time.is_close(now - ballot.asked) || to_come == 0 || ballot.is_late;
+        if let Some(time) = ballot.time(members).filter(is_final) {
+            self.times.push((time, ballot.asked));
+            ballot.decide(members, time, &mut self.words);
+        }
         if ballot.calls.iter().all(Option::is_none) {
             self.round_trip.note(now - ballot.asked);
         } else if ballot.awaited.count() == 0 {
             ballot.hand_back(|_| true, Word::Declined, &mut self.words);
         } else {
-            let to_come = (0..members).filter(|&it| ballot.awaited.contains(it) && answering.contains(it));
-            let (to_come, testimonies) = (to_come.count(), mem::take(&mut ballot.testimonies));
+            let testimonies = mem::take(&mut ballot.testimonies);
             let agreeing = |position| testimonies.iter().filter(|(_, it)| !it.refuses(position)).count();
             let is_hopeless = |position| agreeing(position) + to_come <= members / 2;
             ballot.hand_back(is_hopeless, Word::Declined, &mut self.words);
@@ -235,18 +252,23 @@ impl Link {
 }
 
 impl<Call: Copy> Ballot<Call> {
-    fn decide(&mut self, members: usize, words: &mut Vec<(Call, Word)>) {
+    /// `None` until a majority has answered.
+    fn time(&self, members: usize) -> Option<Reading> {
+        let together = majority(members, self.testimonies.iter().map(|(member, it)| (*member, &it.starts)))?;
+        let counted = self.testimonies.iter().filter(|(member, _)| together.contains(*member));
+        Some(Reading::of_majority(members, counted.map(|(_, it)| it.time)))
+    }
+
+    /// A majority has answered.
+    fn decide(&mut self, members: usize, time: Reading, words: &mut Vec<(Call, Word)>) {
         let testimonies = self.testimonies.iter();
-        if !is_majority(members, testimonies.clone().map(|(member, it)| (*member, &it.starts))) {
-            return;
-        }
         let is_unanimous = testimonies.clone().all(|(_, it)| it.refused.is_empty());
         for (position, asked) in self.calls.iter_mut().enumerate() {
             let agreeing = testimonies.clone().filter(|(_, it)| !it.refuses(position));
             if (is_unanimous || is_majority(members, agreeing.map(|(member, it)| (*member, &it.starts))))
                 && let Some((call, _)) = asked.take()
             {
-                words.push((call, Word::Vouched));
+                words.push((call, Word::Vouched(time)));
             }
         }
     }

@@ -73,7 +73,6 @@ enum Progress {
         commands: usize,
         reply_bytes: usize,
         agenda: Agenda,
-        has_presumed: bool,
         charge: Charge,
     },
     /// The commands before this one would have run.
@@ -172,7 +171,7 @@ impl Batch {
         let ticket = timeline.ticket();
         let step = Step {
             range: self.done..end,
-            moment: Moment { is_current: channel.is_timed, ticket },
+            moment: Moment::new(session, channel.now, ticket),
             dialect: channel.dialect,
             free_bytes: keelbox_enclave::FREE_BYTES.saturating_sub(channel.backlog_bytes()),
         };
@@ -180,7 +179,7 @@ impl Batch {
         let (job, arrived) = (self.job.clone(), channel.arrived.clone());
         let parts = || prefetch::parts(commands(), timeline.has_had_meta());
         let submission = session.submit_many(move |txn| job.run(txn, &step), arrived.as_ref(), parts);
-        let Ok(mut pending) = channel.in_time(submission).await else {
+        let Ok(pending) = channel.in_time(submission).await else {
             self.give_up(end, session, channel);
             return Ok(());
         };
@@ -189,20 +188,13 @@ impl Batch {
         }
         let progress = self.job.progress.lock().1.take().filter(|_| !pending.is_failed());
         match progress {
-            Some(Progress::Ran { commands, reply_bytes, agenda, has_presumed, charge: replies_charge }) => {
+            Some(Progress::Ran { commands, reply_bytes, agenda, charge: replies_charge }) => {
                 if !agenda.is_empty() {
                     sweeper::schedule(&self.job.shared, session, agenda);
                 }
                 let (writers, request_bytes) = self.advance(commands);
                 let ticket = agenda.unstarted.map(|_| ticket);
-                let needs_time = ticket.is_some() || has_presumed;
-                if needs_time {
-                    pending.ask_time();
-                }
-                channel.push(
-                    Gated { pending, commands, writers, ticket, needs_time },
-                    request_bytes + reply_bytes,
-                );
+                channel.push(Gated { pending, commands, writers, ticket }, request_bytes + reply_bytes);
                 charge.merge(replies_charge);
             }
             Some(Progress::Waits { at, wait: Wait::Room(_) }) if at > 0 => self.limit = Some(at),
@@ -220,10 +212,7 @@ impl Batch {
             None => {
                 let commands = end - self.done;
                 let (writers, request_bytes) = self.advance(commands);
-                channel.push(
-                    Gated { pending, commands, writers, ticket: None, needs_time: false },
-                    request_bytes,
-                );
+                channel.push(Gated { pending, commands, writers, ticket: None }, request_bytes);
             }
         }
         Ok(())
@@ -269,7 +258,7 @@ impl Batch {
     ) -> Result<Watches, Error> {
         let keys = Arc::new(keys);
         loop {
-            let moment = Moment { is_current: channel.is_timed, ticket: self.job.shared.timeline.ticket() };
+            let moment = Moment::new(session, channel.now, self.job.shared.timeline.ticket());
             let outcome = Arc::new(Mutex::new(None));
             let (shared, keys, noted) = (self.job.shared.clone(), keys.clone(), outcome.clone());
             let body = move |txn: &mut Txn| {
@@ -326,12 +315,12 @@ impl Batch {
         let waited = self.waiting_since.get_or_insert_with(Instant::now).elapsed();
         match wait {
             Wait::Nothing => {}
+            Wait::Time if let Some(now) = channel.now => channel.in_time(session.await_time(now)).await??,
             Wait::Time => {
                 // One answer serves all the requests that are here by now, and confirms their reads too.
                 channel.read_what_has_come().await;
                 channel.arrived = channel.sending_during(session.arrived()).await;
-                channel.in_time(timeline.now(session)).await??;
-                channel.is_timed = true;
+                channel.now = Some(channel.in_time(timeline.now(session)).await??);
             }
             Wait::InheritedTime => channel.in_time(timeline.inherit(session)).await??,
             Wait::Flush if waited > FLUSH_PATIENCE => {
@@ -384,7 +373,6 @@ impl Job {
                         commands,
                         reply_bytes,
                         agenda: call.keys.agenda,
-                        has_presumed: !answers.presumed.is_empty(),
                         charge: call.room.charge,
                     }
                 }

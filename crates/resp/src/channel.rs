@@ -10,7 +10,7 @@ use std::{
 };
 
 use bytes::{Buf, BytesMut};
-use keelbox_enclave::{Arrived, Error, FREE_BYTES, Pending, Session, Traffic};
+use keelbox_enclave::{Arrived, Error, FREE_BYTES, LedgerTime, Pending, Session, Traffic};
 use keelbox_machine::Stream;
 use tokio::{
     io::{AsyncReadExt, AsyncWrite, AsyncWriteExt},
@@ -55,8 +55,6 @@ pub struct Gated {
     pub writers: Writers,
     /// It stored lifetimes with this ticket, which begin at the time that comes back with its anchor.
     pub ticket: Option<u64>,
-    /// It has a ticket or has presumed a key alive, so its replies need the ledger's current time.
-    pub needs_time: bool,
 }
 
 enum Entry {
@@ -75,8 +73,8 @@ pub struct Channel {
     pub is_input_deep: bool,
     /// Stands for every request in the bytes read so far. Reading more ends it.
     pub arrived: Option<Arrived>,
-    /// The time heard from the ledger is no earlier than those requests. Reading more ends that too.
-    pub is_timed: bool,
+    /// A time of the ledger's that is no earlier than those requests. Reading more ends that too.
+    pub now: Option<LedgerTime>,
     /// The client has closed its side. It may still be reading.
     pub is_input_ended: bool,
     /// Nothing more can be sent.
@@ -111,7 +109,7 @@ impl Channel {
             input_bytes: 0,
             is_input_deep: false,
             arrived: None,
-            is_timed: false,
+            now: None,
             is_input_ended: false,
             is_broken: false,
             dialect: Dialect::Resp2,
@@ -336,7 +334,7 @@ impl Channel {
         let count = count.unwrap_or(0);
         self.traffic.received_bytes += count as u64;
         self.flight.hear(count);
-        (self.arrived, self.is_timed, self.is_input_ended) = (None, false, count == 0);
+        (self.arrived, self.now, self.is_input_ended) = (None, None, count == 0);
         Poll::Ready(())
     }
 
@@ -406,24 +404,20 @@ impl Channel {
 }
 
 impl Gated {
-    fn poll(&mut self, context: &mut Context) -> Poll<Result<(Answers, Option<u64>), Error>> {
-        if self.needs_time {
-            self.pending.poll_timed(context).map_ok(|(answers, now)| (answers, Some(now.as_millis())))
-        } else {
-            Pin::new(&mut self.pending).poll(context).map_ok(|answers| (answers, None))
-        }
+    fn poll(&mut self, context: &mut Context) -> Poll<Result<(Answers, u64), Error>> {
+        self.pending.poll_timed(context).map_ok(|(answers, now)| (answers, now.as_millis()))
     }
 
-    fn replies(&self, outcome: Result<(Answers, Option<u64>), Error>, shared: &Shared) -> Vec<Reply> {
+    fn replies(&self, outcome: Result<(Answers, u64), Error>, shared: &Shared) -> Vec<Reply> {
         let failure = |error: &Error, index: usize| Reply::failure(error, self.writers >> index & 1 == 1);
         let (Answers { mut replies, presumed }, now) = match outcome {
             Ok(answers) => answers,
             Err(error) => return (0..self.commands).map(|index| failure(&error, index)).collect(),
         };
-        if let Some((ticket, now)) = self.ticket.zip(now) {
+        if let Some(ticket) = self.ticket {
             shared.timeline.note(ticket, now);
         }
-        for (index, _) in presumed.into_iter().filter(|(_, until)| now.is_none_or(|now| *until < now)) {
+        for (index, _) in presumed.into_iter().filter(|(_, until)| *until < now) {
             let late =
                 Error::Unknown("the ledger answered so late that the key may have expired first".into());
             replies[index] = failure(&late, index);

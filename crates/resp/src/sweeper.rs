@@ -135,7 +135,7 @@ async fn sweep(shared: &Arc<Shared>, session: &Session, mut agenda: Agenda) -> R
     let mut bookmarks = Bookmarks::default();
     loop {
         let ticket = shared.timeline.ticket();
-        let moment = Moment { is_current: false, ticket };
+        let moment = Moment::new(session, None, ticket);
         let outcome = Arc::new(Mutex::new(None));
         let (owned, noted, from) = (shared.clone(), outcome.clone(), bookmarks.clone());
         let step = move |txn: &mut Txn| {

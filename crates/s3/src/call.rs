@@ -171,6 +171,8 @@ impl Call {
         };
         let ((outcome, wrote), now) = self.session.files().transact_timed(settle).await?;
         if !wrote && !self.is_judged.load(Relaxed) {
+            let is_over = self.session.has_passed(LedgerTime::ZERO + self.validity.end(), now).await?;
+            let now = if is_over { now } else { now.min(LedgerTime::ZERO + self.validity.end()) };
             self.validity.check(now).map_err(|refusal| Verdict(refusal.into()))?;
         }
         self.is_judged.store(true, Relaxed);

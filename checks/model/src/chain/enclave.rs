@@ -92,7 +92,7 @@ impl Serving {
         let clients = &mut state.clients;
         self.waiting.retain(|(ticket, request)| {
             match (self.gate.outcome(*ticket), request) {
-                (Outcome::AwaitVersion(_) | Outcome::AwaitConfirmation(_) | Outcome::AwaitTime(_), _) => {
+                (Outcome::AwaitVersion(_) | Outcome::AwaitConfirmation(_), _) => {
                     return true;
                 }
                 (Outcome::Open(_), Request::Write(write)) => clients.acknowledged |= write,
@@ -153,9 +153,7 @@ impl Serving {
                 state.in_flight.push(anchor.clone());
                 self.tip.advance(anchor);
             }
-            Step::SendCheck if self.check.is_none() => {
-                self.check = Some((self.gate.begin_check()?.operation, None))
-            }
+            Step::SendCheck if self.check.is_none() => self.check = Some((self.gate.begin_check()?, None)),
             Step::LedgerChecks => {
                 self.check.as_mut()?.1.get_or_insert(model.is_newest(&self.tip, &state.head));
             }

@@ -228,22 +228,27 @@ impl Generation {
                 replies.advance(|_| ());
             }
         }
-        match check.map(|check| check.needs_time) {
-            Some(true) => io.ledger.confirm_with_time(*group, *tenant, *generation, signal.id()),
-            Some(false) => io.ledger.confirm(*group, *tenant, *generation, signal.id()),
-            None => {}
+        if check {
+            io.ledger.confirm(*group, *tenant, *generation, signal.id());
         }
     }
 
     /// Takes the ledger's answer to the oldest anchor or check, and releases the replies that it decides.
-    pub fn on_ledger(&mut self, outcome: Outcome) {
+    /// No later moment than `latest` had come when that was sent.
+    pub fn on_ledger(&mut self, outcome: Outcome, latest: LedgerTime) {
         let serving = self.serving.clone();
         let verdict = match outcome {
             Outcome::Verdict(verdict) => verdict,
-            Outcome::Confirmed(is_newest) => return self.on_confirmation(false, is_newest),
-            Outcome::Timed(is_newest) => return self.on_confirmation(true, is_newest),
+            Outcome::Confirmed(is_newest) => return self.on_confirmation(is_newest, latest),
         };
         let (verdict, rejection) = match verdict {
+            // One witness with wrong clocks can keep a late anchor, and Raft must then take it.
+            Verdict::Published if self.pipeline.next_deadline().is_some_and(|it| it < latest.as_millis()) => {
+                (
+                    keelbox_commit::Verdict::Overdue,
+                    Some("the ledger answered too long after a write was dated".into()),
+                )
+            }
             Verdict::Published => (keelbox_commit::Verdict::Published, None),
             Verdict::Rejected { why: Rejection::Late, .. } => (
                 keelbox_commit::Verdict::Late,
@@ -264,7 +269,7 @@ impl Generation {
         };
         let has_failed = rejection.is_some();
         serving.replies.decide(|state| {
-            let (anchored, failure) = self.pipeline.verdict(&mut state.gate, verdict);
+            let (anchored, failure) = state.answered(latest, |gate| self.pipeline.verdict(gate, verdict));
             // Before any reply leaves, so that a receipt asked for after it covers the write.
             if let Some(anchored) = anchored {
                 self.on_anchored(anchored, &mut state.admission);
@@ -279,11 +284,14 @@ impl Generation {
         }
     }
 
-    fn on_confirmation(&mut self, has_time: bool, is_newest: bool) {
+    fn on_confirmation(&mut self, is_newest: bool, latest: LedgerTime) {
         if !is_newest {
             self.serving.fail(self.serving.fenced());
         }
-        self.serving.replies.advance(|gate| self.pipeline.confirmation(gate, has_time, is_newest));
+        self.serving.replies.decide(|state| {
+            state.answered(latest, |gate| self.pipeline.confirmation(gate, is_newest));
+            None
+        });
     }
 
     fn on_anchored(&self, Anchored { record, applied, sealed, sent }: Anchored, admission: &mut Admission) {

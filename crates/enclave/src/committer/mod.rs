@@ -153,8 +153,8 @@ impl Task {
 
         let mut outcomes = Vec::new();
         let _ = self.io.ledger.poll_recv(context, &mut outcomes);
-        for (id, outcome) in outcomes {
-            self.with(id, |generation, _| generation.on_ledger(outcome));
+        for (id, outcome, time) in outcomes {
+            self.with(id, |generation, _| generation.on_ledger(outcome, time.latest));
         }
 
         // The disk's news raises these too, and need not wake this task again.

@@ -116,21 +116,26 @@ impl FileTxn<'_, '_> {
 impl Files {
     /// Follows a transaction that the ledger had anchored by `now`, so that its dates are right when it is answered.
     pub(super) async fn settle_dates(&self, dated: Dated, now: LedgerTime) -> Result<(), FileError> {
-        let date = date_at(now.since_epoch());
+        if dated.is_empty() {
+            return Ok(());
+        }
+        let (date, guess) = (date_at(now.since_epoch()), dated.guess);
         if dated.versions.values().any(|(.., modified)| *modified < date) {
-            let clock = self.clock(now);
+            let clock = self.clock(LedgerTime::ZERO);
             let raise = move |txn: &mut FileTxn| raise(txn, &dated, date);
             let raised = self.session.transact(move |txn| FileTxn::run_by(txn, clock.clone(), &raise)).await;
-            return raised.unwrap_or_else(|error| Err(error.into())).map_err(|error| {
+            raised.unwrap_or_else(|error| Err(error.into())).map_err(|error| {
                 Error::Unknown(format!("the write has taken effect, but may be dated too early: {error}"))
-                    .into()
-            });
+            })?;
         }
-        let lead = (dated.guess.saturating_sub(SECOND)).saturating_sub(now.since_epoch());
-        if !lead.is_zero() && lead <= MAX_LEAD {
-            // Otherwise the caller's next read could show a date that is about to rise. That would do no harm.
-            tokio::time::sleep(lead).await;
-            let _ = self.session.now().await;
+        // A date is shown in full only once the second before it has been heard to begin.
+        let shown_from = LedgerTime::ZERO + (guess.min(date + SECOND).max(date) - SECOND);
+        if self.session.time() < shown_from {
+            let lead = shown_from.since_epoch().saturating_sub(now.since_epoch());
+            if lead <= MAX_LEAD {
+                tokio::time::sleep(lead).await;
+                let _ = self.session.await_time(shown_from).await;
+            }
         }
         Ok(())
     }

@@ -31,13 +31,7 @@ mod reader;
 mod txn;
 mod writer;
 
-use std::{
-    ops::Range,
-    sync::{
-        Arc,
-        atomic::{AtomicBool, Ordering::Relaxed},
-    },
-};
+use std::ops::Range;
 
 use bytes::Bytes;
 pub use content::{Content, View};
@@ -119,7 +113,7 @@ impl Files {
         T: Send + 'static,
         F: Fn(&mut FileTxn) -> Result<T, FileError> + Send + Sync + 'static,
     {
-        Ok(self.run(now, false, work).await?.0)
+        Ok(self.run(now, work).await?.0)
     }
 
     /// [`Files::transact`], with a time of the ledger's that is no earlier than this call.
@@ -128,43 +122,27 @@ impl Files {
         T: Send + 'static,
         F: Fn(&mut FileTxn) -> Result<T, FileError> + Send + Sync + 'static,
     {
-        let (value, now) = self.run(LedgerTime::default(), true, work).await?;
-        Ok((value, now.expect("the time was asked for")))
+        self.run(LedgerTime::default(), work).await
     }
 
-    /// The answer has the current time if that is wanted, or if a file was dated.
-    async fn run<T, F>(
-        &self,
-        reached: LedgerTime,
-        wants_time: bool,
-        work: F,
-    ) -> Result<(T, Option<LedgerTime>), FileError>
+    async fn run<T, F>(&self, reached: LedgerTime, work: F) -> Result<(T, LedgerTime), FileError>
     where
         T: Send + 'static,
         F: Fn(&mut FileTxn) -> Result<T, FileError> + Send + Sync + 'static,
     {
-        let (clock, needs_time) = (self.clock(reached), Arc::new(AtomicBool::new(wants_time)));
-        let has_dated = needs_time.clone();
-        let work = move |txn: &mut FileTxn| {
-            let value = work(txn)?;
-            has_dated.fetch_or(!txn.dated.is_empty(), Relaxed);
-            Ok((value, std::mem::take(&mut txn.dated), txn.leaves_garbage))
-        };
+        self.session.outdate_earlier_owners().await?;
+        let clock = self.clock(reached);
+        let work =
+            move |txn: &mut FileTxn| Ok((work(txn)?, std::mem::take(&mut txn.dated), txn.leaves_garbage));
         let pending = self.session.submit(move |txn| FileTxn::run_by(txn, clock.clone(), &work)).await;
-        let (outcome, now) = if needs_time.load(Relaxed) {
-            pending.timed().await.map(|(outcome, now)| (outcome, Some(now)))?
-        } else {
-            (pending.await?, None)
-        };
+        let (outcome, now) = pending.timed().await?;
         let (value, dated, leaves_garbage) = outcome?;
         // It goes on if the caller leaves. A failure does not undo the transaction, so it is not reported.
         let collection = leaves_garbage.then(|| {
             let files = self.clone();
             tokio::spawn(async move { files.collect_garbage().await })
         });
-        if let Some(now) = now {
-            self.settle_dates(dated, now).await?;
-        }
+        self.settle_dates(dated, now).await?;
         if let Some(collection) = collection {
             let _ = collection.await;
         }

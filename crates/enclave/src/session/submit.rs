@@ -17,7 +17,7 @@ use tokio::{
 
 use super::{Arrived, HOLD_POLL, MAX_DISK_TRIPS, Session, heal_or_await_boot};
 use crate::{
-    Error, Pending,
+    Error, LedgerTime, Pending,
     admission::Refusal,
     serving::{Serving, plain},
 };
@@ -46,8 +46,8 @@ struct Attempts {
     memory: Arc<Memory>,
     /// It has run out of work once.
     long_turn: Option<Arc<LongTurn>>,
-    /// When the ledger last told the time for this transaction.
-    timed: Option<Instant>,
+    /// When the ledger last told the time for this transaction, and a time that is no earlier than its request.
+    timed: Option<(Instant, LedgerTime)>,
 }
 
 struct Memory(Mutex<Charge>);
@@ -228,8 +228,12 @@ impl Session {
                 Ok(())
             }
             Shortage::Time => {
-                self.now().await?;
-                attempts.timed = Some(Instant::now());
+                let now = match attempts.timed {
+                    // It has the time, and has met a deadline that is in doubt.
+                    Some((at, now)) if at.elapsed() < RECENT => self.await_time(now).await.map(|()| now)?,
+                    _ => self.now().await?,
+                };
+                attempts.timed = Some((Instant::now(), now));
                 Ok(())
             }
             Shortage::Tally => self.tally_expired().await,
@@ -281,11 +285,11 @@ fn warm<T>(
     body: &impl Fn(&mut Txn) -> Result<T, RegionError>,
 ) -> Result<Option<Shortage>, RegionError> {
     let (allowance, shortage) = (attempts.allowance(), std::cell::Cell::new(None));
-    let is_current = attempts.timed.is_some();
+    let now = attempts.timed.map(|(_, now)| now.as_millis());
     let metered = |txn: &mut Txn| {
         txn.allow(allowance.clone());
         txn.keep_to_plain_records(true);
-        txn.set_time(Time { heard: serving.replies.time().get().as_millis(), is_current });
+        txn.set_time(Time { heard: serving.replies.time().get().as_millis(), now });
         let result = body(txn);
         shortage.set(txn.shortage());
         result
@@ -301,7 +305,7 @@ fn attempt<T>(
     charge: impl Fn() -> Charge,
     body: &impl Fn(&mut Txn) -> Result<T, RegionError>,
     arrived: Option<&Arrived>,
-    timed: Option<Instant>,
+    timed: Option<(Instant, LedgerTime)>,
 ) -> Result<Pending<T>, Obstacle> {
     let running = serving.replies.enter(allowance.is_alone).map_err(|refusal| match refusal {
         Refusal::Draining => Obstacle::Retired,
@@ -313,11 +317,11 @@ fn attempt<T>(
     let metered = |txn: &mut Txn| {
         txn.allow(allowance.clone());
         txn.keep_to_plain_records(true);
-        let was_just_timed = timed.is_some_and(|timed| timed.elapsed() < RECENT);
+        let was_just_timed = timed.is_some_and(|(at, _)| at.elapsed() < RECENT);
         let heard = time.get();
         // A recent answer that came while the body ran does not make `heard` recent.
         let is_recent = || was_just_timed || time.age() < RECENT && time.get() < heard + RECENT;
-        txn.set_time(Time { heard: heard.as_millis(), is_current: timed.is_some() });
+        txn.set_time(Time { heard: heard.as_millis(), now: timed.map(|(_, now)| now.as_millis()) });
         let result = body(txn);
         let obstacle = match (txn.shortage(), result) {
             (Some(shortage), _) => Obstacle::Short(shortage),

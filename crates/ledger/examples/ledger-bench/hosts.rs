@@ -118,14 +118,14 @@ pub async fn load(hosts: &mut [Host], args: &Args, began: Instant) -> Result<Tal
     let mut due = began + gap();
     let (mut tally, mut under_way) = (Tally::new(args.groups), 0);
     let (mut pipes, mut outcomes) =
-        (Vec::from_iter(hosts.iter().map(|host| host.client.pipe())), Vec::<((usize, Instant), _)>::new());
+        (Vec::from_iter(hosts.iter().map(|host| host.client.pipe())), Vec::<((usize, Instant), _, _)>::new());
     let mut timer = machine.sleep_exact(due);
     while due < end || under_way > 0 {
         tokio::select! {
             biased;
             () = poll_fn(|context| poll_all(&mut pipes, context, &mut outcomes)) => {
                 under_way -= outcomes.len();
-                for ((group, due), outcome) in outcomes.drain(..) {
+                for ((group, due), outcome, _) in outcomes.drain(..) {
                     ensure!(outcome == Outcome::Verdict(Verdict::Published), "an anchor got {outcome:?}");
                     tally.waits[group].record(due.elapsed().as_micros() as u64)?;
                 }
@@ -154,7 +154,7 @@ pub async fn load(hosts: &mut [Host], args: &Args, began: Instant) -> Result<Tal
 fn poll_all<Tag>(
     pipes: &mut [Pipe<Tag>],
     context: &mut Context,
-    outcomes: &mut Vec<(Tag, Outcome)>,
+    outcomes: &mut keelbox_ledger_client::Outcomes<Tag>,
 ) -> Poll<()> {
     let ready = pipes.iter_mut().map(|pipe| pipe.poll_recv(context, outcomes)).filter(Poll::is_ready).count();
     if ready > 0 { Poll::Ready(()) } else { Poll::Pending }

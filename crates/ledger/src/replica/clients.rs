@@ -33,7 +33,7 @@ use super::{
     reads,
 };
 use crate::{
-    State, Verdict,
+    LedgerTime, State, Verdict,
     protocol::{
         Answer, Batch, HEARTBEAT, Lane, MAX_BATCH_OPS, MAX_BATCHES, Members, Notice, Op, Read, Tenure,
         ToClient, ToReplica, Write,
@@ -207,12 +207,13 @@ impl Connection<'_> {
         while let Some(Arrival { batch: Batch { id, lane, mut ops, .. }, at, leader }) = arrivals.recv().await
         {
             self.incarnation.group.metrics.batches.inc();
-            let time = if ops.iter().any(is_live_traffic) {
+            if ops.iter().any(is_live_traffic) {
                 self.is_serving.store(true, Relaxed);
+            }
+            let time = if ops.iter().any(|op| is_live_traffic(op) || op.fence().is_some()) {
                 self.incarnation.time_batch(&leader, &mut ops).await
             } else {
-                ready(Reading { earliest: self.incarnation.clock.lock().passed(), ..Reading::UNKNOWN })
-                    .boxed()
+                ready(Reading { latest: LedgerTime::MAX, ..self.incarnation.time_unasked() }).boxed()
             };
             if lane == Lane::Anchors && !ops.iter().all(is_live_traffic) {
                 return Err(io::Error::other("the lane for anchors has other operations"));
@@ -315,7 +316,7 @@ impl Connection<'_> {
                 _ = probes.changed() => {
                     let (leader, raft) = (self.incarnation.leader.borrow().clone(), self.incarnation.raft.get());
                     let serving = leader.zip(raft).and_then(|(leader, raft)| leader.serving(raft));
-                    let serving = serving.map(|ago| (ago, self.incarnation.clock.lock().passed()));
+                    let serving = serving.map(|ago| (ago, self.incarnation.time_unasked()));
                     sender.feed(&ToClient::Pong { id: *probes.borrow_and_update(), serving })?;
                 }
                 reply = self.next_reply(&mut anchors) => sender.feed(&reply)?,

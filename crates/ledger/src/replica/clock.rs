@@ -42,7 +42,7 @@ pub(super) struct Clock {
     me: usize,
     at: Instant,
     estimate: Duration,
-    /// Runs at half speed between the log's time and the horizon. `None` until the log has been applied.
+    /// The log's time, from which it runs on at half speed while the wall clocks are behind. `None` until the log has been applied.
     least: Option<Duration>,
     /// The newest from each member.
     samples: Vec<Option<Sample>>,
@@ -84,7 +84,8 @@ impl Clock {
         let (floor, horizon) = (logged.since_epoch(), logged.since_epoch() + LEAD);
         // Clocks that are far behind the log at a start would leave a doubt that takes long to close.
         let first = if self.estimate + LEAD < floor { horizon } else { floor };
-        let least = self.least.map_or(first, |least| (least + elapsed / 2).clamp(floor, horizon));
+        let go_on = |least| if self.estimate < least { least + elapsed / 2 } else { least };
+        let least = self.least.map_or(first, go_on).clamp(floor, horizon);
         (self.least, self.estimate) = (Some(least), self.estimate.max(least));
         let checked = self.most_reach(self.samples.iter().flatten().map(|it| it.asked));
         let checked_until = checked.map(|asked| asked + SAMPLE_LIFETIME);

@@ -24,10 +24,10 @@ use super::{clock::Clocks, incarnation::Incarnation, leader::Leader, messages::R
 use crate::{
     LedgerTime,
     dial::LEAD,
-    protocol::{Op, Read, Write},
+    protocol::{Op, Write},
 };
 
-/// For how long into a tenure a confirmation or a deadline waits for the first horizon after an outage.
+/// For how long into a tenure any batch but one of plain anchors waits for the first horizon after an outage.
 const HORIZON_PATIENCE: Duration = LEAD.checked_div(2).unwrap();
 
 /// The times that the leader has asked a majority. One survey serves all the batches that came before it began.
@@ -68,6 +68,11 @@ impl Incarnation {
         }
     }
 
+    /// What a majority has lately said has passed, and this replica's own `latest`.
+    pub fn time_unasked(&self) -> Reading {
+        Reading { earliest: self.clock.lock().passed(), latest: self.store.dial.read().latest }
+    }
+
     /// Gives a batch what witnesses would have: a judgement of its deadlines, and a majority's reading from after it
     /// arrived. Only a deadline makes it wait for that before its round.
     pub async fn time_batch(
@@ -76,7 +81,8 @@ impl Incarnation {
         ops: &mut [Op],
     ) -> BoxFuture<'static, Reading> {
         let is_dated = ops.iter().any(|op| matches!(op, Op::Write(Write::AppendBy(..))));
-        let is_patient = is_dated || ops.iter().any(|op| matches!(op, Op::Read(Read::Confirm(..))));
+        let is_patient =
+            !ops.iter().all(|op| matches!(op, Op::Write(Write::Append(it)) if it.fence().is_none()));
         let (this, first, until) = (self.clone(), self.surveys.next(), leader.began + HORIZON_PATIENCE);
         let time = async move {
             let mut time = first.await;

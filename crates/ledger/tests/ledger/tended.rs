@@ -2,14 +2,14 @@
 
 use std::{future::poll_fn, sync::Arc, task::Poll};
 
-use keelbox_ledger_client::{Client, Outcome, Pipe};
+use keelbox_ledger_client::{Client, Outcome, Outcomes, Pipe};
 use parking_lot::{Mutex, MutexGuard};
 use tokio::sync::mpsc;
 use tokio_util::task::AbortOnDropHandle;
 
 pub struct Tended<Tag> {
     pipe: Arc<Mutex<Pipe<Tag>>>,
-    outcomes: mpsc::UnboundedReceiver<Vec<(Tag, Outcome)>>,
+    outcomes: mpsc::UnboundedReceiver<Outcomes<Tag>>,
     _task: AbortOnDropHandle<()>,
 }
 
@@ -34,6 +34,10 @@ impl<Tag: Send + 'static> Tended<Tag> {
     }
 
     pub async fn recv(&mut self, outcomes: &mut Vec<(Tag, Outcome)>) {
-        outcomes.extend(self.outcomes.recv().await.expect("the task runs until this is dropped"));
+        outcomes.extend(self.recv_timed().await.into_iter().map(|(tag, outcome, _)| (tag, outcome)));
+    }
+
+    pub async fn recv_timed(&mut self) -> Outcomes<Tag> {
+        self.outcomes.recv().await.expect("the task runs until this is dropped")
     }
 }

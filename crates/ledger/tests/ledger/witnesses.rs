@@ -3,7 +3,7 @@
 use futures::TryStreamExt;
 use keelbox_chain::{FenceKind, Record, Rejection};
 use keelbox_ledger::Writer;
-use keelbox_ledger_client::{Client, ClientConfig, LedgerTime, Outcome, ReplicaState, Verdict};
+use keelbox_ledger_client::{Client, ClientConfig, LedgerTime, Outcome, Reading, ReplicaState, Verdict};
 use keelbox_machine::{
     memory::Loss,
     planted::{Bug, plant},
@@ -12,7 +12,8 @@ use keelbox_seal::Role;
 use tokio::time::{sleep, timeout};
 
 use crate::{
-    cluster::{Cluster, millis, never, rejected, seconds, soon, until},
+    cluster::{Cluster, millis, rejected, seconds, soon, until},
+    net::true_time,
     tended::Tended,
 };
 
@@ -180,9 +181,9 @@ async fn a_close_that_cannot_finish_holds_up_no_other_tenant_on_its_link() {
         neighbour.pipe.lock().append_by(0, neighbour.writer.anchor(), LedgerTime::MAX, ());
         neighbour.pipe.lock().flush();
         assert_eq!(neighbour.outcome().await, Some(PUBLISHED));
-        neighbour.pipe.lock().confirm_with_time(0, tenant, generation, ());
+        neighbour.pipe.lock().confirm(0, tenant, generation, ());
         neighbour.pipe.lock().flush();
-        assert_eq!(neighbour.outcome().await, Some(Outcome::Timed(true)));
+        assert_eq!(neighbour.outcome().await, Some(Outcome::Confirmed(true)));
         sleep(millis(50)).await;
     }
     assert!(!fence.is_finished());
@@ -240,22 +241,61 @@ async fn writes_go_on_with_no_leader_but_one_witness_is_not_enough() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn witnesses_neither_tell_the_time_nor_pass_an_anchor_that_has_a_deadline() {
+async fn witnesses_tell_the_time_and_pass_an_anchor_that_has_a_deadline_with_no_leader() {
     let cluster = Cluster::new().await;
     let mut owner = Owner::cut_off_from(&cluster, &[]).await;
     (0..3).for_each(|member| cluster.isolate(member));
-    assert_eq!(owner.write().await, Some(PUBLISHED));
+    sleep(millis(300)).await;
     let (tenant, generation) = (owner.writer.head.tenant(), owner.writer.head.generation());
-    owner.pipe.lock().confirm_with_time(0, tenant, generation, ());
-    owner.pipe.lock().append_by(0, owner.writer.anchor(), LedgerTime::MAX, ());
-    assert_eq!(owner.write().await, None);
-    never(owner.pipe.recv(&mut Vec::new())).await;
-    cluster.net.heal();
-    let mut outcomes = Vec::new();
-    while outcomes.len() < 3 {
-        soon(owner.pipe.recv(&mut outcomes)).await;
+    let now = LedgerTime::ZERO + true_time();
+    owner.pipe.lock().confirm(0, tenant, generation, ());
+    owner.pipe.lock().append_by(0, owner.writer.anchor(), now + millis(1), ());
+    owner.pipe.lock().flush();
+    let time = Reading { earliest: now, latest: now };
+    assert_eq!(
+        soon(owner.pipe.recv_timed()).await,
+        [Outcome::Confirmed(true), PUBLISHED].map(|it| ((), it, time))
+    );
+}
+
+/// One follower keeps an anchor in time, and the owner reaches the others only after its deadline. Returns the verdict,
+/// and whether the chain holds the anchor in the end.
+async fn late_at_all_but_one(is_kept: bool) -> (Outcome, bool) {
+    let cluster = Cluster::new().await;
+    let [leader, keeper, third] = cluster.roles();
+    let mut owner = Owner::cut_off_from(&cluster, &[]).await;
+    // A new start takes the horizon as said.
+    sleep(seconds(1)).await;
+    let (anchor, deadline) = (owner.writer.anchor(), LedgerTime::ZERO + true_time() + millis(50));
+    cluster.isolate(keeper);
+    for member in [leader, third].into_iter().chain((!is_kept).then_some(keeper)) {
+        cluster.net.hold("owner", &cluster.members[member].name);
     }
-    assert_eq!(outcomes, [Outcome::Timed(true), PUBLISHED, PUBLISHED].map(|outcome| ((), outcome)));
+    owner.pipe.lock().append_by(0, anchor.clone(), deadline, ());
+    owner.pipe.lock().flush();
+    sleep(millis(60)).await;
+    assert_eq!(cluster.metric(keeper, "witnessed_total"), f64::from(is_kept));
+    cluster.net.heal();
+    cluster.isolate(keeper);
+    let ((), outcome, _) = soon(owner.pipe.recv_timed()).await.remove(0);
+    cluster.net.heal();
+    cluster.isolate(third);
+    sleep(seconds(5)).await;
+    (outcome, cluster.head(&owner.writer).await.last == anchor)
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_anchor_that_is_called_late_never_lands_though_a_witness_has_kept_it() {
+    let is_late =
+        |outcome| matches!(outcome, Outcome::Verdict(Verdict::Rejected { why: Rejection::Late, .. }));
+    for (bug, is_kept, lands) in
+        [(None, false, false), (None, true, false), (Some(Bug::LateIsFinal), true, true)]
+    {
+        plant(bug);
+        let (outcome, has_landed) = late_at_all_but_one(is_kept).await;
+        plant(None);
+        assert_eq!((is_late(outcome), has_landed), (true, lands), "{bug:?}, kept: {is_kept}");
+    }
 }
 
 /// The followers witness anchors and lose power at once, with the leader. Returns whether the anchors survive.

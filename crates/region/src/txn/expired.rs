@@ -41,6 +41,12 @@ impl Txn<'_> {
         deadline < self.heard() || self.access.peek(|state| deadline < state.expired.before)
     }
 
+    /// Whether `Due` lists a deadline that is before `now`, and has not been heard to pass.
+    pub fn has_deadline_in_doubt(&mut self, now: u64) -> Result<bool, Error> {
+        let [from, to] = [self.heard(), now].map(|time| [&[DUE_EXPIRY][..], &time.to_be_bytes()].concat());
+        Ok(from < to && !self.scan_range(Due, &from, Some(&to), 1)?.is_empty())
+    }
+
     /// How many keys `Due` lists with a deadline that [has passed](Txn::has_passed).
     pub fn count_expired(&mut self) -> Result<u64, Error> {
         let (mut expired, rest) = self.expired_past_the_tally()?;

@@ -4,7 +4,7 @@
 //! entry in `Records` alone then misleads. So a transaction that [keeps to plain
 //! records](Txn::keep_to_plain_records) cannot read such a key, and makes it plain before it writes it, as `SET` does.
 
-use super::Txn;
+use super::{Shortage, Txn};
 use crate::{
     Error,
     Space::{self, Due, Fields, Flush, KeyMeta, Records},
@@ -63,8 +63,9 @@ impl Txn<'_> {
 
     pub(super) fn has_expired(&mut self, key: &[u8]) -> Result<bool, Error> {
         match self.get(KeyMeta, key)?.and_then(|meta| latest_deadline(&meta)) {
-            Some(deadline) => Ok(self.has_passed(deadline) || deadline < self.now()?),
-            None => Ok(false),
+            Some(deadline) if self.has_passed(deadline) => Ok(true),
+            Some(deadline) if deadline < self.now()? => Err(self.lack(Shortage::Time)),
+            _ => Ok(false),
         }
     }
 
@@ -72,7 +73,10 @@ impl Txn<'_> {
         if self.count_bounds([Due]) == [0] {
             return Ok(0);
         }
-        self.now()?;
+        let now = self.now()?;
+        if self.has_deadline_in_doubt(now)? {
+            return Err(self.lack(Shortage::Time));
+        }
         let mut expired = self.count_expired()?;
         for (due, _) in self.scan_range(Due, &[DUE_START], Some(&[DUE_EXPIRY]), usize::MAX)? {
             let key = due.get(1 + 2 * size_of::<u64>()..).unwrap_or_default();

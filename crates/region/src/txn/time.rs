@@ -17,8 +17,8 @@ pub const COMMIT_WINDOW: Duration = Duration::from_secs(8);
 pub struct Time {
     /// The ledger has reached this.
     pub heard: u64,
-    /// It is no earlier than the request.
-    pub is_current: bool,
+    /// A time that is no earlier than the request, if the ledger has been asked for one.
+    pub now: Option<u64>,
 }
 
 impl Txn<'_> {
@@ -33,7 +33,7 @@ impl Txn<'_> {
 
     /// A time that is no earlier than the request. It costs a trip to the ledger, and another run of the body.
     pub(super) fn now(&mut self) -> Result<u64, Error> {
-        if self.time.is_current { Ok(self.time.heard) } else { Err(self.lack(Shortage::Time)) }
+        self.time.now.ok_or_else(|| self.lack(Shortage::Time))
     }
 
     /// A time that the ledger has reached. If this transaction writes, it takes effect within [`COMMIT_WINDOW`] of

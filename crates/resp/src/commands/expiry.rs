@@ -114,6 +114,7 @@ pub fn persist(call: &mut Call, words: &[Bytes]) -> Result<Reply> {
 pub fn ttl(call: &mut Call, words: &[Bytes]) -> Result<Reply> {
     let Some(meta) = call.keys.find(&words[1])? else { return Ok(Reply::Integer(-2)) };
     let Some(time) = time_of(call, meta.expiry)? else { return Ok(Reply::Integer(-1)) };
+    call.keys.settle_expiry(&words[1], meta)?;
     let unit = Unit::of(words);
     let millis = if unit.is_absolute { time } else { time.saturating_sub(call.keys.now()?) };
     let rounded = millis.saturating_add(unit.millis as u64 / 2) / unit.millis as u64;

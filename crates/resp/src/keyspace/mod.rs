@@ -57,7 +57,7 @@ pub enum Stop {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Wait {
-    /// A time of the ledger's that is no earlier than the request.
+    /// A time of the ledger's that is no earlier than the request. If that is known, for it to be heard to pass.
     Time,
     /// The time by which the lifetimes that earlier generations left unstarted had begun.
     InheritedTime,
@@ -339,7 +339,7 @@ impl<'a, 'txn> Keyspace<'a, 'txn> {
 
     /// The ledger's time, no earlier than the request.
     pub fn now(&self) -> Result<u64> {
-        if self.moment.is_current { Ok(self.heard()) } else { Err(Wait::Time.into()) }
+        Ok(self.moment.now.ok_or(Wait::Time)?.max(self.heard()))
     }
 
     /// A time that the ledger has reached.
@@ -375,6 +375,15 @@ impl<'a, 'txn> Keyspace<'a, 'txn> {
         })
     }
 
+    /// Stores when a key that has been found with `meta` expires, if so far only this process knows. A successor could
+    /// start its lifetime a little earlier, so this must be done before a client is told.
+    pub fn settle_expiry(&mut self, key: &[u8], meta: Meta) -> Result<()> {
+        match self.deadline(meta.expiry)? {
+            Deadline::At(time) => self.change_meta(key, meta, Meta { expiry: Expiry::At(time), ..meta }),
+            Deadline::Never | Deadline::After { .. } => Ok(()),
+        }
+    }
+
     fn has_passed(&self, expiry: Expiry) -> bool {
         matches!(expiry, Expiry::At(time) if time < self.heard())
     }
@@ -390,9 +399,10 @@ impl<'a, 'txn> Keyspace<'a, 'txn> {
         match self.margin_millis {
             _ if self.txn.has_passed(time) => return Ok(false),
             _ if is_own => {}
-            None if self.moment.is_current => _ = self.txn.date(),
-            _ if self.moment.is_current || planted::is_on(Bug::AliveByTimeLastHeard) => {}
-            Some(margin) if time - heard >= margin => {
+            _ if self.moment.now.is_some_and(|now| time < now) => return Err(Wait::Time.into()),
+            None if self.moment.now.is_some() => _ = self.txn.date(),
+            _ if self.moment.now.is_some() || planted::is_on(Bug::AliveByTimeLastHeard) => {}
+            Some(margin) if time - heard >= margin + self.moment.doubt_millis => {
                 self.presumed_until = Some(time.min(self.presumed_until.unwrap_or(time)))
             }
             _ => return Err(Wait::Time.into()),

@@ -13,7 +13,7 @@ use std::{
     sync::atomic::{AtomicBool, AtomicU64, Ordering::SeqCst},
 };
 
-use keelbox_enclave::{Error, Session};
+use keelbox_enclave::{Error, LedgerTime, Session};
 use parking_lot::Mutex;
 
 use super::Wait;
@@ -24,10 +24,18 @@ const MAX_STARTS: usize = 2048;
 /// What a transaction knows of the ledger's time.
 #[derive(Clone, Copy)]
 pub struct Moment {
-    /// The time that it has heard is no earlier than the requests.
-    pub is_current: bool,
+    /// A time that is no earlier than the requests, if the ledger has been asked for one.
+    pub now: Option<u64>,
+    /// How far past the time that has been heard the gate's is likely to be.
+    pub doubt_millis: u64,
     /// Issued after the requests arrived.
     pub ticket: u64,
+}
+
+impl Moment {
+    pub fn new(session: &Session, now: Option<LedgerTime>, ticket: u64) -> Self {
+        Self { now: now.map(LedgerTime::as_millis), doubt_millis: session.doubt().as_millis() as u64, ticket }
+    }
 }
 
 #[derive(Default)]
@@ -54,21 +62,22 @@ impl Timeline {
     /// `millis` must come from a ledger operation that began after the ticket was issued.
     pub fn note(&self, ticket: u64, millis: u64) {
         let starts = &mut self.known.lock().starts;
-        match starts.back_mut() {
-            Some((newest, _)) if ticket <= *newest => {}
-            Some((newest, time)) if millis <= *time => *newest = ticket,
-            _ => starts.push_back((ticket, millis)),
+        if starts.back().is_some_and(|(newest, _)| ticket <= *newest) {
+            return;
         }
+        // The earlier requests had arrived by then too.
+        while starts.pop_back_if(|(_, time)| millis <= *time).is_some() {}
+        starts.push_back((ticket, millis));
         if starts.len() > MAX_STARTS {
             starts.pop_front();
         }
     }
 
     /// Asks the ledger for a time that is no earlier than this call.
-    pub async fn now(&self, session: &Session) -> Result<u64, Error> {
+    pub async fn now(&self, session: &Session) -> Result<LedgerTime, Error> {
         let ticket = self.ticket();
-        let now = session.now().await?.as_millis();
-        self.note(ticket, now);
+        let now = session.now().await?;
+        self.note(ticket, now.as_millis());
         Ok(now)
     }
 

@@ -11,7 +11,7 @@ use keelbox_enclave::{
 };
 
 use super::{
-    Deadline, Expiry, HasMeta, Keyspace, Meta, Result,
+    Deadline, Expiry, HasMeta, Keyspace, Meta, Result, Wait,
     hash::field_key,
     meta::{DUE_EXPIRY, DUE_FIELDS, DUE_START, pack, unpack, unreadable},
 };
@@ -231,7 +231,9 @@ impl Keyspace<'_, '_> {
         if !self.has_meta()? || self.count_expiring()? == 0 {
             return Ok((self.txn.count(Records)?, 0));
         }
-        self.now()?;
+        if self.txn.has_deadline_in_doubt(self.now()?)? {
+            return Err(Wait::Time.into());
+        }
         let expired = self.txn.count_expired()?;
         // The last half second's lifetimes are not listed by their deadlines yet. Looking deletes those that have ended.
         for (due, _) in self.txn.scan_range(Due, &[DUE_START], Some(&[DUE_START + 1]), usize::MAX)? {
