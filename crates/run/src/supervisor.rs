@@ -65,8 +65,8 @@ pub fn run(args: &Args, Prepared { login, plan, sandbox, ends }: Prepared) -> Re
             published
                 .push((listener.with_context(|| format!("cannot listen on {}", route.address))?, route.port));
         }
-        let Ends { fuse, syncer, sync_calls, listeners, streams } = ends;
-        let device = Device::new(fuse).context("cannot mount a volume")?;
+        let Ends { fuse, processes, syncer, dropper, sync_calls, listeners, streams } = ends;
+        let device = Device::new(fuse, processes, dropper).context("cannot mount a volume")?;
         let volume = Volume::open(login, &args.volume).await;
         let volume = volume.map_err(|why| cannot_open(args, why))?;
         volume.serve(device, syncer, sync_calls).context("cannot serve the volume")?;
@@ -165,7 +165,7 @@ impl Supervisor {
 
     /// Waits for the last changes and output of a command that has ended.
     async fn finish(&self, written: impl Future<Output = Result<()>>, is_stopping: bool) -> Result<()> {
-        // Every process has gone, so whatever they had mapped has been written to the volume.
+        // Every process has gone, and whatever they had mapped has been collected.
         tokio::select! {
             anchored = self.volume.barrier() => anchored?,
             () = sleep(STOP_PATIENCE), if is_stopping => return Err(stopped().into()),

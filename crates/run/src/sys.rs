@@ -1,6 +1,7 @@
 //! The system calls that have no safe wrapper. All of the crate's unsafe code is here.
 #![allow(unsafe_code)]
 
+use rustix::mm::{self, MapFlags, ProtFlags};
 use rustix::mount::MountAttrFlags;
 use rustix::process::Pid;
 use rustix::thread::UnshareFlags;
@@ -37,6 +38,17 @@ pub fn unshare(namespaces: UnshareFlags) -> io::Result<()> {
 pub fn close_all_on_exec() -> io::Result<()> {
     // SAFETY: with this flag nothing is closed in this process.
     check(unsafe { libc::syscall(libc::SYS_close_range, 3, u32::MAX, libc::CLOSE_RANGE_CLOEXEC) })
+}
+
+/// Starts a thread with an empty table of descriptors. `work` must bring no descriptor along, and give none away.
+pub fn spawn_without_descriptors(work: impl FnOnce() + Send + 'static) -> io::Result<()> {
+    let run = || {
+        // SAFETY: the other threads keep the old table, and this one has no use for what is in it.
+        if unsafe { libc::syscall(libc::SYS_close_range, 0, u32::MAX, libc::CLOSE_RANGE_UNSHARE) } == 0 {
+            work();
+        }
+    };
+    std::thread::Builder::new().spawn(run).map(drop)
 }
 
 /// Applies a seccomp filter, and gives the descriptor that it notifies. Once a call has been received from that, only a
@@ -115,6 +127,42 @@ pub fn take_foreground(command: &mut Command) {
             libc::signal(libc::SIGTTOU, before);
             Ok(())
         });
+    }
+}
+
+/// The start of a file, mapped for loads and stores.
+pub struct SharedPage(*mut u8);
+
+impl SharedPage {
+    /// No page is smaller.
+    const BYTES: usize = 4096;
+
+    /// The file must not be empty.
+    pub fn of(file: BorrowedFd) -> io::Result<Self> {
+        let access = ProtFlags::READ | ProtFlags::WRITE;
+        // SAFETY: the kernel picks a place that is free.
+        Ok(Self(
+            unsafe { mm::mmap(std::ptr::null_mut(), Self::BYTES, access, MapFlags::SHARED, file, 0) }?.cast(),
+        ))
+    }
+
+    pub fn load(&self, at: usize) -> u8 {
+        assert!(at < Self::BYTES);
+        // SAFETY: it is within the mapping, to which there is no reference.
+        unsafe { self.0.add(at).read_volatile() }
+    }
+
+    pub fn store(&self, at: usize, byte: u8) {
+        assert!(at < Self::BYTES);
+        // SAFETY: as for a load.
+        unsafe { self.0.add(at).write_volatile(byte) }
+    }
+}
+
+impl Drop for SharedPage {
+    fn drop(&mut self) {
+        // SAFETY: nothing else knows of the mapping.
+        let _ = unsafe { mm::munmap(self.0.cast(), Self::BYTES) };
     }
 }
 

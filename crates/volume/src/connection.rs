@@ -14,7 +14,10 @@ use futures::{
     future::{BoxFuture, MaybeDone, maybe_done},
     stream,
 };
-use keelbox_enclave::{Arrived, Charge, Error, Pending, Session, Traffic, Txn, files::FileError};
+use keelbox_enclave::{
+    Arrived, Charge, Error, Pending, Session, Traffic, Txn,
+    files::{FileError, FileTxn},
+};
 use keelbox_machine::Stream;
 use tokio::{
     io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt},
@@ -40,6 +43,8 @@ const GATED_REPLIES: usize = 4096;
 const FETCHES_AT_ONCE: usize = 16;
 /// A client asks something every second, so one that is quiet or takes no replies for this long is gone.
 const STALL_LIMIT: Duration = Duration::from_secs(60);
+/// How long `df` waits for deleted bytes to be freed. A client that hears nothing for 3 s leaves.
+const USAGE_PATIENCE: Duration = Duration::from_secs(2);
 /// What a row or an edit takes in memory, besides its bytes.
 const STEP_BYTES: usize = 256;
 
@@ -275,6 +280,13 @@ async fn fetch(
     arrived: Option<Arrived>,
     (volume, id, needs, fetch): (Arc<Bound>, u64, u64, Fetch),
 ) -> Result<(Reply, Option<Charge>), FileError> {
+    if fetch == Fetch::Usage {
+        // What has been deleted must not count. It asks first, since even an idle collection waits at the gate.
+        let has_garbage = |txn: &mut Txn| FileTxn::run(txn, Default::default(), |txn| txn.has_garbage());
+        if session.read_ungated(arrived.as_ref(), has_garbage).await?? {
+            timeout(USAGE_PATIENCE, session.files().collect_garbage()).await.unwrap_or(Ok(true))?;
+        }
+    }
     // The answer, and then its frame beside it.
     let charge = session.share().charge(2 * fetched_bytes(&fetch)).await.map_err(Error::from)?;
     let fetched = volume.fetch(&session, arrived.as_ref(), needs, fetch).await?;

@@ -62,7 +62,6 @@ impl Program {
             row_cache_bytes: pick(rng, &[2 << 10, 1 << 20]),
             byte_cache_bytes: pick(rng, &[1, 8 << 10]),
             window_bytes: pick(rng, &[4 << 10, 1 << 20]),
-            ..Limits::default()
         };
         let lost = match Volume::open_on(machine, login, "main", limits).await {
             Ok(volume) => {

@@ -1,11 +1,12 @@
 //! The sandbox's first process. When it ends, the kernel kills every other one inside.
 
 use super::channel::{CannotRun, Channel, Event, Order};
-use super::{Plan, VOLUME, network, privileges, rehearsal, root, streams, sync_calls, syncer};
+use super::{Plan, VOLUME, network, privileges, probe, rehearsal, root, streams, sync_calls, syncer};
 use crate::SECRET_VARIABLE;
 use crate::sys;
 use anyhow::{Context, Result, bail, ensure};
 use rustix::process::{self, DumpableBehavior, Pid, Signal, WaitOptions};
+use std::fs::File;
 use std::io::{self, ErrorKind};
 use std::os::fd::{AsFd, OwnedFd};
 use std::os::unix::process::CommandExt;
@@ -21,7 +22,7 @@ pub fn killed_by(signal: i32) -> u8 {
 }
 
 /// Runs in a fork of `keelbox run`.
-pub fn enter(plan: &Plan, orders: Channel, events: Channel, syncs: Channel) -> ! {
+pub fn enter(plan: &Plan, orders: Channel, events: Channel, syncs: [Channel; 2]) -> ! {
     let ended = privileges::enter_namespaces().and_then(|()| match sys::fork()? {
         Some(init) => Ok(events.send(&Event::Forked(init.as_raw_pid()), None).map(|()| 0)?),
         None => run(plan, orders, &events, syncs),
@@ -32,7 +33,7 @@ pub fn enter(plan: &Plan, orders: Channel, events: Channel, syncs: Channel) -> !
     }))
 }
 
-fn run(plan: &Plan, orders: Channel, events: &Channel, syncs: Channel) -> Result<u8> {
+fn run(plan: &Plan, orders: Channel, events: &Channel, syncs: [Channel; 2]) -> Result<u8> {
     let proceed = || {
         ensure!(matches!(orders.receive()?, Some((Order::Proceed, _))), "keelbox run has ended");
         Ok(())
@@ -47,20 +48,23 @@ fn run(plan: &Plan, orders: Channel, events: &Channel, syncs: Channel) -> Result
     sys::close_all_on_exec().context("it needs Linux 6.6 or later")?;
     let callers_folder = std::env::current_dir().unwrap_or_default();
 
-    let spare_fuse = root::open_fuse()?;
+    let (probe_fuse, rehearsal_fuse) = (root::open_fuse()?, root::open_fuse()?);
     let (fuse, machine) = root::build()?;
     let left_out = machine.keep_fresh()?;
     let explain = |error: &io::Error| cannot_run(plan, error, &left_out, &callers_folder);
-    rehearsal::rehearse(command(plan), spare_fuse, events, explain)?;
+    probe::probe(probe_fuse, events)?;
+    rehearsal::rehearse(command(plan), rehearsal_fuse, events, explain)?;
     let listeners = network::set_up(plan)?;
     let mut command = command(plan);
     let streams = streams::create(&plan.wiring, &mut command)?;
     privileges::drop_for_good()?;
-    [fuse].into_iter().chain(listeners).chain(streams).try_for_each::<_, Result<()>>(hand_out)?;
+    let processes = File::open("/proc")?.into();
+    [fuse, processes].into_iter().chain(listeners).chain(streams).try_for_each::<_, Result<()>>(hand_out)?;
     events.send(&Event::Descriptor, sync_calls::intercept()?.as_ref().map(AsFd::as_fd))?;
 
     proceed()?;
     std::env::set_current_dir(VOLUME).context("cannot enter the volume")?;
+    let back_door = syncer::BackDoor::open().context("cannot enter the volume")?;
     let spawned = command.spawn();
     // The command must be alone in holding its streams, so that its closing them is seen.
     drop(command);
@@ -73,8 +77,12 @@ fn run(plan: &Plan, orders: Channel, events: &Channel, syncs: Channel) -> Result
         }
     };
     thread::Builder::new().spawn(move || obey(&orders, command))?;
-    thread::Builder::new().spawn(move || syncer::obey(&syncs))?;
+    for channel in syncs {
+        thread::Builder::new().spawn(move || syncer::obey(&channel))?;
+    }
     let status = reap(command, events)?;
+    end_the_others()?;
+    back_door.collect_for_the_last_time().context("cannot collect the command's last stores")?;
     let mut arguments = plan.command[1..].iter().map(Path::new);
     if status != 0
         && let Some(path) = arguments.find(|path| callers_folder.join(path).is_file() && !path.exists())
@@ -140,6 +148,15 @@ fn reap(command: Pid, events: &Channel) -> Result<u8> {
             events.send(&Event::Suspended, None)?;
         }
     }
+}
+
+/// The kernel would kill them when we end, but then take the mount away while their pages are still being written back.
+fn end_the_others() -> Result<()> {
+    ensure!(process::getpid().is_init(), "the sandbox has no namespace of its own");
+    // The group of the first process stands for all others in the namespace.
+    let _ = process::kill_process_group(Pid::INIT, Signal::KILL);
+    while rustix::io::retry_on_intr(|| process::wait(WaitOptions::empty())).is_ok() {}
+    Ok(())
 }
 
 /// `keelbox run -- python app.py` looks for `app.py` in the volume, which is seldom what a new user meant.

@@ -11,6 +11,7 @@ mod machine;
 mod mounts;
 mod network;
 mod privileges;
+pub mod probe;
 mod rehearsal;
 mod root;
 mod routes;
@@ -23,7 +24,7 @@ pub use init::killed_by;
 pub use streams::{Streams, Wiring};
 
 use crate::sys;
-use crate::volume::Preview;
+use crate::volume::{Preview, serve_probe};
 use anyhow::{Context, Result, bail};
 use channel::{Channel, Order};
 use parking_lot::Mutex;
@@ -52,7 +53,11 @@ pub struct Plan {
 pub struct Ends {
     /// `/dev/fuse`, mounted at [`VOLUME`].
     pub fuse: OwnedFd,
+    /// The sandbox's `/proc`.
+    pub processes: OwnedFd,
+    /// A sync can wait for a punch, and that for its pages to be dropped. So each has its own.
     pub syncer: Syncer,
+    pub dropper: Syncer,
     pub sync_calls: SyncCalls,
     /// In the order of [`Plan::listen`].
     pub listeners: Vec<OwnedFd>,
@@ -74,33 +79,34 @@ impl Sandbox {
     /// This forks, so call it on the main thread before any other is started.
     pub fn build(plan: &Plan, preview: Preview) -> Result<(Self, Ends)> {
         let ((orders, inner_orders), (events, inner_events)) = (Channel::pair()?, Channel::pair()?);
-        let (syncs, inner_syncs) = Channel::pair()?;
+        let ((syncs, inner_syncs), (drops, inner_drops)) = (Channel::pair()?, Channel::pair()?);
         // A new PID namespace starts with a child's child, which becomes ours when its parent ends.
         process::set_child_subreaper(Some(process::getpid()))?;
         let Some(middle) = sys::fork()? else {
-            drop((orders, events, syncs));
-            init::enter(plan, inner_orders, inner_events, inner_syncs)
+            drop((orders, events, syncs, drops));
+            init::enter(plan, inner_orders, inner_events, [inner_syncs, inner_drops])
         };
-        drop((inner_orders, inner_events, inner_syncs));
+        drop((inner_orders, inner_events, inner_syncs, inner_drops));
         process::waitpid(Some(middle), WaitOptions::empty())?;
         let pid = match events.receive()? {
             Some((Event::Forked(pid), _)) => Pid::from_raw(pid).context("the sandbox has no process")?,
             other => return Err(failure(other)),
         };
         let init = process::pidfd_open(pid, PidfdFlags::empty()).context("it needs Linux 6.6 or later")?;
-        let syncer = Syncer { channel: syncs, init: init.try_clone()? };
+        let (syncer, dropper) = (Syncer(syncs), Syncer(drops));
         let sandbox = Self { pid, init, orders: orders.into(), events };
         sandbox.orders.lock().send(&Order::Proceed, None)?;
+        serve_probe(sandbox.next_descriptor()?)?;
         sandbox.check_command(preview)?;
         let mut next = || sandbox.next_descriptor();
-        let fuse = next()?;
+        let (fuse, processes) = (next()?, next()?);
         let listeners = plan.listen.iter().map(|_| next()).collect::<Result<_>>()?;
         let streams = Streams::receive(&plan.wiring, &mut next)?;
         let sync_calls = match sandbox.events.receive()? {
             Some((Event::Descriptor, listener)) => SyncCalls(listener.map(Arc::new)),
             other => return Err(failure(other)),
         };
-        Ok((sandbox, Ends { fuse, syncer, sync_calls, listeners, streams }))
+        Ok((sandbox, Ends { fuse, processes, syncer, dropper, sync_calls, listeners, streams }))
     }
 
     /// Serves the rehearsal, and fails if it shows that the command cannot be started.

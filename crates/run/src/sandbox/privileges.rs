@@ -72,12 +72,13 @@ pub fn drop_for_good() -> Result<()> {
 
 /// With no rules, the calls always fail.
 fn refuse(calls: &[i64], rules: &[SeccompRule], error: Errno) -> Result<()> {
-    apply(&filter(calls, rules, SeccompAction::Errno(error.raw_os_error() as u32))?)
+    let calls: Vec<_> = calls.iter().map(|call| (*call, rules)).collect();
+    apply(&filter(&calls, SeccompAction::Errno(error.raw_os_error() as u32))?)
 }
 
 /// A filter that allows everything else.
-pub fn filter(calls: &[i64], rules: &[SeccompRule], action: SeccompAction) -> Result<BpfProgram> {
-    let rules = calls.iter().flat_map(|call| [*call, call | X32]).map(|call| (call, rules.to_vec()));
+pub fn filter(calls: &[(i64, &[SeccompRule])], action: SeccompAction) -> Result<BpfProgram> {
+    let rules = calls.iter().flat_map(|&(call, rules)| [call, call | X32].map(|call| (call, rules.to_vec())));
     let architecture = std::env::consts::ARCH.try_into()?;
     Ok(SeccompFilter::new(rules.collect(), SeccompAction::Allow, action, architecture)?.try_into()?)
 }

@@ -14,6 +14,8 @@ use std::{fs, io};
 
 /// These are not the machine's.
 const OWN_FOLDERS: [&str; 5] = ["/dev", "/proc", "/sys", "/tmp", VOLUME];
+/// With `sync`, a write returns only once its pages have been written back.
+pub const VOLUME_OPTIONS: [(&str, &str); 2] = [("default_permissions", ""), ("sync", "")];
 const HARMLESS_DEVICES: [&str; 6] = ["null", "zero", "full", "random", "urandom", "tty"];
 const DEVICE_LINKS: [(&str, &str); 5] = [
     ("fd", "/proc/self/fd"),
@@ -60,8 +62,7 @@ pub fn build() -> Result<(OwnedFd, Machine)> {
     mounts::create("proc", &[], READ_ONLY, &inside("/proc"))
         .context("cannot mount its /proc; a container must not mask parts of its own")?;
     mounts::bind(Path::new("/sys"), READ_ONLY, &inside("/sys")).context("cannot show /sys")?;
-    mount_fuse(&fuse, &[("default_permissions", "")], &inside(VOLUME))
-        .context("this machine refuses a FUSE mount")?;
+    mount_fuse(&fuse, &VOLUME_OPTIONS, &inside(VOLUME)).context("this machine refuses a FUSE mount")?;
 
     sys::restrict_mount(top.as_fd(), READ_ONLY, false).context("it needs Linux 6.6 or later")?;
     process::fchdir(&top)?;

@@ -1,14 +1,15 @@
 //! Holds a program's `sync` and `syncfs` until its stores through mappings have been collected.
 //!
 //! The kernel passes neither call to FUSE, and in both it only starts the write-back. So a seccomp filter stops the
-//! caller, and tells `keelbox run`.
+//! caller, and tells `keelbox run`. A call for a lease waits in the same way: after a collection the syncer has the file
+//! open, and opening it later would break the lease.
 
 use super::privileges;
 use crate::sys;
 use anyhow::{Context, Result};
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::io::Errno;
-use seccompiler::SeccompAction;
+use seccompiler::{SeccompAction, SeccompCmpArgLen, SeccompCmpOp, SeccompCondition, SeccompRule};
 use std::os::fd::{AsFd, OwnedFd};
 use std::sync::Arc;
 
@@ -16,8 +17,12 @@ use std::sync::Arc;
 ///
 /// A process can have one such listener. If a container has taken that, there is none, and the calls fail with `ENOSYS`.
 pub(super) fn intercept() -> Result<Option<OwnedFd>> {
+    let is_lease =
+        SeccompCondition::new(1, SeccompCmpArgLen::Dword, SeccompCmpOp::Eq, libc::F_SETLEASE as u64)?;
+    let lease = [SeccompRule::new(vec![is_lease])?];
+    let calls = [(libc::SYS_sync, &[][..]), (libc::SYS_syncfs, &[]), (libc::SYS_fcntl, &lease)];
     // The library has no action that notifies, so another stands in for it.
-    let mut filter = privileges::filter(&[libc::SYS_sync, libc::SYS_syncfs], &[], SeccompAction::Log)?;
+    let mut filter = privileges::filter(&calls, SeccompAction::Log)?;
     for step in filter.iter_mut().filter(|step| step.k == libc::SECCOMP_RET_LOG) {
         step.k = libc::SECCOMP_RET_USER_NOTIF;
     }

@@ -1,84 +1,160 @@
-//! Has the kernel write back the mapped pages of files on the volume.
+//! Has the kernel write back, or drop, the pages of files on the volume.
 //!
-//! A thread of the sandbox's first process makes the calls. `keelbox run` must not: if it were killed inside one, that
+//! Threads of the sandbox's first process make the calls. `keelbox run` must not: if it were killed inside one, that
 //! thread would wait for ever for the others to answer it. And the first process may open any file, whatever its mode.
 
 use super::VOLUME;
 use super::channel::Channel;
-use rustix::event::{PollFd, PollFlags, poll};
-use rustix::io::retry_on_intr;
+use crate::sys;
+use rustix::fs::{self, Mode, OFlags};
+use rustix::io::Errno;
 use rustix::process::{self, Resource, Rlimit};
 use serde::{Deserialize, Serialize};
 use std::collections::HashMap;
-use std::fs::File;
-use std::io;
+use std::ffi::OsStr;
 use std::os::fd::OwnedFd;
-use std::path::Path;
+use std::os::unix::ffi::OsStrExt;
+use std::path::{Path, PathBuf};
+use std::sync::mpsc;
+use std::{io, thread};
 
-#[derive(Serialize, Deserialize)]
+/// A folder in the volume's root, in which any file can be given a name. Its own is too long to be a file's.
+pub const BACK_DOOR: &[u8] = &[b'.'; 300];
+/// With this flag, opening a file for neither reading nor writing drops its pages.
+pub const DROP_PAGES: OFlags = OFlags::DIRECT;
+/// Such a handle can sync, and is no obstacle to a lease or an `exec`.
+pub const NEITHER: OFlags = OFlags::RWMODE.union(OFlags::CLOEXEC);
+/// An error that is left over from a killed process is reported once.
+const MAX_SYNCS: usize = 100;
+
+/// An alias is a name behind the back door, which works once.
+#[derive(Clone, Copy, Serialize, Deserialize)]
 pub enum Order {
-    /// Opens a file by a name in the volume's root that works only once.
     Open {
         inode: u64,
-        name: String,
+        alias: u64,
     },
     Close {
         inode: u64,
     },
     /// Writes back every file that is open.
     Sync,
+    /// Then it opens and closes the back door, which reaches `keelbox run` behind any write-back that is under way.
+    DropPages {
+        alias: u64,
+    },
 }
 
 /// The outer end.
-pub struct Syncer {
-    pub(super) channel: Channel,
-    /// The first process.
-    pub(super) init: OwnedFd,
-}
+pub struct Syncer(pub(super) Channel);
 
 impl Syncer {
-    /// Blocks until the order is done, or every process inside has ended, and so has written back what it had mapped.
-    pub fn order(&self, order: &Order) -> io::Result<()> {
-        let answer =
-            self.channel.send(order, None).and_then(|()| self.channel.receive::<Result<(), String>>());
-        match answer {
-            Ok(Some((done, _))) => done.map_err(io::Error::other),
-            Ok(None) => self.wait_for_end(),
-            Err(error) => match error.kind() {
-                io::ErrorKind::BrokenPipe | io::ErrorKind::ConnectionReset => self.wait_for_end(),
-                _ => Err(error),
-            },
+    /// Blocks until the order is done. Gives `false` if its alias has lapsed.
+    pub fn ask(&self, order: &Order) -> io::Result<bool> {
+        self.0.send(order, None)?;
+        match self.0.receive::<Result<bool, String>>()? {
+            Some((done, _)) => done.map_err(io::Error::other),
+            None => Err(io::Error::other("the sandbox has been killed")),
         }
     }
 
-    fn wait_for_end(&self) -> io::Result<()> {
-        retry_on_intr(|| poll(&mut [PollFd::new(&self.init, PollFlags::IN)], None))?;
-        Ok(())
+    pub fn order(&self, order: &Order) -> io::Result<()> {
+        if self.ask(order)? { Ok(()) } else { Err(Errno::NOENT.into()) }
     }
 }
 
-/// Runs inside, once the command has started.
+/// The inner end. While it is open, the way to it takes no lock of the root's.
+pub struct BackDoor(OwnedFd);
+
+impl BackDoor {
+    pub fn open() -> io::Result<Self> {
+        Ok(Self(fs::open(back_door(), OFlags::PATH | OFlags::CLOEXEC, Mode::empty())?))
+    }
+
+    /// Returns once all that is dirty has been collected. No order comes after that.
+    pub fn collect_for_the_last_time(self) -> io::Result<()> {
+        Ok(fs::fstatfs(self.0).map(drop)?)
+    }
+}
+
+/// Runs inside. Call it once the command has started, since it raises a limit that the command would inherit.
 pub fn obey(channel: &Channel) {
-    // Together, the command's processes may map more files than one may open.
     let maximum = process::getrlimit(Resource::Nofile).maximum;
     let _ = process::setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum });
-    let mut files = HashMap::new();
+    let mut keeper = Keeper::new();
     while let Ok(Some((order, _))) = channel.receive() {
-        let done = carry_out(order, &mut files).map_err(|error| error.to_string());
-        let _ = channel.send(&done, None);
+        let _ = channel.send(&keeper.carry_out(order).map_err(|error| error.to_string()), None);
     }
 }
 
-fn carry_out(order: Order, files: &mut HashMap<u64, File>) -> io::Result<()> {
-    match order {
-        Order::Open { inode, name } => {
-            let path = Path::new(VOLUME).join(name);
-            files.insert(inode, File::open(&path)?);
-            // This fails, which makes the kernel drop the name. Or the name would keep a deleted file alive.
-            let _ = path.metadata();
-        }
-        Order::Close { inode } => drop(files.remove(&inode)),
-        Order::Sync => files.values().try_for_each(File::sync_data)?,
+/// Holds files open. Together, the command's processes may have more of them than one table of descriptors holds, so a
+/// keeper that is full passes orders on to another, which has a table of its own.
+struct Keeper {
+    files: HashMap<u64, OwnedFd>,
+    capacity: usize,
+    next: Option<(mpsc::Sender<Order>, mpsc::Receiver<io::Result<bool>>)>,
+}
+
+impl Keeper {
+    fn new() -> Self {
+        // The first one leaves the other half to the rest of its process.
+        let capacity = process::getrlimit(Resource::Nofile).current.map_or(usize::MAX, |it| it as usize / 2);
+        Self { files: HashMap::new(), capacity, next: None }
     }
-    Ok(())
+
+    fn carry_out(&mut self, order: Order) -> io::Result<bool> {
+        match order {
+            Order::Open { inode, alias } if self.files.len() < self.capacity => {
+                Ok(open(alias, NEITHER)?.map(|file| self.files.insert(inode, file)).is_some())
+            }
+            Order::Close { inode } if self.files.remove(&inode).is_some() => Ok(true),
+            Order::Open { .. } | Order::Close { .. } => self.pass_on(order),
+            Order::Sync => {
+                self.files.values().try_for_each(sync)?;
+                if self.next.is_some() { self.pass_on(order) } else { Ok(true) }
+            }
+            Order::DropPages { alias } => {
+                let Some(file) = open(alias, NEITHER | DROP_PAGES)? else { return Ok(false) };
+                drop(fs::open(back_door(), OFlags::DIRECTORY | OFlags::CLOEXEC, Mode::empty())?);
+                // Closing can need the file's lock, which the punch holds until we have answered.
+                thread::Builder::new().spawn(|| drop(file)).map(|_| true)
+            }
+        }
+    }
+
+    fn pass_on(&mut self, order: Order) -> io::Result<bool> {
+        if self.next.is_none() {
+            let ((to_next, orders), (answers, from_next)) = (mpsc::channel(), mpsc::channel());
+            sys::spawn_without_descriptors(move || {
+                let mut keeper = Self::new();
+                let _ = orders.into_iter().try_for_each(|order| answers.send(keeper.carry_out(order)));
+            })?;
+            self.next = Some((to_next, from_next));
+        }
+        let (orders, answers) = self.next.as_ref().expect("it has just been made");
+        orders.send(order).map_err(io::Error::other)?;
+        answers.recv().map_err(io::Error::other)?
+    }
+}
+
+fn back_door() -> PathBuf {
+    Path::new(VOLUME).join(OsStr::from_bytes(BACK_DOOR))
+}
+
+fn open(alias: u64, flags: OFlags) -> io::Result<Option<OwnedFd>> {
+    let path = back_door().join(alias.to_string());
+    let file = match fs::open(&path, flags, Mode::empty()) {
+        Err(Errno::NOENT) => return Ok(None),
+        opened => opened?,
+    };
+    // This fails, which makes the kernel drop the name. Or the name would keep a deleted file alive.
+    let _ = fs::stat(&path);
+    Ok(Some(file))
+}
+
+/// A process that is killed while the kernel sends a file's times leaves an error on the file, though nothing is lost.
+/// A page that we do refuse ends the run by itself.
+fn sync(file: &OwnedFd) -> io::Result<()> {
+    let mut tries = (0..MAX_SYNCS).map(|_| fs::fdatasync(file));
+    Ok(tries.find(|synced| !matches!(synced, Err(Errno::IO | Errno::INTR))).unwrap_or(Err(Errno::IO))?)
 }

@@ -111,9 +111,10 @@ impl Link {
 
     fn bind(&self, reply: &Reply) -> Result<(), End> {
         let &Reply::Anchored { applied, room_bytes } = reply else { return Err(Diverged.into()) };
-        let store = &mut self.shared.state.lock().store;
-        let batches = store.client.connected(applied)?;
-        store.handle_anchored(&batches, room_bytes);
+        let mut state = self.shared.state.lock();
+        let batches = state.store.client.connected(applied)?;
+        state.store.handle_anchored(&batches, room_bytes);
+        self.shared.note_room(&mut state);
         Ok(())
     }
 
@@ -138,6 +139,7 @@ async fn receive(shared: &Shared, mut replies: Replies, silent_ticks: &AtomicU32
             Reply::Anchored { room_bytes, .. } => {
                 let batches = state.store.client.handle_anchored()?;
                 state.store.handle_anchored(&batches, room_bytes);
+                shared.note_room(&mut state);
                 state.pass_barriers();
                 // Before the batches are freed.
                 drop(state);

@@ -6,15 +6,13 @@
 
 mod catalog;
 pub mod client;
+mod collector;
 mod dial;
 mod fuse;
 mod link;
-mod memory;
 mod preview;
-mod spin;
 pub mod store;
 pub mod tree;
-mod write_back;
 
 use std::{
     collections::VecDeque,
@@ -22,36 +20,41 @@ use std::{
     pin::Pin,
     sync::Arc,
     task::{Context, Poll},
+    time::Duration,
 };
 
 use keelbox_machine::Machine;
 use keelbox_volume::protocol::{Failure, check_name};
 use parking_lot::{Condvar, Mutex};
-use rustix::{io::Errno, process};
+use rustix::{
+    io::Errno,
+    process,
+    time::{ClockId, clock_gettime},
+};
 use tokio::{
     runtime::Handle,
     sync::{Notify, oneshot, watch},
+    time::{sleep, timeout},
 };
 use tokio_util::task::AbortOnDropHandle;
 
 pub use self::catalog::{delete, delete_on, list};
 use self::{
+    collector::Collection,
     dial::Dialer,
     link::Link,
     store::{Limits, Stop, Store},
-    tree::{Mounted, Tree},
+    tree::{Mounted, Tree, format::Time},
 };
 pub(crate) use self::{
-    fuse::{Device, widen_read_ahead},
+    fuse::{Device, serve_probe, widen_read_ahead},
     preview::Preview,
 };
-use crate::sandbox::{
-    sync_calls::{SyncCall, SyncCalls},
-    syncer::Syncer,
-};
+use crate::sandbox::{sync_calls::SyncCalls, syncer::Syncer};
 
-/// One part in this many of the memory may stand in for the page cache. Unlike that, it does not give way to the program.
-const DIRECT_CACHE_SHARE: u64 = 8;
+/// The kernel lets go of a deleted file a moment after its last handle. An `O_PATH` descriptor can hold it for ever.
+const FREE_PATIENCE: Duration = Duration::from_secs(1);
+const FREE_POLL: Duration = Duration::from_millis(1);
 
 /// How to reach a tenant.
 #[derive(Clone)]
@@ -88,7 +91,9 @@ struct Shared {
     state: Mutex<State>,
     /// Wakes the link.
     has_news: Notify,
-    wants_write_back: Condvar,
+    /// Wakes the collector.
+    wants_round: Condvar,
+    is_room_short: watch::Sender<bool>,
     lost: watch::Sender<Option<Lost>>,
     /// Each call under way holds a clone.
     calls: Arc<()>,
@@ -99,10 +104,10 @@ struct State {
     mounted: Mounted,
     /// Each with its number, in order. Their holders bound them.
     barriers: VecDeque<(u64, Pass)>,
-    /// Those that get a number after the next round of write-back.
-    early_barriers: Vec<Pass>,
-    /// They go on after that round.
-    sync_calls: Vec<SyncCall>,
+    collection: Collection,
+    clock: fn(&Machine) -> Time,
+    /// As last told to [`Shared::is_room_short`].
+    was_room_short: bool,
     lost: Option<Lost>,
 }
 
@@ -111,9 +116,7 @@ type Pass = oneshot::Sender<Result<(), Lost>>;
 impl Volume {
     /// Takes the volume over, or makes it. Its tasks run on the current tokio runtime.
     pub async fn open(login: Login, name: &str) -> Result<Self, Lost> {
-        let unknown = |error| Lost(format!("cannot tell how much memory there is: {error}"));
-        let direct_cache_bytes = memory::limit_bytes().map_err(unknown)? / DIRECT_CACHE_SHARE;
-        Self::open_on(Machine::os(), login, name, Limits { direct_cache_bytes, ..Limits::default() }).await
+        Self::open_on(Machine::os(), login, name, Limits::default()).await
     }
 
     pub async fn open_on(machine: Machine, login: Login, name: &str, limits: Limits) -> Result<Self, Lost> {
@@ -124,20 +127,24 @@ impl Volume {
             store,
             mounted,
             barriers: VecDeque::new(),
-            early_barriers: Vec::new(),
-            sync_calls: Vec::new(),
+            collection: Collection::default(),
+            #[allow(
+                clippy::disallowed_methods,
+                reason = "a program compares its files' times with its own clock"
+            )]
+            clock: |machine| machine.wall_time().into(),
+            was_room_short: false,
             lost: None,
         });
-        let (has_news, lost, calls) = Default::default();
-        let wants_write_back = Condvar::new();
         let shared = Arc::new(Shared {
             machine,
             runtime: Handle::current(),
             state,
-            has_news,
-            wants_write_back,
-            lost,
-            calls,
+            has_news: Notify::new(),
+            wants_round: Condvar::new(),
+            is_room_short: watch::Sender::default(),
+            lost: watch::Sender::default(),
+            calls: Arc::default(),
         });
         let (link, connection) = Link::open(shared.clone(), dialer, name).await?;
         let volume =
@@ -152,28 +159,20 @@ impl Volume {
 
     /// Serves a mount on threads of its own, until it is unmounted.
     pub(crate) fn serve(&self, device: Device, syncer: Syncer, sync_calls: SyncCalls) -> io::Result<()> {
+        self.shared.state.lock().clock = kernels_time;
         device.serve(self.clone())?;
-        write_back::start(self.clone(), syncer, sync_calls)
+        collector::start(self.clone(), syncer, sync_calls)
     }
 
-    /// Starts a barrier now, whether or not the result is polled. It covers stores through mappings too.
+    /// Starts a barrier now, whether or not the result is polled. It covers all that the program can see.
     pub fn barrier(&self) -> Barrier {
         let (pass, passed) = oneshot::channel();
-        let mut state = self.shared.state.lock();
-        if state.mounted.mappings.files().is_empty() {
-            state.start_barrier(pass);
-            drop(state);
-            self.shared.has_news.notify_one();
-        } else {
-            state.early_barriers.push(pass);
-            drop(state);
-            self.shared.wants_write_back.notify_one();
-        }
+        self.collect_for(pass);
         Barrier(passed)
     }
 
-    /// A barrier for a call that the write-back may itself be waiting for.
-    fn barrier_without_write_back(&self) -> Barrier {
+    /// A barrier for a call that the collector may itself be waiting for.
+    fn barrier_without_collecting(&self) -> Barrier {
         let (pass, passed) = oneshot::channel();
         self.shared.state.lock().start_barrier(pass);
         self.shared.has_news.notify_one();
@@ -200,10 +199,24 @@ impl Volume {
                 Err(Stop::Wait(until)) => until.cancelled().await,
                 Err(Stop::NoRoom { is_certain: true }) if barriers_due == 0 => return Err(Errno::NOSPC),
                 Err(Stop::NoRoom { .. }) => {
-                    self.barrier_without_write_back().await.map_err(|_| Errno::IO)?;
+                    self.wait_for_frees().await;
+                    self.barrier_without_collecting().await.map_err(|_| Errno::IO)?;
                     barriers_due = barriers_due.saturating_sub(1);
                 }
             }
+        }
+    }
+
+    /// Lets the files that have just been deleted give their room back.
+    async fn wait_for_frees(&self) {
+        let state = &self.shared.state;
+        let freed = async {
+            while state.lock().mounted.handles.is_freeing() {
+                sleep(FREE_POLL).await;
+            }
+        };
+        if timeout(FREE_PATIENCE, freed).await.is_err() {
+            state.lock().mounted.handles.stop_awaiting_frees();
         }
     }
 
@@ -224,19 +237,25 @@ impl Volume {
 impl Shared {
     fn attempt<T>(&self, body: impl FnOnce(&mut Tree) -> Result<T, Stop>) -> Result<T, Stop> {
         let mut state = self.state.lock();
-        let State { store, mounted, lost: None, .. } = &mut *state else { return Err(Errno::IO.into()) };
-        #[allow(
-            clippy::disallowed_methods,
-            reason = "a program compares its files' times with its own clock"
-        )]
-        let result = body(&mut Tree { store, mounted, now: self.machine.wall_time().into() });
+        let State { store, mounted, clock, lost: None, .. } = &mut *state else {
+            return Err(Errno::IO.into());
+        };
+        let result = body(&mut Tree { store, mounted, now: clock(&self.machine) });
         store.end_call();
         let has_news = std::mem::take(&mut store.has_news);
+        self.note_room(&mut state);
         drop(state);
         if has_news {
             self.has_news.notify_one();
         }
         result
+    }
+
+    fn note_room(&self, state: &mut State) {
+        let is_short = state.store.is_room_short();
+        if std::mem::replace(&mut state.was_room_short, is_short) != is_short {
+            self.is_room_short.send_replace(is_short);
+        }
     }
 
     fn lose(&self, lost: Lost) {
@@ -279,6 +298,12 @@ impl Future for Barrier {
         let closed = |_| Err(Lost("the volume has been closed".into()));
         Pin::new(&mut self.0).poll(context).map(|passed| passed.unwrap_or_else(closed))
     }
+}
+
+/// The clock by which the kernel dates writes. With a finer one, a file could seem to be made after it was written.
+fn kernels_time(_: &Machine) -> Time {
+    let now = clock_gettime(ClockId::RealtimeCoarse);
+    Time { seconds: now.tv_sec, nanoseconds: now.tv_nsec as u32 }
 }
 
 fn unexpected() -> Lost {

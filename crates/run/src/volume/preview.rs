@@ -33,7 +33,7 @@ use super::{
     Login, Lost,
     client::Outgoing,
     dial::{Connection, Dialer, End},
-    fuse::attributes,
+    fuse::convert::attributes,
     store::{Limits, Stop, Store},
     tree::{Mounted, Tree},
     unexpected,

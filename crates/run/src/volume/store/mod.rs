@@ -13,7 +13,7 @@ use std::{collections::BTreeMap, ops::Range};
 
 pub use batch::{Batch, MAX_CALL_PUNCH_BYTES, MAX_CALL_STEPS};
 use bytes::Bytes;
-use keelbox_volume::protocol::{Fetch, Fetched, Usage, WINDOW_BYTES};
+use keelbox_volume::protocol::{AMPLE_BYTES, Fetch, Fetched, MAX_RUN_BYTES, Usage, WINDOW_BYTES};
 use rustix::io::Errno;
 use tokio_util::sync::CancellationToken;
 
@@ -26,6 +26,10 @@ use super::client::{Client, Diverged};
 
 /// Rows that one miss brings in. Files that were made together are neighbours, and are often used together.
 const FETCH_ROWS: u16 = 128;
+/// With less room than this, each write asks before it begins. A longer one may have to use the overdraft.
+const SHORT_ROOM_BYTES: u64 = (AMPLE_BYTES - WINDOW_BYTES) * 2 / 3;
+/// Writes that were admitted side by side, or just before others took the room, may fill this much of holes past it.
+const GRACE_BYTES: usize = MAX_RUN_BYTES;
 
 /// The memory of one open volume.
 #[derive(Clone, Copy, Debug)]
@@ -33,20 +37,13 @@ pub struct Limits {
     pub row_cache_bytes: usize,
     /// A quarter of it may be read ahead.
     pub byte_cache_bytes: u64,
-    /// For the files that are read past the kernel's page cache.
-    pub direct_cache_bytes: u64,
     /// Past this much that is not anchored, calls that change the volume wait.
     pub window_bytes: u64,
 }
 
 impl Default for Limits {
     fn default() -> Self {
-        Self {
-            row_cache_bytes: 96 << 20,
-            byte_cache_bytes: 64 << 20,
-            direct_cache_bytes: 64 << 20,
-            window_bytes: WINDOW_BYTES,
-        }
+        Self { row_cache_bytes: 96 << 20, byte_cache_bytes: 64 << 20, window_bytes: WINDOW_BYTES }
     }
 }
 
@@ -89,6 +86,8 @@ pub struct Store {
     growth_bytes: u64,
     /// Under the quota, after the last anchored change.
     room_bytes: u64,
+    /// Since a hole was last filled with room to spare.
+    grace_used_bytes: usize,
     usage: Option<Usage>,
     /// For each file that a call is asking about, a range in which nothing is stored.
     gaps: BTreeMap<u64, Range<u64>>,
@@ -102,12 +101,13 @@ impl Store {
         Self {
             client: Client::default(),
             rows: RowCache::new(limits.row_cache_bytes),
-            bytes: ByteCache::new(limits.byte_cache_bytes, limits.direct_cache_bytes),
+            bytes: ByteCache::new(limits.byte_cache_bytes),
             read_ahead: ReadAhead::new(limits.byte_cache_bytes / 4),
             window_bytes: limits.window_bytes,
             held_bytes: 0,
             growth_bytes: 0,
             room_bytes: 0,
+            grace_used_bytes: 0,
             usage: None,
             gaps: BTreeMap::new(),
             window_moved: CancellationToken::new(),
@@ -141,15 +141,6 @@ impl Store {
             parts.push(part);
         }
         Ok(())
-    }
-
-    /// Notes whether a file is read past the kernel's page cache, so that its bytes are worth keeping here.
-    pub fn set_direct(&mut self, file: u64, is_direct: bool) {
-        if is_direct {
-            self.bytes.direct_files.insert(file);
-        } else {
-            self.bytes.direct_files.remove(&file);
-        }
     }
 
     /// A row, if it is in the cache.
@@ -188,6 +179,22 @@ impl Store {
         bytes.saturating_add(self.growth_bytes) <= self.room_bytes
     }
 
+    pub fn is_room_short(&self) -> bool {
+        !self.has_room_for(SHORT_ROOM_BYTES)
+    }
+
+    /// Like [`Self::admit`], for bytes that the program can see already.
+    pub fn admit_shown(&mut self, new_bytes: usize) -> Result<(), Stop> {
+        match self.admit(new_bytes) {
+            Ok(()) if new_bytes > 0 => self.grace_used_bytes = 0,
+            Err(Stop::NoRoom { .. }) if self.grace_used_bytes + new_bytes <= GRACE_BYTES => {
+                self.grace_used_bytes += new_bytes;
+            }
+            admitted => admitted?,
+        }
+        Ok(())
+    }
+
     /// Lets a call change the volume, and add `new_bytes` to it. After this nothing can fail it, so the program
     /// never learns of an error too late.
     pub fn admit(&mut self, new_bytes: usize) -> Result<(), Stop> {
@@ -213,10 +220,20 @@ impl Store {
         self.rows.set_empty(from, last);
     }
 
-    pub fn write(&mut self, file: u64, offset: u64, bytes: Bytes, was_empty: bool) {
-        self.outdate(file, offset..offset + bytes.len() as u64);
-        self.bytes.insert(file, offset, bytes.clone());
-        self.change(|batch| batch.write(file, offset, bytes, was_empty));
+    /// An append comes with the rest of its first page, which need not be sent again.
+    pub fn write(&mut self, file: u64, offset: u64, bytes: Bytes, old_size: u64) {
+        let end = offset + bytes.len() as u64;
+        let old = (end > old_size).then(|| self.bytes.first(file, &(offset..old_size))).flatten();
+        let known = old.filter(|old| bytes.starts_with(old)).map_or(0, |old| old.len());
+        // A slice would hold more memory than the batch counts.
+        let new = if known > bytes.len() / 2 {
+            Bytes::copy_from_slice(&bytes[known..])
+        } else {
+            bytes.slice(known..)
+        };
+        self.outdate(file, offset..end);
+        self.bytes.insert(file, offset, bytes);
+        self.change(|batch| batch.write(file, offset + known as u64, new, old_size == 0));
     }
 
     pub fn truncate(&mut self, file: u64, len: u64) {

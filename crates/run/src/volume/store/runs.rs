@@ -35,11 +35,6 @@ impl Runs {
         (range.start < end).then(|| bytes.slice((range.start - start) as usize..(end - start) as usize))
     }
 
-    pub fn overlaps(&self, range: &Range<u64>) -> bool {
-        let last = self.0.range(..range.end).next_back();
-        last.is_some_and(|(start, bytes)| start + bytes.len() as u64 > range.start)
-    }
-
     pub fn is_empty(&self) -> bool {
         self.0.is_empty()
     }

@@ -30,6 +30,8 @@ pub struct SetInode {
     /// `Some(None)` is now.
     pub accessed: Option<Option<Time>>,
     pub modified: Option<Option<Time>>,
+    /// `None` is now.
+    pub changed: Option<Time>,
     pub drops_set_id: bool,
 }
 
@@ -51,19 +53,19 @@ impl Tree<'_> {
         }
         if let Some(size) = set.size {
             self.resize(number, &mut inode, size);
-            inode.modified = self.now;
         }
         let time = |new: Option<Option<Time>>, old| new.map_or(old, |new| new.unwrap_or(self.now));
         let permissions = set.permissions.unwrap_or(inode.mode) & PERMISSION_BITS;
-        let mut inode = Inode {
+        let inode = Inode {
             mode: inode.mode & !PERMISSION_BITS | permissions,
             uid: set.uid.unwrap_or(inode.uid),
             gid: set.gid.unwrap_or(inode.gid),
             accessed: time(set.accessed, inode.accessed),
             modified: time(set.modified, inode.modified),
+            changed: set.changed.unwrap_or(self.now),
             ..inode
         };
-        self.put_inode(number, &mut inode);
+        self.store_inode(number, &inode);
         Ok(inode)
     }
 

@@ -9,9 +9,12 @@ use rustix::{fs::FileType, io::Errno};
 use super::{
     Tree,
     format::{Inode, Part, VOLUME, decode, key},
+    holes::without,
 };
 use crate::volume::store::{MAX_CALL_PUNCH_BYTES, Stop};
 
+/// The unit of `st_blocks` and `df`. As on a disk, a store needs room only if it falls in a block that had no data.
+pub const BLOCK_BYTES: u64 = 4096;
 /// A file up to this size is fetched along with its neighbours.
 const SMALL_FILE_BYTES: u64 = 64 << 10;
 
@@ -45,7 +48,21 @@ impl Tree<'_> {
         parts
     }
 
-    /// Writes at most [`MAX_RUN_BYTES`]. Says whether the file has lost a set-id bit.
+    /// Reads for the page cache. Also says whether the file has thereby come to hide stores in its holes.
+    pub fn read_pages(&mut self, number: u64, offset: u64, len: usize) -> Result<(Vec<Bytes>, bool), Stop> {
+        let (parts, pages) = (self.read(number, offset, len)?, offset..offset.saturating_add(len as u64));
+        let has_hole = self.inode(number)?.holes.bytes_within(&pages) > 0;
+        let handles = &mut self.mounted.handles;
+        let hid_stores = handles.may_hide_stores(number);
+        if has_hole {
+            handles.note_read(number, &pages);
+        }
+        Ok((parts, handles.may_hide_stores(number) && !hid_stores))
+    }
+
+    /// Takes at most [`MAX_RUN_BYTES`] of the kernel's pages. Says whether the file has lost a set-id bit.
+    ///
+    /// A write has been admitted before it began. A store has not, so it alone can find no room here.
     pub fn write(
         &mut self,
         number: u64,
@@ -56,26 +73,21 @@ impl Tree<'_> {
         assert!(bytes.len() <= MAX_RUN_BYTES);
         let mut inode = self.inode(number)?;
         let range = offset..within_limit(offset.saturating_add(bytes.len() as u64))?;
-        if range.is_empty() {
-            return Ok(false);
-        }
         let old_mode = inode.mode;
         let privileges = self.privileges(number, &inode, drops_set_id)?;
-        self.store.admit(bytes.len())?;
+        let may_be_store = self.mounted.handles.is_mappable(number);
+        self.store.admit_shown(if may_be_store { empty_block_bytes(&inode, &range) } else { 0 })?;
         self.drop_privileges(&mut inode, privileges);
-        self.put_bytes(number, &mut inode, offset, bytes.clone());
-        self.put_inode(number, &mut inode);
-        self.mounted.mappings.note_write(number, range);
+        let punched = self.mounted.handles.punched(number).unwrap_or_default();
+        for piece in without(&[range], &punched) {
+            let within = (piece.start - offset) as usize..(piece.end - offset) as usize;
+            self.store.write(number, piece.start, bytes.slice(within), inode.size);
+            inode.holes.add(inode.size..piece.start);
+            inode.holes.fill(&piece);
+            inode.size = inode.size.max(piece.end);
+        }
+        self.store_inode(number, &inode);
         Ok(inode.mode != old_mode)
-    }
-
-    pub(super) fn put_bytes(&mut self, number: u64, inode: &mut Inode, offset: u64, bytes: Bytes) {
-        let range = offset..offset + bytes.len() as u64;
-        self.store.write(number, offset, bytes, inode.size == 0);
-        inode.holes.add(inode.size..offset);
-        inode.holes.fill(&range);
-        inode.size = inode.size.max(range.end);
-        inode.modified = self.now;
     }
 
     /// Does a bounded part of an `fallocate`.
@@ -99,10 +111,11 @@ impl Tree<'_> {
         } else {
             end
         };
-        if !job.keeps_size && end > inode.size {
+        // The kernel takes the new size only if the call succeeds.
+        if job.range.is_empty() && !job.keeps_size && end > inode.size {
             self.resize(number, &mut inode, end);
         }
-        self.put_inode(number, &mut Inode { modified: self.now, ..inode });
+        self.store_inode(number, &inode);
         Ok(())
     }
 
@@ -116,12 +129,14 @@ impl Tree<'_> {
             self.store.punch(number, data..end);
         }
         inode.holes.add(range.start..end);
+        self.mounted.handles.note_punch(number, range.start..end);
         Ok(end)
     }
 
     /// `SEEK_DATA`, or `SEEK_HOLE`.
     pub fn seek(&mut self, number: u64, offset: u64, wants_data: bool) -> Result<u64, Stop> {
-        let inode = self.shown_inode(number)?;
+        let mut inode = self.inode(number)?;
+        self.mounted.handles.keep_certain(number, &mut inode.holes, inode.size);
         let data = next_data(&inode, offset);
         match wants_data {
             true if data < inode.size => Ok(data),
@@ -174,6 +189,14 @@ impl Tree<'_> {
         }
         Ok(parts)
     }
+}
+
+fn empty_block_bytes(inode: &Inode, range: &Range<u64>) -> usize {
+    let is_empty = |start: &u64| {
+        let block = *start..range.end.min(start + BLOCK_BYTES);
+        inode.holes.bytes_within(&block) == block.end - block.start
+    };
+    range.clone().step_by(BLOCK_BYTES as usize).filter(is_empty).count() * BLOCK_BYTES as usize
 }
 
 fn next_data(inode: &Inode, offset: u64) -> u64 {

@@ -40,6 +40,13 @@ impl Holes {
         self.0 = self.0.drain(..).flat_map(common).filter(|hole| !hole.is_empty()).collect();
     }
 
+    /// Leaves the pages that have no data at all, in a file of this size.
+    pub fn keep_whole_pages(&mut self, page_bytes: u64, size: u64) {
+        let end = |end: u64| if end == size { end } else { end - end % page_bytes };
+        let inner = |hole: Range<u64>| hole.start.next_multiple_of(page_bytes)..end(hole.end);
+        self.0 = self.0.drain(..).map(inner).filter(|hole| !hole.is_empty()).collect();
+    }
+
     /// The first hole that ends after `offset`.
     pub fn next(&self, offset: u64) -> Option<Range<u64>> {
         self.0.iter().find(|hole| hole.end > offset).cloned()

@@ -6,19 +6,20 @@
 mod attributes;
 mod contents;
 pub mod format;
+mod handles;
 mod holes;
-mod mappings;
 mod names;
 
 use std::collections::HashMap;
 
 pub use attributes::SetInode;
-pub use contents::Allocate;
+pub use contents::{Allocate, BLOCK_BYTES};
+pub use handles::Access;
 pub use names::{MAX_NAME_BYTES, NewInode};
 use rustix::{fs::FileType, io::Errno};
 
 use self::format::{FORMAT, Inode, Part, ROOT, Superblock, Time, VOLUME, decode, encode, key, key_after};
-use self::mappings::Mappings;
+use self::handles::Handles;
 use super::store::{Stop, Store};
 
 /// What lasts from call to call.
@@ -26,7 +27,7 @@ pub struct Mounted {
     superblock: Superblock,
     /// How many references the kernel holds to each inode. One with no links lives until it has none.
     references: HashMap<u64, u64>,
-    pub(super) mappings: Mappings,
+    pub(super) handles: Handles,
 }
 
 /// One call's view of the volume.
@@ -42,7 +43,7 @@ impl Mounted {
         Self {
             superblock: Superblock { format: FORMAT, next_inode: ROOT, seed },
             references: HashMap::new(),
-            mappings: Mappings::default(),
+            handles: Handles::default(),
         }
     }
 }
@@ -88,7 +89,7 @@ impl Tree<'_> {
             return false;
         }
         self.mounted.references.remove(&number);
-        self.store.set_direct(number, false);
+        self.mounted.handles.forget(number);
         true
     }
 
@@ -108,7 +109,17 @@ impl Tree<'_> {
         if inode.kind() == FileType::RegularFile && inode.size > 0 {
             self.store.truncate(number, 0);
         }
+        self.mounted.handles.unlinked.remove(&number);
         Ok(())
+    }
+
+    /// The file that [`Handles::alias`] has given this name, if it is still open for writing.
+    pub(super) fn take_alias(&mut self, alias: u64) -> Result<Option<(u64, Inode)>, Stop> {
+        let handles = &self.mounted.handles;
+        let number = handles.aliases.get(&alias).copied().filter(|number| handles.is_writable(*number));
+        let found = number.map(|number| self.inode(number).map(|inode| (number, inode))).transpose()?;
+        self.mounted.handles.aliases.remove(&alias);
+        Ok(found)
     }
 
     /// The first inode after `after` that has no links. A program that was killed leaves those that it had open.
@@ -134,9 +145,17 @@ impl Tree<'_> {
     /// Stores an inode that has changed now.
     fn put_inode(&mut self, number: u64, inode: &mut Inode) {
         inode.changed = self.now;
+        self.store_inode(number, inode);
+    }
+
+    /// Leaves its times as they are. The kernel keeps those of a file that is written, and sends them by itself.
+    fn store_inode(&mut self, number: u64, inode: &Inode) {
         self.store.set(key(number, Part::Inode, &[]), Some(encode(inode)));
         if inode.links == 0 {
             self.store.set(key(VOLUME, Part::Orphan, &number.to_be_bytes()), Some(Default::default()));
+            if inode.kind() == FileType::RegularFile && inode.size > 0 {
+                self.mounted.handles.unlinked.insert(number);
+            }
         }
     }
 }

@@ -1,0 +1,138 @@
+//! Collects what is dirty in the kernel: before each barrier, in each `sync` or `syncfs`, and on a timer.
+//!
+//! That is the stores through shared mappings, and the pages of writes that have yet to return. The kernel tells nobody
+//! of either. It hands them over when the file is synced, so one thread has every file synced that is open for writing.
+//! All that come to wait during one round share the next.
+
+use std::{collections::BTreeSet, io, thread, time::Duration};
+
+use tokio::sync::oneshot;
+
+use super::{Lost, Pass, Volume, tree::Access};
+use crate::sandbox::{
+    sync_calls::{SyncCall, SyncCalls},
+    syncer::{Order, Syncer},
+};
+
+/// Stores that no output waits for are anchored within a second, like any other change.
+const INTERVAL: Duration = Duration::from_millis(500);
+/// A round holds up the writers of each file in turn, and then the program takes a fault on every page that it stores
+/// into. So rounds for barriers must not follow each other without a break.
+const REST: Duration = Duration::from_millis(1);
+
+#[derive(Default)]
+pub struct Collection {
+    /// For the next round.
+    waiting: Vec<Waiting>,
+    /// The files that the syncer has open, or is about to.
+    held: BTreeSet<u64>,
+    is_over: bool,
+}
+
+enum Waiting {
+    /// It gets its number after the round.
+    Barrier(Pass),
+    Call(SyncCall),
+    End(oneshot::Sender<()>),
+}
+
+pub fn start(volume: Volume, syncer: Syncer, sync_calls: SyncCalls) -> io::Result<()> {
+    let listener = volume.clone();
+    let listen = move || sync_calls.for_each(|call| listener.await_round(Waiting::Call(call)));
+    thread::Builder::new().name("sync-calls".into()).spawn(listen)?;
+    let run = move || {
+        loop {
+            volume.round(&syncer);
+        }
+    };
+    thread::Builder::new().name("collector".into()).spawn(run).map(drop)
+}
+
+impl Volume {
+    /// Starts a barrier once all that is dirty now has been collected.
+    pub(super) fn collect_for(&self, pass: Pass) {
+        let mut state = self.shared.state.lock();
+        let needs_round = state.mounted.handles.has_writable() && !state.collection.is_over;
+        if needs_round {
+            drop(state);
+            self.await_round(Waiting::Barrier(pass));
+        } else {
+            state.start_barrier(pass);
+            drop(state);
+            self.shared.has_news.notify_one();
+        }
+    }
+
+    /// Call it when no process is left that could make a page dirty.
+    pub(super) async fn collect_for_the_last_time(&self) {
+        let (end, ended) = oneshot::channel();
+        self.await_round(Waiting::End(end));
+        let _ = ended.await;
+    }
+
+    /// Notes the end of a handle. Says whether the file's holes have thereby become certain.
+    pub(super) fn release(&self, inode: u64, access: Access) -> bool {
+        let state = &mut *self.shared.state.lock();
+        let handles = &mut state.mounted.handles;
+        let hid_stores = handles.may_hide_stores(inode);
+        handles.release(inode, access);
+        // The syncer's own handle would keep a deleted file alive.
+        if access.writes() && !handles.is_writable(inode) && state.collection.held.contains(&inode) {
+            self.shared.wants_round.notify_one();
+        }
+        hid_stores && !handles.may_hide_stores(inode)
+    }
+
+    fn await_round(&self, waiting: Waiting) {
+        self.shared.state.lock().collection.waiting.push(waiting);
+        self.shared.wants_round.notify_one();
+    }
+
+    fn round(&self, syncer: &Syncer) {
+        let mut state = self.shared.state.lock();
+        let has_closed = state.collection.held.iter().any(|file| !state.mounted.handles.is_writable(*file));
+        if state.collection.waiting.is_empty() && !has_closed {
+            self.shared.wants_round.wait_for(&mut state, INTERVAL);
+        }
+        let waiting = std::mem::take(&mut state.collection.waiting);
+        let (files, is_over) = (state.mounted.handles.writable(), state.collection.is_over);
+        let held = std::mem::replace(&mut state.collection.held, files.clone());
+        drop(state);
+        if !is_over && let Err(error) = self.sync(syncer, &held, &files) {
+            self.shared.lose(Lost(format!("cannot collect the program's last writes and stores: {error}")));
+        }
+        let mut has_barriers = false;
+        let mut state = self.shared.state.lock();
+        for waiting in waiting {
+            match waiting {
+                Waiting::Barrier(pass) => {
+                    state.start_barrier(pass);
+                    has_barriers = true;
+                }
+                Waiting::Call(call) => call.resume(),
+                Waiting::End(end) => {
+                    state.collection.is_over = true;
+                    let _ = end.send(());
+                }
+            }
+        }
+        drop(state);
+        if has_barriers {
+            self.shared.has_news.notify_one();
+            thread::sleep(REST);
+        }
+    }
+
+    fn sync(&self, syncer: &Syncer, held: &BTreeSet<u64>, files: &BTreeSet<u64>) -> io::Result<()> {
+        let state = &self.shared.state;
+        held.difference(files).try_for_each(|&inode| syncer.order(&Order::Close { inode }))?;
+        for &inode in files.difference(held) {
+            let alias = state.lock().mounted.handles.alias(inode);
+            if !syncer.ask(&Order::Open { inode, alias })? {
+                // It has been closed meanwhile, which has written it back.
+                state.lock().collection.held.remove(&inode);
+            }
+        }
+        if files.is_empty() { Ok(()) } else { syncer.order(&Order::Sync) }
+    }
+}

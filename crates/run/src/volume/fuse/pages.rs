@@ -1,0 +1,87 @@
+//! Takes the kernel's pages, and punches holes under them.
+//!
+//! A punch is the one change that the kernel makes to its pages only after us, and it lets stores go on meanwhile. A page
+//! that was written back in between would bring the old bytes back. So we have the pages dropped before we answer, and
+//! until then leave the punched range out of whatever is written back.
+
+use bytes::Bytes;
+use fuser::RequestId;
+use rustix::io::Errno;
+
+use super::{Served, room};
+use crate::{
+    sandbox::syncer::Order,
+    volume::{
+        Lost,
+        tree::{Allocate, Tree},
+    },
+};
+
+impl Served {
+    /// The pages may have been read already, so the run ends if they cannot be kept.
+    pub(super) async fn write_pages(
+        &self,
+        inode: u64,
+        offset: u64,
+        data: Bytes,
+        drops_set_id: bool,
+    ) -> Result<(), Errno> {
+        let _arrived = self.page_writes.read().await;
+        let write = |tree: &mut Tree| {
+            let has_new_mode = tree.write(inode, offset, &data, drops_set_id)?;
+            Ok(has_new_mode || room::must_ask(tree, inode))
+        };
+        let must_expire = self.volume.call(write).await.inspect_err(|&errno| {
+            let why = match errno {
+                Errno::NOSPC => "the tenant's quota or its disk is full".into(),
+                _ => errno.to_string(),
+            };
+            let what = "a store through a shared mapping, or a write into a hole,";
+            self.volume.shared.lose(Lost(format!("{what} cannot be kept: {why}")));
+        })?;
+        if must_expire {
+            self.expire_attributes(inode);
+        }
+        Ok(())
+    }
+
+    pub(super) async fn allocate(&self, id: RequestId, inode: u64, mut job: Allocate) -> Result<(), Errno> {
+        self.allocations.lock().insert(id);
+        let ended = loop {
+            match self.volume.call(|tree| tree.allocate(inode, &mut job)).await {
+                Ok(()) if job.range.is_empty() => break Ok(()),
+                Ok(()) if self.allocations.lock().contains(&id) => {}
+                Ok(()) => break Err(Errno::INTR),
+                Err(errno) => break Err(errno),
+            }
+        };
+        self.allocations.lock().remove(&id);
+        if self.volume.call(|tree| Ok(tree.mounted.handles.punched(inode).is_some())).await? {
+            self.drop_pages(inode).await?;
+            let after_writes = self.page_writes.write().await;
+            self.volume.shared.state.lock().mounted.handles.end_punch(inode);
+            drop(after_writes);
+            // After a failure the kernel zeroes nothing, so a store that has just been left out would still show.
+            if ended.is_err() {
+                self.drop_pages(inode).await?;
+            }
+        }
+        ended
+    }
+
+    /// Returns once every page that the kernel had of the file is gone, and any write-back of it has arrived.
+    async fn drop_pages(&self, inode: u64) -> Result<(), Errno> {
+        let shared = &self.volume.shared;
+        let dropper = self.dropper.clone().lock_owned().await;
+        let (mut markers, alias) =
+            (self.markers.subscribe(), shared.state.lock().mounted.handles.alias(inode));
+        let order = move || dropper.order(&Order::DropPages { alias }).map(|()| dropper);
+        match shared.runtime.spawn_blocking(order).await.expect("it does not panic") {
+            Ok(_dropper) => markers.changed().await.map_err(|_| Errno::IO),
+            Err(error) => {
+                shared.lose(Lost(format!("cannot drop the pages of a punched file: {error}")));
+                Err(Errno::IO)
+            }
+        }
+    }
+}

@@ -1,0 +1,49 @@
+//! Refuses a write that does not fit, before it has touched a page.
+//!
+//! The kernel makes sure of a file's attributes before each write, and fails the write if it cannot have them. So while
+//! room is short, the attributes of files that are open for writing do not last. Each write then asks us first, and the
+//! [caller](super::caller) shows how large it is. A write that is not stopped here is kept, if need be on the overdraft.
+
+use std::sync::Arc;
+
+use rustix::io::Errno;
+
+use super::{
+    Served,
+    caller::{Doing, doing},
+};
+use crate::volume::tree::{Access, BLOCK_BYTES, Tree};
+
+/// Whether each write to this file must ask first.
+pub fn must_ask(tree: &Tree, number: u64) -> bool {
+    tree.store.is_room_short() && tree.mounted.handles.is_writable(number)
+}
+
+impl Served {
+    /// A read past the end of the file, and a seek to it, ask in the same way as a write.
+    pub(super) async fn admit_caller(&self, thread: u32, inode: u64, access: Access) -> Result<(), Errno> {
+        if !access.writes() || !self.volume.call(|tree| Ok(must_ask(tree, inode))).await? {
+            return Ok(());
+        }
+        let bytes = match doing(&self.processes, thread) {
+            Doing::Writing(Some(bytes)) => bytes,
+            Doing::Writing(None) => BLOCK_BYTES as usize,
+            Doing::Unknown if access == Access::Write => BLOCK_BYTES as usize,
+            Doing::Unknown | Doing::SomethingElse => return Ok(()),
+        };
+        // The kernel refuses or shortens a longer one.
+        let bytes = bytes.min(i32::MAX as usize);
+        self.volume.call(|tree| tree.store.admit(bytes)).await
+    }
+
+    /// Makes the files that are open already ask, whenever room has become short.
+    pub(super) async fn watch_room(self: Arc<Self>) {
+        let mut is_short = self.volume.shared.is_room_short.subscribe();
+        while is_short.changed().await.is_ok() {
+            if *is_short.borrow_and_update() {
+                let files = self.volume.shared.state.lock().mounted.handles.writable();
+                files.into_iter().for_each(|file| self.expire_attributes(file));
+            }
+        }
+    }
+}

@@ -1,0 +1,165 @@
+//! What the kernel holds of each file, and so where its pages may be newer than our bytes.
+//!
+//! A page gets dirty only through a handle that can write. A mapping keeps its handle open, and all that is dirty is
+//! written back before the last such handle is released.
+
+use std::{
+    collections::{BTreeMap, BTreeSet, HashMap, HashSet},
+    ops::Range,
+};
+
+use super::holes::Holes;
+
+/// What a handle was opened for, numbered as in the flags of `open`.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Access {
+    Read,
+    Write,
+    /// Only this allows stores through a mapping.
+    Both,
+    Neither,
+}
+
+impl Access {
+    pub fn of(flags: i32) -> Self {
+        [Self::Read, Self::Write, Self::Both, Self::Neither][(flags & 3) as usize]
+    }
+
+    pub fn writes(self) -> bool {
+        matches!(self, Self::Write | Self::Both)
+    }
+}
+
+#[derive(Default)]
+pub struct Handles {
+    writable: BTreeMap<u64, Writable>,
+    /// How many handles each file has that can only read.
+    readers: HashMap<u64, u64>,
+    /// For each file of which a hole has been read: where the kernel surely has no such page to store into.
+    unread: HashMap<u64, Holes>,
+    /// Files with bytes and no links, which have yet to be freed.
+    pub(super) unlinked: HashSet<u64>,
+    /// Names that one lookup behind the back door will find, and their inodes.
+    pub(super) aliases: HashMap<u64, u64>,
+    last_alias: u64,
+}
+
+#[derive(Default)]
+struct Writable {
+    handles: u64,
+    mappable_handles: u64,
+    /// What a punch that is under way has done so far.
+    punched: Option<Range<u64>>,
+}
+
+impl Handles {
+    pub fn open(&mut self, number: u64, access: Access) {
+        if access.writes() {
+            let file = self.writable.entry(number).or_default();
+            file.handles += 1;
+            file.mappable_handles += u64::from(access == Access::Both);
+        } else if access == Access::Read {
+            *self.readers.entry(number).or_default() += 1;
+        }
+    }
+
+    pub fn release(&mut self, number: u64, access: Access) {
+        if access.writes()
+            && let Some(file) = self.writable.get_mut(&number)
+        {
+            file.handles -= 1;
+            file.mappable_handles -= u64::from(access == Access::Both);
+            if file.handles == 0 {
+                self.writable.remove(&number);
+            }
+        } else if access == Access::Read
+            && let Some(handles) = self.readers.get_mut(&number)
+        {
+            *handles -= 1;
+            if *handles == 0 {
+                self.readers.remove(&number);
+            }
+        }
+    }
+
+    /// The kernel has no more of the file.
+    pub(super) fn forget(&mut self, number: u64) {
+        self.unread.remove(&number);
+    }
+
+    pub fn writable(&self) -> BTreeSet<u64> {
+        self.writable.keys().copied().collect()
+    }
+
+    pub fn has_writable(&self) -> bool {
+        !self.writable.is_empty()
+    }
+
+    pub fn is_writable(&self, number: u64) -> bool {
+        self.writable.contains_key(&number)
+    }
+
+    pub(super) fn is_mappable(&self, number: u64) -> bool {
+        self.writable.get(&number).is_some_and(|file| file.mappable_handles > 0)
+    }
+
+    /// Whether a hole may have been stored into.
+    pub fn may_hide_stores(&self, number: u64) -> bool {
+        self.is_mappable(number) && self.unread.contains_key(&number)
+    }
+
+    /// Notes that the kernel has been given pages with a hole in them.
+    pub(super) fn note_read(&mut self, number: u64, pages: &Range<u64>) {
+        let everywhere = || {
+            let mut unread = Holes::default();
+            unread.add(0..u64::MAX);
+            unread
+        };
+        self.unread.entry(number).or_insert_with(everywhere).fill(pages);
+    }
+
+    /// Takes out of `holes` whatever may have been stored into, or `cp` would skip it.
+    pub(super) fn keep_certain(&self, number: u64, holes: &mut Holes, size: u64) {
+        if self.is_mappable(number) {
+            holes.keep_whole_pages(rustix::param::page_size() as u64, size);
+            if let Some(unread) = self.unread.get(&number) {
+                holes.keep_within(unread);
+            }
+        }
+    }
+
+    pub(super) fn note_punch(&mut self, number: u64, range: Range<u64>) {
+        if let Some(unread) = self.unread.get_mut(&number) {
+            unread.add(range.clone());
+        }
+        if let Some(file) = self.writable.get_mut(&number) {
+            file.punched.get_or_insert(range.clone()).end = range.end;
+        }
+    }
+
+    pub fn punched(&self, number: u64) -> Option<Range<u64>> {
+        self.writable.get(&number)?.punched.clone()
+    }
+
+    pub fn end_punch(&mut self, number: u64) {
+        self.writable.entry(number).and_modify(|file| file.punched = None);
+    }
+
+    /// Whether a file has been deleted and closed, and the kernel is about to let go of it.
+    pub fn is_freeing(&self) -> bool {
+        self.unlinked.iter().any(|number| !self.is_writable(*number) && !self.readers.contains_key(number))
+    }
+
+    /// Something other than a handle holds those files, so they are not worth waiting for again.
+    pub fn stop_awaiting_frees(&mut self) {
+        self.unlinked
+            .retain(|number| self.writable.contains_key(number) || self.readers.contains_key(number));
+    }
+
+    /// A new one each time, since the kernel remembers that the last one has gone.
+    pub fn alias(&mut self, number: u64) -> u64 {
+        self.last_alias += 1;
+        self.aliases.insert(self.last_alias, number);
+        self.last_alias
+    }
+}
