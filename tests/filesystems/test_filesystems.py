@@ -19,7 +19,7 @@ from typing import Any
 import pytest
 import redis
 from fleet import KEELBOX, Fleet, Tenant, running
-from programs import Runner, shell
+from programs import Runner, python, shell
 from redis.backoff import NoBackoff
 from redis.retry import Retry
 
@@ -339,6 +339,45 @@ def test_a_volume_on_a_full_disk_opens_reads_and_deletes(disk: Disk, filler: str
         status, _, errors = runner.finish(shell("cat /dev/urandom > endless"))
         assert status != 0 and "No space left" in errors, errors
         assert runner.output(shell("cat small; : > other; rm -f large endless")) == "kept\n"
+        eventually("it takes writes", lambda: runner.finish(shell("head -c 5M /dev/urandom > new"))[0] == 0)
+
+
+def test_replacements_on_a_full_disk_leave_room_for_deletes(disk: Disk) -> None:
+    with fleet_on(disk, ["host-0"], "--hosts", "1", "--tenants", "2") as fleet:
+        records, neighbour = (client(fleet, tenant) for tenant in fleet.tenants)
+        neighbour.set("key", 1)
+        value, count = os.urandom(8000), 0
+        while is_taken(lambda: records.mset({count + key: value for key in range(50)})):
+            count += 50
+        # Far apart, so that no segment becomes worth cleaning.
+        for first in range(0, count // 4, 10):
+            replace = records.pipeline()
+            for number in range(first, first + 10):
+                replace.delete(number * 101 % count).set(f"new {number}", value)
+            with suppress(redis.exceptions.ExecAbortError):
+                is_taken(replace.execute)
+        insist(neighbour.delete, "key")
+        insist(records.flushdb)
+        insist(neighbour.set, "key", 2)
+
+
+MAPPED_STORES = """
+import mmap, os
+with open("large", "r+b") as file, mmap.mmap(file.fileno(), 0) as pages:
+    count = len(pages) // 4096
+    for number in range(count // 3):
+        pages[number * 1009 % count * 4096] ^= 1
+        if number % 100 == 0:
+            print(end=".")
+"""
+
+
+def test_stores_through_a_mapping_go_on_when_the_disk_is_full(disk: Disk) -> None:
+    with fleet_on(disk, ["host-0"], "--hosts", "1", "--tenants", "1") as fleet:
+        runner = Runner(fleet, fleet.tenants[0])
+        assert "No space left" in runner.finish(shell("cat /dev/urandom > large"))[2]
+        runner.output(python(MAPPED_STORES))
+        runner.output(shell("rm large"))
         eventually("it takes writes", lambda: runner.finish(shell("head -c 5M /dev/urandom > new"))[0] == 0)
 
 
