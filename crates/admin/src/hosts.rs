@@ -3,16 +3,20 @@
 use anyhow::{Result, bail, ensure};
 use futures::future::join_all;
 use keelbox_chain::{Head, HostName, TenantName};
-use keelbox_enclave::{Error, admin::Order};
+use keelbox_enclave::{
+    Error,
+    admin::{Order, Outcome},
+};
+use parking_lot::Mutex;
 use tokio::time::{Duration, Instant, sleep};
 
-use crate::{Admin, Failure, QUESTION};
+use crate::{Admin, Failure, Place, QUESTION, RETRY, gave_up};
 
-/// A move copies a whole region, so only a silent host or ledger ends the wait for it.
+/// A move copies a whole region, so its progress is watched, and the order itself has no deadline to speak of.
 const MOVE: Duration = Duration::from_secs(24 * 3600);
 /// One large tenant can take this many times the usual patience to leave a draining host.
 const DRAIN_PATIENCE: u32 = 10;
-const DRAIN_POLL: Duration = Duration::from_millis(250);
+const POLL: Duration = Duration::from_millis(250);
 
 /// What a draining host still has.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -27,30 +31,28 @@ pub struct Remaining {
 impl Admin {
     /// Makes `host` the tenant's owner. The tenant is served while its region is copied.
     pub async fn move_tenant(&self, name: &TenantName, host: &HostName) -> Result<()> {
-        self.head(name).await?;
-        let mut deadline = self.deadline();
-        loop {
-            let heard = self.of_ledger(self.ledger.hosts()).await?;
-            let is_draining = heard.iter().any(|info| info.draining && info.owner.host == *host);
-            ensure!(!is_draining, "{host} is drained; `keelbox host resume {host}` ends that");
-            let (place, asked) = (self.place_of(host).await?, Instant::now());
-            let moved = tokio::select! {
-                moved = self.order(&place, Order::MoveHere(name.clone()), MOVE) => moved,
-                gone = self.watch_head(name) => return gone,
-            };
-            match moved {
-                Ok(_) => return Ok(()),
-                Err(refusal @ Failure::Declined(_, Error::Refused(_))) => {
-                    bail!("cannot move {name}: {refusal}")
-                }
-                Err(setback) => {
-                    // A long try has been copying, and the next one carries on from there.
-                    if asked.elapsed() > self.patience {
-                        deadline = self.deadline();
+        let head = self.head(name).await?;
+        let setback = Mutex::new(format!("{host} is taking none of the tenant's bytes"));
+        let ask = async {
+            loop {
+                let heard = self.of_ledger(self.ledger.hosts()).await?;
+                let is_draining = heard.iter().any(|info| info.draining && info.owner.host == *host);
+                ensure!(!is_draining, "{host} is drained; `keelbox host resume {host}` ends that");
+                match self.order(&self.place_of(host).await?, Order::MoveHere(name.clone()), MOVE).await {
+                    Ok(_) => return Ok(()),
+                    Err(refusal @ Failure::Declined(_, Error::Refused(_) | Error::TooLarge(_))) => {
+                        bail!("cannot move {name}: {refusal}")
                     }
-                    deadline.retry_after(setback).await?;
+                    Err(failure) => *setback.lock() = failure.to_string(),
                 }
+                sleep(self.machine.jitter(RETRY)).await;
             }
+        };
+        tokio::select! {
+            biased;
+            moved = ask => moved,
+            gone = self.watch_head(name) => gone,
+            stalled = self.until_copying_stalls(&head, host) => stalled.and(Err(gave_up(setback.lock()))),
         }
     }
 
@@ -60,6 +62,29 @@ impl Admin {
             sleep(QUESTION).await;
             self.head(name).await?;
         }
+    }
+
+    /// Returns once the copy on `host` has come no nearer to the owner's for all of the patience.
+    async fn until_copying_stalls(&self, head: &Head, host: &HostName) -> Result<()> {
+        let (name, owner) = (&head.descriptor().name, Place::from(&head.descriptor().owner));
+        let target = self.place_of(host).await?;
+        let weigh = async |place| match self.order(place, Order::Weigh(name.clone()), QUESTION).await {
+            Ok(Outcome::Weight { bytes }) => Some(bytes),
+            _ => None,
+        };
+        let (mut headway_at, mut most_bytes, mut first_wanted_bytes) = (Instant::now(), None, None);
+        while headway_at.elapsed() < self.patience {
+            let (wanted_bytes, bytes) = tokio::join!(weigh(&owner), weigh(&target));
+            first_wanted_bytes = first_wanted_bytes.or(wanted_bytes);
+            // A copy that only keeps up with a growing tenant is no nearer.
+            let is_far_behind = bytes < wanted_bytes.map(|wanted| wanted - wanted / 16);
+            let was_behind = most_bytes < first_wanted_bytes.or(Some(u64::MAX));
+            if bytes > most_bytes && (was_behind || is_far_behind) {
+                (headway_at, most_bytes) = (Instant::now(), bytes);
+            }
+            sleep(POLL).await;
+        }
+        Ok(())
     }
 
     /// Marks a host as draining, and returns once it has given away all that it can.
@@ -86,7 +111,7 @@ impl Admin {
                 "{host} still owns {owned} tenants and keeps {leaving} other copies; the drain carries on, \
                  and `keelbox tenant list --host {host}` shows what holds it up"
             );
-            sleep(DRAIN_POLL).await;
+            sleep(POLL).await;
         }
     }
 

@@ -103,7 +103,7 @@ impl Deadline {
     /// Pauses before another try, or gives up with `setback` as the cause.
     async fn retry_after(&self, setback: impl std::fmt::Display) -> Result<()> {
         if Instant::now() >= self.at {
-            bail!("gave up waiting ({setback}); it is safe to run the command again");
+            return Err(gave_up(setback));
         }
         sleep(self.machine.jitter(RETRY)).await;
         Ok(())
@@ -293,6 +293,10 @@ impl Admin {
         }
         Ok(audit.finish()?)
     }
+}
+
+fn gave_up(setback: impl std::fmt::Display) -> anyhow::Error {
+    anyhow::anyhow!("gave up waiting ({setback}); it is safe to run the command again")
 }
 
 fn no_such_tenant(name: &TenantName) -> anyhow::Error {

@@ -109,6 +109,14 @@ impl Tenant {
         }
     }
 
+    /// What a copy of the generation that is being served takes.
+    pub fn disk_bytes(&self) -> Option<u64> {
+        match &*self.0.phase.borrow() {
+            Phase::Serving(serving) => Some(serving.region.stats().disk_bytes),
+            _ => None,
+        }
+    }
+
     /// The number of the generation that is being served, if one is.
     pub fn generation(&self) -> Option<u64> {
         match &*self.0.phase.borrow() {

@@ -3,6 +3,7 @@
 mod admin;
 mod disk;
 pub mod enclave;
+mod log;
 pub mod monitor;
 pub mod process;
 mod quantity;
@@ -108,7 +109,8 @@ impl Common {
         // Libraries stay silent at every level: theirs are the only lines that could quote a request.
         let ours = Targets::new().with_target("keelbox", self.log_level);
         let lines = tracing_subscriber::fmt::layer().json().flatten_event(true).log_internal_errors(false);
-        tracing_subscriber::registry().with(lines.with_writer(std::io::stderr)).with(ours).init();
+        let log = log::start()?;
+        tracing_subscriber::registry().with(lines.with_writer(move || log)).with(ours).init();
         let default_threads = process::cores().min(MAX_DEFAULT_THREADS);
         process::block_on(self.threads.map_or(default_threads, NonZeroUsize::get), node)
     }

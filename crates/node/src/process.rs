@@ -1,6 +1,7 @@
 //! What every command needs from its process: descriptors, a runtime, and a way to be stopped.
 
 use std::{
+    backtrace::Backtrace,
     io::{self, Write},
     num::NonZeroUsize,
     os::fd::AsFd,
@@ -16,6 +17,8 @@ use tokio::{
     net::unix::pipe,
     signal::unix::{SignalKind, signal},
 };
+
+use crate::log;
 
 /// Disk calls that may be under way for each worker thread. Such threads start only when needed.
 const BLOCKING_THREADS_PER_WORKER: usize = 64;
@@ -50,11 +53,15 @@ pub fn main(command: impl FnOnce() -> Result<ExitCode>) -> ! {
     // Only the enclave has work that can fail by itself, and it sets a hook of its own.
     let report = std::panic::take_hook();
     std::panic::set_hook(Box::new(move |panic| {
-        report(panic);
+        if log::is_started() {
+            log::say_last(&format!("{panic}\n{}\n", Backtrace::capture()));
+        } else {
+            report(panic);
+        }
         std::process::abort()
     }));
     exit(command().unwrap_or_else(|error| {
-        let _ = writeln!(io::stderr(), "error: {error:#}");
+        log::say_last(&format!("error: {error:#}\n"));
         if error.is::<Final>() { Final::STATUS.into() } else { ExitCode::FAILURE }
     }))
 }
@@ -98,6 +105,7 @@ pub fn stop_requested() -> io::Result<impl Future<Output = ()>> {
 /// Ends the process without running C libraries' exit handlers. The cryptography library's frees its seed, and
 /// a thread that asks for randomness after that aborts, which would turn a success into a crash.
 fn exit(code: ExitCode) -> ! {
+    log::say_last("");
     let _ = io::stdout().flush();
     // An `ExitCode` can be compared, but not read.
     let status = (0..=u8::MAX).find(|&status| ExitCode::from(status) == code).unwrap_or(1);

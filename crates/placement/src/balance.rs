@@ -141,6 +141,11 @@ impl Placer {
         let taker = due.min_by_key(|taker| statuses[*taker].owned)?;
 
         let mut movable = Vec::from_iter(self.env.mirrors.shipped().into_iter().filter(is_movable));
+        movable.retain(|(head, _)| {
+            let descriptor = head.descriptor();
+            let fits = |bytes| bytes <= statuses[taker].room_bytes;
+            descriptor.mirrors.contains(taker) || self.tenant_bytes(&descriptor.name).is_some_and(fits)
+        });
         movable.sort_by_key(|(head, _)| {
             (head.descriptor().placement.home.is_some(), !head.descriptor().mirrors.contains(taker))
         });

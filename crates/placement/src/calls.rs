@@ -17,6 +17,8 @@ const NOTICE_DEADLINE: Duration = Duration::from_secs(5);
 #[derive(Serialize, Deserialize)]
 pub(crate) enum Request {
     Status,
+    /// To a host that is about to become a holder: keep room for a copy of this many bytes.
+    Book(TenantName, u64),
     /// To a holder: take this tenant.
     Adopt(Offer),
     /// To an owner: an operator wants the tenant on that host.
@@ -32,6 +34,8 @@ pub(crate) enum Response {
     Status(Status),
     Fenced(Result<Head, Error>),
     Noted,
+    /// A refusal has the room that there is.
+    Booked(Result<(), u64>),
     Verified(Result<(), String>),
 }
 
@@ -67,6 +71,8 @@ pub(crate) struct Status {
     pub disk_lag: Duration,
     /// The room on its disk that a chore of its largest tenant needs, and so on its mirrors' too.
     pub chore_bytes: u64,
+    /// The largest copy that it would take.
+    pub room_bytes: u64,
     pub owned: usize,
     /// Copies, those of its own tenants included.
     pub held: usize,
@@ -78,6 +84,7 @@ impl Placer {
     pub(crate) async fn answer(self, request: Request) -> Response {
         match request {
             Request::Status => Response::Status(self.status()),
+            Request::Book(name, bytes) => Response::Booked(self.book(name, bytes).await),
             Request::Adopt(offer) => Response::Fenced(self.adopt(offer).await),
             Request::HandOver(name, to) => Response::Fenced(self.hand_over_by_order(&name, &to).await),
             Request::Notice(name) => {

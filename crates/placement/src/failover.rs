@@ -246,8 +246,15 @@ impl Placer {
         let Some(lost) = self.mirror_to_replace(descriptor, is_lost).cloned() else { return };
         let mut spares = Vec::from_iter(self.hosts.lock().peers().cloned());
         spares.retain(|spare| !descriptor.mirrors.contains(spare));
-        let is_fit = |spare: &&_| self.heard_status(spare).is_some_and(|status| status.willing);
-        spares.iter().find(is_fit).inspect(|spare| replace_mirror(descriptor, Some(&lost), spare));
+        // The tenant's size is not known before it is open, so the first that could hold its quota is best.
+        let lack = |spare: &HostName| {
+            let status = self.heard_status(spare).filter(|status| status.willing)?;
+            Some(descriptor.quota_bytes.saturating_sub(status.room_bytes))
+        };
+        let fit = spares.iter().filter_map(|spare| Some((lack(spare)?, spare)));
+        if let Some((_, spare)) = fit.min_by_key(|(lack, _)| *lack) {
+            replace_mirror(descriptor, Some(&lost), spare);
+        }
     }
 
     /// The mirror that has been lost longest, if every other is lost too or has a disk that would hold writes up.

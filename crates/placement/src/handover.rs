@@ -125,6 +125,8 @@ impl Placer {
             return Err(Error::TryAgain(format!("{to} is draining, starting, out of disk or out of reach")));
         }
         if !head.descriptor().holders().any(|holder| holder == to) {
+            let bytes = self.tenant_bytes(name).ok_or_else(|| Error::try_again("the tenant is booting"))?;
+            self.book_on(to, name, bytes).await?;
             let to = to.clone();
             let amended = self.enclave.amend(name, FenceKind::Boot, move |_, descriptor| {
                 descriptor.former.retain(|holder| *holder != to);

@@ -90,7 +90,7 @@ impl Health {
 impl Placer {
     pub(crate) fn status(&self) -> Status {
         let (willing, (owned, held)) = (self.is_willing(), self.env.mirrors.counts());
-        let has_bad_disk = self.has_bad_disk();
+        let (has_bad_disk, room_bytes) = (self.has_bad_disk(), self.room_bytes());
         let health = self.health.lock();
         Status {
             willing,
@@ -99,6 +99,7 @@ impl Placer {
             well_for: health.well_for(),
             disk_lag: health.disk.usual_lag(),
             chore_bytes: self.env.store.headroom().chore_bytes(),
+            room_bytes,
             owned,
             held,
         }

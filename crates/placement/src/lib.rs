@@ -19,6 +19,7 @@ mod liveness;
 mod offers;
 mod regroup;
 mod restored;
+mod room;
 mod takeover;
 mod upkeep;
 
@@ -48,6 +49,7 @@ use self::{
     hosts::Hosts,
     liveness::{Heartbeat, Liveness, Opinion},
     offers::DiskFaults,
+    room::Bookings,
 };
 
 /// How often the ledger is asked which hosts there are, and which are draining.
@@ -70,6 +72,7 @@ pub struct Inner {
     news: Notify,
     heartbeat: watch::Sender<Heartbeat>,
     disk_faults: Mutex<DiskFaults>,
+    bookings: Mutex<Bookings>,
     health: Mutex<Health>,
     hosts: Mutex<Hosts>,
     hosts_read_at: tokio::sync::Mutex<Option<Instant>>,
@@ -102,6 +105,7 @@ impl Placer {
                 misses: Vec::new(),
             }),
             disk_faults: Mutex::default(),
+            bookings: Mutex::default(),
             health: Mutex::new(Health::new(env.ledger.groups())),
             hosts: Mutex::new(Hosts::new(env.me.clone(), env.copies, Instant::now())),
             hosts_read_at: None.into(),
@@ -125,6 +129,7 @@ impl Placer {
         placer.background(placer.clone().offer_what_fails());
         placer.background(placer.clone().keep_up());
         placer.background(placer.clone().even_out());
+        placer.background(placer.clone().follow_bookings());
         placer
     }
 

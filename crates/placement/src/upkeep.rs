@@ -3,10 +3,12 @@
 
 use std::{
     collections::{BTreeMap, BTreeSet},
+    slice,
     sync::{Arc, OnceLock},
     time::Duration,
 };
 
+use futures::future::try_join_all;
 use keelbox_chain::{Descriptor, FenceKind, Head, HostName, TenantName};
 use keelbox_mirror::Progress;
 use tokio::{
@@ -106,6 +108,12 @@ impl Round<'_> {
     fn is_willing(&self, host: &HostName) -> bool {
         self.statuses.get(host).is_some_and(|status| status.willing)
     }
+
+    /// Whether `host` holds the tenant already, or has said that it has room for `bytes`. It has the last word.
+    fn has_room(&self, host: &HostName, descriptor: &Descriptor, bytes: Option<u64>) -> bool {
+        let room_bytes = self.statuses.get(host).map(|status| status.room_bytes);
+        descriptor.holders().any(|holder| holder == host) || bytes.is_some() && bytes <= room_bytes
+    }
 }
 
 impl Placer {
@@ -179,8 +187,10 @@ impl Placer {
     /// Starts meeting a need. `None` means that no host is fit for it.
     fn meet(&self, round: &mut Round, head: &Head, progress: &Progress, need: Need) -> Option<()> {
         let descriptor = head.descriptor();
+        let bytes = self.tenant_bytes(&descriptor.name);
+        let has_room = |host: &HostName| round.has_room(host, descriptor, bytes);
         let mut spares = Vec::from_iter(self.hosts.lock().peers().cloned());
-        spares.retain(|peer| round.is_willing(peer) && !descriptor.mirrors.contains(peer));
+        spares.retain(|peer| round.is_willing(peer) && has_room(peer) && !descriptor.mirrors.contains(peer));
         // A former holder already has most of the bytes.
         spares.sort_by_key(|spare| !progress.whole.contains(spare));
         match need {
@@ -193,19 +203,19 @@ impl Placer {
                 self.start_handover(round, descriptor, to, placement_after_loss(descriptor));
             }
             Need::Home(home) => {
-                round.statuses.get(&home).filter(|status| is_settled(status))?;
+                round.statuses.get(&home).filter(|status| is_settled(status) && has_room(&home))?;
                 self.start_handover(round, descriptor, home, descriptor.placement.clone());
             }
             Need::Mirror(old) => {
                 let new = spares.into_iter().next()?;
-                self.start_amendment(round, head, move |descriptor| {
+                self.start_amendment(round, head, slice::from_ref(&new.clone()), move |descriptor| {
                     replace_mirror(descriptor, old.as_ref(), &new);
                     Ok(())
                 });
             }
-            Need::Regroup(Stage::Apart) if round.may_regroup => {
+            Need::Regroup(Stage::Apart) if round.may_regroup && round.cell.iter().all(has_room) => {
                 let cell = round.cell.clone();
-                round.may_regroup = !self.start_amendment(round, head, move |descriptor| {
+                round.may_regroup = !self.start_amendment(round, head, &cell.clone(), move |descriptor| {
                     regroup::add_holders(descriptor, &cell);
                     Ok(())
                 });
@@ -238,7 +248,7 @@ impl Placer {
         let progress = self.enclave.known(&head.descriptor().name)?.mirrored()?;
         let (placer, turn) = (self.clone(), OnceLock::new());
         // This runs again after the drain, when the progress is exact.
-        self.start_amendment(round, head, move |descriptor| {
+        self.start_amendment(round, head, &[], move |descriptor| {
             if !mirrors.iter().all(|mirror| progress.borrow().whole.contains(mirror)) {
                 return Err(Error::try_again("a mirror is behind"));
             }
@@ -268,11 +278,12 @@ impl Placer {
         });
     }
 
-    /// Returns whether it has started.
+    /// Returns whether it has started. Those of the `hosts` that are no holders yet must first have room.
     fn start_amendment(
         &self,
         round: &mut Round,
         head: &Head,
+        hosts: &[HostName],
         edit: impl Fn(&mut Descriptor) -> Result<(), Error> + Send + Sync + 'static,
     ) -> bool {
         if (round.amendments < AMENDMENTS_PER_TICK || self.sorely_missed(head.descriptor()).is_some())
@@ -280,7 +291,17 @@ impl Placer {
         {
             round.amendments += 1;
             let (placer, head) = (self.clone(), head.clone());
-            self.background(async move { placer.amend_holders(&busy, &head, edit).await });
+            let is_new = |host: &&HostName| head.descriptor().holders().all(|holder| holder != *host);
+            let joining = Vec::from_iter(hosts.iter().filter(is_new).cloned());
+            let bytes = self.tenant_bytes(&busy.name).unwrap_or(0);
+            self.background(async move {
+                match try_join_all(joining.iter().map(|host| placer.book_on(host, &busy.name, bytes))).await {
+                    Ok(_) => placer.amend_holders(&busy, &head, edit).await,
+                    Err(error) => {
+                        tracing::debug!(tenant = %busy.name, %error, "could not book room for a copy")
+                    }
+                }
+            });
             return true;
         }
         false

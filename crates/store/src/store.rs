@@ -69,6 +69,13 @@ impl Store {
         Ok(self.0.list(&self.0.tenants_dir)?.iter().filter_map(|name| name.parse().ok()).collect())
     }
 
+    /// Blocking. What the files in a name's folder take, as far as they can be looked at.
+    pub fn folder_bytes(&self, name: &TenantName) -> u64 {
+        let dir = self.0.dir(name);
+        let files = self.0.list(&dir).unwrap_or_default();
+        files.iter().filter_map(|file| self.0.disk().size(&dir.join(file)).ok()).sum()
+    }
+
     /// The host's folder.
     pub fn disk_dir(&self) -> &Path {
         self.0.tenants_dir.parent().expect("it was joined to the host's folder")

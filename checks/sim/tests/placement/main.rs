@@ -5,6 +5,7 @@
 mod cells;
 mod failover;
 mod ledger;
+mod sizes;
 
 use std::path::Path;
 

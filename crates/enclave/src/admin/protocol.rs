@@ -48,6 +48,8 @@ pub enum Order {
     Inspect(Head),
     /// Takes the tenant over from its owner. The reply comes once it is served here.
     MoveHere(TenantName),
+    /// How many bytes this host's copy takes.
+    Weigh(TenantName),
     /// Checks the heads that were seen of these names, or of all, against the ledger, and gives the lost ones.
     Recheck(Option<Vec<TenantName>>),
     /// All that was seen of these names, whatever the ledger has.
@@ -79,6 +81,7 @@ pub enum Outcome {
     Usage(HostReport, Counts),
     Secrets(Vec<Secret>),
     Copy(CopyState),
+    Weight { bytes: u64 },
     Lost(Vec<Lost>),
     Seen(Vec<Lineage>),
 }

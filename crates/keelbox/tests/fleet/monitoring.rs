@@ -1,11 +1,11 @@
 //! Status, metrics, health and logs.
 
-use std::{fs, thread};
+use std::{fs, io::Write, process::Command, thread};
 
 use redis::Commands;
-use rustix::process::Signal;
+use rustix::process::{Pid, Signal, kill_process};
 
-use crate::harness::{Fleet, eventually, https_get};
+use crate::harness::{Fleet, Started, eventually, https_get};
 
 #[test]
 fn status_and_health_tell_the_truth_without_the_ledger_and_during_boot() {
@@ -70,5 +70,25 @@ fn sigterm_drains_and_the_host_reads_nothing_of_a_tenant_in_logs_or_metrics() {
     }
     for secret in ["private", fleet.secret("t00000")] {
         assert!(!logs.contains(secret) && !metrics.contains(secret));
+    }
+}
+
+#[test]
+fn nodes_whose_standard_error_is_full_start_serve_and_stop() {
+    let mut fleet = Fleet::start(1, 1, 1);
+    let (_unread, mut full) = std::io::pipe().unwrap();
+    rustix::io::ioctl_fionbio(&full, true).unwrap();
+    while full.write(&[0]).is_ok() {}
+    rustix::io::ioctl_fionbio(&full, false).unwrap();
+    fleet.kill_all();
+    let start = |argv: &[String]| {
+        Started(Command::new(&argv[0]).args(&argv[1..]).stderr(full.try_clone().unwrap()).spawn().unwrap())
+    };
+    let nodes = Vec::from_iter(fleet.nodes().map(|node| start(&node.argv)));
+    fleet.await_state("t00000", "serving");
+    let () = fleet.client("t00000").set("k", "v").unwrap();
+    for mut node in nodes.into_iter().rev() {
+        kill_process(Pid::from_child(&node.0), Signal::TERM).unwrap();
+        eventually("it stops", || node.0.try_wait().unwrap());
     }
 }

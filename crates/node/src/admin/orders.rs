@@ -55,6 +55,7 @@ pub(super) async fn obey(placer: Placer, order: Order) -> Result<Outcome, Error>
                 enclave.amend(&name, kind, edit).await?;
             }
         }
+        Order::Weigh(name) => return Ok(Outcome::Weight { bytes: placer.copy_bytes(&name).await }),
         Order::MoveHere(name) => drop(placer.move_here(&name).await?),
         Order::Recheck(names) => return Ok(Outcome::Lost(env.recheck(names.as_deref()).await)),
         Order::Seen(names) => {

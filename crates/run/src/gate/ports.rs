@@ -4,6 +4,7 @@ use super::hold::{self, Gate, Held, Output, Source};
 use crate::sandbox::Sandbox;
 use crate::sys;
 use anyhow::{Context, Result, bail};
+use keelbox_machine::Os;
 use rustix::net::{self, Shutdown, SocketFlags, sockopt};
 use std::io::{self, ErrorKind};
 use std::net::{IpAddr, Ipv4Addr, SocketAddr, ToSocketAddrs};
@@ -167,6 +168,8 @@ impl Ports {
     /// our own death included, is a reset, so that half an answer cannot pass for a whole one.
     async fn relay(&self, mut held: Held, inner: &Source, outer: &Source) -> Result<()> {
         [inner, outer].iter().try_for_each(|socket| reset_on_close(socket, true))?;
+        // The command's own probes reach only us.
+        Os::watch_peer(outer.as_fd())?;
         sys::limit_unsent(outer.as_fd(), MAX_UNSENT_BYTES)?;
         let (closed, broken) = (CancellationToken::new(), CancellationToken::new());
         let outward = async {

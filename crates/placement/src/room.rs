@@ -1,0 +1,117 @@
+//! Whether a host's disk can take one more copy.
+//!
+//! A copy that does not fit would fill the disk, stop the host's own tenants, and then be sent to the next host. So an
+//! owner books room before it names a new holder. Many owners may ask at once, and a copy arrives slowly, so the host
+//! counts what it has promised and not yet received.
+
+use std::{collections::BTreeMap, time::Duration};
+
+use keelbox_chain::{HostName, TenantName};
+use keelbox_enclave::Error;
+use tokio::time::{Instant, sleep};
+
+use crate::{
+    Placer,
+    calls::{Request, Response},
+};
+
+/// A copy must leave this part of the disk free beside the reserve, so that tenants can grow.
+const MARGIN_SHARE: u64 = 16;
+const MEASURE_EVERY: Duration = Duration::from_secs(1);
+/// Bookings lapse when none of their bytes have come for this long.
+const LAPSE: Duration = Duration::from_secs(20);
+const BOOKING_DEADLINE: Duration = Duration::from_secs(2);
+
+#[derive(Default)]
+pub(crate) struct Bookings(BTreeMap<TenantName, Booking>);
+
+struct Booking {
+    bytes: u64,
+    arrived_bytes: u64,
+    until: Instant,
+}
+
+impl Bookings {
+    fn awaited_bytes(&self) -> u64 {
+        self.0.values().map(|booking| booking.bytes.saturating_sub(booking.arrived_bytes)).sum()
+    }
+
+    fn note_arrivals(&mut self, sizes: Vec<(TenantName, u64)>, now: Instant) {
+        let mut has_moved = false;
+        for (name, size) in sizes {
+            if let Some(booking) = self.0.get_mut(&name).filter(|booking| size > booking.arrived_bytes) {
+                (booking.arrived_bytes, has_moved) = (size, true);
+            }
+        }
+        // Copies wait for one another. One that cleaning has shrunk on the way never reaches its booked size.
+        self.0.retain(|_, booking| {
+            if has_moved && booking.arrived_bytes < booking.bytes / 2 {
+                booking.until = now + LAPSE;
+            }
+            now < booking.until && booking.arrived_bytes < booking.bytes
+        });
+    }
+}
+
+impl Placer {
+    /// The largest copy that this host would take now.
+    pub(crate) fn room_bytes(&self) -> u64 {
+        self.room_beside(&self.bookings.lock())
+    }
+
+    fn room_beside(&self, bookings: &Bookings) -> u64 {
+        let headroom = self.env.store.headroom();
+        let room = headroom.room();
+        let margin_bytes = headroom.total_bytes() / MARGIN_SHARE;
+        room.free_bytes.saturating_sub(room.reserve_bytes + margin_bytes + bookings.awaited_bytes())
+    }
+
+    /// What the tenant's folder takes on this host's disk.
+    pub async fn copy_bytes(&self, name: &TenantName) -> u64 {
+        let (store, name) = (self.env.store.files(), name.clone());
+        self.env.machine.blocking(move || store.folder_bytes(&name)).await
+    }
+
+    /// Keeps room for a copy of `bytes`, or else says how large a one would fit.
+    pub(crate) async fn book(&self, name: TenantName, bytes: u64) -> Result<(), u64> {
+        let arrived_bytes = self.copy_bytes(&name).await;
+        let bookings = &mut *self.bookings.lock();
+        bookings.0.remove(&name);
+        let room_bytes = self.room_beside(bookings).saturating_add(arrived_bytes);
+        if bytes > room_bytes {
+            return Err(room_bytes);
+        }
+        bookings.0.insert(name, Booking { bytes, arrived_bytes, until: Instant::now() + LAPSE });
+        Ok(())
+    }
+
+    pub(crate) async fn follow_bookings(self) {
+        loop {
+            sleep(MEASURE_EVERY).await;
+            let (names, mut sizes) = (Vec::from_iter(self.bookings.lock().0.keys().cloned()), Vec::new());
+            for name in names {
+                let size = self.copy_bytes(&name).await;
+                sizes.push((name, size));
+            }
+            self.bookings.lock().note_arrivals(sizes, Instant::now());
+        }
+    }
+
+    /// The size of a tenant that this host serves.
+    pub(crate) fn tenant_bytes(&self, name: &TenantName) -> Option<u64> {
+        self.enclave.known(name)?.disk_bytes()
+    }
+
+    /// Books room on `host` for a tenant of this host's, whose copy takes `bytes`.
+    pub(crate) async fn book_on(&self, host: &HostName, name: &TenantName, bytes: u64) -> Result<(), Error> {
+        match self.call(host, None, Request::Book(name.clone(), bytes), BOOKING_DEADLINE).await {
+            Some(Response::Booked(Ok(()))) => Ok(()),
+            Some(Response::Booked(Err(room_bytes))) => Err(Error::TooLarge(format!(
+                "{name} takes {} MiB of disk, and {host} has room for {} MiB",
+                bytes.div_ceil(1 << 20),
+                room_bytes >> 20
+            ))),
+            _ => Err(Error::TryAgain(format!("{host} is out of reach"))),
+        }
+    }
+}
