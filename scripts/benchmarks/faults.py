@@ -1,4 +1,3 @@
-#!/usr/bin/env python3
 """Measures what each kind of fault costs a fleet's tenants.
 
 Each run starts a new fleet with three copies and the ledger 30 ms away, loads it with `keelbox bench` at
@@ -24,7 +23,8 @@ from contextlib import nullcontext
 from dataclasses import dataclass
 from pathlib import Path
 
-from testbed import TENANTS_PER_HOST, Fleet, Json, Machine, Node, namespaces
+from local_fleet import TENANTS_PER_HOST, Json
+from testbed import Fleet, Machine, Node, namespaces
 
 FAULT_AFTER_SECONDS = 1
 # More tenants than this take several generators, which get this long to connect.
@@ -238,13 +238,13 @@ def run(options: argparse.Namespace, case: Case) -> dict[str, float]:
     }
 
 
-def main() -> None:
+def main(arguments: list[str]) -> None:
     parser = argparse.ArgumentParser(
-        description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter
+        "scripts/bench faults", description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter
     )
     parser.add_argument("cases", nargs="*", metavar="CASE", help=f"of {', '.join(CASES)} (default: all)")
     parser.add_argument(
-        "--keelbox", default="target/release/keelbox", type=os.path.abspath, help="the program"
+        "--keelbox", default=os.environ.get("KEELBOX_BIN"), type=os.path.abspath, help="the program"
     )
     parser.add_argument("--runs", default=3, type=int, help="of each case")
     parser.add_argument("--dir", help="where to keep the fleets' data")
@@ -258,7 +258,7 @@ def main() -> None:
         "--shell", default="ssh root@{}", help="runs a command on one of them (default: %(default)s)"
     )
     parser.add_argument("--inside", action="store_true", help=argparse.SUPPRESS)
-    options = parser.parse_args()
+    options = parser.parse_args(arguments)
     if unknown := set(options.cases) - set(CASES):
         parser.error(f"no such case: {', '.join(sorted(unknown))}")
     if not options.machines and not options.inside:
@@ -271,7 +271,3 @@ def main() -> None:
         print(
             f"{name}: " + ", ".join(f"{key} {max(it[key] for it in runs):.0f}" for key in runs[0]), flush=True
         )
-
-
-if __name__ == "__main__":
-    main()

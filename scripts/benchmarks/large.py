@@ -1,4 +1,4 @@
-"""Cases with tenants of real size, one copy and the ledger 30 ms away. `scripts/compare-builds` runs them."""
+"""Cases with tenants of real size, one copy and the ledger 30 ms away."""
 
 import itertools
 import os
@@ -11,8 +11,8 @@ from concurrent.futures import ThreadPoolExecutor, wait
 from contextlib import contextmanager
 from pathlib import Path
 
-from cases import WARMUP_SECONDS, Figures, Options, fresh, shape, waits
-from local_fleet import Fleet, Json, proc_field, running
+from loads import MIX
+from local_fleet import WARMUP_SECONDS, Case, Figures, Fleet, Json, Options, fresh, proc_field, shape, waits
 
 PAGE_CACHE_BYTES = 2 << 30
 CGROUPS = Path("/sys/fs/cgroup")
@@ -102,7 +102,7 @@ def bulk_load(options: Options) -> Figures:
         if not rates:
             sys.exit("the load ended within three seconds: raise --tenant-size")
         mean = sum(rates) / len(rates)
-        return {"load: records/s": mean, "load: slowest second/s": min(rates), "load: MiB": peak_mib(fleet)}
+        return {"records/s": mean, "slowest second/s": min(rates), "MiB": peak_mib(fleet)}
 
 
 def overwrites(options: Options) -> Figures:
@@ -110,7 +110,7 @@ def overwrites(options: Options) -> Figures:
     at_random = ["--preloaded", options.tenant_size, "--key-skew", "0", "--new-keys", "0"]
     with (
         loop_disk(options.dir) as disk,
-        running(options.keelbox, options.dir, shape(1, 1, 1), 0, options.generator, [disk]) as fleet,
+        fresh(options, shape(1, 1, 1), disks=[disk]) as fleet,
         ThreadPoolExecutor() as pool,
     ):
         preload(fleet, options.tenant_size, *SMALL_RECORDS)
@@ -124,21 +124,39 @@ def overwrites(options: Options) -> Figures:
         each = (fleet.disk_written_bytes() - before) / (rate * (options.overwrite_seconds + WARMUP_SECONDS))
     tenths = [(b - a) / (rate * options.overwrite_seconds / 10) for a, b in itertools.pairwise(samples)]
     print(f"disk bytes for each: {each:.0f}; by tenths: {' '.join(f'{it:.0f}' for it in tenths)}", flush=True)
-    return {"overwrites: disk bytes each": each}
+    return {"disk bytes each": each}
 
 
 def full_host(options: Options) -> Figures:
-    """The peak with reads on 133 tenants, when they are empty and when they far exceed the page cache."""
+    """The mix at the peak on 133 tenants, when they are empty and when they far exceed the page cache."""
     with fresh(options, shape(1, 1)) as fleet, small_page_cache(fleet.host["pid"]):
-        empty = hold("empty", fleet, options.seconds, "--reads", "0.5")
+        empty = hold("empty", fleet, options.seconds, *MIX)
         preload(fleet, options.host_size, *KEY_SPACE, "--threads", "8")
         time.sleep(REST_SECONDS)
-        flags = [*KEY_SPACE, "--preloaded", options.host_size, "--reads", "0.5"]
+        flags = [*KEY_SPACE, "--preloaded", options.host_size, *MIX]
         return {
-            "full-host: empty, p99 ms": p99(empty),
-            "full-host: p99 ms": p99(hold("full", fleet, options.seconds, *flags)),
-            "full-host: random keys, p99 ms": p99(
+            "empty, p99 ms": p99(empty),
+            "p99 ms": p99(hold("full", fleet, options.seconds, *flags)),
+            "random keys, p99 ms": p99(
                 hold("random keys", fleet, options.seconds, *flags, "--key-skew", "0")
             ),
-            "full-host: MiB": peak_mib(fleet),
+            "MiB": peak_mib(fleet),
         }
+
+
+def boot(options: Options) -> Figures:
+    """Boots a full host with the machine's caches dropped, and then loads it."""
+
+    def drop_caches() -> None:
+        os.sync()
+        Path("/proc/sys/vm/drop_caches").write_text("3")
+
+    with fresh(options, shape(1, 1)) as fleet:
+        preload(fleet, options.host_size, *KEY_SPACE, "--threads", "8")
+        seconds = fleet.restart(drop_caches)
+        report = hold("booted", fleet, options.seconds, *KEY_SPACE, "--preloaded", options.host_size)
+        files = len(os.listdir(f"/proc/{fleet.host['pid']}/fd"))
+        return {"boot s": seconds, "p99 ms": p99(report), "MiB": peak_mib(fleet), "open files": files}
+
+
+CASES: dict[str, Case] = {"load": bulk_load, "overwrites": overwrites, "full-host": full_host, "boot": boot}

@@ -1,7 +1,9 @@
 """A `keelbox dev` fleet to measure, and what Linux and its metrics say about its hosts."""
 
+import argparse
 import json
 import os
+import select
 import signal
 import ssl
 import subprocess
@@ -9,13 +11,32 @@ import sys
 import tempfile
 import time
 import urllib.request
-from collections.abc import Iterator, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from contextlib import ExitStack, contextmanager, suppress
 from pathlib import Path
 from typing import Any
 
+import fleet as launcher
+
 Json = dict[str, Any]
+Options = argparse.Namespace
+# By names that end in their units. More is better if the unit is a rate, and less otherwise.
+Figures = dict[str, float]
+Case = Callable[[Options], Figures]
+
+ROOT = launcher.ROOT
+LEDGER_RTT_MS = 30
+TENANTS_PER_HOST = 133
+WARMUP_SECONDS = 2
 BOOT_PATIENCE_SECONDS = 60
+
+
+def since(before: Figures, now: Figures) -> Figures:
+    return {name: value - before.get(name, 0) for name, value in now.items()}
+
+
+def waits(figures: Json) -> str:
+    return "/".join(f"{figures[name]:.1f}" for name in ("p50_ms", "p99_ms", "p999_ms"))
 
 
 def proc_field(pid: int, file: str, name: str) -> int:
@@ -44,50 +65,84 @@ def confine(pid: int, cores: list[int]) -> None:
     )
 
 
-class Fleet:
-    def __init__(self, keelbox: str, folder: Path) -> None:
-        # The build that generates the load.
-        self.keelbox = keelbox
-        self.folder = folder
-        self.cluster: Json = json.loads((folder / "cluster.json").read_text())
-        self.hosts: list[Json] = self.cluster["hosts"]
+def kill(node: Json) -> None:
+    """Returns once its ports are closed."""
+    with open(os.pidfd_open(node["pid"])) as process:
+        os.kill(node["pid"], signal.SIGKILL)
+        select.select([process], [], [])
+
+
+class Load:
+    """A `keelbox bench` under way."""
+
+    def __init__(self, command: list[str]) -> None:
+        self.process = subprocess.Popen(command, stdout=subprocess.PIPE, stderr=subprocess.PIPE, text=True)
+        self.said = ""
+
+    def wait_for_start(self) -> None:
+        while (
+            self.process.stderr and "measuring" not in self.said and (line := self.process.stderr.readline())
+        ):
+            self.said += line
+
+    def report(self) -> Json:
+        report, said = self.process.communicate()
+        if self.process.returncode != 0:
+            sys.exit(f"the load failed: {self.said}{said}{report[:2000]}")
+        return dict(json.loads(report))
+
+
+class Fleet(launcher.Fleet):
+    def __init__(self, folder: Path, options: Options, ending: ExitStack) -> None:
+        super().__init__(folder, Path(options.keelbox))
+        self.folder, self.generator, self.ending = folder, options.generator, ending
         # The one whose costs are reported: the owner of the busiest tenant.
-        self.host = next(it for it in self.hosts if it["name"] == self.cluster["tenants"][0]["host"])
+        self.host: Json = self.hosts[self.tenants[0].host]
         self.owned = [it for it in self.cluster["tenants"] if it["host"] == self.host["name"]]
         self.spare_cores = sorted(os.sched_getaffinity(0))
-        self.tls = ssl.create_default_context(cafile=folder / "ca.pem")
+        self.tls = ssl.create_default_context(cafile=self.ca)
+
+    def end_with_it(self, process: subprocess.Popen[Any]) -> None:
+        self.ending.callback(process.wait)
+        self.ending.callback(process.kill)
 
     def confine_hosts(self, cores_each: int) -> None:
         """Gives each host cores of its own. The ledger and the load share the rest."""
         if len(self.spare_cores) <= cores_each * len(self.hosts):
             sys.exit(f"this case needs more than {cores_each * len(self.hosts)} cores")
-        for host in self.hosts:
+        for host in self.hosts.values():
             confine(host["pid"], self.spare_cores[:cores_each])
             del self.spare_cores[:cores_each]
         for replica in self.cluster["ledger"]:
             confine(replica["pid"], self.spare_cores)
 
-    def load(self, *flags: str, tenants: list[Json] | None = None) -> Json:
-        """Runs `keelbox bench`, which checks every answer, on those tenants or on all."""
+    def start_load(self, *flags: str, tenants: list[Json] | None = None) -> Load:
+        """Starts `keelbox bench` on those tenants or on all, and returns when its warm-up begins."""
         with tempfile.NamedTemporaryFile("w", dir=self.folder, suffix=".json") as file:
             json.dump(self.cluster | ({"tenants": tenants} if tenants else {}), file)
             file.flush()
             command = ["taskset", "--cpu-list", ",".join(map(str, self.spare_cores))]
-            command += [self.keelbox, "bench", "--cluster", file.name, "--json", *flags]
-            done = subprocess.run(command, capture_output=True, text=True, check=False)
-        if done.returncode != 0:
-            sys.exit(f"the load failed: {done.stderr}{done.stdout[:2000]}")
-        return dict(json.loads(done.stdout))
+            load = Load([*command, self.generator, "bench", "--cluster", file.name, "--json", *flags])
+            self.end_with_it(load.process)
+            load.wait_for_start()
+        return load
+
+    def load(self, *flags: str, tenants: list[Json] | None = None) -> Json:
+        return self.start_load(*flags, tenants=tenants).report()
 
     def disk_written_bytes(self) -> int:
         """By everything on the hosts' devices, which may include the ledger. Zero with no device."""
-        devices = {Path(host["disk"]).stat().st_dev for host in self.hosts}
+        devices = {Path(host["disk"]).stat().st_dev for host in self.hosts.values()}
         stats = [Path(f"/sys/dev/block/{os.major(it)}:{os.minor(it)}/stat") for it in devices]
         return sum(512 * int(stat.read_text().split()[6]) for stat in stats if stat.exists())
 
-    def counters(self) -> dict[str, float]:
-        more = {"cpu_seconds": cpu_seconds(self.host["pid"]), "disk_bytes": self.disk_written_bytes()}
-        return self.metrics(self.host) | more
+    def counters(self) -> Figures:
+        replicas = self.cluster["ledger"]
+        return self.metrics(self.host) | {
+            "cpu_seconds": cpu_seconds(self.host["pid"]),
+            "replica_cpu_seconds": sum(cpu_seconds(it["pid"]) for it in replicas) / len(replicas),
+            "disk_bytes": self.disk_written_bytes(),
+        }
 
     def ledger_operations(self) -> float:
         counted = ("ledger_anchors_total", "ledger_fences_total", "ledger_batches_total")
@@ -100,55 +155,39 @@ class Fleet:
             rows = [line.rsplit(" ", 1) for line in page.read().decode().splitlines() if line[0] != "#"]
         return {name.removeprefix("keelbox_"): float(value) for name, value in rows}
 
-    def boot_seconds(self) -> float:
-        """Kills the host, and times a new process until it serves every tenant again."""
-        os.kill(self.host["pid"], signal.SIGKILL)
-        while Path(f"/proc/{self.host['pid']}").exists():
-            time.sleep(0.002)
-        began = time.monotonic()
-        with subprocess.Popen(self.host["argv"], stderr=subprocess.DEVNULL) as host:
-            try:
-                while time.monotonic() - began < BOOT_PATIENCE_SECONDS:
-                    with suppress(OSError):
-                        if self.metrics(self.host)['tenants{state="serving"}'] >= len(self.owned):
-                            return time.monotonic() - began
-                    time.sleep(0.005)
-                return float("inf")
-            finally:
-                host.kill()
+    def restart(self, meanwhile: Callable[[], object] = lambda: None) -> float:
+        """Kills the host and starts it. Returns the seconds until it serves as many tenants as at first."""
+        kill(self.host)
+        meanwhile()
+        began, process = time.monotonic(), subprocess.Popen(self.host["argv"], stderr=subprocess.DEVNULL)
+        self.end_with_it(process)
+        self.host["pid"] = process.pid
+        while time.monotonic() - began < BOOT_PATIENCE_SECONDS:
+            with suppress(OSError):
+                if self.metrics(self.host)['tenants{state="serving"}'] >= len(self.owned):
+                    return time.monotonic() - began
+            time.sleep(0.005)
+        return float("inf")
+
+
+def shape(hosts: int, copies: int, tenants: int | None = None, rtt_ms: int = LEDGER_RTT_MS) -> list[str]:
+    tenants = TENANTS_PER_HOST * hosts if tenants is None else tenants
+    return [f"--hosts={hosts}", f"--copies={copies}", f"--tenants={tenants}", f"--ledger-rtt={rtt_ms}ms"]
 
 
 @contextmanager
-def running(
-    keelbox: str,
-    parent: str | None,
-    flags: list[str],
-    sync_ms: int = 0,
-    generator: str | None = None,
-    disks: Sequence[str] = (),
-) -> Iterator[Fleet]:
-    """The first hosts keep their data under `disks`, one each, and everything else is under `parent`."""
-    with ExitStack() as folders:
-        scratch = folders.enter_context(tempfile.TemporaryDirectory(dir=parent))
-        folder, environment = Path(scratch) / "fleet", dict(os.environ)
-        folder.mkdir()
-        for number, disk in enumerate(disks):
-            own = folders.enter_context(tempfile.TemporaryDirectory(dir=disk))
+def fresh(options: Options, flags: list[str], sync_ms: int = 0, disks: Sequence[str] = ()) -> Iterator[Fleet]:
+    """The first hosts keep their data under `disks` or --disks, one each, and all else is under --dir."""
+    with ExitStack() as ending:
+        folder, shim = Path(ending.enter_context(tempfile.TemporaryDirectory(dir=options.dir))), ""
+        for number, disk in enumerate(disks or options.disks):
+            own = ending.enter_context(tempfile.TemporaryDirectory(dir=disk))
             (folder / f"host-{number}").symlink_to(os.path.abspath(own))
         if sync_ms:
-            shim, source = f"{scratch}/slow_sync.so", Path(__file__).with_name("slow_sync.c")
+            shim, source = f"{folder}/slow_sync.so", Path(__file__).with_name("slow_sync.c")
             delay = f"-DSYNC_NANOSECONDS={sync_ms * 1_000_000}"
             subprocess.run(["cc", "-O2", "-shared", "-fPIC", delay, "-o", shim, source], check=True)
-            environment["LD_PRELOAD"] = os.path.abspath(shim)
-        command = [keelbox, "dev", "--dir", str(folder), "--ledger-rtt", "30ms", *flags]
-        with subprocess.Popen(command, stdout=subprocess.DEVNULL, env=environment) as dev:
-            try:
-                while not (folder / "cluster.json").exists():
-                    if dev.poll() is not None:
-                        sys.exit("keelbox dev did not start")
-                    time.sleep(0.05)
-                yield Fleet(generator or keelbox, folder)
-            finally:
-                dev.terminate()
+        ending.enter_context(launcher.running(folder, *flags, program=Path(options.keelbox), preload=shim))
+        yield Fleet(folder, options, ending)
     # The next case must not wait for this one's deleted files.
     os.sync()

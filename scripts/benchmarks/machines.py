@@ -1,9 +1,9 @@
 """Runs a fleet on several machines, with several hosts on each. Run each step on every machine at once.
 
-machines.py plan fleet --replicas a b c --hosts d e f   # once; then copy the folder to each machine
-machines.py start fleet --machine d --data /mnt/d
+scripts/bench machines plan fleet --replicas a b c --hosts d e f   # once; then copy it to each machine
+scripts/bench machines start fleet --machine d --data /mnt/d
 keelbox --config fleet/admin.toml tenant create-many 1596 --out fleet/cluster.json   # once; copy it too
-machines.py load fleet --machine d --out results -- --duration 60s --start-at 1800000000
+scripts/bench machines load fleet --machine d --out results -- --duration 60s --start-at 1800000000
 keelbox bench --merge results/*.bench
 """
 
@@ -12,7 +12,6 @@ import json
 import os
 import re
 import shlex
-import signal
 import ssl
 import subprocess
 import time
@@ -21,9 +20,8 @@ import urllib.request
 from contextlib import suppress
 from pathlib import Path
 
-from local_fleet import Json, cpu_seconds
+from local_fleet import Json, Options, cpu_seconds, kill
 
-Options = argparse.Namespace
 HOST_PORTS = ("records", "files", "peers", "metrics")
 
 
@@ -67,10 +65,11 @@ def start(options: Options) -> None:
         (options.data / f"{name}.pid").write_text(str(process.pid))
 
 
-def kill(options: Options) -> None:
+def stop(options: Options) -> None:
+    """Kills this machine's nodes. `start` after it, while `load` runs, times a restart."""
     for node in nodes_here(options):
         with suppress(ProcessLookupError, FileNotFoundError):
-            os.kill(pid_of(options, node), signal.SIGKILL)
+            kill({"pid": pid_of(options, node)})
 
 
 def counters(options: Options) -> dict[str, float]:
@@ -114,15 +113,15 @@ def load(options: Options) -> None:
     )
 
 
-def main() -> None:
-    steps = {step.__name__: step for step in (plan, start, kill, count, load)}
+def main(arguments: list[str]) -> None:
+    steps = {step.__name__: step for step in (plan, start, stop, count, load)}
     parser = argparse.ArgumentParser(
-        description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter
+        "scripts/bench machines", description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter
     )
     parser.add_argument("step", choices=steps)
     parser.add_argument("fleet", type=lambda text: Path(text).resolve(), help="the folder that plan writes")
     parser.add_argument("more", nargs="*", help="after --, flags for each node or for the load")
-    parser.add_argument("--keelbox", default="keelbox")
+    parser.add_argument("--keelbox", default=os.environ.get("KEELBOX_BIN"))
     parser.add_argument("--replicas", nargs="+", help="plan: the machines of the ledger")
     parser.add_argument("--groups", type=int, default=1, help="plan: the ledger's groups")
     parser.add_argument("--hosts", nargs="+", help="plan: the machines of the hosts")
@@ -134,9 +133,5 @@ def main() -> None:
     parser.add_argument("--out", type=Path, default=Path(), help="where logs and results go")
     parser.add_argument("--start-at", type=float, default=0, help="count: the Unix time at which to begin")
     parser.add_argument("--seconds", type=float, default=10, help="count: for how long")
-    options = parser.parse_intermixed_args()
+    options = parser.parse_intermixed_args(arguments)
     steps[options.step](options)
-
-
-if __name__ == "__main__":
-    main()

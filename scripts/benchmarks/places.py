@@ -84,8 +84,10 @@ class Volume(Disk):
     @contextmanager
     def start(self, script: str, port: int = 0) -> Iterator[Process]:
         tenant = self.fleet.cluster["tenants"][0]
-        argv = [self.fleet.keelbox, "run", "--ca", self.fleet.cluster["ca"], "--tenant", tenant["name"]]
-        argv += [f"--address={host['listen']['records']}" for host in [self.fleet.host, *self.fleet.hosts]]
+        argv = [str(self.fleet.program), "run", "--ca", self.fleet.cluster["ca"], "--tenant", tenant["name"]]
+        argv += [
+            f"--address={host['listen']['records']}" for host in [self.fleet.host, *self.fleet.hosts.values()]
+        ]
         argv += [f"--publish=127.0.0.1:{port}={port}"] if port else []
         with stopped([*argv, "--", "sh", "-ec", script], KEELBOX_SECRET=tenant["secret"]) as process:
             yield process

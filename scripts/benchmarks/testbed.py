@@ -12,10 +12,9 @@ from collections.abc import Iterable, Iterator
 from contextlib import contextmanager
 from dataclasses import dataclass
 from pathlib import Path
-from typing import Any
 
-Json = dict[str, Any]
-TENANTS_PER_HOST = 133
+from local_fleet import TENANTS_PER_HOST, Json
+
 SUBNET = "192.0.2"
 PORTS = {"records": 8000, "files": 8001, "peers": 8002, "metrics": 8003}
 # Between the ports of two nodes on one machine.

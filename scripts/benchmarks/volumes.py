@@ -3,7 +3,6 @@
 The ledger is 30 ms away, and there are three copies. Each case starts empty, and checks its answers.
 """
 
-import argparse
 import asyncio
 import io
 import os
@@ -16,15 +15,15 @@ import tempfile
 import time
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager, suppress
+from copy import copy
+from functools import partial
 from pathlib import Path
 
-from local_fleet import proc_field, running
+from local_fleet import Case, Figures, Options, fresh, proc_field, shape
 from places import Disk, Gocryptfs, Volume
 
 PROGRAMS = Path(__file__).resolve().parent / "workloads"
 BEGIN = "date +%s.%N"
-Options = argparse.Namespace
-Figures = dict[str, float]
 
 
 async def browse(port: int, clients: int, seconds: float) -> list[float]:
@@ -161,51 +160,28 @@ def large_file(place: Disk, options: Options) -> Figures:
     return figures | ({"peak MiB of keelbox run": peak_kib / 1024} if isinstance(place, Volume) else {})
 
 
-CASES: dict[str, Callable[[Disk, Options], Figures]] = {
-    case.__name__.replace("_", "-"): case
-    for case in [web, sqlite, valkey, pgbench, untar, git, large_file, failover]
-}
-PLACES = ["keelbox", "gocryptfs", "disk"]
-
-
 @contextmanager
-def empty(place: str, options: Options) -> Iterator[Disk]:
-    if place == "keelbox":
-        with running(
-            os.path.abspath(os.environ["KEELBOX_BIN"]), options.scratch, ["--tenants", "1"]
-        ) as fleet:
+def empty(options: Options) -> Iterator[Disk]:
+    if not options.peer:
+        with fresh(options, shape(3, 3, 1)) as fleet:
             yield Volume(fleet)
     else:
         with tempfile.TemporaryDirectory(dir=options.scratch) as folder:
             os.chmod(folder, 0o755)
-            yield Disk(Path(folder)) if place == "disk" else Gocryptfs(Path(folder))
+            yield Disk(Path(folder)) if options.peer == "disk" else Gocryptfs(Path(folder))
 
 
-def main() -> None:
-    parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("cases", nargs="*", metavar="CASE", help=f"any of {', '.join(CASES)} [default: all]")
-    parser.add_argument("--on", action="append", choices=PLACES, help="only this place; may be repeated")
-    parser.add_argument("--dir", default="/var/tmp", help="a folder on the disk to measure")
-    parser.add_argument("--seconds", type=int, default=5, help="the length of each timed load")
-    parser.add_argument("--files", type=int, default=50_000, help="how many small files")
-    parser.add_argument("--megabytes", type=int, default=4000, help="the size of the large file")
-    options = parser.parse_args()
-    if unknown := set(options.cases) - set(CASES):
-        parser.error(f"there is no case {unknown.pop()}")
-    places = options.on or PLACES
-    print(f"{'':46}", *(f"{place:>9}" for place in places))
-    with tempfile.TemporaryDirectory(dir=os.path.abspath(options.dir)) as options.scratch:
+def run(program: Callable[[Disk, Options], Figures], options: Options) -> Figures:
+    options = copy(options)
+    # A case has up to six loads. In the sandbox, /tmp is a private copy.
+    options.seconds, options.dir = max(1, options.seconds // 12), options.dir or "/var/tmp"
+    with tempfile.TemporaryDirectory(dir=options.dir) as options.scratch:
         os.chmod(options.scratch, 0o755)
-        for name in options.cases or CASES:
-            columns = []
-            for kind in places:
-                with empty(kind, options) as place:
-                    columns.append(CASES[name](place, options))
-            for figure in dict.fromkeys(figure for column in columns for figure in column):
-                values = [column.get(figure) for column in columns]
-                cells = ["" if it is None else f"{it:.{0 if it >= 100 else 2}f}" for it in values]
-                print(f"{f'{name}: {figure}':46}", *(f"{cell:>9}" for cell in cells), flush=True)
+        with empty(options) as place:
+            return program(place, options)
 
 
-if __name__ == "__main__":
-    main()
+CASES: dict[str, Case] = {
+    f"run-{program.__name__.replace('_', '-')}": partial(run, program)
+    for program in [web, sqlite, valkey, pgbench, untar, git, large_file, failover]
+}

@@ -9,9 +9,10 @@ from collections.abc import Iterator
 from contextlib import contextmanager
 from dataclasses import dataclass
 from pathlib import Path
-from typing import Any
+from typing import TYPE_CHECKING, Any
 
-import redis
+if TYPE_CHECKING:
+    import redis
 
 ROOT = Path(__file__).resolve().parents[2]
 KEELBOX = Path(os.environ.get("KEELBOX_BIN", ROOT / "target/debug/keelbox")).resolve()
@@ -25,7 +26,8 @@ class Tenant:
 
 
 class Fleet:
-    def __init__(self, folder: Path) -> None:
+    def __init__(self, folder: Path, program: Path = KEELBOX) -> None:
+        self.program = program
         self.cluster_file = folder / "cluster.json"
         self.cluster: dict[str, Any] = json.loads(self.cluster_file.read_text())
         self.ca: str = self.cluster["ca"]
@@ -35,7 +37,7 @@ class Fleet:
 
     def admin(self, *arguments: str) -> str:
         """Runs an operator command, which must succeed, and returns what it printed."""
-        command = [str(KEELBOX), "--config", self.cluster["admin_config"], *arguments]
+        command = [str(self.program), "--config", self.cluster["admin_config"], *arguments]
         return subprocess.run(command, check=True, stdout=subprocess.PIPE, text=True).stdout
 
     def new_tenant(self) -> Tenant:
@@ -47,8 +49,11 @@ class Fleet:
         host = next(host for name, host in self.hosts.items() if (name != tenant.host) == relayed)
         return int(host["listen"][service].rsplit(":", 1)[1])
 
-    def redis(self, tenant: Tenant, relayed: bool = False, **options: Any) -> redis.Redis:
+    def redis(self, tenant: Tenant, relayed: bool = False, **options: Any) -> "redis.Redis":
         """redis-py with its default settings."""
+        # Only here, so that the benchmarks need no packages.
+        import redis
+
         return redis.Redis(
             host="127.0.0.1",
             port=self.port(tenant, relayed=relayed),
@@ -61,16 +66,16 @@ class Fleet:
 
 
 @contextmanager
-def running(folder: Path, *flags: str) -> Iterator[Fleet]:
-    """Runs `keelbox dev --dir folder flags...` until the block ends."""
-    assert KEELBOX.exists(), f"{KEELBOX} is missing: run `cargo build -p keelbox`, or set KEELBOX_BIN"
+def running(folder: Path, *flags: str, program: Path = KEELBOX, preload: str = "") -> Iterator[Fleet]:
+    """Runs `keelbox dev --dir folder flags...` until the block ends, with the library `preload` if any."""
+    assert program.exists(), f"{program} is missing: run `cargo build -p keelbox`, or set KEELBOX_BIN"
     (folder / "cluster.json").unlink(missing_ok=True)
     log = folder / "dev.log"
     with log.open("wb") as output:
         dev = subprocess.Popen(
-            [str(KEELBOX), "dev", "--dir", str(folder), *flags],
+            [str(program), "dev", "--dir", str(folder), *flags],
             # The fleet stops even if pytest is killed.
-            env={**os.environ, "KEELBOX_STOP_WITH_STDIN": "1"},
+            env={**os.environ, "KEELBOX_STOP_WITH_STDIN": "1"} | ({"LD_PRELOAD": preload} if preload else {}),
             stdin=subprocess.PIPE,
             stdout=output,
             stderr=output,
@@ -80,6 +85,6 @@ def running(folder: Path, *flags: str) -> Iterator[Fleet]:
             while not (folder / "cluster.json").exists():
                 assert dev.poll() is None, log.read_text()
                 time.sleep(0.02)
-            yield Fleet(folder)
+            yield Fleet(folder, program)
         finally:
             dev.terminate()

@@ -44,7 +44,7 @@ def test_the_mix_has_lifetimes_and_objects(fleet: Fleet) -> None:
 def test_a_changed_object_fails_the_run(fleet: Fleet) -> None:
     flags = "--duration 1s --warmup 3s --rate 20 --timeout 60s --first-tenants 1 --objects 1 --new-keys 1"
     command = [
-        KEELBOX,
+        str(KEELBOX),
         "bench",
         *f"{flags} --json --key-space changed --cluster {fleet.cluster_file}".split(),
     ]

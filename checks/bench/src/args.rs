@@ -151,6 +151,9 @@ pub struct Args {
     /// Run nothing: report the sum of these saved shards
     #[arg(long, value_name = "FILE", num_args = 1.., help_heading = "Report")]
     pub merge: Vec<PathBuf>,
+    /// Load nothing: time the pieces of a write on this machine, and on the disk of this folder
+    #[arg(long, value_name = "DIR", conflicts_with_all = ["merge", "save"], help_heading = "Report")]
+    pub pieces: Option<PathBuf>,
 }
 
 /// One of several generators that split the tenants between them.

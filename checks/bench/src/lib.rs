@@ -13,6 +13,7 @@ mod measure;
 mod objects;
 mod oracle;
 mod phases;
+mod pieces;
 mod plan;
 mod protocol;
 mod report;
@@ -21,6 +22,7 @@ mod value;
 mod worker;
 
 use std::{
+    fmt::Display,
     io::Write,
     process::ExitCode,
     sync::{Arc, OnceLock, mpsc},
@@ -34,6 +36,7 @@ use keelbox_fleet::Cluster;
 use measure::Measurements;
 use report::Report;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use serde::Serialize;
 use target::Host;
 use tokio::{sync::Barrier, task::LocalSet};
 use tokio_rustls::TlsConnector;
@@ -43,6 +46,11 @@ const SPARE_DESCRIPTORS: u64 = 200;
 
 /// Runs the benchmark and prints its report. Fails if an answer was wrong or a key could not be read back.
 pub fn run(args: Args) -> Result<ExitCode> {
+    if let Some(dir) = &args.pieces {
+        let pieces =
+            pieces::Pieces::measure(dir).with_context(|| format!("cannot measure in {}", dir.display()))?;
+        return print(&pieces, args.json).map(|()| ExitCode::SUCCESS);
+    }
     let measurements = if args.merge.is_empty() {
         let (cluster, _fleet) = target::find_or_start(&args)?;
         measure(&args, &cluster)?
@@ -53,9 +61,13 @@ pub fn run(args: Args) -> Result<ExitCode> {
     };
     let saved = args.save.as_ref().map_or(Ok(()), |path| measurements.save(path));
     let report = Report::new(measurements, args.timeline);
-    let text = if args.json { serde_json::to_string(&report)? + "\n" } else { report.to_string() };
-    std::io::stdout().write_all(text.as_bytes())?;
+    print(&report, args.json)?;
     saved.map(|()| if report.passed() { ExitCode::SUCCESS } else { ExitCode::FAILURE })
+}
+
+fn print(report: &(impl Serialize + Display), as_json: bool) -> Result<()> {
+    let text = if as_json { serde_json::to_string(report)? + "\n" } else { report.to_string() };
+    Ok(std::io::stdout().write_all(text.as_bytes())?)
 }
 
 /// What the generator's threads share.

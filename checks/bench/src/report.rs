@@ -17,6 +17,7 @@ const MAX_HOST_LINES: usize = 10;
 struct Figures {
     count: u64,
     rate: f64,
+    mean_ms: f64,
     min_ms: f64,
     p50_ms: f64,
     p99_ms: f64,
@@ -29,11 +30,20 @@ impl Figures {
         let [min_ms, p50_ms, p99_ms, p999_ms, max_ms] =
             [0.0, 0.5, 0.99, 0.999, 1.0].map(|quantile| waits.value_at_quantile(quantile) as f64 / 1e3);
         let rate = if waits.is_empty() { 0.0 } else { waits.len() as f64 / seconds };
-        Self { count: waits.len(), rate, min_ms, p50_ms, p99_ms, p999_ms, max_ms }
+        Self {
+            count: waits.len(),
+            rate,
+            mean_ms: waits.mean() / 1e3,
+            min_ms,
+            p50_ms,
+            p99_ms,
+            p999_ms,
+            max_ms,
+        }
     }
 
     fn line(&self, label: &str, out: &mut fmt::Formatter) -> fmt::Result {
-        let Self { count, rate, min_ms, p50_ms, p99_ms, p999_ms, max_ms } = self;
+        let Self { count, rate, min_ms, p50_ms, p99_ms, p999_ms, max_ms, .. } = self;
         write!(out, "{label:<16} {count:>10} {rate:>9.0}")?;
         [min_ms, p50_ms, p99_ms, p999_ms, max_ms].iter().try_for_each(|ms| write!(out, " {ms:>8.2}"))
     }

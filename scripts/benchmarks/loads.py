@@ -5,55 +5,47 @@ each stage of a commit (queue+sync+publish), commits a second, busy cores, peak 
 fleet's disk bytes written for each byte stored, and the time to boot after a kill at the end of the load.
 """
 
-import argparse
-import os
+import re
 import subprocess
 import time
-from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor, wait
-from contextlib import AbstractContextManager
+from functools import partial
 from pathlib import Path
 
 import plot
-from local_fleet import Fleet, Json, disk_bytes, proc_field, running
+from local_fleet import (
+    ROOT,
+    WARMUP_SECONDS,
+    Case,
+    Figures,
+    Fleet,
+    Options,
+    confine,
+    disk_bytes,
+    fresh,
+    proc_field,
+    shape,
+    since,
+    waits,
+)
 
-TENANTS_PER_HOST = 133
+MIX = "--reads 0.5 --expiring 0.5 --objects 0.1".split()
 HOST_CORES = 8
-WARMUP_SECONDS = 2
 # Long enough for a quiet tenant's commits to be folded and cleaned.
 SETTLE_SECONDS = 35
 CURVE_RATES = [1_200, 5_000, 15_000, 40_000, 100_000, 160_000, 250_000]
-SCRIPTS = Path(__file__).resolve().parent.parent
 QUIET_TENANTS = 100
 OVERLOAD_FACTOR = 3
-Options = argparse.Namespace
-# By names that end in their units. More is better if the unit is a rate, and less otherwise.
-Figures = dict[str, float]
-
-
-def fresh(options: Options, flags: list[str], sync_ms: int = 0) -> AbstractContextManager[Fleet]:
-    return running(options.keelbox, options.dir, flags, sync_ms, options.generator, options.disks)
-
-
-def shape(hosts: int, copies: int, tenants: int | None = None) -> list[str]:
-    tenants = TENANTS_PER_HOST * hosts if tenants is None else tenants
-    return ["--hosts", str(hosts), "--copies", str(copies), "--tenants", str(tenants)]
-
-
-def waits(figures: Json) -> str:
-    return "/".join(f"{figures[name]:.1f}" for name in ("p50_ms", "p99_ms", "p999_ms"))
 
 
 def measure(label: str, fleet: Fleet, seconds: int, *flags: str, one_host: bool = False) -> Figures:
     """Prints one line, and returns its chief figures. The p99 is infinite if any request failed."""
     times = ["--duration", f"{seconds}s", "--warmup", f"{WARMUP_SECONDS}s", "--read-back", "1000"]
-    with ThreadPoolExecutor() as pool:
-        load = pool.submit(fleet.load, *times, *flags, tenants=fleet.owned if one_host else None)
-        time.sleep(WARMUP_SECONDS)
-        before = fleet.counters()
-        time.sleep(seconds)
-        spent = {name: value - before.get(name, 0) for name, value in fleet.counters().items()}
-        report = load.result()
+    load = fleet.start_load(*times, *flags, tenants=fleet.owned if one_host else None)
+    time.sleep(WARMUP_SECONDS)
+    before = fleet.counters()
+    time.sleep(seconds)
+    spent, report = since(before, fleet.counters()), load.report()
     bulk = report["bulk"]
 
     def mean(name: str) -> float:
@@ -77,30 +69,41 @@ def measure(label: str, fleet: Fleet, seconds: int, *flags: str, one_host: bool 
         f"{cores:.2f} cores",
         f"{memory_mib} MiB",
         f"disk x{disk_factor:.1f}",
-        f"boot {fleet.boot_seconds():.2f} s",
+        f"boot {fleet.restart():.2f} s",
     ]
-    print(f"{label}: {', '.join(figures)} [{', '.join(costs)}]", flush=True)
+    print(f"{label}{', '.join(figures)} [{', '.join(costs)}]", flush=True)
     return {
-        f"{label}: p99 ms": float("inf" if failed else report["writes"]["p99_ms"]),
-        f"{label}: cores": cores,
-        f"{label}: MiB": memory_mib,
-        f"{label}: disk bytes a byte": disk_factor,
+        f"{label}p50 ms": report["writes"]["p50_ms"],
+        f"{label}p99 ms": float("inf" if failed else report["writes"]["p99_ms"]),
+        f"{label}µs a write": 1e6 * cores / report["hosts"][fleet.host["name"]]["writes"]["rate"],
+        f"{label}MiB": memory_mib,
+        f"{label}disk bytes a byte": disk_factor,
     }
 
 
-def peak(options: Options, label: str = "peak", sync_ms: int = 0) -> Figures:
-    with fresh(options, shape(3, 3), sync_ms) as fleet:
-        return measure(label, fleet, options.seconds, "--rate", "1200", "--reads", "0.5")
+def at_peak(*flags: str, sync_ms: int = 0) -> Case:
+    def case(options: Options) -> Figures:
+        with fresh(options, shape(3, 3), sync_ms) as fleet:
+            return measure("", fleet, options.seconds, "--rate", "1200", "--threads", "2", *flags)
+
+    return case
+
+
+def one_client(options: Options) -> Figures:
+    """So seldom that nearly every write finds the fleet idle."""
+    with fresh(options, shape(3, 3)) as fleet:
+        load = ["--first-tenants", "1", "--rate", "10", "--burst", "1", "--duration", f"{options.seconds}s"]
+        return {"p50 ms": fleet.load(*load)["writes"]["p50_ms"]}
 
 
 def hot(options: Options) -> Figures:
     with fresh(options, shape(3, 3, tenants=1)) as fleet:
-        return measure("hot", fleet, options.seconds, "--total-rate", "10000", "--connections", "64")
+        return measure("", fleet, options.seconds, "--total-rate", "10000", "--connections", "64")
 
 
 def beside_bulk(options: Options) -> Figures:
     with fresh(options, shape(3, 3)) as fleet:
-        return measure("bulk", fleet, options.seconds, "--rate", "1200", "--bulk", "50MB", one_host=True)
+        return measure("", fleet, options.seconds, "--rate", "1200", "--bulk", "50MB", one_host=True)
 
 
 def on_eight_cores(options: Options, copies: int, rate: int) -> Figures:
@@ -110,23 +113,23 @@ def on_eight_cores(options: Options, copies: int, rate: int) -> Figures:
         fleet.confine_hosts(HOST_CORES)
         # One thread of the generator falls behind in the bursts of a middling rate.
         load = ["--rate", str(rate), "--threads", str(max(4, rate // 25_000))]
-        return measure(f"rate {rate} x{copies}", fleet, options.seconds, *load, one_host=True)
+        return measure(f"{rate}: ", fleet, options.seconds, *load, one_host=True)
 
 
 def rates(options: Options, copies: int) -> Figures:
     figures: Figures = {}
-    for rate in options.rates:
+    for rate in options.rates or [100_000 if copies == 1 else 50_000]:
         figures |= on_eight_cores(options, copies, rate)
     return figures
 
 
-def all_hosts(options: Options, label: str, *flags: str) -> Figures:
+def all_hosts(options: Options, *flags: str) -> Figures:
     """The default fleet, with each of its three hosts at the rate."""
     figures: Figures = {}
-    for rate in options.rates:
+    for rate in options.rates or [10_000, 50_000]:
         with fresh(options, shape(3, 3)) as fleet:
             load = ["--rate", str(rate), "--threads", str(max(4, rate // 12_500)), *flags]
-            figures |= measure(f"{label} {rate}", fleet, options.seconds, *load)
+            figures |= measure(f"{rate}: ", fleet, options.seconds, *load)
     return figures
 
 
@@ -149,10 +152,23 @@ def overload(options: Options) -> Figures:
     others = f"others offered {offered:.0f} writes/s and got {served:.0f}"
     print(f"overload: quiet {waits(report['writes'])}, {report['failed']} failed; {others}", flush=True)
     return {
-        "overload: quiet p99 ms": report["writes"]["p99_ms"],
-        "overload: quiet failures": report["failed"],
-        "overload: others' writes/s": served,
+        "quiet p99 ms": report["writes"]["p99_ms"],
+        "quiet failures": report["failed"],
+        "others' writes/s": served,
     }
+
+
+def flooded(options: Options) -> Figures:
+    """Three hosts share four cores, and each is offered far more than that can take."""
+    with fresh(options, shape(3, 3)) as fleet:
+        shared, fleet.spare_cores = fleet.spare_cores[:4], fleet.spare_cores[4:]
+        for node in [*fleet.hosts.values(), *fleet.cluster["ledger"]]:
+            confine(node["pid"], shared if "records" in node["listen"] else fleet.spare_cores)
+        flood = "--rate 200000 --threads 12 --patience 2s --timeout 30s --warmup 0s --read-back 10".split()
+        load, began = fleet.start_load(*flood, "--duration", f"{options.seconds}s"), time.monotonic()
+        report = load.report()
+        seconds = time.monotonic() - began - report["read_back"]["seconds"]
+    return {"acknowledged/s": report["writes"]["count"] / seconds}
 
 
 def curve(options: Options) -> Figures:
@@ -161,7 +177,7 @@ def curve(options: Options) -> Figures:
         curves[name] = []
         for rate in CURVE_RATES:
             figures = on_eight_cores(options, copies, rate)
-            curves[name].append((rate, figures[f"rate {rate} x{copies}: p99 ms"]))
+            curves[name].append((rate, figures[f"{rate}: p99 ms"]))
             if curves[name][-1][1] > plot.MOST_MS:
                 break
     Path(options.plot).write_text(plot.draw(curves))
@@ -179,13 +195,13 @@ def idle(options: Options) -> Figures:
             before = fleet.ledger_operations()
             time.sleep(10)
             traffic = (fleet.ledger_operations() - before) / 10
-            memory = sum(proc_field(host["pid"], "status", "VmRSS") for host in fleet.hosts)
-            disk = sum(disk_bytes(Path(host["disk"], "tenants")) for host in fleet.hosts) / 1024
+            memory = sum(proc_field(host["pid"], "status", "VmRSS") for host in fleet.hosts.values())
+            disk = sum(disk_bytes(Path(host["disk"], "tenants")) for host in fleet.hosts.values()) / 1024
             totals.append((memory, disk, traffic))
     memory_kib, disk_kib, more = ((b - a) / (counts[1] - counts[0]) for a, b in zip(*totals, strict=True))
     each = f"{memory_kib / 3:.1f} KiB of memory and {disk_kib / 3:.1f} KiB of disk a copy"
     print(f"idle: {each}, {more:.4f} ledger operations/s a tenant", flush=True)
-    return {"idle: memory KiB": memory_kib / 3, "idle: disk KiB": disk_kib / 3}
+    return {"memory KiB": memory_kib / 3, "disk KiB": disk_kib / 3}
 
 
 def soak(options: Options) -> Figures:
@@ -194,7 +210,7 @@ def soak(options: Options) -> Figures:
     with fresh(options, shape(3, 3)) as fleet, ThreadPoolExecutor() as pool:
         load, samples = pool.submit(fleet.load, *churn, "--duration", f"{options.seconds}s"), []
         while not wait([load], timeout=options.seconds / 10).done:
-            live = sum(fleet.metrics(host)["live_bytes"] for host in fleet.hosts)
+            live = sum(fleet.metrics(host)["live_bytes"] for host in fleet.hosts.values())
             memory = proc_field(fleet.host["pid"], "status", "VmRSS") // 1024
             samples.append(f"x{disk_bytes(Path(fleet.host['disk'])) / live:.2f} {memory} MiB")
         report = load.result()
@@ -205,67 +221,39 @@ def soak(options: Options) -> Figures:
         f"the median second's p99 {seconds[len(seconds) // 2]:.1f}",
     ]
     print(f"soak: {', '.join(figures)} [disk over live bytes, and memory: {', '.join(samples)}]", flush=True)
-    return {"soak: p99 ms": report["writes"]["p99_ms"], "soak: failures": report["failed"]}
+    return {"p99 ms": report["writes"]["p99_ms"], "failures": report["failed"]}
 
 
-def valkey(options: Options) -> Figures:
-    subprocess.run([SCRIPTS / "bench-records", "set"], check=True)
-    return {}
+def s3(case: str, options: Options) -> Figures:
+    example = "cargo run --quiet --locked --release -p keelbox-s3 --example compare --".split()
+    # The case has up to eleven loads.
+    flags = ["--keelbox", options.keelbox, "--duration", f"{max(1, options.seconds // 6)}s"]
+    figures: Figures = {}
+    for line in subprocess.check_output([*example, case, *flags], text=True, cwd=ROOT).splitlines():
+        print(line, flush=True)
+        what, found = line[11:55].strip(), line[56:]
+        if rate := re.match(r"([0-9.]+)( MB)?/s", found):
+            figures[f"{what}{rate[2] or ''}/s"] = float(rate[1])
+        if p99 := re.search(r"p99 ([0-9.]+) ms", found):
+            figures[f"{what}: p99 ms"] = float(p99[1])
+    return figures
 
 
-CASES: dict[str, Callable[[Options], Figures]] = {
-    "peak": peak,
-    "slow-disk": lambda options: peak(options, "slow-disk", sync_ms=2),
+CASES: dict[str, Case] = {
+    "peak": at_peak("--reads", "0.5"),
+    "mix": at_peak(*MIX),
+    "slow-disk": at_peak("--reads", "0.5", sync_ms=2),
+    "one-client": one_client,
     "hot": hot,
     "bulk": beside_bulk,
-    "rate": lambda options: rates(options, copies=1),
-    "rate-mirrored": lambda options: rates(options, copies=3),
-    "hosts": lambda options: all_hosts(options, "hosts"),
-    "hosts-steady": lambda options: all_hosts(options, "hosts-steady", "--burst", "1"),
+    "rate": partial(rates, copies=1),
+    "rate-mirrored": partial(rates, copies=3),
+    "hosts": all_hosts,
+    "hosts-steady": lambda options: all_hosts(options, "--burst", "1"),
     "overload": overload,
+    "flooded": flooded,
     "idle": idle,
     "soak": soak,
     "curve": curve,
-    "valkey": valkey,
+    **{f"s3-{name}": partial(s3, name) for name in ("stream", "small", "sizes", "listing", "neighbours")},
 }
-
-
-def add_fleet_arguments(parser: argparse.ArgumentParser) -> None:
-    parser.add_argument("--dir", help="where to keep the fleets' data (default: a temporary folder)")
-    parser.add_argument(
-        "--disks",
-        type=lambda text: text.split(","),
-        default=[],
-        help="folders on separate disks, one for each host (default: all share --dir)",
-    )
-    parser.add_argument("--seconds", type=int, default=60, help="how long each load is held (default: 60)")
-    parser.set_defaults(generator=None)
-
-
-def add_rates_argument(parser: argparse.ArgumentParser, default: str | None) -> None:
-    parser.add_argument(
-        "--rates",
-        type=lambda text: [int(rate) for rate in text.split(",")],
-        default=default,
-        help=f"writes a second, for the cases of rates and of hosts (default: {default or 'by the case'})",
-    )
-
-
-def main() -> None:
-    parser = argparse.ArgumentParser(
-        "scripts/bench", description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter
-    )
-    parser.add_argument("cases", nargs="*", metavar="CASE", help=f"of {', '.join(CASES)} (default: all)")
-    add_fleet_arguments(parser)
-    add_rates_argument(parser, "100000,250000")
-    parser.add_argument("--plot", default=SCRIPTS.parent / "docs/latency.svg", help="where curve draws")
-    options = parser.parse_args()
-    options.keelbox = os.environ["KEELBOX_BIN"] = os.path.abspath(os.environ["KEELBOX_BIN"])
-    if unknown := set(options.cases) - set(CASES):
-        parser.error(f"no such case: {', '.join(sorted(unknown))}")
-    for name in options.cases or CASES:
-        CASES[name](options)
-
-
-if __name__ == "__main__":
-    main()

@@ -1,6 +1,5 @@
-"""Times the Redis protocol on Keelbox and on Valkey, in turn. `scripts/bench-records` runs it."""
+"""Times the Redis protocol on Keelbox, or on a peer. Keelbox has one tenant, one copy and no added delay."""
 
-import argparse
 import csv
 import os
 import random
@@ -15,21 +14,23 @@ from contextlib import AbstractContextManager, contextmanager
 from dataclasses import dataclass
 from pathlib import Path
 
-from fleet import Fleet, running
+from local_fleet import Figures, Fleet, Options, cpu_seconds, fresh, proc_field, shape
 from raw import Raw, Word, encode
 
 OK = b"+OK\r\n"
 KEYS = 200_000
+# About what a flat-out SET does in a second, to turn --seconds into a number of requests.
+REQUESTS_PER_SECOND = 400_000
 
 
 @dataclass
 class Server:
-    name: str
     port: int
     ca: str
     user: str
     secret: str
     pid: int
+    fleet: Fleet | None = None
 
     def __post_init__(self) -> None:
         self.tls = ssl.create_default_context(cafile=self.ca)
@@ -47,32 +48,28 @@ class Server:
         return ["--tls", "--cacert", self.ca, "-p", str(self.port), *user, "-a", self.secret]
 
     def cpu_seconds(self) -> float:
-        fields = Path(f"/proc/{self.pid}/stat").read_text().rsplit(")", 1)[1].split()
-        return (int(fields[11]) + int(fields[12])) / os.sysconf("SC_CLK_TCK")
+        return cpu_seconds(self.pid)
 
     def peak_mib(self) -> int:
-        return int(Path(f"/proc/{self.pid}/status").read_text().split("VmHWM:")[1].split()[0]) >> 10
+        return proc_field(self.pid, "status", "VmHWM") >> 10
 
 
-def keelbox(fleet: Fleet, name: str = "Keelbox", relayed: bool = False) -> Server:
+def keelbox(fleet: Fleet, relayed: bool = False) -> Server:
     tenant = fleet.tenants[0]
-    port, pid = fleet.port(tenant, relayed=relayed), fleet.hosts[tenant.host]["pid"]
-    return Server(name, port, fleet.ca, tenant.name, tenant.secret, pid)
+    port = fleet.port(tenant, relayed=relayed)
+    return Server(port, fleet.ca, tenant.name, tenant.secret, fleet.host["pid"], fleet)
 
 
 @contextmanager
-def fresh_keelbox(*flags: str) -> Iterator[Server]:
-    with (
-        tempfile.TemporaryDirectory() as folder,
-        running(Path(folder), "--hosts=1", "--tenants=1", *flags) as fleet,
-    ):
+def fresh_keelbox(options: Options, hosts: int = 1, rtt_ms: int = 0) -> Iterator[Server]:
+    with fresh(options, shape(hosts, 1, 1, rtt_ms)) as fleet:
         yield keelbox(fleet)
 
 
 @contextmanager
-def fresh_peer(name: str, command: list[str]) -> Iterator[Server]:
+def fresh_peer(options: Options, command: list[str]) -> Iterator[Server]:
     """Runs `command` in an empty folder, with TLS and a password."""
-    with tempfile.TemporaryDirectory() as folder:
+    with tempfile.TemporaryDirectory(dir=options.dir) as folder:
         certify = "openssl req -x509 -newkey ec -pkeyopt ec_paramgen_curve:P-256 -nodes -keyout key -out cert"
         certify += " -subj /CN=localhost -addext subjectAltName=DNS:localhost"
         subprocess.run(certify.split(), cwd=folder, check=True, capture_output=True)
@@ -82,7 +79,7 @@ def fresh_peer(name: str, command: list[str]) -> Iterator[Server]:
         with subprocess.Popen([*command, *flags.split()], cwd=folder, stdout=subprocess.DEVNULL) as process:
             try:
                 time.sleep(2)
-                yield Server(name, port, f"{folder}/cert", "", secret, process.pid)
+                yield Server(port, f"{folder}/cert", "", secret, process.pid)
             finally:
                 process.terminate()
 
@@ -92,37 +89,32 @@ def free_port() -> int:
         return int(probe.getsockname()[1])
 
 
-def fresh_valkey() -> AbstractContextManager[Server]:
-    """It syncs every write, like Keelbox, but neither encrypts nor anchors them."""
-    command = "valkey-server --port 0 --appendonly yes --appendfsync always --io-threads 4 --save"
-    return fresh_peer("Valkey", [*command.split(), ""])
+def fresh_server(options: Options, hosts: int = 1) -> AbstractContextManager[Server]:
+    """The peers sync every write, like Keelbox, but neither encrypt nor anchor them."""
+    if options.peer == "valkey":
+        command = "valkey-server --port 0 --appendonly yes --appendfsync always --io-threads 4 --save"
+        return fresh_peer(options, [*command.split(), ""])
+    if options.peer == "kvrocks":
+        command = f"kvrocks --port {free_port()} --dir . --workers 8 --rocksdb.write_options.sync yes"
+        return fresh_peer(options, command.split())
+    return fresh_keelbox(options, hosts)
 
 
-def fresh_kvrocks() -> AbstractContextManager[Server]:
-    command = f"kvrocks --port {free_port()} --dir . --workers 8 --rocksdb.write_options.sync yes"
-    return fresh_peer("Kvrocks", command.split())
-
-
-def set_rate(server: Server, requests: int, threads: int) -> float:
+def set_rate(options: Options) -> Figures:
     """256 B values, a million keys, 1,000 connections with 4 requests under way on each."""
-    flags = f"-t set -d 256 -r 1000000 -c 1000 -P 4 -n {requests} --threads {threads} --csv"
-    output = subprocess.check_output(["valkey-benchmark", *flags.split(), *server.login()], text=True)
-    (row,) = csv.DictReader(output.splitlines())
-    cpu = server.cpu_seconds() / requests * 1e6
-    keys = int(server.connect().call("DBSIZE")[1:])
-    assert abs(keys - 1e6 * (1 - (1 - 1e-6) ** requests)) < 5000, f"{keys} keys are too few or too many"
-    waits = f"p50 {row['p50_latency_ms']} ms, p99 {row['p99_latency_ms']} ms"
-    cost = f"{cpu:.1f} µs of CPU each, {server.peak_mib()} MiB"
-    print(f"{server.name:8} {float(row['rps']):9,.0f} SET/s, {waits}, {cost}", flush=True)
-    return float(row["rps"])
-
-
-def time_set(runs: int, requests: int, threads: int) -> None:
-    rates: dict[str, list[float]] = {"Keelbox": [], "Valkey": []}
-    for fresh in [fresh_keelbox, fresh_valkey] * runs:
-        with fresh() as server:
-            rates[server.name].append(set_rate(server, requests, threads))
-    print(f"ratio of medians {statistics.median(rates['Keelbox']) / statistics.median(rates['Valkey']):.2f}")
+    requests = options.seconds * REQUESTS_PER_SECOND
+    flags = f"-t set -d 256 -r 1000000 -c 1000 -P 4 -n {requests} --threads 8 --csv"
+    with fresh_server(options) as server:
+        output = subprocess.check_output(["valkey-benchmark", *flags.split(), *server.login()], text=True)
+        (row,) = csv.DictReader(output.splitlines())
+        keys = int(server.connect().call("DBSIZE")[1:])
+        assert abs(keys - 1e6 * (1 - (1 - 1e-6) ** requests)) < 5000, f"{keys} keys are too few or too many"
+        return {
+            "SET/s": float(row["rps"]),
+            "p99 ms": float(row["p99_latency_ms"]),
+            "µs a write": server.cpu_seconds() / requests * 1e6,
+            "MiB": server.peak_mib(),
+        }
 
 
 def key(number: int) -> bytes:
@@ -207,7 +199,7 @@ WRITES = {
 }
 
 
-def paths(server: Server) -> dict[str, float]:
+def time_paths(server: Server) -> dict[str, float]:
     client, figures = server.connect(), dict[str, float]()
     for first in range(0, KEYS, 1000):
         exchange(client, *mset(list(range(first, first + 1000))))
@@ -236,33 +228,13 @@ def evict(folder: Path) -> None:
             os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
 
 
-def time_paths() -> None:
-    columns, flags = dict[str, dict[str, float]](), ["--hosts=2", "--tenants=1", "--copies=1"]
-    with fresh_valkey() as server:
-        columns["Valkey"] = paths(server)
-    with tempfile.TemporaryDirectory() as name:
-        folder = Path(name)
-        with running(folder, *flags) as fleet:
-            columns["Keelbox"] = paths(keelbox(fleet))
-            columns["relayed"] = paths(keelbox(fleet, relayed=True))
-        columns["cold"] = {}
-        for case, (make, keys, times) in READS.items():
-            evict(folder)
-            with running(folder, *flags) as fleet:
-                columns["cold"][case] = random_exchanges(keelbox(fleet).connect(), make, keys, times)
-    print(f"{'one client, 700 B values, ms':34}", *(f"{name:>9}" for name in columns))
-    for case in columns["Valkey"]:
-        print(f"{case:34}", *(f"{column[case]:9.2f}" for column in columns.values() if case in column))
-
-
-if __name__ == "__main__":
-    parser = argparse.ArgumentParser(prog="bench-records", description=__doc__)
-    parser.add_argument("what", nargs="?", choices=["set", "paths"], default="set")
-    parser.add_argument("--runs", type=int, default=3, help="of each server")
-    parser.add_argument("--requests", type=int, default=10_000_000, help="in each run")
-    parser.add_argument("--threads", type=int, default=8, help="of valkey-benchmark")
-    arguments = parser.parse_args()
-    if arguments.what == "set":
-        time_set(arguments.runs, arguments.requests, arguments.threads)
-    else:
-        time_paths()
+def paths(options: Options) -> Figures:
+    """One client with 700 B values. Keelbox is then timed through another host, and after a cold restart."""
+    with fresh_server(options, hosts=2) as server:
+        times = time_paths(server)
+        if fleet := server.fleet:
+            times |= {f"relayed {name}": it for name, it in time_paths(keelbox(fleet, relayed=True)).items()}
+            for name, (make, keys, turns) in READS.items():
+                fleet.restart(lambda: evict(fleet.folder))
+                times[f"cold {name}"] = random_exchanges(server.connect(), make, keys, turns)
+    return {f"{name}, ms": it for name, it in times.items()}

@@ -1,4 +1,4 @@
-"""Times expiry and hashes on Keelbox, Valkey and Kvrocks. `scripts/bench-records` runs it."""
+"""Times expiry and hashes on Keelbox, or on a peer."""
 
 import csv
 import os
@@ -7,15 +7,16 @@ import statistics
 import subprocess
 from collections.abc import Callable
 
+from local_fleet import LEDGER_RTT_MS, Figures, Options
 from raw import Raw, Word, encode
-from time_records import (
+from records import (
     OK,
+    REQUESTS_PER_SECOND,
     Exchange,
     Server,
     exchange,
     fresh_keelbox,
-    fresh_kvrocks,
-    fresh_valkey,
+    fresh_server,
     key,
     string,
 )
@@ -96,29 +97,23 @@ def rate(server: Server, command: str, requests: int) -> float:
     words = [VALUE.decode() if word == "VALUE" else word for word in command.split()]
     output = subprocess.check_output(["valkey-benchmark", *flags, *server.login(), *words], text=True)
     (row,) = csv.DictReader(output.splitlines())
-    return float(row["rps"]) / 1000
+    return float(row["rps"])
 
 
-def table(title: str, columns: dict[str, dict[str, float]]) -> None:
-    print(f"{title:28}", *(f"{name:>8}" for name in columns))
-    for case in columns["Keelbox"]:
-        print(f"{case:28}", *(f"{column[case]:8.2f}" for column in columns.values() if case in column))
+def command_waits(options: Options) -> Figures:
+    """One client. With the ledger far away, a wait shows how many round trips its command takes."""
+    with fresh_server(options) as server:
+        figures = {f"{name}, ms": it for name, it in waits(server.connect(), SMALL | BULK, 200).items()}
+    if not options.peer:
+        with fresh_keelbox(options, rtt_ms=LEDGER_RTT_MS) as server:
+            figures |= {f"{name}, far, ms": it for name, it in waits(server.connect(), SMALL, 20).items()}
+    return figures
 
 
-def main(requests: int) -> None:
-    times, rates = dict[str, dict[str, float]](), dict[str, dict[str, float]]()
-    for fresh in (fresh_keelbox, fresh_valkey, fresh_kvrocks):
-        with fresh() as server:
-            times[server.name] = waits(server.connect(), SMALL | BULK, 200)
-        with fresh() as server:
-            rates[server.name] = {name: rate(server, command, requests) for name, command in RATES.items()}
-            client = server.connect()
-            assert client.call("HLEN", "h") != ZERO and int(client.call("TTL", "e:000000000001")[1:]) != -1
-    with fresh_keelbox("--ledger-rtt=30ms") as server:
-        times["at 30 ms"] = waits(server.connect(), SMALL, 20)
-    table("one client, ms", times)
-    table("200 clients, thousands/s", rates)
-
-
-if __name__ == "__main__":
-    main(int(os.environ.get("REQUESTS", 1_000_000)))
+def command_rates(options: Options) -> Figures:
+    requests = options.seconds * REQUESTS_PER_SECOND // 5
+    with fresh_server(options) as server:
+        figures = {f"{name}/s": rate(server, command, requests) for name, command in RATES.items()}
+        client = server.connect()
+        assert client.call("HLEN", "h") != ZERO and int(client.call("TTL", "e:000000000001")[1:]) != -1
+    return figures
