@@ -251,7 +251,7 @@ pub enum ToClient {
         time: Reading,
         held: Duration,
     },
-    /// A leader says how long ago it last knew that it could serve, and the time. The `latest` of that is only its own.
+    /// A leader says how long ago it last knew that it could serve, and what a majority has lately said has passed.
     Pong {
         id: u64,
         serving: Option<(Duration, Reading)>,

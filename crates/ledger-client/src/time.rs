@@ -57,8 +57,8 @@ pub struct HeardTime(Arc<Heard>);
 struct Heard {
     millis: AtomicU64,
     doubt_millis: AtomicU64,
-    /// The ledger's time was no later than `millis` at this moment.
-    current_at: Mutex<Option<Instant>>,
+    /// When a majority was last asked, and its `latest`.
+    latest: Mutex<Option<(Instant, LedgerTime)>>,
 }
 
 impl HeardTime {
@@ -70,7 +70,8 @@ impl HeardTime {
     /// How far the ledger's time may be past [`get`](Self::get) by now. It is counted from the question, since an answer
     /// can lie unread through a pause. The host's clock measures it, so it must not decide safety.
     pub fn age(&self) -> Duration {
-        self.0.current_at.lock().map_or(Duration::MAX, |at| at.elapsed())
+        let Some((asked, latest)) = *self.0.latest.lock() else { return Duration::MAX };
+        (latest.since_epoch() + asked.elapsed()).saturating_sub(self.get().since_epoch())
     }
 
     /// The doubt in the last reading, and so probably in the next.
@@ -78,12 +79,18 @@ impl HeardTime {
         Duration::from_millis(self.0.doubt_millis.load(SeqCst))
     }
 
-    /// `asked` is when the question left, if that is known.
+    /// Takes the answer to a question that left at `asked`, if that is known.
     pub(crate) fn note(&self, time: Reading, asked: Option<Instant>) {
         self.0.millis.fetch_max(time.earliest.0, SeqCst);
-        let Some(asked) = asked.filter(|_| time.latest < LedgerTime::MAX) else { return };
-        self.0.doubt_millis.store(time.doubt().as_millis() as u64, SeqCst);
-        let current_at = &mut *self.0.current_at.lock();
-        *current_at = (*current_at).max(asked.checked_sub(time.doubt()));
+        let (Some(asked), last) = (asked, &mut *self.0.latest.lock()) else { return };
+        if time.latest < LedgerTime::MAX {
+            self.0.doubt_millis.store(time.doubt().as_millis() as u64, SeqCst);
+            *last = (*last).max(Some((asked, time.latest)));
+        } else if last
+            .is_some_and(|(then, latest)| latest + asked.saturating_duration_since(then) < time.earliest)
+        {
+            // A leader that has asked nobody can show that this host's clock is slow, but not that the time stands still.
+            *last = Some((asked, time.earliest));
+        }
     }
 }

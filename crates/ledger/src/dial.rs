@@ -63,7 +63,10 @@ impl Dial {
         let (began, horizon) = (self.began.get().copied().unwrap_or(at), (logged + LEAD).as_millis());
         self.origin_micros.store(estimate.as_micros() as i64 - micros_between(began, at), SeqCst);
         self.checked_micros.store(checked_until.map_or(-1, |until| micros_between(began, until)), SeqCst);
-        self.horizon_millis.store(horizon, SeqCst);
+        // An estimate that may have jumped must not follow the horizon while it waits to be put right.
+        if checked_until > Some(at) {
+            self.horizon_millis.store(horizon, SeqCst);
+        }
         self.began.get_or_init(|| {
             self.said_millis.store(horizon, SeqCst);
             began

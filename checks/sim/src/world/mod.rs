@@ -41,6 +41,18 @@ impl Clock {
     }
 }
 
+/// How wrong a process's two clocks are. A speed of 100 is right.
+#[derive(Clone, Copy, Debug)]
+pub struct Clocks {
+    pub monotonic_percent: u32,
+    pub wall_percent: u32,
+    pub wall_error_millis: i64,
+}
+
+impl Clocks {
+    pub const RIGHT: Self = Self { monotonic_percent: 100, wall_percent: 100, wall_error_millis: 0 };
+}
+
 struct Place {
     name: String,
     /// The site whose disk and power it uses: itself, unless it is a clone on a shared disk.
@@ -185,6 +197,11 @@ impl World {
                 (EPOCH.as_secs() + now / 1000).saturating_add_signed(seconds),
             ));
         });
+    }
+
+    /// Sets a process's clocks, until it ends.
+    pub fn set_clocks(&mut self, site: Site, clocks: Clocks) {
+        self.with_process(site, |process, _| process.set_clocks(clocks));
     }
 
     /// Makes a process's blocking jobs wait up to this long.

@@ -19,7 +19,7 @@ use tokio::{
     time::{Instant, sleep, sleep_until},
 };
 
-use super::Millis;
+use super::{Clocks, EPOCH, Millis};
 
 /// An idle process runs this often. Its timers fire that much late, as on a busy machine.
 const IDLE_MILLIS: Millis = 10;
@@ -37,13 +37,15 @@ pub(super) struct Process {
     polls: Arc<AtomicU64>,
     /// The world's time and its own when it last ran.
     ran_at: (Millis, Instant),
+    /// How far its monotonic clock goes in a hundred true milliseconds.
+    speed_percent: u32,
 }
 
 /// What a process gets from its operating system.
 pub struct Kernel {
     rng: Mutex<SmallRng>,
-    /// A wall time, and the instant at which it was right.
-    wall: Mutex<(Duration, Instant)>,
+    /// A wall time, the instant at which it was shown, and how fast it runs against the monotonic clock.
+    wall: Mutex<(Duration, Instant, (u32, u32))>,
     /// The longest that a blocking job usually waits for its thread and its disk.
     pub job_millis: Arc<AtomicU64>,
     /// Until when its disk hangs.
@@ -67,9 +69,17 @@ impl Process {
         let start = runtime.block_on(async { Instant::now() });
         let mut rng = SmallRng::seed_from_u64(seed);
         let job_millis = Arc::new([0, 1, 4][rng.random_range(0..3)].into());
-        let (wall, hung_until) = ((wall, start).into(), Arc::new(start.into()));
+        let (wall, hung_until) = ((wall, start, (1, 1)).into(), Arc::new(start.into()));
         let kernel = Arc::new(Kernel { rng: rng.into(), wall, job_millis, hung_until });
-        Self { runtime, kernel, is_paused: false, has_work: true, polls, ran_at: (now, start) }
+        Self {
+            runtime,
+            kernel,
+            is_paused: false,
+            has_work: true,
+            polls,
+            ran_at: (now, start),
+            speed_percent: 100,
+        }
     }
 
     pub fn is_due(&self, now: Millis) -> bool {
@@ -98,7 +108,7 @@ impl Process {
 
     /// Runs until its clock has caught up with the world's.
     pub fn run(&mut self, now: Millis) {
-        let until = self.ran_at.1 + Duration::from_millis(now - self.ran_at.0);
+        let until = self.ran_at.1 + Duration::from_millis(now - self.ran_at.0) * self.speed_percent / 100;
         self.block_on(async { sleep_until(until).await });
         self.ran_at = (now, until);
         self.has_work = self.polls.swap(0, Relaxed) > 0;
@@ -122,7 +132,14 @@ impl Process {
     }
 
     pub fn set_wall_time(&self, wall: Duration) {
-        *self.kernel.wall.lock() = (wall, self.ran_at.1);
+        *self.kernel.wall.lock() = (wall, self.ran_at.1, (1, 1));
+    }
+
+    pub fn set_clocks(&mut self, clocks: Clocks) {
+        let wall = (EPOCH.as_millis() as u64 + self.ran_at.0).saturating_add_signed(clocks.wall_error_millis);
+        let against_monotonic = (clocks.wall_percent, clocks.monotonic_percent);
+        *self.kernel.wall.lock() = (Duration::from_millis(wall), self.ran_at.1, against_monotonic);
+        self.speed_percent = clocks.monotonic_percent;
     }
 }
 
@@ -160,8 +177,8 @@ impl System for Kernel {
     }
 
     fn wall_time(&self) -> Duration {
-        let (wall, at) = *self.wall.lock();
-        wall + at.elapsed()
+        let (wall, at, (wall_speed, monotonic_speed)) = *self.wall.lock();
+        wall + at.elapsed() * wall_speed / monotonic_speed
     }
 
     fn sleep_exact(&self, until: Instant) -> BoxFuture<'static, ()> {

@@ -33,7 +33,7 @@ use super::{
     reads,
 };
 use crate::{
-    LedgerTime, State, Verdict,
+    State, Verdict,
     protocol::{
         Answer, Batch, HEARTBEAT, Lane, MAX_BATCH_OPS, MAX_BATCHES, Members, Notice, Op, Read, Tenure,
         ToClient, ToReplica, Write,
@@ -213,7 +213,7 @@ impl Connection<'_> {
             let time = if ops.iter().any(|op| is_live_traffic(op) || op.fence().is_some()) {
                 self.incarnation.time_batch(&leader, &mut ops).await
             } else {
-                ready(Reading { latest: LedgerTime::MAX, ..self.incarnation.time_unasked() }).boxed()
+                ready(self.incarnation.time_unasked()).boxed()
             };
             if lane == Lane::Anchors && !ops.iter().all(is_live_traffic) {
                 return Err(io::Error::other("the lane for anchors has other operations"));

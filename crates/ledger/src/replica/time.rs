@@ -68,9 +68,9 @@ impl Incarnation {
         }
     }
 
-    /// What a majority has lately said has passed, and this replica's own `latest`.
+    /// What a majority has lately said has passed.
     pub fn time_unasked(&self) -> Reading {
-        Reading { earliest: self.clock.lock().passed(), latest: self.store.dial.read().latest }
+        Reading { earliest: self.clock.lock().passed(), ..Reading::UNKNOWN }
     }
 
     /// Gives a batch what witnesses would have: a judgement of its deadlines, and a majority's reading from after it
