@@ -127,6 +127,10 @@ impl Cluster {
         connect(&self.net, &self.authority, &self.layout, Peer::new(role, name), config)
     }
 
+    pub fn node(&self, peer: Peer) -> Node {
+        node(&self.net, &self.authority, peer)
+    }
+
     /// A run of an enclave.
     pub fn host(&self, name: &str, run: u8) -> (Owner, Client) {
         let owner = Owner { host: name.parse().unwrap(), address: String::new(), run: RunId([run; 16]) };
@@ -282,8 +286,12 @@ fn connect(
     peer: Peer,
     config: ClientConfig,
 ) -> Client {
+    let node = node(net, authority, peer);
+    Client::start(node.machine().clone(), node, layout.clone(), config)
+}
+
+fn node(net: &Network, authority: &Authority, peer: Peer) -> Node {
     let (net, system) = (Arc::new(net.plug(&peer.name)), Arc::new(Threads::default()));
     let machine = Machine { net, system, ..Machine::os() };
-    let node = Node::new(machine.clone(), &authority.identity(&machine, peer), BTreeMap::new()).unwrap();
-    Client::start(machine, node, layout.clone(), config)
+    Node::new(machine.clone(), &authority.identity(&machine, peer), BTreeMap::new()).unwrap()
 }

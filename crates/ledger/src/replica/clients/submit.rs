@@ -1,0 +1,126 @@
+//! Checks one lane's batches, and hands what they may do to the leader.
+
+use std::{io, sync::atomic::Ordering::Relaxed};
+
+use futures::{
+    FutureExt,
+    future::{maybe_done, ready},
+};
+use keelbox_chain::{Record, Rejection, TenantName};
+use keelbox_seal::Role;
+use tokio::sync::mpsc;
+
+use super::{Arrival, Connection, Pending, Step};
+use crate::{
+    State, Verdict,
+    protocol::{Answer, Batch, Lane, Op, Read, Write},
+};
+
+impl Connection<'_> {
+    pub(super) async fn submit(
+        &self,
+        mut arrivals: mpsc::Receiver<Arrival>,
+        pending: mpsc::Sender<Pending>,
+    ) -> io::Result<()> {
+        while let Some(Arrival { batch: Batch { id, lane, mut ops, .. }, at, leader }) = arrivals.recv().await
+        {
+            self.incarnation.group.metrics.batches.inc();
+            if ops.iter().any(is_live_traffic) {
+                self.is_serving.store(true, Relaxed);
+            }
+            let time = if ops.iter().any(|op| is_live_traffic(op) || op.fence().is_some()) {
+                self.incarnation.time_batch(&leader, &mut ops).await
+            } else {
+                ready(self.incarnation.time_unasked()).boxed()
+            };
+            if lane == Lane::Anchors && !ops.iter().all(is_live_traffic) {
+                return Err(io::Error::other("the lane for anchors has other operations"));
+            }
+            let mut forged = self.check_fences(&ops, self.is_serving.load(Relaxed)).await.into_iter();
+            let mut writes = Vec::with_capacity(ops.len());
+            let plan = |op: Op| match (self.refusal(&op, &mut forged), op) {
+                (Some(answer), _) => Step::Refused(answer),
+                (None, Op::Read(read)) => Step::Read(read),
+                (None, Op::Write(write)) => {
+                    writes.push(write);
+                    Step::Written
+                }
+            };
+            let steps: Vec<_> = ops.into_iter().map(plan).collect();
+            let place = pending.reserve().await.map_err(io::Error::other)?;
+            let written = match lane {
+                Lane::Anchors => leader.submit(writes),
+                Lane::General => {
+                    leader.submit_collected(writes, heads_read(&self.incarnation.store.state.lock(), &steps))
+                }
+            };
+            place.send(Pending {
+                id,
+                arrived: at,
+                leader,
+                steps,
+                written: maybe_done(written),
+                answers: None,
+                time,
+            });
+        }
+        Ok(())
+    }
+
+    /// For each fence, whether its signature is bad. Its chain's head checks that it names the right key.
+    async fn check_fences(&self, ops: &[Op], serving: bool) -> Vec<bool> {
+        let fences: Vec<_> = ops.iter().filter_map(Op::fence).cloned().collect();
+        if fences.is_empty() || self.peer.role != Role::Enclave {
+            return Vec::new();
+        }
+        let process = &self.incarnation.group.process;
+        let _turn = if serving { &process.serving } else { &process.booting }.acquire().await;
+        let forged = |record: &Record| {
+            record.fence().is_none_or(|it| record.verify(&it.descriptor.public_key).is_err())
+        };
+        process.machine.blocking(move || fences.iter().map(forged).collect()).await
+    }
+
+    /// The answer to an operation that must not go ahead.
+    fn refusal(&self, op: &Op, forged: &mut impl Iterator<Item = bool>) -> Option<Answer> {
+        let allowed = match (self.peer.role, op) {
+            (_, Op::Write(write)) if write.is_leaders_own() => false,
+            (Role::Enclave, op) => !matches!(op, Op::Write(Write::Revoke(_))),
+            (Role::Administrator, op) => op.record().is_none(),
+            (Role::Auditor, Op::Read(Read::Head(name))) => self.peer.audits(name),
+            _ => false,
+        };
+        if !allowed {
+            return Some(Answer::Forbidden);
+        }
+        let name = &op.fence()?.fence()?.descriptor.name;
+        let why = if forged.next().unwrap_or(true) {
+            Rejection::BadSignature
+        } else if self.incarnation.group.process.config.bundle.ledger.group_of(name)
+            != self.incarnation.group.number
+        {
+            Rejection::WrongTenant
+        } else {
+            return None;
+        };
+        Some(Answer::Verdict(Verdict::Rejected { head: None, why }))
+    }
+}
+
+/// The tenants whose heads a batch reads, or `None` if it lists them all. A tenant that comes to a host later
+/// has had a fence since the read began, so none of its anchors was acknowledged before.
+fn heads_read(state: &State, steps: &[Step]) -> Option<Vec<TenantName>> {
+    let mut names = Vec::new();
+    for step in steps {
+        match step {
+            Step::Read(Read::Head(name)) => names.push(name.clone()),
+            Step::Read(Read::Heads { host, .. }) => names.extend(state.names_on(host.as_ref()?).cloned()),
+            _ => {}
+        }
+    }
+    Some(names)
+}
+
+fn is_live_traffic(op: &Op) -> bool {
+    matches!(op, Op::Read(Read::Confirm(..))) || op.record().is_some_and(|record| record.fence().is_none())
+}
