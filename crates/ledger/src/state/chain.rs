@@ -8,7 +8,7 @@ use crate::{
     protocol::{Answer, Tier},
 };
 
-#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Chain {
     /// Never expires, so a slot cannot be won twice.
     pub head: Head,

@@ -4,7 +4,8 @@ use std::collections::BTreeSet;
 
 use keelbox_chain::{HostName, Record, TenantId};
 
-use super::{Chain, Closure, State};
+use super::{Closure, State};
+use crate::witness::Mark;
 
 /// What one write has changed. A table that has taken only the first few of an entry's is that of a shorter entry.
 #[derive(Clone, Debug)]
@@ -18,8 +19,7 @@ pub enum Change {
 
 /// All that a witness needs of the state.
 pub struct Table {
-    /// With no history.
-    pub(crate) chains: Vec<Chain>,
+    pub(crate) heads: Vec<(TenantId, Mark)>,
     pub(crate) closure: Closure,
     pub(crate) revoked: BTreeSet<HostName>,
 }
@@ -31,8 +31,8 @@ impl State {
     }
 
     pub fn table(&self) -> Table {
-        let bare = |chain: &Chain| Chain { barred: chain.barred, ..Chain::new(chain.head.clone()) };
-        let chains = self.stored.chains.iter().map(bare).collect();
-        Table { chains, closure: self.stored.closure.clone(), revoked: self.stored.revoked.clone() }
+        let heads =
+            self.stored.chains.iter().map(|it| (it.head.tenant(), Mark::of(&it.head, it.barred))).collect();
+        Table { heads, closure: self.stored.closure.clone(), revoked: self.stored.revoked.clone() }
     }
 }

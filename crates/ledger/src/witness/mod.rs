@@ -26,6 +26,7 @@ use keelbox_chain::{Digest, Generation, HostName, Record, Slot, TenantId};
 use keelbox_machine::planted::{self, Bug};
 use serde::{Deserialize, Serialize};
 
+pub use self::tenant::Mark;
 use self::tenant::Tenant;
 use crate::{
     protocol::CloseId,
@@ -94,7 +95,8 @@ impl Witness {
 
     /// Whether no fence or bar can have ended `generation` without this replica's knowledge.
     pub fn is_open(&self, tenant: TenantId, generation: Generation) -> bool {
-        !self.is_closed(tenant) && self.tenants.get(&tenant).is_some_and(|it| it.lives_in(generation))
+        !self.is_closed(tenant)
+            && self.tenants.get(&tenant).and_then(Tenant::head).is_some_and(|it| it.lives_in(generation))
     }
 
     fn is_closed(&self, tenant: TenantId) -> bool {
@@ -106,23 +108,18 @@ impl Witness {
     pub fn hear(&mut self, anchor: &Record) -> Heard {
         let (is_closed, is_full) = (self.is_closed(anchor.tenant()), self.is_full());
         let Some(tenant) = self.tenants.get_mut(&anchor.tenant()) else { return Heard::default() };
-        let Some(chain) = tenant.chain().filter(|_| anchor.fence().is_none()) else {
-            return Heard::default();
-        };
-        let is_open = !is_closed && tenant.lives_in(anchor.generation());
-        if chain.has_settled(anchor) {
-            let has_overtaken = || self.overtakers.iter().any(|hashes| hashes.contains(&anchor.hash()));
-            return Heard {
-                is_new: false,
-                is_witnessed: is_open && chain.holds(anchor).unwrap_or_else(has_overtaken),
-            };
+        let Some(head) = tenant.head().filter(|_| anchor.fence().is_none()) else { return Heard::default() };
+        let is_open = !is_closed && head.lives_in(anchor.generation());
+        if head.has_settled(anchor) {
+            let holds_slot =
+                head.is(anchor) || self.overtakers.iter().any(|hashes| hashes.contains(&anchor.hash()));
+            return Heard { is_new: false, is_witnessed: is_open && holds_slot };
         }
         if is_full {
             return Heard::default();
         }
-        let (position, is_new) = tenant.keep(anchor, &mut self.proposals);
+        let (is_new, follows) = tenant.keep(anchor, &mut self.proposals);
         self.count += usize::from(is_new);
-        let follows = tenant.chained().nth(position) == Some(anchor);
         let is_resend = !is_new && planted::is_on(Bug::ClosedWitnessAnswersResend);
         Heard { is_new, is_witnessed: follows && (is_open || is_resend) }
     }
@@ -130,8 +127,8 @@ impl Witness {
     /// Takes an anchor from this replica's disk or from a peer, at a start. Returns whether it is new.
     pub fn inherit(&mut self, anchor: &Record) -> bool {
         let tenant = self.tenants.entry(anchor.tenant()).or_default();
-        let is_settled = tenant.chain().is_some_and(|chain| chain.has_settled(anchor));
-        let is_new = !is_settled && tenant.keep(anchor, &mut self.proposals).1;
+        let is_settled = tenant.head().is_some_and(|head| head.has_settled(anchor));
+        let is_new = !is_settled && tenant.keep(anchor, &mut self.proposals).0;
         self.count += usize::from(is_new);
         is_new
     }
@@ -205,14 +202,15 @@ impl Witness {
         match change {
             Change::Appended(record) => {
                 let tenant = self.tenants.entry(record.tenant()).or_default();
-                if record.fence().is_none() && tenant.kept().next() != Some(&record) {
+                let (settled, was_kept) = tenant.advance(&record, &mut self.proposals);
+                self.count -= settled;
+                if !was_kept && record.fence().is_none() {
                     if self.overtakers[0].len() >= OVERTAKERS {
                         self.overtakers.reverse();
                         self.overtakers[0].clear();
                     }
                     self.overtakers[0].insert(record.hash());
                 }
-                self.count -= tenant.advance(record, &mut self.proposals);
             }
             Change::Barred(tenant) => self.count -= self.tenants[&tenant].bar(),
             Change::Closure(closure) => {
@@ -225,10 +223,9 @@ impl Witness {
     }
 
     /// Jumps to the table of a snapshot.
-    pub fn install(&mut self, Table { chains, closure, revoked }: Table) {
-        for chain in chains {
-            self.count -=
-                self.tenants.entry(chain.head.tenant()).or_default().install(chain, &mut self.proposals);
+    pub fn install(&mut self, Table { heads, closure, revoked }: Table) {
+        for (tenant, head) in heads {
+            self.count -= self.tenants.entry(tenant).or_default().install(head, &mut self.proposals);
         }
         self.apply(Change::Closure(closure));
         self.revoked = revoked;

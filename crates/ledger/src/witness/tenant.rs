@@ -1,34 +1,73 @@
 //! One tenant in a witness's table: its head, and the anchors that are kept beyond it.
+//!
+//! Every lookup finds its tenant out of the cache. So all that the usual anchor is judged by is here, and in no record.
 
 use std::collections::VecDeque;
 
-use keelbox_chain::{Generation, Head, Record};
+use keelbox_chain::{Digest, Generation, Head, Record, Slot};
 
 use super::{Place, place};
-use crate::state::Chain;
 
 /// Where the anchors go that come to follow the head, if anywhere.
 type Proposals = Option<Vec<Record>>;
 
-#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
-pub(super) struct Tenant {
-    /// With no history. `None` while only inherited anchors tell of the tenant.
-    chain: Option<Chain>,
-    /// In the order of their places. None is settled.
-    kept: VecDeque<Record>,
-    /// This many of them follow the head with no gap. The others have come early.
-    chained: usize,
+/// What a witness needs of a head.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub struct Mark {
+    generation: Generation,
+    slot: Slot,
+    hash: Digest,
+    /// The generation is barred, or the tenant deleted.
+    is_over: bool,
 }
 
-impl Tenant {
-    pub fn chain(&self) -> Option<&Chain> {
-        self.chain.as_ref()
+impl Mark {
+    pub fn of(head: &Head, is_barred: bool) -> Self {
+        let is_over = is_barred || head.is_deleted();
+        Self { generation: head.generation(), slot: head.slot(), hash: head.last.hash(), is_over }
     }
 
     /// Whether `generation` is the newest, and may append.
-    pub fn lives_in(&self, generation: Generation) -> bool {
-        self.chain()
-            .is_some_and(|it| it.head.generation() == generation && !it.barred && !it.head.is_deleted())
+    pub(super) fn lives_in(&self, generation: Generation) -> bool {
+        self.generation == generation && !self.is_over
+    }
+
+    /// Whether `anchor` holds its slot already, or never can.
+    pub(super) fn has_settled(&self, anchor: &Record) -> bool {
+        place(anchor) <= (self.generation.number, self.slot)
+            || (self.is_over && anchor.generation() == self.generation)
+    }
+
+    pub(super) fn is(&self, anchor: &Record) -> bool {
+        self.hash == anchor.hash()
+    }
+
+    /// The head after `anchor`, if that follows it.
+    fn followed_by(&self, anchor: &Record) -> Option<Self> {
+        let follows = anchor.slot() == self.slot.next() && anchor.previous() == self.hash;
+        (follows && self.lives_in(anchor.generation())).then(|| Self {
+            slot: anchor.slot(),
+            hash: anchor.hash(),
+            ..*self
+        })
+    }
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
+pub(super) struct Tenant {
+    /// `None` while only inherited anchors tell of the tenant.
+    head: Option<Mark>,
+    /// In the order of their places.
+    kept: VecDeque<Record>,
+    /// This many of them follow the head with no gap. The others have come early.
+    chained: usize,
+    /// The hash of the last of those, or else the head's.
+    tip: Digest,
+}
+
+impl Tenant {
+    pub fn head(&self) -> Option<&Mark> {
+        self.head.as_ref()
     }
 
     pub fn kept(&self) -> impl Iterator<Item = &Record> {
@@ -40,77 +79,77 @@ impl Tenant {
         self.kept.range(..self.chained)
     }
 
-    pub fn find(&self, at: Place) -> Option<&Record> {
-        self.kept.get(self.kept.binary_search_by_key(&at, place).ok()?)
+    pub fn find(&self, at @ (generation, slot): Place) -> Option<&Record> {
+        let head = self.head.filter(|head| head.generation.number == generation);
+        match head.and_then(|head| slot.0.checked_sub(head.slot.next().0)) {
+            Some(position) if position < self.chained as u64 => self.kept.get(position as usize),
+            _ => self.kept.get(self.kept.binary_search_by_key(&at, place).ok()?),
+        }
     }
 
-    /// Keeps an anchor that is not settled, unless another has its place. Returns that position, and whether it is new.
-    pub fn keep(&mut self, anchor: &Record, proposals: &mut Proposals) -> (usize, bool) {
-        let position = match self.kept.back() {
-            Some(last) if place(last) >= place(anchor) => {
-                self.kept.binary_search_by_key(&place(anchor), place)
+    /// Keeps an anchor that is not settled, unless another has its place. Returns whether it is new, and whether it is
+    /// among those that the log could take.
+    pub fn keep(&mut self, anchor: &Record, proposals: &mut Proposals) -> (bool, bool) {
+        let is_next = self.chained == self.kept.len() && self.can_chain(anchor);
+        let position =
+            if is_next { Err(self.chained) } else { self.kept.binary_search_by_key(&place(anchor), place) };
+        match position {
+            Ok(position) => (false, position < self.chained && self.kept[position] == *anchor),
+            Err(position) => {
+                assert!(position >= self.chained, "chained anchors leave no place between them");
+                self.kept.insert(position, anchor.clone());
+                self.extend_chain(proposals);
+                (true, position < self.chained)
             }
-            _ => Err(self.kept.len()),
-        };
-        let Err(position) = position else { return (position.unwrap_or_default(), false) };
-        assert!(position >= self.chained, "chained anchors leave no place between them");
-        self.kept.insert(position, anchor.clone());
-        self.extend_chain(proposals);
-        (position, true)
+        }
     }
 
-    /// Moves the head to `record`. This and the next two return how many anchors are no longer kept.
-    pub fn advance(&mut self, record: Record, proposals: &mut Proposals) -> usize {
-        let Some(chain) = &mut self.chain else {
-            return self.install(
-                Chain::new(Head::start(record).expect("a chain begins with its creation")),
-                proposals,
-            );
+    /// Moves the head to `record`. Returns how many anchors are no longer kept, and whether it was one of them.
+    pub fn advance(&mut self, record: &Record, proposals: &mut Proposals) -> (usize, bool) {
+        let head = match record.fence() {
+            Some(_) => Some(Mark::of(&Head { fence: record.clone(), last: record.clone() }, false)),
+            None => self.head.and_then(|head| head.followed_by(record)),
         };
-        if self.chained > 0 && self.kept[0] == record {
-            chain.head.advance(record);
-            self.kept.pop_front();
+        self.head = Some(head.expect("a witness's table misses no change"));
+        if self.kept.pop_front_if(|oldest| self.chained > 0 && oldest == record).is_some() {
             self.chained -= 1;
-            return 1;
+            return (1, true);
         }
-        if record.fence().is_some() {
-            chain.barred = false;
-        } else {
-            assert_eq!(chain.head.admits(&record), Ok(()), "a witness's table misses no change");
-        }
-        chain.head.advance(record);
-        self.settle(proposals)
+        (self.settle(proposals), false)
     }
 
+    /// This and the next return how many anchors are no longer kept.
     pub fn bar(&mut self) -> usize {
-        self.chain.as_mut().expect("only a chain is barred").barred = true;
+        self.head.as_mut().expect("only a chain is barred").is_over = true;
         self.settle(&mut None)
     }
 
-    pub fn install(&mut self, chain: Chain, proposals: &mut Proposals) -> usize {
-        let before = self.chain().map(|it| it.head.slot());
-        assert!(before <= Some(chain.head.slot()), "a witness's table never goes back");
-        self.chain = Some(chain);
+    pub fn install(&mut self, head: Mark, proposals: &mut Proposals) -> usize {
+        let before = self.head.replace(head);
+        assert!(before.is_none_or(|it| it.slot <= head.slot), "a witness's table never goes back");
         self.settle(proposals)
     }
 
     fn settle(&mut self, proposals: &mut Proposals) -> usize {
-        let (chain, before) = (self.chain.as_ref().expect("it has just changed"), self.kept.len());
-        while self.kept.pop_front_if(|oldest| chain.has_settled(oldest)).is_some() {}
-        self.chained = 0;
+        let (head, before) = (self.head.expect("it has just changed"), self.kept.len());
+        while self.kept.pop_front_if(|oldest| head.has_settled(oldest)).is_some() {}
+        (self.chained, self.tip) = (0, head.hash);
         self.extend_chain(proposals);
         before - self.kept.len()
     }
 
+    fn can_chain(&self, anchor: &Record) -> bool {
+        let tip = self.head.map(|head| Mark {
+            slot: Slot(head.slot.0 + self.chained as u64),
+            hash: self.tip,
+            ..head
+        });
+        tip.is_some_and(|tip| tip.followed_by(anchor).is_some())
+    }
+
     fn extend_chain(&mut self, proposals: &mut Proposals) {
-        let Some(chain) = &self.chain else { return };
-        while let Some(next) = self.kept.get(self.chained) {
-            let last = self.chained.checked_sub(1).map_or(&chain.head.last, |position| &self.kept[position]);
-            let follows = next.slot() == last.slot().next() && next.previous() == last.hash();
-            if !follows || !self.lives_in(next.generation()) {
-                return;
-            }
-            self.chained += 1;
+        while let Some(next) = self.kept.get(self.chained).filter(|next| self.can_chain(next)) {
+            (self.chained, self.tip) = (self.chained + 1, next.hash());
             if let Some(proposals) = proposals {
                 proposals.push(next.clone());
             }
