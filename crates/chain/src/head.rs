@@ -217,10 +217,14 @@ impl Head {
     /// public key, so checking a fence against its own descriptor beforehand is enough.
     pub fn admits(&self, record: &Record) -> Result<(), Rejection> {
         require(record.tenant() == self.tenant(), Rejection::WrongTenant)?;
-        require(!self.is_deleted(), Rejection::Deleted)?;
+        // An anchor after an anchor is judged without the fence, which would have to be fetched from memory.
+        require(
+            self.last.fence().is_none() && record.fence().is_none() || !self.is_deleted(),
+            Rejection::Deleted,
+        )?;
         let Some(fence) = record.fence() else {
             self.precedes(record)?;
-            return require(record.generation() == self.generation(), Rejection::WrongGeneration);
+            return require(record.generation() == self.last.generation(), Rejection::WrongGeneration);
         };
         let (ours, theirs) = (self.generation().number, record.generation().number);
         if let FenceKind::Reinstate { .. } = fence.kind {

@@ -183,6 +183,17 @@ impl Record {
         &self.0.bytes
     }
 
+    /// Something from each part of its parsed form, for [`prefetch`](keelbox_machine::prefetch).
+    #[inline]
+    pub fn sample(&self) -> u64 {
+        let Parsed { bytes, hash, body } = &*self.0;
+        let digests = hash.0[0] ^ body.previous.0[0] ^ body.version.digest.0[0] ^ body.tenant.0[0];
+        (Arc::strong_count(&self.0) ^ bytes.len()) as u64
+            ^ body.slot.0
+            ^ u64::from(digests)
+            ^ u64::from(self.fence().is_some())
+    }
+
     /// The hash of all its bytes, signature included.
     pub fn hash(&self) -> Digest {
         self.0.hash

@@ -68,6 +68,16 @@ impl LastAnchors {
         )
     }
 
+    /// Fetches from memory, side by side, the anchors that restoring these will read.
+    pub fn prefetch(&self, claims: &[Claim]) {
+        keelbox_machine::prefetch(claims, |claim| match claim {
+            Claim::Next(place, ..) | Claim::Confirm(place) => {
+                self.anchors.get(*place).map_or(0, Record::sample)
+            }
+            Claim::Whole(_) | Claim::First(..) => 0,
+        });
+    }
+
     pub fn restore(&mut self, claim: Claim) -> io::Result<Op> {
         let unknown = || io::Error::other("a client names an anchor that its link does not remember");
         let (place, anchor, deadline) = match claim {

@@ -3,6 +3,7 @@
 //! Product code reaches the outside only through a [`Machine`] and `tokio::time`, so the simulator runs
 //! the same code over its own disk and network, and a seed replays exactly.
 
+mod cache;
 mod disk;
 mod drive;
 mod loops;
@@ -17,6 +18,7 @@ mod steps;
 
 use std::{io, sync::Arc, time::Duration};
 
+pub use cache::{PREFETCHED, prefetch};
 pub use disk::{Disk, File, Open, Space, is_bad_block, is_foreign_dir, is_out_of_space};
 pub use drive::Drive;
 use futures::future::BoxFuture;

@@ -17,7 +17,7 @@ use super::{
     messages::{Reply, Request, unexpected},
 };
 use crate::{
-    Command, Witness,
+    Command,
     protocol::Write,
     raft::{Encoded, Entry, Position, Types, encode},
     witness::{MAX_UNAPPLIED_ANCHORS, Place, place},
@@ -85,9 +85,7 @@ async fn restore(incarnation: &Incarnation, leader: usize, entry: &mut Entry) ->
     let EntryPayload::Normal(encoded) = &mut entry.payload else { return Err(unexpected()) };
     let Abridged { digest, named, mut rest } =
         postcard::from_bytes(&encoded.bytes).map_err(io::Error::other)?;
-    let find =
-        |witness: &Witness| named.into_iter().map(|(tenant, at)| witness.find(tenant, at).cloned()).collect();
-    let mut anchors: Vec<_> = incarnation.witness.read(find).await;
+    let mut anchors = incarnation.witness.read(move |it| it.find_all(&named)).await;
     let missing: Vec<_> = (0..anchors.len()).filter(|&position| anchors[position].is_none()).collect();
     if missing.len() > anchors.len() / 2 {
         *incarnation.lacked_anchors_at.lock() = Some(Instant::now());

@@ -217,8 +217,7 @@ async fn collect(incarnation: &Incarnation, collection: &Collection) -> Vec<Reco
     }
     anchors.sort_unstable_by_key(|anchor| (anchor.tenant(), anchor.generation().number, anchor.slot()));
     anchors.dedup();
-    let state = incarnation.store.state.lock();
-    anchors.retain(|anchor| !state.has_settled(anchor));
+    incarnation.store.state.lock().drop_settled(&mut anchors);
     anchors
 }
 

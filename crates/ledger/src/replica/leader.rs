@@ -224,8 +224,7 @@ impl Round {
         let mut ripe = if are_due || has_anchors { gathered.take_ripe() } else { Vec::new() };
         if !ripe.is_empty() {
             // An owner that turned to the leader has had its anchor applied, and the followers no longer keep it.
-            let state = state.lock();
-            ripe.retain(|anchor| !state.has_settled(anchor));
+            state.lock().drop_settled(&mut ripe);
         }
         let fresh = if has_anchors { gathered.take_all() } else { Vec::new() };
         self.is_abridged = !ripe.is_empty();

@@ -6,6 +6,7 @@ use serde::{Deserialize, Serialize};
 use crate::{
     Verdict,
     protocol::{Answer, Tier},
+    witness::place,
 };
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -50,8 +51,7 @@ impl Chain {
 
     /// Whether `anchor` holds its slot already, or never can.
     pub fn has_settled(&self, anchor: &Record) -> bool {
-        let is_passed =
-            (anchor.generation().number, anchor.slot()) <= (self.head.generation().number, self.head.slot());
+        let is_passed = place(anchor) <= place(&self.head.last);
         is_passed || (self.barred && anchor.generation() == self.head.generation())
     }
 

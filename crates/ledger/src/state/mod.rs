@@ -21,8 +21,13 @@ pub(crate) use catalogue::Catalogue;
 pub use chain::Chain;
 pub use changes::{Change, Table};
 pub use closure::Closure;
+use foldhash::fast::FixedState;
 use keelbox_chain::{FenceKind, Generation, Head, HostName, Record, Rejection, TenantId, TenantName};
-use keelbox_machine::planted::{self, Bug};
+use keelbox_machine::{
+    PREFETCHED,
+    planted::{self, Bug},
+    prefetch,
+};
 use serde::{Deserialize, Deserializer, Serialize};
 
 use crate::{
@@ -99,7 +104,7 @@ impl Stored {
 #[derive(Default)]
 pub struct State {
     pub(crate) stored: Stored,
-    by_id: HashMap<TenantId, usize>,
+    by_id: HashMap<TenantId, usize, FixedState>,
     /// This replica's `latest`, as it applies a command. It is not replicated, and decides no answer to one.
     pub(crate) now: LedgerTime,
     /// For each chain, that time at its last anchor, and at its last before its newest fence. No snapshot keeps these.
@@ -126,8 +131,28 @@ impl State {
     }
 
     /// Whether `anchor` holds its slot already, or never can.
-    pub fn has_settled(&self, anchor: &Record) -> bool {
+    fn has_settled(&self, anchor: &Record) -> bool {
         self.chain(anchor.tenant()).is_some_and(|chain| chain.has_settled(anchor))
+    }
+
+    /// Drops those of `anchors` that are settled.
+    pub fn drop_settled(&self, anchors: &mut Vec<Record>) {
+        let settled = anchors
+            .chunks(PREFETCHED)
+            .inspect(|it| self.prefetch(it))
+            .flatten()
+            .map(|it| self.has_settled(it));
+        let mut settled = settled.collect::<Vec<_>>().into_iter();
+        anchors.retain(|_| settled.next() == Some(false));
+    }
+
+    /// Each step needs what the one before has fetched.
+    fn prefetch(&self, anchors: &[Record]) {
+        prefetch(anchors, Record::sample);
+        let places: Vec<_> = anchors.iter().filter_map(|anchor| self.by_id.get(&anchor.tenant())).collect();
+        let chains = places.into_iter().map(|&place| &self.stored.chains[place]);
+        prefetch(chains.clone(), |chain| chain.open(Tier::Anchors).len() as u64 ^ u64::from(chain.barred));
+        prefetch(chains, |chain| chain.head.last.sample());
     }
 
     pub fn inherited_time(&self, tenant: TenantId, generation: Generation) -> Option<LedgerTime> {
@@ -242,8 +267,11 @@ impl State {
     /// keep them few. Returns whether the heads have reached them all.
     fn take_collected(&mut self, close: Option<CloseId>, anchors: &[Record]) -> bool {
         let mut has_reached = true;
-        for anchor in anchors {
-            has_reached &= self.append(anchor, false).is_ok() || self.has_settled(anchor);
+        for anchors in anchors.chunks(PREFETCHED) {
+            self.prefetch(anchors);
+            for anchor in anchors {
+                has_reached &= self.append(anchor, false).is_ok() || self.has_settled(anchor);
+            }
         }
         if let Some(close) = close.filter(|_| has_reached) {
             self.stored.closure.collected(close);

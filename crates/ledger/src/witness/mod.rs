@@ -21,9 +21,14 @@ use std::{
     mem,
 };
 
+use foldhash::fast::FixedState;
 use indexmap::{IndexMap, IndexSet};
 use keelbox_chain::{Digest, Generation, HostName, Record, Slot, TenantId};
-use keelbox_machine::planted::{self, Bug};
+use keelbox_machine::{
+    PREFETCHED,
+    planted::{self, Bug},
+    prefetch,
+};
 use serde::{Deserialize, Serialize};
 
 pub use self::tenant::Mark;
@@ -58,7 +63,7 @@ pub struct Heard {
 
 #[derive(Clone, Debug, Default)]
 pub struct Witness {
-    tenants: IndexMap<TenantId, Tenant>,
+    tenants: IndexMap<TenantId, Tenant, FixedState>,
     /// The anchors that the tenants keep.
     count: usize,
     closure: Closure,
@@ -101,6 +106,34 @@ impl Witness {
 
     fn is_closed(&self, tenant: TenantId) -> bool {
         self.closing.contains_key(&tenant) || self.closure.covers(tenant)
+    }
+
+    /// Fetches these tenants' rows from memory side by side, which takes little longer than fetching one.
+    pub fn prefetch(&self, tenants: impl IntoIterator<Item = TenantId>) {
+        prefetch(tenants, |tenant| self.tenants.get(&tenant).map_or(0, Tenant::sample));
+    }
+
+    /// The anchors in these places, as far as it keeps them.
+    pub fn find_all(&self, places: &[(TenantId, Place)]) -> Vec<Option<Record>> {
+        let find = |&(tenant, at): &(TenantId, Place)| self.find(tenant, at);
+        let some = |places: &[(TenantId, Place)]| {
+            self.prefetch(places.iter().map(|it| it.0));
+            prefetch(places, |place| find(place).map_or(0, Record::sample));
+        };
+        places.chunks(PREFETCHED).inspect(|it| some(it)).flatten().map(|it| find(it).cloned()).collect()
+    }
+
+    /// [`apply`](Self::apply) for many.
+    pub fn apply_all(&mut self, changes: Vec<Change>) {
+        let mut changes = changes.into_iter();
+        while changes.len() > 0 {
+            let next = changes.as_slice().iter().take(PREFETCHED);
+            let records =
+                next.filter_map(|it| if let Change::Appended(record) = it { Some(record) } else { None });
+            prefetch(records.clone(), Record::sample);
+            self.prefetch(records.map(Record::tenant));
+            changes.by_ref().take(PREFETCHED).for_each(|change| self.apply(change));
+        }
     }
 
     /// Takes an anchor from its owner. One that comes early is kept too, so that a later one can be witnessed once

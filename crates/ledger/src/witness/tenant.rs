@@ -70,6 +70,12 @@ impl Tenant {
         self.head.as_ref()
     }
 
+    /// Something from each part of it, for [`prefetch`](keelbox_machine::prefetch).
+    pub fn sample(&self) -> u64 {
+        let head = self.head.map_or(0, |it| it.generation.number ^ it.slot.0 ^ u64::from(it.hash.0[31]));
+        head ^ (self.chained ^ self.kept.len()) as u64 ^ u64::from(self.tip.0[0] ^ self.tip.0[31])
+    }
+
     pub fn kept(&self) -> impl Iterator<Item = &Record> {
         self.kept.iter()
     }

@@ -105,7 +105,7 @@ impl Handle {
     pub async fn apply(&self, mut changes: Vec<Change>) {
         while !changes.is_empty() {
             let rest = changes.split_off(changes.len().min(ORDER_CHANGES));
-            self.order(|it| changes.into_iter().for_each(|change| it.witness.apply(change))).await;
+            self.order(|it| it.witness.apply_all(changes)).await;
             changes = rest;
         }
     }

@@ -275,6 +275,7 @@ impl Open {
         }
         self.is_busy |= !claims.is_empty();
         ops.clear();
+        self.last_anchors.prefetch(&claims);
         for claim in claims {
             ops.push(self.last_anchors.restore(claim)?);
         }

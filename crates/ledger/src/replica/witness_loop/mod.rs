@@ -24,6 +24,7 @@ use std::{
 
 pub(crate) use handle::Handle;
 use handle::{Order, Shared};
+use keelbox_chain::Record;
 use keelbox_ledger_client::{Starts, witness_protocol::Testified};
 use keelbox_machine::{
     doze,
@@ -208,6 +209,10 @@ impl Loop {
         }
         // Raft takes witnessed anchors even on a full disk, so none may be witnessed then.
         let has_room = self.shared.has_room.load(Relaxed);
+        self.witness.prefetch(ops.iter().filter_map(|op| match op {
+            Op::Read(Read::Confirm(tenant, _)) => Some(*tenant),
+            op => op.record().map(Record::tenant),
+        }));
         let (mut refused, mut needs_sync) = (Vec::new(), false);
         for (position, op) in ops.iter().enumerate() {
             let is_vouched_for = match op {
