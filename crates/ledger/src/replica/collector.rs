@@ -5,7 +5,7 @@
 //! - Writes go in cycles, each for all the calls that are waiting. A cycle commits a close if any of them would end a
 //!   generation, asks the witnesses, and then proposes their anchors, the calls, and the end of the close, in that order.
 //! - Reads of heads need no close, so several collections for them are under way at once.
-//! - The sweep collects the anchors that stay with the witnesses, as when an owner dies before the leader has them.
+//! - The sweep collects the anchors that only other witnesses have heard, as when their owner does not reach the leader.
 
 use std::{collections::BTreeSet, pin::pin, time::Duration};
 
@@ -30,10 +30,9 @@ use super::{
 use crate::{
     Collection, Witness,
     protocol::{Answer, CloseId, Write},
-    witness::place,
 };
 
-/// How often the witnesses are asked what they keep. An anchor that is still not applied the next time is collected.
+/// How often the witnesses are asked what they keep. An anchor that the leader still lacks the next time is collected.
 const SWEEP: Duration = Duration::from_millis(500);
 /// The most batches in one cycle.
 const MAX_ERRANDS: usize = 1024;
@@ -121,12 +120,13 @@ async fn serve_reads(incarnation: &Incarnation, leader: &Leader, mut queue: mpsc
     }
 }
 
-/// Nearly all anchors are on their way into the log already, and collecting those too would swamp a log that is behind.
+/// Leaves out the anchors that this leader has heard itself. Those are on their way into the log, and collecting them too
+/// would swamp a log that is behind.
 async fn sweep(incarnation: &Incarnation, leader: &Leader) {
     loop {
         let ask = |peer| incarnation.call(&incarnation.anchor_calls, peer, Request::Waiting);
         let mut answers: FuturesUnordered<_> = incarnation.group.peers().map(ask).collect();
-        let mut waiting = incarnation.witness.read(Witness::waiting).await;
+        let mut waiting = Vec::new();
         let mut pause = pin!(sleep(SWEEP));
         loop {
             tokio::select! {
@@ -139,11 +139,10 @@ async fn sweep(incarnation: &Incarnation, leader: &Leader) {
                 }
             }
         }
-        let tenants: BTreeSet<_> = {
-            let state = incarnation.store.state.lock();
-            let is_left = |&(tenant, at): &_| state.chain(tenant).is_some_and(|it| place(&it.head.last) < at);
-            waiting.into_iter().filter(is_left).map(|(tenant, _)| tenant).collect()
+        let lacked = |witness: &Witness| {
+            waiting.into_iter().filter(|&(tenant, at)| witness.lacks(tenant, at)).map(|it| it.0).collect()
         };
+        let tenants: BTreeSet<_> = incarnation.witness.read(lacked).await;
         if !tenants.is_empty()
             && let Some(applied) =
                 log_anchors(incarnation, leader, Collection { close: None, tenants: Some(tenants) }).await

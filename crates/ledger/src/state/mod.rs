@@ -7,6 +7,7 @@ mod catalogue;
 mod chain;
 mod changes;
 mod closure;
+mod recent;
 #[cfg(test)]
 mod tests;
 
@@ -28,6 +29,7 @@ use keelbox_machine::{
     planted::{self, Bug},
     prefetch,
 };
+use recent::Recent;
 use serde::{Deserialize, Deserializer, Serialize};
 
 use crate::{
@@ -115,6 +117,7 @@ pub struct State {
     by_host: BTreeMap<HostName, BTreeSet<TenantName>>,
     /// What the last command has changed.
     changes: Vec<Change>,
+    recent: Recent,
 }
 
 impl From<Stored> for State {
@@ -206,6 +209,7 @@ impl State {
         vouch_for_predecessors(&command.writes, &mut answers);
         let Command { retention, volume_bytes, .. } = *command;
         let anchors = self.age(Tier::Anchors, retention.anchors, volume_bytes);
+        self.recent.age(self.stored.age, anchors.is_some());
         let fences = self.age(Tier::Fences, retention.fences, volume_bytes / FENCE_VOLUME_DIVISOR);
         (answers, anchors.into_iter().chain(fences).collect())
     }
@@ -312,8 +316,12 @@ impl State {
 
     fn extend(&mut self, place: usize, record: &Record, full: bool) -> Result<(), Answer> {
         let chain = &mut self.stored.chains[place];
-        chain.admits(record, full)?;
+        chain.admits(record, full).map_err(|answer| match answer {
+            Answer::Behind(_) if self.recent.has(record.hash()) => PUBLISHED,
+            answer => answer,
+        })?;
         if record.fence().is_none() {
+            self.recent.add(record.hash());
             chain.head.advance(record.clone());
             return Ok(());
         }

@@ -136,3 +136,17 @@ fn retention_only_lengthens_and_no_jump_of_a_clock_cuts_it_short() {
     assert_eq!(retained(&state), [0, 0]);
     assert_eq!(state.head(writer.name()), Some(&writer.head));
 }
+
+#[test]
+fn a_resend_from_the_volume_that_has_just_closed_needs_no_disk() {
+    let mut state = State::default();
+    let mut writer = created(&mut state, "a", "h");
+    let rival = writer.clone().anchor();
+    let anchors = [(); 5].map(|()| writer.anchor());
+    assert_eq!(state.apply(&Command { volume_bytes: 1, ..command(anchors.clone()) }).1.len(), 2);
+    let behind = [Answer::Behind(writer.head.clone())];
+    assert_eq!(append(&mut state, [anchors[0].clone()]), [PUBLISHED]);
+    assert_eq!(append(&mut state, [rival]), behind);
+    pass(&mut state, 6, Retention::default());
+    assert_eq!(append(&mut state, [anchors[0].clone()]), behind);
+}

@@ -186,7 +186,12 @@ impl Witness {
 
     /// For each tenant that has one, the place of the anchor that the log could take next.
     pub fn waiting(&self) -> Vec<(TenantId, Place)> {
-        self.tenants.iter().filter_map(|(&id, it)| Some((id, place(it.chained().next()?)))).collect()
+        self.tenants.iter().filter_map(|(&id, it)| Some((id, it.next_place()?))).collect()
+    }
+
+    /// Whether the log has yet to reach this place, and the anchors that are kept here would not take it there.
+    pub fn lacks(&self, tenant: TenantId, at: Place) -> bool {
+        self.tenants.get(&tenant).and_then(Tenant::last_place).is_some_and(|last| last < at)
     }
 
     /// Answers a leader, with each wanted anchor that it may have witnessed, those still syncing too.

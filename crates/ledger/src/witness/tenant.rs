@@ -85,6 +85,15 @@ impl Tenant {
         self.kept.range(..self.chained)
     }
 
+    /// The places of the first of those, and of the last of them or else of the head.
+    pub fn next_place(&self) -> Option<Place> {
+        self.head.filter(|_| self.chained > 0).map(|head| (head.generation.number, head.slot.next()))
+    }
+
+    pub fn last_place(&self) -> Option<Place> {
+        self.head.map(|head| (head.generation.number, Slot(head.slot.0 + self.chained as u64)))
+    }
+
     pub fn find(&self, at @ (generation, slot): Place) -> Option<&Record> {
         let head = self.head.filter(|head| head.generation.number == generation);
         match head.and_then(|head| slot.0.checked_sub(head.slot.next().0)) {

@@ -235,3 +235,24 @@ async fn a_link_is_closed_at_each_limit() {
     }
     assert!(links[0].is_closed().await);
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_log_that_is_behind_is_given_no_anchor_twice() {
+    let (cluster, mut writer) = with_a_tenant().await;
+    let leader = cluster.leader(0).unwrap();
+    let mut askers =
+        futures::future::join_all((0..3).map(|member| Asker::new(&cluster, member, "host"))).await;
+    let before = cluster.metric(leader, "entry_writes_sum");
+    cluster.members.iter().for_each(|member| *member.threads.delay.lock() = millis(800));
+    for id in 0..100 {
+        let next = writer.anchor();
+        for asker in &mut askers {
+            asker.ask(id, anchor(next.clone())).await;
+        }
+        sleep(millis(30)).await;
+    }
+    cluster.members.iter().for_each(|member| *member.threads.delay.lock() = millis(0));
+    sleep(seconds(5)).await;
+    assert_eq!(cluster.metric(leader, "entry_writes_sum") - before, 100.0);
+    assert_eq!(cluster.head(&writer).await, writer.head);
+}

@@ -20,6 +20,7 @@ use std::{
     io,
     sync::{Arc, atomic::Ordering::Relaxed},
     task::{Context, Poll},
+    time::Duration,
 };
 
 pub(crate) use handle::Handle;
@@ -189,7 +190,7 @@ impl Loop {
             self.pace.has_read(began, questions, self.links.has_more());
             self.metrics.witness_messages.inc_by(questions.into());
             self.metrics.witness_turns.inc();
-            self.metrics.witness_gap_microseconds.set(self.pace.gap().as_micros() as i64);
+            self.metrics.witness_gap_microseconds.set(self.gap().as_micros() as i64);
             // A resend may need no more than what is durable already.
             self.pay_what_is_owed(began);
         }
@@ -254,7 +255,13 @@ impl Loop {
             refused,
             time: self.dial.read(),
         });
-        self.links.answer(link, &Testified { id, testimony, held: now - read_at, gap: self.pace.gap() });
+        self.links.answer(link, &Testified { id, testimony, held: now - read_at, gap: self.gap() });
+    }
+
+    fn gap(&self) -> Duration {
+        // A start has all that its disk and its peers had, and no backlog of its own making.
+        let kept = if self.is_witness { self.witness.count() } else { 0 };
+        self.pace.gap_when(kept as f64 / MAX_UNAPPLIED_ANCHORS as f64)
     }
 
     /// A leader that is behind leaves them with the witness, and gets them later in one batch.

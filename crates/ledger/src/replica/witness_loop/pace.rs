@@ -45,8 +45,10 @@ impl Pace {
         Self { gap, next_read: now, period_began: now, load: Load::default(), measures }
     }
 
-    pub fn gap(&self) -> Duration {
-        self.gap
+    /// The gap to ask for when the witness is this `full`, from 0 to 1. A log that is far behind needs the machine, and
+    /// fewer anchors from the busiest tenants. And once the witness is full, the leader gets the messages.
+    pub fn gap_when(&self, full: f64) -> Duration {
+        self.gap.max(MAX_GAP.mul_f64((2.0 * full - 1.0).clamp(0.0, 1.0)))
     }
 
     pub fn is_read_due(&self, now: Instant) -> bool {
@@ -134,14 +136,14 @@ mod tests {
             for _ in 0..periods {
                 let each = PERIOD.as_secs_f64() * f64::from(hosts);
                 let on_anchors = anchor.mul_f64(each * rate).min(PERIOD.mul_f64(0.99));
-                let sent = each / (self.pace.gap().as_secs_f64()).max(1.0 / rate);
+                let sent = each / (self.pace.gap.as_secs_f64()).max(1.0 / rate);
                 let questions = sent.min((PERIOD - on_anchors).div_duration_f64(message)) as u32;
                 self.pace.has_read(self.now, questions, false);
                 self.pace.worked_on_anchors(on_anchors);
                 self.now += PERIOD;
                 self.pace.end_turn(self.now - (on_anchors + message * questions), self.now, || hosts);
             }
-            self.pace.gap().as_micros()
+            self.pace.gap.as_micros()
         }
     }
 
@@ -159,6 +161,12 @@ mod tests {
         let gaps =
             [1200.0, 4800.0, 9600.0, 1200.0].map(|rate| crowd.run(25, 72, rate, (10 * MICRO, 2 * MICRO)));
         assert!(gaps[0] < gaps[1] && gaps[2] == MAX_GAP.as_micros() && gaps[3] == gaps[0], "{gaps:?}");
+    }
+
+    #[test]
+    fn a_backlog_lengthens_the_gap_once_it_has_half_filled_the_witness() {
+        let gaps = [0.5, 0.75, 1.0, 2.0].map(|full| Crowd::new().pace.gap_when(full));
+        assert_eq!(gaps, [Duration::ZERO, MAX_GAP / 2, MAX_GAP, MAX_GAP]);
     }
 
     #[test]
