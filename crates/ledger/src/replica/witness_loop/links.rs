@@ -13,6 +13,7 @@ use std::{
         atomic::{AtomicBool, Ordering::Relaxed},
     },
     task::{Context, Poll, Wake, Waker},
+    time::Duration,
 };
 
 use futures::task::AtomicWaker;
@@ -65,6 +66,8 @@ pub(super) struct Links {
     turn: u64,
     turn_claims: usize,
     reviews: Interval,
+    /// The time that reading and writing sockets has taken.
+    took: Duration,
 }
 
 struct Host {
@@ -131,6 +134,7 @@ impl Links {
             turn: 0,
             turn_claims: 0,
             reviews,
+            took: Duration::ZERO,
         }
     }
 
@@ -195,6 +199,7 @@ impl Links {
 
     /// Reads this turn's next question into `ops`.
     pub fn next_question(&mut self, ops: &mut Vec<Op>) -> Option<Asked> {
+        let began = Instant::now();
         while self.turn_claims < TURN_CLAIMS {
             let id = *self.ready.front()?;
             let Some(link) = self.open.get_mut(&id) else {
@@ -213,7 +218,7 @@ impl Links {
                 Ok(Some((question, read_at))) => {
                     *claims += ops.len() + QUESTION_CLAIMS;
                     self.turn_claims += ops.len() + QUESTION_CLAIMS;
-                    link.last_turn = self.turn;
+                    (link.last_turn, self.took) = (self.turn, self.took + (read_at - began));
                     return Some(Asked { link: id, id: question, read_at });
                 }
                 Ok(None) => drop(self.ready.pop_front()),
@@ -238,6 +243,10 @@ impl Links {
     }
 
     pub fn flush(&mut self) {
+        if self.answered.is_empty() {
+            return;
+        }
+        let began = Instant::now();
         for position in 0..self.answered.len() {
             let id = self.answered[position];
             if let Some(Err(error)) = self.open.get_mut(&id).map(Open::flush) {
@@ -245,6 +254,12 @@ impl Links {
             }
         }
         self.answered.clear();
+        self.took += began.elapsed();
+    }
+
+    /// The time that sockets have taken since the last call.
+    pub fn take_time(&mut self) -> Duration {
+        mem::take(&mut self.took)
     }
 
     /// How many links have had claims since the last call.

@@ -113,8 +113,7 @@ impl Loop {
             self.give_proposals(obeyed);
             self.metrics.unapplied_anchors.set(self.witness.count() as i64);
             self.shared.kept.store(self.witness.count(), Relaxed);
-            self.pace.worked_on_anchors(obeyed - began);
-            self.pace.end_turn(began, Instant::now(), || self.links.take_busy());
+            self.pace.end_turn(began, Instant::now(), self.links.take_time(), || self.links.take_busy());
         }
     }
 
@@ -183,7 +182,6 @@ impl Loop {
             } else {
                 self.answer(answer, read_at);
             }
-            self.pace.worked_on_anchors(read_at.elapsed());
             questions += 1;
         }
         if questions > 0 {

@@ -1,8 +1,10 @@
 //! The gap that a witness asks hosts to leave between questions, and how often it reads them. No I/O.
 //!
-//! A message costs far more than an anchor does, and only the messages can be made fewer. So the loop times both, by the
-//! clock, which counts the kernel's part and any wait for a core. It asks for the gap at which the busy hosts' messages
-//! take a third of the time that the anchors leave.
+//! Only the messages can be made fewer. So the loop times their reading and writing by the clock, which counts the
+//! kernel's part and any wait for a core. It asks for the shortest gap at which either
+//!
+//! - three times the messages would fit in the time that its other work leaves, or
+//! - all busy hosts, asking in every gap, would take half of that time. A burst then adds anchors and no message.
 
 use std::{mem, time::Duration};
 
@@ -10,6 +12,8 @@ use tokio::time::Instant;
 
 /// The burst that there is room for.
 const BURST: f64 = 3.0;
+/// The share of the time that messages may take once they can become no more.
+const FULL_SHARE: f64 = 0.5;
 /// Hosts send their heartbeats with their questions, and those bear no longer a gap.
 const MAX_GAP: Duration = Duration::from_millis(25);
 /// The load is measured over this long, and the gap follows the median of so many measures, which one stall does not move.
@@ -17,7 +21,7 @@ const PERIOD: Duration = Duration::from_millis(40);
 const MEASURES: usize = 5;
 /// The links are read this many times in a gap, so that many questions share a wake-up and a sync.
 const READS_IN_GAP: u32 = 4;
-const MAX_READ_GAP: Duration = Duration::from_millis(2);
+const MAX_READ_GAP: Duration = Duration::from_millis(1);
 /// A shorter doze would overrun by as much as it lasts.
 const MIN_DOZE: Duration = Duration::from_micros(100);
 
@@ -34,8 +38,8 @@ pub(super) struct Pace {
 struct Load {
     /// The time spent in turns, or late for them.
     busy: Duration,
-    /// The part of it that does not depend on how many messages the anchors come in.
-    on_anchors: Duration,
+    /// The part of it that went to the sockets. The cost of a turn is not in it: a busier loop takes fewer by itself.
+    on_messages: Duration,
     questions: u32,
 }
 
@@ -69,12 +73,15 @@ impl Pace {
         self.next_read = if has_more { began } else { began + MAX_READ_GAP.min(self.gap / READS_IN_GAP) };
     }
 
-    pub fn worked_on_anchors(&mut self, took: Duration) {
-        self.load.on_anchors += took;
-    }
-
     /// `busy_links` counts those that have had claims since it was last called.
-    pub fn end_turn(&mut self, began: Instant, now: Instant, busy_links: impl FnOnce() -> u32) {
+    pub fn end_turn(
+        &mut self,
+        began: Instant,
+        now: Instant,
+        on_messages: Duration,
+        busy_links: impl FnOnce() -> u32,
+    ) {
+        self.load.on_messages += on_messages;
         self.load.busy += now - began;
         let period = now - self.period_began;
         if period < PERIOD {
@@ -98,12 +105,12 @@ impl Load {
         if self.questions == 0 {
             return Duration::ZERO;
         }
-        let message = self.busy.saturating_sub(self.on_anchors).as_secs_f64() / f64::from(self.questions);
-        let left = (1.0 - self.on_anchors.div_duration_f64(period)).max(f64::EPSILON);
-        // A host that has little to send does not ask in every gap, and would not in a burst either.
-        let in_one_gap = f64::from(self.questions) * asked.div_duration_f64(period);
-        let hosts = (BURST * in_one_gap).max(1.0).min(busy_links.into());
-        Duration::from_secs_f64((BURST * hosts * message / left).min(MAX_GAP.as_secs_f64()))
+        let message = self.on_messages.as_secs_f64() / f64::from(self.questions);
+        let left =
+            (1.0 - self.busy.saturating_sub(self.on_messages).div_duration_f64(period)).max(f64::EPSILON);
+        let in_one_gap = (f64::from(self.questions) * asked.div_duration_f64(period)).max(1.0);
+        let room_for = (BURST * in_one_gap).min(f64::from(busy_links) / FULL_SHARE);
+        Duration::from_secs_f64((room_for * message / left).min(MAX_GAP.as_secs_f64()))
     }
 }
 
@@ -139,9 +146,13 @@ mod tests {
                 let sent = each / (self.pace.gap.as_secs_f64()).max(1.0 / rate);
                 let questions = sent.min((PERIOD - on_anchors).div_duration_f64(message)) as u32;
                 self.pace.has_read(self.now, questions, false);
-                self.pace.worked_on_anchors(on_anchors);
                 self.now += PERIOD;
-                self.pace.end_turn(self.now - (on_anchors + message * questions), self.now, || hosts);
+                self.pace.end_turn(
+                    self.now - (on_anchors + message * questions),
+                    self.now,
+                    message * questions,
+                    || hosts,
+                );
             }
             self.pace.gap.as_micros()
         }
@@ -150,9 +161,9 @@ mod tests {
     #[test]
     fn the_gap_follows_the_cost_of_the_hosts_that_are_busy() {
         let gap = |hosts, rate, message| Crowd::new().run(25, hosts, rate, (MICRO * message, MICRO));
-        assert!((2_300..2_400).contains(&gap(72, 1200.0, 10)));
-        assert!((4_700..4_800).contains(&gap(72, 1200.0, 20)));
-        assert!(gap(3, 1200.0, 20) < 200 && gap(72, 10.0, 40) < 200);
+        assert!((2_300..2_400).contains(&gap(72, 1200.0, 15)));
+        assert!((4_700..4_800).contains(&gap(72, 1200.0, 30)));
+        assert!(gap(3, 1200.0, 20) < 200 && gap(72, 100.0, 40) < 500);
     }
 
     #[test]
