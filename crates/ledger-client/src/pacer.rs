@@ -1,9 +1,9 @@
-//! How long a busy link leaves between batches. No I/O.
+//! The gap between questions that one link to a witness can take. No I/O.
 //!
-//! Many small messages queue in the network and for the leader's threads, and fewer, larger ones do not. That
-//! queue shows as a path delay above the least one seen. The gap is twice the queue, so that a call waits on
-//! average as long here as there. With no queue there is no gap. The time for which the replica held a message is
-//! left out, since no pace makes its disk quicker. A replica that hears many hosts asks for a gap too, which is added.
+//! The witness asks for a gap by its own load, but cannot see a queue in the network. That shows here, as a path delay
+//! above the least one seen. Twice that queue is a gap too, so that a call waits on average as long here as there. The
+//! longer of the two counts. The time for which the replica held a question is left out, since no pace makes its disk
+//! quicker.
 
 use std::time::Duration;
 
@@ -63,7 +63,7 @@ impl Pacer {
     }
 
     pub fn gap(&self) -> Duration {
-        (self.asked_for + self.gap).min(MAX_GAP.max(self.asked_for))
+        self.asked_for.max(self.gap)
     }
 }
 
