@@ -176,23 +176,26 @@ impl Client {
         Ok(())
     }
 
-    /// A time by which every anchor from before `generation` had been sent, as a majority says. It is a few tens of
-    /// milliseconds after the last of them, unless those replicas have started or caught up since.
-    pub async fn inherited_time(&self, group: usize, tenant: TenantId, generation: Generation) -> LedgerTime {
-        let inquirer = &self.0.around.inquirer;
+    /// When the last anchor before `generation` reached the log. `earliest` is the log's time then. By `latest` it had
+    /// been sent, as a majority says: a few tens of milliseconds later, unless they have started or caught up since.
+    pub async fn inherited_time(&self, group: usize, tenant: TenantId, generation: Generation) -> Reading {
+        let (inquirer, logged) = (&self.0.around.inquirer, &parking_lot::Mutex::new(LedgerTime::MAX));
         let ask = |member| async move {
             loop {
                 let inquiry = Inquiry::InheritedTime { tenant, generation };
                 if let Some(Finding::Time(time)) =
                     inquirer.ask((group, member), inquiry, STATUS_DEADLINE).await
                 {
-                    return Reading { earliest: time, latest: time };
+                    let logged = &mut *logged.lock();
+                    *logged = time.earliest.min(*logged);
+                    return Reading { earliest: time.latest, ..time };
                 }
                 sleep(inquirer.machine.jitter(RETRY)).await;
             }
         };
         let members = self.0.layout.groups[group].len();
-        Reading::gather(members, (0..members).map(ask).collect::<FuturesUnordered<_>>()).await.latest
+        let sent_by = Reading::gather(members, (0..members).map(ask).collect::<FuturesUnordered<_>>()).await;
+        Reading { earliest: *logged.lock(), ..sent_by }
     }
 
     /// The verdict on a record whose slot was taken long ago.

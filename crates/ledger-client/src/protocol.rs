@@ -405,7 +405,7 @@ pub enum Inquiry {
         slot: Slot,
         generation: Generation,
     },
-    /// A time by which this replica had applied every anchor from before the fence of `generation`.
+    /// The log's time and this replica's `latest`, when it applied the last anchor before the fence of `generation`.
     InheritedTime {
         tenant: TenantId,
         generation: Generation,
@@ -428,7 +428,7 @@ pub enum Finding {
         next: Option<Cursor>,
     },
     Holder(Record),
-    Time(LedgerTime),
+    Time(Reading),
     /// Retention has ended for what was asked.
     Expired,
     /// This replica is starting or behind. Ask again.

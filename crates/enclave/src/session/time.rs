@@ -7,7 +7,7 @@
 use std::time::Duration;
 
 use futures::future::BoxFuture;
-use keelbox_ledger_client::{LedgerTime, MAX_DOUBT};
+use keelbox_ledger_client::{LedgerTime, MAX_DOUBT, Reading};
 use tokio::time::{Instant, sleep, timeout};
 
 use super::Session;
@@ -62,8 +62,8 @@ impl Session {
         Ok(())
     }
 
-    /// The generation that is being served, and a time of the ledger's by which all that it began with had been sent.
-    pub async fn inherited_time(&self) -> Result<(u64, LedgerTime), Error> {
+    /// The generation that is being served, and when the ledger took the last of what it began with.
+    pub async fn inherited_time(&self) -> Result<(u64, Reading), Error> {
         let serving = self.serving().await?;
         let asked = serving.env.ledger.inherited_time(serving.group, serving.tenant, serving.generation);
         let time = timeout(serving.env.limits.stall, asked).await.ok();

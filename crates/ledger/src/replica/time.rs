@@ -130,9 +130,11 @@ impl Incarnation {
         Reading { earliest: time.earliest.max(self.clock.lock().passed()), ..time }
     }
 
-    /// A time by which this replica had applied every anchor from before `generation`, once it has applied that fence.
-    pub fn inherited_time(&self, tenant: TenantId, generation: Generation) -> Option<LedgerTime> {
-        let applied_by = self.store.state.lock().inherited_time(tenant, generation)?;
-        Some(applied_by.min(self.store.dial.read().latest)).filter(|time| *time < LedgerTime::MAX)
+    /// When this replica applied the last anchor before `generation`, once it has applied that fence. If it did so
+    /// before it could tell the time, the present must do as the bound.
+    pub fn inherited_time(&self, tenant: TenantId, generation: Generation) -> Option<Reading> {
+        let applied = self.store.state.lock().inherited_time(tenant, generation)?;
+        let latest = applied.latest.min(self.store.dial.read().latest);
+        (latest < LedgerTime::MAX).then_some(Reading { latest, ..applied })
     }
 }

@@ -24,6 +24,7 @@ pub use changes::{Change, Table};
 pub use closure::Closure;
 use foldhash::fast::FixedState;
 use keelbox_chain::{FenceKind, Generation, Head, HostName, Record, Rejection, TenantId, TenantName};
+use keelbox_ledger_client::Reading;
 use keelbox_machine::{
     PREFETCHED,
     planted::{self, Bug},
@@ -109,8 +110,9 @@ pub struct State {
     by_id: HashMap<TenantId, usize, FixedState>,
     /// This replica's `latest`, as it applies a command. It is not replicated, and decides no answer to one.
     pub(crate) now: LedgerTime,
-    /// For each chain, that time at its last anchor, and at its last before its newest fence. No snapshot keeps these.
-    anchored_by: Vec<(LedgerTime, LedgerTime)>,
+    /// For each chain, the log's time and that one at its last anchor, and at its last before its newest fence. No
+    /// snapshot keeps these.
+    anchored_by: Vec<(Reading, Reading)>,
     /// Each name's newest chain.
     by_name: BTreeMap<TenantName, usize>,
     /// The names whose heads list each host.
@@ -158,7 +160,7 @@ impl State {
         prefetch(chains, |chain| chain.head.last.sample());
     }
 
-    pub fn inherited_time(&self, tenant: TenantId, generation: Generation) -> Option<LedgerTime> {
+    pub fn inherited_time(&self, tenant: TenantId, generation: Generation) -> Option<Reading> {
         let place = *self.by_id.get(&tenant)?;
         (self.stored.chains[place].head.generation().number >= generation.number)
             .then(|| self.anchored_by[place].1)
@@ -300,11 +302,12 @@ impl State {
             Some(&place) => self.extend(place, record, full).map(|()| place)?,
             None => self.create(record)?,
         };
+        let now = Reading { earliest: self.stored.time, latest: self.now };
         let (last, inherited) = &mut self.anchored_by[place];
         match record.fence().map(|fence| fence.kind) {
-            None => *last = self.now,
+            None => *last = now,
             // It brings in anchors that this ledger never saw published.
-            Some(FenceKind::Reinstate { .. }) => (*last, *inherited) = (self.stored.time, self.stored.time),
+            Some(FenceKind::Reinstate { .. }) => (*last, *inherited) = (now, now),
             Some(_) => *inherited = *last,
         }
         let tier = Tier::of(record) as usize;
@@ -350,7 +353,8 @@ impl State {
     /// Indexes a chain that is newer than all those that are indexed.
     fn index(&mut self, place: usize) {
         let head = &self.stored.chains[place].head;
-        self.anchored_by.push((LedgerTime::MAX, LedgerTime::MAX));
+        let unknown = Reading { earliest: self.stored.time, latest: LedgerTime::MAX };
+        self.anchored_by.push((unknown, unknown));
         self.by_id.insert(head.tenant(), place);
         if let Some(earlier) = self.by_name.insert(head.descriptor().name.clone(), place) {
             self.unlist(&self.stored.chains[earlier].head.clone());

@@ -112,6 +112,6 @@ async fn a_successor_learns_by_when_the_anchors_before_its_fence_were_published(
     cluster.write(&mut writer, 1).await;
     cluster.kill(cluster.roles()[0]);
     let (tenant, generation) = (writer.head.tenant(), writer.head.generation());
-    let inherited = soon(cluster.client.inherited_time(0, tenant, generation)).await.since_epoch();
+    let inherited = soon(cluster.client.inherited_time(0, tenant, generation)).await.latest.since_epoch();
     assert!((published..=published + millis(40)).contains(&inherited), "{inherited:?} for {published:?}");
 }

@@ -367,7 +367,12 @@ impl<'a, 'txn> Keyspace<'a, 'txn> {
             Expiry::At(time) => Deadline::At(time),
             Expiry::After { generation, ticket, millis, latest_start } => {
                 let latest = latest_start.unwrap_or(u64::MAX).saturating_add(millis);
-                match self.timeline.start_of(generation, ticket, self.txn.generation())? {
+                match self.timeline.start_of(
+                    generation,
+                    ticket,
+                    latest_start.is_some(),
+                    self.txn.generation(),
+                )? {
                     Some(start) => Deadline::At(start.saturating_add(millis).min(latest)),
                     None => Deadline::After { millis, latest },
                 }

@@ -13,7 +13,7 @@ use std::{
     sync::atomic::{AtomicBool, AtomicU64, Ordering::SeqCst},
 };
 
-use keelbox_enclave::{Error, LedgerTime, Session};
+use keelbox_enclave::{Error, LedgerTime, Reading, Session};
 use parking_lot::Mutex;
 
 use super::Wait;
@@ -49,8 +49,8 @@ pub struct Timeline {
 struct Known {
     /// Every request with this ticket or an earlier one had arrived by this time. Both rise.
     starts: VecDeque<(u64, u64)>,
-    /// A generation, and a time by which all that it found in the region had been written.
-    inherited: Option<(u64, u64)>,
+    /// A generation, and when the ledger took the last of what it found in the region.
+    inherited: Option<(u64, Reading)>,
 }
 
 impl Timeline {
@@ -86,13 +86,19 @@ impl Timeline {
         let (generation, time) = session.inherited_time().await?;
         let inherited = &mut self.known.lock().inherited;
         if inherited.is_none_or(|(known, _)| known < generation) {
-            *inherited = Some((generation, time.as_millis()));
+            *inherited = Some((generation, time));
         }
         Ok(())
     }
 
     /// When the lifetime with this ticket of this generation began, if it has. `serving` is the generation that asks.
-    pub(super) fn start_of(&self, generation: u64, ticket: u64, serving: u64) -> Result<Option<u64>, Wait> {
+    pub(super) fn start_of(
+        &self,
+        generation: u64,
+        ticket: u64,
+        is_dated: bool,
+        serving: u64,
+    ) -> Result<Option<u64>, Wait> {
         let known = self.known.lock();
         // A backup can bring in the tickets of another tenant's generation with the same number.
         if generation == serving && ticket <= self.tickets.load(SeqCst) {
@@ -100,7 +106,10 @@ impl Timeline {
             return Ok(known.starts.get(first).map(|(_, time)| *time));
         }
         let inherited = known.inherited.filter(|(known, _)| *known >= serving);
-        inherited.map(|(_, time)| Some(time)).ok_or(Wait::InheritedTime)
+        let (_, time) = inherited.ok_or(Wait::InheritedTime)?;
+        // An undated lifetime is from a release whose log ran ahead of its requests, and has no other bound.
+        let by_the_log = Some(time.earliest).filter(|logged| !is_dated && *logged > LedgerTime::ZERO);
+        Ok(Some(by_the_log.unwrap_or(time.latest).as_millis()))
     }
 
     /// Whether the tenant had more than plain strings when somebody last looked. It is only a hint.
@@ -126,12 +135,19 @@ mod tests {
         timeline.note(second, 100);
         timeline.note(first, 105);
         timeline.note(third, 110);
-        let starts = [first, second, third, fourth].map(|ticket| timeline.start_of(7, ticket, 7));
+        let starts = [first, second, third, fourth].map(|ticket| timeline.start_of(7, ticket, true, 7));
         assert_eq!(starts, [Some(100), Some(100), Some(110), None].map(Ok));
-        assert_eq!(timeline.start_of(6, first, 7), Err(Wait::InheritedTime));
+        assert_eq!(timeline.start_of(6, first, true, 7), Err(Wait::InheritedTime));
+        timeline.note(fourth, 9000);
+        timeline.note(timeline.ticket(), 120);
+        assert_eq!(
+            timeline.start_of(7, fourth, true, 7),
+            Ok(Some(120)),
+            "a wrong clock's time does not stick"
+        );
         (0..MAX_STARTS as u64).for_each(|step| timeline.note(timeline.ticket(), 200 + step));
         assert_eq!(
-            timeline.start_of(7, first, 7),
+            timeline.start_of(7, first, true, 7),
             Ok(Some(200)),
             "what is forgotten starts later, never sooner"
         );
