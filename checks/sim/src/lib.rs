@@ -14,6 +14,7 @@ mod log;
 mod programs;
 mod recovery;
 mod shape;
+mod slips;
 pub mod stock;
 mod values;
 pub mod world;
@@ -25,6 +26,7 @@ pub use faults::inject as inject_faults;
 pub use fleet::Fleet;
 use keelbox_history::Report;
 pub use shape::Shape;
+pub use slips::{SLIP_KINDS, run_with_slips};
 
 /// Seeds from this one on also run programs on volumes.
 pub const FIRST_PROGRAM_SEED: u64 = 1_000_000_000;

@@ -8,6 +8,7 @@ pub mod audit;
 pub mod backup;
 pub mod diagnosis;
 mod hosts;
+pub mod leftovers;
 mod restore;
 pub mod rewind;
 pub mod seating;

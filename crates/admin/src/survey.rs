@@ -13,7 +13,7 @@ pub use keelbox_placement::Cell;
 use serde::Serialize;
 use tokio::time::timeout;
 
-use crate::{Admin, Place, QUESTION};
+use crate::{Admin, Place, QUESTION, leftovers::Leftover};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
 #[serde(into = "&'static str")]
@@ -98,6 +98,8 @@ pub struct Survey {
     /// As the hosts work them out from the ledger's list. Empty without it, or with one copy.
     pub cells: Vec<Cell>,
     pub tenants: Vec<TenantStatus>,
+    /// What hosts keep for lack of proof that nobody needs it.
+    pub leftovers: Vec<Leftover>,
     /// The nodes that run and refuse this program, each with its cause.
     pub refusals: BTreeMap<String, String>,
 }
@@ -171,7 +173,18 @@ impl Admin {
         let hosts = owned.into_iter().map(host).collect();
         let refusals = self.node.refusals().into_iter().map(|(peer, cause)| (peer.name, cause)).collect();
         let cells = if copies > 1 { keelbox_placement::cells(&heard, copies) } else { Vec::new() };
-        Survey { complete: groups.iter().all(Option::is_some), ledger, hosts, cells, tenants, refusals }
+        let kept =
+            reports.iter().flat_map(|it| it.leftovers.iter().map(|kept| Leftover::on(&it.me.host, kept)));
+        let leftovers = Vec::from_iter(BTreeSet::from_iter(kept));
+        Survey {
+            complete: groups.iter().all(Option::is_some),
+            ledger,
+            hosts,
+            cells,
+            tenants,
+            leftovers,
+            refusals,
+        }
     }
 
     /// The hosts that the ledger hears from, and the fleet file does not have.

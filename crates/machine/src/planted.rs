@@ -33,6 +33,12 @@ pub enum Bug {
     StartIsNeverForgotten,
     /// A start goes on while any one peer has not started again.
     AnyOldPeerRemembers,
+    /// A host removes any copy whose head does not name it.
+    UnnamedCopyIsNeedless,
+    /// A host removes a copy whose id is not that of its name's head.
+    NamesakeIsDeleted,
+    /// A node starts on any disk.
+    EveryDiskIsOwn,
     LifetimeStartsAtTimeLastHeard,
     AliveByTimeLastHeard,
     ChangeAppliedTwice,

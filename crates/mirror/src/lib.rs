@@ -155,14 +155,19 @@ impl Mirrors {
         self.leftovers.kept()
     }
 
+    /// What [`discard`](Self::discard) would give up.
+    pub async fn leftover_of(&self, tenant: TenantId) -> Option<Leftover> {
+        self.leftovers.of(tenant).await
+    }
+
     /// Looks through the disk for leftovers, now and then. A disk with no label gets `label` once it proves to be this host's.
     pub fn watch_disk(&self, label: Label) {
         self.host.spawn(self.leftovers.clone().watch_disk(label));
     }
 
     /// Gives up a tenant's lost heads, on the operator's word, and with them whatever was kept for their sake.
-    pub async fn discard(&self, name: &TenantName, tenant: TenantId) -> Result<(), Reason> {
-        self.leftovers.discard(name, tenant).await
+    pub async fn discard(&self, tenant: TenantId) -> Result<(), Reason> {
+        self.leftovers.discard(tenant).await
     }
 
     /// The copies that this host keeps, does not ship, and has heard no owner claim for `at_least`.

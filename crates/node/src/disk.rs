@@ -1,9 +1,12 @@
 //! Whether a host may start on the disk that it was given.
 
-use std::{io, path::Path};
+use std::{collections::BTreeSet, io, path::Path};
 
 use keelbox_chain::TenantId;
-use keelbox_machine::Machine;
+use keelbox_machine::{
+    Machine,
+    planted::{self, Bug},
+};
 use keelbox_region::Store;
 use keelbox_seal::{FleetKey, Label};
 use keelbox_store::Log;
@@ -11,21 +14,33 @@ use keelbox_store::Log;
 /// Blocking. Fails, having changed nothing, on the disk of another node or fleet. A disk with no copies is labelled now,
 /// and one from an earlier release once its copies prove to be this host's.
 pub(crate) fn claim(machine: Machine, dir: &Path, label: &Label, keys: &FleetKey) -> io::Result<()> {
-    if label.is_on(&*machine.disk, dir)? {
+    if planted::is_on(Bug::EveryDiskIsOwn) || label.is_on(&*machine.disk, dir)? {
         return Ok(());
     }
     let store = Store::new(machine.clone(), dir, keelbox_region::Config::default());
+    let names = store.tenants();
     // A start would take another fleet's log and heads for damaged ones, and replace them.
-    let (mut has_own, mut has_foreign) = (false, false);
-    let mut try_key = |tenant: TenantId, sealed: &[u8]| match keys.unseal_key(tenant, sealed) {
-        Ok(_) => has_own = true,
-        Err(_) => has_foreign = true,
+    let (mut own, mut foreign) = (BTreeSet::new(), BTreeSet::new());
+    let mut try_key = |tenant: TenantId, sealed: &[u8]| {
+        if keys.unseal_key(tenant, sealed).is_ok() { &mut own } else { &mut foreign }.insert(tenant);
     };
-    Log::sealed_keys(&store, &mut try_key);
-    if has_foreign && !has_own {
-        return Err(label.refusal(dir, "a host of another fleet", ""));
+    let mut has_log = false;
+    Log::sealed_keys(&store, |tenant, sealed| {
+        has_log = true;
+        try_key(tenant, sealed);
+    });
+    for (lineage, _) in keelbox_mirror::saved_heads(&store).unwrap_or_default() {
+        if lineage.head().verify().is_ok() {
+            try_key(lineage.head().tenant(), &lineage.head().descriptor().sealed_key);
+        }
     }
-    if !has_own && store.tenants().is_ok_and(|names| names.is_empty()) {
+    // Copies that no head explains may be this host's, on a disk that another fleet has once run on.
+    let mut copies = names.iter().flatten().flat_map(|name| store.ids(name).unwrap_or_default());
+    if own.is_empty() && !foreign.is_empty() && (has_log || copies.all(|id| foreign.contains(&id))) {
+        let how = ". If it is this host's after all, move its `log` and `heads` elsewhere";
+        return Err(label.refusal(dir, "a host of another fleet", how));
+    }
+    if own.is_empty() && names.is_ok_and(|names| names.is_empty()) {
         // A full or failing disk gets its label later.
         drop(label.put_on(&*machine.disk, dir));
     }

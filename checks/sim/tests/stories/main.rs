@@ -7,6 +7,7 @@
 mod creation;
 mod first_draft;
 mod large_tenants;
+mod leftovers;
 mod log;
 mod neighbours;
 mod regressions;

@@ -2,7 +2,7 @@
 
 mod protocol;
 
-pub use keelbox_mirror::Lost;
+pub use keelbox_mirror::{Leftover, Lost};
 pub use protocol::{
     BACKUP_SERVICE, Change, CopyState, HostReport, ORDERS_SERVICE, Order, Outcome, Piece, RESTORE_SERVICE,
     Reinstatement, RestoreOrder, RestoreRequest, ServedReport, Tally, TenantReport,

@@ -3,7 +3,7 @@
 use keelbox_chain::{
     Digest, Era, Generation, Head, HostName, Lineage, Owner, Slot, TenantId, TenantName, Version,
 };
-use keelbox_mirror::Lost;
+use keelbox_mirror::{Leftover, Lost};
 use keelbox_region::{Chunk, Mismatch};
 use keelbox_seal::Secret;
 use serde::{Deserialize, Serialize};
@@ -55,6 +55,10 @@ pub enum Order {
     /// All that was seen of these names, whatever the ledger has.
     Seen(Vec<TenantName>),
     Reinstate(Box<Reinstatement>),
+    /// What `Discard` would give up.
+    Leftover(TenantId),
+    /// Gives up what the ledger lacks of this tenant.
+    Discard(TenantId),
 }
 
 /// An operator's choice. It holds all that the fence needs, so any enclave can carry it out, whatever that remembers.
@@ -83,6 +87,7 @@ pub enum Outcome {
     Copy(CopyState),
     Weight { bytes: u64 },
     Lost(Vec<Lost>),
+    Leftover(Option<Leftover>),
     Seen(Vec<Lineage>),
 }
 
@@ -96,6 +101,7 @@ pub struct HostReport {
     pub knows_its_tenants: bool,
     pub conditions: Vec<crate::Condition>,
     pub tenants: Vec<TenantReport>,
+    pub leftovers: Vec<Leftover>,
 }
 
 /// A [`Report`], cut down so that a whole fleet's are quick to gather.

@@ -5,6 +5,7 @@ mod audit;
 mod backup;
 pub mod bulk;
 mod host;
+mod leftovers;
 mod reinstate;
 mod status;
 mod tenant;

@@ -11,6 +11,7 @@ use keelbox_admin::{
 use keelbox_chain::HostName;
 use keelbox_ledger_client::{GroupStatus, ReplicaState, ReplicaStatus};
 
+use super::leftovers;
 use crate::output::{self, say};
 
 /// Without `--all`, the table is cut here.
@@ -51,6 +52,14 @@ pub async fn run(admin: &Admin, args: &Args) -> Result<()> {
     }
     if shown < survey.tenants.len() {
         say!("... and {} more; --all lists them", survey.tenants.len() - shown);
+    }
+    if !survey.leftovers.is_empty() {
+        let shown = survey.leftovers.len().min(if args.all { usize::MAX } else { SHOWN_TENANTS });
+        say!("\n{}", leftovers::table(&survey.leftovers[..shown]));
+        if shown < survey.leftovers.len() {
+            say!("... and {} more; --all lists them", survey.leftovers.len() - shown);
+        }
+        say!("{}", leftovers::ADVICE);
     }
     if survey.ledger.iter().any(is_blank) {
         say!("\n{BLANK_LEDGER}");

@@ -10,7 +10,7 @@ use keelbox_admin::{
 use keelbox_chain::{HostName, TenantName};
 use keelbox_fleet::{Access, Cluster, FleetFolder, Node};
 
-use super::{Fleet, attempts::Attempts, backup, bulk, parse_size, size, status};
+use super::{Fleet, attempts::Attempts, backup, bulk, leftovers, parse_size, size, status};
 use crate::output::{self, Progress, progress, say};
 
 #[derive(clap::Subcommand)]
@@ -103,6 +103,8 @@ pub enum Command {
         #[arg(long)]
         yes: bool,
     },
+    /// Erase what hosts keep of a tenant, or of its writes, that the ledger lacks
+    Discard(leftovers::Discard),
     /// Write an encrypted backup while the tenant carries on
     Backup(backup::Take),
     /// Go back to a backup, with the tenant's consent
@@ -181,6 +183,7 @@ pub async fn run(fleet: &Fleet, command: Command) -> Result<ExitCode> {
                 .iter()
                 .for_each(|host| say!("{host} does not answer, and removes its copy when it is back."));
         }
+        Command::Discard(args) => return leftovers::discard(&admin, &args).await,
         Command::Backup(args) => backup::take(&admin, &args).await?,
         Command::Restore(args) => return backup::restore(&admin, &args).await,
         Command::Auditor { name, out } => {

@@ -11,6 +11,7 @@ mod init;
 mod monitoring;
 mod names;
 mod rewound_ledger;
+mod slips;
 mod spread;
 mod tenants;
 mod usage;

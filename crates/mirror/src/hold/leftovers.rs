@@ -7,6 +7,7 @@ use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use futures::FutureExt;
 use keelbox_chain::{Head, TenantId, TenantName};
+use keelbox_machine::planted::{self, Bug};
 use keelbox_seal::Label;
 use keelbox_store::Error;
 use parking_lot::Mutex;
@@ -43,6 +44,8 @@ pub enum Reason {
     Unknown,
     #[error("it may hold writes that the ledger has lost")]
     LostHead,
+    #[error("the ledger has gone back, and `keelbox reinstate` has yet to choose a head")]
+    Disputed,
     #[error("it has a later generation than the ledger")]
     Ahead,
     #[error("the tenant's own holders are not all whole")]
@@ -85,6 +88,27 @@ impl Leftovers {
 
     pub fn kept(&self) -> Vec<Leftover> {
         self.cases.lock().values().filter_map(|case| case.kept.lock().clone()).collect()
+    }
+
+    /// One tenant's leftover. A lost head counts as one, even if it needs no files of its own.
+    pub async fn of(&self, tenant: TenantId) -> Option<Leftover> {
+        let kept = self.kept().into_iter().find(|kept| kept.tenant == tenant);
+        let Some(lost) = self.host.heads.seen.lost().into_iter().find(|lost| lost.head.tenant() == tenant)
+        else {
+            return kept;
+        };
+        let (store, name) = (self.host.log.store().clone(), lost.head.descriptor().name.clone());
+        let (reason, bytes) = match lost.in_ledger {
+            None => {
+                let name = name.clone();
+                let bytes = self.host.machine.blocking(move || store.bytes_of(&name, tenant, None)).await;
+                (Reason::Unknown, bytes.ok().flatten())
+            }
+            Some(_) => {
+                (if lost.refuses { Reason::Disputed } else { Reason::LostHead }, kept.map(|it| it.bytes))
+            }
+        };
+        Some(Leftover { name, tenant, bytes: bytes.unwrap_or(0), reason })
     }
 
     async fn take_suspects(self: Arc<Self>) {
@@ -171,7 +195,10 @@ impl Leftovers {
         let head = match tombstone {
             Some(head) => head,
             None if self.is_being_mended(name, tenant) => return Err(Reason::FolderInUse),
-            None => self.read_head(name, tenant).await?,
+            None => match self.read_head(name, tenant).await {
+                Err(_) if planted::is_on(Bug::NamesakeIsDeleted) => return self.destroy(name, tenant).await,
+                head => head?,
+            },
         };
         let copy = self.holder.learn_quietly(&head).ok_or(Reason::LostHead)?;
         if !self.host.keeps(&head) {
@@ -202,16 +229,21 @@ impl Leftovers {
         Ok(self.host.machine.blocking(move || folder.discard(files)).await?)
     }
 
+    async fn destroy(&self, name: &TenantName, tenant: TenantId) -> Result<(), Reason> {
+        self.holder.let_go(tenant);
+        let (store, name) = (self.host.log.store().clone(), name.clone());
+        Ok(self.host.machine.blocking(move || store.destroy(&name, tenant)).await?)
+    }
+
     /// The operator's word stands in for the lost heads, and never for the holders of a living tenant.
-    pub async fn discard(self: &Arc<Self>, name: &TenantName, tenant: TenantId) -> Result<(), Reason> {
+    pub async fn discard(self: &Arc<Self>, tenant: TenantId) -> Result<(), Reason> {
+        let Some(Leftover { name, .. }) = &self.of(tenant).await else { return Ok(()) };
         let head = self.read_head(name, tenant).await;
         if !self.host.heads.seen.discard(tenant) {
-            return Err(Reason::LostHead);
+            return Err(Reason::Disputed);
         }
         if head.is_err() {
-            self.holder.let_go(tenant);
-            let (store, name) = (self.host.log.store().clone(), name.clone());
-            self.host.machine.blocking(move || store.destroy(&name, tenant)).await?;
+            self.destroy(name, tenant).await?;
         }
         tracing::warn!(tenant = %name, id = %tenant, "the operator has discarded what was kept of a tenant");
         *self.open_case(name.clone(), tenant).discarded_in.lock() =

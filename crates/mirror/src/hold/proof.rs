@@ -8,6 +8,7 @@ use std::{sync::Arc, time::Duration};
 
 use futures::future::join_all;
 use keelbox_chain::{Head, TenantId, TenantName};
+use keelbox_machine::planted::{self, Bug};
 
 use super::{Leftovers, Reason};
 use crate::protocol::{Request, Response};
@@ -44,7 +45,7 @@ impl Leftovers {
         if !self.host.heads.seen.beyond_in_any_era(head).is_empty() {
             return Err(Reason::LostHead);
         }
-        if head.is_deleted() {
+        if head.is_deleted() || planted::is_on(Bug::UnnamedCopyIsNeedless) {
             return Ok(());
         }
         if self.last_spared(head).await > 0 {

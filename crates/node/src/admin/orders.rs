@@ -62,6 +62,10 @@ pub(super) async fn obey(placer: Placer, order: Order) -> Result<Outcome, Error>
             return Ok(Outcome::Seen(names.iter().flat_map(|name| env.mirrors.seen().named(name)).collect()));
         }
         Order::Reinstate(choice) => env.reinstate(&choice).await?,
+        Order::Leftover(tenant) => return Ok(Outcome::Leftover(env.mirrors.leftover_of(tenant).await)),
+        Order::Discard(tenant) => {
+            env.mirrors.discard(tenant).await.map_err(|why| Error::Refused(why.to_string()))?
+        }
         Order::Notice(name) => enclave.take_up(env.head(&name).await?),
     }
     Ok(Outcome::Done)
@@ -74,6 +78,7 @@ fn report(enclave: &Enclave) -> HostReport {
         copies: enclave.env().copies,
         knows_its_tenants: enclave.knows_its_tenants(),
         conditions: enclave.env().conditions(),
+        leftovers: enclave.env().mirrors.leftovers(),
         tenants: enclave.report().into_iter().map(Into::into).collect(),
     }
 }

@@ -89,7 +89,7 @@ impl Log {
             let names = disk.list(&dir).unwrap_or_default();
             for file in names.iter().filter_map(|name| disk.open(&dir.join(name), Open::Existing).ok()) {
                 drop(reader::read(&*file, |entries| {
-                    // A damaged key would pass for another fleet's, so it must come whole, with a chunk behind it.
+                    // A torn key would pass for another fleet's, so it must have its chunk behind it.
                     for pair in entries.windows(2) {
                         if let [Entry::Tenant { id, sealed_key, .. }, Entry::Chunk { id: same, .. }] = pair
                             && id == same
