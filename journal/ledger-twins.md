@@ -101,5 +101,47 @@ A peer is known to have agreed when it asks for the anchors to take over, which 
 a probe are made under one lock, so the last newcomer never gets an answer from the forgotten start. The four seeds pass, and the rule fires in each. 68,000 fresh seeds pass too, where the old rate predicts four or five failures.
 A review by a model that did not write it found no unsafe interleaving and no livelock, and one price: a replica whose disk hangs used to answer
 its two restarted peers from memory, and now they wait for it.
-`peers_that_restart_together_do_not_take_a_replaced_process_back` scripts the case. **The model does not have this rule yet**, and no search of it
-has a twin with two restarts: that search is the next thing to build.
+`peers_that_restart_together_do_not_take_a_replaced_process_back` scripts the case.
+
+## The same hole in a group of five
+
+"All its peers are new" was again too weak, and it lost published anchors at `fd6e830`. Two replicas are replaced together while they still run, and the
+other three restart. Each old process has one peer that is not new: the other old process, which knows no more than it does. The wrong guess was that a peer
+which has not restarted remembers. Only a peer that was not replaced at the same time does.
+
+| Rule for ending a start | Verdict |
+|---|---|
+| Every peer is new | The fault. Kept as `AnyOldPeerRemembers` |
+| More than half of the group is new | Right for three and five. It would never fire in a group of two, where the old rule did, and in a group of four it has the same hole |
+| Half of the group or more is new | Built. The same for three and five. The rest are no majority then, so it stops nothing that worked |
+
+When a replacement agrees, every member names it. For the old process to be taken back, every member must name that one instead. So each member has either
+restarted since, and is new to the old process, or has a twin that was left behind with it. The second kind is a minority, or the group has lost a majority of its disks.
+
+A peer used to count as having agreed once it asked for anchors, which tied this rule to the witnesses' protocol by a comment. Every message now says so itself.
+
+### A model of starts alone
+
+The model of replicas has 1.4 million states with one twin and one restart, so it could not grow to five. `checks/model/src/starts.rs` leaves Raft out. It runs
+the real `Recovery`, and checks only that a start which has missed its twin's work is never in a majority again. Tracking one entry would have missed this loss:
+all three disks are intact, and the harm comes from the old leader meeting its twin's vote. Whether the rest follows from that property is still the older model's
+business, for three replicas only.
+
+| Group | Search | Rule | Result |
+|---|---|---|---|
+| 3 | One twin, two restarts, probe by probe | `StartIsNeverForgotten` | Broken in 13 steps |
+| 3 | The same | As built | Sound in 98,250 states, and in 7,484,592 with three restarts |
+| 5 | Two twins in place, three restarts, round by round | `AnyOldPeerRemembers` | Broken in 7 steps, after 77,021 states |
+| 5 | The same | As built | Sound in 597,494 states |
+| 5 | Two twins that start at any time, one restart, round by round | As built | Sound in 95,824 states. Two restarts did not finish in 40 s, and three ran out of 15 GB |
+| 5 | Twins in place, random walks probe by probe | `AnyOldPeerRemembers` | Broken within 4,225 states with three restarts, and 10,339 with five |
+| 5 | The same with six restarts, 20,000 walks | As built | Nothing in 2.0 million steps |
+
+So the model asked for no further change. Walks that begin before the replacement never found even the old fault in 3 million steps, presumably because they spend
+their restarts before the twins have agreed; they prove little.
+
+### The storm
+
+`witness_storm.rs` has rival owners write through random cuts and restarts while a minority runs twice. At `fd6e830` it failed the old rule in 3 seeds of 181. With the new
+rule seeds 0 to 180 pass. But a seed is no guard: a few unrelated commits later, the old rule passed the seed that had caught it, and failed only 1 of the 90 with five replicas.
+So a second storm has the old processes away and back by turns, for at least 4 s each. It fails the old rule in 8 seeds of 24. The scripted test and the model catch it every time.
