@@ -1,6 +1,7 @@
 """A program sees where each client of a published port came from."""
 
 import ipaddress
+import os
 import socket
 import subprocess
 import sys
@@ -8,7 +9,7 @@ from pathlib import Path
 
 import pytest
 from fleet import running
-from programs import PATIENCE, Runner, python, read_line
+from programs import PATIENCE, Runner, dial, free_port, python, read_line
 from test_run_sandbox import UNPRIVILEGED
 
 SERVER = """
@@ -55,6 +56,27 @@ def test_clients_keep_their_addresses(tmp_path: Path) -> None:
     private = ["unshare", "--net", *([] if UNPRIVILEGED else ["--map-root-user"])]
     argv = [*private, "sh", "-ec", f'{network}exec "$@"', "sh", sys.executable, __file__, str(tmp_path)]
     subprocess.run(argv, check=True)
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="only root can close a connection without a word")
+def test_a_program_learns_that_a_client_has_vanished(runner: Runner) -> None:
+    source = """
+import socket
+client = socket.create_server(("127.0.0.1", 8080)).accept()[0]
+client.send(b"hello")
+try:
+    client.recv(1)
+except ConnectionResetError:
+    print("reset")
+"""
+    port, tcp_repair = free_port(), 19
+    with runner.start(python(source), f"--publish=127.0.0.1:{port}=8080") as run:
+        with dial(port) as client:
+            assert client.recv(5) == b"hello"
+            # Or a late acknowledgement would give it away.
+            client.setsockopt(socket.IPPROTO_TCP, socket.TCP_QUICKACK, 1)
+            client.setsockopt(socket.IPPROTO_TCP, tcp_repair, 1)
+        assert read_line(run.stdout) == "reset\n"
 
 
 if __name__ == "__main__":

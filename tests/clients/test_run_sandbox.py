@@ -95,7 +95,7 @@ attempt(lambda: open("/proc/1/environ"))
 attempt(lambda: open("/proc/1/mem"))
 print(os.environ.get("KEELBOX_SECRET"))
 print(*sorted(line.split()[1] for line in open("/proc/mounts") if line.split()[3].startswith("rw")
-              and not line.split()[1].startswith(("/tmp", "/dev/shm"))))
+              and not line.split()[1].startswith(("/tmp", "/dev/shm", os.path.realpath(os.environ["HOME"])))))
 print(*sorted(os.listdir("/dev")))
 """
     assert runner.output(python(attempts), wrapper=wrapper).splitlines() == [
@@ -150,6 +150,24 @@ def test_mounts_are_shown_with_what_is_beside_them(runner: Runner, outside: Path
         "beside",
         "within",
     ]
+
+
+@both_ways
+@pytest.mark.parametrize("has_mount", [False, True], ids=["plain", "with a mount below"])
+def test_home_and_tmp_are_private_copies(
+    runner: Runner, outside: Path, wrapper: list[str], has_mount: bool
+) -> None:
+    for folder in ["mounted", "folder"]:
+        (outside / folder).mkdir(mode=0o750)
+    for file in ["file", "folder/file"]:
+        (outside / file).write_text("old\n")
+    mount = f'mount -t tmpfs none {outside}/mounted; exec "$@"' if has_mount else 'exec "$@"'
+    private = ["unshare", "--mount", "sh", "-ec"] if os.geteuid() == 0 else PRIVATE_MOUNTS
+    script = "cd; echo new | tee -a file folder/file folder/new >new; cat file folder/*; stat -c %a . folder"
+    home = {**runner.environment, "HOME": str(outside)}
+    said = runner.output(shell(script), wrapper=[*private, mount, "sh", *wrapper], env=home)
+    assert said.split() == ["old", "new", "old", "new", "new", "700", "750"]
+    assert [path.read_text() for path in outside.rglob("*") if path.is_file()] == ["old\n"] * 2
 
 
 @pytest.mark.parametrize(

@@ -49,13 +49,16 @@ for at in range(0, 16 << 20, 1 << 20):
 @pytest.mark.parametrize("mode", ["PUNCH", "ZERO"])
 def test_a_store_does_not_undo_a_punch_beside_it(runner: Runner, mode: str) -> None:
     source = f"""
-PAGES = 400
+PAGES, START_WRITE = 1000, 2
 file, page = make('f', b'o' * 4096 * PAGES), mmap.mmap(-1, 8)
+view = mmap.mmap(file, 0)
 def store():
-    with mmap.mmap(file, 0) as view:
-        view[4096 * int.from_bytes(page[:]) + 2000] = 1
-for _ in range(3):
-    forever(store)
+    at = 4096 * int.from_bytes(page[:])
+    # A store after the punch would put the page right again.
+    if view[at]:
+        view[at + 2000] = 1
+        libc.sync_file_range(file, ctypes.c_long(at), ctypes.c_long(4096), START_WRITE)
+forever(store)
 for number in range(PAGES):
     page[:] = number.to_bytes(8)
     assert allocate(file, {mode}, 4096 * number, 512) == 0

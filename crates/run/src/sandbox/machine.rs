@@ -18,6 +18,9 @@ use std::{fs, io, thread};
 /// An overlay remembers what it has looked up, so it misses files that are added or replaced below it.
 const REFRESH_PERIOD: Duration = Duration::from_millis(500);
 
+/// For all the files of private folders that no overlay can show. The rest of them are read-only.
+const MAX_COPIED_BYTES: u64 = 16 << 20;
+
 pub struct Machine {
     mount_points: BTreeSet<PathBuf>,
     /// Stands for `/` in the sandbox.
@@ -26,6 +29,7 @@ pub struct Machine {
     layers: PathBuf,
     overlays: Vec<OwnedFd>,
     left_out: Vec<String>,
+    copied_bytes: u64,
 }
 
 impl Machine {
@@ -37,34 +41,59 @@ impl Machine {
             layers: layers.into(),
             overlays: vec![],
             left_out: vec![],
+            copied_bytes: 0,
         })
     }
 
     /// Shows a file or folder read-only, at the same path. What cannot be shown safely is left out.
     pub fn show(&mut self, path: &Path) -> Result<()> {
+        self.show_as(path, false)
+    }
+
+    fn show_as(&mut self, path: &Path, private: bool) -> Result<()> {
         let target = self.target(path);
         let shown = fs::symlink_metadata(path).and_then(|metadata| {
             if !target.exists() {
                 stand_in(path, &metadata, &target)?;
             }
-            if metadata.is_file() {
+            if metadata.is_file() && !(private && self.copy(path, &metadata, &target)) {
                 mounts::bind(path, READ_ONLY, &target)?;
             }
             Ok(metadata.is_dir())
         });
         match shown {
-            Ok(true) => return self.show_folder(path, false),
+            Ok(true) => return self.show_folder(path, private),
             Ok(false) => {}
             Err(error) => self.leave_out(path, &error),
         }
         Ok(())
     }
 
-    /// Shows a folder that anyone may write. The changes stay in the sandbox.
+    /// Says whether the file has been copied.
+    fn copy(&mut self, path: &Path, metadata: &fs::Metadata, target: &Path) -> bool {
+        let is_copied =
+            self.copied_bytes + metadata.len() <= MAX_COPIED_BYTES && fs::copy(path, target).is_ok();
+        if is_copied {
+            self.copied_bytes += metadata.len();
+            let _ = metadata.modified().and_then(|time| fs::File::open(target)?.set_modified(time));
+            let _ = imitate(metadata, target);
+        }
+        is_copied
+    }
+
+    /// Shows a folder that can be written, though not the mounts below it. The changes stay in the sandbox.
     pub fn show_private_copy(&mut self, path: &Path) -> Result<()> {
-        // It is empty if the machine has none.
+        // It is empty, and open to anyone, if the machine has none.
         mounts::create("tmpfs", &[], WRITABLE, &self.target(path))?;
+        if let Ok(metadata) = fs::metadata(path) {
+            imitate(&metadata, &self.target(path))?;
+        }
         self.show_folder(path, true)
+    }
+
+    /// Whether a folder has been shown.
+    pub fn has(&self, path: &Path) -> bool {
+        self.target(path).is_dir()
     }
 
     fn show_folder(&mut self, path: &Path, private: bool) -> Result<()> {
@@ -91,7 +120,7 @@ impl Machine {
                 Vec::new()
             }
         };
-        rest.iter().try_for_each(|path| self.show(path))
+        rest.iter().try_for_each(|path| self.show_as(path, private && !self.mount_points.contains(path)))
     }
 
     fn overlay(&mut self, path: &Path, private: bool) -> io::Result<()> {
@@ -101,7 +130,7 @@ impl Machine {
             let [upper, work] =
                 ["upper", "work"].map(|role| layer(&format!("{role}-{}", self.overlays.len())));
             [&upper, &work].into_iter().try_for_each(fs::create_dir_all)?;
-            rustix::fs::chmod(&upper, Mode::from(0o1777))?;
+            imitate(&fs::metadata(&lower)?, Path::new(&upper))?;
             let options =
                 [("lowerdir", &*lower), ("upperdir", &upper), ("workdir", &work), ("userxattr", "")];
             mounts::create("overlay", &options, WRITABLE, &self.target(path))?
@@ -147,9 +176,13 @@ fn stand_in(path: &Path, metadata: &fs::Metadata, target: &Path) -> io::Result<(
         fs::File::create(target)?;
     } else if metadata.is_dir() {
         fs::create_dir(target)?;
-        fs::set_permissions(target, metadata.permissions())?;
-        // A user namespace knows only its own user.
-        let _ = lchown(target, Some(metadata.uid()), Some(metadata.gid()));
+        imitate(metadata, target)?;
     }
     Ok(())
+}
+
+fn imitate(metadata: &fs::Metadata, target: &Path) -> io::Result<()> {
+    // A user namespace knows only its own user.
+    let _ = lchown(target, Some(metadata.uid()), Some(metadata.gid()));
+    fs::set_permissions(target, metadata.permissions())
 }

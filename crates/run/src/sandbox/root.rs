@@ -57,6 +57,9 @@ pub fn build() -> Result<(OwnedFd, Machine)> {
     devices(&inside("/dev")).context("cannot make its /dev")?;
     machine.show_private_copy(Path::new("/tmp"))?;
     machine.show_private_copy(Path::new("/dev/shm"))?;
+    if let Some(home) = home().filter(|home| machine.has(home)) {
+        machine.show_private_copy(&home)?;
+    }
     mount::unmount(inside(VOLUME), UnmountFlags::DETACH)?;
 
     mounts::create("proc", &[], READ_ONLY, &inside("/proc"))
@@ -69,6 +72,13 @@ pub fn build() -> Result<(OwnedFd, Machine)> {
     process::pivot_root(".", ".").context("cannot change to its root")?;
     mount::unmount(".", UnmountFlags::DETACH)?;
     Ok((fuse.into(), machine))
+}
+
+/// Unless it is the root, or in a folder that is not the machine's anyway.
+fn home() -> Option<PathBuf> {
+    let home = PathBuf::from(std::env::var_os("HOME")?);
+    let home = home.is_absolute().then(|| home.canonicalize().ok())??;
+    (home.parent().is_some() && !OWN_FOLDERS.iter().any(|own| home.starts_with(own))).then_some(home)
 }
 
 fn devices(dev: &Path) -> io::Result<()> {
