@@ -52,6 +52,7 @@ def test_a_store_does_not_undo_a_punch_beside_it(runner: Runner, mode: str) -> N
 PAGES, START_WRITE = 1000, 2
 file, page = make('f', b'o' * 4096 * PAGES), mmap.mmap(-1, 8)
 view = mmap.mmap(file, 0)
+view.madvise(mmap.MADV_RANDOM)
 def store():
     at = 4096 * int.from_bytes(page[:])
     # A store after the punch would put the page right again.
@@ -66,6 +67,17 @@ for number in range(PAGES):
     runner.output(program(source))
     check = "it = open('f', 'rb').read(); print(sum(any(it[at:at + 512]) for at in range(0, len(it), 4096)))"
     assert runner.output(python(check)) == "0\n"
+
+
+def test_a_punch_leaves_the_other_pages_of_an_unmapped_file_in_the_cache(runner: Runner) -> None:
+    source = """
+file, CACHESTAT = make('f', b'o' * 4096 * 100), 451
+assert allocate(file, PUNCH, 5000, 4096) == 0
+counts = (ctypes.c_uint64 * 5)()
+assert libc.syscall(CACHESTAT, file, (ctypes.c_uint64 * 2)(), counts, 0) == 0
+print(counts[0], os.pread(file, 1 << 20, 0).count(0))
+"""
+    assert runner.output(program(source)) == "98 4096\n"
 
 
 def test_a_mapping_never_lags_a_write(runner: Runner) -> None:

@@ -130,6 +130,15 @@ pub fn take_foreground(command: &mut Command) {
     }
 }
 
+/// How many pages of this part of a file are in the page cache.
+pub fn cached_pages(file: BorrowedFd, start: u64, len: u64) -> io::Result<u64> {
+    const SYS_CACHESTAT: i64 = 451;
+    let (range, mut counts) = ([start, len], [0_u64; 5]);
+    // SAFETY: the kernel reads two numbers, and writes five.
+    check(unsafe { libc::syscall(SYS_CACHESTAT, file.as_raw_fd(), range.as_ptr(), counts.as_mut_ptr(), 0) })?;
+    Ok(counts[0])
+}
+
 /// The start of a file, mapped for loads and stores.
 pub struct SharedPage(*mut u8);
 

@@ -57,7 +57,7 @@ fn try_habits(path: &Path) -> Result<()> {
     fs::fdatasync(&synced)?;
     ensure!(has_arrived(STORED)?, "a sync does not collect a store through a mapping");
 
-    let _dropped = fs::open(path, syncer::NEITHER | syncer::DROP_PAGES, Mode::empty())?;
+    syncer::drop_pages(&synced, 0..1)?;
     ensure!(page.load(PUNCHED) == 1, "a mapped page cannot be dropped");
 
     let refused = rustix::io::pwrite(&file, &[2], WRITTEN as u64);

@@ -6,13 +6,15 @@
 use super::VOLUME;
 use super::channel::Channel;
 use crate::sys;
-use rustix::fs::{self, Mode, OFlags};
+use rustix::fs::{self, Advice, Mode, OFlags};
 use rustix::io::Errno;
 use rustix::process::{self, Resource, Rlimit};
 use serde::{Deserialize, Serialize};
 use std::collections::HashMap;
 use std::ffi::OsStr;
-use std::os::fd::OwnedFd;
+use std::num::NonZeroU64;
+use std::ops::Range;
+use std::os::fd::{AsFd, AsRawFd, OwnedFd};
 use std::os::unix::ffi::OsStrExt;
 use std::path::{Path, PathBuf};
 use std::sync::mpsc;
@@ -42,6 +44,8 @@ pub enum Order {
     /// Then it opens and closes the back door, which reaches `keelbox run` behind any write-back that is under way.
     DropPages {
         alias: u64,
+        start: u64,
+        end: u64,
     },
 }
 
@@ -105,7 +109,7 @@ impl Keeper {
     fn carry_out(&mut self, order: Order) -> io::Result<bool> {
         match order {
             Order::Open { inode, alias } if self.files.len() < self.capacity => {
-                Ok(open(alias, NEITHER)?.map(|file| self.files.insert(inode, file)).is_some())
+                Ok(open(alias)?.map(|file| self.files.insert(inode, file)).is_some())
             }
             Order::Close { inode } if self.files.remove(&inode).is_some() => Ok(true),
             Order::Open { .. } | Order::Close { .. } => self.pass_on(order),
@@ -113,11 +117,12 @@ impl Keeper {
                 self.files.values().try_for_each(sync)?;
                 if self.next.is_some() { self.pass_on(order) } else { Ok(true) }
             }
-            Order::DropPages { alias } => {
-                let Some(file) = open(alias, NEITHER | DROP_PAGES)? else { return Ok(false) };
+            Order::DropPages { alias, start, end } => {
+                let Some(file) = open(alias)? else { return Ok(false) };
+                let reopened = drop_pages(&file, start..end)?;
                 drop(fs::open(back_door(), OFlags::DIRECTORY | OFlags::CLOEXEC, Mode::empty())?);
                 // Closing can need the file's lock, which the punch holds until we have answered.
-                thread::Builder::new().spawn(|| drop(file)).map(|_| true)
+                thread::Builder::new().spawn(|| drop((file, reopened))).map(|_| true)
             }
         }
     }
@@ -141,15 +146,28 @@ fn back_door() -> PathBuf {
     Path::new(VOLUME).join(OsStr::from_bytes(BACK_DOOR))
 }
 
-fn open(alias: u64, flags: OFlags) -> io::Result<Option<OwnedFd>> {
+fn open(alias: u64) -> io::Result<Option<OwnedFd>> {
     let path = back_door().join(alias.to_string());
-    let file = match fs::open(&path, flags, Mode::empty()) {
+    let file = match fs::open(&path, NEITHER, Mode::empty()) {
         Err(Errno::NOENT) => return Ok(None),
         opened => opened?,
     };
     // This fails, which makes the kernel drop the name. Or the name would keep a deleted file alive.
     let _ = fs::stat(&path);
     Ok(Some(file))
+}
+
+/// Pages that are mapped or busy go only with all the others, by opening the file again. It then gives that handle.
+pub fn drop_pages(file: &OwnedFd, range: Range<u64>) -> io::Result<Option<OwnedFd>> {
+    let page_bytes = rustix::param::page_size() as u64;
+    let start = range.start - range.start % page_bytes;
+    let len = (range.end.next_multiple_of(page_bytes) - start).min(i64::MAX as u64 - start);
+    fs::fadvise(file, start, NonZeroU64::new(len), Advice::DontNeed)?;
+    if sys::cached_pages(file.as_fd(), start, len).is_ok_and(|count| count == 0) {
+        return Ok(None);
+    }
+    let path = format!("/proc/thread-self/fd/{}", file.as_raw_fd());
+    Ok(Some(fs::open(path, NEITHER | DROP_PAGES, Mode::empty())?))
 }
 
 /// A process that is killed while the kernel sends a file's times leaves an error on the file, though nothing is lost.

@@ -4,8 +4,9 @@ use std::{os::fd::OwnedFd, thread, time::Duration};
 
 use rustix::fs::{Mode, OFlags, openat};
 
-/// A thread shows its call only once it has gone to sleep, which it is about to.
-const MAX_LOOKS: u32 = 1000;
+/// A thread shows its call only once it has gone to sleep, which it is about to unless it waits for a processor.
+const QUICK_LOOKS: u32 = 16;
+const PAUSE: Duration = Duration::from_millis(1);
 
 #[derive(Debug, PartialEq, Eq)]
 pub enum Doing {
@@ -16,17 +17,19 @@ pub enum Doing {
     Unknown,
 }
 
-pub fn doing(processes: &OwnedFd, thread: u32) -> Doing {
+pub async fn doing(processes: &OwnedFd, thread: u32) -> Doing {
     let mut line = [0; 256];
-    for _ in 0..MAX_LOOKS {
-        let file = openat(processes, format!("{thread}/syscall"), OFlags::CLOEXEC, Mode::empty());
-        match file.and_then(|file| rustix::io::read(file, &mut line[..])) {
-            Ok(len) if line[..len].starts_with(b"running") => thread::sleep(Duration::from_micros(1)),
-            Ok(len) => return parse(&line[..len]).unwrap_or(Doing::Unknown),
-            Err(_) => break,
+    loop {
+        for _ in 0..QUICK_LOOKS {
+            let file = openat(processes, format!("{thread}/syscall"), OFlags::CLOEXEC, Mode::empty());
+            match file.and_then(|file| rustix::io::read(file, &mut line[..])) {
+                Ok(len) if line[..len].starts_with(b"running") => thread::yield_now(),
+                Ok(len) => return parse(&line[..len]).unwrap_or(Doing::Unknown),
+                Err(_) => return Doing::Unknown,
+            }
         }
+        tokio::time::sleep(PAUSE).await;
     }
-    Doing::Unknown
 }
 
 /// The call's number comes first, and then its arguments in hexadecimal.

@@ -4,6 +4,8 @@
 //! that was written back in between would bring the old bytes back. So we have the pages dropped before we answer, and
 //! until then leave the punched range out of whatever is written back.
 
+use std::ops::Range;
+
 use bytes::Bytes;
 use fuser::RequestId;
 use rustix::io::Errno;
@@ -56,26 +58,26 @@ impl Served {
             }
         };
         self.allocations.lock().remove(&id);
-        if self.volume.call(|tree| Ok(tree.mounted.handles.punched(inode).is_some())).await? {
-            self.drop_pages(inode).await?;
+        if let Some(punched) = self.volume.call(|tree| Ok(tree.mounted.handles.punched(inode))).await? {
+            self.drop_pages(inode, &punched).await?;
             let after_writes = self.page_writes.write().await;
             self.volume.shared.state.lock().mounted.handles.end_punch(inode);
             drop(after_writes);
             // After a failure the kernel zeroes nothing, so a store that has just been left out would still show.
             if ended.is_err() {
-                self.drop_pages(inode).await?;
+                self.drop_pages(inode, &punched).await?;
             }
         }
         ended
     }
 
-    /// Returns once every page that the kernel had of the file is gone, and any write-back of it has arrived.
-    async fn drop_pages(&self, inode: u64) -> Result<(), Errno> {
+    /// Returns once every page that the kernel had in the range is gone, and any write-back of it has arrived.
+    async fn drop_pages(&self, inode: u64, &Range { start, end }: &Range<u64>) -> Result<(), Errno> {
         let shared = &self.volume.shared;
         let dropper = self.dropper.clone().lock_owned().await;
         let (mut markers, alias) =
             (self.markers.subscribe(), shared.state.lock().mounted.handles.alias(inode));
-        let order = move || dropper.order(&Order::DropPages { alias }).map(|()| dropper);
+        let order = move || dropper.order(&Order::DropPages { alias, start, end }).map(|()| dropper);
         match shared.runtime.spawn_blocking(order).await.expect("it does not panic") {
             Ok(_dropper) => markers.changed().await.map_err(|_| Errno::IO),
             Err(error) => {

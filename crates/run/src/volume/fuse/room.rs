@@ -25,7 +25,7 @@ impl Served {
         if !access.writes() || !self.volume.call(|tree| Ok(must_ask(tree, inode))).await? {
             return Ok(());
         }
-        let bytes = match doing(&self.processes, thread) {
+        let bytes = match doing(&self.processes, thread).await {
             Doing::Writing(Some(bytes)) => bytes,
             Doing::Writing(None) => BLOCK_BYTES as usize,
             Doing::Unknown if access == Access::Write => BLOCK_BYTES as usize,
