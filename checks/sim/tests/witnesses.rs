@@ -121,6 +121,26 @@ fn a_boot_far_ahead_of_the_leaders_version(mut stage: Stage) -> Report {
     stage.verdict()
 }
 
+/// The same with no race against the sweep: the leader is out of touch while the owner writes, and is back just in
+/// time for its boot.
+fn a_boot_far_ahead_of_a_leader_that_was_away(mut stage: Stage) -> Report {
+    let (owner, leader, [first, second]) = (stage.owner, stage.leader, stage.followers);
+    for (a, b) in [(owner, leader), (first, leader), (second, leader), (first, second)] {
+        stage.cut(a, b);
+    }
+    let end = stage.fleet.world.now() + 1500;
+    while stage.fleet.world.now() < end {
+        let writes = [0, 1, 2].map(|record| stage.fleet.send(owner, 0, Request::Put(record)));
+        writes.into_iter().for_each(|write| drop(stage.fleet.answer(write)));
+    }
+    stage.fleet.world.net.reset(owner);
+    stage.restart_owner();
+    stage.fleet.run_for(A_MOMENT);
+    stage.mend(first, leader);
+    assert!(stage.fleet.run_until(|fleet| fleet.ask(owner, 0, Request::Get(0)).is_ok()));
+    stage.verdict()
+}
+
 /// Both witnesses lose power while they sync.
 fn a_power_cut_in_mid_sync(mut stage: Stage) -> Report {
     stage.cut(stage.owner, stage.leader);
@@ -293,7 +313,8 @@ macro_rules! stories {
 
 stories! {
     a_boot_behind_a_write_that_the_leader_lacks: catches_a_close_with_one_answer = OneWitnessCloses breaks Durable;
-    a_boot_far_ahead_of_the_leaders_version:
+    a_boot_far_ahead_of_the_leaders_version: ;
+    a_boot_far_ahead_of_a_leader_that_was_away:
         catches_a_head_read_that_collects_nothing = HeadReadCollectsNothing breaks Live;
     a_power_cut_in_mid_sync: catches_an_answer_before_the_sync = WitnessAnswersBeforeSync breaks Durable;
     both_witnesses_go_in_turn: catches_a_start_that_takes_no_anchors = StartTakesNoAnchors breaks Durable;
