@@ -88,6 +88,7 @@ metrics! {
     entry_writes: Histogram, Histograms = sizes(), "Writes in one log entry";
     round_seconds: Histogram, Histograms = seconds(), "The time to commit an entry or confirm a read";
     sync_seconds: Histogram, Histograms = seconds(), "The time to write and sync the log";
+    witness_held_seconds: Histogram, Histograms = seconds(), "The time from reading a host's message to answering it";
     witness_sync_seconds: Histogram, Histograms = seconds(), "The time to write and sync witnessed anchors";
 }
 

@@ -219,7 +219,7 @@ impl Loop {
                 Op::Write(Write::Append(anchor) | Write::AppendBy(anchor, _)) if has_room => {
                     let heard = self.witness.hear(anchor);
                     if heard.is_new {
-                        self.disk.push(anchor.clone());
+                        self.disk.push(anchor);
                     }
                     needs_sync |= heard.is_witnessed;
                     heard.is_witnessed
@@ -253,6 +253,7 @@ impl Loop {
             refused,
             time: self.dial.read(),
         });
+        self.metrics.witness_held_seconds.observe((now - read_at).as_secs_f64());
         self.links.answer(link, &Testified { id, testimony, held: now - read_at, gap: self.gap() });
     }
 
