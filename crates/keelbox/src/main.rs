@@ -1,6 +1,7 @@
 //! The `keelbox` command: flags in, library calls, text out.
 #![allow(clippy::disallowed_methods)]
 
+mod allocator;
 mod dev;
 mod init;
 mod operate;
@@ -11,9 +12,6 @@ use std::process::ExitCode;
 
 use anyhow::Result;
 use clap::{CommandFactory, Parser, Subcommand};
-
-#[global_allocator]
-static ALLOCATOR: tikv_jemallocator::Jemalloc = tikv_jemallocator::Jemalloc;
 
 /// Storage for enclaves on hostile hosts: an acknowledged write never silently disappears.
 #[derive(Parser)]
@@ -95,7 +93,10 @@ fn run(cli: Cli) -> Result<ExitCode> {
         Command::Delay(args) => dev::delays::run(&args)?,
         Command::Init(args) => init::run(args)?,
         Command::Enclave(args) => keelbox_node::enclave::run(args)?,
-        Command::Ledger(args) => replica::run(args)?,
+        Command::Ledger(args) => {
+            allocator::keep_freed_memory()?;
+            replica::run(args)?
+        }
         Command::FormatLedger(files) => replica::format(&files)?,
         Command::Completions { shell } => {
             let mut script = Vec::new();
