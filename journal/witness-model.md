@@ -14,7 +14,8 @@ none of them. They are listed under [the counterexamples](#the-counterexamples).
 `checks/model/src/witnesses` has one tenant in a group of three or five. `Witness`, `State`, `Command`, `Recovery` and `is_majority` are the
 product's own, with real signed records.
 
-- **Raft** is one committed log. Each replica has applied a prefix of it, and a restart takes that back to the tenant's creation.
+- **Raft** is one committed log. Each witness's [table](witness-loop.md) has taken a prefix of its changes, which may end inside an entry, and a restart takes that back
+  to the tenant's creation. How far that replica's Raft has got shows nowhere else, so this covers any lag between the two.
 - **The leader keeps no order.** A close, a reopening, an anchor, a bar or a fence may be committed at any moment. So may a majority's anchors once
   they are gathered, any number of times, and long after their close has been replaced. That includes every change of leader, a deposed leader
   that still collects, an entry that is dropped or taken twice, and a fence that fails. Only the real state stands between such a leader and a lost write.
@@ -88,6 +89,7 @@ witness that answered has to lose it.
 |---|---|---|
 | `AsksBeforeCloseCommits` | 15 | A answers the close and restarts before it is committed, so A is open after the fence |
 | `StaysOpenUntilApplied` | 7 | B gives its anchors, and then vouches for one more |
+| `ClosesPassHeads` | | A table learns of the reopening before the fence, and confirms the old generation |
 | `AnyCloseCounts` | 9 | B answers the first close, applies the reopening and vouches. Its old answer completes the second close |
 | `ReadIndexBeforeTakeOver` | 16 | The first anchor is committed after a start has read its index. The start inherits only the second, behind a gap, and does not return it |
 | `ReadPassesItsEntry` | 6 | The head is read though the entry with the witnesses' anchors was dropped |
@@ -102,7 +104,7 @@ a full disk that refuses collected anchors, a fence that needs a close but not i
 
 ## The searches
 
-None has a counterexample. "Write" has one anchor and a boot under one close. "Confirm" has confirmations in place of the anchor, and "read" has a head read in place of the boot.
+The counts are from before the witness had a table of its own. None has a counterexample. "Write" has one anchor and a boot under one close. "Confirm" has confirmations in place of the anchor, and "read" has a head read in place of the boot.
 "Any fault" is a power cut, an empty disk or a twin.
 
 | Members | Search | States | In the tests |
