@@ -1,7 +1,7 @@
 //! The witness loop: one thread that owns the hosts' links, the [`Witness`] and its files.
 //!
 //! ```text
-//! turn:  obey the orders -> answer what is synced -> read every ready link -> judge -> begin one sync
+//! turn:  answer what is synced -> read every ready link -> judge -> begin one sync -> obey the orders
 //! ```
 //!
 //! - It waits for nothing but its next turn: not for Raft, its locks, a socket or the disk.
@@ -97,20 +97,18 @@ impl Loop {
             if self.ended.is_cancelled() {
                 self.links.close_all();
             }
-            self.obey();
-            let obeyed = Instant::now();
-            self.pay_what_is_owed(obeyed);
-            if self.pace.is_read_due(obeyed) || self.disk.is_due() {
+            self.pay_what_is_owed(began);
+            if self.pace.is_read_due(began) || self.disk.is_due() {
                 if !has_heard_sockets {
                     yield_now().await;
                 }
                 self.read(&mut ops);
             }
-            if !self.has_failed() && (self.disk.unwritten() > 0 || !self.owed.is_empty()) {
-                self.disk.begin(&self.witness, &self.metrics.witness_sync_seconds);
-            }
+            self.begin_sync();
             self.links.flush();
-            self.give_proposals(obeyed);
+            // No host waits for these, so they take the time in which the disk is at work.
+            self.obey();
+            self.give_proposals(began);
             self.metrics.unapplied_anchors.set(self.witness.count() as i64);
             self.shared.kept.store(self.witness.count(), Relaxed);
             self.pace.end_turn(began, Instant::now(), self.links.take_time(), || self.links.take_busy());
@@ -158,6 +156,15 @@ impl Loop {
         let mut taken = std::mem::take(&mut self.taken);
         taken.drain(..).for_each(|order| order(self));
         self.taken = taken;
+        // A take-over waits for the disk too.
+        self.begin_sync();
+        self.pay_what_is_owed(Instant::now());
+    }
+
+    fn begin_sync(&mut self) {
+        if !self.has_failed() && (self.disk.unwritten() > 0 || !self.owed.is_empty()) {
+            self.disk.begin(&self.witness, &self.metrics.witness_sync_seconds);
+        }
     }
 
     fn fail(&mut self, error: &io::Error) {
