@@ -29,6 +29,20 @@ groups:
         annotations:
           summary: "{{ $value }} tenants on {{ $labels.instance }} are not served"
           runbook: A tenant is booting, healing or fenced
+      - alert: KeelboxWritesRefused
+        expr: keelbox_host_conditions{kind=~"takes-no-writes|disk-full"} > 0
+        for: 15s
+        labels: { severity: page }
+        annotations:
+          summary: "{{ $labels.instance }} turns writes away: {{ $labels.kind }}"
+          runbook: A host reports a condition
+      - alert: KeelboxTenantsHaveNoHost
+        expr: sum(keelbox_ledger_orphaned_tenants) > 0
+        for: 30s
+        labels: { severity: page }
+        annotations:
+          summary: "The hosts of {{ $value }} tenants are down, and no other has taken them over"
+          runbook: A host is down, or has lost its disk
       - alert: KeelboxWritesStall
         expr: keelbox_oldest_pending_write_seconds > 1
         for: 30s
@@ -72,7 +86,7 @@ groups:
           summary: "{{ $labels.instance }} is running, and is {{ $labels.kind }}"
           runbook: A host reports a condition
       - alert: KeelboxHostInTrouble
-        expr: keelbox_host_conditions{kind!~"cut-off-.*|ledger-went-back"} > 0
+        expr: keelbox_host_conditions{kind!~"cut-off-.*|takes-no-writes|disk-full|ledger-went-back"} > 0
         for: 2m
         labels: { severity: ticket }
         annotations:

@@ -11,6 +11,8 @@ use crate::world::Millis;
 pub struct Shape {
     pub hosts: usize,
     pub copies: usize,
+    /// Each host is a zone of its own, so that cells are of neighbours by name.
+    pub has_zones: bool,
     pub tenants: usize,
     pub replicas: usize,
     pub groups: usize,
@@ -49,6 +51,7 @@ impl Default for Shape {
         Self {
             hosts: 3,
             copies: 1,
+            has_zones: false,
             tenants: 3,
             replicas: 3,
             groups: 1,

@@ -137,6 +137,12 @@ fn advice(status: &TenantStatus, holders: &[Holder]) -> String {
         (State::Booting, _) => {
             format!("Wait. If it lasts, check the ledger in `keelbox status`, and the log of {host}.")
         }
+        (State::Healing, Some(silent)) if status.copies > 0 => {
+            format!("Start {silent}, or add a host. A write needs a second copy.")
+        }
+        (State::Healing, None) if status.copies > 0 => {
+            "Wait: writes go on once a mirror has caught up.".into()
+        }
         (State::Healing, Some(silent)) => format!("Start {silent}, which may hold the missing bytes."),
         (State::Healing, None) => "Wait: the missing bytes are being fetched from another copy.".into(),
         (State::Fenced, _) => {

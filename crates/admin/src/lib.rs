@@ -74,6 +74,7 @@ pub struct Admin {
     node: Node,
     ledger: keelbox_ledger_client::Client,
     /// The hosts of the fleet file, which are known even without the ledger.
+    role: Role,
     known: Vec<Place>,
     /// How many hosts should keep each tenant, if the fleet file is known to say.
     copies: Option<usize>,
@@ -132,6 +133,7 @@ impl Admin {
             machine,
             node,
             ledger,
+            role: identity.peer.role,
             known,
             copies: None,
             sampled_copies: OnceCell::new(),
@@ -158,6 +160,10 @@ impl Admin {
     fn ledger_out_of_reach(&self) -> anyhow::Error {
         match self.node.refusals().into_iter().find(|(peer, _)| peer.role == Role::Ledger) {
             Some((peer, cause)) => anyhow!("{} refuses this command: {cause}", peer.name),
+            None if self.role == Role::Auditor => anyhow!(
+                "the ledger does not answer at any address in this file. If its replicas have moved, ask the operator for a \
+                 new file; otherwise check that this machine can reach them"
+            ),
             None => anyhow!("the ledger does not answer; `keelbox status` shows which replicas are up"),
         }
     }
@@ -230,7 +236,7 @@ impl Admin {
         place.with_context(|| format!("there is no host named {host}"))
     }
 
-    /// The hosts that the ledger has just heard from, in a random rotation. Draining ones are left out, unless
+    /// The hosts that the ledger has just heard from, cell by cell. Draining ones are left out, unless
     /// all are draining.
     async fn live_hosts(&self) -> Result<Vec<Place>> {
         let mut hosts = self.of_ledger(self.ledger.hosts()).await?;
@@ -238,7 +244,7 @@ impl Admin {
         if hosts.iter().any(|info| !info.draining) {
             hosts.retain(|info| !info.draining);
         }
-        Ok(hosts.iter().map(|info| Place::from(&info.owner)).collect())
+        Ok(seating::in_cell_order(&hosts, self.copies.unwrap_or(1)))
     }
 
     fn random_number(&self) -> usize {

@@ -2,7 +2,38 @@
 //!
 //! One message to a ledger group carries the anchors of all of a host's tenants in that group. So each group has a
 //! run of hosts of its own, and a tenant goes to its group's run. A host then keeps one link busy, not one for each
-//! group, and a leader hears from its own share of the hosts, however large the fleet.
+//! group, and a leader hears from its own share of the hosts, however large the fleet. The hosts stand cell
+//! by cell, so that a tenant's mirrors are in its group's run too.
+
+use std::{collections::BTreeMap, time::Duration};
+
+use keelbox_chain::{Owner, RunId};
+use keelbox_ledger_client::{HostInfo, Ties};
+
+use crate::Place;
+
+/// `hosts` are in the order of their names. Those that are in no cell come last.
+pub(crate) fn in_cell_order(hosts: &[HostInfo], copies: usize) -> Vec<Place> {
+    let members = keelbox_placement::cells(hosts, copies).into_iter().flat_map(|cell| cell.members);
+    let seats = BTreeMap::from_iter(members.zip(0_usize..));
+    let mut places = Vec::from_iter(hosts.iter().map(|info| Place::from(&info.owner)));
+    places.sort_by_key(|place| seats.get(&place.host).unwrap_or(&usize::MAX));
+    places
+}
+
+/// The hosts of a fleet file, each with its zone, in the cells that they form when they start together.
+pub fn in_planned_order(mut hosts: Vec<(Place, Option<String>)>, copies: usize) -> Vec<Place> {
+    hosts.sort();
+    let listed = |(Place { host, address }, zone)| HostInfo {
+        owner: Owner { host, address, run: RunId(Default::default()) },
+        silence: Duration::ZERO,
+        draining: false,
+        revoked: false,
+        cloned: false,
+        ties: Some(Ties { zone, ..Ties::default() }),
+    };
+    in_cell_order(&Vec::from_iter(hosts.into_iter().map(listed)), copies)
+}
 
 /// Gives each of the numbered tenants, listed with its group, one of `hosts` hosts. Every host gets as many as it
 /// would by dealing the numbers out in turn, which is what happens if there is one group.

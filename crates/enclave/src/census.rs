@@ -33,7 +33,7 @@ impl Collector for Census {
             ConstGauge::new(count as f64).encode(tenants.encode_family(&[("state", state.as_str())])?)?;
         }
 
-        let conditions = self.0.env.conditions();
+        let conditions = self.0.conditions();
         let help = "Lasting trouble of the whole host, by kind.";
         let mut kinds = encoder.encode_descriptor("host_conditions", help, None, MetricType::Gauge)?;
         for kind in Condition::KINDS {

@@ -24,11 +24,14 @@ pub enum Condition {
     LedgerWentBack,
     /// It has seen writes published that a reinstatement has since left out.
     KeepsGivenUpWrites,
+    /// Some tenant of its own has no whole mirror, and so serves only reads.
+    TakesNoWrites,
+    DiskFull,
 }
 
 impl Condition {
     /// Every value of [`kind`](Self::kind).
-    pub const KINDS: [&str; 7] = [
+    pub const KINDS: [&str; 9] = [
         "cut-off-from-hosts",
         "cut-off-from-ledger",
         "slow-disk",
@@ -36,6 +39,8 @@ impl Condition {
         "misses-host",
         "ledger-went-back",
         "keeps-given-up-writes",
+        "takes-no-writes",
+        "disk-full",
     ];
 
     /// Its name in metrics and JSON.
@@ -48,6 +53,8 @@ impl Condition {
             Self::Misses { .. } => 4,
             Self::LedgerWentBack => 5,
             Self::KeepsGivenUpWrites => 6,
+            Self::TakesNoWrites => 7,
+            Self::DiskFull => 8,
         }]
     }
 }
@@ -57,6 +64,8 @@ impl fmt::Display for Condition {
         match self {
             Self::CutOffFromHosts => f.write_str("cut off from the other hosts"),
             Self::CutOffFromLedger { group } => write!(f, "cut off from ledger group {group}"),
+            Self::TakesNoWrites => f.write_str("too few copies to take writes"),
+            Self::DiskFull => f.write_str("disk full"),
             Self::SlowDisk => f.write_str("slow disk"),
             Self::Cloned => f.write_str("cloned"),
             Self::Misses { host } => write!(f, "not hearing {host}"),

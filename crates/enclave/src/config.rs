@@ -26,6 +26,8 @@ pub struct Config {
     pub advertise: Option<String>,
     /// Maps a peer's name or address to the address that is really dialled.
     pub via: BTreeMap<String, String>,
+    /// The rack or site that the host is in. It only decides where copies go.
+    pub zone: Option<String>,
     /// Reads every live block before serving a tenant.
     pub verify_full: bool,
     pub region: keelbox_region::Config,
@@ -41,6 +43,7 @@ impl Config {
             peers,
             advertise: None,
             via: BTreeMap::new(),
+            zone: None,
             verify_full: false,
             region: keelbox_region::Config::default(),
             limits: Limits::default(),

@@ -35,11 +35,11 @@ impl State {
 pub struct Report {
     pub name: TenantName,
     pub state: State,
-    /// Why it is not served.
+    /// Why it is not served, or takes no writes.
     pub reason: Option<String>,
     /// What its disk lacks, if it is healing or refused.
     pub mismatch: Option<Mismatch>,
-    /// Only while it is served.
+    /// Only while a generation runs. That of a tenant that is healing serves only reads.
     pub served: Option<Served>,
 }
 
@@ -60,6 +60,21 @@ impl Enclave {
         self.tenants().iter().filter_map(Tenant::report).collect()
     }
 
+    /// All of the host's lasting trouble. It looks at every tenant.
+    pub fn conditions(&self) -> Vec<Condition> {
+        let mut conditions = self.env.conditions();
+        conditions.extend((self.count_writable().1 > 0).then_some(Condition::TakesNoWrites));
+        conditions.extend(self.env.store.stats().is_full.then_some(Condition::DiskFull));
+        conditions
+    }
+
+    /// How many of the tenants that it serves have enough copies to take writes, and how many do not.
+    fn count_writable(&self) -> (usize, usize) {
+        let copies = self.tenants().into_iter().filter_map(|tenant| tenant.mirrored());
+        let (writable, others): (Vec<_>, Vec<_>) = copies.partition(|copies| copies.borrow().writable);
+        (writable.len(), others.len())
+    }
+
     /// Why a balancer should send this host no clients, if there is a reason. One tenant's trouble is none.
     pub fn health(&self) -> Result<(), &'static str> {
         let (ledger, conditions) = (&self.env.ledger, self.env.conditions());
@@ -74,6 +89,9 @@ impl Enclave {
             }
             () if conditions.contains(&Condition::CutOffFromHosts) => Err("the other hosts are out of reach"),
             () if !self.knows_its_tenants() => Err("booting"),
+            () if matches!(self.count_writable(), (0, 1..)) => {
+                Err("no tenant has enough copies to take writes")
+            }
             () => Ok(()),
         }
     }
@@ -93,7 +111,9 @@ impl Tenant {
                 let head = serving.head.lock().clone();
                 let whole_mirrors = serving.mirrored.borrow().whole.clone();
                 let (stats, age) = (serving.region.stats(), serving.began.elapsed());
-                (State::Serving, None, None, Some(Served { head, whole_mirrors, stats, oldest_pending, age }))
+                let state = if serving.mirrored.borrow().writable { State::Serving } else { State::Healing };
+                let reason = serving.obstacle_outside().map(|why| format!("it serves only reads: {why}"));
+                (state, reason, None, Some(Served { head, whole_mirrors, stats, oldest_pending, age }))
             }
             Phase::Booting { why, .. } => (State::Booting, Some(why), None, None),
             Phase::Healing { why, mismatch } => (State::Healing, Some(why), Some(mismatch), None),

@@ -85,7 +85,7 @@ impl Serving {
         self.obstacle_outside().or(self.overloaded.load(Relaxed).then_some(overloaded))
     }
 
-    fn obstacle_outside(&self) -> Option<&'static str> {
+    pub fn obstacle_outside(&self) -> Option<&'static str> {
         if !self.mirrored.borrow().writable {
             Some("too few copies: no mirror holds the whole version")
         } else if self.ledger_full_until.is_some_and(|until| Instant::now() < until) {

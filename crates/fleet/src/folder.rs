@@ -119,8 +119,10 @@ impl FleetFolder {
     /// Returns the nodes that have new files.
     pub fn apply(&self, plan: &Plan) -> Result<Vec<HostName>> {
         let machine = Machine::os();
+        let root = self.root()?;
+        let plan = &Plan { ring: root.as_ref().map_or(plan, |root| &root.plan).ring.clone(), ..plan.clone() };
         let layout = plan.layout();
-        let (authority, before) = match self.root()? {
+        let (authority, before) = match root {
             Some(Root { authority, plan: before, applied, .. }) => {
                 ensure!(
                     before.layout().groups == layout.groups,
@@ -257,6 +259,8 @@ impl NodeFiles {
         if node.advertised(port::PEERS) != node.bound(port::PEERS) {
             arguments.extend(["--advertise".to_owned(), node.advertised(port::PEERS)]);
         }
+        let zone = node.zone.clone().filter(|_| kind == Kind::Host);
+        arguments.extend(zone.into_iter().flat_map(|zone| ["--zone".to_owned(), zone]));
         arguments.extend(node.settings.arguments());
         arguments
     }

@@ -124,6 +124,7 @@ pub fn lock(dir: &Path, rival: &str) -> Result<File> {
 fn grow(dir: &Path, before: Option<Plan>, shape: Shape) -> Result<Plan> {
     let node = |kind: Kind, name: String| Node {
         takes: None,
+        zone: None,
         settings: Default::default(),
         disk: dir.join(&name),
         name: name.parse().expect("a word and a number make a name"),
@@ -146,6 +147,7 @@ fn grow(dir: &Path, before: Option<Plan>, shape: Shape) -> Result<Plan> {
             );
             Plan {
                 copies: shape.copies.unwrap_or(hosts.min(DEFAULT_COPIES)),
+                ring: Vec::new(),
                 client_names: vec!["localhost".to_owned()],
                 ledger_groups: groups,
                 ledger_group_size: size,

@@ -27,6 +27,7 @@ const DEFAULT_GROUPS: usize = 4;
 const DEFAULT_GROUP_SIZE: usize = 3;
 /// A host reports the members that it cannot reach in 32 bits.
 const MAX_GROUP_SIZE: usize = 32;
+const MAX_ZONE_BYTES: usize = 63;
 pub(crate) const MAX_GROUPS: usize = 256;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -62,6 +63,9 @@ pub struct Plan {
     pub client_names: Vec<String>,
     pub ledger_groups: usize,
     pub ledger_group_size: usize,
+    /// The order in which groups take their members, if it is not that of the names. A fleet keeps the one that it began with.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub ring: Vec<HostName>,
     #[serde(rename = "replica")]
     pub replicas: Vec<Node>,
     #[serde(rename = "host")]
@@ -80,6 +84,9 @@ pub struct Node {
     pub ports: BTreeMap<String, u16>,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub takes: Option<Takes>,
+    /// Its rack or site, in lower case.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub zone: Option<String>,
     #[serde(default, skip_serializing_if = "Settings::is_empty")]
     pub settings: Settings,
 }
@@ -135,7 +142,7 @@ impl Plan {
         replicas.chain(self.hosts.iter().map(|node| (Kind::Host, node)))
     }
 
-    /// Groups follow the replicas' names, so reordering the file changes nothing.
+    /// Groups follow the replicas' names and zones, so reordering the file changes nothing.
     pub fn layout(&self) -> LedgerLayout {
         let address = |node: &Node| ReplicaAddress {
             name: node.name.to_string(),
@@ -143,7 +150,8 @@ impl Plan {
         };
         let mut replicas: Vec<_> =
             self.replicas.iter().filter(|node| node.takes.is_none()).map(address).collect();
-        replicas.sort_by(|a, b| a.name.cmp(&b.name));
+        replicas
+            .sort_by_key(|it| (self.ring.iter().position(|name| name.as_str() == it.name), it.name.clone()));
         let mut layout = LedgerLayout::spread(replicas, self.ledger_groups, self.ledger_group_size);
         let mut apart: Vec<_> =
             self.replicas.iter().filter_map(|node| Some((node.takes.as_ref()?, node))).collect();
@@ -152,6 +160,25 @@ impl Plan {
             layout.set_apart(takes.group, takes.from.as_str(), node.advertised(port::PEERS));
         }
         layout
+    }
+
+    /// The zones whose loss would leave a group with no majority, each with the first such group.
+    pub fn fatal_zones(&self) -> BTreeMap<&str, usize> {
+        let mut fatal = BTreeMap::new();
+        for (group, members) in self.layout().groups.iter().enumerate() {
+            let zone_of = |member: &String| {
+                let nodes = self.replicas.iter().filter(|node| node.identity().as_str() == member);
+                let runs = nodes.filter(|node| node.takes.as_ref().is_none_or(|takes| takes.group == group));
+                runs.max_by_key(|node| node.takes.is_some())?.zone.as_deref()
+            };
+            let zones = Vec::from_iter(members.iter().filter_map(zone_of));
+            for zone in
+                zones.iter().filter(|zone| 2 * zones.iter().filter(|it| it == zone).count() >= members.len())
+            {
+                fatal.entry(*zone).or_insert(group);
+            }
+        }
+        fatal
     }
 
     /// Why a node cannot take this, if it cannot.
@@ -199,6 +226,7 @@ struct WrittenNode {
     #[serde(default)]
     ports: BTreeMap<Spanned<String>, NonZeroU16>,
     takes: Option<Spanned<Takes>>,
+    zone: Option<Spanned<String>>,
     cache: Option<Spanned<Value>>,
     memory: Option<Spanned<Value>>,
     verify: Option<Spanned<Value>>,
@@ -225,6 +253,10 @@ impl Written {
         let mut nodes = |written: Vec<WrittenNode>, kind, table| {
             if written.is_empty() {
                 return Err((0..0, format!("a fleet needs at least one [[{table}]]")));
+            }
+            let has_zones = written.iter().any(|node| node.zone.is_some());
+            if let Some(node) = written.iter().find(|node| has_zones && node.zone.is_none()) {
+                return Err((node.name.span(), format!("give every [[{table}]] a zone, or none")));
             }
             written
                 .into_iter()
@@ -254,6 +286,7 @@ impl Written {
             client_names: self.client_names.into_iter().map(server_name).collect::<Checked<_>>()?,
             ledger_groups: groups,
             ledger_group_size: size,
+            ring: ring(&replicas),
             replicas,
             hosts,
         };
@@ -261,6 +294,17 @@ impl Written {
             takings.iter().find_map(|takes| Some((takes.span(), plan.objection(takes.get_ref())?)));
         objection.map_or(Ok(plan), Err)
     }
+}
+
+/// One replica from each zone in turn, so that neighbours in the ring are in different zones.
+fn ring(replicas: &[Node]) -> Vec<HostName> {
+    let mut zones = BTreeMap::<_, BTreeSet<_>>::new();
+    for node in replicas.iter().filter(|node| node.takes.is_none() && node.zone.is_some()) {
+        zones.entry(&node.zone).or_default().insert(&node.name);
+    }
+    let mut turns = Vec::from_iter(zones.values().flat_map(|names| names.iter().enumerate()));
+    turns.sort_by_key(|(turn, _)| *turn);
+    turns.into_iter().map(|(_, name)| (*name).clone()).collect()
 }
 
 fn count(written: Option<Spanned<usize>>, key: &str, default: usize, most: usize) -> Checked<usize> {
@@ -281,6 +325,21 @@ fn server_name(name: Spanned<String>) -> Checked<String> {
         Err(_) => {
             Err((name.span(), format!("{trimmed:?} is not a DNS name or IP address (ports go in `ports`)")))
         }
+    }
+}
+
+fn zone_name(written: Spanned<String>) -> Checked<String> {
+    let name = written.get_ref().trim().to_lowercase();
+    let is_plain = |letter: char| letter.is_alphanumeric() || " -_./".contains(letter);
+    match name.starts_with(char::is_alphanumeric)
+        && name.len() <= MAX_ZONE_BYTES
+        && name.chars().all(is_plain)
+    {
+        true => Ok(name),
+        false => Err((
+            written.span(),
+            format!("a zone is up to {MAX_ZONE_BYTES} letters, digits, spaces and - _ . /"),
+        )),
     }
 }
 
@@ -346,10 +405,19 @@ impl WrittenNode {
                 return Err((takes.span(), format!("{claim} is taken twice")));
             }
         }
+        let zone = self.zone.map(zone_name).transpose()?;
         let takes = self.takes.map(Spanned::into_inner);
         let everywhere = if address.contains(':') { IpAddr::from([0u16; 8]) } else { IpAddr::from([0u8; 4]) };
-        let node =
-            Node { name, address, listen: self.listen.unwrap_or(everywhere), disk, ports, takes, settings };
+        let node = Node {
+            name,
+            address,
+            listen: self.listen.unwrap_or(everywhere),
+            disk,
+            ports,
+            takes,
+            zone,
+            settings,
+        };
         let own = [format!("the name {}", node.name), format!("{} on {}", node.disk.display(), node.address)];
         for claim in own.into_iter().chain(node.ports.keys().map(|port| node.advertised(port))) {
             if let Some(claim) = taken.replace(claim) {

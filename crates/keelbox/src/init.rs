@@ -65,6 +65,11 @@ pub fn run(args: Args) -> Result<()> {
     for name in &changed {
         say!("wrote {out}/nodes/{name}");
     }
+    for (zone, group) in folder.plan()?.unwrap_or(plan).fatal_zones() {
+        say!(
+            "The loss of zone {zone} would stop ledger group {group}. Move one of its replicas to another zone."
+        );
+    }
     if changed.is_empty() {
         say!("No node has changed.");
     } else if is_new {

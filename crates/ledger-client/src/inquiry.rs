@@ -102,7 +102,7 @@ struct TierScan {
 }
 
 impl Client {
-    /// Every group's leader and replicas. It waits about a second at most, and needs no quorum.
+    /// Every group's leader and replicas. It waits a few seconds at most, and needs no quorum.
     pub async fn status(&self) -> Vec<GroupStatus> {
         join_all((0..self.groups()).map(|group| self.group_status(group))).await
     }
@@ -120,12 +120,47 @@ impl Client {
         };
         let members = &self.0.layout.groups[group];
         let status = |finding| if let Some(Finding::Status(status)) = finding { Some(status) } else { None };
-        let findings = join_all((0..members.len()).map(ask)).await;
+        let Inquirer { directory, .. } = &self.0.around.inquirer;
+        let before = directory.advertised(group);
+        let mut findings = join_all((0..members.len()).map(ask)).await;
+        // A silent one may have moved. One that answers knows where to, and so does the first group.
+        if findings.iter().any(Option::is_none) {
+            let informants = match findings.iter().position(Option::is_some) {
+                Some(member) => vec![(group, member)],
+                None if group == FIRST_GROUP => Vec::new(),
+                None => {
+                    (0..directory.members(FIRST_GROUP).len()).map(|member| (FIRST_GROUP, member)).collect()
+                }
+            };
+            let locate = |replica| {
+                self.0.around.inquirer.ask(
+                    replica,
+                    Inquiry::Addresses { group, mine: Vec::new() },
+                    STATUS_DEADLINE,
+                )
+            };
+            for finding in join_all(informants.into_iter().map(locate)).await {
+                if let Some(Finding::Addresses(addresses)) = finding {
+                    directory.learn_all(group, &addresses);
+                }
+            }
+            for (member, now) in directory.advertised(group).into_iter().enumerate() {
+                let is_news = now != before[member]
+                    && now.as_deref() != self.0.layout.address_in(group, &members[member]);
+                if findings[member].is_none() && is_news {
+                    findings[member] = ask(member).await;
+                }
+            }
+        }
         let replicas: Vec<_> = members.iter().cloned().zip(findings.into_iter().map(status)).collect();
         let answered = replicas.iter().filter_map(|(name, status)| Some((name, status.as_ref()?)));
         let leaders = answered.filter(|(_, status)| status.state == ReplicaState::Leader);
         let leader = leaders.max_by_key(|(_, status)| status.term).map(|(name, _)| name.clone());
-        GroupStatus { group, leader, replicas }
+        let sealed = |name: &String| self.0.layout.address_in(group, name).unwrap_or_default().to_owned();
+        let addresses = directory.advertised(group).into_iter().zip(members);
+        let addresses =
+            addresses.map(|(advertised, name)| advertised.unwrap_or_else(|| sealed(name))).collect();
+        GroupStatus { group, leader, replicas, addresses }
     }
 
     /// The retained records of `head`'s chain, in pages, in the order of their slots and ending with

@@ -81,6 +81,8 @@ pub struct Ties {
     pub homes: Vec<HostName>,
     /// About how many tenants it owns.
     pub owned: usize,
+    /// Its rack or site, if the operator has named one.
+    pub zone: Option<String>,
 }
 
 /// What a leader knows of one run of an enclave. It only suggests a takeover: the fence decides it.
@@ -138,6 +140,8 @@ pub struct GroupStatus {
     pub leader: Option<String>,
     /// Each member's name, and its status if it answered.
     pub replicas: Vec<(String, Option<ReplicaStatus>)>,
+    /// Where each of those replicas was last known to run this group.
+    pub addresses: Vec<String>,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -169,6 +173,8 @@ pub struct ReplicaStatus {
     pub disk_free_bytes: u64,
     /// Whether its disk is down to the reserve.
     pub full: bool,
+    /// Its disk has not answered for seconds, so it can neither vote nor witness.
+    pub disk_hung: bool,
     /// The members that their peers reach and most of the group's hosts do not.
     pub cut_off: Vec<String>,
     /// Its release.

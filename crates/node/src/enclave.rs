@@ -41,6 +41,9 @@ pub struct Args {
     /// Where other nodes reach --peers [default: the same address]
     #[arg(long, value_name = "ADDRESS")]
     advertise: Option<String>,
+    /// The rack or site that this host is in; a tenant's copies go to different ones
+    #[arg(long, value_name = "NAME")]
+    zone: Option<String>,
     /// How much of each region to read at boot
     #[arg(long, value_enum, default_value = "root")]
     verify: Verify,
@@ -88,6 +91,7 @@ async fn serve(args: &Args, program: impl AsyncFnOnce(Enclave) -> Result<()>) ->
     let metrics = listen_if_given("--metrics", metrics).await?;
     let mut config = Config::new(bundle, files.disk.clone(), peers.clone());
     (config.advertise, config.via) = (args.advertise.clone(), args.common.via());
+    config.zone = args.zone.as_ref().map(|zone| zone.trim().to_lowercase()).filter(|zone| !zone.is_empty());
     config.verify_full = args.verify == Verify::Full;
     config.region.cache_bytes = args.cache.unwrap_or(config.region.cache_bytes);
     config.limit_memory(args.memory).map_err(anyhow::Error::msg).context("--memory is too small")?;
@@ -127,5 +131,5 @@ async fn serve(args: &Args, program: impl AsyncFnOnce(Enclave) -> Result<()>) ->
 fn health(placer: &Placer) -> Result<String, String> {
     let enclave = placer.enclave();
     if placer.is_draining(&enclave.me().host) { Err("drained") } else { enclave.health() }?;
-    Ok(enclave.env().conditions().iter().map(|condition| format!("{condition}\n")).collect())
+    Ok(enclave.conditions().iter().map(|condition| format!("{condition}\n")).collect())
 }

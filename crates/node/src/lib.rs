@@ -36,8 +36,9 @@ pub async fn start(
         let (os, disk, label) = (machine.clone(), disk.clone(), label.clone());
         machine.blocking(move || disk::claim(os, &disk, &label, &keys)).await?;
     }
+    let zone = config.zone.clone();
     Enclave::start_with(machine, config, registry, |enclave, services, registry| {
-        let placer = Placer::start(enclave, services, registry);
+        let placer = Placer::start(enclave, zone, services, registry);
         tokio::spawn(refuse_revoked_hosts(enclave.clone()));
         enclave.env().mirrors.watch_disk(label);
         admin::register(&placer, &disk, services);

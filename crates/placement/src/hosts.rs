@@ -18,6 +18,7 @@ const HOMES: usize = 8;
 
 pub(crate) struct Hosts {
     me: Owner,
+    zone: Option<String>,
     copies: usize,
     /// In the order of their names.
     all: Vec<HostInfo>,
@@ -32,9 +33,10 @@ pub(crate) struct Hosts {
 }
 
 impl Hosts {
-    pub fn new(me: Owner, copies: usize, now: Instant) -> Self {
+    pub fn new(me: Owner, zone: Option<String>, copies: usize, now: Instant) -> Self {
         Self {
             me,
+            zone,
             copies,
             all: Vec::new(),
             listed_at: now,
@@ -73,7 +75,10 @@ impl Hosts {
         let listed = find(&self.all, &self.me.host).map(|_| hosts.remove(at));
         let me = HostInfo {
             owner: listed.as_ref().map_or(&self.me, |info| &info.owner).clone(),
-            ties: listed.and_then(|info| info.ties),
+            ties: Some(Ties {
+                zone: self.zone.clone(),
+                ..listed.and_then(|info| info.ties).unwrap_or_default()
+            }),
             silence: Duration::ZERO,
             draining: false,
             revoked: false,
@@ -99,6 +104,7 @@ impl Hosts {
             mirrors: self.usual_holders(if owned.is_empty() { held } else { &owned }),
             homes: Vec::new(),
             owned: owned.len(),
+            zone: self.zone.clone(),
         });
         // While a mirror is missing from the list, the fleet may still be starting.
         let is_listed = |mirror| find(&self.all, mirror).is_some();
@@ -152,6 +158,13 @@ impl Hosts {
     /// The mirrors, and then the standbys.
     pub fn peers(&self) -> impl Iterator<Item = &HostName> {
         self.mirrors.iter().chain(&self.standbys)
+    }
+
+    /// Whether the cell may change as soon as some host that has just started says its zone.
+    pub fn awaits_zones(&self) -> bool {
+        let is_awaited =
+            |info: &HostInfo| is_eligible(info) && info.ties.is_none() && info.owner.host != self.me.host;
+        self.zone.is_some() && self.all.iter().any(is_awaited)
     }
 
     /// The mirrors for a new tenant, with standbys in the place of those that are down.

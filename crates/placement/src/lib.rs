@@ -91,7 +91,12 @@ impl Deref for Placer {
 
 impl Placer {
     /// Adds placement's service, and starts its work, which ends when the enclave drains.
-    pub fn start(enclave: &Enclave, services: &mut Services, registry: &mut Registry) -> Self {
+    pub fn start(
+        enclave: &Enclave,
+        zone: Option<String>,
+        services: &mut Services,
+        registry: &mut Registry,
+    ) -> Self {
         let env = enclave.env();
         let placer = Self(Arc::new(Inner {
             enclave: enclave.clone(),
@@ -107,7 +112,7 @@ impl Placer {
             disk_faults: Mutex::default(),
             bookings: Mutex::default(),
             health: Mutex::new(Health::new(env.ledger.groups())),
-            hosts: Mutex::new(Hosts::new(env.me.clone(), env.copies, Instant::now())),
+            hosts: Mutex::new(Hosts::new(env.me.clone(), zone, env.copies, Instant::now())),
             hosts_read_at: None.into(),
             callers: Callers::new(&env.node, calls::SERVICE),
             busy: Mutex::default(),
@@ -194,7 +199,9 @@ impl Placer {
             let mut mirrors = self.hosts.lock().mirrors_for_new_tenant();
             // With one mirror a write has its full promise, and the rest are added when hosts appear.
             let late = Instant::now() >= deadline;
+            let awaits_zones = !late && self.hosts.lock().awaits_zones();
             match mirrors.len() + 1 {
+                _ if awaits_zones => sleep(PICK_WAIT / 20).await,
                 copies if copies >= env.copies || (late && copies > 1) => {
                     order_mirrors(&mut mirrors, self.hosts.lock().next_turn());
                     return Ok(mirrors);

@@ -223,6 +223,7 @@ impl Fleet {
         } else {
             let Shape { region, limits, .. } = self.shape.clone();
             let config = keelbox_enclave::Config {
+                zone: self.shape.has_zones.then(|| bundle.identity.peer.name.clone()),
                 region,
                 limits,
                 ..keelbox_enclave::Config::new(bundle, DISK.into(), listen)

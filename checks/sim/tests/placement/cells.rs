@@ -4,7 +4,7 @@ use std::{collections::BTreeSet, time::Duration};
 
 use keelbox_chain::{FenceKind, Head, HostName};
 use keelbox_machine::memory::Loss;
-use keelbox_sim::{Fleet, Request, world::Site};
+use keelbox_sim::{Fleet, Request, Shape, world::Site};
 use rand::Rng;
 
 use crate::{
@@ -84,6 +84,15 @@ fn a_new_fleet_is_in_cells_and_hosts_left_over_borrow_their_mirrors() {
             assert_eq!(generations(fleet), vec![1; hosts]);
         });
     }
+}
+
+#[test]
+fn with_no_zones_a_cell_is_of_hosts_whose_names_are_far_apart_and_takes_a_spare() {
+    let mut fleet = Fleet::start(1, Shape { hosts: 7, copies: 3, tenants: 6, ..Shape::default() });
+    comes_to_rest_on(&mut fleet, &[[0, 2, 4], [1, 3, 5]]);
+    assert_eq!(generations(&mut fleet), [1; 6]);
+    fleet.destroy(fleet.hosts[4]);
+    comes_to_rest_on(&mut fleet, &[[0, 2, 6], [1, 3, 5]]);
 }
 
 #[test]

@@ -26,7 +26,7 @@ fn play(hosts: usize, copies: usize, tenants: usize, story: impl Fn(&mut Fleet, 
 }
 
 fn play_seed(seed: u64, hosts: usize, copies: usize, tenants: usize, story: impl Fn(&mut Fleet, &[Site])) {
-    let shape = Shape { hosts, copies, tenants, clients: 1, think: 400, ..Shape::default() };
+    let shape = Shape { hosts, copies, tenants, has_zones: true, clients: 1, think: 400, ..Shape::default() };
     // With RUST_LOG=info, a story that fails shows what each process did.
     if let Ok(filter) = EnvFilter::try_from_default_env() {
         let _ =

@@ -39,7 +39,9 @@ pub async fn create_missing(
     let mut places: Vec<_> = access.hosts.iter().map(super::place_of).collect();
     // With several groups, in the order in which `tenant create` finds each group's hosts.
     if access.ledger.groups.len() > 1 {
-        places.sort_by(|a, b| a.host.cmp(&b.host));
+        let zones = access.hosts.iter().map(|host| host.zone.clone());
+        places =
+            seating::in_planned_order(places.into_iter().zip(zones).collect(), access.copies.unwrap_or(1));
     }
     let missing = (0..count).filter(|&number| !existing.contains(&names[number]));
     let missing: Vec<_> = missing.map(|number| (number, access.ledger.group_of(&names[number]))).collect();

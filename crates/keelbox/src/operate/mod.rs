@@ -100,7 +100,10 @@ pub fn run(fleet: &Fleet, command: Command) -> Result<ExitCode> {
             Command::Tenant(command) => return tenant::run(fleet, command).await,
             Command::Usage(args) => return usage::run(fleet, &args).await,
             Command::Reinstate(args) => return reinstate::run(&fleet.as_administrator()?.0, &args).await,
-            Command::Status(args) => status::run(&fleet.as_administrator()?.0, &args).await?,
+            Command::Status(args) => {
+                let (admin, access) = fleet.as_administrator()?;
+                status::run(&admin, &access, &args).await?;
+            }
             Command::Top(args) => {
                 let (admin, access) = fleet.as_administrator()?;
                 top::run(&admin, &access, &args).await?;

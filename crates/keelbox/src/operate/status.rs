@@ -9,6 +9,7 @@ use keelbox_admin::{
     survey::{Cell, HostStatus, State, Survey, TenantStatus},
 };
 use keelbox_chain::HostName;
+use keelbox_fleet::{Access, Node, port};
 use keelbox_ledger_client::{GroupStatus, ReplicaState, ReplicaStatus};
 
 use super::leftovers;
@@ -39,8 +40,9 @@ pub struct Args {
     all: bool,
 }
 
-pub async fn run(admin: &Admin, args: &Args) -> Result<()> {
+pub async fn run(admin: &Admin, access: &Access, args: &Args) -> Result<()> {
     let mut survey = admin.survey().await;
+    name_machines(&mut survey.ledger, &access.replicas);
     if args.json {
         return output::json(&survey);
     }
@@ -69,6 +71,28 @@ pub async fn run(admin: &Admin, args: &Args) -> Result<()> {
         say!("\n`keelbox tenant show {}` says what to do next.", tenant.name);
     }
     Ok(())
+}
+
+/// Calls each member by the node that runs it, since one that has taken a group works under another's name. A member that
+/// is somewhere else than the fleet file says gets that address after its name.
+pub fn name_machines(groups: &mut [GroupStatus], nodes: &[Node]) {
+    for GroupStatus { group, leader, replicas, addresses } in groups {
+        let machine = |((member, _), address): (&(String, _), &String)| {
+            let may_run = |node: &&Node| {
+                node.identity().as_str() == member
+                    && node.takes.as_ref().is_none_or(|takes| takes.group == *group)
+            };
+            let node = nodes.iter().filter(may_run).find(|node| node.advertised(port::PEERS) == *address);
+            (member.clone(), node.map_or(format!("{member} (at {address})"), |node| node.name.to_string()))
+        };
+        let machines = BTreeMap::from_iter(replicas.iter().zip(&*addresses).map(machine));
+        let named = replicas.iter_mut().flat_map(|(name, status)| {
+            [name].into_iter().chain(status.iter_mut().flat_map(|status| &mut status.cut_off))
+        });
+        for name in named.chain(leader) {
+            *name = machines.get(name).unwrap_or(name).clone();
+        }
+    }
 }
 
 /// Whether every replica of the group runs on a disk with no ledger. Such a group never starts by itself.
@@ -124,7 +148,12 @@ fn cells_summary(cells: &[Cell]) -> String {
         short.iter().map(|it| format!("{} borrowing {}", joined(&it.members), joined(&it.borrowed))),
     );
     let listed = |label, cells: &[String]| names(label, cells.iter().map(String::as_str).collect());
-    format!("{}{}{}", cells.len(), listed("whole", &whole), listed("short", &short))
+    let zones = BTreeSet::from_iter(cells.iter().flat_map(|cell| &cell.zones)).len();
+    let is_crowded = |cell: &&Cell| cell.zones.len() < zones.min(cell.members.len() + cell.borrowed.len());
+    let crowded = Vec::from_iter(cells.iter().filter(is_crowded).map(|cell| joined(&cell.members)));
+    let zones = if zones > 0 { format!(" in {zones} zones") } else { String::new() };
+    let lists = [listed("whole", &whole), listed("short", &short), listed("in too few zones", &crowded)];
+    format!("{}{zones}{}", cells.len(), lists.concat())
 }
 
 fn hosts_summary(hosts: &[HostStatus]) -> String {
@@ -190,6 +219,7 @@ fn replica_troubles(groups: &[GroupStatus]) -> BTreeMap<&'static str, Vec<&str>>
     for (name, status) in replicas() {
         let trouble = match status {
             None => "down",
+            Some(status) if status.disk_hung => "disk hangs",
             Some(status) if status.state == ReplicaState::Starting => "waiting for all their peers",
             Some(status) if status.state == ReplicaState::CatchingUp => "catching up",
             Some(status) if status.lost_volumes > 0 => "locked history lost on every replica",
@@ -219,6 +249,7 @@ fn a_ledger_that_lacks_any_history_does_not_look_well() {
             group: 0,
             leader: Some("a".into()),
             replicas: vec![("a".into(), Some(status))],
+            addresses: Vec::new(),
         }])
     };
     assert_eq!(summary(0, 0), "1 of 1 groups have a leader");

@@ -64,8 +64,9 @@ pub async fn run(admin: &Admin, access: &Access, args: &Args) -> Result<()> {
     let (terminal, mut before) = (Term::stdout(), scrape_all().await);
     for _ in 0..args.frames.map_or(usize::MAX, NonZeroUsize::get) {
         tokio::time::sleep(args.interval).await;
-        let (now, ledger, unlisted) =
+        let (now, mut ledger, unlisted) =
             tokio::join!(scrape_all(), admin.ledger_status(), admin.unlisted_hosts());
+        status::name_machines(&mut ledger, &access.replicas);
         let unlisted = status::names(status::UNLISTED, unlisted.iter().map(|host| host.as_str()).collect());
         let frame = format!(
             "Ledger   {}\n{}",

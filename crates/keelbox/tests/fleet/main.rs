@@ -15,3 +15,4 @@ mod slips;
 mod spread;
 mod tenants;
 mod usage;
+mod zones;

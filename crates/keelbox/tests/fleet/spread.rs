@@ -47,6 +47,8 @@ fn four_groups_spread_from_three_machines_to_twelve_and_no_write_fails() {
     }
     let mut nodes: Vec<_> = ["a", "b", "c", "host"].iter().map(|name| start(dir, name)).collect();
     run("tenant create-many 16 --out load/cluster.json").ok();
+    run("tenant auditor t00000 --out auditor.toml").ok();
+    fs::copy(dir.join("out/admin.toml"), dir.join("old.toml")).unwrap();
     let cluster = Cluster::read(&dir.join("load/cluster.json")).unwrap();
 
     let stopped = AtomicBool::new(false);
@@ -87,6 +89,14 @@ fn four_groups_spread_from_three_machines_to_twelve_and_no_write_fails() {
         assert_eq!(Vec::from_iter(groups), [group]);
     }
     cluster.tenants.iter().for_each(|tenant| drop(run(&format!("audit {}", tenant.name)).ok()));
+
+    // With a file from before the moves, the machines are found all the same.
+    assert!(run("--config old.toml status").ok().contains("4 groups have a leader\n"));
+    drop(nodes.remove(3));
+    assert!(run("status").ok().contains("; down: a2\n"));
+    assert!(run("--config old.toml status").ok().contains("; down: a (at 127.0.0.1:"));
+    nodes.clear();
+    run("--config auditor.toml audit t00000 --timeout 1s").fails_with("ask the operator for a new file");
 
     for (takes, cause) in [
         ("group = 0, from = 'a'", "a must keep a group"),

@@ -9,7 +9,7 @@ use super::{
     campaign, election,
     incarnation::Incarnation,
     messages::{Reply, Request},
-    reach,
+    reach, watchman,
 };
 use crate::raft::Raft;
 
@@ -36,6 +36,7 @@ pub(super) async fn run(incarnation: &Incarnation, raft: &Raft) -> io::Result<()
         ended = campaign::run(incarnation, raft) => ended,
         ended = choose_leader(incarnation, raft) => ended,
         () = polling => Ok(()),
+        never = watchman::run(incarnation) => never,
         () = incarnation.take_surveys() => Ok(()),
     }
 }

@@ -78,6 +78,8 @@ pub(super) struct Incarnation {
     pub lost_volumes: Mutex<BTreeSet<VolumeId>>,
     pub free_bytes: AtomicU64,
     pub full: AtomicBool,
+    /// When the probe of the disk that is under way began.
+    pub probed_at: Mutex<Option<Instant>>,
     /// Set once it has taken over all that an earlier start may have witnessed or been told.
     pub witnessing: SetOnce<()>,
     pub waiting_collections: Semaphore,
@@ -115,6 +117,7 @@ impl Incarnation {
             lost_volumes: Mutex::default(),
             free_bytes: 0.into(),
             full: false.into(),
+            probed_at: Mutex::default(),
             witnessing: SetOnce::new(),
             waiting_collections: Semaphore::new(MAX_WAITING_COLLECTIONS),
             ended,

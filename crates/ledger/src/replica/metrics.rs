@@ -59,7 +59,7 @@ type Counters = Family<Labels, Counter>;
 
 metrics! {
     leading: Gauge, Gauges = Family::default(), "1 if this replica leads the group";
-    voting: Gauge, Gauges = Family::default(), "0 while this replica is starting or catching up";
+    voting: Gauge, Gauges = Family::default(), "0 while this replica is starting or catching up, or its disk hangs";
     term: Gauge, Gauges = Family::default(), "The Raft term, which rises with each election";
     applied_index: Gauge, Gauges = Family::default(), "The newest log entry that is applied";
     log_entries: Gauge, Gauges = Family::default(), "Log entries that are kept in memory";
@@ -71,6 +71,7 @@ metrics! {
     cut_off: Gauge, Gauges = Family::default(), "1 if its peers reach this replica and most hosts do not";
     disk_free_bytes: Gauge, Gauges = Family::default(), "Free space on the disk";
     disk_full: Gauge, Gauges = Family::default(), "1 if the disk is down to its reserve";
+    orphaned_tenants: Gauge, Gauges = Family::default(), "Tenants whose owner this leader does not hear";
     restarts: Counter, Counters = Family::default(), "Times that the group failed here and started again";
     anchors: Counter, Counters = Family::default(), "Anchors that this leader has put in the log, or answered as published";
     fences: Counter, Counters = Family::default(), "Fences that this leader answered as published";
@@ -97,7 +98,8 @@ impl GroupMetrics {
         self.lost_volumes.set(status.lost_volumes as i64);
         self.cut_off.set(status.cut_off.contains(me).into());
         self.leading.set((status.state == ReplicaState::Leader).into());
-        self.voting.set(matches!(status.state, ReplicaState::Leader | ReplicaState::Follower).into());
+        let has_joined = matches!(status.state, ReplicaState::Leader | ReplicaState::Follower);
+        self.voting.set((has_joined && !status.disk_hung).into());
         self.term.set(status.term as i64);
         self.applied_index.set(status.applied as i64);
         self.chains.set(status.chains as i64);

@@ -24,6 +24,7 @@ mod rounds;
 mod stream;
 mod time;
 mod volumes;
+mod watchman;
 pub(crate) mod witness_loop;
 mod witnessing;
 

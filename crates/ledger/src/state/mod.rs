@@ -194,6 +194,15 @@ impl State {
         self.by_host.get(host).into_iter().flatten()
     }
 
+    /// How many living tenants are owned by hosts that are `chosen`.
+    pub fn count_owned(&self, chosen: impl Fn(&HostName) -> bool) -> usize {
+        let owned = |(host, names): (&HostName, &BTreeSet<TenantName>)| {
+            let heads = names.iter().filter_map(|name| self.head(name));
+            heads.filter(|head| !head.is_deleted() && head.descriptor().owner.host == *host).count()
+        };
+        self.by_host.iter().filter(|(host, _)| chosen(host)).map(owned).sum()
+    }
+
     /// Whether a living tenant names `host` as its owner, a mirror or a former holder.
     pub fn has_copy_on(&self, host: &HostName) -> bool {
         self.names_on(host).any(|name| self.head(name).is_some_and(|head| !head.is_deleted()))

@@ -25,7 +25,7 @@ const PREFIX_BYTES: usize = 4 + CHECK_BYTES;
 /// The piece of a file that a disk can read or not as one.
 const BLOCK_BYTES: usize = 4096;
 /// Marks a file that is still being written.
-const UNFINISHED: &str = ".new";
+pub(crate) const UNFINISHED: &str = ".new";
 /// A large file is synced after each piece of this size, so that the log's syncs never queue behind much.
 const PIECE_BYTES: usize = 512 << 10;
 /// Between two pieces the log has the disk to itself. All replicas write the same file at the same moment.

@@ -20,7 +20,7 @@ use std::{
 };
 
 pub(crate) use archive::{Archive, FETCH_BYTES};
-pub(crate) use folder::Folder;
+pub(crate) use folder::{Folder, UNFINISHED};
 pub(crate) use log::Log;
 use parking_lot::Mutex;
 use prometheus_client::metrics::histogram::Histogram;

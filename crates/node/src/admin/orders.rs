@@ -77,7 +77,7 @@ fn report(enclave: &Enclave) -> HostReport {
         version: env!("CARGO_PKG_VERSION").into(),
         copies: enclave.env().copies,
         knows_its_tenants: enclave.knows_its_tenants(),
-        conditions: enclave.env().conditions(),
+        conditions: enclave.conditions(),
         leftovers: enclave.env().mirrors.leftovers(),
         tenants: enclave.report().into_iter().map(Into::into).collect(),
     }

@@ -2,12 +2,14 @@
 //!
 //! A **cell** is `copies` hosts that mirror one another. Each host says in the list which mirrors it has settled on,
 //! and hosts that name one another stay together, so a change to the fleet disturbs only the cells that it touches.
-//! The rest are divided in the order of their names, as the hosts of one ledger group stand. A cell that is short
+//! The rest are divided afresh. A cell that is short
 //! **borrows** a member of another, which mirrors for both.
 //!
 //! Hosts that read the same list find the same cells, and settling on those cells does not change them.
 //!
-//! Hosts that advertise the same name or IP address share a machine, and a cell spans as many machines as it can.
+//! A **domain** is hosts that may fail together, and a cell spans as many domains as it can. It is a zone, if every host
+//! names one. Otherwise it is a machine, which hosts share that advertise the same name or IP address. Neighbours by name are
+//! then likely to share a rack, so a cell's members come from far apart in the order of names.
 
 #[cfg(test)]
 mod tests;
@@ -34,6 +36,8 @@ pub struct Cell {
     pub borrowed: Vec<HostName>,
     /// The hosts that its members keep in touch with, to turn to at once if they lose their mirrors.
     pub standbys: Vec<HostName>,
+    /// Those of its members and the borrowed hosts, if the fleet has zones.
+    pub zones: BTreeSet<String>,
 }
 
 /// The cells of the hosts that are neither draining nor gone. `hosts` are in the order of their names.
@@ -51,6 +55,7 @@ pub fn cells(hosts: &[HostInfo], copies: usize) -> Vec<Cell> {
         members: names(members),
         borrowed: names(&filled[members.len()..]),
         standbys: names(&fleet.standbys(members, &filled)),
+        zones: filled.iter().filter_map(|&host| fleet.hosts[host].zone).map(str::to_owned).collect(),
     };
     cells.iter().zip(fleet.borrow(&cells)).map(describe).collect()
 }
@@ -58,7 +63,9 @@ pub fn cells(hosts: &[HostInfo], copies: usize) -> Vec<Cell> {
 /// Hosts are numbered in the order of their names.
 struct Host<'a> {
     name: &'a HostName,
-    machine: usize,
+    machine: &'a str,
+    zone: Option<&'a str>,
+    domain: usize,
     mirrors: Vec<usize>,
     homes: Vec<usize>,
 }
@@ -66,8 +73,10 @@ struct Host<'a> {
 struct Fleet<'a> {
     hosts: Vec<Host<'a>>,
     copies: usize,
-    /// How many machines a cell should span. Those that are away count, so that their seats are kept for them.
+    /// How many domains a cell should span. Those that are away count, so that their seats are kept for them.
     span: usize,
+    /// Only the names say which machines may share a rack.
+    goes_by_names: bool,
 }
 
 fn machine(host: &HostInfo) -> &str {
@@ -75,71 +84,107 @@ fn machine(host: &HostInfo) -> &str {
     address.rsplit_once(':').map_or(address, |(machine, _port)| machine)
 }
 
+fn zone(host: &HostInfo) -> Option<&str> {
+    host.ties.as_ref()?.zone.as_deref()
+}
+
 impl<'a> Fleet<'a> {
     fn new(listed: &'a [HostInfo], copies: usize) -> Self {
-        let machines = Vec::from_iter(BTreeSet::from_iter(listed.iter().map(machine)));
         let present = Vec::from_iter(listed.iter().filter(|info| !info.draining && info.silence < GONE));
+        // While zones are being given out, acting on some of them would copy tenants again and again.
+        let mut told = present.iter().filter(|info| info.ties.is_some()).peekable();
+        let has_zones = told.peek().is_some() && told.all(|info| zone(info).is_some());
+        // A host that has yet to say its zone is a domain of its own for that moment.
+        let domain = |info: &'a HostInfo| zone(info).filter(|_| has_zones).ok_or(machine(info));
+        let domains = Vec::from_iter(BTreeSet::from_iter(listed.iter().map(domain)));
+        let span = domains.iter().filter(|domain| domain.is_ok() == has_zones).count().min(copies);
         let numbers = |names: &[HostName]| {
             let number = |name| present.binary_search_by(|info| info.owner.host.cmp(name)).ok();
             Vec::from_iter(names.iter().filter_map(number))
         };
         let host = |&info: &&'a HostInfo| Host {
             name: &info.owner.host,
-            machine: machines.partition_point(|other| *other < machine(info)),
+            machine: machine(info),
+            zone: domain(info).ok(),
+            domain: domains.partition_point(|other| *other < domain(info)),
             mirrors: info.ties.as_ref().map_or(Vec::new(), |ties| numbers(&ties.mirrors)),
             homes: info.ties.as_ref().map_or(Vec::new(), |ties| numbers(&ties.homes)),
         };
-        Self { hosts: present.iter().map(host).collect(), copies, span: machines.len().min(copies) }
+        Self {
+            hosts: present.iter().map(host).collect(),
+            copies,
+            span,
+            goes_by_names: !has_zones && domains.len() > 1,
+        }
     }
 
-    fn shares_a_machine(&self, cell: &[usize], host: usize) -> bool {
-        cell.iter().any(|&member| self.hosts[member].machine == self.hosts[host].machine)
+    /// The least is the best host for the cell, all else being equal.
+    fn rank(&self, cell: &[usize], host: usize) -> usize {
+        let nearest = cell.iter().map(|member| member.abs_diff(host)).min().unwrap_or_default();
+        if self.goes_by_names { usize::MAX - nearest } else { host.abs_diff(cell[0]) }
     }
 
-    /// Whether the cell can take `host` and still come to span that many machines.
+    /// Takes one host from each part of the list in turn, with a part for each copy.
+    fn interleave(&self, hosts: Vec<usize>) -> Vec<usize> {
+        let part = hosts.len() / self.copies;
+        let source =
+            |at: usize| if at < part * self.copies { at % self.copies * part + at / self.copies } else { at };
+        if self.goes_by_names { (0..hosts.len()).map(|at| hosts[source(at)]).collect() } else { hosts }
+    }
+
+    fn shares_a_domain(&self, cell: &[usize], host: usize) -> bool {
+        cell.iter().any(|&member| self.hosts[member].domain == self.hosts[host].domain)
+    }
+
+    /// Whether the cell can take `host` and still come to span that many domains.
     fn can_span(&self, span: usize, cell: &[usize], host: usize) -> bool {
-        let machines = BTreeSet::from_iter(cell.iter().chain([&host]).map(|&it| self.hosts[it].machine));
+        let domains = BTreeSet::from_iter(cell.iter().chain([&host]).map(|&it| self.hosts[it].domain));
         let seats_left = self.copies.saturating_sub(cell.len() + 1);
-        cell.len() < self.copies && !cell.contains(&host) && machines.len() + seats_left >= span
+        cell.len() < self.copies && !cell.contains(&host) && domains.len() + seats_left >= span
     }
 
     fn fits(&self, cell: &[usize], host: usize) -> bool {
         self.can_span(self.span, cell, host)
     }
 
-    fn count_by_machine(&self, hosts: impl Iterator<Item = usize>) -> BTreeMap<usize, usize> {
+    fn count_by_domain(&self, hosts: impl Iterator<Item = usize>) -> BTreeMap<usize, usize> {
         let mut counts = BTreeMap::new();
-        hosts.for_each(|host| *counts.entry(self.hosts[host].machine).or_default() += 1);
+        hosts.for_each(|host| *counts.entry(self.hosts[host].domain).or_default() += 1);
         counts
     }
 
-    /// How many machines every cell could span at once. Only a cell that spans fewer is worth breaking up.
+    /// How many domains every cell could span at once. Only a cell that spans fewer is worth breaking up.
     fn common_span(&self) -> usize {
         let cells = (self.hosts.len() / self.copies).max(1);
-        let counts = self.count_by_machine(0..self.hosts.len());
+        let counts = self.count_by_domain(0..self.hosts.len());
         (counts.values().map(|&count| count.min(cells)).sum::<usize>() / cells).min(self.copies)
     }
 
     /// Makes cells of the `free` hosts. The last ones may be short.
-    fn divide(&self, mut free: Vec<usize>) -> Vec<Vec<usize>> {
-        let mut left = self.count_by_machine(free.iter().copied());
+    fn divide(&self, free: Vec<usize>) -> Vec<Vec<usize>> {
+        let mut free = self.interleave(free);
+        let mut left = self.count_by_domain(free.iter().copied());
         let mut cells = Vec::new();
         while !free.is_empty() {
             let (mut cell, cells_to_come) = (Vec::new(), free.len().div_ceil(self.copies));
-            // A machine with a host for each cell to come must be in this one, or it would have hosts left over.
+            // A domain with a host for each cell to come must be in this one, or it would have hosts left over.
             let crowded =
                 BTreeSet::from_iter(left.iter().filter(|it| *it.1 >= cells_to_come).map(|it| *it.0));
             while cell.len() < self.copies {
                 let is_pressing = |&host: &usize| {
-                    crowded.contains(&self.hosts[host].machine) && !self.shares_a_machine(&cell, host)
+                    crowded.contains(&self.hosts[host].domain) && !self.shares_a_domain(&cell, host)
                 };
                 let pressing = free.iter().position(is_pressing);
-                let Some(at) = pressing.or_else(|| free.iter().position(|&host| self.fits(&cell, host)))
-                else {
-                    break;
+                // With fewer zones than copies, two hosts of one zone should at least be on two machines.
+                let is_apart = |&host: &usize| {
+                    let Host { zone, machine, .. } = self.hosts[host];
+                    zone.is_some() && cell.iter().all(|&member| self.hosts[member].machine != machine)
                 };
+                let apart = || free.iter().position(|host| is_apart(host) && self.fits(&cell, *host));
+                let any = || free.iter().position(|&host| self.fits(&cell, host));
+                let Some(at) = pressing.or_else(apart).or_else(any) else { break };
                 let host = free.remove(at);
-                left.entry(self.hosts[host].machine).and_modify(|count| *count -= 1);
+                left.entry(self.hosts[host].domain).and_modify(|count| *count -= 1);
                 cell.push(host);
             }
             cells.push(cell);
@@ -175,9 +220,9 @@ impl<'a> Fleet<'a> {
                     let is_short = cells[cell_of[host]].len() < self.copies;
                     // After a failover, tenants are then nearly in their new owner's cell.
                     let is_apart = cell.iter().all(|&other| cell_of[other] != cell_of[host]);
-                    let is_crowding = self.shares_a_machine(cell, host) && !self.fits(cell, host);
+                    let is_crowding = self.shares_a_domain(cell, host) && !self.fits(cell, host);
                     let is_new = !named.contains(&host);
-                    (is_crowding, loans[host], is_new, is_short, is_apart, host.abs_diff(members[0]))
+                    (is_crowding, loans[host], is_new, is_short, is_apart, self.rank(cell, host))
                 };
                 let others = (0..self.hosts.len()).filter(|host| !cell.contains(host));
                 let Some(host) = others.min_by_key(drawbacks) else { break };
@@ -188,11 +233,11 @@ impl<'a> Fleet<'a> {
         filled
     }
 
-    /// The next hosts by name, on other machines if there are any. So no host stands by for many.
+    /// The next hosts by name, on other domains if there are any. So no host stands by for many.
     fn standbys(&self, members: &[usize], filled: &[usize]) -> Vec<usize> {
         let after = (members[0]..self.hosts.len()).chain(0..members[0]).filter(|host| !filled.contains(host));
-        let apart = after.clone().filter(|&host| !self.shares_a_machine(filled, host));
-        let beside = after.filter(|&host| self.shares_a_machine(filled, host));
+        let apart = after.clone().filter(|&host| !self.shares_a_domain(filled, host));
+        let beside = after.filter(|&host| self.shares_a_domain(filled, host));
         apart.chain(beside).take(STANDBYS).collect()
     }
 }
@@ -236,7 +281,7 @@ impl Seating<'_> {
         }
     }
 
-    /// A short cell takes a host that it has settled on, or else one whose tenants it keeps, or else the nearest.
+    /// A short cell takes a host that it has settled on, or else one whose tenants it keeps, or else the best that is free.
     fn fill_short_cells(&mut self) {
         let fleet = self.fleet;
         self.fill_from(|cell, _| fleet.named_by(cell));
@@ -245,7 +290,7 @@ impl Seating<'_> {
         });
         self.fill_from(|cell, free| {
             let mut free = Vec::from_iter(free.iter().copied());
-            free.sort_by_key(|host| host.abs_diff(cell[0]));
+            free.sort_by_key(|host| fleet.rank(cell, *host));
             free
         });
     }

@@ -1,5 +1,6 @@
 use keelbox_chain::{Owner, RunId};
 use keelbox_ledger_client::Ties;
+use rand::{prelude::*, rngs::SmallRng};
 
 use super::*;
 
@@ -75,12 +76,12 @@ fn a_small_fleet_uses_every_host() {
 }
 
 #[test]
-fn cells_keep_to_a_run_of_names_and_no_host_stands_by_for_many() {
+fn hosts_that_are_named_by_rack_are_in_cells_of_three_racks_and_none_stands_by_for_many() {
     let hosts = fleet(999, |at| at / 4);
     let number = |name: &HostName| hosts.iter().position(|it| it.owner.host == *name).unwrap();
     let mut watchers = BTreeMap::new();
     for cell in cells(&hosts, 3) {
-        assert!(number(&cell.members[2]) - number(&cell.members[0]) <= 16, "{cell:?}");
+        assert_eq!(BTreeSet::from_iter(cell.members.iter().map(|it| number(it) / 320)).len(), 3, "{cell:?}");
         cell.standbys.into_iter().for_each(|host| *watchers.entry(host).or_insert(0) += 1);
     }
     assert!(watchers.values().all(|&cells| cells <= 8), "{watchers:?}");
@@ -104,7 +105,9 @@ fn two_cells_that_lose_a_host_take_different_spares_or_else_borrow_different_hos
         let mut hosts = fleet(30 + spares, |at| at);
         // Spares that hold nothing have settled on nothing.
         let before = settle(&mut hosts[..30]);
-        (hosts[1].silence, hosts[4].draining) = (GONE, true);
+        let [dead, drained] =
+            [0, 1].map(|cell| hosts.iter().position(|it| it.owner.host == before[cell].members[1]).unwrap());
+        (hosts[dead].silence, hosts[drained].draining) = (GONE, true);
         let after = settle(&mut hosts);
         let [a, b] = changed(&before, &after)[..] else { panic!("{after:?}") };
         let newcomer = |cell: &Cell, old: &Cell| Vec::from_iter(&holders(cell) - &holders(old));
@@ -146,6 +149,38 @@ fn cells_on_one_machine_break_up_once_they_could_all_span_more() {
     (1..12).for_each(|at| join(&mut hosts, 21 + 2 * at, 1 + at % 2));
     let after = settle(&mut hosts);
     assert!(after.iter().all(|cell| span(&hosts, cell) == 3), "{after:?}");
+}
+
+/// Zones of any sizes, in any order of names, are given to a fleet that has settled without them. Then hosts are lost.
+#[test]
+fn every_cell_spans_as_many_zones_as_there_are() {
+    for seed in 0..300 {
+        let rng = &mut SmallRng::seed_from_u64(seed);
+        let (zones, each) = (rng.random_range(1..6), 3 * rng.random_range(1..4));
+        let mut hosts = fleet(zones * each, |at| at);
+        let mut zone_of = Vec::from_iter((0..hosts.len()).map(|at| format!("zone-{}", at / each)));
+        if rng.random() {
+            zone_of.shuffle(rng);
+        }
+        let before = if rng.random() { settle(&mut hosts) } else { cells(&hosts, 3) };
+        hosts.iter_mut().for_each(|host| _ = host.ties.get_or_insert_default());
+        for (at, zone) in zone_of.iter().enumerate() {
+            assert_eq!(cells(&hosts, 3), before, "seed {seed}: cells change before every host has a zone");
+            hosts[at].ties.get_or_insert_default().zone = Some(zone.clone());
+        }
+        for lost in [None, Some(rng.random_range(0..hosts.len()))] {
+            lost.iter().for_each(|lost| hosts[*lost].silence = GONE);
+            for _ in 0..3 {
+                let planned = cells(&hosts, 3);
+                hosts.iter_mut().for_each(|host| settle_one(host, &planned));
+            }
+            let alive = hosts.iter().filter(|host| host.silence < GONE).count();
+            for cell in cells(&hosts, 3) {
+                assert_eq!(holders(&cell).len(), alive.min(3), "seed {seed}: {cell:?}");
+                assert!(cell.zones.len() >= zones.min(3), "seed {seed}: {cell:?}");
+            }
+        }
+    }
 }
 
 /// Hosts start with any mirrors at all, and act on lists of different ages.

@@ -1,0 +1,31 @@
+// Preloaded into a node, it makes the disk misbehave for as long as the file $BAD_DISKS/PID.FAULT exists.
+#define _GNU_SOURCE
+#include <dlfcn.h>
+#include <errno.h>
+#include <stdio.h>
+#include <stdlib.h>
+#include <unistd.h>
+
+#define REAL(name) ((__typeof__(&name))dlsym(RTLD_NEXT, #name))
+
+static int has(const char *fault) {
+    char path[4096];
+    snprintf(path, sizeof path, "%s/%d.%s", getenv("BAD_DISKS"), getpid(), fault);
+    return access(path, F_OK) == 0;
+}
+
+static int failure(void) {
+    errno = EIO;
+    return -1;
+}
+
+int fdatasync(int file) {
+    while (has("hangs")) usleep(10000);
+    if (has("is-slow")) usleep(1200000);
+    return has("fails-writes") ? failure() : REAL(fdatasync)(file);
+}
+
+ssize_t pread64(int file, void *into, size_t count, off64_t offset) {
+    while (has("hangs-on-reads")) usleep(10000);
+    return has("fails-reads") ? failure() : REAL(pread64)(file, into, count, offset);
+}
