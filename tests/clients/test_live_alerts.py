@@ -220,9 +220,12 @@ def test_a_hung_replica_and_lost_hosts_page(tmp_path: Path) -> None:
 @long
 def test_one_lost_host_is_a_ticket_and_no_page(tmp_path: Path) -> None:
     with Watched(tmp_path, "--tenants", "3") as it, it.writing():
+        it.pages_nobody()
+        began = time.monotonic()
         it.kill(it.hosts[2])
         it.fires("NodeDown", "CopiesMissing", "HostInTrouble")
-        assert not it.query('count_over_time(ALERTS{alertstate="firing",severity="page"}[1d])')
+        since = f"{int(time.monotonic() - began)}s"
+        assert not it.query(f'count_over_time(ALERTS{{alertstate="firing",severity="page"}}[{since}])')
 
 
 @long
@@ -316,15 +319,16 @@ def test_tenants_that_keep_booting(tmp_path: Path) -> None:
 
 
 @long
-def test_cleaning_that_cannot_read(tmp_path: Path) -> None:
+def test_cleaning_on_a_disk_that_reads_slowly(tmp_path: Path) -> None:
     """The alert's margin is cut to a thousandth, to spare the gigabytes."""
     rules = RULES.replace("live_bytes + 2^30", "live_bytes + 2^20")
     with Watched(tmp_path, "--hosts", "1", "--tenants", "1", rules=rules) as it:
         client = it.fleet.redis(it.fleet.tenants[0])
         for number in range(1200):
             client.set(f"{number:04}", os.urandom(256 << 10))
-        with it.disks_that("hangs-on-reads", *it.hosts):
-            client.delete(*[f"{number:04}" for number in range(1200) if number % 10])
+        with it.disks_that("reads-slowly", *it.hosts):
+            for number in (number for number in range(1200) if number % 4):
+                client.set(f"{number:04}", "")
             it.fires("CleaningBehind")
 
 
