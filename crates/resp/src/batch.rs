@@ -193,6 +193,9 @@ impl Batch {
                     sweeper::schedule(&self.job.shared, session, agenda);
                 }
                 let (writers, request_bytes) = self.advance(commands);
+                if writers != 0 {
+                    self.job.shared.sweeper.note_write();
+                }
                 let ticket = agenda.unstarted.map(|_| ticket);
                 channel.push(Gated { pending, commands, writers, ticket }, request_bytes + reply_bytes);
                 charge.merge(replies_charge);

@@ -3,13 +3,20 @@
 //! A tenant has a task here only while it has such work, and the task sleeps until that is due. Each new generation
 //! looks once for what the ones before it left.
 
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::{
+    collections::BTreeMap,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
+    time::Duration,
+};
 
 use keelbox_enclave::{Enclave, Error, Session, Txn};
 use parking_lot::Mutex;
 use tokio::{
     sync::Notify,
-    time::{Instant, sleep, sleep_until},
+    time::{Instant, sleep, sleep_until, timeout},
 };
 
 use crate::{
@@ -19,6 +26,8 @@ use crate::{
 
 /// Work waits this long, so that one commit does much of it. Commands do not depend on it being done.
 const GATHER: Duration = Duration::from_millis(500);
+/// Storing when lifetimes began then waits this much longer for a client's write, whose commit and anchor it can share.
+const AWAIT_WRITE: Duration = Duration::from_secs(2);
 /// The host's clock may run at another rate than the ledger's, so a long sleep is cut into these.
 const LONGEST_SLEEP: Duration = Duration::from_secs(60);
 const NEW_GENERATION_POLL: Duration = Duration::from_millis(500);
@@ -29,6 +38,24 @@ const STEP_ITEMS: usize = 256;
 pub struct Sweeper {
     state: Mutex<State>,
     changed: Notify,
+    awaits_write: AtomicBool,
+    written: Notify,
+}
+
+impl Sweeper {
+    /// A client has written into the open commit.
+    pub fn note_write(&self) {
+        if self.awaits_write.load(Relaxed) {
+            self.written.notify_waiters();
+        }
+    }
+
+    async fn await_write(&self, patience: Duration) {
+        let written = self.written.notified();
+        self.awaits_write.store(true, Relaxed);
+        let _ = timeout(patience, written).await;
+        self.awaits_write.store(false, Relaxed);
+    }
 }
 
 #[derive(Default)]
@@ -119,6 +146,10 @@ async fn run(shared: Arc<Shared>, mut session: Session) {
         {
             not_before = Instant::now() + GATHER / 4;
             continue;
+        }
+        let left = agenda.deadline.unwrap_or(u64::MAX).saturating_sub(session.time().as_millis());
+        if !agenda.has_garbage && left > 0 {
+            sweeper.await_write(AWAIT_WRITE.min(Duration::from_millis(left))).await;
         }
         let agenda = std::mem::take(&mut sweeper.state.lock().agenda);
         let left = sweep(&shared, &session, agenda).await;

@@ -6,7 +6,7 @@
 
 use bytes::Bytes;
 use keelbox_enclave::{
-    Blob,
+    Blob, COMMIT_WINDOW,
     Space::{self, Due, Fields, Flush, KeyMeta, Records},
 };
 
@@ -61,8 +61,10 @@ impl Agenda {
         match expiry {
             Expiry::Never => {}
             Expiry::At(time) => self.merge(Self { deadline: Some(time), ..Self::default() }),
-            Expiry::After { generation, ticket, .. } => {
-                self.merge(Self { unstarted: Some((generation, ticket)), ..Self::default() })
+            Expiry::After { generation, ticket, millis, latest_start } => {
+                let date = latest_start.unwrap_or(0).saturating_sub(COMMIT_WINDOW.as_millis() as u64);
+                let deadline = Some(date.saturating_add(millis));
+                self.merge(Self { unstarted: Some((generation, ticket)), deadline, has_garbage: false })
             }
         }
     }
@@ -235,7 +237,7 @@ impl Keyspace<'_, '_> {
             return Err(Wait::Time.into());
         }
         let expired = self.txn.count_expired()?;
-        // The last half second's lifetimes are not listed by their deadlines yet. Looking deletes those that have ended.
+        // The newest lifetimes are not listed by their deadlines yet. Looking deletes those that have ended.
         for (due, _) in self.txn.scan_range(Due, &[DUE_START], Some(&[DUE_START + 1]), usize::MAX)? {
             self.meta(unpack::<2>(&due[1..])?.1)?;
         }
