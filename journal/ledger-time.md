@@ -1,5 +1,7 @@
 # The ledger's time
 
+This is the first design, in which the leader told the time. [A majority now does](majority-time.md).
+
 The host sets an enclave's clock. Set back, it made `If-Modified-Since` answer 304 after an overwrite and revived expired URLs. Set ahead, it
 swept acknowledged uploads. Key expiry would have added the same faults to every read. So time had to come from the ledger, on the answers that
 gate replies anyway. It must never go back, no one replica's clock may move it, and a read must bring the present time.
