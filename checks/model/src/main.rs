@@ -5,6 +5,7 @@ use std::{env, process::ExitCode, thread};
 use keelbox_model::{
     Search,
     chain::{self, Chain},
+    eras::{self, Eras},
     mirrors::{self, Mirrors},
     replicas::{self, Replicas},
     search,
@@ -14,7 +15,7 @@ use keelbox_model::{
     witnesses::{Bounds, Fault, Witnesses},
 };
 
-const MODELS: [&str; 6] = ["chain", "mirrors", "replicas", "starts", "volumes", "witnesses"];
+const MODELS: [&str; 7] = ["chain", "eras", "mirrors", "replicas", "starts", "volumes", "witnesses"];
 
 fn main() -> ExitCode {
     let threads = thread::available_parallelism().map_or(1, usize::from);
@@ -36,6 +37,17 @@ fn main() -> ExitCode {
                     let budget = chain::Budget { clones, writes, reads, cleanings, uploads };
                     report(format!("chain {budget:?}"), search(Chain::new(budget, None), threads));
                 }
+            }
+            "eras" => {
+                let budget = eras::Budget {
+                    writes: 2,
+                    boots: 1,
+                    reuses: 1,
+                    rewinds: 1,
+                    forgettings: 2,
+                    reinstatements: 2,
+                };
+                report(format!("eras {budget:?}"), search(Eras { budget, flaws: &[] }, threads));
             }
             "mirrors" => {
                 for (hosts, mirrors, commits, fences, power_cuts, lost_disks) in

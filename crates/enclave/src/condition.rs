@@ -70,7 +70,7 @@ impl fmt::Display for Condition {
             Self::Cloned => f.write_str("cloned"),
             Self::Misses { host } => write!(f, "not hearing {host}"),
             Self::LedgerWentBack => f.write_str(crate::LEDGER_WENT_BACK),
-            Self::KeepsGivenUpWrites => f.write_str("keeping writes that `keelbox reinstate` has left out"),
+            Self::KeepsGivenUpWrites => f.write_str("keeping writes that a reinstatement has left out"),
         }
     }
 }

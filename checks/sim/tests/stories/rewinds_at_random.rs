@@ -45,6 +45,8 @@ struct Storm {
     living: BTreeMap<TenantName, TenantId>,
     writes: Vec<Write>,
     side: Side,
+    /// Which of the lost and the rival writes the ledger has.
+    in_ledger: Side,
 }
 
 impl Storm {
@@ -180,10 +182,10 @@ impl Storm {
             if is_dark { ", and run alone" } else { "" }
         );
         let outage = *[0, 0, 1000].choose(&mut self.fleet.world.rng).unwrap();
-        put_back_after(&mut self.fleet, &ledger, outage);
+        let right = put_back_after(&mut self.fleet, &ledger, outage);
 
         // Those that have forgotten run alone, and fork the chains.
-        self.side = Side::Rival;
+        (self.side, self.in_ledger) = (Side::Rival, Side::Rival);
         for _ in 0..if is_dark { self.fleet.world.rng.random_range(1..=6) } else { 0 } {
             forgetful.iter().for_each(|&host| self.fleet.restart(host));
             self.fleet.run_for(2000);
@@ -194,6 +196,13 @@ impl Storm {
         }
         self.fleet.start_all();
         self.fleet.run_for(SAVED);
+        if is_dark && self.one_in(3) {
+            println!("the right ledger is back");
+            put_back_after(&mut self.fleet, &right, outage);
+            self.fleet.run_for(SAVED);
+            self.in_ledger = Side::Lost;
+            return false;
+        }
         let is_lost =
             |it: &Write| it.side == Side::Lost && self.living.values().any(|&id| id == it.receipt.tenant());
         self.writes.iter().any(is_lost)
@@ -258,8 +267,9 @@ impl Storm {
                     let keeps_rival = is_living && has_rival && self.one_in(2);
                     let newest =
                         dispute.lost.iter().map(|it| it.lineage.head()).max_by_key(|it| it.era()).unwrap();
+                    let keeps_ledger = keeps_rival == (self.in_ledger == Side::Rival);
                     keep =
-                        if keeps_rival { Keep::Ledger } else { Keep::Head(newest.last.hash().to_string()) };
+                        if keeps_ledger { Keep::Ledger } else { Keep::Head(newest.last.hash().to_string()) };
                     let other = if keeps_rival { Side::Lost } else { Side::Rival };
                     let is_other =
                         |it: &&mut Write| it.receipt.tenant() == dispute.tenant && it.side == other;
@@ -346,7 +356,8 @@ fn no_write_that_a_holder_remembers_is_lost_unless_the_operator_chooses() {
             let mut fleet = Fleet::start(seed, Shape { hosts: 4, copies: 3, tenants: 2, ..Shape::default() });
             let heads = [0, 1].map(|tenant| fleet.head(tenant).unwrap());
             let living = heads.map(|head| (head.descriptor().name.clone(), head.tenant())).into();
-            let mut storm = Storm { fleet, living, writes: Vec::new(), side: Side::Common };
+            let mut storm =
+                Storm { fleet, living, writes: Vec::new(), side: Side::Common, in_ledger: Side::Common };
             (0..REWINDS).for_each(|_| storm.round());
         };
         std::panic::catch_unwind(storm).inspect_err(|_| println!("seed {seed} has failed")).is_err()
