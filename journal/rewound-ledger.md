@@ -1,5 +1,7 @@
 # A ledger that goes back
 
+[Eras](eras.md) have since replaced the two generations, the way out and `--keep-ledger`.
+
 ## The problem
 
 With old copies of all the replicas put back, hosts opened the old anchored version, fenced, served it, and removed the newer

@@ -62,6 +62,14 @@ impl Writer {
         self.fence(FenceKind::Boot, |_| ())
     }
 
+    /// The fence that carries on from this writer's head, in a ledger that has gone back to `in_ledger`.
+    #[cfg(test)]
+    pub(crate) fn reinstate(&mut self, in_ledger: &Head) -> Record {
+        let rank = (keelbox_chain::Era(self.head.era().0 + 1), self.head.generation().number + 1);
+        let kept = keelbox_chain::Lineage::of(&self.head);
+        self.advance(Head::reinstate(Some(in_ledger), &kept, rank, self.machine.random(), &self.key))
+    }
+
     fn advance(&mut self, record: Record) -> Record {
         self.head.advance(record.clone());
         record

@@ -61,6 +61,21 @@ fn an_anchor_is_taken_until_its_deadline_and_never_after_but_its_resend_is_still
 }
 
 #[test]
+fn the_anchors_that_a_reinstatement_brings_in_are_dated_by_its_fence() {
+    let mut state = State { now: LedgerTime::from_millis(1000), ..State::default() };
+    let mut writer = created(&mut state, "a", "h");
+    append(&mut state, [writer.anchor()]);
+    let in_ledger = writer.head.clone();
+    writer.anchor();
+    for (millis, fence) in [(9000, writer.reinstate(&in_ledger)), (20_000, writer.boot())] {
+        state.now = LedgerTime::from_millis(millis);
+        assert_eq!(append(&mut state, [fence.clone()]), [PUBLISHED]);
+        let inherited = state.inherited_time(fence.tenant(), fence.generation()).unwrap();
+        assert_eq!(inherited.latest.as_millis(), 9000);
+    }
+}
+
+#[test]
 fn only_a_creation_starts_a_chain_and_a_name_has_one_living_tenant() {
     let mut state = State::default();
     let mut stranger = writer("a", "h");
