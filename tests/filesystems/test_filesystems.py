@@ -13,6 +13,7 @@ import threading
 import time
 from collections.abc import Callable, Iterator
 from contextlib import ExitStack, contextmanager, suppress
+from functools import partial
 from pathlib import Path
 from typing import Any
 
@@ -347,7 +348,7 @@ def test_replacements_on_a_full_disk_leave_room_for_deletes(disk: Disk) -> None:
         records, neighbour = (client(fleet, tenant) for tenant in fleet.tenants)
         neighbour.set("key", 1)
         value, count = os.urandom(8000), 0
-        while is_taken(lambda: records.mset({count + key: value for key in range(50)})):
+        while is_taken(partial(records.mset, {count + key: value for key in range(50)})):
             count += 50
         # Far apart, so that no segment becomes worth cleaning.
         for first in range(0, count // 4, 10):

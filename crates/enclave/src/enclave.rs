@@ -123,7 +123,7 @@ impl Enclave {
         let enclave = Self {
             env: env.clone(),
             committer: Committer::start(env.clone()),
-            relays: Arc::default(),
+            relays: Arc::new(Relays::new(&env)),
             tenants: Arc::default(),
             unread_groups: watch::Sender::new(groups),
         };

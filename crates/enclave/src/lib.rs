@@ -42,6 +42,7 @@ mod serving;
 mod session;
 mod signal;
 mod tenant;
+mod trunk;
 mod tunnel;
 mod usage;
 

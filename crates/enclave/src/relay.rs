@@ -1,25 +1,26 @@
 //! Finding a tenant: here, or through a byte tunnel to its owner.
 //!
-//! The far end says which run it is. After that a tunnel adds nothing and retries nothing, and the owner serves it like
+//! Tunnels share [trunks](crate::trunk), whose far end says which run it is. A tunnel adds nothing and retries nothing, and the owner serves it like
 //! any client's connection.
 
-use std::{collections::BTreeMap, io, time::Duration};
+use std::{collections::BTreeMap, io, sync::Arc, time::Duration};
 
-use keelbox_chain::{Head, Owner, RunId, TenantName};
+use futures::FutureExt;
+use keelbox_chain::{Head, Owner, TenantName};
 use keelbox_machine::Stream;
-use keelbox_seal::{Peer, Role};
+use keelbox_seal::Role;
 use keelbox_wire::Services;
 use parking_lot::Mutex;
 use tokio::{
-    io::{AsyncReadExt, AsyncWriteExt},
     sync::mpsc,
     time::{Instant, sleep, timeout_at},
 };
 
 use crate::{
     Condition, Enclave, Error, Tenant,
-    env::{Event, stopping},
+    env::{Env, Event, stopping},
     phase::Phase,
+    trunk::{self, Trunks},
     tunnel::Tunnels,
 };
 
@@ -29,8 +30,6 @@ const DIAL_LIMIT: Duration = Duration::from_millis(2500);
 const SLOW_DIAL: Duration = Duration::from_millis(50);
 /// A mirror's head names the owner if that has claimed the copy this lately.
 const FRESH_CLAIM: Duration = Duration::from_secs(1);
-/// Tunnels that wait for a front end to take them.
-const ARRIVAL_QUEUE_TUNNELS: usize = 1024;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Protocol {
@@ -54,10 +53,18 @@ pub enum Route {
     Relay(Stream, Owner),
 }
 
-#[derive(Default)]
 pub(crate) struct Relays {
-    arrivals: Mutex<BTreeMap<Protocol, mpsc::Sender<Stream>>>,
+    /// A front end takes each tunnel at once, as a stranger, and those have a budget.
+    arrivals: Mutex<BTreeMap<Protocol, mpsc::UnboundedSender<Stream>>>,
+    trunks: Arc<Trunks>,
     tunnels: Tunnels,
+}
+
+impl Relays {
+    pub fn new(env: &Env) -> Self {
+        let trunks = Trunks::new(env.node.clone(), env.shares.clone());
+        Self { arrivals: Mutex::default(), trunks, tunnels: Tunnels::default() }
+    }
 }
 
 enum Place {
@@ -111,7 +118,8 @@ impl Enclave {
                 ));
             }
             let owner = head.descriptor().owner.clone();
-            let dial = self.dial(&owner, protocol);
+            // After a restart, the run that answers is not yet the one that the head names.
+            let dial = self.relays.trunks.open(&owner, protocol.service(), name);
             let dialled = tokio::select! {
                 biased;
                 dialled = timeout_at(began + DIAL_LIMIT, dial) => dialled.unwrap_or_else(|late| Err(late.into())),
@@ -137,19 +145,9 @@ impl Enclave {
         }
     }
 
-    /// Returns the run that has answered too. After a restart it is not yet the one that the head names.
-    async fn dial(&self, owner: &Owner, protocol: Protocol) -> io::Result<(Stream, RunId)> {
-        let peer = Peer::new(Role::Enclave, owner.host.as_str());
-        let mut stream =
-            self.env.node.connect(&owner.address, &peer, protocol.service()).await?.into_stream();
-        let mut run = RunId(Default::default());
-        stream.read_exact(&mut run.0).await?;
-        Ok((stream, run))
-    }
-
     /// The far ends of other hosts' tunnels. One front end takes each protocol's.
-    pub fn relayed(&self, protocol: Protocol) -> mpsc::Receiver<Stream> {
-        let (arrive, arrivals) = mpsc::channel(ARRIVAL_QUEUE_TUNNELS);
+    pub fn relayed(&self, protocol: Protocol) -> mpsc::UnboundedReceiver<Stream> {
+        let (arrive, arrivals) = mpsc::unbounded_channel();
         self.relays.arrivals.lock().insert(protocol, arrive);
         arrivals
     }
@@ -210,18 +208,11 @@ async fn pause_since(began: Instant) {
 
 pub(crate) fn register(enclave: &Enclave, services: &mut Services) {
     for protocol in [Protocol::Records, Protocol::Files] {
-        let (relays, run) = (enclave.relays.clone(), enclave.env.me.run);
+        let (relays, env) = (enclave.relays.clone(), enclave.env.clone());
         services.add(protocol.service(), &[Role::Enclave], move |_, link| {
-            let arrive = relays.arrivals.lock().get(&protocol).cloned();
-            async move {
-                let mut stream = link.into_stream();
-                if stream.write_all(&run.0).await.is_ok()
-                    && stream.flush().await.is_ok()
-                    && let Some(arrive) = arrive
-                {
-                    let _ = arrive.send(stream).await;
-                }
-            }
+            let relays = relays.clone();
+            let arrive = move || relays.arrivals.lock().get(&protocol).cloned();
+            trunk::serve(link.into_stream(), env.me.run, env.shares.clone(), arrive).map(drop)
         });
     }
     let (relays, env) = (enclave.relays.clone(), enclave.env.clone());

@@ -78,8 +78,9 @@ impl Pool {
         self.bytes / 768
     }
 
-    /// How full the pool may become through a tenant that then holds `held` bytes.
-    fn ceiling(&self, held: usize, of: Use) -> usize {
+    /// How full the pool may become through a tenant that then holds `held` bytes of this use.
+    fn ceiling(&self, held: usize, of: Use, share: &Share) -> usize {
+        let in_all = || held + share.held_bytes().saturating_sub(share.0.held[of as usize].load(SeqCst));
         let sixteenths = match of {
             _ if held <= self.bytes / 4096 => return usize::MAX,
             // Others can be forced past their ceilings, and must not take this part with them.
@@ -89,6 +90,8 @@ impl Pool {
             _ if held <= self.small_bytes() => 15,
             _ if held <= self.modest_bytes() => 13,
             Use::Transactions => 12,
+            // A pool of some hundred connections is no match for a tenant that has filled its share.
+            Use::Connections if in_all() <= self.bytes / 12 => 12,
             _ if held <= self.bytes / 2 => 10,
             _ => 0,
         };
@@ -101,10 +104,10 @@ impl Pool {
     }
 
     /// The ceiling, less the backlog for a tenant that writes much.
-    fn present_ceiling(&self, held: usize, of: Use) -> usize {
+    fn present_ceiling(&self, held: usize, of: Use, share: &Share) -> usize {
         let writes_much = matches!(of, Use::Transactions) && held > self.modest_bytes();
         let backlog_bytes = self.backlog_bytes.get().filter(|_| writes_much).map_or(0, |gauge| gauge());
-        self.ceiling(held, of).saturating_sub(backlog_bytes)
+        self.ceiling(held, of, share).saturating_sub(backlog_bytes)
     }
 
     /// Adds `change`, which may have wrapped round, to what a tenant holds.
@@ -143,7 +146,8 @@ impl Share {
         Charge { share: self.clone(), of: Use::Transactions, bytes: 0 }
     }
 
-    pub(crate) fn connection_charge(&self, bytes: usize) -> Result<Charge, Exhausted> {
+    /// For what a connection holds even while it is idle.
+    pub fn connection_charge(&self, bytes: usize) -> Result<Charge, Exhausted> {
         let mut charge = Charge { share: self.clone(), of: Use::Connections, bytes: 0 };
         charge.try_resize(bytes).map(|()| charge)
     }
@@ -181,7 +185,7 @@ impl Charge {
             return Ok(());
         };
         let (held, pool) = (&self.share.0.held[self.of as usize], &self.share.0.host.pool);
-        let ceiling = pool.present_ceiling(held.load(SeqCst).saturating_add(more), self.of);
+        let ceiling = pool.present_ceiling(held.load(SeqCst).saturating_add(more), self.of, &self.share);
         let take = |used: usize| used.checked_add(more).filter(|used| *used <= ceiling);
         pool.used.fetch_update(SeqCst, SeqCst, take).map_err(|_| Exhausted)?;
         pool.note(held, more);
@@ -197,7 +201,7 @@ impl Charge {
         let account = self.share.0.clone();
         let pool = &account.host.pool;
         let is_shedding = account.sheds_until.lock().is_some_and(|until| Instant::now() < until);
-        if is_shedding || bytes > pool.ceiling(bytes, self.of) {
+        if is_shedding || bytes > pool.ceiling(bytes, self.of, &self.share) {
             return Err(Exhausted);
         }
         let wait = async {
@@ -236,7 +240,15 @@ impl Charge {
     /// Whether the share would allow what its tenant now holds.
     pub fn is_within_share(&self) -> bool {
         let pool = &self.share.0.host.pool;
-        pool.used_bytes() <= pool.ceiling(self.share.0.held[self.of as usize].load(SeqCst), self.of)
+        pool.used_bytes()
+            <= pool.ceiling(self.share.0.held[self.of as usize].load(SeqCst), self.of, &self.share)
+    }
+
+    /// Whether forced charges have taken the tenant past its share, and the pool nearly to its end. What a client has left
+    /// unread must then go with its connection.
+    pub fn is_crowding_others(&self) -> bool {
+        let pool = &self.share.0.host.pool;
+        self.bytes > 0 && pool.used_bytes() > pool.bytes / 8 * 7 && !self.is_within_share()
     }
 
     /// Takes over another charge of the same share and kind.
@@ -316,6 +328,18 @@ mod tests {
         assert!(greedy.iter().all(|charge| !charge.is_within_share()));
         let quiet = take_all(&shares.of("quiet"));
         assert!(quiet.bytes() == MIB / 2 && quiet.is_within_share());
+    }
+
+    #[tokio::test]
+    async fn a_tenant_with_idle_and_unread_connections_leaves_room_for_a_neighbours_pool() {
+        let shares = shares();
+        let connect = |name, count| {
+            Vec::from_iter((0..count).map_while(|_| shares.of(name).connection_charge(32 << 10).ok()))
+        };
+        let _idle = connect("greedy", 2060);
+        let mut unread = take_all(&shares.of("greedy"));
+        unread.force(unread.bytes() + 15 * MIB);
+        assert_eq!((connect("greedy", 1).len(), connect("neighbour", 900).len()), (0, 900));
     }
 
     #[tokio::test]

@@ -47,7 +47,7 @@ impl Connection {
                 }
                 Admitted::Relayed(name, relay) => {
                     let share = self.server.enclave.share(&name);
-                    let charge = share.try_charge(RELAY_BYTES).map_err(|_| overloaded())?;
+                    let charge = share.connection_charge(RELAY_BYTES).map_err(|_| overloaded())?;
                     self.client.admit(&share).map_err(|_| overloaded())?;
                     self.end = Some(End::Relay(relay, charge));
                     return Ok(None);

@@ -8,15 +8,23 @@ mod frames;
 mod script;
 mod transcript;
 
-use std::{future::poll_fn, io, pin::pin, sync::Arc, task::Poll, time::Duration};
+use std::{
+    future::poll_fn,
+    io,
+    mem::{self, MaybeUninit},
+    pin::{Pin, pin},
+    sync::Arc,
+    task::{Poll, ready},
+    time::Duration,
+};
 
 use bytes::{Bytes, BytesMut};
 use keelbox_chain::{Owner, TenantName};
-use keelbox_enclave::{Enclave, Protocol, Route, Tenant};
+use keelbox_enclave::{Charge, Enclave, Protocol, Route, Tenant};
 use keelbox_machine::Stream;
 use parking_lot::Mutex;
 use tokio::{
-    io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt},
+    io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, ReadBuf},
     time::{Instant, sleep, timeout, timeout_at},
 };
 use tokio_io_timeout::TimeoutWriter;
@@ -28,8 +36,10 @@ use self::{
 };
 use crate::{Server, channel::STALL_LIMIT, connection::CLOSING_LIMIT, flight, reply::Reply};
 
-/// What a relay holds besides its client's connection: the link to the owner, the buffers and the transcript.
-pub const RELAY_BYTES: usize = 160 << 10;
+/// What an idle relay holds besides its client's connection. Bytes on their way through are charged as they come.
+pub const RELAY_BYTES: usize = 8 << 10;
+/// What each direction, and the transcript, may hold of that without a charge of their own.
+const UNCHARGED_BYTES: usize = 2 << 10;
 /// One TLS record, in each direction.
 const BUFFER_BYTES: usize = 16 << 10;
 /// Longer than the owner takes to give up on the ledger, so that its own answer comes first.
@@ -151,7 +161,8 @@ impl Relay {
         let mut to_client = pin!(impatient(to_client));
         write(&mut to_client, &upstream.greeting).await.ok()?;
         let (transcript, mut output) = (Mutex::new(transcript), BytesMut::new());
-        transcript.lock().charge = Some(enclave.share(&name).empty_charge());
+        let share = enclave.share(&name);
+        transcript.lock().charge = Some(share.empty_charge());
         let stopping = &enclave.env().stopping;
         let mut parting = pin!(part(&transcript, stopping.cancelled()));
         // The runs that may yet apply a write that was answered `UNKNOWN`, which nothing later may pass.
@@ -161,9 +172,9 @@ impl Relay {
             let (from_owner, to_owner) = tokio::io::split(stream);
             let ending = tokio::select! {
                 biased;
-                () = pass_requests(&transcript, &mut from_client, &mut input, to_owner) => return None,
+                () = pass_requests(&transcript, &mut from_client, &mut input, to_owner, share.empty_charge()) => return None,
                 () = &mut parting => return None,
-                ending = pass_replies(&transcript, from_owner, &mut to_client, &mut since) => ending.ok()?,
+                ending = pass_replies(&transcript, from_owner, &mut to_client, &mut since, share.empty_charge()) => ending.ok()?,
             };
             // A link's end is authenticated. A pipe within this process also ends when its other side has panicked.
             let ending =
@@ -189,7 +200,7 @@ impl Relay {
             }
         }
         let error = if stopping.is_cancelled() { STOPPING } else { NO_OWNER };
-        let mut transcript = std::mem::replace(&mut *transcript.lock(), Transcript::new(Script::default()));
+        let mut transcript = mem::replace(&mut *transcript.lock(), Transcript::new(Script::default()));
         turn_down(error, &mut transcript, &mut input, &mut from_client, &mut to_client).await
     }
 }
@@ -244,18 +255,19 @@ async fn pass_requests(
     client: &mut (impl AsyncRead + Unpin),
     input: &mut BytesMut,
     mut owner: impl AsyncWrite + Unpin,
+    mut charge: Charge,
 ) {
     let passing = async {
         let again = transcript.lock().unanswered();
         write(&mut owner, &again).await?;
+        drop(again);
         loop {
             let Some(requests) =
                 Some(transcript.lock()).filter(|it| it.is_open()).map(|mut it| it.send(input))
             else {
                 return Ok(());
             };
-            write(&mut owner, &requests).await?;
-            drop(requests);
+            pass_on(&mut owner, requests, &mut charge).await?;
             if read(client, input).await.unwrap_or(0) == 0 {
                 // The owner still sends the replies that it owes, and then closes.
                 transcript.lock().stop_following();
@@ -273,6 +285,7 @@ async fn pass_replies(
     mut owner: impl AsyncRead + Unpin,
     client: &mut (impl AsyncWrite + Unpin),
     since: &mut Option<Instant>,
+    mut charge: Charge,
 ) -> io::Result<Ending> {
     let (mut input, mut output) = (BytesMut::new(), BytesMut::new());
     let mut alarm = None;
@@ -302,16 +315,33 @@ async fn pass_replies(
             ending = ending => return Ok(ending),
         }
         if !output.is_empty() {
-            write(client, &output).await?;
+            pass_on(client, mem::take(&mut output), &mut charge).await?;
             (*since, alarm) = (None, None);
         }
-        output.clear();
     }
 }
 
+/// No buffer is kept while there is nothing to read.
 async fn read(from: &mut (impl AsyncRead + Unpin), into: &mut BytesMut) -> io::Result<usize> {
-    into.reserve(BUFFER_BYTES);
-    from.take(BUFFER_BYTES as u64).read_buf(into).await
+    poll_fn(|context| {
+        if into.is_empty() {
+            *into = BytesMut::new();
+        }
+        let mut buffer = [MaybeUninit::uninit(); BUFFER_BYTES];
+        let mut buffer = ReadBuf::uninit(&mut buffer);
+        ready!(Pin::new(&mut *from).poll_read(context, &mut buffer))?;
+        into.extend_from_slice(buffer.filled());
+        Poll::Ready(Ok(buffer.filled().len()))
+    })
+    .await
+}
+
+/// Writes bytes, which are charged until they have gone.
+async fn pass_on(to: &mut (impl AsyncWrite + Unpin), bytes: BytesMut, charge: &mut Charge) -> io::Result<()> {
+    charge.force(bytes.len().saturating_sub(UNCHARGED_BYTES));
+    let written = write(to, &bytes).await;
+    charge.force(0);
+    written
 }
 
 async fn write(to: &mut (impl AsyncWrite + Unpin), bytes: &[u8]) -> io::Result<()> {
@@ -339,7 +369,9 @@ mod tests {
         owner.write_all(&b"+OK\r\n".repeat(200)).await.unwrap();
         let (transcript, mut near) = (Mutex::new(Transcript::new(Script::default())), pin!(impatient(near)));
         let mut since = None;
-        let passed = pass_replies(&transcript, far, &mut near, &mut since);
+        let charge =
+            keelbox_shares::Shares::new(keelbox_machine::Machine::os(), 1 << 20).of("t").empty_charge();
+        let passed = pass_replies(&transcript, far, &mut near, &mut since, charge);
         assert!(matches!(timeout(2 * STALL_LIMIT, passed).await, Ok(Err(_))));
     }
 }

@@ -10,7 +10,7 @@ use std::collections::VecDeque;
 use bytes::{Buf, Bytes, BytesMut};
 use keelbox_enclave::Charge;
 
-use super::{Script, frames::Frames};
+use super::{Script, UNCHARGED_BYTES, frames::Frames};
 use crate::{
     commands::table::{self, Effect, Spec},
     parser::{Limits, Parser, Request},
@@ -89,7 +89,7 @@ pub struct Transcript {
     forgotten: usize,
     sent: VecDeque<Sent>,
     kept_bytes: usize,
-    /// For what is kept beyond [`KEPT_BYTES`].
+    /// For what is kept.
     pub charge: Option<Charge>,
     /// How many of `sent`, from the front, the owner has refused.
     refused: usize,
@@ -277,13 +277,15 @@ impl Transcript {
 
     /// Whether this much may be kept in all.
     fn make_room(&mut self, bytes: usize) -> bool {
-        let beyond = bytes.saturating_sub(KEPT_BYTES).next_multiple_of(KEPT_BYTES);
+        let held_bytes = bytes + self.sent.capacity() * size_of::<Sent>();
+        let charged_bytes = held_bytes.saturating_sub(UNCHARGED_BYTES).next_multiple_of(UNCHARGED_BYTES);
         match &mut self.charge {
-            Some(charge) if charge.bytes() != beyond => {
-                bytes <= MOST_KEPT_BYTES && charge.try_resize(beyond).is_ok()
+            Some(charge) if bytes <= KEPT_BYTES => {
+                charge.force(charged_bytes);
+                true
             }
-            Some(_) => true,
-            None => beyond == 0,
+            Some(charge) => bytes <= MOST_KEPT_BYTES && charge.try_resize(charged_bytes).is_ok(),
+            None => bytes <= KEPT_BYTES,
         }
     }
 
@@ -322,6 +324,9 @@ impl Transcript {
                 }
             }
             input.advance(piece.len);
+        }
+        if self.sent.is_empty() {
+            self.sent.shrink_to(UNCHARGED_BYTES / size_of::<Sent>());
         }
         self.make_room(self.kept_bytes + self.partial.as_ref().map_or(0, Vec::len));
         if self.is_opaque {

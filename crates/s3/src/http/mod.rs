@@ -64,7 +64,7 @@ impl Payer {
     fn admit(&self, share: &Share, buffer_bytes: usize) -> Result<()> {
         let mut buffers = self.buffers.lock();
         *buffers = None;
-        *buffers = Some(share.try_charge(buffer_bytes)?);
+        *buffers = Some(share.connection_charge(buffer_bytes)?);
         Ok(self.client.admit(share)?)
     }
 

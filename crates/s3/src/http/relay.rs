@@ -20,8 +20,8 @@ use crate::{
 
 /// The owner's word to the relay that the request had the tenant's signature. The client never sees it.
 pub const AUTHENTIC: &str = "x-keelbox-authentic";
-/// The buffers of the client's connection, and those of the link with its TLS.
-const RELAY_BYTES: usize = 4 * BUFFER_BYTES;
+/// The buffers of the client's connection, and of the one to the owner. The tunnel is charged for what it holds.
+const RELAY_BYTES: usize = 2 * BUFFER_BYTES;
 
 pub struct Relay {
     tenant: TenantName,

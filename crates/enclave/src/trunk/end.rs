@@ -1,0 +1,170 @@
+//! One end of a tunnel on a trunk, as a stream of bytes.
+//!
+//! It ends as a TLS connection does: a reader sees a clean end only after `shutdown`, and otherwise an error. What has
+//! arrived and is not yet read is charged to the tenant, so an idle tunnel costs next to nothing.
+
+use std::{
+    io,
+    pin::Pin,
+    sync::Arc,
+    task::{Context, Poll, Waker, ready},
+};
+
+use bytes::{Buf, Bytes, BytesMut};
+use h2::{FlowControl, Reason, RecvStream, SendStream};
+use keelbox_shares::{Charge, FREE_BYTES, Share};
+use parking_lot::Mutex;
+use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
+
+use super::{Slot, broken};
+
+pub(super) struct End {
+    sender: SendStream<Bytes>,
+    window: FlowControl,
+    inbox: Arc<Mutex<Inbox>>,
+    /// Only the relay's end has it.
+    slot: Option<Arc<Slot>>,
+}
+
+struct Inbox {
+    /// A copy, since each frame would keep the whole buffer that it was read into.
+    bytes: BytesMut,
+    charge: Charge,
+    ending: Option<Ending>,
+    reader: Option<Waker>,
+    /// This end has been dropped.
+    is_deaf: bool,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Ending {
+    Clean,
+    Broken,
+    /// The tenant's unread bytes were crowding the others out.
+    Shed,
+}
+
+impl Inbox {
+    fn wake_reader(&mut self) {
+        if let Some(reader) = self.reader.take() {
+            reader.wake();
+        }
+    }
+
+    fn recharge(&mut self) {
+        if self.bytes.is_empty() {
+            self.bytes = BytesMut::new();
+        }
+        self.charge.force(self.bytes.len().saturating_sub(FREE_BYTES));
+    }
+}
+
+impl End {
+    /// The relay's end.
+    pub fn near(sender: SendStream<Bytes>, receiver: RecvStream, share: &Share, slot: Arc<Slot>) -> Self {
+        let mut end = Self::far(sender, receiver, share);
+        end.slot = Some(slot);
+        end
+    }
+
+    /// The owner's end.
+    pub fn far(sender: SendStream<Bytes>, mut receiver: RecvStream, share: &Share) -> Self {
+        let (bytes, charge) = (BytesMut::new(), share.empty_charge());
+        let inbox = Arc::new(Mutex::new(Inbox { bytes, charge, ending: None, reader: None, is_deaf: false }));
+        let window = receiver.flow_control().clone();
+        tokio::spawn(fill(receiver, inbox.clone()));
+        Self { sender, window, inbox, slot: None }
+    }
+}
+
+/// Takes each frame as it arrives, whether or not anybody reads, so that it is counted. It keeps the stream open until
+/// the other end has ended it, since a reset from here could overtake the last bytes that were sent.
+async fn fill(mut receiver: RecvStream, inbox: Arc<Mutex<Inbox>>) {
+    let ending = loop {
+        let frame = match receiver.data().await {
+            Some(Ok(frame)) => frame,
+            None if matches!(receiver.trailers().await, Ok(None)) => break Ending::Clean,
+            _ => break Ending::Broken,
+        };
+        let inbox = &mut *inbox.lock();
+        if inbox.is_deaf {
+            let _ = receiver.flow_control().release_capacity(frame.len());
+            continue;
+        }
+        inbox.bytes.extend_from_slice(&frame);
+        inbox.recharge();
+        if inbox.charge.is_crowding_others() {
+            inbox.bytes.clear();
+            inbox.recharge();
+            break Ending::Shed;
+        }
+        inbox.wake_reader();
+    };
+    let inbox = &mut *inbox.lock();
+    inbox.ending = Some(ending);
+    inbox.wake_reader();
+}
+
+impl Drop for End {
+    fn drop(&mut self) {
+        let mut inbox = self.inbox.lock();
+        let _ = self.window.release_capacity(inbox.bytes.len());
+        inbox.is_deaf = true;
+        inbox.bytes.clear();
+        inbox.recharge();
+        if self.slot.is_some() {
+            self.sender.send_reset(Reason::CANCEL);
+        } else {
+            // They come after the owner's last replies, and mark an end that is not clean. After `shutdown` this fails.
+            let _ = self.sender.send_trailers(Default::default());
+        }
+    }
+}
+
+impl AsyncRead for End {
+    fn poll_read(self: Pin<&mut Self>, context: &mut Context, into: &mut ReadBuf) -> Poll<io::Result<()>> {
+        let Self { window, inbox, .. } = self.get_mut();
+        let inbox = &mut *inbox.lock();
+        let count = inbox.bytes.len().min(into.remaining());
+        if count > 0 {
+            into.put_slice(&inbox.bytes[..count]);
+            inbox.bytes.advance(count);
+            inbox.recharge();
+            let _ = window.release_capacity(count);
+            return Poll::Ready(Ok(()));
+        }
+        Poll::Ready(match inbox.ending {
+            None => {
+                inbox.reader = Some(context.waker().clone());
+                return Poll::Pending;
+            }
+            Some(Ending::Clean) => Ok(()),
+            Some(Ending::Broken) => Err(io::ErrorKind::ConnectionReset.into()),
+            Some(Ending::Shed) => Err(io::ErrorKind::OutOfMemory.into()),
+        })
+    }
+}
+
+impl AsyncWrite for End {
+    fn poll_write(mut self: Pin<&mut Self>, context: &mut Context, bytes: &[u8]) -> Poll<io::Result<usize>> {
+        if bytes.is_empty() {
+            return Poll::Ready(Ok(0));
+        }
+        self.sender.reserve_capacity(bytes.len());
+        while self.sender.capacity() == 0 {
+            ready!(self.sender.poll_capacity(context)).ok_or(io::ErrorKind::BrokenPipe)?.map_err(broken)?;
+        }
+        let count = self.sender.capacity().min(bytes.len());
+        self.sender.send_data(Bytes::copy_from_slice(&bytes[..count]), false).map_err(broken)?;
+        Poll::Ready(Ok(count))
+    }
+
+    /// The trunk's task sends all that it is given.
+    fn poll_flush(self: Pin<&mut Self>, _: &mut Context) -> Poll<io::Result<()>> {
+        Poll::Ready(Ok(()))
+    }
+
+    fn poll_shutdown(mut self: Pin<&mut Self>, _: &mut Context) -> Poll<io::Result<()>> {
+        Poll::Ready(self.sender.send_data(Bytes::new(), true).map_err(broken))
+    }
+}

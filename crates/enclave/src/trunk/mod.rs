@@ -1,0 +1,214 @@
+//! Trunks: the few links on which one host carries all its tunnels to another.
+//!
+//! Each tunnel is a stream of HTTP/2, with a window of its own, so a client that reads nothing holds up no other. The
+//! relaying host probes each trunk, and one that has gone silent ends with all its tunnels.
+
+mod end;
+
+use std::{
+    collections::BTreeMap,
+    io,
+    sync::{Arc, Weak},
+    time::Duration,
+};
+
+use bytes::Bytes;
+use h2::{Ping, PingPong, client::SendRequest};
+use http::{Request, Response};
+use keelbox_chain::{HostName, Owner, RunId, TenantName};
+use keelbox_machine::Stream;
+use keelbox_seal::{Peer, Role};
+use keelbox_shares::{Charge, Shares};
+use keelbox_wire::Node;
+use parking_lot::Mutex;
+use tokio::{
+    io::{AsyncReadExt, AsyncWriteExt},
+    sync::{OnceCell, mpsc},
+    time::{sleep, timeout},
+};
+
+use self::end::End;
+
+/// What a tunnel may have on its way in each direction, and what of that may wait in the sender's memory.
+const WINDOW_BYTES: u32 = 256 << 10;
+const UNSENT_BYTES: usize = 64 << 10;
+/// The most that HTTP/2 allows, so that only each tunnel's own window holds it back.
+const TRUNK_WINDOW_BYTES: u32 = i32::MAX as u32;
+/// The buffers of one end of a trunk, with its TLS.
+const TRUNK_BYTES: usize = 96 << 10;
+/// A trunk's bytes pass through one task. So another is opened once all have this many tunnels, up to a few.
+const BUSY_TUNNELS: usize = 8;
+const MAX_TRUNKS: usize = 4;
+const PROBE_EVERY: Duration = Duration::from_secs(1);
+/// Counted in probes' pauses, so that a process that was itself paused blames nobody.
+const SILENT_PAUSES: u32 = 3;
+const IDLE_PAUSES: u32 = 60;
+const TENANT_HEADER: &str = "tenant";
+
+/// Both ends take the same settings. The other end is an enclave, so the library's guards against floods would only
+/// end every tenant's tunnels for one's churn. Remembering reset streams would read the real clock.
+macro_rules! tuned {
+    ($builder:expr) => {
+        $builder
+            .initial_window_size(WINDOW_BYTES)
+            .initial_connection_window_size(TRUNK_WINDOW_BYTES)
+            .max_send_buffer_size(UNSENT_BYTES)
+            .max_concurrent_reset_streams(0)
+            .max_pending_accept_reset_streams(usize::MAX)
+            .max_local_error_reset_streams(None)
+    };
+}
+
+/// The trunks that this host has dialled.
+pub(crate) struct Trunks {
+    node: Node,
+    shares: Shares,
+    /// By host, address and service.
+    slots: Mutex<BTreeMap<Destination, Vec<Arc<Slot>>>>,
+}
+
+type Destination = (HostName, String, &'static str);
+
+/// A trunk, or the dial for one. The table holds it, and so does each of its tunnels.
+type Slot = OnceCell<Trunk>;
+
+struct Trunk {
+    run: RunId,
+    opener: SendRequest<Bytes>,
+}
+
+impl Trunks {
+    pub fn new(node: Node, shares: Shares) -> Arc<Self> {
+        Arc::new(Self { node, shares, slots: Mutex::default() })
+    }
+
+    /// A tunnel that the process at the owner's address has accepted, and the run of that process.
+    pub async fn open(
+        self: &Arc<Self>,
+        owner: &Owner,
+        service: &'static str,
+        name: &TenantName,
+    ) -> io::Result<(Stream, RunId)> {
+        let to = (owner.host.clone(), owner.address.clone(), service);
+        loop {
+            let slot = self.least_busy(&to);
+            let is_old = slot.initialized();
+            let opened = async {
+                let trunk = slot.get_or_try_init(|| self.dial(&to, &slot)).await?;
+                let request = Request::post("https://owner/").header(TENANT_HEADER, name.as_str());
+                let mut opener = trunk.opener.clone().ready().await.map_err(broken)?;
+                let request = request.body(()).map_err(io::Error::other)?;
+                let (response, sender) = opener.send_request(request, false).map_err(broken)?;
+                let receiver = response.await.map_err(broken)?.into_body();
+                let end = End::near(sender, receiver, &self.shares.of(name.as_str()), slot.clone());
+                io::Result::Ok((Box::new(end) as Stream, trunk.run))
+            };
+            match opened.await {
+                Ok(opened) => return Ok(opened),
+                Err(error) => {
+                    self.retire(&to, &slot);
+                    // An old trunk may lead to a process that is gone, or have used up its streams' numbers.
+                    if !is_old {
+                        return Err(error);
+                    }
+                }
+            }
+        }
+    }
+
+    fn least_busy(&self, to: &Destination) -> Arc<Slot> {
+        let mut table = self.slots.lock();
+        let slots = table.entry(to.clone()).or_default();
+        if slots.len() < MAX_TRUNKS && slots.iter().all(|slot| Arc::strong_count(slot) > BUSY_TUNNELS) {
+            slots.push(Arc::default());
+        }
+        slots.iter().min_by_key(|slot| Arc::strong_count(slot)).expect("there is one").clone()
+    }
+
+    /// Opens no more tunnels on a trunk. It closes once those that it has are gone.
+    fn retire(&self, to: &Destination, slot: &Arc<Slot>) {
+        let mut table = self.slots.lock();
+        let Some(slots) = table.get_mut(to) else { return };
+        slots.retain(|other| !Arc::ptr_eq(other, slot));
+        if slots.is_empty() {
+            table.remove(to);
+        }
+    }
+
+    async fn dial(self: &Arc<Self>, to: &Destination, slot: &Arc<Slot>) -> io::Result<Trunk> {
+        let (host, address, service) = to;
+        let peer = Peer::new(Role::Enclave, host.as_str());
+        let mut stream = self.node.connect(address, &peer, service).await?.into_stream();
+        let mut run = RunId(Default::default());
+        stream.read_exact(&mut run.0).await?;
+        let (opener, mut connection) =
+            tuned!(h2::client::Builder::new()).handshake(stream).await.map_err(broken)?;
+        let probes = connection.ping_pong().expect("nobody has taken it");
+        let (trunks, to, slot) = (self.clone(), to.clone(), Arc::downgrade(slot));
+        tokio::spawn(async move {
+            let _charge = charge_for_trunk(&trunks.shares);
+            tokio::select! {
+                biased;
+                _ = connection => {}
+                () = trunks.until_silent(probes, &to, &slot) => tracing::info!(host = %to.0, "a trunk has gone silent"),
+            }
+            slot.upgrade().inspect(|slot| trunks.retire(&to, slot));
+        });
+        Ok(Trunk { run, opener })
+    }
+
+    /// Also retires the trunk once it has long had no tunnel.
+    async fn until_silent(&self, mut probes: PingPong, to: &Destination, slot: &Weak<Slot>) {
+        let mut idle_pauses = 0;
+        loop {
+            sleep(PROBE_EVERY).await;
+            idle_pauses = if slot.strong_count() > 1 { 0 } else { idle_pauses + 1 };
+            if idle_pauses >= IDLE_PAUSES {
+                slot.upgrade().inspect(|slot| self.retire(to, slot));
+            }
+            let (mut answer, mut pauses) = (std::pin::pin!(probes.ping(Ping::opaque())), 0);
+            while timeout(PROBE_EVERY, &mut answer).await.is_err() {
+                pauses += 1;
+                if pauses == SILENT_PAUSES {
+                    return;
+                }
+            }
+        }
+    }
+}
+
+/// Serves the far end of a trunk until it closes, and passes each of its tunnels to `arrive`.
+pub(crate) async fn serve(
+    mut stream: Stream,
+    run: RunId,
+    shares: Shares,
+    arrive: impl Fn() -> Option<mpsc::UnboundedSender<Stream>>,
+) -> io::Result<()> {
+    let _charge = charge_for_trunk(&shares);
+    stream.write_all(&run.0).await?;
+    stream.flush().await?;
+    let mut connection = tuned!(h2::server::Builder::new()).handshake(stream).await.map_err(broken)?;
+    while let Some((request, mut respond)) = connection.accept().await.transpose().map_err(broken)? {
+        let name = request.headers().get(TENANT_HEADER).and_then(|name| name.to_str().ok());
+        let share = shares.of(name.ok_or(io::ErrorKind::InvalidData)?);
+        // It fails if the relay has given up already.
+        let Ok(sender) = respond.send_response(Response::new(()), false) else { continue };
+        let end = End::far(sender, request.into_body(), &share);
+        arrive().map(|arrive| arrive.send(Box::new(end)));
+    }
+    Ok(())
+}
+
+/// Trunks belong to no tenant, but they fill the pool like tenants. No tenant has an empty name.
+fn charge_for_trunk(shares: &Shares) -> Charge {
+    let mut charge = shares.of("").empty_charge();
+    charge.force(TRUNK_BYTES);
+    charge
+}
+
+fn broken(error: h2::Error) -> io::Error {
+    io::Error::new(io::ErrorKind::ConnectionReset, error)
+}
+
+#[cfg(test)]
+mod tests;

@@ -1,0 +1,161 @@
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
+
+use futures::{FutureExt, future::BoxFuture};
+use keelbox_machine::{Listener, Machine, Net};
+use keelbox_seal::Authority;
+use keelbox_wire::Services;
+
+use super::*;
+
+/// A network of one port, which counts its connections and can drop all that they carry.
+struct Wire {
+    arrive: mpsc::UnboundedSender<Stream>,
+    dials: AtomicUsize,
+    is_cut: Mutex<Arc<AtomicBool>>,
+}
+
+struct Port(tokio::sync::Mutex<mpsc::UnboundedReceiver<Stream>>);
+
+impl Net for Wire {
+    fn listen<'a>(&'a self, _: &'a str) -> BoxFuture<'a, io::Result<Box<dyn Listener>>> {
+        unreachable!("the one port is made with the network")
+    }
+
+    fn connect<'a>(&'a self, _: &'a str) -> BoxFuture<'a, io::Result<Stream>> {
+        let ((near, mut one), (mut other, far)) = (tokio::io::duplex(64 << 10), tokio::io::duplex(64 << 10));
+        let is_cut = self.is_cut.lock().clone();
+        tokio::spawn(async move {
+            let mut copy = std::pin::pin!(tokio::io::copy_bidirectional(&mut one, &mut other));
+            let _ = std::future::poll_fn(|context| match is_cut.load(Relaxed) {
+                true => std::task::Poll::Pending,
+                false => copy.poll_unpin(context),
+            })
+            .await;
+        });
+        self.dials.fetch_add(1, Relaxed);
+        self.arrive.send(Box::new(far)).unwrap();
+        async { Ok(Box::new(near) as Stream) }.boxed()
+    }
+}
+
+impl Listener for Port {
+    fn accept(&self) -> BoxFuture<'_, io::Result<Stream>> {
+        async { self.0.lock().await.recv().await.ok_or(io::ErrorKind::NotConnected.into()) }.boxed()
+    }
+
+    fn address(&self) -> String {
+        String::new()
+    }
+}
+
+/// A relay and an owner, which draw on one pool.
+struct Pair {
+    wire: Arc<Wire>,
+    shares: Shares,
+    trunks: Arc<Trunks>,
+    arrivals: mpsc::UnboundedReceiver<Stream>,
+}
+
+impl Pair {
+    fn new(memory_bytes: usize) -> Self {
+        let ((arrive, port), (pass, arrivals)) = (mpsc::unbounded_channel(), mpsc::unbounded_channel());
+        let wire = Arc::new(Wire { arrive, dials: 0.into(), is_cut: Mutex::default() });
+        let machine = Machine { net: wire.clone(), ..Machine::os() };
+        let (authority, shares) = (Authority::generate(&machine), Shares::new(machine.clone(), memory_bytes));
+        let node = |name| {
+            let identity = authority.identity(&machine, Peer::new(Role::Enclave, name));
+            Node::new(machine.clone(), &identity, BTreeMap::new()).unwrap()
+        };
+        let (mut services, far_shares) = (Services::new(), shares.clone());
+        services.add("relay", &[Role::Enclave], move |_, link| {
+            let pass = pass.clone();
+            serve(link.into_stream(), RunId([1; 16]), far_shares.clone(), move || Some(pass.clone()))
+                .map(drop)
+        });
+        tokio::spawn(node("owner").serve(Box::new(Port(port.into())), services));
+        Self { wire, trunks: Trunks::new(node("relay"), shares.clone()), shares, arrivals }
+    }
+
+    async fn open(&mut self, tenant: &str) -> (Stream, Stream) {
+        let owner = Owner { host: "owner".parse().unwrap(), address: String::new(), run: RunId([1; 16]) };
+        let (near, _) = self.trunks.open(&owner, "relay", &tenant.parse().unwrap()).await.unwrap();
+        (near, self.arrivals.recv().await.unwrap())
+    }
+}
+
+async fn echoes((near, far): &mut (Stream, Stream), len: usize) {
+    let (sent, mut heard) = (Vec::from_iter((0..len).map(|at| (at % 251) as u8)), vec![0; len]);
+    tokio::try_join!(near.write_all(&sent), far.read_exact(&mut heard)).unwrap();
+    let back = std::mem::replace(&mut heard, vec![0; len]);
+    tokio::try_join!(far.write_all(&back), near.read_exact(&mut heard)).unwrap();
+    assert!(heard == sent);
+}
+
+/// Writes until the tunnel takes no more.
+async fn stuff(end: &mut Stream) {
+    while let Ok(Ok(_)) = timeout(Duration::from_millis(10), end.write(&[0; 10_000])).await {}
+}
+
+#[tokio::test(start_paused = true)]
+async fn thousands_of_tunnels_share_a_few_links_and_idle_ones_are_not_charged() {
+    let (mut pair, mut kept) = (Pair::new(432 << 20), Vec::new());
+    for number in 0..6000 {
+        let mut tunnel = pair.open("tenant").await;
+        echoes(&mut tunnel, if number % 1000 == 0 { 3 << 20 } else { 100 }).await;
+        kept.extend((number % 2 == 0).then_some(tunnel));
+    }
+    assert_eq!((pair.wire.dials.load(Relaxed), pair.shares.of("tenant").held_bytes()), (MAX_TRUNKS, 0));
+    sleep(2 * IDLE_PAUSES * PROBE_EVERY).await;
+    echoes(&mut kept[0], 100).await;
+    drop(kept);
+    sleep(2 * IDLE_PAUSES * PROBE_EVERY).await;
+    assert_eq!(pair.shares.held_bytes(), (0, 0), "idle trunks close");
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_owners_last_bytes_arrive_and_the_end_is_clean_only_after_a_shutdown() {
+    let mut pair = Pair::new(432 << 20);
+    for shuts_down in [false, true] {
+        let (mut near, mut far) = pair.open("tenant").await;
+        near.write_all(b"never read").await.unwrap();
+        far.write_all(&[7; 100_000]).await.unwrap();
+        if shuts_down {
+            far.shutdown().await.unwrap();
+        }
+        drop(far);
+        near.write_all(&vec![0; 1 << 20]).await.unwrap();
+        let mut heard = Vec::new();
+        assert_eq!((near.read_to_end(&mut heard).await.is_ok(), heard.len()), (shuts_down, 100_000));
+    }
+    let (mut near, mut far) = pair.open("tenant").await;
+    near.shutdown().await.unwrap();
+    assert_eq!(far.read(&mut [0]).await.unwrap(), 0);
+    drop(near);
+    assert!(far.write_all(&vec![0; 1 << 20]).await.is_err(), "nobody is left to take it");
+}
+
+#[tokio::test(start_paused = true)]
+async fn unread_tunnels_are_charged_hold_up_no_other_and_cannot_fill_the_host() {
+    let (mut pair, mut unread) = (Pair::new(36 << 20), Vec::new());
+    let mut neighbour = pair.open("neighbour").await;
+    for count in 1..300 {
+        let (near, mut far) = pair.open("greedy").await;
+        stuff(&mut far).await;
+        unread.push((near, far));
+        let held_bytes = pair.shares.of("greedy").held_bytes();
+        assert!(held_bytes > count.min(50) * WINDOW_BYTES as usize / 2 && held_bytes < 32 << 20);
+    }
+    echoes(&mut neighbour, 10_000).await;
+    assert!(unread.last_mut().unwrap().0.read_u8().await.is_err());
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_trunk_that_is_silently_dropped_ends_its_tunnels_and_is_replaced() {
+    let mut pair = Pair::new(432 << 20);
+    let (mut near, _far) = pair.open("tenant").await;
+    std::mem::take(&mut *pair.wire.is_cut.lock()).store(true, Relaxed);
+    near.write_u8(1).await.unwrap();
+    let (read, mut next) = tokio::join!(timeout(Duration::from_secs(5), near.read_u8()), pair.open("tenant"));
+    assert!(matches!(read, Ok(Err(_))));
+    echoes(&mut next, 100).await;
+}
