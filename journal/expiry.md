@@ -74,3 +74,10 @@ On an idle machine a million went in 8.0 s, against 19.6 s at c053320 (medians o
 
 Three others were not built. Trusting the listing saves a lookup, but a stale one would then delete a live key. Deleting blind only moves a lookup to whoever
 next wants exact totals. Walking `KeyMeta` in order makes every lookup cheap, but leaves millions of deletions in `Due` for one scan to pass.
+
+## Reads that delete nothing
+
+A read that met an expired key deleted it, and so was a write. With both mirrors down, one such key failed every `SCAN`. The race above needs only that no
+later transaction finds the key alive, and `DBSIZE` already had a way to say so: a time, under the region's lock, before which every deadline counts as
+passed. A successor asks the ledger, whose time has not gone back. So reads now run as before, and then undo their deletions and raise that time. The
+exception is a lifetime whose start only this process knows, which a successor could start up to 8 s later.

@@ -22,9 +22,10 @@ The token is a MAC, under the tenant's secret, of the tenant's id, the hash of t
 Naming only the target would let a retried restore erase the writes made after the first.
 `a_retried_restore_does_not_erase_the_writes_made_after_the_first` holds that case.
 
-The price is that any record voids a token, even the commit that a tenant makes by itself when it goes idle. Binding
-the token to the last *user* write would avoid that, but the chain does not tell the two apart, and a refused tenant,
-which is the case that matters, has a head that stands still.
+The price is that any record voids a token. A tenant whose keys kept expiring could so never be restored, as each sweep was
+a commit. Binding the token to the last *user* write would avoid that, but the chain does not tell the two apart, and an owner's
+word for it could not be checked by the enclave that restores. So the request has the owner keep the region still: no sweep and no
+checkpoint until the next write, which voids the token anyway. Nothing about safety rests on that.
 
 The administrator issues secrets, so it could make a token. A key that the tenant registers would stop that, but the
 same administrator could as well log in and delete every record. What the design does stop is a restore that nobody

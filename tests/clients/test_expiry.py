@@ -167,3 +167,19 @@ def test_time_and_info_describe_the_ledger_and_this_tenant_alone(fleet: Fleet, t
     assert info["db0"] == {"keys": 2, "expires": 1, "avg_ttl": 0}
     assert (info["connected_clients"], info["maxmemory"]) == (1, 16 << 30)
     assert 8 <= info["used_memory"] < 100 and info["uptime_in_seconds"] >= 0
+
+
+def test_expired_keys_stop_no_read_while_both_mirrors_are_down(tmp_path: Path) -> None:
+    with running(tmp_path, "--hosts=3", "--tenants=1") as fleet:
+        tenant = fleet.tenants[0]
+        client, ends = Raw.logged_in(fleet, tenant), int(time.time() * 1000) + 4000
+        client.pipeline(("SET", "kept", 1), ("SET", "key", 1, "PXAT", ends), ("HSET", "hash", "field", 1))
+        assert client.call("PEXPIREAT", "hash", ends) == b":1\r\n"
+        for name, host in fleet.hosts.items():
+            if name != tenant.host:
+                os.kill(host["pid"], signal.SIGKILL)
+        time.sleep(max(2, ends / 1000 + 0.2 - time.time()))
+        reads = [("GET", "key"), ("HLEN", "hash"), ("TTL", "key"), ("DBSIZE",), ("SCAN", 0)]
+        found = [b"$-1\r\n", b":0\r\n", b":-2\r\n", b":1\r\n", b"*2\r\n$1\r\n0\r\n*1\r\n$4\r\nkept\r\n"]
+        assert [client.call(*read) for read in reads] == found
+        assert client.call("SET", "kept", 2).startswith(b"-TRYAGAIN")

@@ -5,11 +5,11 @@ use futures::TryStreamExt;
 use keelbox_chain::{Digest, FenceKind, Head, HostName, Record, Slot};
 use keelbox_enclave::{
     Error,
-    admin::{RESTORE_SERVICE, RestoreOrder, RestoreRequest},
+    admin::{Order, RESTORE_SERVICE, RestoreOrder, RestoreRequest},
 };
 use tokio::time::{Duration, Instant, timeout};
 
-use crate::{Admin, Deadline, backup::Backup};
+use crate::{Admin, Deadline, ORDER, Place, backup::Backup};
 
 /// The slowest that an enclave is expected to copy a backup into fresh segments.
 const SLOWEST_COPY_BYTES_PER_SECOND: u64 = 2 << 20;
@@ -23,8 +23,12 @@ pub struct Restored {
 }
 
 impl Admin {
-    /// What the tenant must authorise for a restore of `backup` now.
+    /// What the tenant must authorise for a restore of `backup` now. Only a write or a fence makes that out of date.
     pub async fn restore_request(&self, backup: &Head) -> Result<RestoreRequest> {
+        let head = self.head_to_restore(backup).await?;
+        let (owner, name) = (Place::from(&head.descriptor().owner), head.descriptor().name.clone());
+        // The head of a tenant that nobody serves stands still anyway.
+        let _ = self.order(&owner, Order::KeepStill(name), ORDER).await;
         Ok(RestoreRequest::new(&self.head_to_restore(backup).await?, backup))
     }
 

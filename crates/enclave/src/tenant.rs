@@ -1,11 +1,11 @@
 //! A tenant as this enclave sees it: a handle that outlives its generations.
 
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 
 use keelbox_chain::{Head, TenantName};
 use tokio::{
     sync::{Notify, Semaphore, mpsc, watch},
-    time::timeout_at,
+    time::{Instant, sleep, timeout_at},
 };
 
 use crate::{
@@ -16,6 +16,9 @@ use crate::{
     phase::{Entry, Phase},
     serving::Serving,
 };
+
+const MAX_STILLNESS: Duration = Duration::from_secs(24 * 3600);
+const STILLNESS_POLL: Duration = Duration::from_millis(20);
 
 /// A tenant of this enclave. Cheap to clone.
 #[derive(Clone)]
@@ -107,6 +110,18 @@ impl Tenant {
             Phase::Serving(serving) => Some(serving.mirrored.clone()),
             _ => None,
         }
+    }
+
+    /// Stops the tenant's own upkeep until its next write, or for a day, so that its chain's head stays where it is. It
+    /// returns once what was under way has been anchored.
+    pub async fn keep_still(&self) -> Result<(), Error> {
+        let (serving, until) = (self.serving().await?, Instant::now() + MAX_STILLNESS);
+        let has_come_to_rest =
+            || serving.region.keep_still(until).is_some_and(|at| at <= serving.head.lock().version().number);
+        while !has_come_to_rest() && !serving.retired.is_cancelled() {
+            sleep(STILLNESS_POLL).await;
+        }
+        Ok(())
     }
 
     /// What a copy of the generation that is being served takes.

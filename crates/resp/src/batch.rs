@@ -428,6 +428,9 @@ impl Job {
                 break;
             }
         }
+        if call.keys.txn.wrote() && !commands[..answers.replies.len()].iter().any(|(it, _)| it.may_write()) {
+            call.keys.finish_reading();
+        }
         Ok(())
     }
 }

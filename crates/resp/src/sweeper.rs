@@ -163,7 +163,7 @@ async fn run(shared: Arc<Shared>, mut session: Session) {
 
 /// Does all the work that is due, and returns the rest. Steps follow one another without waiting for the ledger.
 async fn sweep(shared: &Arc<Shared>, session: &Session, mut agenda: Agenda) -> Result<Agenda, Error> {
-    let mut bookmarks = Bookmarks::default();
+    let (mut bookmarks, mut has_counted) = (Bookmarks::default(), false);
     loop {
         let ticket = shared.timeline.ticket();
         let moment = Moment::new(session, None, ticket);
@@ -189,6 +189,10 @@ async fn sweep(shared: &Arc<Shared>, session: &Session, mut agenda: Agenda) -> R
         match outcome {
             Some(Ok((left, reached, true))) => {
                 (agenda, bookmarks) = (left, reached);
+                // Counting is far quicker before the keys are deleted than among the deletions.
+                if agenda.deadline.is_some() && !std::mem::replace(&mut has_counted, true) {
+                    session.tally_expired().await?;
+                }
                 // New lifetimes cannot wait for the end of a long sweep, since the timeline would forget their starts.
                 let unstarted = shared.sweeper.state.lock().agenda.unstarted.take();
                 agenda.merge(Agenda { unstarted, ..Agenda::default() });

@@ -48,6 +48,8 @@ pub enum Order {
     Inspect(Head),
     /// Takes the tenant over from its owner. The reply comes once it is served here.
     MoveHere(TenantName),
+    /// To an owner: make no commit but for a client's write, since a restore awaits the tenant's consent.
+    KeepStill(TenantName),
     /// How many bytes this host's copy takes.
     Weigh(TenantName),
     /// Checks the heads that were seen of these names, or of all, against the ledger, and gives the lost ones.

@@ -199,7 +199,7 @@ impl Session {
 
     /// Counts expired keys in short steps, between which the tenant's other transactions run. Boxed, since a
     /// transaction may wait for this, and each step is one.
-    fn tally_expired(&self) -> BoxFuture<'_, Result<(), Error>> {
+    pub fn tally_expired(&self) -> BoxFuture<'_, Result<(), Error>> {
         Box::pin(async {
             let arrived = self.arrived().await;
             while !self.read_ungated(arrived.as_ref(), |txn| txn.tally_expired()).await? {
@@ -236,7 +236,11 @@ impl Session {
                 attempts.timed = Some((Instant::now(), now));
                 Ok(())
             }
-            Shortage::Tally => self.tally_expired().await,
+            Shortage::Tally => {
+                // A step that passes many deleted keys is long work too, and needs the turn.
+                attempts.long_turn = None;
+                self.tally_expired().await
+            }
             Shortage::Memory(bytes) => {
                 // Transactions that each held a part of what they need could wait for one another.
                 attempts.pins = Pins::default();

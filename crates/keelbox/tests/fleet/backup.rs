@@ -88,3 +88,26 @@ fn an_online_backup_is_the_way_out_when_every_copy_is_gone() {
     (0..100).for_each(|index| assert_eq!(client.get(index), Ok(value(index))));
     assert!(!fleet.node("host-1").disk.join("restoring").exists());
 }
+
+#[test]
+fn keys_that_keep_expiring_void_no_consent() {
+    let fleet = Fleet::start(1, 1, 1);
+    let mut client = fleet.client("t00000");
+    let () = client.set("kept", "yes").unwrap();
+    fleet.run("tenant backup t00000 --out b").ok();
+    let (seconds, _): (u64, u64) = redis::cmd("TIME").query(&mut client).unwrap();
+    let mut expiring = redis::pipe();
+    for key in 0..600 {
+        expiring.cmd("SET").arg(key).arg("lost").arg("PXAT").arg(seconds * 1000 + key * 100).ignore();
+    }
+    expiring.exec(&mut client).unwrap();
+
+    let restore = authorise(&fleet, fleet.secret("t00000"));
+    let before: u64 = redis::cmd("DBSIZE").query(&mut client).unwrap();
+    eventually("more keys expire", || {
+        let keys: Vec<String> = redis::cmd("KEYS").arg("*").query(&mut client).unwrap();
+        (keys.len() as u64 + 20 < before).then_some(())
+    });
+    fleet.run(&restore).ok();
+    assert_eq!(redis::cmd("DBSIZE").query(&mut fleet.client("t00000")), Ok(1));
+}

@@ -4,6 +4,7 @@ use keelbox_chain::{Descriptor, FenceKind, Generation, Head, TenantName};
 use keelbox_ledger_client::Verdict;
 use keelbox_region::Error as RegionError;
 use keelbox_seal::Secret;
+use tokio::time::timeout;
 
 use super::unsealable;
 use keelbox_enclave::{
@@ -54,6 +55,10 @@ pub(super) async fn obey(placer: Placer, order: Order) -> Result<Outcome, Error>
                 let edit = move |head: &Head, next: &mut _| apply(&change, &env, generation, head, next);
                 enclave.amend(&name, kind, edit).await?;
             }
+        }
+        Order::KeepStill(name) => {
+            let tenant = enclave.tenant(&name).await?;
+            let _ = timeout(env.limits.stall, tenant.keep_still()).await;
         }
         Order::Weigh(name) => return Ok(Outcome::Weight { bytes: placer.copy_bytes(&name).await }),
         Order::MoveHere(name) => drop(placer.move_here(&name).await?),

@@ -37,7 +37,7 @@ const SMALL_SEGMENTS: usize = 5;
 pub struct Upkeep {
     pub appenders: Appenders,
     pub progress: Progress,
-    is_running: bool,
+    pub is_running: bool,
     /// By the chore that is running.
     pub steps_done: u64,
     pub steps_planned: u64,
@@ -163,6 +163,9 @@ pub fn plan(state: &mut State, idle: bool) -> bool {
     let is_settling = state.checkpoint.is_some() || state.sealing.iter().any(|it| it.map.is_empty());
     if upkeep.is_running || is_settling || state.failure.is_some() || upkeep.not_before > Some(Instant::now())
     {
+        return false;
+    }
+    if state.is_still() && upkeep.condemned.is_empty() {
         return false;
     }
     let is_full = state.room().is_full();

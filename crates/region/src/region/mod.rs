@@ -14,6 +14,7 @@ use keelbox_machine::planted::{self, Bug};
 use keelbox_store::Faults;
 use keelbox_store::Room;
 use parking_lot::Mutex;
+use tokio::time::Instant;
 
 pub use self::commit::Sealed;
 use self::state::State;
@@ -177,6 +178,15 @@ impl Region {
             (state.table.segments.clone(), state.table.written_needs())
         };
         Ok(self.0.folder.check_presence(&extents)?)
+    }
+
+    /// Has the region make no commit of its own accord, `until` then or the next write. Returns the version at which it
+    /// has come to rest, or `None` while a chore or a commit is still under way.
+    pub fn keep_still(&self, until: Instant) -> Option<u64> {
+        let state = &mut *self.0.state.lock();
+        // A transaction that has found the region not to be still must start over.
+        (state.still_until, state.writes) = (Some(until), state.writes + 1);
+        (!state.upkeep.is_running && !state.is_dirty()).then_some(state.sealed)
     }
 
     /// Whether [`Region::seal`] has something to close.

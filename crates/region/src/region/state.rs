@@ -17,6 +17,7 @@ use std::sync::{Arc, atomic::Ordering::Relaxed};
 
 use keelbox_chain::Version;
 use keelbox_store::Room;
+use tokio::time::Instant;
 
 use super::{changes::Changes, table::Table, tail::Tail};
 use crate::{
@@ -52,6 +53,8 @@ pub struct State {
     pub upkeep: Upkeep,
     pub mirror_room: Option<Room>,
     pub overdraft: Overdraft,
+    /// See [`crate::Region::keep_still`].
+    pub still_until: Option<Instant>,
     pub watches: Watches,
     pub expired: Expired,
     /// For this many more commits, writes look up what they replace, so that exact totals can catch up.
@@ -97,6 +100,7 @@ impl State {
             upkeep: Upkeep::new(),
             mirror_room: None,
             overdraft: Overdraft::default(),
+            still_until: None,
             watches: Watches::default(),
             expired: Expired::default(),
             exact_commits: 0,
@@ -118,6 +122,13 @@ impl State {
     pub fn room(&self) -> Room {
         let own = self.store.headroom.room();
         self.mirror_room.map_or(own, |mirrors| own.shared_with(mirrors))
+    }
+
+    /// A write that is held or turned away could not end the stillness, so those end it themselves.
+    pub fn is_still(&self) -> bool {
+        self.still_until.is_some_and(|until| Instant::now() < until)
+            && !self.room().is_full()
+            && !policy::holds_writers(self)
     }
 
     pub fn is_dirty(&self) -> bool {

@@ -47,6 +47,16 @@ impl Txn<'_> {
         Ok(from < to && !self.scan_range(Due, &from, Some(&to), 1)?.is_empty())
     }
 
+    /// Makes every later transaction find a key expired if this one would.
+    pub fn hide_expired(&mut self) {
+        self.counted_at = Some(self.heard());
+    }
+
+    /// Whether expired keys should be left where they are, since the region [is still](crate::Region::keep_still).
+    pub fn is_still(&mut self) -> bool {
+        self.access.peek(|state| state.is_still())
+    }
+
     /// How many keys `Due` lists with a deadline that [has passed](Txn::has_passed).
     pub fn count_expired(&mut self) -> Result<u64, Error> {
         let (mut expired, rest) = self.expired_past_the_tally()?;
@@ -54,7 +64,7 @@ impl Txn<'_> {
             return Err(self.lack(Shortage::Tally));
         }
         expired.note_all(&self.writes);
-        self.counted_at = Some(self.heard());
+        self.hide_expired();
         Ok(expired.tally.max(0) as u64 + rest.len() as u64)
     }
 

@@ -74,8 +74,11 @@ impl Txn<'_> {
         }
         let quota_bytes = i64::try_from(self.quota_bytes()).unwrap_or(i64::MAX);
         self.admit_to_disk()?;
-        let (bound, is_exact) =
-            self.access.with(|state| Ok((state.used_bytes_bound(), state.exact_commits > 0)))?;
+        let (bound, is_exact) = self.access.with(|state| {
+            // Even if it is refused, since expired keys may be what takes the quota.
+            state.still_until = None;
+            Ok((state.used_bytes_bound(), state.exact_commits > 0))
+        })?;
         if is_exact || bound + self.writes.growth.bytes > quota_bytes {
             self.settle_writes()?;
         }

@@ -82,6 +82,15 @@ impl Meta {
 }
 
 impl Expiry {
+    /// No owner of the tenant, now or later, finds the key alive after this.
+    pub(super) fn latest_deadline(self) -> u64 {
+        match self {
+            Self::At(time) => time,
+            Self::After { millis, latest_start: Some(start), .. } => start.saturating_add(millis),
+            _ => u64::MAX,
+        }
+    }
+
     /// Where a key with this expiry is listed in `Due`.
     pub(super) fn due_key(self, key: &[u8]) -> Option<Vec<u8>> {
         match self {

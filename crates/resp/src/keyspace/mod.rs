@@ -10,8 +10,8 @@
 //!
 //! It guarantees that
 //!
-//! - a key that is found expired is deleted, and only after a time that the ledger has reached. So what has been
-//!   reported as expired stays so, whatever happens to the host;
+//! - a key is found expired only after a time that the ledger has reached, and is then deleted, or hidden from every later
+//!   transaction. So what has been reported as expired stays so, whatever happens to the host;
 //! - a write that starts a lifetime, or lets a key outlive one, is [dated](Txn::date), so the host cannot stretch a
 //!   lifetime by more than [`COMMIT_WINDOW`];
 //! - a key is taken to be alive only against a time of the ledger's that is no earlier than the request. Either that
@@ -125,6 +125,8 @@ pub struct Keyspace<'a, 'txn> {
     pub presumed_until: Option<u64>,
     /// What the transaction has left for the background.
     pub agenda: Agenda,
+    /// A read has relied on the start of a lifetime that only this process knows, and has written what follows from it.
+    has_told_unstored: bool,
 }
 
 pub fn wrong_type() -> Reply {
@@ -142,6 +144,16 @@ impl<'a, 'txn> Keyspace<'a, 'txn> {
             margin_millis: None,
             presumed_until: None,
             agenda: Agenda::default(),
+            has_told_unstored: false,
+        }
+    }
+
+    /// Call this after commands that only read. It leaves the expired keys that they met to the sweeper, so that reads
+    /// go on while writes cannot.
+    pub fn finish_reading(&mut self) {
+        if !self.has_told_unstored {
+            self.rollback();
+            self.txn.hide_expired();
         }
     }
 
@@ -384,7 +396,10 @@ impl<'a, 'txn> Keyspace<'a, 'txn> {
     /// start its lifetime a little earlier, so this must be done before a client is told.
     pub fn settle_expiry(&mut self, key: &[u8], meta: Meta) -> Result<()> {
         match self.deadline(meta.expiry)? {
-            Deadline::At(time) => self.change_meta(key, meta, Meta { expiry: Expiry::At(time), ..meta }),
+            Deadline::At(time) => {
+                self.has_told_unstored |= meta.expiry != Expiry::At(time);
+                self.change_meta(key, meta, Meta { expiry: Expiry::At(time), ..meta })
+            }
             Deadline::Never | Deadline::After { .. } => Ok(()),
         }
     }
@@ -402,7 +417,10 @@ impl<'a, 'txn> Keyspace<'a, 'txn> {
             matches!(expiry, Expiry::After { generation, ticket, .. } if (generation, ticket) == own);
         let heard = self.heard();
         match self.margin_millis {
-            _ if self.txn.has_passed(time) => return Ok(false),
+            _ if self.txn.has_passed(time) => {
+                self.has_told_unstored |= !self.txn.has_passed(expiry.latest_deadline());
+                return Ok(false);
+            }
             _ if is_own => {}
             _ if self.moment.now.is_some_and(|now| time < now) => return Err(Wait::Time.into()),
             None if self.moment.now.is_some() => _ = self.txn.date(),

@@ -125,7 +125,7 @@ impl Keyspace<'_, '_> {
 
     fn delete_expired(&mut self, deadline: u64, bookmark: &mut Option<Bytes>, limit: usize) -> Result<bool> {
         let from = resume(pack(DUE_EXPIRY, &[deadline], b""), bookmark);
-        if deadline >= self.heard() {
+        if deadline >= self.heard() || self.txn.is_still() {
             self.agenda.note(Expiry::At(deadline));
             return Ok(false);
         }
