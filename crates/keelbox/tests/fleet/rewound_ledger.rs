@@ -209,4 +209,17 @@ fn an_operator_can_knowingly_keep_the_old_ledger() {
     assert!(audit.exits(1).stdout.contains("GIVEN UP: a reinstatement"));
     let status = fleet.run("status").ok();
     assert!(status.contains("has left out") && !status.contains(WENT_BACK));
+
+    // The choice can be taken back, until the other head is discarded.
+    set(&fleet, "t00000", &first, "later");
+    let listed = fleet.run("reinstate").ok();
+    let row: Vec<_> =
+        listed.lines().find(|it| it.ends_with("left out earlier")).unwrap().split_whitespace().collect();
+    fleet.run(&format!("reinstate t00000 --keep {} --yes", row[2])).ok();
+    assert_eq!(get(&fleet, "t00000", &first), "new");
+    fleet.run(&format!("audit t00000 --receipt {receipt}")).ok();
+    assert!(fleet.run("status").ok().contains("has left out"));
+    fleet.run(&format!("tenant discard {} --yes", row[1])).ok();
+    assert!(!fleet.run("status").ok().contains("has left out"));
+    assert_eq!(get(&fleet, "t00000", &first), "new");
 }
