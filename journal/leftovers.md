@@ -61,8 +61,8 @@ A folder that is replaced on the same filesystem is followed, since that is how 
 
 | Check | Result |
 |---|---|
-| Simulator: five kinds of slip under load, on the disks of three releases (`checks/sim/tests/slips.rs`) | Each of the 15 pairs passes. It catches each old rule when that is planted: an unnamed copy, another id, and any disk |
-| Real processes: swapped cells, a staging fleet, and a late mount (`crates/keelbox/tests/fleet/slips.rs`) | Pass. A link to another filesystem stands for the mount |
+| Simulator: five kinds of slip under load, on the disks of three releases (`checks/sim/tests/slips.rs`) | Each of the 15 pairs passes, and so do 120 seeds with two slips each. It catches each old rule when that is planted: an unnamed copy, another id, and any disk |
+| Real processes: swapped cells, a staging fleet, and a late mount (`crates/keelbox/tests/fleet/slips.rs`) | Pass. A link to another filesystem stands for the mount; a real bind mount, tried once, does the same |
 | A given-up head beside 600 writes with cleaning | Whole on every host until it is discarded |
 
 The real staging fleet found a fault in the first version of the check for a foreign disk. A staging fleet had run on a disk with no label and no heads, and left its own heads there. The right

@@ -185,3 +185,27 @@ fn leftovers_beside_a_tenant_that_was_booting_are_soon_looked_at_again() {
 fn leftovers_that_met_no_ledger_are_soon_looked_at_again() {
     leftovers_go_after(gag);
 }
+
+/// Until it has read the fences that it missed, a mirror cannot tell the owner's head from another branch's.
+#[test]
+fn a_mirror_that_is_asked_before_it_has_checked_the_owners_head_is_asked_again() {
+    play(Shape { hosts: 3, copies: 3, tenants: 1, ..Shape::default() }, |fleet, host| {
+        fleet.run_for(6000);
+        let (away, name) = (fleet.hosts[2], fleet.names[0].clone());
+        fleet.world.kill(away);
+        let changed = fleet.administer(async move |admin| {
+            for bytes in 1..10 {
+                admin.set_quota(&name, bytes << 30).await.unwrap();
+            }
+        });
+        fleet.wait(changed).unwrap();
+        insist(fleet, host, Request::Put(1));
+        gag(fleet, away);
+        fleet.restart(away);
+        fleet.run_for(2000);
+        fleet.world.net.mend_all();
+        fleet.run_for(10_000);
+        let head = fleet.head(0).unwrap();
+        assert_eq!(fleet.check_copy(away, &head), Ok(()));
+    });
+}

@@ -11,7 +11,7 @@ use super::{
 };
 use crate::{
     pair::PairLink,
-    protocol::{Order, Span, Ticket, span},
+    protocol::{Notice, Order, Span, Ticket, span},
 };
 
 /// The attachments made on one live link, which end with it.
@@ -75,7 +75,13 @@ impl Session {
         match order {
             Order::Attach { ticket, head, keep } => {
                 let claim = Claim { ticket, link: self.link.clone() };
-                let copy = self.holder.learn(&head).filter(|copy| copy.attach(&head, claim, keep))?;
+                let Some(copy) = self.holder.learn(&head) else {
+                    // The owner asks again only if it is turned away.
+                    let why = "this host cannot yet tell that head from another branch's".to_owned();
+                    self.link.outbox.tell(Notice::Detached(ticket, why));
+                    return None;
+                };
+                copy.attach(&head, claim, keep).then_some(())?;
                 self.holder.tickets.lock().insert(ticket, copy.clone());
                 self.copies.insert(ticket, copy.clone());
                 Some(copy)
