@@ -55,6 +55,9 @@ newest reply looked neater. But a client with several requests in flight would t
 A client that came through another relay is sent back to it where that relay can repeat its requests. The first version did so whenever what the owner had
 *seen* was short. 2 seeds of 112 then gave `FENCED` for a 20 kB `SET` that crossed the owner's last word. Relays now keep up to 2 MiB, charged to the tenant.
 
+A stopping host first gave its relays a fixed 200 ms to fall idle, and ended 400 ms later. On a machine short of processor, one 100 kB `SET` was enough to be
+taken for a long pipeline and refused. The host now waits for its relays, and they wait up to 2 s for a client that is in the middle of something.
+
 ## The deposit
 
 A list of the last 100 ids is wrong for the 101st, and no length is right. `WATCH` does not help, as ioredis may send a transaction again without it. The
@@ -63,5 +66,5 @@ recipe now uses only single commands that are safe to repeat: the account holds 
 ## What is left
 
 - A time-out under 5 s, or a go-redis pipeline that meets two separate stalls, can still repeat a write.
-- A pipeline of over 16 KiB that is still arriving 200 ms into a host's stop gets `FENCED` for the rest, which is safer than a close.
+- A pipeline of over 16 KiB that is still arriving 2 s into a host's stop gets `FENCED` for the rest, which is safer than a close.
 - boto3 retries a 503 whatever it says, and the interface fixes that status. The S3 page says what its last error proves.

@@ -136,7 +136,7 @@ class Restarts(contextlib.ExitStack):
         os.kill(host["pid"], fault)
         if name in self.started:
             self.started[name].wait()
-        while Path(f"/proc/{host['pid']}/exe").exists():
+        while Path(f"/proc/{host['pid']}").exists():
             time.sleep(0.01)
         env = os.environ | {"KEELBOX_STOP_WITH_STDIN": "1"}
         process = subprocess.Popen(host["argv"], env=env, stdin=subprocess.PIPE, stderr=subprocess.DEVNULL)

@@ -58,6 +58,7 @@ class Watched(contextlib.ExitStack):
     def __init__(self, folder: Path, *flags: str, rules: str = RULES) -> None:
         super().__init__()
         self.folder, self.flags, self.rules = folder, flags, rules
+        self.children: dict[int, subprocess.Popen[bytes]] = {}
 
     def __enter__(self) -> Self:
         try:
@@ -109,6 +110,7 @@ class Watched(contextlib.ExitStack):
     def adopt(self, process: "subprocess.Popen[bytes]") -> int:
         self.enter_context(process)
         self.callback(process.kill)
+        self.children[process.pid] = process
         return process.pid
 
     def query(self, expression: str) -> list[Any]:
@@ -149,9 +151,9 @@ class Watched(contextlib.ExitStack):
     def kill(self, *nodes: Any) -> None:
         for node in nodes:
             os.kill(node["pid"], signal.SIGKILL)
-        eventually(
-            lambda: not any(Path(f"/proc/{node['pid']}/exe").exists() for node in nodes), lambda: nodes
-        )
+            if node["pid"] in self.children:
+                self.children[node["pid"]].wait()
+        eventually(lambda: not any(Path(f"/proc/{node['pid']}").exists() for node in nodes), lambda: nodes)
 
     def start(self, *nodes: Any, more: tuple[str, ...] = ()) -> None:
         env = os.environ | self.env | {"KEELBOX_STOP_WITH_STDIN": "1"}
@@ -326,9 +328,8 @@ def test_cleaning_on_a_disk_that_reads_slowly(tmp_path: Path) -> None:
         client = it.fleet.redis(it.fleet.tenants[0])
         for number in range(1200):
             client.set(f"{number:04}", os.urandom(256 << 10))
+        client.delete(*[f"{number:04}" for number in range(1200) if number % 8])
         with it.disks_that("reads-slowly", *it.hosts):
-            for number in (number for number in range(1200) if number % 4):
-                client.set(f"{number:04}", "")
             it.fires("CleaningBehind")
 
 

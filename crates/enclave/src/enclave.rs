@@ -108,6 +108,7 @@ impl Enclave {
             ledger_full_until: Mutex::default(),
             layout: bundle.ledger,
             copies: bundle.copies,
+            relayed_clients: Default::default(),
             usage: crate::usage::Usage::start(&machine, &config.disk, &keys, &me).await,
             verify_full: config.verify_full,
             machine,

@@ -39,6 +39,8 @@ pub struct Env {
     pub copies: usize,
     pub limits: Limits,
     pub usage: Arc<Usage>,
+    /// The Redis clients that a stopping host has yet to see off.
+    pub relayed_clients: tokio_util::task::TaskTracker,
     pub shares: keelbox_shares::Shares,
     /// Cancelled when the process begins to shut down.
     pub stopping: CancellationToken,

@@ -20,6 +20,8 @@ const WAVES: usize = 12;
 /// While the fleet carries on, clients' last requests are relayed for this long. A write that met a broken
 /// connection instead would have an unknown fate.
 const LINGER: Duration = Duration::from_millis(500);
+/// After that, a client that is still owed a reply is waited for until it would give up by itself.
+const LAST_CLIENTS: Duration = Duration::from_secs(7);
 const NEIGHBOURS_DEADLINE: Duration = Duration::from_secs(1);
 const POLL: Duration = Duration::from_millis(10);
 
@@ -44,6 +46,8 @@ impl Placer {
         }
         if self.any_neighbour(|status| status.willing) {
             sleep_until(began + LINGER).await;
+            self.env.relayed_clients.close();
+            let _ = timeout(LAST_CLIENTS, self.env.relayed_clients.wait()).await;
         }
         self.enclave.drain().await;
     }

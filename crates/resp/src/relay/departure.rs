@@ -41,6 +41,7 @@ impl Departure {
         if unfinished.count == 0 && input.is_empty() && server.enclave.env().stopping.is_cancelled() {
             return None;
         }
+        let claim = server.enclave.env().relayed_clients.token();
         let mut transcript = Transcript::after(settings.clone(), &unfinished);
         let script = settings.then(&unfinished);
         let found =
@@ -51,6 +52,7 @@ impl Departure {
             return turn_down(NO_SUCCESSOR, &mut transcript, &mut input, &mut from_client, &mut to_client)
                 .await;
         };
+        drop(claim);
         upstream.greeting.clear();
         transcript.is_parting = is_relayed;
         Relay { name, upstream, transcript, since: Some(since), is_relayed }.run(server, client, input).await

@@ -49,9 +49,10 @@ const MAX_GREETING_BYTES: usize = 64 << 10;
 const SEARCH: (Duration, Duration) = (Duration::from_millis(2500), Duration::from_millis(5));
 /// How long a client hears nothing while a write is at stake. An owner that is well has answered by then.
 const PATIENCE: Duration = flight::PATIENCE.saturating_add(Duration::from_millis(500));
-/// How long a stopping host waits for a connection to be owed nothing, before it passes on no more requests. The replies
-/// must be back before the process ends.
-const PARTING_LIMIT: Duration = Duration::from_millis(200);
+/// How long a stopping host waits for a connection to be owed nothing, before it passes on no more requests. It waits
+/// longer for one that is in the middle of something.
+const PARTING_LIMIT: (Duration, Duration) = (Duration::from_millis(200), Duration::from_secs(2));
+const PARTING_POLL: Duration = Duration::from_millis(10);
 
 const STOPPING: &[u8] = b"-FENCED this host is stopping: connect to another\r\n";
 const NO_OWNER: &[u8] = b"-TRYAGAIN the tenant's owner is out of reach\r\n";
@@ -164,7 +165,8 @@ impl Relay {
         let share = enclave.share(&name);
         transcript.lock().charge = Some(share.empty_charge());
         let stopping = &enclave.env().stopping;
-        let mut parting = pin!(part(&transcript, stopping.cancelled()));
+        let mut parting =
+            pin!(part(&transcript, stopping.cancelled(), enclave.env().relayed_clients.token()));
         // The runs that may yet apply a write that was answered `UNKNOWN`, which nothing later may pass.
         let mut in_doubt = Vec::new();
         loop {
@@ -205,12 +207,19 @@ impl Relay {
     }
 }
 
-/// Never returns. It tells the transcript when the host is `stopping`, and again when that can wait no longer.
-async fn part(transcript: &Mutex<Transcript>, stopping: impl Future<Output = ()>) {
+/// Never returns. It tells the transcript when the host is `stopping`, and again when that can wait no longer. The host
+/// waits for as long as `claim` is kept.
+async fn part(transcript: &Mutex<Transcript>, stopping: impl Future<Output = ()>, claim: impl Sized) {
     stopping.await;
+    let began = Instant::now();
     transcript.lock().is_parting = true;
-    sleep(PARTING_LIMIT).await;
+    sleep(PARTING_LIMIT.0).await;
+    while transcript.lock().is_in_the_middle() && began.elapsed() < PARTING_LIMIT.1 {
+        sleep(PARTING_POLL).await;
+    }
     transcript.lock().part_now();
+    // A connection that cannot be followed has no end to wait for.
+    let _claim = (!transcript.lock().is_open()).then_some(claim);
     std::future::pending().await
 }
 

@@ -184,10 +184,18 @@ impl Transcript {
         self.has_written && self.is_owed() && !self.is_opaque
     }
 
+    fn is_deep(&self) -> bool {
+        self.forgotten > 0 || self.kept_bytes > KEPT_BYTES || self.is_within_request()
+    }
+
+    /// Whether a transaction, a `WATCH` or a long pipeline is under way, which a close would tear.
+    pub fn is_in_the_middle(&self) -> bool {
+        !self.is_opaque && (self.is_deep() || !self.is_afresh())
+    }
+
     /// Passes no more requests on, to any owner.
     pub fn part_now(&mut self) {
-        let is_deep = self.forgotten > 0 || self.kept_bytes > KEPT_BYTES || self.is_within_request();
-        self.forced_parting = Some(if is_deep { Parting::WithErrors } else { Parting::Silently });
+        self.forced_parting = Some(if self.is_deep() { Parting::WithErrors } else { Parting::Silently });
         self.is_leaving = true;
     }
 
