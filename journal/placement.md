@@ -69,3 +69,18 @@ The guess for the gap between a kill and a hang was the killed host's clients, w
 reconnected every 50 ms. A relay now holds them through the failover. The refill ran at twice its pace, since each of two
 owners paced only itself, so the mirror now paces too.
 Neither change has been measured on an idle machine, and on a loaded one the noise hid any difference.
+
+## Room for a copy
+
+Placement used to ignore sizes. Six hosts at 56% lost one, and then copied 2.5 GB a minute for ever: each copy filled its host, went absent,
+and was sent to the next. A move to a small host filled it and evicted its tenants.
+
+| Option | Verdict |
+|---|---|
+| The owner reads the free space in the heartbeat | Not enough alone. Two owners start 32 copies a tick each against the same figure |
+| The mirror refuses an attachment that does not fit | Too late: a fence already names it, and each try costs two more |
+| **The owner books room first, and the host counts what has yet to arrive** | Kept. The heartbeat's figure only spares it the hopeless questions |
+
+The first margin was a sixteenth of the disk. In a simulated fleet of very small disks a host still went full for under a second, and handed its
+tenant away. Its log had probably been small when it was asked, so the margin now holds the log too. That story's tenants were also no larger than
+a host's overheads, so that on some builds no copy fitted at all. They are now four times as large.

@@ -46,3 +46,10 @@ hosts, against 22.5 s. Values of 1 MB on one connection took 8.8 s against 5.2 s
 One tenant with 2,000 idle and 60 unread connections let in only 191 of a neighbour's 300. Past 6 MiB, which is 192 connections, a tenant had the
 same ceiling as one that held 250 MiB. Connections now have a higher one while their tenant holds 32 MiB or less in all. It is below that of
 small tenants, so those lose nothing.
+
+## Two ways past the memory cap
+
+| Way | Cause | Change | Peak |
+|---|---|---|---|
+| A mirror's disk is frozen under 24 busy tenants | After 15 s its owners attached afresh, forgot what it still held, and each sent 64 MiB more | 4 MiB a link until the mirror has been compared | 410 MiB, then 276, with a cap of 416 |
+| A `COPY` of a million fields | An entry in the transaction's table takes more memory than the 56 bytes that were counted for it | It is charged | One such copy adds about 220 MiB. The report's 1,037 MiB was not reproduced, as copies that queue now time out |

@@ -62,7 +62,9 @@ impl Placer {
     fn room_beside(&self, bookings: &Bookings) -> u64 {
         let headroom = self.env.store.headroom();
         let room = headroom.room();
-        let margin_bytes = headroom.total_bytes() / MARGIN_SHARE;
+        let growth_bytes = headroom.total_bytes() / MARGIN_SHARE;
+        // The host's log comes and goes, and may be small just now.
+        let margin_bytes = growth_bytes + growth_bytes.min(self.env.store.files().config().buffer_bytes());
         room.free_bytes.saturating_sub(room.reserve_bytes + margin_bytes + bookings.awaited_bytes())
     }
 

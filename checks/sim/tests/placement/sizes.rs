@@ -5,7 +5,8 @@ use keelbox_sim::{Fleet, world::Site};
 
 use crate::{SECOND, cut_both_ways, generations, heads, owner, play, segments, until, write};
 
-const TENANT_BYTES: u64 = 256 << 10;
+/// Well above a host's log and reserve, so that the room for a copy is what the stories say it is.
+const TENANT_BYTES: u64 = 1 << 20;
 
 fn fill(fleet: &mut Fleet, tenant: usize) {
     let (name, host) = (fleet.names[tenant].clone(), owner(fleet, tenant));

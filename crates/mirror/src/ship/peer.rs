@@ -30,6 +30,8 @@ const IDLE: Duration = Duration::from_secs(30);
 /// Commits that a mirror has yet to sync, for one tenant and for all. It is sent later ones from disk.
 const UNSYNCED_TENANT_BYTES: u64 = 16 << 20;
 const UNSYNCED_LINK_BYTES: u64 = 64 << 20;
+/// The same until it has been compared. One whose disk hangs still holds all that it was sent under its last attachment.
+const UNCOMPARED_LINK_BYTES: u64 = 4 << 20;
 /// Bulk bytes under way that a write waits for: of one tenant, and of all, so that one that hangs leaves room.
 pub(super) const URGENT_TENANT_BYTES: usize = 16 << 20;
 const URGENT_LINK_BYTES: usize = 20 << 20;
@@ -183,7 +185,7 @@ impl Peer {
     }
 
     /// Queues a commit's chunks, unless the mirror is too far behind.
-    pub fn put(&self, ticket: Ticket, chunks: &[Chunk], bytes: u64) -> bool {
+    pub fn put(&self, ticket: Ticket, chunks: &[Chunk], bytes: u64, is_compared: bool) -> bool {
         let mut state = self.state.lock();
         let Some(connection) = &mut state.connection else { return false };
         let Some(Attachment { unsynced_bytes, .. }) = connection.tickets.get_mut(&ticket) else {
@@ -191,7 +193,8 @@ impl Peer {
         };
         let crowded =
             *unsynced_bytes > UNSYNCED_TENANT_BYTES || connection.unsynced_bytes > UNSYNCED_LINK_BYTES;
-        if crowded && *unsynced_bytes > 0 {
+        let may_be_hung = !is_compared && connection.unsynced_bytes + bytes > UNCOMPARED_LINK_BYTES;
+        if crowded && *unsynced_bytes > 0 || may_be_hung {
             return false;
         }
         *unsynced_bytes += bytes;

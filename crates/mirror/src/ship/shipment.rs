@@ -178,7 +178,7 @@ impl Shipment {
                 let room =
                     u32::try_from(bytes).ok().and_then(|bytes| self.peers[index].urgent_room_now(bytes));
                 large.extend(room.map(|room| (attachment.ticket, room)));
-            } else if self.peers[index].put(attachment.ticket, chunks, bytes) {
+            } else if self.peers[index].put(attachment.ticket, chunks, bytes, attachment.compared) {
                 chunks.iter().map(span).for_each(|(segment, range)| state.tally.sent(index, segment, range));
                 self.host.metrics.shipped_bytes.inc_by(bytes);
             }

@@ -157,3 +157,20 @@ async fn a_wait_for_staged_bytes_ends_though_the_mirrors_take_turns() {
     writer.until(|progress| progress.whole == [name(2)]).await;
     tokio::time::timeout(Duration::from_secs(5), settled).await.expect("the other mirror is sent them too");
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_mirror_whose_disk_does_not_answer_the_comparison_is_sent_little() {
+    let mut fleet = Fleet::start(Config::default()).await;
+    fleet.disk_delays[2] = Duration::from_secs(3600);
+    fleet.cut_power(2).await;
+    fleet.boot(2).await;
+    let writer = fleet.begin();
+    writer.until(|progress| progress.whole == [name(1)]).await;
+    sleep(Duration::from_secs(1)).await;
+    for key in 0..32 {
+        writer.put(key, 500 << 10);
+        writer.until_durable(writer.commit().await.unwrap()).await;
+    }
+    let to_the_hung_one = fleet.host(0).counter("shipped_bytes") - 32 * (500 << 10);
+    assert!((1 << 20..5 << 20).contains(&to_the_hung_one), "{to_the_hung_one}");
+}

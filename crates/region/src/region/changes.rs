@@ -80,6 +80,11 @@ impl Changes {
         }
     }
 
+    /// What the entries of `map` take in memory, beyond what `bytes` counts for them.
+    pub fn table_bytes(&self) -> u64 {
+        (self.map.len() * size_of::<(u64, Key, Change)>().saturating_sub(WRITE_OVERHEAD_BYTES)) as u64
+    }
+
     pub fn tighten_deadline(&mut self, deadline: Option<u64>) {
         self.deadline = self.deadline.into_iter().chain(deadline).min();
     }
