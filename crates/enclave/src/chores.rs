@@ -5,7 +5,7 @@ use std::{sync::Arc, time::Duration};
 use keelbox_chain::{Head, SegmentId};
 use keelbox_region::{Chore, Error as RegionError};
 use keelbox_shares::contain;
-use tokio::time::{Instant, sleep, timeout, timeout_at};
+use tokio::time::{Instant, sleep, sleep_until, timeout, timeout_at};
 
 use crate::{Error, serving::Serving};
 
@@ -47,16 +47,21 @@ pub(crate) async fn run(serving: Arc<Serving>) {
         }
         serving.gauge_load();
         is_waiting = is_full || serving.region.holds_writers();
-        sleep(if is_waiting || Instant::now() < busy_until {
-            LOOK_GAP
+        if is_waiting || Instant::now() < busy_until {
+            sleep(LOOK_GAP).await;
         } else {
-            LOOK_GAP.max(env.limits.idle / 200)
-        })
-        .await;
+            sleep_until(next_beat(env.started, LOOK_GAP.max(env.limits.idle / 200))).await;
+        }
         if has_published || idle {
             idle_at = Instant::now() + env.machine.jitter(env.limits.idle);
         }
     }
+}
+
+/// The next multiple of `period` after `origin`. All the regions that sleep until then share one wake-up.
+fn next_beat(origin: Instant, period: Duration) -> Instant {
+    let now = Instant::now();
+    now + period - Duration::from_nanos(((now - origin).as_nanos() % period.as_nanos()) as u64)
 }
 
 /// Whether the next chore will clean away the segments whose bad bytes keep a mirror from becoming whole.

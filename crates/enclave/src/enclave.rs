@@ -105,6 +105,7 @@ impl Enclave {
             conditions: Mutex::default(),
             missing: Mutex::default(),
             events: broadcast::Sender::new(EVENT_QUEUE_EVENTS),
+            started: tokio::time::Instant::now(),
             ledger_full_until: Mutex::default(),
             layout: bundle.ledger,
             copies: bundle.copies,

@@ -55,6 +55,8 @@ pub struct Env {
     /// Names whose tenants another host has lately said that the ledger has lost, and when.
     pub(crate) missing: Mutex<BTreeMap<TenantName, Instant>>,
     pub(crate) events: broadcast::Sender<Event>,
+    /// When this enclave started.
+    pub(crate) started: Instant,
     pub(crate) ledger_full_until: Mutex<BTreeMap<usize, Instant>>,
 }
 

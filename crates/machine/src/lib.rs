@@ -4,6 +4,7 @@
 //! the same code over its own disk and network, and a seed replays exactly.
 
 mod cache;
+mod crew;
 mod disk;
 mod drive;
 mod loops;
@@ -19,6 +20,7 @@ mod steps;
 use std::{io, sync::Arc, time::Duration};
 
 pub use cache::{PREFETCHED, prefetch};
+pub use crew::{in_crew, runtime_with_crew};
 pub use disk::{Disk, File, Open, Space, is_bad_block, is_foreign_dir, is_out_of_space};
 pub use drive::Drive;
 use futures::future::BoxFuture;

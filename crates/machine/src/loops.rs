@@ -14,12 +14,15 @@ use futures::future::BoxFuture;
 use tokio::{
     io::{AsyncRead, AsyncWrite, ReadBuf},
     net::TcpStream,
+    runtime::Handle,
     time::{Instant, timeout_at},
 };
 
 thread_local! {
     /// On a loop's own thread, what ends its doze.
     static ROUSER: OnceCell<Waker> = const { OnceCell::new() };
+    /// On such a thread, the runtime that watches its sockets.
+    static REACTOR: OnceCell<Handle> = const { OnceCell::new() };
 }
 
 struct Unpark(Thread);
@@ -38,11 +41,20 @@ pub(crate) fn spawn_on_own_thread(name: &str, job: BoxFuture<'static, ()>) -> io
         Ok(runtime) => {
             drop(built.send(Ok(())));
             ROUSER.with(|rouser| _ = rouser.set(Arc::new(Unpark(thread::current())).into()));
+            REACTOR.with(|reactor| _ = reactor.set(runtime.handle().clone()));
             runtime.block_on(job);
         }
         Err(error) => drop(built.send(Err(error))),
     })?;
     outcome.recv().map_err(io::Error::other)?
+}
+
+/// Runs `register`. On a loop's thread, what it registers is watched by that thread, whichever runtime is current.
+pub(crate) fn on_this_thread<T>(register: impl FnOnce() -> T) -> T {
+    REACTOR.with(|reactor| {
+        let _entered = reactor.get().map(Handle::enter);
+        register()
+    })
 }
 
 /// Waits for `event`, or gives `None` at `until`. A loop from [`crate::System::spawn_loop`] is deaf meanwhile to its
@@ -61,23 +73,35 @@ pub async fn doze<T>(until: Instant, event: impl Future<Output = T>) -> Option<T
 }
 
 /// A socket belongs to the reactor that registered it, whose thread would have to wake a loop for every message. This
-/// one moves to the first loop that uses it.
+/// one moves to the first loop that reads it.
 pub(crate) struct Socket {
     /// `None` after a move that failed.
     stream: Option<TcpStream>,
     has_moved: bool,
+    /// A move would lose the waker of a task that waits to write.
+    is_full: bool,
 }
 
 impl Socket {
     pub fn new(stream: TcpStream) -> Self {
-        Self { stream: Some(stream), has_moved: false }
+        Self { stream: Some(stream), has_moved: false, is_full: false }
+    }
+
+    fn move_here(&mut self) -> io::Result<()> {
+        if !self.has_moved && !self.is_full && REACTOR.with(|reactor| reactor.get().is_some()) {
+            self.has_moved = true;
+            let register = |stream: TcpStream| on_this_thread(|| TcpStream::from_std(stream.into_std()?));
+            self.stream = self.stream.take().map(register).transpose()?;
+        }
+        Ok(())
+    }
+
+    fn note_write<T>(&mut self, written: Poll<T>) -> Poll<T> {
+        self.is_full = written.is_pending();
+        written
     }
 
     fn stream(&mut self) -> io::Result<Pin<&mut TcpStream>> {
-        if !self.has_moved && ROUSER.with(|rouser| rouser.get().is_some()) {
-            self.has_moved = true;
-            self.stream = self.stream.take().map(|it| TcpStream::from_std(it.into_std()?)).transpose()?;
-        }
         self.stream.as_mut().map(Pin::new).ok_or_else(|| io::ErrorKind::NotConnected.into())
     }
 }
@@ -88,13 +112,15 @@ impl AsyncRead for Socket {
         context: &mut Context,
         buffer: &mut ReadBuf,
     ) -> Poll<io::Result<()>> {
+        self.move_here()?;
         self.stream()?.poll_read(context, buffer)
     }
 }
 
 impl AsyncWrite for Socket {
     fn poll_write(mut self: Pin<&mut Self>, context: &mut Context, bytes: &[u8]) -> Poll<io::Result<usize>> {
-        self.stream()?.poll_write(context, bytes)
+        let written = self.stream()?.poll_write(context, bytes);
+        self.note_write(written)
     }
 
     fn poll_write_vectored(
@@ -102,7 +128,8 @@ impl AsyncWrite for Socket {
         context: &mut Context,
         pieces: &[io::IoSlice],
     ) -> Poll<io::Result<usize>> {
-        self.stream()?.poll_write_vectored(context, pieces)
+        let written = self.stream()?.poll_write_vectored(context, pieces);
+        self.note_write(written)
     }
 
     fn is_write_vectored(&self) -> bool {

@@ -76,7 +76,9 @@ async fn timer(until: Instant) -> io::Result<()> {
     rustix::time::timerfd_settime(&timer, TimerfdTimerFlags::empty(), &once)?;
     // SAFETY: an `OwnedFd` stays open, and the same descriptor, until it is dropped.
     #[allow(unsafe_code)]
-    let timer = unsafe { AsyncFd::register_with_interest(timer, Interest::READABLE) }?;
+    let timer = crate::loops::on_this_thread(|| unsafe {
+        AsyncFd::register_with_interest(timer, Interest::READABLE)
+    })?;
     timer.readable().await.map(drop)
 }
 

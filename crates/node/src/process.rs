@@ -10,7 +10,7 @@ use std::{
 };
 
 use anyhow::Result;
-use keelbox_machine::LIFELINE;
+use keelbox_machine::{LIFELINE, runtime_with_crew};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tokio::{
     io::AsyncReadExt,
@@ -71,11 +71,11 @@ pub fn cores() -> usize {
 }
 
 pub fn block_on<T>(threads: usize, task: impl Future<Output = Result<T>>) -> Result<T> {
-    let runtime = tokio::runtime::Builder::new_multi_thread()
-        .worker_threads(threads)
-        .max_blocking_threads((threads * BLOCKING_THREADS_PER_WORKER).min(MAX_BLOCKING_THREADS))
+    let mut builder = tokio::runtime::Builder::new_multi_thread();
+    builder
         .enable_all()
-        .build()?;
+        .max_blocking_threads((threads * BLOCKING_THREADS_PER_WORKER).min(MAX_BLOCKING_THREADS));
+    let runtime = runtime_with_crew(&mut builder, threads)?;
     let result = runtime.block_on(task);
     // A hung disk must not keep the process from ending.
     runtime.shutdown_background();

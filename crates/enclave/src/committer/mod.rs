@@ -55,10 +55,10 @@ impl Committer {
             next_tick: None,
             stall_check: None,
         };
-        tokio::spawn(poll_fn(move |context| {
+        tokio::spawn(keelbox_machine::in_crew(poll_fn(move |context| {
             task.turn(context);
             Poll::<()>::Pending
-        }));
+        })));
         Self { begun }
     }
 

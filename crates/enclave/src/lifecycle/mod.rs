@@ -254,7 +254,8 @@ impl Lifecycle {
         }
         (self.access, self.served, self.damaged) = (Some(serving.access.clone()), Some(head), false);
         let ended = self.committer.run(serving.clone(), key);
-        tokio::spawn(serving.retired.clone().run_until_cancelled_owned(crate::chores::run(serving.clone())));
+        let chores = serving.retired.clone().run_until_cancelled_owned(crate::chores::run(serving.clone()));
+        tokio::spawn(keelbox_machine::in_crew(chores));
         tokio::spawn(serving.retired.clone().run_until_cancelled_owned(crate::scrub::run(serving.clone())));
         tracing::debug!(tenant = %self.entry.name, generation = serving.generation.number, "serving");
         self.entry.phase.send_replace(Phase::Serving(serving.clone()));

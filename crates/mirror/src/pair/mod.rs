@@ -87,7 +87,7 @@ impl Pairs {
         links.push(link.clone());
         let in_use = link.begin_use();
         drop(links);
-        me.spawn(Listed::new(self.clone(), link).run(receiver));
+        me.spawn(keelbox_machine::in_crew(Listed::new(self.clone(), link).run(receiver)));
         Ok(in_use)
     }
 

@@ -17,6 +17,7 @@ use std::{
 };
 
 use futures::{FutureExt, future::BoxFuture};
+use keelbox_machine::in_crew;
 use parking_lot::Mutex;
 use tokio::{
     sync::oneshot,
@@ -76,7 +77,8 @@ impl Processor {
     pub fn start(workers: usize) -> Self {
         let processor = Self(Arc::new(Mutex::new(State { ready: Some(Queue::new()), idle: Vec::new() })));
         for _ in 0..(workers - 1).max(1) {
-            tokio::spawn(Runner { processor: processor.clone(), used_nanos: 0, busy: Duration::ZERO }.run());
+            let runner = Runner { processor: processor.clone(), used_nanos: 0, busy: Duration::ZERO };
+            tokio::spawn(in_crew(runner.run()));
         }
         processor
     }

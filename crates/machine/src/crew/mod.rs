@@ -1,0 +1,216 @@
+//! The crew runs the tasks of the write path on as few threads as keep up with them.
+//!
+//! Tokio wakes another thread whenever two tasks are ready, and that thread wakes a third. A wake-up costs as much as
+//! most of these tasks' polls, and each thread that takes a turn finds its caches cold. So such tasks wait in one queue,
+//! from which threads called **hands** take them in order.
+//!
+//! The **first hand** watches their sockets too, and at a host's usual load it does everything. Another is called when
+//! work has waited for longer than the crew's patience. A task that has lately had a long poll is left to the others, so
+//! that the sockets stay watched.
+//!
+//! The crew decides only which thread polls a task. Where there is none, as in the simulator, tokio does.
+#![allow(clippy::disallowed_methods)]
+
+mod roster;
+
+use std::{
+    cell::OnceCell,
+    future::poll_fn,
+    io,
+    sync::{
+        Arc, Once,
+        atomic::{AtomicU8, Ordering::Relaxed},
+    },
+    task::{Poll, Waker},
+    thread,
+    time::{Duration, Instant},
+};
+
+use async_task::Runnable;
+use parking_lot::Mutex;
+use tokio::{
+    runtime::{Builder, Handle, Runtime},
+    task::{coop::has_budget_remaining, yield_now},
+};
+
+use self::roster::{FIRST, Roster};
+use crate::loops::spawn_on_own_thread;
+
+/// A poll of this length would keep the first hand from its sockets for too long.
+const LONG_POLL: Duration = Duration::from_millis(1);
+/// A task counts as long for this many polls after a long one. The committer's are long and short by turns.
+const LONG_FOR_POLLS: u8 = 8;
+/// How long the first hand works before it looks at the sockets.
+const STINT: Duration = Duration::from_micros(100);
+
+thread_local! {
+    static CREW: OnceCell<Arc<Crew>> = const { OnceCell::new() };
+}
+
+/// Builds a runtime of `threads` workers, and a crew of as many hands besides the first. They start when a task joins.
+pub fn runtime_with_crew(builder: &mut Builder, threads: usize) -> io::Result<Runtime> {
+    // One worker wakes no other.
+    if threads > 1 {
+        let crew = Arc::new(Crew {
+            roster: Mutex::new(Roster::new(1 + threads, Instant::now())),
+            started: Once::new(),
+        });
+        builder.on_thread_start(move || crew.adopt_thread());
+    }
+    builder.worker_threads(threads).build()
+}
+
+/// Has the crew run `work`, which suits a task that every write wakes. Dropping the future ends the work soon after.
+pub async fn in_crew<F: Future<Output: Send> + Send + 'static>(work: F) -> F::Output {
+    let Some(crew) = CREW.with(|crew| crew.get().cloned()) else { return work.await };
+    crew.started.call_once(|| crew.start().expect("a process can start its threads"));
+    let builder = async_task::Builder::new().metadata(LongFor::default()).propagate_panic(true);
+    let (task, outcome) = builder.spawn(|_| work, move |task| crew.push(task));
+    task.schedule();
+    outcome.await
+}
+
+/// For how many more polls a task counts as long.
+type LongFor = Arc<AtomicU8>;
+
+struct Crew {
+    roster: Mutex<Roster<Runnable<LongFor>>>,
+    started: Once,
+}
+
+impl Crew {
+    fn adopt_thread(self: &Arc<Self>) {
+        CREW.with(|crew| _ = crew.set(self.clone()));
+    }
+
+    fn start(self: &Arc<Self>) -> io::Result<()> {
+        let hands = self.roster.lock().hands();
+        for hand in 0..hands {
+            let work = self.clone().work(hand, Handle::current());
+            if hand == FIRST {
+                // As a task, it is woken from its own thread with no system call.
+                spawn_on_own_thread("crew", Box::pin(async { _ = tokio::spawn(work).await }))?;
+            } else {
+                let runtime = Handle::current();
+                thread::Builder::new().name("crew".into()).spawn(move || runtime.block_on(work))?;
+            }
+        }
+        Ok(())
+    }
+
+    async fn work(self: Arc<Self>, hand: usize, runtime: Handle) {
+        self.adopt_thread();
+        loop {
+            poll_fn(|context| {
+                // What the tasks spawn belongs to the runtime, and not to this thread.
+                let _entered = runtime.enter();
+                self.stint(hand, context.waker())
+            })
+            .await;
+            yield_now().await;
+        }
+    }
+
+    fn push(&self, task: Runnable<LongFor>) {
+        let is_long = task.metadata().load(Relaxed) > 0;
+        let called = self.roster.lock().push(task, is_long, Instant::now());
+        called.into_iter().for_each(Waker::wake);
+    }
+
+    /// Runs tasks until the hand should yield, or is `Pending` if it has run out of them.
+    fn stint(&self, hand: usize, waker: &Waker) -> Poll<()> {
+        let began = Instant::now();
+        let mut now = began;
+        while now - began < STINT && has_budget_remaining() {
+            let (task, called) = self.roster.lock().next(hand, waker, now);
+            called.into_iter().for_each(Waker::wake);
+            let Some(task) = task else { return Poll::Pending };
+            let long_for = task.metadata().clone();
+            task.run();
+            let polled = std::mem::replace(&mut now, Instant::now());
+            let left = long_for.load(Relaxed).saturating_sub(1);
+            long_for.store(if now - polled > LONG_POLL { LONG_FOR_POLLS } else { left }, Relaxed);
+        }
+        self.roster.lock().look_away(hand, now);
+        Poll::Ready(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::mpsc;
+
+    use tokio::io::{AsyncReadExt, AsyncWriteExt};
+
+    use super::*;
+    use crate::Machine;
+
+    fn runtime() -> Runtime {
+        runtime_with_crew(Builder::new_multi_thread().enable_all(), 3).unwrap()
+    }
+
+    fn thread_name() -> String {
+        thread::current().name().unwrap().into()
+    }
+
+    #[test]
+    fn its_tasks_have_sockets_and_timers_and_what_they_spawn_is_the_runtimes() {
+        let runtime = runtime();
+        let work = async {
+            let machine = Machine::os();
+            let listener = machine.net.listen("127.0.0.1:0").await.unwrap();
+            let mut near = machine.net.connect(&listener.address()).await.unwrap();
+            let mut far = listener.accept().await.unwrap();
+            let many = vec![7; 8 << 20];
+            let echoed =
+                tokio::spawn(in_crew(async move { far.read_exact(&mut vec![0; 8 << 20]).await.unwrap() }));
+            machine.sleep_exact(tokio::time::Instant::now() + STINT).await;
+            tokio::time::sleep(STINT).await;
+            near.write_all(&many).await.unwrap();
+            assert_eq!(echoed.await.unwrap(), many.len());
+            (thread_name(), tokio::spawn(async { thread_name() }).await.unwrap())
+        };
+        let (own, spawned) = runtime.block_on(runtime.spawn(in_crew(work))).unwrap();
+        assert!(own == "crew" && spawned != "crew", "{own} and {spawned}");
+    }
+
+    #[test]
+    fn no_wake_up_is_lost_among_short_and_long_tasks() {
+        let runtime = runtime();
+        let pair = |number: i32| {
+            let ((ping, mut pinged), (pong, mut ponged)) =
+                (tokio::sync::mpsc::channel(1), tokio::sync::mpsc::channel(1));
+            runtime.spawn(in_crew(async move {
+                while let Some(count) = pinged.recv().await {
+                    if count % 100 == number {
+                        thread::sleep(2 * LONG_POLL);
+                    }
+                    pong.send(count + 1).await.unwrap();
+                }
+            }));
+            runtime.spawn(in_crew(async move {
+                let mut count = 0;
+                for _ in 0..2000 {
+                    ping.send(count).await.unwrap();
+                    count = ponged.recv().await.unwrap();
+                }
+                count
+            }))
+        };
+        for client in (0..16).map(pair).collect::<Vec<_>>() {
+            assert_eq!(runtime.block_on(client).unwrap(), 2000);
+        }
+    }
+
+    #[test]
+    fn a_task_is_dropped_when_it_is_aborted() {
+        let (runtime, (held, released)) = (runtime(), mpsc::channel());
+        let task = runtime.spawn(in_crew(async move {
+            held.send(()).unwrap();
+            std::future::pending::<()>().await;
+        }));
+        released.recv().unwrap();
+        task.abort();
+        assert_eq!(released.recv_timeout(Duration::from_secs(30)), Err(mpsc::RecvTimeoutError::Disconnected));
+    }
+}
