@@ -13,8 +13,8 @@ use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
-/// The ledger's clock may be another machine's, and runs a little ahead after an election. The promise is that no
-/// host can make a key go more than 8 s late.
+/// The ledger's clock may be another machine's. The promise is that no host can
+/// make a key go more than 8 s late.
 const EXPIRY_TOLERANCE: Tolerance =
     Tolerance { clock: Duration::from_millis(200), start: Some(Duration::from_secs(8)) };
 

@@ -10,12 +10,13 @@ use keelbox_model::{
     replicas::{self, Replicas},
     search,
     starts::{Grain, Starts},
+    time::{self, Clocks},
     volumes::{self, Volumes},
     walk,
     witnesses::{Bounds, Fault, Witnesses},
 };
 
-const MODELS: [&str; 7] = ["chain", "eras", "mirrors", "replicas", "starts", "volumes", "witnesses"];
+const MODELS: [&str; 8] = ["chain", "eras", "mirrors", "replicas", "starts", "time", "volumes", "witnesses"];
 
 fn main() -> ExitCode {
     let threads = thread::available_parallelism().map_or(1, usize::from);
@@ -71,6 +72,21 @@ fn main() -> ExitCode {
                 for begins_replaced in [false, true] {
                     let five = Starts { members: 5, twins: 2, restarts: 6, begins_replaced, grain, bug };
                     report(format!("walks of {five:?}"), walk(five, 0..200_000));
+                }
+            }
+            "time" => {
+                for (members, wrong, questions, restarts, entries, writes) in [
+                    (3, 1, 2, 2, 1, 0),
+                    (3, 1, 2, 0, 0, 1),
+                    (3, 1, 1, 1, 0, 1),
+                    (3, 3, 2, 1, 1, 0),
+                    (5, 2, 1, 1, 1, 0),
+                    (5, 2, 2, 0, 0, 0),
+                    (1, 0, 3, 2, 2, 1),
+                ] {
+                    let budget = time::Budget { questions, restarts, entries, writes };
+                    let model = Clocks { members, wrong, budget, flaw: None };
+                    report(format!("time {model:?}"), search(model, threads));
                 }
             }
             "volumes" => {

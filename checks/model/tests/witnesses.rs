@@ -107,11 +107,7 @@ fn each_shortcut_is_found() {
             HEAD_READS,
         ),
         (Flaw::ReadPassesItsEntry, READ, HEAD_READS),
-        (
-            Flaw::DeadlinesAreWitnessed,
-            Bounds { dated: Some(0), ..READ },
-            "nothing from a late anchor on is published",
-        ),
+        (Flaw::LateIsFinal, Bounds { dated: Some(0), ..READ }, "nothing from a late anchor on is published"),
         (Flaw::AnyDisksAreLost, READ.with(2, &[Fault::EmptyDisk]), HEAD_READS),
     ] {
         flawed(bounds, flaw).assert_breaks(property);

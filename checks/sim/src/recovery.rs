@@ -18,7 +18,7 @@ const REQUESTS_AT_ONCE: usize = 256;
 const RETRY_MILLIS: Millis = 100;
 /// A packet takes at least a millisecond.
 const LEAST_ROUND_TRIP: Duration = Duration::from_millis(2);
-/// The ledger's time runs a little ahead after an election.
+/// An idle process sees its clock a little late, and a replica's estimate can be off by a message's delay.
 const LEDGER_CLOCK_ERROR: Duration = Duration::from_millis(50);
 
 impl Fleet {

@@ -56,7 +56,7 @@ pub(super) struct Log {
     pub begun: Set,
     pub chained: Set,
     pub ended: Set,
-    /// The anchors whose owners have been told that they never will be in the chain.
+    /// The anchors that the log has turned away as late. A witness may have kept them in time.
     pub late: Set,
     /// What all its entries have changed. A witness's table has taken some of these, in order.
     pub changes: Vec<Change>,

@@ -42,8 +42,8 @@ pub enum Flaw {
     ReadIndexBeforeTakeOver,
     /// A head read waits for the witnesses, and not for the entry with their anchors.
     ReadPassesItsEntry,
-    /// An anchor with a deadline goes to the witnesses too.
-    DeadlinesAreWitnessed,
+    /// An owner takes the log's "late" as final, and does not wait for its generation to end without the anchor.
+    LateIsFinal,
     /// More than a minority of the disks may be lost at once.
     AnyDisksAreLost,
 }
@@ -214,11 +214,7 @@ impl Witnesses {
     fn steps(&self, state: &State, me: usize) -> Vec<Step> {
         let (bounds, process, mut steps) = (&self.bounds, &state.processes[me], Vec::new());
         if process.is_witness() {
-            let goes_to_witnesses =
-                |&anchor: &usize| bounds.dated != Some(anchor) || self.has(Flaw::DeadlinesAreWitnessed);
-            steps.extend(
-                members(state.log.begun).filter(goes_to_witnesses).map(|anchor| Step::Hear { anchor }),
-            );
+            steps.extend(members(state.log.begun).map(|anchor| Step::Hear { anchor }));
             steps.extend((process.owed != 0).then_some(Step::Sync));
             steps.extend((bounds.confirms && self.is_fenced(state)).then_some(Step::Confirm));
             let asking = (0..state.collections.len()).filter(|&it| !state.collections[it].has_majority);

@@ -2,7 +2,7 @@
 
 use stateright::Property;
 
-use super::{Bounds, Collection, Fault, Read, State, Witnesses};
+use super::{Bounds, Collection, Fault, Flaw, Read, State, Witnesses};
 use crate::Set;
 
 pub(super) fn of(bounds: &Bounds) -> Vec<Property<Witnesses>> {
@@ -16,9 +16,12 @@ pub(super) fn of(bounds: &Bounds) -> Vec<Property<Witnesses>> {
             "a head read covers what was acknowledged before it",
             |_, state| !matches!(state.read, Read::Answered { missed } if missed != 0),
         ),
-        always("nothing from a late anchor on is published", |_, state| {
+        always("nothing from a late anchor on is published", |model, state| {
+            let is_final =
+                if model.has(Flaw::LateIsFinal) { Set::MAX } else { state.log.ended & !state.log.chained };
+            let denied = state.log.late & is_final;
             let published = state.acknowledged | state.log.chained;
-            state.log.late == 0 || published < state.log.late
+            denied == 0 || published < denied
         }),
         always("the chain can take all that a majority returns", can_take_collected),
     ];
