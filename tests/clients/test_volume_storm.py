@@ -5,11 +5,13 @@
 
 import os
 import random
+import signal
 import subprocess
 from pathlib import Path
 
 import pytest
-from programs import Runner, read_line
+from fleet import running
+from programs import PATIENCE, Runner, read_line
 
 SEEDS = range(int(os.environ.get("VOLUME_STORM_SEEDS", "2")))
 STEPS = os.environ.get("VOLUME_STORM_STEPS", "2000")
@@ -53,3 +55,14 @@ def test_a_crash_in_a_storm_keeps_all_that_was_revealed(runner: Runner, storm: s
         assert b"step" not in errors and run.returncode in (-9, 75), errors
         printed += rest
         runner.output(check, volume, stdin_bytes=printed[: printed.rfind(b"\n") + 1])
+
+
+def test_a_storm_goes_on_through_the_loss_of_its_host(storm: str, tmp_path: Path) -> None:
+    with running(tmp_path, "--hosts", "3", "--tenants", "1") as fleet:
+        runner = Runner(fleet, fleet.tenants[0])
+        with runner.start(["env", "STORM_SPARES_WORKERS=1", storm, "run", "0", STEPS]) as run:
+            printed = "".join(read_line(run.stdout) for _ in range(100)).encode()
+            os.kill(fleet.hosts[runner.tenant.host]["pid"], signal.SIGKILL)
+            rest, errors = run.communicate(timeout=2 * PATIENCE)
+        assert run.returncode == 0 and b"error" not in printed + rest, errors
+        runner.output([storm, "check", "0"], stdin_bytes=printed + rest)
