@@ -1,5 +1,7 @@
 # The kernel's caches must not answer for a volume
 
+The direct handles of this page lost bytes, and [one cache](volume-one-cache.md) has replaced them.
+
 ## The problem
 
 Output waits for every change that `keelbox run` has seen. The kernel showed programs things that it had not seen. At `c053320`, on Linux 7.3:
