@@ -42,6 +42,11 @@ impl Config {
         self.sync_bytes / 4
     }
 
+    /// A sweep of no more folders than this costs too little to be put off.
+    pub(crate) fn few_folders(&self) -> usize {
+        (self.sync_bytes / (128 << 10)) as usize
+    }
+
     /// The most that all folders buffer before the largest buffers hold their writers back.
     pub fn buffer_bytes(&self) -> u64 {
         self.log_file_bytes() * 2

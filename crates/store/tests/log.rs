@@ -85,3 +85,34 @@ async fn folders_that_fail_in_turn_do_not_fill_the_disk_with_kept_files() {
     persister.next(&mut Vec::new()).await;
     assert_eq!(log.stats().syncs, syncs + 1, "the log takes commits again");
 }
+
+/// With other copies, a folder's sync may wait for several of the log's files. Its bytes may not.
+#[tokio::test(start_paused = true)]
+async fn an_owners_folders_are_written_at_once_and_synced_in_turn() {
+    let disk = MemoryDisk::new(0);
+    let log = start(&disk);
+    tokio::spawn(log.clone().run());
+    let (mut persister, folders) = (Persister::new(log.clone()), [0, 1, 2, 3].map(|it| folder(&log, it)));
+    folders.iter().for_each(|folder| folder.set_has_other_copies(true));
+    let file_bytes =
+        |folder: &Folder| folder.existing(SegmentId::default()).unwrap().unwrap().size().unwrap();
+    // Just before the log moves on, and so after the end of a sweep.
+    sleep(Duration::from_millis(1900)).await;
+    for round in 0..12 {
+        folders.iter().for_each(|folder| commit(&mut persister, folder, round));
+        let mut ended = Vec::new();
+        while ended.len() < folders.len() {
+            let mut more = Vec::new();
+            persister.next(&mut more).await;
+            ended.extend(more);
+        }
+        sleep(Duration::from_secs(2)).await;
+        assert!(folders.iter().all(|folder| file_bytes(folder) == (round + 1) * COMMIT_BYTES));
+        let synced = folders.iter().filter(|folder| folder.buffered_bytes() == 0).count();
+        // The first commit makes a file, whose name has to be synced.
+        assert_eq!(synced, if round == 0 { 4 } else { 1 }, "in round {round}");
+    }
+    assert_eq!((log.stats().failures, disk.files(Path::new(LOG)).len() <= 6), (0, true));
+    sleep(4 * ROTATION).await;
+    assert_eq!((log.store().buffered_bytes(), disk.files(Path::new(LOG)).len() <= 2), (0, true));
+}

@@ -77,6 +77,8 @@ pub(super) struct Buffer {
     bytes: u64,
     taken: Mark,
     synced: Mark,
+    /// The newest commit that has been written ahead of its sync.
+    written: Mark,
     /// The newest commit that has been dropped for lack of room.
     dropped: Mark,
     /// Since when the folder has been trying to write the buffer back.
@@ -228,6 +230,54 @@ impl Folder {
         }
         let machine = self.store().machine.clone();
         machine.blocking(move || (self.write_back(), turn).0).await
+    }
+
+    /// Whether its sync may be put off. An only copy is kept current, since it is what an operator would back up.
+    pub(crate) fn may_lag(&self) -> bool {
+        let buffer = self.0.buffer.lock();
+        buffer.has_other_copies && buffer.failure.is_none()
+    }
+
+    /// Whether this process seals commits here, and has some that the files may lack.
+    pub(crate) fn has_own_to_write(&self) -> bool {
+        let buffer = self.0.buffer.lock();
+        !buffer.own.is_empty() && buffer.taken > buffer.written.max(buffer.synced)
+    }
+
+    /// Adds the buffer to the files, for whoever looks into the folder. It counts for nothing here: the bytes stay in
+    /// the buffer and the log, and are written again before their sync. Anything unusual is left to a write-back now.
+    pub(crate) async fn write_ahead(self) {
+        let turn = self.0.turn.clone().lock_owned().await;
+        let machine = self.store().machine.clone();
+        let write = move || {
+            if !matches!(self.append_buffer(), Ok(true)) {
+                // A failure is kept in the folder.
+                let _ = self.write_back();
+            }
+            drop(turn);
+        };
+        machine.blocking(write).await;
+    }
+
+    /// Blocking. False if the buffer does not simply continue its files.
+    fn append_buffer(&self) -> io::Result<bool> {
+        let _writing_back = self.0.writing_back.lock();
+        let (chunks, mark) = {
+            let mut buffer = self.0.buffer.lock();
+            buffer.writing_since = Some(Instant::now());
+            (buffer.close().to_vec(), buffer.taken)
+        };
+        for run in chunks.chunk_by(|a, b| (a.segment, a.end()) == (b.segment, b.offset)) {
+            let Some(file) = self.existing(run[0].segment)? else { return Ok(false) };
+            let size = file.size()?;
+            if size < run[0].offset {
+                return Ok(false);
+            }
+            run.iter().filter(|it| it.end() > size).try_for_each(|it| file.write_at(&it.bytes, it.offset))?;
+        }
+        let mut buffer = self.0.buffer.lock();
+        (buffer.written, buffer.writing_since) = (mark, None);
+        Ok(true)
     }
 
     /// Blocking. Writes and syncs the buffer, and then empties it.

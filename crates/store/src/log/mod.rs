@@ -47,7 +47,7 @@ use self::{
 use crate::{Buffered, Folder, Store, folder::Mark};
 
 const DIR: &str = "log";
-/// How often the log moves on to another file. The folders are synced within the next such time.
+/// How often the log moves on to another file. The owner's folders are written within the next such time.
 pub(crate) const INTERVAL: Duration = Duration::from_secs(2);
 /// With this many files waiting for their folders, the log takes nothing more.
 const MAX_CLOSED_FILES: usize = 5;
@@ -96,6 +96,8 @@ struct Closed {
     replayed: Option<Vec<Range<u64>>>,
     /// `None` for a file that another process wrote.
     file: Option<LogFile>,
+    /// A sweep has chosen to leave it waiting. Only a few files at once can be so.
+    is_put_off: bool,
     owed: Owed,
 }
 
@@ -245,7 +247,8 @@ impl Shared {
         if self.store.headroom().is_full() {
             return Err(io::ErrorKind::StorageFull.into());
         }
-        if self.closed.lock().iter().filter(|closed| closed.file.is_some()).count() >= MAX_CLOSED_FILES {
+        let is_overdue = |closed: &&Closed| closed.file.is_some() && !closed.is_put_off;
+        if self.closed.lock().iter().filter(is_overdue).count() >= MAX_CLOSED_FILES {
             return Err(io::Error::other("too many of its files are waiting for their folders"));
         }
         let backlog_bytes = self.store.buffered_bytes().min(self.store.config().buffer_bytes());

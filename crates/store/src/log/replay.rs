@@ -175,7 +175,13 @@ impl Shared {
                 let errors;
                 (*unreadable, errors) = reading.unreadable.into_iter().unzip();
                 let replayed = (!unreadable.is_empty()).then_some(reading.records);
-                self.closed.lock().push(Closed { path: path.clone(), replayed, file: None, owed });
+                self.closed.lock().push(Closed {
+                    path: path.clone(),
+                    replayed,
+                    file: None,
+                    is_put_off: false,
+                    owed,
+                });
                 errors
             }
         };

@@ -30,6 +30,10 @@ const FOLDERS_AT_ONCE: usize = 8;
 const FOLDER_TURN: Duration = Duration::from_millis(250);
 /// The share of a file's time, or of its bytes, in which the folders of the one before are synced.
 const SWEEP_SHARE: f64 = 0.75;
+/// Where syncs are put off, each folder is synced in one sweep of this many.
+const ROUNDS: usize = 4;
+/// The files that wait meanwhile take room, so that is done only on a disk with room for this many.
+const AMPLE_FILES: u64 = 32;
 
 /// How much of the current file is used. The sweep is woken only when that reaches what it waits for.
 #[derive(Default)]
@@ -61,8 +65,8 @@ impl Log {
         let (log, machine) = (&self.0, self.0.store.machine());
         let (mut spare, mut rotated) = (None, Instant::now());
         self.replay().await;
-        log.sweep(false).await;
-        loop {
+        log.sweep(None).await;
+        for round in 0.. {
             let shared = log.clone();
             spare = machine.blocking(move || shared.give_back(spare)).await;
             let _ = timeout_at(rotated + INTERVAL, log.hurry.notified()).await;
@@ -70,7 +74,7 @@ impl Log {
             machine.blocking(move || shared.rotate(next)).await;
             rotated = Instant::now();
             if !planted::is_on(Bug::LogReusedBeforeFolderSync) {
-                log.sweep(true).await;
+                log.sweep(Some(round)).await;
             }
             if !self.is_replayed() {
                 self.replay().await;
@@ -100,6 +104,7 @@ impl Shared {
             path: file.path.clone(),
             replayed: None,
             file: Some(file),
+            is_put_off: false,
             owed,
         }));
     }
@@ -115,13 +120,33 @@ impl Shared {
         owing.into_values().filter(|(folder, mark)| !folder.has_synced(*mark)).collect()
     }
 
-    /// Syncs the folders that the closed files wait for. Paced, it keeps step with the current file, so that the
-    /// disk sees an even trickle at any load.
-    async fn sweep(self: &Arc<Self>, is_paced: bool) {
-        let (owing, began) = (self.owing(), Instant::now());
+    /// Whether this sweep may leave most folders unsynced. A folder's sync commits the filesystem's journal, and holds
+    /// up the log's, however few bytes it has. So it pays when many folders each have little.
+    fn puts_off(&self, folders: usize) -> bool {
+        let room = self.store.headroom().room();
+        folders > self.store.config().few_folders()
+            && self.store.buffered_bytes() < self.file_bytes() / 2
+            && room.free_bytes > room.reserve_bytes + AMPLE_FILES * self.file_bytes()
+            // With more, some folder has missed its round.
+            && self.closed.lock().len() <= ROUNDS
+    }
+
+    /// Syncs the folders that the closed files wait for. In a numbered `round` it keeps step with the current file, so
+    /// that the disk sees an even trickle at any load.
+    async fn sweep(self: &Arc<Self>, round: Option<usize>) {
+        let (mut owing, began) = (self.owing(), Instant::now());
+        let thrifty_round = round.filter(|_| self.puts_off(owing.len()));
+        let may_wait = |folder: &Folder| {
+            thrifty_round.is_some_and(|round| !(folder.serial() + round).is_multiple_of(ROUNDS))
+                && folder.may_lag()
+        };
+        for closed in self.closed.lock().iter_mut() {
+            closed.is_put_off |= closed.owed.0.values().any(|(folder, _)| may_wait(folder));
+        }
+        owing.retain(|(folder, _)| !may_wait(folder) || folder.has_own_to_write());
         let count = owing.len() as f64;
         let pace = |(place, owed): (usize, (Folder, Mark))| async move {
-            if is_paced {
+            if round.is_some() {
                 let share = SWEEP_SHARE * place as f64 / count;
                 let filled = self.fill.reach((self.file_bytes() as f64 * share) as u64);
                 let _ = timeout_at(began + INTERVAL.mul_f64(share), filled).await;
@@ -130,7 +155,12 @@ impl Shared {
         };
         let sync = |(folder, mark): (Folder, Mark)| async move {
             // One that is busy may be hung. One that fails keeps its chunks, and is tried again after the next file.
-            if !folder.has_synced(mark) && !folder.is_busy() {
+            if folder.has_synced(mark) || folder.is_busy() {
+                return;
+            }
+            if may_wait(&folder) {
+                let _ = timeout(FOLDER_TURN, folder.write_ahead()).await;
+            } else {
                 let _ = timeout(FOLDER_TURN, folder.sync_to(mark)).await;
             }
         };
