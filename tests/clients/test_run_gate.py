@@ -150,6 +150,17 @@ def test_published_connections_carry_bytes_both_ways_past_a_stalled_one(runner: 
             list(clients.map(converse, [0, 1, 40 << 20, *random.choices(range(100_000), k=200)]))
 
 
+def test_a_quiet_client_of_a_published_port_is_probed(runner: Runner) -> None:
+    port, keep_alive = free_port(), "02:"
+    with runner.start(python(ECHO_SERVER), f"--publish=127.0.0.1:{port}=8080"), dial(port) as client:
+        client.sendall(b"x")
+        assert client.recv(1) == b"x"
+        # A row of the kernel's table has the two addresses, the state, the queues and the running timer.
+        ends = f":{port:04X} 0100007F:{client.getsockname()[1]:04X} "
+        table = Path("/proc/net/tcp")
+        eventually(lambda: table.read_text().split(ends)[1].split()[2].startswith(keep_alive))
+
+
 def test_a_connection_that_leads_nowhere_is_reset(runner: Runner) -> None:
     script = "import socket; socket.create_connection(('127.0.0.1', 80)).recv(1)"
     with socket.socket() as deaf:
