@@ -65,7 +65,7 @@ A probe tries five habits of the kernel at each start, on a mount of one file, b
 `scripts/test-kernel` boots one of Debian's kernels under qemu, with no acceleration and with a fleet inside. The storms there had 500 steps and not 2,000, as they run so slowly.
 
 On Debian's 6.12.57, nine storms lost nothing at `e68c481`, three of each kind, and three more after the punch was narrowed. The single faults, `test_volume_caches.py` and `test_volume_sync.py` pass.
-The program that showed the stale page printed 36 and stored 35 under `fd6e830`, and its reader got 30 zeros. Now it prints and stores 3,000, and the reader gets none. The losers were not run there, and Linux 6.6 was not tried.
+The program that showed the stale page printed 36 and stored 35 under `fd6e830`, and its reader got 30 zeros. Now it prints and stores 3,000, and the reader gets none. On 6.18.5, two storms and four of the single faults pass. The losers were not run on either, and Linux 6.6 was not tried.
 
 ## What it costs
 
@@ -85,7 +85,7 @@ A p99 rests on about 57 requests, so it is nearly the worst of them.
 | The same, read cold | 269, 225, 232 | 317, 304, 291 | 361, 306, 300 |
 | The most memory for it, MiB | 502, 502, 501 | 129, 125, 125 | 128, 126, 134 |
 
-A request still costs one round trip. A loop of small writes loses up to a third, with either design of one cache, though it makes no more calls. On a busy machine the caller's time in the kernel about doubled; the cause is not isolated.
+`fd6e830` itself was not timed beside these. A request still costs one round trip. A loop of small writes loses up to a third, with either design of one cache, though it makes no more calls. On a busy machine the caller's time in the kernel about doubled; the cause is not isolated.
 Opening and closing the journal in each round was the guess for the 200 clients. But a rest of ten times the round's length, up to 4 ms, gave 665, 664 and 641 requests/s, so it went.
 A start took a median of 236 ms against 176 at `fd6e830`, with a development build against a release on a busy machine, so the probe's share of that is not known.
 
