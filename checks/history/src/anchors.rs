@@ -21,10 +21,12 @@ pub(crate) fn check(history: &History, by_tenant: &BTreeMap<Tenant, Vec<&Operati
         receipts.entry(receipt.tenant).or_default().push(receipt);
     }
     for (tenant, receipts) in receipts {
-        if let Some(chain) = history.chains.get(&tenant) {
+        let chain = history.chains.get(&tenant).map(Vec::as_slice);
+        if let Some(chain) = chain {
             receipts.iter().for_each(|receipt| check_published(receipt, chain, report));
         }
-        check_coverage(by_tenant.get(&tenant).map_or(&[], Vec::as_slice), receipts, report);
+        let operations = by_tenant.get(&tenant).map_or(&[][..], Vec::as_slice);
+        check_coverage(operations, receipts, chain.unwrap_or_default(), report);
     }
 }
 
@@ -37,7 +39,10 @@ fn check_links(tenant: Tenant, chain: &[Published], report: &mut Report) {
         report.count(Promise::OneGeneration, 1);
         let sound = match record.slot == before.slot + 1 {
             true if record.previous != before.hash => false,
-            true if record.kept.is_some() => record.generation > before.generation,
+            true if record.is_reinstatement() => {
+                record.generation > before.generation
+                    && record.kept.iter().all(|kept| record.generation > kept.generation)
+            }
             true if record.is_fence => {
                 record.generation == before.generation + 1
                     && (record.is_restore || record.version == before.version)
@@ -54,9 +59,10 @@ fn check_links(tenant: Tenant, chain: &[Published], report: &mut Report) {
 
 fn check_published(receipt: &Receipt, chain: &[Published], report: &mut Report) {
     // The ledger had lost what a reinstatement kept, so that is in none of its slots.
-    let place = (receipt.record.generation, receipt.record.slot);
-    if chain.iter().any(|record| record.kept >= Some(place) && record.slot <= place.1) {
-        return;
+    let Published { slot, fence, .. } = receipt.record;
+    let mut kept = chain.iter().take_while(|record| record.slot <= slot).flat_map(|record| &record.kept);
+    if kept.any(|kept| kept.fence == fence && slot <= kept.last_slot) {
+        return report.count(Promise::Anchored, 1);
     }
     let found = match chain.binary_search_by_key(&receipt.record.slot, |record| record.slot) {
         Ok(index) if chain[index] == receipt.record => return report.count(Promise::Anchored, 1),
@@ -74,8 +80,15 @@ fn check_published(receipt: &Receipt, chain: &[Published], report: &mut Report) 
 }
 
 /// A write is newer than every record that anyone held before it was sent. So the next receipt on its
-/// connection must name a later slot, and no older generation.
-fn check_coverage(operations: &[&Operation], mut receipts: Vec<&Receipt>, report: &mut Report) {
+/// connection must name a later slot, and no older generation. Only a reinstatement takes the slots back.
+fn check_coverage(
+    operations: &[&Operation],
+    mut receipts: Vec<&Receipt>,
+    chain: &[Published],
+    report: &mut Report,
+) {
+    let reinstated: Vec<_> =
+        chain.iter().filter(|it| it.is_reinstatement()).map(|it| it.generation).collect();
     receipts.sort_by_key(|receipt| receipt.invoked);
     let mut of_connection = HashMap::<u64, Vec<&Receipt>>::new();
     for &receipt in &receipts {
@@ -98,9 +111,10 @@ fn check_coverage(operations: &[&Operation], mut receipts: Vec<&Receipt>, report
         report.count(Promise::Anchored, 1);
         // Deleting what is already absent need not make a version.
         let stores = write.steps.iter().any(|step| matches!(step, crate::Step::Write(_, Some(_))));
+        let is_new_era = reinstated.iter().any(|&it| newest.generation < it && it <= cover.generation);
         let promise = if cover.generation < newest.generation {
             Promise::OneGeneration
-        } else if stores && (cover.generation, cover.slot) <= (newest.generation, newest.slot) {
+        } else if stores && cover.slot <= newest.slot && !is_new_era {
             Promise::Anchored
         } else {
             continue;

@@ -70,39 +70,59 @@ impl Operation {
 }
 
 /// A record of a tenant's chain, whose signature the recorder has verified.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Published {
     pub slot: u64,
     pub generation: u64,
+    /// The hash of its generation's fence. Two branches of a chain use the same numbers.
+    pub fence: [u8; 32],
     /// The number of the version that it names.
     pub version: u64,
     pub hash: [u8; 32],
     pub previous: [u8; 32],
     pub is_fence: bool,
     pub is_restore: bool,
-    /// For a reinstatement, the generation and the slot of the record that it kept.
-    pub kept: Option<(u64, u64)>,
+    /// For a reinstatement, the generations that lead to the head that it kept. Otherwise empty.
+    pub kept: Vec<Kept>,
+}
+
+/// The records of one generation that a reinstatement kept.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Kept {
+    pub generation: u64,
+    pub fence: [u8; 32],
+    pub last_slot: u64,
 }
 
 impl Published {
     pub fn of(record: &Record) -> Self {
         let kind = record.fence().map(|fence| fence.kind);
+        let kept = if matches!(kind, Some(FenceKind::Reinstate { .. })) { record.ancestors() } else { &[] };
+        let kept = kept.iter().map(|span| Kept {
+            generation: span.generation.number,
+            fence: span.generation.fence.0,
+            last_slot: span.last.0,
+        });
         Self {
             slot: record.slot().0,
             generation: record.generation().number,
+            fence: record.generation().fence.0,
             version: record.version().number,
             hash: record.hash().0,
             previous: record.previous().0,
             is_fence: kind.is_some(),
             is_restore: matches!(kind, Some(FenceKind::Restore { .. })),
-            kept: (record.ancestors().last().filter(|_| matches!(kind, Some(FenceKind::Reinstate { .. }))))
-                .map(|span| (span.generation.number, span.last.0)),
+            kept: kept.collect(),
         }
+    }
+
+    pub fn is_reinstatement(&self) -> bool {
+        !self.kept.is_empty()
     }
 }
 
 /// The record that an enclave gave as covering all of a connection's earlier writes.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Debug)]
 pub struct Receipt {
     pub tenant: Tenant,
     pub connection: u64,

@@ -30,7 +30,8 @@ mod witness;
 
 pub use expiry::{Act, Term, Timed, Tolerance, check_expiry};
 pub use history::{
-    Expect, Expectation, GARBLED, History, Key, Operation, Outcome, Published, Receipt, Step, Tenant, Value,
+    Expect, Expectation, GARBLED, History, Kept, Key, Operation, Outcome, Published, Receipt, Step, Tenant,
+    Value,
 };
 pub use report::{Promise, Report, Violation};
 

@@ -130,12 +130,13 @@ fn record(slot: u8, generation: u64, version: u64, is_fence: bool) -> Published 
     Published {
         slot: slot.into(),
         generation,
+        fence: [generation as u8; 32],
         version,
         hash,
         previous,
         is_fence,
         is_restore: false,
-        kept: None,
+        kept: Vec::new(),
     }
 }
 
@@ -143,23 +144,58 @@ fn record(slot: u8, generation: u64, version: u64, is_fence: bool) -> Published 
 fn receipts_must_be_published_and_cover_their_writes() {
     let chain =
         vec![record(0, 1, 0, true), record(1, 1, 1, false), record(2, 2, 1, true), record(3, 2, 2, false)];
-    let receipt = |connection, at, record| Receipt {
-        tenant: 0,
-        connection,
-        invoked: ms(at),
-        returned: ms(at + 1),
-        record,
-    };
     let covered_by = |record| History {
-        receipts: vec![receipt(0, 0, chain[2]), receipt(5, 7, record)],
+        receipts: vec![receipt(0, 0, chain[2].clone()), receipt(5, 7, record)],
         chains: [(0, chain.clone())].into(),
         ..of(&[op(5, 6, &[Write(A, Some(1))], Done)])
     };
-    assert_passes(&covered_by(chain[3]));
-    assert_breaks(&covered_by(chain[2]), Promise::Anchored, 1);
-    assert_breaks(&covered_by(chain[1]), Promise::OneGeneration, 1);
+    assert_passes(&covered_by(chain[3].clone()));
+    assert_breaks(&covered_by(chain[2].clone()), Promise::Anchored, 1);
+    assert_breaks(&covered_by(chain[1].clone()), Promise::OneGeneration, 1);
     assert_breaks(&covered_by(record(4, 2, 3, false)), Promise::Anchored, 0);
-    assert_breaks(&covered_by(Published { hash: [9; 32], ..chain[3] }), Promise::Anchored, 0);
+    assert_breaks(&covered_by(Published { hash: [9; 32], ..chain[3].clone() }), Promise::Anchored, 0);
+}
+
+/// The ledger goes back to slot 1. What is kept has generation 1 up to slot 5, and generation 2 up to slot 9.
+fn reinstated(generation: u64) -> Vec<Published> {
+    let kept = [(1, 5), (2, 9)].map(|(generation, last_slot)| Kept {
+        generation,
+        fence: [generation as u8; 32],
+        last_slot,
+    });
+    let fence = Published { kept: kept.into(), ..record(2, generation, 8, true) };
+    vec![record(0, 1, 0, true), record(1, 1, 1, false), fence, record(3, generation, 9, false)]
+}
+
+fn receipt(connection: u64, at: u64, record: Published) -> Receipt {
+    Receipt { tenant: 0, connection, invoked: ms(at), returned: ms(at + 1), record }
+}
+
+#[test]
+fn a_reinstatement_excuses_only_the_receipts_that_it_kept() {
+    let with = |record| History {
+        receipts: vec![receipt(0, 0, record)],
+        chains: [(0, reinstated(3))].into(),
+        ..History::default()
+    };
+    assert_passes(&with(record(5, 1, 5, false)));
+    assert_passes(&with(record(9, 2, 8, false)));
+    let of_a_rival = Published { fence: [7; 32], ..record(8, 2, 7, false) };
+    for given_up in [record(6, 1, 6, false), record(10, 2, 9, false), of_a_rival] {
+        assert_breaks(&with(given_up), Promise::Anchored, 0);
+    }
+    let reuses_a_generation = History { chains: [(0, reinstated(2))].into(), ..History::default() };
+    assert_breaks(&reuses_a_generation, Promise::OneGeneration, 0);
+}
+
+#[test]
+fn only_a_reinstatement_lets_a_later_write_have_an_earlier_slot() {
+    let unchecked = History {
+        receipts: vec![receipt(0, 0, record(9, 2, 8, false)), receipt(5, 7, record(3, 3, 9, false))],
+        ..of(&[op(5, 6, &[Write(A, Some(1))], Done)])
+    };
+    assert_breaks(&unchecked, Promise::Anchored, 1);
+    assert_passes(&History { chains: [(0, reinstated(3))].into(), ..unchecked });
 }
 
 #[test]

@@ -43,7 +43,8 @@ impl Fleet {
         // A reinstatement skips the generations that the ledger had lost.
         let fences = records.iter().filter(|record| record.fence().is_some()).map(Published::of);
         let (skipped, _) = fences.fold((0, 0), |(skipped, before), fence| {
-            (skipped + fence.kept.map_or(0, |_| fence.generation - before - 1), fence.generation)
+            let skips = if fence.is_reinstatement() { fence.generation - before - 1 } else { 0 };
+            (skipped + skips, fence.generation)
         });
         if owners.len() as u64 + skipped != head.generation().number
             || keeps_anchors && records.len() as u64 != head.slot().0 + 1

@@ -2,9 +2,13 @@
 
 use std::fs;
 
+use keelbox_fleet::{Cluster, Ports};
 use redis::Commands;
 
-use crate::harness::{Fleet, Ran, eventually, keelbox, login, verdict};
+use crate::{
+    harness::{Fleet, Ran, eventually, keelbox, login, verdict},
+    init::start,
+};
 
 fn text(value: &serde_json::Value) -> String {
     value.as_str().unwrap().to_owned()
@@ -117,4 +121,38 @@ fn an_audit_proves_a_receipt_whose_anchors_have_expired() {
     });
     assert_eq!(findings["receipt"]["verdict"], "descends");
     fleet.run("audit t00000").ok();
+}
+
+#[test]
+fn an_audit_says_that_expired_fences_have_left_a_receipt_unprovable() {
+    let (dir, mut ports) = (tempfile::tempdir().unwrap(), Ports::new().unwrap());
+    let (dir, mut file) = (dir.path(), String::new());
+    let run = |line: &str| Ran::of(keelbox(dir, line).env("KEELBOX_CONFIG", "out/admin.toml"));
+    for (name, count, more) in
+        [("replica", 2, "anchor_retention = '1s'\nfence_retention = '1s'"), ("host", 4, "")]
+    {
+        file += &format!("[[{name}]]\nname = '{name}'\naddress = '127.0.0.1'\nlisten = '127.0.0.1'\n");
+        file += &format!("disk = '{}'\nthreads = 2\n{more}\n", dir.join(name).display());
+        for port in &["peers", "metrics", "records", "files"][..count] {
+            file += &format!("ports.{port} = {}\n", ports.take().unwrap());
+        }
+    }
+    fs::write(dir.join("fleet.toml"), file).unwrap();
+    run("init fleet.toml --out out").ok();
+    let keys = "--bundle out/nodes/replica/bundle --platform-key out/nodes/replica/platform.key";
+    run(&format!("format-ledger {keys} --disk replica")).ok();
+    let _running = ["replica", "host"].map(|name| start(dir, name));
+    run("tenant create-many 1 --out load/cluster.json").ok();
+    let cluster = Cluster::read(&dir.join("load/cluster.json")).unwrap();
+    let mut client = login(&cluster, "host", "t00000", &cluster.tenant("t00000").unwrap().secret).unwrap();
+    let () = client.set("k", "v").unwrap();
+    let receipt: String = redis::cmd("KEELBOX.RECEIPT").query(&mut client).unwrap();
+    // More fences than the newest one names.
+    (1..=5).for_each(|size| drop(run(&format!("tenant set-quota t00000 {size}GiB")).ok()));
+    let findings = eventually("the fences after the receipt expire", || {
+        let audit = run(&format!("audit t00000 --json --receipt {receipt}"));
+        (audit.code != Some(0)).then(|| audit.exits(3).json())
+    });
+    assert_eq!(findings["receipt"]["verdict"], "unprovable");
+    run("audit t00000").ok();
 }

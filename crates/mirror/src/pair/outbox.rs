@@ -189,3 +189,43 @@ impl Queue {
         frames
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::{future::poll_fn, sync::Arc};
+
+    use keelbox_wire::Link;
+
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn a_rider_waits_only_on_a_busy_link_and_goes_with_its_next_message() {
+        let (near, far) = tokio::io::duplex(1 << 16);
+        let ((sender, _), messages) = (Link::new(Box::new(near)).split::<_, Frame>(), Counter::default());
+        let (_, mut receiver) = Link::new(Box::new(far)).split::<Frame, Frame>();
+        let outbox = Arc::new(Outbox::new(sender, messages.clone()));
+        let of_task = outbox.clone();
+        tokio::spawn(poll_fn(move |context| of_task.poll_send(context)));
+        let (ride, order) =
+            (|| outbox.ride(Frame::Show(Vec::new())), || outbox.order(Order::Detach(Ticket([0; 12]))));
+        // How long so many frames take to come, and in how many messages all so far have.
+        let mut take = async |frames| {
+            let began = Instant::now();
+            for _ in 0..frames {
+                tokio::time::timeout(2 * LONGEST_RIDE_WAIT, receiver.recv()).await.unwrap().unwrap();
+            }
+            (began.elapsed(), messages.get())
+        };
+        ride();
+        assert_eq!(take(1).await, (Duration::ZERO, 1));
+        order();
+        assert_eq!(take(1).await, (Duration::ZERO, 2));
+        ride();
+        order();
+        assert_eq!(take(2).await, (Duration::ZERO, 3));
+        ride();
+        assert_eq!(take(1).await, (LONGEST_RIDE_WAIT, 4));
+        ride();
+        assert_eq!(take(1).await, (Duration::ZERO, 5));
+    }
+}
