@@ -104,7 +104,7 @@ impl Fleet {
             expectations: expectations.collect(),
             operations,
             ledger_round_trip: LEAST_ROUND_TRIP,
-            receipts: log.receipts.iter().cloned().filter(predates_reading).collect(),
+            receipts: log.receipts.iter().filter(|it| predates_reading(it)).cloned().collect(),
             chains: log.chains.iter().map(|(tenant, (_, chain))| (*tenant, chain.clone())).collect(),
         };
         let mut report = check(&history);

@@ -8,11 +8,11 @@ use crate::{SECOND, cut_both_ways, generations, heads, owner, play, segments, un
 /// Well above a host's log and reserve, so that the room for a copy is what the stories say it is.
 const TENANT_BYTES: u64 = 1 << 20;
 
-fn fill(fleet: &mut Fleet, tenant: usize) {
+fn fill(fleet: &mut Fleet, tenant: usize, tenant_bytes: u64) {
     let (name, host) = (fleet.names[tenant].clone(), owner(fleet, tenant));
     let filled = fleet.in_enclave(host, async move |enclave| {
         let session = enclave.tenant(&name).await.unwrap().session().await.unwrap();
-        for key in 0..TENANT_BYTES / 8192 {
+        for key in 0..tenant_bytes / 8192 {
             let value = bytes::Bytes::from(vec![1; 8192]);
             let put = move |txn: &mut keelbox_enclave::Txn| {
                 txn.put(Space::Extents, &key.to_be_bytes(), value.clone())
@@ -32,7 +32,7 @@ fn try_move(fleet: &mut Fleet, tenant: usize, host: Site) -> Result<(), String> 
 #[test]
 fn a_move_to_a_host_that_is_too_small_is_refused_and_harms_nobody() {
     play(2, 1, 2, |fleet, hosts| {
-        fill(fleet, 0);
+        fill(fleet, 0, TENANT_BYTES);
         let disk = fleet.world.disk(hosts[1]).clone();
         disk.set_capacity(Some(disk.used_bytes() + TENANT_BYTES * 3 / 4));
         fleet.run_for(2 * SECOND);
@@ -49,12 +49,22 @@ fn a_move_to_a_host_that_is_too_small_is_refused_and_harms_nobody() {
 
 #[test]
 fn a_fleet_with_no_room_for_all_of_a_lost_hosts_copies_makes_those_that_fit_and_rests() {
+    lose_a_host_with_little_room(TENANT_BYTES);
+}
+
+/// A copy may or may not fit here, and the log alone can take the room that was left for it.
+#[test]
+fn no_copy_fills_a_disk_on_which_the_log_is_as_large_as_a_tenant() {
+    lose_a_host_with_little_room(TENANT_BYTES / 4);
+}
+
+fn lose_a_host_with_little_room(tenant_bytes: u64) {
     play(6, 3, 6, |fleet, hosts| {
-        (0..6).for_each(|tenant| fill(fleet, tenant));
+        (0..6).for_each(|tenant| fill(fleet, tenant, tenant_bytes));
         fleet.run_for(10 * SECOND);
         // Each has three tenants' copies, and room for one more.
         for disk in hosts.iter().map(|&host| fleet.world.disk(host)) {
-            disk.set_capacity(Some(disk.used_bytes() + TENANT_BYTES * 9 / 4));
+            disk.set_capacity(Some(disk.used_bytes() + tenant_bytes * 9 / 4));
         }
         fleet.world.kill(hosts[0]);
         // A copy that moves on into its cell leaves room for another, so there can be a second round.
@@ -72,11 +82,12 @@ fn a_fleet_with_no_room_for_all_of_a_lost_hosts_copies_makes_those_that_fit_and_
         });
         assert!(rests && before[3..] == [1; 3], "{before:?}");
         let lost = fleet.host_name(hosts[0]);
-        assert!(heads(fleet).iter().any(|head| {
+        let has_copied = heads(fleet).iter().any(|head| {
             let holders = Vec::from_iter(head.descriptor().holders());
             holders.iter().any(|it| it.as_str() < "host-3")
                 && holders.iter().any(|it| it.as_str() >= "host-3")
-        } && !head.descriptor().mirrors.contains(&lost)));
+        } && !head.descriptor().mirrors.contains(&lost));
+        assert!(has_copied || tenant_bytes < TENANT_BYTES);
         (0..6).for_each(|tenant| _ = write(fleet, tenant));
         hosts.iter().for_each(|&host| fleet.world.disk(host).set_capacity(None));
     });

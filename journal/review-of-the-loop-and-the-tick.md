@@ -1,0 +1,62 @@
+# A review of the witness loop, the tick, the majority's time and eras
+
+A model that wrote none of the code read what changed after `fd6e830`, up to `e05b5ca`. The verdicts are model-labelled, and come from
+reading unless a run is named. It looked for lost writes, stale reads, early expiry, wrong "no effect" answers, panics and waits with no end.
+**It found none within the promises.** It found six tests that had become less strict or had gone, and made four of them good.
+The three storms of witnesses also passed on 24 new seeds each, from 7000, at `6a7f556`.
+
+It read the witness loop and its files, the collector, the leader, the replicated state, the ledger's client, the committer, the gate, the
+pair's link, the crew, the log's rotation, the dial and clock, lifetimes and files' dates, leftovers, labels, lineages and the heads that were seen.
+It did not read the relays and trunks, placement, volumes, the region's floor of free space, or how the administrator chooses a head.
+
+## What was ruled out
+
+| Question | Why it is safe |
+|---|---|
+| Can a table that lags say "open" after a fence? | The fence needs a majority's collection, which marks the tenant closed in the loop's own queue. The mark goes only when the table takes that close, and the reopening comes after the fence |
+| A turn reads hosts before it obeys orders. Can a collection miss an anchor? | It returns all that was heard by then, synced or not. Whatever is heard later is declined |
+| Can a take-over miss an anchor that is heard between two of its pages? | The answer for that anchor names the new start, so it does not count with the old one's |
+| Can a lap write over the only copy of an anchor? | A lap begins only when the append that carried the other file's kept anchors is durable, and appends become durable in order |
+| Can a failed first append remove the earlier start's files? | Only the sync of a new file removes them, after the folder's. A later append never does |
+| Can a disk trip the table's assertions? | The table and the state come from one snapshot, and Raft installs no older one. A reinstatement must raise the generation. A panic ends the process, so no replica runs on without its loop |
+| Can "late, and no effect" be wrong? | It is said only after a bar, which collects first, and only if the head is then short of the anchor |
+| Can an owner's own bar make it stand down? | The leader still confirms a barred generation, and an owner boots again while the newest fence is its own |
+| Can the committer miss a wake-up? | A signal is lowered before its generation is looked at, and one from before its arrival is made up for. The pipe's review would wake it anyway, so a test would see such a miss only as delay |
+| Can a generation wait for ever? | Each wait for the holders or the ledger arms the check for stalls, which stays armed while any lasts |
+| Can a restart take a time back? | A start says nothing before it has applied all that was committed, and then takes that horizon as said |
+| Can a restored lifetime start early? | A backup goes only to its own tenant, whose last anchor is no older. A reinstatement starts lifetimes at its fence |
+| Does writing a folder ahead of its sync free a file of the log? | No. Only a write-back moves the mark that the log waits for |
+
+## What is left
+
+None of these has been reproduced, and none was changed.
+
+- **A witness keeps one anchor for each generation number and slot.** Two can compete only after the ledger has gone back, and before a
+  reinstatement. A start could then take over the stray and not the witnessed one.
+- **Missing history counts as expired history.** If a ledger has gone back, has since passed a seen head's generation by more than a fence names,
+  and has lost a file of fences on every replica, the host takes its head for an ancestor and forgets it. The other choice would refuse tenants of an honest ledger that has lost a file.
+- **A flush of over 1,024 calls can be cut short** if its first question fills the links. The rest turn to the leader only behind a later call of
+  their tenant. They wait until a majority can be asked, or their generations stall.
+- **A call that the witnesses decide stays in the leader's queue** if it was there already, for as long as there is no leader.
+
+## Tests that were replaced
+
+| Test | As strict? |
+|---|---|
+| The history checker, for reinstatements | **It was not.** It excused any receipt with lower numbers than the kept head, even one of a rival branch or past its generation's end. And it let any later generation have an earlier slot. Now the receipt must lie in a kept generation, told by its fence's hash, and only a reinstatement takes slots back. Both have known-bad histories |
+| `window.rs` | Two tests went with the pace that they tested. **The third, for riders, had no successor**, though the rule had moved into the outbox. It has one now |
+| The audit of a real fleet | **Nothing tested exit status 3 any more**, since expired anchors no longer cause it. A fleet whose fences expire now does |
+| A fleet that is short of room | **Its tenants had been made four times as large**, which dropped the case that had filled a disk. That size is back beside it, with every assertion but that some copy fits |
+| `pipe.rs`, `witnesses.rs` and the storm, with `Tended` | Yes. The task does what the client's own did, and the seeds and waits are the same. The verdict "from the history" has a new set-up, and a probe showed that it still looks one up |
+| Witnesses "neither tell the time nor pass a deadline" | The rule was reversed. Its place is taken by an exact reading, and by a late anchor that one witness keeps, with a planted bug |
+| A close that cannot finish | Yes, but for the time: two replicas that have not caught up now give none |
+| `catches_a_head_read_that_collects_nothing` | Yes. The planted bug has a story with no race, and the old story still runs on the real code |
+| The rewound ledger's stories | Yes. One is stricter, as a replayed head may no longer move even the liar. An owner that fenced on the old ledger now needs a reinstatement, as R34 says |
+| `admin/tests/audit.rs` | Yes. Forks and lost tails among expired anchors are still contradicted |
+| `sim/src/chains.rs` | Yes. Only a reinstatement's own gap is excused |
+| The witnesses' model | Stricter: a table can stop inside an entry, and dated anchors are witnessed |
+| Placement's stories | The same assertions, but with a zone for each host. One story covers a fleet with none |
+| pjdfstest | **No.** It now waits 11 ms for a file's time to move, and waited 1 ms. The kernel dates files now, by its tick, and [the manual](../docs/volumes.md) says so. |
+| The alert for cleaning | It makes its garbage by deleting, before the disk is slow. The alert is still shown to fire, but no longer under overwrites |
+
+The volume's storm is new, and with kills it expects a failure whenever any call has failed. The bytes are still compared, and the storm without kills allows no error.
