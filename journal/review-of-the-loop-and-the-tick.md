@@ -60,3 +60,11 @@ None of these has been reproduced, and none was changed.
 | The alert for cleaning | It makes its garbage by deleting, before the disk is slow. The alert is still shown to fire, but no longer under overwrites |
 
 The volume's storm is new, and with kills it expects a failure whenever any call has failed. The bytes are still compared, and the storm without kills allows no error.
+
+## A story that was wrong
+
+`a_tenant_that_the_ledger_never_knew_keeps_its_files_and_its_name` passed at `6a7f556` and failed at `225151e`. It deletes a tenant, creates another
+of the same name, cuts the power, and asks that no segment goes while the new one is refused. Two mirrors still had a segment of the deleted tenant
+after the cut, and removed it, as its tombstone allows. Which commit changed that timing was not looked into.
+
+The story's steps and seeds are the same. A segment may now go only if the ledger's head is a tombstone of that very tenant id.

@@ -67,7 +67,8 @@ pub fn has_noticed(fleet: &mut Fleet, host: Site) -> bool {
     fleet.wait(conditions).flatten().unwrap().contains(&Condition::LedgerWentBack)
 }
 
-/// Every host refuses, and goes on doing so, with no fence and no segment removed.
+/// Every host refuses, and goes on doing so, with no fence. No segment is removed, but those of a tenant whose tombstone
+/// the ledger has.
 #[track_caller]
 fn assert_refused(fleet: &mut Fleet) {
     let (head, before) = (fleet.head(0), segments(fleet));
@@ -79,7 +80,16 @@ fn assert_refused(fleet: &mut Fleet) {
     }
     assert_eq!(fleet.head(0), head);
     let after = segments(fleet);
-    assert!(before.iter().all(|segment| after.contains(segment)));
+    for (host, path) in before.into_iter().filter(|segment| !after.contains(segment)) {
+        let name = fleet.names[0].clone();
+        let read = fleet.in_enclave(host, async move |enclave| enclave.env().ledger.head(&name).await);
+        let tombstone = fleet.wait(read).flatten().unwrap().filter(|head| head.is_deleted());
+        let file = path.file_name().unwrap().to_string_lossy();
+        assert!(
+            tombstone.is_some_and(|it| file.starts_with(&format!("{}-", it.tenant()))),
+            "{path:?} has gone"
+        );
+    }
 }
 
 /// Puts back `ledger`, and starts the hosts that are down after `delay`. Returns the ledger that it replaces.
