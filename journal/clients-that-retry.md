@@ -43,6 +43,12 @@ A transaction cannot be stopped once it runs on another thread. So its body and 
 The 50 ms are there because nothing marks a flight's end, and a pipeline can be cut between two packets exactly where a request ends. Holding back only the
 newest reply looked neater. But a client with several requests in flight would then circle at full speed, never pause, and be refused for ever.
 
+The first version held a cut flight's replies until each had met its own deadline. Clients that wait for their replies never showed the fault, which
+was found by reading. A client that streams keeps adding requests to the flight, so its first reply waited for the newest one's deadline. They now all take the
+oldest one's deadline, and the simulator has clients that stream.
+
+With the deadline taken out, all 8 of the simulator's usual seeds apply a write twice. With the rule on a first `TRYAGAIN` taken out, 6 do.
+
 ## Moves and stops
 
 | Option | Verdict |

@@ -12,7 +12,7 @@ use parking_lot::Mutex;
 use rand::{Rng, SeedableRng, rngs::SmallRng};
 use tokio::{
     io::{AsyncBufReadExt, AsyncWriteExt, BufReader},
-    time::{sleep, timeout},
+    time::{Instant, sleep, timeout},
 };
 use tokio_rustls::TlsConnector;
 
@@ -21,6 +21,7 @@ use crate::{Fleet, Shape, shape::pick, world::Site};
 const TIME_OUT: Duration = Duration::from_secs(5);
 const RETRIES: usize = 10;
 const CLIENTS: usize = 6;
+const STREAMERS: usize = 3;
 const FAULTS: usize = 6;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -194,6 +195,54 @@ async fn keep_calling(dialler: Dialler, told: Arc<Mutex<Told>>, client: usize, s
     }
 }
 
+/// Sends a request now and then without waiting for replies, as ioredis does for many callers.
+async fn keep_streaming(dialler: Dialler, told: Arc<Mutex<Told>>, client: usize, seed: u64) {
+    let (rng, mut keys) = (&mut SmallRng::seed_from_u64(seed), 0..);
+    while !told.lock().is_over {
+        let connected = timeout(TIME_OUT, dialler.connect(rng.random_range(0..dialler.ports.len()))).await;
+        let Some((link, _)) = connected.ok().and_then(Result::ok).filter(|(_, verdict)| verdict == "+OK")
+        else {
+            sleep(Duration::from_millis(100)).await;
+            continue;
+        };
+        let (mut from_host, mut to_host) = tokio::io::split(link);
+        let (sent, mut unanswered) = tokio::sync::mpsc::unbounded_channel();
+        let send = async {
+            while !told.lock().is_over {
+                let key = rng.random_bool(0.5).then(|| format!("s{client}-{}", keys.next().unwrap_or(0)));
+                let request =
+                    key.as_ref().map_or("EXISTS other\r\n".to_owned(), |key| format!("INCR {key}\r\n"));
+                told.lock().replies.extend(key.clone().map(|key| (key, "-BROKEN".to_owned())));
+                sent.send((key, Instant::now())).ok()?;
+                to_host.write_all(request.as_bytes()).await.and(to_host.flush().await).ok()?;
+                sleep(Duration::from_millis(rng.random_range(1..60))).await;
+            }
+            Some(())
+        };
+        let receive = async {
+            let (mut lines, mut heard) = (BufReader::new(&mut from_host).lines(), Instant::now());
+            let mut gave_up = None;
+            while let Some((key, at)) = unanswered.recv().await {
+                let reply = lines.next_line().await.ok()??;
+                let waited_from = std::mem::replace(&mut heard, Instant::now()).max(at);
+                if heard - waited_from >= TIME_OUT {
+                    gave_up = Some(waited_from + TIME_OUT);
+                }
+                let told = &mut *told.lock();
+                // A read may be late. The writes behind it, which the client would have sent again, then must not run.
+                if let Some(key) = key {
+                    if gave_up.is_some_and(|gave_up| at < gave_up) && !reply.starts_with("-TRYAGAIN") {
+                        told.misled.push(format!("{key} got {reply:?} after five seconds of silence"));
+                    }
+                    told.replies.insert(key, reply);
+                }
+            }
+            Some(())
+        };
+        tokio::select! { biased; _ = receive => {}, _ = send => {} }
+    }
+}
+
 /// Plays one seed.
 pub fn run(seed: u64, weather: Weather) -> Told {
     let mut fleet = Fleet::start(seed, Shape { hosts: 4, copies: 3, tenants: 1, ..Shape::default() });
@@ -223,6 +272,10 @@ pub fn run(seed: u64, weather: Weather) -> Told {
     };
     fleet.run_for(1000);
     let told = Arc::new(Mutex::new(Told::default()));
+    for client in 0..STREAMERS {
+        let seed = fleet.world.rng.random();
+        fleet.world.spawn(site, keep_streaming(dialler.clone(), told.clone(), client, seed));
+    }
     let clients: Vec<_> = (0..CLIENTS)
         .map(|client| {
             let seed = fleet.world.rng.random();
@@ -242,7 +295,7 @@ pub fn run(seed: u64, weather: Weather) -> Told {
     }
     told.lock().is_over = true;
     assert!(fleet.run_until(|_| clients.iter().all(|client| client.has_ended())), "the clients never finish");
-    let mut told = std::mem::take(&mut *told.lock());
+    let mut told = std::mem::replace(&mut *told.lock(), Told { is_over: true, ..Told::default() });
     judge(&mut fleet, site, dialler, &mut told);
     told
 }

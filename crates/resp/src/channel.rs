@@ -180,7 +180,10 @@ impl Channel {
 
     /// Lets a cut flight's replies go once it has ended. Call it when all input has been read and run.
     pub fn mend_flight(&mut self, is_within_request: bool, context: &mut Context) {
-        if self.cleared == self.waiting.len() && self.flight.mend(is_within_request, context) {
+        if self.flight.is_cut()
+            && !awaits_write(&self.waiting)
+            && self.flight.mend(is_within_request, context)
+        {
             self.send(context);
         }
     }
@@ -279,10 +282,10 @@ impl Channel {
         let mut output = Output { bytes: &mut self.output, dialect: self.dialect, cursors };
         while self.encoder.write(&mut output, WRITE_BYTES) {
             self.waiting_bytes -= std::mem::take(&mut self.encoding_bytes);
-            let is_held_back =
-                self.flight.is_cut() && !self.is_settling && self.waiting_bytes < HELD_BACK_BYTES
-                    || self.flight.is_first_in_doubt
-                        && (self.cleared < self.waiting.len() || self.flight.is_write_due);
+            let is_held_back = self.flight.is_cut()
+                && !self.is_settling
+                && self.waiting_bytes < HELD_BACK_BYTES
+                || self.flight.is_first_in_doubt && (awaits_write(&self.waiting) || self.flight.is_write_due);
             let next = if self.cleared > 0 && !is_held_back { self.waiting.pop_front() } else { None };
             let Some((Entry::Ready(mut replies), bytes)) = next else { return };
             replies.iter_mut().take(1).for_each(|first| self.flight.settle_first(first));
@@ -401,6 +404,10 @@ impl Channel {
         self.count_traffic();
         (!self.is_broken).then_some((self.stream, self.input))
     }
+}
+
+fn awaits_write(waiting: &VecDeque<(Entry, usize)>) -> bool {
+    waiting.iter().any(|(entry, _)| matches!(entry, Entry::Gated(gated, _) if gated.writers != 0))
 }
 
 impl Gated {

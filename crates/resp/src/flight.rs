@@ -26,6 +26,7 @@ const LONGEST_CUT: Duration = Duration::from_secs(1);
 pub struct Flight {
     /// When the client last had reason to start its time-out afresh.
     since: Instant,
+    began: Instant,
     /// Its first reply is not known yet.
     pub is_first_owed: bool,
     /// Its first reply is a `TRYAGAIN`, and must wait for the fate of every write.
@@ -41,6 +42,8 @@ pub struct Flight {
 
 struct Cut {
     began: Instant,
+    /// Its oldest reply's. Every later one has it too, since they all leave together.
+    deadline: Instant,
     period: Pin<Box<Sleep>>,
     /// What has come in this period.
     bytes: usize,
@@ -48,8 +51,10 @@ struct Cut {
 
 impl Flight {
     pub fn new() -> Self {
+        let now = Instant::now();
         Self {
-            since: Instant::now(),
+            since: now,
+            began: now,
             is_first_owed: true,
             is_first_in_doubt: false,
             is_write_due: false,
@@ -80,13 +85,14 @@ impl Flight {
 
     /// Whether `deadline` has passed. If not, the task is woken by then.
     pub fn is_past(&mut self, deadline: Instant, context: &mut Context) -> bool {
+        let deadline = self.cut.as_ref().map_or(deadline, |cut| cut.deadline.min(deadline));
         let alarm = self.alarm.get_or_insert_with(|| Box::pin(sleep_until(deadline)));
         if alarm.deadline() > deadline {
             alarm.as_mut().reset(deadline);
         }
         while alarm.as_mut().poll(context).is_ready() {
             if alarm.deadline() == deadline {
-                self.cut();
+                self.cut(deadline);
                 return true;
             }
             alarm.as_mut().reset(deadline);
@@ -101,12 +107,13 @@ impl Flight {
 
     pub fn cut_if_late(&mut self) {
         if Instant::now() >= self.deadline() {
-            self.cut();
+            self.cut(self.deadline());
         }
     }
 
-    fn cut(&mut self) {
-        let begin = || Box::new(Cut { began: Instant::now(), period: Box::pin(sleep(QUIET.1)), bytes: 0 });
+    fn cut(&mut self, deadline: Instant) {
+        let begin =
+            || Box::new(Cut { began: Instant::now(), deadline, period: Box::pin(sleep(QUIET.1)), bytes: 0 });
         self.cut.get_or_insert_with(begin);
     }
 
@@ -118,7 +125,7 @@ impl Flight {
         self.cut.iter_mut().for_each(|cut| cut.bytes += bytes);
     }
 
-    /// Ends the cut if the client has stopped sending, and says whether it did. Every request that has come must have its reply.
+    /// Ends the cut if the client has stopped sending, and says whether it did. Every write that has come must have its reply.
     pub fn mend(&mut self, is_within_request: bool, context: &mut Context) -> bool {
         let Some(cut) = &mut self.cut else { return false };
         while cut.period.as_mut().poll(context).is_ready() {
@@ -140,7 +147,7 @@ impl Flight {
             && matches!(reply, Reply::Error(why) if why.starts_with("TRYAGAIN "))
         {
             self.is_first_in_doubt = true;
-            self.cut();
+            self.cut(self.began + PATIENCE);
         }
     }
 
