@@ -58,8 +58,12 @@ With the deadline taken out, all 8 of the simulator's usual seeds apply a write 
 | The old owner hands unrun requests back to the relay | Exact, but a relay that has lost track of its client would pass the echo on |
 | **The old owner becomes a relay, and a stopping host closes between flights** | It reuses the relay. Open transactions are said again, and a `WATCH` counts as broken |
 
-A client that came through another relay is sent back to it where that relay can repeat its requests. The first version did so whenever what the owner had
-*seen* was short. 2 seeds of 112 then gave `FENCED` for a 20 kB `SET` that crossed the owner's last word. Relays now keep up to 2 MiB, charged to the tenant.
+A client that came through another relay is always sent back to it. Two earlier versions were wrong:
+
+- A relay kept only 16 KiB, and 2 seeds of 112 gave `FENCED` for a 20 kB `SET` that crossed the owner's last word. Relays now keep up to 2 MiB, charged to the tenant.
+- The old owner relayed for the relay when a transaction was open. **That broke linearizability**, which the hostile host found in 2 runs of 6, and these tests did not. The
+  first relay had answered `UNKNOWN` and gone on at the next owner, trusting that the old one could apply nothing more. The old one then forwarded the late `EXEC`. Now only the
+  host that holds the client's connection sends anything on, and it keeps the open transaction itself. An owner also ends its sessions before it takes a tenant back.
 
 A stopping host first gave its relays a fixed 200 ms to fall idle, and ended 400 ms later. On a machine short of processor, one 100 kB `SET` was enough to be
 taken for a long pipeline and refused. The host now waits for its relays, and they wait up to 2 s for a client that is in the middle of something.

@@ -243,8 +243,8 @@ async fn keep_streaming(dialler: Dialler, told: Arc<Mutex<Told>>, client: usize,
     }
 }
 
-/// Plays one seed.
-pub fn run(seed: u64, weather: Weather) -> Told {
+/// A fleet with its ports open, the clients' machine, and a way to open a restarted host's port.
+fn stage(seed: u64) -> (Fleet, Site, Dialler, impl Fn(&mut Fleet, Site)) {
     let mut fleet = Fleet::start(seed, Shape { hosts: 4, copies: 3, tenants: 1, ..Shape::default() });
     let site = fleet.world.add_site("customers", None);
     let machine = fleet.world.boot(site);
@@ -253,7 +253,7 @@ pub fn run(seed: u64, weather: Weather) -> Told {
     let server = ServerCertificate { certificate: identity.certificate, key: identity.key };
     let server = server.tls_config().expect("the identity is whole");
     let port = |fleet: &Fleet, host: Site| format!("{}:2", fleet.world.name(host));
-    let open_port = |fleet: &mut Fleet, host: Site| {
+    let open_port = move |fleet: &mut Fleet, host: Site| {
         let (address, tls) = (port(fleet, host), server.clone());
         fleet.in_enclave(host, async move |enclave| {
             let listener = enclave.machine().net.listen(&address).await.expect("the port is free");
@@ -271,6 +271,46 @@ pub fn run(seed: u64, weather: Weather) -> Told {
         login: format!("AUTH {name} {}", secret.expect("the fleet has sealed it").as_str()),
     };
     fleet.run_for(1000);
+    (fleet, site, dialler, open_port)
+}
+
+/// A relay's link to the owner stalls just before an `EXEC`, and comes back `stalled_for` after the client has been answered
+/// and has written again at the next owner. Returns what that client is told from the `EXEC` on.
+pub fn delay_an_exec(seed: u64, stalled_for: u64) -> Vec<String> {
+    let (mut fleet, site, dialler, _) = stage(seed);
+    let (owner, relay, heir) = (fleet.hosts[0], fleet.hosts[3], fleet.host_name(fleet.hosts[1]));
+    let connected = fleet.world.spawn(site, async move { dialler.connect(3).await });
+    let mut link = Some(fleet.wait(connected).and_then(Result::ok).expect("it connects").0);
+    let mut send = |fleet: &mut Fleet, requests: &[&str], meanwhile: &dyn Fn(&mut Fleet)| {
+        let (mut open, requests) = (
+            link.take().expect("it was given back"),
+            Vec::from_iter(requests.iter().map(|it| it.to_string())),
+        );
+        let sent =
+            fleet.world.spawn(site, async move { (exchange(&mut open, &requests, usize::MAX).await, open) });
+        meanwhile(fleet);
+        let (replies, open) = fleet.wait(sent).expect("it is answered");
+        link = Some(open);
+        replies.unwrap_or_default()
+    };
+    send(&mut fleet, &["MULTI", "SET key earlier"], &|_| {});
+    fleet.world.net.cut(relay, owner);
+    fleet.world.net.cut(owner, relay);
+    let mut told = send(&mut fleet, &["EXEC"], &|fleet| {
+        let (name, heir) = (fleet.names[0].clone(), heir.clone());
+        fleet.administer(async move |admin| admin.move_tenant(&name, &heir).await);
+    });
+    told.extend(send(&mut fleet, &["SET key later"], &|_| {}));
+    fleet.run_for(stalled_for);
+    fleet.world.net.mend_all();
+    fleet.run_for(3000);
+    told.extend(send(&mut fleet, &["GET key"], &|_| {}));
+    told
+}
+
+/// Plays one seed.
+pub fn run(seed: u64, weather: Weather) -> Told {
+    let (mut fleet, site, dialler, open_port) = stage(seed);
     let told = Arc::new(Mutex::new(Told::default()));
     for client in 0..STREAMERS {
         let seed = fleet.world.rng.random();
@@ -289,7 +329,7 @@ pub fn run(seed: u64, weather: Weather) -> Told {
         let began = fleet.world.now();
         let what = match weather {
             Weather::Stalls => stall(&mut fleet),
-            Weather::Upkeep => keep_up(&mut fleet, open_port),
+            Weather::Upkeep => keep_up(&mut fleet, &open_port),
         };
         told.lock().story.push(format!("{began} to {}: {what}", fleet.world.now()));
     }

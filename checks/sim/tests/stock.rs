@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use keelbox_sim::stock::{Weather, run};
+use keelbox_sim::stock::{Weather, delay_an_exec, run};
 
 /// Fails with every seed that misled a client, and otherwise returns how often each error was given.
 fn errors_in(weather: Weather, default_seeds: u64) -> BTreeMap<String, u64> {
@@ -31,4 +31,13 @@ fn no_stall_makes_a_client_repeat_a_write_or_believe_that_it_had_no_effect() {
 #[test]
 fn moves_drains_and_stops_give_no_error() {
     assert_eq!(errors_in(Weather::Upkeep, 8), BTreeMap::new());
+}
+
+#[test]
+fn a_write_that_a_relay_has_called_unknown_never_passes_a_later_one() {
+    for (seed, stalled_for) in [(0, 0), (1, 200), (2, 1500)] {
+        let told = delay_an_exec(seed, stalled_for);
+        assert!(told[0].starts_with("-UNKNOWN "), "{told:?}");
+        assert_eq!(told[1..], ["+OK", "$5 later"]);
+    }
 }

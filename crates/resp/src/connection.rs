@@ -13,16 +13,19 @@ use bytes::{Buf, Bytes};
 use futures::{StreamExt, stream::FuturesUnordered};
 use keelbox_enclave::{Charge, Client, Exhausted, FREE_BYTES, Session, pause};
 use keelbox_machine::Stream;
-use tokio::time::{Instant, Sleep, sleep};
+use tokio::{
+    io::AsyncWriteExt,
+    time::{Instant, Sleep, sleep, timeout},
+};
 
 use crate::{
     Server,
     batch::{Batch, TenantLeft},
-    channel::{self, Channel},
+    channel::{self, Channel, STALL_LIMIT},
     commands::{about::Profile, table},
     multi::Multi,
     parser::{Excess, Limits, Parser, Request},
-    relay::{Departure, Relay},
+    relay::{Departure, LEFT, Relay},
     reply::Reply,
 };
 
@@ -56,6 +59,8 @@ enum End {
     Relay(Box<Relay>, Charge),
     /// The tenant has left this host, and the client is to follow it.
     Follow(Box<Departure>, Charge),
+    /// The same, but the client is another host's relay, which does the following.
+    Left,
     Volumes(Session),
 }
 
@@ -92,13 +97,9 @@ pub async fn serve(server: Arc<Server>, stream: Stream, client: Client) {
             Box::pin(relay.run(&connection.server, &mut stream, unread[..].into())).await;
         }
         Some(End::Follow(departure, _charge)) => {
-            let has_answered =
-                Box::pin(departure.follow(&connection.server, &mut stream, &unread)).await.is_some();
-            // Another relay would take an orderly end to mean that no unanswered request has run.
-            if !has_answered && connection.client.is_relayed() {
-                return;
-            }
+            Box::pin(departure.follow(&connection.server, &mut stream, &unread)).await;
         }
+        Some(End::Left) => drop(Box::pin(timeout(STALL_LIMIT, stream.write_all(LEFT))).await),
         Some(End::Volumes(session)) => Box::pin(keelbox_volume::serve(session, &mut stream, &unread)).await,
         Some(End::Close) | None => {}
     }

@@ -217,6 +217,10 @@ impl Lifecycle {
             _ if must_verify => Some(boot.verify(head, fully).await?),
             _ => boot.verify(head, fully).await.ok(),
         };
+        // Relays have given up on what they sent to these sessions, and their clients have written since at the other owner.
+        if head.descriptor().owner.run != self.env.me.run {
+            self.close_sessions();
+        }
         let fence = head.next_fence(kind, descriptor, self.env.machine.random(), &boot.key.signing_key());
         boot.fence(&fence).await?;
         let head = Head { fence: fence.clone(), last: fence };

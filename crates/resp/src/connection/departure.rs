@@ -5,7 +5,7 @@ use bytes::Bytes;
 use super::{Bound, Connection, End};
 use crate::{
     commands::Command,
-    relay::{Departure, RELAY_BYTES, Script},
+    relay::{Departure, RELAY_BYTES, Script, Unfinished},
 };
 
 impl Connection {
@@ -17,13 +17,16 @@ impl Connection {
         {
             return;
         }
-        self.channel.read_what_has_come().await;
+        if self.client.is_relayed() {
+            // A reply that is still at the gate cannot know what the next owner will do.
+            self.channel.flight.may_have_effect = true;
+            return self.end = Some(End::Left);
+        }
         let (Some(departure), Some(Bound { session, .. })) = (self.departure(next), &self.bound) else {
             return;
         };
         let mut charge = session.share().empty_charge();
         charge.force(RELAY_BYTES);
-        // A reply that is still at the gate cannot know what the next owner will do.
         self.channel.flight.may_have_effect = true;
         self.end = Some(End::Follow(Box::new(departure), charge));
     }
@@ -48,18 +51,16 @@ impl Connection {
         }
         unrun.bytes.extend(self.parser.unparse()?);
 
-        let (mut settings, mut unfinished) = (Script::default(), Script::default());
+        let mut settings = Script::default();
         let dialect = (self.channel.dialect as u8).to_string();
         settings.add(&["HELLO", &dialect, "AUTH", session.name().as_str(), session.secret().as_str()]);
         self.profile.restate(&mut settings);
-        if is_watching {
-            unfinished.add(&["KEELBOX.STALEWATCH"]);
-        }
+        let mut unfinished = Unfinished { is_watching, queue: None };
         if let Some(commands) = queued {
-            unfinished.add(&["MULTI"]);
+            let queue = unfinished.queue.insert(Script::default());
             for command in commands {
                 let Command::Keys(_, words) = command else { return None };
-                unfinished.add(words);
+                queue.add(words);
             }
         }
         Some(Departure {
@@ -68,7 +69,6 @@ impl Connection {
             unfinished,
             unrun: unrun.bytes,
             since: self.channel.flight.since(),
-            is_relayed: self.client.is_relayed(),
         })
     }
 }

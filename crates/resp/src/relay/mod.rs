@@ -29,10 +29,14 @@ use tokio::{
 };
 use tokio_io_timeout::TimeoutWriter;
 
-pub use self::{departure::Departure, script::Script};
+pub use self::{
+    departure::Departure,
+    script::{Script, Unfinished},
+    transcript::LEFT,
+};
 use self::{
     frames::Frames,
-    transcript::{Ending, LEFT, Parting, Transcript},
+    transcript::{Ending, Parting, Transcript},
 };
 use crate::{Server, channel::STALL_LIMIT, connection::CLOSING_LIMIT, flight, reply::Reply};
 
@@ -76,8 +80,6 @@ pub struct Relay {
     transcript: Transcript,
     /// Since when the client has been waiting for a reply, if it may be.
     since: Option<Instant>,
-    /// The client is another host's relay.
-    is_relayed: bool,
 }
 
 /// Finds the tenant. If it is elsewhere, its owner is given `login`, and an error is the owner's own.
@@ -90,7 +92,6 @@ pub async fn find(enclave: &Enclave, name: &TenantName, login: &[Bytes]) -> Resu
             upstream,
             transcript: Transcript::new(settings),
             since: None,
-            is_relayed: false,
         })),
         Err(tenant) => Found::Here(tenant),
     })
@@ -156,8 +157,7 @@ async fn greet(
 impl Relay {
     /// Passes requests and replies, starting with the client's that have been read already, until either side ends.
     pub async fn run(self, server: &Arc<Server>, client: &mut Stream, mut input: BytesMut) -> Option<()> {
-        let (Self { name, mut upstream, transcript, mut since, is_relayed }, enclave) =
-            (self, &server.enclave);
+        let (Self { name, mut upstream, transcript, mut since }, enclave) = (self, &server.enclave);
         let (mut from_client, to_client) = tokio::io::split(client);
         let mut to_client = pin!(impatient(to_client));
         write(&mut to_client, &upstream.greeting).await.ok()?;
@@ -188,9 +188,7 @@ impl Relay {
             }
             let (parting, settings) = Some(transcript.lock()).map(|it| (it.parting(), it.settings()))?;
             match parting {
-                Some(Parting::Silently) => {
-                    return write(&mut to_client, if is_relayed { LEFT } else { b"" }).await.ok();
-                }
+                Some(Parting::Silently) => return None,
                 Some(Parting::WithErrors) => break,
                 None => {}
             }

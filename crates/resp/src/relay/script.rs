@@ -21,3 +21,24 @@ impl Script {
         Self { bytes: [&self.bytes[..], &next.bytes].concat(), count: self.count + next.count }
     }
 }
+
+/// What an owner has answered of a `WATCH` or a transaction.
+#[derive(Default)]
+pub struct Unfinished {
+    pub is_watching: bool,
+    /// The commands after `MULTI`, if that has come.
+    pub queue: Option<Script>,
+}
+
+impl Unfinished {
+    /// What brings a connection to another owner this far. Nobody has watched the keys meanwhile, so they count as changed.
+    pub fn script(&self) -> Script {
+        let mut script = Script::default();
+        if self.is_watching {
+            script.add(&["KEELBOX.STALEWATCH"]);
+        }
+        let Some(queue) = &self.queue else { return script };
+        script.add(&["MULTI"]);
+        script.then(queue)
+    }
+}

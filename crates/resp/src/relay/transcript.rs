@@ -2,15 +2,15 @@
 //!
 //! A request is sent again only if it cannot have changed anything: it only reads, or the old owner said that it did not
 //! run it. So must every request after it be, which keeps their order. Any other write is answered `UNKNOWN`. A
-//! transaction or a `WATCH` that a lost owner knew of cannot be carried over, and ends the connection. An owner that hands its
-//! tenant over carries those on by itself, as a [`Departure`](super::Departure).
+//! transaction or a `WATCH` that a lost owner knew of cannot be carried over, and ends the connection. One that an owner
+//! knew of when it [left](LEFT) is said again to the next.
 
 use std::collections::VecDeque;
 
 use bytes::{Buf, Bytes, BytesMut};
 use keelbox_enclave::Charge;
 
-use super::{Script, UNCHARGED_BYTES, frames::Frames};
+use super::{Script, UNCHARGED_BYTES, Unfinished, frames::Frames};
 use crate::{
     commands::table::{self, Effect, Spec},
     parser::{Limits, Parser, Request},
@@ -25,6 +25,8 @@ const MOST_KEPT_BYTES: usize = 2 * Limits::AFTER_AUTH.argument_bytes;
 const SETTINGS_BYTES: usize = 4 << 10;
 /// With more unanswered requests than this, the connection is closed rather than each be answered.
 const MAX_ERRORS: usize = 1024;
+/// When nothing has failed, a close is worth more to avoid: the client would send again what has taken effect.
+const MAX_ERRORS_AFTER_LEAVING: usize = 64 * MAX_ERRORS;
 /// The owner's limits, but that a long request is not stored. Its name is all that matters here.
 const LIMITS: Limits = Limits { argument_bytes: 2 << 10, request_bytes: 4 << 10, ..Limits::AFTER_AUTH };
 
@@ -42,8 +44,19 @@ enum Kind {
     MayWrite,
 }
 
+/// What a request is to a `WATCH` or a transaction.
+#[derive(Clone, Copy)]
+enum Part {
+    None,
+    Watch,
+    Multi,
+    Queued,
+    End,
+}
+
 struct Sent {
     kind: Kind,
+    part: Part,
     /// `None` if it is too long to keep.
     bytes: Option<Vec<u8>>,
     /// No transaction or `WATCH` was under way before it.
@@ -85,6 +98,8 @@ pub struct Transcript {
     skipped: Option<Option<&'static Spec>>,
     in_transaction: bool,
     is_watching: bool,
+    /// As of the last reply. `None` if it cannot be said again.
+    unfinished: Option<Unfinished>,
     /// Unanswered requests that are older than all of `sent`.
     forgotten: usize,
     sent: VecDeque<Sent>,
@@ -117,6 +132,7 @@ impl Transcript {
             skipped: None,
             in_transaction: false,
             is_watching: false,
+            unfinished: Some(Unfinished::default()),
             forgotten: 0,
             sent: VecDeque::new(),
             kept_bytes: 0,
@@ -133,26 +149,14 @@ impl Transcript {
     }
 
     /// Starts within a transaction or a `WATCH`, of which this much has been answered.
-    pub fn after(settings: Script, unfinished: &Script) -> Self {
-        let mut transcript = Self::new(settings);
-        transcript.send(&mut unfinished.bytes[..].into());
-        (transcript.forgotten, transcript.kept_bytes) = (0, 0);
-        transcript.sent.clear();
-        transcript
-    }
-
-    /// Whether a relay that has sent these requests is sure to have kept them all.
-    pub fn could_repeat(requests: &[u8]) -> bool {
-        let mut transcript = Self::new(Script::default());
-        transcript.send(&mut requests[..requests.len().min(2 * KEPT_BYTES)].into());
-        let is_whole =
-            transcript.partial.is_some() && transcript.sent.iter().all(|sent| sent.bytes.is_some());
-        is_whole && transcript.forgotten == 0 && transcript.skipped.is_none() && !transcript.is_opaque
+    pub fn after(settings: Script, unfinished: Unfinished) -> Self {
+        let (in_transaction, is_watching) = (unfinished.queue.is_some(), unfinished.is_watching);
+        Self { in_transaction, is_watching, unfinished: Some(unfinished), ..Self::new(settings) }
     }
 
     /// What a new owner must be told first.
     pub fn settings(&self) -> Script {
-        self.settings.clone()
+        self.settings.then(&self.unfinished.as_ref().map(Unfinished::script).unwrap_or_default())
     }
 
     /// What a new owner must be sent after that.
@@ -175,7 +179,7 @@ impl Transcript {
         self.forgotten > 0 || !self.sent.is_empty()
     }
 
-    fn is_idle(&self) -> bool {
+    pub fn is_idle(&self) -> bool {
         !self.is_owed() && self.is_afresh() && !self.is_within_request()
     }
 
@@ -264,6 +268,19 @@ impl Transcript {
             "quit" | "keelbox.volumes" => self.is_opaque = true,
             _ => {}
         }
+        let part = match name {
+            _ if self.is_afresh() => {
+                if starts_afresh {
+                    Part::None
+                } else {
+                    Part::End
+                }
+            }
+            _ if was_in_transaction => Part::Queued,
+            "multi" => Part::Multi,
+            "watch" | "keelbox.stalewatch" => Part::Watch,
+            _ => Part::None,
+        };
         let kind = match name {
             "auth" | "hello" | "client" if !was_in_transaction => Kind::Setting,
             "exec" => Kind::MayWrite,
@@ -276,8 +293,11 @@ impl Transcript {
         let mut bytes = self.partial.replace(Vec::new());
         bytes.iter_mut().for_each(|bytes| bytes.shrink_to(KEPT_BYTES));
         self.kept_bytes += bytes.as_ref().map_or(0, Vec::len);
-        self.sent.push_back(Sent { kind, bytes, starts_afresh, refusal: None });
-        while self.refused == 0 && (!self.make_room(self.kept_bytes) || self.sent.len() > KEPT_REQUESTS) {
+        self.sent.push_back(Sent { kind, part, bytes, starts_afresh, refusal: None });
+        while self.refused == 0
+            && !self.sent.is_empty()
+            && (!self.make_room(self.kept_bytes) || self.sent.len() > KEPT_REQUESTS)
+        {
             self.is_opaque |= self.pop().is_some_and(|oldest| oldest.kind == Kind::Setting);
             self.forgotten += 1;
         }
@@ -285,6 +305,8 @@ impl Transcript {
 
     /// Whether this much may be kept in all.
     fn make_room(&mut self, bytes: usize) -> bool {
+        let queue = self.unfinished.as_ref().and_then(|it| it.queue.as_ref());
+        let bytes = bytes + queue.map_or(0, |queue| queue.bytes.len());
         let held_bytes = bytes + self.sent.capacity() * size_of::<Sent>();
         let charged_bytes = held_bytes.saturating_sub(UNCHARGED_BYTES).next_multiple_of(UNCHARGED_BYTES);
         match &mut self.charge {
@@ -301,9 +323,25 @@ impl Transcript {
         !self.in_transaction && !self.is_watching
     }
 
+    /// Drops the oldest request, which has failed or is to be forgotten.
     fn pop(&mut self) -> Option<Sent> {
+        self.pop_with(false)
+    }
+
+    fn pop_with(&mut self, has_succeeded: bool) -> Option<Sent> {
         let sent = self.sent.pop_front()?;
         self.kept_bytes -= sent.bytes.as_ref().map_or(0, Vec::len);
+        match (sent.part, self.unfinished.as_mut().filter(|_| has_succeeded), &sent.bytes) {
+            (Part::None, ..) => {}
+            (Part::End, ..) => self.unfinished = Some(Unfinished::default()),
+            (Part::Watch, Some(unfinished), _) => unfinished.is_watching = true,
+            (Part::Multi, Some(unfinished), _) => unfinished.queue = Some(Script::default()),
+            (Part::Queued, Some(Unfinished { queue: Some(queue), .. }), Some(bytes)) => {
+                queue.bytes.extend_from_slice(bytes);
+                queue.count += 1;
+            }
+            _ => self.unfinished = None,
+        }
         Some(sent)
     }
 
@@ -354,7 +392,7 @@ impl Transcript {
             self.forgotten -= 1;
             return;
         }
-        match self.pop() {
+        match self.pop_with(!is_error) {
             Some(Sent { kind: Kind::Setting, bytes, .. }) if !is_error => {
                 self.is_opaque |=
                     bytes.as_ref().is_none_or(|it| self.settings.bytes.len() + it.len() > SETTINGS_BYTES);
@@ -369,7 +407,8 @@ impl Transcript {
 
     /// The owner is gone. Answers the requests that cannot be sent again, and says whether the client can carry on.
     pub fn settle(&mut self, ending: Ending, output: &mut BytesMut) -> Option<Resumption> {
-        if self.is_opaque || self.frames.is_within_reply() || self.forgotten > MAX_ERRORS {
+        let most_errors = if self.has_owner_left { MAX_ERRORS_AFTER_LEAVING } else { MAX_ERRORS };
+        if self.is_opaque || self.frames.is_within_reply() || self.forgotten > most_errors {
             self.pass_refusals_on(output);
             return None;
         }
@@ -377,7 +416,12 @@ impl Transcript {
             |sent: &Sent| ending == Ending::Broken && sent.kind == Kind::MayWrite && sent.refusal.is_none();
         let repeatable =
             self.sent.iter().rev().take_while(|sent| sent.bytes.is_some() && !is_unknown(sent)).count();
-        let first = (self.sent.len() - repeatable..self.sent.len()).find(|at| self.sent[*at].starts_afresh);
+        let is_carried = self.has_owner_left
+            && self.unfinished.is_some()
+            && self.forgotten == 0
+            && repeatable == self.sent.len();
+        let afresh = (self.sent.len() - repeatable..self.sent.len()).find(|at| self.sent[*at].starts_afresh);
+        let first = if is_carried { Some(0) } else { afresh };
         let can_resume = self.partial.is_some() && (first.is_some() || self.is_afresh());
         let lost = first.filter(|_| can_resume).unwrap_or(self.sent.len());
 
@@ -390,6 +434,9 @@ impl Transcript {
             needs_new_owner |= is_unknown(&sent);
             let error = if is_unknown(&sent) { UNKNOWN } else { NO_EFFECT };
             output.extend_from_slice(sent.refusal.as_deref().unwrap_or(error));
+        }
+        if !is_carried {
+            self.unfinished = Some(Unfinished::default());
         }
         self.sent.iter_mut().for_each(|sent| sent.refusal = None);
         (self.refused, self.is_leaving, self.has_owner_left) = (0, false, false);

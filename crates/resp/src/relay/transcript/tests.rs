@@ -82,6 +82,28 @@ fn a_transaction_or_a_watch_is_never_carried_over_in_part() {
 }
 
 #[test]
+fn what_an_owner_knew_of_when_it_left_is_said_to_the_next() {
+    let left = |replies: &str| format!("{replies}{}\n", str::from_utf8(LEFT).unwrap().trim_end());
+    let (multi, stale) = (array(&["MULTI"]), array(&["KEELBOX.STALEWATCH"]));
+    let again = format!("{stale}{multi}INCR a\nINCR b\nEXEC\n");
+    check(
+        "WATCH a\nMULTI\nINCR a\nINCR b\nEXEC\n",
+        &left("+OK\n+OK\n+QUEUED\n"),
+        Agreed,
+        "+OK +OK +QUEUED",
+        Some(&again),
+    );
+    check(
+        "MULTI\nINCR a\nEXEC\nGET a\n",
+        &left("+OK\n+QUEUED\n*0\n"),
+        Agreed,
+        "+OK +QUEUED *0",
+        Some("GET a\n"),
+    );
+    check("MULTI\nINCR\nEXEC\n", &left("+OK\n-ERR\n"), Agreed, "+OK -ERR -FENCED", Some(""));
+}
+
+#[test]
 fn the_next_owner_is_told_the_settings_that_took_effect() {
     check(
         "HELLO 3\nHELLO 9\nCLIENT SETNAME a\n",
