@@ -63,11 +63,6 @@ impl Body {
         }
     }
 
-    /// The bytes that are signed, if it is an anchor's.
-    fn as_anchor<'a>(&self, room: &'a mut [u8; ANCHOR_BYTES]) -> &'a [u8] {
-        postcard::to_slice(&(PLAIN, self), room).expect("an anchor fits")
-    }
-
     fn parse(format: u8, bytes: &[u8]) -> Option<Self> {
         let (mut body, rest) = postcard::take_from_bytes::<Self>(bytes).ok()?;
         match (format, &mut body.kind) {
@@ -121,13 +116,14 @@ impl Record {
         let (message, signature) = self.bytes().split_last_chunk::<SIGNATURE_BYTES>()?;
         let signature = signature.as_chunks().0.try_into().ok()?;
         let sequel = Sequel { number, offset, len, digest, signature };
-        (message == before.body_after(&sequel).as_anchor(&mut [0; ANCHOR_BYTES])).then_some(sequel)
+        (message == Self::message(&before.body_after(&sequel))).then_some(sequel)
     }
 
     /// The anchor after this record. Its signature is not checked.
     pub fn followed_by(&self, sequel: &Sequel) -> Self {
         let body = self.body_after(sequel);
-        let bytes = [body.as_anchor(&mut [0; ANCHOR_BYTES]), sequel.signature.as_flattened()].concat();
+        let mut bytes = Self::message(&body);
+        bytes.extend_from_slice(sequel.signature.as_flattened());
         Self::new(bytes.into(), body)
     }
 

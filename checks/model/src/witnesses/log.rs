@@ -210,8 +210,7 @@ impl Logs {
         let mut changes = prefixes.last().map_or(Vec::new(), |before| before.changes.clone());
         changes.extend(state.take_changes());
         let chain = state.chain(self.tenant()).expect("every log begins with the creation");
-        let [anchors, fences] =
-            &chain.open.each_ref().map(|run| Vec::from_iter(run.iter().map(|it| it.unpack())));
+        let [anchors, fences] = &chain.open;
         let has_begun = |anchor: &&Record| fences.iter().any(|it| it.generation() == anchor.generation());
         let has_ended = |anchor: &&Record| chain.barred || anchor.generation() != chain.head.generation();
         let begun = self.set_of(self.anchors.iter().filter(has_begun));

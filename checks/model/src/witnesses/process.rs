@@ -35,7 +35,7 @@ impl Process {
         let mut recovery = Recovery::new(member, group, start_id(number));
         recovery.ask(0, REPORT);
         let mut witness = Witness::default();
-        witness.apply(Change::of(&logs.creation.fence));
+        witness.apply(Change::Appended(logs.creation.fence.clone()));
         for anchor in members(synced) {
             witness.inherit(&logs.anchors[anchor]);
         }

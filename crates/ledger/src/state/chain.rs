@@ -3,7 +3,6 @@
 use keelbox_chain::{Digest, Head, Record, Rejection, Slot};
 use serde::{Deserialize, Serialize};
 
-use super::Packed;
 use crate::{
     Verdict,
     protocol::{Answer, Tier},
@@ -17,7 +16,7 @@ pub struct Chain {
     /// The head's generation may publish no more anchors.
     pub barred: bool,
     /// For each tier, its records in the open volume, in the order of their slots.
-    pub open: [Vec<Packed>; 2],
+    pub open: [Vec<Record>; 2],
 }
 
 impl Chain {
@@ -25,7 +24,7 @@ impl Chain {
         Self { head, barred: false, open: Default::default() }
     }
 
-    pub fn open(&self, tier: Tier) -> &[Packed] {
+    pub fn open(&self, tier: Tier) -> &[Record] {
         &self.open[tier as usize]
     }
 
@@ -70,12 +69,8 @@ impl Chain {
             own if own == slot.next() => Some(record.previous()),
             _ => None,
         };
-        let in_open = |open: &Vec<Packed>| {
-            let near = open
-                .get(open.partition_point(|held| held.slot() < slot))
-                .filter(|it| it.slot() <= slot.next());
-            named_by(&near?.unpack())
-        };
+        let in_open =
+            |open: &Vec<Record>| named_by(open.get(open.partition_point(|held| held.slot() < slot))?);
         named_by(&self.head.last)
             .or_else(|| named_by(&self.head.fence))
             .or_else(|| self.open.iter().find_map(in_open))

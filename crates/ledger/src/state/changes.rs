@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use keelbox_chain::{Digest, Head, HostName, Record, Slot, TenantId};
+use keelbox_chain::{HostName, Record, TenantId};
 
 use super::{Closure, State};
 use crate::witness::Mark;
@@ -10,24 +10,11 @@ use crate::witness::Mark;
 /// What one write has changed. A table that has taken only the first few of an entry's is that of a shorter entry.
 #[derive(Clone, Debug)]
 pub enum Change {
-    /// An anchor has taken this slot. It is given by its hash, so that the witness need fetch no record from memory.
-    Anchor(TenantId, Slot, Digest),
-    Fence(TenantId, Box<Mark>),
+    Appended(Record),
     /// The tenant's newest generation.
     Barred(TenantId),
     Closure(Closure),
     Revoked(HostName),
-}
-
-impl Change {
-    /// That `record` is appended.
-    pub fn of(record: &Record) -> Self {
-        if record.fence().is_none() {
-            return Self::Anchor(record.tenant(), record.slot(), record.hash());
-        }
-        let head = Head { fence: record.clone(), last: record.clone() };
-        Self::Fence(record.tenant(), Box::new(Mark::of(&head, false)))
-    }
 }
 
 /// All that a witness needs of the state.

@@ -7,7 +7,6 @@ mod catalogue;
 mod chain;
 mod changes;
 mod closure;
-mod packed;
 mod recent;
 #[cfg(test)]
 mod tests;
@@ -31,8 +30,6 @@ use keelbox_machine::{
     planted::{self, Bug},
     prefetch,
 };
-pub use packed::Packed;
-pub(crate) use packed::Packer;
 use recent::Recent;
 use serde::{Deserialize, Deserializer, Serialize};
 
@@ -78,7 +75,7 @@ fn absent_in_old_formats<'de, D: Deserializer<'de>, T: Deserialize<'de> + Defaul
 /// Names a volume of locked history.
 pub(crate) type VolumeId = (Tier, u64);
 /// A volume's records, chain by chain, in no order of chains.
-pub(crate) type Runs = Vec<(TenantId, Vec<Packed>)>;
+pub(crate) type Runs = Vec<Vec<Record>>;
 
 /// What a snapshot holds.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -123,8 +120,6 @@ pub struct State {
     /// What the last command has changed.
     changes: Vec<Change>,
     recent: Recent,
-    /// For each tier.
-    packers: [Packer; 2],
 }
 
 impl From<Stored> for State {
@@ -232,11 +227,8 @@ impl State {
 
     fn age(&mut self, tier: Tier, retention: Duration, volume_bytes: u64) -> Option<(VolumeId, Runs)> {
         let number = self.stored.catalogues[tier as usize].age(self.stored.age, retention, volume_bytes)?;
-        let runs = self.by_id.iter().filter_map(|(&tenant, &place)| {
-            let open = &mut self.stored.chains[place].open[tier as usize];
-            (!open.is_empty()).then(|| (tenant, mem::replace(open, Vec::with_capacity(open.len()))))
-        });
-        Some(((tier, number), runs.collect()))
+        let runs = self.stored.chains.iter_mut().map(|chain| mem::take(&mut chain.open[tier as usize]));
+        Some(((tier, number), runs.filter(|run| !run.is_empty()).collect()))
     }
 
     fn write(&mut self, write: &Write, command: &Command) -> Answer {
@@ -328,9 +320,9 @@ impl State {
             Some(_) => *inherited = *last,
         }
         let tier = Tier::of(record) as usize;
-        self.stored.chains[place].open[tier].push(self.packers[tier].pack(record));
+        self.stored.chains[place].open[tier].push(record.clone());
         self.stored.catalogues[tier].add(self.stored.age, record.bytes().len());
-        self.changes.push(Change::of(record));
+        self.changes.push(Change::Appended(record.clone()));
         Ok(())
     }
 

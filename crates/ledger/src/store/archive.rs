@@ -56,17 +56,17 @@ impl Archive {
     }
 
     pub(super) fn write(&self, id: VolumeId, runs: &Runs) -> io::Result<()> {
-        self.put(id, volume::encode(&self.folder, id, runs))
+        self.put(id, &volume::encode(&self.folder, id, runs))
     }
 
     /// Takes a copy from another replica, if it is intact.
     pub fn refill(&self, id: VolumeId, file: &[u8]) -> io::Result<()> {
         volume::verify(&self.folder, id, file)?;
-        self.put(id, [file])
+        self.put(id, file)
     }
 
-    fn put(&self, id: VolumeId, file: impl IntoIterator<Item: AsRef<[u8]>>) -> io::Result<()> {
-        self.folder.replace_in_parts(&volume::name(id), file)?;
+    fn put(&self, id: VolumeId, file: &[u8]) -> io::Result<()> {
+        self.folder.replace(&volume::name(id), file)?;
         let _freed_unlocked = self.held.lock().insert(id, Holding::File);
         Ok(())
     }
@@ -109,8 +109,8 @@ impl Archive {
     fn read(&self, id: VolumeId, tenant: TenantId, wanted: &Wanted) -> io::Result<Vec<Record>> {
         let holding = self.held.lock().get(&id).cloned();
         if let Some(Holding::Memory(runs)) = holding {
-            let run = runs.iter().find(|(of, _)| *of == tenant);
-            return Ok(run.map(|(_, run)| wanted.pick(run)).unwrap_or_default());
+            let run = runs.iter().find(|run| run[0].tenant() == tenant);
+            return Ok(run.map(|run| wanted.pick(run)).unwrap_or_default());
         }
         self.noting_damage(id, volume::read(&self.folder, id, tenant, wanted))
     }

@@ -155,36 +155,16 @@ impl Folder {
 
     /// Puts a whole file in place of any with that name, durably and all at once.
     pub fn replace(&self, name: &str, bytes: &[u8]) -> io::Result<()> {
-        self.replace_in_parts(name, [bytes])
-    }
-
-    pub fn replace_in_parts(
-        &self,
-        name: &str,
-        parts: impl IntoIterator<Item: AsRef<[u8]>>,
-    ) -> io::Result<()> {
         let unfinished = format!("{name}.{:x}{UNFINISHED}", u64::from_le_bytes(self.0.machine.random()));
         let write = || {
             let file = self.open(&unfinished, Open::New)?;
-            let (mut offset, mut piece) = (0, Vec::new());
-            let mut put = |piece: &mut Vec<u8>| {
-                if offset > 0 {
+            for (number, piece) in bytes.chunks(PIECE_BYTES).enumerate() {
+                if number > 0 {
                     thread::sleep(PIECE_PAUSE);
                 }
-                file.write_at(piece, offset)?;
-                offset += piece.len() as u64;
-                piece.clear();
-                file.sync()
-            };
-            for part in parts {
-                for bytes in part.as_ref().chunks(PIECE_BYTES) {
-                    if piece.len() + bytes.len() > PIECE_BYTES {
-                        put(&mut piece)?;
-                    }
-                    piece.extend_from_slice(bytes);
-                }
+                file.write_at(piece, (number * PIECE_BYTES) as u64)?;
+                file.sync()?;
             }
-            put(&mut piece)?;
             self.0.machine.disk.rename(&self.0.path.join(&unfinished), &self.0.path.join(name))?;
             self.sync()
         };

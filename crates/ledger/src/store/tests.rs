@@ -224,8 +224,7 @@ async fn a_volume_cut_short_anywhere_is_never_read_as_empty() {
     for group in 0..32 {
         let disk = MemoryDisk::new(0);
         let folder = Folder::new(disk.machine(), "/disk".into(), Digest::of(&[group]));
-        let runs = vec![(head.tenant(), records[..2].iter().map(Into::into).collect())];
-        let file: Vec<_> = volume::encode(&folder, id, &runs).flatten().collect();
+        let file = volume::encode(&folder, id, &vec![records[..2].to_vec()]);
         folder.prepare().and_then(|_| folder.replace(&volume::name(id), &file)).unwrap();
         let read = || volume::read(&folder, id, head.tenant(), &volume::Wanted::First(Slot(0)..=Slot(9), 9));
         assert_eq!(read().unwrap(), records[..2]);

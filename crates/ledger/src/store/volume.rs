@@ -4,15 +4,15 @@
 //! key and offset, and last the index's offset as a little-endian `u64`. So reading one chain costs the index
 //! and that chain's blocks, however many other chains there are.
 
-use std::{io, iter, ops::RangeInclusive};
+use std::{io, ops::RangeInclusive};
 
 use keelbox_chain::{Record, Slot, TenantId};
-use keelbox_machine::{Open, prefetch};
+use keelbox_machine::Open;
 
 use super::folder::{Folder, number_in, numbered, read_range};
 use crate::{
     protocol::Tier,
-    state::{Packed, Runs, VolumeId},
+    state::{Runs, VolumeId},
 };
 
 /// A block closes once its records have this many bytes.
@@ -37,39 +37,31 @@ pub(super) fn id_in(name: &str) -> Option<VolumeId> {
     Tier::BOTH.into_iter().find_map(|tier| Some((tier, number_in(name, kind(tier))?)))
 }
 
-/// The file, a block at a time, so that it is never in memory whole.
-pub(super) fn encode<'a>(
-    folder: &Folder,
-    id: VolumeId,
-    runs: &'a Runs,
-) -> impl Iterator<Item = Vec<u8>> + use<'a> {
+fn key(record: &Record) -> Key {
+    (record.tenant(), record.slot())
+}
+
+pub(super) fn encode(folder: &Folder, id: VolumeId, runs: &Runs) -> Vec<u8> {
     let mut runs: Vec<_> = runs.iter().collect();
-    runs.sort_unstable_by_key(|(tenant, _)| tenant);
-    let mut records =
-        runs.into_iter().flat_map(|(tenant, run)| run.iter().map(|it| (*tenant, it))).peekable();
+    runs.sort_by_cached_key(|run| run[0].tenant());
     let frames = folder.frames(&name(id));
-    let (header, mut index) = (frames.header(), Some(Index::new()));
-    let mut offset = header.len() as u64;
-    let rest = iter::from_fn(move || {
-        // Lengths and checks add a few bytes in a hundred.
-        let mut piece = Vec::with_capacity(BLOCK_BYTES / 16 * 17);
-        let Some((tenant, first)) = records.peek() else {
-            frames.push(&mut piece, offset, &index.take()?);
-            piece.extend(offset.to_le_bytes());
-            return Some(piece);
-        };
-        index.as_mut()?.push(((*tenant, first.slot()), offset));
+    let (mut file, mut index) = (frames.header(), Index::new());
+    // Lengths, checks and the index add a few bytes in a hundred.
+    file.reserve(runs.iter().map(|run| run.len() * run[0].bytes().len()).sum::<usize>() / 16 * 17);
+    let mut records = runs.into_iter().flatten().peekable();
+    while let Some(first) = records.peek() {
+        index.push((key(first), file.len() as u64));
         let (mut block, mut bytes) = (Vec::new(), 0);
-        while let Some((_, record)) = records.next_if(|_| bytes < BLOCK_BYTES) {
+        while let Some(record) = records.next_if(|_| bytes < BLOCK_BYTES) {
             bytes += record.bytes().len();
             block.push(record);
         }
-        prefetch(&block, |record| record.bytes().iter().step_by(64).map(|&byte| u64::from(byte)).sum());
-        frames.push(&mut piece, offset, &block);
-        offset += piece.len() as u64;
-        Some(piece)
-    });
-    iter::once(header).chain(rest)
+        frames.push(&mut file, 0, &block);
+    }
+    let index_offset = file.len() as u64;
+    frames.push(&mut file, 0, &index);
+    file.extend(index_offset.to_le_bytes());
+    file
 }
 
 /// Checks every byte of a whole file.
@@ -97,15 +89,15 @@ pub(crate) enum Wanted {
 
 impl Wanted {
     /// Picks from one chain's records, which are in the order of their slots.
-    pub fn pick(&self, run: &[Packed]) -> Vec<Record> {
+    pub fn pick(&self, run: &[Record]) -> Vec<Record> {
         let up_to = |last: Slot| &run[..run.partition_point(|record| record.slot() <= last)];
         match self {
             Self::First(slots, most) => {
                 let run = up_to(*slots.end());
                 let start = run.partition_point(|record| record.slot() < *slots.start());
-                run[start..].iter().take(*most).map(Packed::unpack).collect()
+                run[start..].iter().take(*most).cloned().collect()
             }
-            Self::Last(slot) => up_to(*slot).last().map(Packed::unpack).into_iter().collect(),
+            Self::Last(slot) => up_to(*slot).last().cloned().into_iter().collect(),
         }
     }
 }
@@ -137,10 +129,9 @@ pub(super) fn read(
     let mut found = Vec::new();
     for block in blocks_up_to(from).saturating_sub(1)..blocks_up_to(to) {
         let (start, end) = (index[block].1, index.get(block + 1).map_or(index_offset, |next| next.1));
-        let (records, _) = frames.take::<Vec<Record>>(&read_range(&*file, start, end)?, start)?;
-        let own: Vec<_> =
-            records.iter().filter(|record| record.tenant() == tenant).map(Packed::from).collect();
-        found.extend(wanted.pick(&own));
+        let (mut records, _) = frames.take::<Vec<Record>>(&read_range(&*file, start, end)?, start)?;
+        records.retain(|record| record.tenant() == tenant);
+        found.extend(wanted.pick(&records));
         if found.len() >= most {
             break;
         }

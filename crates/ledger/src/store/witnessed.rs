@@ -15,7 +15,7 @@ use std::{
     task::{Context, Poll, ready},
 };
 
-use keelbox_chain::{Record, TenantId};
+use keelbox_chain::Record;
 use keelbox_machine::{Append, Open, Overlap};
 use parking_lot::Mutex;
 use prometheus_client::metrics::histogram::Histogram;
@@ -25,11 +25,7 @@ use super::{
     folder::{Folder, Frames, is_lost, number_in, numbered},
     segments::AHEAD_BYTES,
 };
-use crate::{
-    Witness,
-    state::{Packed, Packer},
-    witness::Place,
-};
+use crate::{Witness, witness::place};
 
 const KIND: &str = "witnessed";
 
@@ -38,10 +34,7 @@ pub(crate) struct Witnessed {
     folder: Folder,
     files: Arc<Mutex<Files>>,
     overlap: Overlap,
-    unwritten: Vec<Packed>,
-    packer: Packer,
-    /// For the next append to free.
-    spent: Vec<Record>,
+    unwritten: Vec<Record>,
     under_way: VecDeque<oneshot::Receiver<io::Result<()>>>,
     durable: u64,
     lap: Lap,
@@ -54,7 +47,7 @@ enum Lap {
     /// Nothing that was read back counts as durable yet.
     NotBegun,
     /// With what was kept as it began. Nearly all of that is applied by half-way, and need not be written again.
-    FirstHalf(Vec<(TenantId, Place)>),
+    FirstHalf(Vec<Record>),
     /// The other file is needless once the append with this number is durable.
     SecondHalf(u64),
 }
@@ -104,8 +97,6 @@ impl Witnessed {
             })),
             overlap: Overlap::allowed(),
             unwritten: Vec::new(),
-            packer: Packer::default(),
-            spent: Vec::new(),
             under_way: VecDeque::new(),
             durable: 0,
             lap: Lap::NotBegun,
@@ -114,13 +105,8 @@ impl Witnessed {
         })
     }
 
-    pub fn push(&mut self, anchor: &Record) {
-        self.unwritten.push(self.packer.pack(anchor));
-    }
-
-    /// Has the next append free these, in place of any that are still waiting for one.
-    pub fn free_later(&mut self, anchors: Vec<Record>) {
-        self.spent = anchors;
+    pub fn push(&mut self, anchor: Record) {
+        self.unwritten.push(anchor);
     }
 
     pub fn unwritten(&self) -> usize {
@@ -157,20 +143,21 @@ impl Witnessed {
         self.bytes += anchors.iter().map(|anchor| anchor.bytes().len() as u64).sum::<u64>();
         match &mut self.lap {
             Lap::NotBegun => {
-                anchors = witness.kept().map(Packed::from).collect();
+                anchors = witness.kept().cloned().collect();
                 self.lap = Lap::SecondHalf(number);
             }
             Lap::FirstHalf(older) if self.bytes >= self.lap_bytes / 2 => {
-                anchors.extend(witness.find_all(older).iter().flatten().map(Packed::from));
+                anchors.extend(older.drain(..).filter(|it| witness.find(it.tenant(), place(it)).is_some()));
                 self.lap = Lap::SecondHalf(number);
             }
             Lap::SecondHalf(last) if self.bytes >= self.lap_bytes && self.durable >= *last => {
-                (self.lap, self.bytes, begins_lap) = (Lap::FirstHalf(witness.places()), 0, true);
+                (self.lap, self.bytes, begins_lap) =
+                    (Lap::FirstHalf(witness.kept().cloned().collect()), 0, true);
             }
             _ => {}
         }
         let (folder, files, syncs) = (self.folder.clone(), self.files.clone(), syncs.clone());
-        let ((done, result), spent) = (oneshot::channel(), mem::take(&mut self.spent));
+        let (done, result) = oneshot::channel();
         self.under_way.push_back(result);
         self.folder.spawn_steps(async move {
             let began = Instant::now();
@@ -181,7 +168,6 @@ impl Witnessed {
                 io::Error::new(error.kind(), format!("cannot write witnessed anchors in {folder}: {error}"))
             };
             drop(done.send(synced.map_err(failed)));
-            drop(spent);
         });
     }
 
@@ -209,7 +195,7 @@ async fn write(
     folder: &Folder,
     files: &Mutex<Files>,
     append: &Append,
-    anchors: &[Packed],
+    anchors: &[Record],
     begins_lap: bool,
 ) -> io::Result<()> {
     let sync = files.lock().write(folder, anchors, begins_lap)?;
@@ -221,7 +207,7 @@ impl Files {
     fn write(
         &mut self,
         folder: &Folder,
-        anchors: &[Packed],
+        anchors: &[Record],
         begins_lap: bool,
     ) -> io::Result<impl FnOnce() -> io::Result<()> + use<>> {
         if begins_lap {

@@ -123,17 +123,17 @@ impl Witness {
         places.chunks(PREFETCHED).inspect(|it| some(it)).flatten().map(|it| find(it).cloned()).collect()
     }
 
-    /// [`apply`](Self::apply) for many. Returns the anchors that they have appended, for another thread to free.
-    pub fn apply_all(&mut self, changes: Vec<Change>) -> Vec<Record> {
-        let (mut spent, mut changes) = (Vec::with_capacity(changes.len()), changes.into_iter());
+    /// [`apply`](Self::apply) for many.
+    pub fn apply_all(&mut self, changes: Vec<Change>) {
+        let mut changes = changes.into_iter();
         while changes.len() > 0 {
             let next = changes.as_slice().iter().take(PREFETCHED);
-            self.prefetch(
-                next.filter_map(|it| if let Change::Anchor(tenant, ..) = it { Some(*tenant) } else { None }),
-            );
-            spent.extend(changes.by_ref().take(PREFETCHED).filter_map(|change| self.apply(change)));
+            let records =
+                next.filter_map(|it| if let Change::Appended(record) = it { Some(record) } else { None });
+            prefetch(records.clone(), Record::sample);
+            self.prefetch(records.map(Record::tenant));
+            changes.by_ref().take(PREFETCHED).for_each(|change| self.apply(change));
         }
-        spent
     }
 
     /// Takes an anchor from its owner. One that comes early is kept too, so that a later one can be witnessed once
@@ -175,12 +175,7 @@ impl Witness {
         self.tenants.values().flat_map(Tenant::kept)
     }
 
-    /// Where they are.
-    pub fn places(&self) -> Vec<(TenantId, Place)> {
-        self.tenants.iter().flat_map(|(&id, tenant)| tenant.places().map(move |at| (id, at))).collect()
-    }
-
-    /// All that it keeps, in the order of tenants and places, from just after `last` if there is one.
+    /// The same in the order of tenants and places, from just after `last` if there is one.
     pub fn kept_after(&self, last: Option<&Record>) -> impl Iterator<Item = &Record> {
         let last = last.map(|last| (last.tenant(), place(last)));
         let mut keeping: Vec<_> = self.tenants.iter().filter(|(_, it)| it.kept().next().is_some()).collect();
@@ -240,24 +235,20 @@ impl Witness {
         self.proposals.as_mut().map(mem::take).unwrap_or_default()
     }
 
-    /// Takes the next change into the table, and keeps no anchor that it settles. Returns the one that it appends.
-    pub fn apply(&mut self, change: Change) -> Option<Record> {
+    /// Takes the next change into the table, and drops the anchors that it settles.
+    pub fn apply(&mut self, change: Change) {
         match change {
-            Change::Anchor(tenant, slot, hash) => {
-                let tenant = &mut self.tenants[&tenant];
-                if let Some(anchor) = tenant.advance(slot, hash) {
-                    self.count -= 1;
-                    return Some(anchor);
+            Change::Appended(record) => {
+                let tenant = self.tenants.entry(record.tenant()).or_default();
+                let (settled, was_kept) = tenant.advance(&record, &mut self.proposals);
+                self.count -= settled;
+                if !was_kept && record.fence().is_none() {
+                    if self.overtakers[0].len() >= OVERTAKERS {
+                        self.overtakers.reverse();
+                        self.overtakers[0].clear();
+                    }
+                    self.overtakers[0].insert(record.hash());
                 }
-                self.count -= tenant.settle(&mut self.proposals);
-                if self.overtakers[0].len() >= OVERTAKERS {
-                    self.overtakers.reverse();
-                    self.overtakers[0].clear();
-                }
-                self.overtakers[0].insert(hash);
-            }
-            Change::Fence(tenant, head) => {
-                self.count -= self.tenants.entry(tenant).or_default().install(*head, &mut self.proposals)
             }
             Change::Barred(tenant) => self.count -= self.tenants[&tenant].bar(),
             Change::Closure(closure) => {
@@ -267,7 +258,6 @@ impl Witness {
             }
             Change::Revoked(host) => drop(self.revoked.insert(host)),
         }
-        None
     }
 
     /// Jumps to the table of a snapshot.

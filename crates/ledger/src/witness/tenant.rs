@@ -41,6 +41,16 @@ impl Mark {
     pub(super) fn is(&self, anchor: &Record) -> bool {
         self.hash == anchor.hash()
     }
+
+    /// The head after `anchor`, if that follows it.
+    fn followed_by(&self, anchor: &Record) -> Option<Self> {
+        let follows = anchor.slot() == self.slot.next() && anchor.previous() == self.hash;
+        (follows && self.lives_in(anchor.generation())).then(|| Self {
+            slot: anchor.slot(),
+            hash: anchor.hash(),
+            ..*self
+        })
+    }
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
@@ -68,13 +78,6 @@ impl Tenant {
 
     pub fn kept(&self) -> impl Iterator<Item = &Record> {
         self.kept.iter()
-    }
-
-    pub fn places(&self) -> impl Iterator<Item = Place> {
-        let chained = self.next_place().into_iter().flat_map(|(generation, first)| {
-            (first.0..).take(self.chained).map(move |slot| (generation, Slot(slot)))
-        });
-        chained.chain(self.kept.range(self.chained..).map(place))
     }
 
     /// The anchors that the log could take, in order.
@@ -116,19 +119,21 @@ impl Tenant {
         }
     }
 
-    /// Moves the head to an anchor, and returns that if it was the next of those that are kept. Otherwise, call
-    /// [`settle`](Self::settle).
-    pub fn advance(&mut self, slot: Slot, hash: Digest) -> Option<Record> {
-        let head = self.head.as_mut().filter(|head| head.slot.next() == slot && !head.is_over);
-        let head = head.expect("a witness's table misses no change");
-        (head.slot, head.hash) = (slot, hash);
-        let is_next = |oldest: &mut Record| {
-            self.chained > 0 && hash == if self.chained == 1 { self.tip } else { oldest.hash() }
+    /// Moves the head to `record`. Returns how many anchors are no longer kept, and whether it was one of them.
+    pub fn advance(&mut self, record: &Record, proposals: &mut Proposals) -> (usize, bool) {
+        let head = match record.fence() {
+            Some(_) => Some(Mark::of(&Head { fence: record.clone(), last: record.clone() }, false)),
+            None => self.head.and_then(|head| head.followed_by(record)),
         };
-        self.kept.pop_front_if(is_next).inspect(|_| self.chained -= 1)
+        self.head = Some(head.expect("a witness's table misses no change"));
+        if self.kept.pop_front_if(|oldest| self.chained > 0 && oldest == record).is_some() {
+            self.chained -= 1;
+            return (1, true);
+        }
+        (self.settle(proposals), false)
     }
 
-    /// This and the next two return how many anchors are no longer kept.
+    /// This and the next return how many anchors are no longer kept.
     pub fn bar(&mut self) -> usize {
         self.head.as_mut().expect("only a chain is barred").is_over = true;
         self.settle(&mut None)
@@ -136,14 +141,11 @@ impl Tenant {
 
     pub fn install(&mut self, head: Mark, proposals: &mut Proposals) -> usize {
         let before = self.head.replace(head);
-        assert!(
-            before.is_none_or(|it| (it.generation.number, it.slot) <= (head.generation.number, head.slot)),
-            "a witness's table never goes back"
-        );
+        assert!(before.is_none_or(|it| it.slot <= head.slot), "a witness's table never goes back");
         self.settle(proposals)
     }
 
-    pub fn settle(&mut self, proposals: &mut Proposals) -> usize {
+    fn settle(&mut self, proposals: &mut Proposals) -> usize {
         let (head, before) = (self.head.expect("it has just changed"), self.kept.len());
         while self.kept.pop_front_if(|oldest| head.has_settled(oldest)).is_some() {}
         (self.chained, self.tip) = (0, head.hash);
@@ -152,10 +154,12 @@ impl Tenant {
     }
 
     fn can_chain(&self, anchor: &Record) -> bool {
-        let follows = |head: Mark| {
-            anchor.slot().0 == head.slot.0 + self.chained as u64 + 1 && head.lives_in(anchor.generation())
-        };
-        self.head.is_some_and(follows) && anchor.previous() == self.tip
+        let tip = self.head.map(|head| Mark {
+            slot: Slot(head.slot.0 + self.chained as u64),
+            hash: self.tip,
+            ..head
+        });
+        tip.is_some_and(|tip| tip.followed_by(anchor).is_some())
     }
 
     fn extend_chain(&mut self, proposals: &mut Proposals) {

@@ -105,7 +105,7 @@ impl Handle {
     pub async fn apply(&self, mut changes: Vec<Change>) {
         while !changes.is_empty() {
             let rest = changes.split_off(changes.len().min(ORDER_CHANGES));
-            self.order(|it| it.disk.free_later(it.witness.apply_all(changes))).await;
+            self.order(|it| it.witness.apply_all(changes)).await;
             changes = rest;
         }
     }
@@ -117,9 +117,12 @@ impl Handle {
     /// Takes a peer's anchors over, and returns once all that the witness keeps is durable.
     pub async fn inherit(&self, anchors: Vec<Record>) -> io::Result<()> {
         let (done, synced) = oneshot::channel();
-        let inherit = move |it: &mut Loop| {
+        let inherit = |it: &mut Loop| {
             if !it.has_failed() {
-                anchors.iter().filter(|anchor| it.witness.inherit(anchor)).for_each(|new| it.disk.push(new));
+                anchors
+                    .into_iter()
+                    .filter(|anchor| it.witness.inherit(anchor))
+                    .for_each(|new| it.disk.push(new));
                 it.owed.push_back((it.disk.needed(), Owed::Done(done)));
             }
         };

@@ -226,7 +226,7 @@ impl Loop {
                 Op::Write(Write::Append(anchor) | Write::AppendBy(anchor, _)) if has_room => {
                     let heard = self.witness.hear(anchor);
                     if heard.is_new {
-                        self.disk.push(anchor);
+                        self.disk.push(anchor.clone());
                     }
                     needs_sync |= heard.is_witnessed;
                     heard.is_witnessed

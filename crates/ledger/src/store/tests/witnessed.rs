@@ -18,7 +18,7 @@ impl Keeper {
     }
 
     pub async fn keep(&mut self, anchors: &[Record]) -> io::Result<()> {
-        anchors.iter().filter(|it| self.witness.inherit(it)).for_each(|new| self.disk.push(new));
+        anchors.iter().filter(|it| self.witness.inherit(it)).for_each(|new| self.disk.push(new.clone()));
         self.disk.begin(&self.witness, &Histogram::new([]));
         while self.disk.durable() < self.disk.needed() {
             poll_fn(|context| self.disk.poll_durable(context)).await?;
@@ -48,7 +48,7 @@ async fn go_round(disk: &MemoryDisk, creation: &Record, stuck: &Record, anchors:
     for (start, anchors) in anchors.chunks(15).enumerate() {
         let Ok(store) = Store::open(folder(disk), 3, 4 * VOLUME_BYTES, Histogram::new([])) else { break };
         let mut keeper = Keeper::of(&store);
-        applied.iter().for_each(|record| drop(keeper.witness.apply(Change::of(record))));
+        applied.iter().for_each(|record| keeper.witness.apply(Change::Appended(record.clone())));
         for anchor in (start == 0).then_some(stuck).into_iter().chain(anchors) {
             if keeper.keep(std::slice::from_ref(anchor)).await.is_err() {
                 return synced;
@@ -57,7 +57,7 @@ async fn go_round(disk: &MemoryDisk, creation: &Record, stuck: &Record, anchors:
             unapplied.extend((anchor != stuck).then_some(anchor));
             if unapplied.len() > 4 {
                 let oldest = unapplied.pop_front().unwrap();
-                keeper.witness.apply(Change::of(oldest));
+                keeper.witness.apply(Change::Appended(oldest.clone()));
                 applied.push(oldest.clone());
                 synced.retain(|it| it != oldest);
             }
