@@ -62,7 +62,7 @@ The gap is one sample near the end, and the messages are a mean. It is longer th
 | Raft, applying and history | 0.3 | 0.1 of it is there at any load |
 
 On 8-core virtual machines with real hosts and a noisy farm, a replica took 1.2 to 1.4 cores at 9,300 messages a second, against 1.9 to 2.3 for `fd6e830` at 5,000.
-No function has more than 4% of its profile. The kernel's sockets and wake-ups are about half of the loop, and most of the rest is waiting for memory.
+No function had more than 4% of a profile there, of a slightly earlier build. Over loopback the kernel is about half of the loop, and lookups and copies lead the rest.
 
 So 0.7 needs fewer messages or cheaper sockets, and an anchor that is handled as bytes from the socket to the volume, with no parsed record. Neither was built.
 
@@ -70,7 +70,7 @@ So 0.7 needs fewer messages or cheaper sockets, and an anchor that is handled as
 
 - **The sync is on another thread.** On the loop it would save two wake-ups in each turn, but a hung disk would stop confirmations and collections.
 - **The loop dozes outside its reactor.** A thread that waits in `epoll` is woken by every message. With no pause between reads (in an earlier sitting), it took 5,100 turns and 1,200 syncs a second, and
-  1.43 cores against 1.17 to 1.27, for a median 1 to 2 ms lower and the same p99. So it reads four times in a gap, and at least every millisecond.
+  1.43 cores against 1.17 to 1.39, for a median 1 to 2 ms lower and the same p99. So it reads four times in a gap, and at least every millisecond.
 - **A socket moves to the loop's reactor when the loop first polls it.** TLS and the greeting stay where they were, and no interface knows of the move.
 - **The table is a copy, fed through one queue.** A lock-free view of Raft's state would have spared the copy, but a close, a collection and an anchor must be seen in one order.
   The start ids go beside the queue and not through it. Seeing them early is safe, and they are set before the probe that changed them is answered.
@@ -87,7 +87,7 @@ So 0.7 needs fewer messages or cheaper sockets, and an anchor that is handled as
 
 ## What fed on itself
 
-A machine that was starved by other work showed these. The first two have tests that fail without them.
+A run on a machine that was starved by other work showed the second and third of these. The others were found by reading. Each has a test.
 
 | When the ledger was slow | Now |
 |---|---|
