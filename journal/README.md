@@ -2,7 +2,7 @@
 
 One page for each design decision: the problem, the options with their numbers, why one won, and the guesses that were wrong. Pages
 are written at the time and kept as they were, so their figures and commits are of that time. [The docs](../README.md#documentation) say
-what is true now, and [the architecture page](../docs/architecture.md#the-rules) states the rules R1 to R28.
+what is true now, and [the architecture page](../docs/architecture.md#the-rules) states the rules R1 to R35.
 
 ## The chain and the write path
 
@@ -12,6 +12,8 @@ what is true now, and [the architecture page](../docs/architecture.md#the-rules)
 | [anchors-in-flight](anchors-in-flight.md) | A tenant's anchors do not wait for one another, which keeps the p99 to one round trip |
 | [host-log](host-log.md) | One log and one sync for all the tenants of a host |
 | [committer](committer.md) | One task takes all of a host's writes from memory to the ledger, in batches that follow the load |
+| [tick](tick.md) | One pace for a host, in place of three queues, and what it gives on a fleet |
+| [riding](riding.md) | Commits do not ride to the ledger with their anchors. A trial gained too little |
 | [two-holders](two-holders.md) | A commit is durable on any two holders, and goes to both mirrors at once |
 | [host-capacity](host-capacity.md) | Tenants' tasks are polled from the fair queue, and each tenant has one lock |
 | [disk-bytes](disk-bytes.md) | Where the disk's bytes go, and what makes a bulk load even |
@@ -27,6 +29,7 @@ what is true now, and [the architecture page](../docs/architecture.md#the-rules)
 | [region-runs](region-runs.md) | Sorted runs above the tree, so that a random write into a large tenant does not cost a leaf |
 | [region-values](region-values.md) | Leaves hold short values, and point to the others |
 | [store-failures](store-failures.md) | What a failed sync, a damaged log and a full disk may cost |
+| [full-disk-invariant](full-disk-invariant.md) | A floor of free space is kept for deletes and their cleaning |
 | [real-filesystems](real-filesystems.md) | A quota that the free space does not show is learned from a failed write |
 
 ## Mirrors and failover
@@ -37,7 +40,9 @@ what is true now, and [the architecture page](../docs/architecture.md#the-rules)
 | [mirror-model](mirror-model.md) | What a model of mirrors, healing and moves showed about their rules |
 | [placement](placement.md) | No master: owners offer tenants, and mirrors are chosen on a ring. Cells have replaced the ring |
 | [cells](cells.md) | How hosts find their cells with no master, and what cells cost in a failover and a refill |
-| [pair-links](pair-links.md) | One link for each pair of hosts, and the gap between its messages |
+| [pair-links](pair-links.md) | One link for each pair of hosts, and the gap between its messages. The tick has replaced that gap |
+| [leftovers](leftovers.md) | A copy is removed only on proof, and a disk names its host |
+| [trunks](trunks.md) | Relayed connections share a few links |
 | [failover](failover.md) | A takeover follows evidence from two observers, not a fixed silence |
 
 ## The ledger
@@ -49,6 +54,9 @@ what is true now, and [the architecture page](../docs/architecture.md#the-rules)
 | [ledger-twins](ledger-twins.md) | A start takes two rounds, since a replica and its replacement could each form a majority |
 | [witnesses](witnesses.md) | Anchors are published without the leader. The first build lost to Raft, and why the last one wins |
 | [witness-model](witness-model.md) | What a model of witnesses covers, and why the code may differ from the first design |
+| [witness-loop](witness-loop.md) | A witness has a thread, a table and files of its own, and asks for a gap by what it measures |
+| [majority-time](majority-time.md) | The time is what a majority says, so lifetimes need no leader |
+| [eras](eras.md) | Only the operator ends a dispute with the ledger, by raising the tenant's era |
 | [rewound-ledger](rewound-ledger.md) | Hosts remember published heads, which proves that a ledger has gone back |
 | [deadlines](deadlines.md) | An anchor's deadline bounds the gap between dating a write and deciding it |
 | [ledger-history](ledger-history.md) | Locked history is kept in sorted files that are written once |
@@ -63,6 +71,7 @@ what is true now, and [the architecture page](../docs/architecture.md#the-rules)
 | Page | Decision |
 |---|---|
 | [redis-semantics](redis-semantics.md) | Where Keelbox differs from Valkey: a failing `EXEC`, cursors, and clients that do not read |
+| [clients-that-retry](clients-that-retry.md) | No answer leads a stock client to apply a write twice |
 | [redis-speed](redis-speed.md) | A pipeline's commands share one transaction, and little is done under the tenant's lock |
 | [expiry](expiry.md) | Keys expire by a clock that the host can delay, mostly with no extra round trip |
 | [file-layout](file-layout.md) | Large extents for streams, with small writes as patches over them |
@@ -80,6 +89,7 @@ what is true now, and [the architecture page](../docs/architecture.md#the-rules)
 | [volume-protocol](volume-protocol.md) | The client runs POSIX and sends numbered changes. The owner keeps only rows and bytes |
 | [volume-mount](volume-mount.md) | FUSE's threads and caches, and the size of an extent |
 | [volume-caches](volume-caches.md) | Writes bypass the page cache, and mapped stores are collected before each barrier |
+| [volume-one-cache](volume-one-cache.md) | A file has one cache, the kernel's. This replaces the design before |
 | [program-speed](program-speed.md) | Where a program's time goes: each call is a wake-up |
 | [output-gate](output-gate.md) | Output is delayed but not slowed, and a close counts as output |
 | [held-output](held-output.md) | Room for held output, stopping a stalled run, and deleting a large volume |
@@ -92,6 +102,7 @@ what is true now, and [the architecture page](../docs/architecture.md#the-rules)
 | [operator-commands](operator-commands.md) | A command names the generation that it was asked against, so it is safe to repeat |
 | [restore-and-backup](restore-and-backup.md) | A backup is the region's ciphertext, and a restore needs the tenant's consent and two copies |
 | [wrong-ports-and-old-bundles](wrong-ports-and-old-bundles.md) | What stops a host that swaps its ports, keeps an old bundle, or returns after it is revoked |
+| [names-and-units](names-and-units.md) | Credentials and counts are bound to what they are for, and a quantity may mean only one thing |
 | [usage-counters](usage-counters.md) | Counts for billing are kept in one small file on each host |
 | [local-fleet](local-fleet.md) | How `keelbox dev` reserves ports and leaves no orphans |
 
@@ -124,3 +135,4 @@ Each lists what was wrong, how it was found, and its regression test: [the regio
 [the ledger](bugs-ledger.md), [records](bugs-records.md), [files](bugs-files.md), [the operator's tools](bugs-operations.md), and
 [those that the simulator found](bugs-simulation.md). [A review](review-of-the-write-path.md) covers the write path and the changed
 fault tests, and [another](review-of-witnesses.md) the witnesses, the pair links and the tests that changed with them.
+[A third](review-of-the-loop-and-the-tick.md) covers the witness loop, the tick, the time and eras.

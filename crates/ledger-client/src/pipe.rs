@@ -241,6 +241,9 @@ impl<Tag> Pipe<Tag> {
                 links.witnesses.review(now);
             }
         }
+        // The links can fill up between a call's flush and its question.
+        let unasked: Vec<_> = self.routes.iter().flat_map(|route| &route.unasked).copied().collect();
+        unasked.into_iter().for_each(|call| self.turn_to_leader(call));
     }
 
     fn hear_witnesses(&mut self, group: usize, outcomes: &mut Outcomes<Tag>) {
