@@ -5,8 +5,8 @@
 //! from which threads called **hands** take them in order.
 //!
 //! The **first hand** watches their sockets too, and at a host's usual load it does everything. Another is called when
-//! work has waited for longer than the crew's patience. A task that has lately had a long poll is left to the others, so
-//! that the sockets stay watched.
+//! work has waited for longer than the crew's patience. So that the sockets stay watched, the first leaves to the others
+//! any task that has lately had a long poll, and every task while the load is heavy.
 //!
 //! The crew decides only which thread polls a task. Where there is none, as in the simulator, tokio does.
 #![allow(clippy::disallowed_methods)]

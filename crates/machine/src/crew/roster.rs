@@ -62,9 +62,10 @@ impl<T> Roster<T> {
     /// A hand's next task, and a hand to wake for the rest. With no task, it rests until `waker` is woken.
     pub fn next(&mut self, hand: usize, waker: &Waker, now: Instant) -> (Option<T>, Option<Waker>) {
         self.look_away(hand, now);
+        let first_to_work = self.first_to_work(now);
         let (task, state) = if let Some(task) = self.long.pop_front_if(|_| hand != FIRST) {
             (Some(task), Hand::Occupied(now))
-        } else if let Some(task) = self.short.pop_front() {
+        } else if let Some(task) = self.short.pop_front_if(|_| hand >= first_to_work) {
             (Some(task), Hand::Busy(now))
         } else {
             (None, Hand::Resting(waker.clone()))
@@ -84,25 +85,34 @@ impl<T> Roster<T> {
         }
     }
 
-    fn patience(&self, now: Instant) -> Duration {
-        if self.caught_up > now + LOADED_AFTER { LOADED_PATIENCE } else { PATIENCE }
+    fn is_loaded(&self, now: Instant) -> bool {
+        self.caught_up > now + LOADED_AFTER
+    }
+
+    /// Under load the first hand only watches the sockets, since all the others wait for what comes on them.
+    fn first_to_work(&self, now: Instant) -> usize {
+        FIRST + usize::from(self.is_loaded(now))
     }
 
     fn call_if_needed(&mut self, now: Instant) -> Option<Waker> {
-        let is_recent = |since: &Instant| now < *since + self.patience(now);
+        let first_to_work = self.first_to_work(now);
+        let patience = if self.is_loaded(now) { LOADED_PATIENCE } else { PATIENCE };
+        let is_recent = |since: &Instant| now < *since + patience;
         let is_coming = |hand: &&Hand| matches!(hand, Hand::Coming(since) if now < *since + PATIENCE);
         let is_nearly_free = |hand: &Hand| matches!(hand, Hand::Busy(since) if is_recent(since));
         let others_coming = self.hands[FIRST + 1..].iter().filter(is_coming).count();
         // Long tasks go first.
-        let coming =
-            others_coming.saturating_sub(self.long.len()) + usize::from(is_coming(&&self.hands[FIRST]));
+        let coming = others_coming.saturating_sub(self.long.len())
+            + usize::from(first_to_work == FIRST && is_coming(&&self.hands[FIRST]));
         let short_needs_one = match &self.backlog_since {
             None => false,
-            Some(since) if is_recent(since) => coming == 0 && !self.hands.iter().any(is_nearly_free),
+            Some(since) if is_recent(since) => {
+                coming == 0 && !self.hands[first_to_work..].iter().any(is_nearly_free)
+            }
             Some(_) => coming < self.short.len(),
         };
         let first_choice = match (short_needs_one, others_coming < self.long.len()) {
-            (true, _) => FIRST,
+            (true, _) => first_to_work,
             (false, true) => FIRST + 1,
             (false, false) => return None,
         };
@@ -161,16 +171,18 @@ mod tests {
     }
 
     #[test]
-    fn patience_is_short_while_two_hands_are_kept_busy_and_no_longer() {
+    fn the_first_hand_takes_nothing_while_two_others_are_kept_busy() {
         let mut now = Instant::now();
         let mut roster = at_rest(now);
         for (hands, is_loaded) in [(1, false), (2, true), (1, false)] {
             for _ in 0..500 {
                 now += 100 * US;
                 (0..hands).for_each(|_| drop(roster.push("task", false, now)));
-                (0..2).for_each(|hand| assert_eq!(take(&mut roster, hand, now).is_some(), hand < hands));
+                (1..3).for_each(|hand| assert_eq!(take(&mut roster, hand, now).is_some(), hand <= hands));
             }
-            assert_eq!(roster.patience(now) == LOADED_PATIENCE, is_loaded);
+            roster.push("last", false, now);
+            assert_eq!(take(&mut roster, FIRST, now).is_none(), is_loaded);
+            while take(&mut roster, FIRST, now).or_else(|| take(&mut roster, 1, now)).is_some() {}
         }
     }
 }
