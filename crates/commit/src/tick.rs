@@ -15,6 +15,9 @@ use std::{
 
 /// A slower disk or mirror lengthens the period no further, so that its syncs overlap.
 const LONGEST_OWN_PERIOD: Duration = Duration::from_millis(4);
+/// A tick seals for the witnesses' gap, or for this long if that is shorter. What it has sealed must then be on its way, and
+/// older writes anchored, before more is sealed.
+const LEAST_SEALING: Duration = Duration::from_micros(250);
 /// A batch that is not durable by now is forgotten. Its commits will go with other batches.
 const FORGOTTEN_AFTER: Duration = Duration::from_millis(100);
 /// The time to become durable is a mean over about this many batches.
@@ -34,6 +37,8 @@ struct Undurable {
 #[derive(Default)]
 pub struct Tick {
     ticked: Option<Instant>,
+    /// The last tick ran out of time, so the next waits only for the gap.
+    is_cut_short: bool,
     spoke: Option<Instant>,
     gap: Duration,
     to_durable: Duration,
@@ -58,7 +63,18 @@ impl Tick {
 
     /// When the next tick may be, if not yet.
     pub fn paused_until(&self, now: Instant) -> Option<Instant> {
-        self.ticked.map(|ticked| ticked + self.period()).filter(|&due| now < due)
+        let pause = if self.is_cut_short { self.gap } else { self.period() };
+        self.ticked.map(|ticked| ticked + pause).filter(|&due| now < due)
+    }
+
+    /// For how long one tick may seal.
+    pub fn sealing_time(&self) -> Duration {
+        self.gap.max(LEAST_SEALING)
+    }
+
+    /// Says whether a tick has left tenants unsealed.
+    pub fn sealed(&mut self, is_cut_short: bool) {
+        self.is_cut_short = is_cut_short;
     }
 
     /// Adds a commit to the open batch.
@@ -164,6 +180,11 @@ mod tests {
                 tick.durable(batch, now);
             }
             assert!(tick.period().abs_diff(period) < MS / 100);
+            tick.add_commit();
+            tick.close_batch(now, now);
+            assert_eq!(tick.paused_until(now), Some(now + tick.period()));
+            tick.sealed(true);
+            assert_eq!(tick.paused_until(now), None, "what a tick has left does not wait for the holders");
         }
     }
 }

@@ -31,10 +31,6 @@ use crate::{Error, env::Env, serving::Serving, signal::SignalId};
 /// How often the committer looks for a disk, a mirror or a ledger that has stalled, while it waits for any.
 const STALL_CHECK: Duration = Duration::from_millis(100);
 
-/// A tick seals for a period, or for this long if that is shorter. What it has sealed must then be on its way, and older
-/// writes anchored, before it seals more.
-const LEAST_SEALING: Duration = Duration::from_micros(250);
-
 /// The way to the committer's task. Cheap to clone.
 #[derive(Clone)]
 pub(crate) struct Committer {
@@ -197,7 +193,7 @@ impl Task {
     }
 
     fn seal(&mut self, began: std::time::Instant) {
-        let until = began + self.io.tick.period().max(LEAST_SEALING);
+        let until = began + self.io.tick.sealing_time();
         while Instant::now().into_std() < until
             && let Some(id) = self.to_seal.pop()
         {
@@ -206,6 +202,7 @@ impl Task {
                 generation.remove().end(&mut self.io);
             }
         }
+        self.io.tick.sealed(!self.to_seal.is_empty());
     }
 
     /// Sends the ledger the anchors and checks that are ready, if it is time. True if any left.
@@ -249,7 +246,7 @@ impl Task {
         let next_tick = match paused_until {
             Some(due) if is_busy || !self.to_seal.is_empty() || !self.to_send.is_empty() => due,
             None if !self.to_seal.is_empty() => return context.waker().wake_by_ref(),
-            None if !self.to_send.is_empty() => now + self.io.tick.period().max(LEAST_SEALING),
+            None if !self.to_send.is_empty() => now + self.io.tick.period().max(self.io.tick.sealing_time()),
             _ => return signals.work.listen(context.waker()),
         };
         if self.next_tick.insert(machine.sleep_exact(next_tick)).poll_unpin(context).is_ready() {
