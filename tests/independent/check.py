@@ -10,7 +10,7 @@ import math
 import sys
 from bisect import bisect_left
 from collections import Counter, defaultdict
-from collections.abc import Iterator
+from collections.abc import Container, Iterator
 from itertools import accumulate, pairwise
 from pathlib import Path
 from typing import Any
@@ -51,6 +51,25 @@ def in_real_time(placed: list[tuple[float, Event]]) -> Violations:
     for place, event in placed:
         if place < furthest[bisect_left(done, (event["sent"], -math.inf))]:
             yield "it is ordered before something that had already been answered", event
+
+
+def in_order_on_connections(placed: list[tuple[float, Event]]) -> Violations:
+    """That includes a write whose fate was unknown: it lands before its connection's next request, or never."""
+    last: dict[str, float] = {}
+    for place, event in sorted(placed, key=lambda it: (it[1]["sent"], it[1].get("place", 0), it[0])):
+        if connection := event.get("connection"):
+            if place < last.get(connection, 0):
+                yield "it passed an earlier request of its connection", event
+            last[connection] = place
+
+
+def safe_to_send_again(events: list[Event], landed: Container[str]) -> Violations:
+    """go-redis repeats a whole pipeline if its first reply is `TRYAGAIN`."""
+    firsts = (event for event in events if event.get("place") == 0)
+    repeated = {first["pipeline"] for first in firsts if first.get("error", "").startswith("TRYAGAIN")}
+    for event in events:
+        if event.get("pipeline") in repeated and event["id"] in landed:
+            yield "it took effect, though its pipeline's first reply was TRYAGAIN", event
 
 
 def split_late_writes(restored: str, late: dict[str, Event]) -> tuple[str, list[Event]]:
@@ -111,6 +130,8 @@ def check_log(events: list[Event], final: Event) -> Violations:
         if any(first[1] > second[1] for first, second in pairwise(sorted(writes))):
             yield "a pipeline took effect out of order", {"pipeline": name}
     yield from in_real_time(placed)
+    yield from in_order_on_connections(placed)
+    yield from safe_to_send_again(events, ends)
 
 
 def check_counter(events: list[Event], _: Event) -> Violations:
@@ -241,6 +262,7 @@ def unnoticed_lies(events: list[Event]) -> list[str]:
         "a lost field": ("set:fields", "final", {"ids": []}),
         "a program's lost write": ("log:sqlite", "final", {"log": "", **empty}),
         "a lost store through a mapping": ("log:mapped", "final", {"log": "", **empty}),
+        "a file whose mapping and reads disagree": ("log:mixed", "final", {"intact": False}),
         "a receipt that is not in the chain": ("audit", "read", {"intact": False}),
         "a refusal": ("counter", "write", {"outcome": "no", "error": "REFUSED"}),
     }
@@ -252,7 +274,37 @@ def unnoticed_lies(events: list[Event]) -> list[str]:
         peers = [e for e in events if (e["tenant"], e["subject"]) == (victim["tenant"], subject)]
         if not any(check([event | change if event is victim else event for event in peers])):
             unnoticed.append(name)
-    return unnoticed + unnoticed_lies_about_expiry() + unnoticed_lies_about_restores()
+    return (
+        unnoticed
+        + unnoticed_lies_about_expiry()
+        + unnoticed_lies_about_restores()
+        + unnoticed_lies_about_order()
+    )
+
+
+def unnoticed_lies_about_order() -> list[str]:
+    """Each lie has a true twin, which differs in one field of its first request."""
+    first, second = "1" * WIDTH, "2" * WIDTH
+    one = {"kind": "write", "id": first, "sent": 0, "answered": 1, "outcome": "maybe", "connection": "a"}
+    later = {"sent": 2, "answered": 3, "outcome": "ok", "connection": "b"}
+    write = later | {"kind": "write", "id": second, "length": WIDTH, "pipeline": "p", "place": 1}
+    read = later | {"kind": "read", "length": 0, "digest": hashlib.sha256().hexdigest()}
+    lies: dict[str, tuple[Event, Event, str, Event]] = {
+        "a write that passed an unknown one": (one, write, second + first, {"connection": "b"}),
+        "a read that passed an unknown write": (one, read, first, {"connection": "b"}),
+        "a pipeline that a client would repeat": (
+            one | {"outcome": "no", "pipeline": "p", "place": 0},
+            write,
+            second,
+            {"error": "TRYAGAIN"},
+        ),
+    }
+    assert not any(any(check_log([one, other], {"log": log})) for one, other, log, _ in lies.values())
+    return [
+        name
+        for name, (one, other, log, lie) in lies.items()
+        if not any(check_log([one | lie, other], {"log": log}))
+    ]
 
 
 def unnoticed_lies_about_restores() -> list[str]:

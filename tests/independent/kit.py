@@ -1,6 +1,6 @@
 """Lays a fleet out on several machines, for `record.py`. It injects no fault.
 
-Each machine runs a host, and the first three also run a replica. Copy the kit to every machine.
+Each machine runs a host, and the first few also run a replica. Copy the kit to every machine.
 """
 
 import argparse
@@ -14,20 +14,20 @@ import subprocess
 from pathlib import Path
 from typing import Any
 
-from nodes import CLOCK_ERRORS, CLOCK_SOURCE
+from nodes import CLOCK_ERRORS, RACES, build_clocks, set_race
 
 SERVICES = {"replica": ["peers", "metrics"], "host": ["records", "files", "peers", "metrics"]}
 # Each service's port is the first port plus this.
 PORTS = {"replica": 0, "host": 2, "relay": 6}
 
 
-def plan(kit: Path, keelbox: Path, machines: list[str], first_port: int, rtt: str) -> None:
+def plan(kit: Path, keelbox: Path, machines: list[str], replicas: int, first_port: int, rtt: str) -> None:
     kit.mkdir(parents=True)
     shutil.copy(keelbox, kit / "keelbox")
-    subprocess.run(["cc", "-shared", "-fPIC", "-o", kit / "clock.so", CLOCK_SOURCE, "-ldl"], check=True)
+    build_clocks(kit)
     cluster: dict[str, Any] = {"ca": "ca.pem", "admin_config": "admin.toml", "ledger": [], "hosts": []}
-    fleet_file = ""
-    for table, key, members in [("replica", "ledger", machines[:3]), ("host", "hosts", machines)]:
+    fleet_file = f"ledger_group_size = {replicas}\n"
+    for table, key, members in [("replica", "ledger", machines[:replicas]), ("host", "hosts", machines)]:
         ports = {name: port for port, name in enumerate(SERVICES[table], first_port + PORTS[table])}
         listed = ", ".join(f"{name} = {port}" for name, port in ports.items())
         for number, machine in enumerate(members):
@@ -52,7 +52,7 @@ def launch(name: str, argv: list[Any], logs: Path, environment: dict[str, str]) 
         print(name, subprocess.Popen(argv, env=os.environ | environment, **options).pid)
 
 
-def start(kit: Path, machine: str, disks: Path, logs: Path, bind: str, is_new: bool) -> None:
+def start(kit: Path, machine: str, disks: Path, logs: Path, bind: str, is_new: bool, races: bool) -> None:
     """A host's wall clock is wrong, by another amount at each start."""
     cluster, keelbox = json.loads((kit / "cluster.json").read_text()), kit / "keelbox"
 
@@ -69,7 +69,12 @@ def start(kit: Path, machine: str, disks: Path, logs: Path, bind: str, is_new: b
         if "relay" in node:
             if is_new:
                 subprocess.run([keelbox, "format-ledger", *files], check=True)
-            launch(name, [keelbox, "ledger", *files, *ports], logs, {})
+            clock = {}
+            if races:
+                race = logs / f"{name}-{os.getpid()}.race"
+                set_race(race, random.choice(RACES))
+                clock = {"LD_PRELOAD": str(kit / "racing.so"), "KEELBOX_RACE": str(race)}
+            launch(name, [keelbox, "ledger", *files, *ports], logs, clock)
             route = [
                 "--listen",
                 bound(node["relay"]),
@@ -115,6 +120,7 @@ def main() -> None:
     planning = command(plan, "make a kit")
     planning.add_argument("keelbox", type=path, help="the program")
     planning.add_argument("machines", nargs="+", help="their names or addresses, three at least")
+    planning.add_argument("--replicas", type=int, default=3, help="how many, all in each group")
     planning.add_argument("--first-port", type=int, default=7800, help="the first of seven")
     planning.add_argument("--rtt", default="30ms", help="added between hosts and the ledger")
     starting = command(start, "start those of a machine's nodes that are not running")
@@ -123,6 +129,7 @@ def main() -> None:
     starting.add_argument("logs", type=path, help="a folder on another filesystem, if the power is to be cut")
     starting.add_argument("--bind", default="0.0.0.0", help="the local address to listen on")
     starting.add_argument("--new", dest="is_new", action="store_true", help="format the replica first")
+    starting.add_argument("--races", action="store_true", help="make both of the replica's clocks wrong")
     creating = command(create, "make tenants, and write a cluster.json that names them")
     creating.add_argument("out", type=path)
     creating.add_argument("--tenants", type=int, default=10)

@@ -16,13 +16,32 @@ from typing import Any
 
 from stock import reserve_address
 
-CLOCK_SOURCE = Path(__file__).parents[2] / "checks/hostile/src/host/clock.c"
+CLOCK_SOURCES = {
+    "clock.so": Path(__file__).parents[2] / "checks/hostile/src/host/clock.c",
+    "racing.so": Path(__file__).with_name("racing.c"),
+}
 YEAR = 365 * 86400
 CLOCK_ERRORS = [-30 * YEAR, -3600, -3, 3, 3600, 30 * YEAR]
+# How fast a wrong replica's clocks run, and by how many seconds its wall clock jumps.
+RACES = [(50, 0), (4, 0), (1.2, 3600), (1, 30 * YEAR), (0.1, 0), (0, -3600)]
 LEDGER_RTT = "30ms"
 PATIENCE = 60
 # The ends of links, besides the replicas' names.
 HOSTS, TWIN = "hosts", "twin"
+
+
+def build_clocks(folder: Path) -> None:
+    for name, source in CLOCK_SOURCES.items():
+        subprocess.run(["cc", "-shared", "-fPIC", "-o", folder / name, source, "-ldl"], check=True)
+
+
+def set_race(file: Path, race: tuple[float, int] | None) -> None:
+    """Change a race only while its replica is stopped, or a monotonic clock would go back."""
+    speed, jump = race or (1, 0)
+    # Never shortened, as a running replica has it mapped.
+    with open(os.open(file, os.O_WRONLY | os.O_CREAT), "wb") as opened:
+        os.pwrite(opened.fileno(), struct.pack("qd", jump, speed), 8)
+        os.pwrite(opened.fileno(), struct.pack("q", time.monotonic_ns() if race else 0), 0)
 
 
 @contextmanager
@@ -47,6 +66,10 @@ class Node:
     def preload_clock(self, library: Path) -> None:
         self.clock.write_bytes(bytes(8))
         self.env |= {"LD_PRELOAD": str(library), "KEELBOX_CLOCK_OFFSET": str(self.clock)}
+
+    def preload_race(self, library: Path) -> None:
+        set_race(self.clock, None)
+        self.env |= {"LD_PRELOAD": str(library), "KEELBOX_RACE": str(self.clock)}
 
     def move_clock(self) -> None:
         with self.clock.open("r+b") as file:
@@ -101,14 +124,14 @@ class Fleet:
             self.relay(source, target, addresses[target], stack)
         stack.callback(kill, *self.hosts, *self.replicas)
         kill(*self.hosts, *self.replicas)
-        library = folder / "clock.so"
-        subprocess.run(["cc", "-shared", "-fPIC", "-o", library, CLOCK_SOURCE, "-ldl"], check=True)
+        build_clocks(folder)
         for replica in self.replicas:
             replica.routes = self.routes[replica.name]
+            replica.preload_race(folder / "racing.so")
             replica.start()
         for host in self.hosts:
             host.routes = self.routes[HOSTS]
-            host.preload_clock(library)
+            host.preload_clock(folder / "clock.so")
             host.start()
             host.move_clock()
 

@@ -1,11 +1,13 @@
-"""An ordinary server, for `keelbox run`. It keeps four logs in its working directory, and never syncs.
+"""An ordinary server, for `keelbox run`. It keeps five logs in its working directory, and never syncs.
 
 A request is a line with a log's name, and an id if that is to be added. The reply is the whole log.
 Given a request as its arguments, it answers that one on standard output and ends.
 """
 
+import ctypes
 import mmap
 import os
+import random
 import socketserver
 import sqlite3
 import sys
@@ -17,6 +19,7 @@ WIDTH = 12
 # An id takes this much of the mapped file, so that none crosses a page.
 SLOT = 16
 MAPPED_BYTES = 1 << 20
+PUNCH_AND_KEEP_SIZE = 3
 lock = threading.Lock()
 database = sqlite3.connect("logs.db", isolation_level=None, check_same_thread=False)
 
@@ -49,8 +52,8 @@ def sqlite(name: str) -> str:
 
 
 @cache
-def mapping() -> tuple[mmap.mmap, list[str]]:
-    with open("mapped", "a+b") as file:
+def mapping(path: str) -> tuple[mmap.mmap, list[str]]:
+    with open(path, "a+b") as file:
         file.truncate(MAPPED_BYTES)
         memory = mmap.mmap(file.fileno(), MAPPED_BYTES)
     ids: list[str] = []
@@ -65,7 +68,7 @@ def mapping() -> tuple[mmap.mmap, list[str]]:
 
 def mapped(name: str) -> str:
     """Stores through a shared mapping, and makes no system call on the file after the first request."""
-    memory, ids = mapping()
+    memory, ids = mapping("mapped")
     if name:
         start = len(ids) * SLOT
         memory[start : start + WIDTH] = name.encode()
@@ -73,10 +76,35 @@ def mapped(name: str) -> str:
     return "".join(ids)
 
 
+def mixed(name: str) -> str:
+    """Writes, stores and punches meet in one page. Reads and the mapping must both show what they left."""
+    memory, ids = mapping("mixed")
+    with open("mixed", "r+b", buffering=0) as file:
+
+        def put(data: bytes, start: int) -> None:
+            if random.random() < 0.5:
+                os.pwrite(file.fileno(), data, start)
+            else:
+                memory[start : start + len(data)] = data
+
+        if name:
+            put(name.encode(), len(ids) * SLOT)
+            ids.append(name)
+            # Too short for an id, so that a crash before the punch leaves none.
+            put(b"junk", len(ids) * SLOT)
+            hole = map(ctypes.c_long, [len(ids) * SLOT, random.choice([SLOT, 3 * mmap.PAGESIZE])])
+            if ctypes.CDLL(None).fallocate(file.fileno(), PUNCH_AND_KEEP_SIZE, *hole):
+                return "failed to punch"
+        expected = b"".join(it.encode().ljust(SLOT, bytes(1)) for it in [*ids, ""])
+        if not expected == memory[: len(expected)] == os.pread(file.fileno(), len(expected), 0):
+            return "damaged"
+    return "".join(ids)
+
+
 def answer(log: str, name: str = "") -> str:
     with lock:
         try:
-            return {"appended": appended, "renamed": renamed, "sqlite": sqlite, "mapped": mapped}[log](name)
+            return {it.__name__: it for it in (appended, renamed, sqlite, mapped, mixed)}[log](name)
         except (OSError, ValueError, sqlite3.Error) as error:
             return f"failed: {error!r}"
 

@@ -17,7 +17,7 @@ from pathlib import Path
 from steps import new_id, saw
 from stock import TIMEOUT, Client, reserve_address
 
-LOGS = ["appended", "renamed", "sqlite", "mapped"]
+LOGS = ["appended", "renamed", "sqlite", "mapped", "mixed"]
 NEVER_STARTED = 125
 PATIENCE = 90
 
@@ -127,7 +127,7 @@ class Programs:
                 time.sleep(0.5)
 
     def record(self) -> None:
-        for log in ["sqlite", "mapped"]:
+        for log in ["sqlite", "mapped", "mixed"]:
             self.insist(f"log:{log}", "write", "main", log)
         with ThreadPoolExecutor(7) as pool:
             for job in [pool.submit(job) for job in [self.supervise, *[self.talk] * 4, *[self.compete] * 2]]:

@@ -32,12 +32,20 @@ def saw(event: Event, log: str) -> None:
 
 
 def append(client: Client) -> None:
-    """A pipeline of APPENDs, each with its own verdict."""
+    """After an `UNKNOWN` it goes on with the same connection, where nothing may pass that write."""
+    if any(event.get("outcome") == "maybe" for event in append_in_pipeline(client)):
+        read(client, "append")
+        append_in_pipeline(client)
+
+
+def append_in_pipeline(client: Client) -> list[Event]:
+    """Each APPEND has its own verdict."""
     pipeline = new_id()
     events = [
         client.begin("log:append", "write", id=new_id(), pipeline=pipeline, place=place)
         for place in range(random.choice([1, 1, 2, 8]))
     ]
+    sent = list(events)
     try:
         client.send(*[("APPEND", "append", event["id"]) for event in events])
         while events:
@@ -50,6 +58,7 @@ def append(client: Client) -> None:
         for event in events:
             client.end(event, error)
         raise
+    return sent
 
 
 def append_and_count(client: Client) -> None:

@@ -2,6 +2,7 @@
 
 import json
 import random
+import secrets
 import socket
 import time
 from collections.abc import Iterator
@@ -67,9 +68,10 @@ class Client:
         if self._connection:
             self._connection.disconnect()
         self._connection, self.host = None, random.choice(self.cluster["hosts"])
+        self._connection_id: str | None = None
 
     def begin(self, subject: str, kind: str, **fields: Any) -> Event:
-        where = {"tenant": self.login.name, "host": self.host["name"]}
+        where = {"tenant": self.login.name, "host": self.host["name"], "connection": self._connection_id}
         return {**where, "subject": subject, "kind": kind, "sent": time.monotonic(), **fields}
 
     def end(self, event: Event, error: Exception | None = None) -> None:
@@ -98,6 +100,7 @@ class Client:
         pool: Any = redis.ConnectionPool(redis.SSLConnection, host=address, port=int(port), **options)
         with self.request("connection", "open"):
             self._connection = pool.get_connection()
+        self._connection_id = secrets.token_hex(6)
 
     def send(self, *commands: Command) -> None:
         # A bare connection never resends, but it would reconnect here if it had been closed.
