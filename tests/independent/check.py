@@ -24,8 +24,8 @@ STATES = {"serving", "booting", "healing", "refused", "fenced", "unreachable"}
 CLOCK_SLACK = 0.1
 # A key goes at most this long after its time, whatever the host does.
 LATEST_START = 8
-# How the names of tenants begin whose ledger is put back to an old copy. Only they may be refused.
-REWOUND = "rewound"
+# Only tenants whose names begin so may be refused. Their ledger goes back, or all hosts have wrong disks.
+REWOUND, MISPLACED = "rewound", "misplaced"
 ALWAYS_POSSIBLE = ("TRYAGAIN", "FENCED", "UNKNOWN", "BROKEN")
 POSSIBLE = {
     "log:multi": ("EXECABORT",),
@@ -54,7 +54,7 @@ def in_real_time(placed: list[tuple[float, Event]]) -> Violations:
 
 
 def in_order_on_connections(placed: list[tuple[float, Event]]) -> Violations:
-    """That includes a write whose fate was unknown: it lands before its connection's next request, or never."""
+    """Even a write whose fate was unknown lands before its connection's next request, or never."""
     last: dict[str, float] = {}
     for place, event in sorted(placed, key=lambda it: (it[1]["sent"], it[1].get("place", 0), it[0])):
         if connection := event.get("connection"):
@@ -219,7 +219,7 @@ def check(events: list[Event]) -> Violations:
         subjects[event["tenant"], event["subject"]].append(event)
         error = event.get("error")
         possible = ALWAYS_POSSIBLE + POSSIBLE.get(event["subject"], ())
-        if event["tenant"].startswith(REWOUND):
+        if event["tenant"].startswith((REWOUND, MISPLACED)):
             possible += ("REFUSED",)
         if error and not error.startswith(possible):
             yield "an error that should not happen", event

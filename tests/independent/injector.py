@@ -1,31 +1,30 @@
 """The faults of a local fleet. Where the documents say that service goes on, a fault lasts until it has."""
 
-import multiprocessing
 import random
 import shutil
 import subprocess
+import threading
 import time
 from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import contextmanager
-from dataclasses import replace
+from contextlib import ExitStack, contextmanager
 from functools import partial
 from pathlib import Path
 
 import expiry
 import steps
-from check import LATEST_START, REWOUND
-from nodes import HOSTS, PATIENCE, TWIN, Fleet, Node, kill, paused
-from record import Run, append, insist, read
+from check import LATEST_START
+from nodes import HOSTS, PATIENCE, RACES, Fleet, Node, kill, paused, put_back, rotate_disks, set_race
+from record import Run, insist
+from retries import append_with_retries
 
 
 def hold() -> None:
     time.sleep(random.uniform(0.5, 5))
 
 
-def put_back(node: Node, old: Path) -> None:
-    shutil.rmtree(node.disk)
-    old.rename(node.disk)
+def contents(disk: Path) -> dict[Path, int]:
+    return {path: hash(path.read_bytes()) for path in disk.rglob("*") if path.is_file()}
 
 
 @contextmanager
@@ -155,64 +154,108 @@ class Injector:
             node.start()
         self.be_served()
 
-    def twin(self, replica: Node) -> None:
-        """A replacement beside the old process. Each then gets one peer, and the hosts reach all four."""
-        disk, listen = self.fleet.folder / TWIN, self.fleet.twin_listen
-        argv = [
-            *replica.argv_elsewhere(disk, listen),
-            "--advertise",
-            listen["peers"],
-            *self.fleet.routes[TWIN],
-        ]
-        one, other = self.others(replica)
-        with beside(replica, argv):
-            self.be_served_and_audit()
-            with self.fleet.split([replica.name, one], [TWIN, other]):
-                hold()
-        shutil.rmtree(disk)
-
-    def rewind_the_ledger(self) -> None:
-        """Tenants are refused, so the other loads must have ended. Reinstating then loses no write."""
-        fleet, writers = self.fleet, replace(self.run, stop=multiprocessing.Event())
-        login = self.run.create(REWOUND)
-        client, nodes = self.run.client(login), fleet.hosts + fleet.replicas
-        with ThreadPoolExecutor(4) as pool:
-            loads = [pool.submit(writers.repeat, login, {append: 2, read: 1}) for _ in range(4)]
+    def stall_the_ledger(self, _: Node) -> None:
+        """For longer than a stock client waits, twice over. None may repeat a write."""
+        stop = threading.Event()
+        clients = [self.run.client(self.client.login) for _ in self.fleet.hosts]
+        with ThreadPoolExecutor(len(clients)) as pool:
+            for client, host in zip(clients, self.fleet.cluster["hosts"], strict=True):
+                client.host = host
+            loads = [pool.submit(append_with_retries, client, stop) for client in clients]
             try:
-                insist(client, steps.append)
-                with paused(replica.pid for replica in fleet.replicas):
-                    copies = [replica.snapshot() for replica in fleet.replicas]
-                insist(client, steps.append)
-                hold()
-                kill(*fleet.replicas)
-                # Hosts' disks remember a record a moment after its write is acknowledged.
-                time.sleep(3)
-                kill(*fleet.hosts)
-                for replica, copy in zip(fleet.replicas, copies, strict=True):
-                    put_back(replica, copy)
-                for node in nodes:
-                    node.start()
-                self.await_refusal(login.name)
-                time.sleep(2)
-                self.run.order("reinstate", "--yes")
-                fleet.await_whole()
+                time.sleep(1)
+                with self.fleet.split([replica.name for replica in self.fleet.replicas], [HOSTS]):
+                    time.sleep(11)
+                self.be_served()
             finally:
-                writers.stop.set()
+                stop.set()
         for load in loads:
             load.result()
-        insist(client, partial(steps.read, key="append", kind="final"))
 
-    def await_refusal(self, name: str) -> None:
-        deadline = time.monotonic() + PATIENCE
-        while (name, "refused") not in [
-            (row["name"], row["state"]) for row in self.fleet.status()["tenants"]
-        ]:
-            assert time.monotonic() < deadline, "nobody noticed that the ledger went back"
-            time.sleep(0.3)
+    def minority_with(self, replica: Node) -> list[Node]:
+        others = [other for other in self.fleet.replicas if other is not replica]
+        return [replica, *random.sample(others, len(others) // 2 - 1)]
+
+    def race(self, replica: Node) -> None:
+        """Both clocks of a minority go wrong, in each way in turn, while keys with lifetimes are watched."""
+        for race in RACES:
+            wrong = self.minority_with(replica)
+            for node in wrong:
+                set_race(node.clock, race)
+            for _ in range(2):
+                insist(self.client, partial(expiry.lease, form="PX", lifetime=1500))
+                end = time.monotonic() + 1.7
+                while time.monotonic() < end:
+                    insist(self.client, expiry.look_at_newest)
+            kill(*wrong)
+            for node in wrong:
+                set_race(node.clock, None)
+                node.start()
+            self.fleet.await_whole()
+            replica = self.fleet.leader()
+
+    def swap_disks(self, node: Node) -> None:
+        """Each of the two must exit, and leave the other's disk as it was."""
+        peers = self.fleet.hosts if node in self.fleet.hosts else self.fleet.replicas
+        pair = [node, random.choice([peer for peer in peers if peer is not node])]
+        kill(*pair)
+        rotate_disks(pair)
+        for misled in pair:
+            before = contents(misled.disk)
+            misled.start()
+            assert misled.child and misled.child.wait(PATIENCE), "it did not say that it failed"
+            assert contents(misled.disk) == before, "it changed another's disk"
+        rotate_disks(pair)
+        for misled in pair:
+            misled.start()
+
+    @contextmanager
+    def twinned(self, replicas: list[Node]) -> Iterator[list[str]]:
+        """A replacement beside each old process. It gives the replacements' names."""
+        names = list(self.fleet.twins)[: len(replicas)]
+        with ExitStack() as stack:
+            for replica, name in zip(replicas, names, strict=True):
+                disk, listen = self.fleet.folder / name, self.fleet.twins[name]
+                argv = [*replica.argv_elsewhere(disk, listen), "--advertise", listen["peers"]]
+                stack.callback(shutil.rmtree, disk)
+                stack.enter_context(beside(replica, argv + self.fleet.routes[name]))
+            yield names
+
+    def twin(self, replica: Node) -> None:
+        """The old process and its twin then each get half of the peers, and the hosts reach all."""
+        others = self.others(replica)
+        with self.twinned([replica]) as twins:
+            self.be_served_and_audit()
+            with self.fleet.split([replica.name, *others[::2]], [*twins, *others[1::2]]):
+                hold()
+
+    def twins_and_restarts(self, replica: Node) -> None:
+        """A minority is replaced while it runs. All the rest restart, so none remembers the old starts."""
+        old = self.minority_with(replica)
+        rest = [node for node in self.fleet.replicas if node not in old]
+        old_names, names = [node.name for node in old], [node.name for node in rest]
+        with ExitStack() as stack:
+            with self.fleet.split(old_names, [*names, *self.fleet.twins]):
+                kill(*rest)
+                for node in rest:
+                    node.start()
+                twins = stack.enter_context(self.twinned(old))
+                time.sleep(4)
+            with self.fleet.split([*old_names, names[0]], [*twins, *names[1:]]):
+                time.sleep(2)
+                hold()
+            hold()
 
 
 Fault = Callable[[Injector, Node], None]
-OF_ANY_NODE: list[Fault] = [Injector.kill, Injector.restart, Injector.pause, Injector.rewind, Injector.empty]
+OF_ANY_NODE: list[Fault] = [
+    Injector.kill,
+    Injector.restart,
+    Injector.pause,
+    Injector.rewind,
+    Injector.empty,
+    Injector.swap_disks,
+]
 OF_HOSTS: list[Fault] = [
     *OF_ANY_NODE,
     Injector.clone,
@@ -228,4 +271,7 @@ OF_REPLICAS: list[Fault] = [
     Injector.have_no_leader,
     Injector.empty_with_no_leader,
     Injector.twin,
+    Injector.twins_and_restarts,
+    Injector.stall_the_ledger,
+    Injector.race,
 ]

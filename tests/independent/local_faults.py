@@ -1,5 +1,7 @@
 """Starts a local fleet, and plays the faults of `injector.py` on it under both checkers.
 
+Those of `mishaps.py` come before and after. Filling the disks takes the right to mount a tmpfs.
+
 Each host's wall clock is wrong throughout, and jumps before each fault.
 """
 
@@ -12,11 +14,13 @@ import signal
 import subprocess
 import sys
 import time
+from collections.abc import Callable
 from contextlib import ExitStack
 from pathlib import Path
 from typing import Any
 
 from injector import OF_HOSTS, OF_REPLICAS, Fault, Injector
+from mishaps import fill_every_disk, rewind_the_ledger, shuffle_disks_with_no_labels
 from nodes import LEDGER_RTT, Fleet
 from record import Run
 
@@ -54,6 +58,7 @@ def main() -> None:
     parser.add_argument("keelbox", help="the program")
     parser.add_argument("folder", type=Path, help="a new folder for the fleet and the record")
     parser.add_argument("--rounds", type=int, default=1, help="how often each fault is played")
+    parser.add_argument("--replicas", type=int, default=3, help="the size of the ledger's group")
     parser.add_argument("--brief", action="store_true", help="three faults, under a light load")
     parser.add_argument("--only", nargs="+", metavar="FAULT", help="play only the faults of these names")
     args = parser.parse_args()
@@ -69,13 +74,23 @@ def main() -> None:
             return process
 
         # Seven hosts are two cells and a spare.
-        flags = ["--hosts", 4 if args.brief else 7, "--tenants", 10]
+        flags = ["--hosts", 4 if args.brief else 7, "--tenants", 10, "--ledger-replicas", args.replicas]
         dev = start(keelbox, "dev", "--dir", folder, *flags, stdout=subprocess.DEVNULL)
         while not cluster_file.exists():
             assert dev.poll() is None
             time.sleep(0.1)
         fleet = Fleet(keelbox, folder, stack)
         fleet.await_whole()
+        record.mkdir()
+        run = Run(fleet.cluster, keelbox, record, multiprocessing.Event())
+
+        def suffer(*mishaps: Callable[[Fleet, Run], None]) -> None:
+            for mishap in mishaps:
+                if not args.brief and (not args.only or mishap.__name__ in args.only):
+                    print(time.strftime("%T"), mishap.__name__, flush=True)
+                    mishap(fleet, run)
+
+        suffer(fill_every_disk, shuffle_disks_with_no_labels)
         # The recorder also talks to whichever clone is running.
         with_clone, clone = folder / "with-clone.json", {"name": "clone", "listen": fleet.clone_listen}
         with_clone.write_text(json.dumps(fleet.cluster | {"hosts": [*fleet.cluster["hosts"], clone]}))
@@ -87,15 +102,14 @@ def main() -> None:
         while not (record / "started").exists():
             assert loads[0].poll() is None
             time.sleep(0.1)
-        injector = Injector(fleet, Run(fleet.cluster, keelbox, record, multiprocessing.Event()))
+        injector = Injector(fleet, run)
         time.sleep(4)
         play(plan * args.rounds, injector)
         for load in loads:
             load.terminate()
         failures = [load.wait() for load in loads]
-        if not args.brief:
-            print(time.strftime("%T"), "rewind_the_ledger", flush=True)
-            injector.rewind_the_ledger()
+        # The second rewind is of a ledger that has been reinstated.
+        suffer(rewind_the_ledger, rewind_the_ledger)
     raise SystemExit(subprocess.call([sys.executable, HERE / "check.py", record]) or any(failures))
 
 

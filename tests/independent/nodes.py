@@ -10,7 +10,7 @@ import subprocess
 import time
 from collections.abc import Iterable, Iterator
 from contextlib import ExitStack, contextmanager, suppress
-from itertools import permutations, product
+from itertools import pairwise, permutations, product
 from pathlib import Path
 from typing import Any
 
@@ -26,8 +26,8 @@ CLOCK_ERRORS = [-30 * YEAR, -3600, -3, 3, 3600, 30 * YEAR]
 RACES = [(50, 0), (4, 0), (1.2, 3600), (1, 30 * YEAR), (0.1, 0), (0, -3600)]
 LEDGER_RTT = "30ms"
 PATIENCE = 60
-# The ends of links, besides the replicas' names.
-HOSTS, TWIN = "hosts", "twin"
+# The end of a link, besides the names of replicas and twins.
+HOSTS = "hosts"
 
 
 def build_clocks(folder: Path) -> None:
@@ -106,6 +106,18 @@ def kill(*nodes: Node) -> None:
             time.sleep(0.2)
 
 
+def put_back(node: Node, old: Path) -> None:
+    shutil.rmtree(node.disk)
+    old.rename(node.disk)
+
+
+def rotate_disks(nodes: list[Node]) -> None:
+    """Each gets the next one's disk."""
+    aside = nodes[0].disk.with_suffix(".aside")
+    for to, source in pairwise([aside, *(node.disk for node in nodes), aside]):
+        source.rename(to)
+
+
 class Fleet:
     """Takes over the nodes of `keelbox dev`. Each way to a replica then leads through a relay of its own."""
 
@@ -115,11 +127,14 @@ class Fleet:
         self.hosts = [Node(entry, folder) for entry in self.cluster["hosts"]]
         self.replicas = [Node(entry, folder) for entry in self.cluster["ledger"]]
         self.clone_listen = {service: reserve_address(stack) for service in self.hosts[0].listen}
-        self.twin_listen = {service: reserve_address(stack) for service in self.replicas[0].listen}
+        self.twins = {
+            f"twin-{number}": {service: reserve_address(stack) for service in self.replicas[0].listen}
+            for number in range(len(self.replicas) // 2)
+        }
         self.routes: dict[str, list[str]] = {}
         self.relays: dict[tuple[str, str], subprocess.Popen[bytes]] = {}
         addresses = {node.name: node.listen["peers"] for node in self.replicas}
-        addresses[TWIN] = self.twin_listen["peers"]
+        addresses |= {name: listen["peers"] for name, listen in self.twins.items()}
         for source, target in [*product([HOSTS], addresses), *permutations(addresses, 2)]:
             self.relay(source, target, addresses[target], stack)
         stack.callback(kill, *self.hosts, *self.replicas)

@@ -132,9 +132,12 @@ class Run:
         lines = [line for path in self.out.glob(f"{client.login.name}-*.jsonl") for line in path.open()]
         receipts = [event["receipt"] for event in map(json.loads, lines) if "receipt" in event]
         for receipt in random.sample(receipts, min(10, len(receipts))):
-            with client.request("audit", "read") as event:
-                done = self.command("audit", client.login.name, "--receipt", receipt)
-                event |= {"intact": done.returncode == 0, "said": (done.stdout + done.stderr)[-300:]}
+            self.audit_receipt(client, receipt)
+
+    def audit_receipt(self, client: Client, receipt: str) -> None:
+        with client.request("audit", "read") as event:
+            done = self.command("audit", client.login.name, "--receipt", receipt)
+            event |= {"intact": done.returncode == 0, "said": (done.stdout + done.stderr)[-300:]}
 
     def write_and_audit(self, client: Client) -> None:
         """The audit follows at once, while the write's anchor may be with witnesses alone."""
@@ -282,7 +285,7 @@ def main() -> None:
     parser.add_argument("--tenants", type=int, default=5)
     parser.add_argument("--seconds", type=float, default=120)
     args = parser.parse_args()
-    args.out.mkdir(parents=True)
+    args.out.mkdir(parents=True, exist_ok=True)
     cluster = json.loads(args.cluster.read_text())
     cluster |= {key: str(args.cluster.parent / cluster[key]) for key in ("ca", "admin_config")}
     run = Run(cluster, args.keelbox, args.out, multiprocessing.Event())
