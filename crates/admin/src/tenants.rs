@@ -121,13 +121,11 @@ impl Admin {
             };
             match attempt {
                 Ok(credentials) => return Ok(credentials),
-                Err(error)
-                    if place.is_some()
-                        && matches!(error.downcast_ref(), Some(Failure::Declined(_, Error::Refused(_)))) =>
-                {
-                    return Err(error);
-                }
-                Err(setback) => deadline.retry_after(setback).await?,
+                Err(error) => match error.downcast_ref() {
+                    Some(Failure::Declined(_, Error::TooLarge(_))) => return Err(error),
+                    Some(Failure::Declined(_, Error::Refused(_))) if place.is_some() => return Err(error),
+                    _ => deadline.retry_after(error).await?,
+                },
             }
         }
     }
@@ -182,12 +180,13 @@ impl Admin {
         Ok(self.wanted_copies(self.candidates(name).await?.iter().map(|(_, report)| report)))
     }
 
-    /// A host with an old bundle is chosen last, and then says why it will not do.
+    /// A host with an old bundle, or at its limit of tenants, is chosen last, and then says why it will not do.
     async fn emptiest_host(&self, name: &TenantName) -> Result<(Place, usize)> {
         let candidates = self.candidates(name).await?;
         let copies = self.wanted_copies(candidates.iter().map(|(_, report)| report));
-        let best =
-            candidates.into_iter().min_by_key(|(_, report)| (report.copies < copies, report.tenants.len()));
+        let best = candidates
+            .into_iter()
+            .min_by_key(|(_, report)| (report.copies < copies, !report.has_capacity, report.tenants.len()));
         Ok((best.expect("some host has answered").0, copies))
     }
 

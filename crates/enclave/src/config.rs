@@ -10,6 +10,13 @@ const LEAST_WORKING_BYTES: u64 = 384 << 20;
 /// What no share counts: the code, the links, the host's log and what the allocator has yet to give back.
 const UNCHARGED_BYTES: u64 = 80 << 20;
 
+/// An idle copy takes up to half of this, so a host's copies take at most half of its memory besides the cache.
+const WORKING_BYTES_PER_COPY: u64 = 128 << 10;
+
+fn copies_per_host(working_bytes: u64) -> usize {
+    (working_bytes / WORKING_BYTES_PER_COPY) as usize
+}
+
 /// A third is for commits that no checkpoint has folded yet.
 fn client_memory_bytes(working_bytes: u64) -> usize {
     (working_bytes - working_bytes / 3 - UNCHARGED_BYTES) as usize
@@ -56,6 +63,7 @@ impl Config {
         let bytes = Self::working_bytes(cap_bytes, Some(self.region.cache_bytes))?;
         self.region.unfolded_bytes = bytes / 3;
         self.limits.client_memory_bytes = client_memory_bytes(bytes);
+        self.limits.copies_per_host = copies_per_host(bytes);
         Ok(())
     }
 
@@ -77,6 +85,8 @@ impl Config {
 pub struct Limits {
     /// Memory for all tenants' connections, requests, transactions and replies, and for strangers.
     pub client_memory_bytes: usize,
+    /// Tenants that the host holds, as owner or mirror, before it refuses new ones and moves.
+    pub copies_per_host: usize,
     /// Sessions, and so authenticated connections, of one tenant.
     pub sessions_per_tenant: usize,
     /// Blocking reads and uploads of one tenant, so that a hung region holds few threads.
@@ -105,6 +115,7 @@ impl Default for Limits {
     fn default() -> Self {
         Self {
             client_memory_bytes: client_memory_bytes(DEFAULT_WORKING_BYTES),
+            copies_per_host: copies_per_host(DEFAULT_WORKING_BYTES),
             sessions_per_tenant: 4096,
             disk_jobs_per_tenant: 16,
             unwritten_bytes_per_tenant: 16 << 20,

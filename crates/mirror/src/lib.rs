@@ -187,6 +187,11 @@ impl Mirrors {
         (self.shipping.count(), self.holder.count())
     }
 
+    /// The second of the [counts](Self::counts), with no look at each copy. One that was removed since the last look is included.
+    pub fn held_count(&self) -> usize {
+        self.holder.quick_count()
+    }
+
     /// Heads that mirrors have shown since the last call, each newer than a generation that this host ships.
     pub fn successors(&self) -> Vec<Head> {
         std::mem::take(&mut self.host.successors.lock())

@@ -76,6 +76,8 @@ pub(crate) struct Status {
     pub owned: usize,
     /// Copies, those of its own tenants included.
     pub held: usize,
+    /// The copies at which it refuses new tenants and moves.
+    pub most_held: usize,
 }
 
 pub(crate) type Callers = rpc::Clients<Request, Response>;
@@ -83,7 +85,7 @@ pub(crate) type Callers = rpc::Clients<Request, Response>;
 impl Placer {
     pub(crate) async fn answer(self, request: Request) -> Response {
         match request {
-            Request::Status => Response::Status(self.status()),
+            Request::Status => Response::Status(self.quick_status()),
             Request::Book(name, bytes) => Response::Booked(self.book(name, bytes).await),
             Request::Adopt(offer) => Response::Fenced(self.adopt(offer).await),
             Request::HandOver(name, to) => Response::Fenced(self.hand_over_by_order(&name, &to).await),

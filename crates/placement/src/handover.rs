@@ -121,10 +121,11 @@ impl Placer {
     ) -> Result<Head, Error> {
         let head = self.enclave.tenant(name).await?.served().await?.0;
         // Asking also opens the link on which the offer will travel, while the tenant is still served.
-        if !self.ask_status(to).await.is_some_and(|status| status.willing) {
+        let Some(status) = self.ask_status(to).await.filter(|status| status.willing) else {
             return Err(Error::TryAgain(format!("{to} is draining, starting, out of disk or out of reach")));
-        }
+        };
         if !head.descriptor().holders().any(|holder| holder == to) {
+            status.require_capacity(to)?;
             let bytes = self.tenant_bytes(name).ok_or_else(|| Error::try_again("the tenant is booting"))?;
             self.book_on(to, name, bytes).await?;
             let to = to.clone();

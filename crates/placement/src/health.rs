@@ -89,7 +89,17 @@ impl Health {
 
 impl Placer {
     pub(crate) fn status(&self) -> Status {
-        let (willing, (owned, held)) = (self.is_willing(), self.env.mirrors.counts());
+        self.status_with(self.env.mirrors.counts())
+    }
+
+    /// It looks at no tenant, since a neighbour that stops asks once for each of its own. `owned` is the last heartbeat's.
+    pub(crate) fn quick_status(&self) -> Status {
+        let owned = self.heartbeat.borrow().status.owned;
+        self.status_with((owned, self.env.mirrors.held_count()))
+    }
+
+    fn status_with(&self, (owned, held): (usize, usize)) -> Status {
+        let willing = self.is_willing();
         let (has_bad_disk, room_bytes) = (self.has_bad_disk(), self.room_bytes());
         let health = self.health.lock();
         Status {
@@ -102,6 +112,7 @@ impl Placer {
             room_bytes,
             owned,
             held,
+            most_held: self.env.limits.copies_per_host,
         }
     }
 

@@ -6,6 +6,7 @@
 
 mod balance;
 mod calls;
+mod capacity;
 mod cells;
 mod choose;
 mod disk_speed;
@@ -77,7 +78,7 @@ pub struct Inner {
     hosts: Mutex<Hosts>,
     hosts_read_at: tokio::sync::Mutex<Option<Instant>>,
     callers: Callers,
-    /// Tenants that a task is moving, claiming or amending.
+    /// Tenants that a task is creating, moving, claiming or amending.
     busy: Mutex<BTreeSet<TenantName>>,
     takeovers: Counter,
 }
@@ -105,7 +106,7 @@ impl Placer {
             news: Notify::new(),
             heartbeat: watch::Sender::new(Heartbeat {
                 run: env.me.run,
-                status: Status::default(),
+                status: Status { most_held: env.limits.copies_per_host, ..Status::default() },
                 deaf: Vec::new(),
                 misses: Vec::new(),
             }),
@@ -176,7 +177,7 @@ impl Placer {
 }
 
 /// The right to change one tenant's placement, which one task on a host has at a time.
-struct Busy {
+pub struct Busy {
     placer: Placer,
     name: TenantName,
 }

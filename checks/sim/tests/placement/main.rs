@@ -2,6 +2,7 @@
 //!
 //! Every story ends with the same checks as a random seed.
 
+mod capacity;
 mod cells;
 mod failover;
 mod ledger;

@@ -23,7 +23,7 @@ fn fill(fleet: &mut Fleet, tenant: usize, tenant_bytes: u64) {
     fleet.wait(filled).flatten().unwrap();
 }
 
-fn try_move(fleet: &mut Fleet, tenant: usize, host: Site) -> Result<(), String> {
+pub fn try_move(fleet: &mut Fleet, tenant: usize, host: Site) -> Result<(), String> {
     let (name, host) = (fleet.names[tenant].clone(), fleet.host_name(host));
     let moved = fleet.administer(async move |admin| admin.move_tenant(&name, &host).await);
     fleet.wait(moved).expect("the move ends").map_err(|error| error.to_string())

@@ -101,6 +101,8 @@ pub struct HostReport {
     pub copies: usize,
     /// False until the ledger has said which tenants this host owns.
     pub knows_its_tenants: bool,
+    /// False if it or one of its mirrors holds as many tenants as it may.
+    pub has_capacity: bool,
     pub conditions: Vec<crate::Condition>,
     pub tenants: Vec<TenantReport>,
     pub leftovers: Vec<Leftover>,

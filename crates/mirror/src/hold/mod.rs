@@ -1,5 +1,6 @@
 //! The mirror's side: the copies that this host keeps.
 
+mod copies;
 mod copy;
 mod leftovers;
 mod proof;
@@ -15,8 +16,8 @@ use keelbox_store::{Error, Extent};
 use parking_lot::Mutex;
 use tokio::time::Instant;
 
-use self::copy::Copy;
 pub use self::leftovers::{Leftover, Reason};
+use self::{copies::Copies, copy::Copy};
 pub(crate) use self::{leftovers::Leftovers, session::Session};
 use crate::{heal::Healer, host::Host, protocol::Ticket};
 
@@ -33,7 +34,7 @@ pub struct Held {
 
 pub(crate) struct Holder {
     pub host: Arc<Host>,
-    copies: Mutex<BTreeMap<TenantId, Arc<Copy>>>,
+    copies: Mutex<Copies>,
     /// The attachments of all live links, for the bulk links to find.
     tickets: Mutex<BTreeMap<Ticket, Arc<Copy>>>,
 }
@@ -64,21 +65,21 @@ impl Holder {
             seen.note(head);
         }
         if seen.disputes_fence(head) {
-            return self.copies.lock().get(&head.tenant()).cloned();
+            return self.copy(head.tenant());
         }
         let mut copies = self.copies.lock();
-        let copy = match copies.get(&head.tenant()) {
-            Some(copy) => copy.clone(),
+        let copy = match copies.get(head.tenant()) {
+            Some(copy) => copy,
             None => Copy::new(&self.host, head, self.host.folder(head)?),
         };
         // Under the lock of the table, so that a copy is not dropped from it just as it is wanted again.
         copy.learn(head);
-        copies.insert(head.tenant(), copy.clone());
+        copies.insert(copy.clone());
         Some(copy)
     }
 
     fn copy(&self, tenant: TenantId) -> Option<Arc<Copy>> {
-        self.copies.lock().get(&tenant).cloned()
+        self.copies.lock().get(tenant)
     }
 
     pub fn let_go(&self, tenant: TenantId) {
@@ -101,27 +102,28 @@ impl Holder {
 
     pub fn unclaimed(&self, at_least: Duration) -> Vec<Held> {
         let now = Instant::now();
-        self.copies.lock().values().filter_map(|copy| copy.held(now, at_least)).collect()
+        self.copies.lock().all().filter_map(|copy| copy.held(now, at_least)).collect()
     }
 
     pub fn named(&self, name: &TenantName) -> Vec<Held> {
         let (now, copies) = (Instant::now(), self.copies.lock());
-        copies
-            .values()
-            .filter(|copy| copy.name == *name)
-            .filter_map(|copy| copy.held(now, Duration::ZERO))
-            .collect()
+        copies.named(name).filter_map(|copy| copy.held(now, Duration::ZERO)).collect()
     }
 
     pub fn count(&self) -> usize {
         self.kept().len()
     }
 
+    /// As [`count`](Self::count), but it may include a few that have just been removed.
+    pub fn quick_count(&self) -> usize {
+        self.copies.lock().count()
+    }
+
     /// The copies that are kept. Those that have been removed are forgotten on the way.
     fn kept(&self) -> Vec<Arc<Copy>> {
         let mut copies = self.copies.lock();
-        copies.retain(|_, copy| !copy.is_gone());
-        self.host.metrics.held_copies.set(copies.len() as i64);
-        copies.values().cloned().collect()
+        copies.forget_gone();
+        self.host.metrics.held_copies.set(copies.count() as i64);
+        copies.all().cloned().collect()
     }
 }

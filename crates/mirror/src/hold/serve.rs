@@ -42,9 +42,7 @@ impl Holder {
         }
         let copy = match &request {
             Request::Put { ticket, .. } => self.tickets.lock().get(ticket).cloned(),
-            Request::Read { head, .. } | Request::Seed { head, .. } => {
-                self.copies.lock().get(&head.tenant()).cloned()
-            }
+            Request::Read { head, .. } | Request::Seed { head, .. } => self.copy(head.tenant()),
             Request::IsWhole(..) => None,
         };
         let (machine, answer) = (self.host.machine.clone(), move || self.answer(request));
@@ -79,7 +77,7 @@ impl Holder {
                 if chunk.offset == 0
                     && let Err(error) = folder.sync()
                 {
-                    let copy = self.copies.lock().get(&head.tenant()).cloned();
+                    let copy = self.copy(head.tenant());
                     copy.inspect(|copy| copy.fault(&error));
                     if folder.holdings().is_err() {
                         return Response::Failed;

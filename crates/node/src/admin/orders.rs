@@ -8,7 +8,7 @@ use tokio::time::timeout;
 
 use super::unsealable;
 use keelbox_enclave::{
-    Enclave, Env, Error,
+    Env, Error,
     admin::{Change, CopyState, HostReport, Order, Outcome},
     checked,
 };
@@ -17,10 +17,10 @@ use keelbox_placement::Placer;
 pub(super) async fn obey(placer: Placer, order: Order) -> Result<Outcome, Error> {
     let (enclave, env) = (placer.enclave(), placer.enclave().env());
     match order {
-        Order::Report => return Ok(Outcome::Report(report(enclave))),
+        Order::Report => return Ok(Outcome::Report(report(&placer))),
         Order::Usage => {
             let counts = env.usage.save().await;
-            return Ok(Outcome::Usage(report(enclave), counts));
+            return Ok(Outcome::Usage(report(&placer), counts));
         }
         Order::Secrets(heads) => {
             let unseal =
@@ -39,11 +39,14 @@ pub(super) async fn obey(placer: Placer, order: Order) -> Result<Outcome, Error>
                 "its bundle has copies = {own}, and the fleet has copies = {copies}; give it its new bundle"
             )));
         }
-        Order::Create { name, secret, quota_bytes, force: true, .. } => {
-            enclave.create_by_force(&name, &secret, quota_bytes, placer.pick_mirrors().await?).await?;
-        }
-        Order::Create { name, secret, quota_bytes, .. } => {
-            enclave.create(&name, &secret, quota_bytes, placer.pick_mirrors().await?).await?;
+        Order::Create { name, secret, quota_bytes, force, .. } => {
+            let mirrors = placer.pick_mirrors().await?;
+            let _counted = placer.admit(&name, &mirrors)?;
+            if force {
+                enclave.create_by_force(&name, &secret, quota_bytes, mirrors).await?;
+            } else {
+                enclave.create(&name, &secret, quota_bytes, mirrors).await?;
+            }
         }
         Order::Amend { name, generation, change, from_outside } => {
             tracing::info!(tenant = %name, ?change, from_outside, "the administrator changes a tenant");
@@ -76,12 +79,14 @@ pub(super) async fn obey(placer: Placer, order: Order) -> Result<Outcome, Error>
     Ok(Outcome::Done)
 }
 
-fn report(enclave: &Enclave) -> HostReport {
+fn report(placer: &Placer) -> HostReport {
+    let enclave = placer.enclave();
     HostReport {
         me: enclave.me().clone(),
         version: env!("CARGO_PKG_VERSION").into(),
         copies: enclave.env().copies,
         knows_its_tenants: enclave.knows_its_tenants(),
+        has_capacity: placer.has_capacity(),
         conditions: enclave.conditions(),
         leftovers: enclave.env().mirrors.leftovers(),
         tenants: enclave.report().into_iter().map(Into::into).collect(),
