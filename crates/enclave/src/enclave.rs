@@ -12,7 +12,7 @@ use keelbox_wire::{Node, Services};
 use parking_lot::{Mutex, RwLock};
 use prometheus_client::registry::Registry;
 use tokio::{
-    sync::{Semaphore, broadcast, watch},
+    sync::{Semaphore, broadcast},
     time::{sleep, timeout},
 };
 use tokio_util::sync::CancellationToken;
@@ -26,9 +26,6 @@ use crate::{
     relay::Relays,
 };
 
-/// A dead predecessor's last fence can land after the first read of the heads, so they are soon read again.
-const FIRST_SWEEP_GAP: Duration = Duration::from_secs(8);
-const SWEEP_GAP: Duration = Duration::from_secs(120);
 const SPACE_INTERVAL: Duration = Duration::from_secs(1);
 
 /// A name and a port. The host chooses it, and it goes into fences and answers that other hosts must read.
@@ -42,8 +39,8 @@ pub struct Enclave {
     pub(crate) relays: Arc<Relays>,
     /// An entry stays when its tenant leaves, as it remembers not to fight for it.
     tenants: Arc<RwLock<BTreeMap<TenantName, Tenant>>>,
-    /// The ledger groups whose heads have yet to be read once.
-    unread_groups: watch::Sender<usize>,
+    /// Cancelled once the groups that a start reads at once have been read.
+    pub(crate) swept: CancellationToken,
 }
 
 impl Enclave {
@@ -92,7 +89,6 @@ impl Enclave {
             registry,
         );
         mirrors.load_seen().await;
-        let groups = bundle.ledger.groups.len();
         let stopping = CancellationToken::new();
         let env = Arc::new(Env {
             metrics: Metrics::register(registry),
@@ -127,7 +123,7 @@ impl Enclave {
             committer: Committer::start(env.clone()),
             relays: Arc::new(Relays::new(&env)),
             tenants: Arc::default(),
-            unread_groups: watch::Sender::new(groups),
+            swept: CancellationToken::new(),
         };
         let store = env.store.clone();
         env.shares.count_backlog(move || store.backlog_bytes() as usize);
@@ -139,9 +135,7 @@ impl Enclave {
         crate::rewind::start(&enclave, &mut services);
         let extension = extend(&enclave, &mut services, registry);
         tokio::spawn(env.node.serve(listener, services));
-        for group in 0..groups {
-            tokio::spawn(enclave.clone().sweep(group));
-        }
+        tokio::spawn(enclave.clone().sweep());
         Ok((enclave, extension))
     }
 
@@ -158,9 +152,9 @@ impl Enclave {
         &self.env.me
     }
 
-    /// Whether every ledger group has said which tenants this host owns.
+    /// Whether the ledger groups that its disk points to have said which tenants this host owns. Others may yet name it.
     pub fn knows_its_tenants(&self) -> bool {
-        *self.unread_groups.borrow() == 0
+        self.swept.is_cancelled()
     }
 
     /// The tenants that this enclave serves, or is trying to.
@@ -201,25 +195,6 @@ impl Enclave {
             .entry(name.clone())
             .or_insert_with(|| Tenant::start(&self.env, &self.committer, name))
             .clone()
-    }
-
-    /// Reads one group's heads now and then, and takes up whatever they give this host to do.
-    async fn sweep(self, group: usize) {
-        let (env, groups) = (&self.env, self.env.ledger.groups());
-        for round in 0.. {
-            // Of the groups that named this host in no tenant, one is read each round, so that a larger fleet adds no traffic.
-            if round < 2 || env.ledger.attends(group) || round % groups == group {
-                env.ledger
-                    .heads_of(group, &env.me.host)
-                    .await
-                    .into_iter()
-                    .for_each(|head| self.take_up(head));
-            }
-            if round == 0 {
-                self.unread_groups.send_modify(|unread| *unread -= 1);
-            }
-            sleep(env.machine.jitter(if round == 0 { FIRST_SWEEP_GAP } else { SWEEP_GAP })).await;
-        }
     }
 
     /// Boots, keeps or removes this host's copy of a tenant, as `head` says.

@@ -41,6 +41,7 @@ mod scrub;
 mod serving;
 mod session;
 mod signal;
+mod sweep;
 mod tenant;
 mod trunk;
 mod tunnel;

@@ -198,6 +198,11 @@ impl Network {
         }
     }
 
+    /// How many connections `from` has begun to `to` so far.
+    pub fn dials(&self, from: Site, to: Site) -> usize {
+        self.0.lock().pipes.iter().step_by(2).filter(|pipe| (pipe.from, pipe.to) == (from, to)).count()
+    }
+
     /// A hash of the time, connection and size of every packet so far.
     pub fn fingerprint(&self) -> u64 {
         self.0.lock().trace.finish()

@@ -7,6 +7,7 @@ mod cells;
 mod failover;
 mod ledger;
 mod sizes;
+mod starts;
 
 use std::path::Path;
 
