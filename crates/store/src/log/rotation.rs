@@ -65,16 +65,16 @@ impl Log {
         let (log, machine) = (&self.0, self.0.store.machine());
         let (mut spare, mut rotated) = (None, Instant::now());
         self.replay().await;
-        log.sweep(None).await;
+        log.sweep(None, false).await;
         for round in 0.. {
             let shared = log.clone();
             spare = machine.blocking(move || shared.give_back(spare)).await;
             let _ = timeout_at(rotated + INTERVAL, log.hurry.notified()).await;
             let (shared, next) = (log.clone(), spare.take());
-            machine.blocking(move || shared.rotate(next)).await;
+            let is_busy = machine.blocking(move || shared.rotate(next)).await;
             rotated = Instant::now();
             if !planted::is_on(Bug::LogReusedBeforeFolderSync) {
-                log.sweep(Some(round)).await;
+                log.sweep(Some(round), is_busy).await;
             }
             if !self.is_replayed() {
                 self.replay().await;
@@ -94,12 +94,13 @@ impl Log {
 }
 
 impl Shared {
-    /// Blocking. Closes the current file, and goes on in `next` or a new one.
-    fn rotate(&self, next: Option<LogFile>) {
+    /// Blocking. Closes the current file, and goes on in `next` or a new one. False if it had no records.
+    fn rotate(&self, next: Option<LogFile>) -> bool {
         let mut current = self.current.lock();
         let Current { file, owed } =
             mem::replace(&mut *current, Current { file: next, ..Current::default() });
         self.fill.set(0);
+        let had_records = !owed.0.is_empty();
         self.closed.lock().extend(file.map(|file| Closed {
             path: file.path.clone(),
             replayed: None,
@@ -107,6 +108,7 @@ impl Shared {
             is_put_off: false,
             owed,
         }));
+        had_records
     }
 
     fn owing(&self) -> Vec<(Folder, Mark)> {
@@ -132,10 +134,10 @@ impl Shared {
     }
 
     /// Syncs the folders that the closed files wait for. In a numbered `round` it keeps step with the current file, so
-    /// that the disk sees an even trickle at any load.
-    async fn sweep(self: &Arc<Self>, round: Option<usize>) {
+    /// that the disk sees an even trickle at any load. Only a log that `is_busy` has syncs of its own to spare.
+    async fn sweep(self: &Arc<Self>, round: Option<usize>, is_busy: bool) {
         let (mut owing, began) = (self.owing(), Instant::now());
-        let thrifty_round = round.filter(|_| self.puts_off(owing.len()));
+        let thrifty_round = round.filter(|_| is_busy && self.puts_off(owing.len()));
         let may_wait = |folder: &Folder| {
             thrifty_round.is_some_and(|round| !(folder.serial() + round).is_multiple_of(ROUNDS))
                 && folder.may_lag()
