@@ -22,3 +22,17 @@ These were found by reading.
 
 - A mirror searched all its copies for a name, under the table's lock: for each client that it relayed, each check of a stuck tunnel and each tenant that it was offered. The table now has an index.
 - A host that was asked for its status listed all its copies and shipments, and a stopping neighbour asks once for each tenant. That answer now looks at no tenant.
+- While an owner is in doubt, a host looked over all its copies every 20 ms, for as long as the failover lasted. A profile at 6,144 copies showed those looks
+  at its top. The pause is now 16 times the length of a look, from 20 to 100 ms.
+
+## Figures
+
+Three hosts of a debug build on a shared machine, so these are hints. One host is killed, with no load. They run until the ledger names an heir for each of its tenants.
+
+| Tenants of the killed host | 256 | 512 | 1,024 | 2,048 |
+|---|---|---|---|---|
+| The heirs' processor time with the first two changes, s | 0.32 | 0.52 to 0.64 | 1.15 | 2.15 to 2.27 |
+| With the longer pause too | | 0.50, 0.51 | | 2.01, 2.05 |
+
+The pause gains under a tenth here, where the failover takes 0.6 s. On a busier machine it took 2.1 s and 3.1 s of processor time without the pause, and was
+not tried with it. The first two changes were not measured by themselves. At the limit and under a light load, an heir's memory peaked at 197 MiB.

@@ -17,6 +17,8 @@ use crate::{
 
 /// How often the tenants are looked over while a time-out may be about to run out.
 const UNEASY_TICK: Duration = Duration::from_millis(20);
+/// With many tenants a look takes long, and the takeovers need the processor more. So the pause is this many looks long.
+const PAUSE_IN_LOOKS: u32 = 16;
 /// A copy that no owner has claimed for this long may have a newer head, so the ledger is asked.
 const UNCLAIMED: Duration = Duration::from_secs(1);
 /// The longest pause between two looks at a tenant in doubt. It grows from nothing, with the length of the doubt.
@@ -51,8 +53,9 @@ type Inquiries = Arc<Mutex<BTreeMap<TenantId, Inquiry>>>;
 
 impl Placer {
     pub(crate) async fn watch_owners(self) {
-        let inquiries = Inquiries::default();
+        let (inquiries, mut last_look) = (Inquiries::default(), Duration::ZERO);
         loop {
+            let began = Instant::now();
             self.env.mirrors.successors().into_iter().for_each(|head| self.enclave.take_up(head));
             let (doubts, now) = (self.doubts(), Instant::now());
             let mut groups = BTreeMap::<_, Vec<_>>::new();
@@ -78,7 +81,10 @@ impl Placer {
                 self.background(self.clone().look_into(inquiries.clone(), group, doubts));
             }
             let is_uneasy = is_uneasy || self.liveness.lock().is_uneasy(now);
-            let _ = timeout(if is_uneasy { UNEASY_TICK } else { HEARTBEAT }, self.news.notified()).await;
+            // The shorter of two, since a thread that was kept waiting once says nothing of the work.
+            let look = std::mem::replace(&mut last_look, began.elapsed()).min(last_look);
+            let tick = (look * PAUSE_IN_LOOKS).clamp(UNEASY_TICK, HEARTBEAT);
+            let _ = timeout(if is_uneasy { tick } else { HEARTBEAT }, self.news.notified()).await;
         }
     }
 
