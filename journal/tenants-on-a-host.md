@@ -32,7 +32,7 @@ Three hosts of a debug build on a shared machine, so these are hints. One host i
 | Tenants of the killed host | 256 | 512 | 1,024 | 2,048 |
 |---|---|---|---|---|
 | The heirs' processor time with the first two changes, s | 0.32 | 0.52 to 0.64 | 1.15 | 2.15 to 2.27 |
-| With the longer pause too | | 0.50, 0.51 | | 2.01, 2.05 |
+| With the longer pause too | | 0.50 to 0.57 | | 2.01 to 2.24 |
 
-The pause gains under a tenth here, where the failover takes 0.6 s. On a busier machine it took 2.1 s and 3.1 s of processor time without the pause, and was
-not tried with it. The first two changes were not measured by themselves. At the limit and under a light load, an heir's memory peaked at 197 MiB.
+The gain of the pause is within the spread of three runs here, where the failover takes 0.6 s. On a busier machine it took 2.1 s and 3.1 s of processor time without the pause, and was
+not tried with it. The first two changes were not measured by themselves. At the limit and under a light load, an heir's memory peaked at 201 MiB.
