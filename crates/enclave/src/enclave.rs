@@ -100,6 +100,7 @@ impl Enclave {
             stopping,
             conditions: Mutex::default(),
             missing: Mutex::default(),
+            inquiry: Default::default(),
             events: broadcast::Sender::new(EVENT_QUEUE_EVENTS),
             started: tokio::time::Instant::now(),
             ledger_full_until: Mutex::default(),
@@ -155,6 +156,11 @@ impl Enclave {
     /// Whether the ledger groups that its disk points to have said which tenants this host owns. Others may yet name it.
     pub fn knows_its_tenants(&self) -> bool {
         self.swept.is_cancelled()
+    }
+
+    /// Returns once it [knows its tenants](Self::knows_its_tenants).
+    pub(crate) async fn tenants_known(&self) {
+        self.swept.cancelled().await;
     }
 
     /// The tenants that this enclave serves, or is trying to.

@@ -186,7 +186,7 @@ impl Enclave {
         let Some(head) =
             env.read_head(name).await?.map(crate::checked).transpose()?.filter(|it| !it.is_deleted())
         else {
-            return env.require_not_missing(name).and(Err(Error::NoSuchTenant));
+            return Err(env.deny(name).await);
         };
         if head.descriptor().owner.host == env.me.host {
             let tenant = self.entry(name);

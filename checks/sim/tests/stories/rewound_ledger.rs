@@ -254,6 +254,56 @@ fn a_tenant_that_the_ledger_never_knew_keeps_its_files_and_its_name() {
     });
 }
 
+/// Restarts a host, and gives the first answer that it has for a client, with how long that took.
+fn first_answer(fleet: &mut Fleet, host: Site) -> (Error, Millis) {
+    fleet.restart(host);
+    let (name, began) = (fleet.names[0].clone(), fleet.world.now());
+    let asked = fleet.in_enclave(host, async move |enclave| enclave.tenant(&name).await.err());
+    (fleet.wait(asked).flatten().flatten().unwrap(), fleet.world.now() - began)
+}
+
+#[test]
+fn a_host_that_has_just_started_does_not_deny_a_lost_tenant() {
+    play(Shape { hosts: 4, ..mirrored() }, |fleet, host| {
+        delete(fleet);
+        let old = copy_ledger(fleet);
+        let created = create(fleet, host);
+        fleet.wait(created).unwrap().unwrap();
+        let holders = Vec::from_iter(fleet.head(0).unwrap().descriptor().holders().cloned());
+        let stranger = *fleet.hosts.iter().find(|&&site| !holders.contains(&fleet.host_name(site))).unwrap();
+        fleet.run_for(SAVED);
+        put_back(fleet, &old);
+        fleet.run_for(SAVED);
+        for _ in 0..3 {
+            let (answer, _) = first_answer(fleet, stranger);
+            assert!(matches!(&answer, Error::Refused(why) if why.contains(LEDGER_WENT_BACK)), "{answer:?}");
+        }
+        // The holders have just started too.
+        fleet.hosts.clone().into_iter().for_each(|host| fleet.restart(host));
+        let (answer, _) = first_answer(fleet, stranger);
+        assert!(matches!(answer, Error::Refused(_) | Error::TryAgain(_)), "{answer:?}");
+        fleet.run_for(SAVED);
+        reinstate(fleet).unwrap();
+        assert_served(fleet);
+    });
+}
+
+#[test]
+fn a_host_that_has_just_started_denies_an_unknown_name_once_the_others_agree() {
+    play(mirrored(), |fleet, host| {
+        delete(fleet);
+        fleet.run_for(SAVED);
+        let (answer, took) = first_answer(fleet, host);
+        assert!(answer == Error::NoSuchTenant && took < 500, "{answer:?} after {took} ms");
+        // One that is silent holds the answer up, but not for good.
+        fleet.world.kill(fleet.hosts[1]);
+        assert!(matches!(first_answer(fleet, host).0, Error::TryAgain(_)));
+        fleet.run_for(SAVED);
+        assert_eq!(fleet.ask(host, 0, Request::Get(0)), Err(Error::NoSuchTenant));
+        assert_eq!(first_answer(fleet, host).0, Error::NoSuchTenant);
+    });
+}
+
 /// The host lies twice: with a head that it has changed, and with one that the operator has dealt with.
 #[test]
 fn no_forged_or_replayed_head_moves_another_host() {

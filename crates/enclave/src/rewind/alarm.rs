@@ -20,9 +20,9 @@ use super::LEDGER_WENT_BACK;
 use crate::{Env, Error};
 
 const SERVICE: &str = "lost-heads";
-const REPEAT: Duration = Duration::from_secs(1);
+pub(super) const REPEAT: Duration = Duration::from_secs(1);
 /// A name counts as a lost tenant's for this long after the last alarm, which lets a few of those go astray.
-const BELIEVED: Duration = REPEAT.saturating_mul(5);
+pub(super) const BELIEVED: Duration = REPEAT.saturating_mul(5);
 
 #[derive(Serialize, Deserialize)]
 struct Alarm {
@@ -82,6 +82,10 @@ impl Env {
         let is_news =
             |head: &&Head| !seen.lost_named(&head.descriptor().name).iter().any(|it| it.head == **head);
         heads.iter().filter(is_news).for_each(|head| seen.note_doubt(head));
+        self.note_missing(missing);
+    }
+
+    pub(super) fn note_missing(&self, missing: Vec<TenantName>) {
         let now = Instant::now();
         self.missing.lock().extend(missing.into_iter().map(|name| (name, now)));
     }

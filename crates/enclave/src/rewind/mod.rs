@@ -6,6 +6,7 @@
 
 mod alarm;
 mod holders;
+mod inquiry;
 mod reinstate;
 
 use std::sync::Arc;
@@ -16,6 +17,7 @@ use keelbox_mirror::{Lost, Reading};
 use keelbox_wire::Services;
 use tokio::{sync::Notify, time::timeout};
 
+pub(crate) use self::inquiry::Inquiry;
 use crate::{Enclave, Env, Error, ledger_out_of_reach, lifecycle::Order};
 
 /// How every refusal for this cause begins.
@@ -23,6 +25,8 @@ pub const LEDGER_WENT_BACK: &str = "the ledger has gone back";
 
 pub(crate) fn start(enclave: &Enclave, services: &mut Services) {
     alarm::register(&enclave.env, services);
+    inquiry::register(&enclave.env, services);
+    tokio::spawn(inquiry::run(enclave.clone()));
     tokio::spawn(holders::tell_holders(enclave.env.clone()));
     tokio::spawn(refuse_disputed(enclave.clone()));
 }

@@ -164,7 +164,10 @@ impl Host {
                 relinked.mark_unchanged();
                 // A check that waits for history which the ledger no longer has must not hold up the next.
                 let checked = async {
+                    let checked_groups = &self.heads.seen.checked_groups;
+                    checked_groups.send_modify(|groups| _ = groups.remove(&group));
                     self.check_group(group).await;
+                    checked_groups.send_modify(|groups| _ = groups.insert(group));
                     sleep(self.machine.jitter(GROUP_GAP)).await;
                 };
                 let outdated = async {

@@ -11,7 +11,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use keelbox_chain::{Head, Lineage, TenantId, TenantName};
 use parking_lot::Mutex;
-use tokio::sync::Notify;
+use tokio::sync::{Notify, watch};
 
 pub use self::{
     check::{Lost, Reading},
@@ -28,6 +28,8 @@ pub struct Seen {
     anchored: Notify,
     doubted: Notify,
     disputed: Notify,
+    /// The groups whose latest check has ended.
+    pub(crate) checked_groups: watch::Sender<BTreeSet<usize>>,
 }
 
 #[derive(Default)]
