@@ -94,8 +94,11 @@ attempt(lambda: socket.socket(socket.AF_VSOCK))
 attempt(lambda: open("/proc/1/environ"))
 attempt(lambda: open("/proc/1/mem"))
 print(os.environ.get("KEELBOX_SECRET"))
-print(*sorted(line.split()[1] for line in open("/proc/mounts") if line.split()[3].startswith("rw")
-              and not line.split()[1].startswith(("/tmp", "/dev/shm", os.path.realpath(os.environ["HOME"])))))
+def is_private_copy(place, kind):
+    roots = ["/tmp", "/dev/shm", os.path.realpath(os.environ["HOME"])]
+    return kind in ("overlay", "tmpfs") and any((place + "/").startswith(root + "/") for root in roots)
+print(*sorted(place for _, place, kind, options, *_ in map(str.split, open("/proc/mounts"))
+              if options.startswith("rw") and not is_private_copy(place, kind)))
 print(*sorted(os.listdir("/dev")))
 """
     assert runner.output(python(attempts), wrapper=wrapper).splitlines() == [
