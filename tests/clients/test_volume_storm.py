@@ -15,6 +15,7 @@ from programs import PATIENCE, Runner, read_line
 
 SEEDS = range(int(os.environ.get("VOLUME_STORM_SEEDS", "2")))
 STEPS = os.environ.get("VOLUME_STORM_STEPS", "2000")
+KILLS = {"spared": ["STORM_SPARES_WORKERS=1"], "killed between times": ["STORM_SPARES_TIMES=1"], "killed": []}
 
 
 @pytest.fixture(scope="module")
@@ -24,19 +25,19 @@ def storm(tmp_path_factory: pytest.TempPathFactory) -> str:
     return str(program)
 
 
-@pytest.mark.parametrize("has_kills", [False, True], ids=["spared", "killed"])
+@pytest.mark.parametrize("kills", KILLS)
 @pytest.mark.parametrize("seed", SEEDS)
 def test_a_storm_ends_as_on_a_disk(
-    runner: Runner, storm: str, tmp_path: Path, seed: int, has_kills: bool
+    runner: Runner, storm: str, tmp_path: Path, seed: int, kills: str
 ) -> None:
-    run = ["env", *([] if has_kills else ["STORM_SPARES_WORKERS=1"]), storm, "run", str(seed), STEPS]
+    run = ["env", *KILLS[kills], storm, "run", str(seed), STEPS]
     check = [storm, "check", str(seed)]
     on_disk = subprocess.check_output(check, cwd=tmp_path, input=subprocess.check_output(run, cwd=tmp_path))
     printed = runner.output(run)
     assert runner.output(check, stdin_bytes=printed.encode()) == on_disk.decode()
-    if has_kills and "error" in printed:
-        pytest.xfail("the bytes are right, but Linux failed a call because another process was killed in one")
-    assert "error" not in printed
+    if kills == "killed" and "excused" in printed:
+        pytest.xfail("the bytes are right, but Linux failed a call after a kill in munmap or fallocate")
+    assert "excused" not in printed
 
 
 @pytest.mark.parametrize("seed", SEEDS)
@@ -64,5 +65,5 @@ def test_a_storm_goes_on_through_the_loss_of_its_host(storm: str, tmp_path: Path
             printed = "".join(read_line(run.stdout) for _ in range(100)).encode()
             os.kill(fleet.hosts[runner.tenant.host]["pid"], signal.SIGKILL)
             rest, errors = run.communicate(timeout=2 * PATIENCE)
-        assert run.returncode == 0 and b"error" not in printed + rest, errors
+        assert run.returncode == 0 and b"error" not in errors and b"excused" not in printed + rest, errors
         runner.output([storm, "check", "0"], stdin_bytes=printed + rest)

@@ -6,12 +6,14 @@
  * A file is a row of cells, several to a page, and each cell has one worker. So every result is known, however the
  * workers interleave: what a step does follows from the seed, the worker and the step's number. A cell holds the number
  * of the step that filled it, or zeros. Each worker also owns the tail of one file, which it cuts and grows.
- * Workers are killed and started again, unless STORM_SPARES_WORKERS is set.
+ * Workers are killed and started again, unless STORM_SPARES_WORKERS is set. With STORM_SPARES_TIMES, none is killed
+ * inside `munmap` or `fallocate`, where Linux sends a file's times.
  * Before each step it writes the number to a file of its own, which tells how far it had come when it was killed. */
 #define _GNU_SOURCE
 #include <errno.h>
 #include <fcntl.h>
 #include <signal.h>
+#include <stdatomic.h>
 #include <stdint.h>
 #include <stdio.h>
 #include <stdlib.h>
@@ -88,20 +90,36 @@ static void say(const char *what, int first, int second, uint64_t number) {
     MUST(write(1, line, length) == length);
 }
 
-/* Linux can fail a call because another process was killed in one. It is printed, and the bytes are still checked. */
-static int is_disturbed(void) {
+/* Shared by all. `timing` is the file, from 1, on which a worker is in `munmap` or `fallocate`. */
+static struct { atomic_int timing[WORKERS], is_doomed[WORKERS], is_spoilt[FILES]; } *kills;
+static int spares_times;
+
+static void begin_timing(int me, int file) {
+    kills->timing[me] = file + 1;
+    if (spares_times && kills->is_doomed[me])
+        for (kills->timing[me] = 0;;) pause();
+}
+
+/* Linux can fail a call because another process was killed while it sent that file's times. That is printed as
+ * "excused", and the bytes are still checked. Any other failure ends the worker. */
+static int is_excused(int file) {
     if (errno != EIO && errno != EINTR) return 0;
-    say("error", errno, 0, 0);
+    int is_spoilt = 0;
+    for (int other = 0; other < WORKERS; other++) is_spoilt |= kills->is_doomed[other] && kills->timing[other] == file + 1;
+    if (spares_times || !(is_spoilt || kills->is_spoilt[file])) return 0;
+    say("excused", errno, file, 0);
     return 1;
 }
 
-static void put(int file, const void *bytes, ssize_t count, off_t at) {
-    ssize_t written = pwrite(file, bytes, count, at);
-    MUST(written == count || (written < 0 && is_disturbed()));
+static void put(int file, int handle, const void *bytes, ssize_t count, off_t at) {
+    ssize_t written = pwrite(handle, bytes, count, at);
+    MUST(written == count || (written < 0 && is_excused(file)));
 }
 
-static void allocate(int file, int mode, off_t at, off_t count) {
-    while (fallocate(file, mode, at, count) != 0) MUST(is_disturbed());
+static void allocate(int me, int file, int handle, int mode, off_t at, off_t count) {
+    begin_timing(me, file);
+    while (fallocate(handle, mode, at, count) != 0) MUST(is_excused(file));
+    kills->timing[me] = 0;
 }
 
 static struct { int both, reader, writer; uint64_t *map; } views[FILES];
@@ -128,17 +146,17 @@ static int agrees(int file, int cell, int view, uint64_t *found) {
     return 1;
 }
 
-static void perform(struct step it) {
+static void perform(int me, struct step it) {
     static uint64_t words[CELLS * WORDS];
     off_t at = it.first * CELL, bytes = it.count * CELL;
     int both = views[it.file].both;
     uint64_t *mapped = it.kind == STORE_ONCE ? map(it.file) : views[it.file].map;
     for (int word = 0; word < it.count * WORDS; word++) words[word] = it.value;
     switch (it.kind) {
-    case WRITE: put(both, words, bytes, at); break;
-    case WRITE_ONLY: put(views[it.file].writer, words, bytes, at); break;
-    case PUNCH: allocate(both, FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE, at, bytes); break;
-    case ZERO: allocate(both, FALLOC_FL_ZERO_RANGE, at, bytes); break;
+    case WRITE: put(it.file, both, words, bytes, at); break;
+    case WRITE_ONLY: put(it.file, views[it.file].writer, words, bytes, at); break;
+    case PUNCH: allocate(me, it.file, both, FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE, at, bytes); break;
+    case ZERO: allocate(me, it.file, both, FALLOC_FL_ZERO_RANGE, at, bytes); break;
     case CUT: MUST(ftruncate(both, at) == 0); break;
     case STORE:
     case STORE_ONCE: memcpy(mapped + it.first * WORDS, words, bytes); break;
@@ -157,9 +175,13 @@ static void perform(struct step it) {
         if (it.dice % 4 == 0) MUST(posix_fadvise(both, 0, 0, POSIX_FADV_DONTNEED) == 0);
         if (it.dice % 4 == 1) MUST(sync_file_range(both, 0, 0, SYNC_FILE_RANGE_WRITE) == 0);
         if (it.dice % 4 == 2) MUST(madvise(mapped, CELLS * CELL, MADV_DONTNEED) == 0);
-        if (it.dice % 4 == 3) MUST(close(open_numbered("data", it.file, O_RDWR)) == 0 || is_disturbed());
+        if (it.dice % 4 == 3) MUST(close(open_numbered("data", it.file, O_RDWR)) == 0 || is_excused(it.file));
     }
-    if (it.kind == STORE_ONCE) MUST(munmap(mapped, CELLS * CELL) == 0);
+    if (it.kind == STORE_ONCE) {
+        begin_timing(me, it.file);
+        MUST(munmap(mapped, CELLS * CELL) == 0);
+        kills->timing[me] = 0;
+    }
 }
 
 static void verify(int me, uint64_t number, uint64_t dice) {
@@ -194,7 +216,7 @@ static void work(int me, uint64_t steps) {
         /* If a killed worker's last write shows, then it must be there for good. */
         if (number > begun || it.kind > WRITE_ONLY || it.first >= SHARED || !agrees(it.file, it.first, 1, &found)) {
             MUST(pwrite(diary, &number, 8, 0) == 8);
-            perform(it);
+            perform(me, it);
         }
         verify(me, number, it.dice);
         if (it.dice / 1024 % 16 == 0 || number == steps) say("done", me, 0, number);
@@ -209,7 +231,27 @@ static pid_t start(int me, uint64_t steps) {
     return child;
 }
 
+static int has_ended(pid_t worker) {
+    siginfo_t info = { 0 };
+    MUST(waitid(P_PID, worker, &info, WEXITED | WNOHANG | WNOWAIT) == 0);
+    return info.si_pid != 0;
+}
+
+static void doom(int me, pid_t worker) {
+    kills->is_doomed[me] = 1;
+    while (spares_times && kills->timing[me] && !has_ended(worker)) usleep(50);
+    kill(worker, SIGKILL);
+}
+
+static void bury(int me) {
+    if (kills->timing[me]) kills->is_spoilt[kills->timing[me] - 1] = 1;
+    kills->timing[me] = kills->is_doomed[me] = 0;
+}
+
 static int run(uint64_t steps) {
+    kills = mmap(0, sizeof *kills, PROT_READ | PROT_WRITE, MAP_SHARED | MAP_ANONYMOUS, -1, 0);
+    MUST(kills != MAP_FAILED);
+    spares_times = getenv("STORM_SPARES_TIMES") != 0;
     pid_t workers[WORKERS];
     int left = WORKERS, failed = 0, status;
     uint64_t dice = seed;
@@ -220,8 +262,9 @@ static int run(uint64_t steps) {
         usleep(draw(&dice) % 20000);
         int me = draw(&dice) % WORKERS;
         if (!workers[me]) continue;
-        if (failed || !getenv("STORM_SPARES_WORKERS")) kill(workers[me], SIGKILL);
+        if (failed || !getenv("STORM_SPARES_WORKERS")) doom(me, workers[me]);
         MUST(waitpid(workers[me], &status, 0) > 0);
+        bury(me);
         int is_killed = WIFSIGNALED(status) && WTERMSIG(status) == SIGKILL;
         failed |= !is_killed && status != 0;
         workers[me] = is_killed && !failed ? start(me, steps) : (left--, 0);
