@@ -46,6 +46,36 @@ for at in range(0, 16 << 20, 1 << 20):
     assert runner.output(python("print(open('target', 'rb').read().count(b'x'))")) == f"{16 << 20}\n"
 
 
+def test_a_killed_write_to_a_set_id_file_is_kept_if_it_shows(runner: Runner) -> None:
+    source = """
+file, vanished = make('f', bytes(4096)), 0
+if os.geteuid() == 0 and '4294967295' in open('/proc/self/uid_map').read():
+    os.fchown(file, 1, 1)
+    os.fchmod(file, 0o4755)
+    os.pwrite(file, b'x', 0)
+    assert os.fstat(file).st_mode & 0o7777 == 0o4755
+    os.setuid(1)
+os.fchmod(file, 0o4755)
+assert os.pread(file, 1, 4096) == b'' and os.fstat(file).st_mode & 0o7777 == 0o4755
+os.pwrite(file, b'x', 0)
+assert os.fstat(file).st_mode & 0o7777 == 0o755
+def write():
+    os.fchmod(file, 0o4755)
+    os.pwrite(file, os.urandom(4096), 0)
+for turn in range(600):
+    child = forever(write)
+    time.sleep(0.002 + turn / 1e6)
+    os.kill(child, signal.SIGKILL)
+    os.wait()
+    shown = os.pread(file, 8, 0)
+    os.fsync(file)
+    os.posix_fadvise(file, 0, 0, os.POSIX_FADV_DONTNEED)
+    vanished += shown != os.pread(file, 8, 0)
+print(vanished)
+"""
+    assert runner.output(program(source)) == "0\n"
+
+
 @pytest.mark.parametrize("mode", ["PUNCH", "ZERO"])
 def test_a_store_does_not_undo_a_punch_beside_it(runner: Runner, mode: str) -> None:
     source = f"""

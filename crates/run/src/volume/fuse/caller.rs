@@ -1,8 +1,11 @@
 //! What the thread that waits for an answer is doing, from `/proc`.
 
-use std::{os::fd::OwnedFd, thread, time::Duration};
+use std::{fs::File, io, os::fd::OwnedFd, thread, time::Duration};
 
-use rustix::fs::{Mode, OFlags, openat};
+use rustix::{
+    fs::{Mode, OFlags, openat},
+    thread::CapabilitySet,
+};
 
 /// A thread shows its call only once it has gone to sleep, which it is about to unless it waits for a processor.
 const QUICK_LOOKS: u32 = 16;
@@ -12,6 +15,8 @@ const PAUSE: Duration = Duration::from_millis(1);
 pub enum Doing {
     /// With the number of bytes, if the call's arguments give it.
     Writing(Option<usize>),
+    /// From one file to another, so it may be reading this one.
+    Copying,
     SomethingElse,
     /// The call may do either, or we may not look.
     Unknown,
@@ -32,6 +37,21 @@ pub async fn doing(processes: &OwnedFd, thread: u32) -> Doing {
     }
 }
 
+/// Whether its writes leave set-id bits, or may. The right to that counts only in the machine's own user namespace.
+pub fn keeps_set_id(processes: &OwnedFd, thread: u32) -> bool {
+    let read = |name: &str| {
+        let file = openat(processes, format!("{thread}/{name}"), OFlags::CLOEXEC, Mode::empty()).ok()?;
+        io::read_to_string(File::from(file)).ok()
+    };
+    let keeps = || {
+        let status = read("status")?;
+        let rights = status.lines().find_map(|line| line.strip_prefix("CapEff:"))?;
+        let has_right = u64::from_str_radix(rights.trim(), 16).ok()? & CapabilitySet::FSETID.bits() != 0;
+        Some(has_right && read("uid_map")?.split_whitespace().nth(2)?.parse() == Ok(u32::MAX))
+    };
+    keeps().unwrap_or(true)
+}
+
 /// The call's number comes first, and then its arguments in hexadecimal.
 fn parse(line: &[u8]) -> Option<Doing> {
     let mut words = str::from_utf8(line).ok()?.split(' ');
@@ -39,12 +59,8 @@ fn parse(line: &[u8]) -> Option<Doing> {
         libc::SYS_write | libc::SYS_pwrite64 => {
             Doing::Writing(Some(usize::from_str_radix(words.nth(2)?.strip_prefix("0x")?, 16).ok()?))
         }
-        libc::SYS_writev
-        | libc::SYS_pwritev
-        | libc::SYS_pwritev2
-        | libc::SYS_sendfile
-        | libc::SYS_splice
-        | libc::SYS_copy_file_range => Doing::Writing(None),
+        libc::SYS_writev | libc::SYS_pwritev | libc::SYS_pwritev2 => Doing::Writing(None),
+        libc::SYS_sendfile | libc::SYS_splice | libc::SYS_copy_file_range => Doing::Copying,
         libc::SYS_io_submit => Doing::Unknown,
         _ => Doing::SomethingElse,
     })

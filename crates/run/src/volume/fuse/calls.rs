@@ -19,7 +19,7 @@ use rustix::{fs, io::Errno};
 use super::{
     FOREVER, GENERATION, Mount, Reply, access, back_door,
     convert::{self, attributes, bytes, entry_kind, new_inode},
-    give_attributes, give_entry, handle, reference, room, show,
+    give_attributes, give_entry, handle, reference, room, set_id, show,
 };
 use crate::volume::tree::{
     Access, Allocate, BLOCK_BYTES, MAX_NAME_BYTES, NewInode, Tree,
@@ -62,6 +62,7 @@ impl Filesystem for Mount {
             let shown = async {
                 if let Some(handle) = handle {
                     served.admit_caller(thread, inode.0, access(handle)).await?;
+                    served.drop_set_id(thread, inode.0, access(handle)).await?;
                 }
                 served.volume.call(|tree| tree.inode(inode.0).map(|it| show(tree, inode.0, &it))).await
             };
@@ -196,8 +197,10 @@ impl Filesystem for Mount {
     fn open(&self, _: &Request, inode: INodeNo, flags: OpenFlags, _: bool, reply: ReplyOpen) {
         let access = Access::of(flags.0);
         let open = move |tree: &mut Tree| {
+            let written = access.writes().then(|| tree.inode(inode.0)).transpose()?;
             tree.mounted.handles.open(inode.0, access);
-            Ok(room::must_ask(tree, inode.0))
+            Ok(room::must_ask(tree, inode.0)
+                || written.is_some_and(|it| set_id::must_ask(tree, inode.0, &it)))
         };
         self.start(|served| async move {
             reply.give(served.volume.call(open).await, |reply, must_ask| {

@@ -18,6 +18,7 @@ pub(super) mod convert;
 mod pages;
 mod probe;
 mod room;
+mod set_id;
 mod spin;
 
 use std::{
@@ -285,7 +286,8 @@ fn show(tree: &Tree, number: u64, inode: &Inode) -> Shown {
     if attributes.blocks == 0 && tree.mounted.handles.may_hide_stores(number) {
         attributes.blocks = u64::from(attributes.blksize / 512);
     }
-    Shown { attributes, lasts: if room::must_ask(tree, number) { Duration::ZERO } else { FOREVER } }
+    let must_ask = room::must_ask(tree, number) || set_id::must_ask(tree, number, inode);
+    Shown { attributes, lasts: if must_ask { Duration::ZERO } else { FOREVER } }
 }
 
 /// A handle says only what it was opened for.

@@ -27,7 +27,7 @@ impl Served {
         }
         let bytes = match doing(&self.processes, thread).await {
             Doing::Writing(Some(bytes)) => bytes,
-            Doing::Writing(None) => BLOCK_BYTES as usize,
+            Doing::Writing(None) | Doing::Copying => BLOCK_BYTES as usize,
             Doing::Unknown if access == Access::Write => BLOCK_BYTES as usize,
             Doing::Unknown | Doing::SomethingElse => return Ok(()),
         };

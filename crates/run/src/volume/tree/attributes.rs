@@ -69,6 +69,15 @@ impl Tree<'_> {
         Ok(inode)
     }
 
+    /// As a write does.
+    pub fn drop_set_id(&mut self, number: u64) -> Result<(), Stop> {
+        let mut inode = self.inode(number)?;
+        self.store.admit(0)?;
+        self.drop_privileges(&mut inode, Privileges { set_id: true, capabilities: None });
+        self.store_inode(number, &inode);
+        Ok(())
+    }
+
     pub fn attribute(&mut self, number: u64, name: &[u8]) -> Result<Bytes, Stop> {
         Ok(self.store.get(&attribute_key(number, name)?)?.ok_or(Errno::NODATA)?)
     }
