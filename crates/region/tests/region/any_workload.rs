@@ -348,16 +348,17 @@ fn writes_with_no_net_growth_do_not_use_up_the_reserve() {
 
 #[test]
 fn overwrites_that_cannot_fail_go_on_at_the_pace_of_the_cleaner() {
-    // A checkpoint lists every segment, and real ones are far longer than that list.
-    let mut cell = filled_by_one(&Config { min_segment_bytes: 192 << 10, ..large_disk_config() });
-    let keys = cell.tenants[0].keys.len();
-    for _ in 0..PATIENCE {
-        cell.churn(0, Churn::Overwrite);
-        if cell.tenants[0].churned > keys / 4 {
-            return;
-        }
-    }
-    panic!("they stopped after {} of {keys}", cell.tenants[0].churned);
+    let stall = |segment_kib: u64| {
+        let mut cell = filled_by_one(&Config { min_segment_bytes: segment_kib << 10, ..large_disk_config() });
+        let keys = cell.tenants[0].keys.len();
+        let goes_on = (0..PATIENCE).any(|_| {
+            cell.churn(0, Churn::Overwrite);
+            cell.tenants[0].churned > keys / 4
+        });
+        (!goes_on).then(|| format!("{segment_kib} KiB: {} of {keys}", cell.tenants[0].churned))
+    };
+    let stalls = Vec::from_iter([32, 64, 96, 128, 192, 256].into_iter().filter_map(stall));
+    assert!(stalls.is_empty(), "they stopped at these sizes of segment: {stalls:?}");
 }
 
 #[test]
