@@ -46,6 +46,53 @@ for at in range(0, 16 << 20, 1 << 20):
     assert runner.output(python("print(open('target', 'rb').read().count(b'x'))")) == f"{16 << 20}\n"
 
 
+def test_a_direct_read_into_a_mapping_ends_while_that_file_is_truncated(runner: Runner) -> None:
+    source = """
+MIB = 1 << 20
+make('source', b'x' * 16 * MIB)
+source, target = os.open('source', os.O_RDONLY | os.O_DIRECT), make('target', bytes(16 * MIB))
+view = memoryview(mmap.mmap(target, 0))
+forever(lambda: [os.ftruncate(target, 17 * MIB), os.ftruncate(target, 16 * MIB), time.sleep(0.001)])
+print(sum(os.preadv(source, [view[at:at + MIB]], at) for at in [*range(0, 16 * MIB, MIB)] * 3) // MIB)
+"""
+    assert runner.output(program(source)) == "48\n"
+
+
+@pytest.mark.parametrize("seen_after", ["each punch", "a close"])
+def test_a_store_into_a_punch_is_kept_only_if_it_shows(runner: Runner, seen_after: str) -> None:
+    source = f"""
+PAGES, START_WRITE, is_one_file = 300, 2, {seen_after == "each punch"}
+shown = bytearray()
+for number in range(PAGES):
+    if number == 0 or not is_one_file:
+        file = make(str(number), b'o' * 4096 * (PAGES if is_one_file else 1))
+    at, view, ready = 4096 * number * is_one_file, mmap.mmap(file, 0), os.pipe()
+    view.madvise(mmap.MADV_RANDOM)
+    if os.fork() == 0:
+        os.write(ready[1], view[at:at + 1])
+        while view[at]:
+            pass
+        view[at + 100] = 1
+        if number % 2:
+            libc.sync_file_range(file, ctypes.c_long(at), ctypes.c_long(4096), START_WRITE)
+        os._exit(0)
+    os.read(ready[0], 1)
+    assert allocate(file, PUNCH, at, 512) == 0
+    os.wait()
+    shown += os.pread(file, 1, at + 100)
+    view.close()
+    for handle in [*ready, *([] if is_one_file else [file])]:
+        os.close(handle)
+print(shown.hex())
+"""
+    shown = runner.output(program(source))
+    check = """
+names = sorted(os.listdir(), key=int)
+print(b''.join(open(name, 'rb').read()[100::4096] for name in names).hex())
+"""
+    assert runner.output(program(check)) == shown
+
+
 def test_a_killed_write_to_a_set_id_file_is_kept_if_it_shows(runner: Runner) -> None:
     source = """
 file, vanished = make('f', bytes(4096)), 0

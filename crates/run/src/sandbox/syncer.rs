@@ -29,6 +29,9 @@ pub const NEITHER: OFlags = OFlags::RWMODE.union(OFlags::CLOEXEC);
 /// An error that is left over from a killed process is reported once.
 const MAX_SYNCS: usize = 100;
 
+/// So that the answer fits in one message.
+pub const MAX_READ_BYTES: usize = 2048;
+
 /// An alias is a name behind the back door, which works once.
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub enum Order {
@@ -47,7 +50,17 @@ pub enum Order {
         start: u64,
         end: u64,
     },
+    /// Reads through the page cache.
+    Read {
+        alias: u64,
+        start: u64,
+        end: u64,
+    },
 }
+
+/// `None` if the alias has lapsed. Only a read gives any bytes.
+type Answer = Option<Vec<u8>>;
+const DONE: Answer = Some(Vec::new());
 
 /// The outer end.
 pub struct Syncer(pub(super) Channel);
@@ -55,8 +68,17 @@ pub struct Syncer(pub(super) Channel);
 impl Syncer {
     /// Blocks until the order is done. Gives `false` if its alias has lapsed.
     pub fn ask(&self, order: &Order) -> io::Result<bool> {
+        Ok(self.answer(order)?.is_some())
+    }
+
+    /// Gives less at the end of the file, and nothing if the alias has lapsed.
+    pub fn read(&self, alias: u64, Range { start, end }: Range<u64>) -> io::Result<Vec<u8>> {
+        Ok(self.answer(&Order::Read { alias, start, end })?.unwrap_or_default())
+    }
+
+    fn answer(&self, order: &Order) -> io::Result<Answer> {
         self.0.send(order, None)?;
-        match self.0.receive::<Result<bool, String>>()? {
+        match self.0.receive::<Result<Answer, String>>()? {
             Some((done, _)) => done.map_err(io::Error::other),
             None => Err(io::Error::other("the sandbox has been killed")),
         }
@@ -96,7 +118,7 @@ pub fn obey(channel: &Channel) {
 struct Keeper {
     files: HashMap<u64, OwnedFd>,
     capacity: usize,
-    next: Option<(mpsc::Sender<Order>, mpsc::Receiver<io::Result<bool>>)>,
+    next: Option<(mpsc::Sender<Order>, mpsc::Receiver<io::Result<Answer>>)>,
 }
 
 impl Keeper {
@@ -106,28 +128,34 @@ impl Keeper {
         Self { files: HashMap::new(), capacity, next: None }
     }
 
-    fn carry_out(&mut self, order: Order) -> io::Result<bool> {
+    fn carry_out(&mut self, order: Order) -> io::Result<Answer> {
         match order {
             Order::Open { inode, alias } if self.files.len() < self.capacity => {
-                Ok(open(alias)?.map(|file| self.files.insert(inode, file)).is_some())
+                Ok(open(alias, NEITHER)?.map(|file| self.files.insert(inode, file)).and(DONE))
             }
-            Order::Close { inode } if self.files.remove(&inode).is_some() => Ok(true),
+            Order::Close { inode } if self.files.remove(&inode).is_some() => Ok(DONE),
             Order::Open { .. } | Order::Close { .. } => self.pass_on(order),
             Order::Sync => {
                 self.files.values().try_for_each(sync)?;
-                if self.next.is_some() { self.pass_on(order) } else { Ok(true) }
+                if self.next.is_some() { self.pass_on(order) } else { Ok(DONE) }
             }
             Order::DropPages { alias, start, end } => {
-                let Some(file) = open(alias)? else { return Ok(false) };
+                let Some(file) = open(alias, NEITHER)? else { return Ok(None) };
                 let reopened = drop_pages(&file, start..end)?;
                 drop(fs::open(back_door(), OFlags::DIRECTORY | OFlags::CLOEXEC, Mode::empty())?);
-                // Closing can need the file's lock, which the punch holds until we have answered.
-                thread::Builder::new().spawn(|| drop((file, reopened))).map(|_| true)
+                close_later((file, reopened)).map(|()| DONE)
+            }
+            Order::Read { alias, start, end } => {
+                let Some(file) = open(alias, OFlags::RDONLY | OFlags::CLOEXEC)? else { return Ok(None) };
+                let mut bytes = vec![0; (end - start) as usize];
+                let len = rustix::io::retry_on_intr(|| rustix::io::pread(&file, &mut bytes[..], start))?;
+                bytes.truncate(len);
+                close_later(file).map(|()| Some(bytes))
             }
         }
     }
 
-    fn pass_on(&mut self, order: Order) -> io::Result<bool> {
+    fn pass_on(&mut self, order: Order) -> io::Result<Answer> {
         if self.next.is_none() {
             let ((to_next, orders), (answers, from_next)) = (mpsc::channel(), mpsc::channel());
             sys::spawn_without_descriptors(move || {
@@ -142,13 +170,18 @@ impl Keeper {
     }
 }
 
+/// Closing can need the file's lock, which a punch holds until we have answered.
+fn close_later(files: impl Send + 'static) -> io::Result<()> {
+    thread::Builder::new().spawn(|| drop(files)).map(drop)
+}
+
 fn back_door() -> PathBuf {
     Path::new(VOLUME).join(OsStr::from_bytes(BACK_DOOR))
 }
 
-fn open(alias: u64) -> io::Result<Option<OwnedFd>> {
+fn open(alias: u64, flags: OFlags) -> io::Result<Option<OwnedFd>> {
     let path = back_door().join(alias.to_string());
-    let file = match fs::open(&path, NEITHER, Mode::empty()) {
+    let file = match fs::open(&path, flags, Mode::empty()) {
         Err(Errno::NOENT) => return Ok(None),
         opened => opened?,
     };

@@ -8,7 +8,10 @@ use std::{collections::BTreeSet, io, thread, time::Duration};
 
 use tokio::sync::oneshot;
 
-use super::{Lost, Pass, Volume, tree::Access};
+use super::{
+    Lost, Pass, Volume,
+    tree::{Access, EdgeId, Tree},
+};
 use crate::sandbox::{
     sync_calls::{SyncCall, SyncCalls},
     syncer::{Order, Syncer},
@@ -52,7 +55,8 @@ impl Volume {
     /// Starts a barrier once all that is dirty now has been collected.
     pub(super) fn collect_for(&self, pass: Pass) {
         let mut state = self.shared.state.lock();
-        let needs_round = state.mounted.handles.has_writable() && !state.collection.is_over;
+        let handles = &state.mounted.handles;
+        let needs_round = (handles.has_writable() || !handles.edges.is_empty()) && !state.collection.is_over;
         if needs_round {
             drop(state);
             self.await_round(Waiting::Barrier(pass));
@@ -97,9 +101,14 @@ impl Volume {
         let waiting = std::mem::take(&mut state.collection.waiting);
         let (files, is_over) = (state.mounted.handles.writable(), state.collection.is_over);
         let held = std::mem::replace(&mut state.collection.held, files.clone());
+        // A sync waits for the file's lock, so these punches will have ended.
+        let edges = state.mounted.handles.edges.all();
         drop(state);
         if !is_over && let Err(error) = self.sync(syncer, &held, &files) {
             self.shared.lose(Lost(format!("cannot collect the program's last writes and stores: {error}")));
+        }
+        if !is_over {
+            self.settle(syncer, &edges);
         }
         let mut has_barriers = false;
         let mut state = self.shared.state.lock();
@@ -121,6 +130,31 @@ impl Volume {
             self.shared.has_news.notify_one();
             thread::sleep(REST);
         }
+    }
+
+    /// Makes the edges of punches that have ended match the kernel's pages. It blocks.
+    pub(super) fn settle(&self, syncer: &Syncer, edges: &[EdgeId]) {
+        if let Err(error) = edges.iter().try_for_each(|&id| self.settle_edge(syncer, id)) {
+            self.shared.lose(Lost(format!("cannot read back the edge of a punch: {error}")));
+        }
+    }
+
+    fn settle_edge(&self, syncer: &Syncer, id: EdgeId) -> io::Result<()> {
+        let state = &self.shared.state;
+        let edge = state.lock().mounted.handles.edges.get(id).cloned();
+        if let Some(edge) = edge.filter(|edge| edge.writes > 0) {
+            let alias = state.lock().mounted.handles.alias(edge.inode);
+            let shown = bytes::Bytes::from(syncer.read(alias, edge.range.clone())?);
+            self.shared.runtime.block_on(self.call(|tree: &mut Tree| {
+                // A write-back that has come meanwhile is as true as what we have read, and may be newer.
+                if tree.mounted.handles.edges.get(id) == Some(&edge) && !shown.is_empty() {
+                    tree.write(edge.inode, edge.range.start, &shown, false)?;
+                }
+                Ok(())
+            }))?;
+        }
+        state.lock().mounted.handles.edges.remove(id);
+        Ok(())
     }
 
     fn sync(&self, syncer: &Syncer, held: &BTreeSet<u64>, files: &BTreeSet<u64>) -> io::Result<()> {

@@ -106,6 +106,8 @@ fn agree_on_features(config: &mut KernelConfig) -> io::Result<()> {
     if config.add_capabilities(InitFlags::FUSE_WRITEBACK_CACHE).is_err() {
         return Err(io::Error::other("this kernel's FUSE has no write-back cache"));
     }
+    // With it, our answer to a direct read locks the reader's pages, and one can be locked until we take its write-back.
+    config.remove_capabilities(InitFlags::FUSE_ASYNC_DIO);
     let wanted = InitFlags::FUSE_PARALLEL_DIROPS
             | InitFlags::FUSE_DO_READDIRPLUS
             | InitFlags::FUSE_READDIRPLUS_AUTO

@@ -49,6 +49,9 @@ impl Served {
 
     pub(super) async fn allocate(&self, id: RequestId, inode: u64, mut job: Allocate) -> Result<(), Errno> {
         self.allocations.lock().insert(id);
+        if job.punches {
+            self.begin_punch(inode, &job.range).await;
+        }
         let ended = loop {
             match self.volume.call(|tree| tree.allocate(inode, &mut job)).await {
                 Ok(()) if job.range.is_empty() => break Ok(()),
@@ -69,6 +72,18 @@ impl Served {
             }
         }
         ended
+    }
+
+    /// The file's last punch has ended, and this one may drop the pages that show how.
+    async fn begin_punch(&self, inode: u64, range: &Range<u64>) {
+        let shared = &self.volume.shared;
+        let edges = shared.state.lock().mounted.handles.edges.of(inode);
+        if !edges.is_empty() {
+            let (volume, dropper) = (self.volume.clone(), self.dropper.clone().lock_owned().await);
+            let settle = move || volume.settle(&dropper, &edges);
+            shared.runtime.spawn_blocking(settle).await.expect("it does not panic");
+        }
+        shared.state.lock().mounted.handles.edges.note_punch(inode, range);
     }
 
     /// Returns once every page that the kernel had in the range is gone, and any write-back of it has arrived.

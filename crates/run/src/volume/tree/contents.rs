@@ -78,6 +78,7 @@ impl Tree<'_> {
         let may_be_store = self.mounted.handles.is_mappable(number);
         self.store.admit_shown(if may_be_store { empty_block_bytes(&inode, &range) } else { 0 })?;
         self.drop_privileges(&mut inode, privileges);
+        self.mounted.handles.edges.note_write(number, &range);
         let punched = self.mounted.handles.punched(number).unwrap_or_default();
         for piece in without(&[range], &punched) {
             let within = (piece.start - offset) as usize..(piece.end - offset) as usize;
@@ -153,6 +154,7 @@ impl Tree<'_> {
     }
 
     pub(super) fn resize(&mut self, number: u64, inode: &mut Inode, size: u64) {
+        self.mounted.handles.edges.cut(number, size);
         if size < inode.size {
             self.store.truncate(number, size);
             inode.holes.fill(&(size..u64::MAX));

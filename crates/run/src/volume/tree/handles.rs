@@ -8,7 +8,7 @@ use std::{
     ops::Range,
 };
 
-use super::holes::Holes;
+use super::{edges::Edges, holes::Holes};
 
 /// What a handle was opened for, numbered as in the flags of `open`.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -42,6 +42,7 @@ pub struct Handles {
     /// Names that one lookup behind the back door will find, and their inodes.
     pub(super) aliases: HashMap<u64, u64>,
     last_alias: u64,
+    pub edges: Edges,
 }
 
 #[derive(Default)]
@@ -85,6 +86,7 @@ impl Handles {
     /// The kernel has no more of the file.
     pub(super) fn forget(&mut self, number: u64) {
         self.unread.remove(&number);
+        self.edges.cut(number, 0);
     }
 
     pub fn writable(&self) -> BTreeSet<u64> {

@@ -5,6 +5,7 @@
 
 mod attributes;
 mod contents;
+mod edges;
 pub mod format;
 mod handles;
 mod holes;
@@ -14,6 +15,7 @@ use std::collections::HashMap;
 
 pub use attributes::SetInode;
 pub use contents::{Allocate, BLOCK_BYTES};
+pub use edges::EdgeId;
 pub use handles::Access;
 pub use names::{MAX_NAME_BYTES, NewInode};
 use rustix::{fs::FileType, io::Errno};
@@ -113,10 +115,14 @@ impl Tree<'_> {
         Ok(())
     }
 
-    /// The file that [`Handles::alias`] has given this name, if it is still open for writing.
+    /// The file that [`Handles::alias`] has given this name, if it is still open for writing or has edges to read back.
     pub(super) fn take_alias(&mut self, alias: u64) -> Result<Option<(u64, Inode)>, Stop> {
         let handles = &self.mounted.handles;
-        let number = handles.aliases.get(&alias).copied().filter(|number| handles.is_writable(*number));
+        let number = handles
+            .aliases
+            .get(&alias)
+            .copied()
+            .filter(|&number| handles.is_writable(number) || !handles.edges.of(number).is_empty());
         let found = number.map(|number| self.inode(number).map(|inode| (number, inode))).transpose()?;
         self.mounted.handles.aliases.remove(&alias);
         Ok(found)
