@@ -51,14 +51,43 @@ the mount is `sync`. A commit of SQLite makes as many calls as before, counted w
 
 A probe tries five habits of the kernel at each start, on a mount of one file, before the volume is taken over. No kernel that we tried fails it. Its test makes `fdatasync` do nothing.
 
+## Three races that looked narrow
+
+They were first known only by reading. A program aimed at each one hit it within seconds, on Linux 7.3. The fixes were not run on another kernel.
+
+| Race | Before | Answer | After |
+|---|---|---|---|
+| The kernel zeroes the edges of a punch after our answer, and leaves them clean. A store that was written back just before was kept, though the page showed zeros | Hundreds of 1,500 punches. Closing our own handle probably supplied most of the write-backs | An edge that has been written to is read back through the cache, before the next barrier or punch | 0 of 3,000 |
+| The first write to a set-id file is written through, so a kill left bytes that showed and never arrived | 16 and 20 of 600 kills | The write asks for attributes first, and we take the bits away then | 0 of 600 |
+| `O_DIRECT` into a mapping, while that file is truncated | A deadlock that `kill -9` did not end. Our answer waited for a page's lock, whose holder waited for us to take its write-back | No `FUSE_ASYNC_DIO`, so the reader locks its pages itself. Direct reads by `io_submit` now go one at a time | No deadlock, but see below |
+
+For the edges, two other ways were weighed and not built. `FUSE_NOTIFY_RETRIEVE` by our reading also hands over pages that have not been read yet. Making the page dirty again would change the file's time.
+
 ## What it still gets wrong
 
-- **A kill can fail another process's call.** The kernel sends a file's times in a call of its own, which a kill does take away. In `munmap` and `fallocate` it records that as a failed write-back, and each other descriptor's next
-  write reports it. Every storm with kills meets this. The storm prints those errors, does not repeat the write, and checks its bytes all the same. The test then counts as an expected failure. We found no way to prevent it from outside the kernel.
-  The stored time can then also be a little older than the one that was shown.
+- **A kill can fail another process's call.** The next section says why. The stored time can then also be a little older than the one that was shown.
+- **`O_DIRECT` into a mapping loses bytes if that file is truncated or punched meanwhile.** Under truncations each millisecond, 0 to 908 KiB of 16 MiB never showed. The kernel pins the pages before it calls us, and a truncation drops
+  them all after our answer, pinned or not. We cannot make such a read buffered, and refusing `O_DIRECT` would stop databases that never map.
 - **Times move in ticks,** as on ext4 before Linux 6.13. pjdfstest now naps for 11 ms and not 1, as its manual says for such a filesystem.
-- By reading, three narrow races remain. A store into the very bytes that are being punched can be kept though the page shows zeros. The first write to a set-id file is written through, with that design's fault.
-  And `O_DIRECT` into a mapping loses its pages if that file is truncated meanwhile.
+- By reading, an edge whose page is dropped before it is read back, by a truncation or for lack of memory, can still show zeros and then the store. And a write to a set-id file is still written through
+  if a `chmod` overtakes it, if it is a copy into a handle that can also read, or if the file is set-group-id without the group's right to execute and the writer is not in that group.
+
+## Why a kill fails another's call
+
+`fuse_vma_close` and `fuse_flush_time_update` send the file's times in a `SETATTR` that is not forced, and give its result to `mapping_set_error`. For a caller with a fatal signal, `request_wait_answer` takes the call off the
+queue and gives `EINTR`. Each open description reports that once, at its next sync, and on this mount every write syncs. The same call sets `AS_EIO`, which a later `munmap`, `fallocate` or `close` picks up as `EIO`.
+
+| Way out, all by reading | Why not |
+|---|---|
+| Take the call off the queue sooner | A caller that is killed while it waits for its pages withdraws the call as soon as it has queued it |
+| Keep the times clean | With a write-back cache no regular file gets `S_NOCMTIME`. `lazytime` does not hold back a write-back that waits |
+| Use up the error first | Each description has its own cursor. We could sync the program's through `pidfd_getfd`, but we are not told of the error, so we would come late |
+| Hold the kill back | It may come from outside, from `exit_group` or from lack of memory |
+| Mount without `sync` | Calls lose their order, and `fsync` still reports it |
+| Repeat the write for the program | Every write would have to stop in the sandbox |
+
+The cure is for Linux to force that call, or not to record its `EINTR`. Until then the storm excuses `EINTR` and `EIO` only on a file on which a worker has been killed inside `munmap` or `fallocate`. It does not repeat the write,
+checks the bytes all the same, and counts as an expected failure. Another storm kills workers everywhere but there, and allows no error at all.
 
 ## On other kernels
 
