@@ -89,7 +89,11 @@ fn lose_a_host_with_little_room(tenant_bytes: u64) {
         } && !head.descriptor().mirrors.contains(&lost));
         assert!(has_copied || tenant_bytes < TENANT_BYTES);
         (0..6).for_each(|tenant| _ = write(fleet, tenant));
+        // Only the lack of room has held the other copies back.
         hosts.iter().for_each(|&host| fleet.world.disk(host).set_capacity(None));
+        until(fleet, |fleet| {
+            heads(fleet).iter().all(|head| head.descriptor().holders().filter(|it| **it != lost).count() == 3)
+        });
     });
 }
 
