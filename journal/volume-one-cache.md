@@ -57,7 +57,7 @@ They were first known only by reading. A program aimed at each one hit it within
 
 | Race | Before | Answer | After |
 |---|---|---|---|
-| The kernel zeroes the edges of a punch after our answer, and leaves them clean. A store that was written back just before was kept, though the page showed zeros | Hundreds of 1,500 punches. Closing our own handle probably supplied most of the write-backs | An edge that has been written to is read back through the cache, before the next barrier or punch | 0 of 3,000 |
+| The kernel zeroes the edges of a punch after our answer, and leaves them clean. A store that was written back just before was kept, though the page showed zeros | Up to some hundreds of 1,500 punches. Closing our own handle probably supplied most of the write-backs | An edge that has been written to is read back through the cache, before the next barrier or punch | 0 of 3,000 |
 | The first write to a set-id file is written through, so a kill left bytes that showed and never arrived | 16 and 20 of 600 kills | The write asks for attributes first, and we take the bits away then | 0 of 600 |
 | `O_DIRECT` into a mapping, while that file is truncated | A deadlock that `kill -9` did not end. Our answer waited for a page's lock, whose holder waited for us to take its write-back | No `FUSE_ASYNC_DIO`, so the reader locks its pages itself. Direct reads by `io_submit` now go one at a time | No deadlock, but see below |
 
