@@ -27,9 +27,7 @@ def storm(tmp_path_factory: pytest.TempPathFactory) -> str:
 
 @pytest.mark.parametrize("kills", KILLS)
 @pytest.mark.parametrize("seed", SEEDS)
-def test_a_storm_ends_as_on_a_disk(
-    runner: Runner, storm: str, tmp_path: Path, seed: int, kills: str
-) -> None:
+def test_a_storm_ends_as_on_a_disk(runner: Runner, storm: str, tmp_path: Path, seed: int, kills: str) -> None:
     run = ["env", *KILLS[kills], storm, "run", str(seed), STEPS]
     check = [storm, "check", str(seed)]
     on_disk = subprocess.check_output(check, cwd=tmp_path, input=subprocess.check_output(run, cwd=tmp_path))
