@@ -282,6 +282,18 @@ fn a_host_that_has_just_started_does_not_deny_a_lost_tenant() {
         fleet.hosts.clone().into_iter().for_each(|host| fleet.restart(host));
         let (answer, _) = first_answer(fleet, stranger);
         assert!(matches!(answer, Error::Refused(_) | Error::TryAgain(_)), "{answer:?}");
+        // So has the ledger, which hears them later than it does this host.
+        fleet.hosts.clone().into_iter().for_each(|host| fleet.world.kill(host));
+        put_back(fleet, &old);
+        fleet.restart(stranger);
+        let name = fleet.names[0].clone();
+        let linked = fleet.in_enclave(stranger, async |enclave| enclave.env().ledger.hosts().await);
+        let asked = fleet.in_enclave(stranger, async move |enclave| enclave.tenant(&name).await.map(drop));
+        fleet.wait(linked).flatten().unwrap();
+        fleet.run_for(100);
+        fleet.start_all();
+        let answer = fleet.answer(asked);
+        assert!(matches!(answer, Err(Error::Refused(_) | Error::TryAgain(_))), "{answer:?}");
         fleet.run_for(SAVED);
         reinstate(fleet).unwrap();
         assert_served(fleet);

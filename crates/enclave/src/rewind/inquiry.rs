@@ -6,7 +6,8 @@
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use futures::future::join_all;
-use keelbox_chain::TenantName;
+use keelbox_chain::{RunId, TenantName};
+use keelbox_ledger_client::protocol::FIRST_GROUP;
 use keelbox_seal::{Peer, Role};
 use keelbox_wire::{Services, rpc};
 use tokio::{
@@ -57,11 +58,13 @@ pub(super) async fn run(enclave: Enclave) {
 async fn ask_all(env: &Env) {
     let links = rpc::Clients::<(), Vec<TenantName>>::new(&env.node, SERVICE);
     let mut answered = BTreeSet::from([env.me.host.clone()]);
-    // The list is read again after the answers, since a new leader's is still growing.
     loop {
+        // A run that the leader has never heard is silent from the time by which every living host is on its list.
+        let unheard = env.ledger.silence(FIRST_GROUP, &[RunId(env.machine.random())]).await;
+        let is_whole = unheard.iter().all(|silence| *silence >= RETRY);
         let mut hosts = env.ledger.hosts().await;
         hosts.retain(|it| !it.revoked && it.silence < BELIEVED && !answered.contains(&it.owner.host));
-        if hosts.is_empty() {
+        if hosts.is_empty() && is_whole {
             return;
         }
         let calls = hosts.iter().map(|info| async {
@@ -70,7 +73,7 @@ async fn ask_all(env: &Env) {
             Some(info.owner.host.clone())
         });
         let answers = join_all(calls).await;
-        if answers.contains(&None) {
+        if !is_whole || answers.contains(&None) {
             sleep(RETRY).await;
         }
         answered.extend(answers.into_iter().flatten());
