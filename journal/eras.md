@@ -90,8 +90,9 @@ On a real fleet of 4 hosts and 120 tenants, the ledger was put back three times 
 - **A host that finds a loss tells the others**, each second while it lasts. Asking the fleet at each unknown name would have let a
   stranger start 300 calls.
 - **A host that has just started asks the others, once.** It has heard no alarm yet, and answered `WRONGPASS` for about a second. Now the first
-  unknown name in its first 5 s has it ask every host what is missing, and each answers when its own check has ended. Until all have, it says `TRYAGAIN`.
-  A new leader's list of hosts is still growing, so it also waits out that leader's grace for silent hosts.
+  unknown name in its first 5 s has it ask every host what is missing, and each answers when its own check has ended. The client waits for that, and gets `TRYAGAIN` after 4 s.
+  A new leader's list of hosts is still growing, so it also waits out that leader's grace for silent hosts, which is up to 3 s. With a wait of only 1 s, a new fleet
+  answered a mistyped name with `TRYAGAIN`.
   Saying `TRYAGAIN` for all of those 5 s would blur every mistyped name, and asking at each start would cost a fleet's restart 90,000 links.
   A holder that is down, or has yet to reach the ledger, can tell no host, new or old.
 - **`--without HOST`.** Otherwise one dead host would cost a choice for each of its tenants.

@@ -20,6 +20,8 @@ use crate::{Enclave, Env, Error};
 
 const SERVICE: &str = "missing-tenants";
 const RETRY: Duration = Duration::from_millis(250);
+/// Longer than a new leader takes to list every host, and shorter than stock clients wait.
+const PATIENCE: Duration = Duration::from_secs(4);
 
 #[derive(Default)]
 pub(crate) struct Inquiry {
@@ -86,7 +88,7 @@ impl Env {
         let mut is_over = self.inquiry.is_over.subscribe();
         if !*is_over.borrow() && self.require_not_missing(name).is_ok() {
             self.inquiry.wanted.notify_one();
-            let _ = timeout(REPEAT, is_over.wait_for(|is_over| *is_over)).await;
+            let _ = timeout(PATIENCE, is_over.wait_for(|is_over| *is_over)).await;
         }
         match self.require_not_missing(name) {
             Err(refusal) => refusal,
