@@ -85,6 +85,12 @@ pub fn place(anchor: &Record) -> Place {
     (anchor.generation().number, anchor.slot())
 }
 
+/// Sorts one tenant's anchors. Two generations share places once the ledger has gone back, and until the table has the
+/// fence of one, either may be the witnessed one.
+fn order(anchor: &Record) -> (Place, Generation) {
+    (place(anchor), anchor.generation())
+}
+
 impl Witness {
     pub fn count(&self) -> usize {
         self.count
@@ -177,11 +183,11 @@ impl Witness {
 
     /// The same in the order of tenants and places, from just after `last` if there is one.
     pub fn kept_after(&self, last: Option<&Record>) -> impl Iterator<Item = &Record> {
-        let last = last.map(|last| (last.tenant(), place(last)));
+        let last = last.map(|last| (last.tenant(), order(last)));
         let mut keeping: Vec<_> = self.tenants.iter().filter(|(_, it)| it.kept().next().is_some()).collect();
         keeping.sort_unstable_by_key(|(id, _)| *id);
         let all = keeping.into_iter().flat_map(|(_, tenant)| tenant.kept());
-        all.skip_while(move |anchor| Some((anchor.tenant(), place(anchor))) <= last)
+        all.skip_while(move |anchor| Some((anchor.tenant(), order(anchor))) <= last)
     }
 
     /// For each tenant that has one, the place of the anchor that the log could take next.

@@ -6,7 +6,7 @@ use std::collections::VecDeque;
 
 use keelbox_chain::{Digest, Generation, Head, Record, Slot};
 
-use super::{Place, place};
+use super::{Place, order, place};
 
 /// Where the anchors go that come to follow the head, if anywhere.
 type Proposals = Option<Vec<Record>>;
@@ -35,7 +35,7 @@ impl Mark {
     /// Whether `anchor` holds its slot already, or never can.
     pub(super) fn has_settled(&self, anchor: &Record) -> bool {
         place(anchor) <= (self.generation.number, self.slot)
-            || (self.is_over && anchor.generation() == self.generation)
+            || (anchor.generation().number == self.generation.number && !self.lives_in(anchor.generation()))
     }
 
     pub(super) fn is(&self, anchor: &Record) -> bool {
@@ -57,7 +57,7 @@ impl Mark {
 pub(super) struct Tenant {
     /// `None` while only inherited anchors tell of the tenant.
     head: Option<Mark>,
-    /// In the order of their places.
+    /// In their [`order`]. None is settled, so those of the head's generation have no rivals.
     kept: VecDeque<Record>,
     /// This many of them follow the head with no gap. The others have come early.
     chained: usize,
@@ -102,12 +102,12 @@ impl Tenant {
         }
     }
 
-    /// Keeps an anchor that is not settled, unless another has its place. Returns whether it is new, and whether it is
+    /// Keeps an anchor that is not settled, unless its generation has one for the slot. Returns whether it is new, and whether it is
     /// among those that the log could take.
     pub fn keep(&mut self, anchor: &Record, proposals: &mut Proposals) -> (bool, bool) {
         let is_next = self.chained == self.kept.len() && self.can_chain(anchor);
         let position =
-            if is_next { Err(self.chained) } else { self.kept.binary_search_by_key(&place(anchor), place) };
+            if is_next { Err(self.chained) } else { self.kept.binary_search_by_key(&order(anchor), order) };
         match position {
             Ok(position) => (false, position < self.chained && self.kept[position] == *anchor),
             Err(position) => {
@@ -147,7 +147,7 @@ impl Tenant {
 
     fn settle(&mut self, proposals: &mut Proposals) -> usize {
         let (head, before) = (self.head.expect("it has just changed"), self.kept.len());
-        while self.kept.pop_front_if(|oldest| head.has_settled(oldest)).is_some() {}
+        self.kept.retain(|anchor| !head.has_settled(anchor));
         (self.chained, self.tip) = (0, head.hash);
         self.extend_chain(proposals);
         before - self.kept.len()

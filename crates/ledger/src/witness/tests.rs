@@ -50,3 +50,36 @@ fn an_anchor_that_comes_before_its_fence_is_witnessed_only_after_it() {
     assert_eq!(witness.hear(&anchor), Heard { is_new: false, is_witnessed: true });
     assert_eq!((witness.count(), witness.collect(&Collection::default())), (1, vec![anchor]));
 }
+
+/// A witness, the fence that its ledger takes next, and anchors of that generation. Then those in the same places of a
+/// generation that the ledger lost by going back.
+fn rivals() -> (Witness, Record, [Record; 2], [Record; 2]) {
+    let (witness, mut writer) = tenant();
+    let mut lost = writer.clone();
+    lost.boot();
+    (witness, writer.boot(), [(); 2].map(|()| writer.anchor()), [(); 2].map(|()| lost.anchor()))
+}
+
+#[test]
+fn a_start_takes_over_witnessed_anchors_whichever_strays_come_first() {
+    for has_fence in [false, true] {
+        let (mut start, fence, witnessed, strays) = rivals();
+        let mut fence = Some(Change::Appended(fence));
+        if has_fence {
+            start.apply(fence.take().unwrap());
+        }
+        for anchor in [&strays[0], &witnessed[0], &witnessed[1], &strays[1]] {
+            start.inherit(anchor);
+        }
+        start.apply_all(fence.into_iter().collect());
+        assert_eq!((start.collect(&Collection::default()), start.count()), (witnessed.to_vec(), 2));
+    }
+}
+
+#[test]
+fn no_page_of_a_take_over_skips_a_rival() {
+    let (mut giver, _, witnessed, strays) = rivals();
+    assert!(strays.iter().chain(&witnessed).all(|anchor| giver.inherit(anchor)));
+    let pages = std::iter::successors(giver.kept_after(None).next(), |&it| giver.kept_after(Some(it)).next());
+    assert_eq!(pages.count(), 4);
+}
