@@ -89,11 +89,19 @@ impl<Tag> OpenCalls<Tag> {
         line.take_while(move |it| it.number <= last.number).filter(|it| it.outcome.is_none())
     }
 
-    /// Takes an outcome, unless the call has had one or was cancelled.
-    pub fn decide(&mut self, call: CallId, outcome: Outcome, time: Reading, outcomes: &mut Outcomes<Tag>) {
-        let Entry::Occupied(mut line) = self.lines.entry((call.tenant, call.kind)) else { return };
+    /// Takes an outcome, unless the call has had one or was cancelled. Returns whether it was with the leader.
+    pub fn decide(
+        &mut self,
+        call: CallId,
+        outcome: Outcome,
+        time: Reading,
+        outcomes: &mut Outcomes<Tag>,
+    ) -> bool {
+        let Entry::Occupied(mut line) = self.lines.entry((call.tenant, call.kind)) else { return false };
+        let mut was_with_leader = false;
         if let Some(position) = position(line.get(), call.number) {
-            line.get_mut()[position].outcome = Some((outcome, time));
+            let open = &mut line.get_mut()[position];
+            (open.outcome, was_with_leader) = (Some((outcome, time)), open.is_with_leader);
         }
         while let Some(Open { tag, outcome: Some((outcome, time)), .. }) =
             line.get_mut().pop_front_if(|oldest| oldest.outcome.is_some())
@@ -103,6 +111,7 @@ impl<Tag> OpenCalls<Tag> {
         if line.get().is_empty() {
             line.remove();
         }
+        was_with_leader
     }
 
     /// Forgets one generation's calls of one kind, and returns them.

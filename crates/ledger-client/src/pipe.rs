@@ -74,6 +74,8 @@ struct Route {
     /// Flushed, and yet to be put to the witnesses. They stay here while no majority can be asked.
     unasked: Vec<CallId>,
     for_leader: Vec<Call>,
+    /// The numbers of calls that the witnesses have decided ahead of the leader. With none, they would pile up for it.
+    overtaken: Vec<u64>,
 }
 
 impl Client {
@@ -234,7 +236,12 @@ impl<Tag> Pipe<Tag> {
     }
 
     fn review(&mut self, now: Instant) {
-        for (group, Route { links, unasked, .. }) in self.routes.iter_mut().enumerate() {
+        for (group, Route { links, unasked, overtaken, .. }) in self.routes.iter_mut().enumerate() {
+            if !overtaken.is_empty() {
+                overtaken.sort_unstable();
+                self.client.0.groups[group]
+                    .request(Request::Cancel(self.mailbox.clone(), mem::take(overtaken)));
+            }
             unasked.retain(|&call| self.open.get(call).is_some());
             links.take_if(|it| it.witnesses.is_idle() && unasked.is_empty() && !self.client.attends(group));
             if let Some(links) = links {
@@ -263,7 +270,9 @@ impl<Tag> Pipe<Tag> {
                     Kind::Anchor => Outcome::Verdict(Verdict::Published),
                     Kind::Confirmation => Outcome::Confirmed(true),
                 };
-                self.open.decide(call, outcome, time, outcomes);
+                if self.open.decide(call, outcome, time, outcomes) {
+                    self.routes[group].overtaken.push(call.number);
+                }
             } else if let Some(open) = self.open.get_mut(call) {
                 open.is_declined |= word == Word::Declined;
                 self.turn_to_leader(call);
@@ -321,7 +330,7 @@ impl<Tag> Pipe<Tag> {
                         self.lookups.push(verdict.map(move |verdict| (call, verdict, time)).boxed());
                     }
                     Answer::Verdict(verdict) => {
-                        self.open.decide(call, Outcome::Verdict(verdict), time, outcomes)
+                        self.open.decide(call, Outcome::Verdict(verdict), time, outcomes);
                     }
                     answer => {
                         let verdict = self.client.clone().verdict(open.group, anchor, answer);

@@ -241,6 +241,27 @@ async fn writes_go_on_with_no_leader_but_one_witness_is_not_enough() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn what_late_witnesses_decide_is_not_kept_for_the_next_leader() {
+    let cluster = Cluster::new().await;
+    let mut owner = Owner::cut_off_from(&cluster, &[]).await;
+    (0..3).for_each(|member| cluster.isolate(member));
+    sleep(seconds(3)).await;
+    cluster.members.iter().for_each(|member| cluster.net.hold("owner", &member.name));
+    owner.pipe.lock().append(0, owner.writer.anchor(), ());
+    owner.pipe.lock().flush();
+    sleep(millis(300)).await;
+    cluster.members.iter().for_each(|member| cluster.net.mend("owner", &member.name));
+    assert_eq!(soon(owner.pipe.recv_timed()).await[0].1, PUBLISHED);
+    sleep(seconds(1)).await;
+    let batches = || [0, 1, 2].map(|member| cluster.metric(member, "batches_total"));
+    let before = batches();
+    cluster.net.heal();
+    sleep(seconds(5)).await;
+    assert_eq!(batches(), before);
+    assert_eq!(cluster.head(&owner.writer).await, owner.writer.head);
+}
+
+#[tokio::test(start_paused = true)]
 async fn witnesses_tell_the_time_and_pass_an_anchor_that_has_a_deadline_with_no_leader() {
     let cluster = Cluster::new().await;
     let mut owner = Owner::cut_off_from(&cluster, &[]).await;
