@@ -29,8 +29,8 @@ These were weighed by their sizes. Only the last was built.
 
 Anchors keep their format and their 203 bytes. Noting one is still a comparison and an assignment under one lock.
 
-Where the fences in between have expired, or their file is lost, nothing can be proved, and the host takes the ledger's word. Refusing
-would turn an honest ledger's retention into an outage.
+Where the fences in between have expired, nothing can be proved, and the host takes the ledger's word. Refusing
+would turn an honest ledger's retention into an outage. A file that is lost [is no such excuse](review-of-the-loop-and-the-tick.md#four-findings-and-their-fixes).
 
 ## The model
 

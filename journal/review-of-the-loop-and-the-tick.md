@@ -2,7 +2,7 @@
 
 A model that wrote none of the code read what changed after `fd6e830`, up to `e05b5ca`. The verdicts are model-labelled, and come from
 reading unless a run is named. It looked for lost writes, stale reads, early expiry, wrong "no effect" answers, panics and waits with no end.
-**It found none within the promises.** It found six tests that had become less strict or had gone, and made four of them good.
+**It found none within the promises**, and [four at their edges](#four-findings-and-their-fixes). It found six tests that had become less strict or had gone, and made four of them good.
 The three storms of witnesses also passed on 24 new seeds each, from 7000, at `6a7f556`.
 
 It read the witness loop and its files, the collector, the leader, the replicated state, the ledger's client, the committer, the gate, the
@@ -27,17 +27,24 @@ It did not read the relays and trunks, placement, volumes, the region's floor of
 | Can a restored lifetime start early? | A backup goes only to its own tenant, whose last anchor is no older. A reinstatement starts lifetimes at its fence |
 | Does writing a folder ahead of its sync free a file of the log? | No. Only a write-back moves the mark that the log waits for |
 
-## What is left
+## Four findings, and their fixes
 
-None of these has been reproduced, and none was changed.
+The review left these by reading. The first three were then reproduced, each by a test that failed before its fix.
 
-- **A witness keeps one anchor for each generation number and slot.** Two can compete only after the ledger has gone back, and before a
-  reinstatement. A start could then take over the stray and not the witnessed one.
-- **Missing history counts as expired history.** If a ledger has gone back, has since passed a seen head's generation by more than a fence names,
-  and has lost a file of fences on every replica, the host takes its head for an ancestor and forgets it. The other choice would refuse tenants of an honest ledger that has lost a file.
-- **A flush of over 1,024 calls can be cut short** if its first question fills the links. The rest turn to the leader only behind a later call of
-  their tenant. They wait until a majority can be asked, or their generations stall.
-- **A call that the witnesses decide stays in the leader's queue** if it was there already, for as long as there is no leader.
+- **Missing history counted as expired history.** A ledger goes back, passes a seen head's generation by more than a fence names, and loses a file
+  of fences on every replica. The host took its head for an ancestor and forgot it. Now it keeps the head and refuses the tenant, until the file is back
+  or the operator reinstates (`missing_history_does_not_make_a_host_forget_a_lost_head`).
+  - The price is that an honest ledger with a lost file costs a refusal too, wherever a host has a head more than four fences old that it cannot link.
+    Reporting the head without refusing would have served an old version. Reading only the files newer than the head would refuse less often, and was not built.
+  - `reinstate` had to change with it. It pools all hosts' proofs, so it would have found no dispute while one host went on refusing. It now lists
+    such a head, and the pooled proof gives it a default (`missing_history_of_an_honest_ledger_needs_no_choice`).
+- **A witness kept one anchor for each generation number and slot.** After the ledger has gone back, two generations can have one number, and a start
+  that met the stray first dropped the witnessed one. Anchors are now sorted by their generation's fence too, in the pages of a take-over as well.
+  A stray goes as soon as the table has the other fence, so the chained anchors still lie side by side
+  (`a_start_takes_over_witnessed_anchors_whichever_strays_come_first`, on the table alone). The files' format is the same.
+- **A call that the witnesses decided stayed in the leader's queue** for as long as there was no leader. `Pipe::review` now takes such calls back, all
+  in one request, since each request walks the queue (`what_late_witnesses_decide_is_not_kept_for_the_next_leader`).
+- **A flush of over 1,024 calls could be cut short** if its first question filled the links. `Pipe::review` now turns the rest to the leader.
 
 ## Tests that were replaced
 

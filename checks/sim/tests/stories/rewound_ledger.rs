@@ -3,6 +3,7 @@
 use std::path::Path;
 
 use keelbox_admin::rewind::{Keep, Obstacle};
+use keelbox_chain::Lineage;
 use keelbox_enclave::{Condition, Error, LEDGER_WENT_BACK};
 use keelbox_machine::memory::{Loss, Snapshot};
 use keelbox_sim::{
@@ -234,6 +235,68 @@ fn a_mirror_that_has_missed_many_fences_takes_them_for_no_dispute() {
         assert!(!has_noticed(fleet, away));
         fleet.world.kill(fleet.hosts[1]);
         insist(fleet, host, Request::Put(1));
+    });
+}
+
+/// Boots the tenant more often than a fence names ancestors, and starts `away` once no replica can read the fences.
+/// It must refuse the tenant until a reinstatement by default.
+fn assert_refused_without_history(fleet: &mut Fleet, owner: Site, away: Site) {
+    for _ in 0..6 {
+        let before = generation(fleet);
+        fleet.restart(owner);
+        assert!(fleet.run_until(|fleet| generation(fleet) > before));
+        fleet.run_for(1000);
+    }
+    let of = |&replica: &Site| {
+        fleet.world.disk(replica).files(Path::new("/")).into_iter().map(move |it| (replica, it))
+    };
+    let mut files: Vec<_> = fleet.replicas.iter().flat_map(of).collect();
+    files.retain(|(_, path)| path.to_string_lossy().contains("fences-"));
+    let invert = |fleet: &Fleet| {
+        for (replica, path) in &files {
+            fleet
+                .world
+                .disk(*replica)
+                .tamper(path, |bytes| bytes.iter_mut().for_each(|it| *it = !*it))
+                .unwrap();
+        }
+    };
+    assert!(!files.is_empty());
+    invert(fleet);
+    fleet.restart(away);
+    fleet.run_for(SAVED);
+    assert!(has_noticed(fleet, away));
+    reinstate(fleet).unwrap();
+    assert_served(fleet);
+    // The final check reads the whole chain.
+    invert(fleet);
+}
+
+#[test]
+fn missing_history_does_not_make_a_host_forget_a_lost_head() {
+    play(Shape { volume_bytes: 1024, ..mirrored() }, |fleet, host| {
+        fleet.run_for(SAVED);
+        let (old, forgetful) = (copy_ledger(fleet), [host, fleet.hosts[1]]);
+        let old_disks = forgetful.map(|host| fleet.world.disk(host).snapshot());
+        insist(fleet, host, Request::Put(1));
+        let lost = fleet.head(0).unwrap();
+        cut_hosts_power(fleet);
+        put_back(fleet, &old);
+        for (host, disk) in forgetful.into_iter().zip(&old_disks) {
+            fleet.world.disk(host).rewind(disk, Path::new("/"));
+            fleet.restart(host);
+        }
+        assert_refused_without_history(fleet, host, fleet.hosts[2]);
+        assert_eq!(Lineage::of(&fleet.head(0).unwrap()).has(&lost.last), Some(true));
+    });
+}
+
+#[test]
+fn missing_history_of_an_honest_ledger_needs_no_choice() {
+    play(Shape { volume_bytes: 1024, ..mirrored() }, |fleet, host| {
+        fleet.run_for(SAVED);
+        fleet.world.kill(fleet.hosts[2]);
+        assert_refused_without_history(fleet, host, fleet.hosts[2]);
     });
 }
 

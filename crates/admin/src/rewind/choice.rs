@@ -20,7 +20,7 @@ pub struct Disputed {
 pub struct Dispute {
     pub tenant: TenantId,
     pub in_ledger: Option<Lineage>,
-    /// Never empty. The ledger's head descends from none of them, and none from another.
+    /// Never empty. The ledger's head descends from none of them, and none from another, unless its history is missing.
     pub lost: Vec<Branch>,
     /// The hosts that some head names, and that have not answered.
     silent: BTreeSet<HostName>,
@@ -62,8 +62,11 @@ pub enum Obstacle {
 
 impl Dispute {
     /// `None` if the ledger has deleted the tenant, or lacks nothing that matters of what the hosts have `seen`.
+    ///
+    /// Without its history, a host refuses a head that `in_ledger` does not reach, whatever the other hosts could prove.
     pub(super) fn new(
         mut in_ledger: Option<Lineage>,
+        has_history: bool,
         seen: Vec<(Place, Lineage)>,
         answered: &BTreeSet<HostName>,
     ) -> Option<Self> {
@@ -74,6 +77,7 @@ impl Dispute {
             None if seen.iter().all(|lineage| lineage.head().is_deleted()) => return None,
             _ => {}
         }
+        let by_itself = in_ledger.clone().filter(|_| !has_history);
         // Newest first, so that each one that is learnt from can lead on to the next.
         let mut known: Vec<_> = seen.iter().chain(&in_ledger).cloned().collect();
         known.sort_by_key(|lineage| std::cmp::Reverse(lineage.head().generation().number));
@@ -90,7 +94,10 @@ impl Dispute {
         for (place, lineage) in places.iter().zip(&seen) {
             let (head, host) = (lineage.head(), place.host.clone());
             let has = |other: &Lineage| other.has(&head.last) == Some(true);
-            if in_ledger.iter().any(has) || seen.iter().any(|other| other.head() != head && has(other)) {
+            let is_unproved = by_itself.as_ref().is_some_and(|it| it.has(&head.last).is_none());
+            let is_passed =
+                in_ledger.iter().any(has) || seen.iter().any(|other| other.head() != head && has(other));
+            if is_passed && !is_unproved {
                 continue;
             }
             match lost.iter_mut().find(|branch| branch.lineage.head() == head) {

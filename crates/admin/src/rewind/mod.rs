@@ -15,6 +15,7 @@ use futures::{StreamExt, TryStreamExt, future::join_all, stream};
 use keelbox_chain::{FenceKind, Head, HostName, Lineage, Record, TenantId, TenantName};
 pub use keelbox_enclave::LEDGER_WENT_BACK;
 use keelbox_enclave::admin::{Lost, Order, Outcome, Reinstatement};
+use keelbox_ledger_client::HistoryError;
 use keelbox_wire::rpc;
 
 pub use self::choice::{Branch, Dispute, Disputed, Keep, Obstacle};
@@ -78,14 +79,15 @@ impl Admin {
         let mut tenants = Vec::new();
         for (tenant, seen) in seen {
             let end = self.end_of_chain(&name, tenant, head.clone()).await?;
-            let mut in_ledger = end.as_ref().map(Lineage::of);
+            let (mut in_ledger, mut has_history) = (end.as_ref().map(Lineage::of), true);
             if let Some(lineage) = &mut in_ledger
                 && seen.iter().any(|(_, seen)| lineage.has(&seen.head().last).is_none())
             {
-                let fences = self.of_ledger(self.ledger.fences(lineage.head())).await?.unwrap_or_default();
-                *lineage = Lineage::read(&fences, lineage.head());
+                let fences = self.of_ledger(self.ledger.fences(lineage.head())).await?;
+                has_history = fences != Err(HistoryError::Missing);
+                *lineage = Lineage::read(&fences.unwrap_or_default(), lineage.head());
             }
-            tenants.extend(Dispute::new(in_ledger, seen, answered));
+            tenants.extend(Dispute::new(in_ledger, has_history, seen, answered));
         }
         Ok(Disputed {
             name,

@@ -104,10 +104,11 @@ impl Host {
             let refuses = match &in_ledger {
                 None => true,
                 Some(end) => {
-                    let lineage = self.lineage(end, seen, &check.branches).await;
+                    let (lineage, has_history) = self.lineage(end, seen, &check.branches).await;
                     let is_earlier = seen.era() < end.era();
                     // With no proof either way, the fences since have outlived their retention, which an honest ledger's do.
-                    let has = lineage.has(&seen.last).unwrap_or(seen.era() <= end.era());
+                    // Fences that are only missing excuse nothing.
+                    let has = lineage.has(&seen.last).unwrap_or(has_history && seen.era() <= end.era());
                     if has || end.is_deleted() || (is_earlier && lineage.has_writes_of(branch)) {
                         self.heads.seen.settle(seen, &lineage);
                         continue;
@@ -122,17 +123,19 @@ impl Host {
     }
 
     /// The lineage of `end` back to `seen`, from the ledger's history if what is `known` does not reach so far.
-    async fn lineage(&self, end: &Head, seen: &Head, known: &[Lineage]) -> Lineage {
+    /// With false if that history could not be read.
+    async fn lineage(&self, end: &Head, seen: &Head, known: &[Lineage]) -> (Lineage, bool) {
         let mut lineage = Lineage::of(end);
         known.iter().for_each(|branch| lineage.learn_from(branch));
         while lineage.has(&seen.last).is_none() && !end.is_deleted() {
             match self.ledger.fences(end).await {
                 Err(HistoryError::Expired) => continue,
-                fences => lineage.learn_from(&Lineage::read(&fences.unwrap_or_default(), end)),
+                Err(HistoryError::Missing | HistoryError::Forbidden) => return (lineage, false),
+                Ok(fences) => lineage.learn_from(&Lineage::read(&fences, end)),
             }
             break;
         }
-        lineage
+        (lineage, true)
     }
 
     /// Checks every head that was seen of a group's tenants. One read covers those that the ledger gives this host.
