@@ -58,7 +58,8 @@ def main() -> None:
     parser.add_argument("keelbox", help="the program")
     parser.add_argument("folder", type=Path, help="a new folder for the fleet and the record")
     parser.add_argument("--rounds", type=int, default=1, help="how often each fault is played")
-    parser.add_argument("--replicas", type=int, default=3, help="the size of the ledger's group")
+    parser.add_argument("--replicas", type=int, default=3, help="the ledger's, all in each group")
+    parser.add_argument("--groups", type=int, default=1, help="the ledger's groups")
     parser.add_argument("--brief", action="store_true", help="three faults, under a light load")
     parser.add_argument("--only", nargs="+", metavar="FAULT", help="play only the faults of these names")
     args = parser.parse_args()
@@ -74,7 +75,8 @@ def main() -> None:
             return process
 
         # Seven hosts are two cells and a spare.
-        flags = ["--hosts", 4 if args.brief else 7, "--tenants", 10, "--ledger-replicas", args.replicas]
+        flags = ["--hosts", 4 if args.brief else 7, "--tenants", 10]
+        flags += ["--ledger-replicas", args.replicas, "--ledger-groups", args.groups]
         dev = start(keelbox, "dev", "--dir", folder, *flags, stdout=subprocess.DEVNULL)
         while not cluster_file.exists():
             assert dev.poll() is None

@@ -3,6 +3,7 @@
 import errno
 import hashlib
 import multiprocessing
+import random
 import shutil
 import subprocess
 import time
@@ -48,6 +49,15 @@ def await_refusal(fleet: Fleet, name: str) -> None:
         time.sleep(0.3)
 
 
+def try_with_a_silent_holder(fleet: Fleet, run: Run, name: str) -> None:
+    """It may have seen more than the others, so the choice is the operator's."""
+    holder = random.choice([host for host in fleet.hosts if (host.disk / "tenants" / name).exists()])
+    with paused([holder.pid]):
+        done = run.command("--timeout", "5s", "reinstate", name, "--yes")
+    assert done.returncode == 3 and holder.name in done.stdout + done.stderr, done
+    await_refusal(fleet, name)
+
+
 def rewind_the_ledger(fleet: Fleet, run: Run) -> None:
     """Reinstating brings back writes, receipts, lifetimes, a new tenant, a deletion and a new secret."""
     login, deleted, old_secret = (run.create(REWOUND) for _ in range(3))
@@ -78,6 +88,7 @@ def rewind_the_ledger(fleet: Fleet, run: Run) -> None:
         assert run.command("tenant", "create", born.name).returncode, "a lost tenant's name was given away"
         for dead in ended:
             run.knock(dead)
+        try_with_a_silent_holder(fleet, run, born.name)
         run.order("reinstate", "--yes")
         fleet.await_whole()
         for dead in ended * 3:
@@ -87,7 +98,7 @@ def rewind_the_ledger(fleet: Fleet, run: Run) -> None:
 
 
 def shuffle_disks_with_no_labels(fleet: Fleet, run: Run) -> None:
-    """Every host starts on the next one's disk, as it could in 0.3.0. Putting them back loses nothing."""
+    """Every host starts on a disk of another cell, as it could in 0.3.0. Putting them back loses nothing."""
 
     def restart_with_disks_of(hosts: list[Node]) -> None:
         kill(*hosts)
@@ -97,11 +108,14 @@ def shuffle_disks_with_no_labels(fleet: Fleet, run: Run) -> None:
         for host in hosts:
             host.start()
 
+    cells = [cell["members"] for cell in fleet.status()["cells"]]
+    seats = {name: (seat, number) for number, cell in enumerate(cells) for seat, name in enumerate(cell)}
+    in_turn = sorted(fleet.hosts, key=lambda host: seats.get(host.name, (0, -1)))
     with loaded(run, [run.create(MISPLACED) for _ in fleet.hosts]):
         time.sleep(2)
-        restart_with_disks_of(fleet.hosts)
+        restart_with_disks_of(in_turn)
         time.sleep(12)
-        restart_with_disks_of(fleet.hosts[::-1])
+        restart_with_disks_of(in_turn[::-1])
         fleet.await_whole()
 
 

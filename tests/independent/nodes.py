@@ -183,7 +183,7 @@ class Fleet:
             time.sleep(2)
             shown = self.status()
             ailing = [row for row in shown["tenants"] if row["state"] != "serving" or row["copies"] < 3]
-            for name, replica in shown["ledger"][0]["replicas"]:
+            for name, replica in (it for group in shown["ledger"] for it in group["replicas"]):
                 if not replica or replica["state"] not in ("leader", "follower"):
                     ailing.append({name: replica})
             if shown["tenants"] and not ailing:
