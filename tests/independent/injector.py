@@ -7,7 +7,7 @@ import threading
 import time
 from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import ExitStack, contextmanager
+from contextlib import ExitStack, contextmanager, suppress
 from functools import partial
 from pathlib import Path
 
@@ -17,6 +17,7 @@ from check import LATEST_START
 from nodes import HOSTS, PATIENCE, RACES, Fleet, Node, kill, paused, put_back, rotate_disks, set_race
 from record import Run, insist
 from retries import append_with_retries
+from stock import BROKEN
 
 
 def hold() -> None:
@@ -172,6 +173,36 @@ class Injector:
         for load in loads:
             load.result()
 
+    def hold_back_an_exec(self, _: Node) -> None:
+        """It sticks on its way to an owner that then hands over, and arrives after the client has gone on."""
+        login = self.run.create()
+        client = self.run.client(login)
+        [row] = [row for row in self.fleet.status()["tenants"] if row["name"] == login.name]
+        owner = next(host for host in self.fleet.hosts if host.name == row["host"])
+        relay, heir = random.sample([host for host in self.fleet.hosts if host is not owner], 2)
+        with self.fleet.detour(relay, owner) as link:
+            self.fleet.await_whole()
+            client.host = next(it for it in self.fleet.cluster["hosts"] if it["name"] == relay.name)
+            with suppress(*steps.FAILURES):
+                client.connect()
+                steps.append(client)
+                event = client.begin("log:append", "write", id=steps.new_id())
+                client.call("MULTI")
+                client.call("APPEND", "append", event["id"])
+                with paused([link]):
+                    client.send(("EXEC",))
+                    self.run.order("tenant", "move", login.name, "--to", heir.name)
+                    try:
+                        client.end(event | {"length": client.reply()[0]})
+                    except steps.FAILURES as error:
+                        client.end(event, error)
+                        if isinstance(error, BROKEN):
+                            raise
+                    steps.append(client)
+            time.sleep(2)
+        client.change_host()
+        insist(client, partial(steps.read, key="append", kind="final"))
+
     def minority_with(self, replica: Node) -> list[Node]:
         others = [other for other in self.fleet.replicas if other is not replica]
         return [replica, *random.sample(others, len(others) // 2 - 1)]
@@ -263,6 +294,7 @@ OF_HOSTS: list[Fault] = [
     Injector.kill_all,
     Injector.lose_for_good,
     Injector.crash_through_a_lifetime,
+    Injector.hold_back_an_exec,
 ]
 OF_REPLICAS: list[Fault] = [
     *OF_ANY_NODE,

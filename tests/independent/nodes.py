@@ -159,6 +159,22 @@ class Fleet:
         self.routes.setdefault(source, []).append(f"--via={address}={listen}")
 
     @contextmanager
+    def detour(self, source: Node, target: Node) -> Iterator[int]:
+        """Restarts a host with its way to another through a relay, whose process id it gives."""
+        with ExitStack() as stack:
+            self.relay(source.name, target.name, target.listen["peers"], stack)
+            try:
+                self.restart(source, self.routes[HOSTS] + self.routes.pop(source.name))
+                yield self.relays[source.name, target.name].pid
+            finally:
+                self.restart(source, self.routes[HOSTS])
+
+    def restart(self, host: Node, routes: list[str]) -> None:
+        kill(host)
+        host.routes = routes
+        host.start()
+
+    @contextmanager
     def split(self, *sides: list[str]) -> Iterator[None]:
         """Nothing passes between two sides. What was under way arrives afterwards."""
         links = [link for one, other in permutations(sides, 2) for link in product(one, other)]
