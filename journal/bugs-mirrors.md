@@ -19,3 +19,4 @@
 | Nothing limited the journal files that are kept for failed syncs. A folder that failed at each turn left one more each time (30 after 30 failures), on the disk that all tenants share. Each was also read through at every turn, even with no folder to write to. The journal now takes nothing while four are kept | Reading the code | `a_disk_whose_syncs_keep_failing_does_not_fill_with_kept_journal_files` |
 | A hang did not count against being well, so a host that woke was handed its tenants at once, not after 10 s. If it was still ending its old generation, which can wait 5 s for a mirror, the hand-over failed after the tenant had drained: a second outage, of 2 s. A machine whose clock stood still while it was frozen still cannot tell | The independent check | `a_host_that_wakes_from_a_hang_is_not_handed_its_tenants_until_it_has_been_well` |
 | The search past damage in a journal file read 256 KiB again at each false match. A file cut to one byte under its writer has an epoch of zeros, which matches everywhere: 1 MiB took 115 s to replay, and the mirror answered nothing meanwhile. A file is now given up after 64 damaged places | The independent check, reading the code | `a_file_whose_epoch_is_zeros_is_not_searched_again_from_every_byte` |
+| A mirror's disk was emptied while it ran, which took its label and heads, and a bit then flipped in the only sealed key in its new log. At each start it took the disk for another fleet's and exited, so a tenant with two hosts took no write. A key that opens with one byte changed now counts as the fleet's own. Wider damage to every key still stops the host until the operator moves the log: ignoring a lone key would let a start erase another fleet's write | The simulator, seed 30441240 | `a_damaged_key_in_the_log_does_not_make_a_disk_another_fleets` |

@@ -11,6 +11,9 @@ use keelbox_region::Store;
 use keelbox_seal::{FleetKey, Label};
 use keelbox_store::Log;
 
+/// More than any sealed key takes. It bounds the search for a damaged byte.
+const MAX_SEALED_KEY_BYTES: usize = 128;
+
 /// Blocking. Fails, having changed nothing, on the disk of another node or fleet. A disk with no copies is labelled now,
 /// and one from an earlier release once its copies prove to be this host's.
 pub(crate) fn claim(machine: Machine, dir: &Path, label: &Label, keys: &FleetKey) -> io::Result<()> {
@@ -24,15 +27,23 @@ pub(crate) fn claim(machine: Machine, dir: &Path, label: &Label, keys: &FleetKey
     let mut try_key = |tenant: TenantId, sealed: &[u8]| {
         if keys.unseal_key(tenant, sealed).is_ok() { &mut own } else { &mut foreign }.insert(tenant);
     };
-    let mut has_log = false;
+    let mut first_logged = None;
     Log::sealed_keys(&store, |tenant, sealed| {
-        has_log = true;
+        first_logged.get_or_insert_with(|| (tenant, sealed.to_vec()));
         try_key(tenant, sealed);
     });
     for (lineage, _) in keelbox_mirror::saved_heads(&store).unwrap_or_default() {
         if lineage.head().verify().is_ok() {
             try_key(lineage.head().tenant(), &lineage.head().descriptor().sealed_key);
         }
+    }
+    let has_log = first_logged.is_some();
+    // The log has no checksum, and may hold a single key.
+    if own.is_empty()
+        && let Some((tenant, sealed)) = first_logged
+        && opens_but_for_a_byte(keys, tenant, &sealed)
+    {
+        own.insert(tenant);
     }
     // Copies that no head explains may be this host's, on a disk that another fleet has once run on.
     let mut copies = names.iter().flatten().flat_map(|name| store.ids(name).unwrap_or_default());
@@ -45,4 +56,17 @@ pub(crate) fn claim(machine: Machine, dir: &Path, label: &Label, keys: &FleetKey
         drop(label.put_on(&*machine.disk, dir));
     }
     Ok(())
+}
+
+/// Whether a sealed key is this fleet's with one byte damaged. Another fleet's never passes. Nor does one with wider
+/// damage, which cannot be told from it: a wrong refusal stops a host, but a wrong start erases writes.
+fn opens_but_for_a_byte(keys: &FleetKey, tenant: TenantId, sealed: &[u8]) -> bool {
+    sealed.len() <= MAX_SEALED_KEY_BYTES
+        && (0..sealed.len()).any(|at| {
+            let mut guess = sealed.to_vec();
+            (0..=u8::MAX).any(|byte| {
+                guess[at] = byte;
+                keys.unseal_key(tenant, &guess).is_ok()
+            })
+        })
 }

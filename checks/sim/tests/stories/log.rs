@@ -132,3 +132,31 @@ fn a_clean_stop_leaves_everything_in_the_folders() {
         fleet.restart(host);
     });
 }
+
+/// With no label and no heads, only the keys in the log say whose the disk is.
+#[test]
+fn a_damaged_key_in_the_log_does_not_make_a_disk_another_fleets() {
+    play(Shape { hosts: 2, copies: 2, tenants: 1, ..Shape::default() }, |fleet, host| {
+        let key = fleet.head(0).unwrap().descriptor().sealed_key.clone();
+        let mirror = fleet.hosts[1];
+        fleet.run_for(2000);
+        insist(fleet, host, Request::Put(1));
+        fleet.world.kill(mirror);
+        let (disk, mut damaged) = (fleet.world.disk(mirror).clone(), 0);
+        for lost in ["/disk/label", "/disk/heads"] {
+            disk.rewind(&Snapshot::default(), lost.as_ref());
+        }
+        for file in disk.files(LOG.as_ref()) {
+            let flip = |bytes: &mut Vec<u8>| {
+                while let Some(at) = bytes.windows(key.len()).position(|it| it == &key[..]) {
+                    bytes[at + key.len() / 2] ^= 0x11;
+                    damaged += 1;
+                }
+            };
+            disk.tamper(&file, flip).unwrap();
+        }
+        assert!(damaged > 0);
+        fleet.restart(mirror);
+        insist(fleet, host, Request::Put(2));
+    });
+}
