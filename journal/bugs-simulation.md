@@ -29,3 +29,14 @@ size does not show that none is left.
 Seed 20000355 at `3dcae41` left a tenant with no owner for 100 s. A leader tells a host how long ago its quorum last answered. A group of one replica
 has no follower to send heartbeats to, so that time stood still while nothing was written. The mirrors took the ledger for out of reach, and a host
 that does not hear the ledger takes nothing over. A lone voter now counts as its own quorum. The first guess, the two-minute sweep of heads, was wrong.
+
+## One failed read passed for a ledger that had gone back
+
+Seeds 30262049 and 31001291 at `6f343ae` (2 of 120,720) refused a healthy tenant. No write was lost, and nothing was removed. A host started with a head
+more than four fences old, and asked for the fences in between just as the only replica's disk failed a read. The replica said that the file was missing,
+and since `6f343ae` a head that only missing history could vouch for refuses its tenant.
+
+A replica now answers "not yet" for the first minute of a disk's errors on a volume, so the reader asks again. A file that is absent or fails its check is
+still missing at once. Waiting in the host was not built: it cannot tell the two apart, and `audit` and `reinstate` had the same fault. Waiting for good
+would leave a bad sector with no `reinstate`. The minute is a judgement, and counts from the first error since the volume was last scrubbed or fetched.
+The tests are the two `read_errors_that_..._missing_history` in `rewound_ledger.rs`.

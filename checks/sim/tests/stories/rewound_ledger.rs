@@ -5,7 +5,7 @@ use std::path::Path;
 use keelbox_admin::rewind::{Keep, Obstacle};
 use keelbox_chain::Lineage;
 use keelbox_enclave::{Condition, Error, LEDGER_WENT_BACK};
-use keelbox_machine::memory::{Loss, Snapshot};
+use keelbox_machine::memory::{Faults, Loss, Snapshot};
 use keelbox_sim::{
     Fleet, Request, Shape,
     world::{Millis, Site},
@@ -238,15 +238,20 @@ fn a_mirror_that_has_missed_many_fences_takes_them_for_no_dispute() {
     });
 }
 
-/// Boots the tenant more often than a fence names ancestors, and starts `away` once no replica can read the fences.
-/// It must refuse the tenant until a reinstatement by default.
-fn assert_refused_without_history(fleet: &mut Fleet, owner: Site, away: Site) {
+/// Boots the tenant more often than a fence names ancestors.
+fn outrun_ancestors(fleet: &mut Fleet, owner: Site) {
     for _ in 0..6 {
         let before = generation(fleet);
         fleet.restart(owner);
         assert!(fleet.run_until(|fleet| generation(fleet) > before));
         fleet.run_for(1000);
     }
+}
+
+/// Starts `away` once it needs the fences, and no replica can read them.
+/// It must refuse the tenant until a reinstatement by default.
+fn assert_refused_without_history(fleet: &mut Fleet, owner: Site, away: Site) {
+    outrun_ancestors(fleet, owner);
     let of = |&replica: &Site| {
         fleet.world.disk(replica).files(Path::new("/")).into_iter().map(move |it| (replica, it))
     };
@@ -297,6 +302,39 @@ fn missing_history_of_an_honest_ledger_needs_no_choice() {
         fleet.run_for(SAVED);
         fleet.world.kill(fleet.hosts[2]);
         assert_refused_without_history(fleet, host, fleet.hosts[2]);
+    });
+}
+
+/// Starts a host that needs the fences while the only replica's disk fails every read, and plays `rest` with that host.
+fn with_read_errors(rest: impl Fn(&mut Fleet, Site)) {
+    play(Shape { volume_bytes: 1024, replicas: 1, ..mirrored() }, |fleet, owner| {
+        let (away, disk) = (fleet.hosts[2], fleet.world.disk(fleet.replicas[0]).clone());
+        fleet.run_for(SAVED);
+        fleet.world.kill(away);
+        outrun_ancestors(fleet, owner);
+        disk.set_faults(Faults { read: 1.0, ..Faults::default() });
+        fleet.restart(away);
+        fleet.run_for(SAVED);
+        assert!(!has_noticed(fleet, away));
+        rest(fleet, away);
+        disk.set_faults(Faults::default());
+        assert_served(fleet);
+    });
+}
+
+#[test]
+fn read_errors_that_pass_are_not_taken_for_missing_history() {
+    with_read_errors(|_, _| {});
+}
+
+#[test]
+fn read_errors_that_last_are_taken_for_missing_history() {
+    with_read_errors(|fleet, away| {
+        fleet.run_for(64_000);
+        assert!(has_noticed(fleet, away));
+        fleet.exposed.extend(fleet.names.clone());
+        reinstate(fleet).unwrap();
+        assert_served(fleet);
     });
 }
 

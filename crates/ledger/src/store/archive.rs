@@ -8,16 +8,18 @@ use std::{
     io,
     ops::Range,
     sync::Arc,
+    time::Duration,
 };
 
 use bytes::Bytes;
 use keelbox_chain::{Generation, Record, Slot, TenantId};
-use keelbox_machine::Open;
+use keelbox_machine::{Open, is_bad_block};
 use parking_lot::Mutex;
+use tokio::time::Instant;
 
 use super::{
     Store,
-    folder::{Folder, read_range},
+    folder::{Folder, is_lost, read_range},
     volume::{self, Wanted},
 };
 use crate::{
@@ -29,6 +31,8 @@ use crate::{
 pub(crate) const FETCH_BYTES: u64 = 1 << 20;
 /// The most records in one page of history, and the most volumes that are searched for it.
 const PAGE: (usize, u64) = (2048, 64);
+/// How long a disk's read errors are taken to be passing. It covers the reset of a device.
+const DISK_PATIENCE: Duration = Duration::from_secs(60);
 
 /// All its calls that return `io::Result` block.
 pub(crate) struct Archive {
@@ -42,7 +46,9 @@ enum Holding {
     Memory(Arc<Runs>),
     File,
     /// The file stays until a good copy replaces it, since most of it can still be read.
-    Damaged,
+    Damaged {
+        since: Instant,
+    },
 }
 
 impl Archive {
@@ -74,7 +80,9 @@ impl Archive {
     /// Those of the volumes that have to come from another replica.
     pub fn missing(&self, tier: Tier, numbers: Range<u64>) -> BTreeSet<u64> {
         let held = self.held.lock();
-        numbers.filter(|&number| matches!(held.get(&(tier, number)), None | Some(Holding::Damaged))).collect()
+        numbers
+            .filter(|&number| matches!(held.get(&(tier, number)), None | Some(Holding::Damaged { .. })))
+            .collect()
     }
 
     /// Removes the volumes before `first`, which the group has let expire.
@@ -93,7 +101,7 @@ impl Archive {
         self.noting_damage(id, file.and_then(|file| volume::verify(&self.folder, id, &file)))?;
         // The fault may have passed, or an operator may have put back a file that no peer had.
         self.held.lock().entry(id).and_modify(|holding| {
-            if matches!(holding, Holding::Damaged) {
+            if matches!(holding, Holding::Damaged { .. }) {
                 *holding = Holding::File;
             }
         });
@@ -120,9 +128,16 @@ impl Archive {
             && let Some(holding @ Holding::File) = self.held.lock().get_mut(&id)
         {
             tracing::warn!(folder = %self.folder, %error, ?id, "a volume cannot be read, and will be fetched again");
-            *holding = Holding::Damaged;
+            *holding = Holding::Damaged { since: Instant::now() };
         }
         result
+    }
+
+    /// Whether `error` is the disk's and recent, so that it says nothing of the file yet.
+    fn may_pass(&self, id: VolumeId, error: &io::Error) -> bool {
+        // A device that is being reset gives the same error as a bad block.
+        (is_bad_block(error) || !is_lost(error))
+            && matches!(self.held.lock().get(&id), Some(Holding::Damaged { since }) if since.elapsed() < DISK_PATIENCE)
     }
 }
 
@@ -160,8 +175,10 @@ impl Store {
             } else {
                 self.archive.read((tier, number), tenant, &wanted)
             };
-            let Ok(found) = found else { return self.absent(tier, number) };
-            records.extend(found);
+            match found {
+                Ok(found) => records.extend(found),
+                Err(error) => return self.absent(tier, number, &error),
+            }
             let next = records.last().map_or(*slots.start(), |last: &Record| last.slot().next());
             if next > until {
                 break;
@@ -181,7 +198,8 @@ impl Store {
         }
         match (self.last_up_to(tenant, Tier::Anchors, slot), fence) {
             (Finding::Holder(anchor), _) if anchor.slot() == slot => Finding::Holder(anchor),
-            (unsure @ (Finding::Missing | Finding::NotYet), _) | (_, unsure @ Finding::Missing) => unsure,
+            (unsure @ (Finding::Missing | Finding::NotYet), _)
+            | (_, unsure @ (Finding::Missing | Finding::NotYet)) => unsure,
             _ => Finding::Expired,
         }
     }
@@ -196,15 +214,17 @@ impl Store {
             let Some(number) = numbers.next() else { return Finding::Expired };
             match self.archive.read((tier, number), tenant, &wanted) {
                 Ok(records) => found = records,
-                Err(_) => return self.absent(tier, number),
+                Err(error) => return self.absent(tier, number, &error),
             }
         }
         Finding::Holder(found.remove(0))
     }
 
     /// What to say of a volume that could not be read. It may have expired a moment ago.
-    fn absent(&self, tier: Tier, number: u64) -> Finding {
-        if self.state.lock().catalogue(tier).retained().contains(&number) {
+    /// `Missing` can make a host refuse a tenant, so one failed read is not enough for it.
+    fn absent(&self, tier: Tier, number: u64, error: &io::Error) -> Finding {
+        let is_retained = self.state.lock().catalogue(tier).retained().contains(&number);
+        if is_retained && !self.archive.may_pass((tier, number), error) {
             Finding::Missing
         } else {
             Finding::NotYet
