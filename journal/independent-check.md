@@ -225,6 +225,49 @@ logs both its tenants are refused, so it does test their replay. It could not be
 time, and would resume there. So it was made on a day in the past, and the test sets the nodes' and the S3 client's clocks an hour later. That also lets
 some lifetimes end across the upgrade. In four mixes of old and new nodes, `status` and the logs named the other release as the cause.
 
+## The seventh check, of `494043c`
+
+Time by majority, disks' labels, removal on proof, eras, the volume's one cache, the rules for clients that retry and the floor of a full disk were new.
+A model that wrote none of them added a fault or a rule for each. Most of these faults have a release or a build with the bug, so each of those was tried on it:
+
+| New fault | On the code with the bug |
+|---|---|
+| A minority's two clocks race, crawl, stop or jump | 0.3.0: 278 keys went early, and 45 times two clients held one lock. The hostile host objected too |
+| The ledger stalls under redis-py's own retries | 0.3.0: 12 writes landed whose caller was told `TRYAGAIN`, after the client had timed out and tried again |
+| Every host starts on another's disk, with no label | 0.3.0: tenants stayed refused once the disks were back |
+| A relayed `EXEC` is held back across a move | `225151e`: it passed the connection's next write, both times |
+| Writes, stores and punches in one page | 0.3.0 passed. One thread does all three, so this finds no race; the volumes' storms do |
+| Full disks; two twins in a group of five; a silent holder | Not tried on older code |
+
+Two of them were too weak at first. Passing each disk to the next host by name left 0.3.0 a copy in every cell, so the disks now cross cells. And the rule for a
+connection's order found nothing in all the runs of `225151e` below, though that commit has the bug. It took a fault aimed at it.
+
+| Code | Run | Hostile host: operations, acknowledged writes | Recorder: requests, acknowledged writes | Violations |
+|---|---|---|---|---:|
+| `225151e` | Five machines, groups of three: 265 s of planned faults, then 160 s of random ones | 730,062; 338,560 | 166,687; 83,629 | 0 |
+| `225151e` | The same machines and faults, groups of five | 705,194; 327,902 | 174,071; 87,124 | 0 |
+| `225151e` | One machine, a group of three | 500,514; 233,399 | 176,296; 85,945 | **1** |
+| `225151e` | One machine, a group of five | 623,286; 289,078 | 164,345; 78,757 | **1** |
+| Before `ea755a8` | One machine, four groups of three | 564,056; 260,154 | 209,755; 101,137 | **8** |
+| `494043c` | One machine, four groups of three | 562,582; 259,862 | 198,183; 97,154 | 0 |
+| `494043c` | One machine, a group of five | 536,823; 249,784 | 201,484; 96,996 | 0 |
+
+No write was lost in any. On the separate machines no node logged an error or panicked.
+
+**Each violation was a right secret that got `WRONGPASS`.** The ledger had gone back to before the tenant was made, and a host with no copy had just started, so
+no holder had told it yet. [The design](eras.md) had accepted that second, but the manual says that hosts refuse such a tenant, and a client takes `WRONGPASS` as final.
+The check was left as it was. A host that has just started now asks the others first (`ea755a8` to `e1a4a18`).
+
+**With no leader, one lifetime stops its whole tenant.** The manual said that most reads and writes go on. With every link between replicas cut, seven or eight of the
+hostile host's ten tenants wrote nothing from about two seconds in until there was a leader again, plain writes included. The check's own tenant sends only plain
+requests, so it had never shown this. No answer was wrong, and 0.3.0 also ends such a generation. The manual now says so. Turning the dated write away
+before it runs might spare the rest; that was not tried.
+
+The fleet that 0.3.0 left in a power cut (`tests/clients/upgrades/0.3.0.tar.xz`) was made as 0.2.0's was, and opens whole.
+
+Not checked: a forked chain with `reinstate --keep`, zones, go-redis itself, a greedy tenant's neighbours, and the search for secrets. The separate machines were not
+used again after the last fixes.
+
 ## Tests that were changed after they failed
 
 The verdicts are model-labelled. "Draft" means that the failing version was never committed, so only the present test
