@@ -13,6 +13,7 @@ what is true now, and [the architecture page](../docs/architecture.md#the-rules)
 | [host-log](host-log.md) | One log and one sync for all the tenants of a host |
 | [committer](committer.md) | One task takes all of a host's writes from memory to the ledger, in batches that follow the load |
 | [tick](tick.md) | One pace for a host, in place of three queues, and what it gives on a fleet |
+| [crew](crew.md) | One thread runs the write path until the load needs more. It is a trade |
 | [riding](riding.md) | Commits do not ride to the ledger with their anchors. A trial gained too little |
 | [two-holders](two-holders.md) | A commit is durable on any two holders, and goes to both mirrors at once |
 | [host-capacity](host-capacity.md) | Tenants' tasks are polled from the fair queue, and each tenant has one lock |
@@ -43,6 +44,7 @@ what is true now, and [the architecture page](../docs/architecture.md#the-rules)
 | [pair-links](pair-links.md) | One link for each pair of hosts, and the gap between its messages. The tick has replaced that gap |
 | [leftovers](leftovers.md) | A copy is removed only on proof, and a disk names its host |
 | [trunks](trunks.md) | Relayed connections share a few links |
+| [tenants-on-a-host](tenants-on-a-host.md) | A host's memory limits its copies, and a failover's cost grows in proportion |
 | [failover](failover.md) | A takeover follows evidence from two observers, not a fixed silence |
 
 ## The ledger
@@ -64,6 +66,7 @@ what is true now, and [the architecture page](../docs/architecture.md#the-rules)
 | [ledger-time](ledger-time.md) | The fleet's time comes from a majority of the replicas' clocks, and never goes back |
 | [ledger-speed](ledger-speed.md) | How many rounds a leader has under way, and why elections are our own |
 | [ledger-failures](ledger-failures.md) | A leader that is killed, hung or out of the hosts' reach is replaced on evidence |
+| [starting-groups](starting-groups.md) | A starting host reads only the groups that its disk points to |
 | [ledger-links](ledger-links.md) | A host keeps links only to the groups that it needs, and paces them by the queue that it measures |
 
 ## Records and files
@@ -127,6 +130,8 @@ what is true now, and [the architecture page](../docs/architecture.md#the-rules)
 | [write-speed](write-speed.md) | Each trial on a write's wait and a host's rate, with every run |
 | [other-paths](other-paths.md) | The same for S3, the other Redis commands and the Rust API |
 | [regressions-since-the-release](regressions-since-the-release.md) | Why a crowd could not log in and pipelines had slowed, and what is still unexplained |
+| [figures-0.3.0](figures-0.3.0.md), [figures-0.4.0](figures-0.4.0.md) | Each release's runs on one machine, beside the release before |
+| [fleet-0.4.0](fleet-0.4.0.md) | Every run of 0.4.0 on a quarter of the fleet and on all of it, and where the wait goes |
 | [fleet-scale](fleet-scale.md) | The steps to 300 hosts, where the limit is packets |
 
 ## Bugs

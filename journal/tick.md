@@ -41,8 +41,12 @@ only within one, and read the median and the processor time before the p99. Proc
 | | The same with one thread for a host; three runs | | 43.0 to 44.3 / 72 to 79 | 549 to 558 | 1.2 to 1.4 |
 | | Two threads, and three groups on the same three machines; four runs | | 44.8 to 46.1 / 73 to 86 | 637 to 647 | 2.1 to 2.5 |
 
+[The fleet's page](fleet-0.4.0.md) has the finished build.
+
 ## Wrong guesses
 
+- **That a tick may seal for a whole period.** With one copy at 100,000 writes a second, the committer then heard of each sync late, which lengthened the period to its bound. The p99 went from 48 ms to 57.
+  A tick now sends what it has after the witnesses' gap or 250 µs, and the next follows at once (`b0514a4`). That fix has not been timed.
 - **That a shorter gap is quicker once the replica is cheap.** From a period of 15 ms to one of 3, the wait for the tick fell by 6 ms, and the wait at the witness rose by 4. Its loop was at three quarters of a
   core, and took 2 ms a turn.
 - **That more groups on a machine help, since each has a loop.** A question was held 1.4 ms in place of 2.0. But each loop asked for a shorter gap, the machine's one tunnel took half as many messages again,
