@@ -225,7 +225,7 @@ logs both its tenants are refused, so it does test their replay. It could not be
 time, and would resume there. So it was made on a day in the past, and the test sets the nodes' and the S3 client's clocks an hour later. That also lets
 some lifetimes end across the upgrade. In four mixes of old and new nodes, `status` and the logs named the other release as the cause.
 
-## The seventh check, of `494043c`
+## The seventh check, of `8cd172e`
 
 Time by majority, disks' labels, removal on proof, eras, the volume's one cache, the rules for clients that retry and the floor of a full disk were new.
 A model that wrote none of them added a fault or a rule for each. Most of these faults have a release or a build with the bug, so each of those was tried on it:
@@ -251,6 +251,7 @@ connection's order found nothing in all the runs of `225151e` below, though that
 | Before `ea755a8` | One machine, four groups of three | 564,056; 260,154 | 209,755; 101,137 | **8** |
 | `494043c` | One machine, four groups of three | 562,582; 259,862 | 198,183; 97,154 | 0 |
 | `494043c` | One machine, a group of five | 536,823; 249,784 | 201,484; 96,996 | 0 |
+| `8cd172e` | One machine, four groups of three | 564,919; 264,609 | 228,726; 112,435 | 0 |
 
 No write was lost in any. On the separate machines no node logged an error or panicked.
 
