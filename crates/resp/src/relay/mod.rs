@@ -149,9 +149,20 @@ async fn greet(
                 None => return Err(io::Error::from(io::ErrorKind::UnexpectedEof)),
             }
         }
-        Ok(Ok(greeting))
+        Ok(Ok((greeting.split_to(followed), greeting)))
     };
-    Ok(timeout(OWNER_ANSWER_LIMIT, greeted).await??.map(|greeting| Upstream { stream, owner, greeting }))
+    let greeted = timeout(OWNER_ANSWER_LIMIT, greeted).await??;
+    Ok(greeted.map(|(greeting, rest)| Upstream { stream: put_back(rest, stream), owner, greeting }))
+}
+
+/// An owner that loses the tenant just after a login sends its last word in the same packet. That is for the relay: the
+/// client would take it for the reply to its first request, and each later reply for the next one's.
+fn put_back(bytes: BytesMut, stream: Stream) -> Stream {
+    if bytes.is_empty() {
+        return stream;
+    }
+    let (reader, writer) = tokio::io::split(stream);
+    Box::new(tokio::io::join(io::Cursor::new(bytes).chain(reader), writer))
 }
 
 impl Relay {
@@ -368,7 +379,24 @@ fn impatient(client: impl AsyncWrite) -> impl AsyncWrite {
 
 #[cfg(test)]
 mod tests {
+    use keelbox_chain::RunId;
+
     use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn an_owners_last_word_right_after_a_login_is_no_part_of_the_greeting() {
+        let (near, mut far) = tokio::io::duplex(1024);
+        far.write_all(&[b"+OK\r\n", LEFT].concat()).await.unwrap();
+        far.shutdown().await.unwrap();
+        let owner = Owner { host: "host-0".parse().unwrap(), address: String::new(), run: RunId([0; 16]) };
+        let mut login = Script::default();
+        login.add(&["AUTH", "alice", "secret"]);
+        let mut upstream = greet(Box::new(near), owner, &login).await.unwrap().unwrap();
+        assert_eq!(upstream.greeting, "+OK\r\n");
+        let mut replies = Vec::new();
+        upstream.stream.read_to_end(&mut replies).await.unwrap();
+        assert_eq!(replies, LEFT);
+    }
 
     #[tokio::test(start_paused = true)]
     async fn a_relay_ends_when_its_client_takes_no_replies() {
