@@ -78,3 +78,13 @@ recipe now uses only single commands that are safe to repeat: the account holds 
 - A time-out under 5 s, or a go-redis pipeline that meets two separate stalls, can still repeat a write.
 - A pipeline of over 16 KiB that is still arriving 2 s into a host's stop gets `FENCED` for the rest, which is safer than a close.
 - boto3 retries a 503 whatever it says, and the interface fixes that status. The S3 page says what its last error proves.
+
+## A reply too many
+
+The hostile host found this in 3 runs of 18 on `8cd172e`. A new connection's first write got `FENCED` within 0.1 ms and then took effect, and every later reply came one request late.
+So the client read another key's value.
+
+An answer that quick was already in the client's buffer, behind the login's. A relay passed on all that it had read with the login's reply, and an owner that loses its tenant just then sends
+its last word in the same packet. `6d28c10` keeps those bytes for the relay, and has a unit test.
+
+**The cause is by reading.** 22 rounds with only moves or only pauses did not show the fault on the build before the fix. It has not recurred in 12 rounds of all faults since, two of them on failing seeds.
