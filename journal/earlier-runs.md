@@ -91,6 +91,6 @@ test of s3fs, and the mirrors' searches in turn.
 | Commit | What ran | Result |
 |---|---|---|
 | Release 0.3.0 | 68,000 seeds; 20 hostile rounds of 120 s | No failure, in 7.1 million acknowledged writes |
-| `6a7f556` | 21,000 seeds; six hostile runs of 120 s | No seed failed. Two runs applied a relayed write after its `UNKNOWN`, and one gave S3 a 400 for a broken relay |
+| `6a7f556` | 21,000 seeds; six hostile runs of 120 s | No seed failed. Two runs applied a relayed write after its `UNKNOWN`, and one gave S3 a 400 for a broken relay. The first was mended. The second has not been, and has not recurred |
 | `6f343ae` | 120,720 seeds; 16 hostile runs of 200 s | Three seeds failed, and were mended. In one run a flood of strangers kept a neighbour from logging in |
 | `8cd172e` | 18 hostile runs of 200 s | Three had [a reply too many](clients-that-retry.md#a-reply-too-many). In two, a flood of strangers kept a neighbour from logging in |
