@@ -1,27 +1,45 @@
 """One fleet for the whole run, and an empty tenant for each test."""
 
 import os
+import resource
 import shutil
 from collections.abc import Iterator
+from contextlib import nullcontext
+from pathlib import Path
 
 import pytest
 from fleet import ROOT, Fleet, Tenant, running
+from lab import Labs
+from namespaces import private
 from programs import Runner
 
 os.environ["PATH"] = f"{ROOT / '.tools/bin'}{os.pathsep}{os.environ['PATH']}"
+IS_ROOT = os.geteuid() == 0
+resource.setrlimit(resource.RLIMIT_NOFILE, (resource.getrlimit(resource.RLIMIT_NOFILE)[1],) * 2)
 
 
 def pytest_addoption(parser: pytest.Parser) -> None:
     parser.addoption("--no-skips", action="store_true", help="fail a test whose program is not installed")
 
 
+def pytest_collection_modifyitems(items: list[pytest.Item]) -> None:
+    for item in items:
+        for mark in item.iter_markers("bug"):
+            item.extra_keyword_matches.update(mark.args)
+            # Not strict, since some bugs show only now and then.
+            if mark.kwargs.get("open"):
+                item.add_marker(pytest.mark.xfail(reason=f"{mark.args[0]} is open", strict=False))
+
+
 def pytest_runtest_setup(item: pytest.Item) -> None:
-    for program in (mark.args[0] for mark in item.iter_markers("needs")):
-        if shutil.which(program) is None:
-            cause = f"{program} is not installed; with micromamba on the PATH, scripts/test fetches it"
-            if item.config.getoption("--no-skips"):
-                pytest.fail(cause, pytrace=False)
-            pytest.skip(cause)
+    programs = [mark.args[0] for mark in item.iter_markers("needs")]
+    lacks = [f"{it} is not installed; see scripts/setup-tools" for it in programs if not shutil.which(it)]
+    if item.get_closest_marker("root") and not IS_ROOT:
+        lacks.append("it needs root")
+    if lacks and item.config.getoption("--no-skips"):
+        pytest.fail(lacks[0], pytrace=False)
+    if lacks:
+        pytest.skip(lacks[0])
 
 
 @pytest.fixture(scope="session")
@@ -41,3 +59,13 @@ def tenant(fleet: Fleet) -> Tenant:
 @pytest.fixture
 def runner(fleet: Fleet, tenant: Tenant) -> Runner:
     return Runner(fleet, tenant)
+
+
+@pytest.fixture
+def labs(tmp_path: Path) -> Iterator[Labs]:
+    """For a test that needs fleets of its own. It cannot also reach the shared `fleet`."""
+    folder = tmp_path / "labs"
+    folder.mkdir()
+    with private(folder) if IS_ROOT else nullcontext(), Labs(folder) as made:
+        yield made
+    shutil.rmtree(folder)

@@ -2,7 +2,8 @@
 
 import socket
 import ssl
-from typing import Self
+from collections.abc import Sequence
+from typing import Any, Self
 
 from fleet import Fleet, Tenant
 
@@ -58,3 +59,40 @@ class Raw:
     def pipeline(self, *commands: tuple[Word, ...]) -> list[bytes]:
         self.send(b"".join(encode(*command) for command in commands))
         return [self.reply() for _ in commands]
+
+
+class Error(str):
+    """An error reply, or the reason for which no reply came."""
+
+
+class Resp(Raw):
+    """Gives replies as values: str, Error, int, bytes, None or a list. A close raises ConnectionError."""
+
+    def value(self) -> Any:
+        line = self._input.readline()
+        if not line.endswith(b"\r\n"):
+            raise ConnectionError("the server closed the connection")
+        kind, rest = line[:1], line[1:-2]
+        if kind in b"+-,":
+            return (Error if kind == b"-" else str)(rest.decode(errors="replace"))
+        if kind == b":":
+            return int(rest)
+        if kind == b"_" or int(rest) < 0:
+            return None
+        if kind in b"*%":
+            return [self.value() for _ in range(int(rest) * (2 if kind == b"%" else 1))]
+        if len(string := self.read(int(rest) + 2)) < int(rest) + 2:
+            raise ConnectionError("the server closed the connection amid a reply")
+        return string[:-2]
+
+    def __call__(self, *words: Word) -> Any:
+        self.send(encode(*words))
+        return self.value()
+
+    def many(self, commands: Sequence[Sequence[Word]]) -> list[Any]:
+        self.send(b"".join(encode(*command) for command in commands))
+        return [self.value() for _ in commands]
+
+    def close(self) -> None:
+        self._input.close()
+        self.socket.close()

@@ -1,0 +1,66 @@
+"""A TCP proxy on loopback that can be slow, silent or broken."""
+
+import contextlib
+import socket
+import threading
+import time
+
+
+class Proxy:
+    """`up` and `down` limit the bytes a second from and to each client. They can be changed at any time."""
+
+    def __init__(self, target: tuple[str, int], up: int | None = None, down: int | None = None) -> None:
+        self.target, self.up, self.down = target, up, down
+        self.connections = 0
+        self.flowing = threading.Event()
+        self.flowing.set()
+        self._ends: list[socket.socket] = []
+        self._listener = socket.create_server(("127.0.0.1", 0))
+        self.address: tuple[str, int] = self._listener.getsockname()
+        threading.Thread(target=self._accept, daemon=True).start()
+
+    def _accept(self) -> None:
+        with contextlib.suppress(OSError):
+            while True:
+                client, _ = self._listener.accept()
+                self.connections += 1
+                try:
+                    server = socket.create_connection(self.target)
+                except OSError:
+                    client.close()
+                    continue
+                self._ends += [client, server]
+                for source, sink in (client, server), (server, client):
+                    source.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+                    threading.Thread(
+                        target=self._pump, args=(source, sink, source is client), daemon=True
+                    ).start()
+
+    def _pump(self, source: socket.socket, sink: socket.socket, is_up: bool) -> None:
+        try:
+            while True:
+                rate = self.up if is_up else self.down
+                if not (data := source.recv(max(1400, rate // 200) if rate else 1 << 16)):
+                    return sink.shutdown(socket.SHUT_WR)
+                self.flowing.wait()
+                sink.sendall(data)
+                if rate:
+                    time.sleep(len(data) / rate)
+        except OSError:
+            _end(source, sink)
+
+    def break_connections(self) -> None:
+        ends, self._ends = self._ends, []
+        _end(*ends)
+
+    def close(self) -> None:
+        _end(self._listener)
+        self._listener.close()
+        self.break_connections()
+        self.flowing.set()
+
+
+def _end(*ends: socket.socket) -> None:
+    for end in ends:
+        with contextlib.suppress(OSError):
+            end.shutdown(socket.SHUT_RDWR)

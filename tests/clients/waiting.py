@@ -1,0 +1,65 @@
+"""Waiting for a condition, and watching what a repeated request gets meanwhile."""
+
+import threading
+import time
+from collections import Counter
+from collections.abc import Callable
+from dataclasses import dataclass
+from typing import Self, TypeVar
+
+T = TypeVar("T")
+
+
+def within(seconds: float, attempt: Callable[[], T], pause: float = 0.1) -> T:
+    """Repeats `attempt` until it gives something true or the time is up, and returns what it gave last."""
+    deadline = time.monotonic() + seconds
+    while not (outcome := attempt()) and time.monotonic() < deadline:
+        time.sleep(pause)
+    return outcome
+
+
+def eventually(what: str, attempt: Callable[[], T | None], seconds: float = 60) -> T:
+    """The default time only ends a test that would otherwise hang."""
+    outcome = within(seconds, attempt)
+    assert outcome, f"it did not happen within {seconds} s that {what}"
+    return outcome
+
+
+@dataclass(frozen=True)
+class Seen:
+    successes: int
+    longest_gap: float
+    errors: Counter[str]
+
+
+class Probe:
+    """Repeats a step in a thread until it is stopped. The step returns None, or what went wrong."""
+
+    def __init__(self, step: Callable[[], str | None], pause: float = 0.05) -> None:
+        self._outcomes: list[tuple[float, str | None]] = []
+        self._began, self._over = time.monotonic(), threading.Event()
+        self._thread = threading.Thread(target=self._run, args=(step, pause), daemon=True)
+        self._thread.start()
+
+    def _run(self, step: Callable[[], str | None], pause: float) -> None:
+        while not self._over.wait(pause):
+            try:
+                error = step()
+            except OSError as broken:
+                error = repr(broken)
+            self._outcomes.append((time.monotonic(), error))
+
+    def restart(self) -> Self:
+        """Forgets what it has seen so far."""
+        self._began = time.monotonic()
+        return self
+
+    def seen(self) -> Seen:
+        outcomes = [(at, error) for at, error in list(self._outcomes) if at >= self._began]
+        marks = [self._began, *(at for at, error in outcomes if error is None), time.monotonic()]
+        gap = max(later - earlier for earlier, later in zip(marks, marks[1:], strict=False))
+        return Seen(len(marks) - 2, gap, Counter(error for _, error in outcomes if error is not None))
+
+    def stop(self) -> None:
+        self._over.set()
+        self._thread.join(30)
