@@ -155,6 +155,7 @@ fn describe(spec: &Spec) -> Reply {
         Keys::None => (0, 0, 0),
         Keys::First => (1, 1, 1),
         Keys::FirstTwo => (1, 2, 1),
+        Keys::Third => (3, 3, 1),
         Keys::All => (1, -1, 1),
         Keys::EveryOther => (1, -1, 2),
     };

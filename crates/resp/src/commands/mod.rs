@@ -9,6 +9,7 @@ mod hashes;
 mod info;
 mod keys;
 mod listing;
+mod scripts;
 mod strings;
 pub mod table;
 

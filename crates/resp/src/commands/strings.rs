@@ -226,7 +226,7 @@ pub fn setrange(call: &mut Call, words: &[Bytes]) -> Result<Reply> {
     Ok(Reply::count(end.max(old.len())))
 }
 
-fn increment(call: &mut Call, key: &[u8], amount: i64) -> Result<Reply> {
+pub fn increment(call: &mut Call, key: &[u8], amount: i64) -> Result<Reply> {
     let (new, text) = add(call.keys.string(key)?.map_or(Ok(0), |old| number(&old))?, amount)?;
     call.keys.update(key, text).map(|()| Reply::Integer(new))
 }

@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 
-use super::{Call, expiry, hashes, info, keys, listing, strings};
+use super::{Call, expiry, hashes, info, keys, listing, scripts, strings};
 use crate::{
     keyspace::Result,
     reply::{Reply, quote},
@@ -16,6 +16,7 @@ pub enum Keys {
     None,
     First,
     FirstTwo,
+    Third,
     All,
     EveryOther,
 }
@@ -23,14 +24,15 @@ pub enum Keys {
 impl Keys {
     /// The keys among a request's words.
     pub fn of(self, words: &[Bytes]) -> impl Iterator<Item = &Bytes> + Clone {
-        let (count, step) = match self {
-            Self::None => (0, 1),
-            Self::First => (1, 1),
-            Self::FirstTwo => (2, 1),
-            Self::All => (usize::MAX, 1),
-            Self::EveryOther => (usize::MAX, 2),
+        let (first, count, step) = match self {
+            Self::None => (1, 0, 1),
+            Self::First => (1, 1, 1),
+            Self::FirstTwo => (1, 2, 1),
+            Self::Third => (3, 1, 1),
+            Self::All => (1, usize::MAX, 1),
+            Self::EveryOther => (1, usize::MAX, 2),
         };
-        words.iter().skip(1).step_by(step).take(count)
+        words.iter().skip(first).step_by(step).take(count)
     }
 }
 
@@ -107,6 +109,7 @@ pub static COMMANDS: &[Spec] = &[
     in_place("decr", 2, Keys::First, strings::decr, "Takes one from a number."),
     in_place("decrby", 3, Keys::First, strings::decr, "Subtracts from a number."),
     in_place("incrbyfloat", 3, Keys::First, strings::incrbyfloat, "Adds to a decimal number."),
+    in_place("eval", 5, Keys::Third, scripts::eval, "Runs one of django-redis's two increment scripts, and no other."),
     in_place("hmset", -4, Keys::First, hashes::hset, "Stores fields of a hash."),
     in_place("hsetnx", 4, Keys::First, hashes::hsetnx, "Stores a field that a hash does not have."),
     reads("hmget", -3, Keys::First, hashes::hmget, "Reads several fields of a hash."),
@@ -194,7 +197,8 @@ pub fn named(name: &[u8]) -> Option<&'static Spec> {
 
 /// Finds the request's command, and checks its number of arguments and the length of its keys.
 pub fn find(words: &[Bytes]) -> Result<&'static Spec, Reply> {
-    let spec = named(&words[0]).ok_or_else(|| unknown(words))?;
+    let is_known = |spec: &&Spec| spec.name != "eval" || scripts::Script::of(words).is_some();
+    let spec = named(&words[0]).filter(is_known).ok_or_else(|| unknown(words))?;
     let least = usize::from(spec.arity.unsigned_abs());
     if words.len() < least || (spec.arity > 0 && words.len() > least) {
         return Err(wrong_arity(spec.name));

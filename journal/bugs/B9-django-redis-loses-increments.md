@@ -1,0 +1,30 @@
+# B9: django-redis lost increments
+
+## Found by
+
+The model that tested Redis clients.
+
+## How it showed
+
+200 calls of `cache.incr` on 8 threads left 74, with no error. A counter with a lifetime never expired while it was counted.
+
+## Cause
+
+The library increments with `EVAL`. It takes any error for an overflow, and falls back to `TTL`, `GET` and `SET`.
+
+## Fix
+
+`resp/src/commands/scripts.rs` knows its two scripts by their text, whatever the indentation, and runs them as `INCRBY`. Any other script is
+refused as before.
+
+## Test
+
+`tests/clients/bugs/test_django_counters.py`, with the library itself.
+
+## Cost
+
+None measured. A release of the library that changes those texts would fall back again. The test pins 7.0.0.
+
+## What failed
+
+Nothing.
