@@ -13,6 +13,7 @@ mod names;
 mod net;
 mod os;
 mod overlap;
+mod peers;
 pub mod planted;
 mod reaper;
 mod steps;
@@ -28,6 +29,7 @@ pub use loops::doze;
 pub use net::{Io, Listener, Net, Stream};
 pub use os::{LIFELINE, Os};
 pub use overlap::{Append, Overlap};
+pub use peers::PeerWatch;
 pub use steps::{next_step, spawn_paused_steps};
 use tokio::{sync::oneshot, time::Instant};
 

@@ -4,6 +4,7 @@
 use std::{
     cell::OnceCell,
     io,
+    os::fd::{AsRawFd, BorrowedFd},
     pin::{Pin, pin},
     sync::Arc,
     task::{Context, Poll, Wake, Waker},
@@ -17,6 +18,8 @@ use tokio::{
     runtime::Handle,
     time::{Instant, timeout_at},
 };
+
+use crate::PeerWatch;
 
 thread_local! {
     /// On a loop's own thread, what ends its doze.
@@ -75,6 +78,8 @@ pub async fn doze<T>(until: Instant, event: impl Future<Output = T>) -> Option<T
 /// A socket belongs to the reactor that registered it, whose thread would have to wake a loop for every message. This
 /// one moves to the first loop that reads it.
 pub(crate) struct Socket {
+    /// It borrows the stream's descriptor, so it must be dropped first.
+    watch: Option<PeerWatch<'static>>,
     /// `None` after a move that failed.
     stream: Option<TcpStream>,
     has_moved: bool,
@@ -83,15 +88,25 @@ pub(crate) struct Socket {
 }
 
 impl Socket {
-    pub fn new(stream: TcpStream) -> Self {
-        Self { stream: Some(stream), has_moved: false, is_full: false }
+    pub fn new(stream: TcpStream) -> io::Result<Self> {
+        let mut socket = Self { watch: None, stream: Some(stream), has_moved: false, is_full: false };
+        socket.watch_peer().map(|()| socket)
+    }
+
+    fn watch_peer(&mut self) -> io::Result<()> {
+        // SAFETY: the watch is dropped before the stream is dropped or taken.
+        #[allow(unsafe_code)]
+        let socket = unsafe { BorrowedFd::borrow_raw(self.stream()?.as_raw_fd()) };
+        self.watch = Some(PeerWatch::new(socket)?);
+        Ok(())
     }
 
     fn move_here(&mut self) -> io::Result<()> {
         if !self.has_moved && !self.is_full && REACTOR.with(|reactor| reactor.get().is_some()) {
-            self.has_moved = true;
+            (self.has_moved, self.watch) = (true, None);
             let register = |stream: TcpStream| on_this_thread(|| TcpStream::from_std(stream.into_std()?));
             self.stream = self.stream.take().map(register).transpose()?;
+            self.watch_peer()?;
         }
         Ok(())
     }

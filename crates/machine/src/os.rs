@@ -141,8 +141,6 @@ impl Net for Os {
             let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
             socket.set_reuseaddr(true)?;
             retransmit_after(&socket, CLIENT_RETRANSMISSION);
-            // Accepted sockets inherit it.
-            Self::watch_peer(&socket)?;
             socket.bind(address)?;
             Ok(Box::new(socket.listen(BACKLOG_CONNECTIONS)?) as Box<dyn Listener>)
         }
@@ -153,7 +151,6 @@ impl Net for Os {
         async move {
             let stream = TcpStream::connect(&resolve(address).await?[..]).await?;
             unpaced(&stream);
-            Self::watch_peer(&stream)?;
             undelayed(stream)
         }
         .boxed()
@@ -232,5 +229,5 @@ impl Os {
 
 fn undelayed(stream: TcpStream) -> io::Result<Stream> {
     stream.set_nodelay(true)?;
-    Ok(Box::new(loops::Socket::new(stream)))
+    Ok(Box::new(loops::Socket::new(stream)?))
 }

@@ -1,0 +1,57 @@
+"""A peer that pauses for under 60 s gets every byte, and one that vanishes is given up after 30 s or so."""
+
+import os
+import subprocess
+import time
+from contextlib import closing
+
+import pytest
+from lab import Labs, via
+from raw import encode
+from s3 import BUCKET, MIB, Store
+from waiting import eventually
+
+TARGET = f"/{BUCKET}/key"
+
+
+@pytest.mark.bug("B17")
+def test_a_client_that_pauses_gets_what_was_unsent_when_the_host_closed(labs: Labs) -> None:
+    lab, body = labs.start(), os.urandom(MIB)
+    tenant = lab.tenants[0]
+    Store.with_bucket(lab, tenant).put("key", 2 * body)
+    lab.insist(tenant, "SET", "key", body)
+    downloads, clients = [], []
+    for host in [tenant.host, lab.others(tenant)[0]]:
+        store = Store(lab, via(tenant, host))
+        connection = labs.enter_context(closing(store.connect()))
+        connection.request("GET", TARGET, headers=store.signed("GET", TARGET, {"Connection": "close"}))
+        downloads.append(connection.getresponse())
+        clients.append(labs.enter_context(closing(lab.connect(via(tenant, host)))))
+        clients[-1].send(encode("GET", "key") + encode("QUIT"))
+    time.sleep(50)
+    for download, client in zip(downloads, clients, strict=True):
+        assert download.read() == 2 * body
+        assert [client.value(), client.value()] == [body, "OK"]
+
+
+@pytest.mark.bug("B103")
+@pytest.mark.root
+def test_a_client_that_vanishes_is_given_up_whether_or_not_a_reply_is_on_its_way(labs: Labs) -> None:
+    lab = labs.start(hosts=1)
+    tenant = lab.tenants[0]
+    idle, asking = [labs.enter_context(closing(lab.connect(tenant, source=it))) for it in ["127.0.0.2"] * 2]
+
+    def connections() -> int:
+        command = ["ss", "--tcp", "--no-header", "state", "established", "dst", "127.0.0.2"]
+        return len(subprocess.run(command, check=True, capture_output=True).stdout.splitlines())
+
+    def drop(end: str) -> None:
+        chain = f"chain {end} {{ type filter hook input priority 0; ip {end} 127.0.0.2 drop; }}"
+        subprocess.run(["nft", "-f", "-"], input=f"table ip cut {{\n{chain}\n}}", text=True, check=True)
+
+    assert (idle("PING"), asking("PING"), connections()) == ("PONG", "PONG", 2)
+    drop("daddr")
+    asking.send(encode("SET", "asked", 1))
+    eventually("the request arrives", lambda: lab.ask(tenant, "GET", "asked") == b"1")
+    drop("saddr")
+    eventually("both are given up", lambda: connections() == 0, 40)
