@@ -54,3 +54,7 @@ At first such a write could also begin 2 s after the end. Then the test of a pau
 a URL that had expired during the pause. That slack is gone. The test was at fault too: it sent its request without waiting for
 `SIGSTOP` to take effect, so the host could judge the request, or finish it, in time. Before the change, 7 of 35 requests to a host that had not yet stopped got
 a 200, and none of 85 to one that had.
+
+## Since then
+
+Rounding up put listed dates in the future, and the guess and its second commit are gone: see [B15](bugs/B15-dates-in-the-future.md).

@@ -17,7 +17,8 @@ const STEP_TURN: Duration = Duration::from_millis(500);
 const FULL_DISK_PAUSE: Duration = Duration::from_secs(1);
 /// The least time between two looks at a region that has just had a chore. Others are looked at less often.
 const LOOK_GAP: Duration = Duration::from_millis(5);
-/// The most time between two looks at a region whose writers are held or turned away, and so publish nothing.
+/// The most time between two looks at a region whose writers are held or turned away, or that has uploads which may be
+/// abandoned. Those publish nothing.
 const WAITING_GAP: Duration = Duration::from_millis(100);
 
 pub(crate) async fn run(serving: Arc<Serving>) {
@@ -46,8 +47,9 @@ pub(crate) async fn run(serving: Arc<Serving>) {
             busy_until = Instant::now() + env.limits.idle / 10;
         }
         serving.gauge_load();
-        is_waiting = is_full || serving.region.holds_writers();
-        if is_waiting || Instant::now() < busy_until {
+        let holds_writers = is_full || serving.region.holds_writers();
+        is_waiting = holds_writers || serving.region.has_uploads();
+        if holds_writers || Instant::now() < busy_until {
             sleep(LOOK_GAP).await;
         } else {
             sleep_until(next_beat(env.started, LOOK_GAP.max(env.limits.idle / 200))).await;

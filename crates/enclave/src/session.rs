@@ -14,13 +14,13 @@ use keelbox_chain::{Head, TenantName};
 use keelbox_commit::{Arrival, Gate};
 use keelbox_ledger_client::HeardTime;
 use keelbox_machine::Machine;
-use keelbox_region::{Blob, Error as RegionError, Txn};
+use keelbox_region::{Blob, Error as RegionError, Txn, Upload};
 use keelbox_seal::Secret;
 use keelbox_shares::{Share, contain};
 use tokio::{
     sync::OwnedSemaphorePermit,
     task::yield_now,
-    time::{sleep, timeout},
+    time::{Instant, sleep, timeout},
 };
 
 pub use self::submit::SLICE_WORK;
@@ -34,6 +34,8 @@ use crate::{
 
 /// How often a write that is held back looks again.
 const HOLD_POLL: Duration = Duration::from_millis(2);
+/// How long an upload waits for the disk that abandoned ones hold.
+const REMOVAL_WAIT: Duration = Duration::from_secs(2);
 /// A transaction is tried again after each trip to the disk, which other writes or healing can outdate.
 const MAX_DISK_TRIPS: usize = 64;
 
@@ -161,13 +163,30 @@ impl Session {
     /// Writes a value of up to 1 MiB ahead of the transaction that will name it. If none does, or the
     /// tenant boots again first, the space is reclaimed.
     pub async fn stage(&self, bytes: Bytes) -> Result<Blob, Error> {
-        Ok(self.stage_pieces(bytes, usize::MAX).await?.remove(0))
+        Ok(self.stage_pieces(None, bytes, usize::MAX).await?.remove(0))
     }
 
     /// [`stage`](Self::stage) for a value that is cut into values of `piece_bytes`, in one write.
-    pub(crate) async fn stage_pieces(&self, bytes: Bytes, piece_bytes: usize) -> Result<Vec<Blob>, Error> {
+    pub(crate) async fn stage_pieces(
+        &self,
+        upload: Option<Upload>,
+        bytes: Bytes,
+        piece_bytes: usize,
+    ) -> Result<Vec<Blob>, Error> {
         let serving = self.serving().await?;
-        let staged = self.on_disk(&serving, move |it| it.region.stage_pieces(bytes, piece_bytes)).await?;
+        let began = Instant::now();
+        let staged = loop {
+            let (upload, bytes) = (upload.clone(), bytes.clone());
+            let stage = move |it: &Serving| it.region.stage_pieces(upload.as_ref(), bytes, piece_bytes);
+            let staged = self.on_disk(&serving, stage).await?;
+            // The chores remove what this leaves behind if it is abandoned, and what is in its way.
+            serving.published.notify_one();
+            let is_crowded_out = matches!(staged, Err(RegionError::Quota { .. }));
+            if !is_crowded_out || !serving.region.has_abandoned_uploads() || began.elapsed() > REMOVAL_WAIT {
+                break staged;
+            }
+            sleep(10 * HOLD_POLL).await;
+        };
         let (blobs, chunks) = staged.map_err(|error| match error {
             RegionError::Io(_) | RegionError::Mismatch(_) => serving.failed(Error::disk(error)),
             other => plain(other),

@@ -360,22 +360,31 @@ async fn a_file_is_dated_no_earlier_than_the_call() {
             files.put(b"a", Content::default()).await.unwrap()
         };
         assert!(file.modified >= before + pause, "{:?} after {before:?}", file.modified);
-        assert_eq!(file.revision, u64::from(edits), "a raised date is no new revision");
+        assert_eq!(file.revision, u64::from(edits));
     }
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn a_transaction_that_is_held_up_into_the_next_second_has_its_date_raised() {
-    let Setup { files, .. } = &setup().await;
+#[allow(clippy::disallowed_methods, reason = "the ledger has this machine's clock")]
+async fn a_transaction_that_is_held_up_into_the_next_second_is_dated_between_its_call_and_its_return() {
+    let folder = tempfile::tempdir().unwrap();
+    let support::Fleet { session, .. } = &support::start(folder.path()).await.unwrap();
     let slow = |txn: &mut FileTxn| {
-        let guessed = txn.put(b"a", &Content::default(), Labels::default())?;
-        std::thread::sleep(guessed.modified - txn.heard() + Duration::from_millis(100));
-        Ok(guessed)
+        let file = txn.put(b"a", &Content::default(), Labels::default())?;
+        std::thread::sleep(file.modified - txn.heard() + Duration::from_millis(100));
+        Ok(file)
     };
-    let (guessed, now) = files.transact_timed(slow).await.unwrap();
-    let file = files.metadata(b"a").await.unwrap().unwrap();
-    assert!(file.modified > now.since_epoch(), "{:?} at {now:?}", file.modified);
-    assert_eq!((file.id, file.revision), (guessed.id, guessed.revision));
+    // The time last heard is old by the call.
+    tokio::time::sleep(Duration::from_millis(100)).await;
+    let called = session.machine().system.wall_time();
+    let file = session.files().transact(slow).await.unwrap();
+    let written = file.written.unwrap();
+    assert!(
+        called <= written && written <= session.machine().system.wall_time(),
+        "{written:?} after {called:?}"
+    );
+    assert_eq!(file.modified.as_secs(), written.as_secs() + 1);
+    assert_eq!(session.files().metadata(b"a").await.unwrap(), Some(file));
 }
 
 #[tokio::test(flavor = "multi_thread")]

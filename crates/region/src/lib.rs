@@ -38,7 +38,7 @@ pub use keelbox_store::{
     Chunk, Extent, MAX_CHUNK_BYTES, Mismatch, MismatchKind, ScrubCursor, Scrubbed, Want,
 };
 pub use open::Opened;
-pub use region::{Hold, Region, Sealed, Stats};
+pub use region::{Hold, Region, Sealed, Stats, uploads::Upload};
 pub use store::{Store, StoreStats};
 pub use tree::Pins;
 pub use txn::{Allowance, Applied, COMMIT_WINDOW, Grant, KEY_WORK, Shortage, Time, Txn, Watch};

@@ -52,7 +52,7 @@ impl Conditions {
 
     /// For a read. Returns whether the client lacks this version; if not, the answer is "not modified".
     pub fn wants(&self, object: &Object) -> Result<bool> {
-        let modified = OffsetDateTime::from(timestamp(object.file.modified));
+        let modified = OffsetDateTime::from(timestamp(object.file.modified)).truncate_to_second();
         let is_expected = match &self.if_match {
             Some(tags) => names(tags, object),
             None => self.unmodified_since.is_none_or(|since| modified <= since),

@@ -137,13 +137,15 @@ pub struct Object {
     pub file: Metadata,
     /// Absent if code inside the enclave wrote the file last.
     pub summary: Option<Summary>,
-    /// The date that clients are told. Conditions use the file's own, which may be later.
+    /// Its `Last-Modified`. Conditions use the file's own date, which may be later.
     pub shown_date: Duration,
+    exact_date: Duration,
 }
 
 impl Object {
     pub fn new(txn: &FileTxn, file: Metadata) -> Self {
-        Self { summary: decode_label(&file.labels.summary), shown_date: txn.shown_date(&file), file }
+        let (shown_date, exact_date) = (txn.shown_date(&file), txn.exact_date(&file));
+        Self { summary: decode_label(&file.labels.summary), shown_date, exact_date, file }
     }
 
     /// Looks an object up in a bucket, which must exist.
@@ -185,8 +187,9 @@ impl Object {
         decode_label(&self.file.labels.attributes).unwrap_or_default()
     }
 
-    pub fn modified(&self) -> Timestamp {
-        timestamp(self.shown_date)
+    /// For listings, which have room for milliseconds.
+    pub fn listed_date(&self) -> Timestamp {
+        timestamp(self.exact_date)
     }
 }
 
@@ -196,10 +199,8 @@ pub fn credible(stored: Duration, now: Duration) -> Duration {
     if stored > now + MAX_AHEAD { now } else { stored }
 }
 
-/// In whole seconds, as HTTP dates are, so that a listing and a `HEAD` agree.
 pub fn timestamp(time: Duration) -> Timestamp {
-    (UNIX_EPOCH + Duration::from_secs(time.min(keelbox_enclave::LedgerTime::MAX.since_epoch()).as_secs()))
-        .into()
+    (UNIX_EPOCH + time.min(keelbox_enclave::LedgerTime::MAX.since_epoch())).into()
 }
 
 pub fn date_header(time: Duration) -> HeaderValue {

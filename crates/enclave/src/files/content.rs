@@ -3,7 +3,7 @@
 use std::{ops::Range, sync::Arc};
 
 use bytes::Bytes;
-use keelbox_region::{Blob, Txn};
+use keelbox_region::{Blob, Txn, Upload};
 use keelbox_shares::Charge;
 
 use super::{EXTENT_BYTES, FileError};
@@ -48,6 +48,8 @@ pub struct Content {
     pub(super) layers: Layers,
     /// For the bytes that it has in memory.
     pub(super) charges: Vec<Arc<Charge>>,
+    /// For the bytes that it has staged.
+    pub(super) uploads: Vec<Upload>,
 }
 
 impl Content {
@@ -67,6 +69,7 @@ impl Content {
         self.layers.base.extend(other.layers.base.into_iter().map(shift));
         self.layers.patches.extend(other.layers.patches.into_iter().map(shift));
         self.charges.extend(other.charges);
+        self.uploads.extend(other.uploads);
         self.len += other.len;
     }
 

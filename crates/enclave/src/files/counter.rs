@@ -17,7 +17,7 @@ const FORMAT_2_BYTES: usize = 20;
 #[derive(Debug, Default, PartialEq)]
 pub(super) struct Counter {
     pub newest_id: u64,
-    /// The low bits of the last date at which a file was removed that had been written at that date.
+    /// The latest date, in seconds, of the files that were removed while their date was current.
     removed_at: u32,
     /// A Bloom filter of those files' names.
     removed_names: u64,
@@ -32,18 +32,18 @@ impl Counter {
         Ok(txn.put(Space::Extents, &KEY, self.encode())?)
     }
 
-    pub fn note_removal(&mut self, name: &[u8], date: Duration) {
-        self.removed_names = self.names_removed_at(date) | bits(name);
-        self.removed_at = date.as_secs() as u32;
+    /// `shown` is the latest date that the file can have been shown with. Dates before `current` are given no more.
+    pub fn note_removal(&mut self, name: &[u8], shown: Duration, current: Duration) {
+        if u64::from(self.removed_at) < current.as_secs() {
+            self.removed_names = 0;
+        }
+        self.removed_names |= bits(name);
+        self.removed_at = self.removed_at.max(shown.as_secs() as u32);
     }
 
-    pub fn may_have_removed(&self, name: &[u8], date: Duration) -> bool {
-        let names = self.names_removed_at(date);
-        names != 0 && bits(name) & !names == 0
-    }
-
-    fn names_removed_at(&self, date: Duration) -> u64 {
-        if self.removed_at == date.as_secs() as u32 { self.removed_names } else { 0 }
+    /// No earlier than the date that was noted for a removed file of this name, if that can still be given.
+    pub fn date_if_removed(&self, name: &[u8]) -> Duration {
+        Duration::from_secs(if bits(name) & !self.removed_names == 0 { self.removed_at.into() } else { 0 })
     }
 
     fn encode(&self) -> Bytes {

@@ -8,8 +8,10 @@ use serde::{Deserialize, Serialize};
 use super::FileError;
 
 const FORMAT: u8 = 1;
-/// Format 1, followed by [`Metadata::extents`]. It is written only where that differs from the id.
+/// Format 1, followed by [`Metadata::extents`].
 const FORMAT_WITH_EXTENTS: u8 = 2;
+/// Format 2, followed by the milliseconds from [`Metadata::written`] to [`Metadata::modified`].
+const FORMAT_WITH_EXACT_DATE: u8 = 3;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Metadata {
@@ -21,6 +23,10 @@ pub struct Metadata {
     /// When the content or the name last changed: the ledger's time since the Unix epoch, rounded up to a second. It
     /// is a second more if an earlier version of the name had that date.
     pub modified: Duration,
+    /// The same to the millisecond, between the change's call and its return. Releases before 0.5.0 did not keep it,
+    /// and nor does [`super::FileTxn::run`].
+    #[serde(skip)]
+    pub written: Option<Duration>,
     pub labels: Labels,
     /// Most files are never written in place, and need not be searched for patches or garbage.
     pub(super) is_edited: bool,
@@ -47,10 +53,13 @@ pub struct Entry {
 
 impl Metadata {
     pub(super) fn encode(&self) -> Bytes {
-        let encoded = if self.extents == self.id {
-            postcard::to_stdvec(&(FORMAT, self))
-        } else {
-            postcard::to_stdvec(&(FORMAT_WITH_EXTENTS, self, self.extents))
+        let encoded = match self.written {
+            Some(written) => {
+                let rounded_millis = (self.modified - written).as_millis() as u64;
+                postcard::to_stdvec(&(FORMAT_WITH_EXACT_DATE, self, self.extents, rounded_millis))
+            }
+            None if self.extents == self.id => postcard::to_stdvec(&(FORMAT, self)),
+            None => postcard::to_stdvec(&(FORMAT_WITH_EXTENTS, self, self.extents)),
         };
         encoded.expect("a vector takes any value").into()
     }
@@ -60,6 +69,14 @@ impl Metadata {
             [FORMAT, rest @ ..] => postcard::from_bytes(rest).map(|file: Self| (file.id, file)),
             [FORMAT_WITH_EXTENTS, rest @ ..] => {
                 postcard::from_bytes(rest).map(|(file, extents)| (extents, file))
+            }
+            [FORMAT_WITH_EXACT_DATE, rest @ ..] => {
+                postcard::from_bytes(rest).map(|(file, extents, rounded): (Self, _, _)| {
+                    (
+                        extents,
+                        Self { written: file.modified.checked_sub(Duration::from_millis(rounded)), ..file },
+                    )
+                })
             }
             _ => return Err(FileError::UnknownFormat),
         };
@@ -72,14 +89,25 @@ mod tests {
     use super::*;
 
     #[test]
-    fn both_formats_keep_their_bytes() {
+    fn every_format_keeps_its_bytes() {
         let labels = Labels { attributes: "a".into(), summary: "s".into() };
         let modified = Duration::new(4, 5);
-        let file = Metadata { id: 1, revision: 2, len: 3, modified, labels, is_edited: true, extents: 1 };
+        let file = Metadata {
+            id: 1,
+            revision: 2,
+            len: 3,
+            modified,
+            written: None,
+            labels,
+            is_edited: true,
+            extents: 1,
+        };
         let moved = Metadata { extents: 9, ..file.clone() };
+        let exact = Metadata { written: Some(modified - Duration::from_millis(7)), ..moved.clone() };
         for (file, golden) in [
             (file, &b"\x01\x01\x02\x03\x04\x05\x01a\x01s\x01"[..]),
             (moved, b"\x02\x01\x02\x03\x04\x05\x01a\x01s\x01\x09"),
+            (exact, b"\x03\x01\x02\x03\x04\x05\x01a\x01s\x01\x09\x07"),
         ] {
             assert_eq!(file.encode(), golden);
             assert_eq!(Metadata::decode(golden).unwrap(), file);

@@ -35,7 +35,6 @@ use std::ops::Range;
 
 use bytes::Bytes;
 pub use content::{Content, View};
-pub use dates::date_at;
 pub use extents::{EXTENT_BYTES, Extents, RANGED_EXTENT_BYTES};
 pub use metadata::{Entry, Labels, Metadata};
 pub use reader::Reader;
@@ -97,8 +96,7 @@ impl Session {
 impl Files {
     /// Runs `work` as one transaction. If it fails, none of its changes are made.
     ///
-    /// `work` may run more than once, so it must change nothing but the transaction. A [`Metadata`] that it returns
-    /// may have its date raised before the answer.
+    /// `work` may run more than once, so it must change nothing but the transaction.
     pub async fn transact<T, F>(&self, work: F) -> Result<T, FileError>
     where
         T: Send + 'static,
@@ -131,28 +129,23 @@ impl Files {
         F: Fn(&mut FileTxn) -> Result<T, FileError> + Send + Sync + 'static,
     {
         self.session.outdate_earlier_owners().await?;
-        let clock = self.clock(reached);
-        let work =
-            move |txn: &mut FileTxn| Ok((work(txn)?, std::mem::take(&mut txn.dated), txn.leaves_garbage));
+        let ledger = &self.session.tenant().0.env.ledger;
+        let heard = Some(ledger.heard_time(ledger.group_of(self.session.name())).clone());
+        let clock = Clock { heard, reached: reached.since_epoch() };
+        let work = move |txn: &mut FileTxn| Ok((work(txn)?, txn.newest_date, txn.leaves_garbage));
         let pending = self.session.submit(move |txn| FileTxn::run_by(txn, clock.clone(), &work)).await;
         let (outcome, now) = pending.timed().await?;
-        let (value, dated, leaves_garbage) = outcome?;
+        let (value, newest_date, leaves_garbage) = outcome?;
         // It goes on if the caller leaves. A failure does not undo the transaction, so it is not reported.
         let collection = leaves_garbage.then(|| {
             let files = self.clone();
             tokio::spawn(async move { files.collect_garbage().await })
         });
-        self.settle_dates(dated, now).await?;
+        self.await_date(newest_date).await;
         if let Some(collection) = collection {
             let _ = collection.await;
         }
         Ok((value, now))
-    }
-
-    fn clock(&self, reached: LedgerTime) -> Clock {
-        let ledger = &self.session.tenant().0.env.ledger;
-        let heard = ledger.heard_time(ledger.group_of(self.session.name())).clone();
-        Clock { heard, reached: reached.since_epoch() }
     }
 
     /// Starts the content of a file, for [`FileTxn::put`] or [`Files::put`].
@@ -184,7 +177,7 @@ impl Files {
 
     /// See [`FileTxn::put`].
     pub async fn put(&self, name: &[u8], content: Content) -> Result<Metadata, FileError> {
-        self.change(name, move |txn, name| txn.put(name, &content, Labels::default())).await
+        self.on(name, move |txn, name| txn.put(name, &content, Labels::default())).await
     }
 
     /// See [`FileTxn::metadata`].
@@ -199,12 +192,12 @@ impl Files {
 
     /// See [`FileTxn::write_at`].
     pub async fn write_at(&self, name: &[u8], offset: u64, data: Bytes) -> Result<Metadata, FileError> {
-        self.change(name, move |txn, name| txn.write_at(name, offset, &data)).await
+        self.on(name, move |txn, name| txn.write_at(name, offset, &data)).await
     }
 
     /// See [`FileTxn::truncate`].
     pub async fn truncate(&self, name: &[u8], len: u64) -> Result<Metadata, FileError> {
-        self.change(name, move |txn, name| txn.truncate(name, len)).await
+        self.on(name, move |txn, name| txn.truncate(name, len)).await
     }
 
     /// See [`FileTxn::rename`].
@@ -222,20 +215,6 @@ impl Files {
     pub async fn list(&self, prefix: &[u8], from: &[u8], limit: usize) -> Result<Vec<Entry>, FileError> {
         let from = from.to_vec();
         self.on(prefix, move |txn, prefix| txn.list(prefix, &from, limit)).await
-    }
-
-    /// Changes one file, and returns it with the date that it has in the end.
-    async fn change<F>(&self, name: &[u8], work: F) -> Result<Metadata, FileError>
-    where
-        F: Fn(&mut FileTxn, &[u8]) -> Result<Metadata, FileError> + Send + Sync + 'static,
-    {
-        let name = name.to_vec();
-        let change = move |txn: &mut FileTxn| Ok((work(txn, &name)?, !txn.dated.is_empty()));
-        let ((mut file, is_dated), now) = self.transact_timed(change).await?;
-        if is_dated {
-            file.modified = file.modified.max(date_at(now.since_epoch()));
-        }
-        Ok(file)
     }
 
     async fn on<T, F>(&self, name: &[u8], work: F) -> Result<T, FileError>

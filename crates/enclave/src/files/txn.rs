@@ -7,10 +7,7 @@ use keelbox_region::{Space, Txn};
 
 use super::{
     Content, EXTENT_BYTES, Entry, FileError, Labels, MAX_ACCESS_BYTES, MAX_FILE_BYTES, MAX_LABEL_BYTES,
-    MAX_NAME_BYTES, Metadata, View, at_most,
-    counter::Counter,
-    dates::{Clock, Dated},
-    extents::Extents,
+    MAX_NAME_BYTES, Metadata, View, at_most, counter::Counter, dates::Clock, extents::Extents,
 };
 
 /// Changes to a tenant's files and records that take effect together or not at all.
@@ -19,7 +16,8 @@ pub struct FileTxn<'a, 'txn> {
     pub(super) clock: Clock,
     /// The last reading of the clock. The first is taken before any file is looked at.
     pub(super) heard: Duration,
-    pub(super) dated: Dated,
+    /// The latest date that it has given and that may not have come yet.
+    pub(super) newest_date: Duration,
     pub(super) leaves_garbage: bool,
 }
 
@@ -33,7 +31,7 @@ impl<'a, 'txn> FileTxn<'a, 'txn> {
         now: Duration,
         work: impl FnOnce(&mut FileTxn) -> Result<T, FileError>,
     ) -> Result<Result<T, FileError>, keelbox_region::Error> {
-        Self::run_by(txn, Clock::stopped_at(now), work)
+        Self::run_by(txn, Clock { heard: None, reached: now }, work)
     }
 
     pub(super) fn run_by<T>(
@@ -42,7 +40,7 @@ impl<'a, 'txn> FileTxn<'a, 'txn> {
         work: impl FnOnce(&mut FileTxn) -> Result<T, FileError>,
     ) -> Result<Result<T, FileError>, keelbox_region::Error> {
         let mut files =
-            Self { txn, heard: clock.read(), clock, dated: Dated::default(), leaves_garbage: false };
+            Self { txn, heard: clock.read(), clock, newest_date: Duration::ZERO, leaves_garbage: false };
         match work(&mut files) {
             Ok(value) => Ok(Ok(value)),
             Err(FileError::Region(error)) => Err(error),
@@ -61,7 +59,7 @@ impl<'a, 'txn> FileTxn<'a, 'txn> {
     /// Forgets this transaction's changes so far.
     pub fn rollback(&mut self) {
         self.txn.rollback();
-        (self.dated, self.leaves_garbage) = (Dated::default(), false);
+        (self.newest_date, self.leaves_garbage) = (Duration::ZERO, false);
     }
 
     /// The underlying transaction, for all that records and quotas offer. Only `Space::Records` is yours.
@@ -89,24 +87,23 @@ impl<'a, 'txn> FileTxn<'a, 'txn> {
     pub fn put(&mut self, name: &[u8], content: &Content, labels: Labels) -> Result<Metadata, FileError> {
         at_most(content.len, MAX_FILE_BYTES, "a file")?;
         let old = self.metadata(name)?;
-        let replaced = old.as_ref().map(|old| old.modified);
-        let (id, revision, extents) = match old {
-            Some(old) if self.cut(&old, 0)? => (old.id, old.revision + 1, self.fresh_id()?),
+        let (id, revision, extents) = match &old {
+            Some(old) if self.cut(old, 0)? => (old.id, old.revision + 1, self.fresh_id()?),
             Some(old) => (old.id, old.revision + 1, old.extents),
             None => self.fresh_id().map(|id| (id, 0, id))?,
         };
         let is_edited = !content.layers.patches.is_empty();
-        let file =
-            Metadata { id, revision, len: content.len, modified: Duration::ZERO, labels, is_edited, extents };
+        let (len, modified) = (content.len, Duration::ZERO);
+        let file = Metadata { id, revision, len, modified, written: None, labels, is_edited, extents };
+        let file = self.date(name, file, old.as_ref())?;
         self.extents(&file)?.fill(0, content)?;
-        let file = self.date(name, file, replaced)?;
         self.store(name, file)
     }
 
     /// The file's content by reference. Putting it under another name copies the file without reading it.
     pub fn content(&mut self, name: &[u8]) -> Result<Content, FileError> {
         let view = self.view(name, 0..u64::MAX)?;
-        Ok(Content { len: view.range.end, layers: view.layers, charges: Vec::new() })
+        Ok(Content { len: view.range.end, layers: view.layers, ..Content::default() })
     }
 
     /// The part of `range` that lies in the file, to be streamed after the transaction.
@@ -200,10 +197,9 @@ impl<'a, 'txn> FileTxn<'a, 'txn> {
     }
 
     fn edited(&mut self, name: &[u8], file: Metadata, len: u64) -> Result<Metadata, FileError> {
-        let labels = Labels { summary: Bytes::new(), ..file.labels };
-        let replaced = Some(file.modified);
+        let labels = Labels { summary: Bytes::new(), attributes: file.labels.attributes.clone() };
         let file =
-            self.date(name, Metadata { revision: file.revision + 1, len, labels, ..file }, replaced)?;
+            self.date(name, Metadata { revision: file.revision + 1, len, labels, ..file }, Some(&file))?;
         self.store(name, file)
     }
 

@@ -6,7 +6,7 @@
 use std::{collections::VecDeque, sync::Arc};
 
 use bytes::Bytes;
-use keelbox_region::Blob;
+use keelbox_region::{Blob, Upload};
 use keelbox_shares::Charge;
 use tokio::sync::mpsc;
 use tokio_util::task::AbortOnDropHandle;
@@ -144,9 +144,14 @@ impl Writer {
         let bytes = block.charge.attach(block.bytes.into());
         self.copy(&bytes).await?;
         self.settle(STAGING_BLOCKS - 1).await?;
+        if self.content.uploads.is_empty() {
+            self.content.uploads.push(Upload::default());
+        }
         let (session, extent_bytes) = (self.session.clone(), self.extent_bytes);
+        let upload = self.content.uploads.first().cloned();
         // The clone keeps the charge until the mirrors have the encrypted copy.
-        let staged = tokio::spawn(async move { session.stage_pieces(bytes.clone(), extent_bytes).await });
+        let staged =
+            tokio::spawn(async move { session.stage_pieces(upload, bytes.clone(), extent_bytes).await });
         self.staging.push_back(AbortOnDropHandle::new(staged));
         Ok(())
     }

@@ -45,7 +45,7 @@ pub struct Upkeep {
     wants_review: bool,
     /// A write that cannot fail, such as a store through a mapping, waits for room. Any dead byte is then worth cleaning.
     pub is_starved: bool,
-    /// Segments with a damaged dead block, which the next chore dooms.
+    /// Segments with a damaged dead block, or abandoned values that are in the way, which the next chore dooms.
     condemned: Vec<u32>,
     /// Bytes committed, fading over the busy window, as of `recent_at`.
     recent_bytes: f64,
@@ -105,7 +105,9 @@ impl Upkeep {
     }
 
     pub fn condemn(&mut self, segment: u32) {
-        self.condemned.push(segment);
+        if !self.condemned.contains(&segment) {
+            self.condemned.push(segment);
+        }
     }
 
     /// A scan has passed many deleted keys between these two.
@@ -156,7 +158,7 @@ pub fn chore_bytes(state: &State) -> u64 {
 /// Whether a chore should begin now. If so, the segments to clean have been doomed.
 pub fn plan(state: &mut State, idle: bool) -> bool {
     if idle {
-        state.stagers.clear();
+        state.uploads.close_segments(|_| true);
     }
     let upkeep = &state.upkeep;
     // A checkpoint must be in the tail before the next one folds past it.

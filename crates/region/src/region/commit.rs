@@ -71,6 +71,7 @@ impl Region {
         state.table.list(&log.segment, 0, number);
         let link = |(segment, len): &(Arc<Segment>, u64)| state.table.list(segment, *len, number).link();
         let links: Vec<Link> = changes.links.values().map(link).collect();
+        links.iter().for_each(|link| state.uploads.note_link(link.number, link.len));
         let mut needs: Vec<_> = links.iter().map(|link| Extent { segment: link.id, len: link.len }).collect();
         let staged = changes.links.values().filter(|(segment, _)| segment.is_bulk_of(self.0.generation));
         let staged: Vec<_> = staged.cloned().collect();

@@ -5,10 +5,10 @@ mod commit;
 pub mod state;
 pub mod table;
 pub mod tail;
+pub mod uploads;
 
 use std::sync::Arc;
 
-use bytes::Bytes;
 use keelbox_chain::SegmentId;
 use keelbox_machine::planted::{self, Bug};
 use keelbox_store::Faults;
@@ -19,10 +19,9 @@ use tokio::time::Instant;
 pub use self::commit::Sealed;
 use self::state::State;
 use crate::{
-    Blob, Chunk, Config, Error, Extent, Folder, MAX_VALUE_BYTES,
+    Blob, Config, Error, Extent, Folder, MAX_VALUE_BYTES,
     blob::Location,
     chore::policy,
-    format::frame::{Kind, OVERHEAD_BYTES},
     segment::{Appender, Segment},
 };
 
@@ -87,53 +86,6 @@ impl Region {
         state.table.create(&self.0.folder, self.0.generation, least_bytes.max(whole_bytes / 16))
     }
 
-    /// Blocking. Writes a value ahead of the transaction that will name it, and returns the chunks to mirror.
-    /// Threads that stage at the same time write to separate segments. The space of a blob that is dropped
-    /// unnamed is given back.
-    pub fn stage(&self, value: Bytes) -> Result<(Blob, Vec<Chunk>), Error> {
-        self.stage_pieces(value, MAX_VALUE_BYTES).map(|(mut blobs, chunks)| (blobs.remove(0), chunks))
-    }
-
-    /// Blocking. [`Region::stage`] for a value that is cut into values of `piece_bytes`, in one write.
-    pub fn stage_pieces(&self, value: Bytes, piece_bytes: usize) -> Result<(Vec<Blob>, Vec<Chunk>), Error> {
-        check_value_len(value.len())?;
-        let headroom = &self.0.folder.store().headroom;
-        headroom.expect(value.len() as u64);
-        let mut appender = {
-            let state = &mut *self.0.state.lock();
-            if state.room().is_full() {
-                return Err(Error::DiskFull);
-            }
-            state.failure.clone().map_or(Ok(()), Err)?;
-            state.stagers.retain(|stager| !state.table.is_abandoned(stager));
-            // Staged bytes count toward the quota only once they are named, so they need a limit of their own.
-            if state.table.unlinked_bytes()
-                > self.0.quota_bytes.saturating_add(self.config().max_segment_bytes)
-            {
-                return Err(Error::Quota { saw: state.visible() });
-            }
-            let idle = std::iter::from_fn(|| state.stagers.pop()).find_map(Appender::if_open);
-            idle.unwrap_or_else(|| self.new_appender(state))
-        };
-        let pieces = value.len().div_ceil(piece_bytes).max(1);
-        appender.expect(value.len() + pieces * OVERHEAD_BYTES);
-        let append = |number: usize| {
-            let piece = &value[number * piece_bytes..value.len().min((number + 1) * piece_bytes)];
-            let place = appender.append(Kind::Value, piece);
-            Blob(Location::Disk(appender.segment.clone(), place))
-        };
-        let blobs = (0..pieces).map(append).collect();
-        // A stream stages about four values side by side, and a neighbour's sync may wait for all of them.
-        let chunks = appender.flush(self.config().sync_bytes / 4).map_err(|error| match error {
-            // No version need contain the lost bytes, so this is no reason to refuse the tenant.
-            Error::Mismatch(mismatch) => Error::Io(format!("staged bytes are gone: {mismatch}")),
-            other => other,
-        })?;
-        self.0.state.lock().stagers.extend(appender.if_open());
-        self.0.folder.note_if_due();
-        Ok((blobs, chunks))
-    }
-
     /// Whether a reader should give these up: readers keep more deleted bytes on disk than the quota, and a quarter
     /// for what shares their segments, and some of those bytes are these.
     pub fn overstay<'a>(&self, mut blobs: impl Iterator<Item = &'a Blob>) -> bool {
@@ -151,14 +103,16 @@ impl Region {
     }
 
     /// The segments that may be removed, here and on the mirrors, now that version `number` is anchored. Each is
-    /// returned once. One that a reader still holds comes later, so ask again now and then.
+    /// returned once. One that a reader or an upload still holds comes later, so ask again once these are gone, and now and then.
     pub fn published(&self, number: u64) -> Vec<SegmentId> {
         let number = if planted::is_on(Bug::DeleteBeforePublication) { u64::MAX } else { number };
         let state = &mut *self.0.state.lock();
-        state.stagers.retain(|stager| !stager.segment.is_closed() && !state.table.is_abandoned(stager));
+        state.uploads.close_segments(|appender| state.table.is_abandoned(appender));
         state.log.take_if(|log| log.segment.is_closed());
         state.upkeep.drop_closed_appenders();
-        state.table.release(number)
+        let released = state.table.release(number);
+        state.uploads.note_release(released.keys().copied());
+        released.into_values().collect()
     }
 
     /// Keeps every segment of the newest published version, and of the later ones so far.

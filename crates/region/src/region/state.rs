@@ -19,7 +19,7 @@ use keelbox_chain::Version;
 use keelbox_store::Room;
 use tokio::time::Instant;
 
-use super::{changes::Changes, table::Table, tail::Tail};
+use super::{changes::Changes, table::Table, tail::Tail, uploads::Uploads};
 use crate::{
     Blob, Error, Extent,
     chore::{Upkeep, policy},
@@ -48,8 +48,7 @@ pub struct State {
     /// The tree has changed, and the next commit must say so. These are the prefixes that it newly needs.
     pub checkpoint: Option<Vec<Extent>>,
     pub log: Option<Appender>,
-    /// One for each thread that has staged at the same time, and is not doing so now.
-    pub stagers: Vec<Appender>,
+    pub uploads: Uploads,
     pub upkeep: Upkeep,
     pub mirror_room: Option<Room>,
     pub overdraft: Overdraft,
@@ -96,7 +95,7 @@ impl State {
             head: version,
             checkpoint: None,
             log: None,
-            stagers: Vec::new(),
+            uploads: Uploads::default(),
             upkeep: Upkeep::new(),
             mirror_room: None,
             overdraft: Overdraft::default(),

@@ -104,10 +104,10 @@ impl Table {
     }
 
     /// Gives up the segments that may be removed now that commit `published` is anchored.
-    pub fn release(&mut self, published: u64) -> Vec<SegmentId> {
+    pub fn release(&mut self, published: u64) -> BTreeMap<u32, SegmentId> {
         let may_go =
             |_: &u32, it: &mut Unlisted| it.dropped_by <= published && Arc::strong_count(&it.segment) == 1;
-        self.unlisted.extract_if(.., may_go).map(|(_, unlisted)| unlisted.segment.id).collect()
+        self.unlisted.extract_if(.., may_go).map(|(number, unlisted)| (number, unlisted.segment.id)).collect()
     }
 
     /// Whether nothing but its appender keeps a segment, as after an upload that was given up.
@@ -129,23 +129,15 @@ impl Table {
         self.all().map(|segment| segment.disk_bytes()).sum()
     }
 
-    /// Bytes in segments that no commit has listed yet, and that one still may.
-    pub fn unlinked_bytes(&self) -> u64 {
-        self.held_bytes(|it| it.dropped_by == 0)
-    }
-
     /// Bytes in segments that a commit has dropped, and that stay only for their readers.
     pub fn lingering_bytes(&self) -> u64 {
-        self.held_bytes(|it| it.dropped_by != 0)
+        let held =
+            self.unlisted.values().filter(|it| Arc::strong_count(&it.segment) > 1 && it.dropped_by != 0);
+        held.map(|it| it.segment.written()).sum()
     }
 
     pub fn is_dropped(&self, segment: &Segment) -> bool {
         self.unlisted.get(&segment.number).is_some_and(|it| it.dropped_by != 0 && it.segment.id == segment.id)
-    }
-
-    fn held_bytes(&self, is_counted: impl Fn(&Unlisted) -> bool) -> u64 {
-        let held = self.unlisted.values().filter(|it| Arc::strong_count(&it.segment) > 1 && is_counted(it));
-        held.map(|it| it.segment.written()).sum()
     }
 
     pub fn live_bytes(&self) -> u64 {

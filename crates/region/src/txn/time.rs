@@ -32,7 +32,7 @@ impl Txn<'_> {
     }
 
     /// A time that is no earlier than the request. It costs a trip to the ledger, and another run of the body.
-    pub(super) fn now(&mut self) -> Result<u64, Error> {
+    pub fn now(&mut self) -> Result<u64, Error> {
         self.time.now.ok_or_else(|| self.lack(Shortage::Time))
     }
 

@@ -2,7 +2,7 @@
 
 use std::ops;
 
-use keelbox_enclave::files::{FileTxn, Labels, date_at};
+use keelbox_enclave::files::{FileTxn, Labels};
 use s3s::dto::*;
 
 use super::{multipart::PartTarget, write::Target};
@@ -80,27 +80,14 @@ pub async fn copy_object(call: &Call, request: &Request) -> Result<Reply> {
         })
         .await?
     };
-    let copy = with_final_date(call, request, copy).await;
     let result = CopyObjectResult {
         e_tag: Some(copy.etag()),
-        last_modified: Some(copy.modified()),
+        // As in a header, so that it serves for a condition.
+        last_modified: Some(timestamp(copy.shown_date)),
         checksum_type: copy.checksum().map(Checksum::kind),
         ..Default::default()
     };
     Ok(passed.reply(reply::xml(&with_checksum!(result, copy.checksum()))))
-}
-
-/// If a new second began while the copy was anchored, its date may have risen. A copy that has been replaced already
-/// keeps the date that its own transaction showed, since a later one could pass for its successor's.
-async fn with_final_date(call: &Call, request: &Request, copy: Object) -> Object {
-    if copy.shown_date >= date_at(call.session.time().since_epoch()) {
-        return copy;
-    }
-    let (bucket, key) = (request.bucket.clone(), request.key.clone());
-    match call.read(move |txn| Object::existing(txn, &bucket, &key)).await {
-        Ok((found, _)) if (found.file.id, found.file.revision) == (copy.file.id, copy.file.revision) => found,
-        _ => copy,
-    }
 }
 
 /// Reads the source to hash it, and stores what it read if the source is still the same.
@@ -149,7 +136,7 @@ pub async fn upload_part_copy(call: &Call, request: &Request) -> Result<Reply> {
     let (part, passed) = target.put(call, content, digests).await?;
     let result = CopyPartResult {
         e_tag: Some(part.etag()),
-        last_modified: Some(timestamp(date_at(call.session.time().since_epoch()))),
+        last_modified: Some(part.listed_date()),
         ..Default::default()
     };
     Ok(passed.reply(reply::xml(&with_checksum!(result, part.checksum()))))

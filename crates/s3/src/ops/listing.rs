@@ -63,7 +63,7 @@ impl Spelling {
             key: Some(self.of(key)),
             size: Some(object.file.len as i64),
             e_tag: Some(object.etag()),
-            last_modified: Some(object.modified()),
+            last_modified: Some(object.listed_date()),
             checksum_algorithm: object.checksum().map(|checksum| vec![checksum.algorithm.name()]),
             checksum_type: object.checksum().map(Checksum::kind),
             storage_class: Some(ObjectStorageClass::from_static(ObjectStorageClass::STANDARD)),
@@ -144,7 +144,7 @@ pub async fn list_buckets(call: &Call, request: &Request) -> Result<Reply> {
     // Every bucket is in whichever region is asked for.
     let describe = |(name, _, bucket): (String, String, Object)| Bucket {
         name: Some(name),
-        creation_date: Some(bucket.modified()),
+        creation_date: Some(bucket.listed_date()),
         bucket_region: None,
     };
     let text_bytes = page.text_bytes();

@@ -162,20 +162,23 @@ pub async fn create_multipart_upload(call: &Call, request: &Request) -> Result<R
         refuse!(InvalidRequest, "a FULL_OBJECT checksum of a multipart upload must be a CRC");
     }
     let plan = Plan { headers: Headers::of(&request.headers)?, algorithm, is_of_whole };
-    // The time comes first, so that a key's uploads are listed in the order in which they began.
-    let random = hex::encode(call.session.machine().random::<10>());
-    let id = format!("{:012x}{random}", call.session.now().await?.as_millis());
-    let upload = UploadName::new(&request.bucket, &request.key, id.clone())?;
+    let (kind, random) = (plan.kind(), hex::encode(call.session.machine().random::<10>()));
+    let (bucket, key) = (request.bucket.clone(), request.key.clone());
+    let create = move |txn: &mut FileTxn| {
+        require_bucket(txn, &bucket)?;
+        // The time comes first, so that a key's uploads are listed in the order in which they began.
+        let upload = UploadName::new(&bucket, &key, format!("{:012x}{random}", txn.now()?.as_millis()))?;
+        upload.touch(txn, &plan).map(|()| upload.id)
+    };
+    let (id, passed) = call.change(create).await?;
     let (bucket, key) = (Some(request.bucket.clone()), Some(legible(&request.key)));
     let mut response =
         reply::xml(&CreateMultipartUploadOutput { bucket, key, upload_id: Some(id), ..Default::default() });
-    if let Some((algorithm, kind)) = algorithm.zip(plan.kind()) {
+    if let Some((algorithm, kind)) = algorithm.zip(kind) {
         response.headers_mut().insert("x-amz-checksum-algorithm", header_value(algorithm.name().as_str()));
         response.headers_mut().insert("x-amz-checksum-type", header_value(kind.as_str()));
     }
-    let create =
-        move |txn: &mut FileTxn| require_bucket(txn, &upload.bucket).and_then(|()| upload.touch(txn, &plan));
-    Ok(call.change(create).await?.1.reply(response))
+    Ok(passed.reply(response))
 }
 
 /// When the upload with this id began.
@@ -219,7 +222,7 @@ pub async fn list_parts(call: &Call, request: &Request) -> Result<Reply> {
     let is_truncated = entries.len() > limit;
     let describe = |(part_number, part): (Option<i32>, Object)| {
         let (e_tag, last_modified, size) =
-            (Some(part.etag()), Some(part.modified()), Some(part.file.len as i64));
+            (Some(part.etag()), Some(part.listed_date()), Some(part.file.len as i64));
         with_checksum!(
             Part { part_number, e_tag, last_modified, size, ..Default::default() },
             part.checksum()

@@ -1,0 +1,46 @@
+# B15: listed dates lay in the future
+
+## Found by
+
+The model that tested as a new user, with s5cmd, and the model that tested S3, with the aws CLI.
+
+## How it showed
+
+`s5cmd sync --delete` passed over objects that were dated after its listing began, and deleted their local files. `aws s3 sync` skipped
+for good a file that was changed between its upload and its date. Both exited 0.
+
+## Cause
+
+Dates were whole seconds, rounded up, and a second more for a key that was written twice in one. [Rounding down](../object-dates.md) is wrong too.
+
+## Fix
+
+A version keeps an exact date beside the one in seconds, and listings show it. The transaction asks the ledger for the time first, so the
+date is no earlier than the request, and the answer waits until it has passed. That replaced the guess, the second commit that raised a wrong
+guess, and the second look at a copy's date.
+
+`Last-Modified` and conditions keep the date in seconds, so that no date takes one version for another.
+
+## Test
+
+`tests/clients/bugs/test_object_dates.py`: both tools, and seeded random writes, deletes, copies and moves. The Rust test of the raised date
+was replaced by one that bounds the date on both sides.
+
+## Cost
+
+- A write of an object waits two round trips, where it waited one. With a round trip of 30 ms, the median `PUT` of 4 KiB on 12 connections
+  took 68 to 71 ms, against 36 ms at `af76db5`: two runs of 4 s each, debug builds, on a busy machine.
+- A file's entry has format 3.
+- A listed date that is sent in a condition loses its fraction, and no longer matches: a write gets 412, and a read 200.
+- A tool that compares a local time with `Last-Modified`, and not with a listing, still sees a date up to a second ahead.
+
+## What failed
+
+These were weighed and not built:
+
+| Option | Why not |
+|---|---|
+| Hold each answer until its second ends | One write a second for a client that sends them in turn |
+| Estimate the time from the host's clock, in one trip | The host could date a write before its request |
+| Wait until the ledger says that the date has passed, however long | With no leader it never does. The wait ends after the doubt, by the host's clock |
+| Round `Last-Modified` down, so that listed dates match | It would be earlier than its request |

@@ -1,0 +1,133 @@
+"""A listed date lies between its request and its answer, and no date takes one version for another."""
+
+import email.utils
+import os
+import random
+import re
+import subprocess
+import time
+from contextlib import closing
+from datetime import datetime
+from http.client import HTTPSConnection
+from pathlib import Path
+
+import pytest
+from fleet import Fleet, Tenant
+from lab import Labs
+from s3 import BUCKET, Store
+
+
+def run(store: Store, program: str, *arguments: str | Path) -> str:
+    environment = os.environ | {
+        "AWS_ACCESS_KEY_ID": store.tenant.name,
+        "AWS_SECRET_ACCESS_KEY": store.tenant.secret,
+        "AWS_CA_BUNDLE": store.fleet.ca,
+        "AWS_REGION": "us-east-1",
+    }
+    command = [program, "--endpoint-url", store.endpoint, *arguments]
+    return subprocess.run(command, env=environment, check=True, capture_output=True, text=True).stdout
+
+
+def begin_a_second() -> None:
+    """A date that is rounded up is then furthest ahead."""
+    time.sleep(1 - time.time() % 1)
+
+
+@pytest.mark.bug("B15")
+@pytest.mark.needs("s5cmd")
+def test_s5cmd_keeps_the_files_that_it_has_just_uploaded(
+    fleet: Fleet, tenant: Tenant, tmp_path: Path
+) -> None:
+    store, names = Store.with_bucket(fleet, tenant), list("abcde")
+    for _ in range(3):
+        for name in names:
+            (tmp_path / name).write_text(name)
+        begin_a_second()
+        run(store, "s5cmd", "cp", f"{tmp_path}/*", f"s3://{BUCKET}/")
+        run(store, "s5cmd", "sync", "--delete", f"s3://{BUCKET}/*", f"{tmp_path}/")
+        assert sorted(os.listdir(tmp_path)) == names
+
+
+@pytest.mark.bug("B15")
+def test_aws_sync_uploads_just_the_file_that_changed_after_its_upload(
+    fleet: Fleet, tenant: Tenant, tmp_path: Path
+) -> None:
+    store = Store.with_bucket(fleet, tenant)
+    begin_a_second()
+    for name in ["same", "changed", "changed"]:
+        (tmp_path / name).write_bytes(b"balance=100")
+        store.put(name, b"balance=100")
+    # The kernel dates files by a clock that moves once a tick.
+    time.sleep(0.02)
+    (tmp_path / "changed").write_bytes(b"balance=999")
+    time.sleep(2)
+    said = run(store, "aws", "s3", "sync", "--no-progress", tmp_path, f"s3://{BUCKET}")
+    assert (len(said.splitlines()), store.get("changed")) == (1, b"balance=999")
+
+
+class Key:
+    """One key on one connection, which leaves little time between a request's moments and the test's."""
+
+    def __init__(self, store: Store, connection: HTTPSConnection, name: str) -> None:
+        self.store, self.connection, self.name = store, connection, name
+        self.shown: set[str] = set()
+        self.listed = 0.0
+
+    def send(self, method: str, target: str, headers: dict[str, str]) -> tuple[int, str, str]:
+        signed = self.store.signed(method, target, headers)
+        self.sent = time.time()
+        self.connection.request(method, target, b"", signed)
+        answer = self.connection.getresponse()
+        self.answered = time.time()
+        return answer.status, answer.getheader("Last-Modified", ""), answer.read().decode()
+
+    def ask(self, method: str, headers: dict[str, str] | None = None) -> tuple[int, str, str]:
+        return self.send(method, f"/{BUCKET}/{self.name}", headers or {})
+
+    def listed_date(self) -> float:
+        [date] = re.findall("<LastModified>(.*?)<", self.send("GET", f"/{BUCKET}?prefix={self.name}", {})[2])
+        return datetime.fromisoformat(date).timestamp()
+
+    def look(self) -> None:
+        date = self.ask("HEAD")[1]
+        assert self.listed <= seconds(date) <= self.answered + 1
+        assert self.listed_date() == self.listed
+        self.shown.add(date)
+
+    def check_new_version(self) -> None:
+        sent, answered = self.sent, self.answered
+        self.listed = self.listed_date()
+        assert sent <= self.listed <= answered
+        for date in sorted(self.shown, key=seconds)[-2:]:
+            assert self.ask("GET", {"If-Modified-Since": date})[0] == 200
+            assert self.ask("DELETE", {"If-Unmodified-Since": date})[0] == 412
+        self.look()
+
+
+def seconds(date: str) -> float:
+    return email.utils.parsedate_to_datetime(date).timestamp()
+
+
+@pytest.mark.bug("B15")
+@pytest.mark.parametrize("rtt", ["0", "20ms"])
+def test_random_writes_and_moves_keep_every_date_between_its_request_and_its_answer(
+    labs: Labs, rtt: str
+) -> None:
+    lab, rng = labs.start(rtt=rtt), random.Random(int(os.environ.get("KEELBOX_SEED", 15)))
+    store = Store.with_bucket(lab, lab.tenants[0])
+    store.put("source")
+    for host in [*lab.others(store.tenant), store.tenant.host]:
+        with closing(store.connect()) as connection:
+            keys = [Key(store, connection, f"{host}-{name}") for name in "abc"]
+            for _ in range(30):
+                key, kind = rng.choice(keys), rng.random()
+                if kind < 0.3:
+                    assert key.ask("DELETE")[0] == 204
+                assert (
+                    key.ask("PUT", {"x-amz-copy-source": f"{BUCKET}/source"} if kind > 0.7 else {})[0] == 200
+                )
+                key.check_new_version()
+                time.sleep(rng.choice([0, 0, 0, 0.1]))
+        dates = store.s3.list_objects_v2(Bucket=BUCKET)["Contents"]
+        lab.move(store.tenant, host)
+        assert store.s3.list_objects_v2(Bucket=BUCKET)["Contents"] == dates
