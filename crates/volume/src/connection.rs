@@ -29,7 +29,10 @@ use tokio_util::task::AbortOnDropHandle;
 use crate::{
     catalog,
     changes::{Bound, Staged, fetched_bytes},
-    protocol::{self, AMPLE_BYTES, Failure, Fetch, MAX_FRAME_BYTES, MAX_STEPS, Reply, Request},
+    protocol::{
+        self, AMPLE_BYTES, Failure, Fetch, MAX_FRAME_BYTES, MAX_NAME_BYTES, MAX_STEPS, MAX_VOLUMES, Reply,
+        Request,
+    },
     transact,
 };
 
@@ -47,6 +50,10 @@ const STALL_LIMIT: Duration = Duration::from_secs(60);
 const USAGE_PATIENCE: Duration = Duration::from_secs(2);
 /// What a row or an edit takes in memory, besides its bytes.
 const STEP_BYTES: usize = 256;
+/// What a reply takes while it waits, unless it is a list or a fetch's answer.
+const REPLY_BYTES: usize = 512;
+/// The names, and then their frame beside them.
+const LIST_BYTES: usize = MAX_VOLUMES * (size_of::<String>() + 3 * MAX_NAME_BYTES);
 
 enum Work {
     Change(u64, BoxFuture<'static, Result<Staged, FileError>>),
@@ -55,6 +62,9 @@ enum Work {
 
 /// With whether the request has left garbage.
 type Gated = Pending<Result<(Reply, bool), FileError>>;
+
+/// A reply that is owed, with its charge, or the last.
+type Owed = Result<(MaybeDone<Gated>, Charge), Last>;
 
 /// The last reply on a connection.
 struct Last(Reply);
@@ -144,7 +154,7 @@ async fn receive(
             return Err(Failure::BadRequest(format!("a frame is limited to {MAX_FRAME_BYTES} bytes")).into());
         }
         // The frame is dropped in the same slice in which the request is made from it.
-        let request_bytes = len + STEP_BYTES * (len / 2).min(2 * MAX_STEPS);
+        let request_bytes = REPLY_BYTES + len + STEP_BYTES * (len / 2).min(2 * MAX_STEPS);
         let mut charge = match session.share().try_charge(HEADROOM * request_bytes) {
             Ok(charge) => charge,
             Err(_) => {
@@ -161,7 +171,7 @@ async fn receive(
         session.count(Traffic { requests: 1, received_bytes: 4 + len as u64, sent_bytes: 0 });
         let work = match Request::parse(&frame)? {
             Request::Change { number, change } => {
-                charge.force(len + STEP_BYTES * (change.rows.len() + change.edits.len()));
+                charge.force(REPLY_BYTES + len + STEP_BYTES * (change.rows.len() + change.edits.len()));
                 let (starts_now, staged) =
                     (Staged::is_worthwhile(&change), Staged::new(session.clone(), change));
                 Work::Change(number, if starts_now { spawn(session, staged).boxed() } else { staged.boxed() })
@@ -175,12 +185,14 @@ async fn receive(
 async fn apply(
     session: &Session,
     mut received: mpsc::Receiver<(Work, Charge)>,
-    to_gate: &mpsc::Sender<Result<MaybeDone<Gated>, Last>>,
+    to_gate: &mpsc::Sender<Owed>,
     to_fetch: mpsc::Sender<(Arc<Bound>, u64, u64, Fetch)>,
 ) -> Result<Infallible, Last> {
     let mut bound: Option<Arc<Bound>> = None;
     loop {
-        let (work, _charge) = received.recv().await.expect("the sender lives as long");
+        let (work, mut charge) = received.recv().await.expect("the sender lives as long");
+        let reply_bytes = if matches!(work, Work::Other(Request::List)) { LIST_BYTES } else { REPLY_BYTES };
+        charge.resize(charge.bytes().max(reply_bytes)).await.map_err(Error::from)?;
         let unbound = || Failure::BadRequest("open a volume once, before anything else".into());
         let volume = bound.clone().ok_or_else(unbound);
         let gated = match work {
@@ -204,7 +216,8 @@ async fn apply(
                 MaybeDone::Done(Ok(Ok((reply, collects))))
             }
         };
-        let _ = to_gate.send(Ok(gated)).await;
+        charge.force(reply_bytes);
+        let _ = to_gate.send(Ok((gated, charge))).await;
         keelbox_enclave::pause().await;
     }
 }
@@ -241,13 +254,13 @@ async fn manage(session: &Session, request: Request) -> Result<(Reply, Option<Bo
 
 async fn release(
     session: &Session,
-    mut gated: mpsc::Receiver<Result<MaybeDone<Gated>, Last>>,
+    mut gated: mpsc::Receiver<Owed>,
     to_send: &mpsc::Sender<(Reply, Option<Charge>)>,
     has_garbage: mpsc::Sender<()>,
 ) {
     while let Some(next) = gated.recv().await {
         let released = async {
-            let mut gated = next?;
+            let (mut gated, charge) = next?;
             (&mut gated).await;
             let (reply, left_garbage) =
                 std::pin::Pin::new(&mut gated).take_output().expect("it is done")??;
@@ -258,10 +271,9 @@ async fn release(
                 }
                 let _ = has_garbage.try_send(());
             }
-            Ok(reply)
+            Ok((reply, Some(charge)))
         };
-        let reply = released.await.unwrap_or_else(|Last(reply)| reply);
-        let _ = to_send.send((reply, None)).await;
+        let _ = to_send.send(released.await.unwrap_or_else(|Last(reply)| (reply, None))).await;
     }
 }
 
