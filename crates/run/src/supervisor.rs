@@ -76,7 +76,7 @@ pub fn run(args: &Args, Prepared { login, plan, sandbox, ends }: Prepared) -> Re
         let (sandbox, gate) = (Arc::new(sandbox), Gate::new(volume.clone()));
         let ports = Ports::new(gate.clone(), sandbox.clone());
         let (signals, terminal) = (signals()?, Terminal::take(plan.wiring.interactive, &streams)?);
-        sandbox.start()?;
+        sandbox.proceed()?;
         published.into_iter().try_for_each(|(listener, port)| ports.publish(listener, port))?;
         for (listener, route) in listeners.into_iter().zip(&args.connect) {
             ports.connect(listener, route.address.clone())?;
@@ -135,16 +135,16 @@ impl Supervisor {
         let mut ended = spawn_blocking(move || sandbox.wait());
         let mut stops = Vec::new();
         let outcome = tokio::select! {
-            ended = async { (self.follow().await, (&mut ended).await) } => Ok(ended),
-            () = self.forward(&mut signals, &mut stops) => Err(stopped()),
-            lost = self.volume.lost() => Err(lost),
+            ended = async { anyhow::Ok((self.follow().await?, (&mut ended).await)) } => ended,
+            () = self.forward(&mut signals, &mut stops) => Err(stopped().into()),
+            lost = self.volume.lost() => Err(lost.into()),
         };
         let (complaints, status) = match outcome {
-            Ok((complaints, status)) => (complaints?, status??),
-            Err(lost) => {
+            Ok((complaints, status)) => (complaints, status??),
+            Err(error) => {
                 self.sandbox.kill();
                 let _ = timeout(KILL_PATIENCE, ended).await;
-                return Err(lost.into());
+                return Err(error);
             }
         };
         // A command may have handled the other two, and gone on to its natural end.
@@ -177,8 +177,8 @@ impl Supervisor {
                 () = stalled, if is_stopping => Err(stopped().into()),
             }
         };
-        let ((), written) = tokio::join!(self.ports.drain(), written);
-        written
+        let (drained, written) = tokio::join!(self.ports.drain(), written);
+        written.and(drained)
     }
 
     /// Follows the command to its end, and gives what the sandbox had to say of it.
@@ -189,6 +189,10 @@ impl Supervisor {
             match spawn_blocking(move || sandbox.event()).await? {
                 None => return Ok(complaints),
                 Some(Event::Complaint(text)) => complaints.push(text),
+                Some(Event::Ended) => {
+                    self.ports.note_end().await?;
+                    self.sandbox.proceed()?;
+                }
                 // We stop too, so that the shell takes the terminal back.
                 Some(Event::Suspended) if self.volume.barrier().await.is_ok() => {
                     self.terminal.restore();

@@ -110,6 +110,13 @@ pub fn limit_unsent(socket: BorrowedFd, bytes: i32) -> io::Result<()> {
     set_option(socket, libc::SOL_TCP, libc::TCP_NOTSENT_LOWAT, bytes)
 }
 
+/// What has been written to a TCP socket, and its peer has yet to acknowledge.
+pub fn untaken_bytes(socket: BorrowedFd) -> io::Result<usize> {
+    let mut bytes: libc::c_int = 0;
+    // SAFETY: this request writes one `int`.
+    check(unsafe { libc::ioctl(socket.as_raw_fd(), libc::TIOCOUTQ, &mut bytes) }).map(|()| bytes as usize)
+}
+
 fn set_option(socket: BorrowedFd, level: i32, option: i32, value: i32) -> io::Result<()> {
     let bytes = size_of_val(&value) as libc::socklen_t;
     // SAFETY: the kernel only reads `bytes` of `value`.
@@ -137,6 +144,14 @@ pub fn cached_pages(file: BorrowedFd, start: u64, len: u64) -> io::Result<u64> {
     // SAFETY: the kernel reads two numbers, and writes five.
     check(unsafe { libc::syscall(SYS_CACHESTAT, file.as_raw_fd(), range.as_ptr(), counts.as_mut_ptr(), 0) })?;
     Ok(counts[0])
+}
+
+/// Writes back the dirty pages in this part of a file, and waits for them. Unlike a sync, it takes no lock of the file's.
+pub fn write_back(file: BorrowedFd, start: u64, len: u64) -> io::Result<()> {
+    let flags =
+        libc::SYNC_FILE_RANGE_WAIT_BEFORE | libc::SYNC_FILE_RANGE_WRITE | libc::SYNC_FILE_RANGE_WAIT_AFTER;
+    // SAFETY: it touches no memory of ours.
+    check(unsafe { libc::sync_file_range(file.as_raw_fd(), start as i64, len as i64, flags) })
 }
 
 /// The start of a file, mapped for loads and stores.

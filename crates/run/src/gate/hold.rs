@@ -1,25 +1,16 @@
 //! Holding one stream's bytes behind barriers.
 
 use super::room::{Permit, Room, Window};
+use super::source::{CHUNK_BYTES, Source};
 use crate::volume::{Barrier, Lost, Volume};
 use futures::FutureExt;
-use rustix::io::Errno;
-use std::cell::RefCell;
-use std::io;
-use std::os::fd::OwnedFd;
 use std::sync::Arc;
-use tokio::io::{Interest, unix::AsyncFd};
 use tokio::sync::mpsc;
 use tokio::task::coop::unconstrained;
 use tokio_util::task::AbortOnDropHandle;
 
-/// The most that one read takes.
-const CHUNK_BYTES: usize = 64 << 10;
 /// What a chunk counts for beyond its bytes, so that tiny ones are bounded too.
 const CHUNK_OVERHEAD_BYTES: usize = 256;
-
-/// A non-blocking pipe, terminal or socket.
-pub type Source = Arc<AsyncFd<OwnedFd>>;
 
 #[derive(Clone)]
 pub struct Gate {
@@ -60,16 +51,16 @@ impl Gate {
         self.volume.barrier()
     }
 
-    pub fn hold(&self, source: Source) -> Held {
+    pub fn hold(&self, source: Arc<Source>) -> Held {
         let (queue, chunks) = mpsc::unbounded_channel();
         let window = self.room.window();
         let reader = tokio::spawn(self.clone().read_all(source, window.clone(), queue));
         Held { chunks, waiting: None, window, _reader: AbortOnDropHandle::new(reader) }
     }
 
-    async fn read_all(self, source: Source, window: Arc<Window>, queue: mpsc::UnboundedSender<Chunk>) {
+    async fn read_all(self, source: Arc<Source>, window: Arc<Window>, queue: mpsc::UnboundedSender<Chunk>) {
         loop {
-            let (output, bytes) = match read(&source).await {
+            let (output, bytes) = match source.read().await {
                 Ok(bytes) if bytes.is_empty() => (Output::Closed, 0),
                 Ok(bytes) => {
                     let length = bytes.len();
@@ -117,26 +108,4 @@ impl Held {
         }
         Ok(Output::Bytes(bytes))
     }
-}
-
-/// Reads what there is, or nothing at the end. An idle stream holds no buffer.
-pub async fn read(source: &AsyncFd<OwnedFd>) -> io::Result<Vec<u8>> {
-    thread_local!(static BUFFER: RefCell<Vec<u8>> = RefCell::new(vec![0; CHUNK_BYTES]));
-    let once = |source: &OwnedFd| {
-        BUFFER.with_borrow_mut(|buffer| match rustix::io::read(source, &mut buffer[..]) {
-            Ok(length) => Ok(buffer[..length].to_vec()),
-            // This is how a terminal ends.
-            Err(Errno::IO) => Ok(Vec::new()),
-            Err(error) => Err(error.into()),
-        })
-    };
-    source.async_io(Interest::READABLE, once).await
-}
-
-pub async fn write(sink: &AsyncFd<OwnedFd>, mut bytes: &[u8]) -> io::Result<()> {
-    while !bytes.is_empty() {
-        let written = sink.async_io(Interest::WRITABLE, |sink| Ok(rustix::io::write(sink, bytes)?)).await?;
-        bytes = &bytes[written..];
-    }
-    Ok(())
 }

@@ -6,7 +6,9 @@
 
 mod hold;
 mod ports;
+mod relay;
 mod room;
+mod source;
 mod stdio;
 
 pub use hold::Gate;

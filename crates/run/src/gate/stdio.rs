@@ -2,14 +2,13 @@
 //! so they are left blocking, and each gets a thread.
 
 use super::hold::{Gate, Output};
-use crate::sys;
+use super::source::Source;
 use anyhow::{Context, Result};
 use rustix::event::{PollFd, PollFlags, poll};
 use rustix::io::Errno;
 use rustix::stdio::{self, stdin};
 use std::io;
 use std::os::fd::{AsFd, AsRawFd, BorrowedFd, OwnedFd};
-use std::sync::Arc;
 use std::time::Duration;
 use tokio::runtime::Handle;
 use tokio::sync::Notify;
@@ -49,7 +48,7 @@ pub fn pass_output(
 ) -> Result<()> {
     let _context = runtime.enter();
     rustix::io::ioctl_fionbio(&command, true)?;
-    let mut held = gate.hold(Arc::new(sys::watch(command)?));
+    let mut held = gate.hold(Source::new(command)?);
     while let Output::Bytes(bytes) = runtime.block_on(held.release())? {
         match write_all(ours, &bytes) {
             // Closing our end tells the command in the usual way.

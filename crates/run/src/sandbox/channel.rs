@@ -1,5 +1,6 @@
 //! Messages, each with at most one descriptor, between `keelbox run` and the sandbox's first process.
 
+use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::io::retry_on_intr;
 use rustix::net::{
     self, AddressFamily, RecvAncillaryBuffer, RecvAncillaryMessage, RecvFlags, SendAncillaryBuffer,
@@ -15,7 +16,7 @@ const MAX_MESSAGE_BYTES: usize = MAX_COMPLAINT_BYTES + 16;
 
 #[derive(Serialize, Deserialize)]
 pub enum Order {
-    /// The first says to build the sandbox, and the second to run the command.
+    /// The first says to build the sandbox, the second to run the command, and the third to kill what it has left.
     Proceed,
     Signal {
         number: i32,
@@ -34,6 +35,8 @@ pub enum Event {
     CannotRun(CannotRun),
     /// The command was suspended, as by Ctrl-Z.
     Suspended,
+    /// The command has ended. Its other processes are killed at the next [`Order::Proceed`].
+    Ended,
     /// Text for the user.
     Complaint(String),
 }
@@ -82,6 +85,11 @@ impl Channel {
         }
         retry_on_intr(|| net::sendmsg(&self.0, &[IoSlice::new(&bytes)], &mut control, SendFlags::NOSIGNAL))?;
         Ok(())
+    }
+
+    pub fn has_other_end(&self) -> bool {
+        let mut watched = [PollFd::new(&self.0, PollFlags::empty())];
+        retry_on_intr(|| poll(&mut watched, Some(&Timespec::default()))) == Ok(0)
     }
 
     /// Gives `None` once the other end is closed.

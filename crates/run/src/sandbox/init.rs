@@ -12,6 +12,7 @@ use std::os::fd::{AsFd, OwnedFd};
 use std::os::unix::process::CommandExt;
 use std::path::Path;
 use std::process::Command;
+use std::sync::mpsc;
 use std::thread;
 
 const CANNOT_RUN: u8 = 126;
@@ -76,11 +77,16 @@ fn run(plan: &Plan, orders: Channel, events: &Channel, syncs: [Channel; 2]) -> R
             return Ok(failure.status);
         }
     };
-    thread::Builder::new().spawn(move || obey(&orders, command))?;
+    let (to_main, may_proceed) = mpsc::channel();
+    thread::Builder::new().spawn(move || obey(&orders, command, &to_main))?;
+    let files = syncer::Files::default();
     for channel in syncs {
-        thread::Builder::new().spawn(move || syncer::obey(&channel))?;
+        let files = files.clone();
+        thread::Builder::new().spawn(move || syncer::obey(&channel, files))?;
     }
     let status = reap(command, events)?;
+    events.send(&Event::Ended, None)?;
+    may_proceed.recv()?;
     end_the_others()?;
     back_door.collect_for_the_last_time().context("cannot collect the command's last stores")?;
     let mut arguments = plan.command[1..].iter().map(Path::new);
@@ -113,7 +119,7 @@ fn cannot_run(plan: &Plan, error: &io::Error, left_out: &str, callers_folder: &P
     CannotRun::new(NOT_FOUND, why)
 }
 
-fn obey(orders: &Channel, command: Pid) {
+fn obey(orders: &Channel, command: Pid, to_main: &mpsc::Sender<()>) {
     while let Ok(Some((order, _))) = orders.receive() {
         match order {
             Order::Signal { number, group } => {
@@ -127,7 +133,9 @@ fn obey(orders: &Channel, command: Pid) {
                     Err(error) => orders.send(&Event::complaint(error), None),
                 };
             }
-            Order::Proceed => {}
+            Order::Proceed => {
+                let _ = to_main.send(());
+            }
         }
     }
 }

@@ -6,6 +6,7 @@
 
 mod channel;
 mod clients;
+mod connections;
 mod init;
 mod machine;
 mod mounts;
@@ -20,6 +21,7 @@ pub mod sync_calls;
 pub mod syncer;
 
 pub use channel::{CannotRun, Event};
+pub use connections::{Connections, Flow};
 pub use init::killed_by;
 pub use streams::{Streams, Wiring};
 
@@ -28,6 +30,7 @@ use crate::volume::{Preview, serve_probe};
 use anyhow::{Context, Result, bail};
 use channel::{Channel, Order};
 use parking_lot::Mutex;
+use rustix::fs::{self, AtFlags, StatxFlags};
 use rustix::process::{self, Pid, PidfdFlags, Signal, WaitId, WaitIdOptions, WaitOptions};
 use std::ffi::OsString;
 use std::io;
@@ -73,7 +76,7 @@ pub struct Sandbox {
 }
 
 impl Sandbox {
-    /// Builds the sandbox, and leaves the command waiting for [`Self::start`]. Fails with [`CannotRun`] if
+    /// Builds the sandbox, and leaves the command waiting for [`Self::proceed`]. Fails with [`CannotRun`] if
     /// the command is known not to start.
     ///
     /// This forks, so call it on the main thread before any other is started.
@@ -126,13 +129,15 @@ impl Sandbox {
         }
     }
 
-    /// The device number of the volume, which must be served by now.
+    /// The device number of the volume. It makes no call to it, which nobody would answer if we were killed meanwhile.
     pub fn volume_device(&self) -> io::Result<u64> {
-        Ok(rustix::fs::stat(format!("/proc/{}/root{VOLUME}", self.pid.as_raw_nonzero()))?.st_dev)
+        let path = format!("/proc/{}/root{VOLUME}", self.pid.as_raw_nonzero());
+        let found = fs::statx(fs::CWD, path, AtFlags::STATX_DONT_SYNC, StatxFlags::empty())?;
+        Ok(fs::makedev(found.stx_dev_major, found.stx_dev_minor))
     }
 
-    /// Runs the command. The volume must be served by now.
-    pub fn start(&self) -> io::Result<()> {
+    /// Runs the command, for which the volume must be served by now. After [`Event::Ended`], kills what it has left.
+    pub fn proceed(&self) -> io::Result<()> {
         self.orders.lock().send(&Order::Proceed, None)
     }
 
@@ -158,6 +163,16 @@ impl Sandbox {
             Some((Event::Descriptor, Some(socket))) => Ok(socket),
             other => Err(failure(other)),
         }
+    }
+
+    /// It blocks for some milliseconds.
+    pub fn connections(&self) -> io::Result<Connections> {
+        Connections::read(format!("/proc/{}/net", self.pid.as_raw_nonzero()).as_ref())
+    }
+
+    /// If the first process is killed, this is `false` before the kernel kills any other.
+    pub fn is_alive(&self) -> bool {
+        self.events.has_other_end()
     }
 
     /// Blocks until there is news of the command. Gives `None` once it has ended.

@@ -6,6 +6,7 @@
 use super::VOLUME;
 use super::channel::Channel;
 use crate::sys;
+use parking_lot::Mutex;
 use rustix::fs::{self, Advice, Mode, OFlags};
 use rustix::io::Errno;
 use rustix::process::{self, Resource, Rlimit};
@@ -17,7 +18,7 @@ use std::ops::Range;
 use std::os::fd::{AsFd, AsRawFd, OwnedFd};
 use std::os::unix::ffi::OsStrExt;
 use std::path::{Path, PathBuf};
-use std::sync::mpsc;
+use std::sync::{Arc, mpsc};
 use std::{io, thread};
 
 /// A folder in the volume's root, in which any file can be given a name. Its own is too long to be a file's.
@@ -46,6 +47,13 @@ pub enum Order {
     Sync,
     /// Then it opens and closes the back door, which reaches `keelbox run` behind any write-back that is under way.
     DropPages {
+        alias: u64,
+        start: u64,
+        end: u64,
+    },
+    /// Writes back a part of a file, and waits for it. The alias is used only if the file is not open.
+    WriteBack {
+        inode: u64,
         alias: u64,
         start: u64,
         end: u64,
@@ -103,11 +111,14 @@ impl BackDoor {
     }
 }
 
+/// The files that are open in one table of descriptors, by inode.
+pub type Files = Arc<Mutex<HashMap<u64, Arc<OwnedFd>>>>;
+
 /// Runs inside. Call it once the command has started, since it raises a limit that the command would inherit.
-pub fn obey(channel: &Channel) {
+pub fn obey(channel: &Channel, files: Files) {
     let maximum = process::getrlimit(Resource::Nofile).maximum;
     let _ = process::setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum });
-    let mut keeper = Keeper::new();
+    let mut keeper = Keeper::new(files);
     while let Ok(Some((order, _))) = channel.receive() {
         let _ = channel.send(&keeper.carry_out(order).map_err(|error| error.to_string()), None);
     }
@@ -116,27 +127,32 @@ pub fn obey(channel: &Channel) {
 /// Holds files open. Together, the command's processes may have more of them than one table of descriptors holds, so a
 /// keeper that is full passes orders on to another, which has a table of its own.
 struct Keeper {
-    files: HashMap<u64, OwnedFd>,
+    files: Files,
     capacity: usize,
     next: Option<(mpsc::Sender<Order>, mpsc::Receiver<io::Result<Answer>>)>,
 }
 
 impl Keeper {
-    fn new() -> Self {
+    fn new(files: Files) -> Self {
         // The first one leaves the other half to the rest of its process.
         let capacity = process::getrlimit(Resource::Nofile).current.map_or(usize::MAX, |it| it as usize / 2);
-        Self { files: HashMap::new(), capacity, next: None }
+        Self { files, capacity, next: None }
     }
 
     fn carry_out(&mut self, order: Order) -> io::Result<Answer> {
         match order {
-            Order::Open { inode, alias } if self.files.len() < self.capacity => {
-                Ok(open(alias, NEITHER)?.map(|file| self.files.insert(inode, file)).and(DONE))
+            Order::Open { inode, alias } if self.files.lock().len() < self.capacity => {
+                Ok(open(alias, NEITHER)?.map(|file| self.files.lock().insert(inode, file.into())).and(DONE))
             }
-            Order::Close { inode } if self.files.remove(&inode).is_some() => Ok(DONE),
-            Order::Open { .. } | Order::Close { .. } => self.pass_on(order),
+            Order::Open { .. } => self.pass_on(order),
+            Order::Close { inode } => {
+                // Closing may wait, so the lock is let go first.
+                let file = self.files.lock().remove(&inode);
+                file.map_or_else(|| self.pass_on(order), |_| Ok(DONE))
+            }
             Order::Sync => {
-                self.files.values().try_for_each(sync)?;
+                let files: Vec<_> = self.files.lock().values().cloned().collect();
+                files.iter().try_for_each(|file| sync(|| Ok(fs::fdatasync(file)?)))?;
                 if self.next.is_some() { self.pass_on(order) } else { Ok(DONE) }
             }
             Order::DropPages { alias, start, end } => {
@@ -144,6 +160,13 @@ impl Keeper {
                 let reopened = drop_pages(&file, start..end)?;
                 drop(fs::open(back_door(), OFlags::DIRECTORY | OFlags::CLOEXEC, Mode::empty())?);
                 close_later((file, reopened)).map(|()| DONE)
+            }
+            Order::WriteBack { inode, alias, start, end } => {
+                let held = self.files.lock().get(&inode).cloned();
+                let opened = if held.is_some() { held } else { open(alias, NEITHER)?.map(Arc::new) };
+                let Some(file) = opened else { return Ok(None) };
+                sync(|| sys::write_back(file.as_fd(), start, end - start))?;
+                Arc::into_inner(file).map_or(Ok(()), close_later).map(|()| DONE)
             }
             Order::Read { alias, start, end } => {
                 let Some(file) = open(alias, OFlags::RDONLY | OFlags::CLOEXEC)? else { return Ok(None) };
@@ -159,7 +182,7 @@ impl Keeper {
         if self.next.is_none() {
             let ((to_next, orders), (answers, from_next)) = (mpsc::channel(), mpsc::channel());
             sys::spawn_without_descriptors(move || {
-                let mut keeper = Self::new();
+                let mut keeper = Self::new(Files::default());
                 let _ = orders.into_iter().try_for_each(|order| answers.send(keeper.carry_out(order)));
             })?;
             self.next = Some((to_next, from_next));
@@ -205,7 +228,9 @@ pub fn drop_pages(file: &OwnedFd, range: Range<u64>) -> io::Result<Option<OwnedF
 
 /// A process that is killed while the kernel sends a file's times leaves an error on the file, though nothing is lost.
 /// A page that we do refuse ends the run by itself.
-fn sync(file: &OwnedFd) -> io::Result<()> {
-    let mut tries = (0..MAX_SYNCS).map(|_| fs::fdatasync(file));
-    Ok(tries.find(|synced| !matches!(synced, Err(Errno::IO | Errno::INTR))).unwrap_or(Err(Errno::IO))?)
+fn sync(once: impl Fn() -> io::Result<()>) -> io::Result<()> {
+    let is_left_over =
+        |error: &io::Error| matches!(Errno::from_io_error(error), Some(Errno::IO | Errno::INTR));
+    let mut tries = (0..MAX_SYNCS).map(|_| once());
+    tries.find(|synced| !synced.as_ref().is_err_and(is_left_over)).unwrap_or(Err(Errno::IO.into()))
 }

@@ -74,17 +74,18 @@ impl Volume {
         let _ = ended.await;
     }
 
-    /// Notes the end of a handle. Says whether the file's holes have thereby become certain.
+    /// Notes the end of a handle. Says whether the file's blocks have thereby become certain.
     pub(super) fn release(&self, inode: u64, access: Access) -> bool {
         let state = &mut *self.shared.state.lock();
         let handles = &mut state.mounted.handles;
         let hid_stores = handles.may_hide_stores(inode);
         handles.release(inode, access);
         // The syncer's own handle would keep a deleted file alive.
-        if access.writes() && !handles.is_writable(inode) && state.collection.held.contains(&inode) {
+        let was_last_writer = access.writes() && !handles.is_writable(inode);
+        if was_last_writer && state.collection.held.contains(&inode) {
             self.shared.wants_round.notify_one();
         }
-        hid_stores && !handles.may_hide_stores(inode)
+        was_last_writer || (hid_stores && !handles.may_hide_stores(inode))
     }
 
     fn await_round(&self, waiting: Waiting) {

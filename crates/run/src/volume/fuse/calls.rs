@@ -14,6 +14,7 @@ use fuser::{
     ReplyEmpty, ReplyEntry, ReplyLseek, ReplyOpen, ReplyStatfs, ReplyWrite, ReplyXattr, Request, RequestId,
     SecurityContext, SetAttr, Whence, WriteFlags, XattrFlags,
 };
+use keelbox_volume::protocol::MAX_FILE_BYTES;
 use rustix::{fs, io::Errno};
 
 use super::{
@@ -200,11 +201,11 @@ impl Filesystem for Mount {
             let written = access.writes().then(|| tree.inode(inode.0)).transpose()?;
             tree.mounted.handles.open(inode.0, access);
             Ok(room::must_ask(tree, inode.0)
-                || written.is_some_and(|it| set_id::must_ask(tree, inode.0, &it)))
+                || written.is_some_and(|it| it.size == 0 || set_id::must_ask(tree, inode.0, &it)))
         };
         self.start(|served| async move {
-            reply.give(served.volume.call(open).await, |reply, must_ask| {
-                if must_ask {
+            reply.give(served.volume.call(open).await, |reply, must_expire| {
+                if must_expire {
                     served.expire_attributes(inode.0);
                 }
                 let keeps_cache = !back_door::asks_to_drop_pages(flags);
@@ -324,7 +325,16 @@ impl Filesystem for Mount {
         whence: Whence,
         reply: ReplyLseek,
     ) {
-        self.call(reply, move |tree| tree.seek(inode.0, offset, whence == Whence::Data), ReplyLseek::offset);
+        self.start(|served| async move {
+            let found = async {
+                // Or the end of a write that is under way would pass for a hole, and be copied as zeros.
+                if served.volume.call(|tree| Ok(tree.mounted.handles.is_writable(inode.0))).await? {
+                    drop(served.turn_at(inode.0, MAX_FILE_BYTES).await?);
+                }
+                served.volume.call(|tree| tree.seek(inode.0, offset, whence == Whence::Data)).await
+            };
+            reply.give(found.await, ReplyLseek::offset);
+        });
     }
 
     fn readdir(&self, _: &Request, inode: INodeNo, _: FileHandle, offset: u64, reply: ReplyDirectory) {

@@ -11,7 +11,7 @@ use fuser::{FileAttr, FileType, INodeNo, Mode, Owner, SetAttr, TimeOrNow};
 use rustix::fs;
 
 use crate::volume::tree::{
-    BLOCK_BYTES, NewInode, SetInode,
+    BLOCK_BYTES, NewInode, SetInode, data_blocks,
     format::{Entry, Inode, Time},
 };
 
@@ -65,11 +65,10 @@ pub fn new_inode(kind: FileType, mode: Mode, owner: Owner) -> NewInode {
 
 pub fn attributes(number: u64, inode: &Inode) -> FileAttr {
     let size = if inode.is_directory() { BLOCK_BYTES } else { inode.size };
-    let data_bytes = size - inode.holes.bytes_within(&(0..size));
     FileAttr {
         ino: INodeNo(number),
         size,
-        blocks: data_bytes.next_multiple_of(BLOCK_BYTES) / 512,
+        blocks: if inode.is_directory() { 1 } else { data_blocks(inode) } * (BLOCK_BYTES / 512),
         atime: to_system_time(inode.accessed),
         mtime: to_system_time(inode.modified),
         ctime: to_system_time(inode.changed),

@@ -20,6 +20,7 @@ mod probe;
 mod room;
 mod set_id;
 mod spin;
+mod tail;
 
 use std::{
     collections::HashSet,
@@ -40,12 +41,12 @@ use fuser::{
 use keelbox_volume::protocol::MAX_RUN_BYTES;
 use parking_lot::Mutex;
 use rustix::{fs, io::Errno};
-use tokio::sync::{RwLock, watch};
+use tokio::sync::{Notify, watch};
 
 pub use self::probe::serve_probe;
 use self::{convert::bytes, spin::Spinner};
 use super::{
-    Volume,
+    Lost, Volume,
     store::Stop,
     tree::{
         Access, NewInode, Tree,
@@ -86,12 +87,20 @@ impl Device {
                 processes: self.processes,
                 dropper: Arc::new(self.dropper.into()),
                 markers: watch::Sender::default(),
-                page_writes: RwLock::default(),
+                page_writes: Default::default(),
+                pages_taken: Notify::new(),
                 allocations: Mutex::default(),
             })
         });
         tokio::spawn(served.clone().watch_room());
-        thread::Builder::new().name("fuse".into()).spawn(|| self.session.run()).map(drop)
+        let volume = served.volume.clone();
+        let run = move || {
+            // The kernel's dirty pages go with the mount.
+            if let Err(error) = self.session.run() {
+                volume.shared.lose(Lost(format!("cannot serve its mount: {error}")));
+            }
+        };
+        thread::Builder::new().name("fuse".into()).spawn(run).map(drop)
     }
 }
 
@@ -133,8 +142,9 @@ struct Served {
     dropper: Arc<tokio::sync::Mutex<Syncer>>,
     /// Counts the closings of the back door's folder.
     markers: watch::Sender<u64>,
-    /// Each write of pages shares it from its arrival. It is fair, so whoever takes it whole comes after them.
-    page_writes: RwLock<()>,
+    /// Each write of pages takes its turn as it arrives. It is fair, so they keep their order however long one waits.
+    page_writes: tokio::sync::Mutex<()>,
+    pages_taken: Notify,
     /// The `fallocate` calls that are to go on. No other call can take long while the fleet answers.
     allocations: Mutex<HashSet<RequestId>>,
 }
@@ -284,8 +294,10 @@ fn reference(tree: &mut Tree, (number, inode): (u64, Inode)) -> Shown {
 
 fn show(tree: &Tree, number: u64, inode: &Inode) -> Shown {
     let mut attributes = convert::attributes(number, inode);
-    // `tar` does not read a file that has no blocks.
-    if attributes.blocks == 0 && tree.mounted.handles.may_hide_stores(number) {
+    let handles = &tree.mounted.handles;
+    // `tar` does not read a file that has no blocks, and a first write shows before we hear of it.
+    let may_be_growing = inode.size == 0 && handles.is_writable(number);
+    if attributes.blocks == 0 && (may_be_growing || handles.may_hide_stores(number)) {
         attributes.blocks = u64::from(attributes.blksize / 512);
     }
     let must_ask = room::must_ask(tree, number) || set_id::must_ask(tree, number, inode);

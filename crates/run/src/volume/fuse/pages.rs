@@ -28,10 +28,10 @@ impl Served {
         data: Bytes,
         drops_set_id: bool,
     ) -> Result<(), Errno> {
-        let _arrived = self.page_writes.read().await;
+        let _turn = self.turn_at(inode, offset).await?;
         let write = |tree: &mut Tree| {
-            let has_new_mode = tree.write(inode, offset, &data, drops_set_id)?;
-            Ok(has_new_mode || room::must_ask(tree, inode))
+            let looks_new = tree.write(inode, offset, &data, drops_set_id)?;
+            Ok(looks_new || room::must_ask(tree, inode))
         };
         let must_expire = self.volume.call(write).await.inspect_err(|&errno| {
             let why = match errno {
@@ -41,6 +41,7 @@ impl Served {
             let what = "a store through a shared mapping, or a write into a hole,";
             self.volume.shared.lose(Lost(format!("{what} cannot be kept: {why}")));
         })?;
+        self.pages_taken.notify_waiters();
         if must_expire {
             self.expire_attributes(inode);
         }
@@ -63,7 +64,7 @@ impl Served {
         self.allocations.lock().remove(&id);
         if let Some(punched) = self.volume.call(|tree| Ok(tree.mounted.handles.punched(inode))).await? {
             self.drop_pages(inode, &punched).await?;
-            let after_writes = self.page_writes.write().await;
+            let after_writes = self.page_writes.lock().await;
             self.volume.shared.state.lock().mounted.handles.end_punch(inode);
             drop(after_writes);
             // After a failure the kernel zeroes nothing, so a store that has just been left out would still show.

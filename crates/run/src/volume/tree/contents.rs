@@ -60,7 +60,8 @@ impl Tree<'_> {
         Ok((parts, handles.may_hide_stores(number) && !hid_stores))
     }
 
-    /// Takes at most [`MAX_RUN_BYTES`] of the kernel's pages. Says whether the file has lost a set-id bit.
+    /// Takes at most [`MAX_RUN_BYTES`] of the kernel's pages. Says whether the file has lost a set-id bit, or has
+    /// more blocks. The kernel notices neither by itself.
     ///
     /// A write has been admitted before it began. A store has not, so it alone can find no room here.
     pub fn write(
@@ -73,7 +74,7 @@ impl Tree<'_> {
         assert!(bytes.len() <= MAX_RUN_BYTES);
         let mut inode = self.inode(number)?;
         let range = offset..within_limit(offset.saturating_add(bytes.len() as u64))?;
-        let old_mode = inode.mode;
+        let old_looks = (inode.mode, data_blocks(&inode));
         let privileges = self.privileges(number, &inode, drops_set_id)?;
         let may_be_store = self.mounted.handles.is_mappable(number);
         self.store.admit_shown(if may_be_store { empty_block_bytes(&inode, &range) } else { 0 })?;
@@ -88,7 +89,7 @@ impl Tree<'_> {
             inode.size = inode.size.max(piece.end);
         }
         self.store_inode(number, &inode);
-        Ok(inode.mode != old_mode)
+        Ok((inode.mode, data_blocks(&inode)) != old_looks)
     }
 
     /// Does a bounded part of an `fallocate`.
@@ -191,6 +192,10 @@ impl Tree<'_> {
         }
         Ok(parts)
     }
+}
+
+pub fn data_blocks(inode: &Inode) -> u64 {
+    (inode.size - inode.holes.bytes_within(&(0..inode.size))).div_ceil(BLOCK_BYTES)
 }
 
 fn empty_block_bytes(inode: &Inode, range: &Range<u64>) -> usize {

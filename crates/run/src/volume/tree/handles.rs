@@ -164,4 +164,8 @@ impl Handles {
         self.aliases.insert(self.last_alias, number);
         self.last_alias
     }
+
+    pub fn drop_alias(&mut self, alias: u64) {
+        self.aliases.remove(&alias);
+    }
 }

@@ -14,7 +14,7 @@ mod names;
 use std::collections::HashMap;
 
 pub use attributes::SetInode;
-pub use contents::{Allocate, BLOCK_BYTES};
+pub use contents::{Allocate, BLOCK_BYTES, data_blocks};
 pub use edges::EdgeId;
 pub use handles::Access;
 pub use names::{MAX_NAME_BYTES, NewInode};

@@ -1,0 +1,217 @@
+//! One TCP connection through the gate.
+//!
+//! - The peer sees an orderly close only if the command made one, it passed the gate, and every byte came before it.
+//!   Every other end, our own death included, is a reset, so that half an answer cannot pass for a whole one.
+//! - The connection lasts until the peer has taken every byte. If we give up before that, it fails with [`Undelivered`].
+
+use super::hold::{Gate, Held, Output};
+use super::source::Source;
+use crate::sandbox::{Connections, Flow, Sandbox};
+use crate::sys;
+use anyhow::{Result, bail};
+use keelbox_machine::Os;
+use rustix::net::{self, Shutdown, sockopt};
+use std::io::{self, ErrorKind};
+use std::os::fd::{AsFd, OwnedFd};
+use std::sync::{Arc, OnceLock};
+use std::time::Duration;
+use tokio::net::TcpStream;
+use tokio::task::spawn_blocking;
+use tokio::time::{Instant, sleep};
+use tokio_util::sync::CancellationToken;
+
+/// Once the command has ended, how long a peer may take no bytes, or not answer a connection.
+const PARTING_PATIENCE: Duration = Duration::from_secs(10);
+/// The kernel does not say when a peer has taken bytes, so we look, ever less often.
+const FIRST_LOOK: Duration = Duration::from_millis(1);
+const RAREST_LOOK: Duration = Duration::from_millis(500);
+/// A larger queue in the kernel would make a peer that reads nothing look quick, and earn it room.
+const MAX_UNSENT_BYTES: i32 = 256 << 10;
+/// How often we ask whether the command has let go of a connection that it had closed for writing.
+const PROBE_PERIOD: Duration = Duration::from_secs(5);
+
+/// We have dropped output, and the command was not told.
+#[derive(Debug, thiserror::Error)]
+#[error("some of the command's output was not delivered: {0}")]
+pub struct Undelivered(pub String);
+
+/// What all connections know of the command.
+pub struct Command {
+    pub gate: Gate,
+    pub sandbox: Arc<Sandbox>,
+    /// Its main process has ended.
+    pub ending: CancellationToken,
+    /// As they stood after that, and before its other processes were killed.
+    pub last_connections: OnceLock<Connections>,
+    /// None of its processes is left.
+    pub ended: CancellationToken,
+}
+
+/// Our end of a connection with the command.
+pub struct Relay {
+    command: Arc<Command>,
+    inner: Arc<Source>,
+    flow: Option<Flow>,
+    /// It may be too new for [`Command::last_connections`].
+    is_late: bool,
+}
+
+impl Relay {
+    pub fn new(command: Arc<Command>, inner: Arc<Source>) -> Self {
+        Self { flow: Flow::of(&inner), is_late: command.ending.is_cancelled(), command, inner }
+    }
+
+    pub async fn answer(self, outer: &Source) -> Result<()> {
+        self.run(self.command.gate.hold(self.inner.clone()), outer).await
+    }
+
+    pub async fn call(self, address: &str) -> Result<()> {
+        // Its first bytes wait in the same round trip as the connection.
+        let held = self.command.gate.hold(self.inner.clone());
+        reset_on_close(&self.inner, true)?;
+        self.command.gate.pass().await?;
+        let connected = tokio::select! {
+            biased;
+            connected = TcpStream::connect(address) => connected,
+            () = self.stalled(|| 0) => Err(ErrorKind::TimedOut.into()),
+        };
+        match connected.and_then(|outer| prepare(outer.into_std()?.into())) {
+            Ok(outer) => self.run(held, &outer).await,
+            Err(error) if self.inner.has_spoken() && !self.can_be_told().await => {
+                bail!(Undelivered(format!("cannot connect to {address}: {error}")))
+            }
+            Err(error) => Err(error.into()),
+        }
+    }
+
+    async fn run(&self, held: Held, outer: &Source) -> Result<()> {
+        [&self.inner, outer].iter().try_for_each(|socket| reset_on_close(socket, true))?;
+        // The command's own probes reach only us.
+        Os::watch_peer(outer)?;
+        sys::limit_unsent(outer.as_fd(), MAX_UNSENT_BYTES)?;
+        let closed = CancellationToken::new();
+        let outward = async { self.outward(held, outer).await.map(|()| closed.cancel()) };
+        tokio::try_join!(outward, self.inward(outer, &closed)).map(drop)
+    }
+
+    async fn outward(&self, mut held: Held, outer: &Source) -> Result<()> {
+        loop {
+            match held.release().await? {
+                Output::Bytes(bytes) => self.patiently(outer, outer.write(&bytes)).await?,
+                Output::Aborted => bail!("the command reset the connection"),
+                Output::Closed => break,
+            }
+        }
+        if !self.was_closed_by_command() {
+            self.patiently(outer, taken(outer, 0)).await?;
+            bail!("the process that had the connection was killed");
+        }
+        net::shutdown(outer, Shutdown::Write)?;
+        // The close counts as one.
+        self.patiently(outer, taken(outer, 1)).await?;
+        reset_on_close(outer, false)?;
+        sockopt::set_tcp_keepidle(&self.inner, PROBE_PERIOD)?;
+        sockopt::set_tcp_keepintvl(&self.inner, PROBE_PERIOD)?;
+        Ok(sockopt::set_socket_keepalive(&self.inner, true)?)
+    }
+
+    async fn inward(&self, outer: &Source, closed: &CancellationToken) -> Result<()> {
+        let broken = CancellationToken::new();
+        let command_left = async {
+            closed.cancelled().await;
+            tokio::select! {
+                () = self.inner.failed() => {}
+                () = broken.cancelled() => {}
+                () = self.command.ended.cancelled() => {}
+            }
+        };
+        let peer_closed = tokio::select! {
+            copied = copy(outer, &self.inner, &broken) => copied.map(|()| true)?,
+            () = command_left => false,
+        };
+        if peer_closed {
+            reset_on_close(&self.inner, false)?;
+            // If the command has reset it, the other direction says so.
+            let _ = net::shutdown(&self.inner, Shutdown::Write);
+        } else {
+            self.command.gate.pass().await?;
+        }
+        Ok(())
+    }
+
+    /// Whether the close that we have read is the command's own, and not the kernel's for a process that we killed.
+    fn was_closed_by_command(&self) -> bool {
+        match self.command.last_connections.get() {
+            Some(last) => self.flow.is_none_or(|flow| last.is_closed(flow).unwrap_or(!self.is_late)),
+            None => self.command.sandbox.is_alive(),
+        }
+    }
+
+    /// Whether the command will learn of a reset.
+    async fn can_be_told(&self) -> bool {
+        let sandbox = self.command.sandbox.clone();
+        let now = spawn_blocking(move || sandbox.connections()).await;
+        let is_open = |flow| matches!(&now, Ok(Ok(now)) if now.is_closed(flow) == Some(false));
+        self.inner.was_reset() || (self.flow.is_some_and(is_open) && !self.command.ending.is_cancelled())
+    }
+
+    async fn patiently(&self, outer: &Source, work: impl Future<Output = io::Result<()>>) -> Result<()> {
+        tokio::select! {
+            biased;
+            done = work => return Ok(done?),
+            () = self.stalled(|| sys::untaken_bytes(outer.as_fd()).unwrap_or_default()) => {}
+        }
+        if self.inner.was_reset() {
+            bail!("the command had given the connection up");
+        }
+        bail!(Undelivered(format!("a peer took no bytes for {PARTING_PATIENCE:?} after the command's end")))
+    }
+
+    /// Resolves once the command has ended, and `progress` has then stood still for too long.
+    async fn stalled(&self, progress: impl Fn() -> usize) {
+        self.command.ended.cancelled().await;
+        let (mut last, mut since) = (progress(), Instant::now());
+        while since.elapsed() < PARTING_PATIENCE {
+            sleep(RAREST_LOOK).await;
+            let now = progress();
+            if now != last {
+                (last, since) = (now, Instant::now());
+            }
+        }
+    }
+}
+
+/// Waits until the peer has acknowledged all but `spare` bytes, and fails if it resets the connection first.
+async fn taken(outer: &Source, spare: usize) -> io::Result<()> {
+    let mut pause = FIRST_LOOK;
+    loop {
+        let is_connected = net::getpeername(outer);
+        if sys::untaken_bytes(outer.as_fd())? <= spare {
+            return Ok(());
+        }
+        is_connected?;
+        sleep(pause).await;
+        pause = RAREST_LOOK.min(2 * pause);
+    }
+}
+
+/// Copies until the peer closes. What the command no longer takes is dropped, since closing a socket with
+/// unread bytes would reset it, and destroy an answer that is still on its way.
+async fn copy(outer: &Source, inner: &Source, broken: &CancellationToken) -> io::Result<()> {
+    loop {
+        match &outer.read().await?[..] {
+            [] => return Ok(()),
+            bytes if inner.write(bytes).await.is_ok() => {}
+            _ => broken.cancel(),
+        }
+    }
+}
+
+pub fn prepare(socket: OwnedFd) -> io::Result<Arc<Source>> {
+    sockopt::set_tcp_nodelay(&socket, true)?;
+    Source::new(socket)
+}
+
+pub fn reset_on_close(socket: impl AsFd, reset: bool) -> io::Result<()> {
+    Ok(sockopt::set_socket_linger(socket, reset.then_some(Duration::ZERO))?)
+}

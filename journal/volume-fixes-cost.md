@@ -1,0 +1,3 @@
+# What the fixes of volumes in 0.5.0 cost
+
+Not measured yet.

@@ -1,0 +1,134 @@
+"""A volume's changes arrive in the order in which they were made, and its files show them."""
+
+import random
+import socket
+import time
+from contextlib import suppress
+from threading import Thread
+
+import pytest
+from lab import Labs
+from programs import PATIENCE, Runner, free_port, python, read_line, shell
+from raw import Resp
+from run_lab import MIB, direct, proxied
+from waiting import eventually
+
+# The other process starts write-backs beside the writer's own, as a child does when it closes the file.
+APPENDER = """
+import os, random
+rng, log = random.Random({seed}), os.open('log', os.O_CREAT | os.O_WRONLY | os.O_APPEND)
+if {has_company} and os.fork() == 0:
+    while True:
+        os.close(os.dup(log))
+        os.posix_fadvise(log, 0, 0, os.POSIX_FADV_DONTNEED)
+while True:
+    print(os.fstat(log).st_size)
+    os.write(log, b'x' * rng.randrange(1, {most_bytes}))
+"""
+# Zeros could only be a hole.
+SCAN = "import os; print(os.stat('log').st_size, os.lseek(os.open('log', os.O_RDONLY), 0, os.SEEK_HOLE))"
+
+
+def assert_log_is_whole(runner: Runner, told_bytes: int, volume: str) -> None:
+    size, first_hole = map(int, runner.output(python(SCAN), volume).split())
+    assert first_hole == size >= told_bytes
+
+
+@pytest.mark.bug("B23")
+@pytest.mark.parametrize("seed", range(2))
+def test_a_kill_leaves_a_prefix_of_a_log_however_its_pieces_were_written_back(labs: Labs, seed: int) -> None:
+    runner, rng = direct(labs.start()), random.Random(seed)
+    for turn in range(12):
+        volume = f"--volume=v{turn}"
+        source = APPENDER.format(seed=rng.random(), has_company=True, most_bytes=rng.choice([2, 8]) * MIB)
+        with runner.start(python(source), volume) as run:
+            told = [int(read_line(run.stdout)) for _ in range(rng.randrange(2, 6))]
+            time.sleep(rng.random() / 20)
+        assert_log_is_whole(runner, told[-1], volume)
+
+
+@pytest.mark.bug("B23")
+@pytest.mark.parametrize("seed", range(2))
+def test_a_kill_leaves_a_prefix_of_a_log_whose_pieces_had_to_wait(labs: Labs, seed: int) -> None:
+    lab, rng = labs.start(), random.Random(seed)
+    for turn in range(3):
+        volume = f"--volume=v{turn}"
+        source = APPENDER.format(seed=rng.random(), has_company=False, most_bytes=40 * MIB)
+        with proxied(lab, up=100 * MIB).start(python(source), volume) as run:
+            while (told := int(read_line(run.stdout))) < 100 * MIB:
+                pass
+            time.sleep(rng.random() / 2)
+        assert_log_is_whole(direct(lab), told, volume)
+
+
+@pytest.mark.bug("B23")
+@pytest.mark.needs("valkey-server")
+@pytest.mark.parametrize(("clients", "value_bytes"), [(64, 4_000_000), (12, 20_000_000)])
+def test_valkey_keeps_large_values_through_a_kill(labs: Labs, clients: int, value_bytes: int) -> None:
+    lab, port, value = labs.start(), free_port(), b"x" * value_bytes
+    recipe = ["valkey-server", "--appendonly", "yes", "--appendfsync", "always"]
+    publish = f"--publish=127.0.0.1:{port}=6379"
+    acknowledged: list[int] = []
+
+    def set_for_ever(key: int) -> None:
+        with suppress(OSError), socket.create_connection(("127.0.0.1", port), PATIENCE) as connection:
+            client = Resp(connection)
+            while client("SET", key, value) == "OK":
+                acknowledged.append(key)
+
+    with proxied(lab, up=50_000_000).start(recipe, publish) as run:
+        while "Ready to accept" not in read_line(run.stdout):
+            pass
+        threads = [Thread(target=set_for_ever, args=[key]) for key in range(clients)]
+        for thread in threads:
+            thread.start()
+        eventually("more has been set than may wait", lambda: len(acknowledged) * value_bytes > 100 * MIB)
+        time.sleep(1)
+    for thread in threads:
+        thread.join()
+    with direct(lab).start(recipe, publish) as run:
+        while "Ready to accept" not in (line := read_line(run.stdout)):
+            assert line, "Valkey cannot load its log"
+        with socket.create_connection(("127.0.0.1", port), PATIENCE) as connection:
+            client = Resp(connection)
+            assert [key for key in set(acknowledged) if client("GET", key) != value] == []
+
+
+@pytest.mark.bug("B24")
+def test_tar_archives_files_that_are_open(runner: Runner) -> None:
+    source = """
+import os, sqlite3, subprocess, time
+db, log = sqlite3.connect('app.db'), os.open('app.log', os.O_WRONLY | os.O_CREAT | os.O_APPEND)
+time.sleep(1)
+db.execute('create table t(x)')
+db.executemany('insert into t values (?)', [(str(n),) for n in range(100)])
+db.commit()
+for blocks in range(1, 20):
+    os.write(log, b'x' * 4096)
+    assert os.stat('app.log').st_blocks == 8 * blocks
+subprocess.run('tar -S -cf backup.tar app.db app.log'.split(), check=True)
+"""
+    runner.output(python(source))
+    runner.output(
+        shell("mkdir out; tar -C out -xf backup.tar; cmp app.db out/app.db; cmp app.log out/app.log")
+    )
+
+
+@pytest.mark.bug("B24")
+def test_a_write_that_is_under_way_never_looks_like_a_hole(runner: Runner) -> None:
+    source = """
+import os
+for turn in range(20):
+    writer, reader = os.open('f', os.O_CREAT | os.O_WRONLY), os.open('f', os.O_RDONLY)
+    if os.fork() == 0:
+        os.write(writer, b'x' * (4 << 20))
+        os._exit(0)
+    while not (seen := os.fstat(reader)).st_size:
+        pass
+    assert seen.st_blocks > 0 and os.lseek(reader, 0, os.SEEK_HOLE) >= seen.st_size
+    os.wait()
+    os.close(writer)
+    os.close(reader)
+    os.unlink('f')
+"""
+    runner.output(python(source))
