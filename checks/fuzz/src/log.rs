@@ -99,7 +99,7 @@ pub fn check(input: &[u8]) {
     let (disk, original) = (disk.copy(), edits::read(disk, file));
     edits::apply(&disk, Path::new(DIR), input);
     let edited = edits::read(&disk, file);
-    // More than this can make one record swallow the next, or mark the file as empty.
+    // More than this can make one record swallow the next.
     let is_damage_slight = original.iter().zip(&edited).filter(|(old, new)| old != new).count() <= 1;
 
     Log::new(store(&disk), keys.clone(), RunId([2; 16])).replay_into_folders();

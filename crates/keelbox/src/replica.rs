@@ -42,7 +42,7 @@ async fn serve(args: &Args) -> Result<()> {
     let Common { files, peers, metrics, .. } = &args.common;
     let bundle = files.unseal(Role::Ledger)?;
     let _lock = keelbox_fleet::lock(&files.disk, "another ledger replica")?;
-    let drive = files.drive()?;
+    let (drive, displaced) = files.drive(&bundle)?;
     let name = bundle.identity.peer.name.clone();
     let (mut registry, tls) = (registry(&bundle), bundle.server.tls_config()?);
     let metrics = listen_if_given("--metrics", metrics).await?;
@@ -64,7 +64,7 @@ async fn serve(args: &Args) -> Result<()> {
     tracing::info!(peers, "the replica has started");
     tokio::select! {
         cause = replica.failed() => return Err(cause).context("the replica cannot go on"),
-        cause = drive.displaced() => return Err(cause.into()),
+        cause = displaced => return Err(cause.into()),
         () = stop => tracing::info!("stopping"),
     }
     if let Some(replica) = Arc::into_inner(replica) {

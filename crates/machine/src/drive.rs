@@ -2,6 +2,7 @@
 //!
 //! A drive that is mounted late gives a node's paths other files, which the node has never read and would write over.
 //! So a [`Drive`] opens its folder once, and finds every path inside it from there. That costs no further calls.
+//! A folder that is put in its place on the same filesystem is taken up only if the node could have started on it.
 #![allow(clippy::disallowed_methods)]
 
 use std::{
@@ -18,7 +19,7 @@ use rustix::{
     io::Errno,
 };
 
-use crate::{Disk, File, Machine, Open, Os, Space, os::WITHOUT_TIMES};
+use crate::{Disk, File, Machine, Open, Os, Space, file::WITHOUT_TIMES};
 
 const LOOK_EVERY: Duration = Duration::from_millis(250);
 
@@ -27,14 +28,22 @@ pub struct Drive {
     path: PathBuf,
     mount: u64,
     folder: RwLock<Arc<OwnedFd>>,
+    check: Box<Check>,
 }
 
+/// Blocking. Fails if the files that this machine's disk shows are another node's.
+type Check = dyn Fn(Machine) -> io::Result<()> + Send + Sync;
+
 impl Drive {
-    /// Blocking. Creates the folder if need be.
-    pub fn open(path: &Path) -> io::Result<Arc<Self>> {
+    /// Blocking. Creates the folder if need be. `check` must fail on another node's files, and change none.
+    pub fn open(
+        path: &Path,
+        check: impl Fn(Machine) -> io::Result<()> + Send + Sync + 'static,
+    ) -> io::Result<Arc<Self>> {
         fs::create_dir_all(path)?;
         let folder = open_folder(CWD, path, OFlags::PATH)?;
-        Ok(Arc::new(Self { path: path.into(), mount: identify(&folder)?.0, folder: Arc::new(folder).into() }))
+        let (path, mount) = (path.into(), identify(&folder)?.0);
+        Ok(Arc::new(Self { path, mount, folder: Arc::new(folder).into(), check: Box::new(check) }))
     }
 
     /// The real machine, with this drive as its disk.
@@ -42,18 +51,29 @@ impl Drive {
         Machine { disk: self.clone(), ..Machine::os() }
     }
 
-    /// Returns once the path leads to another filesystem. The node should then stop, and start again on that one.
-    pub async fn displaced(self: Arc<Self>) -> io::Error {
+    /// Returns once the path leads to another filesystem, or to another node's files. The node should then stop.
+    ///
+    /// Files can be replaced while their folder stays, so `glance` is asked at each look. It is a cheaper `check`.
+    pub async fn displaced(
+        self: Arc<Self>,
+        glance: impl Fn(&dyn Disk) -> io::Result<()> + Clone + Send + 'static,
+    ) -> io::Error {
         let machine = self.machine();
         loop {
             tokio::time::sleep(LOOK_EVERY).await;
-            let drive = self.clone();
-            if let Ok(Found::OtherMount) = machine.blocking(move || drive.follow()).await {
-                return io::Error::other(format!(
+            let (drive, glance) = (self.clone(), glance.clone());
+            let look = move || match drive.follow() {
+                Ok(Found::Same) => glance(&*drive).err(),
+                Ok(Found::Foreign(refusal)) => Some(refusal),
+                Ok(Found::OtherMount) => Some(io::Error::other(format!(
                     "a drive has been mounted or unmounted at {} since this node started. It has left the files \
                      that are there now untouched; start it again",
-                    self.path.display()
-                ));
+                    drive.path.display()
+                ))),
+                Ok(Found::Successor | Found::Nothing) | Err(_) => None,
+            };
+            if let Some(cause) = machine.blocking(look).await {
+                return cause;
             }
         }
     }
@@ -70,9 +90,28 @@ impl Drive {
         } else if found == identify(&current)? {
             Found::Same
         } else {
-            *self.folder.write() = Arc::new(nearest);
-            Found::Successor
+            let successor = Pinned { path: self.path.clone(), folder: Arc::new(nearest) };
+            let folder = successor.folder.clone();
+            (self.check)(Machine { disk: Arc::new(successor), ..Machine::os() }).map_or_else(
+                Found::Foreign,
+                |()| {
+                    *self.folder.write() = folder;
+                    Found::Successor
+                },
+            )
         })
+    }
+}
+
+/// A folder, whatever its path comes to lead to.
+struct Pinned {
+    path: PathBuf,
+    folder: Arc<OwnedFd>,
+}
+
+impl Base for Pinned {
+    fn at<T>(&self, path: &Path, call: impl Fn(BorrowedFd, &Path) -> io::Result<T>) -> io::Result<T> {
+        call(self.folder.as_fd(), path.strip_prefix(&self.path).map_err(io::Error::other)?)
     }
 }
 
@@ -80,6 +119,7 @@ impl Drive {
 enum Found {
     Same,
     Successor,
+    Foreign(io::Error),
     Nothing,
     OtherMount,
 }
@@ -214,7 +254,7 @@ mod tests {
     fn a_folder_that_is_emptied_or_removed_is_followed() {
         let scratch = tempfile::tempdir().unwrap();
         let path = scratch.path().join("a/disk");
-        let (drive, file) = (Drive::open(&path).unwrap(), path.join("x/y/file"));
+        let (drive, file) = (Drive::open(&path, |_| Ok(())).unwrap(), path.join("x/y/file"));
         for is_made_again in [true, false] {
             drive.create_dir(file.parent().unwrap()).unwrap();
             Disk::open(&*drive, &file, Open::New).unwrap().write_at(b"abc", 0).unwrap();
@@ -245,7 +285,7 @@ mod tests {
         let (path, log) = (early.path().join("disk"), early.path().join("disk/log"));
         fs::create_dir(early.path().join("under")).unwrap();
         std::os::unix::fs::symlink("under", &path).unwrap();
-        let drive = Drive::open(&path).unwrap();
+        let drive = Drive::open(&path, |_| Ok(())).unwrap();
         fs::write(late.path().join("log"), "real").unwrap();
         fs::remove_file(&path).and_then(|()| std::os::unix::fs::symlink(late.path(), &path)).unwrap();
 
@@ -255,6 +295,6 @@ mod tests {
         drive.rename(&log, &path.join("snapshot")).unwrap();
         drive.remove(&log).unwrap_err();
         assert_eq!((Os.list(&path).unwrap(), fs::read(&log).unwrap()), (vec!["log".into()], b"real".into()));
-        assert!(drive.displaced().await.to_string().contains("start it again"));
+        assert!(drive.displaced(|_| Ok(())).await.to_string().contains("start it again"));
     }
 }

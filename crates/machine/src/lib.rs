@@ -7,6 +7,7 @@ mod cache;
 mod crew;
 mod disk;
 mod drive;
+mod file;
 mod loops;
 pub mod memory;
 mod names;

@@ -2,17 +2,13 @@
 #![allow(clippy::disallowed_methods)]
 
 use std::{
-    fs, io,
+    io,
     net::IpAddr,
-    os::{
-        fd::{AsFd, AsRawFd},
-        unix::fs::FileExt,
-    },
+    os::fd::{AsFd, AsRawFd},
     time::{Duration, SystemTime},
 };
 
 use futures::{FutureExt, future::BoxFuture};
-use rustix::fs::{Advice, AtFlags, StatxFlags};
 use rustix::net::sockopt;
 use rustix::time::{Itimerspec, TimerfdClockId, TimerfdFlags, TimerfdTimerFlags, Timespec};
 use tokio::{
@@ -21,7 +17,7 @@ use tokio::{
     time::Instant,
 };
 
-use crate::{File, Listener, Net, Stream, System, is_bad_block, loops, names::resolve};
+use crate::{Listener, Net, Stream, System, loops, names::resolve};
 
 /// Connections that may wait for `accept`: a restarted host's clients all come back at once.
 const BACKLOG_CONNECTIONS: u32 = 4096;
@@ -29,9 +25,6 @@ const BACKLOG_CONNECTIONS: u32 = 4096;
 /// With this variable set, a node stops when its standard input closes. The parent holds the other end, so even a
 /// parent that is killed leaves nothing running.
 pub const LIFELINE: &str = "KEELBOX_STOP_WITH_STDIN";
-
-/// Once a file's times have been looked at, Linux stamps its next write afresh, and its next sync has an inode to write.
-pub(crate) const WITHOUT_TIMES: StatxFlags = StatxFlags::TYPE.union(StatxFlags::SIZE);
 
 /// The operating system's disk, network and clock.
 pub struct Os;
@@ -80,54 +73,6 @@ async fn timer(until: Instant) -> io::Result<()> {
         AsyncFd::register_with_interest(timer, Interest::READABLE)
     })?;
     timer.readable().await.map(drop)
-}
-
-impl File for fs::File {
-    fn read_at(&self, buffer: &mut [u8], offset: u64) -> io::Result<()> {
-        block_by_block_if_bad(self, || self.read_exact_at(buffer, offset))
-    }
-
-    fn read_without_waiting(&self, buffer: &mut [u8], offset: u64) -> bool {
-        let (len, flags) = (buffer.len(), rustix::io::ReadWriteFlags::NOWAIT);
-        rustix::io::preadv2(self, &mut [io::IoSliceMut::new(buffer)], offset, flags) == Ok(len)
-    }
-
-    fn write_at(&self, bytes: &[u8], offset: u64) -> io::Result<()> {
-        block_by_block_if_bad(self, || self.write_all_at(bytes, offset))
-    }
-
-    fn size(&self) -> io::Result<u64> {
-        Ok(rustix::fs::statx(self, "", AtFlags::EMPTY_PATH, WITHOUT_TIMES)?.stx_size)
-    }
-
-    fn truncate(&self, size: u64) -> io::Result<()> {
-        self.set_len(size)
-    }
-
-    fn sync(&self) -> io::Result<()> {
-        self.sync_data()
-    }
-
-    fn allocate(&self, size: u64) -> io::Result<()> {
-        Ok(rustix::fs::fallocate(self, rustix::fs::FallocateFlags::empty(), 0, size)?)
-    }
-}
-
-/// Linux reads ahead in units of many blocks, and keeps one that has a bad block in its cache. Every read of the unit
-/// then fails, and so does every write to a part of it. So a call that meets one is made again, with nothing cached and
-/// nothing read ahead.
-fn block_by_block_if_bad(file: &fs::File, mut call: impl FnMut() -> io::Result<()>) -> io::Result<()> {
-    match call() {
-        Err(error) if is_bad_block(&error) => {}
-        outcome => return outcome,
-    }
-    // Without the advice, the call only fails again.
-    let advise = |advice| _ = rustix::fs::fadvise(file, 0, None, advice);
-    advise(Advice::Random);
-    advise(Advice::DontNeed);
-    let outcome = call();
-    advise(Advice::Normal);
-    outcome
 }
 
 /// What a lost packet costs beyond the round trip. A node acknowledges within its own margin, and a client may take 40 ms.

@@ -83,7 +83,7 @@ async fn serve(args: &Args, program: impl AsyncFnOnce(Enclave) -> Result<()>) ->
         "other nodes cannot dial {peers}; add --advertise ADDRESS"
     );
     let bundle = files.unseal(Role::Enclave)?;
-    let drive = files.drive()?;
+    let (drive, displaced) = files.drive(&bundle)?;
     let (mut registry, tls) = (registry(&bundle), bundle.server.tls_config()?);
     // Every port is bound before any tenant is fenced, so a second start by mistake evicts nobody.
     let records = listen_if_given("--records", &args.records).await?;
@@ -110,7 +110,7 @@ async fn serve(args: &Args, program: impl AsyncFnOnce(Enclave) -> Result<()>) ->
     let outcome = tokio::select! {
         () = stop => Ok(()),
         ended = &mut program => ended,
-        cause = drive.displaced() => Err(cause.into()),
+        cause = displaced => Err(cause.into()),
         Ok(_) = revoked.wait_for(|revoked| revoked.contains(host)) => {
             bail!(process::Final(format!("{host} has been revoked; a host that rejoins the fleet needs a new name")))
         }

@@ -12,7 +12,7 @@ use std::{collections::BTreeMap, io, num::NonZeroUsize, path::PathBuf, sync::Arc
 
 use anyhow::{Context, Result, ensure};
 use keelbox_enclave::{Config, Enclave};
-use keelbox_machine::{Drive, Listener, Machine};
+use keelbox_machine::{Disk, Drive, Listener, Machine};
 use keelbox_placement::Placer;
 use keelbox_seal::{Bundle, Label, PlatformKey, Role};
 use prometheus_client::{metrics::info::Info, registry::Registry};
@@ -70,8 +70,20 @@ pub struct Files {
 }
 
 impl Files {
-    pub fn drive(&self) -> Result<Arc<Drive>> {
-        Drive::open(&self.disk).with_context(|| format!("cannot create {}", self.disk.display()))
+    /// The node's drive, and a future that ends with the cause once `disk` is no longer that node's.
+    pub fn drive(&self, bundle: &Bundle) -> Result<(Arc<Drive>, impl Future<Output = io::Error> + use<>)> {
+        let (dir, label, keys) = (self.disk.clone(), Label::of(&bundle.identity), bundle.fleet_key.clone());
+        let glance = {
+            let (dir, label) = (dir.clone(), label.clone());
+            move |disk: &dyn Disk| label.is_on(disk, &dir).map(drop)
+        };
+        let check = move |machine: Machine| match &keys {
+            Some(keys) => disk::check(machine, &dir, &label, keys).map(drop),
+            None => label.is_on(&*machine.disk, &dir).map(drop),
+        };
+        let drive = Drive::open(&self.disk, check)
+            .with_context(|| format!("cannot create {}", self.disk.display()))?;
+        Ok((drive.clone(), drive.displaced(glance)))
     }
 
     pub fn unseal(&self, role: Role) -> Result<Bundle> {

@@ -90,6 +90,11 @@ impl FleetKey {
         Self(machine.random())
     }
 
+    /// Tells this fleet's files from another's, and is no secret.
+    pub fn mark(&self) -> String {
+        hex::encode(&blake3::derive_key("keelbox fleet mark v1", &self.0)[..8])
+    }
+
     /// A key for one host's own use. `context` is a constant that names the use.
     pub fn host_key(&self, context: &'static str, host: &HostName) -> HostKey {
         HostKey(

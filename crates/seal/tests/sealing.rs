@@ -94,7 +94,9 @@ fn a_stored_bundle_and_the_keys_under_it_still_open() {
     assert_eq!(bundle.ledger, layout(3, 4));
     bundle.server.tls_config().unwrap();
     let sealed_key = include_bytes!("golden/tenant-key-1");
-    let key = bundle.fleet_key.unwrap().unseal_key(TenantId([1; 16]), sealed_key).unwrap();
+    let fleet_key = bundle.fleet_key.unwrap();
+    assert_eq!(fleet_key.mark(), include_str!("golden/fleet-mark-1.txt").trim());
+    let key = fleet_key.unseal_key(TenantId([1; 16]), sealed_key).unwrap();
     let derived = format!(
         "{}\n{}\n{:?}\n",
         key.signing_key().public_key(),

@@ -91,3 +91,6 @@ fn clear(file: &dyn File, offset: u64) -> io::Result<bool> {
     file.write_at(&vec![0; (end - start) as usize], start)?;
     Ok(start < offset)
 }
+
+#[cfg(test)]
+mod tests;

@@ -133,7 +133,7 @@ fn a_clean_stop_leaves_everything_in_the_folders() {
     });
 }
 
-/// With no label and no heads, only the keys in the log say whose the disk is.
+/// With no label and no heads, only the log says whose the disk is.
 #[test]
 fn a_damaged_key_in_the_log_does_not_make_a_disk_another_fleets() {
     play(Shape { hosts: 2, copies: 2, tenants: 1, ..Shape::default() }, |fleet, host| {
@@ -149,7 +149,7 @@ fn a_damaged_key_in_the_log_does_not_make_a_disk_another_fleets() {
         for file in disk.files(LOG.as_ref()) {
             let flip = |bytes: &mut Vec<u8>| {
                 while let Some(at) = bytes.windows(key.len()).position(|it| it == &key[..]) {
-                    bytes[at + key.len() / 2] ^= 0x11;
+                    bytes[at + key.len() / 2..][..2].iter_mut().for_each(|byte| *byte ^= 0x11);
                     damaged += 1;
                 }
             };

@@ -3,23 +3,24 @@
 //! ```text
 //! file   = version:u8 epoch:[u8; 8] record* zeros
 //! record = epoch:[u8; 8] length:u32le postcard(Vec<Entry>)
+//! epoch  = random:[u8; 4] check:[u8; 4]
 //! ```
 //!
 //! A file is written ahead with zeros and used again and again, so that a sync seldom changes metadata. Each use
 //! has a random epoch, which marks its records. Each record stands alone, and a reader looks past damage for the next,
-//! because the writer cannot tell that the host has harmed an earlier one. Nothing here needs a checksum: a chunk
-//! is authenticated when it is put.
+//! because the writer cannot tell that the host has harmed an earlier one. Only the epoch has a check, since a
+//! wrong one would hide every record: a chunk is authenticated when it is put.
 
 use std::{
     io,
-    path::{Path, PathBuf},
+    path::PathBuf,
     sync::{
         Arc,
         atomic::{AtomicBool, Ordering::SeqCst},
     },
 };
 
-use keelbox_chain::{RunId, SegmentId, TenantId, TenantName};
+use keelbox_chain::{SegmentId, TenantId, TenantName};
 use keelbox_machine::{Append, File, Machine, Open};
 use serde::{Deserialize, Serialize};
 
@@ -27,10 +28,33 @@ use crate::Store;
 
 pub(super) const VERSION: u8 = 1;
 pub(super) const FILE_HEADER_BYTES: usize = 9;
+/// The header, and the first record's epoch, which is zeros in a file that has no record.
+pub(super) const START_BYTES: usize = FILE_HEADER_BYTES + size_of::<Epoch>();
 pub(super) const RECORD_HEADER_BYTES: usize = 12;
 pub(super) const MAX_RECORD_BYTES: usize = 16 << 20;
 
+/// No record lies beyond this. Only damage makes a file longer.
+pub(super) const MAX_FILE_BYTES: u64 = 256 << 20;
+
 pub(super) type Epoch = [u8; 8];
+
+/// Gives an epoch its check.
+fn checked(mut epoch: Epoch) -> Epoch {
+    let (random, check) = epoch.split_at_mut(4);
+    check.copy_from_slice(&blake3::hash(random).as_bytes()[..4]);
+    epoch
+}
+
+fn header(epoch: Epoch) -> Vec<u8> {
+    [&[VERSION][..], &epoch].concat()
+}
+
+/// The epoch of a file that begins with `start`. `None` if that is damaged, or of an earlier release or a later version.
+pub(super) fn epoch_of(start: &[u8; START_BYTES]) -> Option<Epoch> {
+    let (named, first_epoch) = start.split_at(FILE_HEADER_BYTES);
+    let epoch = checked(*named.last_chunk()?);
+    (named == header(epoch) && (first_epoch == epoch || first_epoch == Epoch::default())).then_some(epoch)
+}
 
 #[derive(Serialize, Deserialize)]
 pub(super) enum Entry<'a> {
@@ -88,17 +112,17 @@ impl Unsynced {
 }
 
 impl LogFile {
-    /// Blocking. Makes an empty file with a name of its own, durably.
-    pub fn create(store: &Store, dir: &Path, run: RunId) -> io::Result<Self> {
-        let machine = store.machine();
-        let (disk, path) = (&machine.disk, fresh_path(machine, dir, run));
+    /// Blocking. Makes an empty file, durably.
+    pub fn create(store: &Store, path: PathBuf) -> io::Result<Self> {
+        let (machine, dir) = (store.machine(), path.parent().expect("it is in the log's folder"));
+        let disk = &machine.disk;
         disk.create_dir(dir)?;
         disk.open(&path, Open::OrCreate)?;
         let synced = store.sync_dir(dir);
         Ok(Self {
             path,
             file_bytes: 0,
-            epoch: machine.random(),
+            epoch: checked(machine.random()),
             used_bytes: 0,
             broken: Arc::new(synced.is_err().into()),
         })
@@ -111,11 +135,7 @@ impl LogFile {
     /// Blocking. Writes `entries`. When the file is too short it grows by a step more.
     pub fn append(&mut self, store: &Store, entries: &[Entry]) -> io::Result<Unsynced> {
         let (machine, growth_bytes) = (store.machine(), store.config().log_step_bytes());
-        let mut bytes = Vec::new();
-        if self.used_bytes == 0 {
-            bytes.push(VERSION);
-            bytes.extend(self.epoch);
-        }
+        let mut bytes = if self.used_bytes == 0 { header(self.epoch) } else { Vec::new() };
         bytes.extend(self.epoch.into_iter().chain([0; 4]));
         let start = bytes.len();
         postcard::to_io(entries, &mut bytes).map_err(io::Error::other)?;
@@ -144,20 +164,16 @@ impl LogFile {
         if self.is_broken() || self.used_bytes == 0 {
             return !self.is_broken() && self.file_bytes == 0;
         }
-        (self.epoch, self.used_bytes) = (store.machine().random(), 0);
+        (self.epoch, self.used_bytes) = (checked(store.machine().random()), 0);
         // Unsynced: replaying old records would be needless, but never wrong.
         let file = store.machine().disk.open(&self.path, Open::Existing);
-        file.and_then(|file| file.write_at(&[0; FILE_HEADER_BYTES], 0)).is_ok()
+        file.and_then(|file| file.write_at(&[&header(self.epoch), &Epoch::default()[..]].concat(), 0)).is_ok()
     }
-}
-
-pub(super) fn fresh_path(machine: &Machine, dir: &Path, run: RunId) -> PathBuf {
-    dir.join(format!("{run}-{:016x}.log", u64::from_le_bytes(machine.random())))
 }
 
 /// Blocking. Whether the file begins as one in use with this epoch does.
 fn has_header(file: &dyn File, epoch: Epoch) -> io::Result<bool> {
-    let mut header = [0; FILE_HEADER_BYTES];
-    file.read_at(&mut header, 0)?;
-    Ok(header[0] == VERSION && header[1..] == epoch)
+    let mut start = [0; FILE_HEADER_BYTES];
+    file.read_at(&mut start, 0)?;
+    Ok(start[..] == header(epoch))
 }

@@ -5,11 +5,13 @@
 //!
 //! - a chunk whose append succeeded is durable in its folder, or in a file that the next start replays;
 //! - a file is used again or removed only once every folder has synced the chunks that the file holds;
-//! - a process that has renamed a file to replay it has seen every record that its writer called durable.
+//! - a process that has renamed a file to replay it has seen every record that its writer called durable;
+//! - a file whose name has another fleet's mark is never changed.
 //!
 //! Nothing here waits for a folder while it holds the log, so a folder that hangs or fails holds up no other.
 
 mod file;
+mod names;
 mod reader;
 mod replay;
 mod rotation;
@@ -18,7 +20,7 @@ use std::{
     collections::{BTreeMap, BTreeSet, VecDeque},
     io,
     ops::Range,
-    path::PathBuf,
+    path::{Path, PathBuf},
     sync::{
         Arc,
         atomic::{AtomicU64, Ordering::Relaxed},
@@ -205,9 +207,15 @@ impl Shared {
         self.store.disk_dir().join(DIR)
     }
 
+    fn fresh_path(&self, dir: &Path) -> PathBuf {
+        dir.join(names::fresh(self.store.machine(), self.run, &self.keys))
+    }
+
     /// The size at which the log moves on to another file. On a small disk the files are small too.
     fn file_bytes(&self) -> u64 {
-        self.store.config().log_file_bytes().min(self.store.headroom().total_bytes() / 128)
+        let wanted = self.store.config().log_file_bytes().min(self.store.headroom().total_bytes() / 128);
+        // A file takes records until it is twice this size.
+        wanted.min(file::MAX_FILE_BYTES / 4)
     }
 
     /// `None` if nothing is waiting, or a job that is under way will see to it.
@@ -256,7 +264,7 @@ impl Shared {
         let Current { file, owed } = &mut *self.current.lock();
         let file = match file {
             Some(file) => file,
-            none => none.insert(LogFile::create(&self.store, &self.dir(), self.run)?),
+            none => none.insert(LogFile::create(&self.store, self.fresh_path(&self.dir()))?),
         };
         if file.used_bytes > self.file_bytes() {
             self.hurry.notify_one();

@@ -1,21 +1,23 @@
 //! Reading a file of the log, past whatever damage it has.
 //!
-//! Damage hides only the records that it is in. The header is believed only if the first record bears it out. Otherwise
-//! records are found by their shape alone, whatever their epoch: to replay an old one is needless, but never wrong.
+//! Damage hides only the records that it is in. The header is believed only if it passes its check, and
+//! the first record does not gainsay it. Otherwise records are found by their shape alone, whatever their epoch:
+//! to replay an old one is needless, but never wrong.
 
 use std::{io, ops::Range};
 
 use keelbox_machine::File;
 use memchr::memmem::Finder;
 
-use super::file::{Entry, Epoch, FILE_HEADER_BYTES, MAX_RECORD_BYTES, RECORD_HEADER_BYTES, VERSION};
+use super::file::{
+    Entry, Epoch, FILE_HEADER_BYTES, MAX_FILE_BYTES, MAX_RECORD_BYTES, RECORD_HEADER_BYTES, START_BYTES,
+    VERSION, epoch_of,
+};
 
 /// A window of the file is read at once, and has room for a whole record from anywhere in its first half.
 const WINDOW_BYTES: usize = 2 * (RECORD_HEADER_BYTES + MAX_RECORD_BYTES);
 /// What is given up around a place that cannot be read.
 const BLOCK_BYTES: usize = 4096;
-/// The header, and the first record's epoch.
-const START_BYTES: usize = FILE_HEADER_BYTES + size_of::<Epoch>();
 
 /// What a file was found to hold.
 #[derive(Default)]
@@ -27,42 +29,15 @@ pub(super) struct Reading {
     pub unreadable: Vec<(u64, io::Error)>,
 }
 
-enum Header {
-    Empty,
-    InUse(Epoch),
-    /// Or of a later version.
-    Damaged,
-}
-
-impl Header {
-    fn parse(start: &[u8]) -> Self {
-        let (header, first_epoch) = start.split_at(FILE_HEADER_BYTES);
-        let is_zeros = |bytes: &[u8]| bytes.iter().all(|&byte| byte == 0);
-        if is_zeros(first_epoch) {
-            Self::Damaged
-        } else if is_zeros(header) {
-            Self::Empty
-        } else if header[0] == VERSION && header[1..] == *first_epoch {
-            Self::InUse(first_epoch.try_into().expect("it is as long as an epoch"))
-        } else {
-            Self::Damaged
-        }
-    }
-}
-
 /// Blocking. Passes on the entries of each whole record, wherever it lies. A file of a later version is an error, so
 /// that it is kept. One whose records have this version's shape is taken to have a damaged header.
 pub(super) fn read(file: &dyn File, mut each: impl FnMut(Vec<Entry>)) -> io::Result<Reading> {
-    let (mut reading, size) = (Reading::default(), file.size()?);
+    let (mut reading, size) = (Reading::default(), file.size()?.min(MAX_FILE_BYTES));
     if size < START_BYTES as u64 {
         return Ok(reading);
     }
     let start = read_window(file, 0, START_BYTES, &mut reading);
-    let finder = match Header::parse(&start) {
-        Header::Empty => return Ok(reading),
-        Header::InUse(epoch) => Some(Finder::new(&epoch).into_owned()),
-        Header::Damaged => None,
-    };
+    let finder = start.first_chunk().and_then(epoch_of).map(|epoch| Finder::new(&epoch).into_owned());
     reading.damaged_places += u64::from(finder.is_none());
     // Where the search goes on, and where the next record lies if nothing is damaged.
     let (mut offset, mut expected) = (FILE_HEADER_BYTES as u64, FILE_HEADER_BYTES as u64);
@@ -110,7 +85,7 @@ pub(super) fn read(file: &dyn File, mut each: impl FnMut(Vec<Entry>)) -> io::Res
 pub(super) fn erase(file: &dyn File, records: &[Range<u64>]) -> io::Result<()> {
     let zeros = vec![0; 64 * BLOCK_BYTES];
     for record in records {
-        for offset in (record.start.max(START_BYTES as u64)..record.end).step_by(zeros.len()) {
+        for offset in record.clone().step_by(zeros.len()) {
             file.write_at(&zeros[..zeros.len().min((record.end - offset) as usize)], offset)?;
         }
     }
@@ -158,6 +133,7 @@ mod tests {
 
     /// A version and then zeros, which is what a file becomes if it is cut to one byte while it is written.
     struct Zeros {
+        size: u64,
         unread_bytes: AtomicUsize,
     }
 
@@ -173,7 +149,7 @@ mod tests {
         }
 
         fn size(&self) -> io::Result<u64> {
-            Ok(32 << 20)
+            Ok(self.size)
         }
 
         fn write_at(&self, _: &[u8], _: u64) -> io::Result<()> {
@@ -190,8 +166,14 @@ mod tests {
     }
 
     #[test]
+    fn a_damaged_length_does_not_have_a_terabyte_read() {
+        let file = Zeros { size: 1 << 40, unread_bytes: (3 * MAX_FILE_BYTES as usize).into() };
+        assert!(read(&file, |_| panic!("it has no entries")).unwrap().unreadable.is_empty());
+    }
+
+    #[test]
     fn a_file_whose_epoch_is_zeros_is_not_searched_again_from_every_byte() {
-        let file = Zeros { unread_bytes: (64 << 20).into() };
+        let file = Zeros { size: 32 << 20, unread_bytes: (64 << 20).into() };
         let reading = read(&file, |_| panic!("it has no entries")).unwrap();
         assert!(reading.unreadable.is_empty());
     }

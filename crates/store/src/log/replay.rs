@@ -18,6 +18,7 @@ use std::{
 use bytes::Bytes;
 use keelbox_chain::{TenantId, TenantName};
 use keelbox_machine::{File, Open, is_bad_block};
+use keelbox_seal::FleetKey;
 use tokio::{
     sync::{Mutex, SetOnce},
     time::Instant,
@@ -25,7 +26,8 @@ use tokio::{
 
 use super::{
     Closed, DIR, Log, Owed, Shared,
-    file::{self, Entry},
+    file::Entry,
+    names,
     reader::{self, Reading},
 };
 use crate::{Chunk, Folder, Store, store::unless_absent};
@@ -82,6 +84,12 @@ impl Log {
         self.0.store.machine().blocking(replay).await
     }
 
+    /// Blocking. Whether this fleet has a file in the log on a disk. Changes nothing.
+    pub fn is_of_fleet(store: &Store, keys: &FleetKey) -> bool {
+        let names = store.machine().disk.list(&store.disk_dir().join(DIR)).unwrap_or_default();
+        names.iter().any(|name| names::is_own(name, keys) == Some(true))
+    }
+
     /// Blocking. Passes on each tenant that the log on a disk names, with its sealed key. Changes nothing.
     pub fn sealed_keys(store: &Store, mut each: impl FnMut(TenantId, &[u8])) {
         let disk = &store.machine().disk;
@@ -135,9 +143,11 @@ impl Shared {
         };
         for dir in [self.dir(), self.store.disk_dir().join(FORMER_DIR)] {
             let names = unless_absent(machine.disk.list(&dir)).map_err(|error| note(&dir, error));
-            for name in names.ok().flatten().iter().flatten().filter(|name| !name.starts_with(&run)) {
+            let is_to_replay =
+                |name: &&String| !name.starts_with(&run) && names::is_own(name, &self.keys) != Some(false);
+            for name in names.ok().flatten().iter().flatten().filter(is_to_replay) {
                 // A process that still writes the file finds the name gone, and acknowledges nothing more from it.
-                let (path, renamed) = (dir.join(name), file::fresh_path(machine, &dir, self.run));
+                let (path, renamed) = (dir.join(name), self.fresh_path(&dir));
                 match machine.disk.rename(&path, &renamed) {
                     Ok(()) => unread.push(UnreadFile { path: renamed, unreadable: Vec::new() }),
                     Err(error) => note(&path, error),

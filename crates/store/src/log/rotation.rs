@@ -188,7 +188,7 @@ impl Shared {
             return spare;
         }
         // Made now, so that no commit waits for it.
-        LogFile::create(&self.store, &self.dir(), self.run).ok()
+        LogFile::create(&self.store, self.fresh_path(&self.dir())).ok()
     }
 
     /// Blocking. Removes a settled file, or what has been replayed of it.

@@ -1,0 +1,96 @@
+//! A real file.
+//!
+//! Linux reads ahead in units of many blocks, and keeps one that has a bad block in its cache. Every read of the unit
+//! then fails, and so does every write to a part of it. Any other reader can bring the unit back at any moment, so
+//! only a read that goes past the cache says which blocks are bad.
+#![allow(clippy::disallowed_methods)]
+
+use std::{
+    fs, io,
+    os::{fd::AsRawFd, unix::fs::FileExt},
+};
+
+use rustix::fs::{Advice, AtFlags, Mode, OFlags, StatxFlags};
+
+use crate::{File, is_bad_block};
+
+/// Once a file's times have been looked at, Linux stamps its next write afresh, and its next sync has an inode to write.
+pub(crate) const WITHOUT_TIMES: StatxFlags = StatxFlags::TYPE.union(StatxFlags::SIZE);
+
+/// A read that goes past the cache is of whole blocks, into memory that is aligned like them.
+const BLOCK_BYTES: u64 = 4096;
+/// How often a write to good blocks is made again, while readers keep caching a bad unit around them.
+const WRITE_TRIES: usize = 64;
+
+impl File for fs::File {
+    fn read_at(&self, buffer: &mut [u8], offset: u64) -> io::Result<()> {
+        match self.read_exact_at(buffer, offset) {
+            Err(error) if is_bad_block(&error) => read_past_cache(self, buffer, offset),
+            outcome => outcome,
+        }
+    }
+
+    fn read_without_waiting(&self, buffer: &mut [u8], offset: u64) -> bool {
+        let (len, flags) = (buffer.len(), rustix::io::ReadWriteFlags::NOWAIT);
+        rustix::io::preadv2(self, &mut [io::IoSliceMut::new(buffer)], offset, flags) == Ok(len)
+    }
+
+    fn write_at(&self, bytes: &[u8], offset: u64) -> io::Result<()> {
+        let mut outcome = self.write_all_at(bytes, offset);
+        for _ in 0..WRITE_TRIES {
+            if !outcome.as_ref().is_err_and(is_bad_block) {
+                break;
+            }
+            // Only a block that is written in part has to be read.
+            for end in [offset, offset + bytes.len() as u64].into_iter().filter(|end| end % BLOCK_BYTES != 0)
+            {
+                match read_past_cache(self, &mut [0], end - 1) {
+                    Err(error) if is_bad_block(&error) => return Err(error),
+                    _ => {}
+                }
+            }
+            // Without the advice, the write only fails again.
+            _ = rustix::fs::fadvise(self, 0, None, Advice::DontNeed);
+            outcome = self.write_all_at(bytes, offset);
+        }
+        outcome
+    }
+
+    fn size(&self) -> io::Result<u64> {
+        Ok(rustix::fs::statx(self, "", AtFlags::EMPTY_PATH, WITHOUT_TIMES)?.stx_size)
+    }
+
+    fn truncate(&self, size: u64) -> io::Result<()> {
+        self.set_len(size)
+    }
+
+    fn sync(&self) -> io::Result<()> {
+        self.sync_data()
+    }
+
+    fn allocate(&self, size: u64) -> io::Result<()> {
+        Ok(rustix::fs::fallocate(self, rustix::fs::FallocateFlags::empty(), 0, size)?)
+    }
+}
+
+fn read_past_cache(file: &fs::File, buffer: &mut [u8], offset: u64) -> io::Result<()> {
+    // The flag would change the file's own descriptor for all the threads that share it.
+    let (path, flags) = (format!("/proc/self/fd/{}", file.as_raw_fd()), OFlags::DIRECT | OFlags::CLOEXEC);
+    let direct = fs::File::from(rustix::fs::open(path, flags, Mode::empty())?);
+    let (block, skipped) = (BLOCK_BYTES as usize, (offset % BLOCK_BYTES) as usize);
+    let len = (skipped + buffer.len()).next_multiple_of(block);
+    // Not zeros, since btrfs goes through its cache for memory that has never been touched.
+    let mut memory = vec![1; len + block];
+    let aligned = memory.as_ptr().align_offset(block);
+    let blocks = &mut memory[aligned..][..len];
+    let mut filled = 0;
+    while filled < skipped + buffer.len() {
+        let read = FileExt::read_at(&direct, &mut blocks[filled..], offset - skipped as u64 + filled as u64)?;
+        filled += read;
+        if filled < skipped + buffer.len() && (read == 0 || read % block != 0) {
+            return Err(io::ErrorKind::UnexpectedEof.into());
+        }
+    }
+    buffer.copy_from_slice(&blocks[skipped..][..buffer.len()]);
+    Ok(())
+}

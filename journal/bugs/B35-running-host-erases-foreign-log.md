@@ -1,0 +1,36 @@
+# B35: a running host erased another fleet's log
+
+## Found by
+
+The model that tested disks.
+
+## How it showed
+
+Another fleet's labelled folder was moved to the path of a running host. The host went on, took that log for damaged and deleted it. With one
+copy, 21 acknowledged writes were gone.
+
+## Cause
+
+`Drive::follow` took up any folder that replaced its own on the same filesystem, since that is how a disk is emptied. The label was checked
+only at a start. A replay then renamed every log file that it found, and removed one whose keys did not open.
+
+## Fix
+
+A drive takes up a new folder only if it passes the check of a start, and the node exits if it does not. That holds for replicas too. The label is also
+read four times a second, since files can be copied over a folder that stays. And a log file's name now has its fleet's mark, so a replay
+never touches another fleet's, however it got there.
+
+## Test
+
+`tests/clients/bugs/test_host_log.py`, with and without the label and the heads; `another_fleets_log_is_left_as_it_is` in `crates/store/tests/failures.rs`.
+
+## Cost
+
+The host's log has version 2. Each node reads its label four times a second; not measured.
+
+## What failed
+
+The first version ran the whole check four times a second, which on an unlabelled disk verifies every saved head each time.
+
+One gap is left. If another fleet's files are copied into the folder of a running host, it can write its own `heads` over theirs before it has exited.
+Their log and copies stay whole.

@@ -1,0 +1,110 @@
+"""The host's log: whose it is, and what damage to it may hide."""
+
+import os
+import shutil
+from pathlib import Path
+
+import pytest
+from lab import Lab, Labs
+from waiting import eventually
+
+HOST = "host-0"
+KEYS = [f"k{number}" for number in range(20)]
+
+
+def kill_with_writes_in_the_log(lab: Lab) -> list[bytes]:
+    """Kills the only host while its log has the only copy of some writes, and returns their values."""
+    tenant = lab.tenants[0]
+    while True:
+        value, client = os.urandom(8), lab.connect(tenant)
+        held = lab.held(HOST, tenant)
+        assert client.many([("SET", key, value) for key in KEYS]) == ["OK"] * len(KEYS)
+        lab.kill(HOST)
+        if lab.held(HOST, tenant) == held:
+            return [value] * len(KEYS)
+        lab.start(HOST)
+        lab.settle()
+
+
+def contents(folder: Path) -> dict[Path, bytes]:
+    files = [path for path in folder.rglob("*") if path.is_file() and path.name != "ballast"]
+    return {path.relative_to(folder): path.read_bytes() for path in files}
+
+
+@pytest.mark.bug("B35")
+@pytest.mark.parametrize("lacks", [[], ["label"], ["label", "heads"]], ids=str)
+def test_a_running_host_exits_on_another_fleets_disk_and_changes_nothing(
+    labs: Labs, lacks: list[str]
+) -> None:
+    running, other = labs.start(hosts=1), labs.start(hosts=1)
+    running.stop(HOST)
+    running.start(HOST)
+    running.insist(running.tenants[0], "SET", "own", 1)
+    values = kill_with_writes_in_the_log(other)
+    place, disk = running.disk(HOST), other.disk(HOST)
+    for name in lacks:
+        (disk / name).unlink(missing_ok=True)
+    before = contents(disk)
+    with running.paused(HOST):
+        place.rename(place.with_suffix(".own"))
+        disk.rename(place)
+
+    eventually("the host exits", lambda: not running.is_running(HOST), 30)
+    assert running.processes[HOST].wait() != 0 and "of another fleet" in running.log(HOST)
+    assert contents(place) == before
+    place.rename(disk)
+    other.start(HOST)
+    assert other.insist(other.tenants[0], "MGET", *KEYS) == values
+
+
+@pytest.mark.bug("B35")
+def test_another_fleets_files_that_are_copied_over_a_running_hosts_keep_their_log(labs: Labs) -> None:
+    running, other = labs.start(hosts=1), labs.start(hosts=1)
+    kill_with_writes_in_the_log(other)
+    place, log = running.disk(HOST), contents(other.disk(HOST) / "log")
+    with running.paused(HOST):
+        shutil.copytree(other.disk(HOST), place, ignore=shutil.ignore_patterns("ballast"), dirs_exist_ok=True)
+    eventually("the host exits", lambda: not running.is_running(HOST), 30)
+    assert contents(place / "log").items() >= log.items()
+
+
+@pytest.mark.bug("B36")
+def test_a_zeroed_header_hides_no_record(labs: Labs) -> None:
+    lab = labs.start(hosts=1)
+    values = kill_with_writes_in_the_log(lab)
+    for path in lab.disk(HOST).glob("log/*"):
+        with path.open("r+b") as file:
+            file.write(bytes(9))
+    lab.start(HOST)
+    assert lab.insist(lab.tenants[0], "MGET", *KEYS) == values
+
+
+@pytest.mark.bug("B37")
+def test_damaged_keys_in_the_log_do_not_make_a_disk_another_fleets(labs: Labs) -> None:
+    lab = labs.start("--copies=2", hosts=2)
+    tenant, (mirror,) = lab.tenants[0], lab.others(lab.tenants[0])
+    lab.insist(tenant, "SET", "key", 1)
+    lab.kill(mirror)
+    for name in ["label", "heads"]:
+        (lab.disk(mirror) / name).unlink(missing_ok=True)
+    damaged = 0
+    for path in lab.disk(mirror).glob("log/*"):
+        # The sealed key follows the tenant's name and its own length.
+        head, *records = path.read_bytes().split(tenant.name.encode())
+        records = [it[:20] + bytes(byte ^ 0x11 for byte in it[20:22]) + it[22:] for it in records]
+        path.write_bytes(tenant.name.encode().join([head, *records]))
+        damaged += len(records)
+    assert damaged
+    lab.start(mirror)
+    lab.settle()
+    assert lab.is_running(mirror) and lab.insist(tenant, "INCR", "key") == 2
+
+
+@pytest.mark.bug("B39")
+def test_a_damaged_length_does_not_hold_up_the_start(labs: Labs) -> None:
+    lab = labs.start(hosts=1)
+    values = kill_with_writes_in_the_log(lab)
+    for path in lab.disk(HOST).glob("log/*"):
+        os.truncate(path, path.stat().st_size + (1 << 40))
+    lab.start(HOST)
+    assert lab.insist(lab.tenants[0], "MGET", *KEYS) == values
