@@ -21,6 +21,7 @@ static int failure(void) {
 
 int fdatasync(int file) {
     while (has("hangs")) usleep(10000);
+    if (has("is-very-slow")) sleep(6);
     if (has("is-slow")) usleep(1200000);
     return has("fails-writes") ? failure() : REAL(fdatasync)(file);
 }

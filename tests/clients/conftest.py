@@ -22,6 +22,7 @@ def pytest_addoption(parser: pytest.Parser) -> None:
     parser.addoption("--no-skips", action="store_true", help="fail a test whose program is not installed")
 
 
+@pytest.hookimpl(tryfirst=True)
 def pytest_collection_modifyitems(items: list[pytest.Item]) -> None:
     for item in items:
         for mark in item.iter_markers("bug"):
@@ -29,6 +30,7 @@ def pytest_collection_modifyitems(items: list[pytest.Item]) -> None:
             # Not strict, since some bugs show only now and then.
             if mark.kwargs.get("open"):
                 item.add_marker(pytest.mark.xfail(reason=f"{mark.args[0]} is open", strict=False))
+                item.add_marker(pytest.mark.open)
 
 
 def pytest_runtest_setup(item: pytest.Item) -> None:

@@ -265,7 +265,7 @@ class Lab(Fleet):
             return reply if isinstance(reply, Error) else None
 
         probe = Probe(step, pause)
-        self.ending.callback(probe.stop)
+        self.ending.callback(probe.stop, wait=False)
         return probe
 
     def proxy(self, target: tuple[str, int], up: int | None = None, down: int | None = None) -> Proxy:

@@ -1,7 +1,7 @@
 """Each example alert, in a real Prometheus that scrapes a real fleet through a real fault.
 
-The rules' times are divided by ALERT_SPEED, 30 by default. Only the first story runs unless ALL_ALERTS is
-set. The others take minutes, and need root for a small filesystem of their own.
+The rules' times are divided by ALERT_SPEED, 30 by default. The long stories run only if ALL_ALERTS is
+set. They take minutes, and need root for a small filesystem of their own.
 """
 
 import contextlib
@@ -26,6 +26,7 @@ import pytest
 import redis
 from fleet import ROOT, Fleet, running
 from retrying import paused
+from waiting import within
 
 SPEED = int(os.environ.get("ALERT_SPEED", "30"))
 RULES = (ROOT / "docs/alerts.yml").read_text()
@@ -37,12 +38,12 @@ pytestmark = [pytest.mark.needs("prometheus"), pytest.mark.timeout(300 + 7200 //
 long = pytest.mark.skipif("ALL_ALERTS" not in os.environ, reason="set ALL_ALERTS to run it")
 
 
-def quickened(rules: str) -> str:
+def quickened(rules: str, speed: int) -> str:
     def shorter(time: re.Match[str]) -> str:
-        return f"{int(time[2]) * {'s': 1, 'm': 60, 'h': 3600}[time[3]] * 1000 // SPEED}ms"
+        return f"{int(time[2]) * {'s': 1, 'm': 60, 'h': 3600}[time[3]] * 1000 // speed}ms"
 
     rules = re.sub(r"(?<=for: )()(\d+)([smh])", shorter, rules)
-    return re.sub(r"(?<=\[)()(\d+)([smh])", shorter, rules).replace("4 * 3600", f"4 * 3600 / {SPEED}")
+    return re.sub(r"(?<=\[)()(\d+)([smh])", shorter, rules).replace("4 * 3600", f"4 * 3600 / {speed}")
 
 
 def eventually(attempt: Callable[[], object], what: Callable[[], object]) -> None:
@@ -55,9 +56,9 @@ def eventually(attempt: Callable[[], object], what: Callable[[], object]) -> Non
 class Watched(contextlib.ExitStack):
     """A fleet whose disks can be made to fail, and a Prometheus with the example rules."""
 
-    def __init__(self, folder: Path, *flags: str, rules: str = RULES) -> None:
+    def __init__(self, folder: Path, *flags: str, rules: str = RULES, speed: int = SPEED) -> None:
         super().__init__()
-        self.folder, self.flags, self.rules = folder, flags, rules
+        self.folder, self.flags, self.rules = folder, flags, quickened(rules, speed)
         self.children: dict[int, subprocess.Popen[bytes]] = {}
 
     def __enter__(self) -> Self:
@@ -95,7 +96,7 @@ class Watched(contextlib.ExitStack):
             "scrape_configs": [job | {"static_configs": targets}],
         }
         (self.folder / "prometheus.yml").write_text(json.dumps(config))
-        (self.folder / "rules.yml").write_text(quickened(self.rules))
+        (self.folder / "rules.yml").write_text(self.rules)
         with socket.create_server(("127.0.0.1", 0)) as free:
             self.address = f"127.0.0.1:{free.getsockname()[1]}"
         flags = [
@@ -217,6 +218,14 @@ def test_a_hung_replica_and_lost_hosts_page(tmp_path: Path) -> None:
         assert it.health(it.hosts[0])[0] == 200 and it.fleet.redis(it.fleet.tenants[0]).set("key", 1)
         it.kill(*it.hosts[:2])
         it.fires("TenantsHaveNoHost")
+
+
+@pytest.mark.bug("B87", open=True)
+@pytest.mark.parametrize("fault", ["hangs", "is-very-slow"])
+def test_a_tenant_whose_writes_all_stall_pages_at_the_rules_own_times(tmp_path: Path, fault: str) -> None:
+    with Watched(tmp_path, "--hosts", "1", "--tenants", "1", speed=1) as it, it.writing(clients=8):
+        with it.disks_that(fault, *it.hosts):
+            assert within(45, lambda: it.firing("page") - FORECASTS)
 
 
 @long

@@ -60,6 +60,7 @@ class Probe:
         gap = max(later - earlier for earlier, later in zip(marks, marks[1:], strict=False))
         return Seen(len(marks) - 2, gap, Counter(error for _, error in outcomes if error is not None))
 
-    def stop(self) -> None:
+    def stop(self, wait: bool = True) -> None:
         self._over.set()
-        self._thread.join(30)
+        if wait:
+            self._thread.join(30)

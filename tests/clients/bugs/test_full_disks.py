@@ -1,0 +1,76 @@
+"""On a full disk a delete works, and makes room."""
+
+import itertools
+import os
+import time
+from contextlib import suppress
+
+import pytest
+from bucket import Bucket
+from disks import MIB, Disk
+from lab import Labs
+from raw import Error, Word
+from waiting import eventually, within
+
+pytestmark = [pytest.mark.root, pytest.mark.timeout(300)]
+VALUE = os.urandom(20_000)
+
+
+def mset(numbers: range) -> list[Word]:
+    return ["MSET", *(word for number in numbers for word in (f"k{number}", VALUE))]
+
+
+@pytest.mark.bug("B77", open=True)
+def test_deleting_every_tenth_value_makes_room(labs: Labs) -> None:
+    lab = labs.start(hosts=1, disks={"host-0": Disk("ext4", 400)})
+    tenant = lab.tenants[0]
+    client, count = lab.connect(tenant), 0
+    while within(12, lambda: client(*mset(range(count, count + 10))) == "OK", pause=0.5):  # noqa: B023
+        count += 10
+    assert "disk is full" in lab.ask(tenant, *mset(range(count, count + 10)))
+    for first in range(0, count, 1000):
+        lab.insist(tenant, "DEL", *(f"k{number}" for number in range(first, min(count, first + 1000), 10)))
+    lab.insist(tenant, "SET", "new", VALUE)
+
+
+@pytest.mark.bug("B77", open=True)
+def test_deleting_objects_beside_copied_ones_makes_room(labs: Labs) -> None:
+    lab = labs.start(hosts=1, disks={"host-0": Disk("ext4", 200)})
+    bucket, body, count = Bucket(lab, lab.tenants[0]), os.urandom(100_000), 0
+    while within(10, lambda: bucket.put(f"o{count}", body).status == 200, pause=0.5):  # noqa: B023
+        for copy in range(0 if count % 3 else 2):
+            bucket.call("PUT", f"copy{copy}-{count}", headers={"x-amz-copy-source": f"/bucket/o{count}"})
+        count += 1
+    doomed = [number for number in range(count) if number % 3]
+    for number in doomed:
+        eventually("it is deleted", lambda: bucket.call("DELETE", f"o{number}").status == 204)  # noqa: B023
+    for number in range(len(doomed) // 4):
+        bucket.insist(f"new{number}", body)
+
+
+@pytest.mark.bug("B77", open=True)
+def test_a_disk_with_no_inodes_left_takes_deletes(labs: Labs) -> None:
+    lab = labs.start(hosts=1, disks={"host-0": Disk("ext4", 200, "-N", "2000")})
+    tenant = lab.tenants[0]
+    for first in range(0, 3000, 20):
+        lab.insist(tenant, *mset(range(first, first + 20)))
+    time.sleep(3)
+    (other := lab.disk("host-0") / "other").mkdir()
+    with suppress(OSError):
+        for number in itertools.count():
+            (other / str(number)).touch()
+    assert any(isinstance(lab.ask(tenant, "SET", f"n{number}", VALUE), Error) for number in range(2000))
+    for first in range(0, 1500, 100):
+        lab.insist(tenant, "DEL", *(f"k{number}" for number in range(first, first + 100)))
+
+
+@pytest.mark.bug("B78", open=True)
+def test_deletes_work_while_another_program_keeps_filling_the_disk(labs: Labs) -> None:
+    lab = labs.start(hosts=1, disks={"host-0": Disk("ext4", 200)})
+    tenant = lab.tenants[0]
+    for first in range(0, 3000, 20):
+        lab.insist(tenant, *mset(range(first, first + 20)))
+    lab.spawn("sh", "-c", 'while :; do head -c 1M /dev/zero >>"$0" 2>&-; done', lab.disk("host-0") / "filler")
+    eventually("the disk is full", lambda: lab.disks["host-0"].free() < MIB)
+    for number in range(0, 3000, 2):
+        lab.insist(tenant, "DEL", f"k{number}")

@@ -1,0 +1,208 @@
+"""A ledger that is full, slow, partly down or leaderless, and the tenants that must not suffer from it."""
+
+import json
+import shutil
+import subprocess
+import time
+from pathlib import Path
+
+import pytest
+from disks import Disk, run
+from fleet import KEELBOX, Tenant
+from installed import install
+from lab import Lab, Labs, via
+from raw import Error
+from waiting import eventually, within
+
+pytestmark = [pytest.mark.root, pytest.mark.timeout(600)]
+ONE_GROUP = "ledger_groups = 1"
+
+
+def create_many(lab: Lab, count: int) -> Path:
+    """Adds tenants, and returns the file that the load generator reads."""
+    file = lab.folder / "load/cluster.json"
+    lab.admin("tenant", "create-many", str(count), "--out", str(file))
+    lab.tenants += [
+        Tenant(it["name"], it["secret"], it["host"]) for it in json.loads(file.read_text())["tenants"]
+    ]
+    return file
+
+
+def load(lab: Lab, file: Path, rate: int, tenants: int) -> "subprocess.Popen[bytes]":
+    shape = [f"--total-rate={rate}", f"--first-tenants={tenants}", "--tenant-skew=0", "--burst=1"]
+    flags = [*shape, "--value-size=16B", "--new-keys=0.01", "--duration=200s"]
+    return lab.spawn(KEELBOX, "bench", "--cluster", file, *flags, stdout=subprocess.DEVNULL)
+
+
+def leader(lab: Lab) -> str:
+    """Waits until every replica of the only group votes, and one leads."""
+
+    def found() -> str | None:
+        is_well = all(lab.monitor(name, "/health")[0] == 200 for name in lab.replicas)
+        return next((it for it in lab.replicas if is_well and lab.metric(it, "keelbox_ledger_leading")), None)
+
+    return eventually("the ledger has a leader", found)
+
+
+class Links:
+    """The connections that replicas dial to one another, told apart by the group id of the one that dials."""
+
+    def __init__(self, lab: Lab) -> None:
+        ids = {name: 5000 + number for number, name in enumerate(lab.replicas)}
+        lab.stop(*lab.replicas)
+        for name, group in ids.items():
+            lab.start(name, prefix=["setpriv", f"--regid={group}", "--clear-groups"])
+        leader(lab)
+        ports = {name: lab.address(name, "peers")[1] for name in ids}
+        self.matches = [f"meta skgid {ids[a]} tcp dport {ports[b]}" for a in ids for b in ids if a != b]
+
+    def _set(self, table: str, rules: list[str]) -> None:
+        chain = "\n".join(["type filter hook output priority 0;", *rules])
+        script = (
+            f"table ip {table}\ndelete table ip {table}\ntable ip {table} {{\nchain out {{\n{chain}\n}}\n}}\n"
+        )
+        subprocess.run(["nft", "-f", "-"], input=script, text=True, check=True)
+
+    def cut(self) -> None:
+        self._set("cut", [f"{match} drop" for match in self.matches])
+
+    def mend(self) -> None:
+        self._set("cut", [])
+
+    def slow_down(self, rate: str) -> None:
+        run(*"ip link set lo mtu 1500 gso_max_size 3000".split())
+        run(*"tc qdisc add dev lo root handle 1: htb".split())
+        for number in range(1, len(self.matches) + 1):
+            run(*f"tc class add dev lo parent 1: classid 1:{number} htb rate {rate} quantum 1500".split())
+        self._set("slow", [f"{match} meta priority set 1:{n}" for n, match in enumerate(self.matches, 1)])
+
+
+@pytest.mark.bug("B74", open=True)
+@pytest.mark.needs("nft")
+def test_a_lifetime_with_no_leader_stops_no_plain_request(labs: Labs) -> None:
+    lab = install(labs, top=ONE_GROUP)
+    tenant, links = lab.tenants[0], Links(lab)
+    lab.insist(tenant, "SET", "plain", 1)
+    reads = lab.probe(tenant, "GET", "plain")
+    lifetimes = lab.probe(tenant, "SET", "session", 1, "EX", 100, pause=0.2)
+    eventually("a lifetime is given", lambda: lifetimes.seen().successes)
+    links.cut()
+    reads.restart()
+    time.sleep(25)
+    assert not reads.seen().errors
+
+
+@pytest.mark.bug("B80", open=True)
+def test_reads_go_on_when_the_ledger_has_filled_a_small_disk(labs: Labs) -> None:
+    replicas = [f"ledger-{number}" for number in range(3)]
+    keys = dict.fromkeys(replicas, 'anchor_retention = "10m"')
+    lab = install(labs, tenants=0, keys=keys, disks={name: Disk("tmpfs", 96) for name in replicas})
+    writers = load(lab, create_many(lab, 200), rate=5000, tenants=184)
+    eventually("it is full", lambda: all(lab.metric(it, "keelbox_ledger_disk_full") for it in replicas), 200)
+    writers.kill()
+    reads = [lab.probe(tenant, "GET", "key", pause=0.2) for tenant in lab.tenants[-16:]]
+    assert not within(100, lambda: max(probe.seen().longest_gap for probe in reads) > 15, pause=1)
+
+
+@pytest.mark.bug("B80", open=True)
+def test_status_names_a_replica_whose_disk_is_full_to_the_last_byte(labs: Labs) -> None:
+    lab = install(labs, tenants=12, disks={"ledger-1": Disk("tmpfs", 64)})
+    for tenant in lab.tenants:
+        lab.probe(tenant, "INCR", "n", pause=0.01)
+    lab.disks["ledger-1"].fill()
+    time.sleep(25)
+    assert within(5, lambda: "disk full" in lab.admin("status"), pause=1), lab.admin("status")
+
+
+@pytest.mark.bug("B83", open=True)
+@pytest.mark.needs("nft")
+def test_a_backlog_of_anchors_crosses_slow_links(labs: Labs) -> None:
+    lab = install(labs, tenants=0, top=ONE_GROUP)
+    links, file = Links(lab), create_many(lab, 200)
+    links.slow_down("10mbit")
+
+    def backlog() -> float:
+        return sorted(lab.metric(name, "keelbox_ledger_unapplied_anchors") for name in lab.replicas)[1]
+
+    # It shows in about three tries of five.
+    for _ in range(3):
+        writers = load(lab, file, rate=3000, tenants=196)
+        time.sleep(10)
+        links.cut()
+        eventually("the witnesses are full", lambda: backlog() >= 50_000, 120)
+        time.sleep(1)
+        writers.kill()
+        links.mend()
+        time.sleep(2)
+        for tenant in lab.tenants[-4:]:
+            lab.insist(tenant, "INCR", "n")
+
+
+@pytest.mark.bug("B84", open=True)
+def test_restarted_hosts_serve_a_healthy_groups_tenant_while_the_first_group_is_down(labs: Labs) -> None:
+    lab = install(labs, replicas=5)
+    # The tenant's name puts it in group 1. These two replicas are a majority of groups 0 and 4.
+    tenant = lab.tenants[0]
+    lab.kill("ledger-0", "ledger-1")
+    time.sleep(5)
+    lab.insist(tenant, "SET", "k", 1)
+    lab.kill(*lab.hosts)
+    lab.start(*lab.hosts)
+    lab.insist(tenant, "SET", "k", 2)
+
+
+def copy_ledger(lab: Lab, label: str) -> None:
+    with lab.paused(*lab.replicas):
+        for name in lab.replicas:
+            shutil.copytree(lab.disk(name), lab.disk(name).with_suffix(f".{label}"))
+
+
+def swap_ledger(lab: Lab, label: str, keep_as: str) -> None:
+    lab.kill(*lab.replicas)
+    for disk in map(lab.disk, lab.replicas):
+        disk.rename(disk.with_suffix(f".{keep_as}"))
+        disk.with_suffix(f".{label}").rename(disk)
+    lab.start(*lab.replicas)
+    leader(lab)
+
+
+@pytest.mark.bug("B85", open=True)
+def test_hosts_heed_a_drain_after_a_reinstatement(labs: Labs) -> None:
+    lab = install(labs, hosts=4, tenants=4, top=ONE_GROUP)
+    time.sleep(3)
+    copy_ledger(lab, "old")
+    # The hosts come to know a higher term than the copies have.
+    for _ in range(4):
+        lab.stop(name := leader(lab))
+        lab.start(name)
+    time.sleep(3)
+    for tenant in lab.tenants:
+        lab.insist(tenant, "SET", "k", "v")
+    time.sleep(1)
+    swap_ledger(lab, "old", keep_as="newest")
+    time.sleep(4)
+    lab.admin("reinstate", "--yes")
+    assert [lab.insist(tenant, "GET", "k") for tenant in lab.tenants] == [b"v"] * 4
+    drained = lab.operate("--timeout=5s", "host", "drain", lab.owner(lab.tenants[0]))
+    assert drained.returncode == 0, drained.stderr
+
+
+@pytest.mark.bug("B108")
+def test_a_tenant_that_was_written_on_an_old_ledger_waits_for_the_operator(labs: Labs) -> None:
+    lab = install(labs, tenants=2, top=ONE_GROUP)
+    ahead, written = (via(tenant, "host-0") for tenant in lab.tenants)
+    lab.insist(written, "SET", "k", "v")
+    time.sleep(1)
+    copy_ledger(lab, "old")
+    lab.insist(ahead, "SET", "k", "v")
+    time.sleep(1)
+    swap_ledger(lab, "old", keep_as="newest")
+    eventually("it is refused", lambda: "REFUSED" in str(lab.ask(ahead, "GET", "k")))
+    lab.insist(written, "SET", "j", "w")
+    time.sleep(1)
+    swap_ledger(lab, "newest", keep_as="incident")
+    assert lab.insist(ahead, "GET", "k") == b"v"
+    eventually("it is refused", lambda: "REFUSED" in str(lab.ask(written, "GET", "k")))
+    assert isinstance(lab.ask(written, "GET", "j"), Error)
+    lab.admin("reinstate", "--yes")
+    assert lab.insist(written, "MGET", "k", "j") == [b"v", b"w"]

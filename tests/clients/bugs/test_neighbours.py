@@ -1,0 +1,207 @@
+"""Whatever one tenant or stranger sends, a quiet neighbour sees no error."""
+
+import base64
+import hashlib
+import json
+import os
+import subprocess
+import sys
+import time
+from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import closing
+from functools import partial
+from pathlib import Path
+
+import pytest
+from bucket import Bucket, answer
+from disks import MIB, Disk
+from fleet import Tenant
+from lab import Lab, Labs
+from raw import Resp, Word, encode
+from waiting import Probe
+
+pytestmark = pytest.mark.timeout(300)
+QUIET, STRANGE = "127.0.0.3", "127.0.0.9"
+
+
+def on_first_host(lab: Lab) -> list[Tenant]:
+    return [tenant for tenant in lab.tenants if tenant.host == "host-0"]
+
+
+def mset(name: str, numbers: range) -> list[Word]:
+    return ["MSET", *(word for number in numbers for word in (f"{name}{number:08}", "v"))]
+
+
+def assert_served(lab: Lab, neighbour: Tenant) -> None:
+    pool = [lab.connect(neighbour, source=QUIET) for _ in range(30)]
+    assert pool[0]("SET", "key", bytes(MIB)) == "OK"
+
+
+def prepare_flood(lab: Lab, seconds: int) -> Callable[[], None]:
+    """Returns what starts it."""
+    command = [
+        sys.executable,
+        str(Path(__file__).with_name("flood.py")),
+        str(lab.address("host-0")[1]),
+        str(seconds),
+    ]
+    floods = [lab.spawn(*command, stdin=subprocess.PIPE, stdout=subprocess.PIPE, bufsize=0) for _ in range(2)]
+    for flood in floods:
+        assert flood.stdout and flood.stdout.readline()
+
+    def start() -> None:
+        for flood in floods:
+            assert flood.stdin and flood.stdin.write(b"\n")
+
+    return start
+
+
+def limit_writes(lab: Lab, host: str, rate: int) -> None:
+    """Puts the host in a control group of its own, which may write so many bytes a second to its disk."""
+    root, device = Path("/sys/fs/cgroup"), lab.disk(host).stat().st_dev
+    is_first_version = (root / "blkio").is_dir()
+    group = (root / "blkio" if is_first_version else root) / f"keelbox-test-{lab.nodes[host]['pid']}"
+    group.mkdir()
+    lab.ending.callback(group.rmdir)
+    lab.ending.callback(lab.kill, host)
+    file, limit = (
+        ("blkio.throttle.write_bps_device", rate) if is_first_version else ("io.max", f"wbps={rate}")
+    )
+    (group / file).write_text(f"{os.major(device)}:{os.minor(device)} {limit}")
+    (group / "cgroup.procs").write_text(str(lab.nodes[host]["pid"]))
+
+
+@pytest.mark.bug("B65", open=True)
+@pytest.mark.root
+def test_one_tenants_upload_does_not_make_equal_disks_pass_for_slow(labs: Labs) -> None:
+    lab = labs.start(tenants=9, rtt="30ms", disks={f"host-{n}": Disk("ext4", 1500) for n in range(3)})
+    for host in lab.hosts:
+        limit_writes(lab, host, 125 * MIB)
+    busy, body = Bucket(lab, lab.tenants[0]), os.urandom(8 * MIB)
+
+    def generations() -> list[int]:
+        return [tenant["generation"] for tenant in lab.status()["tenants"]]
+
+    def keep(upload: Callable[[], object]) -> None:
+        lab.ending.callback(Probe(lambda: str(upload()), pause=0).stop)
+
+    for tenant in lab.tenants[3:6]:
+        keep(partial(Bucket(lab, tenant).put_slowly, "photo", 2 * MIB, MIB))
+    time.sleep(5)
+    before = generations()
+    for part in range(10):
+        keep(partial(busy.put, f"part-{part}", body))
+    time.sleep(33)
+    assert generations() == before
+
+
+@pytest.mark.bug("B88", open=True)
+def test_a_flood_does_not_starve_another_sources_old_connection(labs: Labs) -> None:
+    lab = labs.start(tenants=6, rtt="30ms")
+    bucket = Bucket(lab, on_first_host(lab)[0], source=QUIET, timeout=15)
+    bucket.insist("key", b"v")
+    link, start_flood = bucket.dial(), prepare_flood(lab, 25)
+
+    def get(request: bytes) -> int:
+        link.sendall(request)
+        return answer(link).status
+
+    assert {get(bucket.head("GET", "key")) for _ in range(20)} == {200}
+    # A refusal makes it a stranger again.
+    assert get(bucket.head("GET", "key").replace(b"/key", b"/other")) == 403
+    start_flood()
+    time.sleep(3)
+    assert get(bucket.head("GET", "key")) == 200
+
+
+@pytest.mark.bug("B88", open=True)
+def test_a_stranger_who_knows_a_name_cannot_hold_that_tenants_lock(labs: Labs) -> None:
+    lab = labs.start(tenants=6, rtt="30ms")
+    tenant = on_first_host(lab)[0]
+    client = lab.connect(tenant)
+    for first in range(0, 1_000_000, 50_000):
+        assert client(*mset("user:", range(first, first + 50_000))) == "OK"
+    lab.probe(tenant, "KEYS", "*99999?", pause=0, timeout=30, source=QUIET)
+    loads = lab.probe(tenant, *mset("item:", range(5000)), pause=0.2, timeout=30, source=QUIET)
+    time.sleep(4)
+    assert not loads.seen().errors
+    # It needs a wrong login to be handed the lock just as the flood begins.
+    for _ in range(6):
+        strangers = [Resp(lab.dial(lab.address("host-0"), source=STRANGE)) for _ in range(100)]
+        for stranger in strangers * 20:
+            stranger("PING")
+        start_flood = prepare_flood(lab, 20)
+        for number, stranger in enumerate(strangers):
+            stranger.send(encode("AUTH", tenant.name, "wrong"))
+            time.sleep(0.005)
+            if number == 20:
+                start_flood()
+        time.sleep(22)
+        assert not loads.seen().errors
+        for stranger in strangers:
+            stranger.close()
+
+
+@pytest.mark.bug("B89", open=True)
+def test_unread_replies_do_not_lock_a_neighbour_out(labs: Labs) -> None:
+    lab = labs.start(tenants=6, rtt="30ms")
+    greedy, neighbour = on_first_host(lab)
+    lab.insist(greedy, "SET", "v", b"x" * 3000)
+    with ThreadPoolExecutor(40) as pool:
+        clients = list(
+            pool.map(lambda _: lab.connect(greedy, source=STRANGE, receive_buffer=4096), range(4000))
+        )
+    for client in clients:
+        lab.ending.callback(client.close)
+        client.send(encode("GET", "v") * 150)
+    time.sleep(8)
+    assert_served(lab, neighbour)
+
+
+@pytest.mark.bug("B89", open=True)
+def test_unread_answers_to_batch_deletes_do_not_lock_a_neighbour_out(labs: Labs) -> None:
+    lab = labs.start(tenants=6, rtt="30ms")
+    greedy, neighbour = on_first_host(lab)
+    # The answer echoes the key, with six bytes for each quotation mark.
+    body = b"<Delete><Object><Key>" + b'"' * 8_200_000 + b"</Key></Object></Delete>"
+    bucket = Bucket(lab, greedy, receive_buffer=4096)
+    digest = {"Content-MD5": base64.b64encode(hashlib.md5(body).digest()).decode()}
+    links = [bucket.begin("POST", "?delete=", len(body), digest) for _ in range(7)]
+    for piece in body[:-1], body[-1:]:
+        for link in links:
+            link.sendall(piece)
+    time.sleep(10)
+    assert_served(lab, neighbour)
+
+
+@pytest.mark.bug("B90", open=True)
+def test_cursors_go_with_their_tenants(labs: Labs) -> None:
+    lab = labs.start(tenants=3, rtt="30ms")
+
+    def visit(number: int) -> None:
+        made = json.loads(lab.admin("tenant", "create", f"visitor-{number}", "--host=host-0", "--json"))
+        with closing(lab.connect(Tenant(made["name"], made["secret"], "host-0"))) as client:
+            assert client("MSET", "a" * 1000, 1, "b" * 1000, 2) == "OK"
+            client.many([("SCAN", 0, "COUNT", 1, "TYPE", "hash")] * 4096)
+        lab.admin("tenant", "delete", made["name"], "--yes")
+
+    with ThreadPoolExecutor(5) as pool:
+        list(pool.map(visit, range(90)))
+    time.sleep(15)
+    assert_served(lab, lab.tenants[0])
+
+
+@pytest.mark.bug("B91", open=True)
+def test_other_tenants_long_work_fails_no_write_of_a_neighbour(labs: Labs) -> None:
+    lab = labs.start(tenants=12, rtt="30ms")
+    neighbour, *greedy = on_first_host(lab)
+    for tenant in greedy:
+        for first in range(0, 4000, 500):
+            lab.insist(tenant, *mset("a" * 1010, range(first, first + 500)))
+    large = lab.probe(neighbour, *mset("user:", range(3000)), pause=0.5, timeout=60)
+    small = lab.probe(neighbour, "INCR", "n")
+    for tenant in greedy:
+        lab.probe(tenant, "KEYS", b"*[" + b"b" * 2040 + b"]x", pause=0, timeout=120)
+    time.sleep(30)
+    assert not large.seen().errors + small.seen().errors

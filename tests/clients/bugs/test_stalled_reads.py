@@ -1,0 +1,112 @@
+"""Reads go on when writes cannot, whether mirrors, room or a leader are missing."""
+
+import time
+
+import pytest
+from bucket import Bucket
+from disks import MIB, Disk
+from installed import install
+from lab import Labs
+from raw import Error, Word
+from waiting import eventually
+
+
+@pytest.mark.bug("B73", open=True)
+def test_reads_of_other_keys_go_on_when_the_last_mirror_dies_under_a_writer(labs: Labs) -> None:
+    lab = labs.start()
+    tenant = lab.tenants[0]
+    lab.insist(tenant, "SET", "other", 1)
+    lab.probe(tenant, "INCR", "n")
+    reads = lab.probe(tenant, "GET", "other")
+    time.sleep(10)
+    lab.kill(*lab.others(tenant))
+    time.sleep(15)
+    assert not reads.seen().errors
+
+
+@pytest.mark.bug("B75", open=True)
+def test_a_key_that_expires_with_no_mirror_fails_no_read(labs: Labs) -> None:
+    lab = labs.start(rtt="30ms")
+    tenant = lab.tenants[0]
+    mirrors = lab.others(tenant)
+    lab.insist(tenant, "SET", "plain", "v")
+    time.sleep(2)
+    commands: list[tuple[Word, ...]] = [
+        ("GET", "session"),
+        ("MGET", "plain", "session"),
+        ("KEYS", "*"),
+        ("DBSIZE",),
+    ]
+    assert lab.ask(tenant, "SET", "session", "v", "PX", 1500) == "OK"
+    lab.kill(*mirrors)
+    time.sleep(1.7)
+    reads = [lab.probe(tenant, *command, pause=0.2) for command in commands]
+    time.sleep(12)
+    assert not any(errors := [probe.seen().errors for probe in reads]), errors
+    assert [lab.ask(tenant, *command) for command in commands] == [None, [b"v", None], [b"plain"], 1]
+
+
+@pytest.mark.bug("B75", open=True)
+def test_many_expired_keys_fail_no_listing_or_watch(labs: Labs) -> None:
+    lab = labs.start(rtt="2ms")
+    tenant, end = lab.tenants[0], time.time() + 40
+    lab.insist(tenant, "SET", "plain", "v")
+    client = lab.connect(tenant, timeout=60)
+    for first in range(0, 400_000, 5000):
+        sets = [
+            ("SET", f"session:{n:032}", "v", "PXAT", str(int(end * 1000))) for n in range(first, first + 5000)
+        ]
+        assert set(client.many(sets)) == {"OK"}
+    lab.kill(*lab.others(tenant))
+    time.sleep(max(0, end + 10 - time.time()))
+    assert client.many([("KEYS", "*"), ("WATCH", f"session:{1:032}")]) == [[b"plain"], "OK"]
+
+
+@pytest.mark.bug("B75", open=True)
+@pytest.mark.root
+def test_an_expired_key_fails_no_read_while_the_ledger_is_full(labs: Labs) -> None:
+    lab = install(labs, top="ledger_groups = 1", disks={f"ledger-{n}": Disk("tmpfs", 64) for n in range(3)})
+    tenant = lab.tenants[0]
+    lab.insist(tenant, "SET", "k", "v")
+    lab.insist(tenant, "SET", "short", 1, "EX", 8)
+    time.sleep(5)
+    for disk in lab.disks.values():
+        disk.fill(leave=15 * MIB)
+    reads = [lab.probe(tenant, "GET", "k", pause=0.001) for _ in range(4)]
+    time.sleep(45)
+    assert "disk full" in lab.admin("status")
+    assert not any(errors := [probe.seen().errors for probe in reads]), errors
+
+
+@pytest.mark.bug("B76", open=True)
+@pytest.mark.root
+def test_an_upload_that_overruns_the_mirrors_stalls_no_read(labs: Labs) -> None:
+    lab = labs.start(disks={host: Disk("ext4", 120) for host in ["host-1", "host-2"]})
+    tenant = lab.tenants[0]
+    bucket = Bucket(lab, tenant, timeout=60)
+    lab.insist(tenant, "SET", "a", 1)
+    time.sleep(3)
+    reads = lab.probe(tenant, "GET", "a")
+    for _ in range(4):
+        assert bucket.put("object", bytes(150 * MIB)).status != 200
+        time.sleep(2)
+    assert not reads.seen().errors
+
+
+@pytest.mark.bug("B76", open=True)
+@pytest.mark.root
+def test_a_new_generation_knows_that_its_mirror_is_full(labs: Labs) -> None:
+    lab = labs.start("--copies=2", hosts=2, disks={"host-1": Disk("ext4", 400)})
+    tenant = lab.tenants[0]
+    bucket = Bucket(lab, tenant)
+    lab.insist(tenant, "SET", "a", 1)
+    time.sleep(3)
+    lab.disks["host-1"].fill()
+    time.sleep(18)
+    eventually("writes stop", lambda: isinstance(lab.ask(tenant, "SET", "b", "x" * 1000), Error))
+    lab.admin("tenant", "set-quota", tenant.name, "32MiB")
+    reads = lab.probe(tenant, "GET", "a")
+    for _ in range(8):
+        assert bucket.put("object", bytes(20 * MIB)).status != 200
+        time.sleep(0.5)
+        assert not reads.seen().errors and lab.held("host-0", tenant) < (32 + 64) * MIB
