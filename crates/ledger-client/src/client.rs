@@ -70,6 +70,13 @@ impl Client {
         async move { client.verdict(group, record, answer.await).await }
     }
 
+    /// Appends a creation, unless another tenant than `after` has had its name last. So one that arrives late cannot
+    /// bring back a name that has been given away and deleted since.
+    pub async fn create(&self, group: usize, creation: Record, after: Option<TenantId>) -> Verdict {
+        let answer = self.0.groups[group].submit(Op::Write(Write::Create(creation.clone(), after))).await;
+        self.clone().verdict(group, creation, answer).await
+    }
+
     pub(crate) async fn verdict(self, group: usize, record: Record, answer: Answer) -> Verdict {
         match answer {
             Answer::Verdict(verdict) => verdict,

@@ -308,6 +308,8 @@ pub enum Write {
     /// A majority's unapplied anchors, and the close under which they were asked for.
     Collected(Option<CloseId>, Vec<Record>),
     Reopen,
+    /// Appends a creation, if this tenant, or none, is still the last to have had its name.
+    Create(Record, Option<TenantId>),
 }
 
 /// Counts a group's closes.
@@ -318,7 +320,7 @@ impl Write {
     /// The record, if this appends one.
     pub fn record(&self) -> Option<&Record> {
         match self {
-            Self::Append(record) | Self::AppendBy(record, _) => Some(record),
+            Self::Append(record) | Self::AppendBy(record, _) | Self::Create(record, _) => Some(record),
             _ => None,
         }
     }

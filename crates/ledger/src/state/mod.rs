@@ -251,6 +251,14 @@ impl State {
             Write::Append(record) => self.append(record, full).err().unwrap_or(PUBLISHED),
             Write::AppendBy(record, deadline) if self.stored.time > *deadline => self.turn_away_late(record),
             Write::AppendBy(record, _) => self.append(record, full).err().unwrap_or(PUBLISHED),
+            Write::Create(record, after) => {
+                let last = record.fence().and_then(|fence| self.head(&fence.descriptor.name));
+                if last.map(Head::tenant) != *after && self.chain(record.tenant()).is_none() {
+                    let (head, why) = (last.cloned(), Rejection::NameTaken);
+                    return Answer::Verdict(Verdict::Rejected { head, why });
+                }
+                self.append(record, full).err().unwrap_or(PUBLISHED)
+            }
             Write::Bar(tenant, generation) => Answer::Head(self.by_id.get(tenant).map(|&place| {
                 let chain = &mut self.stored.chains[place];
                 chain.barred |= chain.head.generation() == *generation;

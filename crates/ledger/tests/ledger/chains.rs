@@ -129,6 +129,21 @@ async fn a_fence_needs_the_tenants_key_and_the_right_group() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_creation_follows_only_the_tenant_that_it_names() {
+    let cluster = Cluster::new().await;
+    let mut first = cluster.create("a").await;
+    let tombstone = first.fence(FenceKind::Tombstone, |_| ());
+    cluster.publish(&first, [tombstone]).await;
+    let second = Writer::create(&Machine::os(), first.name().clone(), "host".parse().unwrap(), Vec::new());
+    let create = |after| cluster.client.create(0, second.head.fence.clone(), after);
+    assert_eq!(soon(create(None)).await, rejected(&first, Rejection::NameTaken));
+    // The second time it is a resend.
+    for _ in 0..2 {
+        assert_eq!(soon(create(Some(first.head.tenant()))).await, Verdict::Published);
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_barred_generation_leaves_a_gap_for_a_fence() {
     let cluster = Cluster::new().await;
     let mut writer = cluster.create("a").await;
