@@ -4,6 +4,7 @@
 #include <errno.h>
 #include <stdio.h>
 #include <stdlib.h>
+#include <string.h>
 #include <unistd.h>
 
 #define REAL(name) ((__typeof__(&name))dlsym(RTLD_NEXT, #name))
@@ -19,8 +20,14 @@ static int failure(void) {
     return -1;
 }
 
+static int holds_heads(int file) {
+    char link[64], path[4096] = "";
+    snprintf(link, sizeof link, "/proc/self/fd/%d", file);
+    return readlink(link, path, sizeof path - 1) > 0 && strncmp(strrchr(path, '/'), "/heads", 6) == 0;
+}
+
 int fdatasync(int file) {
-    while (has("hangs")) usleep(10000);
+    while (has("hangs") || (has("hangs-on-heads") && holds_heads(file))) usleep(10000);
     if (has("is-very-slow")) sleep(6);
     if (has("is-slow")) usleep(1200000);
     return has("fails-writes") ? failure() : REAL(fdatasync)(file);

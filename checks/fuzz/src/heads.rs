@@ -38,7 +38,7 @@ static GOOD: LazyLock<Good> = LazyLock::new(|| {
         let mut head = Head::start(Record::create(tenant, descriptor, [6; 16], &key)).expect("a creation");
         for number in 1..4 {
             file.seen.note(&head);
-            file.save(true).expect("the disk works");
+            file.save().expect("the disk works");
             saved.push((head.clone(), edits::read(&disk, Path::new(FILE))));
             head.advance(head.anchor(Version { number, ..Version::EMPTY }, &key));
             // Enough boots for bob's entries to hold more generations than his fences name.
@@ -84,7 +84,7 @@ pub fn check(input: &[u8]) {
     // Damage does not hide what is saved after it.
     let (newest, _) = &saved[saved.len() - 1];
     file.seen.note(newest);
-    file.save(true).expect("the disk works");
+    file.save().expect("the disk works");
     let set = |file: &HeadsFile| all(file).into_iter().collect::<std::collections::HashSet<_>>();
     assert!(set(&load(&disk, keys)) == set(&file));
 }

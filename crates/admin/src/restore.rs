@@ -1,15 +1,18 @@
 //! The administrator's side of a restore. The enclave checks the tenant's authorisation.
 
 use anyhow::{Context, Result, bail, ensure};
-use futures::TryStreamExt;
-use keelbox_chain::{Digest, FenceKind, Head, HostName, Record, Slot};
+use keelbox_chain::{Digest, FenceKind, Head, HostName, Lineage, Record, Slot};
 use keelbox_enclave::{
     Error,
     admin::{Order, RESTORE_SERVICE, RestoreOrder, RestoreRequest},
 };
 use tokio::time::{Duration, Instant, timeout};
 
-use crate::{Admin, Deadline, ORDER, Place, backup::Backup};
+use crate::{
+    Admin, Deadline, ORDER, Place,
+    backup::Backup,
+    rewind::{LEDGER_WENT_BACK, WENT_BACK_ADVICE},
+};
 
 /// The slowest that an enclave is expected to copy a backup into fresh segments.
 const SLOWEST_COPY_BYTES_PER_SECOND: u64 = 2 << 20;
@@ -24,12 +27,16 @@ pub struct Restored {
 
 impl Admin {
     /// What the tenant must authorise for a restore of `backup` now. Only a write or a fence makes that out of date.
-    pub async fn restore_request(&self, backup: &Head) -> Result<RestoreRequest> {
+    /// With true if the ledger has gone back, so that the restore would be refused.
+    pub async fn restore_request(&self, backup: &Head) -> Result<(RestoreRequest, bool)> {
         let head = self.head_to_restore(backup).await?;
         let (owner, name) = (Place::from(&head.descriptor().owner), head.descriptor().name.clone());
+        let is_disputed = self.is_disputed(&head).await?;
         // The head of a tenant that nobody serves stands still anyway.
         let _ = self.order(&owner, Order::KeepStill(name), ORDER).await;
-        Ok(RestoreRequest::new(&self.head_to_restore(backup).await?, backup))
+        let mut request = RestoreRequest::new(&self.head_to_restore(backup).await?, backup);
+        request.loses_nothing &= !is_disputed;
+        Ok((request, is_disputed))
     }
 
     async fn head_to_restore(&self, backup: &Head) -> Result<Head> {
@@ -51,6 +58,14 @@ impl Admin {
         progress: impl Fn(u64),
     ) -> Result<Restored> {
         let (of_backup, head) = (backup.head().clone(), self.head_to_restore(backup.head()).await?);
+        ensure!(
+            RestoreRequest::is_marked_for(authorisation, &of_backup),
+            "the authorisation is not valid: it was not made for this backup; nothing has changed"
+        );
+        ensure!(
+            !self.is_disputed(&head).await?,
+            "{LEDGER_WENT_BACK}, so its head does not show what a restore would lose; nothing has changed\n{WENT_BACK_ADVICE}"
+        );
         let copying = self.time_to_copy(&backup);
         let slot = match self.send_restore(&head, backup, authorisation, host, progress).await {
             Ok(()) => head.slot().next(),
@@ -113,15 +128,14 @@ impl Admin {
         reply(self.time_to_copy(&backup)).await
     }
 
+    /// The slot of the restore that used `authorisation`, unless a reinstatement has left that out.
     async fn restored_by(&self, head: &Head, authorisation: Digest) -> Result<Option<Slot>> {
         let wanted = FenceKind::Restore { authorisation };
-        let is_wanted = |record: &&Record| record.fence().is_some_and(|fence| fence.kind == wanted);
-        let mut history = std::pin::pin!(self.ledger.history(head));
-        while let Some(page) = self.of_ledger(history.try_next()).await?? {
-            if let Some(fence) = page.iter().find(is_wanted) {
-                return Ok(Some(fence.slot()));
-            }
-        }
-        Ok(None)
+        let fences = self.of_ledger(self.ledger.fences(head)).await??;
+        let lineage = Lineage::read(&fences, head);
+        let is_wanted = |record: &&Record| {
+            record.fence().is_some_and(|fence| fence.kind == wanted) && lineage.has(record) == Some(true)
+        };
+        Ok(fences.iter().find(is_wanted).map(Record::slot))
     }
 }

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use anyhow::{Context, Result, ensure};
 use futures::{StreamExt, TryStreamExt, future::join_all, stream};
-use keelbox_chain::{Head, HostName, TenantName, Version};
+use keelbox_chain::{Head, HostName, TenantId, TenantName, Version};
 use keelbox_enclave::{
     Error, State,
     admin::{Change, HostReport, Order, Outcome},
@@ -98,8 +98,8 @@ impl Admin {
     ) -> Result<Credentials> {
         let deadline = self.deadline();
         loop {
-            let attempt = match self.any_head(name).await?.filter(|head| !head.is_deleted()) {
-                Some(head) => {
+            let attempt = match self.any_head(name).await? {
+                Some(head) if !head.is_deleted() => {
                     // An unwritten tenant may be an interrupted command's, and is first seen to be served.
                     ensure!(
                         !offered.made().is_empty() || head.version() == Version::EMPTY,
@@ -112,11 +112,12 @@ impl Admin {
                     ensure!(found.as_ref().map_or(true, is_ours), Exists(name.clone()));
                     found
                 }
-                None => {
+                tombstone => {
                     // An earlier try may have made a tenant that has since been deleted, which ended its secret.
                     let secret = Secret::generate(&self.machine);
                     offered.add(secret.clone())?;
-                    self.ask_to_create(name, &secret, quota_bytes, place).await
+                    self.ask_to_create(name, tombstone.map(|it| it.tenant()), &secret, quota_bytes, place)
+                        .await
                 }
             };
             match attempt {
@@ -133,6 +134,7 @@ impl Admin {
     async fn ask_to_create(
         &self,
         name: &TenantName,
+        after: Option<TenantId>,
         secret: &Secret,
         quota_bytes: u64,
         place: Option<&Place>,
@@ -145,7 +147,8 @@ impl Admin {
             (None, _) => self.emptiest_host(name).await?,
         };
         let force = self.takes_lost_names;
-        let order = Order::Create { name: name.clone(), secret: secret.clone(), quota_bytes, copies, force };
+        let order =
+            Order::Create { name: name.clone(), after, secret: secret.clone(), quota_bytes, copies, force };
         self.order(&place, order, ORDER).await?;
         Ok(Credentials { name: name.clone(), secret: secret.clone(), host: place.host })
     }
@@ -244,9 +247,14 @@ impl Admin {
         Ok(self.credentials(&[head]).await?.remove(0))
     }
 
+    /// It fences even if the quota is already so, since that voids any earlier order that is still on its way.
     pub async fn set_quota(&self, name: &TenantName, bytes: u64) -> Result<()> {
-        let done = |head: &Head| head.descriptor().quota_bytes == bytes;
-        self.amend(self.head(name).await?, Change::Quota { bytes }, done).await.map(drop)
+        let head = self.head(name).await?;
+        let found = head.generation();
+        let done = |head: &Head| {
+            head.generation() != found && !head.is_deleted() && head.descriptor().quota_bytes == bytes
+        };
+        self.amend(head, Change::Quota { bytes }, done).await.map(drop)
     }
 
     /// Publishes the tombstone, and tells each holder to remove its copy. Returns the holders that could not

@@ -192,13 +192,25 @@ impl Head {
     pub fn reinstate(
         in_ledger: Option<&Self>,
         kept: &Lineage,
+        rank: (Era, u64),
+        boot_id: BootId,
+        key: &SigningKey,
+    ) -> Record {
+        Self::reinstate_as(kept.head().descriptor().clone(), in_ledger, kept, rank, boot_id, key)
+    }
+
+    /// As [`reinstate`](Self::reinstate), with another descriptor than that of `kept`.
+    pub fn reinstate_as(
+        descriptor: Descriptor,
+        in_ledger: Option<&Self>,
+        kept: &Lineage,
         (era, generation): (Era, u64),
         boot_id: BootId,
         key: &SigningKey,
     ) -> Record {
         let head = kept.head();
         let kind = FenceKind::Reinstate { kept: head.last.hash(), is_tombstone: head.is_deleted() };
-        let fence = Fence { kind, boot_id, descriptor: head.descriptor().clone() };
+        let fence = Fence { kind, boot_id, descriptor };
         let kind = Kind::Fence(Box::new(fence), Some(Box::new(Ancestry { era, spans: kept.newest_spans() })));
         let (slot, previous) =
             in_ledger.map_or((Slot(0), Digest::ZERO), |it| (it.slot().next(), it.last.hash()));

@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
-use keelbox_chain::{Head, Record};
+use keelbox_chain::{Head, Record, Slot, TenantId};
 use keelbox_ledger_client::Verdict;
 use keelbox_mirror::HealError;
 use keelbox_region::{Error as RegionError, Extent, Folder, Mismatch, MismatchKind, Opened, Want};
@@ -127,9 +127,15 @@ impl<'a> Boot<'a> {
     }
 
     /// Appends a fence. It waits for the verdict however long that takes, since the fence may land at any time.
-    pub async fn fence(&self, fence: &Record) -> Result<(), BootError> {
+    /// A creation lands only if `after` is still the last tenant to have had the name.
+    pub async fn fence(&self, fence: &Record, after: Option<TenantId>) -> Result<(), BootError> {
         let env = &self.entry.env;
-        match env.ledger.append(env.layout.group_of(&self.entry.name), fence.clone()).await {
+        let group = env.layout.group_of(&self.entry.name);
+        let verdict = match fence.slot() {
+            Slot(0) => env.ledger.create(group, fence.clone(), after).await,
+            _ => env.ledger.append(group, fence.clone()).await,
+        };
+        match verdict {
             Verdict::Published => {
                 env.metrics.fences.inc();
                 Ok(())

@@ -44,16 +44,16 @@ impl Enclave {
         quota_bytes: u64,
         mirrors: Vec<HostName>,
     ) -> Result<Head, Error> {
-        if !self.env.mirrors.seen().named(name).is_empty() {
-            self.env.read_head(name).await?;
-        }
-        self.env.require_not_missing(name)?;
-        self.create_by_force(name, secret, quota_bytes, mirrors).await
+        self.env.require_not_lost(name).await?;
+        let after = self.env.ledger.head(name).await.map(|head| head.tenant());
+        self.create_after(after, name, secret, quota_bytes, mirrors).await
     }
 
-    /// As [`create`](Self::create), whatever the ledger has lost.
-    pub async fn create_by_force(
+    /// As [`create`](Self::create), whatever the ledger has lost, and only if `after` is still the last tenant to have had
+    /// the name.
+    pub async fn create_after(
         &self,
+        after: Option<TenantId>,
         name: &TenantName,
         secret: &Secret,
         quota_bytes: u64,
@@ -73,12 +73,13 @@ impl Enclave {
             former: Vec::new(),
             placement: Default::default(),
         };
-        self.publish(name, Record::create(id, descriptor, machine.random(), &signing)).await
+        let fence = Record::create(id, descriptor, machine.random(), &signing);
+        self.ask(name, |answer| Order::Publish { fence, after, answer }).await
     }
 
     /// Appends exactly this fence, which names this enclave, once its version opens whole; then serves it.
     pub async fn publish(&self, name: &TenantName, fence: Record) -> Result<Head, Error> {
-        self.ask(name, |answer| Order::Publish { fence, answer }).await
+        self.ask(name, |answer| Order::Publish { fence, after: None, answer }).await
     }
 
     /// As the owner: drains, fences with the descriptor as `edit` leaves it, and serves on, unless `kind` is a

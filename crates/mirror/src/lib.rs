@@ -35,7 +35,7 @@ use prometheus_client::registry::Registry;
 /// Public only so that it can be fuzzed.
 #[doc(hidden)]
 pub use seen::HeadsFile;
-pub use seen::{Lost, Reading, Seen, rest_after, saved_heads};
+pub use seen::{Lost, Reading, Rests, Seen, saved_heads};
 use serde::Serialize;
 pub use ship::{Progress, Shipper};
 
@@ -84,14 +84,15 @@ impl Mirrors {
         if let Err(error) = self.host.machine.blocking(move || heads.load()).await {
             tracing::warn!(%error, "cannot read the heads that were seen");
         }
-        self.host.spawn(self.host.heads.clone().keep_saved());
+        self.host.spawn(self.host.heads.clone().keep_written());
+        self.host.spawn(self.host.heads.clone().keep_synced());
         self.host.spawn(self.host.clone().watch_for_rewinds());
     }
 
     /// Syncs the heads that have been seen, before a clean stop.
     pub async fn save_seen(&self) {
         let heads = self.host.heads.clone();
-        if let Err(error) = self.host.machine.blocking(move || heads.save(true)).await {
+        if let Err(error) = self.host.machine.blocking(move || heads.save()).await {
             tracing::warn!(%error, "cannot save the heads that were seen");
         }
     }
@@ -103,6 +104,11 @@ impl Mirrors {
     /// Reads a name's head, and finds which of the heads that were seen under that name the ledger has lost.
     pub async fn read_head(&self, name: &TenantName) -> Reading {
         self.host.read_head(name).await
+    }
+
+    /// Whether a ledger whose chain ends in `end` has lost `published`, by that chain's fences alone.
+    pub async fn lacks(&self, end: &Head, published: &Head) -> bool {
+        self.host.descent(end, published, &[]).await.lacks
     }
 
     /// Checks every head that was seen against the ledger, which brings [`Seen::lost`] up to date.

@@ -49,7 +49,7 @@ fn a_released_file_opens_and_becomes_the_golden_one_of_this_release() {
         file.seen.note(&head);
     }
     file.seen.note(&rival);
-    file.save(true).unwrap();
+    file.save().unwrap();
 
     let (golden, _) = disk_with(include_bytes!("golden/heads-2"));
     for disk in [&disk, &golden] {

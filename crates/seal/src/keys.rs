@@ -64,11 +64,6 @@ impl Secret {
         let key = blake3::derive_key("keelbox authorisation v1", self.0.as_bytes());
         blake3::keyed_hash(&key, message).into()
     }
-
-    /// Whether `tag` is this secret's tag on `message`, in constant time.
-    pub fn has_authorised(&self, message: &[u8], tag: &[u8; 32]) -> bool {
-        constant_time::verify_slices_are_equal(&self.authorise(message), tag).is_ok()
-    }
 }
 
 impl From<String> for Secret {

@@ -11,6 +11,8 @@ mod leftovers;
 mod log;
 mod neighbours;
 mod regressions;
+mod reinstatements;
+mod remembering;
 mod restores;
 mod rewinds_at_random;
 mod rewound_ledger;

@@ -35,7 +35,7 @@ fn back_up(fleet: &mut Fleet) -> Consent {
     // An idle tenant anchors a last checkpoint, which would outdate the authorisation.
     fleet.run_for(3000);
     let request = fleet.administer(async move |admin| admin.restore_request(&head).await.unwrap());
-    Consent { backup, authorisation: Digest(secret.authorise(&fleet.wait(request).unwrap().message())) }
+    Consent { backup, authorisation: fleet.wait(request).unwrap().0.token(&secret) }
 }
 
 /// The task says whether an earlier call had done it.

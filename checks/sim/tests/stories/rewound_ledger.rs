@@ -21,7 +21,7 @@ pub const SAVED: Millis = 6000;
 /// By then a host has removed whatever it takes for strays and leftovers.
 const TIDIED: Millis = 25_000;
 
-fn mirrored() -> Shape {
+pub fn mirrored() -> Shape {
     Shape { hosts: 3, copies: 3, tenants: 1, ..Shape::default() }
 }
 
@@ -30,7 +30,7 @@ pub fn copy_ledger(fleet: &Fleet) -> Vec<Snapshot> {
 }
 
 /// Returns the ledger that it replaces.
-fn put_back(fleet: &mut Fleet, ledger: &[Snapshot]) -> Vec<Snapshot> {
+pub fn put_back(fleet: &mut Fleet, ledger: &[Snapshot]) -> Vec<Snapshot> {
     put_back_after(fleet, ledger, 1000)
 }
 
@@ -111,7 +111,7 @@ fn assert_refused_until_replaced(fleet: &mut Fleet, ledger: &[Snapshot], delay: 
 }
 
 /// Reinstates the one tenant in dispute by default, unless something is in the way.
-fn reinstate(fleet: &mut Fleet) -> Result<(), Obstacle> {
+pub fn reinstate(fleet: &mut Fleet) -> Result<(), Obstacle> {
     let reinstated = fleet.administer(async |admin| {
         let rewind = admin.rewind(None).await.unwrap();
         let (dispute, kept) = rewind.names[0].choose(&Keep::All, &[]).remove(0);
@@ -122,7 +122,7 @@ fn reinstate(fleet: &mut Fleet) -> Result<(), Obstacle> {
 }
 
 #[track_caller]
-fn assert_served(fleet: &mut Fleet) {
+pub fn assert_served(fleet: &mut Fleet) {
     assert!(fleet.run_until(|fleet| fleet.ask_owner(0, &[Request::Get(1), Request::Put(2)]).is_ok()));
     assert!(fleet.run_until(|fleet| !fleet.hosts.clone().into_iter().any(|host| has_noticed(fleet, host))));
 }

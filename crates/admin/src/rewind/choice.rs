@@ -137,10 +137,21 @@ impl Dispute {
         if !silent.is_empty() {
             return Err(Obstacle::Silent(silent));
         }
-        rivals
-            .clone()
-            .find(|lineage| rivals.clone().all(|other| covers(lineage, other)))
-            .ok_or(Obstacle::Forked)
+        // Of heads with the same writes, a descendant knows better where they are kept.
+        let unrelated = |lineage: &&Lineage| {
+            rivals.clone().filter(|it| lineage.has(&it.head().last) != Some(true)).count()
+        };
+        let fit = rivals.clone().filter(|lineage| rivals.clone().all(|other| covers(lineage, other)));
+        fit.min_by_key(unrelated).ok_or(Obstacle::Forked)
+    }
+
+    /// The running hosts that only the other heads name. On their branch the tenant may have moved, and taken with it the
+    /// bytes that `kept` needs.
+    pub(super) fn other_holders(&self, kept: &Lineage) -> Vec<HostName> {
+        let mut holders = BTreeSet::from_iter(self.heads().flat_map(|it| it.head().descriptor().holders()));
+        holders.retain(|host| !self.silent.contains(*host));
+        holders.retain(|host| kept.head().descriptor().holders().all(|holder| holder != *host));
+        holders.into_iter().cloned().collect()
     }
 }
 

@@ -19,7 +19,10 @@ use keelbox_ledger_client::HistoryError;
 use keelbox_wire::rpc;
 
 pub use self::choice::{Branch, Dispute, Disputed, Keep, Obstacle};
-use crate::{Admin, Failure, ORDER, Place, QUESTION};
+use crate::{
+    Admin, Failure, ORDER, Place, QUESTION,
+    survey::{Survey, TenantStatus},
+};
 
 pub const WENT_BACK_ADVICE: &str = "\
 The ledger is older than what the hosts hold, so they refuse those tenants and keep their files.
@@ -113,7 +116,8 @@ impl Admin {
     pub async fn reinstate(&self, dispute: &Dispute, kept: &Lineage) -> Result<()> {
         let (name, deadline) = (&kept.head().descriptor().name, self.deadline());
         let expected = dispute.in_ledger.as_ref().map(|lineage| lineage.head().clone());
-        let choice = Reinstatement { kept: kept.clone(), expected, rank: dispute.next_rank };
+        let former = dispute.other_holders(kept);
+        let choice = Reinstatement { kept: kept.clone(), former, expected, rank: dispute.next_rank };
         let end = loop {
             let outcome = self.order_any(Order::Reinstate(Box::new(choice.clone()))).await;
             match self.end_of_chain(name, dispute.tenant, self.any_head(name).await?).await? {
@@ -142,10 +146,32 @@ impl Admin {
             "its chain has moved since the hosts were asked, so nothing was done; run the command again"
         );
         // Those that miss this read the head by themselves, only later.
-        let holders = join_all(kept.head().descriptor().holders().map(|host| self.place_of(host))).await;
+        let holders = kept.head().descriptor().holders().chain(&choice.former);
+        let holders = join_all(holders.map(|host| self.place_of(host))).await;
         let places: BTreeSet<_> = holders.iter().flatten().chain(&dispute.places).collect();
         self.ask_all(places, Order::Notice(name.clone()), QUESTION).await;
         Ok(())
+    }
+
+    /// Waits until these tenants are served, and returns those that are not once that makes no more headway.
+    pub async fn unserved(&self, mut names: BTreeSet<TenantName>) -> Result<Vec<TenantStatus>> {
+        let mut deadline = self.deadline();
+        while !names.is_empty() {
+            let (Survey { complete, mut tenants, .. }, before) = (self.survey().await, names.len());
+            if !complete {
+                deadline.retry_after(self.ledger_out_of_reach()).await?;
+                continue;
+            }
+            // One that has a copy and lacks a second serves reads, and waits only for a host.
+            tenants.retain(|it| names.contains(&it.name) && it.copies == 0);
+            names = tenants.iter().map(|it| it.name.clone()).collect();
+            if names.len() < before {
+                deadline = self.deadline();
+            } else if deadline.retry_after("").await.is_err() {
+                return Ok(tenants);
+            }
+        }
+        Ok(Vec::new())
     }
 
     /// Fails if a running host says that one of `names`, which are about to be given to new tenants, is a lost tenant's.
@@ -153,9 +179,7 @@ impl Admin {
         if self.takes_lost_names || names.is_empty() {
             return Ok(());
         }
-        let heard = self.of_ledger(self.ledger.hosts()).await?;
-        let mut places = self.places(std::iter::empty(), &heard);
-        places.retain(|place| !heard.iter().any(|it| it.owner.host == place.host && it.silence >= QUESTION));
+        let places = self.running_places().await?;
         for (place, lost) in self.lost(&places, Some(names), QUESTION).await {
             if let Some(Lost { head, .. }) = lost.iter().find(|lost| lost.in_ledger.is_none()) {
                 bail!(
@@ -167,6 +191,21 @@ impl Admin {
             }
         }
         Ok(())
+    }
+
+    /// Whether a running host has seen more of `head`'s tenant than the ledger has, and so refuses it.
+    pub(crate) async fn is_disputed(&self, head: &Head) -> Result<bool> {
+        let (places, name) = (self.running_places().await?, std::slice::from_ref(&head.descriptor().name));
+        let mut lost = self.lost(&places, Some(name), QUESTION).await.into_iter().flat_map(|(_, lost)| lost);
+        Ok(lost.any(|lost| lost.refuses && lost.head.tenant() == head.tenant()))
+    }
+
+    /// Those of all hosts but the ones that the ledger knows to be silent.
+    async fn running_places(&self) -> Result<BTreeSet<Place>> {
+        let heard = self.of_ledger(self.ledger.hosts()).await?;
+        let mut places = self.places(std::iter::empty(), &heard);
+        places.retain(|place| !heard.iter().any(|it| it.owner.host == place.host && it.silence >= QUESTION));
+        Ok(places)
     }
 
     /// What each host that answers finds lost, by a fresh check.

@@ -17,7 +17,9 @@ pub const BACKUP_SERVICE: &str = "admin-backup";
 /// Takes a [`RestoreOrder`] and then the backup's chunks, and answers each of the two with a `Result`.
 pub const RESTORE_SERVICE: &str = "admin-restore";
 
-const RESTORE_PREFIX: &[u8] = b"restore 1";
+const RESTORE_PREFIX: &[u8] = b"restore 2";
+/// How much of a token says which backup it is for. The rest is the proof of consent.
+const BACKUP_MARK_BYTES: usize = 8;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Order {
@@ -27,6 +29,8 @@ pub enum Order {
     /// Refused if the host would keep fewer than `copies`, or without `force` if the name is a lost tenant's.
     Create {
         name: TenantName,
+        /// The last tenant to have had the name. The creation follows that one or nothing.
+        after: Option<TenantId>,
         secret: Secret,
         quota_bytes: u64,
         copies: usize,
@@ -67,6 +71,8 @@ pub enum Order {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Reinstatement {
     pub kept: Lineage,
+    /// More hosts for the fence to name, until the kept head's own holders are whole.
+    pub former: Vec<HostName>,
     /// The ledger's head of that tenant when the choice was made. The fence follows it or nothing.
     pub expected: Option<Head>,
     /// The fence's era and generation, each above all that were reported.
@@ -199,6 +205,8 @@ pub struct RestoreRequest {
     pub head_version: u64,
     pub target_slot: Slot,
     pub target: Version,
+    /// The backup holds the head's very version. Numbers cannot show that, since two branches use the same ones.
+    pub loses_nothing: bool,
 }
 
 impl RestoreRequest {
@@ -211,7 +219,25 @@ impl RestoreRequest {
             head_version: head.version().number,
             target_slot: backup.slot(),
             target: backup.version(),
+            loses_nothing: head.version() == backup.version(),
         }
+    }
+
+    /// The tenant's consent. It begins with a mark of the backup, so it cannot pass for another's even once it is used.
+    pub fn token(&self, secret: &Secret) -> Digest {
+        let mut token = secret.authorise(&self.message());
+        token[..BACKUP_MARK_BYTES].copy_from_slice(&backup_mark(self.target_slot, self.target));
+        Digest(token)
+    }
+
+    pub fn is_authorised(&self, secret: &Secret, token: Digest) -> bool {
+        // Hashes are compared in constant time.
+        blake3::Hash::from(self.token(secret).0) == token.0
+    }
+
+    /// Whether `token` was made for `backup`. It takes no secret, and proves no consent.
+    pub fn is_marked_for(token: Digest, backup: &Head) -> bool {
+        token.0.starts_with(&backup_mark(backup.slot(), backup.version()))
     }
 
     /// The bytes that the tenant's secret authorises.
@@ -222,6 +248,11 @@ impl RestoreRequest {
     pub fn from_message(message: &[u8]) -> Option<Self> {
         postcard::from_bytes(message.strip_prefix(RESTORE_PREFIX)?).ok()
     }
+}
+
+fn backup_mark(slot: Slot, version: Version) -> [u8; BACKUP_MARK_BYTES] {
+    let digest = Digest::of(&[&slot.0.to_le_bytes()[..], &version.digest.0].concat());
+    *digest.0.first_chunk().expect("a digest is longer than a mark")
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

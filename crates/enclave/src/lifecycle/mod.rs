@@ -222,7 +222,7 @@ impl Lifecycle {
             self.close_sessions();
         }
         let fence = head.next_fence(kind, descriptor, self.env.machine.random(), &boot.key.signing_key());
-        boot.fence(&fence).await?;
+        boot.fence(&fence, None).await?;
         let head = Head { fence: fence.clone(), last: fence };
         let next = match opened {
             Some(opened) => self.begin(boot, head.clone(), opened)?,

@@ -24,8 +24,8 @@ pub(crate) enum Order {
     Recheck,
     /// Fence, with an edited descriptor. Unless `claim` is set, only if this enclave is the owner.
     Fence { kind: FenceKind, claim: bool, newest: Option<Head>, edit: Edit, answer: Answer },
-    /// Append this very fence: a creation or a restore.
-    Publish { fence: Record, answer: Answer },
+    /// Append this very fence: a restore, or a creation that comes `after` the name's last tenant.
+    Publish { fence: Record, after: Option<TenantId>, answer: Answer },
     /// Drain, and wait to hear how the handover went.
     Release { answer: Answer, outcome: oneshot::Receiver<Head> },
 }
@@ -41,7 +41,7 @@ impl Lifecycle {
                 Ok(_) => return Some(Order::Fence { kind, claim, newest, edit, answer }),
                 Err(error) => (answer, error),
             },
-            Order::Publish { fence, answer } if head.admits(&fence).is_err() => {
+            Order::Publish { fence, answer, .. } if head.admits(&fence).is_err() => {
                 (answer, BootError::Overtaken(head).error())
             }
             order => return Some(order),
@@ -58,7 +58,7 @@ impl Lifecycle {
             Order::Fence { kind, claim, newest, edit, answer } => {
                 (answer, self.fence(head.or(newest), kind, claim, &edit).await)
             }
-            Order::Publish { fence, answer } => (answer, self.publish(fence).await),
+            Order::Publish { fence, after, answer } => (answer, self.publish(fence, after).await),
             Order::Release { answer, outcome } => {
                 let head = self.head(head).await.and_then(|head| self.owned(head));
                 let _ = answer.send(head);
@@ -104,14 +104,14 @@ impl Lifecycle {
         }
     }
 
-    async fn publish(&mut self, fence: Record) -> Result<(Head, Next), Error> {
+    async fn publish(&mut self, fence: Record, after: Option<TenantId>) -> Result<(Head, Next), Error> {
         let head = Head { fence: fence.clone(), last: fence };
         let entry = self.entry.clone();
         self.announce_boot();
         let published = async {
             let boot = Boot::new(&entry, &head)?;
             let opened = boot.verify(&head, true).await?;
-            boot.fence(&head.fence).await?;
+            boot.fence(&head.fence, after).await?;
             self.begin(boot, head.clone(), opened)
         };
         published.await.map(|next| (head, next)).map_err(|setback| setback.error())

@@ -56,6 +56,14 @@ impl Env {
         }
     }
 
+    /// Fails if a name that is about to be given to a new tenant is known to be a lost tenant's.
+    pub async fn require_not_lost(&self, name: &TenantName) -> Result<(), Error> {
+        if !self.mirrors.seen().named(name).is_empty() {
+            self.read_head(name).await?;
+        }
+        self.require_not_missing(name)
+    }
+
     /// The heads of these names, or of all, that this host has seen published and that the ledger lacks now.
     pub async fn recheck(&self, names: Option<&[TenantName]>) -> Vec<Lost> {
         let seen = self.mirrors.seen();

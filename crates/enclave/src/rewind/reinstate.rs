@@ -1,6 +1,6 @@
 //! The way out when the right ledger is gone for good: one fence, which starts an era at the head that the operator chose.
 
-use keelbox_chain::Head;
+use keelbox_chain::{Head, Lineage};
 use keelbox_ledger_client::Verdict;
 
 use crate::{Env, Error, admin::Reinstatement, checked};
@@ -9,7 +9,7 @@ impl Env {
     /// Appends the fence, unless the ledger has moved from the head that was expected. Its holders then boot the tenant as after any other.
     pub async fn reinstate(
         &self,
-        Reinstatement { kept, expected, rank }: &Reinstatement,
+        Reinstatement { kept, former, expected, rank }: &Reinstatement,
     ) -> Result<(), Error> {
         let head = checked(kept.head().clone())?;
         let name = &head.descriptor().name;
@@ -22,7 +22,22 @@ impl Env {
         let key = key
             .filter(|key| key.public_key() == head.descriptor().public_key)
             .ok_or_else(|| Error::Refused(format!("that head of {name} was not made by this fleet")))?;
-        let fence = Head::reinstate(expected.as_ref(), kept, *rank, self.machine.random(), &key);
+        let signed = Lineage::of(&head);
+        if !signed.spans().rev().eq(kept.spans().rev().take(signed.spans().count())) {
+            return Err(Error::Refused(format!("that head of {name} names other ancestors")));
+        }
+        // Going back to a head that the chain has passed is a restore, which takes the tenant's consent.
+        if let Some(end) = expected.as_ref().filter(|end| **end != head)
+            && !self.mirrors.lacks(end, &head).await
+        {
+            return Err(Error::Refused(format!("the ledger has not lost that head of {name}")));
+        }
+        let mut descriptor = head.descriptor().clone();
+        descriptor
+            .former
+            .extend(former.iter().filter(|host| head.descriptor().holders().all(|it| it != *host)).cloned());
+        let fence =
+            Head::reinstate_as(descriptor, expected.as_ref(), kept, *rank, self.machine.random(), &key);
         match self.ledger.append(self.layout.group_of(name), fence).await {
             Verdict::Published => {
                 let (era, version) = (rank.0, head.version().number);

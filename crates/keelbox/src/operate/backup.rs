@@ -7,7 +7,11 @@ use std::{
 };
 
 use anyhow::{Context, Result, ensure};
-use keelbox_admin::{Admin, backup::Backup};
+use keelbox_admin::{
+    Admin,
+    backup::Backup,
+    rewind::{LEDGER_WENT_BACK, WENT_BACK_ADVICE},
+};
 use keelbox_chain::{Digest, Head, HostName, PublicKey, TenantName};
 use keelbox_enclave::admin::RestoreRequest;
 use keelbox_fleet::files::Replacement;
@@ -104,7 +108,10 @@ pub async fn restore(admin: &Admin, args: &Restore) -> Result<ExitCode> {
     let name = &backup.head().descriptor().name;
     ensure!(*name == args.name, "{} is a backup of {name}, not of {}", args.from.display(), args.name);
     let Some(authorisation) = args.authorisation else {
-        let request = admin.restore_request(backup.head()).await?;
+        let (request, is_disputed) = admin.restore_request(backup.head()).await?;
+        if is_disputed {
+            eprintln!("{name} cannot be restored yet, since {LEDGER_WENT_BACK}.\n{WENT_BACK_ADVICE}\n");
+        }
         let text = hex::encode(request.message());
         if args.json {
             output::json(&serde_json::json!({"request": text, "loss": loss(&request)}))?;
@@ -133,12 +140,10 @@ pub async fn restore(admin: &Admin, args: &Restore) -> Result<ExitCode> {
 }
 
 fn loss(request: &RestoreRequest) -> String {
-    let RestoreRequest { name, head_slot, head_version, target_slot, target, .. } = request;
-    let lost = match head_version.saturating_sub(target.number) {
-        0 => "No acknowledged write would be lost.".to_owned(),
-        commits => format!(
-            "A restore LOSES every write acknowledged after slot {target_slot}. Commits given up: {commits}."
-        ),
+    let RestoreRequest { name, head_slot, head_version, target_slot, target, loses_nothing, .. } = request;
+    let lost = match loses_nothing {
+        true => "That is the same version, so no acknowledged write would be lost.",
+        false => "A restore LOSES every write that has been acknowledged and is not in the backup.",
     };
     format!(
         "{name} is at version {head_version} (slot {head_slot}). The backup holds version {} (slot {target_slot}).\n{lost}",
@@ -161,7 +166,7 @@ pub struct Authorise {
 pub fn authorise(args: &Authorise) -> Result<()> {
     let request =
         hex::decode(args.request.trim()).ok().and_then(|bytes| RestoreRequest::from_message(&bytes));
-    let request = request.context("this is not a whole restore request; copy it again")?;
+    let request = request.context("this is not a whole restore request of this release; copy it again")?;
     eprintln!("{}", loss(&request));
     let secret = match std::env::var("KEELBOX_SECRET") {
         Ok(secret) => secret,
@@ -172,6 +177,6 @@ pub fn authorise(args: &Authorise) -> Result<()> {
         Err(_) => std::io::stdin().lines().next().transpose()?.unwrap_or_default(),
     };
     ensure!(!secret.trim().is_empty(), "no secret was given, so nothing is authorised");
-    say!("{}", Digest(Secret::from(secret.trim().to_owned()).authorise(&request.message())));
+    say!("{}", request.token(&Secret::from(secret.trim().to_owned())));
     Ok(())
 }

@@ -27,7 +27,7 @@ Examples:
 
 Put the replicas' newest disks back instead, if they exist.
 
-Exit status: 0 if no tenant is left refused, 3 if some wait for --yes or a choice, and else 1.")]
+Exit status: 0 if no tenant is left refused, 3 if some are not served or wait for --yes or a choice, and else 1.")]
 pub struct Args {
     /// Only the tenants with these names [default: all that the ledger has lost]
     names: Vec<TenantName>,
@@ -103,6 +103,12 @@ pub async fn run(admin: &Admin, args: &Args) -> Result<ExitCode> {
     ensure!(failures.is_empty(), "{}", failures.join("\n"));
     if ready > 0 {
         say!("Reinstated: {ready}. Repeat any `host revoke` or `host drain` that the ledger has lost.");
+    }
+    let living = choices().filter(|(_, (_, kept))| kept.as_ref().is_ok_and(|it| !it.head().is_deleted()));
+    for tenant in admin.unserved(living.map(|(name, _)| name.clone()).collect()).await? {
+        let name = &tenant.name;
+        say!("{name} is {}: {}. See `keelbox tenant show {name}`.", tenant.state, tenant.reason);
+        undecided += 1;
     }
     if undecided > 0 {
         say!("Still refused: {undecided}.");

@@ -7,7 +7,7 @@
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use futures::{StreamExt, future::join_all, stream};
-use keelbox_chain::{Head, Lineage, TenantName};
+use keelbox_chain::{FenceKind, Head, Lineage, Record, TenantName};
 use keelbox_ledger_client::HistoryError;
 use serde::{Deserialize, Serialize};
 use tokio::time::{sleep, timeout};
@@ -36,6 +36,19 @@ pub struct Reading {
     pub head: Option<Head>,
     /// Of any tenant that has had the name.
     pub lost: Vec<Lost>,
+}
+
+/// How the ledger's head of a tenant stands to one that was seen.
+pub(crate) struct Descent {
+    lineage: Lineage,
+    pub lacks: bool,
+}
+
+/// Whether `fence` is how release 0.3.0, which had no eras, ended a dispute over `seen`: a restore two generations past it.
+fn settles_without_era(fence: &Record, seen: &Head) -> bool {
+    fence.fence().is_some_and(|it| matches!(it.kind, FenceKind::Restore { .. }))
+        && fence.ancestors().is_empty()
+        && fence.generation().number >= seen.generation().number.saturating_add(2)
 }
 
 /// What was known of a name before a read began.
@@ -104,12 +117,9 @@ impl Host {
             let refuses = match &in_ledger {
                 None => true,
                 Some(end) => {
-                    let (lineage, has_history) = self.lineage(end, seen, &check.branches).await;
+                    let Descent { lineage, lacks } = self.descent(end, seen, &check.branches).await;
                     let is_earlier = seen.era() < end.era();
-                    // With no proof either way, the fences since have outlived their retention, which an honest ledger's do.
-                    // Fences that are only missing excuse nothing.
-                    let has = lineage.has(&seen.last).unwrap_or(has_history && seen.era() <= end.era());
-                    if has || end.is_deleted() || (is_earlier && lineage.has_writes_of(branch)) {
+                    if !lacks || (is_earlier && lineage.has_writes_of(branch)) {
                         self.heads.seen.settle(seen, &lineage);
                         continue;
                     }
@@ -122,20 +132,31 @@ impl Host {
         Reading { head, lost }
     }
 
-    /// The lineage of `end` back to `seen`, from the ledger's history if what is `known` does not reach so far.
-    /// With false if that history could not be read.
-    async fn lineage(&self, end: &Head, seen: &Head, known: &[Lineage]) -> (Lineage, bool) {
+    /// Sets `seen` against `end`, the ledger's head of its tenant. It reads the ledger's history if what is `known` does not
+    /// reach so far.
+    pub(crate) async fn descent(&self, end: &Head, seen: &Head, known: &[Lineage]) -> Descent {
         let mut lineage = Lineage::of(end);
         known.iter().for_each(|branch| lineage.learn_from(branch));
-        while lineage.has(&seen.last).is_none() && !end.is_deleted() {
+        let is_before_eras = seen.fence.ancestors().is_empty();
+        let needs_fences = lineage.has(&seen.last).is_none_or(|has| !has && is_before_eras);
+        let fences =
+            if needs_fences && !end.is_deleted() { self.fences(end).await } else { Some(Vec::new()) };
+        lineage.learn_from(&Lineage::read(fences.iter().flatten(), end));
+        // With no proof either way, the fences since have outlived their retention, which an honest ledger's do.
+        // Fences that are only missing excuse nothing.
+        let has = lineage.has(&seen.last).unwrap_or(fences.is_some() && seen.era() <= end.era());
+        let was_settled = is_before_eras && fences.iter().flatten().any(|it| settles_without_era(it, seen));
+        Descent { lineage, lacks: !has && !was_settled && !end.is_deleted() }
+    }
+
+    /// `None` if they cannot be read.
+    async fn fences(&self, end: &Head) -> Option<Vec<Record>> {
+        loop {
             match self.ledger.fences(end).await {
                 Err(HistoryError::Expired) => continue,
-                Err(HistoryError::Missing | HistoryError::Forbidden) => return (lineage, false),
-                Ok(fences) => lineage.learn_from(&Lineage::read(&fences, end)),
+                fences => return fences.ok(),
             }
-            break;
         }
-        (lineage, true)
     }
 
     /// Checks every head that was seen of a group's tenants. One read covers those that the ledger gives this host.

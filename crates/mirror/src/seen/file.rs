@@ -8,29 +8,32 @@
 //! An entry replaces the earlier ones that it descends from, and inherits their generations. Each has a MAC under the
 //! tenant's key, so the host can withhold or replay a head that was published, and cannot make one up. Format 1 has no
 //! earlier generations.
+//!
+//! A head outlives the process once it is written, so no write waits for a sync. A fresh file takes the writes at once, as
+//! `heads.new`, and gets its name when it has been synced. A start reads both.
 
-use std::{io, sync::Arc, time::Duration};
+use std::{io, path::Path, sync::Arc, time::Duration};
 
 use keelbox_chain::{Head, Lineage};
 use keelbox_machine::{File, Machine, Open};
 use keelbox_seal::FleetKey;
 use keelbox_store::Store;
 use parking_lot::Mutex;
-use tokio::time::{Instant, sleep, timeout_at};
+use tokio::{
+    sync::Notify,
+    time::{sleep, timeout},
+};
 
-use super::Seen;
+use super::{Rests, Seen};
 
 const FORMAT: u8 = 2;
+const NAME: &str = "heads";
+const FRESH_NAME: &str = "heads.new";
 const MAX_FILE_BYTES: u64 = 256 << 20;
 /// The file is written afresh when it has grown by this much, and by its own size.
 const GROWTH_BYTES: u64 = 32 << 10;
-/// A head outlives the process once it is written. Only a power cut needs the sync, which competes with the commits'.
+/// Only a power cut needs the sync, which competes with the commits'.
 const SYNC_GAP: Duration = Duration::from_secs(2);
-
-/// The pause after saving or sending `heads`, which keeps that to 250 a second however busy the host is.
-pub fn rest_after(heads: usize) -> Duration {
-    Duration::from_millis((4 * heads as u64).max(100))
-}
 
 pub struct HeadsFile {
     pub seen: Seen,
@@ -39,12 +42,16 @@ pub struct HeadsFile {
     store: Store,
     /// `None` until this process has written a file of its own, and after any failure.
     open: Mutex<Option<Appending>>,
+    unsynced: Notify,
+    /// Told of a fresh file, which is synced at once.
+    begun: Notify,
 }
 
 struct Appending {
     file: Arc<dyn File>,
     len: u64,
     max_len: u64,
+    is_fresh: bool,
 }
 
 impl HeadsFile {
@@ -56,6 +63,8 @@ impl HeadsFile {
             keys,
             store,
             open: Mutex::default(),
+            unsynced: Notify::new(),
+            begun: Notify::new(),
         })
     }
 
@@ -70,37 +79,52 @@ impl HeadsFile {
         Ok(())
     }
 
-    /// Saves each change, at once if the last was a while ago.
-    pub async fn keep_saved(self: Arc<Self>) {
-        let mut sync_at = None;
+    /// Writes each change, at once unless the host is busy.
+    pub async fn keep_written(self: Arc<Self>) {
+        let mut rests = Rests::default();
         loop {
-            let changed = self.seen.changed.notified();
-            match sync_at {
-                Some(at) => drop(timeout_at(at, changed).await),
-                None => changed.await,
-            }
-            let must_sync = *sync_at.get_or_insert(Instant::now() + SYNC_GAP) <= Instant::now();
+            self.seen.changed.notified().await;
             let file = self.clone();
-            match self.machine.blocking(move || file.save(must_sync)).await {
-                Ok(heads) => {
-                    sync_at = sync_at.filter(|_| !must_sync);
-                    sleep(rest_after(heads)).await;
-                }
-                Err(error) => {
-                    tracing::debug!(%error, "cannot save the heads that were seen");
-                    sleep(SYNC_GAP).await;
-                }
+            match self.machine.blocking(move || file.write()).await {
+                Ok(heads) => rests.after(heads).await,
+                Err(error) => self.try_again_after(error).await,
             }
         }
     }
 
+    pub async fn keep_synced(self: Arc<Self>) {
+        loop {
+            self.unsynced.notified().await;
+            let _ = timeout(SYNC_GAP, self.begun.notified()).await;
+            let file = self.clone();
+            if let Err(error) = self.machine.blocking(move || file.sync()).await {
+                self.try_again_after(error).await;
+            }
+        }
+    }
+
+    async fn try_again_after(&self, error: io::Error) {
+        tracing::debug!(%error, "cannot save the heads that were seen");
+        sleep(SYNC_GAP).await;
+        self.seen.changed.notify_one();
+    }
+
+    /// Blocking. Makes all that has been seen durable.
+    pub fn save(&self) -> io::Result<()> {
+        self.write().and_then(|_| self.sync())
+    }
+
     /// Blocking. Writes the heads that have changed, and returns how many those are.
-    pub fn save(&self, must_sync: bool) -> io::Result<usize> {
+    fn write(&self) -> io::Result<usize> {
         let mut open = self.open.lock();
         let mut table = self.seen.table.lock();
-        let (unsaved, has_dropped) =
-            (std::mem::take(&mut table.unsaved), std::mem::take(&mut table.has_dropped));
-        let appending = match open.take().filter(|it| !has_dropped && it.len < it.max_len) {
+        let unsaved = std::mem::take(&mut table.unsaved);
+        let has_dropped = table.has_dropped;
+        let appending = match open.take().filter(|it| it.is_fresh || (!has_dropped && it.len < it.max_len)) {
+            Some(appending) if unsaved.is_empty() => {
+                *open = Some(appending);
+                return Ok(0);
+            }
             Some(mut appending) => {
                 let mut heads = Vec::new();
                 for (name, &is_whole) in &unsaved {
@@ -109,40 +133,55 @@ impl HeadsFile {
                 }
                 drop(table);
                 let bytes = self.encode(Vec::new(), &heads);
-                if !bytes.is_empty() {
-                    self.require_room(&bytes)?;
-                    appending.file.write_at(&bytes, appending.len)?;
-                }
+                self.require_room(&bytes)?;
+                appending.file.write_at(&bytes, appending.len)?;
                 appending.len += bytes.len() as u64;
-                if must_sync {
-                    appending.file.sync()?;
-                }
                 appending
             }
             None if table.names.is_empty() => return Ok(0),
             None => {
                 let heads: Vec<_> = table.names.values().flat_map(|it| &it.branches).cloned().collect();
+                table.has_dropped = false;
                 drop(table);
-                self.replace(&self.encode(vec![FORMAT], &heads))?
+                self.begin_file(&self.encode(vec![FORMAT], &heads))?
             }
         };
         *open = Some(appending);
+        self.unsynced.notify_one();
         Ok(unsaved.len())
     }
 
-    fn replace(&self, bytes: &[u8]) -> io::Result<Appending> {
+    fn begin_file(&self, bytes: &[u8]) -> io::Result<Appending> {
         self.require_room(bytes)?;
-        let (disk, dir) = (&self.machine.disk, self.store.disk_dir());
-        let new = dir.join("heads.new");
+        let (disk, dir, len) = (&self.machine.disk, self.store.disk_dir(), bytes.len() as u64);
         disk.create_dir(dir)?;
-        let file = disk.open(&new, Open::OrCreate)?;
-        file.truncate(0)?;
+        let file = disk.open(&dir.join(FRESH_NAME), Open::OrCreate)?;
+        // It may hold a predecessor's last heads, so it is never empty in between.
         file.write_at(bytes, 0)?;
-        file.sync()?;
-        disk.rename(&new, &dir.join("heads"))?;
-        disk.sync_dir(dir)?;
-        let len = bytes.len() as u64;
-        Ok(Appending { file, len, max_len: 2 * len + GROWTH_BYTES })
+        file.truncate(len)?;
+        self.begun.notify_one();
+        Ok(Appending { file, len, max_len: 2 * len + GROWTH_BYTES, is_fresh: true })
+    }
+
+    /// Blocking. Syncs what has been written, and gives a fresh file its name.
+    fn sync(&self) -> io::Result<()> {
+        let Some(file) = self.open.lock().as_ref().map(|it| it.file.clone()) else { return Ok(()) };
+        let (synced, disk, dir) = (file.sync(), &self.machine.disk, self.store.disk_dir());
+        let mut open = self.open.lock();
+        let Some(appending) = open.take_if(|it| Arc::ptr_eq(&it.file, &file)) else { return synced };
+        synced?;
+        if !appending.is_fresh {
+            *open = Some(appending);
+            return Ok(());
+        }
+        disk.rename(&dir.join(FRESH_NAME), &dir.join(NAME))?;
+        *open = Some(Appending { is_fresh: false, ..appending });
+        drop(open);
+        // A head that was dropped meanwhile has had to wait for the next file.
+        if self.seen.table.lock().has_dropped {
+            self.seen.changed.notify_one();
+        }
+        disk.sync_dir(dir).inspect_err(|_| *self.open.lock() = None)
     }
 
     /// The last of a full disk is for the commits that delete.
@@ -170,9 +209,18 @@ impl HeadsFile {
     }
 }
 
-/// Blocking. Each entry of a disk's file that can be read, with its MAC unchecked.
+/// Blocking. Each entry of a disk's files that can be read, with its MAC unchecked.
 pub fn entries(store: &Store) -> io::Result<Vec<(Lineage, [u8; 32])>> {
-    let file = match store.machine().disk.open(&store.disk_dir().join("heads"), Open::Existing) {
+    let read = |name| entries_in(store, &store.disk_dir().join(name));
+    // One file that cannot be read must not hide the other.
+    match (read(NAME), read(FRESH_NAME).unwrap_or_default()) {
+        (Err(error), fresh) if fresh.is_empty() => Err(error),
+        (named, fresh) => Ok([named.unwrap_or_default(), fresh].concat()),
+    }
+}
+
+fn entries_in(store: &Store, path: &Path) -> io::Result<Vec<(Lineage, [u8; 32])>> {
+    let file = match store.machine().disk.open(path, Open::Existing) {
         Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(Vec::new()),
         file => file?,
     };

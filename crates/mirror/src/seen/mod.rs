@@ -6,6 +6,7 @@
 
 mod check;
 mod file;
+mod rests;
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -15,7 +16,8 @@ use tokio::sync::{Notify, watch};
 
 pub use self::{
     check::{Lost, Reading},
-    file::{HeadsFile, entries as saved_heads, rest_after},
+    file::{HeadsFile, entries as saved_heads},
+    rests::Rests,
 };
 
 /// A deleted tenant is remembered so that it can be deleted again. This many are, of those that have had one name.

@@ -39,14 +39,13 @@ pub(super) async fn obey(placer: Placer, order: Order) -> Result<Outcome, Error>
                 "its bundle has copies = {own}, and the fleet has copies = {copies}; give it its new bundle"
             )));
         }
-        Order::Create { name, secret, quota_bytes, force, .. } => {
+        Order::Create { name, after, secret, quota_bytes, force, .. } => {
             let mirrors = placer.pick_mirrors().await?;
             let _counted = placer.admit(&name, &mirrors)?;
-            if force {
-                enclave.create_by_force(&name, &secret, quota_bytes, mirrors).await?;
-            } else {
-                enclave.create(&name, &secret, quota_bytes, mirrors).await?;
+            if !force {
+                env.require_not_lost(&name).await?;
             }
+            enclave.create_after(after, &name, &secret, quota_bytes, mirrors).await?;
         }
         Order::Amend { name, generation, change, from_outside } => {
             tracing::info!(tenant = %name, ?change, from_outside, "the administrator changes a tenant");
@@ -129,7 +128,7 @@ async fn amend_from_outside(
     generation: Generation,
     change: &Change,
 ) -> Result<(), Error> {
-    let (group, tenant) = (env.ledger.group_of(name), env.head(name).await?.tenant());
+    let (group, tenant) = (env.ledger.group_of(name), env.undisputed_head(name).await?.tenant());
     let frozen = env.ledger.bar(group, tenant, generation).await.map_err(Error::try_again)?;
     let head = checked(frozen.ok_or(Error::NoSuchTenant)?)?;
     let mut descriptor = head.descriptor().clone();

@@ -66,7 +66,7 @@ impl Restorer {
             return Err(Error::Refused("a restore starts with its authorisation".into()));
         };
         let name = backup.descriptor().name.clone();
-        let head = env.head(&name).await?;
+        let head = env.undisputed_head(&name).await?;
         self.authorised(&head, &checked(backup.clone())?, authorisation)?;
         replies.send(&Ok(())).await.map_err(link_failed)?;
 
@@ -105,8 +105,7 @@ impl Restorer {
             return Err(Error::Refused("the backup is of another tenant with the same name".into()));
         }
         let secret = self.enclave.env().keys.unseal_secret(head.tenant(), &head.descriptor().sealed_secret);
-        let message = RestoreRequest::new(head, backup).message();
-        if secret.map_err(unsealable)?.has_authorised(&message, &authorisation.0) {
+        if RestoreRequest::new(head, backup).is_authorised(&secret.map_err(unsealable)?, authorisation) {
             Ok(())
         } else {
             Err(Error::WrongSecret)

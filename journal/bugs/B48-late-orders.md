@@ -1,0 +1,31 @@
+# B48: an interrupted command undid a later one
+
+## Found by
+
+The model that tested the operator's tools.
+
+## How it showed
+
+A host's links to the ledger stalled. An interrupted `set-quota` landed after a later one had exited 0, and an interrupted `create` brought back a name that had been created and deleted since.
+
+## Cause
+
+A `set-quota` that found its value already there appended nothing, so the earlier fence still had its slot. A creation named nothing that came before it.
+
+## Fix
+
+`set-quota` always fences. A creation goes to the ledger as `Write::Create`, with the name's last tenant, and the ledger rejects it if another has had the name since.
+
+## Test
+
+`test_an_interrupted_command_does_not_undo_a_later_one`, and the ledger's `a_creation_follows_only_the_tenant_that_it_names`.
+
+## Cost
+
+A new operation in the ledger's links and log. Records keep their format. A repeated `set-quota` costs one fence.
+
+## What failed
+
+Putting the predecessor in the creation's `previous` would have broken outside verifiers. Deriving the id from it would give two tenants one id after the ledger goes back.
+
+An interrupted `create` can still take effect late if no tenant has had the name since. Nothing follows a tombstone, so a `delete` that finds one has nothing to append.

@@ -1,0 +1,58 @@
+"""A restore gives up only what the tenant was shown, and says so only of what it did."""
+
+import json
+
+import pytest
+from lab import Labs
+from operating import WENT_BACK, back_up, consent, put_back_ledger, restore, save_ledger, strangers
+
+
+@pytest.mark.bug("B46")
+def test_a_backup_of_another_branch_is_shown_to_lose_writes(labs: Labs) -> None:
+    lab = labs.start()
+    tenant = lab.tenants[0]
+    save_ledger(lab)
+    for number in range(30):
+        lab.insist(tenant, "SET", "lost", number)
+    backup = back_up(lab, tenant)
+    put_back_ledger(lab, tenant)
+    lab.admin("reinstate", tenant.name, "--keep", "ledger", "--yes")
+    lab.insist(tenant, "SET", "later", "acknowledged")
+    token, shown = consent(lab, tenant, backup)
+    assert "LOSES every write" in shown
+    assert restore(lab, tenant, backup, token)[0] == 0
+    assert lab.insist(tenant, "MGET", "lost", "later") == [b"29", None]
+
+
+@pytest.mark.bug("B46")
+def test_nothing_is_restored_while_the_ledger_has_gone_back(labs: Labs) -> None:
+    lab = labs.start(hosts=4)
+    tenant = lab.tenants[0]
+    backup, stranger = back_up(lab, tenant), strangers(lab, tenant)[0]
+    assert "LOSES" not in consent(lab, tenant, backup)[1]
+    save_ledger(lab)
+    lab.insist(tenant, "SET", "k", "acknowledged")
+    put_back_ledger(lab, tenant)
+    token, shown = consent(lab, tenant, backup)
+    assert "LOSES every write" in shown
+    status, said = restore(lab, tenant, backup, token, "--on", stranger, "--timeout", "5s")
+    assert status == 1 and WENT_BACK in said, said
+    assert json.loads(lab.admin("audit", tenant.name, "--json"))["restores"] == []
+    lab.admin("reinstate", "--yes")
+    assert lab.insist(tenant, "GET", "k") == b"acknowledged"
+
+
+@pytest.mark.bug("B47")
+def test_a_used_token_does_not_pass_for_another_backup(labs: Labs) -> None:
+    lab = labs.start(hosts=1)
+    tenant, backups = lab.tenants[0], []
+    for value in "ab":
+        lab.insist(tenant, "SET", "k", value)
+        backups.append(back_up(lab, tenant, value))
+    token = consent(lab, tenant, backups[0])[0]
+    assert restore(lab, tenant, backups[0], token)[0] == 0
+    status, said = restore(lab, tenant, backups[1], token)
+    assert status == 1 and "not valid" in said, said
+    status, said = restore(lab, tenant, backups[0], token)
+    assert status == 0 and "already done" in said, said
+    assert lab.insist(tenant, "GET", "k") == b"a"
