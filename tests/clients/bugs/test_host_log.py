@@ -2,6 +2,7 @@
 
 import os
 import shutil
+import time
 from pathlib import Path
 
 import pytest
@@ -108,3 +109,20 @@ def test_a_damaged_length_does_not_hold_up_the_start(labs: Labs) -> None:
         os.truncate(path, path.stat().st_size + (1 << 40))
     lab.start(HOST)
     assert lab.insist(lab.tenants[0], "MGET", *KEYS) == values
+
+
+@pytest.mark.bug("B122")
+def test_a_log_file_that_is_copied_in_slowly_ends_a_refusal(labs: Labs) -> None:
+    lab = labs.start(hosts=1)
+    tenant, disk = lab.tenants[0], lab.disk(HOST)
+    values = kill_with_writes_in_the_log(lab)
+    saved = max(contents(disk / "log").values(), key=len)
+    shutil.rmtree(disk / "log")
+    lab.start(HOST)
+    eventually("it is refused", lambda: "REFUSED" in str(lab.ask(tenant, "GET", "k0")))
+    (disk / "log").mkdir(exist_ok=True)
+    with (disk / "log/copied").open("wb", buffering=0) as copy:
+        copy.write(saved[:100])
+        time.sleep(8)
+        copy.write(saved[100:])
+    assert lab.insist(tenant, "MGET", *KEYS) == values

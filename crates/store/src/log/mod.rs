@@ -43,7 +43,7 @@ use tokio::{
 
 use self::{
     file::{Entry, LogFile, MAX_RECORD_BYTES, Unsynced},
-    replay::Replays,
+    replay::{Found, Replays},
     rotation::Fill,
 };
 use crate::{Buffered, Folder, Store, folder::Mark};
@@ -98,6 +98,8 @@ struct Closed {
     replayed: Option<Vec<Range<u64>>>,
     /// `None` for a file that another process wrote.
     file: Option<LogFile>,
+    /// For such a file: how it was found.
+    found: Option<Found>,
     /// A sweep has chosen to leave it waiting. Only a few files at once can be so.
     is_put_off: bool,
     owed: Owed,

@@ -2,6 +2,9 @@
 //!
 //! A file with a bad block is kept, since the block may be readable later and hold an only copy. It is read again only
 //! if that happens, and the records that it has given are erased, so that they never come back.
+//!
+//! An operator may be copying a file in while it is replayed. So none is removed that has grown since it was read, nor
+//! for a while one that has turned up without its end.
 
 use std::{
     collections::BTreeMap,
@@ -16,7 +19,7 @@ use std::{
 };
 
 use bytes::Bytes;
-use keelbox_chain::{TenantId, TenantName};
+use keelbox_chain::{RunId, TenantId, TenantName};
 use keelbox_machine::{File, Open, is_bad_block};
 use keelbox_seal::FleetKey;
 use tokio::{
@@ -36,6 +39,23 @@ use crate::{Chunk, Folder, Store, store::unless_absent};
 const FORMER_DIR: &str = "journal";
 /// The pause before reading again a file that the disk would not give.
 const RETRY: Duration = Duration::from_secs(1);
+
+/// How long a copy into the log's folder may stand still.
+const COPY_PAUSE: Duration = Duration::from_secs(600);
+/// A file is written ahead with zeros, so a whole one ends in these.
+const END: [u8; 16] = [0; 16];
+
+/// Another process's file, when it was read.
+pub(super) struct Found {
+    bytes: u64,
+    kept_until: Instant,
+}
+
+impl Found {
+    pub fn may_grow(&self) -> bool {
+        Instant::now() < self.kept_until
+    }
+}
 
 #[derive(Default)]
 pub(super) struct Replays {
@@ -175,7 +195,7 @@ impl Shared {
         let errors = match errors {
             Some(errors) if !errors.is_empty() => errors,
             _ => {
-                let mut owed = Owed::default();
+                let (mut owed, found) = (Owed::default(), self.look_at(&*file)?);
                 let reading = self.buffer_all(&*file, &mut owed)?;
                 if reading.damaged_places > 0 {
                     self.stats.lock().damaged_places += reading.damaged_places;
@@ -189,6 +209,7 @@ impl Shared {
                     path: path.clone(),
                     replayed,
                     file: None,
+                    found: Some(found),
                     is_put_off: false,
                     owed,
                 });
@@ -196,6 +217,27 @@ impl Shared {
             }
         };
         errors.into_iter().find(|error| !is_bad_block(error)).map_or(Ok(()), Err)
+    }
+
+    fn look_at(&self, file: &dyn File) -> io::Result<Found> {
+        let (bytes, mut end) = (file.size()?, END);
+        let is_whole = file.read_at(&mut end, bytes.saturating_sub(END.len() as u64)).is_ok() && end == END;
+        // What is there at the start was cut short by a crash, if at all.
+        let is_awaited = !is_whole && self.replays.tried.initialized();
+        Ok(Found { bytes, kept_until: Instant::now() + if is_awaited { COPY_PAUSE } else { Duration::ZERO } })
+    }
+
+    /// Blocking. Leaves a file that has grown to the next replay, under a name that is not this process's.
+    pub(super) fn hand_back_if_grown(&self, Closed { path, found, .. }: &Closed) -> bool {
+        let machine = self.store.machine();
+        let has_grown =
+            found.as_ref().is_some_and(|it| machine.disk.size(path).is_ok_and(|size| size > it.bytes));
+        if has_grown {
+            // If this fails, the next start replays it.
+            let name = names::fresh(machine, RunId(machine.random()), &self.keys);
+            drop(machine.disk.rename(path, &path.with_file_name(name)));
+        }
+        has_grown
     }
 
     fn buffer_all(&self, file: &dyn File, owed: &mut Owed) -> io::Result<Reading> {

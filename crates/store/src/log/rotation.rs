@@ -21,7 +21,7 @@ use tokio::{
     time::{Instant, timeout, timeout_at},
 };
 
-use super::{Closed, Current, INTERVAL, Log, Shared, file::LogFile, reader};
+use super::{Closed, Current, INTERVAL, Log, Shared, file::LogFile, reader, replay::Found};
 use crate::{Folder, folder::Mark};
 
 /// Folders that are synced at once, when the pace asks for more than one at a time can do.
@@ -104,6 +104,7 @@ impl Shared {
         self.closed.lock().extend(file.map(|file| Closed {
             path: file.path.clone(),
             replayed: None,
+            found: None,
             file: Some(file),
             is_put_off: false,
             owed,
@@ -170,8 +171,14 @@ impl Shared {
         stream::iter(paced).then(identity).for_each_concurrent(FOLDERS_AT_ONCE, sync).await;
     }
 
+    /// Blocking. Takes the files that no folder needs, and that nothing more is being copied into.
     fn take_settled(&self) -> Vec<Closed> {
-        self.closed.lock().extract_if(.., |closed| closed.owed.is_settled()).collect()
+        let mut settled: Vec<_> =
+            self.closed.lock().extract_if(.., |closed| closed.owed.is_settled()).collect();
+        settled.retain(|closed| !self.hand_back_if_grown(closed));
+        let awaited = settled.extract_if(.., |closed| closed.found.as_ref().is_some_and(Found::may_grow));
+        self.closed.lock().extend(awaited);
+        settled
     }
 
     /// Blocking. Removes the files that no folder needs, but for one to use next. An idle host keeps an empty one.
