@@ -1,13 +1,11 @@
 """A fleet on real filesystems, each on a loop device of its own. Run it with scripts/test-filesystems."""
 
-import fcntl
 import itertools
 import json
 import os
 import random
 import shutil
 import signal
-import struct
 import subprocess
 import threading
 import time
@@ -19,79 +17,42 @@ from typing import Any
 
 import pytest
 import redis
+from disks import MIB, MKFS, Disk, run
 from fleet import KEELBOX, Fleet, Tenant, running
 from programs import Runner, python, shell
 from redis.backoff import NoBackoff
 from redis.retry import Retry
+from waiting import within
 
-MIB = 1 << 20
 # The smallest that XFS allows.
 DISK_BYTES = 320 * MIB
-MKFS = {"ext4": ["-O", "has_journal", "-m", "0"], "xfs": [], "btrfs": []}
-# Stops a filesystem at once, without writing its journal or any other unsynced byte.
-SHUTDOWN, WITHOUT_FLUSHING = 0x8004587D, 2
 # Only ends a test that would otherwise hang.
 PATIENCE_SECONDS = 120
 
 
-def run(*command: str | Path) -> None:
-    subprocess.run(command, check=True, stdout=subprocess.DEVNULL)
-
-
 def eventually(what: str, holds: Callable[[], object]) -> None:
-    deadline = time.monotonic() + PATIENCE_SECONDS
-    while not holds():
-        assert time.monotonic() < deadline, f"it never happened that {what}"
-        time.sleep(0.1)
+    assert within(PATIENCE_SECONDS, holds), f"it never happened that {what}"
 
 
-class Disk:
-    def __init__(self, folder: Path, kind: str) -> None:
-        self.image, self.path = folder / "image", folder / "mount"
-        self.path.mkdir()
-        with self.image.open("wb") as image:
-            image.truncate(DISK_BYTES)
-        run(f"mkfs.{kind}", "-q", *MKFS[kind], self.image)
-
-    def mount(self) -> None:
-        run("mount", "-o", "loop", self.image, self.path)
-
-    def unmount(self) -> None:
-        eventually("it unmounts", lambda: subprocess.run(["umount", "-q", self.path]).returncode == 0)
-
-    def cut_power(self) -> None:
-        root = os.open(self.path, os.O_RDONLY)
-        fcntl.ioctl(root, SHUTDOWN, struct.pack("I", WITHOUT_FLUSHING))
-        os.close(root)
-
-    def fill(self) -> None:
-        """Takes every free byte, as another program might."""
-        with (self.path / "filler").open("ab", buffering=0) as filler:
-            for size in [MIB, 4096, 4096]:
-                with suppress(OSError):
-                    while True:
-                        filler.write(bytes(size))
-                with suppress(OSError):
-                    os.fsync(filler.fileno())
-
-    def flip_a_bit(self, file: Path) -> None:
-        """Damages the middle of a file beneath the filesystem, which on btrfs makes it unreadable."""
-        content = file.read_bytes().rstrip(b"\0")
-        middle = len(content) // 2 // 4096 * 4096
-        self.unmount()
-        image, sought = self.image.read_bytes(), content[middle : middle + 512]
-        assert sought in image
-        self.image.write_bytes(image.replace(sought, bytes([sought[0] ^ 1]) + sought[1:]))
-        self.mount()
+def flip_a_bit(disk: Disk, file: Path) -> None:
+    """Damages the middle of a file beneath the filesystem, which on btrfs makes it unreadable."""
+    content = file.read_bytes().rstrip(b"\0")
+    middle = len(content) // 2 // 4096 * 4096
+    disk.unmount()
+    assert disk.image
+    image, sought = disk.image.read_bytes(), content[middle : middle + 512]
+    assert sought in image
+    disk.image.write_bytes(image.replace(sought, bytes([sought[0] ^ 1]) + sought[1:]))
+    disk.mount()
 
 
 @pytest.fixture(params=MKFS)
 def disk(request: pytest.FixtureRequest, tmp_path: Path) -> Iterator[Disk]:
-    made = Disk(tmp_path, request.param)
-    made.mount()
+    made = Disk(request.param, DISK_BYTES // MIB, image=tmp_path / "image")
+    made.install(tmp_path / "mount")
     yield made
     made.unmount()
-    made.image.unlink()
+    (tmp_path / "image").unlink()
 
 
 @contextmanager
@@ -209,8 +170,8 @@ def test_a_flipped_bit_is_healed_on_a_host_and_on_a_replica(disk: Disk, is_cache
             records.set(key, value)
     segment = max(disk.path.glob("host-0/tenants/t00000/*.seg"), key=lambda path: path.stat().st_size)
     intact = segment.read_bytes()
-    disk.flip_a_bit(segment)
-    disk.flip_a_bit(min(disk.path.glob("ledger-0/group-0/log-*")))
+    flip_a_bit(disk, segment)
+    flip_a_bit(disk, min(disk.path.glob("ledger-0/group-0/log-*")))
     if is_cached:
         read_ahead(segment)
     with fleet_on(disk, nodes, "--verify", "full") as fleet:

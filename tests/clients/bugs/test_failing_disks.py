@@ -5,6 +5,7 @@ import shutil
 import subprocess
 import threading
 import time
+from collections.abc import Callable
 from pathlib import Path
 
 import pytest
@@ -21,6 +22,27 @@ def generations(lab: Lab) -> dict[str, int]:
     return {tenant["name"]: tenant["generation"] for tenant in lab.status()["tenants"]}
 
 
+def make_read_only(disk: Disk) -> None:
+    """Has an ext4 with `-e remount-ro` meet an error."""
+    device = subprocess.check_output(["findmnt", "-no", "SOURCE", disk.path], text=True).strip()
+    assert device.startswith("/dev/loop")
+    Path("/sys/fs/ext4", Path(device).name, "trigger_fs_error").write_text("test")
+
+
+@pytest.mark.bug("B118", open=True)
+@pytest.mark.parametrize("fault", [make_read_only, Disk.cut_power])
+def test_a_quiet_tenants_copy_on_a_failed_drive_is_rebuilt(labs: Labs, fault: Callable[[Disk], None]) -> None:
+    lab = labs.start(
+        "--copies=2", disks={f"host-{n}": Disk("ext4", 100, "-e", "remount-ro") for n in range(3)}
+    )
+    tenant = lab.tenants[0]
+    lab.insist(tenant, "SET", "key", "value")
+    time.sleep(25)
+    spare, mirror = sorted(lab.others(tenant), key=lambda host: lab.held(host, tenant))
+    fault(lab.disks[mirror])
+    eventually("the spare has a copy", lambda: lab.held(spare, tenant), 70)
+
+
 @pytest.mark.bug("B63", open=True)
 def test_a_tenant_that_only_reads_leaves_a_disk_that_has_gone_read_only(labs: Labs) -> None:
     lab = labs.start(disks={"host-0": Disk("ext4", 400, "-e", "remount-ro")})
@@ -31,9 +53,7 @@ def test_a_tenant_that_only_reads_leaves_a_disk_that_has_gone_read_only(labs: La
     # By then the host has nothing left to write.
     time.sleep(30)
     assert lab.owner(tenant) == "host-0"
-    device = subprocess.check_output(["findmnt", "-no", "SOURCE", lab.disk("host-0")], text=True).strip()
-    assert device.startswith("/dev/loop")
-    Path("/sys/fs/ext4", Path(device).name, "trigger_fs_error").write_text("test")
+    make_read_only(lab.disks["host-0"])
     eventually("all are read", lambda: all(bucket.call("GET", f"o{n}") == (200, body) for n in range(20)))
 
 

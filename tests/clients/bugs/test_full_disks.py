@@ -74,3 +74,26 @@ def test_deletes_work_while_another_program_keeps_filling_the_disk(labs: Labs) -
     eventually("the disk is full", lambda: lab.disks["host-0"].free() < MIB)
     for number in range(0, 3000, 2):
         lab.insist(tenant, "DEL", f"k{number}")
+
+
+@pytest.mark.bug("B119", open=True)
+def test_a_deleted_tenant_leaves_no_larger_reserve_behind(labs: Labs) -> None:
+    lab = labs.start(hosts=1, tenants=2, disks={"host-0": Disk("tmpfs", 200)})
+    visitor, neighbour = lab.tenants
+
+    def values_that_fit() -> int:
+        count = 0
+        while within(3, lambda: lab.ask(neighbour, "SET", count, bytes(500_000)) == "OK"):  # noqa: B023
+            count += 1
+        lab.insist(neighbour, "FLUSHDB")
+        time.sleep(20)
+        return count
+
+    before = values_that_fit()
+    for first in range(0, 700_000, 2000):
+        lab.ask(
+            visitor, "MSET", *(word for n in range(first, first + 2000) for word in (f"{n:060}", "v" * 40))
+        )
+    lab.admin("tenant", "delete", visitor.name, "--yes")
+    time.sleep(30)
+    assert values_that_fit() > 0.75 * before

@@ -2,6 +2,7 @@
 
 import json
 import os
+import shutil
 import signal
 import subprocess
 import time
@@ -10,7 +11,9 @@ from pathlib import Path
 
 import pytest
 from bucket import Bucket
+from disks import Disk
 from fleet import KEELBOX, ROOT, Fleet, Tenant, running
+from installed import install
 from lab import Lab, Labs
 from s3 import MIB, bytes_under
 from waiting import eventually, within
@@ -195,3 +198,86 @@ def test_an_interrupted_backup_leaves_no_file(labs: Labs, stop: signal.Signals) 
     command.wait()
     lab.admin(*words)
     assert bytes_under(folder) and [path.name for path in folder.iterdir()] == ["backup"]
+
+
+@pytest.mark.bug("B121", open=True)
+@pytest.mark.root
+def test_a_restore_needs_no_room_for_each_copy_of_an_object(labs: Labs) -> None:
+    lab = labs.start(disks={f"host-{number}": Disk("tmpfs", 400) for number in range(3)})
+    tenant = lab.tenants[0]
+    bucket = Bucket(lab, tenant)
+    bucket.insist("object", os.urandom(16 * MIB))
+    for number in range(40):
+        assert (
+            bucket.call("PUT", f"copy{number}", headers={"x-amz-copy-source": "/bucket/object"}).status == 200
+        )
+    restore = back_up(lab, tenant)
+    restored = lab.operate(*restore, "--authorisation", consent(lab, tenant, restore))
+    assert restored.returncode == 0, restored.stderr
+
+
+@pytest.mark.bug("B125", open=True)
+def test_an_only_copy_is_served_by_the_host_that_its_disk_is_handed_to(labs: Labs) -> None:
+    lab = labs.start("--copies=1", hosts=2)
+    tenant = lab.tenants[0]
+    lab.insist(tenant, "SET", "k", 1)
+    lab.kill(*lab.hosts)
+    shutil.rmtree(lab.disk("host-1"))
+    lab.disk("host-0").rename(lab.disk("host-1"))
+    (lab.disk("host-1") / "label").unlink()
+    lab.start("host-1")
+    time.sleep(20)
+    lab.operate("--timeout=8s", "tenant", "move", tenant.name, "--to", "host-1")
+    assert within(10, lambda: lab.ask(tenant, "GET", "k") == b"1"), lab.ask(tenant, "GET", "k")
+
+
+@pytest.mark.bug("B126", open=True)
+@pytest.mark.root
+def test_a_fleet_that_shrinks_to_two_hosts_misses_no_copy(labs: Labs) -> None:
+    lab = install(labs, tenants=3)
+    lab.admin("host", "drain", "host-2")
+    lab.stop("host-2")
+    lab.admin("host", "revoke", "host-2", "--yes")
+    file = lab.folder / "fleet.toml"
+    file.write_text(file.read_text().rpartition("[[host]]")[0])
+    lab.admin("init", str(file), "--out", str(lab.folder / "fleet"))
+    for host in ["host-0", "host-1"]:
+        lab.stop(host)
+        lab.start(host)
+        time.sleep(3)
+    assert within(40, lab.is_whole), lab.admin("status")
+
+
+@pytest.mark.bug("B127", open=True)
+def test_status_names_a_revoked_host_after_an_election(labs: Labs) -> None:
+    lab = labs.start(hosts=4)
+    lab.admin("host", "revoke", "host-3", "--yes")
+    lab.wait_for_end("host-3")
+    lab.stop(leader := lab.status()["ledger"][0]["leader"])
+    time.sleep(3)
+    lab.start(leader)
+    time.sleep(8)
+    assert [host["name"] for host in lab.status()["hosts"] if host["revoked"]] == ["host-3"]
+
+
+@pytest.mark.bug("B128", open=True)
+@pytest.mark.root
+def test_a_new_fleet_starts_a_group_that_other_replicas_take(labs: Labs) -> None:
+    keys = {f"ledger-{n + 3}": f'takes = {{ group = 1, from = "ledger-{n}" }}' for n in range(3)}
+    lab = install(labs, replicas=6, top="ledger_groups = 2", keys=keys)
+    eventually("both have a leader", lambda: "2 of 2 groups" in lab.admin("status"))
+
+
+@pytest.mark.bug("B129", open=True)
+@pytest.mark.parametrize("read", ["WATCH", "GETEX"])
+def test_reading_an_expired_key_voids_no_consent(labs: Labs, read: str) -> None:
+    lab = labs.start()
+    tenant = lab.tenants[0]
+    restore = back_up(lab, tenant)
+    lab.insist(tenant, "SET", "k", 1, "EX", 10)
+    time.sleep(7)
+    token = consent(lab, tenant, restore)
+    time.sleep(5)
+    lab.insist(tenant, read, "k")
+    restored = lab.operate(*restore, "--authorisation", token)
+    assert restored.returncode == 0, restored.stderr
