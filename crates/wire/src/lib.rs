@@ -10,6 +10,7 @@ mod auditors;
 mod link;
 mod node;
 mod refusals;
+mod room;
 mod round_trip;
 pub mod rpc;
 mod tls;

@@ -7,6 +7,8 @@ use keelbox_machine::Stream;
 use serde::{Serialize, de::DeserializeOwned};
 use tokio::io::{AsyncReadExt, AsyncWriteExt, ReadHalf, WriteHalf};
 
+use crate::room::Room;
+
 /// The largest message.
 pub const MAX_FRAME_BYTES: usize = 64 << 20;
 const HEADER_BYTES: usize = 4;
@@ -19,12 +21,14 @@ const KEPT_BUFFER_BYTES: usize = 4 << 20;
 pub struct Link {
     stream: Stream,
     max_incoming_bytes: usize,
+    /// The room for replies, if it shares that with its peer's other links.
+    pub(crate) shared_room: Option<Room>,
 }
 
 impl Link {
     /// Frames on `stream`, which the caller has authenticated.
     pub fn new(stream: Stream) -> Self {
-        Self { stream, max_incoming_bytes: MAX_FRAME_BYTES }
+        Self { stream, max_incoming_bytes: MAX_FRAME_BYTES, shared_room: None }
     }
 
     /// A longer message is then an error.
@@ -32,11 +36,17 @@ impl Link {
         Self { max_incoming_bytes, ..self }
     }
 
+    /// Such a link also keeps no send buffer while it is idle, since nothing would be charged for that.
+    pub(crate) fn sharing(self, room: Room) -> Self {
+        Self { shared_room: Some(room), ..self }
+    }
+
     /// The two directions, each with its type of message. The connection closes when both are dropped.
     pub fn split<Out: Serialize, In: DeserializeOwned>(self) -> (Sender<Out>, Receiver<In>) {
         let (reader, writer) = tokio::io::split(self.stream);
+        let kept_bytes = if self.shared_room.is_some() { 0 } else { KEPT_BUFFER_BYTES };
         (
-            Sender { writer, buffer: Vec::new(), written: 0, message: PhantomData },
+            Sender { writer, buffer: Vec::new(), written: 0, kept_bytes, message: PhantomData },
             Receiver {
                 reader,
                 max_bytes: self.max_incoming_bytes,
@@ -57,6 +67,7 @@ pub struct Sender<T> {
     writer: WriteHalf<Stream>,
     buffer: Vec<u8>,
     written: usize,
+    kept_bytes: usize,
     message: PhantomData<fn(&T)>,
 }
 
@@ -72,6 +83,11 @@ impl<T: Serialize> Sender<T> {
         self.buffer.len() - self.written
     }
 
+    /// The same with those that are written, which stay in the buffer until it is empty.
+    pub(crate) fn held_bytes(&self) -> usize {
+        self.buffer.len()
+    }
+
     /// Sends all that was fed. If it is cancelled, the next call carries on.
     pub async fn flush(&mut self) -> io::Result<()> {
         while self.written < self.buffer.len() {
@@ -82,7 +98,7 @@ impl<T: Serialize> Sender<T> {
         }
         self.written = 0;
         self.buffer.clear();
-        self.buffer.shrink_to(KEPT_BUFFER_BYTES);
+        self.buffer.shrink_to(self.kept_bytes);
         self.writer.flush().await
     }
 

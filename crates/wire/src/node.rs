@@ -194,7 +194,7 @@ impl Node {
                     Ok(Ok((handler, allowance))) => {
                         admission.authenticated();
                         let stream = refusals.guard(&peer, stream);
-                        handler(peer, Link::new(stream).receiving_at_most(allowance.frame_bytes)).await;
+                        handler(peer, allowance.limit(Link::new(stream))).await;
                     }
                     Ok(Err(error)) => tracing::debug!(?peer, %error, "a link was not opened"),
                     Err(_) => tracing::debug!(?peer, "a peer did not say which service it wants"),

@@ -1,11 +1,19 @@
 //! Links, calls and the accept loop, over loopback.
 
-use std::{collections::BTreeMap, io::ErrorKind, sync::Arc, time::Duration};
+use std::{
+    collections::BTreeMap,
+    io::ErrorKind,
+    sync::{
+        Arc,
+        atomic::{AtomicUsize, Ordering::Relaxed},
+    },
+    time::Duration,
+};
 
 use bytes::Bytes;
 use keelbox_machine::{Machine, Stream};
 use keelbox_seal::{Authority, Peer, Role};
-use keelbox_wire::{Limits, Link, MAX_FRAME_BYTES, Node, Services, accept_clients, rpc};
+use keelbox_wire::{Limits, Link, MAX_FRAME_BYTES, Node, Receiver, Services, accept_clients, rpc};
 use tokio::{
     io::{AsyncReadExt, AsyncWriteExt},
     sync::Barrier,
@@ -207,6 +215,73 @@ async fn an_auditor_gets_few_links_and_small_frames() {
     let client = rpc::Client::<Bytes, usize>::new(&other, &address, &server, "size");
     assert_eq!(client.call(vec![0; 500].into(), PATIENCE).await.unwrap(), 500);
     assert!(client.call(vec![0; 5000].into(), PATIENCE).await.is_err());
+}
+
+/// Asks `service` for far more replies of a megabyte than any room holds, on each of some links, and reads none.
+/// Returns the links, and how many replies the server has made once it has stopped making them.
+async fn ask_without_reading(role: Role, service: &str, links: usize) -> (Vec<Receiver<Answer>>, usize) {
+    let (made, mut services) = (Arc::new(AtomicUsize::new(0)), Services::new());
+    for (name, charge, at_once) in
+        [("charged", (|_| 1 << 20) as fn(&()) -> usize, 1), ("uncharged", |_| 0, PAGES)]
+    {
+        let (made, all_in) = (made.clone(), Arc::new(Barrier::new(at_once as usize)));
+        let page = move |()| {
+            let (made, all_in) = (made.clone(), all_in.clone());
+            async move {
+                all_in.wait().await;
+                made.fetch_add(1, Relaxed);
+                Bytes::from_static(&[7; 1 << 20])
+            }
+        };
+        services.add(name, &[role], move |_, link| rpc::serve_large(link, charge, page.clone()));
+    }
+    let Pair { authority, server, address, .. } = pair(services).await;
+    let (caller, mut receivers) = (node(&authority, role, "caller", BTreeMap::new()), Vec::new());
+    for _ in 0..links {
+        let (mut sender, receiver) = caller.connect(&address, &server, service).await.unwrap().split();
+        (0..PAGES).for_each(|number| sender.feed(&Some((number, ()))).unwrap());
+        sender.flush().await.unwrap();
+        receivers.push(receiver);
+    }
+    let mut before = 0;
+    while before == 0 || before < made.load(Relaxed) {
+        before = made.load(Relaxed);
+        tokio::time::sleep(Duration::from_millis(300)).await;
+    }
+    (receivers, before)
+}
+
+type Answer = Option<(u64, Bytes)>;
+const PAGES: u64 = 300;
+/// More than a socket holds.
+const SOCKET_PAGES: usize = 12;
+
+async fn count_replies(receiver: &mut Receiver<Answer>) -> u64 {
+    let mut count = 0;
+    while count < PAGES
+        && let Ok(answer) = receiver.recv().await
+    {
+        count += u64::from(answer.is_some());
+    }
+    count
+}
+
+#[tokio::test]
+async fn a_caller_that_does_not_read_holds_only_its_room_and_later_gets_every_reply() {
+    for (role, links, room) in [(Role::Enclave, 1, 32), (Role::Auditor, 3, 4)] {
+        let (mut receivers, made) = ask_without_reading(role, "charged", links).await;
+        assert!(made <= room + links * SOCKET_PAGES, "{made} replies were made for an {role}");
+        assert_eq!(
+            futures::future::join_all(receivers.iter_mut().map(count_replies)).await,
+            vec![PAGES; links]
+        );
+    }
+}
+
+#[tokio::test]
+async fn a_link_is_closed_if_replies_that_were_not_charged_for_pile_up() {
+    let (mut receivers, _) = ask_without_reading(Role::Enclave, "uncharged", 1).await;
+    assert!(count_replies(&mut receivers[0]).await <= SOCKET_PAGES as u64);
 }
 
 #[tokio::test]

@@ -15,7 +15,11 @@ use crate::{
 impl Holder {
     pub async fn serve_bulk(self: Arc<Self>, shipping: Arc<Shipping>, link: Link) {
         self.host.log.first_replay().await;
-        rpc::serve(link, |request| match request {
+        let reply_bytes = |request: &Request| match request {
+            Request::Read { max_bytes, .. } => PIECE_BYTES.min(*max_bytes) as usize,
+            _ => 0,
+        };
+        rpc::serve_large(link, reply_bytes, |request| match request {
             Request::IsWhole(tenant, generation) if shipping.is_whole(tenant, generation) => {
                 ready(Response::Whole).left_future()
             }

@@ -113,8 +113,10 @@ struct Unanswered {
 impl Connection<'_> {
     /// Where a lane's batches go in, the work of submitting them, and where they come out.
     fn lane(&self) -> (mpsc::Sender<Arrival>, impl Future<Output = io::Result<()>>, Unanswered) {
-        let (arrivals, unchecked) = mpsc::channel(MAX_BATCHES);
-        let (pending, others) = mpsc::channel(MAX_BATCHES);
+        // A tenant that reads no replies must not have its batches pile up.
+        let window = if self.peer.role == Role::Auditor { 1 } else { MAX_BATCHES };
+        let (arrivals, unchecked) = mpsc::channel(window);
+        let (pending, others) = mpsc::channel(window);
         (arrivals, self.submit(unchecked, pending), Unanswered { oldest: None, others })
     }
 }

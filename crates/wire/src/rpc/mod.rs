@@ -5,6 +5,8 @@
 //! sends a probe, which is answered at once: TCP finds a lost packet by the one behind it, and otherwise only
 //! after 200 ms.
 
+mod server;
+
 use std::{collections::BTreeMap, io, sync::Arc, time::Duration};
 
 use keelbox_seal::Peer;
@@ -12,14 +14,12 @@ use parking_lot::Mutex;
 use serde::{Serialize, de::DeserializeOwned};
 use tokio::{
     sync::{mpsc, oneshot},
-    task::JoinSet,
     time::{Instant, sleep, timeout_at},
 };
 
+pub use self::server::{serve, serve_large};
 use crate::{Link, Node, RoundTrip};
 
-/// Requests that a server works on at once for one link. It reads no more until one is answered.
-const MAX_REQUESTS_IN_PROGRESS: usize = 4096;
 /// The most that is gathered into one write.
 const FLUSH_BYTES: usize = 256 << 10;
 const HEARTBEAT: Duration = Duration::from_secs(1);
@@ -203,44 +203,4 @@ async fn converse<Req: Serialize, Resp: DeserializeOwned>(
         ended = send => ended,
         ended = watch => ended,
     }
-}
-
-/// Answers requests until the link closes. `handler` is called in the order of the requests, and the
-/// futures that it returns run at once, each in a task. They are dropped when the link closes, so a
-/// handler spawns any work that must finish.
-pub async fn serve<Req, Resp, F>(link: Link, mut handler: impl FnMut(Req) -> F)
-where
-    Req: DeserializeOwned,
-    Resp: Serialize + Send + 'static,
-    F: Future<Output = Resp> + Send + 'static,
-{
-    let (mut sender, mut receiver) = link.split::<Answer<Resp>, Question<Req>>();
-    let mut working = JoinSet::new();
-    let mut heartbeat = tokio::time::interval_at(Instant::now() + HEARTBEAT, HEARTBEAT);
-    heartbeat.set_missed_tick_behavior(tokio::time::MissedTickBehavior::Delay);
-    let serving = async {
-        loop {
-            tokio::select! {
-                biased;
-                Some(done) = working.join_next() => {
-                    sender.feed(&Some(done?))?;
-                    while sender.buffered_bytes() < FLUSH_BYTES && let Some(done) = working.try_join_next() {
-                        sender.feed(&Some(done?))?;
-                    }
-                    sender.flush().await?;
-                }
-                _ = heartbeat.tick(), if !working.is_empty() => sender.send(&None).await?,
-                request = receiver.recv(), if working.len() < MAX_REQUESTS_IN_PROGRESS => {
-                    let Some((number, request)) = request? else {
-                        sender.send(&None).await?;
-                        continue;
-                    };
-                    let response = handler(request);
-                    working.spawn(async move { (number, response.await) });
-                }
-            }
-        }
-    };
-    let ended: io::Result<()> = serving.await;
-    tracing::debug!(?ended, "a link closed");
 }
