@@ -60,8 +60,17 @@ fn main() -> ExitCode {
                 }
             }
             "replicas" => {
-                for (campaigns, entries, restarts, twins, late_probes) in [(2, 2, 2, 0, 0), (1, 1, 1, 1, 1)] {
-                    let budget = replicas::Budget { campaigns, entries, restarts, twins, late_probes };
+                for (campaigns, entries, restarts, twins, late_probes, other_histories) in
+                    [(2, 2, 2, 0, 0, 0), (1, 1, 1, 1, 1, 0), (2, 2, 2, 0, 0, 1)]
+                {
+                    let budget = replicas::Budget {
+                        campaigns,
+                        entries,
+                        restarts,
+                        twins,
+                        late_probes,
+                        other_histories,
+                    };
                     report(format!("replicas {budget:?}"), search(Replicas { budget, flaw: None }, threads));
                 }
             }

@@ -1,4 +1,4 @@
-//! A group of three ledger replicas that come back with old, damaged or empty disks, or run beside their
+//! A group of three ledger replicas that come back with old, damaged or empty disks or those of another history, or run beside their
 //! replacements, on the real [`Recovery`].
 //!
 //! Raft is reduced to its essence, with openraft's order of votes: by term, then by node. With three replicas one
@@ -6,7 +6,8 @@
 //! sent may still arrive, and so may a probe. A disk goes bad only while no other replica is still making up for its
 //! own, or runs twice.
 
-use keelbox_ledger::{Probe, Recovery, Report, StartId};
+use keelbox_ledger::{Judgement, Position, Probe, Recovery, Report, StartId, Timeline};
+use keelbox_ledger_client::protocol::Term;
 use keelbox_machine::planted::Bug;
 use stateright::{Model, Property};
 
@@ -35,6 +36,8 @@ pub struct Budget {
     /// Empty replacements that start while the process that they replace still runs.
     pub twins: u8,
     pub late_probes: u8,
+    /// Restarts that may find a disk of another history.
+    pub other_histories: u8,
 }
 
 pub struct Replicas {
@@ -44,22 +47,44 @@ pub struct Replicas {
 
 /// A term and a node.
 type Vote = (u8, u8);
-/// A leader's vote and an index.
-type LogId = (Vote, u8);
 /// A leader's vote and a payload.
 type Entry = (Vote, u8);
+/// The payload of an entry that was written in another history.
+const FOREIGN: u8 = u8::MAX;
+/// Turns the id of a start that was outvoted into a fresh one.
+const OUTVOTED: u8 = 0x40;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
 struct Disk {
     vote: Vote,
     log: Vec<Entry>,
+    /// How many of the entries are known to be committed.
+    committed: usize,
+}
+
+fn term((number, member): Vote) -> Term {
+    Term { number: number.into(), member }
 }
 
 impl Disk {
-    fn report(&self) -> Report<Vote, LogId> {
-        let last_log =
-            self.log.last().map_or(LogId::default(), |(leader, _)| (*leader, self.log.len() as u8));
-        Report { vote: self.vote, last_log }
+    fn last_leader(&self) -> Vote {
+        self.log.last().map_or(Vote::default(), |(leader, _)| *leader)
+    }
+
+    /// Index 0 is the group's formatting.
+    fn last_log(&self) -> Option<Position> {
+        Some(Position { term: term(self.last_leader()), index: self.log.len() as u64 })
+    }
+
+    /// Each history has one author, since its terms tell its own leaders apart.
+    fn timeline(&self) -> Timeline {
+        let mut timeline = Timeline::default();
+        timeline.push(Position::default(), || None);
+        for (&(leader, payload), index) in self.log.iter().zip(1..) {
+            let author = StartId([u8::from(payload == FOREIGN); 8]);
+            timeline.push(Position { term: term(leader), index }, || Some(author));
+        }
+        timeline
     }
 }
 
@@ -77,16 +102,26 @@ struct Replica {
     start: StartId,
     disk: Disk,
     role: Role,
-    recovery: Recovery<Vote, LogId>,
+    recovery: Recovery,
     had_bad_disk: bool,
 }
 
 impl Replica {
     fn starting(member: usize, id: u8, disk: Disk, had_bad_disk: bool) -> Self {
         let start = StartId([id; 8]);
-        let mut recovery = Recovery::new(member, MEMBERS, start);
-        recovery.ask(0, disk.report());
-        Self { member, start, disk, role: Role::Starting, recovery, had_bad_disk }
+        let recovery = Recovery::new(member, MEMBERS, start);
+        let mut replica = Self { member, start, disk, role: Role::Starting, recovery, had_bad_disk };
+        replica.begin_round();
+        replica
+    }
+
+    fn report(&self) -> Report {
+        let (vote, committed) = (term(self.disk.vote), self.disk.committed as u64 + 1);
+        Report { vote, timeline: self.disk.timeline(), committed, floor: self.recovery.floor() }
+    }
+
+    fn begin_round(&mut self) {
+        self.recovery.ask(0, self.report());
     }
 
     /// Whether a Raft message and its answer pass between the two.
@@ -122,7 +157,7 @@ impl State {
     }
 
     /// One probe and its answer, which brings `report`.
-    fn exchange(&mut self, asker: usize, peer: usize, report: Report<Vote, LogId>) -> Option<()> {
+    fn exchange(&mut self, asker: usize, peer: usize, report: Report) -> Option<()> {
         let [asker, peer] = self.replicas.get_disjoint_mut([asker, peer]).ok()?;
         let probe = asker.recovery.probe_for(peer.member)?;
         peer.recovery.probed(asker.member, asker.start, probe).ok()?;
@@ -131,8 +166,8 @@ impl State {
     }
 
     /// An exchange, and a second if the first only told the asker which start to name.
-    fn ask(&mut self, asker: usize, peer: usize, report: Report<Vote, LogId>) -> Option<()> {
-        self.exchange(asker, peer, report)?;
+    fn ask(&mut self, asker: usize, peer: usize, report: Report) -> Option<()> {
+        self.exchange(asker, peer, report.clone())?;
         self.exchange(asker, peer, report);
         Some(())
     }
@@ -146,6 +181,12 @@ pub enum Found {
     /// Its log, and no vote later than its last entry's.
     AnOlderVote,
     Nothing,
+    /// What it wrote while the ledger had gone back: some of the committed log, and then an entry of this leader's.
+    AnotherHistory {
+        shared: usize,
+        leader: Vote,
+        is_committed: bool,
+    },
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -189,7 +230,7 @@ impl Replicas {
         (replica.role != Role::Starting || self.has(Flaw::OnlyVotesWait)) && leader >= replica.disk.vote
     }
 
-    fn helps(&self, replica: &Replica, last_log: LogId) -> bool {
+    fn helps(&self, replica: &Replica, last_log: Option<Position>) -> bool {
         replica.role != Role::Starting && (replica.recovery.may_vote_for(last_log) || self.has(Flaw::NoFloor))
     }
 
@@ -199,23 +240,35 @@ impl Replicas {
         if replica.role != Role::Starting {
             replica.role = Role::Follower;
         }
-        let Disk { vote, log } = &mut replica.disk;
+        let Disk { vote, log, committed } = &mut replica.disk;
         *vote = leader.vote;
         let same = log.iter().zip(&leader.log).take_while(|(ours, theirs)| ours.0 == theirs.0).count();
         if same < leader.log.len() {
             log.splice(same.., leader.log[same..].iter().copied());
         }
+        *committed = leader.committed.max(*committed).min(log.len());
         Some(())
     }
 
     /// Ends each round that has all its answers, and begins the next.
     fn conclude(&self, replica: &mut Replica) {
         while replica.role == Role::Starting && replica.recovery.waiting_for().is_empty() {
-            let Some(vote) = replica.recovery.conclude() else {
-                replica.recovery.ask(0, replica.disk.report());
-                continue;
+            let admission = match replica.recovery.conclude() {
+                Some(Judgement::Join(admission)) => admission,
+                Some(Judgement::Outvoted) => {
+                    let id = replica.start.0[0] ^ OUTVOTED;
+                    *replica = Replica::starting(replica.member, id, Disk::default(), true);
+                    continue;
+                }
+                Some(Judgement::Undecided(_)) | None => {
+                    replica.begin_round();
+                    continue;
+                }
             };
+            let vote = (admission.vote.number as u8, admission.vote.member);
             replica.disk.vote = replica.disk.vote.max(vote);
+            replica.disk.log.truncate(admission.end as usize - 1);
+            replica.disk.committed = admission.committed as usize - 1;
             let is_own = vote.0 > 0 && usize::from(vote.1) == replica.member;
             replica.role =
                 if is_own && self.has(Flaw::ResumesOwnVote) { Role::Leader } else { Role::Follower };
@@ -233,9 +286,21 @@ impl Replicas {
         match found {
             Found::AllItWrote => {}
             Found::NoLastEntry => drop(disk.log.pop()?),
-            Found::AnOlderVote => disk.vote = disk.report().last_log.0,
+            Found::AnOlderVote => disk.vote = disk.last_leader(),
             Found::Nothing => disk = Disk::default(),
+            Found::AnotherHistory { shared, leader, is_committed } => {
+                spend(&mut state.left.other_histories)?;
+                // An entry that no disk knows to be committed cannot be told from one that a leader has replaced.
+                let knows_all =
+                    |it: &Replica| it.member != member && it.disk.committed >= state.committed.len();
+                require(state.replicas.iter().any(knows_all))?;
+                let mut log = state.committed.get(..shared)?.to_vec();
+                require(log.last().is_none_or(|(before, _)| *before < leader))?;
+                log.push((leader, FOREIGN));
+                disk = Disk { vote: leader, log, committed: shared + usize::from(is_committed) };
+            }
         }
+        disk.committed = disk.committed.min(disk.log.len());
         let had_bad_disk = had_bad_disk || found != Found::AllItWrote;
         state.replicas[me] = Replica::starting(member, state.fresh_id(), disk, had_bad_disk);
         self.conclude(&mut state.replicas[me]);
@@ -254,16 +319,16 @@ impl Replicas {
                 state.replicas.push(twin);
             }
             Action::Probe { asker, peer } => {
-                let report = replicas[peer].disk.report();
-                state.ask(asker, peer, report)?;
+                let report = replicas[peer].report();
+                state.ask(asker, peer, report.clone())?;
                 for other in (0..MEMBERS).filter(|_| self.has(Flaw::AsksAMajority)) {
-                    state.ask(asker, other, report);
+                    state.ask(asker, other, report.clone());
                 }
                 self.conclude(&mut state.replicas[asker]);
             }
             Action::ProbeIsLate { asker, peer } => {
                 spend(&mut state.left.late_probes)?;
-                let (member, report) = (replicas[peer].member, replicas[peer].disk.report());
+                let (member, report) = (replicas[peer].member, replicas[peer].report());
                 require(replicas[asker].role == Role::Starting)?;
                 if !replicas[asker].recovery.knows(member, replicas[peer].start) {
                     state.exchange(asker, peer, report)?;
@@ -279,27 +344,24 @@ impl Replicas {
             }
             Action::AskAgain(me) => {
                 let replica = &mut replicas[me];
-                require(
-                    replica.role != Role::Starting
-                        && replica.recovery.is_lost(replica.disk.report().last_log),
-                )?;
-                replica.recovery.ask(0, replica.disk.report());
+                require(replica.role != Role::Starting && replica.recovery.is_lost(replica.disk.last_log()))?;
+                replica.begin_round();
             }
             Action::Campaign(me) => {
                 spend(&mut state.left.campaigns)?;
                 let replica = &mut replicas[me];
-                require(replica.role != Role::Leader && self.helps(replica, replica.disk.report().last_log))?;
+                require(replica.role != Role::Leader && self.helps(replica, replica.disk.last_log()))?;
                 replica.role = Role::Candidate;
                 replica.disk.vote = (replica.disk.vote.0 + 1, replica.member as u8);
             }
             Action::Grant { voter, candidate } => {
-                let (asked, own) = (replicas[candidate].disk.report(), replicas[voter].disk.report());
+                let [asked, own] = [candidate, voter].map(|it| replicas[it].disk.clone());
                 require(
                     replicas[candidate].role == Role::Candidate
-                        && self.helps(&replicas[voter], asked.last_log),
+                        && self.helps(&replicas[voter], asked.last_log()),
                 )?;
                 require(replicas[candidate].talks_to(&replicas[voter]))?;
-                require(asked.vote >= own.vote && asked.last_log >= own.last_log)?;
+                require(asked.vote >= own.vote && asked.last_log() >= own.last_log())?;
                 (replicas[voter].role, replicas[voter].disk.vote) = (Role::Follower, asked.vote);
                 replicas[candidate].role = Role::Leader;
             }
@@ -314,7 +376,8 @@ impl Replicas {
                 )?;
                 let sent = replicas[leader].disk.clone();
                 self.append(&mut replicas[follower], &sent)?;
-                if sent.report().last_log.0 == sent.vote {
+                if sent.last_leader() == sent.vote {
+                    replicas[leader].disk.committed = sent.log.len();
                     state.forked |= !replicas[follower].disk.log.starts_with(&sent.log);
                     if !state.committed.starts_with(&sent.log) {
                         state.forked |= !sent.log.starts_with(&state.committed);
@@ -339,7 +402,7 @@ impl Model for Replicas {
     /// Replica 0 leads the first term.
     fn init_states(&self) -> Vec<State> {
         plant(None);
-        let disk = Disk { vote: (1, 0), log: Vec::new() };
+        let disk = Disk { vote: (1, 0), ..Disk::default() };
         let replicas = (0..MEMBERS).map(|me| Replica::starting(me, me as u8, disk.clone(), false)).collect();
         let (straggler, late_probe, committed) = (None, None, Vec::new());
         let mut state =
@@ -361,6 +424,14 @@ impl Model for Replicas {
             actions.extend(
                 disks.map(|found| Restart(me, found)).into_iter().filter(|_| state.left.restarts > 0),
             );
+            for shared in (0..=state.committed.len()).filter(|_| state.left.other_histories > 0) {
+                // A term that this history has used, one that it may use next, and a later one.
+                for (leader, is_committed) in
+                    [(1, 0), (2, 1), (3, 0)].into_iter().flat_map(|it| [(it, false), (it, true)])
+                {
+                    actions.push(Restart(me, Found::AnotherHistory { shared, leader, is_committed }));
+                }
+            }
             actions.extend([StartTwin(me), LateProbeArrives(me), StragglerArrives(me)]);
             actions.extend([AskAgain(me), Campaign(me), Propose(me)]);
             for peer in (0..replicas.len()).filter(|peer| replicas[*peer].member != replicas[me].member) {
@@ -382,7 +453,7 @@ impl Model for Replicas {
         let mut state = state.clone();
         self.step(&mut state, action)?;
         for replica in &mut state.replicas {
-            replica.had_bad_disk &= replica.recovery.is_lost(replica.disk.report().last_log);
+            replica.had_bad_disk &= replica.recovery.is_lost(replica.disk.last_log());
         }
         Some(state)
     }

@@ -16,7 +16,6 @@ use stateright::{Model, Property};
 use crate::{Set, members, plant, require, spend};
 
 pub const NO_STALE_WORK: &str = "a start that has missed its twin's work never works again";
-const NOTHING: Report<(), ()> = Report { vote: (), last_log: () };
 
 #[derive(Clone, Copy, Debug)]
 pub struct Starts {
@@ -46,7 +45,7 @@ struct Process {
     /// How often it has restarted.
     restarts: u8,
     /// `None` while it is down.
-    recovery: Option<Recovery<(), ()>>,
+    recovery: Option<Recovery>,
     is_stale: bool,
 }
 
@@ -71,14 +70,14 @@ impl State {
         StartId([process as u8 * 16 + self.processes[process].restarts; 8])
     }
 
-    fn agreed(&self, process: usize) -> Option<&Recovery<(), ()>> {
+    fn agreed(&self, process: usize) -> Option<&Recovery> {
         self.processes[process].recovery.as_ref().filter(|recovery| recovery.has_agreed())
     }
 
     fn start(&mut self, me: usize, members: usize) {
         self.processes[me].restarts += 1;
         let mut recovery = Recovery::new(self.processes[me].member, members, self.id(me));
-        recovery.ask(0, NOTHING);
+        recovery.ask(0, Report::default());
         (self.processes[me].recovery, self.processes[me].is_stale) = (Some(recovery), false);
     }
 
@@ -93,7 +92,7 @@ impl State {
             (peer.recovery, peer.is_stale) = (None, false);
             return None;
         }
-        asking.answered(peer.member, probe.nonce, answering.starts(), NOTHING);
+        asking.answered(peer.member, probe.nonce, answering.starts(), Report::default());
         Some(())
     }
 
@@ -103,7 +102,7 @@ impl State {
         let process = &mut self.processes[asker];
         let recovery = process.recovery.as_mut()?;
         if recovery.waiting_for().is_empty() && recovery.conclude().is_none() {
-            recovery.ask(0, NOTHING);
+            recovery.ask(0, Report::default());
             process.is_stale = false;
         }
         Some(())

@@ -6,8 +6,10 @@ use keelbox_model::{
     search,
 };
 
-const SMALL: Budget = Budget { campaigns: 1, entries: 1, restarts: 2, twins: 0, late_probes: 0 };
-const TWINS: Budget = Budget { campaigns: 1, entries: 1, restarts: 1, twins: 1, late_probes: 0 };
+const SMALL: Budget =
+    Budget { campaigns: 1, entries: 1, restarts: 2, twins: 0, late_probes: 0, other_histories: 0 };
+const TWINS: Budget = Budget { restarts: 1, twins: 1, ..SMALL };
+const HISTORIES: Budget = Budget { other_histories: 1, ..SMALL };
 const READS: &str = "a leader that can confirm a read has every committed entry";
 
 #[test]
@@ -38,4 +40,15 @@ fn both_shortcuts_of_a_start_are_found() {
     for bug in [Bug::OneRound, Bug::NoAgreement] {
         search(Replicas { budget: TWINS, flaw: Some(Flaw::Planted(bug)) }, 1).assert_breaks(READS);
     }
+}
+
+#[test]
+fn a_disk_of_another_history_changes_nothing_that_is_committed() {
+    search(Replicas { budget: HISTORIES, flaw: None }, 2).assert_sound();
+}
+
+#[test]
+fn a_start_that_compared_no_histories_is_found() {
+    let flaw = Some(Flaw::Planted(Bug::HistoriesAlwaysMatch));
+    search(Replicas { budget: HISTORIES, flaw }, 1).assert_breaks("the committed log never forks");
 }

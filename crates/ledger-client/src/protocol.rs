@@ -182,7 +182,7 @@ pub struct ReplicaStatus {
 }
 
 /// One leadership. A later one compares greater.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Term {
     pub number: u64,
     /// The leader's position among the group's members.

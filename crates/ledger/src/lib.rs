@@ -5,18 +5,23 @@
 //! protocol and the formats.
 
 mod dial;
+mod judgement;
 mod raft;
 mod recovery;
 mod replica;
 mod state;
 mod store;
+mod timeline;
 mod witness;
 mod writer;
 
+pub use judgement::{Admission, Judgement, Report};
 pub use keelbox_ledger_client::StartId;
 use keelbox_ledger_client::{LedgerTime, ReplicaState, ReplicaStatus, Verdict, directory, protocol};
-pub use recovery::{Probe, Recovery, Replaced, Report};
+pub use raft::Position;
+pub use recovery::{Probe, Recovery, Replaced};
 pub use replica::{Replica, ReplicaConfig, Retention};
 pub use state::{Change, Command, State};
+pub use timeline::Timeline;
 pub use witness::{Collection, Heard, Witness};
 pub use writer::Writer;

@@ -25,10 +25,10 @@ openraft::declare_raft_types!(
 
 pub(crate) type Raft = openraft::Raft<Types, StateMachine>;
 pub(crate) type Entry = alias::EntryOf<Types>;
-pub(crate) type LogId = alias::LogIdOf<Types>;
+pub(crate) type LogId = openraft::LogId<LeaderId>;
 pub(crate) type Vote = alias::VoteOf<Types>;
 pub(crate) type Snapshot = alias::SnapshotOf<Types, Bytes>;
-type LeaderId = alias::LeaderIdOf<Types>;
+type LeaderId = impls::leader_id_adv::LeaderId<u64, u8>;
 
 /// A [`Command`], encoded once for the log and every follower.
 #[derive(Clone, Serialize, Deserialize)]
@@ -85,8 +85,8 @@ impl fmt::Debug for Encoded {
 }
 
 /// A log id, ordered as openraft orders them.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub(crate) struct Position {
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Position {
     pub term: Term,
     pub index: u64,
 }

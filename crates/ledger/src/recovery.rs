@@ -14,8 +14,9 @@
 //! agreed and not started again. A majority is never replaced at once, so one of those would know.
 //!
 //! Whoever relied on what it has forgotten still knows of it, and the round that agrees brings each peer's vote
-//! and last log id:
+//! and log:
 //!
+//! - It [judges](crate::Judgement) whether those logs and its own are of one history.
 //! - It durably adopts the highest vote, as a follower even if that vote is its own. It can then neither
 //!   help a deposed leader nor resume a leadership whose log it has lost.
 //! - It takes the highest log id as a floor, and helps no candidate below it, itself included. It can then not
@@ -24,19 +25,13 @@
 //! The floor may name an entry that never became durable anywhere. So it is kept only in memory, and a replica
 //! that stays below it with no leader asks again.
 
-use std::collections::BTreeSet;
+use std::{collections::BTreeSet, sync::Arc};
 
 use keelbox_ledger_client::{StartId, Starts};
 use keelbox_machine::planted::{self, Bug};
 use serde::{Deserialize, Serialize};
 
-/// What a replica has promised and holds. `V` orders votes by term and then node, and `L` orders log ids by
-/// leader and then index. A running replica reports what it has accepted, synced or not.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub struct Report<V, L> {
-    pub vote: V,
-    pub last_log: L,
-}
+use crate::{Admission, Judgement, Position, Report, judgement::judge};
 
 /// One round's question to one peer. The answer is the peer's [`Starts`] and its [`Report`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -53,35 +48,36 @@ pub struct Replaced;
 
 /// One start of one replica. Peers are known by their positions in the group.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
-pub struct Recovery<V, L> {
+pub struct Recovery {
     me: usize,
     starts: Starts,
     replaced: BTreeSet<StartId>,
     /// Peers that have started again since this start agreed, and are not known to have agreed themselves.
     newcomers: BTreeSet<usize>,
-    stage: Stage<L>,
-    asking: Option<Round<V, L>>,
+    stage: Stage,
+    asking: Option<Round>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
-enum Stage<L> {
+enum Stage {
     FirstRound,
     SecondRound,
-    Agreed { floor: L },
+    Agreed { floor: Option<Position> },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
-struct Round<V, L> {
+struct Round {
     nonce: u128,
     waiting_for: Vec<usize>,
     /// The starts that this replica named as the round began, while every answer has named the same.
     unanimous: Option<Starts>,
-    highest: Report<V, L>,
+    /// Its own, and those of the peers that have answered.
+    reports: Vec<Option<Arc<Report>>>,
 }
 
-impl<V: Ord + Copy, L: Ord + Copy> Recovery<V, L> {
+impl Recovery {
     /// `start` is fresh. The replica then runs rounds, from [`ask`](Self::ask) to [`conclude`](Self::conclude), until
-    /// one gives it a vote.
+    /// one lets it join.
     pub fn new(me: usize, members: usize, start: StartId) -> Self {
         let mut starts = Starts::unknown(members);
         starts.replace(me, start);
@@ -106,11 +102,13 @@ impl<V: Ord + Copy, L: Ord + Copy> Recovery<V, L> {
 
     /// Begins a round, in place of any other. `nonce` is fresh, and `own` is what the disk says. The floor stays
     /// until the round ends.
-    pub fn ask(&mut self, nonce: u128, own: Report<V, L>) {
+    pub fn ask(&mut self, nonce: u128, own: Report) {
         let asked = |&peer: &usize| peer != self.me && !planted::is_on(Bug::ReplicaTrustsItsDisk);
         let waiting_for = (0..self.starts.members()).filter(asked).collect();
         let unanimous = (self.stage == Stage::SecondRound).then(|| self.starts.clone());
-        self.asking = Some(Round { nonce, waiting_for, unanimous, highest: own });
+        let mut reports = vec![None; self.starts.members()];
+        reports[self.me] = Some(Arc::new(own));
+        self.asking = Some(Round { nonce, waiting_for, unanimous, reports });
     }
 
     /// The peers that have yet to answer the open round.
@@ -136,7 +134,7 @@ impl<V: Ord + Copy, L: Ord + Copy> Recovery<V, L> {
     }
 
     /// Takes a peer's answer. It counts only in the round that asked, and only if the two name each other.
-    pub fn answered(&mut self, peer: usize, nonce: u128, named: &Starts, report: Report<V, L>) {
+    pub fn answered(&mut self, peer: usize, nonce: u128, named: &Starts, report: Report) {
         if self.probe_for(peer).is_none_or(|probe| probe.nonce != nonce) {
             return;
         }
@@ -147,8 +145,7 @@ impl<V: Ord + Copy, L: Ord + Copy> Recovery<V, L> {
         let Some(round) = self.asking.as_mut().filter(|_| counts) else { return };
         round.waiting_for.retain(|&waiting| waiting != peer);
         round.unanimous.take_if(|starts| starts != named);
-        round.highest.vote = round.highest.vote.max(report.vote);
-        round.highest.last_log = round.highest.last_log.max(report.last_log);
+        round.reports[peer] = Some(Arc::new(report));
     }
 
     fn note(&mut self, peer: usize, start: StartId) {
@@ -179,30 +176,55 @@ impl<V: Ord + Copy, L: Ord + Copy> Recovery<V, L> {
         2 * newcomers >= members && !planted::is_on(Bug::StartIsNeverForgotten)
     }
 
-    /// Ends the open round if every peer has answered. If both rounds are now done, it sets the floor and returns
-    /// the highest vote. The replica makes that vote durable, and only then starts Raft, as a follower. Later rounds
-    /// only lower the floor, since the replica has forgotten nothing since it agreed.
-    pub fn conclude(&mut self) -> Option<V> {
-        let Round { unanimous, highest, .. } = self.asking.take_if(|round| round.waiting_for.is_empty())?;
+    /// Ends the open round if every peer has answered, and judges if both rounds are now done. A replica that may join
+    /// makes its admission durable, and only then starts Raft, as a follower. Later rounds only lower the floor, since
+    /// the replica has forgotten nothing since it agreed.
+    pub fn conclude(&mut self) -> Option<Judgement> {
+        let Round { unanimous, reports, .. } = self.asking.take_if(|round| round.waiting_for.is_empty())?;
+        let highest = reports.iter().flatten().filter_map(|it| it.timeline.last()).max();
         let agrees = unanimous.as_ref() == Some(&self.starts) || planted::is_on(Bug::NoAgreement);
-        self.stage = match self.stage {
-            Stage::FirstRound if planted::is_on(Bug::OneRound) => Stage::Agreed { floor: highest.last_log },
-            Stage::SecondRound if agrees => Stage::Agreed { floor: highest.last_log },
-            Stage::FirstRound | Stage::SecondRound => Stage::SecondRound,
+        match self.stage {
+            Stage::FirstRound if planted::is_on(Bug::OneRound) => {}
+            Stage::SecondRound if agrees => {}
+            Stage::FirstRound | Stage::SecondRound => {
+                self.stage = Stage::SecondRound;
+                return None;
+            }
             // Either floor covers all that was forgotten, and a higher one could only block an election.
-            Stage::Agreed { floor } => Stage::Agreed { floor: floor.min(highest.last_log) },
+            Stage::Agreed { floor } => {
+                self.stage = Stage::Agreed { floor: floor.min(highest) };
+                return None;
+            }
+        }
+        let of_member = |(member, report): (usize, Option<_>)| Some((member, Arc::unwrap_or_clone(report?)));
+        let mut reports: Vec<(usize, Report)> =
+            reports.into_iter().enumerate().filter_map(of_member).collect();
+        let vote = reports.iter().map(|(_, it)| it.vote).max()?;
+        let is_blind = planted::is_on(Bug::HistoriesAlwaysMatch);
+        reports.retain(|(member, _)| *member == self.me || !is_blind);
+        let judgement = match judge(self.me, self.starts.members(), reports) {
+            Judgement::Join(it) if is_blind => Judgement::Join(Admission { vote, floor: highest, ..it }),
+            judgement => judgement,
         };
-        self.has_agreed().then_some(highest.vote)
+        if let Judgement::Join(Admission { floor, .. }) = judgement {
+            self.stage = Stage::Agreed { floor };
+        }
+        Some(judgement)
+    }
+
+    /// What its [`Report`] says of its floor.
+    pub fn floor(&self) -> Option<Position> {
+        if let Stage::Agreed { floor } = self.stage { floor } else { None }
     }
 
     /// Whether this replica may vote for a candidate whose log ends at `last_log`.
-    pub fn may_vote_for(&self, last_log: L) -> bool {
+    pub fn may_vote_for(&self, last_log: Option<Position>) -> bool {
         matches!(self.stage, Stage::Agreed { floor } if last_log >= floor)
     }
 
     /// Whether a replica whose synced log ends at `durable` still counts as lost. A lost replica does not
     /// campaign, and asks again if it finds no leader.
-    pub fn is_lost(&self, durable: L) -> bool {
+    pub fn is_lost(&self, durable: Option<Position>) -> bool {
         !self.may_vote_for(durable)
     }
 }
@@ -211,10 +233,24 @@ impl<V: Ord + Copy, L: Ord + Copy> Recovery<V, L> {
 mod tests {
     use super::*;
 
-    type Start = Recovery<u8, u8>;
+    use crate::protocol::Term;
 
-    fn report(vote: u8, last_log: u8) -> Report<u8, u8> {
-        Report { vote, last_log }
+    type Start = Recovery;
+
+    fn at(index: u64) -> Option<Position> {
+        Some(Position { term: Term::default(), index })
+    }
+
+    fn report(vote: u64, last_log: u64) -> Report {
+        let mut report = Report { vote: Term { number: vote, member: 0 }, ..Report::default() };
+        (0..=last_log).filter_map(at).for_each(|at| report.timeline.push(at, || None));
+        report
+    }
+
+    /// The vote, if the round admits it.
+    fn conclude(start: &mut Start) -> Option<u64> {
+        let Judgement::Join(admission) = start.conclude()? else { panic!("the logs are of one history") };
+        Some(admission.vote.number)
     }
 
     fn start(me: usize, id: u8) -> Start {
@@ -226,24 +262,24 @@ mod tests {
     }
 
     /// Asks twice if need be, since a first probe may not name the peer.
-    fn ask(asker: &mut Start, peer: &mut Start, report: Report<u8, u8>) -> Result<(), Replaced> {
+    fn ask(asker: &mut Start, peer: &mut Start, report: Report) -> Result<(), Replaced> {
         for _ in 0..2 {
             if let Some(probe) = asker.probe_for(peer.me) {
                 peer.probed(asker.me, id(asker), probe)?;
-                asker.answered(peer.me, probe.nonce, peer.starts(), report);
+                asker.answered(peer.me, probe.nonce, peer.starts(), report.clone());
             }
         }
         Ok(())
     }
 
-    fn round(asker: &mut Start, peers: [&mut Start; 2], reports: [Report<u8, u8>; 2]) -> Option<u8> {
+    fn round(asker: &mut Start, peers: [&mut Start; 2], reports: [Report; 2]) -> Option<u64> {
         asker.ask(0, report(0, 0));
         peers.into_iter().zip(reports).for_each(|(peer, report)| ask(asker, peer, report).unwrap());
-        asker.conclude()
+        conclude(asker)
     }
 
-    fn empty_round(asker: &mut Start, peers: [&mut Start; 2]) -> Option<u8> {
-        round(asker, peers, [report(0, 0); 2])
+    fn empty_round(asker: &mut Start, peers: [&mut Start; 2]) -> Option<u64> {
+        round(asker, peers, [report(0, 0), report(0, 0)])
     }
 
     fn group() -> [Start; 3] {
@@ -263,12 +299,12 @@ mod tests {
         assert_eq!(empty_round(&mut a, [&mut b, &mut c]), None);
         a.ask(7, report(1, 1));
         ask(&mut a, &mut b, report(5, 2)).unwrap();
-        assert_eq!((a.conclude(), a.waiting_for()), (None, &[2][..]));
-        assert!(!a.may_vote_for(u8::MAX));
+        assert_eq!((conclude(&mut a), a.waiting_for()), (None, &[2][..]));
+        assert!(!a.may_vote_for(at(u64::MAX)));
         ask(&mut a, &mut c, report(3, 9)).unwrap();
-        assert_eq!(a.conclude(), Some(5));
-        assert!(a.is_lost(8) && !a.may_vote_for(8));
-        assert!(!a.is_lost(9) && a.may_vote_for(9));
+        assert_eq!(conclude(&mut a), Some(5));
+        assert!(a.is_lost(at(8)) && !a.may_vote_for(at(8)));
+        assert!(!a.is_lost(at(9)) && a.may_vote_for(at(9)));
     }
 
     #[test]
@@ -276,10 +312,10 @@ mod tests {
         let mut alone = Start::new(0, 1, StartId([0; 8]));
         let votes = [(); 2].map(|()| {
             alone.ask(0, report(4, 2));
-            alone.conclude()
+            conclude(&mut alone)
         });
         assert_eq!(votes, [None, Some(4)]);
-        assert!(!alone.is_lost(2));
+        assert!(!alone.is_lost(at(2)));
     }
 
     #[test]
@@ -343,13 +379,14 @@ mod tests {
     #[test]
     fn a_floor_that_nobody_holds_any_more_falls_only_when_all_have_answered_again() {
         let ([_, mut b, mut c], mut a) = (group(), start(0, 3));
-        (0..2).for_each(|_| _ = round(&mut a, [&mut b, &mut c], [report(1, 9); 2]));
+        (0..2).for_each(|_| _ = round(&mut a, [&mut b, &mut c], [report(1, 9), report(1, 9)]));
         a.ask(2, report(1, 4));
         ask(&mut a, &mut b, report(1, 4)).unwrap();
-        assert!(a.conclude().is_none() && a.is_lost(4));
+        assert!(conclude(&mut a).is_none() && a.is_lost(at(4)));
         ask(&mut a, &mut c, report(1, 3)).unwrap();
-        assert!(a.conclude().is_some() && !a.is_lost(4));
-        assert!(round(&mut a, [&mut b, &mut c], [report(1, 9); 2]).is_some());
-        assert!(!a.is_lost(4), "and it never rises");
+        a.conclude();
+        assert!(a.has_agreed() && !a.is_lost(at(4)));
+        round(&mut a, [&mut b, &mut c], [report(1, 9), report(1, 9)]);
+        assert!(a.asking.is_none() && !a.is_lost(at(4)), "and it never rises");
     }
 }

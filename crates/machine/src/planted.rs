@@ -33,6 +33,8 @@ pub enum Bug {
     StartIsNeverForgotten,
     /// A start goes on while any one peer has not started again.
     AnyOldPeerRemembers,
+    /// A starting replica takes all logs to be of one history.
+    HistoriesAlwaysMatch,
     /// A host removes any copy whose head does not name it.
     UnnamedCopyIsNeedless,
     /// A host removes a copy whose id is not that of its name's head.

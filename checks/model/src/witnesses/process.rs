@@ -11,12 +11,11 @@ use super::{
 use crate::{Set, members, require};
 
 /// Raft is not modelled here, so there is no vote and no log id.
-const REPORT: Report<(), ()> = Report { vote: (), last_log: () };
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub(super) struct Process {
     pub member: usize,
-    recovery: Arc<Recovery<(), ()>>,
+    recovery: Arc<Recovery>,
     /// The peers whose anchors it has yet to take over.
     pub to_take_over: Set,
     /// Its disk may lack what its member has witnessed, until it has taken over.
@@ -33,7 +32,7 @@ impl Process {
     /// A start that has read `synced` from its disk. No snapshot is modelled, so it has applied only the creation.
     pub fn start(member: usize, group: usize, number: usize, synced: Set, logs: &Logs) -> Self {
         let mut recovery = Recovery::new(member, group, start_id(number));
-        recovery.ask(0, REPORT);
+        recovery.ask(0, Report::default());
         let mut witness = Witness::default();
         witness.apply(Change::Appended(logs.creation.fence.clone()));
         for anchor in members(synced) {
@@ -76,10 +75,10 @@ impl Process {
         for _ in 0..2 {
             let Some(probe) = mine.probe_for(peer.member) else { break };
             theirs.probed(self.member, mine.starts().of(self.member)?, probe).ok()?;
-            mine.answered(peer.member, probe.nonce, theirs.starts(), REPORT);
+            mine.answered(peer.member, probe.nonce, theirs.starts(), Report::default());
         }
         if mine.waiting_for().is_empty() && mine.conclude().is_none() {
-            mine.ask(0, REPORT);
+            mine.ask(0, Report::default());
         }
         Some(())
     }

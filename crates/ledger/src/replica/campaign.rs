@@ -51,7 +51,7 @@ pub(super) async fn run(incarnation: &Incarnation, raft: &Raft) -> io::Result<()
     let asking = async {
         loop {
             ask_again.notified().await;
-            incarnation.ask_peers().await;
+            incarnation.ask_again().await;
         }
     };
     tokio::select! {
@@ -140,7 +140,7 @@ pub(super) async fn consider(
 
 /// `cast` is the candidate's vote, unless it asks for a pre-vote.
 pub(super) fn note_candidate(incarnation: &Incarnation, request: &VoteRequest<Types>, cast: Option<Term>) {
-    let is_shorter = request.last_log_id.map(Into::into) < incarnation.store.log.report().last_log;
+    let is_shorter = request.last_log_id.map(Into::into) < incarnation.store.log.last();
     incarnation.elections.candidates.send_replace(Some(if is_shorter {
         Candidate::Shorter(cast)
     } else {

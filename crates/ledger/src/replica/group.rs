@@ -17,7 +17,7 @@ use tokio::{
     time::{Instant, sleep, timeout},
 };
 
-use super::{Process, incarnation::Incarnation, metrics::GroupMetrics};
+use super::{Process, incarnation::Incarnation, metrics::GroupMetrics, rounds::Outvoted};
 use crate::{
     ReplicaState, ReplicaStatus,
     protocol::Tier,
@@ -87,6 +87,18 @@ impl Group {
             folder.close().await;
             self.metrics.show(&self.status(), &self.members()[self.me]);
             match ended {
+                Some(error) if error.get_ref().is_some_and(|cause| cause.is::<Outvoted>()) => {
+                    match machine.blocking(move || folder.set_aside()).await {
+                        Ok(aside) => tracing::warn!(
+                            group = self.number,
+                            "{error}: its files are now in {}",
+                            aside.display()
+                        ),
+                        Err(cause) => {
+                            tracing::warn!(group = self.number, %cause, "{error}, and cannot be set aside")
+                        }
+                    }
+                }
                 Some(error) if error.kind() != io::ErrorKind::Unsupported => {
                     tracing::warn!(group = self.number, %folder, %error, "the group starts again")
                 }
@@ -142,7 +154,7 @@ impl Group {
         let missing: BTreeSet<_> = catalogues.iter().flat_map(missing).collect();
         ReplicaStatus {
             state,
-            term: incarnation.store.log.report().vote.number,
+            term: incarnation.store.log.vote().number,
             applied,
             chains,
             history_bytes: catalogues.iter().map(|(_, _, bytes)| bytes).sum(),

@@ -37,7 +37,7 @@ use crate::{
     Recovery,
     directory::Caller,
     protocol::Term,
-    raft::{Position, Raft},
+    raft::Raft,
     state::VolumeId,
     store::{StateMachine, Store},
 };
@@ -52,7 +52,8 @@ pub(super) struct Incarnation {
     /// Tells this start from every other of the same replica.
     pub start: StartId,
     pub store: Arc<Store>,
-    pub recovery: Mutex<Recovery<Term, Option<Position>>>,
+    /// Locked before the state, if both are.
+    pub recovery: Mutex<Recovery>,
     /// The starts that `recovery` names, for the witness loop.
     starts: watch::Sender<Starts>,
     pub witness: witness_loop::Handle,
@@ -136,7 +137,7 @@ impl Incarnation {
 
     async fn recover_and_serve(self: &Arc<Self>) -> io::Result<()> {
         duties::measure_disk(self).await?;
-        let vote = self.agree_with_peers().await;
+        let vote = self.agree_with_peers().await.map_err(io::Error::other)?;
         self.take_over_from_peers(vote).await?;
         let (state_machine, chores) = StateMachine::new(self.store.clone(), self.witness.clone());
         let (network, log) = (Network(self.clone()), self.store.log.clone());
@@ -164,7 +165,7 @@ impl Incarnation {
     }
 
     /// To be called, with the lock still held, after whatever may have changed the starts that `recovery` names.
-    pub fn note_starts(&self, recovery: &Recovery<Term, Option<Position>>) {
+    pub fn note_starts(&self, recovery: &Recovery) {
         self.starts.send_replace(recovery.starts().clone());
     }
 

@@ -2,13 +2,12 @@
 
 use std::{io, sync::Arc, time::Duration};
 
-use futures::future::OptionFuture;
 use keelbox_chain::TenantId;
 use keelbox_seal::{Peer, Role};
 use keelbox_wire::{Link, rpc};
-use tokio::{sync::Mutex, time::sleep};
+use tokio::time::sleep;
 
-use super::{Process, group::Group};
+use super::{Process, group::Group, incarnation::Incarnation};
 use crate::{
     directory::Caller,
     protocol::{FIRST_GROUP, Finding, INQUIRY_SERVICE, Inquiry},
@@ -16,6 +15,8 @@ use crate::{
 };
 
 const ADVERTISE_INTERVAL: Duration = Duration::from_secs(1);
+/// About the largest page of history.
+const READING_BYTES: usize = 2 << 20;
 
 /// Keeps telling the first group where this replica is. A host that does not attend a group hears nothing from its
 /// members, so it asks there when all of them have moved.
@@ -42,15 +43,15 @@ pub(super) async fn advertise(process: Arc<Process>, groups: Vec<usize>) {
 }
 
 pub(super) async fn serve(group: Arc<Group>, peer: Peer, link: Link) -> io::Result<()> {
-    let (peer, one_at_a_time) = (Arc::new(peer), Arc::new(Mutex::new(())));
-    rpc::serve(link, |inquiry| {
+    let peer = Arc::new(peer);
+    // The charge also keeps one tenant from queueing thousands of readings ahead of everybody else's.
+    let reply_bytes = |inquiry: &Inquiry| match inquiry {
+        Inquiry::History { .. } | Inquiry::Holder { .. } => READING_BYTES,
+        Inquiry::Status | Inquiry::Addresses { .. } | Inquiry::InheritedTime { .. } => 0,
+    };
+    rpc::serve_large(link, reply_bytes, |inquiry| {
         let (group, peer) = (group.clone(), peer.clone());
-        // Otherwise one tenant could queue thousands of readings ahead of everybody else's.
-        let turn = (peer.role == Role::Auditor).then(|| one_at_a_time.clone().lock_owned());
-        async move {
-            let _turn = OptionFuture::from(turn).await;
-            answer(&group, &peer, inquiry).await.unwrap_or(Finding::NotYet)
-        }
+        async move { answer(&group, &peer, inquiry).await.unwrap_or(Finding::NotYet) }
     })
     .await;
     Ok(())
@@ -72,7 +73,7 @@ async fn answer(group: &Group, peer: &Peer, inquiry: Inquiry) -> Option<Finding>
         _ if peer.role == Role::Ledger => Some(Finding::Forbidden),
         Inquiry::InheritedTime { .. } if peer.role != Role::Enclave => Some(Finding::Forbidden),
         Inquiry::InheritedTime { tenant, generation } => {
-            group.incarnation()?.inherited_time(tenant, generation).map(Finding::Time)
+            judged(group)?.inherited_time(tenant, generation).map(Finding::Time)
         }
         Inquiry::History { tenant, tier, cursor, until } => {
             search(group, peer, tenant, move |store| store.history(tenant, tier, cursor, until)).await
@@ -83,13 +84,18 @@ async fn answer(group: &Group, peer: &Peer, inquiry: Inquiry) -> Option<Finding>
     }
 }
 
+/// Until its peers have agreed, a start's disk may be of another history.
+fn judged(group: &Group) -> Option<Arc<Incarnation>> {
+    group.incarnation().filter(|incarnation| incarnation.recovery.lock().has_agreed())
+}
+
 async fn search(
     group: &Group,
     peer: &Peer,
     tenant: TenantId,
     job: impl FnOnce(&Store) -> Finding + Send + 'static,
 ) -> Option<Finding> {
-    let incarnation = group.incarnation()?;
+    let incarnation = judged(group)?;
     if peer.is_barred_from(&incarnation.store.state.lock().chain(tenant)?.head) {
         return Some(Finding::Forbidden);
     }

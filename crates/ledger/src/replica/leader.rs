@@ -347,6 +347,7 @@ impl Proposer<'_> {
             volume_bytes: config.volume_bytes,
             full: self.incarnation.group_is_full(),
             has_witnesses: self.incarnation.has_witnesses(),
+            author: Some(self.incarnation.start),
             writes: mem::take(&mut round.writes),
         };
         let command = round.command.insert(Arc::new(command));

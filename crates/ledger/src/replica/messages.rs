@@ -15,7 +15,6 @@ use super::{abridged::Entries, clock::Clocks, reach::Reach};
 use crate::{
     Collection, Probe, Report,
     directory::Caller,
-    protocol::Term,
     raft::{LogId, Position, Types, Vote},
     state::VolumeId,
     witness::Place,
@@ -86,7 +85,7 @@ pub(super) enum Reply {
     Report {
         nonce: u128,
         starts: Starts,
-        report: Report<Term, Option<Position>>,
+        report: Report,
         first_retained: [u64; 2],
         addresses: Vec<Option<String>>,
     },

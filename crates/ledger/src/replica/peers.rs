@@ -27,11 +27,13 @@ use super::{
     messages::{Calls, Envelope, Health, Outcome, Refusal, Reply, Request, other_start},
 };
 use crate::{
-    Probe, Replaced, Witness,
+    Probe, Replaced, Report, Witness,
     raft::{Raft, Types, term_of},
 };
 
 const CALL_DEADLINE: Duration = Duration::from_secs(2);
+/// About a piece of a volume, or a page of anchors.
+const LARGE_REPLY_BYTES: usize = 2 << 20;
 
 impl Incarnation {
     pub fn envelope<T>(&self, body: T) -> Envelope<T> {
@@ -111,13 +113,14 @@ impl Incarnation {
     }
 
     /// What a probe is told. A start whose replacement no peer would remember ends instead.
-    fn starts_unless_forgotten(&self) -> Result<Starts, Refusal> {
+    fn report_unless_forgotten(&self) -> Result<(Starts, Report), Refusal> {
         let recovery = self.recovery.lock();
         if recovery.is_forgotten() {
             self.ended.cancel();
             return Err(Refusal::Starting);
         }
-        Ok(recovery.starts().clone())
+        // Under the lock, the report covers all that was done for the starts that these have replaced.
+        Ok((recovery.starts().clone(), self.store.report(recovery.floor())))
     }
 
     pub fn running(&self) -> Result<&Raft, Refusal> {
@@ -138,9 +141,7 @@ impl Incarnation {
     async fn answer(&self, request: Request) -> Result<Reply, Refusal> {
         Ok(match request {
             Request::Probe(Probe { nonce, .. }) => {
-                // In this order, the report covers all that was done for the starts that these have replaced.
-                let starts = self.starts_unless_forgotten()?;
-                let report = self.store.log.report();
+                let (starts, report) = self.report_unless_forgotten()?;
                 let addresses = self.group.process.directory.advertised(self.group.number);
                 Reply::Report { nonce, starts, report, first_retained: self.first_retained(), addresses }
             }
@@ -224,7 +225,11 @@ pub(super) fn admit<T>(
 }
 
 pub(super) async fn serve(group: Arc<Group>, from: Peer, link: Link) -> io::Result<()> {
-    rpc::serve(link, |envelope: Envelope<Request>| {
+    let reply_bytes = |envelope: &Envelope<Request>| match envelope.body {
+        Request::Fetch { .. } | Request::Kept(_) | Request::Logged(..) => LARGE_REPLY_BYTES,
+        _ => 0,
+    };
+    rpc::serve_large(link, reply_bytes, |envelope: Envelope<Request>| {
         let probe = if let Request::Probe(probe) = envelope.body { Some(probe) } else { None };
         let admitted = admit(&group, &from, &envelope, probe);
         async move {

@@ -1,6 +1,6 @@
 //! Runs the rounds of [`Recovery`](crate::Recovery) over the network.
 
-use std::{io, time::Duration};
+use std::{io, mem, time::Duration};
 
 use futures::future::join_all;
 use tokio::time::{Instant, sleep};
@@ -10,7 +10,7 @@ use super::{
     messages::{self, Reply, Request},
 };
 use crate::{
-    Probe,
+    Admission, Judgement, Probe,
     protocol::{Term, Tier},
 };
 
@@ -19,40 +19,89 @@ pub(super) const ASK_AGAIN: Duration = Duration::from_millis(25);
 /// How often a replica says what it is waiting for.
 const COMPLAINT_INTERVAL: Duration = Duration::from_secs(5);
 
+/// The oldest volume of each tier that is still locked.
+type FirstRetained = [u64; 2];
+
+#[derive(Debug, thiserror::Error)]
+#[error("this disk is of another history than a majority of its group")]
+pub(super) struct Outvoted;
+
 impl Incarnation {
     /// Takes both rounds of a start, however long that takes, and returns the highest vote.
-    pub async fn agree_with_peers(&self) -> Term {
-        if let Some(vote) = self.ask_peers().await {
-            return vote;
-        }
-        let mut complained = Instant::now();
+    pub async fn agree_with_peers(&self) -> Result<Term, Outvoted> {
+        let (mut complained, mut is_first) = (Instant::now(), true);
         loop {
-            if let Some(vote) = self.ask_peers().await {
-                return vote;
-            }
+            let retained = self.ask_peers().await;
+            let rivals = match self.conclude() {
+                Some(Judgement::Join(admission)) => {
+                    self.expire_as_peers_have(retained, &admission).await;
+                    return Ok(admission.vote);
+                }
+                Some(Judgement::Outvoted) => return Err(Outvoted),
+                Some(Judgement::Undecided(rivals)) => Some(rivals.map(|it| &self.group.members()[it])),
+                None if mem::take(&mut is_first) => continue,
+                None => None,
+            };
             if complained.elapsed() >= COMPLAINT_INTERVAL {
                 let group = self.group.number;
-                tracing::warn!(group, "the peers name different starts of a replica: is one running twice?");
+                match rivals {
+                    Some([one, other]) => tracing::warn!(
+                        group,
+                        "{one} and {other} have disks of different histories, and neither has a majority: \
+                         start the one with the wrong disk on an empty folder"
+                    ),
+                    None => tracing::warn!(
+                        group,
+                        "the peers name different starts of a replica: is one running twice?"
+                    ),
+                }
                 complained = Instant::now();
             }
             sleep(self.group.process.machine.jitter(ASK_AGAIN)).await;
         }
     }
 
-    /// Runs one round, until every peer has answered. Returns the highest vote if both rounds are done.
-    pub async fn ask_peers(&self) -> Option<Term> {
-        let (nonce, own) =
-            (u128::from_le_bytes(self.group.process.machine.random()), self.store.log.report());
-        self.recovery.lock().ask(nonce, own);
-        join_all(self.group.peers().map(|peer| self.ask_peer(peer))).await;
-        self.recovery.lock().conclude()
+    /// Runs a round that may lower the floor.
+    pub async fn ask_again(&self) {
+        self.ask_peers().await;
+        self.conclude();
     }
 
-    async fn ask_peer(&self, peer: usize) {
-        let mut complained = Instant::now();
+    /// Asks until every peer has answered.
+    async fn ask_peers(&self) -> Vec<(usize, FirstRetained)> {
+        let nonce = u128::from_le_bytes(self.group.process.machine.random());
+        {
+            let mut recovery = self.recovery.lock();
+            let own = self.store.report(recovery.floor());
+            recovery.ask(nonce, own);
+        }
+        join_all(self.group.peers().map(|peer| async move { (peer, self.ask_peer(peer).await) })).await
+    }
+
+    fn conclude(&self) -> Option<Judgement> {
+        let mut recovery = self.recovery.lock();
+        let judgement = recovery.conclude();
+        // Under the lock, so that no peer is told of a floor together with a log that has yet to be judged.
+        if let Some(Judgement::Join(admission)) = &judgement {
+            self.store.log.admit(admission);
+        }
+        judgement
+    }
+
+    /// A replica whose disk is too full to follow the log can still drop what has expired in its own history.
+    async fn expire_as_peers_have(&self, retained: Vec<(usize, FirstRetained)>, admission: &Admission) {
+        for (_, first) in retained.into_iter().filter(|(peer, _)| !admission.outvoted.contains(*peer)) {
+            let store = self.store.clone();
+            let expire = move |tier: Tier| store.archive.expire(tier, first[tier as usize]);
+            drop(self.store.folder.blocking(move || Tier::BOTH.into_iter().try_for_each(expire)).await);
+        }
+    }
+
+    async fn ask_peer(&self, peer: usize) -> FirstRetained {
+        let (mut complained, mut retained) = (Instant::now(), FirstRetained::default());
         let next_probe = || self.recovery.lock().probe_for(peer);
         while let Some(probe) = next_probe() {
-            let failure = self.probe(peer, probe).await.err();
+            let failure = self.probe(peer, probe).await.map(|first| retained = first).err();
             // The peer has answered, or has said which of its starts the next probe must name.
             if next_probe() != Some(probe) {
                 continue;
@@ -65,28 +114,22 @@ impl Incarnation {
             }
             sleep(self.group.process.machine.jitter(ASK_AGAIN)).await;
         }
+        retained
     }
 
-    async fn probe(&self, peer: usize, probe: Probe) -> io::Result<()> {
+    async fn probe(&self, peer: usize, probe: Probe) -> io::Result<FirstRetained> {
         let (_, (reply, _)) = self.call_any_start(&self.calls, peer, Request::Probe(probe)).await?;
         let Reply::Report { nonce, starts, report, first_retained, addresses } = reply else {
             return Err(messages::unexpected());
         };
         self.group.process.directory.learn_all(self.group.number, &addresses);
-        {
-            let mut recovery = self.recovery.lock();
-            recovery.answered(peer, nonce, &starts, report);
-            self.note_starts(&recovery);
-        }
-        // A replica whose disk is too full to follow the log can still drop what has expired.
-        let store = self.store.clone();
-        let expire = move |tier: Tier| store.archive.expire(tier, first_retained[tier as usize]);
-        drop(self.store.folder.blocking(move || Tier::BOTH.into_iter().try_for_each(expire)).await);
-        Ok(())
+        let mut recovery = self.recovery.lock();
+        recovery.answered(peer, nonce, &starts, report);
+        self.note_starts(&recovery);
+        Ok(first_retained)
     }
 
-    /// The oldest volume of each tier that is still locked.
-    pub fn first_retained(&self) -> [u64; 2] {
+    pub fn first_retained(&self) -> FirstRetained {
         Tier::BOTH.map(|tier| self.store.state.lock().catalogue(tier).retained().start)
     }
 }

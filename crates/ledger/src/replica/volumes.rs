@@ -65,7 +65,7 @@ async fn blocking(
 }
 
 async fn refill(incarnation: &Incarnation, calls: &Calls, volume: VolumeId) {
-    let leader = usize::from(incarnation.store.log.report().vote.member);
+    let leader = usize::from(incarnation.store.log.vote().member);
     let mut sources: Vec<_> =
         incarnation.group.peers().filter(|&peer| incarnation.peers.lock()[peer].health.is_some()).collect();
     sources.sort_by_key(|&peer| peer == leader);
@@ -99,8 +99,9 @@ async fn fetch(
     peer: usize,
     volume: VolumeId,
 ) -> io::Result<Vec<u8>> {
-    let mut file = Vec::new();
-    loop {
+    let records = incarnation.store.state.lock().catalogue(volume.0).bytes_in(volume.1);
+    let (mut file, most) = (Vec::new(), 2 * records.ok_or(io::ErrorKind::NotFound)? + FETCH_BYTES);
+    while file.len() as u64 <= most {
         let request = Request::Fetch { volume, offset: file.len() as u64 };
         let Reply::Piece(piece) = incarnation.call(calls, peer, request).await? else {
             return Err(unexpected());
@@ -110,4 +111,5 @@ async fn fetch(
             return Ok(file);
         }
     }
+    Err(io::Error::new(io::ErrorKind::InvalidData, "the peer's copy is far longer than its records"))
 }

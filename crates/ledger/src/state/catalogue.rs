@@ -34,6 +34,11 @@ impl Catalogue {
         self.closed.iter().chain(&self.open).map(|(_, bytes)| bytes).sum()
     }
 
+    /// The bytes of the records in a closed volume, if it is retained.
+    pub fn bytes_in(&self, number: u64) -> Option<u64> {
+        self.closed.get(number.checked_sub(self.first)? as usize).map(|(_, bytes)| *bytes)
+    }
+
     pub(super) fn add(&mut self, now: Duration, bytes: usize) {
         self.open.get_or_insert((now, 0)).1 += bytes as u64;
     }

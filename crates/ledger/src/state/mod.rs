@@ -34,7 +34,7 @@ use recent::Recent;
 use serde::{Deserialize, Deserializer, Serialize};
 
 use crate::{
-    LedgerTime, Retention, Verdict,
+    LedgerTime, Retention, StartId, Timeline, Verdict,
     protocol::{Answer, CloseId, Tier, Write},
     raft::Position,
 };
@@ -63,6 +63,9 @@ pub struct Command {
     /// Anchors may have been witnessed, so a generation ends only under a close.
     #[serde(deserialize_with = "absent_in_old_formats")]
     pub has_witnesses: bool,
+    /// The leader's start, which tells this entry from one of another history with the same term and index.
+    #[serde(deserialize_with = "absent_in_old_formats")]
+    pub author: Option<StartId>,
 }
 
 /// Reads one of the last fields, which an earlier format lacks.
@@ -95,12 +98,21 @@ pub(crate) struct Stored {
     pub revoked: BTreeSet<HostName>,
     #[serde(deserialize_with = "absent_in_old_formats")]
     closure: Closure,
+    /// Of the entries that are applied.
+    #[serde(deserialize_with = "absent_in_old_formats")]
+    pub timeline: Timeline,
 }
 
 impl Stored {
     /// The state of a new group.
     pub fn formatted() -> Self {
         Self { applied: Some(Position::default()), ..Self::default() }
+    }
+
+    pub fn note_applied(&mut self, at: Position, author: Option<StartId>) {
+        self.applied = Some(at);
+        self.timeline.push(at, || author);
+        self.timeline.abridge();
     }
 }
 
@@ -123,7 +135,11 @@ pub struct State {
 }
 
 impl From<Stored> for State {
-    fn from(stored: Stored) -> Self {
+    fn from(mut stored: Stored) -> Self {
+        // The snapshot of a new group or an old format has only its position.
+        if let Some(applied) = stored.applied {
+            stored.timeline.push(applied, || None);
+        }
         let mut state = Self { stored, ..Self::default() };
         (0..state.stored.chains.len()).for_each(|place| state.index(place));
         state

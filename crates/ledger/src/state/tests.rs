@@ -8,6 +8,7 @@ fn command(records: impl IntoIterator<Item = Record>) -> Command {
     Command {
         elapsed: Duration::ZERO,
         has_witnesses: false,
+        author: None,
         retention: Retention { anchors: Duration::from_secs(80), fences: Duration::from_secs(800) },
         volume_bytes: 1 << 20,
         full: false,

@@ -1,8 +1,4 @@
-//! A group's folder, and the checksummed frames that all of its files are made of.
-//!
-//! A frame is a little-endian `u32` length, 16 bytes of keyed BLAKE3, and that many bytes of postcard. The
-//! key binds it to its file's name, and the checksum covers its offset, so a frame in the wrong place is
-//! damage. Each file begins with a frame that holds a [`Header`].
+//! A group's folder, and the reading and replacing of whole files in it.
 
 use std::{
     fmt, io,
@@ -14,14 +10,13 @@ use std::{
 
 use keelbox_chain::Digest;
 use keelbox_machine::{File, Machine, Open, Space, is_bad_block, is_foreign_dir};
-use serde::{Deserialize, Serialize, de::DeserializeOwned};
+use serde::de::DeserializeOwned;
 use tokio_util::task::TaskTracker;
 
-/// The version of every file's format. In format 1, commands and snapshots end before the ledger's time.
-/// Before format 3, no append has a deadline. Format 3 keeps witnessed anchors in the log.
-const VERSION: u32 = 4;
-const CHECK_BYTES: usize = 16;
-const PREFIX_BYTES: usize = 4 + CHECK_BYTES;
+use super::frames::Frames;
+
+/// The most that is read of a file past its intact frames, since its length may be damaged too.
+const UNCHECKED_BYTES: u64 = 64 << 20;
 /// The piece of a file that a disk can read or not as one.
 const BLOCK_BYTES: usize = 4096;
 /// Marks a file that is still being written.
@@ -30,14 +25,6 @@ pub(crate) const UNFINISHED: &str = ".new";
 const PIECE_BYTES: usize = 512 << 10;
 /// Between two pieces the log has the disk to itself. All replicas write the same file at the same moment.
 const PIECE_PAUSE: Duration = Duration::from_millis(1);
-
-/// Its shape never changes, so that any release can tell another's files from damage.
-#[derive(Serialize, Deserialize)]
-struct Header {
-    version: u32,
-    /// Stands for the fleet, the group and its members.
-    group: Digest,
-}
 
 /// Cheap to clone. All but [`blocking`](Self::blocking) and [`close`](Self::close) may block.
 #[derive(Clone)]
@@ -116,6 +103,23 @@ impl Folder {
         Ok(names)
     }
 
+    /// Renames the folder, which must be closed, so that the next start finds none. Returns its new path.
+    pub fn set_aside(&self) -> io::Result<PathBuf> {
+        let Inner { machine, path, .. } = &*self.0;
+        let disk = path.parent().expect("a group's folder is on a disk");
+        let taken = machine.disk.list(disk)?;
+        let mut paths = (1..).map(|number| path.with_extension(format!("aside-{number}")));
+        let aside = paths.find(|it| !taken.iter().any(|name| it.ends_with(name))).expect("a name is free");
+        machine.disk.rename(path, &aside)?;
+        machine.disk.sync_dir(disk).map(|()| aside)
+    }
+
+    /// Why a replica that is alone in its group exits.
+    pub fn beyond_repair(&self, part: &str) -> io::Error {
+        let cause = format!("the {part} in {self} is damaged, and its group has no other replica");
+        io::Error::new(io::ErrorKind::Unsupported, cause)
+    }
+
     pub fn space(&self) -> io::Result<Space> {
         self.0.machine.disk.space(&self.0.path)
     }
@@ -124,10 +128,29 @@ impl Folder {
         self.0.machine.disk.open(&self.0.path.join(name), how)
     }
 
-    /// A whole file.
+    /// A whole file, unless it goes on far past its intact frames.
     pub fn read(&self, name: &str) -> io::Result<Vec<u8>> {
-        let file = self.open(name, Open::Existing)?;
-        read_range(&*file, 0, file.size()?)
+        let (file, size) = self.open_to_read(name)?;
+        read_range(&*file, 0, size)
+    }
+
+    /// The value in a file that holds only one.
+    pub fn read_value<T: DeserializeOwned>(&self, name: &str) -> io::Result<T> {
+        let (frames, file) = (self.frames(name), self.read(name)?);
+        let start = frames.check_header(&file)?;
+        Ok(frames.take(&file[start..], start as u64)?.0)
+    }
+
+    /// A file, and how much of it is worth reading.
+    fn open_to_read(&self, name: &str) -> io::Result<(Arc<dyn File>, u64)> {
+        let (file, frames, mut intact) = (self.open(name, Open::Existing)?, self.frames(name), 0);
+        let size = file.size()?;
+        while intact + UNCHECKED_BYTES < size
+            && let Some(frame) = frames.intact_in(&*file, intact)?
+        {
+            intact += frame;
+        }
+        Ok((file, size.min(intact + UNCHECKED_BYTES)))
     }
 
     /// A file as far as its first bad block, and whether that is all of it.
@@ -140,8 +163,7 @@ impl Folder {
         }
         let mut good = Vec::new();
         let mut read = || -> io::Result<()> {
-            let file = self.open(name, Open::Existing)?;
-            let size = file.size()?;
+            let (file, size) = self.open_to_read(name)?;
             for from in (0..size).step_by(BLOCK_BYTES) {
                 good.extend(read_range(&*file, from, size.min(from + BLOCK_BYTES as u64))?);
             }
@@ -183,8 +205,7 @@ impl Folder {
     }
 
     pub fn frames(&self, name: &str) -> Frames {
-        let key = blake3::derive_key("keelbox ledger file v1", name.as_bytes());
-        Frames { key, group: self.0.group, path: self.0.path.join(name) }
+        Frames::new(name, self.0.group, self.0.path.join(name))
     }
 }
 
@@ -201,90 +222,6 @@ pub(super) fn number_in(name: &str, kind: &str) -> Option<u64> {
 
 pub(super) fn numbered(kind: &str, number: u64) -> String {
     format!("{kind}-{number:010}")
-}
-
-/// Writes and reads the frames of one file. Reading fails with `InvalidData` on damage, and with `Unsupported`
-/// on an intact file that this replica must leave alone.
-pub(crate) struct Frames {
-    key: [u8; 32],
-    group: Digest,
-    path: PathBuf,
-}
-
-impl Frames {
-    /// The first bytes of a new file.
-    pub fn header(&self) -> Vec<u8> {
-        let mut bytes = Vec::new();
-        self.push(&mut bytes, 0, &Header { version: VERSION, group: self.group });
-        bytes
-    }
-
-    /// Checks a file's first bytes, and returns the offset of its next frame.
-    pub fn check_header(&self, bytes: &[u8]) -> io::Result<usize> {
-        let (header, end) = self.take::<Header>(bytes, 0)?;
-        if !(1..=VERSION).contains(&header.version) {
-            return Err(
-                self.refusal(&format!("has format {}, which this release does not know", header.version))
-            );
-        }
-        if header.group != self.group {
-            return Err(self.refusal("belongs to another ledger, or to a group with other members"));
-        }
-        Ok(end)
-    }
-
-    /// Adds a frame to `bytes`, whose first byte goes at `base` in the file.
-    pub fn push(&self, bytes: &mut Vec<u8>, base: u64, value: &impl Serialize) {
-        let start = bytes.len();
-        bytes.resize(start + PREFIX_BYTES, 0);
-        postcard::to_io(value, &mut *bytes).expect("a frame serialises");
-        let (prefix, body) = bytes[start..].split_at_mut(PREFIX_BYTES);
-        prefix[..4]
-            .copy_from_slice(&u32::try_from(body.len()).expect("a frame is under 4 GiB").to_le_bytes());
-        prefix[4..].copy_from_slice(&self.check(base + start as u64, body));
-    }
-
-    /// Reads the frame at the start of `bytes`, which lie at `offset` in the file, and returns its size too.
-    pub fn take<T: DeserializeOwned>(&self, bytes: &[u8], offset: u64) -> io::Result<(T, usize)> {
-        let body = self.body(bytes, offset).ok_or_else(|| {
-            io::Error::new(
-                io::ErrorKind::InvalidData,
-                format!("{} is damaged at byte {offset}", self.path.display()),
-            )
-        })?;
-        let value =
-            postcard::from_bytes(body).map_err(|error| self.refusal(&format!("cannot be read: {error}")))?;
-        Ok((value, PREFIX_BYTES + body.len()))
-    }
-
-    /// The size of the frame at the start of `bytes`, if it is intact.
-    pub fn intact(&self, bytes: &[u8], offset: u64) -> Option<usize> {
-        self.body(bytes, offset).map(|body| PREFIX_BYTES + body.len())
-    }
-
-    /// Whether an intact frame follows the bad one at the start of `bytes`.
-    pub fn intact_after(&self, bytes: &[u8], offset: u64) -> bool {
-        let Some(next) = bytes.first_chunk().map(|size| PREFIX_BYTES + u32::from_le_bytes(*size) as usize)
-        else {
-            return false;
-        };
-        bytes.get(next..).is_some_and(|rest| self.intact(rest, offset + next as u64).is_some())
-    }
-
-    fn body<'a>(&self, bytes: &'a [u8], offset: u64) -> Option<&'a [u8]> {
-        let size = u32::from_le_bytes(*bytes.first_chunk()?) as usize;
-        let body = bytes.get(PREFIX_BYTES..)?.get(..size)?;
-        (bytes[4..PREFIX_BYTES] == self.check(offset, body)).then_some(body)
-    }
-
-    fn check(&self, offset: u64, body: &[u8]) -> [u8; CHECK_BYTES] {
-        let hash = blake3::Hasher::new_keyed(&self.key).update(body).update(&offset.to_le_bytes()).finalize();
-        *hash.as_bytes().first_chunk().expect("a hash has 32 bytes")
-    }
-
-    fn refusal(&self, cause: &str) -> io::Error {
-        io::Error::new(io::ErrorKind::Unsupported, format!("{} {cause}", self.path.display()))
-    }
 }
 
 /// Whether reading failed because the bytes are gone or bad, rather than for a cause that may pass.

@@ -27,7 +27,7 @@ use super::{
     segments::{Change, Frame, Segments},
 };
 use crate::{
-    Report,
+    Admission, Report, Timeline,
     protocol::Term,
     raft::{Encoded, Entry, LogId, Position, Types, Vote, leader_of, term_of},
 };
@@ -58,6 +58,9 @@ struct Memory {
     entries: VecDeque<Entry>,
     /// The last entry that is synced.
     durable: Option<Position>,
+    /// The last entry that is known to be committed, and whether the next frame has to say so. It costs no sync.
+    committed: Option<Position>,
+    has_committed_more: bool,
     unsynced: Vec<Change>,
     waiting: Vec<Synced>,
     /// A snapshot covers the log up to here.
@@ -80,7 +83,11 @@ impl Memory {
 
     fn apply(&mut self, change: &Change) {
         match change {
-            Change::Truncate(index) => self.entries.truncate(self.before(*index)),
+            Change::Truncate(index) => {
+                self.entries.truncate(self.before(*index));
+                self.committed.take_if(|committed| committed.index >= *index);
+            }
+            Change::Committed(at) => self.committed = Some(*at),
             Change::Follows(_) | Change::MoreAnchors(_) | Change::AllAnchors(_) => {}
             Change::Append(at, command) => {
                 // Entries that do not follow on were written after a snapshot had replaced the log.
@@ -128,7 +135,14 @@ impl Memory {
         self.entries.drain(..self.before(through.index + 1)).collect()
     }
 
+    fn note_committed(&mut self, at: Option<Position>) {
+        self.has_committed_more |= at > self.committed;
+        self.committed = self.committed.max(at);
+    }
+
     fn frame(&mut self) -> Frame {
+        let is_news = mem::take(&mut self.has_committed_more);
+        self.unsynced.extend(self.committed.filter(|_| is_news).map(Change::Committed));
         Frame { vote: self.vote, elected: self.elected, changes: mem::take(&mut self.unsynced) }
     }
 }
@@ -168,9 +182,7 @@ impl Log {
         }
         let continues = memory.continues(base);
         if !continues && alone && Some(last_known) > base {
-            let cause =
-                format!("the snapshot in {folder} is old or damaged, and its group has no other replica");
-            return Err(io::Error::new(io::ErrorKind::Unsupported, cause));
+            return Err(folder.beyond_repair("snapshot"));
         }
         let mut written = segments.repair(repair);
         if !continues {
@@ -191,11 +203,42 @@ impl Log {
         Ok((Self(Arc::new(Shared { folder, memory, segments, overlap, syncs })), anchors))
     }
 
-    /// What this replica tells a peer that is starting. It counts what is not synced yet, since a leader
-    /// sends entries before it has synced them.
-    pub fn report(&self) -> Report<Term, Option<Position>> {
-        let memory = self.0.memory.lock();
-        Report { vote: memory.vote, last_log: memory.last() }
+    /// What this replica tells a peer that is starting, given the timeline of what it has `applied`. It counts what is
+    /// not synced yet, since a leader sends entries before it has synced them.
+    pub(super) fn report(&self, applied: &Timeline, floor: Option<Position>) -> Report {
+        let (memory, mut timeline) = (self.0.memory.lock(), applied.clone());
+        for entry in memory.entries.range(memory.before(applied.end())..) {
+            timeline.push(entry.log_id.into(), || command_of(entry)?.command().ok()?.author);
+        }
+        let noted = memory.committed.filter(|&at| timeline.position(at.index) == Some(at));
+        let committed = applied.end().max(noted.map_or(0, |at| at.index + 1));
+        Report { vote: memory.vote, timeline, committed, floor }
+    }
+
+    pub fn vote(&self) -> Term {
+        self.0.memory.lock().vote
+    }
+
+    pub fn last(&self) -> Option<Position> {
+        self.0.memory.lock().last()
+    }
+
+    pub(super) fn note_committed(&self, at: Position) {
+        self.0.memory.lock().note_committed(Some(at));
+    }
+
+    /// Makes the entries those that a start is admitted with. The next sync makes that durable.
+    pub fn admit(&self, &Admission { end, committed, .. }: &Admission) {
+        let mut memory = self.0.memory.lock();
+        if memory.before(end) < memory.entries.len() {
+            memory.record(Change::Truncate(end));
+        }
+        let last = memory.entries.range(..memory.before(committed)).next_back().map(|it| it.log_id.into());
+        memory.note_committed(last);
+    }
+
+    pub(super) async fn sync(&self) -> io::Result<()> {
+        self.change_and_sync(|_| ()).await
     }
 
     pub fn durable(&self) -> Option<Position> {

@@ -1,10 +1,13 @@
 //! One group's files on one replica: the log, the snapshot, the witnessed anchors and the volumes of locked history.
 //!
 //! Whatever is missing or damaged is treated as never written. That makes the disk an old one, which a replica
-//! expects at every start. Only files of another ledger or a later release are refused.
+//! expects at every start. Files of another ledger or a later release are refused, and so is any damage to the log or
+//! snapshot of a replica that is alone in its group.
 
 mod archive;
+mod extent;
 mod folder;
+mod frames;
 mod log;
 mod segments;
 mod snapshot;
@@ -29,7 +32,7 @@ pub(crate) use witnessed::Witnessed;
 
 use self::snapshot::Saved;
 use crate::{
-    Witness,
+    Position, Report, Witness,
     dial::Dial,
     state::{State, Stored},
 };
@@ -80,7 +83,7 @@ impl Store {
         syncs: Histogram,
     ) -> io::Result<Arc<Self>> {
         let names = folder.prepare()?;
-        let (saved, stored) = Saved::read(&folder)?.unzip();
+        let (saved, stored) = Saved::read(&folder, members == 1)?.unzip();
         let base = saved.as_ref().map(|saved| saved.applied);
         let (log, mut anchors) =
             Log::open(&folder, &names, base, members == 1, volume_bytes / SEGMENT_DIVISOR, syncs)?;
@@ -104,6 +107,11 @@ impl Store {
             members,
             volume_bytes,
         }))
+    }
+
+    /// What this replica tells a peer that is starting.
+    pub fn report(&self, floor: Option<Position>) -> Report {
+        self.log.report(&self.state.lock().stored.timeline, floor)
     }
 
     /// The witness as the disk has left it, and its files.

@@ -13,7 +13,11 @@ use keelbox_chain::Record;
 use keelbox_machine::{Open, Overlap};
 use serde::{Deserialize, Serialize};
 
-use super::folder::{Folder, Frames, is_lost, number_in, numbered};
+use super::{
+    extent::Extent,
+    folder::{Folder, is_lost, number_in, numbered},
+    frames::Frames,
+};
 use crate::{
     protocol::Term,
     raft::{Encoded, Position},
@@ -45,6 +49,8 @@ pub(super) enum Change {
     MoreAnchors(Vec<Record>),
     /// All that it keeps, in place of those written before.
     AllAnchors(Vec<Record>),
+    /// The log is committed as far as this entry. Formats before 5 have none.
+    Committed(Position),
 }
 
 impl Frame {
@@ -56,6 +62,7 @@ impl Frame {
 
 pub(super) struct Segments {
     folder: Folder,
+    alone: bool,
     segment_bytes: u64,
     /// Each file's number, and the highest index in it. Each has at least one frame.
     files: VecDeque<(u64, u64)>,
@@ -92,7 +99,8 @@ impl Segments {
         mut replay: impl FnMut(&Frame) -> bool,
     ) -> io::Result<(Self, Repair)> {
         let numbers: Vec<_> = names.iter().filter_map(|name| number_in(name, KIND)).collect();
-        let mut segments = Self { folder: folder.clone(), segment_bytes, files: VecDeque::new(), tail: None };
+        let mut segments =
+            Self { folder: folder.clone(), alone, segment_bytes, files: VecDeque::new(), tail: None };
         let (mut unsure, mut damaged) = (VecDeque::new(), false);
         for (read, &number) in numbers.iter().enumerate() {
             if number != numbers[0] + read as u64 {
@@ -106,8 +114,8 @@ impl Segments {
             let Scan { ends, last_index, has_gap } = scan(&file.frames, &bytes, follows)?;
             let end = *ends.last().expect("it starts with zero");
             let whole = is_readable && end == bytes.len() && end > 0;
-            let next = if end > 0 { Some(end) } else { file.frames.intact(&bytes, 0) };
-            let torn_inside = next.is_some_and(|next| file.frames.intact_after(&bytes[next..], next as u64));
+            // The first frame is written together with the header.
+            let torn_inside = file.frames.has_any_after::<Frame>(&bytes, end.max(file.frames.header().len()));
             damaged = !whole && (!is_readable || has_gap || torn_inside || read + 1 < numbers.len());
             for frame in ends.windows(2).rev().take(Overlap::MAX_APPENDS).rev() {
                 unsure.push_back((number, frame[0] as u64, bytes[frame[0]..frame[1]].to_vec()));
@@ -122,9 +130,8 @@ impl Segments {
                 break;
             }
         }
-        if damaged && alone {
-            let cause = format!("the log in {folder} is damaged, and its group has no other replica");
-            return Err(io::Error::new(io::ErrorKind::Unsupported, cause));
+        if alone && (damaged || segments.extent() < Extent::read(folder)?) {
+            return Err(folder.beyond_repair(KIND));
         } else if damaged {
             tracing::warn!(%folder, "the log is damaged; its later part will come from the other replicas");
         }
@@ -149,6 +156,11 @@ impl Segments {
             file.sync()?;
         }
         Ok(())
+    }
+
+    fn extent(&self) -> Extent {
+        let end = self.files.back().zip(self.tail.as_ref());
+        end.map(|(&(file, _), tail)| Extent { file, bytes: tail.size }).unwrap_or_default()
     }
 
     fn tail(&self, number: u64) -> Tail {
@@ -180,8 +192,14 @@ impl Segments {
         tail.size = end;
         let (_, last_index) = self.files.back_mut().expect("the tail is listed");
         *last_index = frame.last_index().max(*last_index);
-        let new_in = is_new.then(|| self.folder.clone());
-        Ok(move || file.sync().and_then(|()| new_in.map_or(Ok(()), |folder| folder.sync())))
+        let (folder, extent) = (self.folder.clone(), self.alone.then(|| self.extent()));
+        Ok(move || {
+            file.sync()?;
+            if is_new {
+                folder.sync()?;
+            }
+            extent.map_or(Ok(()), |extent| extent.write(&folder))
+        })
     }
 
     /// Forgets the oldest files, as far as they hold nothing past `index`, and returns their names in order.

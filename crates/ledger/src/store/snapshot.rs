@@ -33,10 +33,7 @@ impl Saved {
     }
 
     pub fn write(&self, folder: &Folder) -> io::Result<()> {
-        let frames = folder.frames(NAME);
-        let mut file = frames.header();
-        frames.push(&mut file, 0, &self.bytes);
-        folder.replace(NAME, &file)
+        folder.replace(NAME, &folder.frames(NAME).file_of(&self.bytes))
     }
 
     /// Passes if there is no snapshot, or it is damaged.
@@ -47,14 +44,12 @@ impl Saved {
         }
     }
 
-    /// `None` if there is none, or it is damaged.
-    pub fn read(folder: &Folder) -> io::Result<Option<(Self, Stored)>> {
-        let read = || {
-            let (frames, file) = (folder.frames(NAME), folder.read(NAME)?);
-            let start = frames.check_header(&file)?;
-            Self::decode(frames.take(&file[start..], start as u64)?.0)
-        };
-        match read() {
+    /// `None` if there is none, or it is damaged and this replica is not `alone` in its group.
+    pub fn read(folder: &Folder, alone: bool) -> io::Result<Option<(Self, Stored)>> {
+        match folder.read_value(NAME).and_then(Self::decode) {
+            Err(error) if is_lost(&error) && alone && error.kind() != io::ErrorKind::NotFound => {
+                Err(folder.beyond_repair(NAME))
+            }
             Err(error) if is_lost(&error) => {
                 tracing::warn!(%folder, %error, "there is no usable snapshot; one must come from another replica");
                 Ok(None)

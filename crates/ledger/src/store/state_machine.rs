@@ -74,7 +74,8 @@ impl StateMachine {
         state.now = self.store.dial.read().latest;
         let (answers, closed) = command.as_ref().map(|command| state.apply(command)).unwrap_or_default();
         changes.append(&mut state.take_changes());
-        state.stored.applied = Some(entry.log_id.into());
+        state.stored.note_applied(entry.log_id.into(), command.and_then(|it| it.author));
+        self.store.log.note_committed(entry.log_id.into());
         // A snapshot is smallest just after a volume of anchors has closed, and is worth writing once the log
         // is well larger than it.
         let volume_bytes = self.store.volume_bytes;
@@ -180,6 +181,8 @@ impl Store {
             let store = self.clone();
             match chore {
                 Chore::Volume(id, runs) => {
+                    // A disk that has a volume must know its entries to be committed, or it could join another history.
+                    self.log.sync().await?;
                     self.folder.blocking(move || store.archive.write(id, &runs)).await?
                 }
                 Chore::Snapshot(stored) => {

@@ -1,3 +1,4 @@
+mod alone;
 mod bad_disks;
 mod interleaved;
 mod overlap;
@@ -19,18 +20,20 @@ use openraft::{
 
 use super::*;
 use crate::{
-    LedgerTime, Retention, Writer,
+    LedgerTime, Retention, StartId, Timeline, Writer,
     protocol::{CloseId, Finding, Term, Tier, Write},
     raft::{Encoded, Entry, Position, Types},
     state::Command,
 };
 
-const GOLDEN: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/golden/v4");
+const GOLDEN: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/golden/v5");
+const GOLDEN_V4: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/golden/v4");
 const GOLDEN_V3: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/golden/v3");
 const GOLDEN_V2: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/golden/v2");
 const GOLDEN_V1: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/golden/v1");
 const GOLDEN_MILLIS: u64 = 1_800_000_000_000;
 const TERM: Term = Term { number: 3, member: 1 };
+const AUTHOR: Option<StartId> = Some(StartId([5; 8]));
 const VOLUME_BYTES: u64 = 2048;
 
 fn folder(disk: &MemoryDisk) -> Folder {
@@ -108,11 +111,9 @@ async fn a_power_cut_at_any_step_keeps_all_that_was_synced() {
         disk.stop_after(steps);
         let allowed = work(&store).await;
         for loss in [Loss::All, Loss::Random, Loss::Random] {
-            let report = open(&disk.copy_after_power_cut(loss)).unwrap().log.report();
-            assert!(
-                allowed.contains(&(report.vote, report.last_log.unwrap())),
-                "{report:?} after {steps} steps"
-            );
+            let log = open(&disk.copy_after_power_cut(loss)).unwrap().log.clone();
+            let left = (log.vote(), log.last().unwrap());
+            assert!(allowed.contains(&left), "{left:?} after {steps} steps");
         }
         if !disk.has_stopped() {
             assert!(steps > 100 && disk.files(Path::new("/disk")).len() <= 7, "old segments are removed");
@@ -251,6 +252,7 @@ async fn the_golden_files_open_whole() {
     check_golden(GOLDEN_V1, [0, 0]).await;
     check_golden(GOLDEN_V2, [GOLDEN_MILLIS + 6, GOLDEN_MILLIS + 9]).await;
     check_golden(GOLDEN_V3, [GOLDEN_MILLIS + 6, GOLDEN_MILLIS + 9]).await;
+    check_golden(GOLDEN_V4, [GOLDEN_MILLIS + 6, GOLDEN_MILLIS + 9]).await;
     check_golden(GOLDEN, [GOLDEN_MILLIS + 6, GOLDEN_MILLIS + 9]).await;
 }
 
@@ -258,15 +260,22 @@ async fn the_golden_files_open_whole() {
 async fn check_golden(files: &str, millis: [u64; 2]) {
     let store = open(&disk_with(files)).unwrap();
     assert_eq!(store.state.lock().stored.time.as_millis(), millis[0]);
-    let has_witnesses = [GOLDEN_V3, GOLDEN].contains(&files);
+    let has_witnesses = [GOLDEN_V3, GOLDEN_V4, GOLDEN].contains(&files);
     assert_eq!(store.state.lock().closure().is_in_force(), has_witnesses);
     let witnessed: Vec<_> = store.take_witness().0.kept().map(Record::slot).collect();
     assert_eq!(witnessed, if has_witnesses { vec![Slot(34), Slot(35)] } else { vec![] });
-    assert_eq!(store.log.report().vote, TERM);
+    assert_eq!(store.log.vote(), TERM);
     assert_eq!(
         positions(&store).await,
         (7..=9).map(|index| Position { term: TERM, index }).collect::<Vec<_>>()
     );
+    let (first, author, committed) = if files == GOLDEN { (1, AUTHOR, 9) } else { (6, None, 7) };
+    let mut timeline = Timeline::default();
+    if files == GOLDEN {
+        timeline.push(Position::default(), || None);
+    }
+    (first..=9).for_each(|index| timeline.push(Position { term: TERM, index }, || author));
+    assert_eq!(store.report(None), Report { vote: TERM, timeline, committed, floor: None });
     let chains = chains(&store).await;
     assert_eq!(chains.iter().map(|(head, _)| head.slot()).collect::<Vec<_>>(), [Slot(33); 2]);
     for (head, records) in &chains {
@@ -328,6 +337,8 @@ async fn write_the_golden_files() {
         // If this one were taken, the next command's fence would lose its slot.
         let passed = LedgerTime::from_millis(GOLDEN_MILLIS);
         writes.extend((index == 8).then(|| Write::AppendBy(a.clone().anchor(), passed)));
+        // Nobody has had this name, so the creation is rejected.
+        writes.extend((index == 8).then(|| Write::Create(create("c").head.fence, Some(a.head.tenant()))));
         writes.extend((index == 9).then(|| Write::Bar(a.head.tenant(), a.head.generation())));
         writes.push(Write::SetDraining("host".parse().unwrap(), true));
         writes
@@ -341,15 +352,17 @@ async fn write_the_golden_files() {
             writes,
             time,
             has_witnesses: true,
+            author: AUTHOR,
         };
         append(&store, entry(TERM, index, postcard::to_stdvec(&command).unwrap())).await.unwrap();
         if index <= 6 {
             let mut state = store.state.lock();
             state.apply(&command).1.iter().for_each(|(id, runs)| store.archive.write(*id, runs).unwrap());
-            state.stored.applied = Some(Position { term: TERM, index });
+            state.stored.note_applied(Position { term: TERM, index }, AUTHOR);
             store.save(Saved::of(&state.stored)).unwrap();
         }
     }
+    store.log.note_committed(Position { term: TERM, index: 8 });
     append(&store, entry(TERM, 10, Bytes::new())).await.unwrap();
     store.log.clone().truncate_after(Some(Position { term: TERM, index: 9 }.into())).await.unwrap();
     let mut keeper = witnessed::Keeper::of(&store);

@@ -113,12 +113,11 @@ pub(super) fn read(
     let mut trailer = [0; TRAILER_BYTES as usize];
     file.read_at(&mut trailer, end)?;
     let index_offset = u64::from_le_bytes(trailer);
-    let index = read_range(&*file, index_offset, end)?;
     // A file that was cut short may end in bytes that point at some other frame.
-    if frames.intact(&index, index_offset) != Some(index.len()) {
+    if frames.intact_in(&*file, index_offset)?.is_none_or(|size| index_offset + size != end) {
         return Err(damaged(id));
     }
-    let (index, _) = frames.take::<Index>(&index, index_offset)?;
+    let (index, _) = frames.take::<Index>(&read_range(&*file, index_offset, end)?, index_offset)?;
     frames.check_header(&read_range(&*file, 0, index.first().ok_or_else(|| damaged(id))?.1)?)?;
 
     let (from, to, most) = match wanted {

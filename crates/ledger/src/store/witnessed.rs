@@ -22,7 +22,8 @@ use prometheus_client::metrics::histogram::Histogram;
 use tokio::{sync::oneshot, time::Instant};
 
 use super::{
-    folder::{Folder, Frames, is_lost, number_in, numbered},
+    folder::{Folder, is_lost, number_in, numbered},
+    frames::Frames,
     segments::AHEAD_BYTES,
 };
 use crate::{Witness, witness::place};

@@ -70,7 +70,7 @@ async fn a_disk_that_takes_no_writes_opens_and_reports_but_acknowledges_nothing(
     append(&open(&disk).unwrap(), entry(TERM, 1, vec![7; 20])).await.unwrap();
     disk.set_faults(Faults { write: 1.0, ..Faults::default() });
     let store = open(&disk).unwrap();
-    assert_eq!(store.log.report().last_log, Some(Position { term: TERM, index: 1 }));
+    assert_eq!(store.log.last(), Some(Position { term: TERM, index: 1 }));
     disk.set_faults(Faults::default());
     store.log.adopt(TERM).await.expect_err("what it read is not known to be durable");
 }

@@ -1,0 +1,141 @@
+//! What a starting replica makes of its group's logs, its own among them. No I/O.
+//!
+//! Raft is safe only among logs of one history. After a whole group has gone back and run there are two, and a disk of
+//! either may turn up at any start. So no log enters Raft until it has been compared with every peer's:
+//!
+//! - Two logs are **rivals** if they differ in entries that both know to be committed, or use one term for different
+//!   entries. The one that a majority contradicts is outvoted. With no majority either way, nobody starts.
+//! - While a majority runs, it accounts for every committed entry. So a starting replica keeps no others, and is
+//!   outvoted if it knows one of those to be committed. Its terms could be ones that the majority has yet to use.
+//! - An entry is dropped if a different one is committed in its place, however high its term.
+//! - A minority that runs has been judged without these logs. It leads no term that they continue, and nobody starts
+//!   while it could win with entries that it should have dropped.
+//!
+//! None of these drops an entry that one history has committed, unless a majority is of another.
+
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    Timeline,
+    protocol::{Members, Term},
+    raft::Position,
+};
+
+/// What a replica has promised and holds. A running replica reports what it has accepted, synced or not.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Report {
+    pub vote: Term,
+    pub timeline: Timeline,
+    /// The entries before this index are known to be committed.
+    pub committed: u64,
+    /// `None` while it is starting, or if its whole group was empty.
+    pub floor: Option<Position>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Judgement {
+    Join(Admission),
+    /// This disk is of another history than a majority's. The replica sets its files aside, and starts again.
+    Outvoted,
+    /// These members have rival logs, and no majority is on either side. The replica asks again.
+    Undecided([usize; 2]),
+}
+
+/// The conditions on which a replica starts Raft.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Admission {
+    pub vote: Term,
+    /// It drops its entries from this index on.
+    pub end: u64,
+    /// It notes that those before this index are committed, no later than it adopts the vote.
+    pub committed: u64,
+    pub floor: Option<Position>,
+    /// The peers whose word counts for nothing.
+    pub outvoted: Members,
+}
+
+/// Judges for `me`. Each report comes with its member's position.
+pub(crate) fn judge(me: usize, members: usize, mut reports: Vec<(usize, Report)>) -> Judgement {
+    let is_majority = |count: usize| 2 * count > members;
+    let mut vote = reports.iter().map(|(_, it)| it.vote).max().unwrap_or_default();
+    note_unheard_commits(&mut reports, is_majority);
+
+    let running: Vec<_> = reports.iter().map(|(_, it)| it).filter(|it| it.floor.is_some()).cloned().collect();
+    let most_run = is_majority(running.len());
+    if most_run {
+        for (_, starting) in reports.iter_mut().filter(|(_, it)| it.floor.is_none()) {
+            let accounted = running.iter().map(|it| it.accounts_for(&starting.timeline)).max();
+            starting.timeline.truncate(accounted.unwrap_or_default());
+        }
+    }
+
+    let outvotes = |winner: &Report, loser: &Report| {
+        let fork = winner.timeline.shared(&loser.timeline);
+        let agreeing = reports.iter().filter(|(_, it)| it.timeline.shared(&winner.timeline) > fork);
+        winner.is_rival_of(loser) && is_majority(agreeing.count())
+    };
+    let is_outvoted = |it: &Report| {
+        it.committed > it.timeline.end() || reports.iter().any(|(_, other)| outvotes(other, it))
+    };
+    let outvoted: Members =
+        reports.iter().filter(|(_, it)| is_outvoted(it)).map(|(member, _)| *member).collect();
+    reports.retain(|(member, _)| !outvoted.contains(*member));
+    let Some((_, own)) = reports.iter().find(|(member, _)| *member == me) else { return Judgement::Outvoted };
+    for (one, report) in &reports {
+        if let Some((other, _)) = reports.iter().find(|(_, it)| it.is_rival_of(report)) {
+            return Judgement::Undecided([*one, *other]);
+        }
+    }
+
+    let displacer = |report: &Report| {
+        let forks =
+            reports.iter().map(|(member, it)| (it.timeline.shared(&report.timeline), it.committed, *member));
+        forks.filter(|(fork, committed, _)| fork < committed).map(|(fork, _, member)| (fork, member)).min()
+    };
+    let kept = |report: &Report| displacer(report).map_or(report.timeline.end(), |(fork, _)| fork);
+    let floor = reports.iter().filter_map(|(_, it)| it.timeline.position(kept(it).checked_sub(1)?)).max();
+    for (member, running) in reports.iter().filter(|(_, it)| it.floor.is_some()) {
+        let last = running.timeline.last();
+        if let Some((_, other)) = displacer(running).filter(|_| last > floor) {
+            return Judgement::Undecided([*member, other]);
+        }
+        let may_lead = usize::from(vote.member) == *member && running.vote == vote;
+        if may_lead && !most_run && last < floor && floor.is_some_and(|floor| floor.term == vote) {
+            vote.number += 1;
+        }
+    }
+    Judgement::Join(Admission { vote, end: kept(own), committed: own.committed, floor, outvoted })
+}
+
+/// A replica hears of a commit a little later, so its last ones are on no disk when a group stops. But a log is
+/// committed if a majority had synced it, in the term of its last entry. A starting replica's log is synced.
+fn note_unheard_commits(reports: &mut [(usize, Report)], is_majority: impl Fn(usize) -> bool) {
+    let is_current =
+        |it: &Report| it.floor.is_none() && it.timeline.last().is_some_and(|at| at.term == it.vote);
+    let current: Vec<_> = reports.iter().map(|(_, it)| it).filter(|it| is_current(it)).cloned().collect();
+    for log in &current {
+        let holds =
+            |it: &Report| it.vote == log.vote && it.timeline.shared(&log.timeline) == log.timeline.end();
+        if is_majority(current.iter().filter(|it| holds(it)).count()) {
+            for (_, holder) in reports.iter_mut().filter(|(_, it)| is_current(it) && holds(it)) {
+                holder.committed = holder.committed.max(log.timeline.end());
+            }
+        }
+    }
+}
+
+impl Report {
+    fn is_rival_of(&self, other: &Self) -> bool {
+        self.timeline.shared(&other.timeline) < self.committed.min(other.committed)
+            || self.timeline.reuses_a_term_of(&other.timeline)
+    }
+
+    /// The end of those entries of `log` that this running replica holds, or may have held before it lost its disk.
+    fn accounts_for(&self, log: &Timeline) -> u64 {
+        let floor = self.floor.filter(|&floor| self.timeline.last() < Some(floor));
+        self.timeline.shared(log).max(floor.map_or(0, |floor| log.end_within(floor)))
+    }
+}
+
+#[cfg(test)]
+mod tests;
