@@ -13,6 +13,10 @@ pub type Stream = Box<dyn Io>;
 pub trait Net: Send + Sync + 'static {
     fn listen<'a>(&'a self, address: &'a str) -> BoxFuture<'a, io::Result<Box<dyn Listener>>>;
     fn connect<'a>(&'a self, address: &'a str) -> BoxFuture<'a, io::Result<Stream>>;
+    /// The addresses that this one stands for, each fit for [`Self::connect`].
+    fn resolve<'a>(&'a self, address: &'a str) -> BoxFuture<'a, io::Result<Vec<String>>> {
+        Box::pin(async move { Ok(vec![address.to_owned()]) })
+    }
 }
 
 pub trait Listener: Send + Sync + 'static {

@@ -80,6 +80,10 @@ const LINK_RETRANSMISSION: Duration = Duration::from_millis(20);
 const CLIENT_RETRANSMISSION: Duration = Duration::from_millis(50);
 
 impl Net for Os {
+    fn resolve<'a>(&'a self, address: &'a str) -> BoxFuture<'a, io::Result<Vec<String>>> {
+        async move { Ok(resolve(address).await?.iter().map(ToString::to_string).collect()) }.boxed()
+    }
+
     fn listen<'a>(&'a self, address: &'a str) -> BoxFuture<'a, io::Result<Box<dyn Listener>>> {
         async move {
             let address = *resolve(address).await?.first().ok_or(io::ErrorKind::NotFound)?;

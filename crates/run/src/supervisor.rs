@@ -6,7 +6,7 @@ use crate::sandbox::{CannotRun, Ends, Event, Plan, Sandbox, Wiring, killed_by};
 use crate::terminal::Terminal;
 use crate::volume::{Device, Login, Lost, Preview, Volume};
 use anyhow::{Context, Result, anyhow};
-use futures::{FutureExt, Stream, StreamExt, future::OptionFuture, stream};
+use futures::{Stream, StreamExt, channel::mpsc, future::OptionFuture, stream};
 use rustix::process::{self, Signal};
 use rustix::stdio::{stderr, stdout};
 use std::fmt::Display;
@@ -67,8 +67,10 @@ pub fn run(args: &Args, Prepared { login, plan, sandbox, ends }: Prepared) -> Re
         }
         let Ends { fuse, processes, syncer, dropper, sync_calls, listeners, streams } = ends;
         let device = Device::new(fuse, processes, dropper).context("cannot mount a volume")?;
-        let volume = Volume::open(login, &args.volume).await;
-        let volume = volume.map_err(|why| cannot_open(args, why))?;
+        let volume = match Volume::open(login, &args.volume).await {
+            Err(why) if !why.is_end_of_session() => return Err(cannot_open(args, why)),
+            opened => opened?,
+        };
         volume.serve(device, syncer, sync_calls).context("cannot serve the volume")?;
         // Without it, large files are only read more slowly.
         let _ = sandbox.volume_device().and_then(crate::volume::widen_read_ahead);
@@ -76,12 +78,17 @@ pub fn run(args: &Args, Prepared { login, plan, sandbox, ends }: Prepared) -> Re
         let (sandbox, gate) = (Arc::new(sandbox), Gate::new(volume.clone()));
         let ports = Ports::new(gate.clone(), sandbox.clone());
         let (signals, terminal) = (signals()?, Terminal::take(plan.wiring.interactive, &streams)?);
+        let streams = gate::insulate(streams)?;
         sandbox.proceed()?;
         published.into_iter().try_for_each(|(listener, port)| ports.publish(listener, port))?;
         for (listener, route) in listeners.into_iter().zip(&args.connect) {
             ports.connect(listener, route.address.clone())?;
         }
-        std::thread::Builder::new().spawn(move || gate::feed_input(streams.input))?;
+        let (mut keys, typed) = mpsc::channel(STOP_SIGNALS.len());
+        let note_key = move |signal| drop(keys.try_send(Arrival { signal, is_typed: true }));
+        let fed = spawn_blocking(move || gate::feed_input(streams.input, note_key));
+        let fed = async { fed.await? };
+        let signals = stream::select(signals, typed);
         let progress = Arc::new(Notify::new());
         let outputs = [Some((streams.output, stdout())), streams.errors.map(|errors| (errors, stderr()))];
         let outputs = outputs.into_iter().flatten().map(|(commands, ours)| {
@@ -90,7 +97,7 @@ pub fn run(args: &Args, Prepared { login, plan, sandbox, ends }: Prepared) -> Re
         });
         let outputs = futures::future::join_all(outputs);
         let written = async { outputs.await.into_iter().try_for_each(|passed| passed?) };
-        Supervisor { sandbox, volume, terminal, ports, progress }.supervise(signals, written).await
+        Supervisor { sandbox, volume, terminal, ports, progress }.supervise(signals, fed, written).await
     });
     // Our input may never end.
     runtime.shutdown_background();
@@ -102,10 +109,17 @@ fn cannot_open(args: &Args, why: impl Display) -> anyhow::Error {
     anyhow!("cannot open the volume {:?}: {why}", args.volume)
 }
 
-fn signals() -> io::Result<impl Stream<Item = Signal> + Unpin> {
+struct Arrival {
+    signal: Signal,
+    /// It is a key, which the command's own terminal turns into the signal.
+    is_typed: bool,
+}
+
+fn signals() -> io::Result<impl Stream<Item = Arrival> + Unpin> {
     let listen = |kind: Signal| {
         let mut arrivals = signal(SignalKind::from_raw(kind.as_raw()))?;
-        Ok(stream::poll_fn(move |context| arrivals.poll_recv(context)).map(move |()| kind))
+        Ok(stream::poll_fn(move |context| arrivals.poll_recv(context))
+            .map(move |()| Arrival { signal: kind, is_typed: false }))
     };
     GROUP_SIGNALS
         .into_iter()
@@ -125,10 +139,11 @@ struct Supervisor {
 }
 
 impl Supervisor {
-    /// `written` ends once the standard output and error of a command that has ended are all out.
+    /// `fed` ends with our input. `written` ends once the standard output and error of a command that has ended are all out.
     async fn supervise(
         &self,
-        mut signals: impl Stream<Item = Signal> + Unpin,
+        mut signals: impl Stream<Item = Arrival> + Unpin,
+        fed: impl Future<Output = Result<()>>,
         written: impl Future<Output = Result<()>>,
     ) -> Result<u8> {
         let sandbox = self.sandbox.clone();
@@ -137,6 +152,7 @@ impl Supervisor {
         let outcome = tokio::select! {
             ended = async { anyhow::Ok((self.follow().await?, (&mut ended).await)) } => ended,
             () = self.forward(&mut signals, &mut stops) => Err(stopped().into()),
+            Err(error) = fed => Err(error),
             lost = self.volume.lost() => Err(lost.into()),
         };
         let (complaints, status) = match outcome {
@@ -151,11 +167,13 @@ impl Supervisor {
         let is_stopping =
             stops.iter().any(|&stop| stop == Signal::TERM || status == killed_by(stop.as_raw()));
         let given_up = async {
-            while signals.next().await.is_some_and(|signal| !STOP_SIGNALS.contains(&signal)) {}
+            while signals.next().await.is_some_and(|it| !STOP_SIGNALS.contains(&it.signal)) {}
             sleep(LAST_CHANCE).await;
         };
+        let silent = async { while !self.volume.is_silent_for(STOP_PATIENCE).await {} };
         tokio::select! {
             finished = self.finish(written, is_stopping) => finished?,
+            () = silent, if is_stopping => return Err(stopped().into()),
             () = given_up => return Err(stopped().into()),
         }
         self.terminal.restore();
@@ -166,10 +184,7 @@ impl Supervisor {
     /// Waits for the last changes and output of a command that has ended.
     async fn finish(&self, written: impl Future<Output = Result<()>>, is_stopping: bool) -> Result<()> {
         // Every process has gone, and whatever they had mapped has been collected.
-        tokio::select! {
-            anchored = self.volume.barrier() => anchored?,
-            () = sleep(STOP_PATIENCE), if is_stopping => return Err(stopped().into()),
-        }
+        self.volume.barrier().await?;
         let stalled = async { while timeout(STOP_PATIENCE, self.progress.notified()).await.is_ok() {} };
         let written = async {
             tokio::select! {
@@ -205,12 +220,14 @@ impl Supervisor {
 
     /// Passes signals on, and notes in `stops` each kind that asks for a stop. Returns if the command cannot act on
     /// one, since no signal interrupts a call to the volume.
-    async fn forward(&self, signals: &mut (impl Stream<Item = Signal> + Unpin), stops: &mut Vec<Signal>) {
+    async fn forward(&self, signals: &mut (impl Stream<Item = Arrival> + Unpin), stops: &mut Vec<Signal>) {
         let mut check = None;
         loop {
             tokio::select! {
-                Some(signal) = signals.next() => {
-                    self.pass_on(signal);
+                Some(Arrival { signal, is_typed }) = signals.next() => {
+                    if !is_typed {
+                        self.pass_on(signal);
+                    }
                     if STOP_SIGNALS.contains(&signal) {
                         if !stops.contains(&signal) {
                             stops.push(signal);
@@ -241,9 +258,7 @@ impl Supervisor {
 
     /// Whether the command waits in a call to the volume, for a fleet that has stalled.
     async fn is_stuck(&self) -> bool {
-        let barrier = self.volume.barrier();
-        sleep(STOP_PATIENCE).await;
-        barrier.now_or_never().is_none() && self.volume.has_call_under_way()
+        self.volume.is_silent_for(STOP_PATIENCE).await && self.volume.has_call_under_way()
     }
 }
 

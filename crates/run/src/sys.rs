@@ -9,6 +9,7 @@ use std::io;
 use std::os::fd::{AsRawFd, BorrowedFd, FromRawFd, OwnedFd};
 use std::os::unix::process::CommandExt;
 use std::process::Command;
+use std::sync::mpsc;
 use tokio::io::unix::AsyncFd;
 
 fn check(result: impl Into<i64>) -> io::Result<()> {
@@ -40,15 +41,39 @@ pub fn close_all_on_exec() -> io::Result<()> {
     check(unsafe { libc::syscall(libc::SYS_close_range, 3, u32::MAX, libc::CLOSE_RANGE_CLOEXEC) })
 }
 
-/// Starts a thread with an empty table of descriptors. `work` must bring no descriptor along, and give none away.
-pub fn spawn_without_descriptors(work: impl FnOnce() + Send + 'static) -> io::Result<()> {
-    let run = || {
-        // SAFETY: the other threads keep the old table, and this one has no use for what is in it.
-        if unsafe { libc::syscall(libc::SYS_close_range, 0, u32::MAX, libc::CLOSE_RANGE_UNSHARE) } == 0 {
-            work();
+/// Starts a thread whose table of descriptors has only `kept`, which leave ours. `work` must bring no other along, and
+/// give none away. It takes no signals, since their handlers use descriptors.
+pub fn spawn_with_only<const N: usize>(
+    kept: [OwnedFd; N],
+    work: impl FnOnce([OwnedFd; N]) + Send + 'static,
+) -> io::Result<()> {
+    let numbers = kept.each_ref().map(AsRawFd::as_raw_fd);
+    let (report, reported) = mpsc::channel();
+    let run = move || {
+        // SAFETY: the other threads keep the old table, and this one has no use for the rest of what is in it.
+        let parted = unsafe {
+            let mut all = std::mem::zeroed();
+            libc::sigfillset(&mut all);
+            libc::pthread_sigmask(libc::SIG_BLOCK, &all, std::ptr::null_mut());
+            let mut bounds = [&[-1][..], &numbers, &[i32::MAX]].concat();
+            bounds.sort_unstable();
+            bounds.windows(2).filter(|pair| pair[0] + 1 < pair[1]).try_for_each(|pair| {
+                check(libc::syscall(
+                    libc::SYS_close_range,
+                    pair[0] + 1,
+                    pair[1] - 1,
+                    libc::CLOSE_RANGE_UNSHARE,
+                ))
+            })
+        };
+        let has_parted = parted.is_ok();
+        if report.send(parted).is_ok() && has_parted {
+            // SAFETY: in this table nothing else owns them.
+            work(numbers.map(|number| unsafe { OwnedFd::from_raw_fd(number) }));
         }
     };
-    std::thread::Builder::new().spawn(run).map(drop)
+    std::thread::Builder::new().spawn(run)?;
+    reported.recv().map_err(io::Error::other)?
 }
 
 /// Applies a seccomp filter, and gives the descriptor that it notifies. Once a call has been received from that, only a

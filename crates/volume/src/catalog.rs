@@ -8,7 +8,7 @@ use keelbox_enclave::{Session, Space, Txn, files::FileError};
 use parking_lot::Mutex;
 
 use crate::{
-    changes::{Bound, room_bytes},
+    changes::{Bound, grant_room},
     holder::{Holder, SessionId},
     layout::{self, FORMAT, Kind, Volume, VolumeId, key, put},
     protocol::{Failure, MAX_VOLUMES, Reply},
@@ -50,7 +50,7 @@ pub fn open(
         }
     };
     put(txn, Space::Holders, &id.0, &holder)?;
-    let reply = Reply::Anchored { applied: 0, room_bytes: room_bytes(txn)? };
+    let reply = Reply::Anchored { applied: 0, room_bytes: grant_room(txn)? };
     Ok((reply, Some(Bound { name: name.into(), id, session })))
 }
 

@@ -84,7 +84,7 @@ impl Staged {
 impl Bound {
     pub fn confirm(&self, txn: &mut Txn, number: u64) -> Result<Reply, FileError> {
         match self.check(txn, |holder| holder.has(self.session, number))? {
-            Ok((holder, ())) => Ok(Reply::Anchored { applied: holder.applied, room_bytes: room_bytes(txn)? }),
+            Ok((holder, ())) => Ok(Reply::Anchored { applied: holder.applied, room_bytes: grant_room(txn)? }),
             Err(reply) => Ok(reply),
         }
     }
@@ -106,7 +106,7 @@ impl Bound {
             txn.rollback();
             return Ok((Reply::Failed(Failure::Quota), false));
         }
-        Ok((Reply::Anchored { applied: holder.applied, room_bytes: room_bytes(txn)? }, left_garbage))
+        Ok((Reply::Anchored { applied: holder.applied, room_bytes: grant_room(txn)? }, left_garbage))
     }
 
     /// It does not wait at the gate. With one writer, any state that has the session and the change that it
@@ -205,8 +205,17 @@ pub fn fetched_bytes(fetch: &Fetch) -> usize {
     }
 }
 
+/// The room to report. A client has calls accepted only on that word, so any earlier overdraft ends with it.
+pub fn grant_room(txn: &mut Txn) -> Result<u64, FileError> {
+    let room_bytes = room_bytes(txn)?;
+    if room_bytes > 0 {
+        set_overdraft(txn, 0)?;
+    }
+    Ok(room_bytes)
+}
+
 /// Under the quota and on the disk. Exact totals cost lookups, so they are worked out only near the quota.
-pub fn room_bytes(txn: &mut Txn) -> Result<u64, FileError> {
+fn room_bytes(txn: &mut Txn) -> Result<u64, FileError> {
     // Half, since a byte takes more than a byte of the disk until it has been folded and cleaned.
     let most_bytes = AMPLE_BYTES.min(txn.disk_room_bytes() / 2);
     if most_bytes == 0 || txn.has_room_for(most_bytes) {
@@ -217,11 +226,18 @@ pub fn room_bytes(txn: &mut Txn) -> Result<u64, FileError> {
 
 /// Counts what the transaction has added past the quota, and says whether that is allowed.
 fn overdraw(txn: &mut Txn, used_before: u64) -> Result<bool, FileError> {
-    let (old, used, quota) = (layout::counters(txn)?, txn.used_bytes()?, txn.quota_bytes());
-    let owed = if used_before > quota { old.overdraft_bytes } else { 0 };
+    let (used, quota) = (txn.used_bytes()?, txn.quota_bytes());
+    let owed = layout::counters(txn)?.overdraft_bytes.min(used_before.saturating_sub(quota));
     let overdraft_bytes = (owed + used).saturating_sub(used_before.max(quota));
-    if overdraft_bytes != old.overdraft_bytes {
-        put(txn, Space::Volumes, &key(Kind::Counters, &[]), &layout::Counters { overdraft_bytes, ..old })?;
-    }
+    set_overdraft(txn, overdraft_bytes)?;
     Ok(overdraft_bytes <= MAX_OVERDRAFT_BYTES)
+}
+
+fn set_overdraft(txn: &mut Txn, overdraft_bytes: u64) -> Result<(), FileError> {
+    let old = layout::counters(txn)?;
+    if overdraft_bytes == old.overdraft_bytes {
+        return Ok(());
+    }
+    txn.waive_quota();
+    put(txn, Space::Volumes, &key(Kind::Counters, &[]), &layout::Counters { overdraft_bytes, ..old })
 }

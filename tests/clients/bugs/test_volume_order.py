@@ -132,3 +132,23 @@ for turn in range(20):
     os.unlink('f')
 """
     runner.output(python(source))
+
+
+@pytest.mark.bug("B32")
+def test_files_are_dated_in_the_order_of_their_changes(runner: Runner) -> None:
+    """Writing a file in /tmp after a look at it moves the kernel's clock for files past its tick."""
+    source = """
+import os, tempfile
+other, date = tempfile.TemporaryFile(dir='/tmp', buffering=0), lambda name: os.stat(name).st_mtime_ns
+for _ in range(3000):
+    os.fstat(other.fileno())
+    other.write(b'x')
+    os.mkdir('before')
+    with open('source', 'w') as source:
+        source.write('x')
+    open('after', 'x').close()
+    assert date('before') <= date('source') <= date('after')
+    os.rmdir('before')
+    os.unlink('after')
+"""
+    runner.output(python(source))

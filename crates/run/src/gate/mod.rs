@@ -5,6 +5,7 @@
 //! slowed. When too much is held, reading stops, and the command blocks as it would on any slow reader.
 
 mod hold;
+mod pipes;
 mod ports;
 mod relay;
 mod room;
@@ -12,5 +13,6 @@ mod source;
 mod stdio;
 
 pub use hold::Gate;
+pub use pipes::insulate;
 pub use ports::{BACKLOG, Ports};
 pub use stdio::{feed_input, pass_output};

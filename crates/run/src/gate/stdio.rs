@@ -6,7 +6,9 @@ use super::source::Source;
 use anyhow::{Context, Result};
 use rustix::event::{PollFd, PollFlags, poll};
 use rustix::io::Errno;
+use rustix::process::Signal;
 use rustix::stdio::{self, stdin};
+use rustix::termios::{self, LocalModes, SpecialCodeIndex};
 use std::io;
 use std::os::fd::{AsFd, AsRawFd, BorrowedFd, OwnedFd};
 use std::time::Duration;
@@ -17,11 +19,13 @@ const INPUT_CHUNK_BYTES: usize = 64 << 10;
 /// A terminal has no way to say that we have come to the foreground.
 const BACKGROUND_POLL: Duration = Duration::from_millis(200);
 
-/// Blocks until our input ends, or the command closes its own.
-pub fn feed_input(command: OwnedFd) {
+/// Blocks until our input ends, or the command closes its own. Our terminal is raw while the command has one, so
+/// `note_key` is told of the keys that would have stopped us.
+///
+/// A pipe cannot pass a failure on. So after one it is left open, and the caller must end the command.
+pub fn feed_input(command: OwnedFd, mut note_key: impl FnMut(Signal)) -> Result<()> {
     let mut buffer = vec![0; INPUT_CHUNK_BYTES];
-    let in_background =
-        || rustix::termios::tcgetpgrp(stdin()).is_ok_and(|group| group != rustix::process::getpgrp());
+    let in_background = || termios::tcgetpgrp(stdin()).is_ok_and(|group| group != rustix::process::getpgrp());
     loop {
         // Reading a terminal from the background would suspend us, though the command may never want input.
         wait_for(stdin(), PollFlags::IN);
@@ -30,11 +34,36 @@ pub fn feed_input(command: OwnedFd) {
             continue;
         }
         match rustix::io::read(stdin(), &mut buffer[..]) {
-            Ok(length @ 1..) if write_all(command.as_fd(), &buffer[..length]).is_ok() => {}
+            Ok(length @ 1..) => {
+                stop_keys(&command, &buffer[..length]).for_each(&mut note_key);
+                if write_all(command.as_fd(), &buffer[..length]).is_err() {
+                    return Ok(());
+                }
+            }
             Err(Errno::INTR | Errno::AGAIN) => {}
-            _ => return,
+            // `nohup` leaves an input that cannot be read.
+            Ok(_) | Err(Errno::BADF | Errno::ISDIR) => return Ok(()),
+            Err(Errno::IO) if rustix::fs::fstat(stdin()).is_ok_and(is_device) => return Ok(()),
+            Err(error) => {
+                std::mem::forget(command);
+                return Err(io::Error::from(error)).context("cannot read the command's input");
+            }
         }
     }
+}
+
+/// The signals to stop that the command's terminal, if it has one, will make of these keys.
+fn stop_keys(command: &OwnedFd, keys: &[u8]) -> impl Iterator<Item = Signal> {
+    let modes = termios::tcgetattr(command).ok().filter(|modes| modes.local_modes.contains(LocalModes::ISIG));
+    let is_typed = move |code| {
+        modes.as_ref().is_some_and(|modes| {
+            let key = modes.special_codes[code];
+            key != libc::_POSIX_VDISABLE && keys.contains(&key)
+        })
+    };
+    [(SpecialCodeIndex::VINTR, Signal::INT), (SpecialCodeIndex::VQUIT, Signal::QUIT)]
+        .into_iter()
+        .filter_map(move |(code, signal)| is_typed(code).then_some(signal))
 }
 
 /// Blocks until the command's stream has ended and all of it is written to `ours`, or nobody reads that.
@@ -70,7 +99,7 @@ fn is_device(file: rustix::fs::Stat) -> bool {
     rustix::fs::FileType::from_raw_mode(file.st_mode) == rustix::fs::FileType::CharacterDevice
 }
 
-fn write_all(sink: BorrowedFd, mut bytes: &[u8]) -> Result<(), Errno> {
+pub(super) fn write_all(sink: BorrowedFd, mut bytes: &[u8]) -> Result<(), Errno> {
     while !bytes.is_empty() {
         match rustix::io::write(sink, bytes) {
             Ok(written) => bytes = &bytes[written..],

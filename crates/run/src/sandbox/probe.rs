@@ -29,7 +29,7 @@ pub fn probe(fuse: File, events: &Channel) -> Result<()> {
     let mount_and_try = || {
         // The namespace belongs to this thread, and ends with it.
         sys::unshare(UnshareFlags::NEWNS)?;
-        root::mount_fuse(&fuse, &root::VOLUME_OPTIONS, Path::new(VOLUME))?;
+        root::mount_fuse(&fuse, Path::new(VOLUME))?;
         events.send(&Event::Descriptor, Some(fuse.as_fd()))?;
         drop(fuse);
         try_habits(&Path::new(VOLUME).join("file"))

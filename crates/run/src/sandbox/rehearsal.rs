@@ -38,8 +38,7 @@ pub fn rehearse(
 fn isolate(fuse: File, events: &Channel) -> Result<()> {
     // The command is the first process of its namespace, so whatever it starts dies with it.
     sys::unshare(UnshareFlags::NEWNS | UnshareFlags::NEWIPC | UnshareFlags::NEWPID)?;
-    // Without `default_permissions`, it can be entered without a look at it.
-    root::mount_fuse(&fuse, &[], Path::new(VOLUME))?;
+    root::mount_fuse(&fuse, Path::new(VOLUME))?;
     events.send(&Event::Descriptor, Some(fuse.as_fd()))?;
     sys::restrict_mount(File::open("/")?.as_fd(), MountAttrFlags::MOUNT_ATTR_RDONLY, true)?;
     privileges::drop_for_good()

@@ -14,8 +14,6 @@ use std::{fs, io};
 
 /// These are not the machine's.
 const OWN_FOLDERS: [&str; 5] = ["/dev", "/proc", "/sys", "/tmp", VOLUME];
-/// With `sync`, a write returns only once its pages have been written back.
-pub const VOLUME_OPTIONS: [(&str, &str); 2] = [("default_permissions", ""), ("sync", "")];
 const HARMLESS_DEVICES: [&str; 6] = ["null", "zero", "full", "random", "urandom", "tty"];
 const DEVICE_LINKS: [(&str, &str); 5] = [
     ("fd", "/proc/self/fd"),
@@ -65,7 +63,7 @@ pub fn build() -> Result<(OwnedFd, Machine)> {
     mounts::create("proc", &[], READ_ONLY, &inside("/proc"))
         .context("cannot mount its /proc; a container must not mask parts of its own")?;
     mounts::bind(Path::new("/sys"), READ_ONLY, &inside("/sys")).context("cannot show /sys")?;
-    mount_fuse(&fuse, &VOLUME_OPTIONS, &inside(VOLUME)).context("this machine refuses a FUSE mount")?;
+    mount_fuse(&fuse, &inside(VOLUME)).context("this machine refuses a FUSE mount")?;
 
     sys::restrict_mount(top.as_fd(), READ_ONLY, false).context("it needs Linux 6.6 or later")?;
     process::fchdir(&top)?;
@@ -94,7 +92,7 @@ fn devices(dev: &Path) -> io::Result<()> {
     sys::restrict_mount(folder.root.as_fd(), READ_ONLY, false)
 }
 
-pub fn mount_fuse(fuse: &fs::File, more_options: &[(&str, &str)], at: &Path) -> io::Result<()> {
+pub fn mount_fuse(fuse: &fs::File, at: &Path) -> io::Result<()> {
     let [fuse, user, group] =
         [fuse.as_raw_fd() as u32, geteuid().as_raw(), getegid().as_raw()].map(|number| number.to_string());
     let options = [
@@ -105,7 +103,9 @@ pub fn mount_fuse(fuse: &fs::File, more_options: &[(&str, &str)], at: &Path) -> 
         ("user_id", &user),
         ("group_id", &group),
         ("allow_other", ""),
+        ("default_permissions", ""),
+        // A write returns only once its pages have been written back.
+        ("sync", ""),
     ];
-    let options = [&options, more_options].concat();
     mounts::create("fuse", &options, WRITABLE | MountAttrFlags::MOUNT_ATTR_NOATIME, at).map(drop)
 }

@@ -181,7 +181,7 @@ impl Keeper {
     fn pass_on(&mut self, order: Order) -> io::Result<Answer> {
         if self.next.is_none() {
             let ((to_next, orders), (answers, from_next)) = (mpsc::channel(), mpsc::channel());
-            sys::spawn_without_descriptors(move || {
+            sys::spawn_with_only([], move |[]| {
                 let mut keeper = Self::new(Files::default());
                 let _ = orders.into_iter().try_for_each(|order| answers.send(keeper.carry_out(order)));
             })?;

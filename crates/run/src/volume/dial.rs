@@ -79,6 +79,8 @@ pub struct Dialer {
     tls: TlsConnector,
     /// Attempts that have failed. It picks the address.
     failures: usize,
+    /// How many network addresses each of the login's had when it was last tried.
+    widths: Vec<usize>,
     has_connected: bool,
     /// Hosts that were silent, since the last connection that made progress.
     silences: usize,
@@ -102,6 +104,7 @@ impl Dialer {
                 .with_no_client_auth();
         Ok(Self {
             machine,
+            widths: vec![1; login.addresses.len()],
             login,
             tls: Arc::new(config).into(),
             failures: 0,
@@ -111,13 +114,15 @@ impl Dialer {
     }
 
     pub fn patience(&self) -> Duration {
-        let doublings = (self.silences / self.login.addresses.len()).min(8);
+        let doublings = (self.silences / self.round()).min(8);
         MOST_PATIENCE.min(LEAST_PATIENCE * (1 << doublings))
     }
 
-    /// A connection has made progress well within the least patience.
-    pub fn note_prompt(&mut self) {
-        self.silences = 0;
+    /// The owner has answered after this long a silence. One that needs no more than the least patience gets no more.
+    pub fn note_answer(&mut self, waited: Duration) {
+        if waited < LEAST_PATIENCE {
+            self.silences = 0;
+        }
     }
 
     /// Moves on to the next address. Returns why, unless the volume is lost.
@@ -144,12 +149,13 @@ impl Dialer {
     ) -> Result<(Connection, Reply), Lost> {
         let (began, mut pause, mut untrusted, mut has_warned) = (Instant::now(), LEAST_PAUSE, 0, false);
         loop {
+            let patience = self.patience();
             let attempt = async {
                 let mut connection = self.log_in().await?;
                 let reply = connection.ask(&request(&self.machine)).await?;
                 Ok((connection, reply))
             };
-            let end = match timeout(self.patience(), attempt).await.unwrap_or(Err(End::Silent)) {
+            let end = match timeout(patience, attempt).await.unwrap_or(Err(End::Silent)) {
                 Ok(connected) => return Ok(connected),
                 Err(end) => end,
             };
@@ -157,7 +163,7 @@ impl Dialer {
             let why = self.note_end(end)?;
             tracing::debug!("cannot connect: {why}");
             if !self.has_connected {
-                if untrusted == self.login.addresses.len() {
+                if untrusted >= self.round() {
                     return Err(Lost(format!("{why}; check the certificate authority and the host's name")));
                 }
                 if began.elapsed() > FIRST_CONTACT_LIMIT {
@@ -171,22 +177,33 @@ impl Dialer {
         }
     }
 
-    /// The program has started, so from now on the fleet is waited for.
+    /// The volume is ours or may be, so from now on the fleet is waited for.
     pub fn never_give_up(&mut self) {
         self.has_connected = true;
+    }
+
+    /// In this many attempts, every network address is tried.
+    fn round(&self) -> usize {
+        self.widths.len() * self.widths.iter().max().expect("there is an address")
     }
 
     fn address(&self) -> &str {
         &self.login.addresses[self.failures % self.login.addresses.len()]
     }
 
-    async fn log_in(&self) -> Result<Connection, End> {
-        let address = self.address();
+    async fn log_in(&mut self) -> Result<Connection, End> {
+        let address = &self.address().to_owned();
         let host = address.rsplit_once(':').map(|(host, _)| host.trim_matches(['[', ']']).to_owned());
         let name = host.and_then(|host| ServerName::try_from(host).ok());
         let name =
             name.ok_or_else(|| End::Lost(Lost(format!("the address {address:?} is not HOST:PORT"))))?;
-        let socket = BufReader::with_capacity(RECEIVE_BYTES, self.machine.net.connect(address).await?);
+        // A name may stand for several hosts. They take turns, in an order that the resolver cannot shuffle.
+        let mut hosts = self.machine.net.resolve(address).await?;
+        hosts.sort_unstable();
+        let (turn, index) = (self.failures / self.widths.len(), self.failures % self.widths.len());
+        self.widths[index] = hosts.len().max(1);
+        let host = hosts.get(turn % self.widths[index]).unwrap_or(address);
+        let socket = BufReader::with_capacity(RECEIVE_BYTES, self.machine.net.connect(host).await?);
         let mut stream: Stream = Box::new(self.tls.connect(name, socket).await?);
         command(&mut stream, &["AUTH", &self.login.tenant, &self.login.secret]).await?;
         command(&mut stream, &["KEELBOX.VOLUMES", VERSION]).await?;

@@ -10,7 +10,7 @@ use std::{
     time::Duration,
 };
 
-use futures::poll;
+use futures::{FutureExt, poll};
 use keelbox_machine::{Machine, Stream};
 use keelbox_volume::{
     holder::SessionId,
@@ -73,6 +73,10 @@ impl Link {
                     return Ok((link, connection));
                 };
                 replaces = current;
+                // The request may evict that session whenever it arrives, so we must not say that we have taken nothing.
+                if replaces.is_some() {
+                    dialer.never_give_up();
+                }
                 let request = open(&dialer.machine, replaces);
                 match tokio::time::timeout(dialer.patience(), connection.ask(&request)).await {
                     Ok(Ok(next)) => reply = next,
@@ -143,6 +147,7 @@ async fn receive(shared: &Shared, mut replies: Replies, silent_ticks: &AtomicU32
                 state.pass_barriers();
                 // Before the batches are freed.
                 drop(state);
+                shared.has_answered.notify_waiters();
             }
             Reply::Fetched { id, fetched } => state.store.handle_fetched(id, fetched)?,
             _ => return Err(Diverged.into()),
@@ -189,12 +194,15 @@ fn next_request(shared: &Shared) -> Option<Request> {
 async fn watch(shared: &Shared, dialer: &mut Dialer, silent_ticks: &AtomicU32) -> Result<Infallible, End> {
     let mut idle_ticks = 0;
     loop {
+        let (answered, waited) = (shared.has_answered.notified(), TICK * silent_ticks.load(Relaxed));
         sleep(TICK).await;
+        if answered.now_or_never().is_some() {
+            dialer.note_answer(waited);
+        }
         let client = &mut shared.state.lock().store.client;
         if !client.is_waiting() {
             idle_ticks += 1;
             silent_ticks.store(0, Relaxed);
-            dialer.note_prompt();
         } else if TICK * silent_ticks.fetch_add(1, Relaxed) >= dialer.patience() {
             return Err(End::Silent);
         }

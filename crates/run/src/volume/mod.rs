@@ -23,13 +23,14 @@ use std::{
     time::Duration,
 };
 
+use futures::FutureExt;
 use keelbox_machine::Machine;
 use keelbox_volume::protocol::{Failure, check_name};
 use parking_lot::{Condvar, Mutex};
 use rustix::{
+    fs::{self, Timespec, Timestamps},
     io::Errno,
     process,
-    time::{ClockId, clock_gettime},
 };
 use tokio::{
     runtime::Handle,
@@ -72,6 +73,13 @@ pub struct Login {
 #[error("{0}")]
 pub struct Lost(pub String);
 
+impl Lost {
+    /// Whether somebody has ended a session that was open.
+    pub(crate) fn is_end_of_session(&self) -> bool {
+        [Failure::TakenOver, Failure::Restored, Failure::Deleted].map(Self::from).contains(self)
+    }
+}
+
 impl From<Failure> for Lost {
     fn from(failure: Failure) -> Self {
         Self(failure.to_string())
@@ -91,6 +99,8 @@ struct Shared {
     state: Mutex<State>,
     /// Wakes the link.
     has_news: Notify,
+    /// Notified whenever the fleet has anchored or confirmed something.
+    has_answered: Notify,
     /// Wakes the collector.
     wants_round: Condvar,
     is_room_short: watch::Sender<bool>,
@@ -105,12 +115,13 @@ struct State {
     /// Each with its number, in order. Their holders bound them.
     barriers: VecDeque<(u64, Pass)>,
     collection: Collection,
-    clock: fn(&Machine) -> Time,
+    clock: Clock,
     /// As last told to [`Shared::is_room_short`].
     was_room_short: bool,
     lost: Option<Lost>,
 }
 
+type Clock = Box<dyn Fn(&Machine) -> Time + Send>;
 type Pass = oneshot::Sender<Result<(), Lost>>;
 
 impl Volume {
@@ -132,7 +143,7 @@ impl Volume {
                 clippy::disallowed_methods,
                 reason = "a program compares its files' times with its own clock"
             )]
-            clock: |machine| machine.wall_time().into(),
+            clock: Box::new(|machine| machine.wall_time().into()),
             was_room_short: false,
             lost: None,
         });
@@ -141,6 +152,7 @@ impl Volume {
             runtime: Handle::current(),
             state,
             has_news: Notify::new(),
+            has_answered: Notify::new(),
             wants_round: Condvar::new(),
             is_room_short: watch::Sender::default(),
             lost: watch::Sender::default(),
@@ -159,7 +171,7 @@ impl Volume {
 
     /// Serves a mount on threads of its own, until it is unmounted.
     pub(crate) fn serve(&self, device: Device, syncer: Syncer, sync_calls: SyncCalls) -> io::Result<()> {
-        self.shared.state.lock().clock = kernels_time;
+        self.shared.state.lock().clock = kernels_clock()?;
         device.serve(self.clone())?;
         collector::start(self.clone(), syncer, sync_calls)
     }
@@ -218,6 +230,14 @@ impl Volume {
         if timeout(FREE_PATIENCE, freed).await.is_err() {
             state.lock().mounted.handles.stop_awaiting_frees();
         }
+    }
+
+    /// Takes this long, and says whether the fleet has anchored or confirmed nothing meanwhile, though it was asked.
+    pub async fn is_silent_for(&self, time: Duration) -> bool {
+        let answered = self.shared.has_answered.notified();
+        drop(self.barrier_without_collecting());
+        sleep(time).await;
+        answered.now_or_never().is_none()
     }
 
     pub fn has_call_under_way(&self) -> bool {
@@ -300,10 +320,17 @@ impl Future for Barrier {
     }
 }
 
-/// The clock by which the kernel dates writes. With a finer one, a file could seem to be made after it was written.
-fn kernels_time(_: &Machine) -> Time {
-    let now = clock_gettime(ClockId::RealtimeCoarse);
-    Time { seconds: now.tv_sec, nanoseconds: now.tv_nsec as u32 }
+/// The clock by which the kernel dates writes, read by touching a pipe. Any other can be ahead of it or behind it, so
+/// that a file would seem to be made after it was written, or before an earlier write.
+fn kernels_clock() -> io::Result<Clock> {
+    let (pipe, _) = io::pipe()?;
+    let read = move || {
+        let now = Timespec { tv_sec: 0, tv_nsec: fs::UTIME_NOW };
+        fs::futimens(&pipe, &Timestamps { last_access: now, last_modification: now })?;
+        fs::fstat(&pipe).map(|it| Time { seconds: it.st_mtime, nanoseconds: it.st_mtime_nsec as u32 })
+    };
+    read()?;
+    Ok(Box::new(move |_| read().expect("it has worked before")))
 }
 
 fn unexpected() -> Lost {

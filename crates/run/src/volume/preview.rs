@@ -1,13 +1,16 @@
 //! A look at a volume that leaves it with its holder: enough for the kernel to try executing a file in it.
 //!
 //! It joins the holder's session, and sends nothing but fetches and confirmations. The holder goes on writing, so what
-//! it shows may be torn. It connects at the first lookup, so a program that lies outside the volume costs nothing.
+//! it shows may be torn.
 
 use std::{
     ffi::OsStr,
     io,
     os::{fd::OwnedFd, unix::ffi::OsStrExt},
-    sync::{Arc, LazyLock},
+    sync::{
+        Arc, LazyLock,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
     thread,
     time::Duration,
 };
@@ -23,6 +26,7 @@ use keelbox_volume::{
     protocol::{Reply, Request},
 };
 use parking_lot::Mutex;
+use rustix::process;
 use tokio::{
     runtime::{Builder, Runtime},
     time::timeout,
@@ -35,7 +39,7 @@ use super::{
     dial::{Connection, Dialer, End},
     fuse::convert::attributes,
     store::{Limits, Stop, Store},
-    tree::{Mounted, Tree},
+    tree::{Mounted, Tree, format::Inode},
     unexpected,
 };
 
@@ -56,6 +60,7 @@ struct Shared {
     runtime: LazyLock<Runtime>,
     /// `None` until the first call.
     reader: Mutex<Option<Result<Reader, Unknown>>>,
+    has_looked_inside: AtomicBool,
     ended: CancellationToken,
 }
 
@@ -92,7 +97,14 @@ impl Preview {
                 .expect("a new process has descriptors to spare")
         });
         let (reader, ended) = (Mutex::new(None), CancellationToken::new());
-        Self(Mount(Arc::new(Shared { login, name: name.into(), runtime, reader, ended })))
+        Self(Mount(Arc::new(Shared {
+            login,
+            name: name.into(),
+            runtime,
+            reader,
+            has_looked_inside: false.into(),
+            ended,
+        })))
     }
 
     /// Serves a mounted `/dev/fuse` descriptor on a thread of its own, until it is unmounted.
@@ -102,7 +114,7 @@ impl Preview {
     }
 
     /// Says `true` if every call was answered, from a state that has now passed the gate. Only then may a result be
-    /// revealed. Says `false` if there was no program to evict.
+    /// revealed. Says `false` if the result rests on a volume with no program to evict.
     pub fn confirm(&self) -> Result<bool, Lost> {
         let Mount(shared) = &self.0;
         match &mut *shared.reader.lock() {
@@ -111,7 +123,7 @@ impl Preview {
                 Reply::Anchored { .. } => Ok(true),
                 _ => Err(unexpected()),
             },
-            Some(Err(Unknown::Vacant)) => Ok(false),
+            Some(Err(Unknown::Vacant)) => Ok(!shared.has_looked_inside.load(Relaxed)),
             Some(Err(Unknown::Failed(lost))) => Err(lost.clone()),
         }
     }
@@ -125,17 +137,30 @@ impl Drop for Preview {
 }
 
 impl Mount {
+    fn is_vacant(&self) -> bool {
+        matches!(*self.0.reader.lock(), Some(Err(Unknown::Vacant)))
+    }
+
     /// `body` must only read. After one failure, all calls fail.
-    fn call<T>(&self, body: impl FnMut(&mut Tree) -> Result<T, Stop>) -> Option<T> {
+    fn call<T>(&self, mut body: impl FnMut(&mut Tree) -> Result<T, Stop>) -> Option<T> {
         let Self(shared) = self;
         let mut state = shared.reader.lock();
         let call = async {
-            let mut reader = match state.take() {
-                Some(reader) => reader?,
-                None => Reader::join(shared.login.clone(), &shared.name).await?,
-            };
-            let value = reader.call(body).await?;
-            Ok((reader, value))
+            loop {
+                let attempt = async {
+                    let mut reader = match state.take() {
+                        Some(reader) => reader?,
+                        None => Reader::join(shared.login.clone(), &shared.name).await?,
+                    };
+                    let value = reader.call(&mut body).await?;
+                    Ok((reader, value))
+                };
+                match attempt.await {
+                    // The session that it had joined is over, which is no failure of ours.
+                    Err(Unknown::Failed(lost)) if lost.is_end_of_session() => {}
+                    done => return done,
+                }
+            }
         };
         let (reader, value) = match shared.runtime.block_on(shared.ended.run_until_cancelled(call))? {
             Ok((reader, value)) => (Ok(reader), Some(value)),
@@ -212,6 +237,7 @@ impl Reader {
 
 impl Filesystem for Mount {
     fn lookup(&self, _: &fuser::Request, parent: INodeNo, name: &OsStr, reply: ReplyEntry) {
+        self.0.has_looked_inside.store(true, Relaxed);
         let name = Bytes::copy_from_slice(name.as_bytes());
         match self.call(|tree| tree.lookup(parent.0, &name)) {
             Some(Some((number, inode))) => reply.entry(&KEPT, &attributes(number, &inode), Generation(0)),
@@ -223,6 +249,11 @@ impl Filesystem for Mount {
     fn getattr(&self, _: &fuser::Request, number: INodeNo, _: Option<FileHandle>, reply: ReplyAttr) {
         match self.call(|tree| tree.inode(number.0)) {
             Some(inode) => reply.attr(&KEPT, &attributes(number.0, &inode)),
+            // A program that lies outside a vacant volume can still be tried.
+            None if number == INodeNo::ROOT && self.is_vacant() => {
+                let root = Inode::root(process::geteuid().as_raw(), process::getegid().as_raw());
+                reply.attr(&KEPT, &attributes(number.0, &root));
+            }
             None => reply.error(UNKNOWN),
         }
     }

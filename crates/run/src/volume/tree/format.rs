@@ -94,6 +94,12 @@ pub struct Inode {
 }
 
 impl Inode {
+    /// Of a new volume, without its times.
+    pub fn root(uid: u32, gid: u32) -> Self {
+        let mode = FileType::Directory.as_raw_mode() | 0o755;
+        Self { mode, uid, gid, links: 2, parent: ROOT, ..Self::default() }
+    }
+
     pub fn kind(&self) -> FileType {
         FileType::from_raw_mode(self.mode)
     }

@@ -54,8 +54,7 @@ impl Tree<'_> {
     /// Reads the superblock, or makes a root with this owner.
     pub(super) fn mount(&mut self, uid: u32, gid: u32) -> Result<(), Stop> {
         if !self.read_superblock()? {
-            let mode = FileType::Directory.as_raw_mode() | 0o755;
-            self.add_inode(&Inode { mode, uid, gid, links: 2, parent: ROOT, ..self.blank_inode() });
+            self.add_inode(&Inode { accessed: self.now, modified: self.now, ..Inode::root(uid, gid) });
         }
         Ok(())
     }

@@ -1,0 +1,29 @@
+# B130: An input that broke looked whole
+
+## Found by
+
+The model that tested clients.
+
+## How it showed
+
+Standard input was a TCP connection, which the peer reset. `cat > new; mv new saved` kept half an upload, and the run exited 0.
+
+## Cause
+
+Any failure to read closed the program's pipe.
+
+## Fix
+
+A pipe cannot carry a failure, so it is left open, and the run ends with 125. An input that could never be read, or a terminal that has hung up, still just ends.
+
+## Test
+
+`tests/clients/bugs/test_run_starts_and_stops.py`: the two tests marked B130.
+
+## Cost
+
+Input is read ahead, so a program is killed for such a failure even if it would never have read that far.
+
+## What failed
+
+Nothing.
