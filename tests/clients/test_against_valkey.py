@@ -201,3 +201,45 @@ def test_patterns_match_the_same_keys(fleet: Fleet, tenant: Tenant, valkey: list
     found, expected = Raw.logged_in(fleet, tenant).pipeline(*commands), valkey[0].pipeline(*commands)
     for command, ours, theirs in zip(commands, found, expected, strict=True):
         assert sorted(ours.split()) == sorted(theirs.split()), command
+
+
+@pytest.mark.bug("B14")
+def test_ranges_past_ascii_match_the_same_keys(fleet: Fleet, tenant: Tenant, valkey: list[Raw]) -> None:
+    ends = [b"\x00", b"b", b"\x7f", b"\x80", b"\xc3", b"\xff"]
+    commands: list[Command] = [("MSET", *(word for key in ends for word in (key, 1)))]
+    commands += [("KEYS", b"[%s%s-%s]" % (no, a, b)) for no in (b"", b"^") for a in ends for b in ends]
+    found, expected = Raw.logged_in(fleet, tenant).pipeline(*commands), valkey[0].pipeline(*commands)
+    for command, ours, theirs in zip(commands, found, expected, strict=True):
+        assert is_same(command, ours, theirs), command
+
+
+@pytest.mark.bug("B14")
+def test_hexadecimal_floats_add_up_the_same(fleet: Fleet, tenant: Tenant, valkey: list[Raw]) -> None:
+    rng, commands = random.Random(14), list[Command]()
+    pieces = [
+        "0",
+        "1",
+        "8",
+        "f",
+        "A",
+        "e",
+        ".",
+        "p",
+        "P",
+        "-",
+        "+",
+        "x",
+        "f" * 20,
+        "0" * 40,
+        "p-3",
+        "p16383",
+        "p-16445",
+        "p99999999999",
+    ]
+    for _ in range(3000):
+        text = rng.choice(["0x", "0X", "-0x", "+0x", "--0x"]) + "".join(
+            rng.choices(pieces, k=rng.randint(0, 5))
+        )
+        commands += [("SET", "n", rng.choice(["0", "0x.8"])), ("INCRBYFLOAT", "n", text)]
+    found, expected = Raw.logged_in(fleet, tenant).pipeline(*commands), valkey[0].pipeline(*commands)
+    assert [it for it in zip(commands, found, expected, strict=True) if it[1] != it[2]] == []

@@ -54,7 +54,9 @@ fn in_set(mut set: &[u8], byte: u8) -> (bool, &[u8]) {
             [from, b'-', to, rest @ ..] => (from, to, rest),
             [literal, rest @ ..] => (literal, literal, rest),
         };
-        found |= (from.min(to)..=from.max(to)).contains(&&byte);
+        // Valkey on x86 takes bytes over 127 as negative.
+        let [from, to, byte] = [*from, *to, byte].map(u8::cast_signed);
+        found |= (from.min(to)..=from.max(to)).contains(&byte);
         set = rest;
     }
 }

@@ -27,11 +27,14 @@ impl Float {
     }
 
     fn from_text(text: &str) -> Option<Self> {
-        // The standard library's grammar is C's, and the other parser's is looser.
-        let rough: f64 = text.parse().ok()?;
-        if text.bytes().all(|byte| !byte.is_ascii_digit()) {
-            return rough.is_infinite().then_some(Self(X87DoubleExtended::INFINITY));
-        }
+        // The other parser's grammar is looser than C's. The standard library's is C's, without hexadecimals.
+        let text = match text.parse::<f64>() {
+            Ok(rough) if text.bytes().all(|byte| !byte.is_ascii_digit()) => {
+                return rough.is_infinite().then_some(Self(X87DoubleExtended::INFINITY));
+            }
+            Ok(_) => text,
+            Err(_) => &hexadecimal(text)?,
+        };
         let parsed = X87DoubleExtended::from_str_r(text, Round::NearestTiesToEven).ok()?;
         let is_lost = parsed.status.contains(Status::UNDERFLOW) && parsed.value.is_zero();
         (parsed.value.is_finite() && !is_lost).then_some(Self(parsed.value))
@@ -64,4 +67,13 @@ impl Float {
         let text = format!("{sign}{whole}.{decimals}");
         Ok(Bytes::copy_from_slice(text.trim_end_matches('0').trim_end_matches('.').as_bytes()))
     }
+}
+
+/// A hexadecimal number of C's, with the exponent that C may leave out.
+fn hexadecimal(text: &str) -> Option<String> {
+    let (number, exponent) = text.split_once(['p', 'P']).unwrap_or((text, "0"));
+    let unsigned = |text| str::strip_prefix(text, ['+', '-']).unwrap_or(text);
+    let digits = unsigned(number).strip_prefix('0')?.strip_prefix(['x', 'X'])?.replacen('.', "", 1);
+    let are_digits = |text: &str, radix| !text.is_empty() && text.chars().all(|digit| digit.is_digit(radix));
+    (are_digits(&digits, 16) && are_digits(unsigned(exponent), 10)).then(|| format!("{number}p{exponent}"))
 }
