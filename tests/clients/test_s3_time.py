@@ -68,7 +68,7 @@ def test_a_hosts_clock_decides_nothing(skewed: tuple[Store, Callable[[int], None
     first = store.head("key")["LastModified"]
     expired = {"GET": presigned(store.fleet, "get_object", 1), "PUT": presigned(store.fleet, "put_object", 1)}
     time.sleep(2.1)
-    for seconds in [-HOUR, -20, HOUR, 8 * 86400, 7000 * YEAR]:
+    for seconds in [-HOUR, -20, HOUR, 8 * 86400, 7000 * YEAR, 9000 * YEAR]:
         skew(seconds)
         body, before = b"%d" % seconds, int(time.time())
         answer = store.put("key", body)["ResponseMetadata"]["HTTPHeaders"]
@@ -86,14 +86,8 @@ def test_a_hosts_clock_decides_nothing(skewed: tuple[Store, Callable[[int], None
         assert [store.send("GET", url) for url in presigned(store.fleet, "get_object", 60)] == [
             (200, body)
         ] * 2
-    # The HTTP library cannot keep such a date, and may close connections. Nothing wrong is stored meanwhile.
-    skew(9000 * YEAR)
-    possible = {body, b"late"}
-    with suppress(BotoCoreError):
-        store.put("key", b"late")
-        possible = {b"late"}
     skew(0)
-    assert store.get("key") in possible
+    assert store.get("key") == body
     assert store.head("key")["LastModified"].timestamp() <= time.time() + 1
     store.s3.delete_object(**KEY)
     assert store.keys() == []

@@ -1,11 +1,12 @@
 //! Who a node is, and the certificates that prove it.
 
-use std::{fmt, sync::Arc};
+use std::{fmt, sync::Arc, time::Duration};
 
 use keelbox_chain::{Head, TenantName};
 use rustls::{
     ClientConfig, RootCertStore, ServerConfig,
-    pki_types::{CertificateDer, PrivateKeyDer, PrivatePkcs8KeyDer, ServerName},
+    pki_types::{CertificateDer, PrivateKeyDer, PrivatePkcs8KeyDer, ServerName, UnixTime},
+    time_provider::TimeProvider,
 };
 use serde::{Deserialize, Serialize};
 
@@ -140,11 +141,24 @@ pub struct ServerCertificate {
     pub key: Vec<u8>,
 }
 
+/// The host sets the clock, so a certificate's dates would prove nothing, and a clock that jumped would
+/// cut every link. Before 1970 `rustls` would panic. Certificates are checked
+/// as of the start of 2040.
+#[derive(Debug)]
+pub struct FixedDate;
+
+impl TimeProvider for FixedDate {
+    fn current_time(&self) -> Option<UnixTime> {
+        Some(UnixTime::since_unix_epoch(Duration::from_secs(2_208_988_800)))
+    }
+}
+
 impl ServerCertificate {
     pub fn tls_config(&self) -> Result<Arc<ServerConfig>, rustls::Error> {
         let key = PrivatePkcs8KeyDer::from(self.key.clone()).into();
         let provider = Arc::new(rustls::crypto::aws_lc_rs::default_provider());
-        let builder = ServerConfig::builder_with_provider(provider).with_safe_default_protocol_versions()?;
+        let builder = ServerConfig::builder_with_details(provider, Arc::new(FixedDate))
+            .with_safe_default_protocol_versions()?;
         Ok(Arc::new(
             builder.with_no_client_auth().with_single_cert(vec![self.certificate.clone().into()], key)?,
         ))

@@ -20,7 +20,7 @@ mod sealer;
 pub use authority::Authority;
 pub use bundle::Bundle;
 pub use files::FileError;
-pub use identity::{Identity, Peer, Role, ServerCertificate, client_tls_config};
+pub use identity::{FixedDate, Identity, Peer, Role, ServerCertificate, client_tls_config};
 pub use keys::{FleetKey, HostKey, Secret, TenantKey};
 pub use label::Label;
 pub use layout::{LedgerLayout, ReplicaAddress};

@@ -1,23 +1,12 @@
 //! The TLS settings of links between nodes.
 
-use std::{sync::Arc, time::Duration};
+use std::sync::Arc;
 
-use keelbox_seal::{Identity, Peer};
+use keelbox_seal::{FixedDate, Identity, Peer};
 use rustls::{
-    ClientConfig, CommonState, Error, ServerConfig, client::Resumption, pki_types::UnixTime,
-    server::WebPkiClientVerifier, time_provider::TimeProvider, version::TLS13,
+    ClientConfig, CommonState, Error, ServerConfig, client::Resumption, server::WebPkiClientVerifier,
+    version::TLS13,
 };
-
-/// The host sets the clock, so a certificate's dates would prove nothing, and a clock that jumped would
-/// cut every link. Certificates are checked as of the start of 2040.
-#[derive(Debug)]
-struct FixedDate;
-
-impl TimeProvider for FixedDate {
-    fn current_time(&self) -> Option<UnixTime> {
-        Some(UnixTime::since_unix_epoch(Duration::from_secs(2_208_988_800)))
-    }
-}
 
 /// TLS 1.3 with a certificate at both ends, and a full handshake every time.
 pub(crate) fn mutual(identity: &Identity) -> Result<(ClientConfig, ServerConfig), Error> {

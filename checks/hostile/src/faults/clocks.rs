@@ -37,12 +37,7 @@ pub async fn set_wrong(episode: &mut Episode<'_>) -> Result<()> {
     episode.spare_all_but(&[]).await;
     let (endpoint, when) = (Endpoint::of(&owner.process), format!("with a clock {what}"));
     judge(stage, &when, async || probe_records(stage, tenant, &endpoint.records).await).await;
-    judge(stage, &when, async || match probe_files(stage, tenant, &endpoint.files).await {
-        // HTTP has no such dates, and its library closes the connection. Any host can do that.
-        Err(_) if ahead == PAST_YEAR_9999 => Ok(Vec::new()),
-        probed => probed,
-    })
-    .await;
+    judge(stage, &when, async || probe_files(stage, tenant, &endpoint.files).await).await;
     episode.wait(0..2000).await;
     clocks.iter().try_for_each(|clock| clock.set(0))?;
     judge(stage, &format!("after a clock {what}"), async || {
