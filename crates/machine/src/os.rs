@@ -140,40 +140,13 @@ fn unpaced(socket: impl AsFd) {
 /// before 6.15 have no such option, and only the tail of the wait depends on it.
 fn retransmit_after(socket: impl AsFd, margin: Duration) {
     const TCP_RTO_MIN_US: libc::c_int = 45;
-    set_tcp_option(socket, TCP_RTO_MIN_US, margin.as_micros());
-}
-
-/// Whether the kernel has the option.
-fn set_tcp_option(socket: impl AsFd, option: libc::c_int, value: u128) -> bool {
-    let value = value as libc::c_int;
+    let value = margin.as_micros() as libc::c_int;
     let (pointer, len) = (std::ptr::from_ref(&value).cast(), size_of_val(&value) as libc::socklen_t);
     // SAFETY: the descriptor is borrowed, and the value is an integer that outlives the call.
     #[allow(unsafe_code)]
-    let status =
-        unsafe { libc::setsockopt(socket.as_fd().as_raw_fd(), libc::IPPROTO_TCP, option, pointer, len) };
-    status == 0
-}
-
-/// A quiet peer is probed after this long, and then at a third of it. It is given up after three probes with no answer.
-const PROBE_AFTER: Duration = Duration::from_secs(15);
-/// The longest pause between two tries at one packet. Linux gives a peer up after the time that 15 tries take.
-const MAX_RETRANSMISSION: Duration = Duration::from_secs(2);
-/// For kernels that cannot set that, and would try for 15 minutes. It also ends a live peer that reads nothing for so long.
-const MAX_UNACKNOWLEDGED: Duration = Duration::from_secs(120);
-
-impl Os {
-    /// Has a TCP socket fail about 30 s after its peer has lost power or been cut off, whether or not it is sending.
-    pub fn watch_peer(socket: impl AsFd) -> io::Result<()> {
-        const TCP_RTO_MAX_MS: libc::c_int = 44;
-        sockopt::set_tcp_keepidle(&socket, PROBE_AFTER)?;
-        sockopt::set_tcp_keepintvl(&socket, PROBE_AFTER / 3)?;
-        sockopt::set_tcp_keepcnt(&socket, 3)?;
-        sockopt::set_socket_keepalive(&socket, true)?;
-        if !set_tcp_option(&socket, TCP_RTO_MAX_MS, MAX_RETRANSMISSION.as_millis()) {
-            set_tcp_option(&socket, libc::TCP_USER_TIMEOUT, MAX_UNACKNOWLEDGED.as_millis());
-        }
-        Ok(())
-    }
+    let _ = unsafe {
+        libc::setsockopt(socket.as_fd().as_raw_fd(), libc::IPPROTO_TCP, TCP_RTO_MIN_US, pointer, len)
+    };
 }
 
 fn undelayed(stream: TcpStream) -> io::Result<Stream> {

@@ -9,7 +9,7 @@ use super::source::Source;
 use crate::sandbox::{Connections, Flow, Sandbox};
 use crate::sys;
 use anyhow::{Result, bail};
-use keelbox_machine::Os;
+use keelbox_machine::PeerWatch;
 use rustix::net::{self, Shutdown, sockopt};
 use std::io::{self, ErrorKind};
 use std::os::fd::{AsFd, OwnedFd};
@@ -87,7 +87,7 @@ impl Relay {
     async fn run(&self, held: Held, outer: &Source) -> Result<()> {
         [&self.inner, outer].iter().try_for_each(|socket| reset_on_close(socket, true))?;
         // The command's own probes reach only us.
-        Os::watch_peer(outer)?;
+        let _watch = PeerWatch::new(outer.as_fd())?;
         sys::limit_unsent(outer.as_fd(), MAX_UNSENT_BYTES)?;
         let closed = CancellationToken::new();
         let outward = async { self.outward(held, outer).await.map(|()| closed.cancel()) };
