@@ -95,7 +95,9 @@ impl Changes {
         mem::replace(self, Self { expected_keys, ..Self::new(self.map.hasher().clone()) })
     }
 
-    pub fn insert(&mut self, key: Key, change: Change) {
+    /// Returns the bytes that the change adds, before those of an earlier one of its key are taken off.
+    pub fn insert(&mut self, key: Key, change: Change) -> u64 {
+        let before = self.bytes;
         self.map.reserve(mem::take(&mut self.expected_keys));
         self.bytes += (key.len() + WRITE_OVERHEAD_BYTES) as u64;
         match change.value.as_ref().map(|value| &value.0) {
@@ -106,10 +108,15 @@ impl Changes {
             }
             None => {}
         }
+        let added_bytes = self.bytes - before;
         match self.map.entry(key) {
             Entry::Occupied(mut earlier) => {
                 self.growth.replace(earlier.key(), size(&earlier.get().value), size(&change.value));
-                earlier.get_mut().value = change.value;
+                let replaced_bytes = match mem::replace(&mut earlier.get_mut().value, change.value) {
+                    Some(Blob(Location::Memory(value, _))) => value.len(),
+                    _ => 0,
+                };
+                self.bytes -= (earlier.key().len() + WRITE_OVERHEAD_BYTES + replaced_bytes) as u64;
             }
             Entry::Vacant(slot) => {
                 self.growth.replace(slot.key(), change.replaced.flatten(), size(&change.value));
@@ -117,6 +124,7 @@ impl Changes {
                 slot.insert(change);
             }
         }
+        added_bytes
     }
 
     /// Takes over later changes. If there are no others, that is as quick for a million as for one.

@@ -202,9 +202,8 @@ impl<'a> Txn<'a> {
         }
         self.access.keep();
         self.make_plain(space, key)?;
-        let before = self.writes.bytes;
-        self.writes.insert(space.key(key), Change { value: Some(blob), replaced: None });
-        self.spend(KEY_WORK + self.writes.bytes - before)?;
+        let bytes = self.writes.insert(space.key(key), Change { value: Some(blob), replaced: None });
+        self.spend(KEY_WORK + bytes)?;
         self.check_size()
     }
 
@@ -235,9 +234,9 @@ impl<'a> Txn<'a> {
         );
         self.access.keep();
         self.make_plain(space, key)?;
-        let (before, replaced) = (self.writes.bytes, Some(old_len.map(|len| len as u32)));
-        self.writes.insert(space.key(key), Change { value: new.map(Blob::from), replaced });
-        self.spend(KEY_WORK / 2 + self.writes.bytes - before)?;
+        let replaced = Some(old_len.map(|len| len as u32));
+        let bytes = self.writes.insert(space.key(key), Change { value: new.map(Blob::from), replaced });
+        self.spend(KEY_WORK / 2 + bytes)?;
         self.check_size()
     }
 
