@@ -13,3 +13,5 @@ hidden in the value before it, which version 2 signs to the same text.
 
 `Range`, a read's conditions, `Cache-Control` and version 4's `Content-Type` may stay unsigned. Browsers add them, and the JavaScript SDK
 leaves the last two out of its signature even when it is given them.
+
+Every listing in version 2 is now refused: see [B21](bugs/B21-version-2-listings.md).

@@ -74,16 +74,21 @@ def test_presigned_urls_for_every_kind_of_operation(
         url = store.s3.generate_presigned_url(operation, {"Bucket": BUCKET, **options})
         return store.send(method, url, body=body)
 
+    def listed(operation: str, **options: Any) -> bytes:
+        status, body = store.send("GET", presign(store, operation, "s3v4", **options))
+        assert (status, send("GET", operation, **options)[0]) == (200, 200 if config else 403)
+        return body
+
     assert send("PUT", "create_bucket")[0] == send("HEAD", "head_bucket")[0] == 200
     assert send("PUT", "put_object", b"data", Key="a/b")[0] == 200
     for listing in ["list_objects", "list_objects_v2"]:
-        assert b"<Key>a/b</Key>" in send("GET", listing)[1]
+        assert b"<Key>a/b</Key>" in listed(listing)
     assert b"LocationConstraint" in send("GET", "get_bucket_location")[1]
     assert send("POST", "create_multipart_upload", Key="key")[0] == 200
-    assert b"<Key>key</Key>" in send("GET", "list_multipart_uploads")[1]
+    assert b"<Key>key</Key>" in listed("list_multipart_uploads")
     upload = store.s3.list_multipart_uploads(Bucket=BUCKET)["Uploads"][0]["UploadId"]
     assert send("PUT", "upload_part", b"part", Key="key", UploadId=upload, PartNumber=1)[0] == 200
-    assert b"<Size>4</Size>" in send("GET", "list_parts", Key="key", UploadId=upload)[1]
+    assert b"<Size>4</Size>" in listed("list_parts", Key="key", UploadId=upload)
     assert send("DELETE", "delete_object", Key="a/b")[0] == send("DELETE", "delete_bucket")[0] == 204
 
 

@@ -413,3 +413,34 @@ async fn each_version_of_a_name_is_dated_after_all_that_was_shown_of_the_last() 
         assert!(date <= now.since_epoch() + Duration::from_secs(2), "step {step}");
     }
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_reader_follows_a_file_that_the_cleaner_moves_from_among_more_than_a_quota_of_deleted_bytes() {
+    let folder = tempfile::tempdir().unwrap();
+    let support::Fleet { enclave, .. } = &support::start(folder.path()).await.unwrap();
+    let (name, secret) = ("small".parse().unwrap(), keelbox_seal::Secret::generate(enclave.machine()));
+    enclave.create(&name, &secret, 11 * MIB as u64, Vec::new()).await.unwrap();
+    let files = enclave.tenant(&name).await.unwrap().session().await.unwrap().files();
+    let rng = &mut SmallRng::seed_from_u64(97);
+    let (mut expected, junk) = (noise(rng, 8 * MIB).to_vec(), noise(rng, MIB));
+    files.put(b"kept", Bytes::from(expected.clone()).into()).await.unwrap();
+    for at in (7 * MIB..).step_by(4096).take(80) {
+        expected[at..at + 1000].fill(7);
+        files.write_at(b"kept", at as u64, vec![7; 1000].into()).await.unwrap();
+        files.put(b"junk", junk.clone().into()).await.unwrap();
+    }
+    let (_, mut reader) = files.open(b"kept", 0..u64::MAX).await.unwrap();
+    let first = reader.try_next().await.unwrap().unwrap();
+    let held_bytes = || {
+        let entries = std::fs::read_dir(folder.path().join("host/tenants/small")).unwrap();
+        entries.filter_map(|entry| entry.ok()?.metadata().ok()).map(|it| it.len() as usize).sum::<usize>()
+    };
+    // What the tenant may keep anyway, and what its readers may keep.
+    let began = tokio::time::Instant::now();
+    while held_bytes() > 30 * MIB {
+        assert!(began.elapsed() < Duration::from_secs(120), "the deleted bytes stay");
+        tokio::time::sleep(Duration::from_millis(100)).await;
+    }
+    let rest: Vec<_> = reader.try_collect().await.unwrap();
+    assert!([&first[..], &rest.concat()].concat() == expected);
+}

@@ -9,14 +9,16 @@ use std::{
     sync::Arc,
     task::{Context, Poll, Wake, Waker},
     thread::{self, Thread},
+    time::Duration,
 };
 
 use futures::future::BoxFuture;
+use rustix::net::{SendFlags, send};
 use tokio::{
     io::{AsyncRead, AsyncWrite, ReadBuf},
     net::TcpStream,
     runtime::Handle,
-    time::{Instant, timeout_at},
+    time::{Instant, Sleep, sleep, timeout_at},
 };
 
 use crate::PeerWatch;
@@ -85,11 +87,14 @@ pub(crate) struct Socket {
     has_moved: bool,
     /// A move would lose the waker of a task that waits to write.
     is_full: bool,
+    /// When a write that waits is next tried regardless.
+    retry: Option<Pin<Box<Sleep>>>,
 }
 
 impl Socket {
     pub fn new(stream: TcpStream) -> io::Result<Self> {
-        let mut socket = Self { watch: None, stream: Some(stream), has_moved: false, is_full: false };
+        let mut socket =
+            Self { watch: None, stream: Some(stream), has_moved: false, is_full: false, retry: None };
         socket.watch_peer().map(|()| socket)
     }
 
@@ -111,8 +116,26 @@ impl Socket {
         Ok(())
     }
 
-    fn note_write<T>(&mut self, written: Poll<T>) -> Poll<T> {
+    /// Linux calls a socket writable only once a third of its buffer is free, which takes a slow reader minutes. It would
+    /// pass for one that reads nothing, so a write that waits is tried now and then.
+    fn note_write(
+        &mut self,
+        context: &mut Context,
+        mut written: Poll<io::Result<usize>>,
+        first: &[u8],
+    ) -> Poll<io::Result<usize>> {
+        const RETRY: Duration = Duration::from_secs(2);
+        while written.is_pending()
+            && self.retry.get_or_insert_with(|| Box::pin(sleep(RETRY))).as_mut().poll(context).is_ready()
+        {
+            self.retry = None;
+            written = match send(&*self.stream()?, first, SendFlags::NOSIGNAL) {
+                Err(rustix::io::Errno::AGAIN) => Poll::Pending,
+                sent => Poll::Ready(sent.map_err(io::Error::from)),
+            };
+        }
         self.is_full = written.is_pending();
+        self.retry.take_if(|_| written.is_ready());
         written
     }
 
@@ -135,7 +158,7 @@ impl AsyncRead for Socket {
 impl AsyncWrite for Socket {
     fn poll_write(mut self: Pin<&mut Self>, context: &mut Context, bytes: &[u8]) -> Poll<io::Result<usize>> {
         let written = self.stream()?.poll_write(context, bytes);
-        self.note_write(written)
+        self.note_write(context, written, bytes)
     }
 
     fn poll_write_vectored(
@@ -144,7 +167,11 @@ impl AsyncWrite for Socket {
         pieces: &[io::IoSlice],
     ) -> Poll<io::Result<usize>> {
         let written = self.stream()?.poll_write_vectored(context, pieces);
-        self.note_write(written)
+        self.note_write(
+            context,
+            written,
+            pieces.iter().find(|piece| !piece.is_empty()).map_or(&[], |piece| piece),
+        )
     }
 
     fn is_write_vectored(&self) -> bool {
@@ -162,8 +189,6 @@ impl AsyncWrite for Socket {
 
 #[cfg(test)]
 mod tests {
-    use std::time::Duration;
-
     use tokio::{
         io::{AsyncReadExt, AsyncWriteExt},
         sync::oneshot,

@@ -23,7 +23,7 @@ use keelbox_enclave::{
 use s3s::S3Error;
 
 use crate::{
-    error::{Failure, Result, of_tenant},
+    error::{Failure, Result, of_tenant, unavailable},
     reply::{self, Response},
     signature::Validity,
 };
@@ -110,6 +110,22 @@ impl Call {
         self.body_bytes.store(body_bytes, Relaxed);
     }
 
+    fn last_start(&self) -> Duration {
+        self.validity.end() + time_for_body(self.body_bytes.load(Relaxed))
+    }
+
+    /// Waits for more of the request's body, unless its secret has ended or it could no longer be stored.
+    pub async fn while_valid<T>(&self, arrival: impl Future<Output = T>) -> Result<T> {
+        if self.session.time().since_epoch() > self.last_start() {
+            self.validity.check(self.session.time())?;
+        }
+        tokio::select! {
+            biased;
+            () = self.session.closed() => Err(unavailable("FENCED", "the tenant has moved, or its secret has ended").into()),
+            arrived = arrival => Ok(arrived),
+        }
+    }
+
     /// Runs a transaction that only reads.
     pub async fn read<T: Send + 'static>(
         &self,
@@ -143,8 +159,7 @@ impl Call {
                 return Ok((value, Passed { _charge: None }));
             }
         }
-        let body_time = Duration::from_secs(self.body_bytes.load(Relaxed) / SLOWEST_BYTES_PER_SECOND);
-        let last_start = validity.end() + body_time;
+        let last_start = self.last_start();
         let within_grace = move |txn: &mut FileTxn| {
             if txn.heard() > last_start {
                 validity.check(LedgerTime::default() + txn.heard())?;
@@ -178,6 +193,10 @@ impl Call {
         self.is_judged.store(true, Relaxed);
         Ok(outcome.map_err(Verdict)?)
     }
+}
+
+pub fn time_for_body(bytes: u64) -> Duration {
+    Duration::from_secs(bytes / SLOWEST_BYTES_PER_SECOND)
 }
 
 fn commit_by(txn: &mut FileTxn, deadline: Duration) {

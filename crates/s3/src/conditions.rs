@@ -28,7 +28,12 @@ impl Conditions {
     }
 
     pub fn of_copy_source(headers: &HeaderMap) -> Result<Self> {
-        Self::with_prefix(headers, "x-amz-copy-source-")
+        let conditions = Self::with_prefix(headers, "x-amz-copy-source-")?;
+        if conditions.modified_since.is_none() && headers.contains_key("x-amz-copy-source-if-modified-since")
+        {
+            refuse!(InvalidArgument, "x-amz-copy-source-if-modified-since must be an HTTP date");
+        }
+        Ok(conditions)
     }
 
     pub fn matching(if_match: Option<String>) -> Self {
@@ -44,7 +49,7 @@ impl Conditions {
         Ok(Self {
             if_match: text("if-match")?.map(String::from),
             if_none_match: text("if-none-match")?.map(String::from),
-            // HTTP has a bad date ignored. Here that can only cost a download.
+            // HTTP has a bad date ignored. On a read that can only cost a download.
             modified_since: text("if-modified-since")?.and_then(http_date),
             unmodified_since,
         })

@@ -47,7 +47,7 @@ where
     let share = call.session.share();
     let declared = payload.len().unwrap_or(0) as usize;
     let (mut charge, mut text) = (share.charge(cost(declared)).await?, Vec::with_capacity(declared));
-    while let Some(data) = payload.next().await? {
+    while let Some(data) = payload.next(call).await? {
         let len = text.len() + data.len();
         if len as u64 > MAX_DOCUMENT_BYTES {
             return too_long();

@@ -25,6 +25,7 @@ use crate::{
 const FORMAT: &[u8] = b"s3\x01";
 /// All the headers kept with an object, names included.
 const MAX_HEADER_BYTES: usize = 8 << 10;
+pub const REDIRECT: &str = "x-amz-website-redirect-location";
 const METADATA: &str = "x-amz-meta-";
 /// No time that the ledger has given a file is this far past the ledger's own.
 const MAX_AHEAD: Duration = Duration::from_secs(60);
@@ -36,7 +37,7 @@ pub const KEPT_HEADERS: [&str; 7] = [
     "content-language",
     "content-type",
     "expires",
-    "x-amz-website-redirect-location",
+    REDIRECT,
 ];
 
 pub fn encode_label(value: &impl Serialize) -> Bytes {
@@ -64,6 +65,15 @@ impl Headers {
             };
             kept.extend(value.map(|value| (name.to_owned(), value)));
         }
+        Self::within_limit(kept)
+    }
+
+    pub fn with(mut self, name: &str, value: &str) -> Result<Self> {
+        self.0.insert(name.into(), value.into());
+        Self::within_limit(self.0)
+    }
+
+    fn within_limit(kept: BTreeMap<String, String>) -> Result<Self> {
         if kept.iter().map(|(name, value)| name.len() + value.len()).sum::<usize>() > MAX_HEADER_BYTES {
             refuse!(MetadataTooLarge, "an object's metadata is limited to {MAX_HEADER_BYTES} bytes");
         }
@@ -166,7 +176,11 @@ impl Object {
                 format!("{}-{}", hex::encode(md5), upload.parts)
             }
             // The suffix tells clients that this is not the MD5 of the bytes.
-            None => format!("{:016x}{:016x}-1", self.file.id, self.file.revision),
+            None => {
+                // A restore brings ids and revisions back, but no date.
+                let written = self.file.written.unwrap_or_default().as_millis() as u64;
+                format!("{:016x}{:016x}-1", self.file.id, self.file.revision ^ written.reverse_bits())
+            }
         })
     }
 

@@ -168,6 +168,11 @@ impl Operation {
         Ok(())
     }
 
+    pub fn is_listing(self) -> bool {
+        use Operation::*;
+        matches!(self, ListBuckets | ListObjects | ListObjectsV2 | ListMultipartUploads | ListParts)
+    }
+
     /// Whether S3 says in its answer how the object is encrypted.
     pub fn reports_encryption(self) -> bool {
         use Operation::*;
@@ -183,6 +188,10 @@ impl Operation {
                 | CompleteMultipartUpload
         )
     }
+}
+
+pub fn is_option(parameter: &str) -> bool {
+    lists(&[OPTIONS], parameter, "")
 }
 
 fn require_filled_in(request: &Request) -> Result<()> {

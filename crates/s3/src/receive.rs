@@ -1,6 +1,6 @@
 //! Turns a request's body into checked content that a transaction can name.
 
-use std::{pin::pin, sync::Arc};
+use std::{pin::pin, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use futures::{
@@ -24,8 +24,10 @@ use crate::{
     request::Request,
 };
 
-/// Up to this size a body is hashed where it arrives, and is read whether or not it can be kept.
+/// Up to this size a body is hashed where it arrives.
 const SMALL_BODY_BYTES: u64 = 128 << 10;
+/// A small body that arrives within this time is read whether or not it can be kept.
+const PROMPT_BODY: Duration = Duration::from_secs(1);
 /// A body this large is not asked for until it is known that it can be kept. That costs a round trip to the ledger,
 /// but most clients listen for a refusal only before they send a body, or after all of it.
 const LARGE_BODY_BYTES: u64 = 64 << 20;
@@ -54,16 +56,21 @@ impl Payload {
     }
 
     /// The data counts for nothing until [`Payload::finish`] has succeeded.
-    pub async fn next(&mut self) -> Result<Option<Bytes>> {
+    pub async fn next(&mut self, call: &Call) -> Result<Option<Bytes>> {
         loop {
             pause().await;
             if let Some(data) = self.decoder.next(&mut self.input)? {
                 return Ok(Some(data));
             }
-            self.input = match self.body.frame().await {
+            self.input = match call.while_valid(self.body.frame()).await? {
                 None => return Ok(None),
                 Some(Ok(frame)) => frame.into_data().unwrap_or_default(),
-                Some(Err(error)) => refuse!(IncompleteBody, "the body could not be read: {error}"),
+                // It cannot be told whether the client, a relay, the network or this host is at fault.
+                Some(Err(error)) => {
+                    return Err(
+                        unavailable("TRYAGAIN", &format!("the body could not be read: {error}")).into()
+                    );
+                }
             };
         }
     }
@@ -101,10 +108,15 @@ impl Upload {
         foresee: impl Fn(&mut FileTxn) -> Result<()> + Send + Sync + 'static,
     ) -> Result<(Content, Digests)> {
         let len = self.len;
-        let (foreseen, received) = (pin!(call.read(foresee)), pin!(self.store(call)));
-        if len <= SMALL_BODY_BYTES && call.has_time_to_spare() {
-            return received.await;
-        } else if len >= LARGE_BODY_BYTES {
+        let foreseen = async {
+            // A body that is slow needs the signature to have been judged in time.
+            if len <= SMALL_BODY_BYTES && call.has_time_to_spare() {
+                tokio::time::sleep(PROMPT_BODY).await;
+            }
+            call.read(foresee).await
+        };
+        let (foreseen, received) = (pin!(foreseen), pin!(self.store(call)));
+        if len >= LARGE_BODY_BYTES {
             foreseen.await?;
             return received.await;
         }
@@ -116,7 +128,7 @@ impl Upload {
 
     async fn store(mut self, call: &Call) -> Result<(Content, Digests)> {
         let data = futures::stream::try_unfold(&mut self.payload, |payload| async move {
-            Ok(payload.next().await?.map(|data| (data, payload)))
+            Ok(payload.next(call).await?.map(|data| (data, payload)))
         });
         let (content, digests) = store(call, data, self.len, self.number, self.claims.algorithm).await?;
         self.claims.verify(&digests, &self.payload.finish()?)?;

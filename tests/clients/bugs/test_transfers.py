@@ -59,7 +59,7 @@ class SlowUploads:
             link.close()
 
 
-@pytest.mark.bug("B92", open=True)
+@pytest.mark.bug("B92")
 @pytest.mark.parametrize("uploads", [(0, 0, 100), (100, 30, 4)], ids=["its own", "its neighbours'"])
 def test_slow_uploads_stop_no_small_request(labs: Labs, uploads: tuple[int, ...]) -> None:
     lab = labs.start(hosts=1, tenants=3)
@@ -74,7 +74,7 @@ def test_slow_uploads_stop_no_small_request(labs: Labs, uploads: tuple[int, ...]
         time.sleep(1)
 
 
-@pytest.mark.bug("B92", open=True)
+@pytest.mark.bug("B92")
 def test_a_burst_of_uploads_cuts_no_download(labs: Labs) -> None:
     lab = labs.start()
     bucket, slow = Bucket(lab, lab.tenants[0], timeout=90), SlowUploads(lab)
@@ -90,7 +90,7 @@ def test_a_burst_of_uploads_cuts_no_download(labs: Labs) -> None:
         assert [download.result() for download in downloads] == [64 * MIB] * 4
 
 
-@pytest.mark.bug("B97", open=True)
+@pytest.mark.bug("B97")
 def test_a_steady_slow_download_is_not_cut(labs: Labs) -> None:
     lab = labs.start()
     buckets = [Bucket(lab, via(lab.tenants[0], host)) for host in ["host-0", "host-1"]]
@@ -100,7 +100,7 @@ def test_a_steady_slow_download_is_not_cut(labs: Labs) -> None:
         assert list(lengths) == [24 * MIB] * 2
 
 
-@pytest.mark.bug("B97", open=True)
+@pytest.mark.bug("B97")
 def test_cleaning_does_not_cut_the_download_of_a_live_object(labs: Labs) -> None:
     lab = labs.start()
     tenant = lab.tenants[0]
@@ -113,7 +113,7 @@ def test_cleaning_does_not_cut_the_download_of_a_live_object(labs: Labs) -> None
     assert read_slowly(bucket.download("object"), 600 * KIB, 60) == 30 * MIB
 
 
-@pytest.mark.bug("B97", open=True)
+@pytest.mark.bug("B97")
 @pytest.mark.parametrize(("quota", "status"), [("4MiB", 403), ("1GiB", 412)])
 def test_a_slow_upload_hears_its_refusal(labs: Labs, quota: str, status: int) -> None:
     lab = labs.start()
@@ -124,7 +124,7 @@ def test_a_slow_upload_hears_its_refusal(labs: Labs, quota: str, status: int) ->
     assert bucket.stream("PUT", "key", 16 * MIB, paced(16 * MIB, MIB), headers).status == status
 
 
-@pytest.mark.bug("B98", open=True)
+@pytest.mark.bug("B98")
 def test_an_object_with_much_metadata_is_read_through_a_relay(
     fleet: Fleet, tenant: Tenant, monkeypatch: pytest.MonkeyPatch
 ) -> None:
@@ -135,7 +135,7 @@ def test_an_object_with_much_metadata_is_read_through_a_relay(
     assert store.send_signed("GET", f"/{BUCKET}/key") == (200, b"x")
 
 
-@pytest.mark.bug("B99", open=True)
+@pytest.mark.bug("B99")
 def test_a_transaction_of_many_small_appends_to_one_key(fleet: Fleet, tenant: Tenant) -> None:
     replies = Resp.logged_in(fleet, tenant).many(
         [("MULTI",), *[("APPEND", "log", "x" * 50)] * 3000, ("EXEC",)]
@@ -143,7 +143,7 @@ def test_a_transaction_of_many_small_appends_to_one_key(fleet: Fleet, tenant: Te
     assert replies[-1] == list(range(50, 150_001, 50))
 
 
-@pytest.mark.bug("B101", open=True)
+@pytest.mark.bug("B101")
 def test_a_small_upload_gets_time_for_its_body(labs: Labs) -> None:
     lab = labs.start()
     bucket = Bucket(lab, lab.tenants[0])

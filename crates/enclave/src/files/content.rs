@@ -75,7 +75,7 @@ impl Content {
 
     /// All of it, for [`super::Files::reader`].
     pub fn view(&self) -> View {
-        View { range: 0..self.len, layers: self.layers.clone() }
+        View { range: 0..self.len, layers: self.layers.clone(), origin: None }
     }
 
     pub(super) fn push(&mut self, len: usize, source: Source) {
@@ -102,6 +102,14 @@ impl From<Bytes> for Content {
 pub struct View {
     pub(super) range: Range<u64>,
     pub(super) layers: Layers,
+    pub(super) origin: Option<Arc<Origin>>,
+}
+
+/// Where the same bytes can be found again.
+pub(super) struct Origin {
+    pub name: Vec<u8>,
+    /// The file's id and revision.
+    pub version: (u64, u64),
 }
 
 impl View {
@@ -132,7 +140,7 @@ impl View {
             base: overlapping(&self.layers.base, &range),
             patches: overlapping(&self.layers.patches, &range),
         };
-        Some(View { range, layers })
+        Some(View { range, layers, origin: None })
     }
 
     /// Its bytes, with `load` for each extent's.

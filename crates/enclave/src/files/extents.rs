@@ -77,7 +77,7 @@ impl<'a, 'txn> Extents<'a, 'txn> {
         let live = range.start..range.end.min(self.garbage_from.unwrap_or(u64::MAX));
         let base = self.base.find(self.txn, &live)?;
         let patches = self.patches.as_ref().map(|patches| patches.find(self.txn, &live)).transpose()?;
-        Ok(View { range, layers: Layers { base, patches: patches.unwrap_or_default() } })
+        Ok(View { range, layers: Layers { base, patches: patches.unwrap_or_default() }, origin: None })
     }
 
     /// The bytes of `range`, which the caller keeps small.

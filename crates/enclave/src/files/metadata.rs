@@ -17,7 +17,7 @@ const FORMAT_WITH_EXACT_DATE: u8 = 3;
 pub struct Metadata {
     /// Stays with the file when it is renamed or its content is replaced, and is never given to another.
     pub id: u64,
-    /// Rises with every change to the content, so that `(id, revision)` names one content for ever.
+    /// Rises with every change to the content, so that `(id, revision)` names one content until a restore.
     pub revision: u64,
     pub len: u64,
     /// When the content or the name last changed: the ledger's time since the Unix epoch, rounded up to a second. It

@@ -42,7 +42,7 @@ pub use txn::FileTxn;
 pub use writer::Writer;
 
 use self::dates::Clock;
-use crate::{Charge, Error, LedgerTime, Session, Share};
+use crate::{Charge, Error, FREE_BYTES, LedgerTime, Session, Share};
 
 pub const MAX_NAME_BYTES: usize = 1536;
 pub const MAX_LABEL_BYTES: usize = 16 << 10;
@@ -75,10 +75,25 @@ fn at_most(bytes: u64, limit_bytes: u64, what: &'static str) -> Result<(), FileE
     if bytes > limit_bytes { Err(FileError::TooLarge { what, limit_bytes }) } else { Ok(()) }
 }
 
-/// Memory for a stream to work ahead with. A tenant that holds much already keeps the rest for more streams.
+/// Memory for a stream to go faster with. A slow client can keep it for long, so it is given only while the tenant
+/// holds little, and has room for many more streams.
 fn charge_ahead(share: &Share, bytes: usize) -> Option<Charge> {
     const AHEAD_BYTES: usize = 64 * EXTENT_BYTES;
-    (share.held_bytes() < AHEAD_BYTES).then(|| share.try_charge(bytes).ok())?
+    const SPARE_BYTES: usize = 8 * EXTENT_BYTES;
+    let mut charge =
+        (share.held_bytes() < AHEAD_BYTES).then(|| share.try_charge(bytes + SPARE_BYTES).ok())??;
+    charge.force(bytes);
+    Some(charge)
+}
+
+/// Memory that a stream cannot go on without. Its connection has paid for a little, so streams stop no small request.
+async fn charge_needed(share: &Share, bytes: usize) -> Result<Charge, Error> {
+    if bytes > 2 * FREE_BYTES {
+        return Ok(share.charge(bytes).await?);
+    }
+    let mut charge = share.empty_charge();
+    charge.force(bytes);
+    Ok(charge)
 }
 
 /// The files of one tenant. Cheap to clone. Each method is one transaction, answered once it is anchored.

@@ -15,18 +15,21 @@ use bytes::Bytes;
 use futures::{FutureExt, Stream, future::BoxFuture};
 use keelbox_shares::{Charge, pause};
 use parking_lot::Mutex;
+use tokio::time::Instant;
 use tokio_util::task::AbortOnDropHandle;
 
 use super::{
-    EXTENT_BYTES, FileError, RANGED_EXTENT_BYTES, View, charge_ahead,
+    EXTENT_BYTES, FileError, FileTxn, RANGED_EXTENT_BYTES, View, charge_ahead, charge_needed,
     content::{Extent, Source, compose},
 };
 use crate::{Error, Session};
 
 /// Windows that are being read and checked ahead of the consumer.
 const READ_AHEAD_WINDOWS: usize = 4;
-/// A stream that has begun waits this many times as long for memory, since it cannot be told to try again.
-const PATIENCE: usize = 30;
+/// A stream that has begun waits this long for memory, since it cannot be told to try again.
+const PATIENCE: Duration = Duration::from_secs(60);
+/// A tenant that has waited in vain is refused at once for a while.
+const MEMORY_POLL: Duration = Duration::from_millis(100);
 const OVERSTAY_CHECK: Duration = Duration::from_millis(250);
 
 /// The bytes of a [`View`], in order. It yields all of them, or ends with an error.
@@ -58,9 +61,9 @@ impl Reader {
                 }
                 window = window.first_window(RANGED_EXTENT_BYTES).expect("a window is not empty");
             }
-            let tries = if self.upkeep.is_some() { PATIENCE } else { 1 };
+            let patience = if self.upkeep.is_some() { PATIENCE } else { Duration::ZERO };
             unread.skip_to(window.range.end);
-            let read = read(session.clone(), window, charge, tries);
+            let read = read(session.clone(), window, charge, patience);
             if unread.is_empty() && self.ahead.is_empty() {
                 self.ahead.push_back(Mutex::new(read.boxed()));
                 break;
@@ -104,7 +107,23 @@ impl Stream for Reader {
 async fn cut_off_if_overstaying(session: Session, unread: Arc<Mutex<Option<View>>>) {
     loop {
         tokio::time::sleep(OVERSTAY_CHECK).await;
-        unread.lock().take_if(|view| session.overstay(view.blobs()));
+        let (origin, range) = match &*unread.lock() {
+            Some(view) if session.overstay(view.blobs()) => (view.origin.clone(), view.range.clone()),
+            _ => continue,
+        };
+        // If the file still has this version, the cleaner has only moved it.
+        let look = move |txn: &mut FileTxn| {
+            let Some(origin) = &origin else { return Ok(None) };
+            let is_current =
+                txn.metadata(&origin.name)?.is_some_and(|file| (file.id, file.revision) == origin.version);
+            is_current.then(|| txn.view(&origin.name, range.clone())).transpose()
+        };
+        let Ok(mut moved) = session.files().transact(look).await else { continue };
+        let unread = &mut *unread.lock();
+        if let Some(view) = unread.as_ref().filter(|view| !view.is_empty()) {
+            moved.iter_mut().for_each(|moved| moved.skip_to(view.range.start));
+            *unread = moved;
+        }
     }
 }
 
@@ -112,15 +131,15 @@ async fn read(
     session: Session,
     window: View,
     mut charge: Option<Charge>,
-    mut tries: usize,
+    patience: Duration,
 ) -> Result<Bytes, FileError> {
+    let began = Instant::now();
     let mut charge = loop {
-        tries -= 1;
         match charge.take() {
             Some(charge) => break charge,
-            None => match session.share().charge(window.reading_bytes()).await {
-                Err(_) if tries > 0 => {}
-                charged => break charged.map_err(Error::from)?,
+            None => match charge_needed(session.share(), window.reading_bytes()).await {
+                Err(_) if began.elapsed() < patience => tokio::time::sleep(MEMORY_POLL).await,
+                charged => break charged?,
             },
         }
     };

@@ -7,7 +7,8 @@ use keelbox_region::{Space, Txn};
 
 use super::{
     Content, EXTENT_BYTES, Entry, FileError, Labels, MAX_ACCESS_BYTES, MAX_FILE_BYTES, MAX_LABEL_BYTES,
-    MAX_NAME_BYTES, Metadata, View, at_most, counter::Counter, dates::Clock, extents::Extents,
+    MAX_NAME_BYTES, Metadata, View, at_most, content::Origin, counter::Counter, dates::Clock,
+    extents::Extents,
 };
 
 /// Changes to a tenant's files and records that take effect together or not at all.
@@ -109,7 +110,8 @@ impl<'a, 'txn> FileTxn<'a, 'txn> {
     /// The part of `range` that lies in the file, to be streamed after the transaction.
     pub fn view(&mut self, name: &[u8], range: Range<u64>) -> Result<View, FileError> {
         let file = self.existing(name)?;
-        self.extents(&file)?.view(clip(range, file.len))
+        let origin = Some(Origin { name: name.into(), version: (file.id, file.revision) }.into());
+        Ok(View { origin, ..self.extents(&file)?.view(clip(range, file.len))? })
     }
 
     /// Reads `len` bytes, or fewer if the file ends first.
@@ -177,7 +179,10 @@ impl<'a, 'txn> FileTxn<'a, 'txn> {
     /// For the next page, pass the last name with a zero byte added as `from`.
     pub fn list(&mut self, prefix: &[u8], from: &[u8], limit: usize) -> Result<Vec<Entry>, FileError> {
         let found = self.txn.scan_range(Space::Files, from.max(prefix), after(prefix).as_deref(), limit)?;
-        let entry = |(name, blob)| Ok(Entry { name, metadata: Metadata::decode(&self.txn.read(&blob)?)? });
+        let entry = |(name, blob)| {
+            let stored = self.txn.read(&blob)?;
+            Ok(Entry { name, metadata: Metadata::decode(&stored)? })
+        };
         found.into_iter().map(entry).collect()
     }
 

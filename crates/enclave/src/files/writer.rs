@@ -11,7 +11,9 @@ use keelbox_shares::Charge;
 use tokio::sync::mpsc;
 use tokio_util::task::AbortOnDropHandle;
 
-use super::{Content, EXTENT_BYTES, FileError, MAX_FILE_BYTES, at_most, charge_ahead, content::Source};
+use super::{
+    Content, EXTENT_BYTES, FileError, MAX_FILE_BYTES, at_most, charge_ahead, charge_needed, content::Source,
+};
 use crate::{Error, Session};
 
 /// Blocks that are being encrypted, written and mirrored at once.
@@ -127,17 +129,15 @@ impl Writer {
         let extents = (EXTENT_BYTES / self.extent_bytes).min(MAX_BLOCK_EXTENTS);
         let wanted_bytes = left_bytes.unwrap_or(u64::MAX).min((extents * self.extent_bytes) as u64) as usize;
         let block = |full_bytes, charge| Block { bytes: Vec::with_capacity(full_bytes), full_bytes, charge };
-        while !self.staging.is_empty() {
+        while wanted_bytes > SMALL_BLOCK_BYTES || !self.staging.is_empty() {
             if let Some(charge) = charge_ahead(self.session.share(), COPIES * wanted_bytes) {
                 return Ok(block(wanted_bytes, charge));
             }
-            self.settle(self.staging.len() - 1).await?;
-        }
-        if let Ok(charge) = self.session.share().try_charge(COPIES * wanted_bytes) {
-            return Ok(block(wanted_bytes, charge));
+            let Some(others) = self.staging.len().checked_sub(1) else { break };
+            self.settle(others).await?;
         }
         let small_bytes = wanted_bytes.min(SMALL_BLOCK_BYTES);
-        Ok(block(small_bytes, self.session.share().charge(COPIES * small_bytes).await.map_err(Error::from)?))
+        Ok(block(small_bytes, charge_needed(self.session.share(), COPIES * small_bytes).await?))
     }
 
     async fn stage(&mut self, block: Block) -> Result<(), FileError> {

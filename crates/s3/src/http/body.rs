@@ -14,11 +14,12 @@ use std::{
 use bytes::Bytes;
 use http_body_util::BodyExt;
 use hyper::body::{Body, Frame, Incoming, SizeHint};
+use keelbox_enclave::files::MAX_FILE_BYTES;
 use tokio::time::{Instant, Sleep, sleep, timeout};
 
-use crate::SILENCE;
+use crate::{SILENCE, call::time_for_body};
 
-/// How long an unwanted body is read and discarded. Closing on a client that is still sending would reset the
+/// How long a stranger's unwanted body is read and discarded. Closing on a client that is still sending would reset the
 /// connection, and it would never see why it was refused.
 const DRAIN: Duration = Duration::from_secs(10);
 
@@ -47,16 +48,29 @@ pub struct RequestBody {
     progress: Arc<Progress>,
     deadline: Option<Pin<Box<Sleep>>>,
     is_waiting: bool,
+    drain: Duration,
 }
 
 impl RequestBody {
     pub fn new(body: Incoming, expects_continue: bool) -> Self {
         let unread = Some(body).filter(|body| !body.is_end_stream());
-        Self { unread, expects_continue, progress: Arc::default(), deadline: None, is_waiting: false }
+        Self {
+            unread,
+            expects_continue,
+            progress: Arc::default(),
+            deadline: None,
+            is_waiting: false,
+            drain: DRAIN,
+        }
     }
 
     pub fn progress(&self) -> Arc<Progress> {
         self.progress.clone()
+    }
+
+    /// A client that has shown a signature may take as long over an unwanted body as over a wanted one.
+    pub fn drain_however_slow(&mut self) {
+        self.drain = SILENCE + time_for_body(self.size_hint().exact().unwrap_or(MAX_FILE_BYTES));
     }
 
     fn poll_silence(&mut self, context: &mut Context<'_>) -> Poll<()> {
@@ -108,7 +122,9 @@ impl Drop for RequestBody {
         let is_being_sent = !self.expects_continue || self.progress.was_asked_for();
         if let Some(mut unread) = self.unread.take().filter(|unread| is_being_sent && !unread.is_end_stream())
         {
-            tokio::spawn(timeout(DRAIN, async move { while let Some(Ok(_)) = unread.frame().await {} }));
+            let discard =
+                async move { while let Ok(Some(Ok(_))) = timeout(SILENCE, unread.frame()).await {} };
+            tokio::spawn(timeout(self.drain, discard));
         }
     }
 }

@@ -3,7 +3,7 @@
 use hyper::header::{DATE, HeaderValue};
 use keelbox_enclave::{FREE_BYTES, Session, Traffic};
 
-use super::{BUFFER_BYTES, Kept, RequestBody, relay::AUTHENTIC};
+use super::{BUFFER_BYTES, Connection, Kept, RequestBody, Seat, relay::AUTHENTIC};
 use crate::{
     call::{Call, Reply},
     error::{Failure, Result, refuse},
@@ -17,22 +17,24 @@ use crate::{
     signature::{Claim, Verified},
 };
 
-pub async fn answer(
+pub(super) async fn answer(
+    connection: &Connection,
     session: Session,
     request: Request,
     claim: Claim,
     body: RequestBody,
     id: &str,
     kept: &mut Kept,
-    is_paid_for: bool,
 ) -> Response {
     let progress = body.progress();
     let admitted = async {
         let verified = claim.verify(&request, session.secret().as_str())?;
         // Whoever finds an expired URL must not take the tenant's connections with it.
         verified.validity.check_not_over(session.time())?;
-        if !is_paid_for {
+        if kept.seat.is_none() {
             kept.payer.admit_soon(session.share(), BUFFER_BYTES).await?;
+            kept.seat =
+                Some(Seat::new(connection.enclave.clone(), session.clone(), connection.ending.clone()));
         }
         Ok(verified)
     };
@@ -41,7 +43,7 @@ pub async fn answer(
         Err(failure) => {
             // Clients whose signature is too old set their clocks by the date.
             let date = date_header(session.time().since_epoch());
-            drop((request, body));
+            drop((request, body, kept.seat.take()));
             let mut response = Reply::of_failure(session, failure).await.into_response(id);
             response.headers_mut().insert(DATE, date);
             return response;
@@ -65,7 +67,6 @@ pub async fn answer(
         headers.insert(AUTHENTIC, HeaderValue::from_static("1"));
     }
     session.count(Traffic { requests: 1, received_bytes: progress.received_bytes(), sent_bytes });
-    kept.session = Some(session);
     response
 }
 
@@ -73,8 +74,9 @@ async fn run(
     session: &Session,
     request: &Request,
     verified: Verified,
-    body: RequestBody,
+    mut body: RequestBody,
 ) -> Result<(Reply, Operation)> {
+    body.drain_however_slow();
     let operation = Operation::of(request)?;
     for name in ["x-amz-expected-bucket-owner", "x-amz-source-expected-bucket-owner"] {
         if request.header(name)?.is_some_and(|owner| owner != session.name().as_str()) {

@@ -1,14 +1,16 @@
 //! Connections: finds each request's tenant, and answers here or through the host that owns it.
 
 mod body;
+mod ending;
 mod link;
 mod local;
 mod relay;
 #[cfg(test)]
 mod tests;
 
-use std::{convert::Infallible, sync::Arc, time::Duration};
+use std::{convert::Infallible, pin::pin, sync::Arc, time::Duration};
 
+use futures::FutureExt;
 use hyper::{
     body::Incoming,
     header::{CONNECTION, EXPECT, HeaderValue},
@@ -17,13 +19,16 @@ use hyper::{
 };
 use hyper_util::rt::{TokioIo, TokioTimer};
 use keelbox_chain::TenantName;
-use keelbox_enclave::{Charge, Client, Enclave, Error, Protocol, Route, Session, Share};
+use keelbox_enclave::{Charge, Client, Enclave, Error, Protocol, Route, Share};
 use keelbox_machine::Stream;
 use tokio::sync::Mutex;
 use tokio_io_timeout::TimeoutWriter;
 
 pub use self::body::RequestBody;
-use self::relay::Relay;
+use self::{
+    ending::{Ending, Seat},
+    relay::Relay,
+};
 use crate::{
     SILENCE,
     error::{Result, header_value, refuse, unavailable},
@@ -32,16 +37,19 @@ use crate::{
     signature::Claim,
 };
 
-/// How long what a relay still sends is read and dropped after the last answer.
+/// How long a connection stays after its last answer: to drop what a relay still sends, or if its secret has ended.
 const LINGER: Duration = Duration::from_secs(2);
 /// The most that a connection buffers, and so the limit on a request's line and headers.
 const BUFFER_BYTES: usize = 32 << 10;
 const MAX_HEADERS: usize = 256;
+/// What a relay can add to a request: one header, and a space in each of the others.
+const RELAYED_BYTES: usize = 1 << 10;
 const REQUEST_ID: &str = "x-amz-request-id";
 
 struct Connection {
     enclave: Enclave,
     kept: Mutex<Kept>,
+    ending: Ending,
 }
 
 /// What the last request left for the next, which is most likely for the same tenant.
@@ -50,7 +58,7 @@ struct Kept {
     relay: Option<Relay>,
     /// Kept only after an authentic request. So idle connections count toward their tenant's limit, and strangers'
     /// do not.
-    session: Option<Session>,
+    seat: Option<Seat>,
 }
 
 /// Who pays for a connection: the tenant whose signature its last request had, or else the strangers' budget.
@@ -88,10 +96,10 @@ impl Payer {
 
 pub async fn serve(enclave: Enclave, stream: Stream, client: Client) {
     let is_relayed = client.is_relayed();
-    let kept = Kept { payer: Payer { client, buffers: Arc::default() }, relay: None, session: None };
-    let connection = Arc::new(Connection { enclave, kept: Mutex::new(kept) });
+    let kept = Kept { payer: Payer { client, buffers: Arc::default() }, relay: None, seat: None };
+    let connection = Arc::new(Connection { enclave, kept: Mutex::new(kept), ending: Ending::default() });
     // Boxed, so that an idle connection holds none of a request's state.
-    let service = service_fn(move |request| Box::pin(connection.clone().respond(request)));
+    let service = service_fn(|request| Box::pin(connection.clone().respond(request)));
     let mut stream = TimeoutWriter::new(stream);
     stream.set_timeout(Some(SILENCE));
     // The relaying host closes an idle link first, so it never sends a request into one that is closing.
@@ -100,15 +108,30 @@ pub async fn serve(enclave: Enclave, stream: Stream, client: Client) {
     let served = http1::Builder::new()
         .timer(TokioTimer::new())
         .header_read_timeout(idle)
-        .max_buf_size(BUFFER_BYTES)
-        .max_headers(MAX_HEADERS)
+        .max_buf_size(BUFFER_BYTES + usize::from(is_relayed) * RELAYED_BYTES)
+        .max_headers(MAX_HEADERS + usize::from(is_relayed))
         // Otherwise a body is copied into a buffer that nobody is charged for.
         .writev(true)
         // It would be the host's, and clients set their clocks by it.
         .auto_date_header(false)
         .serve_connection(TokioIo::new(&mut stream), service);
     // Clients break connections off as they please, and there is nobody left to tell.
-    let _ = served.await;
+    {
+        let mut served = pin!(served);
+        tokio::select! {
+            _ = &mut served => {}
+            grace = connection.ending.wait() => {
+                served.as_mut().graceful_shutdown();
+                // A write that is under way is still told its fate.
+                let answered = async { drop(connection.kept.lock().await) };
+                tokio::select! {
+                    _ = served => {}
+                    () = answered.then(|()| tokio::time::sleep(*grace)) => {}
+                }
+            }
+        }
+    }
+    drop(connection);
     // Closing on a body that is still coming would reset the link, which can drop the answer on its way.
     if is_relayed {
         let _ = tokio::time::timeout(LINGER, tokio::io::copy(&mut stream, &mut tokio::io::sink())).await;
@@ -126,10 +149,10 @@ impl Connection {
         let id = hex::encode_upper(self.enclave.machine().random::<8>());
         let kept = &mut *self.kept.lock().await;
         let mut response = self.dispatch(request, &id, kept).await.unwrap_or_else(|failure| {
-            (kept.relay, kept.session) = (None, None);
+            (kept.relay, kept.seat) = (None, None);
             reply::of_error(failure.into(), &id)
         });
-        if kept.session.is_none() && kept.relay.is_none() {
+        if kept.seat.is_none() && kept.relay.is_none() {
             kept.payer.lapse();
             if response.status() != hyper::StatusCode::SERVICE_UNAVAILABLE && !response.status().is_success()
             {
@@ -163,23 +186,25 @@ impl Connection {
         }
         let claim = Claim::take_from(&mut request)?;
         let name: TenantName = claim.access_key.parse().map_err(|_| Error::NoSuchTenant)?;
-        let seat = kept.session.take().filter(|session| *session.name() == name && !session.is_closed());
+        let seat = kept.seat.take().filter(|seat| *seat.session.name() == name && !seat.session.is_closed());
         let relay = match Relay::reuse(kept.relay.take(), &name).await {
             Some(relay) => relay,
             None => match self.enclave.route(&name, Protocol::Files).await? {
                 Route::Local(tenant) => {
-                    let is_paid_for = seat.is_some();
-                    let session = match seat {
-                        Some(session) => session,
+                    let session = match &seat {
+                        Some(seat) => seat.session.clone(),
                         None => tenant.session().await?,
                     };
+                    kept.seat = seat;
                     drop(head);
-                    return Ok(local::answer(session, request, claim, body, id, kept, is_paid_for).await);
+                    return Ok(local::answer(self, session, request, claim, body, id, kept).await);
                 }
                 Route::Relay(..) if kept.payer.client.is_relayed() => {
                     return Err(unavailable("TRYAGAIN", "the tenant has just moved to another host").into());
                 }
-                Route::Relay(stream, _) => Relay::over(stream, self.enclave.share(&name), name).await?,
+                Route::Relay(stream, _) => {
+                    Relay::over(stream, self.enclave.share(&name), name, self.ending.clone()).await?
+                }
             },
         };
         drop((request, claim));

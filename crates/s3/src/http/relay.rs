@@ -1,5 +1,7 @@
 //! Passes requests to the host that owns their tenant. None is ever sent twice.
 
+use std::{sync::Arc, time::Duration};
+
 use hyper::{
     Request, StatusCode,
     body::Body as _,
@@ -12,7 +14,7 @@ use keelbox_enclave::{FREE_BYTES, Share};
 use keelbox_machine::Stream;
 use s3s::Body;
 
-use super::{BUFFER_BYTES, MAX_HEADERS, Payer, RequestBody, link::Link};
+use super::{BUFFER_BYTES, Ending, Payer, RequestBody, link::Link};
 use crate::{
     error::{Result, unavailable},
     reply::Response,
@@ -22,23 +24,34 @@ use crate::{
 pub const AUTHENTIC: &str = "x-keelbox-authentic";
 /// The buffers of the client's connection, and of the one to the owner. The tunnel is charged for what it holds.
 const RELAY_BYTES: usize = 2 * BUFFER_BYTES;
+/// An object's metadata can have come in both its request's headers and its URL.
+const MAX_ANSWER_HEADERS: usize = 1 << 10;
 
 pub struct Relay {
     tenant: TenantName,
     share: Share,
     sender: SendRequest<RequestBody>,
+    /// The link can end the client's connection only while this lives.
+    _ending: Arc<Ending>,
 }
 
 impl Relay {
-    pub async fn over(stream: Stream, share: Share, tenant: TenantName) -> Result<Self> {
+    pub async fn over(stream: Stream, share: Share, tenant: TenantName, ending: Ending) -> Result<Self> {
         let (sender, connection) = http1::Builder::new()
             .max_buf_size(BUFFER_BYTES)
-            .max_headers(MAX_HEADERS)
+            .max_headers(MAX_ANSWER_HEADERS)
             .handshake(TokioIo::new(Link::new(stream)))
             .await
             .map_err(|error| unavailable("TRYAGAIN", &format!("cannot reach the tenant's host: {error}")))?;
-        share.spawn(connection);
-        Ok(Self { tenant, share, sender })
+        let ending = Arc::new(ending);
+        let while_in_use = Arc::downgrade(&ending);
+        share.spawn(async move {
+            // An owner closes in order when the secret has ended, or the client has asked it to.
+            if let (Ok(()), Some(ending)) = (connection.await, while_in_use.upgrade()) {
+                let _ = ending.set(Duration::MAX);
+            }
+        });
+        Ok(Self { tenant, share, sender, _ending: ending })
     }
 
     /// The relay of the last request, if it leads to `tenant` and is still open.

@@ -2,8 +2,7 @@
 
 use tokio::io::{AsyncReadExt, AsyncWriteExt, DuplexStream, duplex, join};
 
-use aws_lc_rs::hmac;
-use base64::{Engine, prelude::BASE64_STANDARD};
+use aws_lc_rs::{digest, hmac};
 use hyper::Request;
 use keelbox_enclave::files::FileTxn;
 
@@ -25,7 +24,8 @@ fn relay_over(link: Stream, shares: &Shares) -> DuplexStream {
             let (link, share, payer) =
                 (link.lock().take().expect("there is one request"), share.clone(), payer.clone());
             async move {
-                let relay = Relay::over(link, share, "demo".parse().unwrap()).await.unwrap();
+                let relay =
+                    Relay::over(link, share, "demo".parse().unwrap(), Ending::default()).await.unwrap();
                 let request = request.map(|body| RequestBody::new(body, true));
                 let response = relay.forward(request, &payer, &mut None).await;
                 Ok::<_, Infallible>(response.unwrap_or_else(|failure| reply::of_error(failure.into(), "")))
@@ -92,6 +92,27 @@ async fn a_relay_whose_write_fails_and_that_gets_no_answer_says_unknown() {
     assert!(heard.contains("HTTP/1.1 503") && heard.contains("UNKNOWN"), "{heard}");
 }
 
+async fn signed_headers(session: &keelbox_enclave::Session, method: &str, target: &str) -> String {
+    let now = time::OffsetDateTime::UNIX_EPOCH + session.now().await.unwrap().since_epoch();
+    let date =
+        now.format(time::macros::format_description!("[year][month][day]T[hour][minute][second]Z")).unwrap();
+    let (scope, names) = (format!("{}/here/s3/aws4_request", &date[..8]), "host;x-amz-date");
+    let (path, query) = target.split_once('?').unwrap_or((target, ""));
+    let canonical =
+        format!("{method}\n{path}\n{query}\nhost:a\nx-amz-date:{date}\n\n{names}\nUNSIGNED-PAYLOAD");
+    let hash = hex::encode(digest::digest(&digest::SHA256, canonical.as_bytes()));
+    let text = format!("AWS4-HMAC-SHA256\n{date}\n{scope}\n{hash}");
+    let sign = |key: Vec<u8>, part: &str| {
+        hmac::sign(&hmac::Key::new(hmac::HMAC_SHA256, &key), part.as_bytes()).as_ref().to_vec()
+    };
+    let secret = format!("AWS4{}", session.secret().as_str()).into();
+    let signature = hex::encode(scope.split('/').chain([&*text]).fold(secret, sign));
+    format!(
+        "Host: a\r\nx-amz-date: {date}\r\nx-amz-content-sha256: UNSIGNED-PAYLOAD\r\n\
+         Authorization: AWS4-HMAC-SHA256 Credential=demo/{scope},SignedHeaders={names},Signature={signature}\r\n"
+    )
+}
+
 #[tokio::test]
 async fn an_object_that_a_hosts_clock_once_dated_past_9999_is_listed_read_and_deleted() {
     let folder = tempfile::tempdir().unwrap();
@@ -108,18 +129,18 @@ async fn an_object_that_a_hosts_clock_once_dated_past_9999_is_listed_read_and_de
         .unwrap();
 
     let shares = Shares::new(enclave.machine().clone(), 256 << 20);
-    let key = hmac::Key::new(hmac::HMAC_SHA1_FOR_LEGACY_USE_ONLY, session.secret().as_str().as_bytes());
-    let expires = session.now().await.unwrap().since_epoch().as_secs() + 600;
-    let requests =
-        [("GET", "/"), ("GET", "/old"), ("GET", "/old?uploads"), ("GET", "/old/key"), ("DELETE", "/old/key")];
+    let requests = [
+        ("GET", "/"),
+        ("GET", "/old"),
+        ("GET", "/old?uploads="),
+        ("GET", "/old/key"),
+        ("DELETE", "/old/key"),
+    ];
     for (method, target) in requests {
-        let signature = hmac::sign(&key, format!("{method}\n\n\n{expires}\n{target}").as_bytes());
-        let signature = BASE64_STANDARD.encode(signature).replace('+', "%2B");
-        let joint = if target.contains('?') { '&' } else { '?' };
-        let query = format!("{joint}AWSAccessKeyId=demo&Expires={expires}&Signature={signature}");
+        let signed = signed_headers(session, method, target).await;
         let (mut client, stream) = duplex(PIPE_BYTES);
         shares.accept_relayed(Box::new(stream), |stream, client| serve(enclave.clone(), stream, client));
-        let head = format!("{method} {target}{query} HTTP/1.1\r\nHost: a\r\nConnection: close\r\n\r\n");
+        let head = format!("{method} {target} HTTP/1.1\r\n{signed}Connection: close\r\n\r\n");
         client.write_all(head.as_bytes()).await.unwrap();
         let mut heard = String::new();
         client.read_to_string(&mut heard).await.unwrap();

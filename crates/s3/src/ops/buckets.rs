@@ -2,7 +2,10 @@
 
 use hyper::header::{HeaderValue, LOCATION};
 use keelbox_enclave::files::{Content, FileError, FileTxn, Labels};
-use s3s::dto::*;
+use s3s::{
+    dto::*,
+    xml::{DeResult, Deserialize, Deserializer},
+};
 
 use super::{multipart::remove_upload, owner};
 use crate::{
@@ -22,11 +25,33 @@ const STEP_FILES: usize = 1000;
 /// A bucket's configuration has a few children.
 const MAX_SETTINGS: usize = 8;
 
+/// What a bucket's configuration asks for beside a region, which changes nothing. `s3s` would skip what it does not know.
+struct Settings(Vec<String>);
+
+impl<'xml> Deserialize<'xml> for Settings {
+    fn deserialize(deserializer: &mut Deserializer<'xml>) -> DeResult<Self> {
+        let mut names = Vec::new();
+        deserializer.named_element("CreateBucketConfiguration", |root| {
+            root.for_each_element(|child, name| {
+                names.extend((name != b"LocationConstraint").then(|| String::from_utf8_lossy(name).into()));
+                skip(child)
+            })
+        })?;
+        Ok(Self(names))
+    }
+}
+
+fn skip(element: &mut Deserializer) -> DeResult {
+    element.for_each_element(|child, _| skip(child))
+}
+
 pub async fn create_bucket(call: &Call, request: &Request, body: Payload) -> Result<Reply> {
-    let document =
-        document::read::<CreateBucketConfiguration>(call, body, Claims::of(request)?, MAX_SETTINGS).await?;
-    if document.root.is_some_and(|settings| settings.bucket.is_some() || settings.location.is_some()) {
-        refuse!(NotImplemented, "directory buckets are not supported");
+    let document = document::read::<Settings>(call, body, Claims::of(request)?, MAX_SETTINGS).await?;
+    if let Some(name) = document.root.and_then(|settings| settings.0.into_iter().next()) {
+        refuse!(
+            NotImplemented,
+            "a bucket's configuration can have only a LocationConstraint, and no {name:.64}"
+        );
     }
     loop {
         let bucket = request.bucket.clone();

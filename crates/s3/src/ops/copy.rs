@@ -12,7 +12,7 @@ use crate::{
     conditions::Conditions,
     error::{Result, refuse, unavailable},
     names,
-    object::{Headers, Object, Summary, encode_label, timestamp},
+    object::{Headers, Object, REDIRECT, Summary, decode_label, encode_label, timestamp},
     receive::rewrite,
     reply,
     request::Request,
@@ -62,19 +62,27 @@ pub async fn copy_object(call: &Call, request: &Request) -> Result<Reply> {
     let asks_for_storage = ["x-amz-storage-class", "x-amz-server-side-encryption"]
         .iter()
         .any(|name| headers.contains_key(*name));
-    let is_a_change = replaces || algorithm.is_some() || asks_for_storage;
+    let redirect = request.header(REDIRECT)?.filter(|it| !it.is_empty()).map(String::from);
+    let is_a_change = replaces || redirect.is_some() || algorithm.is_some() || asks_for_storage;
     if (&source.bucket, &source.key) == (&target.bucket, &target.key) && !is_a_change {
         refuse!(InvalidRequest, "copying an object to itself must replace its metadata or its checksum");
     }
-    let relabel = move |labels: Labels| Labels {
-        attributes: attributes.clone().unwrap_or(labels.attributes),
-        ..labels
+    let relabel = move |labels: Labels| {
+        let attributes = match (&attributes, &redirect) {
+            (Some(replaced), _) => replaced.clone(),
+            // It is set whatever the directive says.
+            (None, Some(redirect)) => encode_label(
+                &decode_label::<Headers>(&labels.attributes).unwrap_or_default().with(REDIRECT, redirect)?,
+            ),
+            (None, None) => labels.attributes,
+        };
+        Ok(Labels { attributes, ..labels })
     };
     let (copy, passed) = if algorithm.is_some() {
         copy_with_new_checksum(call, source, target, algorithm, relabel).await?
     } else {
         call.change(move |txn| {
-            let labels = relabel(source.find(txn)?.file.labels);
+            let labels = relabel(source.find(txn)?.file.labels)?;
             let content = txn.content(&source.name())?;
             target.put(txn, &content, labels)
         })
@@ -96,7 +104,7 @@ async fn copy_with_new_checksum(
     source: Source,
     target: Target,
     algorithm: Option<Algorithm>,
-    relabel: impl Fn(Labels) -> Labels + Send + Sync + 'static,
+    relabel: impl Fn(Labels) -> Result<Labels> + Send + Sync + 'static,
 ) -> Result<(Object, Passed)> {
     let source = std::sync::Arc::new(source);
     let ((hashed, view), _) = call
@@ -117,7 +125,7 @@ async fn copy_with_new_checksum(
         if (file.id, file.revision) != (hashed.id, hashed.revision) {
             return Err(unavailable("TRYAGAIN", "the source changed during the copy").into());
         }
-        target.put(txn, &content, relabel(Labels { summary: encode_label(&summary), ..file.labels }))
+        target.put(txn, &content, relabel(Labels { summary: encode_label(&summary), ..file.labels })?)
     })
     .await
 }

@@ -5,25 +5,13 @@
 
 use crate::{
     error::{Result, refuse},
+    operation::{self, Operation},
     request::Request,
 };
 
-/// They limit a listing. Version 4 signs every parameter, and version 2 none of these.
-const LISTING_PARAMETERS: [&str; 13] = [
-    "bucket-region",
-    "continuation-token",
-    "delimiter",
-    "key-marker",
-    "marker",
-    "max-buckets",
-    "max-keys",
-    "max-parts",
-    "max-uploads",
-    "part-number-marker",
-    "prefix",
-    "start-after",
-    "upload-id-marker",
-];
+/// A signed header, and another that HTTP lets overrule it.
+const OVERRULING_HEADERS: [(&str, &str); 3] =
+    [("range", "if-range"), ("if-unmodified-since", "if-match"), ("if-modified-since", "if-none-match")];
 /// They change a write. `Content-Type` and `Cache-Control` are left out, since browsers add them and the JavaScript
 /// SDK does not sign them. So are a read's `Range` and conditions, which players and caches add.
 const WRITE_HEADERS: [&str; 7] = [
@@ -36,20 +24,34 @@ const WRITE_HEADERS: [&str; 7] = [
     "if-unmodified-since",
 ];
 
-pub fn require_no_listing_parameter(request: &Request) -> Result<()> {
-    match LISTING_PARAMETERS.into_iter().find(|name| request.option(name).is_some()) {
-        Some(name) => uncovered("parameter", name),
-        None => Ok(()),
+/// Version 2 signs no limit of a listing, so a URL whose holder has removed them looks like one that never had any.
+pub fn require_no_listing(request: &Request) -> Result<()> {
+    if Operation::of(request).is_ok_and(Operation::is_listing) {
+        let limits =
+            request.parameters.iter().map(|(name, _)| &**name).filter(|name| operation::is_option(name));
+        refuse!(
+            AccessDenied,
+            "Signature Version 2 does not cover a listing's prefix or its other options {:?}, so anyone who has the URL \
+             could change or remove them. Presign it in Version 4: in boto3, with Config(signature_version='s3v4')",
+            Vec::from_iter(limits)
+        );
     }
+    Ok(())
 }
 
 /// `signed` names the headers that the signature covers.
-pub fn require_write_covered(request: &Request, signed: &[String]) -> Result<()> {
+pub fn require_headers_covered(request: &Request, signed: &[String]) -> Result<()> {
+    let is_signed = |name: &str| signed.iter().any(|it| it == name);
+    let is_unsigned = |name: &&str| request.headers.contains_key(*name) && !is_signed(name);
+    if let Some((_, name)) =
+        OVERRULING_HEADERS.iter().find(|(limit, name)| is_signed(limit) && is_unsigned(name))
+    {
+        return uncovered("header", name);
+    }
     if request.method.is_safe() {
         return Ok(());
     }
-    let covers_body =
-        request.headers.contains_key("content-md5") && signed.iter().any(|it| it == "content-md5");
+    let covers_body = request.headers.contains_key("content-md5") && is_signed("content-md5");
     if request.parameter("delete").is_some() && !covers_body {
         refuse!(
             AccessDenied,
@@ -57,8 +59,6 @@ pub fn require_write_covered(request: &Request, signed: &[String]) -> Result<()>
              Presign it with the list's Content-MD5, or presign a deletion for each key"
         );
     }
-    let is_unsigned =
-        |name: &&str| request.headers.contains_key(*name) && !signed.iter().any(|it| it == name);
     match WRITE_HEADERS.into_iter().find(is_unsigned) {
         Some(name) => uncovered("header", name),
         None => Ok(()),

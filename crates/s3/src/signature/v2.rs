@@ -23,8 +23,8 @@ const SIGNED_PARAMETERS: &str = "accelerate acl analytics cors defaultObjectAcl 
 pub fn claim(request: &mut Request) -> Result<Claim> {
     // The signature covers all such headers, so nobody can add one to the URL.
     request.adopt_headers(|name| name.starts_with("x-amz-") || SIGNED_HEADERS.contains(&name))?;
-    coverage::require_no_listing_parameter(request)?;
-    coverage::require_write_covered(request, &SIGNED_HEADERS.map(String::from))?;
+    coverage::require_no_listing(request)?;
+    coverage::require_headers_covered(request, &SIGNED_HEADERS.map(String::from))?;
     require_unambiguous_values(request)?;
     let Ok(expires) = required(request, "Expires")?.parse().map(Duration::from_secs) else {
         refuse!(AuthorizationQueryParametersError, "Expires must be a number of seconds since 1970")

@@ -141,7 +141,7 @@ impl Fields<'_> {
             }
         }
         if matches!(validity, Validity::Until { .. }) {
-            coverage::require_write_covered(request, &signed_headers)?;
+            coverage::require_headers_covered(request, &signed_headers)?;
         }
         let scope = self.credential[access_key.len() + 1..].to_owned();
         let (payload, signature) = (self.payload.to_owned(), self.signature.to_owned());
