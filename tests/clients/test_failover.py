@@ -114,13 +114,14 @@ def test_a_relayed_client_follows_its_tenant_from_a_hung_clone_to_the_original(t
         assert set(+client.outcomes) <= {"ok", "UNKNOWN"}, client.outcomes
 
 
-def test_a_watch_is_not_carried_over_to_the_next_owner(tmp_path: Path) -> None:
+def test_a_watch_counts_as_broken_at_the_next_owner(tmp_path: Path) -> None:
     with running(tmp_path, "--hosts", "3", "--tenants", "1") as fleet:
         tenant = fleet.tenants[0]
         watching, idle = (Raw.logged_in(fleet, tenant, relayed=True) for _ in range(2))
         assert watching.call("WATCH", "key") == b"+OK\r\n"
         os.kill(fleet.hosts[tenant.host]["pid"], signal.SIGKILL)
-        assert watching.reply() == b""
         while owner(fleet) == tenant.host:
             time.sleep(0.05)
         assert idle.call("SET", "key", "new") == b"+OK\r\n"
+        replies = watching.pipeline(("MULTI",), ("SET", "key", "unguarded"), ("EXEC",), ("GET", "key"))
+        assert replies == [b"+OK\r\n", b"+QUEUED\r\n", b"*-1\r\n", b"$3\r\nnew\r\n"]

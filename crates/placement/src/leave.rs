@@ -20,8 +20,8 @@ const WAVES: usize = 12;
 /// While the fleet carries on, clients' last requests are relayed for this long. A write that met a broken
 /// connection instead would have an unknown fate.
 const LINGER: Duration = Duration::from_millis(500);
-/// After that, a client that is still owed a reply is waited for until it would give up by itself.
-const LAST_CLIENTS: Duration = Duration::from_secs(7);
+/// After that, Redis clients are waited for. Each is seen off within 15 s, and is then owed its last replies.
+const LAST_CLIENTS: Duration = Duration::from_secs(19);
 const NEIGHBOURS_DEADLINE: Duration = Duration::from_secs(1);
 const POLL: Duration = Duration::from_millis(10);
 

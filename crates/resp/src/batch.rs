@@ -16,6 +16,7 @@ use crate::{
     flight,
     keyspace::{Agenda, Keyspace, Moment, READ_MARGIN_MILLIS, Result, Stop, Wait},
     prefetch,
+    refusal::Cause,
     reply::{Dialect, Reply},
     room::Room,
     sweeper,
@@ -50,12 +51,15 @@ pub struct Batch {
     limit: Option<usize>,
     /// Since when the next command has been kept waiting.
     waiting_since: Option<Instant>,
-    /// The connection has been told that its tenant has left.
-    has_told_of_leaving: bool,
 }
 
-/// The tenant has left this host, and the commands that remain have not run. If they are run here anyway, they fail.
+/// The session has ended, and the commands that remain have not run.
 pub struct TenantLeft;
+
+/// Whether the tenant has left this host, or has another secret.
+pub fn has_ended(session: &Session) -> bool {
+    session.has_left() || session.is_closed()
+}
 
 /// What a transaction's body shares with its connection.
 struct Job {
@@ -94,14 +98,7 @@ struct Step {
 impl Batch {
     pub fn new(shared: Arc<Shared>, share: Share, server_began: Instant) -> Self {
         let job = Job { commands: Vec::new(), shared, share, server_began, progress: Mutex::default() };
-        Self {
-            job: Arc::new(job),
-            done: 0,
-            bytes: 0,
-            limit: None,
-            waiting_since: None,
-            has_told_of_leaving: false,
-        }
+        Self { job: Arc::new(job), done: 0, bytes: 0, limit: None, waiting_since: None }
     }
 
     pub fn is_empty(&self) -> bool {
@@ -139,18 +136,16 @@ impl Batch {
         let mut count = self.limit.unwrap_or(usize::MAX).min(self.job.commands.len() - self.done);
         let first_write = self.unrun().take(count).position(Command::may_write);
         match first_write {
-            Some(_) if channel.may_write().await => channel.flight.is_write_due = true,
+            Some(_) if channel.may_write() => {}
             Some(0) => {
                 self.advance(1);
-                channel.reply(flight::not_run());
+                channel.reply(Cause::Late.reply());
                 return Ok(());
             }
             Some(reads) => count = reads,
             None => {}
         }
-        let outcome = self.run_until(self.done + count, session, channel, charge).await;
-        channel.flight.is_write_due = false;
-        outcome
+        self.run_until(self.done + count, session, channel, charge).await
     }
 
     async fn run_until(
@@ -183,8 +178,8 @@ impl Batch {
             self.give_up(end, session, channel);
             return Ok(());
         };
-        if pending.is_failed() {
-            self.stop_if_left(session)?;
+        if pending.is_failed() && has_ended(session) {
+            return Err(TenantLeft);
         }
         let progress = self.job.progress.lock().1.take().filter(|_| !pending.is_failed());
         match progress {
@@ -203,7 +198,9 @@ impl Batch {
             Some(Progress::Waits { at, wait: Wait::Room(_) }) if at > 0 => self.limit = Some(at),
             Some(Progress::Waits { wait, .. }) => {
                 if let Err(error) = Box::pin(self.wait(wait, session, channel)).await {
-                    self.stop_if_left(session)?;
+                    if has_ended(session) {
+                        return Err(TenantLeft);
+                    }
                     // It had no effect, whatever became of the ledger's answer.
                     let error = if let Error::Unknown(why) = error { Error::TryAgain(why) } else { error };
                     let commands = if matches!(wait, Wait::Room(_)) { 1 } else { end - self.done };
@@ -219,14 +216,6 @@ impl Batch {
             }
         }
         Ok(())
-    }
-
-    fn stop_if_left(&mut self, session: &Session) -> Result<(), TenantLeft> {
-        if session.has_left() && !std::mem::replace(&mut self.has_told_of_leaving, true) {
-            Err(TenantLeft)
-        } else {
-            Ok(())
-        }
     }
 
     /// Answers a step whose submission has been dropped. Its body may be running on another thread, and undoes itself
@@ -245,7 +234,7 @@ impl Batch {
         for index in 0..count {
             let is_in_doubt = index < ran && writers >> index & 1 == 1;
             let error = if is_in_doubt { Error::Unknown } else { Error::TryAgain };
-            channel.flight.may_have_effect |= is_in_doubt;
+            channel.first.may_have_effect |= is_in_doubt;
             channel.reply(Reply::failure(&error(flight::lateness()), true));
         }
     }
@@ -334,6 +323,13 @@ impl Batch {
             Wait::Room(bytes) => drop(channel.in_time(session.share().charge(bytes)).await??),
         }
         Ok(())
+    }
+}
+
+/// A connection can be dropped in the middle of a step, whose body must then undo itself.
+impl Drop for Batch {
+    fn drop(&mut self) {
+        *self.job.progress.lock() = (NO_TICKET, None);
     }
 }
 

@@ -10,15 +10,16 @@ use std::{
 };
 
 use bytes::{Buf, BytesMut};
-use keelbox_enclave::{Arrived, Error, FREE_BYTES, LedgerTime, Pending, Session, Traffic};
+use keelbox_enclave::{Arrived, Error, LedgerTime, Pending, Session, Traffic};
 use keelbox_machine::Stream;
 use tokio::{
     io::{AsyncReadExt, AsyncWrite, AsyncWriteExt},
-    time::{Instant, Sleep, sleep, timeout},
+    time::{Instant, timeout},
 };
 
 use crate::{
-    flight::{self, Flight},
+    flight::{self, FirstReply, Flight},
+    relay::Line,
     reply::{Dialect, Encoder, Output, Reply},
     tenants::Shared,
 };
@@ -31,10 +32,10 @@ const BULK_READ_BYTES: usize = 16 << 10;
 const WRITE_BYTES: usize = 64 << 10;
 /// The most that is read at once to share one question to the ledger.
 const SHARED_WAIT_BYTES: usize = 256 << 10;
-/// What a cut flight's replies may hold while they are kept back. More would stop the connection from reading.
-const HELD_BACK_BYTES: usize = FREE_BYTES / 4;
 /// A client that takes none of its replies for this long is dropped.
 pub const STALL_LIMIT: Duration = Duration::from_secs(60);
+/// One that takes none for this long, and has more to send, is writing a whole pipeline before it reads.
+pub const JAM: Duration = Duration::from_millis(250);
 /// How long a closing connection goes on reading, since unread input would reset it and destroy the last replies.
 const LINGER: Duration = Duration::from_secs(2);
 
@@ -63,6 +64,14 @@ enum Entry {
     Gated(Gated, Instant),
 }
 
+/// The entry that is being encoded.
+#[derive(Default)]
+struct Encoding {
+    /// Its memory.
+    bytes: usize,
+    is_unbilled: bool,
+}
+
 pub struct Channel {
     stream: Stream,
     pub input: BytesMut,
@@ -83,30 +92,38 @@ pub struct Channel {
     pub dialect: Dialect,
     pub tenant: Option<(Session, Arc<Shared>)>,
     pub flight: Flight,
-    /// The caller needs every reply out, even of a cut flight.
-    is_settling: bool,
+    pub first: FirstReply,
+    /// The client's connection, if it ends at this host. Otherwise its relay judges each flight's first reply.
+    pub direct: Option<keelbox_enclave::Client>,
+    /// The connection is waiting for input between two requests.
+    is_between_requests: bool,
+    /// Replies are dropped, since the client has had them from an earlier owner.
+    pub is_muted: bool,
     /// What has yet to be counted toward the tenant's bill.
-    pub traffic: Traffic,
+    traffic: Traffic,
+    /// What is to be left out of that: the next requests and their replies are a relay's, or have been billed before.
+    pub unbilled: Traffic,
+    unbilled_replies: u64,
     /// Each with the memory that it and its request hold.
     waiting: VecDeque<(Entry, usize)>,
     /// How many of them, from the front, have passed the gate.
     cleared: usize,
     encoder: Encoder,
-    /// The memory of the entry that is being encoded.
-    encoding_bytes: usize,
+    encoding: Encoding,
     waiting_bytes: usize,
     output: BytesMut,
     is_unflushed: bool,
-    /// Runs while the client takes nothing.
-    stall: Option<Pin<Box<Sleep>>>,
+    /// Since when the client has taken nothing.
+    stalled: Option<Instant>,
 }
 
 impl Channel {
-    pub fn new(stream: Stream) -> Self {
+    pub fn new(Line { stream, flight, input }: Line) -> Self {
         Self {
             stream,
-            input: BytesMut::new(),
-            input_bytes: 0,
+            input_bytes: input.capacity(),
+            traffic: Traffic { received_bytes: input.len() as u64, ..Traffic::default() },
+            input,
             is_input_deep: false,
             arrived: None,
             now: None,
@@ -114,29 +131,52 @@ impl Channel {
             is_broken: false,
             dialect: Dialect::Resp2,
             tenant: None,
-            flight: Flight::new(),
-            is_settling: false,
-            traffic: Traffic::default(),
+            flight,
+            first: FirstReply::given(),
+            direct: None,
+            is_between_requests: false,
+            is_muted: false,
+            unbilled: Traffic::default(),
+            unbilled_replies: 0,
             waiting: VecDeque::new(),
             cleared: 0,
             encoder: Encoder::default(),
-            encoding_bytes: 0,
+            encoding: Encoding::default(),
             waiting_bytes: 0,
             output: BytesMut::new(),
             is_unflushed: false,
-            stall: None,
+            stalled: None,
         }
     }
 
+    /// Carries on where a relay has left off.
+    pub fn resume(&mut self, first: FirstReply, output: BytesMut, billed: Traffic) {
+        (self.first, self.output, self.is_muted, self.is_unflushed) = (first, output, false, true);
+        self.traffic.requests = 0;
+        self.excuse(billed);
+    }
+
+    /// Leaves the first requests, and their replies, out of the bill.
+    pub fn excuse(&mut self, unbilled: Traffic) {
+        (self.unbilled, self.unbilled_replies) = (unbilled, unbilled.requests);
+    }
+
+    pub fn note_request(&mut self, may_write: bool) {
+        self.traffic.requests += 1;
+        self.first.requests += 1;
+        self.flight.has_written |= may_write;
+    }
+
     pub fn push(&mut self, gated: Gated, bytes: usize) {
-        self.flight.has_written |= gated.writers != 0 && !gated.pending.is_failed();
-        self.cut_if_late();
-        self.push_entry(Entry::Gated(gated, self.flight.deadline()), bytes);
+        let deadline = self.deadline();
+        self.push_entry(Entry::Gated(gated, deadline), bytes);
     }
 
     pub fn reply(&mut self, reply: Reply) {
-        let bytes = reply.bytes();
-        self.push_entry(Entry::Ready(vec![reply]), bytes);
+        if !self.is_muted {
+            let bytes = reply.bytes();
+            self.push_entry(Entry::Ready(vec![reply]), bytes);
+        }
     }
 
     fn push_entry(&mut self, entry: Entry, bytes: usize) {
@@ -145,47 +185,37 @@ impl Channel {
         self.waiting.push_back((entry, bytes));
     }
 
-    /// Time in which the client takes no replies is no silence.
-    fn cut_if_late(&mut self) {
-        if self.is_stalled() {
-            self.flight.renew();
+    /// When the requests that are being run must have their replies.
+    fn deadline(&mut self) -> Instant {
+        if self.stalled.is_some() {
+            self.flight.excuse_stall();
         }
-        self.flight.cut_if_late();
+        self.flight.deadline()
     }
 
-    /// Whether another write of this flight may run.
-    pub async fn may_write(&mut self) -> bool {
-        if self.flight.is_first_owed && !self.waiting.is_empty() {
-            poll_fn(|context| {
-                self.clear(context);
-                Poll::Ready(())
-            })
-            .await;
-        }
-        self.cut_if_late();
-        !self.flight.is_cut()
+    /// Whether a write may run: its client cannot have given up on it, or on a request ahead of it.
+    pub fn may_write(&mut self) -> bool {
+        let own = self.deadline();
+        let ahead =
+            if let Some((Entry::Gated(_, it), _)) = self.waiting.get(self.cleared) { *it } else { own };
+        self.flight.arrival.may_write() && Instant::now() < ahead
     }
 
-    /// Notes input that the connection was waiting for. It `is_fresh` if it cannot have lain unread, and `may_begin` a
-    /// flight if it continues nothing.
-    pub fn note_arrival(&mut self, is_fresh: bool, may_begin: bool) {
-        let is_owed = self.backlog_bytes() > 0;
-        if self.flight.is_cut() {
-        } else if may_begin && !is_owed {
-            self.flight = Flight::new();
-        } else if is_fresh || !is_owed {
-            self.flight.renew();
+    /// Waits for input, with every request so far run. Unless it `is_within_request`, a flight may begin.
+    pub fn poll_listen(&mut self, context: &mut Context, is_within_request: bool) -> Poll<()> {
+        let (before, is_owed) = (self.input.len(), self.backlog_bytes() > 0);
+        let is_between_requests = !is_within_request && before == 0;
+        let expects_bulk = self.tenant.is_some() && (is_within_request || self.is_input_deep);
+        if self.poll_receive(context, expects_bulk).is_pending() {
+            self.flight.note_silence(context);
+            self.is_between_requests = is_between_requests && self.flight.is_listening;
+            return Poll::Pending;
         }
-    }
-
-    /// Lets a cut flight's replies go once it has ended. Call it when all input has been read and run.
-    pub fn mend_flight(&mut self, is_within_request: bool, context: &mut Context) {
-        if self.flight.is_cut()
-            && !awaits_write(&self.waiting)
-            && self.flight.mend(is_within_request, context)
-        {
-            self.send(context);
+        self.flight.note_input(is_owed);
+        if is_between_requests && !is_owed && self.tenant.is_some() && self.direct.is_some() {
+            self.first.note_input(self.input.len(), true);
         }
+        Poll::Ready(())
     }
 
     /// The memory held by requests that have run and whose replies the client has not taken.
@@ -206,16 +236,16 @@ impl Channel {
         !self.is_input_ended && self.tenant.as_ref().is_some_and(has_room)
     }
 
-    /// The client is not taking its replies.
-    pub fn is_stalled(&self) -> bool {
-        self.stall.is_some()
+    /// Since when the client has not been taking its replies.
+    pub fn stalled(&self) -> Option<Instant> {
+        self.stalled
     }
 
     /// Sends every reply that may leave, as far as the client takes them.
     pub fn send(&mut self, context: &mut Context) {
         self.clear(context);
         while !self.is_broken {
-            self.encode();
+            self.encode(WRITE_BYTES);
             let sent = if !self.output.is_empty() {
                 Pin::new(&mut self.stream).poll_write(context, &self.output).map_ok(|count| {
                     self.output.advance(count);
@@ -234,13 +264,12 @@ impl Channel {
             match sent {
                 Poll::Ready(result) => {
                     self.is_broken = result.is_err();
-                    if self.stall.take().is_some() {
-                        self.flight.renew();
-                    }
+                    self.deadline();
+                    self.stalled = None;
                 }
                 Poll::Pending => {
-                    let stall = self.stall.get_or_insert_with(|| Box::pin(sleep(STALL_LIMIT)));
-                    self.is_broken = stall.as_mut().poll(context).is_ready();
+                    let since = *self.stalled.get_or_insert_with(Instant::now);
+                    self.is_broken = self.flight.is_past(since + STALL_LIMIT, context);
                     return;
                 }
             }
@@ -260,37 +289,61 @@ impl Channel {
                             flight::lateness()
                         )))
                     }
-                    Poll::Pending => return,
+                    Poll::Pending => break,
                 };
-                self.flight.may_have_effect |=
+                self.first.may_have_effect |=
                     gated.writers != 0 && matches!(outcome, Ok(_) | Err(Error::Unknown(_)));
+                self.flight.active = Instant::now();
                 if outcome.is_ok() {
                     self.flight.renew();
                 }
                 let (_, shared) = self.tenant.as_ref().expect("only a tenant has transactions");
                 *entry = Entry::Ready(gated.replies(outcome, shared));
             }
-            if let (Entry::Ready(replies), Some(_)) = (entry, &self.tenant) {
-                replies.first().inspect(|reply| self.flight.note(reply));
+            if let Entry::Ready(replies) = entry {
+                let error =
+                    if let Some(Reply::Error(why)) = replies.first() { Some(why.as_bytes()) } else { None };
+                self.first.note_reply(error);
             }
             self.cleared += 1;
         }
+        if self.first.is_held() {
+            self.judge_first(context);
+        }
     }
 
-    fn encode(&mut self) {
+    fn judge_first(&mut self, context: &mut Context) {
+        let is_settled = self.is_between_requests && !awaits_write(&self.waiting);
+        let received_bytes = self.direct.as_ref().map_or(0, |client| client.received_bytes());
+        if self.first.poll_stands(context, received_bytes, is_settled) == Poll::Ready(false)
+            && let Some((Entry::Ready(replies), _)) = self.waiting.front_mut()
+            && let Some(Reply::Error(why)) = replies.first_mut()
+        {
+            *why = flight::in_doubt(why).into();
+        }
+    }
+
+    /// Encodes the replies that may leave, until the output has `limit` bytes.
+    fn encode(&mut self, limit: usize) {
         let cursors = self.tenant.as_ref().map(|(_, shared)| &shared.cursors);
         let mut output = Output { bytes: &mut self.output, dialect: self.dialect, cursors };
-        while self.encoder.write(&mut output, WRITE_BYTES) {
-            self.waiting_bytes -= std::mem::take(&mut self.encoding_bytes);
-            let is_held_back = self.flight.is_cut()
-                && !self.is_settling
-                && self.waiting_bytes < HELD_BACK_BYTES
-                || self.flight.is_first_in_doubt && (awaits_write(&self.waiting) || self.flight.is_write_due);
-            let next = if self.cleared > 0 && !is_held_back { self.waiting.pop_front() } else { None };
-            let Some((Entry::Ready(mut replies), bytes)) = next else { return };
-            replies.iter_mut().take(1).for_each(|first| self.flight.settle_first(first));
+        loop {
+            let before = output.bytes.len();
+            let is_finished = self.encoder.write(&mut output, limit);
+            if self.encoding.is_unbilled {
+                self.unbilled.sent_bytes += (output.bytes.len() - before) as u64;
+            }
+            if !is_finished {
+                return;
+            }
+            self.waiting_bytes -= std::mem::take(&mut self.encoding).bytes;
+            let next =
+                if self.cleared > 0 && !self.first.is_held() { self.waiting.pop_front() } else { None };
+            let Some((Entry::Ready(replies), bytes)) = next else { return };
+            self.encoding = Encoding { bytes, is_unbilled: self.unbilled_replies > 0 };
+            self.unbilled_replies = self.unbilled_replies.saturating_sub(replies.len() as u64);
             self.encoder.begin(replies);
-            (self.cleared, self.encoding_bytes) = (self.cleared - 1, bytes);
+            self.cleared -= 1;
         }
     }
 
@@ -307,7 +360,17 @@ impl Channel {
 
     fn count_traffic(&mut self) {
         if let Some((session, _)) = &self.tenant {
-            session.count(std::mem::take(&mut self.traffic));
+            let bill = |counted: &mut u64, unbilled: &mut u64| {
+                let excused = (*counted).min(*unbilled);
+                *unbilled -= excused;
+                std::mem::take(counted) - excused
+            };
+            let Self { traffic, unbilled, .. } = self;
+            session.count(Traffic {
+                requests: bill(&mut traffic.requests, &mut unbilled.requests),
+                received_bytes: bill(&mut traffic.received_bytes, &mut unbilled.received_bytes),
+                sent_bytes: bill(&mut traffic.sent_bytes, &mut unbilled.sent_bytes),
+            });
         }
     }
 
@@ -336,7 +399,8 @@ impl Channel {
         };
         let count = count.unwrap_or(0);
         self.traffic.received_bytes += count as u64;
-        self.flight.hear(count);
+        self.first.note_input(count, false);
+        self.is_between_requests = false;
         (self.arrived, self.now, self.is_input_ended) = (None, None, count == 0);
         Poll::Ready(())
     }
@@ -368,19 +432,36 @@ impl Channel {
 
     /// [`sending_during`](Self::sending_during), but it drops `work` rather than let the client give up on a write.
     pub async fn in_time<T>(&mut self, work: impl Future<Output = T>) -> Result<T, Error> {
-        let mut work = pin!(work);
+        let (mut work, mut has_waited) = (pin!(work), false);
         poll_fn(|context| {
-            if let Poll::Ready(done) = work.as_mut().poll(context) {
-                return Poll::Ready(Ok(done));
+            // Before the work, which would otherwise go on to write after a pause of this host.
+            if !(has_waited && self.is_overdue(context)) {
+                if let Poll::Ready(done) = work.as_mut().poll(context) {
+                    return Poll::Ready(Ok(done));
+                }
+                has_waited = true;
+                self.send(context);
+                if !self.is_overdue(context) {
+                    return Poll::Pending;
+                }
             }
-            self.send(context);
-            let is_watched = self.flight.is_write_at_stake() && !self.is_stalled();
-            if is_watched && self.flight.is_past(self.flight.deadline(), context) {
-                return Poll::Ready(Err(Error::TryAgain(flight::lateness())));
-            }
-            Poll::Pending
+            self.flight.active = Instant::now();
+            Poll::Ready(Err(Error::TryAgain(flight::lateness())))
         })
         .await
+    }
+
+    /// Whether the deadline has passed, and a write may be at stake. Any input that has not been parsed may hold one.
+    fn is_overdue(&mut self, context: &mut Context) -> bool {
+        let deadline = self.deadline();
+        if !self.flight.is_past(deadline, context) {
+            return false;
+        }
+        if !self.flight.has_written && self.input.is_empty() && !self.is_input_ended {
+            let _ = self.poll_receive(context, false);
+        }
+        self.flight.has_written |= !self.input.is_empty();
+        self.flight.has_written
     }
 
     /// Waits until every reply has been encoded. They may not have left yet.
@@ -389,17 +470,33 @@ impl Channel {
     }
 
     async fn send_until(&mut self, is_done: impl Fn(&Self) -> bool) {
-        self.is_settling = true;
         poll_fn(|context| {
             self.send(context);
             if self.is_broken || is_done(self) { Poll::Ready(()) } else { Poll::Pending }
         })
         .await;
-        self.is_settling = false;
+    }
+
+    /// Waits until every reply is known, whether or not the client takes any.
+    pub async fn pass_gate(&mut self) {
+        self.send_until(|channel| channel.cleared == channel.waiting.len()).await;
+    }
+
+    /// Gives the connection up, with the replies that have [passed the gate](Self::pass_gate) and not been sent.
+    pub fn into_line(mut self) -> Option<(Line, FirstReply, BytesMut)> {
+        // The relay goes on holding back a first reply.
+        let first = std::mem::replace(&mut self.first, FirstReply::given());
+        self.encode(usize::MAX);
+        self.traffic.sent_bytes += self.output.len() as u64;
+        self.count_traffic();
+        let Self { stream, flight, input, output, is_broken, .. } = self;
+        (!is_broken).then_some((Line { stream, flight, input }, first, output))
     }
 
     /// Sends every reply, and gives up the stream with what is left of its input.
     pub async fn finish(mut self) -> Option<(Stream, BytesMut)> {
+        // No more of the flight will run.
+        self.is_between_requests = true;
         self.send_until(|channel| channel.backlog_bytes() == 0 && !channel.is_unflushed).await;
         self.count_traffic();
         (!self.is_broken).then_some((self.stream, self.input))

@@ -7,25 +7,35 @@ mod binding;
 mod departure;
 mod dispatch;
 
-use std::{future::poll_fn, pin::Pin, sync::Arc, task::Poll, time::Duration};
+use std::{
+    future::poll_fn,
+    pin::Pin,
+    sync::Arc,
+    task::{Context, Poll},
+    time::Duration,
+};
 
-use bytes::{Buf, Bytes};
+use bytes::{Buf, Bytes, BytesMut};
 use futures::{StreamExt, stream::FuturesUnordered};
-use keelbox_enclave::{Charge, Client, Exhausted, FREE_BYTES, Session, pause};
+use keelbox_enclave::{Charge, Client, FREE_BYTES, Session, Traffic, pause};
 use keelbox_machine::Stream;
 use tokio::{
     io::AsyncWriteExt,
-    time::{Instant, Sleep, sleep, timeout},
+    time::{Instant, sleep, timeout},
 };
+use tokio_util::task::task_tracker::TaskTrackerToken;
 
+use self::departure::Relaying;
 use crate::{
     Server,
     batch::{Batch, TenantLeft},
-    channel::{self, Channel, STALL_LIMIT},
-    commands::{about::Profile, table},
+    channel::{self, Channel, JAM, STALL_LIMIT},
+    commands::about::Profile,
+    flight::Flight,
     multi::Multi,
     parser::{Excess, Limits, Parser, Request},
-    relay::{Departure, LEFT, Relay},
+    refusal::{Cause, Refusal},
+    relay::{LEFT, Line, Outcome},
     reply::Reply,
 };
 
@@ -33,14 +43,13 @@ use crate::{
 const MAX_BACKLOG_BYTES: usize = 16 << 20;
 /// How much is read ahead from a client that takes no replies. Some send a whole pipeline before they read.
 const MAX_READ_AHEAD_BYTES: usize = 64 << 20;
+/// What the backlog may then grow by, each time that such a client is found to be stuck.
+const JAM_STEP_BYTES: usize = 1 << 20;
 /// A deep pipeline looks this often whether its slice of the processor is over.
 const REQUESTS_PER_LOOK: usize = 32;
 /// How long an unfinished request waits for memory before it is refused.
-const ROOM_PATIENCE: Duration = Duration::from_secs(2);
-const ROOM_POLL: Duration = Duration::from_millis(10);
-/// When the session has ended and the client cannot follow its tenant, requests that keep coming are turned down for this long. A client learns from that
-/// that they had no effect, which it could not from a closed connection.
-pub const CLOSING_LIMIT: Duration = Duration::from_millis(500);
+pub const ROOM_PATIENCE: Duration = Duration::from_secs(2);
+pub const ROOM_POLL: Duration = Duration::from_millis(10);
 
 /// What a connection has once it has logged in.
 struct Bound {
@@ -51,15 +60,15 @@ struct Bound {
     /// One future, which resolves when the session ends. Polling it takes a lock that all the tenant's
     /// connections share, and this container polls it only when it has been woken.
     closed: FuturesUnordered<Pin<Box<dyn Future<Output = ()> + Send + Sync>>>,
+    /// A host that is stopping waits for the connection to end.
+    _claim: TaskTrackerToken,
 }
 
 enum End {
     Close,
     /// With the charge for the relay's buffers.
-    Relay(Box<Relay>, Charge),
-    /// The tenant has left this host, and the client is to follow it.
-    Follow(Box<Departure>, Charge),
-    /// The same, but the client is another host's relay, which does the following.
+    Relay(Box<Relaying>, Charge),
+    /// The session has ended, and the client is another host's relay, which follows the tenant.
     Left,
     Volumes(Session),
 }
@@ -72,51 +81,84 @@ struct Connection {
     profile: Profile,
     bound: Option<Bound>,
     multi: Multi,
-    /// Runs from the end of the session.
-    closing: Option<Pin<Box<Sleep>>>,
+    backlog_limit: usize,
     end: Option<End>,
 }
 
-pub async fn serve(server: Arc<Server>, stream: Stream, client: Client) {
-    let mut connection = Connection {
-        profile: Profile::new(client.number() as i64),
-        server,
-        client,
-        channel: Channel::new(stream),
-        parser: Parser::default(),
-        bound: None,
-        multi: Multi::default(),
-        closing: None,
-        end: None,
+/// Serves a client here, or relays it, for as long as it stays. Its first requests may be `unbilled`.
+pub async fn serve(server: Arc<Server>, stream: Stream, client: Client, unbilled: Traffic) {
+    let line = Line { stream, flight: Flight::new(&server.pulse), input: BytesMut::new() };
+    let mut connection = Connection::new(server.clone(), client.clone(), Channel::new(line));
+    connection.channel.excuse(unbilled);
+    let stream = loop {
+        connection.converse().await;
+        let (relaying, _charge) = match connection.end.take() {
+            Some(End::Relay(relaying, charge)) => (relaying, charge),
+            end => break Box::pin(connection.finish(end)).await,
+        };
+        let mut claim = Some(server.enclave.env().relayed_clients.token());
+        let Some(relay) = Box::pin(connection.into_relay(*relaying)).await else { return };
+        match Box::pin(relay.run(&mut claim)).await {
+            Outcome::Close(stream) => break Some(stream),
+            Outcome::Broken => return,
+            Outcome::Home(home) => {
+                connection = Box::pin(Connection::come_home(server.clone(), client.clone(), home)).await;
+            }
+        }
     };
-    connection.converse().await;
-    let Some((mut stream, unread)) = connection.channel.finish().await else { return };
-    drop((connection.bound, connection.multi, connection.parser));
-    match connection.end {
-        Some(End::Relay(relay, _charge)) => {
-            Box::pin(relay.run(&connection.server, &mut stream, unread[..].into())).await;
-        }
-        Some(End::Follow(departure, _charge)) => {
-            Box::pin(departure.follow(&connection.server, &mut stream, &unread)).await;
-        }
-        Some(End::Left) => drop(Box::pin(timeout(STALL_LIMIT, stream.write_all(LEFT))).await),
-        Some(End::Volumes(session)) => Box::pin(keelbox_volume::serve(session, &mut stream, &unread)).await,
-        Some(End::Close) | None => {}
+    if let Some(stream) = stream {
+        Box::pin(channel::close(stream)).await;
     }
-    drop(unread);
-    Box::pin(channel::close(stream)).await;
 }
 
 impl Connection {
+    fn new(server: Arc<Server>, client: Client, mut channel: Channel) -> Box<Self> {
+        channel.direct = Some(client.clone()).filter(|client| !client.is_relayed());
+        Box::new(Self {
+            profile: Profile::new(client.number() as i64),
+            server,
+            client,
+            channel,
+            parser: Parser::default(),
+            bound: None,
+            multi: Multi::default(),
+            backlog_limit: MAX_BACKLOG_BYTES,
+            end: None,
+        })
+    }
+
+    /// Sends the last replies, and gives up the stream unless it is broken.
+    async fn finish(self: Box<Self>, end: Option<End>) -> Option<Stream> {
+        let Self { channel, bound, .. } = *{ self };
+        let (mut stream, input) = channel.finish().await?;
+        match end {
+            Some(End::Left) => {
+                drop(input);
+                drop(timeout(STALL_LIMIT, stream.write_all(LEFT)).await);
+            }
+            Some(End::Volumes(session)) => {
+                // The buffer may have held a long pipeline.
+                let (unread, mut charge) = (input.to_vec(), session.share().empty_charge());
+                charge.force(unread.len());
+                drop((input, bound));
+                Box::pin(keelbox_volume::serve(session, &mut stream, &unread)).await;
+            }
+            _ => {}
+        }
+        Some(stream)
+    }
+
     async fn converse(&mut self) {
         let mut requests = 0_usize;
         while self.end.is_none() {
             if !self.has_room() {
-                self.wait_for_room().await;
+                if self.wait_for_room().await.is_err() {
+                    self.leave(&[]);
+                }
                 continue;
             }
             if self.bound.as_ref().is_some_and(|bound| bound.batch.is_full()) {
-                self.run_batch_or_leave(&[]).await;
+                self.run_batch(&[]).await;
                 continue;
             }
             let limits = if self.bound.is_some() { Limits::AFTER_AUTH } else { Limits::BEFORE_AUTH };
@@ -128,14 +170,12 @@ impl Connection {
                 Ok(Some(Request::Words(words))) => self.request(words).await,
                 Ok(Some(Request::TooLarge(excess))) => Box::pin(self.too_large(excess, limits)).await,
                 // Running the batch may read ahead, so the input is parsed again before waiting for more.
-                Ok(None) if self.has_batch() => self.run_batch_or_leave(&[]).await,
+                Ok(None) if self.has_batch() => self.run_batch(&[]).await,
                 Ok(None) if self.parser.held_bytes() > FREE_BYTES / 2 && !self.charge() => {
                     Box::pin(self.wait_to_receive()).await
                 }
                 Ok(None) => self.receive().await,
-                Err(error) => {
-                    Box::pin(self.last_words(Reply::error(format!("ERR Protocol error: {error}")))).await
-                }
+                Err(error) => Box::pin(self.end_with(format!("ERR Protocol error: {error}"))).await,
             }
             requests += 1;
             if requests.is_multiple_of(REQUESTS_PER_LOOK) || consumed > FREE_BYTES {
@@ -161,10 +201,19 @@ impl Connection {
     /// Whether another command may run.
     fn has_room(&mut self) -> bool {
         let backlog = self.channel.backlog_bytes();
-        backlog < FREE_BYTES / 2 || (self.bound.is_some() && self.charge() && backlog < MAX_BACKLOG_BYTES)
+        if self.channel.stalled().is_none() {
+            self.backlog_limit = MAX_BACKLOG_BYTES;
+        }
+        backlog < FREE_BYTES / 2 || (self.bound.is_some() && self.charge() && backlog < self.backlog_limit)
     }
 
-    async fn wait_for_room(&mut self) {
+    fn has_session_ended(&mut self, context: &mut Context) -> bool {
+        self.bound.as_mut().is_some_and(|bound| bound.closed.poll_next_unpin(context).is_ready())
+    }
+
+    /// Returns when another command may run. Past the backlog's limit, one may if its client cannot otherwise finish
+    /// writing, and its tenant has room.
+    async fn wait_for_room(&mut self) -> Result<(), TenantLeft> {
         poll_fn(|context| {
             loop {
                 self.channel.send(context);
@@ -172,17 +221,25 @@ impl Connection {
                     self.end = Some(End::Close);
                 }
                 if self.channel.is_broken || self.has_room() {
-                    return Poll::Ready(());
+                    return Poll::Ready(Ok(()));
                 }
-                let reads_ahead = self.channel.is_stalled()
-                    && self.channel.input.len() < MAX_READ_AHEAD_BYTES
-                    && self.channel.may_read_ahead();
-                if !reads_ahead || self.channel.poll_receive(context, true).is_pending() {
+                if self.has_session_ended(context) {
+                    return Poll::Ready(Err(TenantLeft));
+                }
+                let Some(stalled) = self.channel.stalled() else { return Poll::Pending };
+                if self.channel.input.len() >= MAX_READ_AHEAD_BYTES {
+                    if !self.channel.flight.is_past(stalled + JAM, context) || !self.charge() {
+                        return Poll::Pending;
+                    }
+                    self.backlog_limit = self.channel.backlog_bytes() + JAM_STEP_BYTES;
+                } else if !self.channel.may_read_ahead()
+                    || self.channel.poll_receive(context, true).is_pending()
+                {
                     return Poll::Pending;
                 }
             }
         })
-        .await;
+        .await
     }
 
     /// Reads no more of a request that its tenant has no room for. If none comes, the request is refused.
@@ -196,57 +253,35 @@ impl Connection {
             }
         }
         self.parser.abandon();
-        self.refuse_skipped(overloaded()).await;
+        self.refuse_skipped(Cause::Overloaded).await;
     }
 
     /// Waits for more input, or for the connection's end.
     async fn receive(&mut self) {
-        let is_within_request = self.parser.is_within_request() || !self.channel.input.is_empty();
-        let (mut has_waited, mut has_ended) = (false, false);
-        let is_open = poll_fn(|context| {
+        let is_within_request = self.parser.is_within_request();
+        poll_fn(|context| {
             self.channel.send(context);
-            if self.closing.is_none()
-                && self.bound.as_mut().is_some_and(|bound| bound.closed.poll_next_unpin(context).is_ready())
-            {
-                (self.closing, has_ended) = (Some(Box::pin(sleep(CLOSING_LIMIT))), true);
-                return Poll::Ready(true);
+            if self.channel.is_broken || self.channel.is_input_ended {
+                self.end = Some(End::Close);
+            } else if self.channel.poll_listen(context, is_within_request).is_ready() {
+            } else if self.has_session_ended(context) {
+                // What comes from here on is no older than this.
+                self.channel.flight.note_input(self.channel.backlog_bytes() > 0);
+                self.leave(&[]);
+            } else {
+                self.charge();
+                return Poll::Pending;
             }
-            let is_overdue =
-                self.closing.as_mut().is_some_and(|limit| limit.as_mut().poll(context).is_ready());
-            if is_overdue || self.channel.is_broken || self.channel.is_input_ended {
-                return Poll::Ready(false);
-            }
-            let is_continued = self.parser.is_within_request() || self.channel.is_input_deep;
-            match self.channel.poll_receive(context, self.bound.is_some() && is_continued) {
-                Poll::Ready(()) => {
-                    self.channel.note_arrival(has_waited, !is_continued && !is_within_request);
-                    Poll::Ready(true)
-                }
-                Poll::Pending => {
-                    has_waited = true;
-                    self.channel.mend_flight(is_within_request, context);
-                    self.charge();
-                    Poll::Pending
-                }
-            }
-        });
-        if !is_open.await {
-            self.end = Some(End::Close);
-        } else if has_ended {
-            self.channel.note_arrival(true, false);
-            Box::pin(self.leave(&[])).await;
-        }
+            Poll::Ready(())
+        })
+        .await;
     }
 
-    /// Runs the batch, unless the tenant leaves and the client can follow it. `next` is a request that has been parsed since.
-    async fn run_batch_or_leave(&mut self, next: &[Bytes]) {
-        while self.try_batch().await.is_err() {
-            Box::pin(self.leave(next)).await;
+    /// Runs the batch, unless the session ends first. `next` is a request that has been parsed since.
+    async fn run_batch(&mut self, next: &[Bytes]) {
+        if self.try_batch().await.is_err() {
+            self.leave(next);
         }
-    }
-
-    async fn run_batch(&mut self) {
-        while self.try_batch().await.is_err() {}
     }
 
     async fn try_batch(&mut self) -> Result<(), TenantLeft> {
@@ -255,55 +290,35 @@ impl Connection {
             let Bound { session, batch, charge, .. } = self.bound.as_mut().expect("a batch has a tenant");
             batch.step(session, &mut self.channel, charge).await?;
             if !self.has_room() {
-                self.wait_for_room().await;
+                self.wait_for_room().await?;
             }
             self.channel.sending_during(pause()).await;
         }
         Ok(())
     }
 
-    /// Queues a reply that is known already, behind those of all earlier commands.
-    async fn reply(&mut self, reply: Reply) {
-        if self.has_batch() {
-            Box::pin(self.run_batch()).await;
-        }
-        self.channel.reply(reply);
-    }
-
-    /// Answers a request that was turned away before it could run or be queued.
-    async fn refuse(&mut self, error: Reply) {
-        self.multi.doom();
-        self.reply(error).await;
-    }
-
     /// Answers a request that the parser has dropped.
-    async fn refuse_skipped(&mut self, error: Reply) {
-        if self.parser.skipped_name().is_some_and(|name| table::is(name, "watch")) {
-            self.multi.lose_watch(&error);
-        }
-        self.refuse(error).await;
+    async fn refuse_skipped(&mut self, cause: Cause) {
+        self.request(Refusal::of(self.parser.skipped_name(), cause).words()).await;
     }
 
-    async fn last_words(&mut self, reply: Reply) {
-        self.reply(reply).await;
+    fn last_words(&mut self, reply: Reply) {
+        self.channel.reply(reply);
+        self.end = Some(End::Close);
+    }
+
+    /// Closes a connection whose input cannot be followed. What it has asked before gets its replies first.
+    async fn end_with(&mut self, error: String) {
+        if self.try_batch().await.is_ok() {
+            self.channel.reply(Reply::error(error));
+        }
         self.end = Some(End::Close);
     }
 
     async fn too_large(&mut self, excess: Excess, limits: Limits) {
-        let (what, limit, unit) = match excess {
-            Excess::Arguments => ("the request", limits.arguments, "words"),
-            Excess::ArgumentBytes => ("a value", limits.argument_bytes, "bytes"),
-            Excess::RequestBytes => ("the request", limits.request_bytes, "bytes"),
-        };
-        if self.bound.is_none() {
-            let error =
-                format!("ERR Protocol error: before AUTH, {what} is over its limit of {limit} {unit}");
-            return self.last_words(Reply::error(error)).await;
+        match self.bound {
+            None => self.end_with(format!("ERR Protocol error: before AUTH, {}", excess.of(&limits))).await,
+            Some(_) => self.refuse_skipped(Cause::TooLarge(excess)).await,
         }
-        self.refuse_skipped(Reply::error(format!("ERR {what} is over its limit of {limit} {unit}"))).await;
     }
-}
-
-fn overloaded() -> Reply {
-    Reply::failure(&Exhausted.into(), false)
 }

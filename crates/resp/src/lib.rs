@@ -16,20 +16,25 @@ mod cursors;
 mod flight;
 mod glob;
 mod keyspace;
+mod library;
 mod login;
 mod multi;
 pub mod parser;
 mod prefetch;
+mod refusal;
 mod relay;
 mod reply;
 mod room;
 mod sweeper;
 mod tenants;
 
-use std::sync::Arc;
+use std::sync::{Arc, atomic::AtomicU64};
 
-use keelbox_enclave::{Enclave, Protocol};
+use flight::Pulse;
+
+use keelbox_enclave::{Client, Enclave, Protocol, Traffic};
 use keelbox_machine::{Listener, Stream};
+use relay::{Preface, Tunnels};
 use rustls::ServerConfig;
 use tenants::Tenants;
 use tokio::time::Instant;
@@ -39,25 +44,48 @@ pub struct Server {
     enclave: Enclave,
     tenants: Tenants,
     began: Instant,
+    pulse: Pulse,
+    /// Those that lead here, and how many this host has opened to others.
+    tunnels: Tunnels,
+    tunnels_opened: AtomicU64,
 }
 
 impl Server {
     /// Starts the background work, such as deleting expired keys.
     pub fn start(enclave: Enclave) -> Arc<Self> {
-        let server = Arc::new(Self { enclave, tenants: Tenants::default(), began: Instant::now() });
+        let server = Arc::new(Self {
+            enclave,
+            tenants: Tenants::default(),
+            began: Instant::now(),
+            pulse: Pulse::new(),
+            tunnels: Tunnels::default(),
+            tunnels_opened: AtomicU64::new(0),
+        });
         let Self { enclave, .. } = &*server;
         let (owned, stopping) = (server.clone(), enclave.env().stopping.clone());
         tokio::spawn(stopping.run_until_cancelled_owned(async move {
             let Self { enclave, tenants, .. } = &*owned;
             tokio::join!(biased; tenants.forget_idle_ones(), sweeper::watch_for_new_generations(enclave, tenants))
         }));
+        // Relays go on while the host is stopping.
+        tokio::spawn(server.pulse.beat());
         server
     }
 
     /// Serves one client whose stream needs no TLS, such as one in the same process. Its login is never relayed.
     pub fn attach(self: &Arc<Self>, stream: Stream) {
-        let serve = |stream, client| connection::serve(self.clone(), stream, client);
+        let serve = |stream, client| connection::serve(self.clone(), stream, client, Traffic::default());
         self.enclave.env().shares.accept_relayed(stream, serve);
+    }
+
+    /// Serves a client of the port, or the far end of another host's tunnel.
+    async fn serve(self: Arc<Self>, mut stream: Stream, client: Client) {
+        if !client.is_relayed() {
+            connection::serve(self, stream, client, Traffic::default()).await;
+        } else if let Ok(preface) = Preface::read(&mut stream).await {
+            let served = Box::pin(connection::serve(self.clone(), stream, client, preface.unbilled));
+            self.tunnels.in_turn(&preface, served).await;
+        }
     }
 }
 
@@ -65,6 +93,6 @@ impl Server {
 /// Dropping the future closes the port, and leaves open connections running.
 pub async fn serve(enclave: Enclave, listener: Box<dyn Listener>, tls: Arc<ServerConfig>) {
     let server = Server::start(enclave.clone());
-    let serve = move |stream, client| connection::serve(server.clone(), stream, client);
+    let serve = move |stream, client| server.clone().serve(stream, client);
     enclave.serve_clients(listener, tls, Protocol::Records, serve).await;
 }

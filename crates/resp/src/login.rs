@@ -2,15 +2,16 @@
 
 use bytes::Bytes;
 use keelbox_chain::TenantName;
-use keelbox_enclave::{Enclave, Error, Session};
+use keelbox_enclave::{Client, Error, Session};
 
 use crate::{
+    Server,
     commands::{
-        about::client_name,
+        about::{Profile, client_name},
         table::{is, syntax_error},
     },
     parser::integer,
-    relay::{self, Found, Relay},
+    relay::{Found, Script, Search, Upstream},
     reply::{Dialect, Reply, quote},
 };
 
@@ -23,7 +24,18 @@ pub struct Login {
 }
 
 impl Login {
-    pub fn auth(arguments: &[Bytes]) -> Result<Self, Reply> {
+    /// `words` are those of an `AUTH` or a `HELLO`.
+    pub fn parse(words: &[Bytes]) -> Result<Self, Reply> {
+        if is(&words[0], "hello") { Self::hello(&words[1..]) } else { Self::auth(&words[1..]) }
+    }
+
+    /// Gives a connection what a login that has been accepted asks for.
+    pub fn apply(self, dialect: &mut Dialect, profile: &mut Profile) {
+        *dialect = self.dialect.unwrap_or(*dialect);
+        profile.name = self.client_name.unwrap_or(profile.name.take());
+    }
+
+    fn auth(arguments: &[Bytes]) -> Result<Self, Reply> {
         match arguments {
             [name, secret] => {
                 Ok(Self { credentials: Some((name.clone(), secret.clone())), ..Self::default() })
@@ -35,7 +47,7 @@ impl Login {
         }
     }
 
-    pub fn hello(arguments: &[Bytes]) -> Result<Self, Reply> {
+    fn hello(arguments: &[Bytes]) -> Result<Self, Reply> {
         let Some((version, mut options)) = arguments.split_first() else { return Ok(Self::default()) };
         let dialect = match integer(version) {
             Some(2) => Dialect::Resp2,
@@ -68,13 +80,14 @@ impl Login {
 
 pub enum Admitted {
     Here(Session),
-    Relayed(TenantName, Box<Relay>),
+    Relayed(TenantName, Box<Upstream>),
 }
 
 /// Checks the credentials, here or at the owner. `request` is the whole command that carried them, or `None` if
 /// this connection must not be relayed.
 pub async fn admit(
-    enclave: &Enclave,
+    server: &Server,
+    client: &Client,
     name: &[u8],
     secret: &[u8],
     request: Option<&[Bytes]>,
@@ -83,11 +96,14 @@ pub async fn admit(
     let name: Option<TenantName> = str::from_utf8(name).ok().and_then(|name| name.parse().ok());
     let name = name.ok_or(Error::NoSuchTenant).map_err(failure)?;
     let tenant = match request {
-        None => enclave.tenant(&name).await.map_err(failure)?,
-        Some(request) => match relay::find(enclave, &name, request).await? {
-            Found::Here(tenant) => tenant,
-            Found::Relayed(relay) => return Ok(Admitted::Relayed(name, relay)),
-        },
+        None => server.enclave.tenant(&name).await.map_err(failure)?,
+        Some(request) => {
+            let login = &Script::of(request);
+            match (Search { server, client, name: &name, login, billed: None }).run(None).await? {
+                Found::Here(tenant) => tenant,
+                Found::Relayed(upstream) => return Ok(Admitted::Relayed(name, upstream)),
+            }
+        }
     };
     tenant.login(secret).await.map(Admitted::Here).map_err(failure)
 }

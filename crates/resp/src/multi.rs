@@ -3,7 +3,12 @@
 use bytes::Bytes;
 use keelbox_enclave::Watch;
 
-use crate::{commands::Command, parser::Limits, reply::Reply};
+use crate::{
+    commands::Command,
+    parser::Limits,
+    relay::{self, Role, Script, Transaction, Unfinished},
+    reply::Reply,
+};
 
 /// A transaction, with the keys that it watches, may be as large as one request.
 pub const MAX_TRANSACTION_BYTES: usize = Limits::AFTER_AUTH.request_bytes;
@@ -84,13 +89,18 @@ impl Multi {
         self.is_watch_stale = true;
     }
 
-    /// Whether keys are watched, and the commands of an open transaction. `None` if `EXEC` has an error in store.
-    pub fn unfinished(&self) -> Option<(bool, Option<&[Command]>)> {
+    /// What another owner must be told of it.
+    pub fn unfinished(&self) -> Unfinished {
         let is_watching = self.is_watch_stale || !self.watches.is_empty();
-        match (&self.watch_failure, &self.queue) {
-            (None, Queue::Closed) => Some((is_watching, None)),
-            (None, Queue::Open(commands)) => Some((is_watching, Some(commands))),
-            _ => None,
+        let commands = if let Queue::Open(commands) = &self.queue { &commands[..] } else { &[] };
+        let Unfinished { watch, transaction } = unfinished(is_watching, commands);
+        Unfinished {
+            watch: if self.watch_failure.is_some() { relay::Watch::Failed } else { watch },
+            transaction: match self.queue {
+                Queue::Closed => Transaction::Closed,
+                Queue::Open(_) => transaction,
+                Queue::Doomed => Transaction::Doomed,
+            },
         }
     }
 
@@ -107,4 +117,17 @@ impl Multi {
             _ => Err(Reply::error("EXECABORT Transaction discarded because of previous errors.")),
         }
     }
+}
+
+/// An open transaction of these commands, as another owner must be told of it.
+pub fn unfinished(is_watching: bool, commands: &[Command]) -> Unfinished {
+    let mut queue = relay::Queue::default();
+    for command in commands {
+        let (Command::Keys(_, words) | Command::Answered(_, words)) = command else {
+            unreachable!("transactions do not nest");
+        };
+        queue.push(Script::of(words).bytes.into_boxed_slice().into(), Role::of(words));
+    }
+    let watch = if is_watching { relay::Watch::Kept } else { relay::Watch::None };
+    Unfinished { watch, transaction: Transaction::Open(queue) }
 }

@@ -37,6 +37,17 @@ pub enum Excess {
     RequestBytes,
 }
 
+impl Excess {
+    pub(crate) fn of(self, limits: &Limits) -> String {
+        let (what, limit, unit) = match self {
+            Self::Arguments => ("the request", limits.arguments, "words"),
+            Self::ArgumentBytes => ("a value", limits.argument_bytes, "bytes"),
+            Self::RequestBytes => ("the request", limits.request_bytes, "bytes"),
+        };
+        format!("{what} is over its limit of {limit} {unit}")
+    }
+}
+
 #[derive(Debug, PartialEq, Eq)]
 pub enum Request {
     /// The command's name and arguments; never empty.
@@ -75,9 +86,38 @@ pub struct Parser {
     skipped_name: Option<Bytes>,
     /// How much of an unfinished line is known to hold no newline.
     searched: usize,
+    /// An array of too many strings is reported only once its first has come, which says what is being refused.
+    pub(crate) awaits_names: bool,
+    /// An array's other strings are checked, and given as empty.
+    keeps_only_names: bool,
 }
 
 impl Parser {
+    /// For a caller that keeps the requests' bytes itself.
+    pub(crate) fn for_names() -> Self {
+        Self { awaits_names: true, keeps_only_names: true, ..Self::default() }
+    }
+
+    /// What such a parser holds.
+    pub(crate) fn name_bytes(&self) -> usize {
+        self.words.capacity() * size_of::<Bytes>()
+            + self.words.first().map_or(self.string.capacity(), Bytes::len)
+    }
+
+    /// Whether it is within a request that has been dropped.
+    pub(crate) fn is_skipping(&self) -> bool {
+        self.is_skipping && self.is_within_request()
+    }
+
+    /// Carries on for a parser that [is skipping](Self::is_skipping).
+    pub(crate) fn skip_like(&mut self, other: &Self) {
+        (self.strings_left, self.bytes_left, self.is_skipping) = (other.strings_left, other.bytes_left, true);
+    }
+
+    fn keeps_string(&self) -> bool {
+        !self.is_skipping && (!self.keeps_only_names || self.words.is_empty())
+    }
+
     /// What the unfinished request holds or has announced.
     pub fn held_bytes(&self) -> usize {
         self.held_bytes
@@ -115,6 +155,9 @@ impl Parser {
                     self.held_bytes = 0;
                     return Ok((!self.is_skipping).then(|| Request::Words(std::mem::take(&mut self.words))));
                 }
+                if self.strings_left >= limits.arguments && !self.is_skipping {
+                    return Ok(Some(self.skip(Excess::Arguments)));
+                }
             } else if self.strings_left > 0 {
                 if first != b'$' {
                     return Err(ProtocolError::NotAString(first));
@@ -128,7 +171,7 @@ impl Parser {
                 let Some(count) = header(input, ProtocolError::Count)? else { break };
                 self.strings_left = i32::try_from(count.max(0)).map_err(|_| ProtocolError::Count)? as usize;
                 self.is_skipping = false;
-                if self.strings_left > limits.arguments {
+                if self.strings_left > limits.arguments && !self.awaits_names {
                     return Ok(Some(self.skip(Excess::Arguments)));
                 }
                 self.words.reserve_exact(self.strings_left.min(16));
@@ -137,7 +180,8 @@ impl Parser {
                 match inline::split(line).ok_or(ProtocolError::Quotes)? {
                     words if words.is_empty() => {}
                     words if words.len() > limits.arguments => {
-                        return Ok(Some(Request::TooLarge(Excess::Arguments)));
+                        self.words = words;
+                        return Ok(Some(self.skip(Excess::Arguments)));
                     }
                     words => return Ok(Some(Request::Words(words))),
                 }
@@ -159,14 +203,14 @@ impl Parser {
             return Some(Excess::RequestBytes);
         }
         // Each string gets an allocation of its own, so a stored value never keeps a read buffer alive.
-        self.string.reserve_exact(length);
+        self.string.reserve_exact(if self.keeps_string() { length } else { 0 });
         None
     }
 
     /// Whether the string has ended.
     fn continue_string(&mut self, input: &mut &[u8], left: usize) -> Result<bool, ProtocolError> {
         let (part, rest) = input.split_at(left.min(input.len()));
-        if !self.is_skipping {
+        if self.keeps_string() {
             self.string.extend_from_slice(part);
         }
         (*input, self.bytes_left) = (rest, Some(left - part.len()));
@@ -194,9 +238,9 @@ impl Parser {
     }
 
     /// What has been consumed of the unfinished request, unless that is being skipped.
-    pub(crate) fn unparse(&self) -> Option<Vec<u8>> {
-        if !self.is_within_request() {
-            return Some(Vec::new());
+    pub(crate) fn unparse(&self) -> Vec<u8> {
+        if !self.is_within_request() || self.is_skipping {
+            return Vec::new();
         }
         let mut bytes = format!("*{}\r\n", self.words.len() + self.strings_left).into_bytes();
         for word in &self.words {
@@ -205,7 +249,7 @@ impl Parser {
         if let Some(left) = self.bytes_left {
             bytes.extend([format!("${}\r\n", self.string.len() + left).as_bytes(), &self.string].concat());
         }
-        (!self.is_skipping).then_some(bytes)
+        bytes
     }
 
     /// The command of the last array that was dropped, if that much had come.

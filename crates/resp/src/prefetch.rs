@@ -46,7 +46,7 @@ fn list_reads(command: &Command, has_meta: bool, reads: &mut Vec<(Bytes, Read)>)
         Command::Exec(_, commands) => {
             return commands.iter().take(room).for_each(|command| list_reads(command, has_meta, reads));
         }
-        Command::Answered(_) => return,
+        Command::Answered(..) => return,
         Command::Keys(spec, words) => match spec.name {
             "set" | "mset" if !has_meta && (spec.name == "mset" || words.len() == 3) => return,
             "get" | "mget" | "getex" | "getdel" | "getset" | "append" | "incr" | "incrby" => Read::Value,

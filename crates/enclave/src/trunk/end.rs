@@ -16,14 +16,18 @@ use keelbox_shares::{Charge, FREE_BYTES, Share};
 use parking_lot::Mutex;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 
-use super::{Slot, broken};
+use super::{Presence, Slot, broken};
 
 pub(super) struct End {
     sender: SendStream<Bytes>,
     window: FlowControl,
     inbox: Arc<Mutex<Inbox>>,
-    /// Only the relay's end has it.
-    slot: Option<Arc<Slot>>,
+    side: Side,
+}
+
+enum Side {
+    Relay(#[expect(dead_code, reason = "it keeps the trunk open")] Arc<Slot>),
+    Owner(Arc<Presence>),
 }
 
 struct Inbox {
@@ -62,18 +66,25 @@ impl Inbox {
 impl End {
     /// The relay's end.
     pub fn near(sender: SendStream<Bytes>, receiver: RecvStream, share: &Share, slot: Arc<Slot>) -> Self {
-        let mut end = Self::far(sender, receiver, share);
-        end.slot = Some(slot);
-        end
+        Self::new(sender, receiver, share, Side::Relay(slot))
     }
 
     /// The owner's end.
-    pub fn far(sender: SendStream<Bytes>, mut receiver: RecvStream, share: &Share) -> Self {
+    pub fn far(
+        sender: SendStream<Bytes>,
+        receiver: RecvStream,
+        share: &Share,
+        presence: Arc<Presence>,
+    ) -> Self {
+        Self::new(sender, receiver, share, Side::Owner(presence))
+    }
+
+    fn new(sender: SendStream<Bytes>, mut receiver: RecvStream, share: &Share, side: Side) -> Self {
         let (bytes, charge) = (BytesMut::new(), share.empty_charge());
         let inbox = Arc::new(Mutex::new(Inbox { bytes, charge, ending: None, reader: None, is_deaf: false }));
         let window = receiver.flow_control().clone();
         tokio::spawn(fill(receiver, inbox.clone()));
-        Self { sender, window, inbox, slot: None }
+        Self { sender, window, inbox, side }
     }
 }
 
@@ -112,7 +123,7 @@ impl Drop for End {
         inbox.is_deaf = true;
         inbox.bytes.clear();
         inbox.recharge();
-        if self.slot.is_some() {
+        if matches!(self.side, Side::Relay(_)) {
             self.sender.send_reset(Reason::CANCEL);
         } else {
             // They come after the owner's last replies, and mark an end that is not clean. After `shutdown` this fails.
@@ -123,10 +134,17 @@ impl Drop for End {
 
 impl AsyncRead for End {
     fn poll_read(self: Pin<&mut Self>, context: &mut Context, into: &mut ReadBuf) -> Poll<io::Result<()>> {
-        let Self { window, inbox, .. } = self.get_mut();
+        let Self { window, inbox, side, .. } = self.get_mut();
         let inbox = &mut *inbox.lock();
         let count = inbox.bytes.len().min(into.remaining());
         if count > 0 {
+            if let Side::Owner(presence) = side {
+                // The relay has given these requests up.
+                if inbox.ending == Some(Ending::Broken) {
+                    return Poll::Ready(Err(io::ErrorKind::ConnectionReset.into()));
+                }
+                ready!(presence.poll(context.waker()))?;
+            }
             into.put_slice(&inbox.bytes[..count]);
             inbox.bytes.advance(count);
             inbox.recharge();

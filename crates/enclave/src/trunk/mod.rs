@@ -4,6 +4,7 @@
 //! relaying host probes each trunk, and one that has gone silent ends with all its tunnels.
 
 mod end;
+mod presence;
 
 use std::{
     collections::BTreeMap,
@@ -27,7 +28,7 @@ use tokio::{
     time::{sleep, timeout},
 };
 
-use self::end::End;
+use self::{end::End, presence::Presence};
 
 /// What a tunnel may have on its way in each direction, and what of that may wait in the sender's memory.
 const WINDOW_BYTES: u32 = 256 << 10;
@@ -184,19 +185,33 @@ pub(crate) async fn serve(
     shares: Shares,
     arrive: impl Fn() -> Option<mpsc::UnboundedSender<Stream>>,
 ) -> io::Result<()> {
-    let _charge = charge_for_trunk(&shares);
+    let (_charge, presence) = (charge_for_trunk(&shares), Arc::new(Presence::new()));
     stream.write_all(&run.0).await?;
     stream.flush().await?;
     let mut connection = tuned!(h2::server::Builder::new()).handshake(stream).await.map_err(broken)?;
-    while let Some((request, mut respond)) = connection.accept().await.transpose().map_err(broken)? {
-        let name = request.headers().get(TENANT_HEADER).and_then(|name| name.to_str().ok());
-        let share = shares.of(name.ok_or(io::ErrorKind::InvalidData)?);
-        // It fails if the relay has given up already.
-        let Ok(sender) = respond.send_response(Response::new(()), false) else { continue };
-        let end = End::far(sender, request.into_body(), &share);
-        arrive().map(|arrive| arrive.send(Box::new(end)));
-    }
-    Ok(())
+    let probes = connection.ping_pong().expect("nobody has taken it");
+    let accepting = async {
+        while let Some((request, mut respond)) = connection.accept().await.transpose().map_err(broken)? {
+            let name = request.headers().get(TENANT_HEADER).and_then(|name| name.to_str().ok());
+            let share = shares.of(name.ok_or(io::ErrorKind::InvalidData)?);
+            // It fails if the relay has given up already.
+            let Ok(sender) = respond.send_response(Response::new(()), false) else { continue };
+            let end = End::far(sender, request.into_body(), &share, presence.clone());
+            arrive().map(|arrive| arrive.send(Box::new(end)));
+        }
+        Ok(())
+    };
+    let probing = async {
+        presence.probe(probes).await;
+        std::future::pending().await
+    };
+    let ended = tokio::select! {
+        biased;
+        ended = accepting => ended,
+        never = probing => never,
+    };
+    presence.end();
+    ended
 }
 
 /// Trunks belong to no tenant, but they fill the pool like tenants. No tenant has an empty name.

@@ -35,7 +35,7 @@ pub struct Profile {
     pub id: i64,
     pub name: Option<Bytes>,
     /// Its library's name and version.
-    library: [Option<Bytes>; 2],
+    pub library: [Option<Bytes>; 2],
     began: Instant,
 }
 

@@ -34,8 +34,8 @@ pub enum Command {
     Keys(&'static Spec, Vec<Bytes>),
     /// It undoes its whole transaction if it fails, so it never shares one with other commands.
     Exec(Vec<(Bytes, Watch)>, Vec<Command>),
-    /// A queued command whose reply does not depend on the records.
-    Answered(Reply),
+    /// A queued command whose reply does not depend on the records, with its words.
+    Answered(Reply, Vec<Bytes>),
 }
 
 /// What a command runs with.
@@ -52,7 +52,7 @@ impl Command {
         match self {
             Self::Keys(spec, _) => spec.effect != Effect::Reads,
             Self::Exec(_, commands) => commands.iter().any(Self::may_write),
-            Self::Answered(_) => false,
+            Self::Answered(..) => false,
         }
     }
 
@@ -86,7 +86,7 @@ impl Command {
         let result = match self {
             Self::Keys(spec, words) => (spec.run.expect("it is a command on keys"))(call, words),
             Self::Exec(watches, commands) => exec(call, watches, commands, margin_millis),
-            Self::Answered(reply) => call.room.take(reply.clone()),
+            Self::Answered(reply, _) => call.room.take(reply.clone()),
         };
         match result {
             Err(Stop::Reply(error)) => Ok(error),

@@ -3,10 +3,14 @@
 use bytes::Bytes;
 use keelbox_enclave::Session;
 
-use super::{Bound, Connection, End, overloaded};
+use super::{
+    Bound, Connection, End,
+    departure::{Relaying, Way},
+};
 use crate::{
     batch::Batch,
     login::{self, Admitted, Login},
+    refusal::Cause,
     relay::RELAY_BYTES,
     reply::Reply,
 };
@@ -28,7 +32,7 @@ impl Connection {
 
     /// `None` if the tenant's owner gives the reply.
     async fn try_log_in(&mut self, is_hello: bool, words: &[Bytes]) -> Result<Option<Reply>, Reply> {
-        let login = if is_hello { Login::hello(&words[1..]) } else { Login::auth(&words[1..]) }?;
+        let (login, overloaded) = (Login::parse(words)?, |_| Cause::Overloaded.reply());
         if let Some((name, secret)) = &login.credentials {
             if let Some(Bound { session, .. }) = &self.bound
                 && session.name().as_str() != name
@@ -40,16 +44,18 @@ impl Connection {
                 return Err(Reply::error(error));
             }
             let may_relay = self.bound.is_none() && !self.client.is_relayed();
-            match login::admit(&self.server.enclave, name, secret, may_relay.then_some(words)).await? {
+            match login::admit(&self.server, &self.client, name, secret, may_relay.then_some(words)).await? {
                 Admitted::Here(session) => {
-                    self.client.admit(session.share()).map_err(|_| overloaded())?;
+                    self.client.admit(session.share()).map_err(overloaded)?;
                     self.bind(session);
                 }
-                Admitted::Relayed(name, relay) => {
+                Admitted::Relayed(name, upstream) => {
                     let share = self.server.enclave.share(&name);
-                    let charge = share.connection_charge(RELAY_BYTES).map_err(|_| overloaded())?;
-                    self.client.admit(&share).map_err(|_| overloaded())?;
-                    self.end = Some(End::Relay(relay, charge));
+                    let charge = share.connection_charge(RELAY_BYTES).map_err(overloaded)?;
+                    self.client.admit(&share).map_err(overloaded)?;
+                    let relaying = Relaying { name, secret: secret.clone(), way: Way::Open(upstream) };
+                    self.end = Some(End::Relay(Box::new(relaying), charge));
+                    login.apply(&mut self.channel.dialect, &mut self.profile);
                     return Ok(None);
                 }
             }
@@ -61,18 +67,19 @@ impl Connection {
                  version at the same time",
             ));
         }
-        self.channel.dialect = login.dialect.unwrap_or(self.channel.dialect);
-        self.profile.name = login.client_name.unwrap_or(self.profile.name.take());
+        login.apply(&mut self.channel.dialect, &mut self.profile);
         Ok(Some(if is_hello { self.profile.greeting(self.channel.dialect) } else { Reply::OK }))
     }
 
-    fn bind(&mut self, session: Session) {
+    pub(super) fn bind(&mut self, session: Session) {
         let (shared, share) = (self.server.tenants.shared(&session), session.share());
         let (batch, charge) =
             (Batch::new(shared.clone(), share.clone(), self.server.began), share.empty_charge());
         self.channel.tenant = Some((session.clone(), shared));
         let watched = session.clone();
         let closed = [Box::pin(async move { watched.closed().await }) as _].into_iter().collect();
-        self.bound = Some(Bound { session, batch, charge, closed });
+        let _claim = self.server.enclave.env().relayed_clients.token();
+        self.bound = Some(Bound { session, batch, charge, closed, _claim });
+        self.parser.awaits_names = true;
     }
 }

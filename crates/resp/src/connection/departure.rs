@@ -1,74 +1,112 @@
-//! Turns a connection whose tenant has left this host into a relay, so that its client notices nothing.
+//! Turns a connection whose session has ended into a relay, and back when its tenant comes home. Its client notices neither.
+
+use std::sync::Arc;
 
 use bytes::Bytes;
+use keelbox_enclave::{Client, Session, pause};
 
 use super::{Bound, Connection, End};
 use crate::{
+    Server,
+    channel::Channel,
     commands::Command,
-    relay::{Departure, RELAY_BYTES, Script, Unfinished},
+    parser::{Limits, Parser, Request},
+    relay::{Homecoming, Line, RELAY_BYTES, Relay, Script, Settings, Transcript, Unfinished, Upstream},
 };
 
+/// What a connection has begun at an owner that it has lost.
+pub(super) struct Departure {
+    unfinished: Unfinished,
+    /// The requests that have not run, of which the last may be a part.
+    unrun: Vec<u8>,
+}
+
 impl Connection {
-    /// Ends the conversation if the tenant has left, and all that the client has begun can be said to the next owner.
-    /// Otherwise its requests fail here. `next` is a request that has been parsed, and is not in the batch.
-    pub(super) async fn leave(&mut self, next: &[Bytes]) {
-        if !self.bound.as_ref().is_some_and(|bound| bound.session.has_left())
-            || !self.channel.may_write().await
-        {
-            return;
-        }
+    /// Ends the conversation, so that what has not run can be said to the next owner. `next` is a request that has been
+    /// parsed, and is not in the batch.
+    pub(super) fn leave(&mut self, next: &[Bytes]) {
         if self.client.is_relayed() {
-            // A reply that is still at the gate cannot know what the next owner will do.
-            self.channel.flight.may_have_effect = true;
             return self.end = Some(End::Left);
         }
-        let (Some(departure), Some(Bound { session, .. })) = (self.departure(next), &self.bound) else {
-            return;
-        };
-        let mut charge = session.share().empty_charge();
-        charge.force(RELAY_BYTES);
-        self.channel.flight.may_have_effect = true;
-        self.end = Some(End::Follow(Box::new(departure), charge));
-    }
-
-    fn departure(&self, next: &[Bytes]) -> Option<Departure> {
-        let Bound { session, batch, .. } = self.bound.as_ref()?;
-        let (mut is_watching, mut queued) = self.multi.unfinished()?;
-        let mut unrun = Script::default();
+        let Bound { session, batch, .. } = self.bound.as_ref().expect("only a tenant's session ends");
+        let (mut unfinished, mut unrun) = (self.multi.unfinished(), Script::default());
         for command in batch.unrun() {
             match command {
-                Command::Keys(_, words) => unrun.add(words),
+                Command::Keys(_, words) | Command::Answered(_, words) => unrun.add(words),
                 // It is alone in its batch.
                 Command::Exec(watches, commands) => {
-                    (is_watching, queued) = (!watches.is_empty(), Some(&commands[..]));
+                    unfinished = crate::multi::unfinished(!watches.is_empty(), commands);
                     unrun.add(&["EXEC"]);
                 }
-                Command::Answered(_) => unreachable!("it is only ever queued"),
             }
         }
         if !next.is_empty() {
             unrun.add(next);
         }
-        unrun.bytes.extend(self.parser.unparse()?);
-
-        let mut settings = Script::default();
-        let dialect = (self.channel.dialect as u8).to_string();
-        settings.add(&["HELLO", &dialect, "AUTH", session.name().as_str(), session.secret().as_str()]);
-        self.profile.restate(&mut settings);
-        let mut unfinished = Unfinished { is_watching, queue: None };
-        if let Some(commands) = queued {
-            let queue = unfinished.queue.insert(Script::default());
-            for command in commands {
-                let Command::Keys(_, words) = command else { return None };
-                queue.add(words);
-            }
-        }
-        Some(Departure {
-            name: session.name().clone(),
-            settings,
-            unfinished,
-            unrun: unrun.bytes,
-            since: self.channel.flight.since(),
-        })
+        unrun.bytes.extend(self.parser.unparse());
+        let secret = Bytes::copy_from_slice(session.secret().as_str().as_bytes());
+        let mut charge = session.share().empty_charge();
+        charge.force(RELAY_BYTES);
+        let way = Way::Search(Departure { unfinished, unrun: unrun.bytes });
+        self.end = Some(End::Relay(Box::new(Relaying { name: session.name().clone(), secret, way }), charge));
     }
+
+    /// Waits for the replies that are at the gate. Those that the client has not taken go with the rest to the relay.
+    pub(super) async fn into_relay(
+        mut self: Box<Self>,
+        Relaying { name, secret, way }: Relaying,
+    ) -> Option<Box<Relay>> {
+        self.channel.pass_gate().await;
+        let dialect = self.channel.dialect;
+        let (mut line, first, mut output) = self.channel.into_line()?;
+        let settings = Settings { name, secret, dialect, profile: self.profile };
+        let (transcript, upstream) = match way {
+            Way::Open(upstream) => {
+                output.extend_from_slice(&upstream.greeting);
+                (Transcript::new(settings, Unfinished::default(), first, &output), Some(upstream))
+            }
+            Way::Search(Departure { unfinished, unrun }) => {
+                let mut transcript = Transcript::new(settings, unfinished, first, &output);
+                line.flight.has_written |=
+                    transcript.take_over(unrun, self.parser, &mut line.input, line.flight.arrival);
+                (transcript, None)
+            }
+        };
+        Some(Box::new(Relay::new(self.server, self.client, line, transcript, upstream)))
+    }
+
+    pub(super) async fn come_home(
+        server: Arc<Server>,
+        client: Client,
+        home: Box<(Session, Line, Homecoming)>,
+    ) -> Box<Self> {
+        let (session, line, Homecoming { settings, first, restated, output, billed, .. }) = *home;
+        let mut connection = Self::new(server, client, Channel::new(line));
+        (connection.profile, connection.channel.dialect) = (settings.profile, settings.dialect);
+        connection.bind(session);
+        connection.channel.is_muted = true;
+        for request in restated {
+            if let Ok(Some(Request::Words(words))) =
+                Parser::default().next(&mut &request[..], &Limits::AFTER_AUTH)
+            {
+                connection.request(words).await;
+            }
+            pause().await;
+        }
+        connection.channel.resume(first, output, billed);
+        connection
+    }
+}
+
+/// Whose connection is to be relayed, and how it gets to the owner.
+pub(super) struct Relaying {
+    pub name: keelbox_chain::TenantName,
+    pub secret: Bytes,
+    pub way: Way,
+}
+
+pub(super) enum Way {
+    /// The owner has just accepted the client's login.
+    Open(Box<Upstream>),
+    Search(Departure),
 }

@@ -3,11 +3,17 @@
 use bytes::Bytes;
 use keelbox_enclave::FREE_BYTES;
 
-use super::{Bound, Connection, overloaded};
+use super::{Bound, Connection};
 use crate::{
-    commands::{Command, table},
+    batch::has_ended,
+    commands::{
+        Command,
+        table::{self, Effect},
+    },
     multi::Multi,
     parser::ARGUMENT_OVERHEAD_BYTES,
+    refusal::{Cause, Refusal, Refused},
+    relay::Script,
     reply::Reply,
 };
 
@@ -16,36 +22,30 @@ const WATCH_BYTES: usize = 128;
 
 impl Connection {
     pub(super) async fn request(&mut self, words: Vec<Bytes>) {
-        self.channel.traffic.requests += 1;
-        let spec = match table::find(&words) {
-            Ok(spec) => spec,
-            Err(_) if table::is(&words[0], "exec") => {
-                self.multi = Multi::default();
-                return self.reply(Reply::error("EXECABORT Transaction discarded because of: wrong number of arguments for 'exec' command")).await;
-            }
-            Err(error) => {
-                if table::is(&words[0], "watch") && words.len() > 1 {
-                    self.multi.lose_watch(&error);
-                }
-                return self.refuse(error).await;
-            }
-        };
-        if spec.run.is_none() && self.has_batch() {
-            Box::pin(self.run_batch_or_leave(&words)).await;
+        let found = table::find(&words);
+        self.channel.note_request(
+            found.as_ref().is_ok_and(|spec| spec.effect != Effect::Reads || spec.name == "exec"),
+        );
+        if !found.as_ref().is_ok_and(|spec| spec.run.is_some()) && self.has_batch() {
+            Box::pin(self.run_batch(&words)).await;
             if self.end.is_some() {
                 return;
             }
         }
+        let spec = match found {
+            Ok(spec) => spec,
+            Err(error) => return self.turn_away(&words, error),
+        };
         let (name, count) = (spec.name, words.len());
         let bytes = words.iter().map(|word| word.len() + ARGUMENT_OVERHEAD_BYTES).sum();
         if let Some(bound) = self.bound.as_mut().filter(|_| spec.run.is_some()) {
             return match self.multi.is_open() {
-                true => self.queue(Command::Keys(spec, words), count, bytes).await,
+                true => self.queue(Command::Keys(spec, words), count, bytes),
                 false => bound.batch.push(Command::Keys(spec, words), bytes),
             };
         }
         match (name, self.multi.is_open()) {
-            ("quit", _) => return self.last_words(Reply::OK).await,
+            ("quit", _) => return self.last_words(Reply::OK),
             ("auth" | "hello", false) => return Box::pin(self.log_in(name, &words)).await,
             (
                 "auth" | "hello" | "multi" | "watch" | "keelbox.receipt" | "keelbox.stalewatch"
@@ -53,12 +53,12 @@ impl Connection {
                 true,
             ) => {
                 let error = format!("ERR Command '{name}' not allowed inside a transaction");
-                return self.refuse(Reply::error(error)).await;
+                return self.refuse(Reply::error(error));
             }
             _ => {}
         }
         let Some(bound) = &self.bound else {
-            return self.reply(Reply::error("NOAUTH Authentication required.")).await;
+            return self.channel.reply(Reply::error("NOAUTH Authentication required."));
         };
         let reply = match (name, self.multi.is_open()) {
             ("multi", _) => {
@@ -85,38 +85,72 @@ impl Connection {
             }
             ("keelbox.volumes", _) if words[1] == keelbox_volume::protocol::VERSION => {
                 let end = super::End::Volumes(bound.session.clone());
-                self.last_words(Reply::OK).await;
+                self.last_words(Reply::OK);
                 return self.end = Some(end);
             }
             ("keelbox.volumes", _) => Reply::error("ERR unsupported version of the volume protocol"),
             ("keelbox.receipt", _) => return Box::pin(self.receipt(&words)).await,
-            ("unwatch", true) => return self.queue(Command::Answered(Reply::OK), count, bytes).await,
+            ("unwatch", true) => return self.queue(Command::Answered(Reply::OK, words), count, bytes),
             (_, is_queued) => {
                 let answer =
                     self.profile.answer(name, &words[1..], bound.session.name(), self.channel.dialect);
+                self.channel.flight.has_one_time_out = self.profile.has_one_time_out();
                 let reply = answer.unwrap_or_else(|error| error);
                 if is_queued {
-                    return self.queue(Command::Answered(reply), count, bytes).await;
+                    return self.queue(Command::Answered(reply, words), count, bytes);
                 }
                 reply
             }
         };
-        self.reply(reply).await;
+        self.channel.reply(reply);
+    }
+
+    /// Answers a request that is no command, or stands in for one that has been refused.
+    fn turn_away(&mut self, words: &[Bytes], error: Reply) {
+        let (refused, error) = match Refusal::from_words(words) {
+            Some(Refusal(refused, cause)) => {
+                self.channel.unbilled.received_bytes += Script::of(words).bytes.len() as u64;
+                (refused, cause.reply())
+            }
+            None if table::is(&words[0], "exec") => {
+                self.multi = Multi::default();
+                let error = "EXECABORT Transaction discarded because of: wrong number of arguments for 'exec' command";
+                (Refused::Other, Reply::error(error))
+            }
+            None if table::is(&words[0], "watch") && words.len() > 1 => (Refused::Watch, error),
+            None => (Refused::Other, error),
+        };
+        match refused {
+            Refused::Watch => self.multi.lose_watch(&error),
+            Refused::Exec if self.multi.is_open() => self.multi = Multi::default(),
+            _ => {}
+        }
+        self.refuse(error);
+    }
+
+    /// Answers a request that was turned away before it could run or be queued.
+    fn refuse(&mut self, error: Reply) {
+        self.multi.doom();
+        self.channel.reply(error);
     }
 
     /// Counts a request that the connection keeps for its next transaction.
     fn keep(&mut self, words: usize, bytes: usize) -> Result<(), Reply> {
         self.multi.make_room(words, bytes)?;
-        if self.multi.held_bytes() < FREE_BYTES / 2 || self.charge() { Ok(()) } else { Err(overloaded()) }
+        if self.multi.held_bytes() < FREE_BYTES / 2 || self.charge() {
+            Ok(())
+        } else {
+            Err(Cause::Overloaded.reply())
+        }
     }
 
-    async fn queue(&mut self, command: Command, words: usize, bytes: usize) {
-        let answer_bytes = if let Command::Answered(reply) = &command { reply.bytes() } else { 0 };
+    fn queue(&mut self, command: Command, words: usize, bytes: usize) {
+        let answer_bytes = if let Command::Answered(reply, _) = &command { reply.bytes() } else { 0 };
         if let Err(error) = self.keep(words, bytes + answer_bytes) {
-            return self.refuse(error).await;
+            return self.refuse(error);
         }
         self.multi.queue(command);
-        self.reply(Reply::Status("QUEUED")).await;
+        self.channel.reply(Reply::Status("QUEUED"));
     }
 
     /// Its `OK` says nothing about the records, so it does not wait for the ledger: `EXEC` does.
@@ -133,24 +167,19 @@ impl Connection {
             },
             Err(refusal) => refusal,
         };
-        self.leave(&words).await;
-        if self.end.is_none() {
-            self.multi.lose_watch(&failure);
-            self.channel.reply(failure);
+        if has_ended(session) {
+            return self.leave(&words);
         }
+        self.multi.lose_watch(&failure);
+        self.channel.reply(failure);
     }
 
     async fn receipt(&mut self, words: &[Bytes]) {
         let session = &self.bound.as_ref().expect("only a tenant asks for a receipt").session;
-        let reply = match self.channel.in_time(session.receipt()).await.flatten() {
-            Ok(head) => Reply::string(hex::encode(head.last.bytes())),
-            Err(error) => {
-                self.leave(words).await;
-                Reply::failure(&error, false)
-            }
-        };
-        if self.end.is_none() {
-            self.channel.reply(reply);
+        match self.channel.in_time(session.receipt()).await.flatten() {
+            Ok(head) => self.channel.reply(Reply::string(hex::encode(head.last.bytes()))),
+            Err(_) if has_ended(session) => self.leave(words),
+            Err(error) => self.channel.reply(Reply::failure(&error, false)),
         }
     }
 }

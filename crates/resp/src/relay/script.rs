@@ -7,6 +7,12 @@ pub struct Script {
 }
 
 impl Script {
+    pub fn of(words: &[impl AsRef<[u8]>]) -> Self {
+        let mut script = Self::default();
+        script.add(words);
+        script
+    }
+
     pub fn add(&mut self, words: &[impl AsRef<[u8]>]) {
         self.bytes.extend(format!("*{}\r\n", words.len()).bytes());
         for word in words.iter().map(AsRef::as_ref) {
@@ -15,30 +21,5 @@ impl Script {
             self.bytes.extend_from_slice(b"\r\n");
         }
         self.count += 1;
-    }
-
-    pub fn then(&self, next: &Self) -> Self {
-        Self { bytes: [&self.bytes[..], &next.bytes].concat(), count: self.count + next.count }
-    }
-}
-
-/// What an owner has answered of a `WATCH` or a transaction.
-#[derive(Default)]
-pub struct Unfinished {
-    pub is_watching: bool,
-    /// The commands after `MULTI`, if that has come.
-    pub queue: Option<Script>,
-}
-
-impl Unfinished {
-    /// What brings a connection to another owner this far. Nobody has watched the keys meanwhile, so they count as changed.
-    pub fn script(&self) -> Script {
-        let mut script = Script::default();
-        if self.is_watching {
-            script.add(&["KEELBOX.STALEWATCH"]);
-        }
-        let Some(queue) = &self.queue else { return script };
-        script.add(&["MULTI"]);
-        script.then(queue)
     }
 }

@@ -1,0 +1,100 @@
+//! Notices that this process has not been running.
+//!
+//! What a client sends meanwhile lies in its socket, and would look new when it is read. Its client may have given it up
+//! long ago, and have written again at another host.
+
+use std::{pin::Pin, task::Context, time::Duration};
+
+use futures::{StreamExt, stream::FuturesUnordered};
+use tokio::{
+    sync::watch,
+    time::{Instant, sleep},
+};
+
+const BEAT: Duration = Duration::from_millis(100);
+/// A longer time between two beats is a pause.
+const GAP: Duration = Duration::from_millis(400);
+/// For this long after a pause, an empty socket proves nothing: what the pause has held up is still coming in.
+const AFTERMATH: Duration = Duration::from_millis(300);
+
+#[derive(Clone, Copy)]
+struct Beats {
+    last: Instant,
+    /// The latest pause, with its aftermath.
+    paused: Instant,
+    calm: Instant,
+}
+
+impl Beats {
+    /// What a beat at `now` makes of them.
+    fn at(self, now: Instant) -> Self {
+        if now <= self.last + GAP {
+            return Self { last: now, ..self };
+        }
+        let paused = if self.last < self.calm { self.paused } else { self.last };
+        Self { last: now, paused, calm: now + AFTERMATH }
+    }
+}
+
+/// Its receivers are told only of the end of each aftermath.
+pub struct Pulse(watch::Sender<Beats>);
+
+impl Pulse {
+    pub fn new() -> Self {
+        let now = Instant::now();
+        Self(watch::Sender::new(Beats { last: now, paused: now, calm: now }))
+    }
+
+    /// Never returns.
+    pub fn beat(&self) -> impl Future<Output = ()> + use<> {
+        let beats = self.0.clone();
+        async move {
+            loop {
+                sleep(BEAT).await;
+                beats.send_if_modified(|beats| {
+                    let before = std::mem::replace(beats, beats.at(Instant::now()));
+                    before.last < beats.calm && beats.calm <= beats.last
+                });
+            }
+        }
+    }
+
+    pub(super) fn vigil(&self) -> Vigil {
+        Vigil { beats: self.0.subscribe(), empty: Instant::now(), calming: FuturesUnordered::new() }
+    }
+}
+
+/// One connection's view of the pulse.
+pub(super) struct Vigil {
+    beats: watch::Receiver<Beats>,
+    /// When its socket was last known to be empty.
+    empty: Instant,
+    /// One future, which has an idle connection look at its socket after a pause. This container polls it only when it
+    /// has been woken, which saves a lock that all connections share.
+    calming: FuturesUnordered<Pin<Box<dyn Future<Output = ()> + Send + Sync>>>,
+}
+
+impl Vigil {
+    pub fn note_silence(&mut self, context: &mut Context) {
+        while self.calming.poll_next_unpin(context).is_ready() {
+            self.beats.mark_unchanged();
+            let mut beats = self.beats.clone();
+            self.calming.push(Box::pin(async move {
+                if beats.changed().await.is_err() {
+                    std::future::pending().await
+                }
+            }));
+        }
+        let now = Instant::now();
+        if self.beats.borrow().at(now).calm <= now {
+            self.empty = now;
+        }
+    }
+
+    /// The earliest time at which input can have come that the connection was listening for.
+    pub fn earliest_arrival(&self) -> Instant {
+        let now = Instant::now();
+        let Beats { paused, calm, .. } = self.beats.borrow().at(now);
+        if self.empty < calm { self.empty.max(paused) } else { now }
+    }
+}

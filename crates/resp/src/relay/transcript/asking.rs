@@ -1,0 +1,146 @@
+//! Requests, from the client to the owner.
+
+use bytes::{Buf, Bytes, BytesMut};
+
+use super::{Asked, Exchange, Role, Stop, Transcript, trim};
+use crate::{
+    flight::Arrival,
+    parser::{Limits, Parser, Request},
+    refusal::{Cause, Refusal, Refused},
+};
+
+impl Transcript {
+    /// Takes what can be followed of the client's `input`, and says whether a request in it may write. If the tenant
+    /// `is_full`, a request that the open transaction would have to keep is refused.
+    pub fn take(&mut self, input: &mut BytesMut, arrival: Arrival, is_full: bool) -> bool {
+        let (mut rest, mut may_write) = (&input[..], false);
+        while !rest.is_empty() && self.stop.is_none() {
+            let (before, was_skipping) = (rest, self.parser.is_skipping());
+            let parsed = self.parser.next_or_end_of_skip(&mut rest, &Limits::AFTER_AUTH);
+            if !was_skipping {
+                self.partial.extend_from_slice(&before[..before.len() - rest.len()]);
+            }
+            match parsed {
+                Ok(Some(Request::Words(words))) => {
+                    let role = Role::of(&words);
+                    may_write |= role.may_write();
+                    match role {
+                        Role::Quit => self.stop = Some(Stop::LastWords(b"+OK\r\n".into())),
+                        Role::Write | Role::Setting | Role::Other if is_full && self.unfinished.is_open() => {
+                            self.refuse(Refusal(Refused::Other, Cause::Overloaded), arrival);
+                        }
+                        _ => {
+                            let bytes = std::mem::take(&mut self.partial).into_boxed_slice().into();
+                            self.ask(role, Ok(bytes), arrival);
+                        }
+                    }
+                }
+                Ok(Some(Request::TooLarge(excess))) => {
+                    self.refuse(Refusal::of(self.parser.skipped_name(), Cause::TooLarge(excess)), arrival);
+                }
+                Ok(None) if was_skipping && !self.parser.is_skipping() => {}
+                Ok(None) => break,
+                Err(error) => {
+                    self.stop = Some(Stop::LastWords(format!("-ERR Protocol error: {error}\r\n").into()));
+                }
+            }
+        }
+        input.advance(input.len() - rest.len());
+        if !self.parser.is_within_request() {
+            // Blank lines.
+            self.partial = Vec::new();
+        }
+        self.answer_last();
+        may_write
+    }
+
+    /// Takes what this host had read as the owner and not run, and then what it had not parsed, with the parser that it had.
+    pub fn take_over(
+        &mut self,
+        unrun: Vec<u8>,
+        parser: Parser,
+        unparsed: &mut BytesMut,
+        arrival: Arrival,
+    ) -> bool {
+        let mut unrun = BytesMut::from(Bytes::from(unrun));
+        let mut may_write = self.take(&mut unrun, arrival, false);
+        if parser.is_skipping() {
+            self.parser.skip_like(&parser);
+        }
+        // It is left over only behind a request that stops the input.
+        if !unrun.is_empty() {
+            *unparsed = [&unrun[..], unparsed].concat()[..].into();
+        }
+        may_write |= self.take(unparsed, arrival, false);
+        self.asked.iter_mut().for_each(|asked| asked.is_billed = true);
+        self.is_partial_billed = !self.partial.is_empty() || !unparsed.is_empty();
+        may_write
+    }
+
+    /// Refuses the request that is arriving, for want of memory.
+    pub fn abandon(&mut self, arrival: Arrival) {
+        if self.parser.is_within_request() && !self.parser.is_skipping() {
+            self.parser.abandon();
+            self.refuse(Refusal::of(self.parser.skipped_name(), Cause::Overloaded), arrival);
+        }
+    }
+
+    fn refuse(&mut self, refusal: Refusal, arrival: Arrival) {
+        self.partial = Vec::new();
+        self.ask(refusal.into(), Err(refusal), arrival);
+    }
+
+    fn ask(&mut self, role: Role, body: Result<Bytes, Refusal>, arrival: Arrival) {
+        let asked = Asked { role, body, arrival, is_billed: std::mem::take(&mut self.is_partial_billed) };
+        self.asked_bytes += asked.held_bytes();
+        self.asked.push_back(asked);
+        self.first.requests += 1;
+        if role == Role::Volumes {
+            self.stop = Some(Stop::Switching);
+        }
+    }
+
+    /// An owner has accepted the [`Settings`](super::Settings), and knows nothing else.
+    pub fn begin(&mut self) {
+        self.settle_doubts();
+        let restating = self.unfinished.restate();
+        self.exchange =
+            Exchange { unheard: restating.len(), restating: restating.into(), ..Exchange::default() };
+    }
+
+    /// Fills `to_owner`, up to `limit`, with what the owner is to be sent next. From here on that counts as sent.
+    pub fn send(&mut self, to_owner: &mut BytesMut, limit: usize) {
+        while to_owner.len() < limit {
+            if self.exchange.sending.is_empty() {
+                let Some(next) = self.exchange.restating.pop_front().or_else(|| self.next_to_send()) else {
+                    break;
+                };
+                self.exchange.sending = next;
+            }
+            let sending = &mut self.exchange.sending;
+            let count = sending.len().min(limit - to_owner.len());
+            to_owner.extend_from_slice(&sending[..count]);
+            *sending = sending.slice(count..);
+        }
+        trim(&mut self.exchange.restating);
+    }
+
+    fn next_to_send(&mut self) -> Option<Bytes> {
+        let index =
+            Some(self.exchange.sent).filter(|it| *it < self.asked.len() && self.exchange.fence.is_none())?;
+        self.refuse_if_late(index);
+        self.exchange.sent += 1;
+        self.asked[index].is_billed = true;
+        Some(self.asked[index].bytes())
+    }
+
+    /// An owner would take a write for new, however long it has waited here.
+    pub(super) fn refuse_if_late(&mut self, index: usize) {
+        let asked = &self.asked[index];
+        if asked.role.may_write() && asked.body.is_ok() && !self.arrival_of(asked).may_write() {
+            let refused = if asked.role == Role::Exec { Refused::Exec } else { Refused::Other };
+            self.asked_bytes -= asked.held_bytes();
+            self.asked[index].body = Err(Refusal(refused, Cause::Late));
+        }
+    }
+}

@@ -1,0 +1,147 @@
+"""A relayed connection outlasts its owner, every reply is true, and no abandoned write lands later."""
+
+import time
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+from lab import Lab, Labs, via
+from raw import Error, encode
+from redis_clients import count, counts_allowed, errors_in, proxy_between, stock
+from waiting import eventually
+
+
+@pytest.mark.bug("B3")
+@pytest.mark.parametrize("depth", [2000, 40_000])
+def test_a_failover_answers_every_request_of_a_deep_pipeline(labs: Labs, depth: int) -> None:
+    lab = labs.start(rtt="30ms")
+    [tenant] = lab.tenants
+    relayed = via(tenant, lab.others(tenant)[0])
+    client = lab.connect(relayed)
+    lab.settle()
+    with lab.paused(*lab.replicas):
+        client.send(encode("INCR", "n") * depth)
+        time.sleep(0.3)
+        lab.kill(tenant.host)
+    replies = [client.value() for _ in range(depth)]
+    assert replies[0].startswith("UNKNOWN")
+    assert count(lab, relayed, "n") in counts_allowed(replies)
+    assert eventually("the connection works", lambda: client("SET", "k", 1) == "OK")
+
+
+@pytest.mark.bug("B3")
+def test_a_failover_makes_redis_py_repeat_nothing(labs: Labs) -> None:
+    lab = labs.start(rtt="400ms")
+    [tenant] = lab.tenants
+    relayed = via(tenant, lab.others(tenant)[0])
+    link = lab.proxy(lab.address(relayed.host))
+    pipeline = stock("redis-py", lab, tenant, link.address)
+    lab.settle()
+    with ThreadPoolExecutor(1) as threads:
+        replies = threads.submit(pipeline, [("INCR", "n")] * 2000)
+        time.sleep(0.35)
+        lab.kill(tenant.host)
+        assert count(lab, relayed, "n") in counts_allowed(replies.result())
+    assert link.connections == 1
+
+
+@pytest.mark.bug("B113", "B114")
+def test_only_exec_says_that_a_transaction_is_in_doubt(labs: Labs) -> None:
+    """node-redis reports a transaction's first error, and go-redis reads no further after one to MULTI."""
+    lab = labs.start()
+    [tenant] = lab.tenants
+    client = lab.connect(via(tenant, lab.others(tenant)[0]))
+    lab.settle()
+    with lab.paused(tenant.host):
+        *queued, verdict = client.many([("MULTI",), ("GET", "n"), ("INCR", "n"), ("EXEC",)])
+        assert (queued, verdict.split()[0]) == (["OK", "QUEUED", "QUEUED"], "UNKNOWN")
+        assert client("ECHO", "next") == b"next"
+
+
+def overwrite_after_finding_nothing(lab: Lab, host: str, keys: list[str]) -> None:
+    tenant = via(lab.tenants[0], host)
+    assert lab.insist(tenant, "MGET", *keys) == [None] * len(keys)
+    for key in keys:
+        assert lab.insist(tenant, "SET", key, "new") == "OK"
+
+
+@pytest.mark.bug("B4")
+@pytest.mark.parametrize("is_owner", [False, True])
+def test_a_host_that_wakes_runs_no_write_that_has_waited_for_it(labs: Labs, is_owner: bool) -> None:
+    lab = labs.start()
+    [tenant], keys = lab.tenants, [f"k{number}" for number in range(10)]
+    relay, third = lab.others(tenant)
+    host = tenant.host if is_owner else relay
+    *leaving, patient, reader, idle = (lab.connect(via(tenant, host)) for _ in range(len(keys) + 2))
+    lab.settle()
+    with lab.paused(host):
+        eventually("it has stopped", lambda: lab.process_status(host)["State"].startswith("T"))
+        for client, key in zip([*leaving, patient], keys, strict=True):
+            client.send(encode("SET", key, "old"))
+        reader.send(encode("GET", keys[0]))
+        time.sleep(5)
+        for client in leaving:
+            client.close()
+        overwrite_after_finding_nothing(lab, third, keys)
+    assert str(patient.value()).startswith("TRYAGAIN")
+    assert reader.value() == b"new"
+    time.sleep(2)
+    assert lab.insist(via(tenant, third), "MGET", *keys) == [b"new"] * len(keys)
+    assert idle("SET", "later", 1) == "OK"
+
+
+@pytest.mark.bug("B112")
+def test_a_write_that_a_relay_has_given_up_is_not_run_when_it_arrives(labs: Labs) -> None:
+    lab = labs.start("--copies=1", hosts=2)
+    [tenant] = lab.tenants
+    [relay] = lab.others(tenant)
+    link = proxy_between(lab, relay, tenant.host)
+    client = lab.connect(via(tenant, relay))
+    link.flowing.clear()
+    assert client("SET", "k", "old").startswith("UNKNOWN")
+    overwrite_after_finding_nothing(lab, tenant.host, ["k"])
+    link.flowing.set()
+    time.sleep(2)
+    assert lab.insist(tenant, "GET", "k") == b"new"
+    assert eventually("the connection works", lambda: client("GET", "k") == b"new")
+
+
+@pytest.mark.bug("B7")
+@pytest.mark.needs("node")
+@pytest.mark.parametrize("fault", ["a killed owner", "its own host's restart"])
+def test_ioredis_never_runs_a_transaction_without_its_watch(labs: Labs, fault: str) -> None:
+    lab = labs.start()
+    [tenant] = lab.tenants
+    relay, third = lab.others(tenant)
+    link = lab.proxy(lab.address(relay))
+    pipeline = stock("ioredis", lab, tenant, link.address)
+    assert errors_in(pipeline([("SET", "balance", "100"), ("WATCH", "balance")])) == set()
+    lab.settle()
+    if fault == "a killed owner":
+        lab.kill(tenant.host)
+    else:
+        link.target = lab.address(third)
+        lab.stop(relay)
+        eventually("it connects again", lambda: link.connections > 1)
+    assert lab.insist(via(tenant, third), "SET", "balance", 150) == "OK"
+    [reply] = pipeline([("SET", "balance", "101")], is_transaction=True)
+    assert reply is None or isinstance(reply, Error)
+    assert count(lab, via(tenant, third), "balance") == 150
+
+
+@pytest.mark.bug("B8")
+@pytest.mark.parametrize("is_relayed", [False, True])
+def test_a_watch_that_is_too_large_fails_its_transaction_at_any_owner(labs: Labs, is_relayed: bool) -> None:
+    lab = labs.start()
+    [tenant] = lab.tenants
+    relay, third = lab.others(tenant)
+    watches = [["k" * 1025], ["k" * (2 << 20)], ["k"] * 200_000]
+    for target in None, third:
+        clients = [lab.connect(via(tenant, relay) if is_relayed else tenant) for _ in watches]
+        for client, keys in zip(clients, watches, strict=True):
+            assert client("WATCH", "balance", *keys).startswith("ERR")
+        if target:
+            lab.move(tenant, target)
+        for client in clients:
+            verdict = client.many([("MULTI",), ("SET", "balance", 1), ("EXEC",)])[2]
+            assert str(verdict).startswith("EXECABORT")
+    assert lab.insist(tenant, "GET", "balance") is None

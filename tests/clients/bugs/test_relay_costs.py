@@ -1,0 +1,63 @@
+"""What a connection that follows its tenant costs: the host's memory, and the tenant's bill."""
+
+import json
+
+import pytest
+from lab import Labs, via
+from raw import encode
+from redis_clients import proxy_between
+
+MIB = 1 << 20
+
+
+@pytest.mark.bug("B58")
+@pytest.mark.parametrize("trigger", ["a move", "volumes"])
+def test_a_connection_gives_back_the_buffer_of_a_long_pipeline(labs: Labs, trigger: str) -> None:
+    lab = labs.start()
+    [tenant], pool = lab.tenants, []
+    assert lab.insist(tenant, "SET", "big", bytes(MIB)) == "OK"
+    pipeline = encode("GET", "big") * 24 + encode("SET", "big", bytes(MIB), "NX") * 56
+    pipeline += encode("KEELBOX.VOLUMES", 1) if trigger == "volumes" else encode("PING")
+    resident = []
+    for _ in range(12):
+        pool.append(client := lab.connect(tenant))
+        client.send(pipeline)
+        if trigger == "a move":
+            lab.move(tenant, lab.others(tenant)[0])
+        assert [client.value() for _ in range(81)][24:] in ([*[None] * 56, "OK"], [*[None] * 56, "PONG"])
+        if trigger == "a move":
+            lab.move(tenant, tenant.host)
+        resident.append(lab.resident_mib(tenant.host))
+    # Each connection that kept its buffer would add 56 MiB.
+    assert min(resident[-3:]) - max(resident[:3]) < 3 * 56, resident
+
+
+@pytest.mark.bug("B50")
+@pytest.mark.parametrize("trigger", ["moves", "cuts"])
+def test_what_a_relay_says_again_is_not_billed(labs: Labs, trigger: str) -> None:
+    lab = labs.start("--copies=1", hosts=2)
+    [tenant] = lab.tenants
+    [relay] = lab.others(tenant)
+    link = proxy_between(lab, relay, tenant.host)
+    clients = [lab.connect(via(tenant, host)) for host in lab.hosts for _ in range(20)]
+    sent = [encode("AUTH", tenant.name, tenant.secret)] * len(clients)
+    heard = len(b"+OK\r\n") * len(clients)
+
+    def ask_each(*words: str) -> None:
+        nonlocal heard
+        for client in clients:
+            heard += len(reply := client.call(*words))
+            assert reply.startswith(b"+"), reply
+            sent.append(encode(*words))
+
+    ask_each("CLIENT", "SETNAME", "idle")
+    ask_each("MULTI")
+    for number in range(4):
+        if trigger == "moves":
+            lab.move(tenant, [relay, tenant.host][number % 2])
+        else:
+            link.break_connections()
+        ask_each("INCR", "n")
+    [bill] = json.loads(lab.admin("usage", "--json"))["tenants"]
+    assert 2 * len(clients) <= bill["requests"] <= len(sent)
+    assert bill["received_bytes"] <= sum(map(len, sent)) and bill["sent_bytes"] <= heard

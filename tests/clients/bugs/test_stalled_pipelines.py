@@ -1,0 +1,126 @@
+"""In a stall, no reply and no silence leads a stock client to send a write again."""
+
+import threading
+import time
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+from lab import Labs, via
+from raw import Error, Word, encode
+from redis_clients import count, counts_allowed, stock
+from waiting import eventually
+
+# The time-out of redis-py and go-redis.
+TIME_OUT = 5
+
+
+@pytest.mark.bug("B5")
+@pytest.mark.parametrize("is_relayed", [False, True])
+def test_reads_that_trail_a_write_are_answered_in_time(labs: Labs, is_relayed: bool) -> None:
+    lab = labs.start(rtt="2ms")
+    [tenant] = lab.tenants
+    link = lab.proxy(lab.address(lab.others(tenant)[0] if is_relayed else tenant.host), up=250_000)
+    pipeline = stock("redis-py", lab, tenant, link.address)
+    with ThreadPoolExecutor(1) as threads:
+        replies = threads.submit(
+            pipeline, [("INCR", "n"), *[("GET", f"user:{it:040}") for it in range(6000)]]
+        )
+        eventually("the write has run", lambda: count(lab, tenant, "n"))
+        time.sleep(0.2)
+        with lab.paused(*lab.replicas):
+            time.sleep(7)
+        assert (replies.result()[0], count(lab, tenant, "n"), link.connections) == (1, 1, 1)
+
+
+@pytest.mark.bug("B6")
+@pytest.mark.parametrize("is_relayed", [False, True])
+def test_no_write_of_a_slow_pipeline_runs_behind_a_first_tryagain(labs: Labs, is_relayed: bool) -> None:
+    lab = labs.start("--copies=2", hosts=2)
+    [tenant], key = lab.tenants, "n" * 480
+    client, prober = (
+        lab.connect(via(tenant, lab.others(tenant)[0]) if is_relayed else tenant),
+        lab.connect(tenant),
+    )
+    lab.pause(*lab.replicas)
+
+    def is_refused_at_once() -> bool:
+        began = time.monotonic()
+        return str(prober("SET", "probe", 1)).startswith("TRYAGAIN") and time.monotonic() < began + 0.5
+
+    eventually("writes are refused at once", is_refused_at_once)
+    threading.Timer(0.2, lab.resume, lab.replicas).start()
+    sent, until = 0, time.monotonic() + 3.5
+    while time.monotonic() < until:
+        client.send(encode("INCR", key) * 10)
+        sent += 10
+        time.sleep(0.004)
+    replies = [client.value() for _ in range(sent)]
+    stored = count(lab, tenant, key)
+    assert stored in counts_allowed(replies)
+    assert stored == 0 or not str(replies[0]).startswith("TRYAGAIN")
+
+
+@pytest.mark.bug("B6")
+def test_a_relays_pause_is_not_taken_for_the_end_of_a_pipeline(labs: Labs) -> None:
+    lab = labs.start(rtt="2ms")
+    [tenant] = lab.tenants
+    relay = lab.others(tenant)[0]
+    client = lab.connect(via(tenant, relay))
+    with lab.paused(*lab.replicas):
+        time.sleep(0.1)
+        client.send(encode("TIME") + encode("INCR", "a"))
+        time.sleep(0.015)
+        lab.pause(relay)
+        client.send(encode("INCR", "b"))
+        time.sleep(4.2)
+    time.sleep(0.1)
+    lab.resume(relay)
+    first, a, b = (client.value() for _ in range(3))
+    stored = count(lab, tenant, "a"), count(lab, tenant, "b")
+    assert stored[0] in counts_allowed([a]) and stored[1] in counts_allowed([b])
+    assert stored == (0, 0) or not str(first).startswith("TRYAGAIN")
+
+
+@pytest.mark.bug("B13")
+def test_a_write_behind_reads_is_answered_in_time(labs: Labs) -> None:
+    lab = labs.start()
+    [tenant], ttl = lab.tenants, ("TTL", "k")
+    assert lab.insist(tenant, "SET", "k", "v", "EX", 1000) == "OK"
+    lab.insist(tenant, *ttl)
+    pipelines: list[list[tuple[Word, ...]]] = [
+        [ttl, ("MULTI",), ("INCR", "n"), ("EXEC",)],
+        [("EXPIRE", "k", 100), ("PING",), ttl],
+        [*[ttl] * 128, ("SET", "x", 1)],
+    ]
+    hosts = [tenant.host, lab.others(tenant)[0]]
+    cases = [(lab.connect(via(tenant, host)), commands) for host in hosts for commands in pipelines]
+    with lab.paused(*lab.replicas):
+        began = time.monotonic()
+        for client, commands in cases:
+            client.send(b"".join(encode(*command) for command in commands))
+        for client, commands in cases:
+            assert isinstance([client.value() for _ in commands][-1], Error)
+        assert time.monotonic() - began < TIME_OUT
+
+
+@pytest.mark.bug("B116")
+@pytest.mark.parametrize("is_relayed", [False, True])
+def test_go_redis_has_all_its_replies_within_its_one_time_out(labs: Labs, is_relayed: bool) -> None:
+    """The large replies fill the backlog, so the pipeline goes in steps and is still running at the stall."""
+    lab = labs.start(rtt="100ms")
+    [tenant], depth = lab.tenants, 1000
+    assert lab.insist(tenant, "SET", "page", "x" * (512 << 10)) == "OK"
+    client = lab.connect(via(tenant, lab.others(tenant)[0]) if is_relayed else tenant)
+    assert client("CLIENT", "SETINFO", "LIB-NAME", "go-redis(,go1.24)") == "OK"
+    client.send((encode("INCR", "n") + encode("GET", "page")) * depth)
+    began, replies = time.monotonic(), []
+    threading.Timer(1.5, lab.pause, lab.replicas).start()
+    resuming = threading.Timer(5.4, lab.resume, lab.replicas)
+    resuming.start()
+    for _ in range(depth):
+        replies.append(client.value())
+        client.value()
+    took = time.monotonic() - began
+    resuming.join()
+    assert took < TIME_OUT
+    assert count(lab, tenant, "n") in counts_allowed(replies)
