@@ -133,6 +133,10 @@ impl Batch {
         channel: &mut Channel,
         charge: &mut Charge,
     ) -> Result<(), TenantLeft> {
+        if std::mem::take(&mut channel.flight.has_woken) {
+            // A command that has run here cannot follow the tenant. If this fails, the next one finds out why.
+            let _ = Box::pin(channel.in_time(session.confirm())).await;
+        }
         let mut count = self.limit.unwrap_or(usize::MAX).min(self.job.commands.len() - self.done);
         let first_write = self.unrun().take(count).position(Command::may_write);
         match first_write {

@@ -55,6 +55,8 @@ pub struct Flight {
     pub active: Instant,
     /// A reply does not start the client's time-out afresh, so each request's deadline runs from its arrival.
     pub has_one_time_out: bool,
+    /// Input has come during a pause of this host, which may have lost the tenant meanwhile.
+    pub has_woken: bool,
     /// The socket was empty, and has been watched since.
     pub is_listening: bool,
     vigil: Vigil,
@@ -69,6 +71,7 @@ impl Flight {
             has_written: false,
             active: now,
             has_one_time_out: false,
+            has_woken: false,
             is_listening: false,
             vigil: pulse.vigil(),
             alarm: None,
@@ -115,6 +118,7 @@ impl Flight {
         self.active = now;
         if std::mem::take(&mut self.is_listening) {
             let earliest = self.vigil.earliest_arrival();
+            self.has_woken |= earliest < now;
             let is_stale = now >= earliest + PATIENCE;
             // Reads are still worth an answer.
             self.arrival = Arrival { since: if is_stale { now } else { earliest }, is_stale };
