@@ -198,8 +198,9 @@ impl Fleet {
     pub fn snapshot(&self, host: &str, tenant: &str) -> Snapshot {
         let in_use = || {
             let files = fs::read_dir(self.node(host).disk.join("log")).into_iter().flatten().flatten();
-            let epochs = files.filter_map(|file| fs::read(file.path()).ok()?.first_chunk::<9>().copied());
-            epochs.filter(|epoch| epoch[0] != 0).collect::<Vec<_>>()
+            let epochs = files.filter_map(|file| fs::read(file.path()).ok()?.first_chunk::<17>().copied());
+            // A file that has been given back keeps a header, and has zeros where its first record would begin.
+            epochs.filter(|epoch| epoch[9..] != [0; 8]).collect::<Vec<_>>()
         };
         let now = in_use();
         eventually("the log is given back", || {
