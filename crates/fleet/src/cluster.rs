@@ -96,7 +96,9 @@ impl Process {
 
 /// The TLS settings of a client that trusts the `ca.pem` at this path, and nothing else.
 pub fn client_tls(ca: &Path) -> Result<Arc<ClientConfig>> {
-    let certificate =
-        CertificateDer::from_pem_file(ca).with_context(|| format!("cannot read {}", ca.display()))?;
+    // Some editors begin a file with a byte order mark.
+    let pem = crate::files::read(ca)?;
+    let certificate = CertificateDer::from_pem_slice(pem.strip_prefix(b"\xef\xbb\xbf").unwrap_or(&pem))
+        .with_context(|| format!("cannot read {}", ca.display()))?;
     Ok(keelbox_seal::client_tls_config(certificate))
 }

@@ -53,6 +53,8 @@ impl LoginArgs {
         let secret = std::env::var(SECRET_VARIABLE).unwrap_or_default().trim().to_owned();
         anyhow::ensure!(!secret.is_empty(), "set {SECRET_VARIABLE} to the secret of {}", self.tenant);
         let ca = std::fs::read(&self.ca).with_context(|| format!("cannot read {}", self.ca.display()))?;
+        // Some editors begin a file with a byte order mark.
+        let ca = ca.strip_prefix(b"\xef\xbb\xbf").unwrap_or(&ca).to_vec();
         Ok(Login { addresses: self.addresses.clone(), ca, tenant: self.tenant.clone(), secret })
     }
 }
