@@ -141,6 +141,13 @@ impl FleetFolder {
                 (authority, None)
             }
         };
+        // A run that fails half way leaves no bundle to be trusted, so what can be checked first is.
+        for (_, node) in plan.nodes() {
+            let key = self.node(&node.name).platform_key;
+            if key.exists() {
+                PlatformKey::read(&key)?;
+            }
+        }
         let mut root = Root { version: Version1, authority, plan: plan.clone(), applied: false };
         self.save(&root)?;
         let common = |plan: &Plan| (plan.layout(), plan.copies, plan.client_names.clone());
@@ -196,11 +203,13 @@ impl FleetFolder {
         for (kind, node) in plan.nodes() {
             let (path, Some(&(old_kind, old))) = (self.unit(node), before.get(&node.name)) else { continue };
             let found = fs::read_to_string(&path).unwrap_or_default();
-            if let Some(line) =
-                unit::edited_line(&found, &[unit::text(old_kind, old), unit::text(kind, node)])
+            let written = [unit::text(old_kind, old), unit::text(kind, node)];
+            let edited = unit::edited_line(&found, &written).map(|line| (line, "be lost"));
+            if let Some((line, fate)) =
+                edited.or(unit::removed_line(&found, &written).map(|it| (it, "come back")))
             {
                 bail!(
-                    "{} was changed by hand, and this line would be lost:\n  {line}\nGive a flag as a key of the \
+                    "{} was changed by hand, and this line would {fate}:\n  {line}\nGive a flag as a key of the \
                      fleet file, such as memory = \"2GiB\", and anything else with `systemctl edit`. Then delete the \
                      unit, and run this again.",
                     path.display()

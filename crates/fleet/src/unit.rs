@@ -6,6 +6,8 @@ use crate::{Kind, Node, NodeFiles};
 
 /// The status with which a node says that starting it again cannot help.
 pub const FINAL_STATUS: u8 = 78;
+const HEADING: &str =
+    "# `keelbox init` writes this file. Make changes in the fleet file, or with `systemctl edit`.";
 /// Only a process with a capability may bind a lower port.
 const FIRST_FREE_PORT: u16 = 1024;
 
@@ -21,7 +23,7 @@ pub(crate) fn text(kind: Kind, node: &Node) -> String {
     let capabilities = if has_low_port { "AmbientCapabilities=CAP_NET_BIND_SERVICE\n" } else { "" };
     format!(
         "\
-# `keelbox init` writes this file. Make changes in the fleet file, or with `systemctl edit`.
+{HEADING}
 [Unit]
 Description=Keelbox {role} {name}
 After=network-online.target
@@ -52,6 +54,14 @@ WantedBy=multi-user.target
 pub(crate) fn edited_line<'a>(found: &'a str, written: &[String]) -> Option<&'a str> {
     let is_ours = |line: &str| written.iter().flat_map(|unit| unit.lines()).any(|ours| ours == line);
     found.lines().map(str::trim).find(|line| !line.starts_with(['#', ';']) && !is_ours(line))
+}
+
+/// The first setting that all the `written` units have, and that `found` lacks. Units from before the heading had fewer.
+pub(crate) fn removed_line<'a>(found: &str, written: &'a [String]) -> Option<&'a str> {
+    let has = |unit: &str, line: &str| unit.lines().any(|it| it.trim() == line);
+    let is_removed =
+        |line: &&str| line.contains('=') && written.iter().all(|unit| has(unit, line)) && !has(found, line);
+    written.first().filter(|_| has(found, HEADING))?.lines().find(is_removed)
 }
 
 /// Keeps a path one word, whatever it holds.

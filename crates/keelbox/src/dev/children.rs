@@ -4,9 +4,11 @@ use std::{fs, os::fd::OwnedFd, path::PathBuf, process::Stdio, time::Duration};
 
 use anyhow::{Context, Result};
 use futures::{StreamExt, stream::FuturesUnordered};
-use keelbox_fleet::{Kind, LIFELINE, LocalFleet, Node, Process};
+use keelbox_fleet::{FINAL_STATUS, Kind, LIFELINE, LocalFleet, Node, Process};
 use rustix::process::{Pid, Signal, kill_process};
 use tokio::process::{Child, Command};
+
+use crate::output::say;
 
 /// How long a node may drain before it is killed.
 const DRAIN_PATIENCE: Duration = Duration::from_secs(10);
@@ -47,18 +49,29 @@ impl Children {
             .collect()
     }
 
-    /// Reaps the next process that ends, and says what happened to it.
-    pub async fn next_death(&mut self) -> String {
+    /// Says what happened to the next process that ends, but for a revoked host, which is meant to.
+    pub async fn next_failure(&mut self) -> String {
+        loop {
+            match self.next_death().await {
+                (death, true) => say!("{death}"),
+                (death, false) => return death,
+            }
+        }
+    }
+
+    /// Reaps the next process that ends, and says what happened to it, and whether that is for good.
+    pub async fn next_death(&mut self) -> (String, bool) {
         let alive = self.running.iter_mut().filter(|(.., child)| child.id().is_some());
         let mut deaths: FuturesUnordered<_> =
             alive.map(|(_, process, child)| async move { (child.wait().await, &*process) }).collect();
         let Some((status, Process { name, log, .. })) = deaths.next().await else {
             return std::future::pending().await;
         };
+        let is_final = status.as_ref().is_ok_and(|it| it.code() == Some(FINAL_STATUS.into()));
         let status = status.map_or_else(|error| error.to_string(), |status| status.to_string());
         let text = fs::read_to_string(log).unwrap_or_default();
         let cause = text.lines().last().and_then(|line| line.strip_prefix("error: "));
-        format!("{name} ended ({}); its log is {}", cause.unwrap_or(&status), log.display())
+        (format!("{name} ended ({}); its log is {}", cause.unwrap_or(&status), log.display()), is_final)
     }
 
     /// Hosts stop first, since they need the ledger to drain.

@@ -120,13 +120,13 @@ async fn keep_running(
     };
     let tenants = tokio::select! {
         tenants = start => tenants?,
-        death = children.next_death() => bail!("{death}"),
+        death = children.next_failure() => bail!("{death}"),
     };
     let cluster = Cluster { ca, admin_config, ledger, hosts, tenants };
     cluster.write(&fleet.folder.path().join("cluster.json"))?;
     announce(&cluster, began.elapsed());
     loop {
-        let death = children.next_death().await;
+        let (death, _) = children.next_death().await;
         say!("{death}");
     }
 }
@@ -157,7 +157,7 @@ async fn settle(admin: &Admin) -> Result<()> {
     let (_bar, began) = (progress("waiting for the tenants to be served", Progress::Time), Instant::now());
     loop {
         let (asked, survey) = (Instant::now(), admin.survey().await);
-        let all_up = survey.complete && survey.hosts.iter().all(|host| host.reachable);
+        let all_up = survey.complete && survey.hosts.iter().all(|host| host.reachable || host.revoked);
         let waited_for = |state| match state {
             State::Booting | State::Unreachable => began.elapsed() < PATIENCE,
             State::Serving | State::Healing | State::Fenced => began.elapsed() < SETTLING,
