@@ -14,15 +14,15 @@ A `set-quota` that found its value already there appended nothing, so the earlie
 
 ## Fix
 
-`set-quota` always fences. A creation goes to the ledger as `Write::Create`, with the name's last tenant, and the ledger rejects it if another has had the name since.
+`set-quota` and `move` always fence. A move names the generation that it expects, and an order to stay waits for a move that is under way, which used to carry on afterwards. A creation goes to the ledger as `Write::Create`, with the name's last tenant, and the ledger rejects it if another has had the name since.
 
 ## Test
 
-`test_an_interrupted_command_does_not_undo_a_later_one`, and the ledger's `a_creation_follows_only_the_tenant_that_it_names`.
+`test_an_interrupted_command_does_not_undo_a_later_one`, `test_an_interrupted_move_does_not_undo_an_order_to_stay`, `checks/sim/tests/stories/orders_at_random.rs`, and the ledger's `a_creation_follows_only_the_tenant_that_it_names`.
 
 ## Cost
 
-A new operation in the ledger's links and log. Records keep their format. A repeated `set-quota` costs one fence.
+A new operation in the ledger's links and log. Records keep their format. A repeated `set-quota` or `move` costs one fence.
 
 ## What failed
 

@@ -3,7 +3,7 @@
 use anyhow::Result;
 use futures::future::join_all;
 use keelbox_chain::{Head, HostName, PublicKey, TenantId, TenantName};
-use keelbox_enclave::admin::{CopyState, Order, Outcome, TenantReport};
+use keelbox_enclave::admin::{CopyState, HostReport, Order, Outcome, TenantReport};
 use keelbox_region::MismatchKind;
 use serde::Serialize;
 
@@ -49,14 +49,10 @@ impl Admin {
         let (descriptor, heard) = (head.descriptor(), self.of_ledger(self.ledger.hosts()).await?);
         let reports =
             self.reports([&head].into_iter(), &heard, |host| descriptor.holders().any(|it| it == host)).await;
-        let claims =
-            reports.iter().filter_map(|it| Some((&it.me, it.tenants.iter().find(|it| it.name == *name)?)));
-        let answering =
-            |host: &HostName| reports.iter().map(|it| &it.me).find(|it| it.host == *host).map(Place::from);
-        let claims: Vec<Claim> = claims.collect();
-        let (mut status, report) = judge(&head, &claims, answering(&descriptor.owner.host).is_some());
+        let (mut status, report) = judged(&head, &reports);
         status.wanted_copies = status.wanted_copies.max(self.wanted_copies(&reports));
-        let holders = descriptor.holders().map(|host| self.holder(&head, host, answering(host), report));
+        let holders =
+            descriptor.holders().map(|host| self.holder(&head, host, answering(&reports, host), report));
         let holders = join_all(holders).await;
         let served = report.and_then(|report| report.served.as_ref());
         Ok(Diagnosis {
@@ -70,6 +66,22 @@ impl Admin {
             disk_bytes: served.map(|served| served.disk_bytes),
             holders,
         })
+    }
+
+    /// Whether one of the hosts that gave `reports`, other than `host`, is found to have `head`'s version.
+    pub(crate) async fn is_whole_without(
+        &self,
+        host: &HostName,
+        head: &Head,
+        reports: &[HostReport],
+    ) -> bool {
+        let report = judged(head, reports).1;
+        for other in head.descriptor().holders().filter(|other| *other != host) {
+            if self.holder(head, other, answering(reports, other), report).await.state == "whole" {
+                return true;
+            }
+        }
+        false
     }
 
     async fn holder(
@@ -115,6 +127,17 @@ impl Admin {
         };
         Holder { host: host.clone(), role, state, expected_version, found_version, detail }
     }
+}
+
+fn answering(reports: &[HostReport], host: &HostName) -> Option<Place> {
+    reports.iter().map(|it| &it.me).find(|it| it.host == *host).map(Place::from)
+}
+
+fn judged<'a>(head: &Head, reports: &'a [HostReport]) -> (TenantStatus, Option<&'a TenantReport>) {
+    let descriptor = head.descriptor();
+    let claim = |it: &'a HostReport| Some((&it.me, it.tenants.iter().find(|it| it.name == descriptor.name)?));
+    let claims: Vec<Claim> = reports.iter().filter_map(claim).collect();
+    judge(head, &claims, answering(reports, &descriptor.owner.host).is_some())
 }
 
 fn advice(status: &TenantStatus, holders: &[Holder]) -> String {

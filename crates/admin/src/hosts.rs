@@ -1,5 +1,7 @@
 //! Moving tenants between hosts. The enclaves do the work; this asks for it and watches the ledger.
 
+use std::collections::BTreeSet;
+
 use anyhow::{Result, bail, ensure};
 use futures::future::join_all;
 use keelbox_chain::{Head, HostName, TenantName};
@@ -7,15 +9,17 @@ use keelbox_enclave::{
     Error,
     admin::{Order, Outcome},
 };
+use keelbox_ledger_client::HostInfo;
 use parking_lot::Mutex;
 use tokio::time::{Duration, Instant, sleep};
 
-use crate::{Admin, Failure, Place, QUESTION, RETRY, gave_up};
+use crate::{Admin, Deadline, Failure, Place, QUESTION, RETRY, gave_up};
 
 /// A move copies a whole region, so its progress is watched, and the order itself has no deadline to speak of.
 const MOVE: Duration = Duration::from_secs(24 * 3600);
 /// One large tenant can take this many times the usual patience to leave a draining host.
 const DRAIN_PATIENCE: u32 = 10;
+const INSPECTIONS_AT_ONCE: usize = 64;
 const POLL: Duration = Duration::from_millis(250);
 
 /// What a draining host still has.
@@ -38,7 +42,9 @@ impl Admin {
                 let heard = self.of_ledger(self.ledger.hosts()).await?;
                 let is_draining = heard.iter().any(|info| info.draining && info.owner.host == *host);
                 ensure!(!is_draining, "{host} is drained; `keelbox host resume {host}` ends that");
-                match self.order(&self.place_of(host).await?, Order::MoveHere(name.clone()), MOVE).await {
+                ensure!(!self.is_revoked(host), "{host} is revoked for good");
+                let order = Order::MoveHere(name.clone(), self.head(name).await?.generation());
+                match self.order(&self.place_of(host).await?, order, MOVE).await {
                     Ok(_) => return Ok(()),
                     Err(refusal @ Failure::Declined(_, Error::Refused(_) | Error::TooLarge(_))) => {
                         bail!("cannot move {name}: {refusal}")
@@ -118,30 +124,49 @@ impl Admin {
     /// Ends a drain, so that the host takes tenants again.
     pub async fn resume(&self, host: &HostName) -> Result<()> {
         self.place_of(host).await?;
-        let heard = self.of_ledger(self.ledger.hosts()).await?;
-        ensure!(
-            !heard.iter().any(|info| info.revoked && info.owner.host == *host),
-            "{host} is revoked for good"
-        );
+        ensure!(!self.is_revoked(host), "{host} is revoked for good");
         Ok(self.of_ledger(self.ledger.set_draining(host, false)).await??)
     }
 
     /// Has the ledger and the other hosts refuse a host for good. A mistyped name would leave the real one in, so
-    /// only a host that `is_retired` may be neither running nor in the fleet file.
-    pub async fn revoke(&self, host: &HostName, is_retired: bool) -> Result<()> {
+    /// only a host that `is_retired` may be neither running nor in the fleet file. Without `force`, each of its tenants must
+    /// be found whole on another host.
+    pub async fn revoke(&self, host: &HostName, is_retired: bool, force: bool) -> Result<()> {
         let heard = self.of_ledger(self.ledger.hosts()).await?;
         let is_known = self.places([].into_iter(), &heard).iter().any(|place| place.host == *host);
+        let is_revoked = self.is_revoked(host);
         ensure!(
-            is_retired || is_known || self.ledger.revoked().borrow().contains(host),
+            is_retired || is_known || is_revoked,
             "no host named {host} is running or in the fleet file; for one that has left both, add --retired"
         );
-        let is_only_copy =
-            |head: &&Head| !head.is_deleted() && head.descriptor().holders().all(|holder| holder == host);
-        if let Some(head) = self.heads_on(host).await?.iter().find(is_only_copy) {
-            let name = &head.descriptor().name;
-            bail!("{host} has the only copy of {name}; move, restore or delete such tenants first");
+        // A busy tenant's copies, or a failover, may need a moment.
+        let deadline = Deadline { at: Instant::now() + QUESTION, ..self.deadline() };
+        while !force
+            && !is_revoked
+            && let Some(name) = self.tenant_only_on(host, &heard).await?
+        {
+            ensure!(
+                deadline.retry_after("").await.is_ok(),
+                "{host} has the only copy of {name}, as far as the hosts that answer show. Start its other holders, or move, \
+                 restore or delete such tenants first; --force revokes the host even so"
+            );
         }
         Ok(self.of_ledger(self.ledger.revoke(host)).await??)
+    }
+
+    /// A tenant of `host` that no other host is found to have whole.
+    async fn tenant_only_on(&self, host: &HostName, heard: &[HostInfo]) -> Result<Option<TenantName>> {
+        let mut heads = self.heads_on(host).await?;
+        heads.retain(|head| !head.is_deleted());
+        let holders: BTreeSet<_> = heads.iter().flat_map(|head| head.descriptor().holders()).collect();
+        let reports = self.reports(heads.iter(), heard, |it| holders.contains(it)).await;
+        for some in heads.chunks(INSPECTIONS_AT_ONCE) {
+            let found = join_all(some.iter().map(|head| self.is_whole_without(host, head, &reports))).await;
+            if let Some(at) = found.iter().position(|is_whole| !is_whole) {
+                return Ok(Some(some[at].descriptor().name.clone()));
+            }
+        }
+        Ok(None)
     }
 
     async fn heads_on(&self, host: &HostName) -> Result<Vec<Head>> {

@@ -18,7 +18,7 @@ pub mod usage;
 
 use std::{collections::BTreeMap, time::Duration};
 
-use anyhow::{Context, Result, anyhow, bail};
+use anyhow::{Context, Result, anyhow, ensure};
 use futures::{StreamExt, TryStreamExt, future::try_join_all};
 pub use hosts::Remaining;
 use keelbox_chain::{Head, HostName, Owner, Record, TenantName};
@@ -73,8 +73,8 @@ pub struct Admin {
     machine: Machine,
     node: Node,
     ledger: keelbox_ledger_client::Client,
-    /// The hosts of the fleet file, which are known even without the ledger.
     role: Role,
+    /// The hosts of the fleet file, which are known even without the ledger.
     known: Vec<Place>,
     /// How many hosts should keep each tenant, if the fleet file is known to say.
     copies: Option<usize>,
@@ -185,12 +185,20 @@ impl Admin {
         Ok(head)
     }
 
+    /// As [`any_head`](Self::any_head), for a name that must have one. It does not deny a tenant that the ledger has lost.
+    async fn last_head(&self, name: &TenantName) -> Result<Head> {
+        let head = self.any_head(name).await?;
+        if head.as_ref().is_none_or(Head::is_deleted) {
+            self.require_not_lost(std::slice::from_ref(name)).await?;
+        }
+        head.ok_or_else(|| anyhow!("there is no tenant named {name}"))
+    }
+
     /// The head of a tenant that exists.
     pub async fn head(&self, name: &TenantName) -> Result<Head> {
-        match self.any_head(name).await? {
-            Some(head) if head.is_deleted() => bail!("the tenant {name} has been deleted"),
-            head => head.ok_or_else(|| no_such_tenant(name)),
-        }
+        let head = self.last_head(name).await?;
+        ensure!(!head.is_deleted(), "the tenant {name} has been deleted");
+        Ok(head)
     }
 
     /// Every head, tombstones included, in the order of their names.
@@ -284,7 +292,7 @@ impl Admin {
         receipt: Option<Record>,
         progress: impl Fn(u64),
     ) -> Result<Findings> {
-        let head = self.any_head(name).await?.ok_or_else(|| no_such_tenant(name))?;
+        let head = self.last_head(name).await?;
         let key = head.descriptor().public_key;
         let records = self.ledger.history(&head).map_ok(|page| futures::stream::iter(page).map(anyhow::Ok));
         let jobs =
@@ -304,10 +312,6 @@ impl Admin {
 
 fn gave_up(setback: impl std::fmt::Display) -> anyhow::Error {
     anyhow::anyhow!("gave up waiting ({setback}); it is safe to run the command again")
-}
-
-fn no_such_tenant(name: &TenantName) -> anyhow::Error {
-    anyhow!("there is no tenant named {name}")
 }
 
 fn odd_reply(place: &Place) -> anyhow::Error {

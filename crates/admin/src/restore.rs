@@ -8,11 +8,7 @@ use keelbox_enclave::{
 };
 use tokio::time::{Duration, Instant, timeout};
 
-use crate::{
-    Admin, Deadline, ORDER, Place,
-    backup::Backup,
-    rewind::{LEDGER_WENT_BACK, WENT_BACK_ADVICE},
-};
+use crate::{Admin, Deadline, ORDER, Place, backup::Backup};
 
 /// The slowest that an enclave is expected to copy a backup into fresh segments.
 const SLOWEST_COPY_BYTES_PER_SECOND: u64 = 2 << 20;
@@ -62,10 +58,7 @@ impl Admin {
             RestoreRequest::is_marked_for(authorisation, &of_backup),
             "the authorisation is not valid: it was not made for this backup; nothing has changed"
         );
-        ensure!(
-            !self.is_disputed(&head).await?,
-            "{LEDGER_WENT_BACK}, so its head does not show what a restore would lose; nothing has changed\n{WENT_BACK_ADVICE}"
-        );
+        self.require_undisputed(&head).await?;
         let copying = self.time_to_copy(&backup);
         let slot = match self.send_restore(&head, backup, authorisation, host, progress).await {
             Ok(()) => head.slot().next(),

@@ -163,7 +163,7 @@ impl Admin {
             name: name.clone(),
             reachable: answered.contains_key(name),
             draining: marks.get(name).is_some_and(|info| info.draining && !info.revoked),
-            revoked: marks.get(name).is_some_and(|info| info.revoked),
+            revoked: self.is_revoked(name),
             listed: listed.contains(name),
             version: answered.get(name).map(|report| report.version.clone()),
             has_old_bundle: answered.get(name).is_some_and(|report| report.copies < copies),
@@ -206,9 +206,12 @@ impl Admin {
         let owners: BTreeSet<_> = owners.map(|owner| (&owner.host, &owner.address)).collect();
         let places =
             owners.into_iter().map(|(host, address)| Place { host: host.clone(), address: address.clone() });
-        let revoked: BTreeSet<_> =
-            heard.iter().filter(|info| info.revoked).map(|info| &info.owner.host).collect();
-        places.chain(self.known.iter().cloned()).filter(|place| !revoked.contains(&place.host)).collect()
+        places.chain(self.known.iter().cloned()).filter(|place| !self.is_revoked(&place.host)).collect()
+    }
+
+    /// Known once the ledger has answered anything. The list of hosts has only those that its leader has heard from.
+    pub fn is_revoked(&self, host: &HostName) -> bool {
+        self.ledger.revoked().borrow().contains(host)
     }
 
     /// The reports of the `wanted` hosts.

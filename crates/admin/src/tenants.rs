@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use futures::{StreamExt, TryStreamExt, future::join_all, stream};
 use keelbox_chain::{Head, HostName, TenantId, TenantName, Version};
 use keelbox_enclave::{
@@ -12,9 +12,11 @@ use keelbox_enclave::{
 use keelbox_seal::Secret;
 use serde::Serialize;
 
-use crate::{Admin, Failure, ORDER, PAGE_HEADS, Place, QUESTION, no_such_tenant, seating};
+use crate::{Admin, Failure, ORDER, PAGE_HEADS, Place, QUESTION, seating};
 
 pub const DEFAULT_QUOTA_BYTES: u64 = 16 << 30;
+/// What a fleet file means if it names no number, and has as many hosts.
+const USUAL_COPIES: usize = 3;
 /// A new tenant goes to the emptiest of this many hosts.
 const CANDIDATE_HOSTS: usize = 16;
 /// Creations under way at once. They share the ledger's messages.
@@ -36,16 +38,24 @@ pub struct Credentials {
 )]
 struct Exists(TenantName);
 
+#[derive(Debug, thiserror::Error)]
+#[error(
+    "admin.toml is too old to say how many copies a tenant needs, and the hosts' bundles name only {0}; run `keelbox init` \
+     again, and use the admin.toml that it writes"
+)]
+struct UnknownCopies(usize);
+
 /// The secrets that a creator has offered. Only they tell its tenant from another creator's of the same name.
 pub trait Offers: Send {
-    fn made(&self) -> &[Secret];
+    /// With those of the same creator's other runs, which may be under way.
+    fn made(&self) -> Result<Vec<Secret>>;
     /// It is called before the secret is sent anywhere.
     fn add(&mut self, secret: Secret) -> Result<()>;
 }
 
 impl Offers for Vec<Secret> {
-    fn made(&self) -> &[Secret] {
-        self
+    fn made(&self) -> Result<Vec<Secret>> {
+        Ok(self.clone())
     }
 
     fn add(&mut self, secret: Secret) -> Result<()> {
@@ -100,14 +110,12 @@ impl Admin {
         loop {
             let attempt = match self.any_head(name).await? {
                 Some(head) if !head.is_deleted() => {
+                    let made = offered.made()?;
                     // An unwritten tenant may be an interrupted command's, and is first seen to be served.
-                    ensure!(
-                        !offered.made().is_empty() || head.version() == Version::EMPTY,
-                        Exists(name.clone())
-                    );
+                    ensure!(!made.is_empty() || head.version() == Version::EMPTY, Exists(name.clone()));
                     let found = self.once_served(head).await;
                     let is_ours = |found: &Credentials| {
-                        offered.made().iter().any(|secret| secret.matches(found.secret.as_str().as_bytes()))
+                        made.iter().any(|secret| secret.matches(found.secret.as_str().as_bytes()))
                     };
                     ensure!(found.as_ref().map_or(true, is_ours), Exists(name.clone()));
                     found
@@ -122,6 +130,7 @@ impl Admin {
             };
             match attempt {
                 Ok(credentials) => return Ok(credentials),
+                Err(error) if error.is::<UnknownCopies>() => return Err(error),
                 Err(error) => match error.downcast_ref() {
                     Some(Failure::Declined(_, Error::TooLarge(_))) => return Err(error),
                     Some(Failure::Declined(_, Error::Refused(_))) if place.is_some() => return Err(error),
@@ -146,6 +155,10 @@ impl Admin {
             }
             (None, _) => self.emptiest_host(name).await?,
         };
+        // Hosts choose which bundles they keep, so those cannot prove that fewer copies are meant.
+        if self.copies.is_none() && copies < USUAL_COPIES.min(self.known.len()) {
+            bail!(UnknownCopies(copies));
+        }
         let force = self.takes_lost_names;
         let order =
             Order::Create { name: name.clone(), after, secret: secret.clone(), quota_bytes, copies, force };
@@ -260,7 +273,7 @@ impl Admin {
     /// Publishes the tombstone, and tells each holder to remove its copy. Returns the holders that could not
     /// be told, which remove theirs when they are back.
     pub async fn delete(&self, name: &TenantName) -> Result<Vec<HostName>> {
-        let head = self.any_head(name).await?.ok_or_else(|| no_such_tenant(name))?;
+        let head = self.last_head(name).await?;
         let tombstone = self.amend(head, Change::Delete, Head::is_deleted).await?;
         Ok(self.notify_all(tombstone.descriptor().holders(), name).await)
     }
@@ -287,6 +300,7 @@ impl Admin {
             let (generation, owner) = (head.generation(), Place::from(&head.descriptor().owner));
             let order = Order::Amend { name: name.clone(), generation, change: change.clone(), from_outside };
             let outcome = if from_outside {
+                self.require_undisputed(&head).await?;
                 let outcome = self.order_any(order).await;
                 // An idle owner would not learn of the fence until its next request.
                 let _ = self.notify(&owner, &name).await;

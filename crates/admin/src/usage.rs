@@ -75,31 +75,23 @@ impl Seen {
     }
 }
 
-impl Admin {
-    /// Every tenant, in the order of their names. A deleted one is there if it had any traffic.
-    pub async fn usage(&self, seen: &mut Seen) -> Result<Usage> {
-        let (heads, heard) = tokio::try_join!(self.heads(), self.of_ledger(self.ledger.hosts()))?;
-        let live = || heads.iter().filter(|head| !head.is_deleted());
-        let places = self.places(live(), &heard);
-        let answers = join_all(places.iter().map(|place| self.order(place, Order::Usage, ORDER))).await;
+/// What the hosts have said in one run, before it is set against the earlier ones.
+pub struct Reading {
+    heads: Vec<Head>,
+    asked: Vec<HostName>,
+    missing_hosts: Vec<HostName>,
+    stored: BTreeMap<TenantId, (u64, u64)>,
+    counts: Vec<(HostName, Counts)>,
+}
 
-        let listed = self.known.iter().map(|place| &place.host);
-        let expected: BTreeSet<_> = listed.chain(live().map(|head| &head.descriptor().owner.host)).collect();
-        let mut missing: BTreeSet<_> =
-            places.iter().map(|place| &place.host).filter(|host| expected.contains(host)).collect();
-        seen.expect(places.iter().map(|place| place.host.clone()));
-        let mut stored = BTreeMap::new();
-        for answer in answers {
-            let Ok(Outcome::Usage(report, counts)) = answer else { continue };
-            missing.remove(&report.me.host);
-            for served in report.tenants.into_iter().filter_map(|tenant| tenant.served) {
-                let newest = stored.entry(served.tenant).or_insert((0, 0));
-                *newest = (served.generation, served.used_bytes).max(*newest);
-            }
-            seen.hear(&report.me.host, counts);
-        }
+impl Reading {
+    /// Adds the counts to `seen`, and gives every tenant, in the order of their names. A deleted one is there if it had any
+    /// traffic.
+    pub fn add_to(self, seen: &mut Seen) -> Usage {
+        let Self { heads, asked, missing_hosts, stored, counts } = self;
+        seen.expect(asked.into_iter());
+        counts.into_iter().for_each(|(host, counts)| seen.hear(&host, counts));
         let sums = seen.sums();
-
         let usage = |head: &Head| TenantUsage {
             name: head.descriptor().name.clone(),
             id: head.tenant(),
@@ -113,9 +105,31 @@ impl Admin {
             traffic: sums.get(&head.tenant()).copied().unwrap_or_default(),
         };
         let billed = heads.iter().filter(|head| !head.is_deleted() || sums.contains_key(&head.tenant()));
-        Ok(Usage {
-            missing_hosts: missing.into_iter().cloned().collect(),
-            tenants: billed.map(usage).collect(),
-        })
+        Usage { missing_hosts, tenants: billed.map(usage).collect() }
+    }
+}
+
+impl Admin {
+    pub async fn usage(&self) -> Result<Reading> {
+        let (heads, heard) = tokio::try_join!(self.heads(), self.of_ledger(self.ledger.hosts()))?;
+        let live = || heads.iter().filter(|head| !head.is_deleted());
+        let places = self.places(live(), &heard);
+        let answers = join_all(places.iter().map(|place| self.order(place, Order::Usage, ORDER))).await;
+
+        let listed = self.known.iter().map(|place| &place.host);
+        let expected: BTreeSet<_> = listed.chain(live().map(|head| &head.descriptor().owner.host)).collect();
+        let asked: Vec<_> = places.iter().map(|place| place.host.clone()).collect();
+        let mut missing: BTreeSet<_> = asked.iter().filter(|host| expected.contains(host)).cloned().collect();
+        let (mut stored, mut counts) = (BTreeMap::new(), Vec::new());
+        for answer in answers {
+            let Ok(Outcome::Usage(report, counted)) = answer else { continue };
+            missing.remove(&report.me.host);
+            for served in report.tenants.into_iter().filter_map(|tenant| tenant.served) {
+                let newest = stored.entry(served.tenant).or_insert((0, 0));
+                *newest = (served.generation, served.used_bytes).max(*newest);
+            }
+            counts.push((report.me.host, counted));
+        }
+        Ok(Reading { heads, asked, missing_hosts: missing.into_iter().collect(), stored, counts })
     }
 }

@@ -100,6 +100,10 @@ impl<'a> Boot<'a> {
         }
     }
 
+    pub async fn needs_healing(&self, head: &Head) -> bool {
+        matches!(self.open(head, false, false).await, Err(RegionError::Mismatch(_)))
+    }
+
     async fn open(&self, head: &Head, fully: bool, healed: bool) -> Result<Opened, RegionError> {
         let env = &self.entry.env;
         env.log.first_replay().await;

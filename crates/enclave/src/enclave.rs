@@ -99,7 +99,7 @@ impl Enclave {
             leaving: stopping.child_token(),
             stopping,
             conditions: Mutex::default(),
-            missing: Mutex::default(),
+            reports: Default::default(),
             inquiry: Default::default(),
             events: broadcast::Sender::new(EVENT_QUEUE_EVENTS),
             started: tokio::time::Instant::now(),
@@ -133,6 +133,7 @@ impl Enclave {
         let mut services = Services::new();
         env.mirrors.register(&mut services);
         crate::relay::register(&enclave, &mut services);
+        crate::clones::register(&enclave, &mut services);
         crate::rewind::start(&enclave, &mut services);
         let extension = extend(&enclave, &mut services, registry);
         tokio::spawn(env.node.serve(listener, services));
@@ -156,11 +157,6 @@ impl Enclave {
     /// Whether the ledger groups that its disk points to have said which tenants this host owns. Others may yet name it.
     pub fn knows_its_tenants(&self) -> bool {
         self.swept.is_cancelled()
-    }
-
-    /// Returns once it [knows its tenants](Self::knows_its_tenants).
-    pub(crate) async fn tenants_known(&self) {
-        self.swept.cancelled().await;
     }
 
     /// The tenants that this enclave serves, or is trying to.

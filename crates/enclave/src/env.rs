@@ -17,7 +17,13 @@ use tokio::{
 };
 use tokio_util::sync::CancellationToken;
 
-use crate::{Condition, Error, Limits, metrics::Metrics, rewind::Inquiry, signal::Signals, usage::Usage};
+use crate::{
+    Condition, Error, Limits,
+    metrics::Metrics,
+    rewind::{Inquiry, Reports},
+    signal::Signals,
+    usage::Usage,
+};
 
 /// How long writes are turned away after the ledger has said that it is full.
 const LEDGER_FULL_PAUSE: Duration = Duration::from_secs(15);
@@ -52,8 +58,7 @@ pub struct Env {
     pub(crate) chores: Semaphore,
     pub(crate) signals: Arc<Signals>,
     pub(crate) conditions: Mutex<Vec<Condition>>,
-    /// Names whose tenants another host has lately said that the ledger has lost, and when.
-    pub(crate) missing: Mutex<BTreeMap<TenantName, Instant>>,
+    pub(crate) reports: Reports,
     pub(crate) inquiry: Inquiry,
     pub(crate) events: broadcast::Sender<Event>,
     /// When this enclave started.

@@ -22,6 +22,7 @@ mod boot;
 mod census;
 mod chores;
 mod clients;
+mod clones;
 mod committer;
 mod condition;
 mod config;

@@ -1,11 +1,15 @@
 //! Reading and writing the operator's files.
 
 use std::{
+    ffi::{OsStr, OsString},
     fmt::Display,
     fs,
-    io::{ErrorKind, Read, Write},
+    io::{self, ErrorKind, Read, Write},
     ops::Range,
-    os::unix::fs::PermissionsExt,
+    os::unix::{
+        ffi::OsStrExt,
+        fs::{MetadataExt, PermissionsExt},
+    },
     path::{Path, PathBuf},
 };
 
@@ -13,7 +17,13 @@ use anyhow::{Context, Result, anyhow, ensure};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use tempfile::NamedTempFile;
 
+const PARTIAL_PREFIX: &str = ".keelbox-partial-";
+/// With the prefix, this much of a name still fits in one.
+const PARTIAL_NAME_BYTES: usize = 200;
+
 /// A file that only its owner can read, and that takes the place of `path` in one durable step or not at all.
+///
+/// It is locked while it is written. So two replacements of one path take turns, and one whose writer was killed can be told.
 pub struct Replacement {
     path: PathBuf,
     file: NamedTempFile,
@@ -23,11 +33,38 @@ impl Replacement {
     pub fn begin(path: &Path) -> Result<Self> {
         let begin = || -> Result<Self> {
             let path = std::path::absolute(path)?;
-            let folder = path.parent().filter(|_| !path.is_dir()).context("it is a folder")?;
+            let (folder, name) =
+                path.parent().zip(path.file_name()).filter(|_| !path.is_dir()).context("it is a folder")?;
             fs::create_dir_all(folder)?;
-            Ok(Self { file: NamedTempFile::with_prefix_in(".keelbox-partial-", folder)?, path })
+            let mut partial = OsString::from(PARTIAL_PREFIX);
+            partial.push(OsStr::from_bytes(&name.as_bytes()[..name.len().min(PARTIAL_NAME_BYTES)]));
+            loop {
+                match tempfile::Builder::new().prefix(&partial).rand_bytes(0).tempfile_in(folder) {
+                    Ok(mut file) => {
+                        file.as_file().lock()?;
+                        if is_at(file.as_file(), file.path()) {
+                            return Ok(Self { file, path });
+                        }
+                        // It was taken for abandoned before it was locked, so the name may be another's by now.
+                        file.disable_cleanup(true);
+                    }
+                    Err(error) if error.kind() == ErrorKind::AlreadyExists => {
+                        remove_abandoned(&folder.join(&partial), fs::File::lock)?;
+                    }
+                    Err(error) => return Err(error.into()),
+                }
+            }
         };
         begin().with_context(|| cannot_write(path))
+    }
+
+    /// Removes what killed writers have left in the same folder, whatever they were to replace.
+    pub fn clear_folder(&self) {
+        let entries = self.path.parent().into_iter().flat_map(fs::read_dir).flatten().flatten();
+        for entry in entries.filter(|it| it.file_name().as_bytes().starts_with(PARTIAL_PREFIX.as_bytes())) {
+            // One that is being written, or is another user's, stays.
+            let _ = remove_abandoned(&entry.path(), |file| Ok(file.try_lock()?));
+        }
     }
 
     pub fn file(&self) -> &fs::File {
@@ -45,6 +82,24 @@ impl Replacement {
     }
 }
 
+fn is_at(file: &fs::File, path: &Path) -> bool {
+    let identity = |it: io::Result<fs::Metadata>| it.map(|it| (it.dev(), it.ino())).ok();
+    identity(file.metadata()) == identity(fs::symlink_metadata(path))
+}
+
+/// Removes a partial file, if it is still there once its lock is free.
+fn remove_abandoned(path: &Path, lock: impl FnOnce(&fs::File) -> io::Result<()>) -> io::Result<()> {
+    let removed = (|| {
+        if !fs::symlink_metadata(path)?.is_file() {
+            return Err(io::Error::other(format!("{} is in the way", path.display())));
+        }
+        let file = fs::File::options().write(true).open(path)?;
+        lock(&file)?;
+        if is_at(&file, path) { fs::remove_file(path) } else { Ok(()) }
+    })();
+    removed.or_else(|error| if error.kind() == ErrorKind::NotFound { Ok(()) } else { Err(error) })
+}
+
 fn cannot_write(path: &Path) -> String {
     format!("cannot write {}", path.display())
 }
@@ -54,6 +109,15 @@ pub fn write(path: &Path, bytes: &[u8]) -> Result<()> {
     let replacement = Replacement::begin(path)?;
     replacement.file().write_all(bytes).with_context(|| cannot_write(path))?;
     replacement.finish()
+}
+
+/// Has `edit` change a file's bytes, which are none if it is missing, with no other process's update in between.
+pub fn update<T>(path: &Path, edit: impl FnOnce(&mut Vec<u8>) -> Result<T>) -> Result<T> {
+    let replacement = Replacement::begin(path)?;
+    let mut bytes = if path.exists() { read(path)? } else { Vec::new() };
+    let outcome = edit(&mut bytes)?;
+    replacement.file().write_all(&bytes).with_context(|| cannot_write(path))?;
+    replacement.finish().map(|()| outcome)
 }
 
 /// Writes a file that holds no secret, and that other users' programs read.

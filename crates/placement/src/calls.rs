@@ -21,8 +21,8 @@ pub(crate) enum Request {
     Book(TenantName, u64),
     /// To a holder: take this tenant.
     Adopt(Offer),
-    /// To an owner: an operator wants the tenant on that host.
-    HandOver(TenantName, HostName),
+    /// To an owner: an operator wants the tenant on that host, if this generation is still the newest.
+    HandOver(TenantName, HostName, Generation),
     /// To a mirror: a client cannot reach this tenant's owner.
     Notice(TenantName),
     /// To a host that was sent a restored version: does all of it read back? The head gives the tenant and its key.
@@ -88,7 +88,9 @@ impl Placer {
             Request::Status => Response::Status(self.quick_status()),
             Request::Book(name, bytes) => Response::Booked(self.book(name, bytes).await),
             Request::Adopt(offer) => Response::Fenced(self.adopt(offer).await),
-            Request::HandOver(name, to) => Response::Fenced(self.hand_over_by_order(&name, &to).await),
+            Request::HandOver(name, to, generation) => {
+                Response::Fenced(self.hand_over_by_order(&name, &to, generation).await)
+            }
             Request::Notice(name) => {
                 if let Ok(head) = self.env.head(&name).await {
                     self.env.watch_if_mirror(&head);

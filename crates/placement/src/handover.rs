@@ -6,7 +6,7 @@
 
 use std::time::Duration;
 
-use keelbox_chain::{FenceKind, Head, HostName, Placement, TenantName};
+use keelbox_chain::{FenceKind, Generation, Head, HostName, Placement, TenantName};
 use tokio::time::{Instant, sleep};
 
 use crate::Placer;
@@ -31,23 +31,32 @@ const UNCLAIMED: Duration = Duration::from_millis(500);
 
 const BY_ORDER: Placement = Placement { home: None, pinned: true };
 
+fn require_generation(head: &Head, expected: Generation) -> Result<(), Error> {
+    if head.generation() == expected {
+        Ok(())
+    } else {
+        Err(Error::try_again("the tenant has a newer generation"))
+    }
+}
+
 impl Placer {
     /// Moves a tenant to this host on an operator's order, and keeps it from being moved to even out load.
-    /// Returns once this host's fence is in. It is safe to repeat.
-    pub async fn move_here(&self, name: &TenantName) -> Result<Head, Error> {
-        let mut setback = Error::try_again("the tenant keeps changing hands");
+    /// Returns once this host's fence is in. It fences even if the tenant is here, which voids any earlier order.
+    /// It fails once another generation has followed `expected`, so that it undoes no later one.
+    pub async fn move_here(&self, name: &TenantName, mut expected: Generation) -> Result<Head, Error> {
+        let (mut setback, me) = (Error::try_again("the tenant keeps changing hands"), &self.env.me.host);
         for _ in 0..MOVE_TRIES {
             let head = self.env.head(name).await?;
-            let (descriptor, me) = (head.descriptor(), &self.env.me.host);
             if head.is_deleted() {
                 return Err(Error::NoSuchTenant);
             }
-            if descriptor.owner.host == *me && descriptor.placement == BY_ORDER {
-                return Ok(head);
-            }
+            require_generation(&head, expected)?;
             match self.ask_owner_for(&head).await {
                 Ok(head) if head.descriptor().owner.host == *me => return Ok(head),
-                Ok(_) => continue,
+                Ok(head) => {
+                    expected = head.generation();
+                    continue;
+                }
                 Err(error @ (Error::TryAgain(_) | Error::Fenced(_))) => setback = error,
                 Err(error) => return Err(error),
             }
@@ -61,11 +70,11 @@ impl Placer {
         let (descriptor, me) = (head.descriptor(), &self.env.me.host);
         let (name, owner) = (&descriptor.name, &descriptor.owner);
         if owner.host == *me {
-            return self.hand_over_by_order(name, me).await;
+            return self.hand_over_by_order(name, me, head.generation()).await;
         }
         let address = Some(owner.address.as_str());
         if self.call(&owner.host, address, Request::Status, OWNER_DEADLINE).await.is_some() {
-            let request = Request::HandOver(name.clone(), me.clone());
+            let request = Request::HandOver(name.clone(), me.clone(), head.generation());
             if let Some(outcome) = self.ask_for_fence(&owner.host, address, request, MOVE_DEADLINE).await {
                 return outcome;
             }
@@ -95,7 +104,19 @@ impl Placer {
         )))
     }
 
-    pub(crate) async fn hand_over_by_order(&self, name: &TenantName, to: &HostName) -> Result<Head, Error> {
+    /// It waits for any move that is under way, since that may be an interrupted command's.
+    pub(crate) async fn hand_over_by_order(
+        &self,
+        name: &TenantName,
+        to: &HostName,
+        expected: Generation,
+    ) -> Result<Head, Error> {
+        let busy = loop {
+            match self.busy(name) {
+                Some(busy) => break busy,
+                None => sleep(POLL).await,
+            }
+        };
         if *to == self.env.me.host {
             let pin = |_: &Head, descriptor: &mut keelbox_chain::Descriptor| {
                 descriptor.placement = BY_ORDER;
@@ -103,12 +124,8 @@ impl Placer {
             };
             return self.enclave.amend(name, FenceKind::Boot, pin).await;
         }
-        loop {
-            match self.busy(name) {
-                Some(busy) => return self.hand_over(&busy, to, BY_ORDER, None).await,
-                None => sleep(POLL).await,
-            }
-        }
+        require_generation(&self.enclave.tenant(name).await?.served().await?.0, expected)?;
+        self.hand_over(&busy, to, BY_ORDER, None).await
     }
 
     /// Gives a tenant that this enclave serves to `to`, which declines if it already owns `limit` tenants.

@@ -1,13 +1,23 @@
 """A command that exits 0 has done what it says, and no earlier one undoes it."""
 
 import json
+import os
+import shutil
+import signal
 import subprocess
 import time
+from pathlib import Path
 
 import pytest
-from lab import Labs
+from lab import Lab, Labs
 from operating import create, show
-from waiting import eventually
+from waiting import eventually, within
+
+
+def begin(lab: Lab, *words: str) -> "subprocess.Popen[str]":
+    """Starts an operator's command."""
+    config = lab.cluster["admin_config"]
+    return lab.spawn(lab.program, "--config", config, *words, stdout=subprocess.PIPE, text=True)
 
 
 @pytest.mark.bug("B48")
@@ -22,10 +32,9 @@ def test_an_interrupted_command_does_not_undo_a_later_one(labs: Labs) -> None:
 
     for proxy in proxies.values():
         proxy.flowing.clear()
-    command: list[str] = [str(lab.program), "--config", lab.cluster["admin_config"], "tenant"]
     slips = [
-        lab.spawn(*command, *words, stderr=subprocess.DEVNULL)
-        for words in (["set-quota", tenant.name, "1MiB"], ["create", "beta", "--host", "host-0"])
+        begin(lab, "tenant", "set-quota", tenant.name, "1MiB"),
+        begin(lab, "tenant", "create", "beta", "--host", "host-0"),
     ]
     eventually("the order arrives", lambda: "the administrator changes a tenant" in lab.log("host-0"))
     time.sleep(2)
@@ -42,3 +51,111 @@ def test_an_interrupted_command_does_not_undo_a_later_one(labs: Labs) -> None:
     time.sleep(3)
     assert show(lab, tenant.name)["quota_bytes"] == 16 << 30
     assert "beta" not in [it["name"] for it in json.loads(lab.admin("tenant", "list", "--json"))]
+
+
+@pytest.mark.bug("B48")
+def test_an_interrupted_move_does_not_undo_an_order_to_stay(labs: Labs) -> None:
+    lab = labs.start("--copies=1", hosts=2)
+    tenant = lab.tenants[0]
+    slow = lab.proxy(lab.address("host-1", "peers"), up=2 << 20)
+    lab.stop("host-0")
+    lab.start("host-0", flags=[f"--via=host-1=127.0.0.1:{slow.address[1]}"])
+    for number in range(8):
+        lab.insist(tenant, "SET", number, os.urandom(1 << 20))
+    lab.move(tenant, "host-0")
+    slip = begin(lab, "tenant", "move", tenant.name, "--to", "host-1")
+    eventually("the copy begins", lambda: lab.held("host-1", tenant))
+    slip.terminate()
+    slip.wait()
+    lab.move(tenant, "host-0")
+    slow.up = None
+    assert not within(5, lambda: lab.owner(tenant) != "host-0")
+
+
+@pytest.mark.bug("B109")
+def test_a_move_of_a_refused_tenant_to_its_owner_fails(labs: Labs) -> None:
+    lab = labs.start(hosts=1)
+    tenant = lab.tenants[0]
+    lab.insist(tenant, "SET", "k", "v")
+    lab.stop("host-0")
+    shutil.rmtree(lab.disk("host-0"))
+    lab.start("host-0")
+    eventually("it is refused", lambda: lab.status_of(tenant)["state"] == "refused")
+    assert lab.operate("tenant", "move", tenant.name, "--to", "host-0").returncode == 1
+
+
+@pytest.mark.bug("B109")
+def test_a_revocation_outlasts_the_ledgers_leader(labs: Labs) -> None:
+    lab = labs.start(hosts=4)
+    lab.admin("host", "revoke", "host-3", "--yes")
+    lab.wait_for_end("host-3")
+    lab.kill(*lab.replicas)
+    lab.start(*lab.replicas)
+    assert "revoked for good" in lab.operate("host", "resume", "host-3").stderr
+    assert [it["name"] for it in lab.status()["hosts"] if it["revoked"]] == ["host-3"]
+
+
+@pytest.mark.bug("B49")
+@pytest.mark.parametrize("fate", ["revoked", "lost its disk", "emptied"])
+def test_revoke_refuses_the_last_host_that_has_a_tenant(labs: Labs, fate: str) -> None:
+    lab = labs.start(hosts=2)
+    tenant = lab.tenants[0]
+    lab.insist(tenant, "SET", "k", "acknowledged")
+    if fate == "revoked":
+        lab.admin("host", "revoke", "host-1", "--yes")
+    else:
+        lab.kill("host-1")
+        shutil.rmtree(lab.disk("host-1"))
+    if fate == "emptied":
+        lab.stop("host-0")
+        lab.start("host-1")
+        eventually("it is up", lambda: lab.monitor("host-1", "/health")[0])
+    ran = lab.operate("host", "revoke", "host-0", "--yes")
+    assert ran.returncode == 1 and f"only copy of {tenant.name}" in ran.stderr, ran.stdout + ran.stderr
+    lab.admin("host", "revoke", "host-0", "--yes", "--force")
+
+
+@pytest.mark.bug("B51")
+def test_a_slow_run_of_usage_does_not_make_a_total_fall(labs: Labs) -> None:
+    lab = labs.start("--copies=1", hosts=2)
+    client = lab.connect(lab.tenants[0])
+
+    def bill() -> int:
+        return int(json.loads(lab.operate("usage", "--json").stdout)["tenants"][0]["requests"])
+
+    client.many([("PING",)] * 100)
+    first = bill()
+    with lab.paused("host-1"):
+        slow = begin(lab, "usage")
+        time.sleep(1.5)
+        slow.send_signal(signal.SIGSTOP)
+    client.many([("PING",)] * 1000)
+    assert bill() == first + 1000
+    slow.send_signal(signal.SIGCONT)
+    slow.wait()
+    lab.kill("host-0")
+    assert bill() == first + 1000
+
+
+@pytest.mark.bug("B123")
+def test_overlapping_runs_with_one_file_of_attempts_print_one_secret(labs: Labs) -> None:
+    lab = labs.start()
+    for name in (f"acme{number}" for number in range(8)):
+        command = ["tenant", "create", name, "--attempts", str(lab.folder / name), "--json"]
+        runs = [begin(lab, *command) for _ in range(3)]
+        printed = [run.communicate()[0] for run in runs] + [lab.admin(*command)]
+        assert [run.returncode for run in runs] == [0] * 3
+        assert len({json.loads(it)["secret"] for it in printed}) == 1
+
+
+@pytest.mark.bug("B56")
+def test_old_bundles_do_not_decide_how_many_copies_a_tenant_gets(labs: Labs) -> None:
+    lab = labs.start("--copies=1", hosts=3)
+    config = Path(lab.cluster["admin_config"])
+    written = config.read_text()
+    # The first release's file did not say, so the fleet may have been given three since.
+    config.write_text(written.replace("copies = 1\n", ""))
+    for flags in [], ["--host", "host-0"]:
+        assert "run `keelbox init` again" in lab.operate("tenant", "create", "acme", *flags).stderr
+    config.write_text(written)
+    create(lab, "acme")

@@ -1,13 +1,25 @@
 """A ledger that goes back: what hosts remember, and the way out."""
 
+import json
+import re
 import shutil
 import subprocess
 import time
 from pathlib import Path
 
 import pytest
-from lab import Labs
-from operating import await_refusal, ledger_going_back, put_back_ledger, save_ledger
+from fleet import Tenant
+from lab import Lab, Labs, via
+from operating import (
+    WENT_BACK,
+    await_refusal,
+    create,
+    ledger_going_back,
+    put_back_ledger,
+    save_ledger,
+    show,
+    strangers,
+)
 from waiting import eventually
 
 
@@ -53,3 +65,107 @@ def test_reinstate_exits_3_if_it_leaves_a_tenant_refused(labs: Labs) -> None:
     await_refusal(lab, tenant)
     ran = lab.operate("reinstate", "--yes", "--timeout", "5s")
     assert ran.returncode == 3 and f"{tenant.name} is refused" in ran.stdout, ran.stdout + ran.stderr
+
+
+def lose_a_tenant(lab: Lab) -> Tenant:
+    """Creates one on host-0, which the saved ledger lacks."""
+    save_ledger(lab)
+    tenant = create(lab, "late", "--host", "host-0")
+    lab.insist(tenant, "SET", "k", "v")
+    return tenant
+
+
+@pytest.mark.bug("B52")
+@pytest.mark.parametrize("groups", [1, 4])
+def test_no_host_denies_a_lost_tenant_as_the_old_ledger_starts(labs: Labs, groups: int) -> None:
+    lab = labs.start("--copies=1", f"--ledger-groups={groups}", hosts=3)
+    tenant = lose_a_tenant(lab)
+    # By then the hosts no longer count as just started.
+    time.sleep(6)
+    with ledger_going_back(lab):
+        answers = [lab.probe(via(tenant, host), "GET", "k", pause=0.005) for host in ["host-1", "host-2"]]
+        time.sleep(1)
+    eventually("both refuse", lambda: all(WENT_BACK in str(it.seen().errors) for it in answers))
+    assert "WRONGPASS" not in str([it.seen().errors for it in answers])
+
+
+@pytest.mark.bug("B52")
+def test_a_reported_loss_stands_while_its_keeper_is_down(labs: Labs) -> None:
+    lab = labs.start("--copies=1", hosts=3)
+    tenant = lose_a_tenant(lab)
+    tenant_id = show(lab, tenant.name)["id"]
+    put_back_ledger(lab, tenant)
+    for host in lab.hosts:
+        await_refusal(lab, via(tenant, host))
+    assert WENT_BACK in lab.operate("tenant", "show", tenant.name).stderr
+    time.sleep(1.5)
+
+    lab.stop("host-0")
+    time.sleep(7)
+    assert WENT_BACK in lab.ask(via(tenant, "host-1"), "GET", "k")
+    for command in ["create"], ["show"], ["delete", "--yes"]:
+        ran = lab.operate("tenant", *command, tenant.name)
+        assert ran.returncode == 1 and WENT_BACK in ran.stderr, ran.stdout + ran.stderr
+    create(lab, "another")
+    assert "WRONGPASS" in lab.ask(Tenant("mistyped", tenant.secret, "host-1"), "GET", "k")
+
+    lab.start("host-0")
+    await_refusal(lab, tenant)
+    lab.admin("tenant", "discard", tenant_id, "--yes")
+    eventually("the report ends", lambda: "WRONGPASS" in lab.ask(via(tenant, "host-1"), "GET", "k"))
+    create(lab, tenant.name)
+
+
+@pytest.mark.bug("B120")
+def test_no_command_appends_to_a_ledger_that_has_gone_back(labs: Labs) -> None:
+    lab = labs.start(hosts=6)
+    tenant = lab.tenants[0]
+    save_ledger(lab)
+    lab.insist(tenant, "SET", "k", "new")
+    put_back_ledger(lab, tenant)
+    before = json.loads(lab.admin("audit", tenant.name, "--json"))
+    stranger = strangers(lab, tenant)[0]
+    for command, *rest in (
+        ["rotate-secret"],
+        ["set-quota", "1GiB"],
+        ["move", "--to", stranger],
+        ["delete", "--yes"],
+    ):
+        ran = lab.operate("tenant", command, tenant.name, *rest, "--timeout", "5s")
+        assert ran.returncode == 1 and WENT_BACK in ran.stderr, ran.stdout + ran.stderr
+    assert json.loads(lab.admin("audit", tenant.name, "--json")) == before
+    lab.admin("reinstate", "--yes")
+    assert lab.insist(tenant, "GET", "k") == b"new"
+
+
+@pytest.mark.bug("B43")
+def test_a_clone_on_an_old_disk_waits_until_the_owner_is_gone(labs: Labs) -> None:
+    lab = labs.start()
+    tenant, old = lab.tenants[0], lab.folder / "old-disk"
+    lab.insist(tenant, "SET", "k", "old")
+    lab.stop("host-0")
+    shutil.copytree(lab.disk("host-0"), old)
+    lab.start("host-0")
+    lab.settle()
+    lab.move(tenant, "host-0")
+    lab.insist(tenant, "SET", "k", "new")
+    client, node = lab.connect(tenant), lab.nodes["host-0"]
+    changes = {address: address.replace("127.0.0.1", "127.0.0.2") for address in node["listen"].values()}
+    clone = {**node, "listen": {port: changes[it] for port, it in node["listen"].items()}}
+    clone["argv"] = [(changes | {node["disk"]: str(old)}).get(word, word) for word in node["argv"]]
+    lab.nodes["clone"] = clone
+    lab.start("clone")
+
+    def clones_answer() -> str:
+        try:
+            return str(lab.connect(via(tenant, "clone"))("GET", "k"))
+        except OSError as error:
+            return str(error)
+
+    assert (
+        "FENCED" in eventually("the clone decides", lambda: re.search("FENCED|new", clones_answer())).group()
+    )
+    time.sleep(3)
+    assert client("SET", "k", "newer") == "OK"
+    lab.kill("host-0")
+    assert lab.insist(via(tenant, "host-1"), "GET", "k") == b"newer"

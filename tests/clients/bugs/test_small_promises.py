@@ -30,7 +30,7 @@ def consent(lab: Lab, tenant: Tenant, restore: list[str]) -> str:
     return lab.operate("authorise-restore", request, env={"KEELBOX_SECRET": tenant.secret}).stdout.strip()
 
 
-@pytest.mark.bug("B81", open=True)
+@pytest.mark.bug("B81")
 def test_a_failed_restore_leaves_no_copy_behind(labs: Labs) -> None:
     lab = labs.start()
     tenant = lab.tenants[0]
@@ -112,7 +112,7 @@ def test_resume_brings_back_a_moved_tenant_whose_heir_was_restarted(labs: Labs) 
     eventually("it is back", lambda: lab.owner(tenant) == "host-0", 75)
 
 
-@pytest.mark.bug("B106", open=True)
+@pytest.mark.bug("B106")
 def test_dev_starts_again_after_a_host_is_revoked(tmp_path: Path) -> None:
     with running(tmp_path, "--hosts=4", "--threads=2") as fleet:
         fleet.redis(fleet.tenants[3]).set("key", "value")
@@ -128,7 +128,7 @@ def init(out: Path) -> "subprocess.CompletedProcess[str]":
     )
 
 
-@pytest.mark.bug("B107", open=True)
+@pytest.mark.bug("B107")
 def test_init_keeps_a_unit_whose_line_was_removed(tmp_path: Path) -> None:
     init(tmp_path).check_returncode()
     unit = min(tmp_path.glob("nodes/*/*.service"))
@@ -138,7 +138,7 @@ def test_init_keeps_a_unit_whose_line_was_removed(tmp_path: Path) -> None:
     assert init(tmp_path).returncode != 0 and unit.read_text() == edited
 
 
-@pytest.mark.bug("B107", open=True)
+@pytest.mark.bug("B107")
 def test_a_failed_init_changes_no_node(tmp_path: Path) -> None:
     init(tmp_path).check_returncode()
     key = sorted(tmp_path.glob("nodes/*/platform.key"))[1]
@@ -150,13 +150,13 @@ def test_a_failed_init_changes_no_node(tmp_path: Path) -> None:
     assert "No node has changed" in again.stdout + again.stderr
 
 
-@pytest.mark.bug("B109", open=True)
+@pytest.mark.bug("B109")
 def test_listing_an_unknown_hosts_tenants_is_an_error(labs: Labs) -> None:
     listed = labs.start().operate("tenant", "list", "--host", "HOST-0")
     assert listed.returncode != 0 and "no host named" in listed.stderr
 
 
-@pytest.mark.bug("B110", open=True)
+@pytest.mark.bug("B110")
 def test_a_pasted_token_may_end_with_a_line_break(labs: Labs) -> None:
     lab = labs.start()
     tenant = lab.tenants[0]
@@ -168,7 +168,7 @@ def test_a_pasted_token_may_end_with_a_line_break(labs: Labs) -> None:
     assert lab.insist(tenant, "GET", "a") == b"1"
 
 
-@pytest.mark.bug("B110", open=True)
+@pytest.mark.bug("B110")
 def test_a_certificate_may_begin_with_a_byte_order_mark(fleet: Fleet, tenant: Tenant, tmp_path: Path) -> None:
     saved = tmp_path / "ca.pem"
     saved.write_text(Path(fleet.ca).read_text(), encoding="utf-8-sig")
@@ -178,7 +178,7 @@ def test_a_certificate_may_begin_with_a_byte_order_mark(fleet: Fleet, tenant: Te
     assert listed.returncode == 0, listed.stderr
 
 
-@pytest.mark.bug("B111", open=True)
+@pytest.mark.bug("B111")
 @pytest.mark.parametrize("stop", [signal.SIGTERM, signal.SIGKILL], ids=lambda it: it.name)
 def test_an_interrupted_backup_leaves_no_file(labs: Labs, stop: signal.Signals) -> None:
     lab = labs.start()

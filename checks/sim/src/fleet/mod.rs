@@ -115,7 +115,7 @@ impl Fleet {
             }
         }
         let identity = authority.identity(&machine, Peer::new(Role::Administrator, "admin"));
-        let known = places.clone();
+        let (known, copies) = (places.clone(), shape.copies);
         let links = world.spawn(office, async move {
             let node = keelbox_wire::Node::new(machine.clone(), &identity, BTreeMap::new())
                 .expect("the identity is whole");
@@ -126,7 +126,7 @@ impl Fleet {
                 Default::default(),
             );
             let admin = Admin::connect(machine, &identity, layout, known, Duration::from_secs(20));
-            (admin.expect("the identity is whole"), ledger)
+            (admin.expect("the identity is whole").with_copies(Some(copies)), ledger)
         });
         world.tick();
         let (admin, ledger) = links.result().expect("connecting does not wait");

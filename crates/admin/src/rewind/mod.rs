@@ -10,12 +10,13 @@ use std::{
     time::Duration,
 };
 
-use anyhow::{Result, bail, ensure};
+use anyhow::{Result, ensure};
 use futures::{StreamExt, TryStreamExt, future::join_all, stream};
 use keelbox_chain::{FenceKind, Head, HostName, Lineage, Record, TenantId, TenantName};
 pub use keelbox_enclave::LEDGER_WENT_BACK;
-use keelbox_enclave::admin::{Lost, Order, Outcome, Reinstatement};
+use keelbox_enclave::admin::{Lost, Order, Outcome, Reinstatement, Sighting};
 use keelbox_ledger_client::HistoryError;
+use keelbox_seal::Role;
 use keelbox_wire::rpc;
 
 pub use self::choice::{Branch, Dispute, Disputed, Keep, Obstacle};
@@ -174,22 +175,35 @@ impl Admin {
         Ok(Vec::new())
     }
 
-    /// Fails if a running host says that one of `names`, which are about to be given to new tenants, is a lost tenant's.
+    /// Fails if a running host knows one of `names` as that of a tenant which the ledger has lost.
     pub(crate) async fn require_not_lost(&self, names: &[TenantName]) -> Result<()> {
-        if self.takes_lost_names || names.is_empty() {
+        if self.takes_lost_names || names.is_empty() || self.role != Role::Administrator {
             return Ok(());
         }
         let places = self.running_places().await?;
-        for (place, lost) in self.lost(&places, Some(names), QUESTION).await {
-            if let Some(Lost { head, .. }) = lost.iter().find(|lost| lost.in_ledger.is_none()) {
-                bail!(
-                    "{LEDGER_WENT_BACK}: {} keeps a tenant named {}, which the ledger has lost; `keelbox reinstate` \
-                     brings it back, and --force gives its name to a new one",
-                    place.host,
-                    head.descriptor().name,
-                );
-            }
+        let mut answers = BTreeMap::<_, Vec<_>>::new();
+        for (place, outcome) in self.ask_all(&places, Order::Sightings(names.to_vec()), QUESTION).await {
+            let Outcome::Sightings(sightings) = outcome else { continue };
+            answers.entry(place.host.clone()).or_default().extend(sightings);
         }
+        let check = async |Sighting { name, tenant, keeper }: Sighting| {
+            ensure!(
+                self.end_of_chain(&name, tenant, self.any_head(&name).await?).await?.is_some(),
+                "{LEDGER_WENT_BACK}: {keeper} keeps a tenant named {name}, which the ledger has lost; `keelbox reinstate` \
+                 brings it back, and `keelbox tenant create --force` gives its name to a new one"
+            );
+            Ok(())
+        };
+        let checks: Vec<_> = Sighting::standing(&answers).into_iter().cloned().map(check).collect();
+        stream::iter(checks).buffer_unordered(NAMES_AT_ONCE).try_collect().await
+    }
+
+    /// Before a host that may have seen nothing of the tenant is asked to append to its chain.
+    pub(crate) async fn require_undisputed(&self, head: &Head) -> Result<()> {
+        ensure!(
+            !self.is_disputed(head).await?,
+            "{LEDGER_WENT_BACK}, so nothing was done\n{WENT_BACK_ADVICE}"
+        );
         Ok(())
     }
 

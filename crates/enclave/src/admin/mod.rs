@@ -7,3 +7,5 @@ pub use protocol::{
     BACKUP_SERVICE, Change, CopyState, HostReport, ORDERS_SERVICE, Order, Outcome, Piece, RESTORE_SERVICE,
     Reinstatement, RestoreOrder, RestoreRequest, ServedReport, Tally, TenantReport,
 };
+
+pub use crate::rewind::Sighting;

@@ -8,7 +8,7 @@ use keelbox_region::{Chunk, Mismatch};
 use keelbox_seal::Secret;
 use serde::{Deserialize, Serialize};
 
-use crate::{Counts, Report, State};
+use crate::{Counts, Report, State, rewind::Sighting};
 
 /// Answers each [`Order`] with a `Result` of an [`Outcome`].
 pub const ORDERS_SERVICE: &str = "admin";
@@ -50,8 +50,8 @@ pub enum Order {
     Notice(TenantName),
     /// Whether this host's copy holds the head's version.
     Inspect(Head),
-    /// Takes the tenant over from its owner. The reply comes once it is served here.
-    MoveHere(TenantName),
+    /// Takes the tenant over from its owner, if this generation is still the newest. The reply comes once it is served here.
+    MoveHere(TenantName, Generation),
     /// To an owner: make no commit but for a client's write, since a restore awaits the tenant's consent.
     KeepStill(TenantName),
     /// How many bytes this host's copy takes.
@@ -60,6 +60,8 @@ pub enum Order {
     Recheck(Option<Vec<TenantName>>),
     /// All that was seen of these names, whatever the ledger has.
     Seen(Vec<TenantName>),
+    /// The living tenants of these names that this host has seen or been told of, whatever the ledger has.
+    Sightings(Vec<TenantName>),
     Reinstate(Box<Reinstatement>),
     /// What `Discard` would give up.
     Leftover(TenantId),
@@ -97,6 +99,7 @@ pub enum Outcome {
     Lost(Vec<Lost>),
     Leftover(Option<Leftover>),
     Seen(Vec<Lineage>),
+    Sightings(Vec<Sighting>),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -1,7 +1,7 @@
 //! One tenant's life cycle on this enclave: when it boots, when it stands down, and the orders in between.
 //!
-//! Until this process has served a tenant, it tries for as long as the newest fence names its host. From then
-//! on it boots only while that fence is its own, or on an order. So racing clones settle after one win each.
+//! Until this process has served a tenant, it tries for as long as the newest fence names its host, unless its disk is
+//! old and a clone is at work. From then on it boots only while that fence is its own, or on an order. So racing clones settle after one win each.
 
 mod orders;
 mod phases;
@@ -11,7 +11,7 @@ use std::{
     time::Duration,
 };
 
-use keelbox_chain::{Descriptor, FenceKind, Head};
+use keelbox_chain::{Descriptor, FenceKind, Head, RunId};
 use keelbox_commit::Gate;
 use tokio::{
     sync::{mpsc, oneshot},
@@ -57,6 +57,8 @@ pub(crate) struct Lifecycle {
     orders: mpsc::UnboundedReceiver<Order>,
     /// The fence of the last generation that this process has served under this name.
     served: Option<Head>,
+    /// Another process of this host that was found at work, with a newer disk than this one's.
+    yielded_to: Option<RunId>,
     access: Option<Arc<Access>>,
     /// A live block was bad, so the root alone does not show that the right bytes are back.
     damaged: bool,
@@ -72,6 +74,7 @@ impl Lifecycle {
             committer,
             orders,
             served: None,
+            yielded_to: None,
             access: None,
             damaged: false,
             backoff: FIRST_BACKOFF,
@@ -182,6 +185,10 @@ impl Lifecycle {
             return self.stand_down(&head);
         }
         self.announce_boot();
+        if self.must_yield(&head).await {
+            self.yielded_to = Some(head.descriptor().owner.run);
+            return self.stand_down(&head);
+        }
         let began = Instant::now();
         let descriptor = Descriptor { owner: self.env.me.clone(), ..head.descriptor().clone() };
         match self.take(&head, FenceKind::Boot, descriptor, true).await {
@@ -198,6 +205,18 @@ impl Lifecycle {
                 self.set_back(setback, if self.damaged { began.elapsed() * 2 } else { Duration::ZERO })
             }
         }
+    }
+
+    /// Whether this is a clone on an old disk, which would heal from the mirrors and then displace an owner that works.
+    async fn must_yield(&self, head: &Head) -> bool {
+        let descriptor = head.descriptor();
+        let may_be_clone = descriptor.owner.address != self.env.me.address;
+        let can_heal = descriptor.holders().nth(1).is_some();
+        let Some(boot) = (may_be_clone && can_heal).then(|| Boot::new(&self.entry, head).ok()).flatten()
+        else {
+            return false;
+        };
+        boot.needs_healing(head).await && self.env.has_working_owner(head).await
     }
 
     /// Verifies, fences and serves. Without `must_verify` a version that does not open stops only the serving.
@@ -271,7 +290,7 @@ impl Lifecycle {
         // A new era is an operator's order, and may name a process from before this one.
         let has_served =
             self.served.as_ref().is_some_and(|it| (it.tenant(), it.era()) == (head.tenant(), head.era()));
-        owner.run == me.run || (owner.host == me.host && !has_served)
+        owner.run == me.run || (owner.host == me.host && !has_served && self.yielded_to != Some(owner.run))
     }
 
     async fn head(&self, known: Option<Head>) -> Result<Head, Error> {

@@ -7,27 +7,22 @@
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use futures::future::join_all;
-use keelbox_chain::{Head, HostName, TenantName};
+use keelbox_chain::{Head, HostName};
 use keelbox_seal::{Peer, Role};
 use keelbox_wire::{Services, rpc};
 use serde::{Deserialize, Serialize};
-use tokio::{
-    sync::Notify,
-    time::{Instant, sleep},
-};
+use tokio::{sync::Notify, time::sleep};
 
-use super::LEDGER_WENT_BACK;
-use crate::{Env, Error};
+use super::Sighting;
+use crate::Env;
 
 const SERVICE: &str = "lost-heads";
 pub(super) const REPEAT: Duration = Duration::from_secs(1);
-/// A name counts as a lost tenant's for this long after the last alarm, which lets a few of those go astray.
-pub(super) const BELIEVED: Duration = REPEAT.saturating_mul(5);
 
 #[derive(Serialize, Deserialize)]
 struct Alarm {
     heads: Vec<Head>,
-    missing: Vec<TenantName>,
+    missing: Vec<Sighting>,
 }
 
 pub(super) fn register(env: &Arc<Env>, services: &mut Services) {
@@ -54,15 +49,10 @@ async fn repeat_while_disputed(env: &Env) {
     while seen.has_lost(|lost| lost.refuses) {
         let mut hosts = env.ledger.hosts().await;
         hosts.retain(|info| info.owner.host != env.me.host && !info.revoked);
-        let (mut heads, mut missing) = (BTreeMap::<HostName, Vec<Head>>::new(), Vec::new());
+        let (mut heads, missing) = (BTreeMap::<HostName, Vec<Head>>::new(), env.found_missing());
         for lost in seen.lost().into_iter().filter(|lost| lost.refuses) {
-            match &lost.in_ledger {
-                Some(head) => {
-                    for host in head.descriptor().holders() {
-                        heads.entry(host.clone()).or_default().push(lost.head.clone());
-                    }
-                }
-                None => missing.push(lost.head.descriptor().name.clone()),
+            for host in lost.in_ledger.iter().flat_map(|head| head.descriptor().holders()) {
+                heads.entry(host.clone()).or_default().push(lost.head.clone());
             }
         }
         let calls = hosts.iter().filter_map(|info| {
@@ -82,21 +72,6 @@ impl Env {
         let is_news =
             |head: &&Head| !seen.lost_named(&head.descriptor().name).iter().any(|it| it.head == **head);
         heads.iter().filter(is_news).for_each(|head| seen.note_doubt(head));
-        self.note_missing(missing);
-    }
-
-    pub(super) fn note_missing(&self, missing: Vec<TenantName>) {
-        let now = Instant::now();
-        self.missing.lock().extend(missing.into_iter().map(|name| (name, now)));
-    }
-
-    /// For a name that has no living tenant in the ledger: fails if another host says that it should have.
-    pub(crate) fn require_not_missing(&self, name: &TenantName) -> Result<(), Error> {
-        match self.missing.lock().get(name).is_some_and(|heard| heard.elapsed() < BELIEVED) {
-            true => Err(Error::Refused(format!(
-                "{LEDGER_WENT_BACK}: it has lost this tenant, which another host keeps"
-            ))),
-            false => Ok(()),
-        }
+        self.reports.hear(missing);
     }
 }

@@ -1,100 +1,130 @@
-//! A host that has just started has heard no [alarm](super::alarm) yet, so it asks the others before it denies a name.
+//! Before a host denies a name, it must be sure that an [alarm](super::alarm) would have reached it by now.
 //!
-//! It asks each host for one answer, about all names, and only if a client gives an unknown name in its first seconds. So
-//! a start costs no calls by itself, and strangers cannot cause more.
+//! That is not so just after it has linked to the ledger, or the ledger has got a leader, as either follows a rewind. Then
+//! it asks every running host about the name. Names share rounds, so strangers can cause few, and only in those seconds.
 
-use std::{collections::BTreeSet, sync::Arc, time::Duration};
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use futures::future::join_all;
 use keelbox_chain::{RunId, TenantName};
 use keelbox_ledger_client::protocol::FIRST_GROUP;
 use keelbox_seal::{Peer, Role};
 use keelbox_wire::{Services, rpc};
+use parking_lot::Mutex;
 use tokio::{
     sync::{Notify, watch},
-    time::{sleep, timeout},
+    time::{Instant, sleep, timeout},
 };
 
-use super::alarm::{BELIEVED, REPEAT};
-use crate::{Enclave, Env, Error};
+use super::{Sighting, alarm::REPEAT};
+use crate::{Env, Error};
 
-const SERVICE: &str = "missing-tenants";
+const SERVICE: &str = "sightings";
+/// By then a host that is listed has had an alarm, though a few may go astray.
+const ALARM_IS_DUE: Duration = REPEAT.saturating_mul(5);
 const RETRY: Duration = Duration::from_millis(250);
+const ROUND_REST: Duration = Duration::from_millis(50);
 /// Longer than a new leader takes to list every host, and shorter than stock clients wait.
 const PATIENCE: Duration = Duration::from_secs(4);
 
+type Links = rpc::Clients<Vec<TenantName>, Vec<Sighting>>;
+
 #[derive(Default)]
 pub(crate) struct Inquiry {
+    /// When a link to the first group last opened.
+    linked_at: Mutex<Option<Instant>>,
+    /// The names for the next round. Each one's channel closes when that has ended.
+    next: Mutex<BTreeMap<TenantName, watch::Sender<()>>>,
     wanted: Notify,
-    is_over: watch::Sender<bool>,
 }
 
 pub(super) fn register(env: &Arc<Env>, services: &mut Services) {
     let env = env.clone();
     services.add(SERVICE, &[Role::Enclave], move |_, link| {
         let env = env.clone();
-        rpc::serve(link, move |()| {
-            let env = env.clone();
-            async move {
-                env.mirrors.heads_checked().await;
-                let lost = env.mirrors.seen().lost().into_iter();
-                let missing = lost.filter(|lost| lost.refuses && lost.in_ledger.is_none());
-                Vec::from_iter(missing.map(|lost| lost.head.descriptor().name.clone()))
-            }
-        })
+        rpc::serve(link, move |names: Vec<TenantName>| std::future::ready(env.sightings(&names)))
     });
 }
 
-/// Ends when all have answered, or when the ledger has listed this host for so long that any alarm has come.
-pub(super) async fn run(enclave: Enclave) {
-    let env = &enclave.env;
-    enclave.tenants_known().await;
-    let _ = timeout(BELIEVED, async {
-        env.inquiry.wanted.notified().await;
-        ask_all(env).await;
-    })
-    .await;
-    env.inquiry.is_over.send_replace(true);
+pub(super) async fn note_links(env: Arc<Env>) {
+    let mut relinked = env.ledger.relinked(FIRST_GROUP);
+    loop {
+        *env.inquiry.linked_at.lock() = Some(Instant::now());
+        let Ok(()) = relinked.changed().await else { return };
+    }
 }
 
-async fn ask_all(env: &Env) {
-    let links = rpc::Clients::<(), Vec<TenantName>>::new(&env.node, SERVICE);
-    let mut answered = BTreeSet::from([env.me.host.clone()]);
+pub(super) async fn run(env: Arc<Env>) {
+    let inquiry = &env.inquiry;
     loop {
-        // A run that the leader has never heard is silent from the time by which every living host is on its list.
-        let unheard = env.ledger.silence(FIRST_GROUP, &[RunId(env.machine.random())]).await;
-        let is_whole = unheard.iter().all(|silence| *silence >= RETRY);
+        inquiry.wanted.notified().await;
+        // The links close once the rounds have stopped.
+        let links = Links::new(&env.node, SERVICE);
+        loop {
+            let round = std::mem::take(&mut *inquiry.next.lock());
+            ask_all(&env, &links, round.keys().cloned().collect()).await;
+            drop(round);
+            sleep(ROUND_REST).await;
+            if timeout(ALARM_IS_DUE, inquiry.wanted.notified()).await.is_err() {
+                break;
+            }
+        }
+    }
+}
+
+/// Takes what the hosts have seen of `names` for reports. It waits for each that the ledger has lately heard.
+async fn ask_all(env: &Env, links: &Links, names: Vec<TenantName>) {
+    let mut answers = BTreeMap::from([(env.me.host.clone(), Vec::new())]);
+    loop {
+        let is_whole = env.settled_for(FIRST_GROUP).await >= RETRY;
         let mut hosts = env.ledger.hosts().await;
-        hosts.retain(|it| !it.revoked && it.silence < BELIEVED && !answered.contains(&it.owner.host));
-        if hosts.is_empty() && is_whole {
-            return;
-        }
+        hosts.retain(|it| !it.revoked && it.silence < ALARM_IS_DUE && !answers.contains_key(&it.owner.host));
         let calls = hosts.iter().map(|info| async {
-            let peer = Peer::new(Role::Enclave, info.owner.host.as_str());
-            env.note_missing(links.at(&info.owner.address, &peer).call((), REPEAT).await.ok()?);
-            Some(info.owner.host.clone())
+            let link = links.at(&info.owner.address, &Peer::new(Role::Enclave, info.owner.host.as_str()));
+            Some((info.owner.host.clone(), link.call(names.clone(), REPEAT).await.ok()?))
         });
-        let answers = join_all(calls).await;
-        if !is_whole || answers.contains(&None) {
-            sleep(RETRY).await;
+        let answered = join_all(calls).await;
+        let is_over = is_whole && !answered.contains(&None);
+        answers.extend(answered.into_iter().flatten());
+        if is_over {
+            return env.reports.hear(Sighting::standing(&answers).into_iter().cloned());
         }
-        answered.extend(answers.into_iter().flatten());
+        sleep(RETRY).await;
     }
 }
 
 impl Env {
+    /// For how long `group` has had its leader, and that has heard every living host of the group.
+    async fn settled_for(&self, group: usize) -> Duration {
+        // A run that the leader has never heard is silent from that time.
+        let unheard = self.ledger.silence(group, &[RunId(self.machine.random())]).await;
+        unheard.into_iter().min().unwrap_or_default()
+    }
+
+    async fn may_lack_an_alarm(&self, name: &TenantName) -> bool {
+        if self.inquiry.linked_at.lock().is_none_or(|at| at.elapsed() < ALARM_IS_DUE) {
+            return true;
+        }
+        let groups = [FIRST_GROUP, self.layout.group_of(name)];
+        join_all(groups.map(|group| self.settled_for(group))).await.iter().any(|it| *it < ALARM_IS_DUE)
+    }
+
     /// What a client is told of a name that has no living tenant in the ledger.
     pub(crate) async fn deny(&self, name: &TenantName) -> Error {
-        let mut is_over = self.inquiry.is_over.subscribe();
-        if !*is_over.borrow() && self.require_not_missing(name).is_ok() {
-            self.inquiry.wanted.notify_one();
-            let _ = timeout(PATIENCE, is_over.wait_for(|is_over| *is_over)).await;
-        }
-        match self.require_not_missing(name) {
-            Err(refusal) => refusal,
-            Ok(()) if *is_over.borrow() => Error::NoSuchTenant,
-            Ok(()) => Error::try_again(
-                "the ledger has no such tenant, but this host has just started, and not every other has confirmed it",
+        let confirm = async {
+            self.require_not_missing(name).await?;
+            if self.may_lack_an_alarm(name).await {
+                let mut round = self.inquiry.next.lock().entry(name.clone()).or_default().subscribe();
+                self.inquiry.wanted.notify_one();
+                let _ = round.changed().await;
+            }
+            self.require_not_missing(name).await
+        };
+        match timeout(PATIENCE, confirm).await {
+            Ok(Ok(())) => Error::NoSuchTenant,
+            Ok(Err(refusal)) => refusal,
+            Err(_) => Error::try_again(
+                "the ledger has no such tenant, but it or this host has just started, and not every host has confirmed that",
             ),
         }
     }

@@ -7,6 +7,7 @@
 mod alarm;
 mod holders;
 mod inquiry;
+mod missing;
 mod reinstate;
 
 use std::sync::Arc;
@@ -17,7 +18,8 @@ use keelbox_mirror::{Lost, Reading};
 use keelbox_wire::Services;
 use tokio::{sync::Notify, time::timeout};
 
-pub(crate) use self::inquiry::Inquiry;
+pub use self::missing::Sighting;
+pub(crate) use self::{inquiry::Inquiry, missing::Reports};
 use crate::{Enclave, Env, Error, ledger_out_of_reach, lifecycle::Order};
 
 /// How every refusal for this cause begins.
@@ -26,7 +28,10 @@ pub const LEDGER_WENT_BACK: &str = "the ledger has gone back";
 pub(crate) fn start(enclave: &Enclave, services: &mut Services) {
     alarm::register(&enclave.env, services);
     inquiry::register(&enclave.env, services);
-    tokio::spawn(inquiry::run(enclave.clone()));
+    missing::register(&enclave.env, services);
+    tokio::spawn(inquiry::run(enclave.env.clone()));
+    tokio::spawn(inquiry::note_links(enclave.env.clone()));
+    tokio::spawn(missing::follow_up(enclave.env.clone()));
     tokio::spawn(holders::tell_holders(enclave.env.clone()));
     tokio::spawn(refuse_disputed(enclave.clone()));
 }
@@ -61,7 +66,7 @@ impl Env {
         if !self.mirrors.seen().named(name).is_empty() {
             self.read_head(name).await?;
         }
-        self.require_not_missing(name)
+        self.require_not_missing(name).await
     }
 
     /// The heads of these names, or of all, that this host has seen published and that the ledger lacks now.

@@ -13,34 +13,46 @@ const HEADING: &str = "keelbox create 1";
 /// A heading that names the tenant, and then each secret that was offered, a line each.
 pub struct Attempts {
     path: PathBuf,
-    heading: String,
-    offered: Vec<Secret>,
+    name: TenantName,
 }
 
 impl Attempts {
     /// The file may be missing, or empty as `mktemp` leaves it.
     pub fn open(path: PathBuf, name: &TenantName) -> Result<Self> {
-        let bytes = if path.exists() { files::read(&path)? } else { Vec::new() };
-        let (text, heading) = (String::from_utf8_lossy(&bytes), format!("{HEADING} {name}"));
+        let attempts = Self { path, name: name.clone() };
+        attempts.made().map(|_| attempts)
+    }
+
+    fn heading(&self) -> String {
+        format!("{HEADING} {}", self.name)
+    }
+
+    fn parse(&self, bytes: &[u8]) -> Result<Vec<Secret>> {
+        let text = String::from_utf8_lossy(bytes);
         let mut lines = text.lines();
         ensure!(
-            lines.next().is_none_or(|first| first == heading),
-            "{} is not a record of attempts to create {name}; give each new tenant a new file",
-            path.display()
+            lines.next().is_none_or(|first| first == self.heading()),
+            "{} is not a record of attempts to create {}; give each new tenant a new file",
+            self.path.display(),
+            self.name
         );
-        Ok(Self { offered: lines.map(|line| line.to_owned().into()).collect(), path, heading })
+        Ok(lines.map(|line| line.to_owned().into()).collect())
     }
 }
 
 impl Offers for Attempts {
-    fn made(&self) -> &[Secret] {
-        &self.offered
+    fn made(&self) -> Result<Vec<Secret>> {
+        if self.path.exists() { self.parse(&files::read(&self.path)?) } else { Ok(Vec::new()) }
     }
 
     fn add(&mut self, secret: Secret) -> Result<()> {
-        self.offered.push(secret);
-        let lines = [self.heading.as_str()].into_iter().chain(self.offered.iter().map(Secret::as_str));
-        let text: String = lines.flat_map(|line| [line, "\n"]).collect();
-        files::write(&self.path, text.as_bytes()).context("cannot record the attempt")
+        let added = files::update(&self.path, |bytes| {
+            let (heading, offered) = (self.heading(), self.parse(bytes)?);
+            let lines =
+                [heading.as_str()].into_iter().chain(offered.iter().chain([&secret]).map(Secret::as_str));
+            *bytes = lines.flat_map(|line| [line, "\n"]).collect::<String>().into();
+            Ok(())
+        });
+        added.context("cannot record the attempt")
     }
 }

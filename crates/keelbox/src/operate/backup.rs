@@ -34,6 +34,7 @@ pub struct Take {
 
 pub async fn take(admin: &Admin, args: &Take) -> Result<()> {
     let (replacement, bar) = (Replacement::begin(&args.out)?, progress("backing up", Progress::Bytes(0)));
+    replacement.clear_folder();
     let file = Box::new(tokio::fs::File::from_std(replacement.file().try_clone()?));
     let head =
         admin.back_up(&args.name, file, |done, all| bar.update(|it| (it.set_len(all), it.set_pos(done)).0));
@@ -92,7 +93,7 @@ pub struct Restore {
     #[arg(long, value_name = "FILE")]
     from: PathBuf,
     /// The tenant's consent; without it, nothing is changed
-    #[arg(long, alias = "authorization", value_name = "TOKEN")]
+    #[arg(long, alias = "authorization", value_name = "TOKEN", value_parser = parse_token)]
     authorisation: Option<Digest>,
     /// The host that will serve the tenant [default: its owner]
     #[arg(long, value_name = "HOST")]
@@ -100,6 +101,10 @@ pub struct Restore {
     /// Print JSON
     #[arg(long)]
     json: bool,
+}
+
+fn parse_token(text: &str) -> Result<Digest> {
+    text.trim().parse().ok().context("a token is the 64 hex digits that `keelbox authorise-restore` prints")
 }
 
 pub async fn restore(admin: &Admin, args: &Restore) -> Result<ExitCode> {

@@ -43,6 +43,8 @@ pub async fn create_missing(
         places =
             seating::in_planned_order(places.into_iter().zip(zones).collect(), access.copies.unwrap_or(1));
     }
+    places.retain(|place| !admin.is_revoked(&place.host));
+    ensure!(!places.is_empty(), "every host is revoked");
     let missing = (0..count).filter(|&number| !existing.contains(&names[number]));
     let missing: Vec<_> = missing.map(|number| (number, access.ledger.group_of(&names[number]))).collect();
     let dealt = missing.iter().zip(seating::deal(&missing, places.len()));

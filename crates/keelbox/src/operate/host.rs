@@ -29,6 +29,9 @@ pub enum Command {
         /// The host is neither running nor in the fleet file any more
         #[arg(long)]
         retired: bool,
+        /// Revoke it even if no other host is found to have one of its tenants
+        #[arg(long)]
+        force: bool,
     },
 }
 
@@ -55,12 +58,12 @@ pub async fn run(admin: &Admin, access: &Access, command: Command) -> Result<()>
             admin.resume(&name).await?;
             say!("{name} takes tenants again.");
         }
-        Command::Revoke { name, yes, retired } => {
+        Command::Revoke { name, yes, retired, force } => {
             ensure!(yes, "no host can ever be named {name} again; add --yes to revoke it");
             if let Some(other) = other_bearer(admin, access, &name).await {
                 bail!("{name} is {other}, and `host revoke` shuts out only hosts; nothing has been revoked");
             }
-            admin.revoke(&name, retired).await?;
+            admin.revoke(&name, retired, force).await?;
             say!(
                 "The host {name} is revoked. Its bundle still holds the fleet's key: destroy it, and its platform key."
             );

@@ -154,6 +154,9 @@ pub async fn run(fleet: &Fleet, command: Command) -> Result<ExitCode> {
                 survey.complete,
                 "the ledger does not answer; `keelbox status` shows what the hosts know"
             );
+            if let Some(host) = &host {
+                ensure!(survey.hosts.iter().any(|it| it.name == *host), "there is no host named {host}");
+            }
             survey.tenants.retain(|tenant| host.as_ref().is_none_or(|host| tenant.host == *host));
             match format.json {
                 true => output::json(&survey.tenants)?,

@@ -33,14 +33,18 @@ pub struct Args {
 pub async fn run(fleet: &Fleet, args: &Args) -> Result<ExitCode> {
     let (admin, access) = fleet.as_administrator()?;
     let path = args.seen.clone().unwrap_or_else(|| access.folder().join("usage-seen"));
-    let mut seen = Seen::default();
-    if path.exists() {
-        let found = files::read(&path)?.strip_prefix(MAGIC).and_then(|body| postcard::from_bytes(body).ok());
-        seen = found.with_context(|| format!("{} was not written by `keelbox usage`", path.display()))?;
-    }
-    let usage = admin.usage(&mut seen).await?;
-    files::write(&path, &[MAGIC, &postcard::to_stdvec(&seen)?].concat())
-        .context("cannot keep the counts; name another place with --seen FILE")?;
+    let reading = admin.usage().await?;
+    let usage = files::update(&path, |bytes| {
+        let mut seen = Seen::default();
+        if path.exists() {
+            let found = bytes.strip_prefix(MAGIC).and_then(|body| postcard::from_bytes(body).ok());
+            seen = found.with_context(|| format!("{} was not written by `keelbox usage`", path.display()))?;
+        }
+        let usage = reading.add_to(&mut seen);
+        *bytes = [MAGIC, &postcard::to_stdvec(&seen)?].concat();
+        Ok(usage)
+    });
+    let usage = usage.context("cannot keep the counts; name another place with --seen FILE")?;
     let row = |TenantUsage { name, deleted, quota_bytes, stored_bytes, traffic, .. }: &TenantUsage| {
         let stored =
             if *deleted { "deleted".to_owned() } else { stored_bytes.map_or("unknown".to_owned(), size) };

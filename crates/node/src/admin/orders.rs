@@ -63,11 +63,16 @@ pub(super) async fn obey(placer: Placer, order: Order) -> Result<Outcome, Error>
             let _ = timeout(env.limits.stall, tenant.keep_still()).await;
         }
         Order::Weigh(name) => return Ok(Outcome::Weight { bytes: placer.copy_bytes(&name).await }),
-        Order::MoveHere(name) => drop(placer.move_here(&name).await?),
+        Order::MoveHere(name, generation) => {
+            placer.move_here(&name, generation).await?;
+            // A refused tenant's owner fences too.
+            enclave.tenant(&name).await?.served().await?;
+        }
         Order::Recheck(names) => return Ok(Outcome::Lost(env.recheck(names.as_deref()).await)),
         Order::Seen(names) => {
             return Ok(Outcome::Seen(names.iter().flat_map(|name| env.mirrors.seen().named(name)).collect()));
         }
+        Order::Sightings(names) => return Ok(Outcome::Sightings(env.sightings(&names))),
         Order::Reinstate(choice) => env.reinstate(&choice).await?,
         Order::Leftover(tenant) => return Ok(Outcome::Leftover(env.mirrors.leftover_of(tenant).await)),
         Order::Discard(tenant) => {

@@ -11,7 +11,7 @@ use std::{
     time::Duration,
 };
 
-use keelbox_chain::{Digest, Head};
+use keelbox_chain::{Digest, Head, Lineage};
 use keelbox_machine::Disk;
 use keelbox_region::{Error as RegionError, Store};
 use keelbox_wire::{Link, Receiver, Sender};
@@ -88,10 +88,33 @@ impl Restorer {
             Ok((version, target.open(&version)?.needs()))
         };
         let (version, needs) = env.machine.blocking(copy).await.map_err(unusable)?;
-        let descriptor = self.placer.place_restored(&head, &folder, version, needs).await?;
+        let segments: Vec<_> = needs.iter().map(|extent| extent.segment).collect();
+        let discard = || {
+            let folder = folder.clone();
+            env.machine.blocking(move || drop(folder.remove(&segments)))
+        };
+        let descriptor = match self.placer.place_restored(&head, &folder, version, needs).await {
+            Ok(descriptor) => descriptor,
+            Err(error) => {
+                discard().await;
+                return Err(error);
+            }
+        };
         let fence =
             head.restore(version, authorisation, descriptor, env.machine.random(), &key.signing_key());
-        self.enclave.publish(&name, fence).await?;
+        if let Err(error) = self.enclave.publish(&name, fence.clone()).await {
+            // The fence can land for as long as its slot is free.
+            let has_lost_its_slot = |now: Head| {
+                now.tenant() == head.tenant()
+                    && now.slot() >= fence.slot()
+                    && now.era() == head.era()
+                    && Lineage::of(&now).has(&fence) == Some(false)
+            };
+            if env.head(&name).await.is_ok_and(has_lost_its_slot) {
+                discard().await;
+            }
+            return Err(error);
+        }
         tracing::warn!(tenant = %name, generation, gave_up_version = after, "restored from a backup");
         Ok(())
     }

@@ -1,0 +1,29 @@
+# B120: commands appended to a ledger that had gone back
+
+## Found by
+
+The model that tested the operator's tools.
+
+## How it showed
+
+`rotate-secret`, `set-quota` and `delete` exited 0 on a refused tenant, and were undone when the newest disks came back.
+
+## Cause
+
+The owner declined, so the command asked any host. One with no copy had seen nothing, and fenced the old head.
+
+## Fix
+
+Before it goes outside, the command asks every running host whether the ledger has lost a head of the tenant. The host that signs asks the holders too.
+
+## Test
+
+`test_no_command_appends_to_a_ledger_that_has_gone_back`, and `checks/sim/tests/stories/orders_at_random.rs`.
+
+## Cost
+
+A change from outside takes up to 2 s more if a host hangs, and 1 s more if no holder answers.
+
+## What failed
+
+If every host that remembers is down, the command still goes through. A tombstone then still settles their lost heads, which is what the operator asked for.
