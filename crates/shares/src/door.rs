@@ -22,7 +22,7 @@ use tokio_rustls::TlsAcceptor;
 
 use crate::{
     Charge, Exhausted, Share, Shares,
-    lobby::{Lobby, Source},
+    lobby::{Lobby, MAX_WAITING, Source},
     processor::{grow_old, in_slices},
     socket::Socket,
 };
@@ -183,7 +183,8 @@ impl Shares {
         H: Fn(Stream, Client) -> F + Clone + Send + 'static,
         F: Future<Output = ()> + Send + 'static,
     {
-        let (acceptor, lobby, arrived) = (TlsAcceptor::from(tls), Mutex::new(Lobby::new()), Notify::new());
+        let (acceptor, lobby, arrived) =
+            (TlsAcceptor::from(tls), Mutex::new(Lobby::new(MAX_WAITING)), Notify::new());
         let (lobby, arrived) = (&lobby, &arrived);
         let greet = async move {
             let mut last_turn = None;
@@ -277,7 +278,7 @@ impl Shares {
             let Closing(client) = &closing;
             client.tenant().unwrap_or_else(|| client.0.shares.0.strangers_share.clone())
         };
-        tokio::spawn(Abortable::new(in_slices(payer, work), closed));
+        tokio::spawn(Abortable::new(in_slices(payer, source, work), closed));
     }
 }
 

@@ -9,7 +9,7 @@ use std::{
 };
 
 /// For each port. Twice a tenant's connections, since they may all come at once.
-const MAX_WAITING: usize = 8192;
+pub(crate) const MAX_WAITING: usize = 8192;
 
 /// Where a connection comes from, if that is known. The host may lie, but it can hold up any client anyway.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -33,11 +33,17 @@ pub(crate) struct Lobby<T> {
     /// The sources, in the order of their turns.
     turns: VecDeque<Source>,
     waiting: usize,
+    most: usize,
 }
 
 impl<T> Lobby<T> {
-    pub fn new() -> Self {
-        Self { queues: BTreeMap::new(), lengths: BTreeSet::new(), turns: VecDeque::new(), waiting: 0 }
+    /// Past `most`, the source that has the most waiting loses its oldest.
+    pub fn new(most: usize) -> Self {
+        Self { queues: BTreeMap::new(), lengths: BTreeSet::new(), turns: VecDeque::new(), waiting: 0, most }
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.waiting == 0
     }
 
     pub fn push(&mut self, source: Source, connection: T) {
@@ -48,7 +54,7 @@ impl<T> Lobby<T> {
         queue.push_back(connection);
         self.lengths.insert((queue.len(), source));
         self.waiting += 1;
-        if self.waiting > MAX_WAITING {
+        if self.waiting > self.most {
             self.close_one();
         }
     }
@@ -97,7 +103,7 @@ mod tests {
 
     #[test]
     fn a_crowd_neither_delays_nor_displaces_another_source() {
-        let (mut lobby, quiet) = (Lobby::new(), source("::ffff:10.0.0.1"));
+        let (mut lobby, quiet) = (Lobby::new(MAX_WAITING), source("::ffff:10.0.0.1"));
         for number in 1..=2 * MAX_WAITING {
             lobby.push(source(&format!("2001:db8::{number:x}")), number);
             if number == MAX_WAITING / 2 {
@@ -111,7 +117,7 @@ mod tests {
 
     #[test]
     fn a_source_whose_only_connection_is_closed_loses_its_turn() {
-        let mut lobby = Lobby::new();
+        let mut lobby = Lobby::new(MAX_WAITING);
         lobby.push(source("10.0.0.1"), ());
         assert!(lobby.close_one() && !lobby.close_one() && lobby.pop().is_none());
     }

@@ -96,7 +96,7 @@ def test_one_tenants_upload_does_not_make_equal_disks_pass_for_slow(labs: Labs) 
     assert generations() == before
 
 
-@pytest.mark.bug("B88", open=True)
+@pytest.mark.bug("B88")
 def test_a_flood_does_not_starve_another_sources_old_connection(labs: Labs) -> None:
     lab = labs.start(tenants=6, rtt="30ms")
     bucket = Bucket(lab, on_first_host(lab)[0], source=QUIET, timeout=15)
@@ -115,7 +115,7 @@ def test_a_flood_does_not_starve_another_sources_old_connection(labs: Labs) -> N
     assert get(bucket.head("GET", "key")) == 200
 
 
-@pytest.mark.bug("B88", open=True)
+@pytest.mark.bug("B88")
 def test_a_stranger_who_knows_a_name_cannot_hold_that_tenants_lock(labs: Labs) -> None:
     lab = labs.start(tenants=6, rtt="30ms")
     tenant = on_first_host(lab)[0]

@@ -26,8 +26,8 @@ use tokio::{
 };
 
 pub use self::long::LongTurn;
-use self::queue::Queue;
-use crate::{Panicked, Share, contain};
+use self::queue::{Age, Queue};
+use crate::{Panicked, Share, contain, lobby::Source};
 
 /// How long a task runs before [`pause`] lets others in.
 const SLICE: Duration = Duration::from_micros(500);
@@ -83,10 +83,10 @@ impl Processor {
         processor
     }
 
-    fn push(&self, payer: &Share, task: Arc<Task>, is_young: bool) {
+    fn push(&self, payer: &Share, task: Arc<Task>, age: Age) {
         let mut state = self.0.lock();
         let Some(ready) = &mut state.ready else { return };
-        ready.push(payer, task, is_young);
+        ready.push(payer, task, age);
         let runner = state.idle.pop();
         drop(state);
         if let Some(runner) = runner {
@@ -144,6 +144,7 @@ impl Drop for Runner {
 }
 
 struct Task {
+    source: Source,
     standing: Mutex<Standing>,
     /// `None` once it has ended.
     work: Mutex<Option<Work>>,
@@ -223,9 +224,10 @@ impl Wake for Task {
             }
             Stage::Queued | Stage::WokenWhileRunning => return,
         }
-        let (payer, is_young) = (standing.payer.clone(), standing.polls < YOUNG_POLLS);
+        let age = if standing.polls < YOUNG_POLLS { Age::Young } else { Age::Old(self.source) };
+        let payer = standing.payer.clone();
         drop(standing);
-        payer.0.host.processor.push(&payer, self, is_young);
+        payer.0.host.processor.push(&payer, self, age);
     }
 }
 
@@ -242,6 +244,7 @@ impl Drop for Owner {
 /// Starts `work` in slices that `payer` pays for. Dropping the result ends it.
 pub(crate) fn in_slices<P, F>(
     payer: P,
+    source: Source,
     work: F,
 ) -> impl Future<Output = Result<F::Output, Panicked>> + Send + use<P, F>
 where
@@ -262,6 +265,7 @@ where
         let _ = done.send(outcome);
     };
     let task = Arc::new(Task {
+        source,
         standing: Mutex::new(Standing { stage: Stage::Asleep, payer: payer(), polls: 0 }),
         work: Mutex::new(Some(Work { future: future.boxed(), payer: Box::new(payer) })),
     });
@@ -281,7 +285,7 @@ impl Share {
         F: Future<Output: Send> + Send + 'static,
     {
         let share = self.clone();
-        tokio::spawn(in_slices(move || share.clone(), work))
+        tokio::spawn(in_slices(move || share.clone(), Source::default(), work))
     }
 }
 
