@@ -1,6 +1,7 @@
 # Example Prometheus alert rules. They expect a job named "keelbox" that scrapes every node's metrics port:
 #
 #   - job_name: keelbox
+#     scrape_interval: 5s
 #     scheme: https
 #     tls_config: { ca_file: ca.pem }
 #     static_configs: [{ targets: ["host-0.example.com:7501", "ledger-0.example.com:7401"] }]
@@ -8,6 +9,7 @@
 # Each alert's "runbook" names a section of operators.md.
 groups:
   - name: keelbox
+    interval: 5s
     rules:
       - alert: KeelboxLedgerWentBack
         expr: keelbox_host_conditions{kind="ledger-went-back"} > 0

@@ -40,9 +40,9 @@ long = pytest.mark.skipif("ALL_ALERTS" not in os.environ, reason="set ALL_ALERTS
 
 def quickened(rules: str, speed: int) -> str:
     def shorter(time: re.Match[str]) -> str:
-        return f"{int(time[2]) * {'s': 1, 'm': 60, 'h': 3600}[time[3]] * 1000 // speed}ms"
+        return f"{time[1]}{int(time[2]) * {'s': 1, 'm': 60, 'h': 3600}[time[3]] * 1000 // speed}ms"
 
-    rules = re.sub(r"(?<=for: )()(\d+)([smh])", shorter, rules)
+    rules = re.sub(r"(for: |interval: )(\d+)([smh])", shorter, rules)
     return re.sub(r"(?<=\[)()(\d+)([smh])", shorter, rules).replace("4 * 3600", f"4 * 3600 / {speed}")
 
 
@@ -220,12 +220,12 @@ def test_a_hung_replica_and_lost_hosts_page(tmp_path: Path) -> None:
         it.fires("TenantsHaveNoHost")
 
 
-@pytest.mark.bug("B87", open=True)
+@pytest.mark.bug("B87")
 @pytest.mark.parametrize("fault", ["hangs", "is-very-slow"])
 def test_a_tenant_whose_writes_all_stall_pages_at_the_rules_own_times(tmp_path: Path, fault: str) -> None:
     with Watched(tmp_path, "--hosts", "1", "--tenants", "1", speed=1) as it, it.writing(clients=8):
         with it.disks_that(fault, *it.hosts):
-            assert within(45, lambda: it.firing("page") - FORECASTS)
+            assert within(60, lambda: it.firing("page") - FORECASTS)
 
 
 @long

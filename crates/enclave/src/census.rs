@@ -45,7 +45,7 @@ impl Collector for Census {
         let sum = |of: fn(&Served) -> u64| served().map(of).sum::<u64>() as f64;
         let missing =
             sum(|it| it.head.descriptor().mirrors.len().saturating_sub(it.whole_mirrors.len()) as u64);
-        let oldest = served().filter_map(|it| it.oldest_pending).max().unwrap_or_default();
+        let oldest = reports.iter().filter_map(|it| it.stalled_for).max().unwrap_or_default();
         let store = self.0.env.store.stats();
         let (log, buffered_bytes) = (&self.0.env.log, self.0.env.store.buffered_bytes());
         let logged = log.stats();
@@ -79,7 +79,7 @@ impl Collector for Census {
             ("buffered_bytes", "Commits that have yet to be synced in their folders.", buffered_bytes as f64),
             (
                 "oldest_pending_write_seconds",
-                "The age of the oldest unacknowledged write.",
+                "How long a tenant's writes have waited, with none acknowledged.",
                 oldest.as_secs_f64(),
             ),
             ("missing_copies", "Mirrors of served tenants that are not whole.", missing),

@@ -42,6 +42,7 @@ mod scrub;
 mod serving;
 mod session;
 mod signal;
+mod stall;
 mod sweep;
 mod tenant;
 mod trunk;

@@ -9,7 +9,7 @@ use tokio::{
     time::Instant,
 };
 
-use crate::{env::Env, serving::Serving};
+use crate::{env::Env, serving::Serving, stall::Stall};
 
 /// What a tenant keeps from one generation to the next.
 pub(crate) struct Entry {
@@ -22,6 +22,7 @@ pub(crate) struct Entry {
     pub wanted: Notify,
     pub sessions: Arc<Semaphore>,
     pub disk_jobs: Arc<Semaphore>,
+    pub stall: Stall,
 }
 
 #[derive(Clone)]

@@ -41,6 +41,8 @@ pub struct Report {
     pub mismatch: Option<Mismatch>,
     /// Only while a generation runs. That of a tenant that is healing serves only reads.
     pub served: Option<Served>,
+    /// How long writes have waited with none acknowledged, through any generations that this has ended.
+    pub stalled_for: Option<Duration>,
 }
 
 pub struct Served {
@@ -48,8 +50,6 @@ pub struct Served {
     pub head: Head,
     pub whole_mirrors: Vec<HostName>,
     pub stats: Stats,
-    /// How long the oldest unacknowledged write has waited.
-    pub oldest_pending: Option<Duration>,
     /// How long ago this generation began.
     pub age: Duration,
 }
@@ -104,16 +104,16 @@ impl Enclave {
 impl Tenant {
     fn report(&self) -> Option<Report> {
         let phase = self.0.phase.borrow().clone();
+        let serving = if let Phase::Serving(serving) = &phase { Some(&**serving) } else { None };
+        let stalled_for = self.0.stall.since(serving).map(|since| since.elapsed());
         let (state, reason, mismatch, served) = match phase {
             Phase::Serving(serving) => {
-                let oldest_pending =
-                    serving.replies.lock().admission.oldest_pending().map(|since| since.elapsed());
                 let head = serving.head.lock().clone();
                 let whole_mirrors = serving.mirrored.borrow().whole.clone();
                 let (stats, age) = (serving.region.stats(), serving.began.elapsed());
                 let state = if serving.mirrored.borrow().writable { State::Serving } else { State::Healing };
                 let reason = serving.obstacle_outside().map(|why| format!("it serves only reads: {why}"));
-                (state, reason, None, Some(Served { head, whole_mirrors, stats, oldest_pending, age }))
+                (state, reason, None, Some(Served { head, whole_mirrors, stats, age }))
             }
             Phase::Booting { why, .. } => (State::Booting, Some(why), None, None),
             Phase::Healing { why, mismatch } => (State::Healing, Some(why), Some(mismatch), None),
@@ -121,6 +121,6 @@ impl Tenant {
             Phase::Fenced(why) => (State::Fenced, Some(why), None, None),
             Phase::Elsewhere | Phase::Stopped => return None,
         };
-        Some(Report { name: self.name().clone(), state, reason, mismatch, served })
+        Some(Report { name: self.name().clone(), state, reason, mismatch, served, stalled_for })
     }
 }

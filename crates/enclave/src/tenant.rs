@@ -36,6 +36,7 @@ impl Tenant {
                 wanted: Notify::new(),
                 sessions: Arc::new(Semaphore::new(env.limits.sessions_per_tenant)),
                 disk_jobs: Arc::new(Semaphore::new(env.limits.disk_jobs_per_tenant)),
+                stall: Default::default(),
             }),
             orders,
         );

@@ -139,7 +139,7 @@ pub struct ServedReport {
 }
 
 impl From<Report> for TenantReport {
-    fn from(Report { name, state, reason, mismatch, served }: Report) -> Self {
+    fn from(Report { name, state, reason, mismatch, served, .. }: Report) -> Self {
         let served = served.map(|served| ServedReport {
             tenant: served.head.tenant(),
             generation: served.head.generation().number,

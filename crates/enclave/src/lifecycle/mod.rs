@@ -160,6 +160,7 @@ impl Lifecycle {
             serving.shipper.level().await;
         }
         serving.shipper.close();
+        self.entry.stall.note_end(serving);
         self.damaged |= serving.is_damaged.load(Relaxed);
         if running.began.elapsed() >= SOUND_GENERATION {
             self.backoff = FIRST_BACKOFF;
