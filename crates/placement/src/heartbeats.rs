@@ -93,7 +93,8 @@ impl Placer {
                     | ErrorKind::BrokenPipe
                     | ErrorKind::UnexpectedEof
             );
-            if is_refusal && self.liveness.lock().refused(&port, Instant::now()) {
+            tracing::debug!(host = %port.host, %error, took = ?began.elapsed(), "a neighbour is not heard");
+            if is_refusal && self.liveness.lock().refused(&port, began, Instant::now()) {
                 self.news.notify_one();
             }
             let pause = (failing_since.elapsed() / 8).clamp(REDIAL.0, REDIAL.1);

@@ -151,11 +151,12 @@ impl Liveness {
         }
     }
 
-    /// A dial was turned away. Returns whether that is news.
-    pub fn refused(&mut self, by: &Endpoint, now: Instant) -> bool {
+    /// A dial that `began` then was turned away. Returns whether that is news.
+    pub fn refused(&mut self, by: &Endpoint, began: Instant, now: Instant) -> bool {
         let at = self.clock(now);
         let Some(neighbour) = self.neighbours.get_mut(by) else { return false };
-        neighbour.last_refusal = at;
+        // The refusal may have been long on its way, and the port have opened since.
+        neighbour.last_refusal = at.saturating_sub(now - began);
         *neighbour.closed_since.get_or_insert(at) == at
     }
 
@@ -270,6 +271,15 @@ pub(crate) mod tests {
         fn is_silent(&self) -> bool {
             matches!(self.0.opinion(&endpoint(0), self.1), Opinion::Silent(_))
         }
+    }
+
+    #[test]
+    fn a_refusal_that_arrives_late_says_nothing_of_the_time_between() {
+        let Watcher(mut liveness, start) = Watcher::new(1);
+        let at = |millis| start + Duration::from_millis(millis);
+        liveness.refused(&endpoint(0), at(0), at(5));
+        liveness.refused(&endpoint(0), at(10), at(95));
+        assert_eq!(liveness.refused_for(&endpoint(0)), Duration::from_millis(5));
     }
 
     #[test]

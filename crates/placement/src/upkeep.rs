@@ -322,7 +322,9 @@ impl Placer {
             edit(descriptor)
         };
         // With no mirror to answer them, the writes under way would hold a drain up for seconds.
-        let amended = if self.sorely_missed(seen.descriptor()).is_some() {
+        let mirrored = self.enclave.known(&busy.name).and_then(|tenant| tenant.mirrored());
+        let takes_no_writes = mirrored.is_some_and(|progress| !progress.borrow().writable);
+        let amended = if takes_no_writes || self.sorely_missed(seen.descriptor()).is_some() {
             self.enclave.claim(&busy.name, None, edit).await
         } else {
             self.enclave.amend(&busy.name, FenceKind::Boot, edit).await

@@ -24,6 +24,22 @@ def test_reads_of_other_keys_go_on_when_the_last_mirror_dies_under_a_writer(labs
     assert not reads.seen().errors
 
 
+@pytest.mark.bug("B136")
+def test_a_second_lost_mirror_is_replaced_without_waiting_out_a_write(labs: Labs) -> None:
+    lab = labs.start(hosts=6)
+    tenant = lab.tenants[0]
+    writes = lab.probe(tenant, "INCR", "n")
+    time.sleep(12)
+    first, second = (host for host in lab.others(tenant) if lab.held(host, tenant))
+    lab.kill(first)
+    time.sleep(6)
+    lab.kill(second)
+    writes.restart()
+    time.sleep(10)
+    # A write is given up after 5 s.
+    assert writes.seen().longest_gap < 4.5
+
+
 @pytest.mark.bug("B75", open=True)
 def test_a_key_that_expires_with_no_mirror_fails_no_read(labs: Labs) -> None:
     lab = labs.start(rtt="30ms")
