@@ -15,7 +15,7 @@ async function deposit(id, amount) {
   for (;;) {
     const [old, isPaid] = await client.mget("account", `paid:${id}`);
     const [, balance, lastId] = (old ?? "0").match(/^(\S+) ?(.*)$/s);
-    if (isPaid || lastId === id) return Number(balance);
+    if (isPaid || lastId === String(id)) return Number(balance);
     if (lastId) await client.set(`paid:${lastId}`, 1);
     const next = Number(balance) + amount;
     const condition = old === null ? ["NX"] : ["IFEQ", old];

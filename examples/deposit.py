@@ -18,12 +18,12 @@ client: Any = redis.Redis(
 )
 
 
-def deposit(deposit_id: str, amount: int) -> int:
+def deposit(deposit_id: str | int, amount: int) -> int:
     """The account holds the balance and the last deposit's id. Each earlier id has a key of its own."""
     while True:
         old, is_paid = client.mget("account", f"paid:{deposit_id}")
         balance, _, last_id = (old or "0").partition(" ")
-        if is_paid or last_id == deposit_id:
+        if is_paid or last_id == str(deposit_id):
             return int(balance)
         if last_id:
             client.set(f"paid:{last_id}", 1)

@@ -107,6 +107,17 @@ def test_a_deposit_counts_once(fleet: Fleet, tenant: Tenant, lossy_port: int, la
         )
 
 
+@pytest.mark.bug("B135")
+@pytest.mark.parametrize("language", ["python", pytest.param("js", marks=pytest.mark.needs("npm"))])
+def test_a_deposit_whose_id_is_a_number_counts_once(fleet: Fleet, tenant: Tenant, language: str) -> None:
+    source = (ROOT / SOURCES[language]).read_text()
+    program, count = re.subn(r"(?<=deposit\()(sys.argv\[1]|process.argv\[2]), .*?]\)", "1042, 100", source)
+    assert count == 1
+    command = [COMMANDS[language][0], "-c" if language == "python" else "-e", program]
+    env = environment(fleet, tenant, fleet.port(tenant))
+    assert [int(subprocess.check_output(command, env=env)) for _ in range(2)] == [100, 100]
+
+
 @pytest.mark.parametrize(("options", "times"), [({}, b"2"), ({"retry": Retry(NoBackoff(), 0)}, b"1")])
 def test_redis_py_resends_unless_told_not_to(
     fleet: Fleet, tenant: Tenant, lossy_port: int, options: dict[str, Any], times: bytes
