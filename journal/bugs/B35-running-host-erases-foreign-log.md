@@ -32,5 +32,9 @@ The host's log has version 2. Each node reads its label four times a second; not
 
 The first version ran the whole check four times a second, which on an unlabelled disk verifies every saved head each time.
 
-One gap is left. If another fleet's files are copied into the folder of a running host, it can write its own `heads` over theirs before it has exited.
-Their log and copies stay whole.
+The first `is_own` took whatever came before `.log` for a mark, so a copy that an operator named `host-1.old.log` was skipped. The model that read the fix found that.
+Only 16 hex digits count now.
+
+One gap is left, which that model showed too. If another fleet's files are moved into the folder of a running node, it has a quarter of a second before it exits. A host
+can add files and replace `heads` meanwhile, and a replica can write into a file of the same name. No write was lost in those runs. Closing the gap would take a look at
+the label before every write.

@@ -118,7 +118,7 @@ def started(folder: Path, now: int | None) -> Iterator[list[subprocess.Popen[byt
     cluster = json.loads((folder / "cluster.json").read_text())
     with ExitStack() as stack:
         fcntl.flock(
-            stack.enter_context(open(Path(tempfile.gettempdir()) / "keelbox-upgrade.lock", "w")),
+            stack.enter_context(open("/tmp/keelbox-upgrade.lock", "w")),
             fcntl.LOCK_EX,
         )
         log, nodes = stack.enter_context((folder / "nodes.log").open("wb")), []

@@ -48,7 +48,9 @@ def flip_a_bit(disk: Disk, file: Path) -> None:
 
 @pytest.fixture(params=MKFS)
 def disk(request: pytest.FixtureRequest, tmp_path: Path) -> Iterator[Disk]:
-    made = Disk(request.param, DISK_BYTES // MIB, image=tmp_path / "image")
+    # The smallest blocks that it can have.
+    options = ["-b", "1024"] if request.param == "ext4" else []
+    made = Disk(request.param, DISK_BYTES // MIB, *options, image=tmp_path / "image")
     made.install(tmp_path / "mount")
     yield made
     made.unmount()

@@ -112,7 +112,8 @@ def test_a_damaged_length_does_not_hold_up_the_start(labs: Labs) -> None:
 
 
 @pytest.mark.bug("B122")
-def test_a_log_file_that_is_copied_in_slowly_ends_a_refusal(labs: Labs) -> None:
+@pytest.mark.parametrize("name", ["copied", "host-1.old.log", "a.0123456789abcdef-copy.log"])
+def test_a_log_file_that_is_copied_in_slowly_ends_a_refusal(labs: Labs, name: str) -> None:
     lab = labs.start(hosts=1)
     tenant, disk = lab.tenants[0], lab.disk(HOST)
     values = kill_with_writes_in_the_log(lab)
@@ -121,8 +122,35 @@ def test_a_log_file_that_is_copied_in_slowly_ends_a_refusal(labs: Labs) -> None:
     lab.start(HOST)
     eventually("it is refused", lambda: "REFUSED" in str(lab.ask(tenant, "GET", "k0")))
     (disk / "log").mkdir(exist_ok=True)
-    with (disk / "log/copied").open("wb", buffering=0) as copy:
+    with (disk / "log" / name).open("wb", buffering=0) as copy:
         copy.write(saved[:100])
         time.sleep(8)
         copy.write(saved[100:])
     assert lab.insist(tenant, "MGET", *KEYS) == values
+
+
+@pytest.mark.bug("B133", open=True)
+def test_unlabelled_disks_that_were_swapped_can_go_back(labs: Labs) -> None:
+    lab = labs.start(hosts=4, tenants=12)
+    for tenant in lab.tenants:
+        lab.insist(tenant, "SET", "k", tenant.name)
+    time.sleep(3)
+    lab.kill(*lab.nodes)
+    swapped = ["host-0", "host-3"]
+    one, other = map(lab.disk, swapped)
+
+    def swap() -> None:
+        aside = one.rename(one.with_suffix(".aside"))
+        other.rename(one)
+        aside.rename(other)
+
+    for disk in one, other:
+        (disk / "label").unlink()
+    swap()
+    lab.start(*lab.nodes)
+    time.sleep(30)
+    lab.stop(*swapped)
+    swap()
+    lab.start(*swapped)
+    time.sleep(8)
+    assert all(map(lab.is_running, swapped))

@@ -17,5 +17,7 @@ pub(super) fn fresh(machine: &Machine, run: RunId, keys: &FleetKey) -> String {
 /// Whether a name is of this fleet, if it names one.
 pub(super) fn is_own(name: &str, keys: &FleetKey) -> Option<bool> {
     let (_, fleet) = name.strip_suffix(".log")?.rsplit_once('.')?;
-    Some(fleet == keys.mark())
+    // An operator may give a copy any name.
+    let (own, is_hex) = (keys.mark(), fleet.bytes().all(|digit| digit.is_ascii_hexdigit()));
+    (fleet.len() == own.len() && is_hex).then(|| fleet == own)
 }
