@@ -65,6 +65,8 @@ For the edges, two other ways were weighed and not built. `FUSE_NOTIFY_RETRIEVE`
 
 ## What it still gets wrong
 
+This is as of 0.4.0. [B27](bugs/B27-direct-read-into-a-mapping.md) and [B28](bugs/B28-shown-and-not-stored.md) say what has changed since.
+
 - **A kill can fail another process's call.** The next section says why. The stored time can then also be a little older than the one that was shown.
 - **`O_DIRECT` into a mapping loses bytes if that file is truncated or punched meanwhile.** Under truncations each millisecond, 0 to 908 KiB of 16 MiB never showed. The kernel pins the pages before it calls us, and a truncation drops
   them all after our answer, pinned or not. We cannot make such a read buffered, and refusing `O_DIRECT` would stop databases that never map.

@@ -36,3 +36,6 @@ A write past the end of a file takes a round trip to the sandbox's first process
 
 The queue alone was the first plan. Answering early pieces at once and applying them later was dropped: they look just like a write that has
 returned, which a later one must not overtake.
+
+The first version asked the kernel one question at a time. A later piece's question then waited for an earlier piece, which waited to ask its own, so
+large sparse writes stalled for 5 s. The model that read the fix found that. Each question now has a thread of its own.

@@ -29,4 +29,8 @@ A run ends only when its peers have acknowledged everything. A server that is st
 
 ## What failed
 
-Nothing.
+The model that read the first version found these faults, which are mended and tested.
+
+- Linux gave up a closed socket's unsent bytes after 330 s of an outage, which passed for the program's own reset. The sandbox's `tcp_orphan_retries` now keeps them.
+- A caller that had only closed for writing was told of a refusal, and yet the run gave 125.
+- The table of connections could not be opened under `hidepid`, or with no descriptor left. It is now opened at the start, in the sandbox's own `/proc`.

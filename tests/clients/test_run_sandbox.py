@@ -276,19 +276,20 @@ def test_an_ordinary_user_gets_a_volume_of_its_own(runner: Runner) -> None:
         # Most systems let anyone open /dev/fuse. This one need not, so the test makes its own node.
         os.mkdir(f"{folder}/dev")
         node = f"mount -t tmpfs none {folder}/dev; mknod -m 666 {folder}/dev/fuse c 10 229"
+        hide = "mount -t proc -o hidepid=invisible proc /proc"
         wrapper = [
             "unshare",
             "--mount",
             "sh",
             "-ec",
-            f'{node}; mount --bind {folder}/dev/fuse /dev/fuse; exec "$@"',
+            f'{node}; mount --bind {folder}/dev/fuse /dev/fuse; {hide}; exec "$@"',
             "sh",
         ]
         wrapper += ["setpriv", "--reuid=1234", "--regid=1234", "--clear-groups"]
         script = "echo x >> file; touch /tmp/own; stat -c '%u %s' file; grep CapEff /proc/self/status"
         argv = [
             {str(KEELBOX): keelbox, runner.fleet.ca: ca}.get(word, word)
-            for word in runner.argv(shell(script))
+            for word in runner.argv(shell(script), "--connect=9000=127.0.0.1:9")
         ]
         for size in ["2", "4"]:
             said = subprocess.check_output([*wrapper, *argv], env=runner.environment, text=True).split()

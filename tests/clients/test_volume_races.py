@@ -46,18 +46,6 @@ for at in range(0, 16 << 20, 1 << 20):
     assert runner.output(python("print(open('target', 'rb').read().count(b'x'))")) == f"{16 << 20}\n"
 
 
-def test_a_direct_read_into_a_mapping_ends_while_that_file_is_truncated(runner: Runner) -> None:
-    source = """
-MIB = 1 << 20
-make('source', b'x' * 16 * MIB)
-source, target = os.open('source', os.O_RDONLY | os.O_DIRECT), make('target', bytes(16 * MIB))
-view = memoryview(mmap.mmap(target, 0))
-forever(lambda: [os.ftruncate(target, 17 * MIB), os.ftruncate(target, 16 * MIB), time.sleep(0.001)])
-print(sum(os.preadv(source, [view[at:at + MIB]], at) for at in [*range(0, 16 * MIB, MIB)] * 3) // MIB)
-"""
-    assert runner.output(program(source)) == "48\n"
-
-
 @pytest.mark.parametrize("seen_after", ["each punch", "a close"])
 def test_a_store_into_a_punch_is_kept_only_if_it_shows(runner: Runner, seen_after: str) -> None:
     source = f"""

@@ -71,7 +71,7 @@ async fn fill(volume: &Volume) -> Result<(), Errno> {
     for (number, offset, bytes) in
         [(file, 0, &[7; 4200][..]), (file, 3, b"patch"), (file, FAR, b"end"), (orphan, 0, b"x")]
     {
-        volume.call(|tree| tree.write(number, offset, &Bytes::copy_from_slice(bytes), false)).await?;
+        volume.call(|tree| tree.write(number, offset, &Bytes::copy_from_slice(bytes))).await?;
         volume.barrier().await.unwrap();
     }
     volume
@@ -251,7 +251,7 @@ fn a_client_that_ignores_the_quota_overdraws_it_by_a_bounded_amount() {
             }
         };
         let used_bytes = session.transact(|txn| txn.used_bytes()).await.unwrap();
-        assert!((WINDOW_BYTES..=QUOTA_BYTES + AMPLE_BYTES + 99).contains(&used_bytes), "{used_bytes}");
+        assert!((WINDOW_BYTES..=QUOTA_BYTES + 2 * WINDOW_BYTES + 99).contains(&used_bytes), "{used_bytes}");
         assert_eq!([last, other.ask(&write(1)).await], [(); 2].map(|()| Reply::Failed(Failure::Quota)));
     });
 }

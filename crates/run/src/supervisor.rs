@@ -65,7 +65,7 @@ pub fn run(args: &Args, Prepared { login, plan, sandbox, ends }: Prepared) -> Re
             published
                 .push((listener.with_context(|| format!("cannot listen on {}", route.address))?, route.port));
         }
-        let Ends { fuse, processes, syncer, dropper, sync_calls, listeners, streams } = ends;
+        let Ends { fuse, processes, tables, syncer, dropper, sync_calls, listeners, streams } = ends;
         let device = Device::new(fuse, processes, dropper).context("cannot mount a volume")?;
         let volume = match Volume::open(login, &args.volume).await {
             Err(why) if !why.is_end_of_session() => return Err(cannot_open(args, why)),
@@ -76,7 +76,7 @@ pub fn run(args: &Args, Prepared { login, plan, sandbox, ends }: Prepared) -> Re
         let _ = sandbox.volume_device().and_then(crate::volume::widen_read_ahead);
 
         let (sandbox, gate) = (Arc::new(sandbox), Gate::new(volume.clone()));
-        let ports = Ports::new(gate.clone(), sandbox.clone());
+        let ports = Ports::new(gate.clone(), sandbox.clone(), tables);
         let (signals, terminal) = (signals()?, Terminal::take(plan.wiring.interactive, &streams)?);
         let streams = gate::insulate(streams)?;
         sandbox.proceed()?;

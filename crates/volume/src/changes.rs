@@ -18,12 +18,13 @@ use crate::{
     layout::{self, EXTENT_BYTES, Kind, VolumeId, key, put},
     protocol::{
         AMPLE_BYTES, Change, Edit, Failure, Fetch, Fetched, MAX_FRAME_BYTES, MAX_ROW_BYTES, Reply, Usage,
+        WINDOW_BYTES,
     },
     transact,
 };
 
 /// For all of a tenant's volumes together.
-const MAX_OVERDRAFT_BYTES: u64 = AMPLE_BYTES;
+const MAX_OVERDRAFT_BYTES: u64 = 2 * WINDOW_BYTES;
 /// More than any one change adds: its frame, and a key for each of its steps.
 const MAX_GROWTH_BYTES: u64 = 2 * MAX_FRAME_BYTES as u64;
 /// A write this large is encrypted and mirrored ahead of its change, side by side with others.

@@ -35,7 +35,7 @@ pub const MAX_PUNCH_BYTES: u64 = 64 << 20;
 /// What a client may have changed that is not anchored yet. It allows 1 GB/s with anchors 90 ms behind.
 pub const WINDOW_BYTES: u64 = 96 << 20;
 /// Room under the quota is reported exactly only below this.
-pub const AMPLE_BYTES: u64 = 2 * WINDOW_BYTES;
+pub const AMPLE_BYTES: u64 = 4 << 30;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Request {

@@ -211,7 +211,7 @@ def test_a_peers_own_reset_leaves_the_status_alone(runner: Runner) -> None:
 
 @pytest.mark.bug("B26")
 def test_bytes_for_a_peer_that_is_not_there_give_125_unless_the_program_was_told(labs: Labs) -> None:
-    lab, route = labs.start(), f"--connect=9000=127.0.0.1:{free_port()}"
+    lab, route = labs.start(rtt="30ms"), f"--connect=9000=127.0.0.1:{free_port()}"
     untold = f"print('ready'); input()\n{SENDER}"
     with direct(lab).start([*python(untold), "10"], route) as run:
         assert read_line(run.stdout) == "ready\n" and run.stdin is not None
@@ -223,12 +223,14 @@ def test_bytes_for_a_peer_that_is_not_there_give_125_unless_the_program_was_told
         assert status == 125 and "cannot connect to 127.0.0.1" in errors
     told = """
 import contextlib, socket
-with contextlib.suppress(ConnectionError), socket.create_connection(('127.0.0.1', 9000)) as peer:
+with contextlib.suppress(OSError), socket.create_connection(('127.0.0.1', 9000)) as peer:
     peer.sendall(b'hello')
+    {}
     peer.recv(1)
     raise SystemExit(1)
 """
-    direct(lab).output(python(told), route)
+    for then in "pass", "peer.shutdown(socket.SHUT_WR)":
+        direct(lab).output(python(told.format(then)), route)
 
 
 @pytest.mark.bug("B100")
@@ -252,3 +254,44 @@ while True:
             time.sleep(0.1)
             run.stdin.write(b"\n")
             assert [take(client) for client in clients] == [1] * 300
+
+
+@pytest.mark.bug("B26")
+def test_a_run_that_has_no_descriptor_left_still_ends_well(runner: Runner) -> None:
+    source = """
+import socket
+server = socket.create_server(('127.0.0.1', 8080), backlog=4096)
+print('ready')
+input()
+open('saved', 'w').write('yes')
+"""
+    port, limit = free_port(), ["prlimit", "--nofile=256:256"]
+    with runner.start(python(source), f"--publish=127.0.0.1:{port}=8080", wrapper=limit) as run:
+        assert read_line(run.stdout) == "ready\n"
+        with ExitStack() as clients:
+            for _ in range(400):
+                clients.enter_context(socket.socket()).connect_ex(("127.0.0.1", port))
+                time.sleep(0.005)
+            assert run.communicate(b"\n", PATIENCE) == (b"", b"") and run.returncode == 0
+    assert runner.output(["cat", "saved"]) == "yes"
+
+
+@pytest.mark.bug("B26")
+def test_bytes_that_wait_in_a_closed_socket_outlast_a_long_stall(runner: Runner) -> None:
+    """Since Linux 6.15 the option makes the kernel give up such a socket in seconds, and not in minutes."""
+    source = """
+import contextlib, socket
+TCP_RTO_MAX_MS, sent = 44, 0
+with socket.create_connection(('127.0.0.1', 9000), timeout=2) as peer, contextlib.suppress(TimeoutError):
+    with contextlib.suppress(OSError):
+        peer.setsockopt(socket.IPPROTO_TCP, TCP_RTO_MAX_MS, 1000)
+    while True:
+        sent += peer.send(bytes(1 << 16))
+print(sent)
+input()
+"""
+    with socket.create_server(("127.0.0.1", 0)) as listener:
+        with runner.start(python(source), f"--connect=9000=127.0.0.1:{listener.getsockname()[1]}") as run:
+            sent = int(read_line(run.stdout))
+            time.sleep(15)
+            assert take(listener.accept()[0]) == sent

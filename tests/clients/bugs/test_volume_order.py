@@ -152,3 +152,23 @@ for _ in range(3000):
     os.unlink('after')
 """
     runner.output(python(source))
+
+
+@pytest.mark.bug("B23")
+def test_writes_that_leave_holes_do_not_wait_for_each_other(labs: Labs) -> None:
+    """A piece that waited in vain would take 5 s."""
+    source = """
+import os, time
+def write(name):
+    file = os.open(name, os.O_CREAT | os.O_RDWR)
+    for turn in range(60):
+        began = time.monotonic()
+        os.pwrite(file, b'x' * (3 << 20), os.fstat(file).st_size + 8192)
+        os.write(1, b'%f ' % (time.monotonic() - began))
+        os.ftruncate(file, 0) if turn % 10 == 9 else time.sleep(0.01)
+child = os.fork()
+write(str(child))
+child and os.wait()
+"""
+    took = [*map(float, direct(labs.start(hosts=1)).output(python(source)).split())]
+    assert len(took) == 120 and max(took) < 4.9

@@ -6,11 +6,30 @@ from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, closing
 
 import pytest
+from disks import Disk
 from lab import Lab, Labs
-from programs import PATIENCE, Runner, python, read_line
+from programs import PATIENCE, Runner, python, read_line, shell
 from raw import Resp
 from run_lab import MIB, children, direct, proxied
 from waiting import eventually, within
+
+
+def connect(lab: Lab, receive_buffer: int = 0) -> Resp:
+    client = lab.connect(lab.tenants[0], receive_buffer=receive_buffer)
+    assert client("KEELBOX.VOLUMES", "1") == "OK"
+    return client
+
+
+def frame(body: bytes) -> bytes:
+    return struct.pack(">I", len(body)) + body
+
+
+def reply(client: Resp) -> bytes:
+    return client.read(struct.unpack(">I", client.read(4))[0])
+
+
+def varint(number: int) -> bytes:
+    return bytes([number]) if number < 128 else bytes([number & 127 | 128]) + varint(number >> 7)
 
 
 @pytest.mark.bug("B59")
@@ -18,18 +37,10 @@ def test_lists_that_nobody_reads_stay_within_the_hosts_memory(labs: Labs) -> Non
     lab = labs.start()
     tenant = lab.tenants[0]
 
-    def connect(receive_buffer: int = 0) -> Resp:
-        client = lab.connect(tenant, receive_buffer=receive_buffer)
-        assert client("KEELBOX.VOLUMES", "1") == "OK"
-        return client
-
-    def frame(body: bytes) -> bytes:
-        return struct.pack(">I", len(body)) + body
-
     def ask(request: bytes) -> bytes:
-        with closing(connect()) as client:
+        with closing(connect(lab)) as client:
             client.send(frame(request))
-            return client.read(struct.unpack(">I", client.read(4))[0])
+            return reply(client)
 
     open_request, list_request = b"\0\x40%064d%b\0", b"\5"
     with ThreadPoolExecutor(16) as pool:
@@ -42,7 +53,7 @@ def test_lists_that_nobody_reads_stay_within_the_hosts_memory(labs: Labs) -> Non
         return lab.resident_mib(tenant.host) - before - charged
 
     with ExitStack() as unread:
-        clients = [unread.enter_context(closing(connect(receive_buffer=4096))) for _ in range(40)]
+        clients = [unread.enter_context(closing(connect(lab, receive_buffer=4096))) for _ in range(40)]
         for client in clients:
             client.send(frame(list_request) * 4000)
         assert not within(15, lambda: uncharged_mib() > 200, pause=0.5)
@@ -82,3 +93,99 @@ def test_an_overdraft_that_has_ended_does_not_count_again(labs: Labs) -> None:
     lab = labs.start()
     assert [write_while_the_quota_is_lowered(lab, name, 80, "1MiB") for name in "abcd"] == [0] * 4
     assert direct(lab).output(["stat", "-c", "%s", *"abcd"]).split() == [str(80 * MIB)] * 4
+
+
+# Prints what each thread's write gave, and then the sizes.
+WRITERS = """
+import errno, os, threading
+from concurrent.futures import ThreadPoolExecutor
+data, together = b'x' * ({mebibytes} << 20), threading.Barrier({threads})
+def save(number):
+    file = os.open(str(number), os.O_CREAT | os.O_RDWR)
+    os.ftruncate(file, {size})
+    together.wait()
+    try:
+        assert {write} == len(data)
+    except OSError as error:
+        assert error.errno == errno.ENOSPC and os.fstat(file).st_size == {size}
+        assert not any(os.pread(file, 9, 0))
+        return 0
+    return 1
+with ThreadPoolExecutor({threads}) as pool:
+    print(sum(pool.map(save, range({threads}))))
+"""
+WRITE, WRITEV = "os.write(file, data)", "os.writev(file, [b'', data])"
+
+
+@pytest.mark.bug("B79")
+@pytest.mark.parametrize(
+    ("write", "size"), [(WRITE, 0), (WRITEV, 0), (WRITE, 1 << 30)], ids=["write", "writev", "into a hole"]
+)
+def test_one_large_write_past_the_quota_is_refused(runner: Runner, write: str, size: int) -> None:
+    set_quota(runner, "300MiB")
+    assert runner.output(python(WRITERS.format(mebibytes=600, threads=1, size=size, write=write))) == "0\n"
+
+
+@pytest.mark.bug("B79")
+@pytest.mark.root
+def test_one_large_write_that_no_disk_can_take_is_refused(labs: Labs) -> None:
+    lab = labs.start(disks={f"host-{number}": Disk("tmpfs", 300) for number in range(3)})
+    with direct(lab).start(python(WRITERS.format(mebibytes=400, threads=1, size=0, write=WRITE))) as run:
+        assert run.communicate(timeout=PATIENCE)[0] == b"0\n" and run.returncode == 0
+
+
+@pytest.mark.bug("B115")
+@pytest.mark.parametrize(("quota", "fit"), [("32MiB", 3), ("95MiB", 9)])
+def test_writers_that_reach_the_quota_together_are_refused(runner: Runner, quota: str, fit: int) -> None:
+    set_quota(runner, quota)
+    assert runner.output(python(WRITERS.format(mebibytes=10, threads=32, size=0, write=WRITE))) == f"{fit}\n"
+
+
+@pytest.mark.bug("B79", open=True)
+@pytest.mark.root
+def test_tenants_that_fill_a_disk_together_are_all_refused(labs: Labs) -> None:
+    source = """
+import errno, os
+file = os.open('fill', os.O_CREAT | os.O_WRONLY)
+print('up')
+input()
+try:
+    while True:
+        os.write(file, b'x' * (256 << 10))
+except OSError as error:
+    assert error.errno == errno.ENOSPC
+os.close(file)
+os.unlink('fill')
+"""
+    lab = labs.start(tenants=16, disks={f"host-{number}": Disk("tmpfs", 300) for number in range(3)})
+    runs = [labs.enter_context(Runner(lab, tenant).start(python(source))) for tenant in lab.tenants]
+    assert [read_line(run.stdout) for run in runs] == ["up\n"] * 16
+    for run in runs:
+        assert run.stdin is not None
+        run.stdin.write(b"\n")
+    within(PATIENCE, lambda: all(run.poll() is not None for run in runs))
+    assert [run.poll() for run in runs] == [0] * 16
+
+
+@pytest.mark.bug("B94", open=True)
+@pytest.mark.timeout(600)
+def test_a_huge_file_can_be_truncated_and_written_at_its_old_end(labs: Labs) -> None:
+    """Its extents are made through the protocol, which is many times quicker than through a mount."""
+    lab, changes, steps = labs.start(hosts=1), 1125, 2048
+    runner, size = direct(lab), changes * steps * 4096
+    inode = int(runner.output(shell(f"truncate -s {size} log; stat -c %i log")))
+    with closing(connect(lab)) as client:
+        open_request, anchored = b"\0\4main" + os.urandom(16), 0
+        client.send(frame(open_request + b"\0"))
+        client.send(frame(open_request + reply(client)[1:]))
+        assert reply(client)[0] == anchored
+        for change in range(changes):
+            offsets = range(change * steps * 4096, (change + 1) * steps * 4096, 4096)
+            edits = b"".join(b"%c\2%b\1x" % (inode, varint(offset)) for offset in offsets)
+            client.send(frame(b"\2" + varint(change + 1) + b"\0" + varint(steps) + edits))
+            assert reply(client)[0] == anchored
+    source = (
+        f"import os; log = os.open('log', os.O_WRONLY); os.ftruncate(log, 0); os.pwrite(log, b'x', {size})"
+    )
+    with runner.start(python(source)) as run:
+        assert run.wait(PATIENCE) == 0

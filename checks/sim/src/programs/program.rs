@@ -149,7 +149,7 @@ async fn call(volume: &Volume, files: &mut Files, rng: &mut SmallRng) -> Result<
             let mut bytes = vec![0; len];
             rng.fill_bytes(&mut bytes);
             let bytes = bytes.into();
-            volume.call(|tree| tree.write(number, offset as u64, &bytes, false)).await?;
+            volume.call(|tree| tree.write(number, offset as u64, &bytes)).await?;
             file.resize(file.len().max(offset + len), 0);
             file[offset..offset + len].copy_from_slice(&bytes);
         }

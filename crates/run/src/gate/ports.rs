@@ -3,7 +3,7 @@
 use super::hold::Gate;
 use super::relay::{Command, Relay, Undelivered, prepare, reset_on_close};
 use super::source::Source;
-use crate::sandbox::Sandbox;
+use crate::sandbox::{Sandbox, Tables};
 use crate::sys;
 use crate::volume::Lost;
 use anyhow::{Context, Result};
@@ -39,9 +39,16 @@ pub struct Ports {
 }
 
 impl Ports {
-    pub fn new(gate: Gate, sandbox: Arc<Sandbox>) -> Self {
+    pub fn new(gate: Gate, sandbox: Arc<Sandbox>, tables: Tables) -> Self {
         let (ending, ended) = (CancellationToken::new(), CancellationToken::new());
-        let command = Command { gate, sandbox, ending, last_connections: OnceLock::new(), ended };
+        let command = Command {
+            gate,
+            sandbox,
+            tables: tables.into(),
+            ending,
+            last_connections: OnceLock::new(),
+            ended,
+        };
         Self { command: Arc::new(command), dropped: Arc::default(), tasks: TaskTracker::new() }
     }
 
@@ -89,8 +96,7 @@ impl Ports {
     pub async fn note_end(&self) -> Result<()> {
         self.command.ending.cancel();
         if !self.tasks.is_empty() {
-            let sandbox = self.command.sandbox.clone();
-            let connections = spawn_blocking(move || sandbox.connections()).await?;
+            let connections = self.command.connections().await;
             let _ = self.command.last_connections.set(connections.context("cannot list its connections")?);
         }
         Ok(())

@@ -6,7 +6,7 @@
 
 use super::hold::{Gate, Held, Output};
 use super::source::Source;
-use crate::sandbox::{Connections, Flow, Sandbox};
+use crate::sandbox::{Connections, Flow, Sandbox, Tables};
 use crate::sys;
 use anyhow::{Result, bail};
 use keelbox_machine::PeerWatch;
@@ -39,12 +39,20 @@ pub struct Undelivered(pub String);
 pub struct Command {
     pub gate: Gate,
     pub sandbox: Arc<Sandbox>,
+    pub tables: Arc<Tables>,
     /// Its main process has ended.
     pub ending: CancellationToken,
     /// As they stood after that, and before its other processes were killed.
     pub last_connections: OnceLock<Connections>,
     /// None of its processes is left.
     pub ended: CancellationToken,
+}
+
+impl Command {
+    pub async fn connections(&self) -> io::Result<Connections> {
+        let tables = self.tables.clone();
+        spawn_blocking(move || tables.read()).await?
+    }
 }
 
 /// Our end of a connection with the command.
@@ -149,10 +157,9 @@ impl Relay {
 
     /// Whether the command will learn of a reset.
     async fn can_be_told(&self) -> bool {
-        let sandbox = self.command.sandbox.clone();
-        let now = spawn_blocking(move || sandbox.connections()).await;
-        let is_open = |flow| matches!(&now, Ok(Ok(now)) if now.is_closed(flow) == Some(false));
-        self.inner.was_reset() || (self.flow.is_some_and(is_open) && !self.command.ending.is_cancelled())
+        let now = self.command.connections().await;
+        let has_owner = |flow| now.is_ok_and(|now| now.has_owner(flow));
+        self.inner.was_reset() || (self.flow.is_some_and(has_owner) && !self.command.ending.is_cancelled())
     }
 
     async fn patiently(&self, outer: &Source, work: impl Future<Output = io::Result<()>>) -> Result<()> {

@@ -67,7 +67,7 @@ fn shortened(mut text: String) -> String {
     text
 }
 
-pub struct Channel(OwnedFd);
+pub struct Channel(pub(super) OwnedFd);
 
 impl Channel {
     pub fn pair() -> io::Result<(Self, Self)> {

@@ -2,12 +2,15 @@
 //!
 //! The gate's own end cannot tell: a close may still wait behind bytes, and a killed process closes in the same way.
 
+use parking_lot::Mutex;
+use rustix::fs::{Mode, OFlags, openat};
+use rustix::io::Errno;
 use rustix::net;
 use std::collections::HashMap;
-use std::io::{self, ErrorKind};
+use std::fs::File;
+use std::io::{self, Read, Seek};
 use std::net::{IpAddr, SocketAddr};
-use std::os::fd::AsFd;
-use std::path::Path;
+use std::os::fd::{AsFd, OwnedFd};
 
 /// The states in which an end has not been closed for writing: `ESTABLISHED`, `SYN_SENT`, `SYN_RECV` and `CLOSE_WAIT`.
 const OPEN_STATES: [&str; 4] = ["01", "02", "03", "08"];
@@ -27,29 +30,54 @@ impl Flow {
     }
 }
 
-pub struct Connections(HashMap<Flow, bool>);
+pub struct Connections(HashMap<Flow, End>);
 
-impl Connections {
-    /// `tables` is the `net` folder, in `/proc`, of a process in the sandbox.
-    pub(super) fn read(tables: &Path) -> io::Result<Self> {
-        let ipv6 = match std::fs::read_to_string(tables.join("tcp6")) {
-            Err(error) if error.kind() == ErrorKind::NotFound => String::new(),
-            read => read?,
-        };
-        let ipv4 = std::fs::read_to_string(tables.join("tcp"))?;
-        Ok(Self(ipv4.lines().chain(ipv6.lines()).filter_map(row).collect()))
+struct End {
+    is_closed: bool,
+    has_owner: bool,
+}
+
+/// They are opened beforehand, since clients may take every descriptor that we have.
+pub struct Tables(Mutex<Vec<File>>);
+
+impl Tables {
+    /// `processes` is the sandbox's `/proc`.
+    pub(super) fn open(processes: &OwnedFd) -> io::Result<Self> {
+        let opened =
+            ["1/net/tcp", "1/net/tcp6"].map(|path| openat(processes, path, OFlags::CLOEXEC, Mode::empty()));
+        // A kernel may have no IPv6.
+        let present = opened.into_iter().filter(|table| !matches!(table, Err(Errno::NOENT)));
+        Ok(Self(Mutex::new(present.map(|table| table.map(File::from)).collect::<Result<_, _>>()?)))
     }
 
-    /// `None` if the command's end had gone, or was yet to come.
-    pub fn is_closed(&self, flow: Flow) -> Option<bool> {
-        self.0.get(&flow).copied()
+    /// It blocks for some milliseconds.
+    pub fn read(&self) -> io::Result<Connections> {
+        let mut rows = String::new();
+        for table in &mut *self.0.lock() {
+            table.rewind()?;
+            table.read_to_string(&mut rows)?;
+        }
+        Ok(Connections(rows.lines().filter_map(row).collect()))
     }
 }
 
-fn row(line: &str) -> Option<(Flow, bool)> {
+impl Connections {
+    /// `None` if the command's end had gone, or was yet to come.
+    pub fn is_closed(&self, flow: Flow) -> Option<bool> {
+        self.0.get(&flow).map(|end| end.is_closed)
+    }
+
+    /// Whether a process still has the command's end, if only to read from it.
+    pub fn has_owner(&self, flow: Flow) -> bool {
+        self.0.get(&flow).is_some_and(|end| end.has_owner)
+    }
+}
+
+/// The state follows the two addresses, and the inode is six fields on.
+fn row(line: &str) -> Option<(Flow, End)> {
     let mut fields = line.split_whitespace().skip(1);
     let flow = Flow { command: address(fields.next()?)?, gate: address(fields.next()?)? };
-    Some((flow, !OPEN_STATES.contains(&fields.next()?)))
+    Some((flow, End { is_closed: !OPEN_STATES.contains(&fields.next()?), has_owner: fields.nth(5)? != "0" }))
 }
 
 /// The address is in hexadecimal words of this machine's byte order.

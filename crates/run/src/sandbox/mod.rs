@@ -21,7 +21,7 @@ pub mod sync_calls;
 pub mod syncer;
 
 pub use channel::{CannotRun, Event};
-pub use connections::{Connections, Flow};
+pub use connections::{Connections, Flow, Tables};
 pub use init::killed_by;
 pub use streams::{Streams, Wiring};
 
@@ -58,6 +58,7 @@ pub struct Ends {
     pub fuse: OwnedFd,
     /// The sandbox's `/proc`.
     pub processes: OwnedFd,
+    pub tables: Tables,
     /// A sync can wait for a punch, and that for its pages to be dropped. So each has its own.
     pub syncer: Syncer,
     pub dropper: Syncer,
@@ -103,13 +104,14 @@ impl Sandbox {
         sandbox.check_command(preview)?;
         let mut next = || sandbox.next_descriptor();
         let (fuse, processes) = (next()?, next()?);
+        let tables = Tables::open(&processes).context("cannot list its connections")?;
         let listeners = plan.listen.iter().map(|_| next()).collect::<Result<_>>()?;
         let streams = Streams::receive(&plan.wiring, &mut next)?;
         let sync_calls = match sandbox.events.receive()? {
             Some((Event::Descriptor, listener)) => SyncCalls(listener.map(Arc::new)),
             other => return Err(failure(other)),
         };
-        Ok((sandbox, Ends { fuse, processes, syncer, dropper, sync_calls, listeners, streams }))
+        Ok((sandbox, Ends { fuse, processes, tables, syncer, dropper, sync_calls, listeners, streams }))
     }
 
     /// Serves the rehearsal, and fails if it shows that the command cannot be started.
@@ -163,11 +165,6 @@ impl Sandbox {
             Some((Event::Descriptor, Some(socket))) => Ok(socket),
             other => Err(failure(other)),
         }
-    }
-
-    /// It blocks for some milliseconds.
-    pub fn connections(&self) -> io::Result<Connections> {
-        Connections::read(format!("/proc/{}/net", self.pid.as_raw_nonzero()).as_ref())
     }
 
     /// If the first process is killed, this is `false` before the kernel kills any other.

@@ -7,10 +7,17 @@ use rustix::net::{self, AddressFamily, SocketFlags, SocketType};
 use std::io;
 use std::net::{Ipv4Addr, SocketAddrV4};
 use std::os::fd::{AsFd, OwnedFd};
+use std::path::Path;
 
 pub fn socket() -> io::Result<OwnedFd> {
     let flags = SocketFlags::CLOEXEC | SocketFlags::NONBLOCK;
     Ok(net::socket_with(AddressFamily::INET, SocketType::STREAM, flags, None)?)
+}
+
+/// Linux gives up a closed socket's unsent bytes after some minutes, and the gate may hold them up for any time. Its count
+/// of tries stops growing far below this.
+pub fn keep_closed_sockets(processes: &Path) -> io::Result<()> {
+    std::fs::write(processes.join("sys/net/ipv4/tcp_orphan_retries"), u8::MAX.to_string())
 }
 
 /// Gives a listener for each of [`Plan::listen`].

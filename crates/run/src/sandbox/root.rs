@@ -1,8 +1,8 @@
 //! The sandbox's root folder.
 
-use super::VOLUME;
 use super::machine::Machine;
 use super::mounts::{self, DEVICES, READ_ONLY, WRITABLE, path_of};
+use super::{VOLUME, network};
 use crate::sys;
 use anyhow::{Context, Result};
 use rustix::mount::{self, MountAttrFlags, MountPropagationFlags, UnmountFlags};
@@ -60,8 +60,10 @@ pub fn build() -> Result<(OwnedFd, Machine)> {
     }
     mount::unmount(inside(VOLUME), UnmountFlags::DETACH)?;
 
-    mounts::create("proc", &[], READ_ONLY, &inside("/proc"))
+    let processes = mounts::create("proc", &[], WRITABLE, &inside("/proc"))
         .context("cannot mount its /proc; a container must not mask parts of its own")?;
+    network::keep_closed_sockets(&inside("/proc")).context("cannot configure its network")?;
+    sys::restrict_mount(processes.root.as_fd(), READ_ONLY, false).context("it needs Linux 6.6 or later")?;
     mounts::bind(Path::new("/sys"), READ_ONLY, &inside("/sys")).context("cannot show /sys")?;
     mount_fuse(&fuse, &inside(VOLUME)).context("this machine refuses a FUSE mount")?;
 

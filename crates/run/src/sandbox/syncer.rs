@@ -9,6 +9,7 @@ use crate::sys;
 use parking_lot::Mutex;
 use rustix::fs::{self, Advice, Mode, OFlags};
 use rustix::io::Errno;
+use rustix::pipe::{self, SpliceFlags};
 use rustix::process::{self, Resource, Rlimit};
 use serde::{Deserialize, Serialize};
 use std::collections::HashMap;
@@ -58,6 +59,11 @@ pub enum Order {
         start: u64,
         end: u64,
     },
+    /// Keeps the page of this byte in the cache, until the order's own channel is closed.
+    Pin {
+        alias: u64,
+        at: u64,
+    },
     /// Reads through the page cache.
     Read {
         alias: u64,
@@ -86,6 +92,24 @@ impl Syncer {
 
     fn answer(&self, order: &Order) -> io::Result<Answer> {
         self.0.send(order, None)?;
+        self.receive()
+    }
+
+    /// Has a thread of its own do the order, so that it holds up no other. Blocks until it is done, and
+    /// gives the order's own channel.
+    pub fn order_apart(&self, order: &Order) -> io::Result<Self> {
+        let (ours, its) = Channel::pair()?;
+        self.0.send(order, Some(its.0.as_fd()))?;
+        drop(its);
+        let ours = Self(ours);
+        ours.receive().map(|_| ours)
+    }
+
+    pub fn try_clone(&self) -> io::Result<Self> {
+        Ok(Self(Channel(self.0.0.try_clone()?)))
+    }
+
+    fn receive(&self) -> io::Result<Answer> {
         match self.0.receive::<Result<Answer, String>>()? {
             Some((done, _)) => done.map_err(io::Error::other),
             None => Err(io::Error::other("the sandbox has been killed")),
@@ -118,9 +142,21 @@ pub type Files = Arc<Mutex<HashMap<u64, Arc<OwnedFd>>>>;
 pub fn obey(channel: &Channel, files: Files) {
     let maximum = process::getrlimit(Resource::Nofile).maximum;
     let _ = process::setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum });
-    let mut keeper = Keeper::new(files);
-    while let Ok(Some((order, _))) = channel.receive() {
-        let _ = channel.send(&keeper.carry_out(order).map_err(|error| error.to_string()), None);
+    let mut keeper = Keeper::new(files.clone());
+    while let Ok(Some((order, own_channel))) = channel.receive() {
+        let Some(own_channel) = own_channel.map(Channel) else {
+            keeper.answer(order, channel);
+            continue;
+        };
+        let files = files.clone();
+        // A failure shows as the end of that channel.
+        let _ = thread::Builder::new().spawn(move || {
+            let mut keeper = Keeper::new(files);
+            keeper.answer(order, &own_channel);
+            if keeper.pin.is_some() {
+                let _ = own_channel.receive::<Order>();
+            }
+        });
     }
 }
 
@@ -129,6 +165,8 @@ pub fn obey(channel: &Channel, files: Files) {
 struct Keeper {
     files: Files,
     capacity: usize,
+    /// A pipe that holds a page.
+    pin: Option<io::PipeReader>,
     next: Option<(mpsc::Sender<Order>, mpsc::Receiver<io::Result<Answer>>)>,
 }
 
@@ -136,7 +174,11 @@ impl Keeper {
     fn new(files: Files) -> Self {
         // The first one leaves the other half to the rest of its process.
         let capacity = process::getrlimit(Resource::Nofile).current.map_or(usize::MAX, |it| it as usize / 2);
-        Self { files, capacity, next: None }
+        Self { files, capacity, pin: None, next: None }
+    }
+
+    fn answer(&mut self, order: Order, channel: &Channel) {
+        let _ = channel.send(&self.carry_out(order).map_err(|error| error.to_string()), None);
     }
 
     fn carry_out(&mut self, order: Order) -> io::Result<Answer> {
@@ -167,6 +209,13 @@ impl Keeper {
                 let Some(file) = opened else { return Ok(None) };
                 sync(|| sys::write_back(file.as_fd(), start, end - start))?;
                 Arc::into_inner(file).map_or(Ok(()), close_later).map(|()| DONE)
+            }
+            Order::Pin { alias, mut at } => {
+                let Some(file) = open(alias, OFlags::RDONLY | OFlags::CLOEXEC)? else { return Ok(None) };
+                let (reader, writer) = io::pipe()?;
+                let spliced = pipe::splice(&file, Some(&mut at), writer, None, 1, SpliceFlags::empty());
+                self.pin = Some(reader);
+                close_later(file).and(spliced.map(|_| DONE).map_err(io::Error::from))
             }
             Order::Read { alias, start, end } => {
                 let Some(file) = open(alias, OFlags::RDONLY | OFlags::CLOEXEC)? else { return Ok(None) };

@@ -82,6 +82,9 @@ impl Volume {
         handles.release(inode, access);
         // The syncer's own handle would keep a deleted file alive.
         let was_last_writer = access.writes() && !handles.is_writable(inode);
+        if was_last_writer {
+            state.store.note_close(inode);
+        }
         if was_last_writer && state.collection.held.contains(&inode) {
             self.shared.wants_round.notify_one();
         }
@@ -149,7 +152,7 @@ impl Volume {
             self.shared.runtime.block_on(self.call(|tree: &mut Tree| {
                 // A write-back that has come meanwhile is as true as what we have read, and may be newer.
                 if tree.mounted.handles.edges.get(id) == Some(&edge) && !shown.is_empty() {
-                    tree.write(edge.inode, edge.range.start, &shown, false)?;
+                    tree.write(edge.inode, edge.range.start, &shown)?;
                 }
                 Ok(())
             }))?;

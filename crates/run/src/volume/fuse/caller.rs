@@ -1,69 +1,136 @@
 //! What the thread that waits for an answer is doing, from `/proc`.
 
-use std::{fs::File, io, os::fd::OwnedFd, thread, time::Duration};
-
-use rustix::{
-    fs::{Mode, OFlags, openat},
-    thread::CapabilitySet,
+use std::{
+    fs::File,
+    io,
+    ops::Range,
+    os::{fd::OwnedFd, unix::fs::FileExt},
+    sync::Arc,
+    thread,
+    time::Duration,
 };
+
+use rustix::fs::{Mode, OFlags, openat};
+use tokio::runtime::Handle;
+
+use crate::sandbox::VOLUME;
 
 /// A thread shows its call only once it has gone to sleep, which it is about to unless it waits for a processor.
 const QUICK_LOOKS: u32 = 16;
 const PAUSE: Duration = Duration::from_millis(1);
+const WORD_BYTES: usize = size_of::<u64>();
 
 #[derive(Debug, PartialEq, Eq)]
 pub enum Doing {
-    /// With the number of bytes, if the call's arguments give it.
-    Writing(Option<usize>),
+    /// Into these addresses.
+    Reading(Vec<Range<u64>>),
+    /// This many bytes.
+    Writing(u64),
     /// From one file to another, so it may be reading this one.
     Copying,
     SomethingElse,
-    /// The call may do either, or we may not look.
+    /// The call may do anything, or we may not look.
     Unknown,
 }
 
-pub async fn doing(processes: &OwnedFd, thread: u32) -> Doing {
-    let mut line = [0; 256];
-    loop {
-        for _ in 0..QUICK_LOOKS {
-            let file = openat(processes, format!("{thread}/syscall"), OFlags::CLOEXEC, Mode::empty());
-            match file.and_then(|file| rustix::io::read(file, &mut line[..])) {
-                Ok(len) if line[..len].starts_with(b"running") => thread::yield_now(),
-                Ok(len) => return parse(&line[..len]).unwrap_or(Doing::Unknown),
-                Err(_) => return Doing::Unknown,
+/// The sandbox's `/proc`.
+#[derive(Clone)]
+pub struct Callers(pub Arc<OwnedFd>);
+
+impl Callers {
+    pub async fn doing(&self, thread: u32) -> Doing {
+        self.try_doing(thread).await.unwrap_or(Doing::Unknown)
+    }
+
+    /// Where the thread's process can store into files of the volume.
+    pub async fn volume_mappings(&self, thread: u32) -> Option<Vec<Range<u64>>> {
+        let maps = self.read_apart(thread, "maps", |mut file| {
+            let mut maps = Vec::new();
+            io::Read::read_to_end(&mut file, &mut maps).map(|_| maps)
+        });
+        Some(String::from_utf8_lossy(&maps.await?).lines().filter_map(volume_mapping).collect())
+    }
+
+    async fn try_doing(&self, thread: u32) -> Option<Doing> {
+        let (call, [_, address, len]) = self.call(thread).await?;
+        Some(match call {
+            libc::SYS_read | libc::SYS_pread64 => Doing::Reading(Vec::from([buffer(address, len)])),
+            libc::SYS_write | libc::SYS_pwrite64 => Doing::Writing(len),
+            libc::SYS_readv | libc::SYS_preadv | libc::SYS_preadv2 => {
+                Doing::Reading(self.buffers(thread, address, len).await?)
             }
+            libc::SYS_writev | libc::SYS_pwritev | libc::SYS_pwritev2 => {
+                let buffers = self.buffers(thread, address, len).await?;
+                Doing::Writing(buffers.iter().map(|it| it.end - it.start).fold(0, u64::saturating_add))
+            }
+            libc::SYS_sendfile | libc::SYS_splice | libc::SYS_copy_file_range => Doing::Copying,
+            libc::SYS_io_submit => Doing::Unknown,
+            _ => Doing::SomethingElse,
+        })
+    }
+
+    async fn call(&self, thread: u32) -> Option<(i64, [u64; 3])> {
+        let mut line = [0; 256];
+        loop {
+            for _ in 0..QUICK_LOOKS {
+                let len = rustix::io::read(self.open(thread, "syscall").ok()?, &mut line[..]).ok()?;
+                if !line[..len].starts_with(b"running") {
+                    return parse_call(&line[..len]);
+                }
+                thread::yield_now();
+            }
+            tokio::time::sleep(PAUSE).await;
         }
-        tokio::time::sleep(PAUSE).await;
+    }
+
+    /// An array of `iovec` in the thread's memory.
+    async fn buffers(&self, thread: u32, address: u64, count: u64) -> Option<Vec<Range<u64>>> {
+        let mut array = vec![0; 2 * WORD_BYTES * count.min(libc::UIO_MAXIOV as u64) as usize];
+        let read = move |memory: File| memory.read_exact_at(&mut array, address).map(|()| array);
+        let array = self.read_apart(thread, "mem", read).await?;
+        let decode = |&[start, len]: &[_; 2]| buffer(u64::from_ne_bytes(start), u64::from_ne_bytes(len));
+        Some(array.as_chunks().0.as_chunks().0.iter().map(decode).collect())
+    }
+
+    /// For the files that take the lock of the process's memory, whose holder may be waiting for us.
+    async fn read_apart(
+        &self,
+        thread: u32,
+        name: &'static str,
+        read: impl FnOnce(File) -> io::Result<Vec<u8>> + Send + 'static,
+    ) -> Option<Vec<u8>> {
+        let callers = self.clone();
+        Handle::current().spawn_blocking(move || read(callers.open(thread, name)?)).await.ok()?.ok()
+    }
+
+    fn open(&self, thread: u32, name: &str) -> io::Result<File> {
+        Ok(openat(&self.0, format!("{thread}/{name}"), OFlags::CLOEXEC, Mode::empty())?.into())
     }
 }
 
-/// Whether its writes leave set-id bits, or may. The right to that counts only in the machine's own user namespace.
-pub fn keeps_set_id(processes: &OwnedFd, thread: u32) -> bool {
-    let read = |name: &str| {
-        let file = openat(processes, format!("{thread}/{name}"), OFlags::CLOEXEC, Mode::empty()).ok()?;
-        io::read_to_string(File::from(file)).ok()
-    };
-    let keeps = || {
-        let status = read("status")?;
-        let rights = status.lines().find_map(|line| line.strip_prefix("CapEff:"))?;
-        let has_right = u64::from_str_radix(rights.trim(), 16).ok()? & CapabilitySet::FSETID.bits() != 0;
-        Some(has_right && read("uid_map")?.split_whitespace().nth(2)?.parse() == Ok(u32::MAX))
-    };
-    keeps().unwrap_or(true)
+/// The call's number comes first, and then its arguments in hexadecimal. Outside a call, there are only two.
+fn parse_call(line: &[u8]) -> Option<(i64, [u64; 3])> {
+    let mut words = str::from_utf8(line).ok()?.split_whitespace();
+    let call = words.next()?.parse().ok()?;
+    let mut argument = || words.next().map_or(Some(0), |word| hexadecimal(word.strip_prefix("0x")?));
+    Some((call, [argument()?, argument()?, argument()?]))
 }
 
-/// The call's number comes first, and then its arguments in hexadecimal.
-fn parse(line: &[u8]) -> Option<Doing> {
-    let mut words = str::from_utf8(line).ok()?.split(' ');
-    Some(match words.next()?.parse().ok()? {
-        libc::SYS_write | libc::SYS_pwrite64 => {
-            Doing::Writing(Some(usize::from_str_radix(words.nth(2)?.strip_prefix("0x")?, 16).ok()?))
-        }
-        libc::SYS_writev | libc::SYS_pwritev | libc::SYS_pwritev2 => Doing::Writing(None),
-        libc::SYS_sendfile | libc::SYS_splice | libc::SYS_copy_file_range => Doing::Copying,
-        libc::SYS_io_submit => Doing::Unknown,
-        _ => Doing::SomethingElse,
-    })
+/// A line has the addresses, the rights, the offset, the device, the inode and the path.
+fn volume_mapping(line: &str) -> Option<Range<u64>> {
+    let mut fields = line.split_whitespace();
+    let ((start, end), rights, path) = (fields.next()?.split_once('-')?, fields.next()?, fields.nth(3)?);
+    let takes_stores = rights.contains('w') && rights.contains('s');
+    (takes_stores && path.strip_prefix(VOLUME)?.starts_with('/'))
+        .then_some(hexadecimal(start)?..hexadecimal(end)?)
+}
+
+fn buffer(start: u64, len: u64) -> Range<u64> {
+    start..start.saturating_add(len)
+}
+
+fn hexadecimal(digits: &str) -> Option<u64> {
+    u64::from_str_radix(digits, 16).ok()
 }
 
 #[cfg(test)]
@@ -71,11 +138,23 @@ mod tests {
     use super::*;
 
     #[test]
-    fn a_write_is_told_from_a_read() {
-        let doing =
-            |call: i64| parse(format!("{call} 0x3 0x7f00 0x1001 0x0 0x0 0x0 0x7ffd 0x7f1c\n").as_bytes());
-        assert_eq!(doing(libc::SYS_pwrite64), Some(Doing::Writing(Some(4097))));
-        assert_eq!(doing(libc::SYS_writev), Some(Doing::Writing(None)));
-        assert_eq!(doing(libc::SYS_pread64), Some(Doing::SomethingElse));
+    fn a_call_is_read_with_its_arguments() {
+        assert_eq!(
+            parse_call(b"18 0x3 0x7f00 0x1001 0x0 0x0 0x0 0x7ffd 0x7f1c\n"),
+            Some((18, [3, 0x7f00, 4097]))
+        );
+        assert_eq!(parse_call(b"-1 0x7ffd 0x7f1c\n").map(|(call, _)| call), Some(-1));
+    }
+
+    #[test]
+    fn only_a_shared_and_writable_mapping_of_the_volume_counts() {
+        let mapping =
+            |rights, path| volume_mapping(&format!("1000-3000 {rights} 00000000 00:2f 2    {path}"));
+        assert_eq!(mapping("rw-s", "/volume/a file (deleted)"), Some(0x1000..0x3000));
+        for (rights, path) in
+            [("rw-p", "/volume/f"), ("r--s", "/volume/f"), ("rw-s", "/volumes/f"), ("rw-s", "")]
+        {
+            assert_eq!(mapping(rights, path), None);
+        }
     }
 }

@@ -20,7 +20,7 @@ use rustix::{fs, io::Errno};
 use super::{
     FOREVER, GENERATION, Mount, Reply, access, back_door,
     convert::{self, attributes, bytes, entry_kind, new_inode},
-    give_attributes, give_entry, handle, reference, room, set_id, show,
+    give_attributes, give_entry, handle, reference, room, show,
 };
 use crate::volume::tree::{
     Access, Allocate, BLOCK_BYTES, MAX_NAME_BYTES, NewInode, Tree,
@@ -63,7 +63,6 @@ impl Filesystem for Mount {
             let shown = async {
                 if let Some(handle) = handle {
                     served.admit_caller(thread, inode.0, access(handle)).await?;
-                    served.drop_set_id(thread, inode.0, access(handle)).await?;
                 }
                 served.volume.call(|tree| tree.inode(inode.0).map(|it| show(tree, inode.0, &it))).await
             };
@@ -77,12 +76,18 @@ impl Filesystem for Mount {
         inode: INodeNo,
         new: SetAttr,
         _: Option<FileHandle>,
-        drops_set_id: bool,
+        _: bool,
         reply: ReplyAttr,
     ) {
-        let set = convert::set_inode(&new, drops_set_id);
+        let set = convert::set_inode(&new);
         let change = move |tree: &mut Tree| tree.set_inode(inode.0, set).map(|it| show(tree, inode.0, &it));
-        self.call(reply, change, give_attributes);
+        self.start(|served| async move {
+            // A new size makes the kernel drop all the file's pages.
+            if set.size.is_some() {
+                served.settle_edges(inode.0).await;
+            }
+            reply.give(served.volume.call(change).await, give_attributes);
+        });
     }
 
     fn readlink(&self, _: &Request, inode: INodeNo, reply: ReplyData) {
@@ -200,8 +205,7 @@ impl Filesystem for Mount {
         let open = move |tree: &mut Tree| {
             let written = access.writes().then(|| tree.inode(inode.0)).transpose()?;
             tree.mounted.handles.open(inode.0, access);
-            Ok(room::must_ask(tree, inode.0)
-                || written.is_some_and(|it| it.size == 0 || set_id::must_ask(tree, inode.0, &it)))
+            Ok(room::must_ask(tree, inode.0) || written.is_some_and(|it| it.size == 0))
         };
         self.start(|served| async move {
             reply.give(served.volume.call(open).await, |reply, must_expire| {
@@ -248,18 +252,25 @@ impl Filesystem for Mount {
 
     fn read(
         &self,
-        _: &Request,
+        request: &Request,
         inode: INodeNo,
         _: FileHandle,
         offset: u64,
         len: u32,
         _: OpenFlags,
-        _: Option<LockOwner>,
+        owner: Option<LockOwner>,
         reply: ReplyData,
     ) {
+        // A read for the page cache has no owner.
+        let (thread, is_direct) = (request.pid(), owner.is_some());
         self.start(|served| async move {
-            let read = served.volume.call(|tree| tree.read_pages(inode.0, offset, len as usize)).await;
-            reply.give(read, |reply, (parts, is_first_hole)| {
+            let read = async {
+                if is_direct {
+                    served.admit_direct_read(thread).await?;
+                }
+                served.volume.call(|tree| tree.read_pages(inode.0, offset, len as usize)).await
+            };
+            reply.give(read.await, |reply, (parts, is_first_hole)| {
                 if is_first_hole {
                     served.expire_attributes(inode.0);
                 }
@@ -275,15 +286,14 @@ impl Filesystem for Mount {
         _: FileHandle,
         offset: u64,
         data: &[u8],
-        flags: WriteFlags,
+        _: WriteFlags,
         _: OpenFlags,
         _: Option<LockOwner>,
         reply: ReplyWrite,
     ) {
         let (len, data) = (data.len() as u32, Bytes::copy_from_slice(data));
-        let drops_set_id = flags.contains(WriteFlags::FUSE_WRITE_KILL_SUIDGID);
         self.start(|served| async move {
-            let written = served.write_pages(inode.0, offset, data, drops_set_id).await;
+            let written = served.write_pages(inode.0, offset, data).await;
             reply.give(written, |reply, ()| reply.written(len));
         });
     }

@@ -15,24 +15,20 @@ use crate::volume::tree::{
     format::{Entry, Inode, Time},
 };
 
-pub fn set_inode(new: &SetAttr, drops_set_id: bool) -> SetInode {
+pub fn set_inode(new: &SetAttr) -> SetInode {
     let time = |time| match time {
         TimeOrNow::SpecificTime(time) => Some(from_system_time(time)),
         TimeOrNow::Now => None,
     };
-    let set = SetInode {
+    SetInode {
         permissions: new.mode.map(|mode| mode.bits().into()),
         uid: new.uid,
         gid: new.gid,
         size: new.size,
         accessed: new.atime.map(time),
         modified: new.mtime.map(time),
-        changed: None,
-        drops_set_id,
-    };
-    // With no change at all, the kernel asks for it before a write or an `fallocate`.
-    let drops_set_id = drops_set_id || set == SetInode::default();
-    SetInode { changed: new.ctime.map(from_system_time), drops_set_id, ..set }
+        changed: new.ctime.map(from_system_time),
+    }
 }
 
 pub fn bytes(name: &OsStr) -> Bytes {

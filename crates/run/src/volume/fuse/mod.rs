@@ -15,10 +15,10 @@ mod back_door;
 mod caller;
 mod calls;
 pub(super) mod convert;
+mod direct;
 mod pages;
 mod probe;
 mod room;
-mod set_id;
 mod spin;
 mod tail;
 
@@ -44,7 +44,7 @@ use rustix::{fs, io::Errno};
 use tokio::sync::{Notify, watch};
 
 pub use self::probe::serve_probe;
-use self::{convert::bytes, spin::Spinner};
+use self::{caller::Callers, convert::bytes, spin::Spinner};
 use super::{
     Lost, Volume,
     store::Stop,
@@ -80,12 +80,14 @@ impl Device {
 
     /// One thread takes all calls. None makes it wait, and the kernel would rather wake a second than use one that spins.
     pub(super) fn serve(self, volume: Volume) -> io::Result<()> {
+        let flusher = Arc::new(self.dropper.try_clone()?);
         let served = self.served.get_or_init(|| {
             Arc::new(Served {
                 volume,
                 kernel: self.session.notifier(),
-                processes: self.processes,
+                callers: Callers(self.processes.into()),
                 dropper: Arc::new(self.dropper.into()),
+                flusher,
                 markers: watch::Sender::default(),
                 page_writes: Default::default(),
                 pages_taken: Notify::new(),
@@ -117,12 +119,13 @@ fn agree_on_features(config: &mut KernelConfig) -> io::Result<()> {
     }
     // With it, our answer to a direct read locks the reader's pages, and one can be locked until we take its write-back.
     config.remove_capabilities(InitFlags::FUSE_ASYNC_DIO);
+    // With these, the write that takes a set-id bit away goes past the write-back. A kill then takes the call away while
+    // the pages keep its bytes. So the kernel drops privileges itself, and asks for capabilities before every write.
+    config.remove_capabilities(InitFlags::FUSE_HANDLE_KILLPRIV | InitFlags::FUSE_HANDLE_KILLPRIV_V2);
     let wanted = InitFlags::FUSE_PARALLEL_DIROPS
-            | InitFlags::FUSE_DO_READDIRPLUS
-            | InitFlags::FUSE_READDIRPLUS_AUTO
-            | InitFlags::FUSE_CACHE_SYMLINKS
-            // Or the kernel asks for the file's capabilities before every write.
-            | InitFlags::FUSE_HANDLE_KILLPRIV_V2;
+        | InitFlags::FUSE_DO_READDIRPLUS
+        | InitFlags::FUSE_READDIRPLUS_AUTO
+        | InitFlags::FUSE_CACHE_SYMLINKS;
     let is_set = config.add_capabilities(wanted & config.capabilities()).is_ok()
         && config.set_max_write(MAX_RUN_BYTES as u32).is_ok()
         && config.set_max_background(BACKGROUND_CALLS).is_ok();
@@ -138,8 +141,10 @@ struct Mount {
 struct Served {
     volume: Volume,
     kernel: Notifier,
-    processes: OwnedFd,
+    callers: Callers,
     dropper: Arc<tokio::sync::Mutex<Syncer>>,
+    /// The same channel, for orders that need no turn.
+    flusher: Arc<Syncer>,
     /// Counts the closings of the back door's folder.
     markers: watch::Sender<u64>,
     /// Each write of pages takes its turn as it arrives. It is fair, so they keep their order however long one waits.
@@ -300,8 +305,7 @@ fn show(tree: &Tree, number: u64, inode: &Inode) -> Shown {
     if attributes.blocks == 0 && (may_be_growing || handles.may_hide_stores(number)) {
         attributes.blocks = u64::from(attributes.blksize / 512);
     }
-    let must_ask = room::must_ask(tree, number) || set_id::must_ask(tree, number, inode);
-    Shown { attributes, lasts: if must_ask { Duration::ZERO } else { FOREVER } }
+    Shown { attributes, lasts: if room::must_ask(tree, number) { Duration::ZERO } else { FOREVER } }
 }
 
 /// A handle says only what it was opened for.

@@ -4,11 +4,12 @@
 //! that was written back in between would bring the old bytes back. So we have the pages dropped before we answer, and
 //! until then leave the punched range out of whatever is written back.
 
-use std::ops::Range;
+use std::{ops::Range, time::Duration};
 
 use bytes::Bytes;
 use fuser::RequestId;
 use rustix::io::Errno;
+use tokio::time::timeout;
 
 use super::{Served, room};
 use crate::{
@@ -19,19 +20,17 @@ use crate::{
     },
 };
 
+/// After a punch that has failed, the pin can queue behind a drop of pages that waits for this very write-back.
+const PIN_PATIENCE: Duration = Duration::from_secs(1);
+
 impl Served {
     /// The pages may have been read already, so the run ends if they cannot be kept.
-    pub(super) async fn write_pages(
-        &self,
-        inode: u64,
-        offset: u64,
-        data: Bytes,
-        drops_set_id: bool,
-    ) -> Result<(), Errno> {
-        let _turn = self.turn_at(inode, offset).await?;
+    pub(super) async fn write_pages(&self, inode: u64, offset: u64, data: Bytes) -> Result<(), Errno> {
+        let turn = self.turn_at(inode, offset).await?;
+        self.volume.shared.state.lock().store.note_arrival(inode, data.len());
         let write = |tree: &mut Tree| {
-            let looks_new = tree.write(inode, offset, &data, drops_set_id)?;
-            Ok(looks_new || room::must_ask(tree, inode))
+            let has_more_blocks = tree.write(inode, offset, &data)?;
+            Ok(has_more_blocks || room::must_ask(tree, inode))
         };
         let must_expire = self.volume.call(write).await.inspect_err(|&errno| {
             let why = match errno {
@@ -45,13 +44,34 @@ impl Served {
         if must_expire {
             self.expire_attributes(inode);
         }
+        drop(turn);
+        self.pin_edges(inode).await;
         Ok(())
+    }
+
+    /// Call it before a write-back is answered, while the kernel cannot drop its pages.
+    async fn pin_edges(&self, inode: u64) {
+        let shared = &self.volume.shared;
+        let loose = {
+            let handles = &shared.state.lock().mounted.handles;
+            // Only a store can get into a punch, and is left out until we have answered.
+            let may_differ = handles.is_mappable(inode) && handles.punched(inode).is_none();
+            if may_differ { handles.edges.loose(inode) } else { Vec::new() }
+        };
+        for (id, at) in loose {
+            let (flusher, alias) = (self.flusher.clone(), shared.state.lock().mounted.handles.alias(inode));
+            let order = shared.runtime.spawn_blocking(move || flusher.order_apart(&Order::Pin { alias, at }));
+            if let Ok(Ok(Ok(pin))) = timeout(PIN_PATIENCE, order).await {
+                shared.state.lock().mounted.handles.edges.pin(id, pin);
+            }
+        }
     }
 
     pub(super) async fn allocate(&self, id: RequestId, inode: u64, mut job: Allocate) -> Result<(), Errno> {
         self.allocations.lock().insert(id);
         if job.punches {
-            self.begin_punch(inode, &job.range).await;
+            self.settle_edges(inode).await;
+            self.volume.shared.state.lock().mounted.handles.edges.note_punch(inode, &job.range);
         }
         let ended = loop {
             match self.volume.call(|tree| tree.allocate(inode, &mut job)).await {
@@ -75,8 +95,8 @@ impl Served {
         ended
     }
 
-    /// The file's last punch has ended, and this one may drop the pages that show how.
-    async fn begin_punch(&self, inode: u64, range: &Range<u64>) {
+    /// Call it when the file's last punch has ended, and the kernel may be about to drop the pages that show how.
+    pub(super) async fn settle_edges(&self, inode: u64) {
         let shared = &self.volume.shared;
         let edges = shared.state.lock().mounted.handles.edges.of(inode);
         if !edges.is_empty() {
@@ -84,7 +104,6 @@ impl Served {
             let settle = move || volume.settle(&dropper, &edges);
             shared.runtime.spawn_blocking(settle).await.expect("it does not panic");
         }
-        shared.state.lock().mounted.handles.edges.note_punch(inode, range);
     }
 
     /// Returns once every page that the kernel had in the range is gone, and any write-back of it has arrived.

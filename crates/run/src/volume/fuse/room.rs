@@ -2,16 +2,14 @@
 //!
 //! The kernel makes sure of a file's attributes before each write, and fails the write if it cannot have them. So while
 //! room is short, the attributes of files that are open for writing do not last. Each write then asks us first, and the
-//! [caller](super::caller) shows how large it is. A write that is not stopped here is kept, if need be on the overdraft.
+//! [caller](super::caller) shows how large it is. Its room is held until its pages arrive.
+//! A write that is not stopped here is kept, if need be on the overdraft.
 
 use std::sync::Arc;
 
 use rustix::io::Errno;
 
-use super::{
-    Served,
-    caller::{Doing, doing},
-};
+use super::{Served, caller::Doing};
 use crate::volume::tree::{Access, BLOCK_BYTES, Tree};
 
 /// Whether each write to this file must ask first.
@@ -25,15 +23,15 @@ impl Served {
         if !access.writes() || !self.volume.call(|tree| Ok(must_ask(tree, inode))).await? {
             return Ok(());
         }
-        let bytes = match doing(&self.processes, thread).await {
-            Doing::Writing(Some(bytes)) => bytes,
-            Doing::Writing(None) | Doing::Copying => BLOCK_BYTES as usize,
-            Doing::Unknown if access == Access::Write => BLOCK_BYTES as usize,
-            Doing::Unknown | Doing::SomethingElse => return Ok(()),
+        let bytes = match self.callers.doing(thread).await {
+            Doing::Writing(bytes) => bytes,
+            Doing::Copying => BLOCK_BYTES,
+            Doing::Unknown if access == Access::Write => BLOCK_BYTES,
+            Doing::Unknown | Doing::Reading(_) | Doing::SomethingElse => return Ok(()),
         };
         // The kernel refuses or shortens a longer one.
-        let bytes = bytes.min(i32::MAX as usize);
-        self.volume.call(|tree| tree.store.admit(bytes)).await
+        let bytes = bytes.min(i32::MAX as u64) as usize;
+        self.volume.call(|tree| tree.store.admit_write(thread, inode, bytes)).await
     }
 
     /// Makes the files that are open already ask, whenever room has become short.

@@ -7,14 +7,10 @@
 use std::{io, ops::Range, time::Duration};
 
 use rustix::io::Errno;
-use tokio::{runtime::Handle, sync::MutexGuard, time::sleep};
-use tokio_util::task::AbortOnDropHandle;
+use tokio::{sync::MutexGuard, task::JoinHandle, time::sleep};
 
 use super::Served;
-use crate::{
-    sandbox::syncer::{Order, Syncer},
-    volume::Lost,
-};
+use crate::sandbox::syncer::Order;
 
 /// The kernel may hold the missing pages back until we have answered for these, so the wait must end.
 const PATIENCE: Duration = Duration::from_millis(250);
@@ -36,10 +32,12 @@ impl Served {
             drop(turn);
             tokio::select! {
                 done = written_back.get_or_insert_with(|| self.write_back(inode, size..page)) => {
-                    if let Err(error) = done.unwrap_or_else(|error| Err(error.into())) {
-                        self.volume.shared.lose(Lost(format!("cannot collect the program's writes: {error}")));
+                    is_hole = matches!(done, Ok(Ok(())));
+                    // Out of descriptors, most likely.
+                    if !is_hole {
+                        sleep(PATIENCE).await;
+                        (written_back, waits) = (None, waits + 1);
                     }
-                    is_hole = true;
                 }
                 () = pages_taken => {}
                 () = sleep(PATIENCE) => waits += 1,
@@ -47,19 +45,15 @@ impl Served {
         }
     }
 
-    /// Ends once the kernel has no page left to write in the range.
-    fn write_back(&self, inode: u64, Range { start, end }: Range<u64>) -> AbortOnDropHandle<io::Result<()>> {
-        let (shared, dropper) = (self.volume.shared.clone(), self.dropper.clone());
-        let order = move |dropper: &Syncer| {
+    /// Ends once the kernel has no page left to write in the range. Those may be pages that wait for another such order.
+    fn write_back(&self, inode: u64, Range { start, end }: Range<u64>) -> JoinHandle<io::Result<()>> {
+        let (shared, flusher) = (self.volume.shared.clone(), self.flusher.clone());
+        self.volume.shared.runtime.spawn_blocking(move || {
             let alias = shared.state.lock().mounted.handles.alias(inode);
             // A file whose alias has lapsed has been closed, which has written it back.
-            let done = dropper.ask(&Order::WriteBack { inode, alias, start, end });
+            let done = flusher.order_apart(&Order::WriteBack { inode, alias, start, end });
             shared.state.lock().mounted.handles.drop_alias(alias);
             done.map(drop)
-        };
-        AbortOnDropHandle::new(tokio::spawn(async move {
-            let dropper = dropper.lock_owned().await;
-            Handle::current().spawn_blocking(move || order(&dropper)).await?
-        }))
+        })
     }
 }

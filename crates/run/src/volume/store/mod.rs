@@ -5,6 +5,7 @@
 
 mod batch;
 mod byte_cache;
+mod promises;
 mod read_ahead;
 mod row_cache;
 mod runs;
@@ -19,6 +20,7 @@ use tokio_util::sync::CancellationToken;
 
 use self::{
     byte_cache::ByteCache,
+    promises::Promises,
     read_ahead::ReadAhead,
     row_cache::{Miss, RowCache},
 };
@@ -26,8 +28,8 @@ use super::client::{Client, Diverged};
 
 /// Rows that one miss brings in. Files that were made together are neighbours, and are often used together.
 const FETCH_ROWS: u16 = 128;
-/// With less room than this, each write asks before it begins. A longer one may have to use the overdraft.
-const SHORT_ROOM_BYTES: u64 = (AMPLE_BYTES - WINDOW_BYTES) * 2 / 3;
+/// With less room than this, each write asks before it begins. Linux cuts every write short at 2 GiB.
+const SHORT_ROOM_BYTES: u64 = AMPLE_BYTES / 4 * 3;
 /// Writes that were admitted side by side, or just before others took the room, may fill this much of holes past it.
 const GRACE_BYTES: usize = MAX_RUN_BYTES;
 
@@ -84,6 +86,7 @@ pub struct Store {
     /// Of all the changes that are not anchored.
     held_bytes: u64,
     growth_bytes: u64,
+    promises: Promises,
     /// Under the quota, after the last anchored change.
     room_bytes: u64,
     /// Since a hole was last filled with room to spare.
@@ -106,6 +109,7 @@ impl Store {
             window_bytes: limits.window_bytes,
             held_bytes: 0,
             growth_bytes: 0,
+            promises: Promises::default(),
             room_bytes: 0,
             grace_used_bytes: 0,
             usage: None,
@@ -176,11 +180,28 @@ impl Store {
 
     /// Whether this many bytes more are sure to fit under the quota.
     pub fn has_room_for(&self, bytes: u64) -> bool {
-        bytes.saturating_add(self.growth_bytes) <= self.room_bytes
+        bytes.saturating_add(self.growth_bytes + self.promises.bytes()) <= self.room_bytes
     }
 
     pub fn is_room_short(&self) -> bool {
         !self.has_room_for(SHORT_ROOM_BYTES)
+    }
+
+    /// Like [`Self::admit`], for a write whose pages come later. Until then no other call gets its room.
+    pub fn admit_write(&mut self, thread: u32, file: u64, bytes: usize) -> Result<(), Stop> {
+        self.promises.end(thread);
+        self.admit(bytes)?;
+        self.promises.make(thread, file, batch::growth(bytes));
+        Ok(())
+    }
+
+    pub fn note_arrival(&mut self, file: u64, bytes: usize) {
+        self.promises.keep(file, batch::growth(bytes));
+    }
+
+    /// Nobody can write to the file any more.
+    pub fn note_close(&mut self, file: u64) {
+        self.promises.keep(file, u64::MAX);
     }
 
     /// Like [`Self::admit`], for bytes that the program can see already.
@@ -204,7 +225,7 @@ impl Store {
         }
         let growth = batch::growth(new_bytes);
         if new_bytes > 0 && !self.has_room_for(growth) {
-            return Err(Stop::NoRoom { is_certain: growth > self.room_bytes });
+            return Err(Stop::NoRoom { is_certain: growth + self.promises.bytes() > self.room_bytes });
         }
         Ok(())
     }

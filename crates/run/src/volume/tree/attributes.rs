@@ -2,10 +2,7 @@
 
 use bytes::Bytes;
 use keelbox_volume::protocol::MAX_ROW_BYTES;
-use rustix::{
-    fs::{Mode, XattrFlags},
-    io::Errno,
-};
+use rustix::{fs::XattrFlags, io::Errno};
 
 use super::{
     MAX_NAME_BYTES, Tree,
@@ -21,7 +18,7 @@ const NAMESPACES: [&[u8]; 3] = [b"user.", b"trusted.", b"security."];
 const PERMISSION_BITS: u32 = 0o7777;
 
 /// `None` leaves a field as it is.
-#[derive(Clone, Copy, Default, PartialEq, Eq)]
+#[derive(Clone, Copy, Default)]
 pub struct SetInode {
     pub permissions: Option<u32>,
     pub uid: Option<u32>,
@@ -32,25 +29,13 @@ pub struct SetInode {
     pub modified: Option<Option<Time>>,
     /// `None` is now.
     pub changed: Option<Time>,
-    pub drops_set_id: bool,
-}
-
-/// What a file loses when its bytes or its owner change.
-pub(super) struct Privileges {
-    set_id: bool,
-    capabilities: Option<Bytes>,
 }
 
 impl Tree<'_> {
     pub fn set_inode(&mut self, number: u64, set: SetInode) -> Result<Inode, Stop> {
         let mut inode = self.inode(number)?;
         set.size.map(within_limit).transpose()?;
-        let privileges = self.privileges(number, &inode, set.drops_set_id)?;
         self.store.admit(0)?;
-        if !inode.is_directory() && (set.drops_set_id || set.size.is_some() || set.uid.or(set.gid).is_some())
-        {
-            self.drop_privileges(&mut inode, privileges);
-        }
         if let Some(size) = set.size {
             self.resize(number, &mut inode, size);
         }
@@ -67,15 +52,6 @@ impl Tree<'_> {
         };
         self.store_inode(number, &inode);
         Ok(inode)
-    }
-
-    /// As a write does.
-    pub fn drop_set_id(&mut self, number: u64) -> Result<(), Stop> {
-        let mut inode = self.inode(number)?;
-        self.store.admit(0)?;
-        self.drop_privileges(&mut inode, Privileges { set_id: true, capabilities: None });
-        self.store_inode(number, &inode);
-        Ok(())
     }
 
     pub fn attribute(&mut self, number: u64, name: &[u8]) -> Result<Bytes, Stop> {
@@ -122,31 +98,6 @@ impl Tree<'_> {
             keys.push(key);
         }
         Ok(keys)
-    }
-
-    pub(super) fn privileges(
-        &mut self,
-        number: u64,
-        inode: &Inode,
-        set_id: bool,
-    ) -> Result<Privileges, Stop> {
-        let capabilities =
-            match (inode.attributes > 0).then(|| key(number, Part::Attribute, b"security.capability")) {
-                Some(key) => self.store.get(&key)?.map(|_| key),
-                None => None,
-            };
-        Ok(Privileges { set_id, capabilities })
-    }
-
-    pub(super) fn drop_privileges(&mut self, inode: &mut Inode, privileges: Privileges) {
-        if privileges.set_id {
-            let is_group_executable = inode.mode & Mode::XGRP.bits() != 0;
-            inode.mode &= !if is_group_executable { Mode::SUID | Mode::SGID } else { Mode::SUID }.bits();
-        }
-        if let Some(key) = privileges.capabilities {
-            inode.attributes -= 1;
-            self.store.set(key, None);
-        }
     }
 }
 

@@ -60,25 +60,17 @@ impl Tree<'_> {
         Ok((parts, handles.may_hide_stores(number) && !hid_stores))
     }
 
-    /// Takes at most [`MAX_RUN_BYTES`] of the kernel's pages. Says whether the file has lost a set-id bit, or has
-    /// more blocks. The kernel notices neither by itself.
+    /// Takes at most [`MAX_RUN_BYTES`] of the kernel's pages. Says whether the file has more blocks, which the
+    /// kernel may not notice by itself.
     ///
     /// A write has been admitted before it began. A store has not, so it alone can find no room here.
-    pub fn write(
-        &mut self,
-        number: u64,
-        offset: u64,
-        bytes: &Bytes,
-        drops_set_id: bool,
-    ) -> Result<bool, Stop> {
+    pub fn write(&mut self, number: u64, offset: u64, bytes: &Bytes) -> Result<bool, Stop> {
         assert!(bytes.len() <= MAX_RUN_BYTES);
         let mut inode = self.inode(number)?;
         let range = offset..within_limit(offset.saturating_add(bytes.len() as u64))?;
-        let old_looks = (inode.mode, data_blocks(&inode));
-        let privileges = self.privileges(number, &inode, drops_set_id)?;
+        let old_blocks = data_blocks(&inode);
         let may_be_store = self.mounted.handles.is_mappable(number);
         self.store.admit_shown(if may_be_store { empty_block_bytes(&inode, &range) } else { 0 })?;
-        self.drop_privileges(&mut inode, privileges);
         self.mounted.handles.edges.note_write(number, &range);
         let punched = self.mounted.handles.punched(number).unwrap_or_default();
         for piece in without(&[range], &punched) {
@@ -89,7 +81,7 @@ impl Tree<'_> {
             inode.size = inode.size.max(piece.end);
         }
         self.store_inode(number, &inode);
-        Ok((inode.mode, data_blocks(&inode)) != old_looks)
+        Ok(data_blocks(&inode) != old_blocks)
     }
 
     /// Does a bounded part of an `fallocate`.

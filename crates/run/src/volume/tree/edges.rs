@@ -2,10 +2,11 @@
 //!
 //! The kernel zeroes them after our answer, and does not make them dirty. So a store that is written back just before
 //! that would be kept, though the page shows zeros. An edge that has been written to is therefore read back.
+//! Until then its page is pinned, since it alone knows what the program has seen.
 
 use std::{collections::BTreeMap, ops::Range};
 
-use crate::sandbox::syncer::MAX_READ_BYTES;
+use crate::sandbox::syncer::{MAX_READ_BYTES, Syncer};
 
 /// The inode, and a number that is never used again.
 pub type EdgeId = (u64, u64);
@@ -21,6 +22,7 @@ pub struct Edge {
 #[derive(Default)]
 pub struct Edges {
     by_id: BTreeMap<EdgeId, Edge>,
+    pins: BTreeMap<EdgeId, Syncer>,
     last: u64,
 }
 
@@ -65,11 +67,25 @@ impl Edges {
         self.by_id.range((inode, 0)..=(inode, u64::MAX)).map(|(id, _)| *id).collect()
     }
 
+    /// Those that have been written to and are not pinned, each with its first byte.
+    pub fn loose(&self, inode: u64) -> Vec<(EdgeId, u64)> {
+        let edges = self.by_id.range((inode, 0)..=(inode, u64::MAX));
+        let loose = edges.filter(|(id, edge)| edge.writes > 0 && !self.pins.contains_key(id));
+        loose.map(|(id, edge)| (*id, edge.range.start)).collect()
+    }
+
+    pub fn pin(&mut self, id: EdgeId, pin: Syncer) {
+        if self.by_id.contains_key(&id) {
+            self.pins.insert(id, pin);
+        }
+    }
+
     pub fn get(&self, id: EdgeId) -> Option<&Edge> {
         self.by_id.get(&id)
     }
 
     pub fn remove(&mut self, id: EdgeId) {
         self.by_id.remove(&id);
+        self.pins.remove(&id);
     }
 }

@@ -101,7 +101,11 @@ impl Handles {
         self.writable.contains_key(&number)
     }
 
-    pub(super) fn is_mappable(&self, number: u64) -> bool {
+    pub fn has_mappable(&self) -> bool {
+        self.writable.values().any(|file| file.mappable_handles > 0)
+    }
+
+    pub fn is_mappable(&self, number: u64) -> bool {
         self.writable.get(&number).is_some_and(|file| file.mappable_handles > 0)
     }
 

@@ -1,0 +1,30 @@
+# B115: Writers that reached the quota together ended the run
+
+## Found by
+
+The model that tested clients.
+
+## How it showed
+
+32 threads each wrote 10 MiB on a quota of 32 MiB. All were admitted, and the run ended with 75.
+
+## Cause
+
+The check of a write set no room aside.
+
+## Fix
+
+An admitted write holds its room until its pages arrive, its thread writes again, or the file is closed: `crates/run/src/volume/store/promises.rs`.
+Writes that begin together with over 3 GiB of room are not checked, so more than that at once can still overdraw.
+
+## Test
+
+`tests/clients/bugs/test_volume_room.py`: `test_writers_that_reach_the_quota_together_are_refused`.
+
+## Cost
+
+None beyond B79's.
+
+## What failed
+
+Nothing.

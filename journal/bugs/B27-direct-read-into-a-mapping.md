@@ -1,0 +1,31 @@
+# B27: A direct read into a mapping lost its bytes
+
+## Found by
+
+The model that built the single cache of a file, which wrote it down in [its notes](../volume-one-cache.md).
+
+## How it showed
+
+Under truncations each millisecond, up to 908 KiB of 16 MiB that had been read never showed.
+
+## Cause
+
+The kernel pins the pages before it calls us, and makes them dirty after our answer. A truncation or a punch drops them in between, pinned or not.
+
+## Fix
+
+A direct read fails with `EINVAL` if its buffers lie in a shared, writable mapping of the volume: `crates/run/src/volume/fuse/direct.rs`.
+
+**A part is open.** We never hear of a direct read from a file outside the volume, and cannot look where a container forbids `/proc/PID/maps`.
+
+## Test
+
+`tests/clients/bugs/test_volume_pages.py`: the two tests marked B27. They replace one that checked only that the read ends. On 0.4.0 the truncations lost bytes, and the punches did not.
+
+## Cost
+
+Such a read used to work while nothing was truncated. While any file is open for reading and writing, each direct read also reads its caller's list of mappings. Not measured.
+
+## What failed
+
+Failing only the reads that meet a truncation was weighed. We see neither the pinning nor the end of the dropping, so it cannot be told.

@@ -1,0 +1,30 @@
+# B29: One process's kill fails another's call (open)
+
+## Found by
+
+The model that built the single cache of a file, which wrote it down in [its notes](../volume-one-cache.md).
+
+## How it showed
+
+In the storm, a worker is killed inside `munmap` or `fallocate`. Another's write, sync or close then fails with `EINTR` or `EIO`, though the bytes are kept.
+
+## Cause
+
+Linux sends a file's times in a call that the kill withdraws, and records that as a failed write-back.
+
+## Fix
+
+None. Linux would have to force that call, or not record its `EINTR`.
+
+## Test
+
+`tests/clients/test_volume_storm.py`: the storm in which workers are killed, which counts as an expected failure when it meets the bug.
+
+## Cost
+
+None.
+
+## What failed
+
+The notes list six ways out. One more was weighed and not built: our own sync sees the error before any output leaves, and could end the run. That would
+make an ordinary kill fatal to the whole program, though no byte is wrong. Three small programs that killed a process in `munmap`, 200 to 500 times each, did not show the bug.
