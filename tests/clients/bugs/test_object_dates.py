@@ -1,6 +1,7 @@
 """A listed date lies between its request and its answer, and no date takes one version for another."""
 
 import email.utils
+import json
 import os
 import random
 import re
@@ -13,8 +14,9 @@ from pathlib import Path
 
 import pytest
 from fleet import Fleet, Tenant
-from lab import Labs
+from lab import Lab, Labs
 from s3 import BUCKET, Store
+from waiting import eventually
 
 
 def run(store: Store, program: str, *arguments: str | Path) -> str:
@@ -131,3 +133,44 @@ def test_random_writes_and_moves_keep_every_date_between_its_request_and_its_ans
         dates = store.s3.list_objects_v2(Bucket=BUCKET)["Contents"]
         lab.move(store.tenant, host)
         assert store.s3.list_objects_v2(Bucket=BUCKET)["Contents"] == dates
+
+
+def restore(lab: Lab, tenant: Tenant, backup: Path) -> None:
+    command = ["tenant", "restore", tenant.name, "--from", str(backup)]
+    request = json.loads(lab.operate(*command, "--json").stdout)["request"]
+    token = lab.operate("authorise-restore", request, env={"KEELBOX_SECRET": tenant.secret}).stdout.split()[
+        -1
+    ]
+    lab.admin(*command, "--authorisation", token)
+
+
+@pytest.mark.bug("B16")
+@pytest.mark.parametrize("pause", [0, 2])
+def test_a_restore_takes_no_date_back_and_confuses_no_versions(labs: Labs, pause: int) -> None:
+    lab, backup = labs.start(), labs.folder / "backup"
+    store = Store.with_bucket(lab, lab.tenants[0])
+    store.put("kept", b"old")
+    lab.admin("tenant", "backup", store.tenant.name, "--out", str(backup))
+    with closing(store.connect()) as connection:
+        kept, undone = Key(store, connection, "kept"), Key(store, connection, "undone")
+        # The second time, the backup is older than the last restore.
+        for _ in range(2):
+            begin_a_second()
+            for key in kept, undone, kept, undone:
+                assert key.ask("PUT")[0] == 200
+                key.check_new_version()
+            time.sleep(pause)
+            kept.look()
+            undone.look()
+            sent = time.time()
+            restore(lab, store.tenant, backup)
+            kept.sent, kept.answered = sent, time.time()
+            kept.check_new_version()
+            assert (store.get("kept"), store.keys()) == (b"old", ["kept"])
+            assert undone.ask("PUT")[0] == 200
+            undone.check_new_version()
+
+        def is_not_modified() -> bool:
+            return kept.ask("GET", {"If-Modified-Since": kept.ask("HEAD")[1]})[0] == 304
+
+        eventually("the restored version has a date of its own", is_not_modified)

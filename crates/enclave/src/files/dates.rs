@@ -7,6 +7,7 @@
 //!   rounded up, and none is shown as later than the current second. So a version that shares that second with another
 //!   is given the next one, and any number of versions can have the next one, since it is not shown until the last of
 //!   them has been written.
+//! - **A restore writes every name again,** since any may have had a version that it gave up.
 
 use std::time::Duration;
 
@@ -22,6 +23,11 @@ const TICK: Duration = Duration::from_millis(1);
 /// The date in seconds of what happens at `time`: the next whole second.
 fn date_at(time: Duration) -> Duration {
     Duration::from_secs(time.as_secs()) + SECOND
+}
+
+/// The latest date in seconds that can have been shown for a version that a restore at `time` gave up.
+fn last_undone_date(time: Duration) -> Duration {
+    date_at(time) + SECOND
 }
 
 /// What a transaction reads the time from.
@@ -75,10 +81,13 @@ impl FileTxn<'_, '_> {
         let (written_before, shown_before) = match replaced {
             Some(replaced) => (self.exact_date(replaced), self.shown_date(replaced)),
             None => {
-                let shown = Counter::load(self.records())?.date_if_removed(name);
-                (shown.saturating_sub(SECOND), shown)
+                let removed = Counter::load(self.records())?.date_if_removed(name);
+                let undone = self.restored_at()?.map_or(Duration::ZERO, last_undone_date);
+                (removed.saturating_sub(SECOND), removed.max(undone.min(date_at(now.max(self.heard)))))
             }
         };
+        let written_before =
+            written_before.max(self.restored_at()?.map_or(Duration::ZERO, |time| time + TICK));
         let written = now.max(self.heard).max(written_before.min(now + MAX_DOUBT));
         if written > self.heard {
             self.newest_date = self.newest_date.max(written);
@@ -97,6 +106,22 @@ impl FileTxn<'_, '_> {
         let mut counter = Counter::load(self.records())?;
         counter.note_removal(name, shown, current);
         counter.store(self.records())
+    }
+
+    /// A stored file, with the dates that it has now.
+    pub(super) fn decode(&mut self, stored: &[u8]) -> Result<Metadata, FileError> {
+        let file = Metadata::decode(stored)?;
+        Ok(match self.restored_at()?.filter(|time| file.written <= Some(*time)) {
+            Some(time) => Metadata { written: Some(time), modified: last_undone_date(time) + SECOND, ..file },
+            None => file,
+        })
+    }
+
+    fn restored_at(&mut self) -> Result<Option<Duration>, FileError> {
+        if self.restored_at.is_none() {
+            self.restored_at = Some(self.records().restored_at()?.map(Duration::from_millis));
+        }
+        Ok(self.restored_at.flatten())
     }
 
     /// Reads the clock later than any transaction that comes before this one.

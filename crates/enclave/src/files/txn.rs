@@ -19,6 +19,8 @@ pub struct FileTxn<'a, 'txn> {
     pub(super) heard: Duration,
     /// The latest date that it has given and that may not have come yet.
     pub(super) newest_date: Duration,
+    /// [`Txn::restored_at`], once it has been looked up.
+    pub(super) restored_at: Option<Option<Duration>>,
     pub(super) leaves_garbage: bool,
 }
 
@@ -40,8 +42,14 @@ impl<'a, 'txn> FileTxn<'a, 'txn> {
         clock: Clock,
         work: impl FnOnce(&mut FileTxn) -> Result<T, FileError>,
     ) -> Result<Result<T, FileError>, keelbox_region::Error> {
-        let mut files =
-            Self { txn, heard: clock.read(), clock, newest_date: Duration::ZERO, leaves_garbage: false };
+        let mut files = Self {
+            txn,
+            heard: clock.read(),
+            clock,
+            newest_date: Duration::ZERO,
+            restored_at: None,
+            leaves_garbage: false,
+        };
         match work(&mut files) {
             Ok(value) => Ok(Ok(value)),
             Err(FileError::Region(error)) => Err(error),
@@ -81,7 +89,7 @@ impl<'a, 'txn> FileTxn<'a, 'txn> {
         if name.is_empty() || name.len() > MAX_NAME_BYTES {
             return Err(FileError::BadName);
         }
-        self.txn.get(Space::Files, name)?.map(|bytes| Metadata::decode(&bytes)).transpose()
+        self.txn.get(Space::Files, name)?.map(|bytes| self.decode(&bytes)).transpose()
     }
 
     /// Creates a file, or replaces all of its content and labels.
@@ -181,7 +189,7 @@ impl<'a, 'txn> FileTxn<'a, 'txn> {
         let found = self.txn.scan_range(Space::Files, from.max(prefix), after(prefix).as_deref(), limit)?;
         let entry = |(name, blob)| {
             let stored = self.txn.read(&blob)?;
-            Ok(Entry { name, metadata: Metadata::decode(&stored)? })
+            Ok(Entry { name, metadata: self.decode(&stored)? })
         };
         found.into_iter().map(entry).collect()
     }

@@ -23,6 +23,7 @@ use crate::{
     region::{self, state::State, table::Table, tail::Tail},
     segment::Segment,
     tree::Tree,
+    txn::RESTORED_AT,
 };
 
 /// A version that a folder was found to hold.
@@ -132,12 +133,24 @@ impl Opened {
     }
 
     /// Blocking. For a restore: copies the contents, durably, into fresh segments of `generation` in `target`.
-    /// The new version's number is above `after`.
-    pub fn copy_into(&self, target: &Folder, generation: u64, after: u64) -> Result<Version, Error> {
+    /// The new version's number is above `after`, and it has `time` as its [`crate::Txn::restored_at`].
+    pub fn copy_into(
+        &self,
+        target: &Folder,
+        generation: u64,
+        after: u64,
+        time: u64,
+    ) -> Result<Version, Error> {
         let copy =
             Self::empty(target, Version { number: after, ..Version::EMPTY }).begin(generation, u64::MAX);
         // An empty checkpoint, so that nobody looks for commits before the first.
         copy.0.state.lock().checkpoint = Some(Vec::new());
+        let put = |space, key: &[u8], value: Bytes| {
+            let put = |txn: &mut crate::Txn<'_>| txn.put(space, key, value.clone());
+            // A put looks at the tree only when the disk is full.
+            copy.transact(&Pins::default(), &put)
+                .map_err(|it| if it == Error::Cold { Error::DiskFull } else { it })
+        };
         self.for_each_live(|entry| {
             let value = match entry.payload() {
                 Payload::Pointer(place) => self.table.segments.get(&place)?.read(&place)?,
@@ -149,16 +162,14 @@ impl Opened {
             if space == Space::Holders {
                 return Ok(());
             }
-            let put = |txn: &mut crate::Txn<'_>| txn.put(space, &entry.key[1..], value.clone());
-            // A put looks at the tree only when the disk is full.
-            copy.transact(&Pins::default(), &put)
-                .map_err(|it| if it == Error::Cold { Error::DiskFull } else { it })?;
+            put(space, &entry.key[1..], value)?;
             if copy.0.state.lock().open.bytes >= copy.config().sync_bytes {
                 settle(&copy, false)
             } else {
                 Ok(())
             }
         })?;
+        put(Space::System, RESTORED_AT, Bytes::copy_from_slice(&time.to_le_bytes()))?;
         settle(&copy, true)?;
         Ok(copy.0.state.lock().head)
     }

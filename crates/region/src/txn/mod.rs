@@ -24,7 +24,7 @@ use self::{
 pub use self::{
     expired::Expired,
     meter::{Allowance, Grant, KEY_WORK, Shortage},
-    time::{COMMIT_WINDOW, Time},
+    time::{COMMIT_WINDOW, RESTORED_AT, Time},
     watch::{Watch, Watches},
 };
 use crate::{

@@ -6,11 +6,14 @@
 use std::time::Duration;
 
 use super::{Shortage, Txn};
-use crate::Error;
+use crate::{Error, Space};
 
 /// How long after its date a write may be anchored. A date may be two seconds old, and a generation waits five for
 /// the ledger.
 pub const COMMIT_WINDOW: Duration = Duration::from_secs(8);
+
+/// The key of [`Txn::restored_at`] in [`Space::System`].
+pub const RESTORED_AT: &[u8] = b"restored";
 
 /// What a transaction is told of the time.
 #[derive(Clone, Copy, Default)]
@@ -54,6 +57,13 @@ impl Txn<'_> {
     pub fn exclude_others(&mut self) {
         self.access.keep();
         self.access.peek(|_| ());
+    }
+
+    /// When the region was last restored from a backup. That gave up versions which had been written by then.
+    pub fn restored_at(&mut self) -> Result<Option<u64>, Error> {
+        Ok(self
+            .get(Space::System, RESTORED_AT)?
+            .and_then(|time| time.first_chunk().copied().map(u64::from_le_bytes)))
     }
 
     pub fn deadline(&self) -> Option<u64> {

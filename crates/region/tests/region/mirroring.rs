@@ -184,10 +184,15 @@ fn a_copy_for_a_restore_shares_no_segment_with_its_source() {
     for source in [used_rig(2), Rig::new(Config::tiny())] {
         let disk = MemoryDisk::new(0);
         let opened = source.region.folder().open(&source.anchored).unwrap();
-        let version = opened.copy_into(&restart(&disk), 9, 1000).unwrap();
+        let version = opened.copy_into(&restart(&disk), 9, 1000, 77).unwrap();
         disk.power_cut(Loss::All);
         assert!(version.number > 1000);
-        assert!(rig::read_back(&disk, &source.config, &version).unwrap() == source.expected);
+        let mut expected = source.expected.clone();
+        expected.insert(
+            (keelbox_region::Space::System, b"restored".into()),
+            77_u64.to_le_bytes().to_vec().into(),
+        );
+        assert!(rig::read_back(&disk, &source.config, &version).unwrap() == expected);
         assert!(restart(&disk).holdings().unwrap().iter().all(|extent| extent.segment.generation == 9));
     }
 }
