@@ -32,6 +32,7 @@ was replaced by one that bounds the date on both sides.
   took 68 to 71 ms, against 36 ms at `af76db5`: two runs of 4 s each, debug builds, on a busy machine.
 - A file's entry has format 3.
 - A listed date that is sent in a condition loses its fraction, and no longer matches: a write gets 412, and a read 200.
+- `aws s3 sync --exact-timestamps` downloads every object again at each run, as the model that reviewed this fix found.
 - A tool that compares a local time with `Last-Modified`, and not with a listing, still sees a date up to a second ahead.
 
 ## What failed
@@ -44,3 +45,7 @@ These were weighed and not built:
 | Estimate the time from the host's clock, in one trip | The host could date a write before its request |
 | Wait until the ledger says that the date has passed, however long | With no leader it never does. The wait ends after the doubt, by the host's clock |
 | Round `Last-Modified` down, so that listed dates match | It would be earlier than its request |
+
+Still open, from the same review: a file that is changed in place during its own upload is older than its object, so `aws s3 sync` skips it. 0.4.0
+does the same. Dating an upload at its beginning would mend that, but the date could then be earlier than that of a version which was written and
+deleted meanwhile, and a key's date must never go back. A test that is expected to fail shows it.

@@ -27,4 +27,9 @@ None measured. A release of the library that changes those texts would fall back
 
 ## What failed
 
-Nothing.
+It is still open under faults, as the model that reviewed this fix found: with the owner killed once, 2,630 calls returned and 2,627 were stored.
+The library takes `UNKNOWN` and `TRYAGAIN` for an overflow too. A test that is expected to fail shows it.
+
+This was read through, and not built. redis-py raises an error that starts with `LOADING` as a broken connection, which django-redis passes on
+and by default does not resend. Giving that word to these two scripts, at the owner and in the relay, should cover a quick failover. It would not cover
+an outage: the library reconnects inside the same call, and takes the login's `TRYAGAIN` for an overflow as well.

@@ -2,26 +2,33 @@
 
 import importlib
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
 from typing import Any
 
 import pytest
+import redis
 from fleet import Fleet, Tenant
+from lab import Labs
 from raw import Raw
-from waiting import eventually
+from waiting import Probe, eventually
 
 pytestmark = pytest.mark.bug("B9")
 INCREMENT = "return redis.call('INCRBY', KEYS[1], ARGV[1])"
 
 
-@pytest.fixture(params=["direct", "relayed"])
-def cache(fleet: Fleet, tenant: Tenant, request: pytest.FixtureRequest) -> Any:
+def new_cache(fleet: Fleet, tenant: Tenant, relayed: bool) -> Any:
     # Django ships no types.
     settings = importlib.import_module("django.conf").settings
     if not settings.configured:
         settings.configure()
-    port = fleet.port(tenant, relayed=request.param == "relayed")
+    port = fleet.port(tenant, relayed=relayed)
     url = f"rediss://{tenant.name}:{tenant.secret}@127.0.0.1:{port}/0?ssl_ca_certs={fleet.ca}"
     return importlib.import_module("django_redis.cache").RedisCache(url, {})
+
+
+@pytest.fixture(params=["direct", "relayed"])
+def cache(fleet: Fleet, tenant: Tenant, request: pytest.FixtureRequest) -> Any:
+    return new_cache(fleet, tenant, request.param == "relayed")
 
 
 @pytest.mark.parametrize("ignore_key_check", [False, True])
@@ -62,3 +69,27 @@ def test_no_other_script_is_taken_for_them(fleet: Fleet, tenant: Tenant) -> None
     assert client.call("EVAL", INCREMENT, 1, "n" * 1025, 1).startswith(b"-ERR a key is over")
     assert client.call("EVAL", INCREMENT, 1, "n", "x").startswith(b"-ERR value is not an integer")
     assert client.call("GET", "n") == b"$1\r\n5\r\n"
+
+
+@pytest.mark.bug("B9", open=True)
+def test_no_acknowledged_increment_is_lost_in_a_failover(labs: Labs) -> None:
+    """The library takes UNKNOWN and TRYAGAIN for an overflow too."""
+    lab, told = labs.start(rtt="10ms"), list[int]()
+    lab.settle()
+    cache = new_cache(lab, lab.tenants[0], relayed=True)
+    cache.set("hits", 0, timeout=None)
+
+    def count() -> None:
+        with suppress(redis.RedisError):
+            told.append(cache.incr("hits"))
+
+    counters = [Probe(count, pause=0.001 * number) for number in range(16)]
+    try:
+        eventually("they count", lambda: len(told) > 300)
+        lab.kill(lab.tenants[0].host)
+        before = len(told)
+        eventually("they count on", lambda: len(told) > before + 300)
+    finally:
+        for counter in counters:
+            counter.stop()
+    assert len(set(told)) == len(told) <= cache.get("hits")

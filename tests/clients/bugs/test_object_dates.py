@@ -67,6 +67,20 @@ def test_aws_sync_uploads_just_the_file_that_changed_after_its_upload(
     assert (len(said.splitlines()), store.get("changed")) == (1, b"balance=999")
 
 
+@pytest.mark.bug("B15", open=True)
+def test_aws_sync_uploads_a_file_that_changed_during_its_upload(
+    fleet: Fleet, tenant: Tenant, tmp_path: Path
+) -> None:
+    store, key = Store.with_bucket(fleet, tenant), {"Bucket": BUCKET, "Key": "key"}
+    upload = key | {"UploadId": store.s3.create_multipart_upload(**key)["UploadId"]}
+    etag = store.s3.upload_part(**upload, PartNumber=1, Body=b"balance=100")["ETag"]
+    time.sleep(0.02)
+    (tmp_path / "key").write_bytes(b"balance=999")
+    store.s3.complete_multipart_upload(**upload, MultipartUpload={"Parts": [{"PartNumber": 1, "ETag": etag}]})
+    run(store, "aws", "s3", "sync", tmp_path, f"s3://{BUCKET}")
+    assert store.get("key") == b"balance=999"
+
+
 class Key:
     """One key on one connection, which leaves little time between a request's moments and the test's."""
 
