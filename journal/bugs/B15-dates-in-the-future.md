@@ -19,7 +19,7 @@ A version keeps an exact date beside the one in seconds, and listings show it. T
 date is no earlier than the request, and the answer waits until it has passed. That replaced the guess, the second commit that raised a wrong
 guess, and the second look at a copy's date.
 
-`Last-Modified` and conditions keep the date in seconds, so that no date takes one version for another.
+`Last-Modified` is the exact date rounded down, and a second more for a version that shares its second, so that no date takes one version for another.
 
 ## Test
 
@@ -31,11 +31,14 @@ was replaced by one that bounds the date on both sides.
 - A write of an object waits two round trips, where it waited one. With a round trip of 30 ms, the median `PUT` of 4 KiB on 12 connections
   took 68 to 71 ms, against 36 ms at `af76db5`: two runs of 4 s each, debug builds, on a busy machine.
 - A file's entry has format 3.
-- A listed date that is sent in a condition loses its fraction, and no longer matches: a write gets 412, and a read 200.
+- `Last-Modified` can be under a second earlier than its request, as HTTP has no fractions. The older tests that bounded it now bound the listed date.
+- For a version that shared its second, or was restored, a listed date in a condition does not match: a write gets 412, and a read 200.
 - `aws s3 sync --exact-timestamps` downloads every object again at each run, as the model that reviewed this fix found.
-- A tool that compares a local time with `Last-Modified`, and not with a listing, still sees a date up to a second ahead.
 
 ## What failed
+
+The first fix kept `Last-Modified` rounded up. The model that reviewed it showed a new loss: `aws s3 cp` gave a download that date, so it looked
+newer than a version written later in the same second, and `aws s3 sync` put it over that version.
 
 These were weighed and not built:
 
@@ -44,7 +47,6 @@ These were weighed and not built:
 | Hold each answer until its second ends | One write a second for a client that sends them in turn |
 | Estimate the time from the host's clock, in one trip | The host could date a write before its request |
 | Wait until the ledger says that the date has passed, however long | With no leader it never does. The wait ends after the doubt, by the host's clock |
-| Round `Last-Modified` down, so that listed dates match | It would be earlier than its request |
 
 Still open, from the same review: a file that is changed in place during its own upload is older than its object, so `aws s3 sync` skips it. 0.4.0
 does the same. Dating an upload at its beginning would mend that, but the date could then be earlier than that of a version which was written and

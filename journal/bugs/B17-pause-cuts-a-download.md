@@ -15,8 +15,8 @@ longest interval, which `TCP_RTO_MAX_MS` had cut from 120 s to 2. Every port had
 
 ## Fix
 
-The option is gone, and so is `TCP_USER_TIMEOUT`. One thread reads each socket's `TCP_INFO` every 2 s, and resets those whose peer has answered
-nothing for 30 s though it was asked twice: `machine/src/peers.rs`. A closed socket is left to the kernel's defaults.
+The option is set only while an open socket resends in vain, and `TCP_USER_TIMEOUT` is gone. One thread reads each socket's `TCP_INFO` every 2 s, and resets those whose peer has answered
+nothing for 30 s though it was asked late in that time: `machine/src/peers.rs`. A closed socket is left to the kernel's defaults.
 
 ## Test
 
@@ -24,10 +24,11 @@ nothing for 30 s though it was asked twice: `machine/src/peers.rs`. A closed soc
 
 ## Cost
 
-One more thread, and one call for each socket every 2 s; not measured. After a cut, retransmissions back off as usual, where they came every 2 s.
+One more thread, and one call for each socket every 2 s; not measured. Before Linux 6.15, a peer that vanishes with a reply on its way can last up to 55 s.
 A peer that vanishes long after it has stopped reading is found only by the port's own limit of 60 s, or on a program's port within about 4 minutes.
 
 ## What failed
 
-Nothing that was built. Lifting the option at the close does not help a pause that began earlier, since the kernel keeps its count of probes.
+The first fix never set the option. The model that reviewed it showed that resends then grew so rare that a cut of 20 s reset a live peer.
+Only lifting the option at the close does not help a pause that began earlier, since the kernel keeps its count of probes.
 Keeping closed sockets open until they drain would hold descriptors outside every limit on connections.

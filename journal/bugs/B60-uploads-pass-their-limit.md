@@ -33,3 +33,6 @@ Uploads that finish in the same commit no longer share a file, so that commit sy
 
 Counting only the unnamed bytes of shared segments was dropped before it was built: one stalled block would still keep a whole segment of
 deleted objects.
+
+At first the bytes that uploads found in their segments could take half the limit. The model that reviewed the fix showed 24 slow uploads of 1 MiB then
+shutting out one of 250 MiB on a quota of 300.

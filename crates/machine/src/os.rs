@@ -140,13 +140,16 @@ fn unpaced(socket: impl AsFd) {
 /// before 6.15 have no such option, and only the tail of the wait depends on it.
 fn retransmit_after(socket: impl AsFd, margin: Duration) {
     const TCP_RTO_MIN_US: libc::c_int = 45;
-    let value = margin.as_micros() as libc::c_int;
+    set_tcp_option(socket, TCP_RTO_MIN_US, margin.as_micros());
+}
+
+/// For an option that the kernel may lack.
+pub(crate) fn set_tcp_option(socket: impl AsFd, option: libc::c_int, value: u128) {
+    let value = value as libc::c_int;
     let (pointer, len) = (std::ptr::from_ref(&value).cast(), size_of_val(&value) as libc::socklen_t);
     // SAFETY: the descriptor is borrowed, and the value is an integer that outlives the call.
     #[allow(unsafe_code)]
-    let _ = unsafe {
-        libc::setsockopt(socket.as_fd().as_raw_fd(), libc::IPPROTO_TCP, TCP_RTO_MIN_US, pointer, len)
-    };
+    let _ = unsafe { libc::setsockopt(socket.as_fd().as_raw_fd(), libc::IPPROTO_TCP, option, pointer, len) };
 }
 
 fn undelayed(stream: TcpStream) -> io::Result<Stream> {

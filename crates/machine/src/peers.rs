@@ -2,11 +2,12 @@
 //!
 //! Linux's keep-alive finds one only while nothing is on its way to it. Its options for the other case also end a live
 //! peer that pauses: `TCP_USER_TIMEOUT` at any time, and `TCP_RTO_MAX_MS` within seconds of our close, with the bytes that
-//! are still unsent. So one thread looks for sockets whose packets go unanswered.
+//! are still unsent. So one thread looks for sockets whose packets go unanswered, and sets the second
+//! option only meanwhile.
 #![allow(clippy::disallowed_methods, unsafe_code)]
 
 use std::{
-    collections::BTreeSet,
+    collections::BTreeMap,
     io,
     os::fd::{AsRawFd, BorrowedFd, RawFd},
     thread,
@@ -16,14 +17,16 @@ use std::{
 use parking_lot::Mutex;
 use rustix::net::sockopt;
 
+use crate::os::set_tcp_option;
+
 /// A peer that has answered nothing for this long has vanished.
 const SILENCE: Duration = Duration::from_secs(30);
 /// A quiet peer is probed this often, in the second half of that time.
 const KEEP_ALIVE_PROBES: u32 = 3;
 const LOOK_EVERY: Duration = Duration::from_secs(2);
 
-/// The sockets that are watched, or `None` until the thread has started.
-static WATCHED: Mutex<Option<BTreeSet<RawFd>>> = Mutex::new(None);
+/// The sockets that are watched, and whether each is resending in vain, or `None` until the thread has started.
+static WATCHED: Mutex<Option<BTreeMap<RawFd, bool>>> = Mutex::new(None);
 
 /// While this lives, its socket fails about 30 s after the peer has vanished, whether or not it is sending.
 #[must_use]
@@ -39,14 +42,16 @@ impl<'socket> PeerWatch<'socket> {
         if watched.is_none() {
             thread::Builder::new().name("peers".into()).spawn(watch)?;
         }
-        watched.get_or_insert_default().insert(socket.as_raw_fd());
+        watched.get_or_insert_default().insert(socket.as_raw_fd(), false);
         Ok(Self(socket))
     }
 }
 
 impl Drop for PeerWatch<'_> {
     fn drop(&mut self) {
-        WATCHED.lock().get_or_insert_default().remove(&self.0.as_raw_fd());
+        if WATCHED.lock().get_or_insert_default().remove(&self.0.as_raw_fd()) == Some(true) {
+            hurry_resends(self.0, false);
+        }
     }
 }
 
@@ -62,22 +67,39 @@ fn watch() {
 
 /// One socket at a time, so that nobody waits long for the lock.
 fn look_at_next(from: RawFd) -> Option<RawFd> {
-    let watched = WATCHED.lock();
-    let next = *watched.as_ref()?.range(from..).next()?;
+    let mut watched = WATCHED.lock();
+    let (&next, is_hurried) = watched.as_mut()?.range_mut(from..).next()?;
     // SAFETY: its watch borrows it, and cannot end while the lock is held.
     let socket = unsafe { BorrowedFd::borrow_raw(next) };
-    if tcp_info(socket).is_some_and(|info| has_vanished(&info)) {
+    let Some(info) = tcp_info(socket) else { return Some(next) };
+    if std::mem::replace(is_hurried, resends_in_vain(&info)) != *is_hurried {
+        hurry_resends(socket, *is_hurried);
+    }
+    if has_vanished(&info) {
         // That resets the connection, and wakes those who wait for it. A failure is met again at the next look.
         let _ = rustix::net::connect_unspec(socket);
     }
     Some(next)
 }
 
-/// A live peer with no room is asked ever more rarely, so silence counts only with two tries that it has not answered.
+fn resends_in_vain(info: &libc::tcp_info) -> bool {
+    info.tcpi_retransmits > 0 && info.tcpi_last_data_sent < info.tcpi_last_ack_recv
+}
+
+/// Linux tries ever more rarely, so silence counts only with a late resend, or two probes, that had no answer.
 fn has_vanished(info: &libc::tcp_info) -> bool {
-    let resends_in_vain = info.tcpi_retransmits >= 2 && info.tcpi_last_data_sent < info.tcpi_last_ack_recv;
-    Duration::from_millis(info.tcpi_last_ack_recv.into()) >= SILENCE
-        && (resends_in_vain || info.tcpi_probes >= 2)
+    let [silence, since_resend] =
+        [info.tcpi_last_ack_recv, info.tcpi_last_data_sent].map(|it| Duration::from_millis(it.into()));
+    let was_asked_late =
+        resends_in_vain(info) && since_resend + SILENCE / 6 * 5 <= silence && since_resend >= LOOK_EVERY / 2;
+    silence >= SILENCE && (was_asked_late || info.tcpi_probes >= 2)
+}
+
+/// So that a peer which has been cut off for a while is soon reached again. Kernels before 6.15 have no such option.
+fn hurry_resends(socket: BorrowedFd, is_hurried: bool) {
+    const TCP_RTO_MAX_MS: libc::c_int = 44;
+    const USUAL: Duration = Duration::from_secs(120);
+    set_tcp_option(socket, TCP_RTO_MAX_MS, if is_hurried { LOOK_EVERY } else { USUAL }.as_millis());
 }
 
 fn tcp_info(socket: BorrowedFd) -> Option<libc::tcp_info> {

@@ -67,6 +67,25 @@ def test_aws_sync_uploads_just_the_file_that_changed_after_its_upload(
     assert (len(said.splitlines()), store.get("changed")) == (1, b"balance=999")
 
 
+@pytest.mark.bug("B15")
+def test_aws_sync_puts_no_untouched_download_over_a_newer_version(
+    fleet: Fleet, tenant: Tenant, tmp_path: Path
+) -> None:
+    store = Store.with_bucket(fleet, tenant)
+    begin_a_second()
+    store.put("key", b"balance=100")
+    date = store.head("key")["LastModified"]
+    assert (
+        store.s3.list_objects_v2(Bucket=BUCKET)["Contents"][0]["LastModified"].replace(microsecond=0) == date
+    )
+    store.put("key", b"balance=999")
+    # As `aws s3 cp` leaves it, which would take too long to start.
+    (tmp_path / "key").write_bytes(b"balance=100")
+    os.utime(tmp_path / "key", (date.timestamp(), date.timestamp()))
+    run(store, "aws", "s3", "sync", tmp_path, f"s3://{BUCKET}")
+    assert store.get("key") == b"balance=999"
+
+
 @pytest.mark.bug("B15", open=True)
 def test_aws_sync_uploads_a_file_that_changed_during_its_upload(
     fleet: Fleet, tenant: Tenant, tmp_path: Path
@@ -106,7 +125,7 @@ class Key:
 
     def look(self) -> None:
         date = self.ask("HEAD")[1]
-        assert self.listed <= seconds(date) <= self.answered + 1
+        assert int(self.listed) <= seconds(date) <= self.answered
         assert self.listed_date() == self.listed
         self.shown.add(date)
 

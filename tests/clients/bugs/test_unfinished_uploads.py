@@ -3,6 +3,7 @@
 import os
 import random
 import ssl
+import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 
@@ -120,3 +121,13 @@ def test_random_uploads_that_stall_break_and_finish_keep_to_the_limit(labs: Labs
         lambda: uploader.store.send_signed("PUT", f"/{BUCKET}/large", body=25 * BLOCK)[0] == 200,
     )
     assert all(uploader.store.get(key) == SMALL for key in uploader.store.keys() if key != "large")
+
+
+def test_slow_uploads_are_not_charged_the_room_that_the_quota_has_left(labs: Labs) -> None:
+    uploader = Uploader(labs)
+    uploader.lab.admin("tenant", "set-quota", uploader.tenant.name, "300MiB")
+    for _ in range(24):
+        uploader.store.put("replaced", 6 * BLOCK)
+        uploader.begin(2 * MIB).sendall(BLOCK + b"x")
+        time.sleep(0.1)
+    uploader.store.put("whole", 250 * BLOCK)

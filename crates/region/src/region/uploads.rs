@@ -145,6 +145,7 @@ impl Region {
             state.uploads.abandoned().filter(is_kept).for_each(|segment| state.upkeep.condemn(segment));
             return Err(Error::Quota { saw: state.visible() });
         }
+        let spare_bytes = self.config().max_segment_bytes / 2 + state.used_bytes_bound() as u64 / 4;
         let Uploads { claims, appenders, .. } = &mut state.uploads;
         let is_own = |claim: &Claim| claim.upload.ptr_eq(&upload);
         let own = |it: &Appender| claims.get(&it.segment.number).is_some_and(is_own);
@@ -152,10 +153,11 @@ impl Region {
             let is_named_next = state.open.links.contains_key(&it.segment.number);
             claims.get(&it.segment.number).is_none_or(|claim| !claim.is_under_way() && !is_named_next)
         };
-        // An upload pays for what it finds in a segment, which must not take the room that its own bytes need.
+        // An upload pays for what it finds in a segment, which must not take the room that the quota has left.
         let may_inherit = claims.values().filter(|claim| is_own(claim)).count() < STREAM_WIDTH;
-        let inherited =
-            |it: &Appender| may_inherit && is_free(it) && held_bytes + it.end() <= limit_bytes / 2;
+        let inherited_bytes: u64 = claims.values().filter(|it| it.is_under_way()).map(|it| it.settled).sum();
+        let spare_bytes = spare_bytes.saturating_sub(inherited_bytes).min(limit_bytes - held_bytes);
+        let inherited = |it: &Appender| may_inherit && is_free(it) && it.end() <= spare_bytes;
         let found = appenders.iter().rposition(own).or_else(|| appenders.iter().rposition(inherited));
         let appender = match found {
             Some(index) => appenders.remove(index),
