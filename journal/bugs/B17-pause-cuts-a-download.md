@@ -24,7 +24,8 @@ nothing for 30 s though it was asked late in that time: `machine/src/peers.rs`. 
 
 ## Cost
 
-One more thread, and one call for each socket every 2 s; not measured. Before Linux 6.15, a peer that vanishes with a reply on its way can last up to 55 s.
+One more thread, and one call for each socket every 2 s; not measured. A closed socket whose peer never reads keeps its unsent bytes in the kernel for minutes, as
+any server's does. Before Linux 6.15, a peer that vanishes with a reply on its way can last up to 55 s.
 A peer that vanishes long after it has stopped reading is found only by the port's own limit of 60 s, or on a program's port within about 4 minutes.
 
 ## What failed

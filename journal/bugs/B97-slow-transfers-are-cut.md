@@ -28,4 +28,7 @@ One timer for each write that waits; not measured.
 
 ## What failed
 
+At first each try sent one piece, so room that was there all along passed for progress. The model that reviewed the fix saw a client that
+read nothing last 119 s.
+
 A reader is still taken for silent if its kernel opens no window in 60 s. The sender cannot see the difference.

@@ -360,6 +360,10 @@ async fn a_file_is_dated_no_earlier_than_the_call() {
             files.put(b"a", Content::default()).await.unwrap()
         };
         assert!(file.written >= Some(before + pause), "{:?} after {before:?}", file.written);
+        assert!(
+            file.written <= Some(fleet.session.now().await.unwrap().since_epoch()),
+            "it lies in the future"
+        );
         assert_eq!(file.revision, u64::from(edits));
     }
 }

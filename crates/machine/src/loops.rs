@@ -117,7 +117,8 @@ impl Socket {
     }
 
     /// Linux calls a socket writable only once a third of its buffer is free, which takes a slow reader minutes. It would
-    /// pass for one that reads nothing, so a write that waits is tried now and then.
+    /// pass for one that reads nothing, so a write that waits is tried now and then. Each time the buffer is filled, or room
+    /// that was there all along would pass for progress.
     fn note_write(
         &mut self,
         context: &mut Context,
@@ -125,17 +126,16 @@ impl Socket {
         first: &[u8],
     ) -> Poll<io::Result<usize>> {
         const RETRY: Duration = Duration::from_secs(2);
+        self.retry.take_if(|_| written.is_ready());
         while written.is_pending()
             && self.retry.get_or_insert_with(|| Box::pin(sleep(RETRY))).as_mut().poll(context).is_ready()
         {
-            self.retry = None;
-            written = match send(&*self.stream()?, first, SendFlags::NOSIGNAL) {
-                Err(rustix::io::Errno::AGAIN) => Poll::Pending,
-                sent => Poll::Ready(sent.map_err(io::Error::from)),
-            };
+            match send(&*self.stream()?, first, SendFlags::NOSIGNAL) {
+                Err(rustix::io::Errno::AGAIN) => self.retry = None,
+                sent => written = Poll::Ready(sent.map_err(io::Error::from)),
+            }
         }
         self.is_full = written.is_pending();
-        self.retry.take_if(|_| written.is_ready());
         written
     }
 

@@ -65,7 +65,8 @@ enum Fate {
 }
 
 fn fate(txn: &mut FileTxn, upload: &Entry) -> Result<Fate, FileError> {
-    let touched = upload.metadata.modified;
+    // Its date is rounded down, and it must not go early.
+    let touched = upload.metadata.modified + Duration::from_secs(1);
     let has_bucket = txn.metadata(&names::bucket(&names::bucket_of_upload(&upload.name)))?.is_some();
     Ok(if !has_bucket || txn.heard().saturating_sub(touched) > ABANDONED_AFTER {
         Fate::Remove

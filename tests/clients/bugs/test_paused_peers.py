@@ -3,6 +3,7 @@
 import os
 import subprocess
 import time
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing
 
 import pytest
@@ -34,6 +35,45 @@ def test_a_client_that_pauses_gets_what_was_unsent_when_the_host_closed(labs: La
         assert [client.value(), client.value()] == [body, "OK"]
 
 
+@pytest.mark.bug("B97")
+def test_a_client_that_reads_nothing_is_still_closed_after_a_minute(labs: Labs) -> None:
+    lab = labs.start(hosts=1)
+    store = Store.with_bucket(lab, lab.tenants[0])
+    store.put("key", bytes(64 * MIB))
+    downloads = []
+    for _ in range(4):
+        connection = labs.enter_context(closing(store.connect()))
+        connection.request("GET", TARGET, headers=store.signed("GET", TARGET))
+        downloads.append(connection.getresponse())
+    eventually("they are closed", lambda: lab.metric("host-0", "keelbox_shares_bytes") < MIB, 75)
+
+
+def drop(end: str) -> None:
+    chain = f"chain {end} {{ type filter hook input priority 0; ip {end} 127.0.0.2 drop; }}"
+    subprocess.run(["nft", "-f", "-"], input=f"table ip cut {{\n{chain}\n}}", text=True, check=True)
+
+
+@pytest.mark.bug("B17")
+@pytest.mark.root
+def test_a_client_that_is_cut_off_for_a_while_gets_its_reply(labs: Labs) -> None:
+    lab = labs.start(hosts=1)
+    # Resends that only doubled would come after about 19 s and 38 s.
+    subprocess.run("ip route add local 127.0.0.2 dev lo table local rto_min 70ms".split(), check=True)
+    with closing(
+        lab.connect(lab.tenants[0], timeout=60, source="127.0.0.2", receive_buffer=64 << 10)
+    ) as client:
+        body = os.urandom(MIB)
+        assert client("SET", "key", body) == "OK"
+        client.send(encode("GET", "key") * 8)
+        assert client.value() == body
+        drop("daddr")
+        with ThreadPoolExecutor() as pool:
+            rest = pool.submit(lambda: [client.value() for _ in range(7)])
+            time.sleep(21)
+            subprocess.run("nft delete table ip cut".split(), check=True)
+            assert rest.result() == [body] * 7
+
+
 @pytest.mark.bug("B103")
 @pytest.mark.root
 def test_a_client_that_vanishes_is_given_up_whether_or_not_a_reply_is_on_its_way(labs: Labs) -> None:
@@ -44,10 +84,6 @@ def test_a_client_that_vanishes_is_given_up_whether_or_not_a_reply_is_on_its_way
     def connections() -> int:
         command = ["ss", "--tcp", "--no-header", "state", "established", "dst", "127.0.0.2"]
         return len(subprocess.run(command, check=True, capture_output=True).stdout.splitlines())
-
-    def drop(end: str) -> None:
-        chain = f"chain {end} {{ type filter hook input priority 0; ip {end} 127.0.0.2 drop; }}"
-        subprocess.run(["nft", "-f", "-"], input=f"table ip cut {{\n{chain}\n}}", text=True, check=True)
 
     assert (idle("PING"), asking("PING"), connections()) == ("PONG", "PONG", 2)
     drop("daddr")

@@ -130,4 +130,4 @@ def test_slow_uploads_are_not_charged_the_room_that_the_quota_has_left(labs: Lab
         uploader.store.put("replaced", 6 * BLOCK)
         uploader.begin(2 * MIB).sendall(BLOCK + b"x")
         time.sleep(0.1)
-    uploader.store.put("whole", 250 * BLOCK)
+    assert uploader.store.send_signed("PUT", f"/{BUCKET}/whole", body=275 * BLOCK)[0] == 200
