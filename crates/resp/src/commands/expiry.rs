@@ -4,7 +4,7 @@ use bytes::Bytes;
 
 use super::{Call, error, name, number, table::is};
 use crate::{
-    keyspace::{Deadline, Expiry, Result},
+    keyspace::{Deadline, Expiry, Result, Wait},
     reply::{Reply, quote},
 };
 
@@ -116,12 +116,20 @@ pub fn ttl(call: &mut Call, words: &[Bytes]) -> Result<Reply> {
     let Some(time) = time_of(call, meta.expiry)? else { return Ok(Reply::Integer(-1)) };
     call.keys.settle_expiry(&words[1], meta)?;
     let unit = Unit::of(words);
-    let millis = if unit.is_absolute { time } else { time.saturating_sub(call.keys.now()?) };
-    let rounded = millis.saturating_add(unit.millis as u64 / 2) / unit.millis as u64;
-    Ok(Reply::Integer(rounded.try_into().unwrap_or(i64::MAX)))
+    let rounded = |millis: u64| millis.saturating_add(unit.millis as u64 / 2) / unit.millis as u64;
+    let told =
+        if unit.is_absolute { rounded(time) } else { tell(call, |now| rounded(time.saturating_sub(now)))? };
+    Ok(Reply::Integer(told.try_into().unwrap_or(i64::MAX)))
 }
 
 pub fn time(call: &mut Call, _: &[Bytes]) -> Result<Reply> {
-    let now = call.keys.now()?;
+    let now = tell(call, |now| now)?;
     Ok(Reply::Array([now / 1000, now % 1000 * 1000].map(|part| Reply::string(part.to_string())).into()))
+}
+
+/// An answer that follows from the time. The next request may be given any time that has not been heard to pass, so
+/// this waits until the answer is the same at both ends of the doubt. No later one then goes back on it.
+fn tell(call: &Call, answer: impl Fn(u64) -> u64) -> Result<u64> {
+    let told = answer(call.keys.now()?);
+    if told == answer(call.keys.heard()) { Ok(told) } else { Err(Wait::Time.into()) }
 }
