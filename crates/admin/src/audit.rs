@@ -1,6 +1,6 @@
 //! Checking a chain with its public key alone.
 //!
-//! Anchors expire long before fences, so a chain is read with gaps. Across a gap nothing is assumed: the audit
+//! Anchors and fences expire apart, each oldest first, so a chain is read with gaps. Across a gap nothing is assumed: the audit
 //! checks what the two sides must still agree on, and reports the slots that it could not see. A receipt is judged by
 //! the fences, which prove descent with no anchor.
 
@@ -71,6 +71,7 @@ pub struct Findings {
     pub fences: u64,
     pub anchors: u64,
     pub expired: Vec<Slots>,
+    /// With each reinstatement that brought back a restore which the ledger had lost.
     pub restores: Vec<Slot>,
     pub reinstatements: Vec<Reinstatement>,
     pub receipt: Option<Standing>,
@@ -141,6 +142,9 @@ impl Audit {
                     FenceKind::Restore { .. } => self.findings.restores.push(record.slot()),
                     FenceKind::Reinstate { kept, .. } => {
                         self.findings
+                            .restores
+                            .extend(self.brings_a_restore(&record).then_some(record.slot()));
+                        self.findings
                             .reinstatements
                             .push(self.reinstatement(&record, kept == record.previous()));
                     }
@@ -181,9 +185,11 @@ impl Audit {
         }
         require(record.slot() > last.slot(), Rejection::SlotTaken)?;
         require(!adjacent || record.previous() == last.hash(), Rejection::WrongPrevious)?;
-        // Fences outlive anchors, so an anchor of a new generation cannot come without its fence.
+        let is_later = record.generation().number > last.generation().number;
         let in_order = match record.fence() {
-            Some(_) => record.generation().number > last.generation().number,
+            Some(_) => is_later,
+            // Its fence may have expired in the gap, unless an older one is still there.
+            None if !adjacent && self.fences.is_empty() && is_later => true,
             None => record.generation() == last.generation(),
         };
         require(in_order, Rejection::WrongGeneration)
@@ -199,6 +205,17 @@ impl Audit {
                 || (record.slot() == receipt.slot().next()
                     && follows_that_generation
                     && record.previous() != receipt.hash());
+    }
+
+    /// Whether `fence`, which is the next record, descends from a restore that no record before it does.
+    fn brings_a_restore(&self, fence: &Record) -> bool {
+        let is_known = |generation| {
+            let tells = |it: &Record| {
+                it.generation() == generation || it.ancestors().iter().any(|it| it.generation == generation)
+            };
+            self.fences.iter().any(tells)
+        };
+        fence.ancestors().iter().any(|span| span.is_restore && !is_known(span.generation))
     }
 
     /// Describes `fence`, which is the next record.

@@ -181,3 +181,31 @@ fn any_record_that_is_swapped_repeated_or_forged_breaks_the_audit() {
         }
     }
 }
+
+#[test]
+fn a_chain_is_sound_however_far_each_kind_of_record_has_expired() {
+    let whole = Chain::new(1, "aafafaaffaraafa");
+    let end = whole.head.slot().0;
+    for (fences, anchors) in (0..=end).flat_map(|fences| (0..=end).map(move |anchors| (fences, anchors))) {
+        let mut chain = whole.clone().expire_anchors_before(anchors);
+        chain.records.retain(|record| record.fence().is_none() || record.slot().0 >= fences);
+        let receipt = chain.audit(Some(&whole.head.last)).map(|findings| findings.receipt);
+        assert_eq!(receipt, Ok(Some(Standing::Descends)), "fences from {fences}, anchors from {anchors}");
+    }
+}
+
+#[test]
+fn a_fence_cannot_have_expired_before_an_older_one() {
+    let mut chain = Chain::new(1, "afafa");
+    chain.records.remove(2);
+    assert_eq!(chain.audit(None).unwrap_err().slot, Slot(3));
+}
+
+#[test]
+fn a_restore_that_the_ledger_lost_is_shown_where_it_was_reinstated() {
+    let ledger = Chain::new(1, "ara");
+    for (lost, restores) in [("afa", vec![Slot(2)]), ("rafa", vec![Slot(2), Slot(4)])] {
+        let chain = ledger.clone().reinstate(&ledger.clone().then(0, lost), 9);
+        assert_eq!(chain.audit(None).unwrap().restores, restores, "{lost}");
+    }
+}

@@ -99,7 +99,14 @@ fn describe(findings: &Findings) {
         let more = if expired.len() > SHOWN_GAPS { ", and more that --json lists" } else { "" };
         say!("Expired, and so not checked: slots {}{more}.", shown.join(", "));
     }
-    findings.restores.iter().for_each(|slot| say!("Slot {slot} is a restore from a backup."));
+    for slot in &findings.restores {
+        match findings.reinstatements.iter().any(|it| it.slot == *slot) {
+            true => {
+                say!("Slot {slot} brings back a restore from a backup, which gave up the writes before it.")
+            }
+            false => say!("Slot {slot} is a restore from a backup."),
+        }
+    }
     findings.reinstatements.iter().for_each(describe_reinstatement);
     if findings.deleted {
         say!("Slot {anchor} deleted the tenant.");
