@@ -63,6 +63,8 @@ pub enum Flaw {
     PublishedIsInTime,
     /// A client is told when a key goes, while that rests on a start that only the owner's memory has.
     TellsAnUnstoredStart,
+    /// The design is as it is, but a wrong clock does not excuse a late request that is let in.
+    NoExcuse,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
@@ -382,7 +384,10 @@ impl Model for Clocks {
                 Check::always(
                     "only a wrong replica lets in a request that came after its deadline",
                     |model, it| {
-                        let is_let_in = |it: &Write| members(it.kept_by).any(|member| member < model.wrong);
+                        let is_let_in = |it: &Write| {
+                            members(it.kept_by)
+                                .any(|member| member < model.wrong && !model.has(Flaw::NoExcuse))
+                        };
                         of_write(it, |it| it.sent <= it.deadline || it.chained.is_none() || is_let_in(it))
                     },
                 ),

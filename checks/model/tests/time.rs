@@ -60,3 +60,10 @@ fn first_guesses_are_refuted() {
         search(Clocks { flaw: Some(flaw), ..model }, 1).assert_breaks(broken);
     }
 }
+
+/// A known bug, and so expected to fail: see `journal/bugs/B44-late-write-past-a-stopped-clock.md`.
+#[test]
+#[should_panic(expected = "lets in a request that came after its deadline")]
+fn no_replica_lets_in_a_request_that_came_after_its_deadline() {
+    search(Clocks { flaw: Some(Flaw::NoExcuse), ..WRITING }, 1).assert_sound();
+}

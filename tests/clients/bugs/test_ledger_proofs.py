@@ -1,0 +1,84 @@
+"""What hosts can tell of a ledger that has gone back, or has not, once its fences are gone."""
+
+import json
+import shutil
+import time
+
+import pytest
+from fleet import Tenant
+from installed import install
+from lab import Lab, Labs
+from operating import ledger_going_back, save_ledger
+from waiting import eventually, within
+
+pytestmark = pytest.mark.root
+
+
+def start(labs: Labs, fence_retention: str) -> tuple[Lab, Tenant, str]:
+    """A fleet, its tenant, and a mirror of that."""
+    keys = {f"ledger-{number}": f'fence_retention = "{fence_retention}"' for number in range(3)}
+    lab = install(labs, top="ledger_groups = 1", keys=keys)
+    lab.insist(lab.tenants[0], "SET", "k", "old")
+    return lab, lab.tenants[0], lab.others(lab.tenants[0])[0]
+
+
+def add_more_fences_than_a_head_names(lab: Lab, tenant: Tenant) -> None:
+    for gib in range(1, 7):
+        lab.admin("tenant", "set-quota", tenant.name, f"{gib}GiB")
+
+
+@pytest.mark.parametrize("retention", ["1h", pytest.param("3s", marks=pytest.mark.bug("B55", open=True))])
+def test_a_holder_that_was_long_away_still_shows_what_the_ledger_has_lost(labs: Labs, retention: str) -> None:
+    lab, tenant, away = start(labs, retention)
+    forgetful = [host for host in lab.hosts if host != away]
+    with lab.paused(*forgetful):
+        save_ledger(lab)
+        for host in forgetful:
+            shutil.copytree(lab.disk(host), lab.disk(host).with_suffix(".old"))
+    lab.insist(tenant, "SET", "k", "new")
+    # A mirror saves what it has seen a moment later.
+    time.sleep(3)
+    lab.kill(*lab.hosts)
+    with ledger_going_back(lab):
+        for host in forgetful:
+            shutil.rmtree(lab.disk(host))
+            lab.disk(host).with_suffix(".old").rename(lab.disk(host))
+    lab.start(*forgetful)
+    lab.insist(tenant, "DBSIZE")
+    add_more_fences_than_a_head_names(lab, tenant)
+    if retention == "3s":
+        eventually(
+            "they expire", lambda: json.loads(lab.admin("audit", tenant.name, "--json"))["fences"] == 1
+        )
+    lab.start(away)
+    assert within(10, lambda: "REFUSED" in str(lab.ask(tenant, "GET", "k")))
+
+
+@pytest.mark.bug("B55", open=True)
+def test_a_host_stays_revoked_when_the_ledger_goes_back(labs: Labs) -> None:
+    lab = labs.start(hosts=4)
+    save_ledger(lab)
+    lab.admin("host", "revoke", "host-3", "--yes")
+    lab.wait_for_end("host-3")
+    with ledger_going_back(lab):
+        pass
+    lab.operate("reinstate", "--yes")
+    lab.start("host-3")
+    assert within(10, lambda: lab.processes["host-3"].poll()) == 78
+
+
+@pytest.mark.bug("B86", open=True)
+def test_a_lost_file_of_fences_refuses_no_healthy_tenant(labs: Labs) -> None:
+    # A volume closes at an eighth of this age.
+    lab, tenant, away = start(labs, "64s")
+    time.sleep(3)
+    lab.kill(away)
+    add_more_fences_than_a_head_names(lab, tenant)
+    time.sleep(10)
+    with lab.paused(*lab.replicas):
+        for replica in lab.replicas:
+            for file in lab.disk(replica).glob("group-0/fences-*"):
+                file.unlink()
+    lab.start(away)
+    assert not within(10, lambda: "the ledger has gone back" in lab.admin("status"))
+    lab.settle()
