@@ -75,11 +75,11 @@ async fn serve(args: &Args) -> Result<()> {
 
 fn health(name: &String, groups: &[(usize, ReplicaStatus)]) -> Result<(), String> {
     groups.iter().try_for_each(|(group, status)| match status.state {
+        _ if status.full => Err("the disk is full".to_owned()),
         ReplicaState::Starting => Err(format!("group {group} is waiting to hear from all its replicas")),
         ReplicaState::CatchingUp => Err(format!("group {group} is catching up")),
         _ if status.disk_hung => Err("the disk hangs".to_owned()),
         _ if status.cut_off.contains(name) => Err("most hosts cannot reach it".to_owned()),
-        _ if status.full => Err("the disk is full".to_owned()),
         ReplicaState::Follower | ReplicaState::Leader => Ok(()),
     })
 }

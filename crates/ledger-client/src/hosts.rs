@@ -26,14 +26,24 @@ pub(crate) struct HostList {
     draining: BTreeSet<HostName>,
     /// This host's, which go with every reading.
     ties: Option<Ties>,
+    /// Readings are numbered. These are the last that was begun, and the last that was taken in.
+    begun: u64,
+    taken: u64,
 }
 
 impl HostList {
-    fn update(&mut self, HostChanges { version, changed, draining }: HostChanges, now: Instant) {
-        if Some(version) < self.version {
+    /// Takes the answer to reading `number`, which began with the list at `known`.
+    fn update(&mut self, number: u64, known: Option<HostsVersion>, changes: HostChanges, now: Instant) {
+        let HostChanges { version, changed, draining } = changes;
+        let is_outdated = match self.version.filter(|held| held.tenure == version.tenure) {
+            Some(held) => version.changes < held.changes,
+            None => number < self.taken || known.is_some_and(|known| known.tenure == version.tenure),
+        };
+        if is_outdated {
             return;
         }
-        if self.version.replace(version).is_none_or(|known| known.tenure != version.tenure) {
+        self.taken = self.taken.max(number);
+        if self.version.replace(version).is_none_or(|held| held.tenure != version.tenure) {
             self.hosts.clear();
         }
         self.hosts.extend(changed.into_iter().map(|info| (info.owner.host.clone(), (info, now))));
@@ -90,8 +100,12 @@ impl Client {
     /// The hosts that the first group's present leader has heard from, in the order of their names. Just
     /// after an election some live hosts may be missing.
     pub fn hosts(&self) -> impl Future<Output = Vec<HostInfo>> + Send + use<> {
-        let (known, client) = (self.0.hosts.lock().version, self.clone());
-        let ties = self.0.hosts.lock().ties.clone();
+        let (number, known, ties) = {
+            let mut hosts = self.0.hosts.lock();
+            hosts.begun += 1;
+            (hosts.begun, hosts.version, hosts.ties.clone())
+        };
+        let client = self.clone();
         let mine = self.0.around.config.presence.clone().zip(ties).map(Box::new);
         let changes = self.read(FIRST_GROUP, Read::Hosts { known, mine }, |answer| match answer {
             Answer::Hosts(changes) => Ok(changes),
@@ -100,7 +114,7 @@ impl Client {
         async move {
             let changes = changes.await;
             let (mut hosts, now) = (client.0.hosts.lock(), Instant::now());
-            hosts.update(*changes, now);
+            hosts.update(number, known, *changes, now);
             hosts.all(&client.0.around.revoked.borrow(), now)
         }
     }

@@ -94,8 +94,8 @@ pub struct RunState {
     pub hung_up: bool,
 }
 
-/// One state of one leader's list of hosts. A later one compares greater.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+/// One state of one leader's list of hosts. Two leaders' have no order, since the ledger may have gone back.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct HostsVersion {
     pub tenure: Tenure,
     pub changes: u64,
@@ -193,6 +193,7 @@ pub struct Term {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Tenure {
     pub term: Term,
+    /// Counts from a random number, since a ledger that has gone back uses its terms again.
     pub stretch: u64,
 }
 

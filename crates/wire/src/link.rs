@@ -1,11 +1,14 @@
 //! Frames on a stream: a little-endian `u32` length, then that many bytes of postcard.
 
-use std::{io, marker::PhantomData};
+use std::{io, marker::PhantomData, time::Duration};
 
 use bytes::{Buf, BytesMut};
 use keelbox_machine::Stream;
 use serde::{Serialize, de::DeserializeOwned};
-use tokio::io::{AsyncReadExt, AsyncWriteExt, ReadHalf, WriteHalf};
+use tokio::{
+    io::{AsyncReadExt, AsyncWriteExt, ReadHalf, WriteHalf},
+    time::timeout,
+};
 
 use crate::room::Room;
 
@@ -132,6 +135,17 @@ impl<T: DeserializeOwned> Receiver<T> {
         }
     }
 
+    /// [`recv`](Self::recv), unless no byte of it arrives for `patience`. So a long message may take a slow link long.
+    pub async fn recv_while_arriving(&mut self, patience: Duration) -> io::Result<T> {
+        loop {
+            let before = self.buffer.len();
+            match timeout(patience, self.recv()).await {
+                Err(_) if self.buffer.len() > before => {}
+                received => return received?,
+            }
+        }
+    }
+
     /// The next message, if it has been read already.
     pub fn try_recv(&mut self) -> io::Result<Option<T>> {
         let Some(frame) = self.frame_bytes()?.filter(|&frame| frame <= self.buffer.len()) else {
@@ -140,6 +154,11 @@ impl<T: DeserializeOwned> Receiver<T> {
         let message = decode(&self.buffer[HEADER_BYTES..frame])?;
         self.buffer.advance(frame);
         Ok(Some(message))
+    }
+
+    /// The bytes that have been read of messages that are yet to be returned.
+    pub(crate) fn buffered_bytes(&self) -> usize {
+        self.buffer.len()
     }
 
     /// The size of the next frame with its header, once the header is in.

@@ -92,7 +92,7 @@ def test_a_lifetime_with_no_leader_stops_no_plain_request(labs: Labs) -> None:
     assert not reads.seen().errors
 
 
-@pytest.mark.bug("B80", open=True)
+@pytest.mark.bug("B80")
 def test_reads_go_on_when_the_ledger_has_filled_a_small_disk(labs: Labs) -> None:
     replicas = [f"ledger-{number}" for number in range(3)]
     keys = dict.fromkeys(replicas, 'anchor_retention = "10m"')
@@ -104,7 +104,7 @@ def test_reads_go_on_when_the_ledger_has_filled_a_small_disk(labs: Labs) -> None
     assert not within(100, lambda: max(probe.seen().longest_gap for probe in reads) > 15, pause=1)
 
 
-@pytest.mark.bug("B80", open=True)
+@pytest.mark.bug("B80")
 def test_status_names_a_replica_whose_disk_is_full_to_the_last_byte(labs: Labs) -> None:
     lab = install(labs, tenants=12, disks={"ledger-1": Disk("tmpfs", 64)})
     for tenant in lab.tenants:
@@ -114,7 +114,7 @@ def test_status_names_a_replica_whose_disk_is_full_to_the_last_byte(labs: Labs) 
     assert within(5, lambda: "disk full" in lab.admin("status"), pause=1), lab.admin("status")
 
 
-@pytest.mark.bug("B83", open=True)
+@pytest.mark.bug("B83")
 @pytest.mark.needs("nft")
 def test_a_backlog_of_anchors_crosses_slow_links(labs: Labs) -> None:
     lab = install(labs, tenants=0, top=ONE_GROUP)
@@ -166,7 +166,7 @@ def swap_ledger(lab: Lab, label: str, keep_as: str) -> None:
     leader(lab)
 
 
-@pytest.mark.bug("B85", open=True)
+@pytest.mark.bug("B85")
 def test_hosts_heed_a_drain_after_a_reinstatement(labs: Labs) -> None:
     lab = install(labs, hosts=4, tenants=4, top=ONE_GROUP)
     time.sleep(3)

@@ -260,7 +260,7 @@ def test_status_names_a_revoked_host_after_an_election(labs: Labs) -> None:
     assert [host["name"] for host in lab.status()["hosts"] if host["revoked"]] == ["host-3"]
 
 
-@pytest.mark.bug("B128", open=True)
+@pytest.mark.bug("B128")
 @pytest.mark.root
 def test_a_new_fleet_starts_a_group_that_other_replicas_take(labs: Labs) -> None:
     keys = {f"ledger-{n + 3}": f'takes = {{ group = 1, from = "ledger-{n}" }}' for n in range(3)}

@@ -68,6 +68,13 @@ impl Entries {
         Self { is_abridged: request.entries.iter_mut().map(shorten).collect(), request }
     }
 
+    /// About its size on the link.
+    pub fn bytes(&self) -> usize {
+        let bytes =
+            |entry: &Entry| if let EntryPayload::Normal(it) = &entry.payload { it.bytes.len() } else { 0 };
+        self.request.entries.iter().map(bytes).sum()
+    }
+
     pub async fn restore(
         self,
         incarnation: &Incarnation,

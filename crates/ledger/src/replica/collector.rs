@@ -22,6 +22,7 @@ use tokio::{
 };
 
 use super::{
+    gathered::MAX_ENTRY_ANCHORS,
     incarnation::Incarnation,
     leader::{Leader, Submission, Written},
     messages::{Reply, Request},
@@ -172,7 +173,16 @@ async fn log_anchors(
     leader: &Leader,
     collection: Collection,
 ) -> Option<oneshot::Receiver<Written>> {
-    let anchors = collect(incarnation, &collection).await;
+    let mut anchors = collect(incarnation, &collection).await;
+    // The last entry must name all that the log still lacks, since Raft may drop the others. Much of a backlog is on its
+    // way there already.
+    while anchors.len() > MAX_ENTRY_ANCHORS {
+        let some = Write::Collected(None, anchors[..MAX_ENTRY_ANCHORS].to_vec());
+        if leader.submit(vec![some]).await.ok() != Some(vec![Answer::Flag(true)]) {
+            break;
+        }
+        incarnation.store.state.lock().drop_settled(&mut anchors);
+    }
     let close = collection.close.map(|(id, _)| id);
     (close.is_some() || !anchors.is_empty()).then(|| leader.submit(vec![Write::Collected(close, anchors)]))
 }

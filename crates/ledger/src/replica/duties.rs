@@ -11,7 +11,7 @@ use super::{
     messages::{Reply, Request},
     reach, watchman,
 };
-use crate::raft::Raft;
+use crate::{protocol::Tier, raft::Raft};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
 const DISK_INTERVAL: Duration = Duration::from_millis(200);
@@ -57,7 +57,8 @@ async fn poll(incarnation: &Incarnation, peer: usize) {
 pub(super) async fn measure_disk(incarnation: &Incarnation) -> io::Result<()> {
     let folder = incarnation.store.folder.clone();
     let space = incarnation.store.folder.blocking(move || folder.space()).await?;
-    let full = space.free_bytes < incarnation.group.process.config.reserve_bytes.min(space.total_bytes / 4);
+    let reserve = incarnation.group.process.config.reserve_bytes.min(space.total_bytes / 4);
+    let full = space.free_bytes < reserve + owed_bytes(incarnation);
     incarnation.free_bytes.store(space.free_bytes, Relaxed);
     if incarnation.full.swap(full, Relaxed) != full {
         tracing::warn!(
@@ -69,6 +70,15 @@ pub(super) async fn measure_disk(incarnation: &Incarnation) -> io::Result<()> {
     }
     note_room(incarnation);
     Ok(())
+}
+
+/// The room that this process's groups will need even if they take nothing more. An open record goes into a volume, and
+/// perhaps into a snapshot before that.
+fn owed_bytes(incarnation: &Incarnation) -> u64 {
+    let own = Tier::BOTH.map(|tier| incarnation.store.state.lock().catalogue(tier).open_bytes());
+    let mut open_bytes = incarnation.group.process.open_bytes.lock();
+    open_bytes.insert(incarnation.group.number, own.iter().sum());
+    2 * open_bytes.values().sum::<u64>()
 }
 
 fn note_room(incarnation: &Incarnation) {

@@ -14,6 +14,8 @@ use tokio::{
 const RIPE: Duration = Duration::from_millis(10);
 /// Ripe anchors wait this long for others.
 const GATHER: Duration = Duration::from_millis(15);
+/// The most that go into one entry, which a follower has only seconds to receive. A backlog takes several.
+pub(super) const MAX_ENTRY_ANCHORS: usize = 4096;
 /// The turns of the witness loop whose anchors may wait to be taken.
 const MAX_BATCHES: usize = 1024;
 
@@ -40,6 +42,21 @@ impl Gathered {
         sleep_until(self.batches[0].0 + RIPE + GATHER).await;
     }
 
+    /// Takes the oldest, if there are more than one entry holds.
+    pub fn take_backlog(&mut self) -> Option<Vec<Record>> {
+        self.receive();
+        if self.batches.iter().map(|(_, anchors)| anchors.len()).sum::<usize>() <= MAX_ENTRY_ANCHORS {
+            return None;
+        }
+        let mut oldest = Vec::with_capacity(MAX_ENTRY_ANCHORS);
+        while oldest.len() < MAX_ENTRY_ANCHORS {
+            let (_, anchors) = &mut self.batches[0];
+            oldest.extend(anchors.drain(..anchors.len().min(MAX_ENTRY_ANCHORS - oldest.len())));
+            self.batches.pop_front_if(|(_, anchors)| anchors.is_empty());
+        }
+        Some(oldest)
+    }
+
     /// Takes the anchors that are ripe.
     pub fn take_ripe(&mut self) -> Vec<Record> {
         self.take_heard_by(Instant::now(), RIPE)
@@ -49,8 +66,12 @@ impl Gathered {
         self.take_heard_by(Instant::now(), Duration::ZERO)
     }
 
-    fn take_heard_by(&mut self, now: Instant, age: Duration) -> Vec<Record> {
+    fn receive(&mut self) {
         self.batches.extend(std::iter::from_fn(|| self.newer.try_recv().ok()));
+    }
+
+    fn take_heard_by(&mut self, now: Instant, age: Duration) -> Vec<Record> {
+        self.receive();
         let old = self.batches.partition_point(|(heard, _)| now - *heard >= age);
         self.batches.drain(..old).flat_map(|(_, anchors)| anchors).collect()
     }

@@ -8,7 +8,7 @@
 use std::{collections::VecDeque, io, mem, sync::Arc, time::Duration};
 
 use futures::{FutureExt, StreamExt, future::BoxFuture, stream::FuturesOrdered};
-use keelbox_chain::TenantName;
+use keelbox_chain::{Record, TenantName};
 use openraft::{
     LinearizerOption, ReadPolicy, ServerState, async_runtime::WatchReceiver, impls::OneshotResponder,
 };
@@ -37,7 +37,7 @@ const USUAL_ROUNDS: usize = 4;
 /// The same for a round that is full, or that comes this long after the last, as on a slow disk.
 const MAX_ROUNDS: usize = 8;
 const ROUND_GAP: Duration = Duration::from_micros(400);
-/// A round closes once it has this many writes.
+/// A round closes once it has this many writes, with each collected anchor counted as one.
 const ROUND_WRITES: usize = 1024;
 const TICK: Duration = Duration::from_millis(50);
 /// An idle leader writes an empty entry this often, so that the history ages and the horizon moves.
@@ -133,7 +133,7 @@ pub(super) async fn hold(incarnation: Arc<Incarnation>, raft: Raft) -> io::Resul
 
 /// Takes batches whenever there is a quorum. Without one, clients keep their calls to themselves.
 async fn lead(incarnation: &Incarnation, raft: &Raft, term: Term) -> io::Result<()> {
-    for stretch in 0.. {
+    for stretch in u64::from(u32::from_le_bytes(incarnation.group.process.machine.random())).. {
         await_quorum(raft).await;
         tracing::info!(group = incarnation.group.number, term = term.number, "leading");
         let gathered = incarnation.witness.lead().await;
@@ -188,6 +188,7 @@ fn term_led(metrics: &openraft::metrics::RaftServerMetrics<crate::raft::Types>) 
 struct Round {
     /// Its writes, until they have moved into `command`.
     writes: Vec<Write>,
+    collected: usize,
     command: Option<Arc<Command>>,
     /// The first writes are the leader's own, and the followers should have the anchors of the very first.
     own: usize,
@@ -201,6 +202,7 @@ impl Round {
     fn new() -> Self {
         Self {
             writes: Vec::new(),
+            collected: 0,
             command: None,
             own: 0,
             is_abridged: false,
@@ -210,23 +212,40 @@ impl Round {
     }
 
     fn is_full(&self) -> bool {
-        self.writes.len() >= ROUND_WRITES
+        self.writes.len() + self.collected >= ROUND_WRITES
     }
 
     fn add(&mut self, Submission { writes, done }: Submission) {
+        let collected =
+            |write: &Write| if let Write::Collected(_, anchors) = write { anchors.len() } else { 0 };
+        self.collected += writes.iter().map(collected).sum::<usize>();
         self.waiting.push((writes.len(), done));
         self.writes.extend(writes);
     }
 
-    /// Puts the leader's own anchors in front, if they are due or if a client's may follow on from them.
-    fn lead_with(&mut self, gathered: &mut Gathered, are_due: bool, state: &Mutex<State>) {
+    /// Takes the next round out of this one, which has gathered the clients' writes. The leader's own anchors go in
+    /// front, if they are due or if a client's may follow on from them. A backlog of those goes first, by itself.
+    fn take(&mut self, gathered: &mut Gathered, are_due: bool, state: &Mutex<State>) -> Self {
         let has_anchors = self.writes.iter().filter_map(Write::record).any(|it| it.fence().is_none());
-        let mut ripe = if are_due || has_anchors { gathered.take_ripe() } else { Vec::new() };
+        let backlog = (are_due || has_anchors).then(|| gathered.take_backlog()).flatten();
+        let mut round =
+            if backlog.is_some() && has_anchors { Self::new() } else { mem::replace(self, Self::new()) };
+        round.began = Instant::now();
+        let (ripe, fresh) = match backlog {
+            Some(oldest) => (oldest, Vec::new()),
+            None if has_anchors => (gathered.take_ripe(), gathered.take_all()),
+            None if are_due => (gathered.take_ripe(), Vec::new()),
+            None => Default::default(),
+        };
+        round.lead_with(ripe, fresh, state);
+        round
+    }
+
+    fn lead_with(&mut self, mut ripe: Vec<Record>, fresh: Vec<Record>, state: &Mutex<State>) {
         if !ripe.is_empty() {
             // An owner that turned to the leader has had its anchor applied, and the followers no longer keep it.
             state.lock().drop_settled(&mut ripe);
         }
-        let fresh = if has_anchors { gathered.take_all() } else { Vec::new() };
         self.is_abridged = !ripe.is_empty();
         let own: Vec<_> = [ripe, fresh]
             .into_iter()
@@ -304,12 +323,8 @@ impl Proposer<'_> {
             if (mem::take(&mut is_time_due) || are_anchors_due || !next.waiting.is_empty())
                 && rounds.len() < most
             {
-                let mut round = Round { began: Instant::now(), ..mem::replace(&mut next, Round::new()) };
-                round.lead_with(
-                    &mut gathered,
-                    mem::take(&mut are_anchors_due),
-                    &self.incarnation.store.state,
-                );
+                let mut round =
+                    next.take(&mut gathered, mem::take(&mut are_anchors_due), &self.incarnation.store.state);
                 attempts.push_back(self.attempt(&mut round).await?);
                 rounds.push_back(round);
             }

@@ -74,6 +74,8 @@ struct Process {
     reading: Semaphore,
     /// Numbers the clients' links.
     links: AtomicU64,
+    /// For each group, the bytes of records that it has taken and has yet to write into volumes.
+    open_bytes: parking_lot::Mutex<BTreeMap<usize, u64>>,
     stopping: CancellationToken,
 }
 
@@ -92,7 +94,9 @@ impl Replica {
     /// starts on an empty disk instead. Blocks. Fails with `AlreadyExists` if the disk holds a ledger.
     pub fn format(machine: &Machine, bundle: &Bundle, disk: &Path) -> io::Result<()> {
         let folder = |(number, _)| group::folder(machine, bundle, disk, number);
-        let (groups, label) = (memberships(bundle, None)?, Label::of(&bundle.identity));
+        // A machine that takes one group has the same bundle as the one that runs the others. To a group that is not
+        // run here, a formatted folder is only an old one.
+        let (groups, label) = (memberships(bundle, None, |_| true)?, Label::of(&bundle.identity));
         label.is_on(&*machine.disk, disk)?;
         groups.into_iter().map(folder).try_for_each(|folder| Store::format(&folder))?;
         label.put_on(&*machine.disk, disk)
@@ -101,7 +105,9 @@ impl Replica {
     /// Returns once it is listening. Its groups join their peers in the background. Fails with `Unsupported` on
     /// a disk that is not its own.
     pub async fn start(machine: Machine, config: ReplicaConfig, registry: &mut Registry) -> io::Result<Self> {
-        let memberships = memberships(&config.bundle, config.group)?;
+        let is_apart = |group| config.bundle.ledger.apart(group, &config.bundle.identity.peer.name).is_some();
+        let is_run = |group| config.group.map_or(!is_apart(group), |only| only == group);
+        let memberships = memberships(&config.bundle, config.group, is_run)?;
         let (os, bundle, disk) = (machine.clone(), config.bundle.clone(), config.disk.clone());
         machine.blocking(move || claim(&os, &bundle, &disk)).await?;
         let node = Node::new(machine.clone(), &config.bundle.identity, config.via.clone())?;
@@ -117,6 +123,7 @@ impl Replica {
             paging: Semaphore::new(1),
             reading: Semaphore::new(READING_THREADS),
             links: 0.into(),
+            open_bytes: Default::default(),
             stopping: CancellationToken::new(),
         });
         let metrics = Metrics::register(registry);
@@ -176,11 +183,15 @@ fn claim(machine: &Machine, bundle: &Bundle, disk: &Path) -> io::Result<()> {
     Ok(())
 }
 
-/// The groups to run with this bundle, and its position in each.
-fn memberships(bundle: &Bundle, only: Option<usize>) -> io::Result<Vec<(usize, usize)>> {
+/// The `wanted` groups that name this bundle, and its position in each.
+fn memberships(
+    bundle: &Bundle,
+    only: Option<usize>,
+    wanted: impl Fn(usize) -> bool,
+) -> io::Result<Vec<(usize, usize)>> {
     let me = &bundle.identity.peer;
     let position = |(number, members): (usize, &Vec<String>)| {
-        only.map_or(bundle.ledger.apart(number, &me.name).is_none(), |only| only == number).then_some(())?;
+        wanted(number).then_some(())?;
         Some((number, members.iter().position(|name| *name == me.name)?))
     };
     let memberships: Vec<_> = bundle.ledger.groups.iter().enumerate().filter_map(position).collect();

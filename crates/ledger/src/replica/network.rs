@@ -35,6 +35,8 @@ use crate::raft::{Snapshot, Types, Vote};
 const SNAPSHOT_PIECE_BYTES: usize = 1 << 20;
 /// The time that a follower has to make a snapshot durable.
 const INSTALL_DEADLINE: Duration = Duration::from_secs(30);
+/// The slowest link that a follower is given time for, in bytes a second.
+const SLOWEST_LINK: u32 = 125_000;
 
 type Rpc<T> = Result<T, RPCError<Types>>;
 type Results<'s> = BoxStream<'s, Rpc<AppendResult<Types>>>;
@@ -57,6 +59,11 @@ impl RaftNetworkFactory<Types> for Network {
     async fn new_heartbeat_client(&mut self, target: u8, _: &EmptyNode) -> Connection {
         Connection { incarnation: self.0.clone(), peer: target.into(), for_heartbeats: true }
     }
+}
+
+/// How long a follower may take over a message of this size.
+fn patience_for(bytes: usize) -> Duration {
+    STREAM_PATIENCE + Duration::from_secs(bytes as u64) / SLOWEST_LINK
 }
 
 fn unreachable(error: io::Error) -> RPCError<Types> {
@@ -89,20 +96,19 @@ impl Connection {
         S: Stream<Item = AppendEntriesRequest<Types>> + Send + Unpin + 'static,
     {
         let (start, sender, receiver) = self.open().await?;
-        // One item for each request that awaits its acknowledgement. A failure to send shows up as a lack of it.
+        // The size of each request that awaits its acknowledgement. A failure to send shows up as a lack of it.
         let (sent, unanswered) = mpsc::unbounded_channel();
         let (mut first, leader, follower) = (true, self.incarnation.clone(), self.peer);
         let messages = requests.map(move |request| {
-            sent.send(()).map_err(io::Error::other)?;
             let urgent = mem::take(&mut first) || !request.entries.is_empty();
-            Ok((Streamed::Append(Entries::of(request, &leader, follower)), urgent))
+            let entries = Entries::of(request, &leader, follower);
+            sent.send(entries.bytes()).map_err(io::Error::other)?;
+            Ok((Streamed::Append(entries), urgent))
         });
         let results =
             stream::try_unfold((unanswered, receiver), move |(mut unanswered, mut receiver)| async move {
-                if unanswered.recv().await.is_none() {
-                    return Ok(None);
-                }
-                match timeout(STREAM_PATIENCE, receiver.recv()).await?? {
+                let Some(bytes) = unanswered.recv().await else { return Ok(None) };
+                match timeout(patience_for(bytes), receiver.recv()).await?? {
                     // openraft keeps all that an open stream has yet to send, so a slow follower would use up
                     // the leader's memory. It gets a snapshot instead.
                     Acknowledgement::Appended(Appended::Matched(Some(last)))
@@ -125,9 +131,10 @@ impl Connection {
         let (start, mut sender, mut receiver) = self.open().await?;
         for piece in snapshot.snapshot.chunks(SNAPSHOT_PIECE_BYTES) {
             let piece = Streamed::SnapshotPiece(snapshot.snapshot.slice_ref(piece));
-            timeout(STREAM_PATIENCE, sender.send(&piece)).await??;
+            timeout(patience_for(SNAPSHOT_PIECE_BYTES), sender.send(&piece)).await??;
         }
-        timeout(STREAM_PATIENCE, sender.send(&Streamed::SnapshotEnd(vote, applied))).await??;
+        timeout(patience_for(SNAPSHOT_PIECE_BYTES), sender.send(&Streamed::SnapshotEnd(vote, applied)))
+            .await??;
         match timeout(INSTALL_DEADLINE, receiver.recv()).await?? {
             Acknowledgement::Installed(vote) if self.incarnation.knows(self.peer, start) => Ok(vote),
             _ => Err(unexpected()),

@@ -32,6 +32,8 @@ use crate::{
 };
 
 const CALL_DEADLINE: Duration = Duration::from_secs(2);
+/// For a call whose reply may take a slow link long. A link that carries nothing is given up in seconds all the same.
+const BULK_DEADLINE: Duration = Duration::from_secs(60);
 /// About a piece of a volume, or a page of anchors.
 const LARGE_REPLY_BYTES: usize = 2 << 20;
 
@@ -67,8 +69,12 @@ impl Incarnation {
         request: Request,
     ) -> io::Result<(StartId, (Reply, Clocks))> {
         let directory = &self.group.process.directory;
+        let deadline = match request {
+            Request::Fetch { .. } | Request::Kept(_) | Request::Collect(_) => BULK_DEADLINE,
+            _ => CALL_DEADLINE,
+        };
         let outcome =
-            calls.call(directory, (self.group.number, peer), self.envelope(request), CALL_DEADLINE).await;
+            calls.call(directory, (self.group.number, peer), self.envelope(request), deadline).await;
         self.unwrap(outcome.map_err(io::Error::other)?)
     }
 

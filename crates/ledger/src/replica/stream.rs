@@ -7,7 +7,7 @@ use keelbox_seal::Peer;
 use keelbox_wire::{Link, Receiver, Sender};
 use openraft::raft::AppendResult;
 use serde::Serialize;
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, sleep};
 
 use super::{
     abridged::Entries,
@@ -85,7 +85,7 @@ pub(super) async fn serve(group: Arc<Group>, from: Peer, link: Link) -> io::Resu
 }
 
 async fn next(receiver: &mut Receiver<Streamed>) -> io::Result<Streamed> {
-    timeout(STREAM_PATIENCE, receiver.recv()).await?
+    receiver.recv_while_arriving(STREAM_PATIENCE).await
 }
 
 async fn follow(

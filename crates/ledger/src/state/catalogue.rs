@@ -34,6 +34,10 @@ impl Catalogue {
         self.closed.iter().chain(&self.open).map(|(_, bytes)| bytes).sum()
     }
 
+    pub fn open_bytes(&self) -> u64 {
+        self.open.map_or(0, |(_, bytes)| bytes)
+    }
+
     /// The bytes of the records in a closed volume, if it is retained.
     pub fn bytes_in(&self, number: u64) -> Option<u64> {
         self.closed.get(number.checked_sub(self.first)? as usize).map(|(_, bytes)| *bytes)

@@ -7,14 +7,14 @@
 
 mod server;
 
-use std::{collections::BTreeMap, io, sync::Arc, time::Duration};
+use std::{collections::BTreeMap, io, mem, sync::Arc, time::Duration};
 
 use keelbox_seal::Peer;
 use parking_lot::Mutex;
 use serde::{Serialize, de::DeserializeOwned};
 use tokio::{
     sync::{mpsc, oneshot},
-    time::{Instant, sleep, timeout_at},
+    time::{Instant, Interval, MissedTickBehavior, interval_at, sleep, timeout_at},
 };
 
 pub use self::server::{serve, serve_large};
@@ -138,6 +138,13 @@ where
     }
 }
 
+/// A process that was paused counts that as one.
+fn heartbeats() -> Interval {
+    let mut heartbeats = interval_at(Instant::now() + HEARTBEAT, HEARTBEAT);
+    heartbeats.set_missed_tick_behavior(MissedTickBehavior::Delay);
+    heartbeats
+}
+
 /// Runs one connection until it fails or the client is gone.
 async fn converse<Req: Serialize, Resp: DeserializeOwned>(
     link: Link,
@@ -147,7 +154,6 @@ async fn converse<Req: Serialize, Resp: DeserializeOwned>(
     let (mut sender, mut receiver) = link.split::<Question<Req>, Answer<Resp>>();
     let unanswered = Mutex::new(BTreeMap::<u64, (Instant, Reply<Resp>)>::new());
     let round_trip = Mutex::new(RoundTrip::default());
-    let missed = Mutex::new(0);
     let send = async {
         let (mut next, mut number) = (Some(first), 0);
         while let Some((request, reply)) = next {
@@ -179,9 +185,19 @@ async fn converse<Req: Serialize, Resp: DeserializeOwned>(
         Ok(())
     };
     let receive = async {
-        loop {
-            let answer = receiver.recv().await?;
-            *missed.lock() = 0;
+        let (mut heartbeats, mut missed, mut partial_bytes) = (heartbeats(), 0, 0);
+        while missed < MISSED_HEARTBEATS {
+            let answer = tokio::select! {
+                biased;
+                answer = receiver.recv() => answer?,
+                _ = heartbeats.tick() => {
+                    // A long reply that is still arriving holds the heartbeats up.
+                    let is_arriving = mem::replace(&mut partial_bytes, receiver.buffered_bytes()) < partial_bytes;
+                    missed = if is_arriving { 0 } else { missed + u32::from(!unanswered.lock().is_empty()) };
+                    continue;
+                }
+            };
+            (missed, partial_bytes) = (0, 0);
             if let Some((number, response)) = answer
                 && let Some((sent, reply)) = unanswered.lock().remove(&number)
             {
@@ -189,18 +205,11 @@ async fn converse<Req: Serialize, Resp: DeserializeOwned>(
                 drop(reply.send(Ok(response)));
             }
         }
-    };
-    let watch = async {
-        while *missed.lock() < MISSED_HEARTBEATS {
-            sleep(HEARTBEAT).await;
-            *missed.lock() += u32::from(!unanswered.lock().is_empty());
-        }
         Err(io::ErrorKind::TimedOut.into())
     };
     tokio::select! {
         biased;
         ended = receive => ended,
         ended = send => ended,
-        ended = watch => ended,
     }
 }

@@ -7,12 +7,9 @@ use std::{io, pin::pin, time::Duration};
 
 use futures::{StreamExt, stream};
 use serde::{Serialize, de::DeserializeOwned};
-use tokio::{
-    task::JoinSet,
-    time::{Instant, MissedTickBehavior, interval_at},
-};
+use tokio::task::JoinSet;
 
-use super::{Answer, FLUSH_BYTES, HEARTBEAT, Question};
+use super::{Answer, FLUSH_BYTES, HEARTBEAT, Question, heartbeats};
 use crate::{Link, MAX_FRAME_BYTES, room::Room};
 
 /// For the replies of one link. It reads no more requests until one fits.
@@ -56,8 +53,7 @@ pub async fn serve_large<Req, Resp, F>(
         };
         Some((admitted, receiver))
     }));
-    let mut heartbeat = interval_at(Instant::now() + HEARTBEAT, HEARTBEAT);
-    heartbeat.set_missed_tick_behavior(MissedTickBehavior::Delay);
+    let mut heartbeat = heartbeats();
     let (mut working, mut charges, mut is_sending) = (JoinSet::new(), Vec::new(), false);
     let (mut last_written, mut unread) = (0, Duration::ZERO);
     let serving = async {
