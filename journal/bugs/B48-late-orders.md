@@ -14,7 +14,7 @@ A `set-quota` that found its value already there appended nothing, so the earlie
 
 ## Fix
 
-`set-quota` and `move` always fence. A move names the generation that it expects, and an order to stay waits for a move that is under way, which used to carry on afterwards. A creation goes to the ledger as `Write::Create`, with the name's last tenant, and the ledger rejects it if another has had the name since.
+`set-quota` and `move` always fence. A move names the generation that it expects, and an order to stay waits for a move that is under way, which used to carry on afterwards. A creation goes to the ledger as `Write::Create`, with the name's last tenant, and the ledger rejects it if another has had the name since. A `delete` that finds a tombstone bars it, which rejects such a creation too, and a new `create` lifts the bar.
 
 ## Test
 
@@ -22,10 +22,11 @@ A `set-quota` that found its value already there appended nothing, so the earlie
 
 ## Cost
 
-A new operation in the ledger's links and log. Records keep their format. A repeated `set-quota` or `move` costs one fence.
+Two new operations in the ledger's links and log. Records keep their format. A repeated `set-quota` or `move` costs one fence.
 
 ## What failed
 
 Putting the predecessor in the creation's `previous` would have broken outside verifiers. Deriving the id from it would give two tenants one id after the ledger goes back.
 
-An interrupted `create` can still take effect late if no tenant has had the name since. Nothing follows a tombstone, so a `delete` that finds one has nothing to append.
+The first fix left out the `delete` that finds a tombstone, and the random test found it. An interrupted `create` can still take effect late if no command about that name has
+succeeded since, or in the place of a later `create`, which then fails.

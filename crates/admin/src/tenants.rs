@@ -121,6 +121,9 @@ impl Admin {
                     found
                 }
                 tombstone => {
+                    if let Some(tombstone) = &tombstone {
+                        self.of_ledger(self.ledger.unbar(tombstone)).await??;
+                    }
                     // An earlier try may have made a tenant that has since been deleted, which ended its secret.
                     let secret = Secret::generate(&self.machine);
                     offered.add(secret.clone())?;
@@ -274,6 +277,15 @@ impl Admin {
     /// be told, which remove theirs when they are back.
     pub async fn delete(&self, name: &TenantName) -> Result<Vec<HostName>> {
         let head = self.last_head(name).await?;
+        if head.is_deleted() {
+            // No fence follows a tombstone, so a bar voids any creation that is still on its way.
+            self.of_ledger(self.ledger.bar(self.ledger.group_of(name), head.tenant(), head.generation()))
+                .await??;
+            ensure!(
+                self.any_head(name).await?.as_ref() == Some(&head),
+                "a new tenant has just been given the name {name}"
+            );
+        }
         let tombstone = self.amend(head, Change::Delete, Head::is_deleted).await?;
         Ok(self.notify_all(tombstone.descriptor().holders(), name).await)
     }

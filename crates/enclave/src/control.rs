@@ -45,8 +45,11 @@ impl Enclave {
         mirrors: Vec<HostName>,
     ) -> Result<Head, Error> {
         self.env.require_not_lost(name).await?;
-        let after = self.env.ledger.head(name).await.map(|head| head.tenant());
-        self.create_after(after, name, secret, quota_bytes, mirrors).await
+        let last = self.env.ledger.head(name).await;
+        if let Some(tombstone) = last.as_ref().filter(|head| head.is_deleted()) {
+            self.env.ledger.unbar(tombstone).await.map_err(Error::try_again)?;
+        }
+        self.create_after(last.map(|head| head.tenant()), name, secret, quota_bytes, mirrors).await
     }
 
     /// As [`create`](Self::create), whatever the ledger has lost, and only if `after` is still the last tenant to have had

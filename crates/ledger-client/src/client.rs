@@ -77,6 +77,11 @@ impl Client {
         self.clone().verdict(group, creation, answer).await
     }
 
+    /// Lets a creation follow `tombstone` again, if that was [barred](Self::bar) to stop the ones on their way.
+    pub async fn unbar(&self, tombstone: &Head) -> Result<(), Forbidden> {
+        self.mark(self.group_of(&tombstone.descriptor().name), Write::Unbar(tombstone.tenant())).await
+    }
+
     pub(crate) async fn verdict(self, group: usize, record: Record, answer: Answer) -> Verdict {
         match answer {
             Answer::Verdict(verdict) => verdict,

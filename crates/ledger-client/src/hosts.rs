@@ -142,7 +142,7 @@ impl Client {
         self.0.around.revoked.subscribe()
     }
 
-    async fn mark(&self, group: usize, write: Write) -> Result<(), Forbidden> {
+    pub(crate) async fn mark(&self, group: usize, write: Write) -> Result<(), Forbidden> {
         match self.0.groups[group].submit(Op::Write(write)).await {
             Answer::Flag(_) => Ok(()),
             Answer::Forbidden => Err(Forbidden),

@@ -309,8 +309,10 @@ pub enum Write {
     /// A majority's unapplied anchors, and the close under which they were asked for.
     Collected(Option<CloseId>, Vec<Record>),
     Reopen,
-    /// Appends a creation, if this tenant, or none, is still the last to have had its name.
+    /// Appends a creation, if this tenant, or none, is still the last to have had its name, and is not barred.
     Create(Record, Option<TenantId>),
+    /// Lifts the bar on a deleted tenant, so that a creation may follow it.
+    Unbar(TenantId),
 }
 
 /// Counts a group's closes.

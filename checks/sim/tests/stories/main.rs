@@ -10,6 +10,7 @@ mod large_tenants;
 mod leftovers;
 mod log;
 mod neighbours;
+mod orders_at_random;
 mod regressions;
 mod reinstatements;
 mod remembering;

@@ -269,11 +269,17 @@ impl State {
             Write::AppendBy(record, _) => self.append(record, full).err().unwrap_or(PUBLISHED),
             Write::Create(record, after) => {
                 let last = record.fence().and_then(|fence| self.head(&fence.descriptor.name));
-                if last.map(Head::tenant) != *after && self.chain(record.tenant()).is_none() {
+                let is_barred = after.and_then(|it| self.chain(it)).is_some_and(|it| it.barred);
+                if (last.map(Head::tenant) != *after || is_barred) && self.chain(record.tenant()).is_none() {
                     let (head, why) = (last.cloned(), Rejection::NameTaken);
                     return Answer::Verdict(Verdict::Rejected { head, why });
                 }
                 self.append(record, full).err().unwrap_or(PUBLISHED)
+            }
+            Write::Unbar(tenant) => {
+                let chain = self.by_id.get(tenant).map(|&place| &mut self.stored.chains[place]);
+                let deleted = chain.filter(|chain| chain.head.is_deleted());
+                Answer::Flag(deleted.is_some_and(|chain| std::mem::take(&mut chain.barred)))
             }
             Write::Bar(tenant, generation) => Answer::Head(self.by_id.get(tenant).map(|&place| {
                 let chain = &mut self.stored.chains[place];
