@@ -18,12 +18,13 @@ it took 4 to 52 ms. A loaded machine moves the write towards the sync. A slow sy
 
 - Syncing has a task of its own, and no write waits for it. A fresh file takes the writes at once as `heads.new`, and a start reads both files.
 - Up to a second of quiet counts as rest taken ahead (`seen/rests.rs`). So a quiet host writes at once, and a busy one keeps its old pace.
+- A reviewing model then found that a clone on the same disk renames its own file over `heads`, and the first process went on appending to the one with no name. Each write now checks that the named file has grown with it, and otherwise takes in the clone's heads and begins a fresh file.
 
 The file's other tests kill hosts only after those have refused, which is a second or more after the last write.
 
 ## Test
 
-`a_quiet_host_writes_a_head_at_once_though_it_has_just_written_another` in the simulator's stories, and `test_a_sync_that_hangs_keeps_no_head_off_the_disk`. The test that failed is unchanged.
+`a_quiet_host_writes_a_head_at_once_though_it_has_just_written_another` in the simulator's stories, `test_a_sync_that_hangs_keeps_no_head_off_the_disk`, and `test_heads_are_saved_after_a_clone_has_shared_the_disk`. The test that failed is unchanged.
 
 ## Cost
 

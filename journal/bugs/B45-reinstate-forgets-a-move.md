@@ -32,3 +32,6 @@ now reads the chain's fences, and refuses a head that the chain has passed, or o
 ## What failed
 
 Choosing the descendant was not enough: `--keep ledger` after a move still stranded the bytes.
+
+A reviewing model found two faults in the first fix. The check of ancestors wanted 129 generations where a host keeps 128, which refused a long chain's second reinstatement. And a repeat of
+the command exited 0 on a tenant that the first run had left refused.

@@ -1,6 +1,6 @@
-"""A tenant that 0.3.0 reinstated while a mirror was down, as that release left it. Never change the archive.
+"""Fleets whose ledger goes back across the upgrade from 0.3.0, as that release left them. Never change an archive.
 
-It was made by running this file with KEELBOX_BIN set to that release, and tests/clients on PYTHONPATH.
+Each was made by running this file with KEELBOX_BIN set to that release, and tests/clients on PYTHONPATH.
 """
 
 import json
@@ -9,6 +9,7 @@ import subprocess
 import tarfile
 import tempfile
 import time
+from collections.abc import Callable
 from pathlib import Path
 
 import pytest
@@ -16,12 +17,13 @@ from fleet import Fleet
 from test_upgrade import HOUR, MADE_AT, lay_out, settled, started, succeeds
 from waiting import eventually
 
-ARCHIVE = Path(__file__).with_name("reinstated-0.3.0.tar.xz")
+REINSTATED = Path(__file__).with_name("reinstated-0.3.0.tar.xz")
+OUTRUN = Path(__file__).with_name("outrun-0.3.0.tar.xz")
 
 
 @pytest.mark.bug("B53")
 def test_a_tenant_that_an_earlier_release_reinstated_is_served(tmp_path: Path) -> None:
-    subprocess.run(["tar", "-xf", ARCHIVE, "--no-same-owner", "-C", tmp_path], check=True)
+    subprocess.run(["tar", "-xf", REINSTATED, "--no-same-owner", "-C", tmp_path], check=True)
     for hours in 1, 2:
         with started(tmp_path, MADE_AT + hours * HOUR):
             fleet = settled(tmp_path, tenants=1)
@@ -29,8 +31,19 @@ def test_a_tenant_that_an_earlier_release_reinstated_is_served(tmp_path: Path) -
             assert "No host that answers has seen anything" in succeeds(tmp_path, "reinstate")
 
 
-def reinstate_without_a_mirror(folder: Path) -> None:
-    cluster, listing = lay_out(folder), folder / "cluster.json"
+@pytest.mark.bug("B134", open=True)
+def test_a_rewind_across_an_earlier_releases_fences_needs_no_choice(tmp_path: Path) -> None:
+    subprocess.run(["tar", "-xf", OUTRUN, "--no-same-owner", "-C", tmp_path], check=True)
+    with started(tmp_path, MADE_AT + HOUR):
+        eventually("it is refused", lambda: "gone back" in succeeds(tmp_path, "status"))
+        succeeds(tmp_path, "reinstate", "--yes")
+        fleet = settled(tmp_path, tenants=1)
+        assert fleet.redis(fleet.tenants[0]).mget("a", "b") == [b"1", b"2"]
+
+
+def lose_a_write(folder: Path, boots: int = 1) -> None:
+    """Leaves a stopped fleet whose ledger lacks the second of two writes, and so many boots."""
+    cluster = lay_out(folder)
     replicas = [folder / "disks" / it["name"] for it in cluster["ledger"]]
 
     def write(key: str, value: int) -> None:
@@ -41,18 +54,23 @@ def reinstate_without_a_mirror(folder: Path) -> None:
 
     with started(folder, MADE_AT):
         settled(folder, tenants=0)
-        cluster["tenants"] = [
-            json.loads(succeeds(folder, "tenant", "create", "acme", "--host", "host-0", "--json"))
-        ]
-        listing.write_text(json.dumps(cluster))
+        made = succeeds(folder, "tenant", "create", "acme", "--host", "host-0", "--json")
+        (folder / "cluster.json").write_text(json.dumps(cluster | {"tenants": [json.loads(made)]}))
         write("a", 1)
     for disk in replicas:
         shutil.copytree(disk, disk.with_suffix(".old"))
-    with started(folder, MADE_AT + 60):
-        write("b", 2)
+    for boot in range(boots):
+        with started(folder, MADE_AT + 60 + 10 * boot):
+            write("b", 2)
     for disk in replicas:
         shutil.rmtree(disk)
         disk.with_suffix(".old").rename(disk)
+
+
+def reinstate_without_a_mirror(folder: Path) -> None:
+    lose_a_write(folder)
+    listing = folder / "cluster.json"
+    cluster = json.loads(listing.read_text())
     listing.write_text(json.dumps(cluster | {"hosts": cluster["hosts"][:2]}))
     with started(folder, MADE_AT + 120):
         eventually("it is refused", lambda: "gone back" in succeeds(folder, "status"))
@@ -66,9 +84,15 @@ def reinstate_without_a_mirror(folder: Path) -> None:
     listing.write_text(json.dumps(cluster))
 
 
+def store(archive: Path, make: Callable[[Path], None]) -> None:
+    if not archive.exists():
+        with tempfile.TemporaryDirectory() as scratch:
+            make(Path(scratch))
+            left_out = ("ballast", "nodes.log", "clock.so", "clock.offset")
+            with tarfile.open(archive, "x:xz") as stored:
+                stored.add(scratch, ".", filter=lambda it: None if it.name.endswith(left_out) else it)
+
+
 if __name__ == "__main__":
-    with tempfile.TemporaryDirectory() as scratch:
-        reinstate_without_a_mirror(Path(scratch))
-        left_out = ("ballast", "nodes.log", "clock.so", "clock.offset")
-        with tarfile.open(ARCHIVE, "x:xz") as stored:
-            stored.add(scratch, ".", filter=lambda it: None if it.name.endswith(left_out) else it)
+    store(REINSTATED, reinstate_without_a_mirror)
+    store(OUTRUN, lambda folder: lose_a_write(folder, boots=4))

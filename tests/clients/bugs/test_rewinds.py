@@ -63,8 +63,10 @@ def test_reinstate_exits_3_if_it_leaves_a_tenant_refused(labs: Labs) -> None:
     shutil.rmtree(lab.region("host-0", tenant))
     lab.start("host-0")
     await_refusal(lab, tenant)
-    ran = lab.operate("reinstate", "--yes", "--timeout", "5s")
-    assert ran.returncode == 3 and f"{tenant.name} is refused" in ran.stdout, ran.stdout + ran.stderr
+    # The second run finds nothing to reinstate.
+    for _ in range(2):
+        ran = lab.operate("reinstate", "--yes", "--timeout", "5s")
+        assert ran.returncode == 3 and f"{tenant.name} is refused" in ran.stdout, ran.stdout + ran.stderr
 
 
 def lose_a_tenant(lab: Lab) -> Tenant:
@@ -138,6 +140,36 @@ def test_no_command_appends_to_a_ledger_that_has_gone_back(labs: Labs) -> None:
     assert lab.insist(tenant, "GET", "k") == b"new"
 
 
+def start_clone(lab: Lab, disk: Path) -> None:
+    """Of host-0, as the node "clone"."""
+    node = lab.nodes["host-0"]
+    changes = {address: address.replace("127.0.0.1", "127.0.0.2") for address in node["listen"].values()}
+    clone = {**node, "listen": {port: changes[it] for port, it in node["listen"].items()}}
+    clone["argv"] = [(changes | {node["disk"]: str(disk)}).get(word, word) for word in node["argv"]]
+    lab.nodes["clone"] = clone
+    lab.start("clone")
+
+
+@pytest.mark.bug("B42")
+def test_heads_are_saved_after_a_clone_has_shared_the_disk(labs: Labs) -> None:
+    lab = labs.start(hosts=1)
+    tenant, heads = lab.tenants[0], lab.disk("host-0") / "heads"
+    lab.insist(tenant, "SET", "k", "old")
+    eventually("the host has its file", heads.exists)
+    own = heads.stat().st_ino
+    start_clone(lab, lab.disk("host-0"))
+    eventually("the clone has its own", lambda: heads.stat().st_ino != own)
+    lab.stop("clone")
+    lab.move(tenant, "host-0")
+    lab.insist(tenant, "SET", "k", "old")
+    save_ledger(lab)
+    lab.insist(tenant, "SET", "k", "new")
+    lab.stop("host-0")
+    with ledger_going_back(lab):
+        lab.start("host-0")
+    await_refusal(lab, tenant)
+
+
 @pytest.mark.bug("B43")
 def test_a_clone_on_an_old_disk_waits_until_the_owner_is_gone(labs: Labs) -> None:
     lab = labs.start()
@@ -149,12 +181,8 @@ def test_a_clone_on_an_old_disk_waits_until_the_owner_is_gone(labs: Labs) -> Non
     lab.settle()
     lab.move(tenant, "host-0")
     lab.insist(tenant, "SET", "k", "new")
-    client, node = lab.connect(tenant), lab.nodes["host-0"]
-    changes = {address: address.replace("127.0.0.1", "127.0.0.2") for address in node["listen"].values()}
-    clone = {**node, "listen": {port: changes[it] for port, it in node["listen"].items()}}
-    clone["argv"] = [(changes | {node["disk"]: str(old)}).get(word, word) for word in node["argv"]]
-    lab.nodes["clone"] = clone
-    lab.start("clone")
+    client = lab.connect(tenant)
+    start_clone(lab, old)
 
     def clones_answer() -> str:
         try:

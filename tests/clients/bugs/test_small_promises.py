@@ -248,7 +248,7 @@ def test_a_fleet_that_shrinks_to_two_hosts_misses_no_copy(labs: Labs) -> None:
     assert within(40, lab.is_whole), lab.admin("status")
 
 
-@pytest.mark.bug("B127", open=True)
+@pytest.mark.bug("B127")
 def test_status_names_a_revoked_host_after_an_election(labs: Labs) -> None:
     lab = labs.start(hosts=4)
     lab.admin("host", "revoke", "host-3", "--yes")

@@ -8,7 +8,8 @@ use keelbox_enclave::{Error, admin::Reinstatement};
 use keelbox_sim::{Fleet, Request, Shape, world::Site};
 
 use crate::{
-    insist, play,
+    creation::delete,
+    insist, one_host, play,
     rewound_ledger::{SAVED, assert_served, copy_ledger, mirrored, put_back, reinstate},
 };
 
@@ -89,5 +90,26 @@ fn no_order_reinstates_a_head_that_the_chain_has_passed() {
                 "{answer:?}"
             );
         });
+    }
+}
+
+#[test]
+fn a_reinstatement_that_names_all_the_ancestors_that_fit_can_be_kept_again() {
+    let mut fleet = Fleet::start(0, one_host());
+    let name = fleet.names[0].clone();
+    let changed = fleet.administer(async move |admin| {
+        for _ in 0..130 {
+            admin.set_quota(&name, 1 << 30).await.unwrap();
+        }
+    });
+    fleet.wait(changed).unwrap();
+    let old = copy_ledger(&fleet);
+    delete(&mut fleet);
+    for _ in 0..2 {
+        fleet.run_for(SAVED);
+        put_back(&mut fleet, &old);
+        fleet.run_for(SAVED);
+        reinstate(&mut fleet).unwrap();
+        assert_eq!(fleet.head(0), Err(Error::NoSuchTenant));
     }
 }

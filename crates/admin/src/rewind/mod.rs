@@ -22,7 +22,7 @@ use keelbox_wire::rpc;
 pub use self::choice::{Branch, Dispute, Disputed, Keep, Obstacle};
 use crate::{
     Admin, Failure, ORDER, Place, QUESTION,
-    survey::{Survey, TenantStatus},
+    survey::{State, Survey, TenantStatus},
 };
 
 pub const WENT_BACK_ADVICE: &str = "\
@@ -152,6 +152,17 @@ impl Admin {
         let places: BTreeSet<_> = holders.iter().flatten().chain(&dispute.places).collect();
         self.ask_all(places, Order::Notice(name.clone()), QUESTION).await;
         Ok(())
+    }
+
+    /// The tenants that their hosts refuse now, for any cause.
+    pub async fn refused(&self) -> BTreeSet<TenantName> {
+        self.survey()
+            .await
+            .tenants
+            .into_iter()
+            .filter(|it| it.state == State::Refused)
+            .map(|it| it.name)
+            .collect()
     }
 
     /// Waits until these tenants are served, and returns those that are not once that makes no more headway.

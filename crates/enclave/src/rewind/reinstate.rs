@@ -22,8 +22,7 @@ impl Env {
         let key = key
             .filter(|key| key.public_key() == head.descriptor().public_key)
             .ok_or_else(|| Error::Refused(format!("that head of {name} was not made by this fleet")))?;
-        let signed = Lineage::of(&head);
-        if !signed.spans().rev().eq(kept.spans().rev().take(signed.spans().count())) {
+        if Lineage::of(&head).spans().rev().zip(kept.spans().rev()).any(|(signed, given)| signed != given) {
             return Err(Error::Refused(format!("that head of {name} names other ancestors")));
         }
         // Going back to a head that the chain has passed is a restore, which takes the tenant's consent.

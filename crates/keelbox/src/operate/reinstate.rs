@@ -7,6 +7,7 @@ use futures::{StreamExt, stream};
 use keelbox_admin::{
     Admin,
     rewind::{Dispute, Keep, Obstacle},
+    survey::TenantStatus,
 };
 use keelbox_chain::{HostName, Lineage, TenantName};
 
@@ -66,7 +67,7 @@ pub async fn run(admin: &Admin, args: &Args) -> Result<ExitCode> {
     if rewind.names.is_empty() {
         say!("No host that answers has seen anything that the ledger lacks.");
         ensure!(keep == Keep::All, "there is nothing to choose, so nothing was done");
-        return Ok(ExitCode::SUCCESS);
+        return conclude(admin, args, &[], 0).await;
     }
     let plan: Vec<_> = rewind.names.iter().map(|it| (&it.name, it.choose(&keep, &args.without))).collect();
     let choices = || plan.iter().flat_map(|(name, choices)| choices.iter().map(|choice| (*name, choice)));
@@ -104,16 +105,34 @@ pub async fn run(admin: &Admin, args: &Args) -> Result<ExitCode> {
     if ready > 0 {
         say!("Reinstated: {ready}. Repeat any `host revoke` or `host drain` that the ledger has lost.");
     }
-    let living = choices().filter(|(_, (_, kept))| kept.as_ref().is_ok_and(|it| !it.head().is_deleted()));
-    for tenant in admin.unserved(living.map(|(name, _)| name.clone()).collect()).await? {
-        let name = &tenant.name;
-        say!("{name} is {}: {}. See `keelbox tenant show {name}`.", tenant.state, tenant.reason);
-        undecided += 1;
+    conclude(admin, args, &plan, undecided).await
+}
+
+/// Waits for the tenants that were reinstated, and for any other that is refused, as an earlier run may have left it.
+async fn conclude(
+    admin: &Admin,
+    args: &Args,
+    plan: &[(&TenantName, Vec<Choice<'_>>)],
+    undecided: usize,
+) -> Result<ExitCode> {
+    let mut awaited = admin.refused().await;
+    awaited.retain(|name| args.names.is_empty() || args.names.contains(name));
+    for (name, choices) in plan {
+        if choices.iter().any(|(_, kept)| kept.as_ref().is_ok_and(|it| !it.head().is_deleted())) {
+            awaited.insert((*name).clone());
+        } else if choices.iter().any(|(_, kept)| kept.as_ref().is_err_and(|it| *it != Obstacle::Settled)) {
+            awaited.remove(*name);
+        }
     }
-    if undecided > 0 {
-        say!("Still refused: {undecided}.");
+    let unserved = admin.unserved(awaited).await?;
+    for TenantStatus { name, state, reason, .. } in &unserved {
+        say!("{name} is {state}: {reason}. See `keelbox tenant show {name}`.");
     }
-    Ok(if undecided > 0 { UNDECIDED.into() } else { ExitCode::SUCCESS })
+    if undecided + unserved.len() == 0 {
+        return Ok(ExitCode::SUCCESS);
+    }
+    say!("Still refused: {}.", undecided + unserved.len());
+    Ok(UNDECIDED.into())
 }
 
 /// One for each head.

@@ -118,37 +118,50 @@ impl HeadsFile {
     fn write(&self) -> io::Result<usize> {
         let mut open = self.open.lock();
         let mut table = self.seen.table.lock();
-        let unsaved = std::mem::take(&mut table.unsaved);
+        if table.names.is_empty() {
+            return Ok(0);
+        }
+        let (unsaved, mut heads) = (std::mem::take(&mut table.unsaved), Vec::new());
+        for (name, &is_whole) in &unsaved {
+            let entry = |it: &Lineage| if is_whole { it.clone() } else { Lineage::of(it.head()) };
+            heads.extend(table.branches(name).iter().map(entry));
+        }
         let has_dropped = table.has_dropped;
-        let appending = match open.take().filter(|it| it.is_fresh || (!has_dropped && it.len < it.max_len)) {
-            Some(appending) if unsaved.is_empty() => {
-                *open = Some(appending);
-                return Ok(0);
-            }
-            Some(mut appending) => {
-                let mut heads = Vec::new();
-                for (name, &is_whole) in &unsaved {
-                    let entry = |it: &Lineage| if is_whole { it.clone() } else { Lineage::of(it.head()) };
-                    heads.extend(table.branches(name).iter().map(entry));
+        drop(table);
+        let appended = open.take().map(|appending| self.append(appending, &heads)).transpose()?;
+        *open = Some(match appended.filter(|it| self.has_its_name(it)) {
+            Some(it) if it.is_fresh || (!has_dropped && it.len < it.max_len) => it,
+            own => {
+                // A clone on this disk may have written the file that is about to be replaced.
+                if own.is_none() && !has_dropped {
+                    let _ = self.load();
                 }
-                drop(table);
-                let bytes = self.encode(Vec::new(), &heads);
-                self.require_room(&bytes)?;
-                appending.file.write_at(&bytes, appending.len)?;
-                appending.len += bytes.len() as u64;
-                appending
-            }
-            None if table.names.is_empty() => return Ok(0),
-            None => {
+                let mut table = self.seen.table.lock();
                 let heads: Vec<_> = table.names.values().flat_map(|it| &it.branches).cloned().collect();
                 table.has_dropped = false;
                 drop(table);
                 self.begin_file(&self.encode(vec![FORMAT], &heads))?
             }
-        };
-        *open = Some(appending);
+        });
         self.unsynced.notify_one();
         Ok(unsaved.len())
+    }
+
+    fn append(&self, mut appending: Appending, heads: &[Lineage]) -> io::Result<Appending> {
+        let bytes = self.encode(Vec::new(), heads);
+        if !bytes.is_empty() {
+            self.require_room(&bytes)?;
+            appending.file.write_at(&bytes, appending.len)?;
+            appending.len += bytes.len() as u64;
+        }
+        Ok(appending)
+    }
+
+    /// Whether the file under its name has grown with it. A clone on this disk puts its own there.
+    fn has_its_name(&self, appending: &Appending) -> bool {
+        let path = self.store.disk_dir().join(if appending.is_fresh { FRESH_NAME } else { NAME });
+        let size = self.machine.disk.open(&path, Open::Existing).and_then(|file| file.size());
+        size.is_ok_and(|size| size == appending.len)
     }
 
     fn begin_file(&self, bytes: &[u8]) -> io::Result<Appending> {
