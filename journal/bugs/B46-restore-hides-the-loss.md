@@ -28,3 +28,6 @@ The request's format is now 2, so a tenant needs the new program to consent. A c
 ## What failed
 
 A count of lost commits needs a proof of descent, which the tenant's offline program cannot check. It was dropped.
+
+If every host that remembers the lost head is silent, nothing can know of it, and the restore goes through. That is also how a tenant whose only disk is gone gets restored, so it cannot wait. The tenant is
+refused once such a host is back, and the operator chooses. The message therefore speaks only of what the ledger has recorded.

@@ -99,6 +99,16 @@ impl Lineage {
         self.head.tenant() == other.head.tenant() && deciding.is_some_and(|span| is_shared(&span))
     }
 
+    /// Whether going on from this head gives up nothing of `other`: no write, secret, quota or deletion, and no choice that an
+    /// operator made in a later era. A branch that only booted has nothing of its own.
+    pub fn covers(&self, other: &Self) -> bool {
+        let terms = |head: &Head| {
+            (head.is_deleted(), head.descriptor().sealed_secret.clone(), head.descriptor().quota_bytes)
+        };
+        let is_alike = self.head.era() >= other.head.era() && terms(&self.head) == terms(&other.head);
+        self.has(&other.head.last) == Some(true) || (is_alike && self.has_writes_of(other))
+    }
+
     /// Moves on to `head` if that is a later one of the same generation. Returns whether it is.
     pub fn advance(&mut self, head: &Head) -> bool {
         let is_later = head.generation() == self.head.generation() && head.slot() > self.head.slot();

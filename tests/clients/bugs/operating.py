@@ -33,7 +33,7 @@ def save_ledger(lab: Lab) -> None:
     with lab.paused(*lab.replicas):
         eventually(
             "the replicas stand still",
-            lambda: all(lab.process_status(it)["State"][0] == "T" for it in lab.replicas),
+            lambda: all(lab.process_status(it).get("State", "T")[0] == "T" for it in lab.replicas),
         )
         for replica in lab.replicas:
             shutil.copytree(lab.disk(replica), lab.disk(replica).with_suffix(".old"))

@@ -1,4 +1,4 @@
-"""Fleets whose ledger goes back across the upgrade from 0.3.0, as that release left them. Never change an archive.
+"""Fleets whose ledger had gone back, as 0.3.0 left them. Never change an archive.
 
 Each was made by running this file with KEELBOX_BIN set to that release, and tests/clients on PYTHONPATH.
 """

@@ -5,6 +5,7 @@ import re
 import shutil
 import subprocess
 import time
+from dataclasses import replace
 from pathlib import Path
 
 import pytest
@@ -197,3 +198,32 @@ def test_a_clone_on_an_old_disk_waits_until_the_owner_is_gone(labs: Labs) -> Non
     assert client("SET", "k", "newer") == "OK"
     lab.kill("host-0")
     assert lab.insist(via(tenant, "host-1"), "GET", "k") == b"newer"
+
+
+@pytest.mark.bug("B180")
+def test_a_second_rewind_does_not_bring_back_a_write_that_was_given_up(labs: Labs) -> None:
+    lab = labs.start(hosts=1)
+    tenant = lab.tenants[0]
+    save_ledger(lab)
+    lab.insist(tenant, "SET", "k", "given up")
+    with ledger_going_back(lab):
+        save_ledger(lab)
+    await_refusal(lab, tenant)
+    lab.admin("reinstate", tenant.name, "--keep", "ledger", "--yes")
+    assert lab.insist(tenant, "GET", "k") is None
+    put_back_ledger(lab, tenant)
+    ran = lab.operate("reinstate", "--yes")
+    assert ran.returncode == 3 and "so choose with" in ran.stdout, ran.stdout + ran.stderr
+
+
+@pytest.mark.bug("B181")
+def test_a_secret_that_is_given_up_is_shown_and_can_still_be_kept(labs: Labs) -> None:
+    lab = labs.start(hosts=1)
+    old = lab.tenants[0]
+    save_ledger(lab)
+    new = replace(old, secret=json.loads(lab.admin("tenant", "rotate-secret", old.name, "--json"))["secret"])
+    put_back_ledger(lab, new)
+    table = lab.admin("reinstate", old.name, "--keep", "ledger", "--yes")
+    [head] = [line.split()[2] for line in table.splitlines() if line.endswith("GIVEN UP")]
+    lab.admin("reinstate", old.name, "--keep", head, "--yes")
+    assert lab.insist(new, "DBSIZE") == 0 and "WRONGPASS" in lab.ask(old, "DBSIZE")

@@ -141,7 +141,7 @@ impl Dispute {
         let unrelated = |lineage: &&Lineage| {
             rivals.clone().filter(|it| lineage.has(&it.head().last) != Some(true)).count()
         };
-        let fit = rivals.clone().filter(|lineage| rivals.clone().all(|other| covers(lineage, other)));
+        let fit = rivals.clone().filter(|lineage| rivals.clone().all(|other| lineage.covers(other)));
         fit.min_by_key(unrelated).ok_or(Obstacle::Forked)
     }
 
@@ -153,16 +153,6 @@ impl Dispute {
         holders.retain(|host| kept.head().descriptor().holders().all(|holder| holder != *host));
         holders.into_iter().cloned().collect()
     }
-}
-
-/// Whether keeping `lineage` gives up nothing of `other`. A branch that only booted has nothing of its own.
-fn covers(lineage: &Lineage, other: &Lineage) -> bool {
-    let terms = |lineage: &Lineage| {
-        let (head, descriptor) = (lineage.head(), lineage.head().descriptor());
-        (head.is_deleted(), descriptor.sealed_secret.clone(), descriptor.quota_bytes)
-    };
-    lineage.has(&other.head().last) == Some(true)
-        || (lineage.has_writes_of(other) && terms(lineage) == terms(other))
 }
 
 impl Disputed {

@@ -147,7 +147,7 @@ pub async fn restore(admin: &Admin, args: &Restore) -> Result<ExitCode> {
 fn loss(request: &RestoreRequest) -> String {
     let RestoreRequest { name, head_slot, head_version, target_slot, target, loses_nothing, .. } = request;
     let lost = match loses_nothing {
-        true => "That is the same version, so no acknowledged write would be lost.",
+        true => "The ledger names that very version, so no write that it has recorded would be lost.",
         false => "A restore LOSES every write that has been acknowledged and is not in the backup.",
     };
     format!(

@@ -144,7 +144,7 @@ fn rows(name: &TenantName, (dispute, kept): &Choice) -> Vec<[String; 8]> {
         let outcome = match kept {
             Ok(kept) if kept.head() == head && head.is_deleted() => "kept: deleted again",
             Ok(kept) if kept.head() == head => "kept",
-            Ok(kept) if kept.has_writes_of(lineage) && !head.is_deleted() => "has no other writes",
+            Ok(kept) if kept.covers(lineage) => "has no other writes",
             Ok(_) => "GIVEN UP",
             Err(Obstacle::Settled) if dispute.in_ledger.as_ref() == Some(lineage) => "served",
             Err(Obstacle::Settled) => "left out earlier",

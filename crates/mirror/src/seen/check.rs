@@ -119,7 +119,7 @@ impl Host {
                 Some(end) => {
                     let Descent { lineage, lacks } = self.descent(end, seen, &check.branches).await;
                     let is_earlier = seen.era() < end.era();
-                    if !lacks || (is_earlier && lineage.has_writes_of(branch)) {
+                    if !lacks || (is_earlier && lineage.covers(branch)) {
                         self.heads.seen.settle(seen, &lineage);
                         continue;
                     }

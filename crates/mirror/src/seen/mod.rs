@@ -90,13 +90,15 @@ impl Table {
         let branches = &mut self.names.entry(name.clone()).or_default().branches;
         branches.iter().for_each(|branch| new.learn_from(branch));
         self.unsaved.insert(name, true);
-        if let Some(later) = branches.iter_mut().find(|branch| branch.has(&new.head().last) == Some(true)) {
-            later.learn_from(&new);
-            new = later.clone();
+        let later = branches.iter().position(|branch| branch.has(&new.head().last) == Some(true));
+        if let Some(at) = later {
+            branches[at].learn_from(&new);
+            new = branches[at].clone();
         }
         branches.retain(|branch| new.has(&branch.head().last) != Some(true));
         new.trim();
-        branches.push(new);
+        // An old head that is heard again makes its branch no newer.
+        branches.insert(later.unwrap_or(usize::MAX).min(branches.len()), new);
         let tombstones: Vec<_> = (0..branches.len()).filter(|&at| branches[at].head().is_deleted()).collect();
         if tombstones.len() > TOMBSTONES_PER_NAME {
             branches.remove(tombstones[0]);
