@@ -27,6 +27,7 @@ By reading too, a kernel that copies pages for FUSE's write-back ends `sync_file
 ## Test
 
 `tests/clients/bugs/test_volume_order.py`: the three tests of a kill. The first is the seeded random test of the rule.
+Each kill has only a chance to meet a gap: on 0.4.0 a case of the first test failed in 2 runs of 6, and of the second in 3 of 4.
 
 ## Cost
 

@@ -27,3 +27,5 @@ One lookup for each reply. Not measured. No format changes.
 ## What failed
 
 Capping it at the excess is not enough alone: a quota that is lowered far enough brings it all back.
+
+The finder's script makes its overdraft with one large write, which [B79](B79-large-writes-get-no-enospc.md) now refuses, so it cannot decide. The test lowers the quota instead.

@@ -1,4 +1,4 @@
-# B94: A write after truncating a huge file hangs the run (open)
+# B94: A write after truncating a huge file hung the run
 
 ## Found by
 
@@ -10,20 +10,21 @@ A file of 2.3 million extents was truncated, and at once written at its old end.
 
 ## Cause
 
-By reading, the truncation and the write are one change, whose transaction would have to delete all the old extents at once. It is refused as too large, and sent again for ever.
+The truncation and the write were one change, whose transaction had to delete all the old extents at once. The owner collects garbage before it tries a change
+again, but this garbage was made by the change itself.
 
 ## Fix
 
-None yet.
+A write that lies over 32 MiB past a truncation in the open change starts a new change.
 
 ## Test
 
-`tests/clients/bugs/test_volume_room.py`: `test_a_huge_file_can_be_truncated_and_written_at_its_old_end`, which is expected to fail.
+`tests/clients/bugs/test_volume_room.py`: `test_a_huge_file_can_be_truncated_and_written_at_its_old_end`. It takes two minutes, most of them to make the file.
 
 ## Cost
 
-None.
+Such a write still waits until the garbage is collected. Not measured.
 
 ## What failed
 
-Nothing was tried.
+The finder's script allows 400 s for its 2.3 million sparse writes, which [B23](B23-zeros-in-an-append.md) has made slower. So the test makes the extents through the protocol.

@@ -27,3 +27,5 @@ An address that refuses connections now costs an attempt of its own, and a pause
 ## What failed
 
 The first test passed on 0.4.0 until its ledger was 30 ms away: with a nearer one, the link was idle often enough.
+
+The finder's script now measures 3.1 to 3.2 s six times, but cannot decide: it expects seven connections, and [B31](B31-unexecutable-program-takes-over.md) has added one.

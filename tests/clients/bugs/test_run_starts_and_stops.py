@@ -129,11 +129,11 @@ def test_a_busy_run_grows_no_more_patient_while_the_next_address_answers(labs: L
             eventually("output flows", lambda: len(lines) > seen + 200)
 
         wait_for_output()
-        for turn in range(5):
+        for turn in range(6):
             silent, other = runner.proxies[turn % 2], runner.proxies[1 - turn % 2]
             before = other.connections
             silent.flowing.clear()
-            # By now it would have doubled twice, to 12 s.
+            # Doubled twice, it would be 12 s.
             assert within(9, lambda: other.connections > before), turn  # noqa: B023
             silent.flowing.set()
             time.sleep(0.5)

@@ -167,8 +167,8 @@ os.unlink('fill')
     assert [run.poll() for run in runs] == [0] * 16
 
 
-@pytest.mark.bug("B94", open=True)
-@pytest.mark.timeout(600)
+@pytest.mark.bug("B94")
+@pytest.mark.timeout(900)
 def test_a_huge_file_can_be_truncated_and_written_at_its_old_end(labs: Labs) -> None:
     """Its extents are made through the protocol, which is many times quicker than through a mount."""
     lab, changes, steps = labs.start(hosts=1), 1125, 2048
@@ -188,4 +188,6 @@ def test_a_huge_file_can_be_truncated_and_written_at_its_old_end(labs: Labs) -> 
         f"import os; log = os.open('log', os.O_WRONLY); os.ftruncate(log, 0); os.pwrite(log, b'x', {size})"
     )
     with runner.start(python(source)) as run:
-        assert run.wait(PATIENCE) == 0
+        assert run.wait(7 * PATIENCE) == 0
+    ends = f"import os; log = os.open('log', 0); print(os.pread(log, 1, 0), os.pread(log, 9, {size} - 1))"
+    assert runner.output(python(ends)) == "b'\\x00' b'\\x00x'\n"

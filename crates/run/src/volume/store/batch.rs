@@ -91,6 +91,12 @@ impl Batch {
         file.punches.extend((!file.is_new).then_some(range));
     }
 
+    /// Whether a write here would have to free, in this one transaction, more of what it has truncated than a punch may.
+    pub fn is_far_past_truncation(&self, file: u64, offset: u64) -> bool {
+        let truncated = self.files.get(&file).and_then(|file| file.truncate);
+        truncated.is_some_and(|len| offset.saturating_sub(len) > MAX_CALL_PUNCH_BYTES)
+    }
+
     /// Whether another call might take it past a limit of the protocol.
     pub fn is_full(&self) -> bool {
         // An edit can split an earlier run in two.

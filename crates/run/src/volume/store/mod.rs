@@ -243,6 +243,10 @@ impl Store {
 
     /// An append comes with the rest of its first page, which need not be sent again.
     pub fn write(&mut self, file: u64, offset: u64, bytes: Bytes, old_size: u64) {
+        // The owner can collect a truncation's garbage only between two changes.
+        if self.client.open().is_some_and(|batch| batch.is_far_past_truncation(file, offset)) {
+            self.seal();
+        }
         let end = offset + bytes.len() as u64;
         let old = (end > old_size).then(|| self.bytes.first(file, &(offset..old_size))).flatten();
         let known = old.filter(|old| bytes.starts_with(old)).map_or(0, |old| old.len());
