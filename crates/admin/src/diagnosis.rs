@@ -68,22 +68,6 @@ impl Admin {
         })
     }
 
-    /// Whether one of the hosts that gave `reports`, other than `host`, is found to have `head`'s version.
-    pub(crate) async fn is_whole_without(
-        &self,
-        host: &HostName,
-        head: &Head,
-        reports: &[HostReport],
-    ) -> bool {
-        let report = judged(head, reports).1;
-        for other in head.descriptor().holders().filter(|other| *other != host) {
-            if self.holder(head, other, answering(reports, other), report).await.state == "whole" {
-                return true;
-            }
-        }
-        false
-    }
-
     async fn holder(
         &self,
         head: &Head,

@@ -3,17 +3,20 @@
 use std::collections::BTreeSet;
 
 use anyhow::{Result, bail, ensure};
-use futures::future::join_all;
+use futures::{
+    StreamExt, TryStreamExt,
+    future::join_all,
+    stream::{self, FuturesUnordered},
+};
 use keelbox_chain::{Head, HostName, TenantName};
 use keelbox_enclave::{
     Error,
-    admin::{Order, Outcome},
+    admin::{CopyState, Order, Outcome},
 };
-use keelbox_ledger_client::HostInfo;
 use parking_lot::Mutex;
 use tokio::time::{Duration, Instant, sleep};
 
-use crate::{Admin, Deadline, Failure, Place, QUESTION, RETRY, gave_up};
+use crate::{Admin, Deadline, Failure, ORDER, Place, QUESTION, RETRY, gave_up};
 
 /// A move copies a whole region, so its progress is watched, and the order itself has no deadline to speak of.
 const MOVE: Duration = Duration::from_secs(24 * 3600);
@@ -139,34 +142,45 @@ impl Admin {
             is_retired || is_known || is_revoked,
             "no host named {host} is running or in the fleet file; for one that has left both, add --retired"
         );
-        // A busy tenant's copies, or a failover, may need a moment.
+        if !force && !is_revoked {
+            self.require_keeps_nothing_lost(host).await?;
+            let mut heads = self.heads_on(host).await?;
+            heads.retain(|head| !head.is_deleted());
+            let mut others = self.places(heads.iter(), &heard);
+            others.retain(|place| place.host != *host);
+            let checks: Vec<_> =
+                heads.into_iter().map(|head| self.require_copy(head, &others, host)).collect();
+            stream::iter(checks).buffer_unordered(INSPECTIONS_AT_ONCE).try_collect::<()>().await?;
+        }
+        Ok(self.of_ledger(self.ledger.revoke(host)).await??)
+    }
+
+    /// Fails unless a holder at one of the `others` opens the tenant's version. An owner's word for a mirror may be old.
+    async fn require_copy(&self, mut head: Head, others: &BTreeSet<Place>, host: &HostName) -> Result<()> {
+        // A busy tenant's head is soon out of date.
         let deadline = Deadline { at: Instant::now() + QUESTION, ..self.deadline() };
-        while !force
-            && !is_revoked
-            && let Some(name) = self.tenant_only_on(host, &heard).await?
-        {
+        while !head.is_deleted() && !self.opens_at_any(others, &head).await {
+            let name = &head.descriptor().name;
             ensure!(
                 deadline.retry_after("").await.is_ok(),
                 "{host} has the only copy of {name}, as far as the hosts that answer show. Start its other holders, or move, \
                  restore or delete such tenants first; --force revokes the host even so"
             );
+            head = self.last_head(name).await?;
         }
-        Ok(self.of_ledger(self.ledger.revoke(host)).await??)
+        Ok(())
     }
 
-    /// A tenant of `host` that no other host is found to have whole.
-    async fn tenant_only_on(&self, host: &HostName, heard: &[HostInfo]) -> Result<Option<TenantName>> {
-        let mut heads = self.heads_on(host).await?;
-        heads.retain(|head| !head.is_deleted());
-        let holders: BTreeSet<_> = heads.iter().flat_map(|head| head.descriptor().holders()).collect();
-        let reports = self.reports(heads.iter(), heard, |it| holders.contains(it)).await;
-        for some in heads.chunks(INSPECTIONS_AT_ONCE) {
-            let found = join_all(some.iter().map(|head| self.is_whole_without(host, head, &reports))).await;
-            if let Some(at) = found.iter().position(|is_whole| !is_whole) {
-                return Ok(Some(some[at].descriptor().name.clone()));
+    async fn opens_at_any(&self, places: &BTreeSet<Place>, head: &Head) -> bool {
+        let holders = places.iter().filter(|place| head.descriptor().holders().any(|it| *it == place.host));
+        let mut copies: FuturesUnordered<_> =
+            holders.map(|place| self.order(place, Order::Inspect(head.clone()), ORDER)).collect();
+        while let Some(copy) = copies.next().await {
+            if matches!(copy, Ok(Outcome::Copy(CopyState::Whole))) {
+                return true;
             }
         }
-        Ok(None)
+        false
     }
 
     async fn heads_on(&self, host: &HostName) -> Result<Vec<Head>> {

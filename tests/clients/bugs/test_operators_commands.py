@@ -115,6 +115,25 @@ def test_revoke_refuses_the_last_host_that_has_a_tenant(labs: Labs, fate: str) -
     lab.admin("host", "revoke", "host-0", "--yes", "--force")
 
 
+@pytest.mark.bug("B49")
+def test_revoke_does_not_take_an_owners_word_for_its_mirror(labs: Labs) -> None:
+    lab = labs.start(hosts=2)
+    tenant = lab.tenants[0]
+    lab.insist(tenant, "SET", "k", "acknowledged")
+    time.sleep(3)
+    shutil.rmtree(lab.region("host-1", tenant))
+    shutil.rmtree(lab.disk("host-1") / "log")
+    ran = lab.operate("host", "revoke", "host-0", "--yes")
+    # The owner may have refilled the mirror meanwhile.
+    if ran.returncode == 0:
+        lab.wait_for_end("host-0")
+        assert [it["state"] for it in show(lab, tenant.name)["holders"] if it["host"] == "host-1"] == [
+            "whole"
+        ]
+    else:
+        assert f"only copy of {tenant.name}" in ran.stderr
+
+
 @pytest.mark.bug("B51")
 def test_a_slow_run_of_usage_does_not_make_a_total_fall(labs: Labs) -> None:
     lab = labs.start("--copies=1", hosts=2)

@@ -93,6 +93,7 @@ def test_no_host_denies_a_lost_tenant_as_the_old_ledger_starts(labs: Labs, group
 
 
 @pytest.mark.bug("B52")
+@pytest.mark.bug("B49")
 def test_a_reported_loss_stands_while_its_keeper_is_down(labs: Labs) -> None:
     lab = labs.start("--copies=1", hosts=3)
     tenant = lose_a_tenant(lab)
@@ -101,6 +102,7 @@ def test_a_reported_loss_stands_while_its_keeper_is_down(labs: Labs) -> None:
     for host in lab.hosts:
         await_refusal(lab, via(tenant, host))
     assert WENT_BACK in lab.operate("tenant", "show", tenant.name).stderr
+    assert WENT_BACK in lab.operate("host", "revoke", "host-0", "--yes").stderr
     time.sleep(1.5)
 
     lab.stop("host-0")
@@ -109,6 +111,7 @@ def test_a_reported_loss_stands_while_its_keeper_is_down(labs: Labs) -> None:
     for command in ["create"], ["show"], ["delete", "--yes"]:
         ran = lab.operate("tenant", *command, tenant.name)
         assert ran.returncode == 1 and WENT_BACK in ran.stderr, ran.stdout + ran.stderr
+    assert WENT_BACK in lab.operate("host", "revoke", "host-0", "--yes").stderr
     create(lab, "another")
     assert "WRONGPASS" in lab.ask(Tenant("mistyped", tenant.secret, "host-1"), "GET", "k")
 

@@ -10,7 +10,7 @@ use std::{
     time::Duration,
 };
 
-use anyhow::{Result, ensure};
+use anyhow::{Result, bail, ensure};
 use futures::{StreamExt, TryStreamExt, future::join_all, stream};
 use keelbox_chain::{FenceKind, Head, HostName, Lineage, Record, TenantId, TenantName};
 pub use keelbox_enclave::LEDGER_WENT_BACK;
@@ -207,6 +207,24 @@ impl Admin {
         };
         let checks: Vec<_> = Sighting::standing(&answers).into_iter().cloned().map(check).collect();
         stream::iter(checks).buffer_unordered(NAMES_AT_ONCE).try_collect().await
+    }
+
+    /// Fails if `host` has seen what the ledger has lost, by its own word or, if it is silent, by what it has told the others.
+    pub(crate) async fn require_keeps_nothing_lost(&self, host: &HostName) -> Result<()> {
+        let (own, others): (BTreeSet<_>, _) =
+            self.running_places().await?.into_iter().partition(|it| it.host == *host);
+        let answers = self.lost(&own, None, ORDER).await;
+        let lost = answers.iter().flat_map(|(_, lost)| lost).find(|lost| lost.refuses);
+        let mut name = lost.map(|lost| lost.head.descriptor().name.clone());
+        if answers.is_empty() {
+            for (_, outcome) in self.ask_all(&others, Order::ReportedBy(host.clone()), QUESTION).await {
+                let Outcome::Sightings(sightings) = outcome else { continue };
+                name = name.or(sightings.into_iter().next().map(|it| it.name));
+            }
+        }
+        name.map_or(Ok(()), |name| {
+            bail!("{LEDGER_WENT_BACK}, and {host} keeps what it has lost of {name}; run `keelbox reinstate` first, or add --force")
+        })
     }
 
     /// Before a host that may have seen nothing of the tenant is asked to append to its chain.

@@ -62,6 +62,8 @@ pub enum Order {
     Seen(Vec<TenantName>),
     /// The living tenants of these names that this host has seen or been told of, whatever the ledger has.
     Sightings(Vec<TenantName>),
+    /// The lost tenants that this other host has reported.
+    ReportedBy(HostName),
     Reinstate(Box<Reinstatement>),
     /// What `Discard` would give up.
     Leftover(TenantId),

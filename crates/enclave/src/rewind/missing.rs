@@ -137,6 +137,11 @@ impl Env {
         own.chain(names.iter().flat_map(|name| self.reports.named(name))).collect()
     }
 
+    pub fn reported_by(&self, keeper: &HostName) -> Vec<Sighting> {
+        let by_name = self.reports.by_name.lock();
+        by_name.values().flat_map(BTreeMap::keys).filter(|it| it.keeper == *keeper).cloned().collect()
+    }
+
     /// For a name that has no living tenant in the ledger: fails if another host has reported one that it should have.
     pub(super) async fn require_not_missing(&self, name: &TenantName) -> Result<(), Error> {
         for Sighting { tenant, keeper, .. } in self.reports.named(name) {

@@ -73,6 +73,7 @@ pub(super) async fn obey(placer: Placer, order: Order) -> Result<Outcome, Error>
             return Ok(Outcome::Seen(names.iter().flat_map(|name| env.mirrors.seen().named(name)).collect()));
         }
         Order::Sightings(names) => return Ok(Outcome::Sightings(env.sightings(&names))),
+        Order::ReportedBy(keeper) => return Ok(Outcome::Sightings(env.reported_by(&keeper))),
         Order::Reinstate(choice) => env.reinstate(&choice).await?,
         Order::Leftover(tenant) => return Ok(Outcome::Leftover(env.mirrors.leftover_of(tenant).await)),
         Order::Discard(tenant) => {
