@@ -38,6 +38,7 @@ carries the timeline. One newest disk beside two from the incident is now set as
 ## What failed
 
 The model refuted the first fix in 9 steps. A leader ran on while one peer restarted and the other came with a foreign log in that leader's own term. No running
-majority could object, and the leader then wrote the same index anew. The starting replicas now raise the vote past such a leader.
+majority could object, and the leader then wrote the same index anew. Raising the vote past such a leader passed the search, and random walks refuted that too:
+a deposed leader still appends to its own log. A report now says whether its start has campaigned for its vote, and any other log with more of that term is its rival.
 
 Putting the start's id into Raft's log id was dropped on paper: entries would no longer match, but a foreign log with a high term would still win.

@@ -61,7 +61,7 @@ fn main() -> ExitCode {
             }
             "replicas" => {
                 for (campaigns, entries, restarts, twins, late_probes, other_histories) in
-                    [(2, 2, 2, 0, 0, 0), (1, 1, 1, 1, 1, 0), (2, 2, 2, 0, 0, 1)]
+                    [(2, 2, 2, 0, 0, 0), (1, 1, 1, 1, 1, 0), (1, 1, 2, 0, 0, 1)]
                 {
                     let budget = replicas::Budget {
                         campaigns,

@@ -117,7 +117,7 @@ impl Replica {
 
     fn report(&self) -> Report {
         let (vote, committed) = (term(self.disk.vote), self.disk.committed as u64 + 1);
-        Report { vote, timeline: self.disk.timeline(), committed, floor: self.recovery.floor() }
+        self.recovery.report(Report { vote, timeline: self.disk.timeline(), committed, ..Report::default() })
     }
 
     fn begin_round(&mut self) {
@@ -402,8 +402,8 @@ impl Model for Replicas {
     /// Replica 0 leads the first term.
     fn init_states(&self) -> Vec<State> {
         plant(None);
-        let disk = Disk { vote: (1, 0), ..Disk::default() };
-        let replicas = (0..MEMBERS).map(|me| Replica::starting(me, me as u8, disk.clone(), false)).collect();
+        let replicas =
+            (0..MEMBERS).map(|me| Replica::starting(me, me as u8, Disk::default(), false)).collect();
         let (straggler, late_probe, committed) = (None, None, Vec::new());
         let mut state =
             State { left: self.budget, replicas, late_probe, straggler, committed, forked: false };
@@ -412,6 +412,7 @@ impl Model for Replicas {
                 (0..MEMBERS).for_each(|peer| _ = self.step(&mut state, Action::Probe { asker, peer }));
             }
         }
+        state.replicas.iter_mut().for_each(|replica| replica.disk.vote = (1, 0));
         state.replicas[0].role = Role::Leader;
         vec![state]
     }

@@ -3,7 +3,7 @@
 use keelbox_machine::planted::Bug;
 use keelbox_model::{
     replicas::{Budget, Flaw, Replicas},
-    search,
+    search, walk,
 };
 
 const SMALL: Budget =
@@ -51,4 +51,10 @@ fn a_disk_of_another_history_changes_nothing_that_is_committed() {
 fn a_start_that_compared_no_histories_is_found() {
     let flaw = Some(Flaw::Planted(Bug::HistoriesAlwaysMatch));
     search(Replicas { budget: HISTORIES, flaw }, 1).assert_breaks("the committed log never forks");
+}
+
+#[test]
+fn longer_stories_with_other_histories_are_sound() {
+    let budget = Budget { campaigns: 3, entries: 3, restarts: 3, other_histories: 2, ..SMALL };
+    walk(Replicas { budget, flaw: None }, 0..20_000).assert_sound();
 }

@@ -31,7 +31,7 @@ use keelbox_ledger_client::{StartId, Starts};
 use keelbox_machine::planted::{self, Bug};
 use serde::{Deserialize, Serialize};
 
-use crate::{Admission, Judgement, Position, Report, judgement::judge};
+use crate::{Admission, Judgement, Position, Report, judgement::judge, protocol::Term};
 
 /// One round's question to one peer. The answer is the peer's [`Starts`] and its [`Report`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -62,7 +62,11 @@ pub struct Recovery {
 enum Stage {
     FirstRound,
     SecondRound,
-    Agreed { floor: Option<Position> },
+    /// With the vote that it adopted.
+    Agreed {
+        floor: Option<Position>,
+        adopted: Term,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -191,8 +195,8 @@ impl Recovery {
                 return None;
             }
             // Either floor covers all that was forgotten, and a higher one could only block an election.
-            Stage::Agreed { floor } => {
-                self.stage = Stage::Agreed { floor: floor.min(highest) };
+            Stage::Agreed { floor, adopted } => {
+                self.stage = Stage::Agreed { floor: floor.min(highest), adopted };
                 return None;
             }
         }
@@ -207,19 +211,20 @@ impl Recovery {
             judgement => judgement,
         };
         if let Judgement::Join(Admission { floor, .. }) = judgement {
-            self.stage = Stage::Agreed { floor };
+            self.stage = Stage::Agreed { floor, adopted: vote };
         }
         Some(judgement)
     }
 
-    /// What its [`Report`] says of its floor.
-    pub fn floor(&self) -> Option<Position> {
-        if let Stage::Agreed { floor } = self.stage { floor } else { None }
+    /// Adds what this start knows of itself to the report of its disk.
+    pub fn report(&self, disk: Report) -> Report {
+        let Stage::Agreed { floor, adopted } = self.stage else { return disk };
+        Report { floor, may_lead: disk.vote > adopted && usize::from(disk.vote.member) == self.me, ..disk }
     }
 
     /// Whether this replica may vote for a candidate whose log ends at `last_log`.
     pub fn may_vote_for(&self, last_log: Option<Position>) -> bool {
-        matches!(self.stage, Stage::Agreed { floor } if last_log >= floor)
+        matches!(self.stage, Stage::Agreed { floor, .. } if last_log >= floor)
     }
 
     /// Whether a replica whose synced log ends at `durable` still counts as lost. A lost replica does not
@@ -232,8 +237,6 @@ impl Recovery {
 #[cfg(test)]
 mod tests {
     use super::*;
-
-    use crate::protocol::Term;
 
     type Start = Recovery;
 

@@ -100,7 +100,7 @@ impl Timeline {
         self.terms_from(fork).any(|term| theirs.binary_search(&term).is_ok())
     }
 
-    fn terms_from(&self, index: u64) -> impl Iterator<Item = Term> {
+    pub(crate) fn terms_from(&self, index: u64) -> impl Iterator<Item = Term> {
         let later = self.spans.iter().filter(move |span| span.first > index);
         self.span(index).into_iter().chain(later).map(|span| span.term)
     }

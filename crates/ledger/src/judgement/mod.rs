@@ -4,12 +4,11 @@
 //! either may turn up at any start. So no log enters Raft until it has been compared with every peer's:
 //!
 //! - Two logs are **rivals** if they differ in entries that both know to be committed, or use one term for different
-//!   entries. The one that a majority contradicts is outvoted. With no majority either way, nobody starts.
+//!   entries, or may come to because one's replica leads that term. The one that a majority contradicts is outvoted. With no majority either way, nobody starts.
 //! - While a majority runs, it accounts for every committed entry. So a starting replica keeps no others, and is
 //!   outvoted if it knows one of those to be committed. Its terms could be ones that the majority has yet to use.
 //! - An entry is dropped if a different one is committed in its place, however high its term.
-//! - A minority that runs has been judged without these logs. It leads no term that they continue, and nobody starts
-//!   while it could win with entries that it should have dropped.
+//!   Nobody starts while a running replica could win with such an entry.
 //!
 //! None of these drops an entry that one history has committed, unless a majority is of another.
 
@@ -30,6 +29,8 @@ pub struct Report {
     pub committed: u64,
     /// `None` while it is starting, or if its whole group was empty.
     pub floor: Option<Position>,
+    /// This very start has campaigned for its vote, so it holds every entry of that term and may add more.
+    pub may_lead: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -57,12 +58,11 @@ pub struct Admission {
 /// Judges for `me`. Each report comes with its member's position.
 pub(crate) fn judge(me: usize, members: usize, mut reports: Vec<(usize, Report)>) -> Judgement {
     let is_majority = |count: usize| 2 * count > members;
-    let mut vote = reports.iter().map(|(_, it)| it.vote).max().unwrap_or_default();
+    let vote = reports.iter().map(|(_, it)| it.vote).max().unwrap_or_default();
     note_unheard_commits(&mut reports, is_majority);
 
     let running: Vec<_> = reports.iter().map(|(_, it)| it).filter(|it| it.floor.is_some()).cloned().collect();
-    let most_run = is_majority(running.len());
-    if most_run {
+    if is_majority(running.len()) {
         for (_, starting) in reports.iter_mut().filter(|(_, it)| it.floor.is_none()) {
             let accounted = running.iter().map(|it| it.accounts_for(&starting.timeline)).max();
             starting.timeline.truncate(accounted.unwrap_or_default());
@@ -95,13 +95,8 @@ pub(crate) fn judge(me: usize, members: usize, mut reports: Vec<(usize, Report)>
     let kept = |report: &Report| displacer(report).map_or(report.timeline.end(), |(fork, _)| fork);
     let floor = reports.iter().filter_map(|(_, it)| it.timeline.position(kept(it).checked_sub(1)?)).max();
     for (member, running) in reports.iter().filter(|(_, it)| it.floor.is_some()) {
-        let last = running.timeline.last();
-        if let Some((_, other)) = displacer(running).filter(|_| last > floor) {
+        if let Some((_, other)) = displacer(running).filter(|_| running.timeline.last() > floor) {
             return Judgement::Undecided([*member, other]);
-        }
-        let may_lead = usize::from(vote.member) == *member && running.vote == vote;
-        if may_lead && !most_run && last < floor && floor.is_some_and(|floor| floor.term == vote) {
-            vote.number += 1;
         }
     }
     Judgement::Join(Admission { vote, end: kept(own), committed: own.committed, floor, outvoted })
@@ -128,6 +123,14 @@ impl Report {
     fn is_rival_of(&self, other: &Self) -> bool {
         self.timeline.shared(&other.timeline) < self.committed.min(other.committed)
             || self.timeline.reuses_a_term_of(&other.timeline)
+            || self.lacks_own_entries_in(other)
+            || other.lacks_own_entries_in(self)
+    }
+
+    /// Whether a starting replica's log has entries of the term that this one leads, and which this one has not written.
+    fn lacks_own_entries_in(&self, other: &Self) -> bool {
+        let mut unshared = other.timeline.terms_from(self.timeline.shared(&other.timeline));
+        self.may_lead && other.floor.is_none() && unshared.any(|term| term == self.vote)
     }
 
     /// The end of those entries of `log` that this running replica holds, or may have held before it lost its disk.

@@ -80,9 +80,8 @@ fn a_running_majority_lets_in_only_what_it_accounts_for() {
 
 #[test]
 fn a_running_minority_cannot_go_on_against_the_logs_that_start() {
-    let reports = [running("1a | 2b"), log("1a |"), log("1a 2b 2b |")];
-    let Judgement::Join(admission) = judge(1, 3, reports.into_iter().enumerate().collect()) else { panic!() };
-    assert_eq!(admission.vote.number, 3, "the leader of term 2 would write its next entry anew");
+    let leader = Report { may_lead: true, ..running("1a | 2b") };
+    assert_eq!(fates([leader, log("1a |"), log("1a 2b 2b |")])[1..], ["Undecided([0, 2])"; 2]);
     assert_eq!(fates([running("1a | 7c"), log("1a |"), log("1a 2b |")])[1..], ["Undecided([0, 2])"; 2]);
 }
 

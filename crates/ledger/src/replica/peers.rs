@@ -126,7 +126,7 @@ impl Incarnation {
             return Err(Refusal::Starting);
         }
         // Under the lock, the report covers all that was done for the starts that these have replaced.
-        Ok((recovery.starts().clone(), self.store.report(recovery.floor())))
+        Ok((recovery.starts().clone(), recovery.report(self.store.report())))
     }
 
     pub fn running(&self) -> Result<&Raft, Refusal> {

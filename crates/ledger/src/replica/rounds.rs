@@ -72,7 +72,7 @@ impl Incarnation {
         let nonce = u128::from_le_bytes(self.group.process.machine.random());
         {
             let mut recovery = self.recovery.lock();
-            let own = self.store.report(recovery.floor());
+            let own = recovery.report(self.store.report());
             recovery.ask(nonce, own);
         }
         join_all(self.group.peers().map(|peer| async move { (peer, self.ask_peer(peer).await) })).await

@@ -205,14 +205,14 @@ impl Log {
 
     /// What this replica tells a peer that is starting, given the timeline of what it has `applied`. It counts what is
     /// not synced yet, since a leader sends entries before it has synced them.
-    pub(super) fn report(&self, applied: &Timeline, floor: Option<Position>) -> Report {
+    pub(super) fn report(&self, applied: &Timeline) -> Report {
         let (memory, mut timeline) = (self.0.memory.lock(), applied.clone());
         for entry in memory.entries.range(memory.before(applied.end())..) {
             timeline.push(entry.log_id.into(), || command_of(entry)?.command().ok()?.author);
         }
         let noted = memory.committed.filter(|&at| timeline.position(at.index) == Some(at));
         let committed = applied.end().max(noted.map_or(0, |at| at.index + 1));
-        Report { vote: memory.vote, timeline, committed, floor }
+        Report { vote: memory.vote, timeline, committed, ..Report::default() }
     }
 
     pub fn vote(&self) -> Term {

@@ -32,7 +32,7 @@ pub(crate) use witnessed::Witnessed;
 
 use self::snapshot::Saved;
 use crate::{
-    Position, Report, Witness,
+    Report, Witness,
     dial::Dial,
     state::{State, Stored},
 };
@@ -110,8 +110,8 @@ impl Store {
     }
 
     /// What this replica tells a peer that is starting.
-    pub fn report(&self, floor: Option<Position>) -> Report {
-        self.log.report(&self.state.lock().stored.timeline, floor)
+    pub fn report(&self) -> Report {
+        self.log.report(&self.state.lock().stored.timeline)
     }
 
     /// The witness as the disk has left it, and its files.

@@ -275,7 +275,7 @@ async fn check_golden(files: &str, millis: [u64; 2]) {
         timeline.push(Position::default(), || None);
     }
     (first..=9).for_each(|index| timeline.push(Position { term: TERM, index }, || author));
-    assert_eq!(store.report(None), Report { vote: TERM, timeline, committed, floor: None });
+    assert_eq!(store.report(), Report { vote: TERM, timeline, committed, ..Report::default() });
     let chains = chains(&store).await;
     assert_eq!(chains.iter().map(|(head, _)| head.slot()).collect::<Vec<_>>(), [Slot(33); 2]);
     for (head, records) in &chains {
