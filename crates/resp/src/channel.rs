@@ -9,7 +9,7 @@ use std::{
     time::Duration,
 };
 
-use bytes::{Buf, BytesMut};
+use bytes::{Buf, Bytes, BytesMut};
 use keelbox_enclave::{Arrived, Error, LedgerTime, Pending, Session, Traffic};
 use keelbox_machine::Stream;
 use tokio::{
@@ -19,6 +19,8 @@ use tokio::{
 
 use crate::{
     flight::{self, FirstReply, Flight},
+    inlet::Inlet,
+    parser::Parser,
     relay::Line,
     reply::{Dialect, Encoder, Output, Reply},
     tenants::Shared,
@@ -73,7 +75,7 @@ struct Encoding {
 }
 
 pub struct Channel {
-    stream: Stream,
+    stream: Inlet,
     pub input: BytesMut,
     /// The size of its allocation, which it keeps as it is consumed.
     input_bytes: usize,
@@ -405,6 +407,19 @@ impl Channel {
         Poll::Ready(())
     }
 
+    /// Counts some of what the client is sending as refused, with all that `parser` has yet to finish.
+    pub fn poll_shed(&mut self, context: &mut Context, parser: &mut Parser) -> Poll<()> {
+        let Some((session, _)) = &self.tenant else { return Poll::Pending };
+        self.stream.poll_shed(context, session.share(), || {
+            let mut unparsed = std::mem::take(&mut self.input);
+            if let begun @ [_, ..] = &parser.unparse()[..] {
+                unparsed = Bytes::from([begun, &unparsed].concat()).into();
+            }
+            self.input_bytes = 0;
+            (std::mem::replace(parser, Parser::logged_in()), unparsed)
+        })
+    }
+
     /// Reads what takes no waiting, as far as the tenant has room for it.
     pub async fn read_what_has_come(&mut self) {
         poll_fn(|context| {
@@ -499,7 +514,7 @@ impl Channel {
         self.is_between_requests = true;
         self.send_until(|channel| channel.backlog_bytes() == 0 && !channel.is_unflushed).await;
         self.count_traffic();
-        (!self.is_broken).then_some((self.stream, self.input))
+        (!self.is_broken).then_some((self.stream.into_stream(), self.input))
     }
 }
 

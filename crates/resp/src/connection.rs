@@ -32,6 +32,7 @@ use crate::{
     channel::{self, Channel, JAM, STALL_LIMIT},
     commands::about::Profile,
     flight::Flight,
+    inlet::Inlet,
     multi::Multi,
     parser::{Excess, Limits, Parser, Request},
     refusal::{Cause, Refusal},
@@ -87,7 +88,8 @@ struct Connection {
 
 /// Serves a client here, or relays it, for as long as it stays. Its first requests may be `unbilled`.
 pub async fn serve(server: Arc<Server>, stream: Stream, client: Client, unbilled: Traffic) {
-    let line = Line { stream, flight: Flight::new(&server.pulse), input: BytesMut::new() };
+    let line =
+        Line { stream: Inlet::new(stream), flight: Flight::new(&server.pulse), input: BytesMut::new() };
     let mut connection = Connection::new(server.clone(), client.clone(), Channel::new(line));
     connection.channel.excuse(unbilled);
     let stream = loop {
@@ -211,35 +213,50 @@ impl Connection {
         self.bound.as_mut().is_some_and(|bound| bound.closed.poll_next_unpin(context).is_ready())
     }
 
-    /// Returns when another command may run. Past the backlog's limit, one may if its client cannot otherwise finish
-    /// writing, and its tenant has room.
+    /// Lets a client that has taken no replies `since` then get on with writing its pipeline. That is read ahead, then run
+    /// past the backlog's limit, and at last refused.
+    fn poll_stalled(&mut self, context: &mut Context, since: Instant) -> Poll<()> {
+        if self.channel.input.len() < MAX_READ_AHEAD_BYTES && self.channel.may_read_ahead() {
+            return self.channel.poll_receive(context, true);
+        }
+        if self.channel.is_input_ended || !self.channel.flight.is_past(since + JAM, context) {
+            return Poll::Pending;
+        }
+        // With room to spare, or each command would wait for memory that only the client can free.
+        if self.bound.as_ref().is_some_and(|it| it.session.share().try_charge(4 * JAM_STEP_BYTES).is_ok())
+            && self.charge()
+        {
+            self.backlog_limit = self.channel.backlog_bytes() + JAM_STEP_BYTES;
+            return Poll::Ready(());
+        }
+        if !self.channel.flight.is_past(since + ROOM_PATIENCE, context) {
+            return Poll::Pending;
+        }
+        self.channel.poll_shed(context, &mut self.parser)
+    }
+
+    /// Returns when another command may run.
     async fn wait_for_room(&mut self) -> Result<(), TenantLeft> {
-        poll_fn(|context| {
-            loop {
+        loop {
+            let turn = poll_fn(|context| {
                 self.channel.send(context);
                 if self.channel.is_broken {
                     self.end = Some(End::Close);
                 }
                 if self.channel.is_broken || self.has_room() {
-                    return Poll::Ready(Ok(()));
+                    return Poll::Ready(Some(Ok(())));
                 }
                 if self.has_session_ended(context) {
-                    return Poll::Ready(Err(TenantLeft));
+                    return Poll::Ready(Some(Err(TenantLeft)));
                 }
-                let Some(stalled) = self.channel.stalled() else { return Poll::Pending };
-                if self.channel.input.len() >= MAX_READ_AHEAD_BYTES {
-                    if !self.channel.flight.is_past(stalled + JAM, context) || !self.charge() {
-                        return Poll::Pending;
-                    }
-                    self.backlog_limit = self.channel.backlog_bytes() + JAM_STEP_BYTES;
-                } else if !self.channel.may_read_ahead()
-                    || self.channel.poll_receive(context, true).is_pending()
-                {
-                    return Poll::Pending;
-                }
+                let Some(since) = self.channel.stalled() else { return Poll::Pending };
+                self.poll_stalled(context, since).map(|()| None)
+            });
+            match turn.await {
+                Some(outcome) => return outcome,
+                None => pause().await,
             }
-        })
-        .await
+        }
     }
 
     /// Reads no more of a request that its tenant has no room for. If none comes, the request is refused.

@@ -15,6 +15,7 @@ mod connection;
 mod cursors;
 mod flight;
 mod glob;
+mod inlet;
 mod keyspace;
 mod library;
 mod login;

@@ -8,12 +8,16 @@ mod inline;
 
 use bytes::Bytes;
 
+use crate::refusal;
+
 /// What an argument is charged beyond its bytes.
 pub(crate) const ARGUMENT_OVERHEAD_BYTES: usize = 64;
 /// The longest `*<count>` or `$<length>` line.
 const MAX_HEADER_BYTES: usize = 32;
 /// A longer string is taken for a broken stream instead of being skipped. Valkey draws the line here too.
 const MAX_SKIPPED_BYTES: usize = 512 << 20;
+/// Every word of a stand-in is a name.
+const STAND_IN_WORDS: usize = 3;
 
 #[derive(Clone, Copy, Debug)]
 pub struct Limits {
@@ -87,21 +91,28 @@ pub struct Parser {
     /// How much of an unfinished line is known to hold no newline.
     searched: usize,
     /// An array of too many strings is reported only once its first has come, which says what is being refused.
-    pub(crate) awaits_names: bool,
+    awaits_names: bool,
     /// An array's other strings are checked, and given as empty.
     keeps_only_names: bool,
 }
 
 impl Parser {
+    /// What stands in for input that could not be followed.
+    pub(crate) const GARBAGE: &[u8] = b"*\r\n";
+
+    pub(crate) fn logged_in() -> Self {
+        Self { awaits_names: true, ..Self::default() }
+    }
+
     /// For a caller that keeps the requests' bytes itself.
     pub(crate) fn for_names() -> Self {
-        Self { awaits_names: true, keeps_only_names: true, ..Self::default() }
+        Self { keeps_only_names: true, ..Self::logged_in() }
     }
 
     /// What such a parser holds.
     pub(crate) fn name_bytes(&self) -> usize {
-        self.words.capacity() * size_of::<Bytes>()
-            + self.words.first().map_or(self.string.capacity(), Bytes::len)
+        let kept_bytes: usize = self.words.iter().take(STAND_IN_WORDS).map(Bytes::len).sum();
+        self.words.capacity() * size_of::<Bytes>() + kept_bytes + self.string.capacity()
     }
 
     /// Whether it is within a request that has been dropped.
@@ -109,13 +120,20 @@ impl Parser {
         self.is_skipping && self.is_within_request()
     }
 
-    /// Carries on for a parser that [is skipping](Self::is_skipping).
+    /// Carries on for another parser, if that [is skipping](Self::is_skipping).
     pub(crate) fn skip_like(&mut self, other: &Self) {
-        (self.strings_left, self.bytes_left, self.is_skipping) = (other.strings_left, other.bytes_left, true);
+        if other.is_skipping() {
+            (self.strings_left, self.bytes_left, self.is_skipping) =
+                (other.strings_left, other.bytes_left, true);
+        }
     }
 
     fn keeps_string(&self) -> bool {
-        !self.is_skipping && (!self.keeps_only_names || self.words.is_empty())
+        let is_name = || match &self.words[..] {
+            [] => true,
+            [command, ..] => self.words.len() < STAND_IN_WORDS && command == refusal::COMMAND,
+        };
+        !self.is_skipping && (!self.keeps_only_names || is_name())
     }
 
     /// What the unfinished request holds or has announced.

@@ -12,7 +12,7 @@ use crate::{
     reply::Reply,
 };
 
-const COMMAND: &str = "KEELBOX.REFUSE";
+pub const COMMAND: &str = "KEELBOX.REFUSE";
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Cause {
@@ -73,7 +73,7 @@ impl Refusal {
 
     pub fn from_words(words: &[Bytes]) -> Option<Self> {
         let [command, refused, cause] = words else { return None };
-        is(command, COMMAND).then_some(Self(named(&REFUSED, refused)?, named(&CAUSES, cause)?))
+        (command == COMMAND).then_some(Self(named(&REFUSED, refused)?, named(&CAUSES, cause)?))
     }
 }
 

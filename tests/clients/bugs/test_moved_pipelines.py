@@ -85,6 +85,31 @@ def test_a_client_may_write_a_whole_pipeline_before_it_reads(labs: Labs, is_rela
     assert [client.value() for _ in range(180)][1::2] == list(range(1, 91))
 
 
+@pytest.mark.bug("B1")
+@pytest.mark.parametrize("is_relayed", [False, True])
+def test_past_its_share_such_a_pipeline_is_refused_and_not_left_to_time_out(
+    labs: Labs, is_relayed: bool
+) -> None:
+    lab = labs.start()
+    [tenant], rounds = lab.tenants, 150
+    client = lab.connect(via(tenant, lab.others(tenant)[0]) if is_relayed else tenant)
+    assert client("SET", "blob", BLOB) == "OK"
+    client.send(encode("GET", "blob") * 300)
+    client.socket.settimeout(5)  # As redis-py does, for each write.
+    transaction = encode("MULTI") + encode("INCR", "m") + encode("EXEC")
+    for _ in range(rounds):
+        client.send(encode("SET", "blob", BLOB, "NX") + encode("INCR", "n") + transaction)
+    assert all(
+        reply == BLOB.encode() or reply[:8] == "TRYAGAIN" for reply in (client.value() for _ in range(300))
+    )
+    replies = [client.value() for _ in range(5 * rounds)]
+    assert {error.split()[0] for error in errors_in(replies)} == {"TRYAGAIN"}
+    assert set(replies[2::5]) == {"OK"}
+    committed = sum(isinstance(reply, list) for reply in replies[4::5])
+    assert int(client("GET", "n") or 0) in counts_allowed(replies[1::5])
+    assert int(client("GET", "m") or 0) == committed
+
+
 @pytest.mark.bug("B2")
 @pytest.mark.parametrize("is_owner", [False, True])
 @pytest.mark.parametrize(("rate", "depth"), [(300_000, 3000), (30_000, 800)])

@@ -10,6 +10,7 @@ use super::{
 use crate::{
     batch::Batch,
     login::{self, Admitted, Login},
+    parser::Parser,
     refusal::Cause,
     relay::RELAY_BYTES,
     reply::Reply,
@@ -80,6 +81,6 @@ impl Connection {
         let closed = [Box::pin(async move { watched.closed().await }) as _].into_iter().collect();
         let _claim = self.server.enclave.env().relayed_clients.token();
         self.bound = Some(Bound { session, batch, charge, closed, _claim });
-        self.parser.awaits_names = true;
+        self.parser = Parser::logged_in();
     }
 }

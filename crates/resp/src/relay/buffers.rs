@@ -1,35 +1,14 @@
 //! Moving bytes through buffers that are kept only while they hold some.
 
-use std::{
-    future::poll_fn,
-    io,
-    mem::MaybeUninit,
-    pin::{Pin, pin},
-    task::{Context, Poll, ready},
-};
+use std::{future::poll_fn, io, pin::pin};
 
 use bytes::BytesMut;
 use keelbox_enclave::Share;
 use keelbox_machine::Stream;
-use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt, ReadBuf};
+use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt};
 use tokio_io_timeout::TimeoutWriter;
 
-use crate::channel::STALL_LIMIT;
-
-/// One TLS record.
-pub const BUFFER_BYTES: usize = 16 << 10;
-
-pub fn poll_read(
-    from: &mut (impl AsyncRead + Unpin),
-    into: &mut BytesMut,
-    context: &mut Context,
-) -> Poll<io::Result<usize>> {
-    let mut buffer = [MaybeUninit::uninit(); BUFFER_BYTES];
-    let mut buffer = ReadBuf::uninit(&mut buffer);
-    ready!(Pin::new(from).poll_read(context, &mut buffer))?;
-    into.extend_from_slice(buffer.filled());
-    Poll::Ready(Ok(buffer.filled().len()))
-}
+use crate::{channel::STALL_LIMIT, inlet::poll_read};
 
 /// Moves what is left in a buffer to an allocation of its own size, so that its length is what it holds.
 pub fn shrink(buffer: &mut BytesMut) {

@@ -13,13 +13,16 @@ use keelbox_enclave::Session;
 use tokio::{io::AsyncWrite, time::Instant};
 
 use super::{
-    Relay, UNREAD_BYTES, WINDOW_BYTES,
-    buffers::{self, BUFFER_BYTES},
+    Relay, UNREAD_BYTES, WINDOW_BYTES, buffers,
     parting::Parting,
     search::{Found, SEARCH_LIMIT, Search, Upstream},
     transcript::Ending,
 };
-use crate::{flight::PATIENCE, reply::Reply};
+use crate::{
+    flight::PATIENCE,
+    inlet::{self, BUFFER_BYTES},
+    reply::Reply,
+};
 
 /// How long a client hears nothing while a write is at stake. An owner that is well has answered by then.
 const OWNER_PATIENCE: Duration = PATIENCE.saturating_add(Duration::from_millis(400));
@@ -91,7 +94,7 @@ impl Relay {
         let unread_bytes = transcript.output_bytes() - transcript.incomplete_bytes();
         let takes_replies = has_room && (unread_bytes < UNREAD_BYTES || is_jammed) || unread_bytes == 0;
         if takes_replies {
-            let read = buffers::poll_read(&mut upstream.stream, &mut upstream.input, context);
+            let read = inlet::poll_read(&mut upstream.stream, &mut upstream.input, context);
             let is_in_time = transcript.waiting_since().is_none_or(|since| flight.can_renew(since));
             let was_asking = transcript.is_asking();
             if transcript.hear(&mut upstream.input) && is_in_time {

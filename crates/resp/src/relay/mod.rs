@@ -45,6 +45,7 @@ use crate::{
     channel::{JAM, STALL_LIMIT},
     connection::{ROOM_PATIENCE, ROOM_POLL},
     flight::Flight,
+    inlet::{self, Inlet},
 };
 
 /// What an idle relay holds besides its client's connection. Bytes on their way through are charged as they come.
@@ -60,7 +61,7 @@ const UNREAD_BYTES: usize = 256 << 10;
 pub struct Relay {
     server: Arc<Server>,
     client: Client,
-    stream: Stream,
+    stream: Inlet,
     flight: Flight,
     /// What has been read from the client and cannot be followed yet.
     input: BytesMut,
@@ -78,7 +79,7 @@ pub struct Relay {
 
 /// A client's connection, on its way from this host's own service to a relay, or back.
 pub struct Line {
-    pub stream: Stream,
+    pub stream: Inlet,
     pub flight: Flight,
     /// What has been read and not parsed.
     pub input: BytesMut,
@@ -142,7 +143,7 @@ impl Relay {
                 None => pause().await,
             }
         };
-        let Self { mut stream, mut flight, input, transcript, link, charge, .. } = self;
+        let Self { stream, mut flight, input, transcript, link, charge, .. } = self;
         match (exit, link) {
             (Exit::Broken, _) => Outcome::Broken,
             (Exit::Home, Link::Home(session)) => {
@@ -153,13 +154,13 @@ impl Relay {
             }
             (Exit::Volumes, Link::Up(upstream, _)) => {
                 // `keelbox run` resumes at another host, and its connection has no end to wait for.
-                let share = charge.share().clone();
+                let (share, mut stream) = (charge.share().clone(), stream.into_stream());
                 drop((claim.take(), transcript, flight, charge));
                 Box::pin(buffers::join((&mut stream, input), (upstream.stream, upstream.input), &share))
                     .await;
                 Outcome::Close(stream)
             }
-            _ => Outcome::Close(stream),
+            _ => Outcome::Close(stream.into_stream()),
         }
     }
 
@@ -220,7 +221,7 @@ impl Relay {
     fn receive(&mut self, context: &mut Context) -> bool {
         if !self.transcript.takes_input() || self.is_torn || !self.may_read(context) {
             self.flight.is_listening = false;
-            return false;
+            return self.shed(context);
         }
         // What came behind a request for volumes that was then refused.
         if !self.input.is_empty() && self.take_input() {
@@ -228,7 +229,7 @@ impl Relay {
         }
         let is_owed = self.transcript.is_owed();
         let may_begin = !is_owed && !self.transcript.is_within_request() && self.input.is_empty();
-        match buffers::poll_read(&mut self.stream, &mut self.input, context) {
+        match inlet::poll_read(&mut self.stream, &mut self.input, context) {
             Poll::Pending => {
                 self.flight.note_silence(context);
                 return false;
@@ -242,6 +243,15 @@ impl Relay {
             Poll::Ready(_) => self.transcript.end_with(b""),
         }
         true
+    }
+
+    /// Counts requests as refused if their client will take no replies before it has sent them, and the share is full.
+    fn shed(&mut self, context: &mut Context) -> bool {
+        let is_stuck = self.transcript.takes_input()
+            && !self.has_room()
+            && self.stalled.is_some_and(|since| self.flight.is_past(since + ROOM_PATIENCE, context));
+        let give_up = || self.transcript.give_up(&std::mem::take(&mut self.input));
+        is_stuck && self.stream.poll_shed(context, self.charge.share(), give_up).is_ready()
     }
 
     /// Says whether any could be followed.

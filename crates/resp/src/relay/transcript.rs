@@ -58,8 +58,8 @@ enum Stop {
     Switching,
     /// It speaks the protocol of volumes from here on.
     Switched,
-    /// This is its last reply, once it has had the others.
-    LastWords(Vec<u8>),
+    /// Its last reply, once it has had the others, and a request that has an owner end the connection likewise.
+    LastWords(Vec<u8>, &'static [u8]),
     Over,
 }
 
@@ -233,7 +233,9 @@ impl Transcript {
 
     /// Whether [`go_home`](Self::go_home) can express all that is under way.
     pub fn can_go_home(&self) -> bool {
-        self.held.is_none() && !self.parser.is_skipping() && matches!(self.stop, None | Some(Stop::Switching))
+        self.held.is_none()
+            && !self.parser.is_skipping()
+            && matches!(self.stop, None | Some(Stop::Switching | Stop::LastWords(..)))
     }
 
     /// `unread` is what has been read from the client and not taken.
@@ -243,8 +245,10 @@ impl Transcript {
         let billed = Traffic { sent_bytes: self.output.len() as u64, ..self.billed() };
         let mut input = BytesMut::with_capacity(self.asked_bytes + self.partial.len() + unread.len());
         self.asked.into_iter().for_each(|asked| input.extend_from_slice(&asked.bytes()));
-        input.extend_from_slice(&self.partial);
-        input.extend_from_slice(unread);
+        match self.stop {
+            Some(Stop::LastWords(_, request)) => input.extend_from_slice(request),
+            _ => input.extend([&self.partial, unread].into_iter().flatten()),
+        }
         let output = Bytes::from(Vec::from(self.output)).into();
         Homecoming { settings: self.settings, first: self.first, restated, input, output, billed }
     }

@@ -2,7 +2,7 @@
 
 use bytes::{Buf, Bytes, BytesMut};
 
-use super::{Asked, Exchange, Role, Stop, Transcript, trim};
+use super::{Asked, Exchange, Role, SPARE_BYTES, Stop, Transcript, trim};
 use crate::{
     flight::Arrival,
     parser::{Limits, Parser, Request},
@@ -25,7 +25,7 @@ impl Transcript {
                     let role = Role::of(&words);
                     may_write |= role.may_write();
                     match role {
-                        Role::Quit => self.stop = Some(Stop::LastWords(b"+OK\r\n".into())),
+                        Role::Quit => self.stop = Some(Stop::LastWords(b"+OK\r\n".into(), b"QUIT\n")),
                         Role::Write | Role::Setting | Role::Other if is_full && self.unfinished.is_open() => {
                             self.refuse(Refusal(Refused::Other, Cause::Overloaded), arrival);
                         }
@@ -41,7 +41,10 @@ impl Transcript {
                 Ok(None) if was_skipping && !self.parser.is_skipping() => {}
                 Ok(None) => break,
                 Err(error) => {
-                    self.stop = Some(Stop::LastWords(format!("-ERR Protocol error: {error}\r\n").into()));
+                    self.stop = Some(Stop::LastWords(
+                        format!("-ERR Protocol error: {error}\r\n").into(),
+                        Parser::GARBAGE,
+                    ));
                 }
             }
         }
@@ -64,9 +67,7 @@ impl Transcript {
     ) -> bool {
         let mut unrun = BytesMut::from(Bytes::from(unrun));
         let mut may_write = self.take(&mut unrun, arrival, false);
-        if parser.is_skipping() {
-            self.parser.skip_like(&parser);
-        }
+        self.parser.skip_like(&parser);
         // It is left over only behind a request that stops the input.
         if !unrun.is_empty() {
             *unparsed = [&unrun[..], unparsed].concat()[..].into();
@@ -77,9 +78,15 @@ impl Transcript {
         may_write
     }
 
-    /// Refuses the request that is arriving, for want of memory.
+    /// Forgets the request that is arriving, and returns its parser and its bytes, with `unread` behind them.
+    pub fn give_up(&mut self, unread: &[u8]) -> (Parser, BytesMut) {
+        let bytes = [&std::mem::take(&mut self.partial), unread].concat();
+        (std::mem::replace(&mut self.parser, Parser::for_names()), Bytes::from(bytes).into())
+    }
+
+    /// Refuses the request that is arriving, for want of memory, if it is long.
     pub fn abandon(&mut self, arrival: Arrival) {
-        if self.parser.is_within_request() && !self.parser.is_skipping() {
+        if self.parser.held_bytes() > SPARE_BYTES {
             self.parser.abandon();
             self.refuse(Refusal::of(self.parser.skipped_name(), Cause::Overloaded), arrival);
         }

@@ -85,7 +85,7 @@ impl Transcript {
     }
 
     pub(super) fn answer_last(&mut self) {
-        if let (Some(Stop::LastWords(words)), true) = (&self.stop, self.asked.is_empty()) {
+        if let (Some(Stop::LastWords(words, _)), true) = (&self.stop, self.asked.is_empty()) {
             self.output.extend(words);
             self.stop = Some(Stop::Over);
         }
@@ -209,7 +209,7 @@ impl Transcript {
     /// Takes no more requests, and gives the client `words` after the last reply.
     pub fn end_with(&mut self, words: &[u8]) {
         if self.stop.is_none() {
-            self.stop = Some(Stop::LastWords(words.into()));
+            self.stop = Some(Stop::LastWords(words.into(), b""));
             self.answer_last();
         }
     }
