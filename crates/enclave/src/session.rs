@@ -111,6 +111,11 @@ impl Session {
         matches!(*self.tenant.0.phase.borrow(), Phase::Elsewhere | Phase::Stopped)
     }
 
+    /// Cancelled when the session ends. Unlike a clone of the session, it takes none of the tenant's seats.
+    pub fn ending(&self) -> tokio_util::sync::CancellationToken {
+        self.access.closed.child_token()
+    }
+
     pub fn is_closed(&self) -> bool {
         self.access.closed.is_cancelled()
     }

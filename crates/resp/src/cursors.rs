@@ -65,6 +65,12 @@ impl Cursors {
         cursor
     }
 
+    pub fn clear(&self) {
+        let table = &mut *self.table.lock();
+        (table.keys, table.fresh, table.used) = Default::default();
+        table.charge.force(0);
+    }
+
     /// The key that a scan goes on from. Zero is the start.
     pub fn find(&self, cursor: u64) -> Result<Bytes, Reply> {
         if cursor == 0 {

@@ -5,11 +5,14 @@ use std::{collections::BTreeMap, sync::Arc, time::Duration};
 use keelbox_chain::{Digest, TenantName};
 use keelbox_enclave::Session;
 use parking_lot::Mutex;
+use tokio::time::{Instant, sleep};
+use tokio_util::sync::CancellationToken;
 
 use crate::{cursors::Cursors, keyspace::Timeline, sweeper::Sweeper};
 
-/// A tenant's cursors outlive its last connection by between one and two of these.
-const IDLE_PERIOD: Duration = Duration::from_secs(30 * 60);
+/// A tenant's cursors outlive its last connection by this long, unless it leaves or its secret changes first.
+const IDLE_LIMIT: Duration = Duration::from_secs(30 * 60);
+const POLL: Duration = Duration::from_secs(2);
 
 pub struct Shared {
     pub cursors: Cursors,
@@ -19,12 +22,18 @@ pub struct Shared {
 
 #[derive(Default)]
 pub struct Tenants {
-    /// By name and a digest of the secret, so that a new tenant with an old name inherits nothing. The flag says
-    /// that it was in use during the last period.
-    shared: Mutex<BTreeMap<Identity, (Arc<Shared>, bool)>>,
+    /// By name and a digest of the secret, so that a new tenant with an old name inherits nothing.
+    shared: Mutex<BTreeMap<Identity, Entry>>,
 }
 
 type Identity = (TenantName, Digest);
+
+struct Entry {
+    shared: Arc<Shared>,
+    used: Instant,
+    /// The end of the sessions to which the cursors belong.
+    ending: CancellationToken,
+}
 
 impl Tenants {
     pub fn shared(&self, session: &Session) -> Arc<Shared> {
@@ -35,17 +44,29 @@ impl Tenants {
             sweeper: Sweeper::default(),
         };
         let mut all = self.shared.lock();
-        let (shared, was_used) = all.entry(identity).or_insert_with(|| (Arc::new(new()), true));
-        *was_used = true;
-        shared.clone()
+        let new = || Entry { shared: Arc::new(new()), used: Instant::now(), ending: session.ending() };
+        let entry = all.entry(identity).or_insert_with(new);
+        if entry.ending.is_cancelled() {
+            entry.shared.cursors.clear();
+            entry.ending = session.ending();
+        }
+        entry.used = Instant::now();
+        entry.shared.clone()
     }
 
     pub async fn forget_idle_ones(&self) {
         loop {
-            tokio::time::sleep(IDLE_PERIOD).await;
-            self.shared
-                .lock()
-                .retain(|_, (shared, was_used)| std::mem::replace(was_used, Arc::strong_count(shared) > 1));
+            sleep(POLL).await;
+            let now = Instant::now();
+            self.shared.lock().retain(|_, entry| {
+                if entry.ending.is_cancelled() {
+                    entry.shared.cursors.clear();
+                }
+                if Arc::strong_count(&entry.shared) > 1 {
+                    entry.used = now;
+                }
+                now < entry.used + IDLE_LIMIT
+            });
         }
     }
 }

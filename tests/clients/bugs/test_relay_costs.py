@@ -1,4 +1,4 @@
-"""What a connection that follows its tenant costs: the host's memory, and the tenant's bill."""
+"""What a connection leaves behind, or costs as it follows its tenant: memory, and the bill."""
 
 import json
 
@@ -6,6 +6,7 @@ import pytest
 from lab import Labs, via
 from raw import encode
 from redis_clients import proxy_between
+from waiting import eventually
 
 MIB = 1 << 20
 
@@ -30,6 +31,21 @@ def test_a_connection_gives_back_the_buffer_of_a_long_pipeline(labs: Labs, trigg
         resident.append(lab.resident_mib(tenant.host))
     # Each connection that kept its buffer would add 56 MiB.
     assert min(resident[-3:]) - max(resident[:3]) < 3 * 56, resident
+
+
+@pytest.mark.bug("B90")
+@pytest.mark.parametrize("ending", ["delete", "rotate-secret", "move"])
+def test_cursors_end_with_their_tenants_sessions(labs: Labs, ending: str) -> None:
+    lab = labs.start()
+    [tenant] = lab.tenants
+    client = lab.connect(tenant)
+    assert client("MSET", "a" * 1000, 1, "b" * 1000, 2) == "OK"
+    assert all(cursor != b"0" for cursor, _ in client.many([("SCAN", 0, "COUNT", 1, "TYPE", "hash")] * 4096))
+    client.close()
+    assert lab.metric(tenant.host, "keelbox_shares_bytes") > 4 * MIB
+    flags = {"delete": ["--yes"], "move": ["--to", lab.others(tenant)[0]]}.get(ending, [])
+    lab.admin("tenant", ending, tenant.name, *flags)
+    eventually("they are freed", lambda: lab.metric(tenant.host, "keelbox_shares_bytes") < MIB, 20)
 
 
 @pytest.mark.bug("B50")
