@@ -4,6 +4,9 @@ import importlib
 import os
 import time
 
+import pytest
+import redis
+
 # Django ships no types.
 django, conf = (importlib.import_module(name) for name in ("django", "django.conf"))
 URL = os.environ["REDIS_URL"]
@@ -30,6 +33,8 @@ for cache in (caches["default"], caches["other"]):
     time.sleep(1.2)
     assert (cache.get("b"), cache.get("c")) == (None, 3)
     assert cache.delete("c") and not cache.delete("c")
+    with pytest.raises(redis.ResponseError, match="over its limit"):
+        cache.set("refused", bytes(2 << 20))
     cache.clear()
     assert cache.get("a") is None
 

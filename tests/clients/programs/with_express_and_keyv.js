@@ -1,4 +1,4 @@
-// express-session through connect-redis, and keyv. Both lose a failed write without telling, so each is read back.
+// express-session through connect-redis, and keyv. Each is set up as the guide says, and must report a write that is refused.
 const assert = require("node:assert/strict");
 const { once } = require("node:events");
 const { setTimeout: sleep } = require("node:timers/promises");
@@ -9,6 +9,7 @@ const session = require("express-session");
 const { createClient } = require("redis");
 
 const url = process.env.REDIS_URL;
+const TOO_LARGE = "x".repeat(2 << 20);
 
 async function sessions() {
   const client = await createClient({ url }).connect();
@@ -18,6 +19,11 @@ async function sessions() {
   app.get("/visit", (request, response) => response.json((request.session.visits = (request.session.visits ?? 0) + 1)));
   app.get("/look", (request, response) => response.json(request.session.visits ?? 0));
   app.get("/leave", (request, response) => request.session.destroy(() => response.json(0)));
+  app.get("/hoard", (request, response, next) => {
+    request.session.hoard = TOO_LARGE;
+    request.session.save((error) => (error ? next(error) : response.json("stored")));
+  });
+  app.use((error, request, response, next) => request.session.reload(() => response.json(error.message.split(" ")[0])));
   const server = app.listen(0, "127.0.0.1");
   await once(server, "listening");
   let cookie = "";
@@ -29,6 +35,7 @@ async function sessions() {
   assert.deepEqual([await get("/visit"), await get("/visit"), await get("/look")], [1, 2, 2]);
   assert.equal(await store.length(), 1);
   assert.ok((await client.ttl((await client.keys("sess:*"))[0])) > 86000);
+  assert.equal(await get("/hoard"), "ERR");
   await get("/leave");
   assert.equal(await get("/look"), 0);
   server.close();
@@ -36,8 +43,9 @@ async function sessions() {
 }
 
 async function keyv() {
-  const store = createKeyv(url, { namespace: "app" });
-  store.on("error", assert.ifError);
+  const store = createKeyv(url, { namespace: "app", throwOnErrors: true });
+  await assert.rejects(store.set("refused", TOO_LARGE), /over its limit/);
+  await assert.rejects(store.get("k".repeat(2000)), /over its limit/);
   await store.set("kept", { a: 1 });
   await store.set("long", 2, 60000);
   await store.setMany([{ key: "short", value: 3, ttl: 200 }, { key: "other", value: 4, ttl: 60000 }]);

@@ -19,6 +19,12 @@ def visit() -> str:
     return str(flask.session["visits"])
 
 
+@app.get("/hoard")
+def hoard() -> str:
+    flask.session["hoard"] = "x" * (2 << 20)
+    return "stored"
+
+
 @app.get("/leave")
 def leave() -> str:
     flask.session.clear()
@@ -29,6 +35,7 @@ browser = app.test_client()
 assert [browser.get("/visit").text for _ in range(3)] == ["1", "2", "3"]
 (key,) = client.scan_iter()
 assert client.ttl(key) in range(900, 1001)
+assert browser.get("/hoard").status_code == 500
 browser.get("/leave")
 assert client.dbsize() == 0 and browser.get("/visit").text == "1"
 print("done")
