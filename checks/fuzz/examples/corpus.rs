@@ -2,7 +2,7 @@
 
 use std::{fs, io, path::Path};
 
-use keelbox_fuzz::{anchors, blocks, heads, log, records, requests, s3, segments, volumes};
+use keelbox_fuzz::{anchors, blocks, heads, log, records, relays, requests, s3, segments, volumes};
 
 fn main() -> io::Result<()> {
     for (target, examples) in [
@@ -11,6 +11,7 @@ fn main() -> io::Result<()> {
         ("heads", heads::examples()),
         ("log", log::examples()),
         ("records", records::examples()),
+        ("relays", relays::examples()),
         ("requests", requests::examples()),
         ("s3", s3::examples()),
         ("segments", segments::examples()),

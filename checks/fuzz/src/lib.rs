@@ -9,6 +9,7 @@ mod edits;
 pub mod heads;
 pub mod log;
 pub mod records;
+pub mod relays;
 pub mod requests;
 pub mod s3;
 pub mod segments;

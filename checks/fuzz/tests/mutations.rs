@@ -1,6 +1,6 @@
 //! A short run of each target, on seeded mutations of its examples.
 
-use keelbox_fuzz::{anchors, blocks, heads, log, records, requests, segments, volumes};
+use keelbox_fuzz::{anchors, blocks, heads, log, records, relays, requests, segments, volumes};
 use rand::{Rng, SeedableRng, rngs::SmallRng, seq::IndexedRandom};
 
 fn mutate(input: &mut Vec<u8>, other: &[u8], rng: &mut SmallRng) {
@@ -31,6 +31,11 @@ fn fuzz(examples: &[Vec<u8>], check: fn(&[u8]), inputs: u64) {
 #[test]
 fn chain_records() {
     fuzz(&records::examples(), records::check, 50_000);
+}
+
+#[test]
+fn relays_transcripts() {
+    fuzz(&relays::examples(), relays::check, 30_000);
 }
 
 #[test]

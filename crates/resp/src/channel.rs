@@ -23,6 +23,7 @@ use crate::{
     parser::Parser,
     relay::Line,
     reply::{Dialect, Encoder, Output, Reply},
+    stall::Stall,
     tenants::Shared,
 };
 
@@ -34,10 +35,6 @@ const BULK_READ_BYTES: usize = 16 << 10;
 const WRITE_BYTES: usize = 64 << 10;
 /// The most that is read at once to share one question to the ledger.
 const SHARED_WAIT_BYTES: usize = 256 << 10;
-/// A client that takes none of its replies for this long is dropped.
-pub const STALL_LIMIT: Duration = Duration::from_secs(60);
-/// One that takes none for this long, and has more to send, is writing a whole pipeline before it reads.
-pub const JAM: Duration = Duration::from_millis(250);
 /// How long a closing connection goes on reading, since unread input would reset it and destroy the last replies.
 const LINGER: Duration = Duration::from_secs(2);
 
@@ -115,8 +112,7 @@ pub struct Channel {
     waiting_bytes: usize,
     output: BytesMut,
     is_unflushed: bool,
-    /// Since when the client has taken nothing.
-    stalled: Option<Instant>,
+    pub stall: Stall,
 }
 
 impl Channel {
@@ -147,7 +143,7 @@ impl Channel {
             waiting_bytes: 0,
             output: BytesMut::new(),
             is_unflushed: false,
-            stalled: None,
+            stall: Stall::default(),
         }
     }
 
@@ -189,7 +185,7 @@ impl Channel {
 
     /// When the requests that are being run must have their replies.
     fn deadline(&mut self) -> Instant {
-        if self.stalled.is_some() {
+        if self.stall.is_on() {
             self.flight.excuse_stall();
         }
         self.flight.deadline()
@@ -238,11 +234,6 @@ impl Channel {
         !self.is_input_ended && self.tenant.as_ref().is_some_and(has_room)
     }
 
-    /// Since when the client has not been taking its replies.
-    pub fn stalled(&self) -> Option<Instant> {
-        self.stalled
-    }
-
     /// Sends every reply that may leave, as far as the client takes them.
     pub fn send(&mut self, context: &mut Context) {
         self.clear(context);
@@ -253,12 +244,14 @@ impl Channel {
                     self.output.advance(count);
                     self.is_unflushed = true;
                     self.traffic.sent_bytes += count as u64;
+                    count
                 })
             } else if self.is_unflushed {
                 Pin::new(&mut self.stream).poll_flush(context).map_ok(|()| {
                     self.is_unflushed = false;
                     self.count_traffic();
                     self.shrink();
+                    usize::MAX
                 })
             } else {
                 return;
@@ -267,11 +260,10 @@ impl Channel {
                 Poll::Ready(result) => {
                     self.is_broken = result.is_err();
                     self.deadline();
-                    self.stalled = None;
+                    self.stall.note_taken(result.unwrap_or(0));
                 }
                 Poll::Pending => {
-                    let since = *self.stalled.get_or_insert_with(Instant::now);
-                    self.is_broken = self.flight.is_past(since + STALL_LIMIT, context);
+                    self.is_broken = self.flight.is_past(self.stall.note_full(), context);
                     return;
                 }
             }

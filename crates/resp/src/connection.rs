@@ -29,7 +29,7 @@ use self::departure::Relaying;
 use crate::{
     Server,
     batch::{Batch, TenantLeft},
-    channel::{self, Channel, JAM, STALL_LIMIT},
+    channel::{self, Channel},
     commands::about::Profile,
     flight::Flight,
     inlet::Inlet,
@@ -38,6 +38,7 @@ use crate::{
     refusal::{Cause, Refusal},
     relay::{LEFT, Line, Outcome},
     reply::Reply,
+    stall::{JAM, STALL_LIMIT},
 };
 
 /// The most unanswered work on one connection. At 30 ms to the ledger it allows about 500 MB/s.
@@ -203,7 +204,7 @@ impl Connection {
     /// Whether another command may run.
     fn has_room(&mut self) -> bool {
         let backlog = self.channel.backlog_bytes();
-        if self.channel.stalled().is_none() {
+        if !self.channel.stall.is_on() {
             self.backlog_limit = MAX_BACKLOG_BYTES;
         }
         backlog < FREE_BYTES / 2 || (self.bound.is_some() && self.charge() && backlog < self.backlog_limit)
@@ -249,7 +250,7 @@ impl Connection {
                 if self.has_session_ended(context) {
                     return Poll::Ready(Some(Err(TenantLeft)));
                 }
-                let Some(since) = self.channel.stalled() else { return Poll::Pending };
+                let Some(since) = self.channel.stall.stuck_since() else { return Poll::Pending };
                 self.poll_stalled(context, since).map(|()| None)
             });
             match turn.await {

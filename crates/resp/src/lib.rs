@@ -26,6 +26,7 @@ mod refusal;
 mod relay;
 mod reply;
 mod room;
+mod stall;
 mod sweeper;
 mod tenants;
 
@@ -35,6 +36,8 @@ use flight::Pulse;
 
 use keelbox_enclave::{Client, Enclave, Protocol, Traffic};
 use keelbox_machine::{Listener, Stream};
+#[cfg(feature = "fuzz")]
+pub use relay::check_transcript;
 use relay::{Preface, Tunnels};
 use rustls::ServerConfig;
 use tenants::Tenants;

@@ -8,7 +8,7 @@ use keelbox_machine::Stream;
 use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt};
 use tokio_io_timeout::TimeoutWriter;
 
-use crate::{channel::STALL_LIMIT, inlet::poll_read};
+use crate::{inlet::poll_read, stall::STALL_LIMIT};
 
 /// Moves what is left in a buffer to an allocation of its own size, so that its length is what it holds.
 pub fn shrink(buffer: &mut BytesMut) {

@@ -32,6 +32,8 @@ use keelbox_enclave::{Charge, Client, Session, pause};
 use keelbox_machine::Stream;
 use tokio::{io::AsyncWrite, time::Instant};
 
+#[cfg(feature = "fuzz")]
+pub use self::transcript::model::check as check_transcript;
 use self::{link::Link, parting::Parting};
 pub use self::{
     script::Script,
@@ -42,10 +44,10 @@ pub use self::{
 };
 use crate::{
     Server,
-    channel::{JAM, STALL_LIMIT},
     connection::{ROOM_PATIENCE, ROOM_POLL},
     flight::Flight,
     inlet::{self, Inlet},
+    stall::{JAM, Stall},
 };
 
 /// What an idle relay holds besides its client's connection. Bytes on their way through are charged as they come.
@@ -69,8 +71,8 @@ pub struct Relay {
     link: Link,
     parting: Option<Parting>,
     charge: Charge,
-    /// Since when the client has taken nothing, and since when its next request has had no room.
-    stalled: Option<Instant>,
+    stall: Stall,
+    /// Since when its next request has had no room.
     starved: Option<Instant>,
     is_unflushed: bool,
     /// The owner was lost in the middle of a reply.
@@ -120,7 +122,7 @@ impl Relay {
             input,
             transcript,
             parting: None,
-            stalled: None,
+            stall: Stall::default(),
             starved: None,
             is_unflushed: true,
             is_torn: false,
@@ -197,7 +199,7 @@ impl Relay {
     /// they read, so only taking more of the owner's replies can make room.
     fn is_jammed(&mut self, context: &mut Context) -> bool {
         self.transcript.asked_bytes() >= WINDOW_BYTES
-            && self.stalled.is_some_and(|since| self.flight.is_past(since + JAM, context))
+            && self.stall.stuck_since().is_some_and(|since| self.flight.is_past(since + JAM, context))
     }
 
     /// Whether the tenant has room for more input, or none will come by waiting.
@@ -249,7 +251,10 @@ impl Relay {
     fn shed(&mut self, context: &mut Context) -> bool {
         let is_stuck = self.transcript.takes_input()
             && !self.has_room()
-            && self.stalled.is_some_and(|since| self.flight.is_past(since + ROOM_PATIENCE, context));
+            && self
+                .stall
+                .stuck_since()
+                .is_some_and(|since| self.flight.is_past(since + ROOM_PATIENCE, context));
         let give_up = || self.transcript.give_up(&std::mem::take(&mut self.input));
         is_stuck && self.stream.poll_shed(context, self.charge.share(), give_up).is_ready()
     }
@@ -284,27 +289,31 @@ impl Relay {
             Pin::new(&mut self.stream).poll_write(context, output).map_ok(|count| {
                 self.transcript.consume_output(count);
                 self.is_unflushed = true;
+                count
             })
         } else if self.is_unflushed {
-            Pin::new(&mut self.stream).poll_flush(context).map_ok(|()| self.is_unflushed = false)
+            Pin::new(&mut self.stream).poll_flush(context).map_ok(|()| {
+                self.is_unflushed = false;
+                usize::MAX
+            })
         } else {
             if !self.transcript.is_owed() && matches!(self.link, Link::Up(..)) && self.has_room() {
                 self.flight.rest();
             }
             return Ok(false);
         };
-        if self.stalled.is_some() && self.flight.excuse_stall() {
+        if self.stall.is_on() && self.flight.excuse_stall() {
             self.transcript.renew();
         }
         match sent {
             Poll::Ready(result) => {
-                self.stalled = None;
-                result.map(|()| true).map_err(drop)
+                self.stall.note_taken(result.map_err(drop)?);
+                Ok(true)
             }
             Poll::Pending => {
-                let since = *self.stalled.get_or_insert_with(Instant::now);
-                self.flight.is_past(since + JAM, context);
-                if self.flight.is_past(since + STALL_LIMIT, context) { Err(()) } else { Ok(false) }
+                // A stall that has just begun needs a turn in which its timers are set.
+                let has_begun = !self.stall.is_on();
+                if self.flight.is_past(self.stall.note_full(), context) { Err(()) } else { Ok(has_begun) }
             }
         }
     }

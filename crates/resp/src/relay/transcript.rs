@@ -8,6 +8,8 @@
 //! but only once the old owner cannot run it any more, since its client may then read to find out.
 
 mod asking;
+#[cfg(any(test, feature = "fuzz"))]
+pub mod model;
 mod telling;
 
 use std::{collections::VecDeque, io::BufRead};

@@ -1,27 +1,21 @@
 use std::time::Duration;
 
-use super::{Ending::*, *};
-use crate::{commands::about::Profile, flight::PATIENCE, reply::Dialect};
+use super::{Ending::*, model::transcript, *};
+use crate::flight::PATIENCE;
 
 const LEAVES: &str = "-FENCED the tenant has left, and so must this connection\n";
 
-pub(super) fn transcript() -> Transcript {
-    let (name, secret) = ("alice".parse().unwrap(), "secret".into());
-    let settings = Settings { name, secret, dialect: Dialect::Resp2, profile: Profile::new(1) };
-    Transcript::new(settings, Unfinished::default(), FirstReply::given(), b"")
-}
-
-pub(super) fn just_now() -> Arrival {
+fn just_now() -> Arrival {
     Arrival { since: Instant::now(), is_stale: false }
 }
 
-pub(super) fn sent(transcript: &mut Transcript) -> BytesMut {
+fn sent(transcript: &mut Transcript) -> BytesMut {
     let mut to_owner = BytesMut::new();
     transcript.send(&mut to_owner, usize::MAX);
     to_owner
 }
 
-pub(super) fn told(transcript: &mut Transcript) -> String {
+fn told(transcript: &mut Transcript) -> String {
     let mut told = Vec::new();
     while let output @ [_, ..] = transcript.output(0) {
         told.extend(output);
