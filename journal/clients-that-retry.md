@@ -1,5 +1,8 @@
 # Answers for clients that retry
 
+This is the design of 0.4.0. [B1](bugs/B1-move-closes-a-large-pipeline.md), [B2](bugs/B2-sigterm-closes-amid-a-pipeline.md) and
+[B6](bugs/B6-writes-behind-a-first-tryagain.md) say what has replaced parts of it.
+
 ## The problem
 
 Every reply was true, and stock clients still went wrong, because they act on replies that their programs never see. With the ledger paused for 7 s,

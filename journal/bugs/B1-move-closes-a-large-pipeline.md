@@ -1,0 +1,39 @@
+# B1: a move closed a relayed pipeline of large values
+
+## Found by
+
+The models that tested Redis clients and that checked a record of clients' requests.
+
+## How it showed
+
+With 12 pairs of `INCR` and a `SET` of 1 MB in each pipeline, redis-py asked for 72 increments and 81 were stored, with no error. A stalled disk on
+the owner did the same.
+
+## Cause
+
+A relay kept at most 2 MiB of requests. It could not carry a request that it had dropped to the next owner, so it closed, and the client sent the
+pipeline again.
+
+## Fix
+
+The relay was rewritten around one rule: every request is kept until it has its reply (`resp/src/relay/transcript.rs`). It passes on only whole
+requests and replies, stops reading at 8 MiB, and answers in the owner's stead when it must. That deleted the limits on what was kept, the opaque mode
+and the counts of errors.
+
+A client that writes a whole pipeline before it reads is never left blocked. Its replies are kept as far as the share allows, on the owner too, and
+the rest of its requests are counted and refused (`resp/src/inlet.rs`).
+
+## Test
+
+`tests/clients/bugs/test_moved_pipelines.py`. `test_random_pipelines.py` counts every `INCR` of redis-py, ioredis and node-redis through random
+faults. The fuzz target `relays` plays the transcript against a model.
+
+## Cost
+
+A relayed connection holds up to 8 MiB of requests, charged to its tenant, and a large request or reply is stored before it is passed on. Tunnels
+begin with a preface, so hosts of 0.4.0 cannot relay to these. Speed was not measured.
+
+## What failed
+
+The first test for a client that does not read took any accepted write for progress. Linux takes one more record every two seconds, so the client was
+never found to be stuck. A pipeline of over about 5,000 transactions past a full share still stops being read.

@@ -1,0 +1,30 @@
+# B116: one stall made go-redis write twice
+
+## Found by
+
+The model that tested clients.
+
+## How it showed
+
+A pipeline that had run for 1.5 s met a stall of 3.9 s. Of 699 `INCR`s, 1,142 were stored.
+
+## Cause
+
+go-redis has one time-out for all of a pipeline's replies, and each reply started the 4 s afresh.
+
+## Fix
+
+For a client that names itself go-redis, the 4 s run from arrival alone (`resp/src/library.rs`).
+
+## Test
+
+`tests/clients/bugs/test_stalled_pipelines.py`. The finder's script, with go-redis 9.17.2 itself, passes too.
+
+## Cost
+
+The end of a go-redis pipeline that needs over 4 s gets `TRYAGAIN`, whatever its `ReadTimeout`. One with `DisableIdentity` is treated like any other
+client, and can still write twice.
+
+## What failed
+
+The same rule for all clients would fail every long pipeline of the others, so it was not built.

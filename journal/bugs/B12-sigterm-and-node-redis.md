@@ -1,0 +1,33 @@
+# B12: SIGTERM makes node-redis reject commands (partly open)
+
+## Found by
+
+The model that tested Redis clients.
+
+## How it showed
+
+Each of 20 callers had one command rejected with "Socket closed unexpectedly".
+
+## Cause
+
+node-redis sends nothing again, and goes on writing between a close and its own notice of it.
+
+## Fix
+
+A stopping host brings callers to rest by keeping their replies back, and then sends node-redis 5 an error that it has not asked for. On that it keeps
+new commands for its next connection. Callers that wait for their replies now see nothing.
+
+**Still open:** a command that is sent while the close is on its way is rejected, though it never runs. A program that sends without waiting always
+has some. The host must exit, and node-redis at its defaults has no message that makes it stop writing first.
+
+## Test
+
+`tests/clients/bugs/test_moved_pipelines.py`. The streaming case is expected to fail.
+
+## Cost
+
+It rests on how node-redis 5.12 handles such an error. Releases before 5 are not sent it.
+
+## What failed
+
+Sending the last replies and the close together was not enough.

@@ -1,0 +1,31 @@
+# B2: SIGTERM closed in the middle of a pipeline
+
+## Found by
+
+The models that tested Redis clients and that checked a record of clients' requests.
+
+## How it showed
+
+2,000 `INCR`s over a slow link left up to 3,500.
+
+## Cause
+
+A stopping host closed as soon as it owed no reply, which is also so between two packets of one pipeline.
+
+## Fix
+
+It keeps back the end of the last reply, and closes once the client has stopped sending (`resp/src/relay/parting.rs`). A client that waits for that
+reply has sent its whole pipeline. Silence is measured under TLS, so a record that is crossing a slow link counts as sending.
+
+## Test
+
+`tests/clients/bugs/test_moved_pipelines.py`, at two speeds, on the owner and on a relay.
+
+## Cost
+
+A host with clients took 2 to 4 s to stop in the tests, where one with none takes 0.8 s, and takes 15 s if a client never pauses. One reply on each
+busy connection is 0.2 to 1.6 s late. A pipeline that is still arriving after 15 s, or that pauses for 1.6 s, is still sent again.
+
+## What failed
+
+Keeping back one byte was too little: node-redis takes a reply for whole without its last line end. The random test found that.

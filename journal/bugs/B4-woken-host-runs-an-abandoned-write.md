@@ -1,0 +1,32 @@
+# B4: a host that woke ran a write that its client had given up
+
+## Found by
+
+The model that tested Redis clients.
+
+## How it showed
+
+A `SET` that had lain in a paused host's socket for 20 s overwrote its client's later, acknowledged write.
+
+## Cause
+
+A request was dated from when it was read.
+
+## Fix
+
+Each host keeps a pulse (`resp/src/flight/pulse.rs`). Input that may have come during a gap in it is dated from the gap's start, and a write that is
+then 4 s old is refused, by an owner or a relay. Reads follow the tenant, for which a woken owner first asks the ledger.
+
+## Test
+
+`tests/clients/bugs/test_lost_owners.py`.
+
+## Cost
+
+For 0.3 s after a pause of 4 s or more, fresh writes on older connections get `TRYAGAIN` too. This rests on the host's clock: a machine that is frozen
+with its clock notices nothing.
+
+## What failed
+
+A read first ran in the woken owner's old generation, and got `FENCED`. A refused write first got `UNKNOWN` when its connection became a relay. The
+test found both.
