@@ -16,9 +16,9 @@ pipeline again.
 
 ## Fix
 
-The relay was rewritten around one rule: every request is kept until it has its reply (`resp/src/relay/transcript.rs`). It passes on only whole
-requests and replies, stops reading at 8 MiB, and answers in the owner's stead when it must. That deleted the limits on what was kept, the opaque mode
-and the counts of errors.
+The relay was rewritten around one rule: every request is kept until it has its reply (`resp/src/relay/transcript.rs`). It keeps a part of a reply
+back, stops reading at 8 MiB, and answers in the owner's stead when it must. That deleted the limits on what was kept, the opaque mode and the counts
+of errors.
 
 A client that writes a whole pipeline before it reads is never left blocked. Its replies are kept as far as the share allows, on the owner too, and
 the rest of its requests are counted and refused (`resp/src/inlet.rs`).
@@ -30,10 +30,14 @@ faults. The fuzz target `relays` plays the transcript against a model.
 
 ## Cost
 
-A relayed connection holds up to 8 MiB of requests, charged to its tenant, and a large request or reply is stored before it is passed on. Tunnels
-begin with a preface, so hosts of 0.4.0 cannot relay to these. Speed was not measured.
+A relayed connection holds up to 8 MiB of requests, charged to its tenant, and a reply of up to 8 MiB is stored before it is passed on. Tunnels begin
+with a preface, so hosts of 0.4.0 cannot relay to these. Speed was not measured.
 
 ## What failed
 
 The first test for a client that does not read took any accepted write for progress. Linux takes one more record every two seconds, so the client was
 never found to be stuck. A pipeline of over about 5,000 transactions past a full share still stops being read.
+
+The model that tested clients found three regressions in the first version, each of which made redis-py write several times with no fault: a relay
+that stopped reading at 8 MiB while the replies filled the share; a long reply on a slow link taken for a silent owner; and a long request that was
+stored whole before it was sent on. `test_slow_relays.py` has them.

@@ -29,3 +29,6 @@ busy connection is 0.2 to 1.6 s late. A pipeline that is still arriving after 15
 ## What failed
 
 Keeping back one byte was too little: node-redis takes a reply for whole without its last line end. The random test found that.
+
+The model that tested clients found two regressions in the first version. Hosts that all stopped together did not wait, and exited with replies kept
+back. And a reply that was late already was kept back past its client's time-out.

@@ -29,4 +29,5 @@ with its clock notices nothing.
 ## What failed
 
 A read first ran in the woken owner's old generation, and got `FENCED`. A refused write first got `UNKNOWN` when its connection became a relay. The
-test found both.
+test found both. The model that tested clients then showed that a pause was excused as the client's own stall if its socket was full. A write is now
+refused whenever it came before the end of a long pause, and a relay that wakes drops a tunnel that has writes.

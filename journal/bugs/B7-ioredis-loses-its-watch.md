@@ -1,4 +1,4 @@
-# B7: a close let ioredis run a transaction without its `WATCH`
+# B7: a close let ioredis run a transaction without its `WATCH` (partly open)
 
 ## Found by
 
@@ -23,8 +23,10 @@ A `WATCH` is carried to the next owner as broken, however the last was lost. A s
 
 ## Cost
 
-A stop can take 15 s. If the client's own host is killed, or ioredis speaks RESP2 and stays in a `WATCH` through a stop, no server can tell it. The
-tenant's guide says so.
+A stop can take 15 s.
+
+**Still open,** with a test in `test_slow_relays.py` that is expected to fail: if the client's own host is killed, or ioredis speaks RESP2 and stays
+in a `WATCH` through a stop, no server can tell it. The tenant's guide says so.
 
 ## What failed
 

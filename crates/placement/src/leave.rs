@@ -46,9 +46,9 @@ impl Placer {
         }
         if self.any_neighbour(|status| status.willing) {
             sleep_until(began + LINGER).await;
-            self.env.relayed_clients.close();
-            let _ = timeout(LAST_CLIENTS, self.env.relayed_clients.wait()).await;
         }
+        self.env.relayed_clients.close();
+        let _ = timeout(LAST_CLIENTS, self.env.relayed_clients.wait()).await;
         self.enclave.drain().await;
     }
 

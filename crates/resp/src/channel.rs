@@ -196,7 +196,7 @@ impl Channel {
         let own = self.deadline();
         let ahead =
             if let Some((Entry::Gated(_, it), _)) = self.waiting.get(self.cleared) { *it } else { own };
-        self.flight.arrival.may_write() && Instant::now() < ahead
+        self.flight.arrival.may_write(self.flight.woke()) && Instant::now() < ahead
     }
 
     /// Waits for input, with every request so far run. Unless it `is_within_request`, a flight may begin.

@@ -59,14 +59,15 @@ impl Connection {
         self.channel.pass_gate().await;
         let dialect = self.channel.dialect;
         let (mut line, first, mut output) = self.channel.into_line()?;
+        let woke = line.flight.woke();
         let settings = Settings { name, secret, dialect, profile: self.profile };
         let (transcript, upstream) = match way {
             Way::Open(upstream) => {
                 output.extend_from_slice(&upstream.greeting);
-                (Transcript::new(settings, Unfinished::default(), first, &output), Some(upstream))
+                (Transcript::new(settings, Unfinished::default(), first, &output, woke), Some(upstream))
             }
             Way::Search(Departure { unfinished, unrun }) => {
-                let mut transcript = Transcript::new(settings, unfinished, first, &output);
+                let mut transcript = Transcript::new(settings, unfinished, first, &output, woke);
                 line.flight.has_written |=
                     transcript.take_over(unrun, self.parser, &mut line.input, line.flight.arrival);
                 (transcript, None)

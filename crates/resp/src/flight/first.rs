@@ -22,7 +22,8 @@ const HOLD: (Duration, Duration) = (Duration::from_millis(300), Duration::from_s
 pub struct FirstReply {
     state: State,
     began: Instant,
-    heard: Instant,
+    /// When the last input came.
+    pub heard: Instant,
     bytes: usize,
     pub requests: usize,
     /// A write has been given an answer other than "no effect".

@@ -36,13 +36,14 @@ pub const PATIENCE: Duration = Duration::from_secs(4);
 pub struct Arrival {
     /// When their client last had reason to start its time-out afresh.
     pub since: Instant,
-    /// They may have lain unread, before that, for longer than a client waits.
-    pub is_stale: bool,
+    /// They came no sooner than this.
+    pub earliest: Instant,
 }
 
 impl Arrival {
-    pub fn may_write(&self) -> bool {
-        !self.is_stale && self.since.elapsed() < PATIENCE
+    /// This host last `woke` from a long pause at that time.
+    pub fn may_write(&self, woke: Instant) -> bool {
+        self.earliest >= woke && self.since.elapsed() < PATIENCE
     }
 }
 
@@ -67,7 +68,7 @@ impl Flight {
     pub fn new(pulse: &Pulse) -> Self {
         let now = Instant::now();
         Self {
-            arrival: Arrival { since: now, is_stale: false },
+            arrival: Arrival { since: now, earliest: now },
             has_written: false,
             active: now,
             has_one_time_out: false,
@@ -76,6 +77,11 @@ impl Flight {
             vigil: pulse.vigil(),
             alarm: None,
         }
+    }
+
+    /// When this host last ended a pause that no client would have waited out.
+    pub fn woke(&self) -> Instant {
+        self.vigil.woke()
     }
 
     pub fn deadline(&self) -> Instant {
@@ -121,7 +127,7 @@ impl Flight {
             self.has_woken |= earliest < now;
             let is_stale = now >= earliest + PATIENCE;
             // Reads are still worth an answer.
-            self.arrival = Arrival { since: if is_stale { now } else { earliest }, is_stale };
+            self.arrival = Arrival { since: if is_stale { now } else { earliest }, earliest };
         } else if !is_owed {
             self.renew();
         }

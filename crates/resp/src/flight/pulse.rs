@@ -11,6 +11,8 @@ use tokio::{
     time::{Instant, sleep},
 };
 
+use super::PATIENCE;
+
 const BEAT: Duration = Duration::from_millis(100);
 /// A longer time between two beats is a pause.
 const GAP: Duration = Duration::from_millis(400);
@@ -23,6 +25,8 @@ struct Beats {
     /// The latest pause, with its aftermath.
     paused: Instant,
     calm: Instant,
+    /// The end of the latest pause that was longer than a client waits.
+    woke: Instant,
 }
 
 impl Beats {
@@ -32,7 +36,8 @@ impl Beats {
             return Self { last: now, ..self };
         }
         let paused = if self.last < self.calm { self.paused } else { self.last };
-        Self { last: now, paused, calm: now + AFTERMATH }
+        let woke = if now >= paused + PATIENCE { now } else { self.woke };
+        Self { last: now, paused, calm: now + AFTERMATH, woke }
     }
 }
 
@@ -42,7 +47,7 @@ pub struct Pulse(watch::Sender<Beats>);
 impl Pulse {
     pub fn new() -> Self {
         let now = Instant::now();
-        Self(watch::Sender::new(Beats { last: now, paused: now, calm: now }))
+        Self(watch::Sender::new(Beats { last: now, paused: now, calm: now, woke: now }))
     }
 
     /// Never returns.
@@ -89,6 +94,10 @@ impl Vigil {
         if self.beats.borrow().at(now).calm <= now {
             self.empty = now;
         }
+    }
+
+    pub fn woke(&self) -> Instant {
+        self.beats.borrow().at(Instant::now()).woke
     }
 
     /// The earliest time at which input can have come that the connection was listening for.

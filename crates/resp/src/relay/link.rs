@@ -68,7 +68,12 @@ impl Link {
 impl Relay {
     /// Says whether anything has happened.
     pub(super) fn tend_link(&mut self, context: &mut Context) -> bool {
+        let has_abandoned_writes = self.transcript.note_waking(self.flight.woke());
         match self.link {
+            Link::Up(..) if has_abandoned_writes => {
+                self.lose_owner(Ending::Broken);
+                true
+            }
             Link::Up(..) => self.exchange(context).unwrap_or_else(|ending| {
                 self.lose_owner(ending);
                 true
@@ -113,22 +118,24 @@ impl Relay {
                 read => has_moved = read.is_ready(),
             }
         }
-        let is_overdue = takes_replies
-            && flight.has_written
-            && transcript
-                .waiting_since()
-                .is_some_and(|since| flight.is_past(since + OWNER_PATIENCE, context));
-        if is_overdue && !has_moved {
-            return Err(Ending::Broken);
-        }
+        let since = transcript.waiting_since();
+        let is_slow = has_moved && since.is_some_and(|since| since.elapsed() > PATIENCE / 2);
         let incomplete_bytes = transcript.incomplete_bytes();
-        if incomplete_bytes > 0 && (is_overdue || incomplete_bytes > WINDOW_BYTES || !has_room) {
+        if incomplete_bytes > 0 && (is_slow || incomplete_bytes > WINDOW_BYTES || !has_room) {
             transcript.tear();
             transcript.renew();
+        }
+        // An owner that is given up amid a reply takes the connection with it, so only its own end or silence does that.
+        let is_watched = takes_replies && !has_moved && flight.has_written && !transcript.is_torn();
+        if is_watched && since.is_some_and(|since| flight.is_past(since + OWNER_PATIENCE, context)) {
+            return Err(Ending::Broken);
         }
         if to_owner.is_empty() {
             *to_owner = BytesMut::new();
             transcript.send(to_owner, BUFFER_BYTES);
+            if transcript.has_owner_left() {
+                return Err(Ending::Orderly);
+            }
         }
         // What the owner has sent before a failure here is still to be read, and the end of that says how it ended.
         if !to_owner.is_empty()
@@ -185,7 +192,7 @@ impl Relay {
             // This host is cut off, or a clone has replaced it. Stock clients go to another only after a close.
             Err(Reply::Error(why)) if why.starts_with("FENCED") => {
                 if outage.began.elapsed() >= HOPELESS {
-                    self.parting.get_or_insert_with(Parting::new);
+                    self.parting.get_or_insert_with(|| Parting::new(&self.transcript));
                 }
                 self.turn_down_all(&why);
             }

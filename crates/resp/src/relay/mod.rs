@@ -136,7 +136,7 @@ impl Relay {
         let exit = loop {
             let turn = poll_fn(|context| {
                 if self.parting.is_none() && stopping.as_mut().poll(context).is_ready() {
-                    self.parting = Some(Parting::new());
+                    self.parting = Some(Parting::new(&self.transcript));
                 }
                 self.turn(context)
             });
@@ -195,11 +195,17 @@ impl Relay {
         self.charge.bytes() == 0 || self.charge.is_within_share()
     }
 
-    /// Whether the relay has stopped reading from a client that is not reading either. Many write a whole pipeline before
-    /// they read, so only taking more of the owner's replies can make room.
+    /// Many clients write a whole pipeline before they read. For one that is stuck, either more requests or more replies must
+    /// be kept. Nobody knows which would take less, so they grow together. This is the room for requests, if it is stuck.
+    fn jammed_window(&mut self, context: &mut Context) -> Option<usize> {
+        let is_stuck =
+            self.stall.stuck_since().is_some_and(|since| self.flight.is_past(since + JAM, context));
+        is_stuck.then(|| WINDOW_BYTES + self.transcript.output_bytes())
+    }
+
+    /// Whether it is the replies' turn.
     fn is_jammed(&mut self, context: &mut Context) -> bool {
-        self.transcript.asked_bytes() >= WINDOW_BYTES
-            && self.stall.stuck_since().is_some_and(|since| self.flight.is_past(since + JAM, context))
+        self.jammed_window(context).is_some_and(|window| self.transcript.asked_bytes() >= window)
     }
 
     /// Whether the tenant has room for more input, or none will come by waiting.
@@ -207,7 +213,11 @@ impl Relay {
         let is_full = !self.has_room();
         if !is_full || !self.transcript.is_owed() && self.transcript.unfinished_bytes() < UNCHARGED_BYTES {
             self.starved = None;
-            return self.transcript.asked_bytes() < WINDOW_BYTES;
+            return match self.jammed_window(context) {
+                Some(window) => self.transcript.asked_bytes() < window,
+                None if matches!(self.link, Link::Up(..)) && self.transcript.is_backed_up() => false,
+                None => self.transcript.asked_bytes() < WINDOW_BYTES,
+            };
         }
         // Nothing says when another connection frees memory.
         let now = Instant::now();
@@ -274,7 +284,7 @@ impl Relay {
         let received_bytes = self.client.received_bytes();
         transcript.judge_first(context, received_bytes, is_between || !transcript.takes_input());
         if let Some(parting) = self.parting.as_mut().filter(|_| transcript.takes_input())
-            && parting.is_due(context, transcript, received_bytes, is_between)
+            && parting.is_due(context, transcript, flight, received_bytes, is_between)
         {
             transcript.end_with(parting::last_words(transcript));
         }

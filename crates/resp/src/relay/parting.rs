@@ -12,7 +12,10 @@ use std::{
 use tokio::time::Instant;
 
 use super::transcript::Transcript;
-use crate::{flight::Lull, reply::Dialect};
+use crate::{
+    flight::{Flight, Lull, PATIENCE},
+    reply::Dialect,
+};
 
 /// A close that comes too early cannot be made good, so it takes this many times the silence that ends a flight.
 const CAUTION: u32 = 4;
@@ -44,14 +47,14 @@ pub struct Parting {
 }
 
 impl Parting {
-    pub fn new() -> Self {
-        let began = Instant::now();
-        Self { began, lull: Lull::since(began) }
+    pub fn new(transcript: &Transcript) -> Self {
+        Self { began: Instant::now(), lull: Lull::since(transcript.first.heard) }
     }
 
     /// How much of the end of the replies is kept back.
     pub fn kept_bytes(&self, transcript: &Transcript) -> usize {
-        if self.began.elapsed() < GATHERING.0 && transcript.output_bytes() < GATHERING.1 {
+        let has_time = transcript.first.heard.elapsed() < PATIENCE / 2;
+        if has_time && self.began.elapsed() < GATHERING.0 && transcript.output_bytes() < GATHERING.1 {
             usize::MAX
         } else if transcript.is_asking() || transcript.is_unfinished() {
             0
@@ -65,12 +68,17 @@ impl Parting {
         &mut self,
         context: &mut Context,
         transcript: &Transcript,
+        flight: &Flight,
         received_bytes: u64,
         is_listening: bool,
     ) -> bool {
         let Poll::Ready(lull) = self.lull.poll(context, received_bytes) else { return false };
         let is_at_rest = is_listening && !transcript.is_asking() && !transcript.is_unfinished();
-        let enough = if transcript.is_owed() { CAUTION * transcript.first.ending_lull() } else { IDLE };
-        is_at_rest && lull >= enough || self.began.elapsed() >= LIMIT
+        let has_ended = if transcript.is_owed() {
+            lull >= CAUTION * transcript.first.ending_lull()
+        } else {
+            lull.min(flight.active.elapsed()) >= IDLE
+        };
+        is_at_rest && has_ended || self.began.elapsed() >= LIMIT
     }
 }

@@ -1,6 +1,6 @@
 //! What a relayed client has asked and not yet been told, so that it can carry on with another owner. No I/O.
 //!
-//! Every request is kept until it has its one reply, and only whole requests and whole replies are passed on. So at any
+//! Every request is kept until it has its one reply, and a part of a reply is kept back. So at any
 //! moment the owner can be lost, and the client still gets each reply, in order.
 //!
 //! A request is sent again only if it cannot have changed anything: it only reads, or the old owner said that it did not
@@ -86,6 +86,8 @@ pub struct Transcript {
     asked_bytes: usize,
     /// When the client last had reason to start its time-out afresh.
     answered: Instant,
+    /// When this host last ended a long pause.
+    woke: Instant,
     exchange: Exchange,
     /// Whether each of the oldest requests may have changed something at a lost owner, up to the last that may have.
     doubts: VecDeque<bool>,
@@ -105,7 +107,11 @@ struct Exchange {
     sending: Bytes,
     /// How many of `asked` it has been sent.
     sent: usize,
-    /// How many of those, from the front, it has answered `FENCED`. The client hears that only if they cannot be sent again.
+    /// How much it has been sent of the request after those, while that was still arriving.
+    streamed: usize,
+    /// It has the start of a request that has since been refused, and so can be sent no more.
+    is_spoiled: bool,
+    /// How many of the requests sent, from the front, it has answered `FENCED`. The client hears that only if they cannot be sent again.
     fenced: usize,
     /// Its last such answer. It is sent no more after one.
     fence: Option<Bytes>,
@@ -132,7 +138,13 @@ pub struct Homecoming {
 
 impl Transcript {
     /// Starts after the requests that `settings` and `unfinished` stand for, with the replies in `output` still to be sent.
-    pub fn new(settings: Settings, unfinished: Unfinished, first: FirstReply, mut output: &[u8]) -> Self {
+    pub fn new(
+        settings: Settings,
+        unfinished: Unfinished,
+        first: FirstReply,
+        mut output: &[u8],
+        woke: Instant,
+    ) -> Self {
         let mut held = String::new();
         if first.is_held() {
             output.read_line(&mut held).expect("an error is a line of text");
@@ -148,6 +160,7 @@ impl Transcript {
             asked: VecDeque::new(),
             asked_bytes: 0,
             answered: Instant::now(),
+            woke,
             exchange: Exchange::default(),
             doubts: VecDeque::new(),
             output: output.to_vec().into(),
@@ -214,6 +227,16 @@ impl Transcript {
     /// The client has been answered, or is not reading.
     pub fn renew(&mut self) {
         self.answered = Instant::now();
+    }
+
+    /// Notes when this host last `woke`. Says whether the owner has a write from before then, which must not be left to run.
+    pub fn note_waking(&mut self, woke: Instant) -> bool {
+        std::mem::replace(&mut self.woke, woke) < woke
+            && self
+                .asked
+                .iter()
+                .take(self.exchange.sent)
+                .any(|asked| asked.role.may_write() && asked.body.is_ok())
     }
 
     fn arrival_of(&self, asked: &Asked) -> Arrival {

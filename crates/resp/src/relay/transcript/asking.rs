@@ -9,6 +9,9 @@ use crate::{
     refusal::{Cause, Refusal, Refused},
 };
 
+/// A longer request is passed on as it arrives.
+const LONG_BYTES: usize = 64 << 10;
+
 impl Transcript {
     /// Takes what can be followed of the client's `input`, and says whether a request in it may write. If the tenant
     /// `is_full`, a request that the open transaction would have to keep is refused.
@@ -80,6 +83,7 @@ impl Transcript {
 
     /// Forgets the request that is arriving, and returns its parser and its bytes, with `unread` behind them.
     pub fn give_up(&mut self, unread: &[u8]) -> (Parser, BytesMut) {
+        self.exchange.is_spoiled |= self.exchange.streamed > 0 && self.exchange.sent == self.asked.len();
         let bytes = [&std::mem::take(&mut self.partial), unread].concat();
         (std::mem::replace(&mut self.parser, Parser::for_names()), Bytes::from(bytes).into())
     }
@@ -119,9 +123,8 @@ impl Transcript {
     pub fn send(&mut self, to_owner: &mut BytesMut, limit: usize) {
         while to_owner.len() < limit {
             if self.exchange.sending.is_empty() {
-                let Some(next) = self.exchange.restating.pop_front().or_else(|| self.next_to_send()) else {
-                    break;
-                };
+                let next = self.exchange.restating.pop_front().or_else(|| self.next_to_send(limit));
+                let Some(next) = next else { break };
                 self.exchange.sending = next;
             }
             let sending = &mut self.exchange.sending;
@@ -132,19 +135,40 @@ impl Transcript {
         trim(&mut self.exchange.restating);
     }
 
-    fn next_to_send(&mut self) -> Option<Bytes> {
-        let index =
-            Some(self.exchange.sent).filter(|it| *it < self.asked.len() && self.exchange.fence.is_none())?;
+    fn next_to_send(&mut self, limit: usize) -> Option<Bytes> {
+        let Exchange { sent: index, streamed, .. } = self.exchange;
+        if self.exchange.fence.is_some() || self.exchange.is_spoiled {
+            return None;
+        }
+        if index == self.asked.len() {
+            // Its client's time-out begins when it has written the end, so little of it must be left to send by then.
+            let rest = self
+                .partial
+                .get(streamed..)
+                .filter(|rest| !rest.is_empty() && self.partial.len() > LONG_BYTES)?;
+            let piece = Bytes::copy_from_slice(&rest[..rest.len().min(limit)]);
+            (self.exchange.streamed, self.is_partial_billed) = (streamed + piece.len(), true);
+            return Some(piece);
+        }
         self.refuse_if_late(index);
-        self.exchange.sent += 1;
-        self.asked[index].is_billed = true;
-        Some(self.asked[index].bytes())
+        if streamed > 0 && self.asked[index].body.is_err() {
+            self.exchange.is_spoiled = true;
+            return None;
+        }
+        (self.exchange.sent, self.exchange.streamed, self.asked[index].is_billed) = (index + 1, 0, true);
+        Some(self.asked[index].bytes().slice(streamed..))
+    }
+
+    /// Whether a long request is arriving faster than the owner takes it.
+    pub fn is_backed_up(&self) -> bool {
+        let streamed = if self.exchange.sent == self.asked.len() { self.exchange.streamed } else { 0 };
+        self.partial.len() > streamed + 4 * LONG_BYTES
     }
 
     /// An owner would take a write for new, however long it has waited here.
     pub(super) fn refuse_if_late(&mut self, index: usize) {
         let asked = &self.asked[index];
-        if asked.role.may_write() && asked.body.is_ok() && !self.arrival_of(asked).may_write() {
+        if asked.role.may_write() && asked.body.is_ok() && !self.arrival_of(asked).may_write(self.woke) {
             let refused = if asked.role == Role::Exec { Refused::Exec } else { Refused::Other };
             self.asked_bytes -= asked.held_bytes();
             self.asked[index].body = Err(Refusal(refused, Cause::Late));

@@ -17,7 +17,13 @@ use crate::{
 pub fn transcript() -> Transcript {
     let (name, secret) = ("alice".parse().expect("it is a name"), "secret".into());
     let settings = Settings { name, secret, dialect: Dialect::Resp2, profile: Profile::new(1) };
-    Transcript::new(settings, Unfinished::default(), FirstReply::given(), b"")
+    Transcript::new(settings, Unfinished::default(), FirstReply::given(), b"", Instant::now())
+}
+
+/// That of input which has just been read, and may have waited through a pause.
+pub fn arrival(is_stale: bool) -> Arrival {
+    let now = Instant::now();
+    Arrival { since: now, earliest: if is_stale { now - crate::flight::PATIENCE } else { now } }
 }
 
 /// One owner's connection. Each write and read names a number, which its reply repeats.
@@ -170,7 +176,7 @@ struct Play {
 impl Play {
     fn send(&mut self, transcript: &mut Transcript, bytes: usize, is_stale: bool) {
         self.from_client.extend(self.client.unsent.drain(..bytes.min(self.client.unsent.len())));
-        transcript.take(&mut self.from_client, Arrival { since: Instant::now(), is_stale }, false);
+        transcript.take(&mut self.from_client, arrival(is_stale), false);
     }
 
     fn hear(&mut self, transcript: &mut Transcript, bytes: usize) {

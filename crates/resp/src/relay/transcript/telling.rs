@@ -33,7 +33,7 @@ impl Transcript {
             } else {
                 self.pass_fences_on();
                 // A failure that took its time leaves the requests behind it none.
-                is_progress |= piece.is_last
+                is_progress |= (piece.is_last || self.exchange.is_torn)
                     && !error.is_some_and(|error| {
                         error.starts_with(b"TRYAGAIN ") || error.starts_with(b"UNKNOWN ")
                     });
@@ -118,7 +118,8 @@ impl Transcript {
     /// Whether the owner has said that it is one no longer, and owes nothing more.
     pub fn has_owner_left(&self) -> bool {
         let exchange = &self.exchange;
-        exchange.has_left || exchange.fence.is_some() && exchange.fenced == exchange.sent
+        exchange.has_left
+            || (exchange.fence.is_some() || exchange.is_spoiled) && exchange.fenced == exchange.sent
     }
 
     /// The owner is gone. Says whether the client can carry on.
@@ -176,6 +177,10 @@ impl Transcript {
     /// The part of a reply that is being kept from the client.
     pub fn incomplete_bytes(&self) -> usize {
         self.exchange.incomplete_bytes
+    }
+
+    pub fn is_torn(&self) -> bool {
+        self.exchange.is_torn
     }
 
     /// Lets the client have that part, and the rest as it comes.

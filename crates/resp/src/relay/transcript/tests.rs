@@ -1,12 +1,16 @@
 use std::time::Duration;
 
-use super::{Ending::*, model::transcript, *};
+use super::{
+    Ending::*,
+    model::{arrival, transcript},
+    *,
+};
 use crate::flight::PATIENCE;
 
 const LEAVES: &str = "-FENCED the tenant has left, and so must this connection\n";
 
 fn just_now() -> Arrival {
-    Arrival { since: Instant::now(), is_stale: false }
+    arrival(false)
 }
 
 fn sent(transcript: &mut Transcript) -> BytesMut {
@@ -33,7 +37,8 @@ fn lose(requests: &str, replies: &str, ending: Ending) -> (String, String) {
             input.extend_from_slice(piece);
             transcript.take(&mut input, just_now(), false);
         }
-        sent(&mut transcript);
+        let passed = sent(&mut transcript);
+        assert!(requests.as_bytes().starts_with(&passed) || requests.len() > 1 << 20);
         input.clear();
         for piece in replies.replace('\n', "\r\n").as_bytes().chunks(size) {
             input.extend_from_slice(piece);
@@ -158,6 +163,22 @@ fn long_requests_and_deep_pipelines_are_kept_whole() {
 }
 
 #[test]
+fn a_long_request_is_passed_on_as_it_arrives_and_its_owner_is_left_if_it_is_then_refused() {
+    let request = array(&["SET", "a", &"v".repeat(200_000)]);
+    let (start, end) = request.split_at(150_000);
+    for is_stale in [false, true] {
+        let mut transcript = transcript();
+        transcript.take(&mut ("GET a\n".to_owned() + start).as_str().into(), just_now(), false);
+        assert_eq!(sent(&mut transcript), "GET a\n".to_owned() + start);
+        transcript.take(&mut end.into(), arrival(is_stale), false);
+        assert_eq!(sent(&mut transcript), if is_stale { "" } else { end });
+        assert!(!transcript.has_owner_left());
+        transcript.hear(&mut "$-1\r\n".into());
+        assert_eq!(transcript.has_owner_left(), is_stale);
+    }
+}
+
+#[test]
 fn a_request_past_a_limit_is_replaced_by_its_refusal() {
     let (long, many) = ("v".repeat((1 << 20) + 1), [["WATCH"].as_slice(), &[""; 200_001]].concat());
     let refusals =
@@ -170,7 +191,7 @@ async fn a_write_that_has_waited_too_long_is_not_sent_but_a_read_is() {
     let expected = array(&["KEELBOX.REFUSE", "other", "late"]) + "GET a\n";
     for (is_stale, wait) in [(true, Duration::ZERO), (false, PATIENCE)] {
         let mut transcript = transcript();
-        transcript.take(&mut "INCR a\nGET a\n".into(), Arrival { is_stale, ..just_now() }, false);
+        transcript.take(&mut "INCR a\nGET a\n".into(), arrival(is_stale), false);
         tokio::time::advance(wait).await;
         assert_eq!(sent(&mut transcript), expected);
     }

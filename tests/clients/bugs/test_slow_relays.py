@@ -1,0 +1,148 @@
+"""Slow links, late replies, full sockets and a fleet's stop make no relayed client repeat or lose a write."""
+
+import signal
+import threading
+import time
+from concurrent.futures import ThreadPoolExecutor
+from typing import Any
+
+import pytest
+from lab import Labs, via
+from raw import encode
+from redis_clients import count, counts_allowed, errors_in, node, proxy_between, stock
+from waiting import eventually
+
+MIB = 1 << 20
+
+
+@pytest.mark.bug("B1")
+def test_a_pipeline_of_large_reads_and_then_writes_is_served_whole(labs: Labs) -> None:
+    lab = labs.start()
+    [tenant] = lab.tenants
+    assert lab.insist(tenant, "SET", "page", "x" * MIB) == "OK"
+    pipeline = stock("redis-py", lab, tenant, lab.address(lab.others(tenant)[0]))
+    replies = pipeline([("INCR", "n"), *[("GET", "page")] * 300, *[("SET", "w", "y" * MIB)] * 30])
+    assert (errors_in(replies), count(lab, tenant, "n")) == (set(), 1)
+
+
+@pytest.mark.bug("B1")
+@pytest.mark.parametrize("what", ["request", "reply"])
+def test_a_long_message_may_take_its_time_between_hosts(labs: Labs, what: str) -> None:
+    lab = labs.start("--copies=1", hosts=2)
+    [tenant] = lab.tenants
+    [relay] = lab.others(tenant)
+    trunk, link = proxy_between(lab, relay, tenant.host), lab.proxy(lab.address(relay), up=6_000_000)
+    trunk.up = trunk.down = 6_000_000
+    assert lab.insist(tenant, "SET", "page", "x" * MIB) == "OK"
+    long = ["MSET", *["page", "y" * MIB] * 40] if what == "request" else ["MGET", *["page"] * 40]
+    replies = stock("redis-py", lab, tenant, link.address)([("INCR", "n"), long])
+    assert (errors_in(replies), count(lab, tenant, "n"), link.connections) == (set(), 1, 1)
+
+
+@pytest.mark.bug("B4")
+@pytest.mark.parametrize("is_owner", [False, True])
+def test_a_host_that_wakes_runs_no_write_that_waited_behind_unread_replies(
+    labs: Labs, is_owner: bool
+) -> None:
+    lab = labs.start()
+    [tenant], keys = lab.tenants, [f"k{number}" for number in range(400)]
+    relay, third = lab.others(tenant)
+    host, elsewhere = tenant.host if is_owner else relay, via(tenant, third)
+    assert lab.insist(tenant, "SET", "page", "x" * 130_000) == "OK"
+    client = lab.connect(via(tenant, host))
+    lab.settle()
+    client.send(b"".join(encode("GET", "page") + encode("SET", key, "old") for key in keys))
+    eventually("it has begun", lambda: lab.ask(elsewhere, "GET", keys[0]) == b"old")
+    time.sleep(0.5)
+    with lab.paused(host):
+        time.sleep(6)
+        absent = [key for key, it in zip(keys, lab.insist(elsewhere, "MGET", *keys), strict=True) if not it]
+        assert lab.insist(elsewhere, "MSET", *[word for key in absent for word in (key, "new")]) == "OK"
+    for _ in range(2 * len(keys)):
+        client.value()
+    assert set(lab.insist(elsewhere, "MGET", *absent)) == {b"new"}
+
+
+@pytest.mark.bug("B2")
+def test_a_stopping_host_does_not_keep_back_a_reply_that_is_late_already(labs: Labs) -> None:
+    lab = labs.start()
+    [tenant] = lab.tenants
+    relay = lab.others(tenant)[0]
+    link = lab.proxy(lab.address(relay))
+    pipeline = stock("redis-py", lab, tenant, link.address)
+    lab.settle()
+    link.target = lab.address(tenant.host)
+    lab.pause(*lab.replicas)
+    threading.Timer(3.6, lab.signal, [signal.SIGTERM, relay]).start()
+    threading.Timer(3.8, lab.resume, lab.replicas).start()
+    pipeline([("APPEND", "log", "x" * 5000)])
+    assert link.connections == 1 and lab.insist(tenant, "STRLEN", "log") <= 5000
+
+
+@pytest.mark.bug("B2")
+def test_hosts_that_all_stop_together_send_their_last_replies(labs: Labs) -> None:
+    lab = labs.start(rtt="20ms")
+    [tenant] = lab.tenants
+
+    def keep_counting(host: str) -> list[Any]:
+        client, replies = lab.connect(via(tenant, host)), []
+        with pytest.raises(OSError):
+            while True:
+                replies += client.many([("INCR", host)] * 50)
+        return replies
+
+    with ThreadPoolExecutor(len(lab.hosts)) as threads:
+        told = {host: threads.submit(keep_counting, host) for host in lab.hosts}
+        eventually("all count", lambda: all(count(lab, tenant, host) for host in lab.hosts))
+        lab.stop(*lab.hosts)
+    lab.start(*lab.hosts)
+    for host, replies in told.items():
+        assert count(lab, tenant, host) in counts_allowed(replies.result())
+
+
+@pytest.mark.bug("B11")
+def test_a_pipeline_that_ends_in_quit_follows_its_tenant_home(labs: Labs) -> None:
+    lab = labs.start(rtt="100ms")
+    [tenant] = lab.tenants
+    relay = lab.others(tenant)[0]
+    with ThreadPoolExecutor(8) as threads:
+        clients = list(threads.map(lambda _: lab.connect(via(tenant, relay)), range(150)))
+        moving = threads.submit(lab.move, tenant, relay)
+        for client in clients:
+            client.send(encode("INCR", "n") + encode("QUIT"))
+            time.sleep(0.02)
+        moving.result()
+    assert {client.value() for client in clients} == set(range(1, 151))
+
+
+@pytest.mark.bug("B7", open=True)
+@pytest.mark.needs("node")
+def test_ioredis_in_resp2_does_not_lose_its_watch_to_its_hosts_stop(labs: Labs) -> None:
+    program = """
+        const client = new (require("ioredis"))(process.argv[1], {protocol: 2}).on("error", () => {});
+        client.watch("balance").then(() => console.log("ready"));
+        process.stdin.once("data", () => client.multi().set("balance", 101).exec().finally(process.exit));"""
+    lab = labs.start()
+    [tenant] = lab.tenants
+    relay, third = lab.others(tenant)
+    link = lab.proxy(lab.address(relay))
+    process = node(lab, tenant, link.address, "-e", program)
+    link.target = lab.address(third)
+    lab.stop(relay)
+    eventually("it connects again", lambda: link.connections > 1)
+    assert lab.insist(tenant, "SET", "balance", 150) == "OK"
+    process.communicate("\n")
+    assert count(lab, tenant, "balance") == 150
+
+
+@pytest.mark.bug("B140", open=True)
+def test_an_owners_stop_gives_no_error_to_a_client_that_reads_slowly(labs: Labs) -> None:
+    lab = labs.start()
+    [tenant] = lab.tenants
+    assert lab.insist(tenant, "SET", "page", "x" * 100_000) == "OK"
+    client = lab.connect(via(tenant, lab.others(tenant)[0]))
+    lab.settle()
+    client.send((encode("INCR", "n") + encode("GET", "page")) * 280)
+    eventually("it has begun", lambda: count(lab, tenant, "n"))
+    lab.stop(tenant.host)
+    assert errors_in([client.value() for _ in range(560)]) == set()
