@@ -41,4 +41,7 @@ The model refuted the first fix in 9 steps. A leader ran on while one peer resta
 majority could object, and the leader then wrote the same index anew. Raising the vote past such a leader passed the search, and random walks refuted that too:
 a deposed leader still appends to its own log. A report now says whether its start has campaigned for its vote, and any other log with more of that term is its rival.
 
+The model that tested the operator's tools then lost two newest logs that 0.4.0 had written, beside one disk from an incident under 0.5.0. They noted no commits, and a hand-over at
+SIGTERM had raised their votes, so their entries were dropped as displaced. Entries of old formats now count as perhaps committed. The price is that a deposed leader's disk may be set aside at an upgrade.
+
 Putting the start's id into Raft's log id was dropped on paper: entries would no longer match, but a foreign log with a high term would still win.

@@ -70,6 +70,14 @@ impl Timeline {
         self.end = if self.spans.is_empty() { 0 } else { self.end.min(end) };
     }
 
+    /// The end of the commands that are of a format before 5. Only the entry that opens a term has no author since.
+    pub(crate) fn end_of_old_formats(&self) -> u64 {
+        let ends = self.spans.iter().skip(1).map(|span| span.first).chain([self.end]);
+        let old =
+            self.spans.iter().zip(ends).filter(|(span, end)| span.author.is_none() && *end > span.first + 1);
+        old.last().map_or(0, |(_, end)| end)
+    }
+
     /// The end of the entries that Raft orders no later than `limit`.
     pub(crate) fn end_within(&self, limit: Position) -> u64 {
         let later = self.spans.iter().find_map(|span| {

@@ -10,6 +10,8 @@
 //! - An entry is dropped if a different one is committed in its place, however high its term.
 //!   Nobody starts while a running replica could win with such an entry.
 //!
+//! Formats before 5 note no commits. So none of their entries is just dropped: its log is a rival, or is outvoted.
+//!
 //! None of these drops an entry that one history has committed, unless a majority is of another.
 
 use serde::{Deserialize, Serialize};
@@ -65,7 +67,11 @@ pub(crate) fn judge(me: usize, members: usize, mut reports: Vec<(usize, Report)>
     if is_majority(running.len()) {
         for (_, starting) in reports.iter_mut().filter(|(_, it)| it.floor.is_none()) {
             let accounted = running.iter().map(|it| it.accounts_for(&starting.timeline)).max();
-            starting.timeline.truncate(accounted.unwrap_or_default());
+            let accounted = accounted.unwrap_or_default();
+            if accounted < starting.maybe_committed() {
+                starting.committed = starting.maybe_committed();
+            }
+            starting.timeline.truncate(accounted);
         }
     }
 
@@ -120,8 +126,14 @@ fn note_unheard_commits(reports: &mut [(usize, Report)], is_majority: impl Fn(us
 }
 
 impl Report {
+    fn maybe_committed(&self) -> u64 {
+        self.committed.max(self.timeline.end_of_old_formats())
+    }
+
     fn is_rival_of(&self, other: &Self) -> bool {
-        self.timeline.shared(&other.timeline) < self.committed.min(other.committed)
+        let fork = self.timeline.shared(&other.timeline);
+        fork < self.committed.min(other.maybe_committed())
+            || fork < other.committed.min(self.maybe_committed())
             || self.timeline.reuses_a_term_of(&other.timeline)
             || self.lacks_own_entries_in(other)
             || other.lacks_own_entries_in(self)

@@ -2,6 +2,7 @@ use super::*;
 use crate::StartId;
 
 /// A starting replica. Each entry is its term's digit and its author's letter, and a bar follows the committed ones.
+/// An entry of an old format has a dash for its author.
 fn log(entries: &str) -> Report {
     let mut report = Report::default();
     for entry in entries.split_whitespace() {
@@ -11,7 +12,9 @@ fn log(entries: &str) -> Report {
             continue;
         };
         report.vote = Term { number: u64::from(number - b'0'), member: 0 };
-        report.timeline.push(Position { term: report.vote, index }, || Some(StartId([author; 8])));
+        report
+            .timeline
+            .push(Position { term: report.vote, index }, || (author != b'-').then_some(StartId([author; 8])));
     }
     report
 }
@@ -83,6 +86,17 @@ fn a_running_minority_cannot_go_on_against_the_logs_that_start() {
     let leader = Report { may_lead: true, ..running("1a | 2b") };
     assert_eq!(fates([leader, log("1a |"), log("1a 2b 2b |")])[1..], ["Undecided([0, 2])"; 2]);
     assert_eq!(fates([running("1a | 7c"), log("1a |"), log("1a 2b |")])[1..], ["Undecided([0, 2])"; 2]);
+}
+
+#[test]
+fn entries_of_an_old_format_are_never_just_dropped() {
+    let (newest, incident) = (|| after_a_vote("1- | 1- 1-"), || log("1- 2- 2c |"));
+    assert_eq!(fates([newest(), newest(), incident()]), ["3 of 3", "3 of 3", "Outvoted"]);
+    assert_eq!(fates([newest(), incident(), incident()]), ["Outvoted", "3 of 3", "3 of 3"]);
+    assert_eq!(fates([newest(), incident(), log("")]), ["Undecided([0, 1])"; 3]);
+    assert_eq!(fates([newest(), running("1- |"), running("1- |")])[0], "Outvoted");
+    // A leader that was deposed before an upgrade is left to Raft.
+    assert_eq!(fates([newest(), log("1- | 2- 2-"), log("1- |")]), ["3 of 3", "3 of 3", "1 of 3"]);
 }
 
 #[test]
