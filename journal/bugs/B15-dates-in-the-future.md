@@ -19,7 +19,7 @@ A version keeps an exact date beside the one in seconds, and listings show it. T
 date is no earlier than the request, and the answer waits until it has passed. That replaced the guess, the second commit that raised a wrong
 guess, and the second look at a copy's date.
 
-`Last-Modified` is the exact date rounded down, and a second more for a version that shares its second, so that no date takes one version for another.
+`Last-Modified` is the exact date rounded up, as before, so that no date takes one version for another.
 
 ## Test
 
@@ -31,14 +31,15 @@ was replaced by one that bounds the date on both sides.
 - A write of an object waits two round trips, where it waited one. With a round trip of 30 ms, the median `PUT` of 4 KiB on 12 connections
   took 68 to 71 ms, against 36 ms at `af76db5`: two runs of 4 s each, debug builds, on a busy machine.
 - A file's entry has format 3.
-- `Last-Modified` can be under a second earlier than its request, as HTTP has no fractions. The older tests that bounded it now bound the listed date.
-- For a version that shared its second, or was restored, a listed date in a condition does not match: a write gets 412, and a read 200.
+- A listed date in a condition does not match: a write gets 412, and a read 200.
+- A download that is dated by `Last-Modified` looks newer than its listed object, which is [B150](B150-download-looks-newer.md).
 - `aws s3 sync --exact-timestamps` downloads every object again at each run, as the model that reviewed this fix found.
 
 ## What failed
 
-The first fix kept `Last-Modified` rounded up. The model that reviewed it showed a new loss: `aws s3 cp` gave a download that date, so it looked
-newer than a version written later in the same second, and `aws s3 sync` put it over that version.
+To mend B150, `Last-Modified` was rounded down for a while, and two older tests were loosened to fit. The model that read that change showed that it brought back the
+bugs in [the first design](../object-dates.md): `s5cmd cp --if-source-newer` and `rclone copyto --update` put an older file over a newer object, and the time of a read
+in `If-Modified-Since` got a stale 304. That broke a written promise, so it was undone, and the tests with it.
 
 These were weighed and not built:
 

@@ -37,12 +37,6 @@ def read(store: Store) -> Version:
     return Version(answer["Body"].read(), answer["ResponseMetadata"]["HTTPHeaders"]["last-modified"])
 
 
-def listed(store: Store) -> float:
-    """`Last-Modified` has no room for the fraction of a second."""
-    [entry] = store.s3.list_objects_v2(Bucket=BUCKET, Prefix="key")["Contents"]
-    return float(entry["LastModified"].timestamp())
-
-
 def put_if_unmodified(store: Store, since: Version, body: bytes) -> int:
     return store.send_signed("PUT", TARGET, {"If-Unmodified-Since": since.date}, body)[0]
 
@@ -54,7 +48,7 @@ def test_a_date_is_no_earlier_than_its_request_whatever_the_clients_clock(store:
             sent = time.time()
             assert store.send("PUT", TARGET, store.signed("PUT", TARGET, at=sent + error), b"")[0] == 200
             dates.append(read(store).seconds)
-            assert sent <= listed(store) <= time.time() and int(sent) <= dates[-1] <= time.time()
+            assert sent <= dates[-1] <= time.time() + 1
     assert dates == sorted(dates)
 
 
@@ -79,7 +73,7 @@ def copy_over(store: Store, body: bytes) -> None:
     store.put("source", body)
     sent = time.time()
     answer = store.s3.copy_object(Bucket=BUCKET, Key="key", CopySource=f"{BUCKET}/source")
-    assert sent <= answer["CopyObjectResult"]["LastModified"].timestamp() == listed(store)
+    assert sent <= answer["CopyObjectResult"]["LastModified"].timestamp() <= read(store).seconds
 
 
 @pytest.mark.parametrize("replace", [overwrite, delete_and_put, copy_over])
@@ -90,7 +84,7 @@ def test_versions_of_one_second_are_told_apart(store: Store, replace: Callable[[
         replace(store, body)
         assert store.send_signed("GET", TARGET, {"If-Modified-Since": old.date}) == (200, body)
         assert put_if_unmodified(store, old, b"stale") == 412
-        assert old.seconds <= read(store).seconds <= time.time()
+        assert old.seconds <= read(store).seconds <= time.time() + 1
     # Once its second is over, the newest version has a date of its own.
     time.sleep(1.3)
     store.head("key")
@@ -145,7 +139,7 @@ def test_a_paused_host_dates_a_write_after_the_pause_and_applies_none_that_expir
             finally:
                 os.kill(host["pid"], signal.SIGCONT)
             assert (timely.getresponse().status, late.getresponse().status) == (200, 403)
-        assert sent <= listed(store) <= time.time() and int(sent) <= read(store).seconds <= time.time()
+        assert sent <= read(store).seconds <= time.time() + 1
         assert store.send_signed("GET", TARGET, {"If-Modified-Since": old.date}) == (200, b"new")
         assert store.keys() == ["key"]
 

@@ -6,14 +6,12 @@ import itertools
 import json
 import os
 import random
-import re
 import signal
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing
 from dataclasses import dataclass, field
-from datetime import datetime
 from pathlib import Path
 
 from fleet import Fleet, running
@@ -32,7 +30,6 @@ class Answer:
 @dataclass
 class Load:
     stores: list[Store]
-    listings: int = 0
     stop: threading.Event = field(default_factory=threading.Event)
     # For each key, when each version was sent, and the newest that has been acknowledged.
     sent: dict[str, list[float]] = field(default_factory=lambda: {key: [] for key in KEYS})
@@ -55,11 +52,6 @@ class Load:
             self.sent[key].append(time.time())
             if self.send("PUT", key, {}, b"%d" % version).status == 200:
                 self.acknowledged[key] = version
-                # Only a listing has the fraction of the second.
-                page = self.send("GET", f"?prefix={key}&max-keys=1", {})
-                for date in re.findall(f"<Key>{key}</Key><LastModified>(.*?)<", page.body.decode()):
-                    assert self.sent[key][version] <= datetime.fromisoformat(date).timestamp() <= time.time()
-                    self.listings += 1
 
     def cache(self, key: str) -> None:
         """Keeps a copy of the object, and asks by its date whether it is still the newest."""
@@ -72,8 +64,8 @@ class Load:
                 assert int(kept.body) >= newest
             elif answer.status == 200:
                 date = seconds(answer.date)
-                assert (seconds(kept.date) if kept else 0) <= date <= time.time()
-                assert int(answer.body) != newest or date >= int(self.sent[key][newest])
+                assert (seconds(kept.date) if kept else 0) <= date <= time.time() + 1
+                assert int(answer.body) != newest or date >= self.sent[key][newest]
                 kept = answer
 
     def count(self) -> list[int]:
@@ -125,4 +117,4 @@ def test_no_date_misleads_while_owners_are_paused_and_killed(tmp_path: Path) -> 
         for job in others:
             job.result()
         written = [value for counter in counters for value in counter.result()]
-        assert load.listings and written and len(set(written)) == len(written)
+        assert written and len(set(written)) == len(written)

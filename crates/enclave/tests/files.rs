@@ -364,6 +364,7 @@ async fn a_file_is_dated_no_earlier_than_the_call() {
             file.written <= Some(fleet.session.now().await.unwrap().since_epoch()),
             "it lies in the future"
         );
+        assert!(file.modified >= before + pause, "{:?} after {before:?}", file.modified);
         assert_eq!(file.revision, u64::from(edits));
     }
 }
@@ -375,7 +376,7 @@ async fn a_transaction_that_is_held_up_into_the_next_second_is_dated_between_its
     let support::Fleet { session, .. } = &support::start(folder.path()).await.unwrap();
     let slow = |txn: &mut FileTxn| {
         let file = txn.put(b"a", &Content::default(), Labels::default())?;
-        std::thread::sleep(Duration::from_millis(1100));
+        std::thread::sleep(file.modified - txn.heard() + Duration::from_millis(100));
         Ok(file)
     };
     // The time last heard is old by the call.
@@ -387,7 +388,7 @@ async fn a_transaction_that_is_held_up_into_the_next_second_is_dated_between_its
         called <= written && written <= session.machine().system.wall_time(),
         "{written:?} after {called:?}"
     );
-    assert_eq!(file.modified.as_secs(), written.as_secs());
+    assert_eq!(file.modified.as_secs(), written.as_secs() + 1);
     assert_eq!(session.files().metadata(b"a").await.unwrap(), Some(file));
 }
 
@@ -414,7 +415,7 @@ async fn each_version_of_a_name_is_dated_after_all_that_was_shown_of_the_last() 
         files.transact(change).await.unwrap();
         let ((date, shown), now) = files.transact_timed(look).await.unwrap();
         assert!(date > shown_before && shown >= shown_before, "step {step}");
-        assert!(date <= now.since_epoch() + Duration::from_secs(1), "step {step}");
+        assert!(date <= now.since_epoch() + Duration::from_secs(2), "step {step}");
     }
 }
 

@@ -4,7 +4,7 @@
 //!   with their own clock. So a transaction asks the ledger for the time before it dates anything, and is not answered
 //!   until that date has passed.
 //! - **Its date in seconds is later than any that was shown for an earlier version of its name.** It is the exact date
-//!   rounded down, and none is shown as later than the current second. So a version that shares that second with another
+//!   rounded up, and none is shown as later than the current second. So a version that shares that second with another
 //!   is given the next one, and any number of versions can have the next one, since it is not shown until the last of
 //!   them has been written.
 //! - **A restore writes every name again,** since any may have had a version that it gave up.
@@ -20,9 +20,9 @@ const SECOND: Duration = Duration::from_secs(1);
 /// The ledger's readings leave out the fraction of this.
 const TICK: Duration = Duration::from_millis(1);
 
-/// The date in seconds of what happens at `time`. Tools give it to their copies, which must not look newer than the file.
+/// The date in seconds of what happens at `time`: the next whole second.
 fn date_at(time: Duration) -> Duration {
-    Duration::from_secs(time.as_secs())
+    Duration::from_secs(time.as_secs()) + SECOND
 }
 
 /// The latest date in seconds that can have been shown for a version that a restore at `time` gave up.
@@ -48,7 +48,7 @@ impl Clock {
 impl FileTxn<'_, '_> {
     /// When a file was written, to the millisecond. One with no [`Metadata::written`] has whole seconds.
     pub fn exact_date(&self, file: &Metadata) -> Duration {
-        file.written.unwrap_or(date_at(file.modified).min(self.heard()))
+        file.written.unwrap_or(Duration::from_secs(file.modified.as_secs()).min(self.heard()))
     }
 
     /// The date in seconds to show for a file. A version that was not the first in its second has the next one as its
@@ -83,7 +83,7 @@ impl FileTxn<'_, '_> {
             None => {
                 let removed = Counter::load(self.records())?.date_if_removed(name);
                 let undone = self.restored_at()?.map_or(Duration::ZERO, last_undone_date);
-                (removed, removed.max(undone.min(date_at(now.max(self.heard)))))
+                (removed.saturating_sub(SECOND), removed.max(undone.min(date_at(now.max(self.heard)))))
             }
         };
         let written_before =
@@ -92,7 +92,7 @@ impl FileTxn<'_, '_> {
         if written > self.heard {
             self.newest_date = self.newest_date.max(written);
         }
-        let modified = date_at(written).max(date_at(shown_before) + SECOND);
+        let modified = date_at(written).max(date_at(shown_before));
         Ok(Metadata { written: self.clock.heard.is_some().then_some(written), modified, ..file })
     }
 

@@ -10,7 +10,7 @@ use super::FileError;
 const FORMAT: u8 = 1;
 /// Format 1, followed by [`Metadata::extents`].
 const FORMAT_WITH_EXTENTS: u8 = 2;
-/// Format 2, followed by the milliseconds from [`Metadata::modified`] to [`Metadata::written`], with a sign.
+/// Format 2, followed by the milliseconds from [`Metadata::written`] to [`Metadata::modified`].
 const FORMAT_WITH_EXACT_DATE: u8 = 3;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -20,7 +20,7 @@ pub struct Metadata {
     /// Rises with every change to the content, so that `(id, revision)` names one content until a restore.
     pub revision: u64,
     pub len: u64,
-    /// When the content or the name last changed: the ledger's time since the Unix epoch, rounded down to a second. It
+    /// When the content or the name last changed: the ledger's time since the Unix epoch, rounded up to a second. It
     /// is a second more if an earlier version of the name had that date.
     pub modified: Duration,
     /// The same to the millisecond, between the change's call and its return. Releases before 0.5.0 did not keep it,
@@ -55,7 +55,7 @@ impl Metadata {
     pub(super) fn encode(&self) -> Bytes {
         let encoded = match self.written {
             Some(written) => {
-                let rounded_millis = written.as_millis() as i64 - self.modified.as_millis() as i64;
+                let rounded_millis = (self.modified - written).as_millis() as u64;
                 postcard::to_stdvec(&(FORMAT_WITH_EXACT_DATE, self, self.extents, rounded_millis))
             }
             None if self.extents == self.id => postcard::to_stdvec(&(FORMAT, self)),
@@ -74,12 +74,7 @@ impl Metadata {
                 postcard::from_bytes(rest).map(|(file, extents, rounded): (Self, _, _)| {
                     (
                         extents,
-                        Self {
-                            written: (file.modified.as_millis() as u64)
-                                .checked_add_signed(rounded)
-                                .map(Duration::from_millis),
-                            ..file
-                        },
+                        Self { written: file.modified.checked_sub(Duration::from_millis(rounded)), ..file },
                     )
                 })
             }
@@ -108,11 +103,11 @@ mod tests {
             extents: 1,
         };
         let moved = Metadata { extents: 9, ..file.clone() };
-        let exact = Metadata { written: Some(Duration::from_millis(4007)), ..moved.clone() };
+        let exact = Metadata { written: Some(modified - Duration::from_millis(7)), ..moved.clone() };
         for (file, golden) in [
             (file, &b"\x01\x01\x02\x03\x04\x05\x01a\x01s\x01"[..]),
             (moved, b"\x02\x01\x02\x03\x04\x05\x01a\x01s\x01\x09"),
-            (exact, b"\x03\x01\x02\x03\x04\x05\x01a\x01s\x01\x09\x0e"),
+            (exact, b"\x03\x01\x02\x03\x04\x05\x01a\x01s\x01\x09\x07"),
         ] {
             assert_eq!(file.encode(), golden);
             assert_eq!(Metadata::decode(golden).unwrap(), file);

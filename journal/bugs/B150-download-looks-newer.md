@@ -1,0 +1,36 @@
+# B150: a download looks newer than its listed object
+
+## Found by
+
+The model that read the fix of [B15](B15-dates-in-the-future.md).
+
+## How it showed
+
+`aws s3 cp` gives a download the date of `Last-Modified`. A later `aws s3 sync` of that folder sends the untouched file back, without its metadata. If another writer had
+replaced the object in the second in which it was written, that newer version is overwritten: 15 tries of 15, and none with a gap of 1.5 s. 0.4.0 does neither.
+
+## Cause
+
+Since B15's fix a listing has the exact date, and the header has it rounded up.
+
+## Fix
+
+None yet. The fix of B15 stays, since that bug deleted local files in plain use.
+
+## Test
+
+`test_aws_sync_puts_no_untouched_download_over_a_newer_version`, which is expected to fail.
+
+## Cost
+
+None yet.
+
+## What failed
+
+Rounding the header down ended this, and brought back worse: see B15. No pair of dates can be right for every tool while the header has whole seconds and an answer may
+leave before its second has come. These are left:
+
+| Option | Mends | Costs |
+|---|---|---|
+| One date in whole seconds, and each answer held until it has come | All of it, and `--exact-timestamps` | Half a second a write on average, and one write a second for a client that sends them in turn |
+| Hold only a write that replaces a version whose `Last-Modified` has yet to come | The overwrite, and not the needless upload | One write a second for each key |
