@@ -99,7 +99,8 @@ def test_a_relayed_client_follows_its_tenant_from_a_hung_clone_to_the_original(t
         direct = Raw.logged_in(fleet, fleet.tenants[0])
         clone = subprocess.Popen(["127.0.0.1:0" if word in ports else word for word in host["argv"]])
         try:
-            while direct.call("SET", "key", "value") == b"+OK\r\n":
+            # Writes would leave the clone's disk behind, and it would then stand down.
+            while direct.call("GET", "key") == b"$-1\r\n":
                 time.sleep(0.01)
             client = Counting(fleet, next(name for name in fleet.hosts if name != host["name"]))
             client.counts_on()
