@@ -31,7 +31,9 @@ faults. The fuzz target `relays` plays the transcript against a model.
 ## Cost
 
 A relayed connection holds up to 8 MiB of requests, charged to its tenant, and a reply of up to 8 MiB is stored before it is passed on. Tunnels begin
-with a preface, so hosts of 0.4.0 cannot relay to these. Speed was not measured.
+with a preface, so hosts of 0.4.0 cannot relay to these. In two runs of debug builds on a busy machine, pipelined SETs of 256 bytes ran at 116,000 and
+122,000 a second directly (0.4.0: 139,000 and 161,000), and at 82,000 and 101,000 through a relay (104,000 and 132,000). Those builds also differ by
+the release's other fixes.
 
 ## What failed
 
