@@ -20,7 +20,7 @@ A direct read fails with `EINVAL` if its buffers lie in a shared, writable mappi
 
 ## Test
 
-`tests/clients/bugs/test_volume_pages.py`: the two tests marked B27. They replace one that checked only that the read ends. On 0.4.0 the truncations lost bytes, and the punches did not.
+`tests/clients/bugs/test_volume_pages.py`: the tests marked B27, of which the one for the open part is expected to fail. They replace one that checked only that the read ends. On 0.4.0 the truncations lost bytes, and the punches did not.
 
 ## Cost
 

@@ -19,6 +19,7 @@ None. Linux would have to force that call, or not record its `EINTR`.
 ## Test
 
 `tests/clients/test_volume_storm.py`: the storm in which workers are killed, which counts as an expected failure when it meets the bug.
+`test_a_kill_fails_no_other_processs_write`, in `tests/clients/bugs/test_volume_pages.py`, aims at it directly.
 
 ## Cost
 
@@ -28,3 +29,4 @@ None.
 
 The notes list six ways out. One more was weighed and not built: our own sync sees the error before any output leaves, and could end the run. That would
 make an ordinary kill fatal to the whole program, though no byte is wrong. Three small programs that killed a process in `munmap`, 200 to 500 times each, did not show the bug.
+Nor did eight storms on the Linux 7.3 at hand, so it may depend on the kernel or on timing. Nothing was changed that should cure it.

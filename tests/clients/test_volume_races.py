@@ -27,6 +27,19 @@ def allocate(file, mode, start, length):
 def free_bytes():
     return (it := os.statvfs('.')).f_bavail * it.f_frsize
 """
+# Kills `write` again and again, and counts the times that what `file` showed was not stored.
+KILL_WRITERS = """
+for turn in range(600):
+    child = forever(write)
+    time.sleep(0.002 + turn / 1e6)
+    os.kill(child, signal.SIGKILL)
+    os.wait()
+    shown = os.pread(file, 8, 0)
+    os.fsync(file)
+    os.posix_fadvise(file, 0, 0, os.POSIX_FADV_DONTNEED)
+    vanished += shown != os.pread(file, 8, 0)
+print(vanished)
+"""
 
 
 def program(source: str) -> list[str]:
@@ -97,18 +110,8 @@ assert os.fstat(file).st_mode & 0o7777 == 0o755
 def write():
     os.fchmod(file, 0o4755)
     os.pwrite(file, os.urandom(4096), 0)
-for turn in range(600):
-    child = forever(write)
-    time.sleep(0.002 + turn / 1e6)
-    os.kill(child, signal.SIGKILL)
-    os.wait()
-    shown = os.pread(file, 8, 0)
-    os.fsync(file)
-    os.posix_fadvise(file, 0, 0, os.POSIX_FADV_DONTNEED)
-    vanished += shown != os.pread(file, 8, 0)
-print(vanished)
 """
-    assert runner.output(program(source)) == "0\n"
+    assert runner.output(program(source + KILL_WRITERS)) == "0\n"
 
 
 @pytest.mark.parametrize("mode", ["PUNCH", "ZERO"])

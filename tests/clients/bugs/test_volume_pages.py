@@ -1,8 +1,9 @@
 """What a file's pages have shown is what is stored, or else the call fails."""
 
 import pytest
+from fleet import KEELBOX
 from programs import Runner
-from test_volume_races import program
+from test_volume_races import KILL_WRITERS, program
 
 DIRECT_READ = """
 MIB = 1 << 20
@@ -58,6 +59,23 @@ assert read(view[8 * MIB:9 * MIB], 0) == MIB
     runner.output(program(DIRECT_READ.format(is_vector=is_vector) + source))
 
 
+@pytest.mark.bug("B27", open=True)
+def test_a_direct_read_from_outside_the_volume_is_kept_or_fails(runner: Runner) -> None:
+    source = f"""
+source, wanted = os.open('{KEELBOX}', os.O_RDONLY | os.O_DIRECT), open('{KEELBOX}', 'rb').read(MIB)
+forever(lambda: [os.ftruncate(target, 17 * MIB), os.ftruncate(target, 16 * MIB), time.sleep(0.001)])
+lost = 0
+for at in [*range(0, 16 * MIB, MIB)] * 10:
+    os.pwrite(target, bytes(MIB), at)
+    try:
+        lost += wanted[:read(view[at:at + MIB], 0)] != os.pread(target, MIB, at)
+    except OSError as error:
+        assert error.errno == errno.EINVAL
+print(lost)
+"""
+    assert runner.output(program(DIRECT_READ.format(is_vector=True) + source)) == "0\n"
+
+
 @pytest.mark.bug("B28")
 @pytest.mark.root
 @pytest.mark.parametrize(
@@ -79,18 +97,8 @@ def write():
     os.seteuid(1)
     {write}
 os.fchown(file, 1, 2)
-for turn in range(600):
-    child = forever(write)
-    time.sleep(0.002 + turn / 1e6)
-    os.kill(child, signal.SIGKILL)
-    os.wait()
-    shown = os.pread(file, 8, 0)
-    libc.fsync(file)
-    os.posix_fadvise(file, 0, 0, os.POSIX_FADV_DONTNEED)
-    vanished += shown != os.pread(file, 8, 0)
-print(vanished)
 """
-    assert runner.output(program(source)) == "0\n"
+    assert runner.output(program(source + KILL_WRITERS)) == "0\n"
 
 
 @pytest.mark.bug("B28")
