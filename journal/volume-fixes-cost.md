@@ -12,3 +12,5 @@ Three runs of each build in turn, on four cores of a machine whose load was 30 t
 | SQLite, a commit with a rollback journal, µs | 1,244, 2,952, 1,200 | 5,490, 2,018, 1,117 | |
 | Run `true`, ms | 259, 288, 280 | 455, 390, 437 | The rehearsal reads the volume's root: [B31](bugs/B31-unexecutable-program-takes-over.md) |
 | Run a program that prints 500 MiB, ms | 1,128, 1,089, 1,253 | 1,493, 1,261, 1,508 | That, and one more copy: [B131](bugs/B131-printing-a-file-hangs.md) |
+
+The model that read the fixes timed 100 bytes, once. With a quota of 1 GiB a `write` took 127 µs against 66, and a `writev` 284 against 59.

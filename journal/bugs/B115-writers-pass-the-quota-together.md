@@ -27,4 +27,5 @@ None beyond B79's.
 
 ## What failed
 
-Nothing.
+At first a write that was cut short kept its room. The model that read the fix found that. Before a write is refused, we now forget those whose threads
+have gone or sleep in another call, and stores do not count them at all.

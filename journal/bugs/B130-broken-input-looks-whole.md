@@ -26,4 +26,4 @@ Input is read ahead, so a program is killed for such a failure even if it would 
 
 ## What failed
 
-Nothing.
+At first a program was killed even if it had closed its input, or that was a socket with no connection. The model that read the fix found that.

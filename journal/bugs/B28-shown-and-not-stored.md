@@ -33,3 +33,6 @@ The kernel asks for a file's capabilities before every write. [The costs](../vol
 
 Ending the run when such a page is read again was weighed. It cannot be told from a plain write after the punch. By reading, kernels that copy pages for
 write-back can drop one before it is pinned.
+
+At first a pin could queue behind a drop of pages that waited for its write-back, so punches beside stores stalled for 2 s. The model that read the fix
+found that. Pins now have a channel of their own.

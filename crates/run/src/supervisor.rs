@@ -65,8 +65,8 @@ pub fn run(args: &Args, Prepared { login, plan, sandbox, ends }: Prepared) -> Re
             published
                 .push((listener.with_context(|| format!("cannot listen on {}", route.address))?, route.port));
         }
-        let Ends { fuse, processes, tables, syncer, dropper, sync_calls, listeners, streams } = ends;
-        let device = Device::new(fuse, processes, dropper).context("cannot mount a volume")?;
+        let Ends { fuse, processes, tables, syncer, dropper, flusher, sync_calls, listeners, streams } = ends;
+        let device = Device::new(fuse, processes, dropper, flusher).context("cannot mount a volume")?;
         let volume = match Volume::open(login, &args.volume).await {
             Err(why) if !why.is_end_of_session() => return Err(cannot_open(args, why)),
             opened => opened?,

@@ -1,6 +1,7 @@
 //! The system calls that have no safe wrapper. All of the crate's unsafe code is here.
 #![allow(unsafe_code)]
 
+use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::mm::{self, MapFlags, ProtFlags};
 use rustix::mount::MountAttrFlags;
 use rustix::process::Pid;
@@ -133,6 +134,12 @@ pub fn allow_any_source(socket: BorrowedFd) -> io::Result<()> {
 /// Makes a TCP socket take no more while this much waits to be sent. Bytes in flight do not count.
 pub fn limit_unsent(socket: BorrowedFd, bytes: i32) -> io::Result<()> {
     set_option(socket, libc::SOL_TCP, libc::TCP_NOTSENT_LOWAT, bytes)
+}
+
+/// Whether the other end of a pipe or socket is closed.
+pub fn has_hung_up(stream: BorrowedFd) -> bool {
+    let mut watched = [PollFd::new(&stream, PollFlags::empty())];
+    rustix::io::retry_on_intr(|| poll(&mut watched, Some(&Timespec::default()))) != Ok(0)
 }
 
 /// What has been written to a TCP socket, and its peer has yet to acknowledge.

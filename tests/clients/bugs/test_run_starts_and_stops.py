@@ -253,3 +253,15 @@ def test_an_input_that_breaks_does_not_look_whole(runner: Runner) -> None:
 def test_an_input_that_was_never_readable_is_empty(runner: Runner) -> None:
     with open("/dev/null", "wb") as as_after_nohup:
         assert runner.output(["cat"], stdin=as_after_nohup) == ""
+
+
+@pytest.mark.bug("B130")
+def test_an_input_that_the_program_has_closed_may_break(runner: Runner) -> None:
+    with socket.create_server(("127.0.0.1", 0)) as listener:
+        peer, ours = socket.create_connection(listener.getsockname()), listener.accept()[0]
+    source = "import os, time; os.close(0); time.sleep(1); print('up'); time.sleep(2)"
+    with ours, runner.start(python(source), stdin=ours) as run:
+        assert read_line(run.stdout) == "up\n"
+        peer.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 0))
+        peer.close()
+        assert run.wait(PATIENCE) == 0

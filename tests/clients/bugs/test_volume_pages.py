@@ -154,3 +154,19 @@ for turn in range(200):
 print(sorted(errors))
 """
     assert runner.output(program(source)) == "[]\n"
+
+
+@pytest.mark.bug("B28")
+def test_punches_and_stores_do_not_wait_for_each_other(runner: Runner) -> None:
+    """Two pins that waited in vain would take 2 s."""
+    source = """
+file, stalls = make('f', b'o' * 16384), 0
+view = mmap.mmap(file, 0)
+forever(lambda: [view.__setitem__(slice(0, 16384, 4096), b'ssss'), time.sleep(0.001)])
+for _ in range(1000):
+    began = time.monotonic()
+    assert allocate(file, PUNCH, 100, 9000) == 0
+    stalls += time.monotonic() - began > 1
+    assert stalls < 3
+"""
+    runner.output(program(source))

@@ -191,3 +191,19 @@ def test_a_huge_file_can_be_truncated_and_written_at_its_old_end(labs: Labs) -> 
         assert run.wait(7 * PATIENCE) == 0
     ends = f"import os; log = os.open('log', 0); print(os.pread(log, 1, 0), os.pread(log, 9, {size} - 1))"
     assert runner.output(python(ends)) == "b'\\x00' b'\\x00x'\n"
+
+
+@pytest.mark.bug("B115")
+def test_a_write_that_was_cut_short_gives_its_room_back(runner: Runner) -> None:
+    source = """
+import os, resource
+log = os.open('log', os.O_CREAT | os.O_WRONLY)
+if os.fork() == 0:
+    resource.setrlimit(resource.RLIMIT_FSIZE, (4096, 4096))
+    os.write(log, bytes(90 << 20))
+    os._exit(0)
+os.wait()
+print(os.write(os.open('other', os.O_CREAT | os.O_WRONLY), bytes(60 << 20)) >> 20)
+"""
+    set_quota(runner, "100MiB")
+    assert runner.output(python(source)) == "60\n"

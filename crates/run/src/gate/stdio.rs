@@ -3,6 +3,7 @@
 
 use super::hold::{Gate, Output};
 use super::source::Source;
+use crate::sys;
 use anyhow::{Context, Result};
 use rustix::event::{PollFd, PollFlags, poll};
 use rustix::io::Errno;
@@ -42,8 +43,9 @@ pub fn feed_input(command: OwnedFd, mut note_key: impl FnMut(Signal)) -> Result<
             }
             Err(Errno::INTR | Errno::AGAIN) => {}
             // `nohup` leaves an input that cannot be read.
-            Ok(_) | Err(Errno::BADF | Errno::ISDIR) => return Ok(()),
+            Ok(_) | Err(Errno::BADF | Errno::ISDIR | Errno::NOTCONN) => return Ok(()),
             Err(Errno::IO) if rustix::fs::fstat(stdin()).is_ok_and(is_device) => return Ok(()),
+            Err(_) if sys::has_hung_up(command.as_fd()) => return Ok(()),
             Err(error) => {
                 std::mem::forget(command);
                 return Err(io::Error::from(error)).context("cannot read the command's input");

@@ -1,6 +1,5 @@
 //! Messages, each with at most one descriptor, between `keelbox run` and the sandbox's first process.
 
-use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::io::retry_on_intr;
 use rustix::net::{
     self, AddressFamily, RecvAncillaryBuffer, RecvAncillaryMessage, RecvFlags, SendAncillaryBuffer,
@@ -9,7 +8,7 @@ use rustix::net::{
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use std::io::{self, IoSlice, IoSliceMut};
 use std::mem::MaybeUninit;
-use std::os::fd::{BorrowedFd, OwnedFd};
+use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
 
 const MAX_COMPLAINT_BYTES: usize = 4000;
 const MAX_MESSAGE_BYTES: usize = MAX_COMPLAINT_BYTES + 16;
@@ -88,8 +87,7 @@ impl Channel {
     }
 
     pub fn has_other_end(&self) -> bool {
-        let mut watched = [PollFd::new(&self.0, PollFlags::empty())];
-        retry_on_intr(|| poll(&mut watched, Some(&Timespec::default()))) == Ok(0)
+        !crate::sys::has_hung_up(self.0.as_fd())
     }
 
     /// Gives `None` once the other end is closed.

@@ -23,7 +23,7 @@ pub fn killed_by(signal: i32) -> u8 {
 }
 
 /// Runs in a fork of `keelbox run`.
-pub fn enter(plan: &Plan, orders: Channel, events: Channel, syncs: [Channel; 2]) -> ! {
+pub fn enter(plan: &Plan, orders: Channel, events: Channel, syncs: [Channel; 3]) -> ! {
     let ended = privileges::enter_namespaces().and_then(|()| match sys::fork()? {
         Some(init) => Ok(events.send(&Event::Forked(init.as_raw_pid()), None).map(|()| 0)?),
         None => run(plan, orders, &events, syncs),
@@ -34,7 +34,7 @@ pub fn enter(plan: &Plan, orders: Channel, events: Channel, syncs: [Channel; 2])
     }))
 }
 
-fn run(plan: &Plan, orders: Channel, events: &Channel, syncs: [Channel; 2]) -> Result<u8> {
+fn run(plan: &Plan, orders: Channel, events: &Channel, syncs: [Channel; 3]) -> Result<u8> {
     let proceed = || {
         ensure!(matches!(orders.receive()?, Some((Order::Proceed, _))), "keelbox run has ended");
         Ok(())

@@ -62,6 +62,8 @@ pub struct Ends {
     /// A sync can wait for a punch, and that for its pages to be dropped. So each has its own.
     pub syncer: Syncer,
     pub dropper: Syncer,
+    /// A drop can wait for a write-back, and that for an order.
+    pub flusher: Syncer,
     pub sync_calls: SyncCalls,
     /// In the order of [`Plan::listen`].
     pub listeners: Vec<OwnedFd>,
@@ -84,20 +86,21 @@ impl Sandbox {
     pub fn build(plan: &Plan, preview: Preview) -> Result<(Self, Ends)> {
         let ((orders, inner_orders), (events, inner_events)) = (Channel::pair()?, Channel::pair()?);
         let ((syncs, inner_syncs), (drops, inner_drops)) = (Channel::pair()?, Channel::pair()?);
+        let (flushes, inner_flushes) = Channel::pair()?;
         // A new PID namespace starts with a child's child, which becomes ours when its parent ends.
         process::set_child_subreaper(Some(process::getpid()))?;
         let Some(middle) = sys::fork()? else {
-            drop((orders, events, syncs, drops));
-            init::enter(plan, inner_orders, inner_events, [inner_syncs, inner_drops])
+            drop((orders, events, syncs, drops, flushes));
+            init::enter(plan, inner_orders, inner_events, [inner_syncs, inner_drops, inner_flushes])
         };
-        drop((inner_orders, inner_events, inner_syncs, inner_drops));
+        drop((inner_orders, inner_events, inner_syncs, inner_drops, inner_flushes));
         process::waitpid(Some(middle), WaitOptions::empty())?;
         let pid = match events.receive()? {
             Some((Event::Forked(pid), _)) => Pid::from_raw(pid).context("the sandbox has no process")?,
             other => return Err(failure(other)),
         };
         let init = process::pidfd_open(pid, PidfdFlags::empty()).context("it needs Linux 6.6 or later")?;
-        let (syncer, dropper) = (Syncer(syncs), Syncer(drops));
+        let [syncer, dropper, flusher] = [syncs, drops, flushes].map(Syncer);
         let sandbox = Self { pid, init, orders: orders.into(), events };
         sandbox.orders.lock().send(&Order::Proceed, None)?;
         serve_probe(sandbox.next_descriptor()?)?;
@@ -111,7 +114,10 @@ impl Sandbox {
             Some((Event::Descriptor, listener)) => SyncCalls(listener.map(Arc::new)),
             other => return Err(failure(other)),
         };
-        Ok((sandbox, Ends { fuse, processes, tables, syncer, dropper, sync_calls, listeners, streams }))
+        Ok((
+            sandbox,
+            Ends { fuse, processes, tables, syncer, dropper, flusher, sync_calls, listeners, streams },
+        ))
     }
 
     /// Serves the rehearsal, and fails if it shows that the command cannot be started.

@@ -105,10 +105,6 @@ impl Syncer {
         ours.receive().map(|_| ours)
     }
 
-    pub fn try_clone(&self) -> io::Result<Self> {
-        Ok(Self(Channel(self.0.0.try_clone()?)))
-    }
-
     fn receive(&self) -> io::Result<Answer> {
         match self.0.receive::<Result<Answer, String>>()? {
             Some((done, _)) => done.map_err(io::Error::other),

@@ -18,6 +18,8 @@ use crate::sandbox::VOLUME;
 /// A thread shows its call only once it has gone to sleep, which it is about to unless it waits for a processor.
 const QUICK_LOOKS: u32 = 16;
 const PAUSE: Duration = Duration::from_millis(1);
+const WRITES: [i64; 5] =
+    [libc::SYS_write, libc::SYS_pwrite64, libc::SYS_writev, libc::SYS_pwritev, libc::SYS_pwritev2];
 const WORD_BYTES: usize = size_of::<u64>();
 
 #[derive(Debug, PartialEq, Eq)]
@@ -40,6 +42,12 @@ pub struct Callers(pub Arc<OwnedFd>);
 impl Callers {
     pub async fn doing(&self, thread: u32) -> Doing {
         self.try_doing(thread).await.unwrap_or(Doing::Unknown)
+    }
+
+    /// Whether the thread is sure to be in no call that writes. It does not wait for one that runs.
+    pub fn is_done_writing(&self, thread: u32) -> bool {
+        let line = self.open(thread, "syscall").and_then(io::read_to_string);
+        line.map_or(true, |line| parse_call(line.as_bytes()).is_some_and(|(call, _)| !WRITES.contains(&call)))
     }
 
     /// Where the thread's process can store into files of the volume.

@@ -67,27 +67,27 @@ pub struct Device {
     served: Arc<OnceLock<Arc<Served>>>,
     processes: OwnedFd,
     dropper: Syncer,
+    flusher: Syncer,
 }
 
 impl Device {
     /// `processes` is the sandbox's `/proc`.
-    pub fn new(device: OwnedFd, processes: OwnedFd, dropper: Syncer) -> io::Result<Self> {
+    pub fn new(device: OwnedFd, processes: OwnedFd, dropper: Syncer, flusher: Syncer) -> io::Result<Self> {
         let served = Arc::new(OnceLock::new());
         let mount = Mount { served: served.clone(), spinner: Mutex::new(Spinner::new(device.try_clone()?)) };
         let session = Session::from_fd(mount, device, SessionACL::All, Config::default())?;
-        Ok(Self { session, served, processes, dropper })
+        Ok(Self { session, served, processes, dropper, flusher })
     }
 
     /// One thread takes all calls. None makes it wait, and the kernel would rather wake a second than use one that spins.
     pub(super) fn serve(self, volume: Volume) -> io::Result<()> {
-        let flusher = Arc::new(self.dropper.try_clone()?);
         let served = self.served.get_or_init(|| {
             Arc::new(Served {
                 volume,
                 kernel: self.session.notifier(),
                 callers: Callers(self.processes.into()),
                 dropper: Arc::new(self.dropper.into()),
-                flusher,
+                flusher: self.flusher.into(),
                 markers: watch::Sender::default(),
                 page_writes: Default::default(),
                 pages_taken: Notify::new(),
@@ -143,7 +143,7 @@ struct Served {
     kernel: Notifier,
     callers: Callers,
     dropper: Arc<tokio::sync::Mutex<Syncer>>,
-    /// The same channel, for orders that need no turn.
+    /// For orders that need no turn.
     flusher: Arc<Syncer>,
     /// Counts the closings of the back door's folder.
     markers: watch::Sender<u64>,

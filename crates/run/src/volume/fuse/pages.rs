@@ -20,7 +20,7 @@ use crate::{
     },
 };
 
-/// After a punch that has failed, the pin can queue behind a drop of pages that waits for this very write-back.
+/// The kernel may hold a page locked until this very write-back is answered, so the wait must end.
 const PIN_PATIENCE: Duration = Duration::from_secs(1);
 
 impl Served {

@@ -31,7 +31,8 @@ impl Served {
         };
         // The kernel refuses or shortens a longer one.
         let bytes = bytes.min(i32::MAX as u64) as usize;
-        self.volume.call(|tree| tree.store.admit_write(thread, inode, bytes)).await
+        let is_done = |other| other == thread || self.callers.is_done_writing(other);
+        self.volume.call(|tree| tree.store.admit_write(thread, inode, bytes, is_done)).await
     }
 
     /// Makes the files that are open already ask, whenever room has become short.

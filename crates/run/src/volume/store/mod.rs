@@ -188,8 +188,16 @@ impl Store {
     }
 
     /// Like [`Self::admit`], for a write whose pages come later. Until then no other call gets its room.
-    pub fn admit_write(&mut self, thread: u32, file: u64, bytes: usize) -> Result<(), Stop> {
-        self.promises.end(thread);
+    pub fn admit_write(
+        &mut self,
+        thread: u32,
+        file: u64,
+        bytes: usize,
+        is_done: impl Fn(u32) -> bool,
+    ) -> Result<(), Stop> {
+        if !self.has_room_for(batch::growth(bytes)) {
+            self.promises.end(is_done);
+        }
         self.admit(bytes)?;
         self.promises.make(thread, file, batch::growth(bytes));
         Ok(())
@@ -206,7 +214,11 @@ impl Store {
 
     /// Like [`Self::admit`], for bytes that the program can see already.
     pub fn admit_shown(&mut self, new_bytes: usize) -> Result<(), Stop> {
-        match self.admit(new_bytes) {
+        // A refusal ends the run, so it must not rest on writes that may never come.
+        let promises = std::mem::take(&mut self.promises);
+        let admitted = self.admit(new_bytes);
+        self.promises = promises;
+        match admitted {
             Ok(()) if new_bytes > 0 => self.grace_used_bytes = 0,
             Err(Stop::NoRoom { .. }) if self.grace_used_bytes + new_bytes <= GRACE_BYTES => {
                 self.grace_used_bytes += new_bytes;

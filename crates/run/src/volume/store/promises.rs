@@ -15,9 +15,9 @@ impl Promises {
         self.0.insert(thread, (file, bytes));
     }
 
-    /// The thread's last write is over, though it may have been cut short.
-    pub fn end(&mut self, thread: u32) {
-        self.0.remove(&thread);
+    /// Forgets the writes that are over, though they have been cut short.
+    pub fn end(&mut self, is_done: impl Fn(u32) -> bool) {
+        self.0.retain(|thread, _| !is_done(*thread));
     }
 
     /// This much of the file has arrived.
