@@ -5,7 +5,10 @@ use std::path::{Path, PathBuf};
 use keelbox_chain::{Head, RunId};
 use keelbox_enclave::Error;
 use keelbox_history::Promise;
-use keelbox_machine::{Disk, memory::Loss};
+use keelbox_machine::{
+    Disk,
+    memory::{Loss, MemoryDisk},
+};
 use keelbox_region::Store;
 use keelbox_store::Log;
 
@@ -28,10 +31,15 @@ impl Fleet {
             .fleet_key()
             .unseal_key(id, &descriptor.sealed_key)
             .expect("it is this fleet's tenant");
-        let machine = self.world.disk(site).copy_after_power_cut(Loss::All).machine();
-        let store = Store::new(machine, Path::new(DISK), self.shape.region.clone());
-        Log::new(store.files(), self.authority.fleet_key().clone(), RunId([0xff; 16])).replay_into_folders();
+        let store = self.replayed(&self.world.disk(site).copy_after_power_cut(Loss::All));
         store.folder(&descriptor.name, id, &key).open(&head.version())?.verify_all()
+    }
+
+    /// Puts what this fleet has logged on a disk into its folders.
+    pub(crate) fn replayed(&self, disk: &MemoryDisk) -> Store {
+        let store = Store::new(disk.machine(), Path::new(DISK), self.shape.region.clone());
+        Log::new(store.files(), self.authority.fleet_key().clone(), RunId([0xff; 16])).replay_into_folders();
+        store
     }
 
     fn check_copies(&mut self, tenant: usize) -> Result<(), String> {

@@ -4,11 +4,14 @@
 //! Each slip lasts until the hosts have looked for leftovers, and is then undone. No last copy may have gone meanwhile,
 //! and the run ends with the checks of any other.
 
-use std::{collections::BTreeSet, path::Path};
+use std::{
+    collections::BTreeSet,
+    path::{Path, PathBuf},
+};
 
 use keelbox_machine::{
     Disk,
-    memory::{Loss, Snapshot},
+    memory::{Loss, MemoryDisk, Snapshot},
 };
 use rand::{Rng, seq::SliceRandom};
 
@@ -79,11 +82,18 @@ fn shape() -> Shape {
     Shape { hosts: 2 * COPIES, copies: COPIES, tenants: 4, clients: 1, think: 1500, ..Shape::default() }
 }
 
-fn segments(disk: &Snapshot) -> BTreeSet<&Path> {
-    disk.0.keys().filter(|path| path.extension().is_some_and(|it| it == "seg")).map(AsRef::as_ref).collect()
-}
-
 impl Fleet {
+    /// Those that are only in the host's log count too.
+    fn segments(&self, snapshot: &Snapshot) -> BTreeSet<PathBuf> {
+        let disk = MemoryDisk::new(0);
+        disk.rewind(snapshot, Path::new("/"));
+        self.replayed(&disk);
+        disk.files(Path::new(DISK))
+            .into_iter()
+            .filter(|path| path.extension().is_some_and(|it| it == "seg"))
+            .collect()
+    }
+
     fn cells(&mut self) -> Vec<Vec<Site>> {
         let holders = |tenant| {
             let head = self.head(tenant).expect("the ledger answers");
@@ -139,7 +149,7 @@ impl Fleet {
         self.run_for(TIDIED);
         let after = self.take_disks(sites, &[]);
         for (before, after) in disks.iter().zip(&after) {
-            let erased = &segments(before) - &segments(after);
+            let erased = &self.segments(before) - &self.segments(after);
             assert!(erased.is_empty(), "a last copy has been erased: {erased:?}");
         }
         after
