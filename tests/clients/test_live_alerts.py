@@ -225,7 +225,7 @@ def test_a_hung_replica_and_lost_hosts_page(tmp_path: Path) -> None:
 def test_a_tenant_whose_writes_all_stall_pages_at_the_rules_own_times(tmp_path: Path, fault: str) -> None:
     with Watched(tmp_path, "--hosts", "1", "--tenants", "1", speed=1) as it, it.writing(clients=8):
         with it.disks_that(fault, *it.hosts):
-            assert within(60, lambda: it.firing("page") - FORECASTS)
+            assert within(45, lambda: it.firing("page") - FORECASTS)
 
 
 @long
