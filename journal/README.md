@@ -136,7 +136,9 @@ what is true now, and [the architecture page](../docs/architecture.md#the-rules)
 
 ## Bugs
 
-Each lists what was wrong, how it was found, and its regression test: [the region](bugs-region.md), [mirrors](bugs-mirrors.md),
+[The list of bugs](bugs/README.md) has a page for each one that has been found since 0.4.0, and [what the fixes cost](cost-of-0.5.0.md) has their measured price.
+
+Each of the earlier pages lists what was wrong, how it was found, and its regression test: [the region](bugs-region.md), [mirrors](bugs-mirrors.md),
 [the ledger](bugs-ledger.md), [records](bugs-records.md), [files](bugs-files.md), [the operator's tools](bugs-operations.md), and
 [those that the simulator found](bugs-simulation.md). [A review](review-of-the-write-path.md) covers the write path and the changed
 fault tests, and [another](review-of-witnesses.md) the witnesses, the pair links and the tests that changed with them.

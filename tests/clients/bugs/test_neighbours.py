@@ -175,7 +175,7 @@ def test_unread_answers_to_batch_deletes_do_not_lock_a_neighbour_out(labs: Labs)
     assert_served(lab, neighbour)
 
 
-@pytest.mark.bug("B90", open=True)
+@pytest.mark.bug("B90")
 def test_cursors_go_with_their_tenants(labs: Labs) -> None:
     lab = labs.start(tenants=3, rtt="30ms")
 

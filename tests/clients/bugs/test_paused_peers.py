@@ -91,3 +91,19 @@ def test_a_client_that_vanishes_is_given_up_whether_or_not_a_reply_is_on_its_way
     eventually("the request arrives", lambda: lab.ask(tenant, "GET", "asked") == b"1")
     drop("saddr")
     eventually("both are given up", lambda: connections() == 0, 40)
+
+
+@pytest.mark.bug("B151", open=True)
+@pytest.mark.root
+def test_a_short_cut_resets_no_client_that_has_paused(labs: Labs) -> None:
+    lab, body = labs.start(hosts=1), os.urandom(MIB)
+    lab.insist(lab.tenants[0], "SET", "key", body)
+    with closing(lab.connect(lab.tenants[0], source="127.0.0.2", receive_buffer=64 << 10)) as client:
+        client.send(encode("GET", "key") * 8)
+        assert client.value() == body
+        time.sleep(10)
+        drop("daddr")
+        time.sleep(20)
+        subprocess.run("nft delete table ip cut".split(), check=True)
+        time.sleep(13)
+        assert [client.value() for _ in range(7)] == [body] * 7

@@ -1,0 +1,150 @@
+# The bugs
+
+Each page says who found the bug, how it showed, its cause, its fix and test, what the fix cost, and what failed. B1 to B111 were known in release 0.4.0, and the higher
+numbers were found while they were being fixed. [The README](../../README.md#known-issues) says what a user can do about those that are open.
+
+| Bug | What happened | State |
+|---|---|---|
+| [B1](B1-move-closes-a-large-pipeline.md) | A move closed a relayed pipeline of large values | fixed |
+| [B2](B2-sigterm-closes-amid-a-pipeline.md) | SIGTERM closed in the middle of a pipeline | open in part |
+| [B3](B3-failover-closes-a-deep-pipeline.md) | A failover closed a deep pipeline | fixed |
+| [B4](B4-woken-host-runs-an-abandoned-write.md) | A host that woke ran a write that its client had given up | fixed |
+| [B5](B5-reads-trail-a-write.md) | One stall made redis-py repeat a slow pipeline | fixed |
+| [B6](B6-writes-behind-a-first-tryagain.md) | Writes ran behind a first `TRYAGAIN` | fixed |
+| [B7](B7-ioredis-loses-its-watch.md) | A close let ioredis run a transaction without its `WATCH` (partly open) | open in part |
+| [B8](B8-exec-after-a-failed-watch.md) | `EXEC` ran after a `WATCH` that was too large | fixed |
+| [B9](B9-django-redis-loses-increments.md) | django-redis lost increments | open in part |
+| [B10](B10-a-reply-too-many.md) | A write got `FENCED` and ran, and each later reply came one late | fixed |
+| [B11](B11-moves-give-errors.md) | Planned moves gave `FENCED`, `TRYAGAIN` or a close | fixed |
+| [B12](B12-sigterm-and-node-redis.md) | SIGTERM makes node-redis reject commands (partly open) | open in part |
+| [B13](B13-write-behind-a-read.md) | A write behind a read was silent for 5 s | fixed |
+| [B14](B14-floats-and-ranges.md) | Two replies differed from Valkey's | fixed |
+| [B15](B15-dates-in-the-future.md) | Listed dates lay in the future | open in part |
+| [B16](B16-restore-confuses-dates.md) | A restore took dates back | open in part |
+| [B17](B17-pause-cuts-a-download.md) | A short pause cut a download | fixed |
+| [B18](B18-broken-relay-gives-400.md) | A broken relay gave a final 400 | fixed |
+| [B19](B19-uploads-outlast-their-secret.md) | Uploads outlasted their secret | fixed |
+| [B20](B20-unsigned-header-overrules-signed.md) | An unsigned header overruled a signed one | fixed |
+| [B21](B21-version-2-listings.md) | A listing URL in version 2 listed the whole bucket | fixed |
+| [B22](B22-options-are-dropped.md) | Three options of writes were dropped | fixed |
+| [B23](B23-zeros-in-an-append.md) | A kill left zeros inside an append | fixed |
+| [B24](B24-open-file-has-no-blocks.md) | An open file showed no blocks | fixed |
+| [B25](B25-half-an-answer-looks-whole.md) | Half an answer ended as a whole one | fixed |
+| [B26](B26-dropped-output-exits-0.md) | A run exited 0 though its output was dropped | fixed |
+| [B27](B27-direct-read-into-a-mapping.md) | A direct read into a mapping lost its bytes | fixed |
+| [B28](B28-shown-and-not-stored.md) | A punch's edge, and a write to a set-id file, were shown and not stored | fixed |
+| [B29](B29-a-kill-fails-anothers-call.md) | One process's kill fails another's call | open |
+| [B30](B30-old-overdraft-counts-again.md) | An overdraft that had ended counted again | fixed |
+| [B31](B31-unexecutable-program-takes-over.md) | A run that could not execute its program took the volume over | fixed |
+| [B32](B32-new-file-is-dated-early.md) | A new file was dated before an earlier write | fixed |
+| [B33](B33-two-histories.md) | Two histories of one group matched | open in part |
+| [B34](B34-lone-replica-cuts-its-log.md) | A lone replica took damage for a torn tail | open in part |
+| [B35](B35-running-host-erases-foreign-log.md) | A running host erased another fleet's log | open in part |
+| [B36](B36-zeroed-log-header.md) | Nine zeroed bytes hid a whole log file | fixed |
+| [B37](B37-damaged-keys-in-the-log.md) | Damaged keys made a host's own disk another fleet's | fixed |
+| [B38](B38-btrfs-healing-beside-a-reader.md) | On btrfs, healing beside a reader zeroed good blocks | fixed |
+| [B39](B39-long-file-on-a-replica.md) | A damaged length aborted a replica | fixed |
+| [B39](B39-long-log-file-on-a-host.md) | A damaged length had a log file read whole | fixed |
+| [B40](B40-time-goes-back.md) | `TIME` went back | fixed |
+| [B41](B41-hung-mirror-delays-heads.md) | A hung mirror kept heads from the healthy one | fixed |
+| [B42](B42-heads-saved-late.md) | A host that was killed had not saved its newest head | fixed |
+| [B43](B43-clone-on-an-old-disk.md) | A clone on an old disk displaced the working owner | open in part |
+| [B44](B44-late-write-past-a-stopped-clock.md) | A replica with stopped clocks lets in a late write | open |
+| [B45](B45-reinstate-forgets-a-move.md) | `reinstate` forgot a move | fixed |
+| [B46](B46-restore-hides-the-loss.md) | A restore hid what it would lose | open in part |
+| [B47](B47-used-token.md) | A used token passed for another backup | fixed |
+| [B48](B48-late-orders.md) | An interrupted command undid a later one | fixed |
+| [B49](B49-revoke-takes-the-last-copy.md) | `host revoke` took a tenant's only copy | open in part |
+| [B50](B50-replayed-logins-are-billed.md) | A relay's logins were billed | fixed |
+| [B51](B51-overlapping-usage.md) | Overlapping runs of `usage` billed twice | fixed |
+| [B52](B52-lost-tenant-is-denied.md) | A tenant that the ledger had lost was denied | open in part |
+| [B53](B53-upgrade-refuses-a-reinstated-tenant.md) | The upgrade refused a tenant that 0.3.0 had reinstated | fixed |
+| [B54](B54-anchors-outlive-fences.md) | `audit` broke when anchors outlived fences | fixed |
+| [B55](B55-rewind-past-expired-fences.md) | A rewind past expired fences, and lost revocations | open |
+| [B56](B56-old-admin-file.md) | Old bundles decided how many copies a tenant got | fixed |
+| [B57](B57-unread-replies.md) | Unread replies filled a replica's memory | fixed |
+| [B58](B58-input-buffer-kept-for-life.md) | A connection kept its input buffer, uncharged | fixed |
+| [B59](B59-unread-lists-of-volumes.md) | Unread lists of volumes took memory without bound | fixed |
+| [B60](B60-uploads-pass-their-limit.md) | Unfinished uploads took disk without limit | fixed |
+| [B61](B61-clock-past-9999.md) | A clock past 9999 ended a host | fixed |
+| [B62](B62-idle-copies-are-not-charged.md) | Idle copies are not charged | open |
+| [B63](B63-a-failing-disk-never-fails-over.md) | A failing disk never fails over | open |
+| [B64](B64-placement-keeps-choosing-a-host-that-has-failed.md) | Placement keeps choosing a host that has failed | open |
+| [B65](B65-one-upload-makes-healthy-disks-pass-for-slow.md) | One upload makes healthy disks pass for slow | open |
+| [B66](B66-a-failed-move-leaves-a-tenant-unwritable.md) | A failed move leaves a tenant unwritable | open |
+| [B67](B67-a-seed-leaves-a-tenant-unserved.md) | A seed leaves a tenant unserved | open |
+| [B68](B68-a-dead-block-refuses-a-whole-mirror.md) | A dead block refuses a whole mirror | open |
+| [B69](B69-one-bad-block-stops-every-backup.md) | One bad block stops every backup | open |
+| [B70](B70-a-takeover-fills-a-host-without-room.md) | A takeover fills a host without room | open |
+| [B71](B71-a-change-of-mirrors-voids-uploads.md) | A change of mirrors voids uploads | open |
+| [B72](B72-a-hung-only-mirror-is-replaced-late.md) | A hung only mirror is replaced late | open |
+| [B73](B73-reads-stall-when-the-last-mirror-dies.md) | Reads stall when the last mirror dies | open |
+| [B74](B74-a-lifetime-with-no-leader-stops-its-tenant.md) | A lifetime with no leader stops its tenant | open |
+| [B75](B75-expired-keys-fail-reads.md) | Expired keys fail reads | open |
+| [B76](B76-uploads-overrun-the-mirrors.md) | Uploads overrun the mirrors | open |
+| [B77](B77-deletes-free-nothing-on-a-full-disk.md) | Deletes free nothing on a full disk | open |
+| [B78](B78-deletes-fail-while-another-program-fills-the-disk.md) | Deletes fail while another program fills the disk | open |
+| [B79](B79-large-writes-get-no-enospc.md) | Large writes hung or ended the run, where `ENOSPC` is promised | open in part |
+| [B80](B80-ledger-fills-past-its-reserve.md) | The ledger filled a small disk past its reserve | fixed |
+| [B81](B81-failed-restore-keeps-its-copy.md) | A failed restore kept its copy | open in part |
+| [B82](B82-renamed-keys-keep-their-space.md) | Renamed keys keep their space | open |
+| [B83](B83-backlog-on-slow-links.md) | A backlog never crossed slow links | fixed |
+| [B84](B84-the-first-group-stops-other-groups.md) | The first group stops other groups | open |
+| [B85](B85-hosts-ignore-a-drain.md) | Hosts ignored a drain after a reinstatement | fixed |
+| [B86](B86-lost-fences-refuse-a-tenant.md) | A lost file of fences refuses a healthy tenant | open |
+| [B87](B87-stalled-tenant-pages-nobody.md) | A tenant whose writes all stalled paged nobody | fixed |
+| [B88](B88-flood-starves-old-strangers.md) | A flood starved other strangers, and a tenant through them | fixed |
+| [B89](B89-unread-replies-lock-neighbours-out.md) | Unread replies lock neighbours out | open |
+| [B90](B90-cursors-outlive-their-tenants.md) | Cursors outlived their tenants | fixed |
+| [B91](B91-long-work-stops-a-neighbour.md) | Long work stops a neighbour | open |
+| [B92](B92-slow-uploads-stop-small-requests.md) | Slow uploads stopped small requests | fixed |
+| [B93](B93-signal-at-start.md) | A signal at the start left the run unkillable | fixed |
+| [B94](B94-write-after-truncating-a-huge-file.md) | A write after truncating a huge file hung the run | fixed |
+| [B95](B95-stops-too-soon-or-never.md) | SIGTERM ended a run too soon, and Ctrl-C never | fixed |
+| [B96](B96-patience-grows.md) | A run waited ever longer on silent hosts | fixed |
+| [B97](B97-slow-transfers-are-cut.md) | Slow transfers were cut | fixed |
+| [B98](B98-metadata-cannot-be-relayed.md) | Much metadata could not be relayed | fixed |
+| [B99](B99-appends-are-overcharged.md) | Many appends to one key were always refused | fixed |
+| [B100](B100-early-clients-are-reset.md) | Early clients were reset as the program began to listen | fixed |
+| [B101](B101-small-upload-gets-no-time.md) | A small upload got no time for its body | fixed |
+| [B102](B102-a-move-starts-a-lifetime-late.md) | A move starts a lifetime late | open |
+| [B103](B103-vanished-peer-on-older-kernels.md) | Before Linux 6.15 a vanished peer lasted 2 minutes | fixed |
+| [B104](B104-new-lifetime-voids-the-consent.md) | A lifetime that has just begun voids the consent to a restore | open |
+| [B105](B105-resume-forgets-a-moved-tenant.md) | Resume forgets a moved tenant | open |
+| [B106](B106-dev-after-revoke.md) | `dev` never started again after `host revoke` | fixed |
+| [B107](B107-init-undoes-edits.md) | `init` undid a removed line, and a failed run changed every node | fixed |
+| [B108](B108-written-on-the-old-ledger.md) | A tenant that was written on an old ledger stays refused | not a fault |
+| [B109](B109-misleading-commands.md) | Commands that misled | open in part |
+| [B110](B110-pasted-input.md) | A pasted token and a `ca.pem` with a byte order mark were refused | fixed |
+| [B111](B111-interrupted-backup.md) | An interrupted backup left a hidden file | fixed |
+| [B112](B112-unknown-write-lands-late.md) | A write that a relay had answered `UNKNOWN` landed over a newer one | fixed |
+| [B113](B113-multi-fenced-though-exec-ran.md) | `MULTI` got `FENCED` though its `EXEC` ran | fixed |
+| [B114](B114-error-to-multi-shifts-replies.md) | An error to `MULTI` shifted go-redis's replies | fixed |
+| [B115](B115-writers-pass-the-quota-together.md) | Writers that reached the quota together ended the run | fixed |
+| [B116](B116-go-redis-has-one-time-out.md) | One stall made go-redis write twice | open in part |
+| [B117](B117-keyv-hides-refused-writes.md) | Keyv, set up as the guide said, reported refused writes as stored | fixed |
+| [B118](B118-a-mirror-on-a-failed-drive-counts-as-whole.md) | A mirror on a failed drive counts as whole | open |
+| [B119](B119-the-reserve-never-shrinks.md) | The reserve never shrinks | open |
+| [B120](B120-commands-on-an-old-ledger.md) | Commands appended to a ledger that had gone back | open in part |
+| [B121](B121-a-restore-unshares-copies.md) | A restore unshares copies | open |
+| [B122](B122-log-file-eaten-while-copied.md) | A log file was removed while the operator copied it in | fixed |
+| [B123](B123-overlapping-attempts.md) | Overlapping runs of `create --attempts` lost the secret | fixed |
+| [B124](B124-audit-hides-a-reinstated-restore.md) | `audit` hid a restore that was reinstated | fixed |
+| [B125](B125-a-disk-that-is-handed-over-is-never-served.md) | A disk that is handed over is never served | open |
+| [B126](B126-a-retired-host-stays-a-mirror.md) | A retired host stays a mirror | open |
+| [B127](B127-status-forgets-a-revocation.md) | `status` forgot a revocation at the next election | fixed |
+| [B128](B128-format-on-a-taker.md) | A new fleet never started a group that was taken | fixed |
+| [B129](B129-reading-an-expired-key-voids-a-consent.md) | Reading an expired key voids a consent | open |
+| [B130](B130-broken-input-looks-whole.md) | An input that broke looked whole | fixed |
+| [B131](B131-printing-a-file-hangs.md) | Printing a file hung the run | fixed |
+| [B132](B132-run-gives-up-and-evicts.md) | A run that gave up had evicted the running one | fixed |
+| [B133](B133-swapped-disks-get-the-wrong-labels.md) | Swapped disks get the wrong labels | open |
+| [B134](B134-fork-across-the-upgrade.md) | `reinstate` sees a fork across 0.3.0's fences | open |
+| [B135](B135-deposit-with-a-numeric-id.md) | The guide's deposit paid a numeric id twice | fixed |
+| [B136](B136-second-lost-mirror.md) | A second lost mirror stopped its tenant for 5 s | fixed |
+| [B137](B137-late-refusal-moves-tenants.md) | One slow packet moved the tenants of a restarted host | fixed |
+| [B140](B140-owner-stops-before-a-slow-reader.md) | An owner's stop gives errors to a relayed client that reads slowly | open |
+| [B150](B150-download-looks-newer.md) | A download looks newer than its listed object | open |
+| [B151](B151-short-cut-in-a-pause.md) | A cut of 20 s resets a client that has paused | open |
+| [B180](B180-second-rewind-undoes-a-choice.md) | A second rewind brought back a write that was given up | fixed |
+| [B181](B181-given-up-secret-is-hidden.md) | `--keep ledger` hid that a new secret was given up | fixed |
