@@ -43,3 +43,7 @@ never found to be stuck. A pipeline of over about 5,000 transactions past a full
 The model that tested clients found three regressions in the first version, each of which made redis-py write several times with no fault: a relay
 that stopped reading at 8 MiB while the replies filled the share; a long reply on a slow link taken for a silent owner; and a long request that was
 stored whole before it was sent on. `test_slow_relays.py` has them.
+
+The model that read the rewritten relay found one more cause, which 0.4.0 has too. A relay that was not reading a tunnel, because its client was not, took the owner for stuck, and
+cut the tunnel once the tenant had moved. Now only a tunnel that is being read can put its owner in doubt (`enclave/src/tunnel.rs`). The same model saw, once, a pipeline applied twice when
+a move came amid an `MSET` of 45 MiB on a slow link between the hosts. That has not been run down.

@@ -8,6 +8,7 @@ The model that read the fix of [B15](B15-dates-in-the-future.md).
 
 `aws s3 cp` gives a download the date of `Last-Modified`. A later `aws s3 sync` of that folder sends the untouched file back, without its metadata. If another writer had
 replaced the object in the second in which it was written, that newer version is overwritten: 15 tries of 15, and none with a gap of 1.5 s. 0.4.0 does neither.
+`rclone sync --use-server-modtime` also downloads a multipart object again at every run.
 
 ## Cause
 

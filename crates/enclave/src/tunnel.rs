@@ -41,7 +41,7 @@ struct Bundle {
     /// The owner by the head that led here. It is an earlier run of the same host until this one has fenced.
     named: RunId,
     cut: CancellationToken,
-    /// Bytes have gone out, and none have come back on any of the tunnels.
+    /// Bytes have gone out on a tunnel that is being read, and none have come back on any.
     is_waiting: AtomicBool,
     /// Bytes have come back since the last tick.
     has_answered: AtomicBool,
@@ -77,7 +77,13 @@ impl Tunnels {
             bundles.insert(key, Watched { bundle: Arc::downgrade(&bundle), doubted_since: None });
             bundle
         });
-        Box::new(Tunnel { stream, cut: Box::pin(bundle.cut.clone().cancelled_owned()), bundle })
+        Box::new(Tunnel {
+            stream,
+            cut: Box::pin(bundle.cut.clone().cancelled_owned()),
+            bundle,
+            has_asked: false,
+            is_listening: false,
+        })
     }
 
     pub async fn watch(&self, env: Arc<Env>) {
@@ -144,9 +150,19 @@ struct Tunnel {
     stream: Stream,
     cut: Pin<Box<WaitForCancellationFutureOwned>>,
     bundle: Arc<Bundle>,
+    /// Bytes have gone out since any were read.
+    has_asked: bool,
+    /// The last read found nothing. Otherwise the owner's answers may be waiting for a slow client, and it is in no doubt.
+    is_listening: bool,
 }
 
 impl Tunnel {
+    fn note_wait(&self) {
+        if self.has_asked && self.is_listening {
+            self.bundle.is_waiting.store(true, Relaxed);
+        }
+    }
+
     /// Fails an operation that would have to wait on a tunnel that has been cut.
     fn unless_cut<T>(&mut self, context: &mut Context<'_>, poll: Poll<io::Result<T>>) -> Poll<io::Result<T>> {
         if poll.is_pending() && self.cut.as_mut().poll(context).is_ready() {
@@ -166,10 +182,13 @@ impl AsyncRead for Tunnel {
         into: &mut ReadBuf<'_>,
     ) -> Poll<io::Result<()>> {
         let poll = Pin::new(&mut self.stream).poll_read(context, into);
+        self.is_listening = poll.is_pending();
         if poll.is_ready() {
+            self.has_asked = false;
             self.bundle.is_waiting.store(false, Relaxed);
             self.bundle.has_answered.store(true, Relaxed);
         }
+        self.note_wait();
         self.unless_cut(context, poll)
     }
 }
@@ -180,7 +199,8 @@ impl AsyncWrite for Tunnel {
         context: &mut Context<'_>,
         bytes: &[u8],
     ) -> Poll<io::Result<usize>> {
-        self.bundle.is_waiting.store(true, Relaxed);
+        self.has_asked = true;
+        self.note_wait();
         let poll = Pin::new(&mut self.stream).poll_write(context, bytes);
         self.unless_cut(context, poll)
     }

@@ -146,3 +146,32 @@ def test_an_owners_stop_gives_no_error_to_a_client_that_reads_slowly(labs: Labs)
     eventually("it has begun", lambda: count(lab, tenant, "n"))
     lab.stop(tenant.host)
     assert errors_in([client.value() for _ in range(560)]) == set()
+
+
+@pytest.mark.bug("B2")
+@pytest.mark.needs("npm")
+def test_a_client_that_never_pauses_does_not_hold_up_the_stop_of_a_whole_fleet(labs: Labs) -> None:
+    lab = labs.start()
+    [tenant] = lab.tenants
+    code = """const client = new (require("ioredis"))(process.argv[1]).on("error", () => {});
+        client.ping().then(() => {
+            console.log("ready");
+            setInterval(() => client.get("k").catch(() => {}), 20);
+        });"""
+    node(lab, tenant, lab.address(tenant.host), "-e", code)
+    lab.signal(signal.SIGTERM, *lab.hosts)
+    # While others carry on, such a client is served for 15 s.
+    eventually("the hosts end", lambda: not any(map(lab.is_running, lab.hosts)), 12)
+
+
+@pytest.mark.bug("B1")
+@pytest.mark.parametrize("reads", [[("GET", "page")] * 30, [("MGET", *["page"] * 30)]], ids=["GET", "MGET"])
+def test_a_move_cuts_no_tunnel_whose_replies_wait_for_the_client(labs: Labs, reads: list[Any]) -> None:
+    lab = labs.start()
+    [tenant] = lab.tenants
+    relay, third = lab.others(tenant)
+    assert lab.insist(tenant, "SET", "page", "x" * MIB) == "OK"
+    pipeline = stock("redis-py", lab, tenant, lab.proxy(lab.address(relay), up=2_000_000).address)
+    threading.Timer(1.2, lab.move, [tenant, third]).start()
+    replies = pipeline([("INCR", "n"), *reads, *[("SET", "w", "y" * MIB)] * 12])
+    assert (errors_in(replies), count(lab, tenant, "n")) == (set(), 1)
