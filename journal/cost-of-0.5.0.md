@@ -1,3 +1,21 @@
 # What the fixes of 0.5.0 cost
 
 Each [bug's page](bugs/README.md) has its own cost, and [the volumes' fixes](volume-fixes-cost.md) have a page of figures.
+
+## The main job
+
+`scripts/bench peak mix --seconds 20`, with release builds of `af76db5` and `5a618aa` in turn, three times each, on an idle virtual machine with 32 AMD EPYC cores. Nothing was tuned.
+No request failed, and none of about 175,000 checked answers in each run was wrong. Every run is given, with waits in ms.
+
+| Case | Figure | `af76db5` | `5a618aa` |
+|---|---|---|---|
+| `peak` | A write's p50 | 33.8, 33.2, 34.1 | 33.7, 33.9, 33.9 |
+| | Its p99 | 36.0, 35.1, 38.3 | 36.1, 36.5, 36.6 |
+| | A host's µs for a write | 754, 719, 929 | 876, 871, 884 |
+| | The boot after a kill, s | 0.33, 0.25, 0.29 | 0.27, 0.30, 0.27 |
+| `mix` | A write's p50 | 34.0, 33.5, 34.3 | 33.8, 34.4, 34.2 |
+| | Its p99 | 36.8, 36.2, 37.2 | **67.8, 69.2, 68.8** |
+| | A host's µs for a write | 932, 953, 959 | 827, 983, 880 |
+| | The boot after a kill, s | 0.43, 0.31, 0.33 | **11.41, 11.30,** 0.33 |
+
+The mix's p99 rose by one round trip, which fits the second one that an object's write now takes for [its date](bugs/B15-dates-in-the-future.md). The slow boots are [B138](bugs/B138-slow-boot-after-the-mix.md).

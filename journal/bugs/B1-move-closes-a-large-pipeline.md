@@ -45,5 +45,10 @@ that stopped reading at 8 MiB while the replies filled the share; a long reply o
 stored whole before it was sent on. `test_slow_relays.py` has them.
 
 The model that read the rewritten relay found one more cause, which 0.4.0 has too. A relay that was not reading a tunnel, because its client was not, took the owner for stuck, and
-cut the tunnel once the tenant had moved. Now only a tunnel that is being read can put its owner in doubt (`enclave/src/tunnel.rs`). The same model saw, once, a pipeline applied twice when
-a move came amid an `MSET` of 45 MiB on a slow link between the hosts. That has not been run down.
+cut the tunnel once the tenant had moved. Now only a tunnel that is being read can put its owner in doubt (`enclave/src/tunnel.rs`). 
+
+Two cases are open, which the model that read that change showed. Both are in 0.4.0 too.
+
+- A slow upload by the same tenant through the same relay still puts the owner in doubt, and all of that tenant's tunnels are cut together. A test that is expected to fail shows it.
+  Cutting only the tunnels that are being read should mend it.
+- A move amid an `MSET` of 45 MiB, with 4 MB/s between the hosts, has redis-py connect again after 8 s. Probably its own time-out ends while the relay sends the request again. It has no test.

@@ -29,3 +29,5 @@ None beyond B79's.
 
 At first a write that was cut short kept its room. The model that read the fix found that. Before a write is refused, we now forget those whose threads
 have gone or sleep in another call, and stores do not count them at all.
+
+One case is open, and new since 0.4.0. The room of a write that was cut short is given back only at the next write, so a `mkdir` before that can get `ENOSPC` with room to spare. It has no test.

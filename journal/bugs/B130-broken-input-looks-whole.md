@@ -27,3 +27,5 @@ Input is read ahead, so a program is killed for such a failure even if it would 
 ## What failed
 
 At first a program was killed even if it had closed its input, or that was a socket with no connection. The model that read the fix found that.
+
+Excusing `ENOTCONN`, for a socket that was never connected, also excused a file whose FUSE daemon had died. The model that read that change showed it with s3fs. Only a socket is excused now.

@@ -33,5 +33,4 @@ Keeping back one byte was too little: node-redis takes a reply for whole without
 The model that tested clients found two regressions in the first version. Hosts that all stopped together did not wait, and exited with replies kept
 back. And a reply that was late already was kept back past its client's time-out.
 
-Making those hosts wait brought a third, which the model that read that change found. One client that never paused held a whole fleet's stop for 15 s, and got only errors
-meanwhile. So a host now waits 4 s if no other carries on. 0.4.0 stopped in 0.3 s there, and that client saw no error.
+Making those hosts wait brought a third, which is [B141](B141-steady-client-holds-up-a-stop.md).

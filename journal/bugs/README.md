@@ -5,7 +5,7 @@ numbers were found while they were being fixed. [The README](../../README.md#kno
 
 | Bug | What happened | State |
 |---|---|---|
-| [B1](B1-move-closes-a-large-pipeline.md) | A move closed a relayed pipeline of large values | fixed |
+| [B1](B1-move-closes-a-large-pipeline.md) | A move closed a relayed pipeline of large values | open in part |
 | [B2](B2-sigterm-closes-amid-a-pipeline.md) | SIGTERM closed in the middle of a pipeline | open in part |
 | [B3](B3-failover-closes-a-deep-pipeline.md) | A failover closed a deep pipeline | fixed |
 | [B4](B4-woken-host-runs-an-abandoned-write.md) | A host that woke ran a write that its client had given up | fixed |
@@ -117,10 +117,10 @@ numbers were found while they were being fixed. [The README](../../README.md#kno
 | [B109](B109-misleading-commands.md) | Commands that misled | open in part |
 | [B110](B110-pasted-input.md) | A pasted token and a `ca.pem` with a byte order mark were refused | fixed |
 | [B111](B111-interrupted-backup.md) | An interrupted backup left a hidden file | fixed |
-| [B112](B112-unknown-write-lands-late.md) | A write that a relay had answered `UNKNOWN` landed over a newer one | fixed |
+| [B112](B112-unknown-write-lands-late.md) | A write that a relay had answered `UNKNOWN` landed over a newer one | open in part |
 | [B113](B113-multi-fenced-though-exec-ran.md) | `MULTI` got `FENCED` though its `EXEC` ran | fixed |
 | [B114](B114-error-to-multi-shifts-replies.md) | An error to `MULTI` shifted go-redis's replies | fixed |
-| [B115](B115-writers-pass-the-quota-together.md) | Writers that reached the quota together ended the run | fixed |
+| [B115](B115-writers-pass-the-quota-together.md) | Writers that reached the quota together ended the run | open in part |
 | [B116](B116-go-redis-has-one-time-out.md) | One stall made go-redis write twice | open in part |
 | [B117](B117-keyv-hides-refused-writes.md) | Keyv, set up as the guide said, reported refused writes as stored | fixed |
 | [B118](B118-a-mirror-on-a-failed-drive-counts-as-whole.md) | A mirror on a failed drive counts as whole | open |
@@ -143,7 +143,9 @@ numbers were found while they were being fixed. [The README](../../README.md#kno
 | [B135](B135-deposit-with-a-numeric-id.md) | The guide's deposit paid a numeric id twice | fixed |
 | [B136](B136-second-lost-mirror.md) | A second lost mirror stopped its tenant for 5 s | fixed |
 | [B137](B137-late-refusal-moves-tenants.md) | One slow packet moved the tenants of a restarted host | fixed |
+| [B138](B138-slow-boot-after-the-mix.md) | Hosts can take 11 s to serve again after a kill | open |
 | [B140](B140-owner-stops-before-a-slow-reader.md) | An owner's stop gives errors to a relayed client that reads slowly | open |
+| [B141](B141-steady-client-holds-up-a-stop.md) | A steady client holds up the stop of a whole fleet | open |
 | [B150](B150-download-looks-newer.md) | A download looks newer than its listed object | open |
 | [B151](B151-short-cut-in-a-pause.md) | A cut of 20 s resets a client that has paused | open |
 | [B180](B180-second-rewind-undoes-a-choice.md) | A second rewind brought back a write that was given up | fixed |

@@ -22,8 +22,6 @@ const WAVES: usize = 12;
 const LINGER: Duration = Duration::from_millis(500);
 /// After that, Redis clients are waited for. Each is seen off within 15 s, and is then owed its last replies.
 const LAST_CLIENTS: Duration = Duration::from_secs(19);
-/// The same when no other host carries on. A client that is still sending then only hears errors, and holds up the restart.
-const LAST_CLIENTS_OF_FLEET: Duration = Duration::from_secs(4);
 const NEIGHBOURS_DEADLINE: Duration = Duration::from_secs(1);
 const POLL: Duration = Duration::from_millis(10);
 
@@ -46,13 +44,11 @@ impl Placer {
         while began.elapsed() < NEIGHBOURS_DEADLINE && self.any_neighbour(|it| it.leaving && it.owned > 0) {
             sleep(POLL).await;
         }
-        let carries_on = self.any_neighbour(|status| status.willing);
-        if carries_on {
+        if self.any_neighbour(|status| status.willing) {
             sleep_until(began + LINGER).await;
         }
         self.env.relayed_clients.close();
-        let patience = if carries_on { LAST_CLIENTS } else { LAST_CLIENTS_OF_FLEET };
-        let _ = timeout(patience, self.env.relayed_clients.wait()).await;
+        let _ = timeout(LAST_CLIENTS, self.env.relayed_clients.wait()).await;
         self.enclave.drain().await;
     }
 

@@ -7,6 +7,7 @@ from concurrent.futures import ThreadPoolExecutor
 from typing import Any
 
 import pytest
+from bucket import Bucket
 from lab import Labs, via
 from raw import encode
 from redis_clients import count, counts_allowed, errors_in, node, proxy_between, stock
@@ -149,6 +150,20 @@ def test_an_owners_stop_gives_no_error_to_a_client_that_reads_slowly(labs: Labs)
 
 
 @pytest.mark.bug("B2")
+def test_a_slow_pipeline_is_applied_once_through_the_restart_of_a_whole_fleet(labs: Labs) -> None:
+    lab = labs.start()
+    [tenant] = lab.tenants
+    link = lab.proxy(lab.address(lab.others(tenant)[0]), up=2_000_000)
+    pipeline = stock("redis-py", lab, tenant, link.address)
+    with ThreadPoolExecutor() as pool:
+        pool.submit(pipeline, [("INCR", "n"), *[("SET", "w", "y" * 100_000)] * 100])
+        eventually("it has begun", lambda: count(lab, tenant, "n"))
+        lab.stop(*lab.hosts)
+        lab.start(*lab.hosts)
+    assert count(lab, tenant, "n") == 1
+
+
+@pytest.mark.bug("B141", open=True)
 @pytest.mark.needs("npm")
 def test_a_client_that_never_pauses_does_not_hold_up_the_stop_of_a_whole_fleet(labs: Labs) -> None:
     lab = labs.start()
@@ -160,7 +175,6 @@ def test_a_client_that_never_pauses_does_not_hold_up_the_stop_of_a_whole_fleet(l
         });"""
     node(lab, tenant, lab.address(tenant.host), "-e", code)
     lab.signal(signal.SIGTERM, *lab.hosts)
-    # While others carry on, such a client is served for 15 s.
     eventually("the hosts end", lambda: not any(map(lab.is_running, lab.hosts)), 12)
 
 
@@ -174,4 +188,18 @@ def test_a_move_cuts_no_tunnel_whose_replies_wait_for_the_client(labs: Labs, rea
     pipeline = stock("redis-py", lab, tenant, lab.proxy(lab.address(relay), up=2_000_000).address)
     threading.Timer(1.2, lab.move, [tenant, third]).start()
     replies = pipeline([("INCR", "n"), *reads, *[("SET", "w", "y" * MIB)] * 12])
+    assert (errors_in(replies), count(lab, tenant, "n")) == (set(), 1)
+
+
+@pytest.mark.bug("B1", open=True)
+def test_a_move_cuts_no_pipeline_for_the_sake_of_a_slow_upload_beside_it(labs: Labs) -> None:
+    lab = labs.start()
+    [tenant] = lab.tenants
+    relay, third = lab.others(tenant)
+    assert lab.insist(tenant, "SET", "page", "x" * MIB) == "OK"
+    bucket = Bucket(lab, via(tenant, relay))
+    pipeline = stock("redis-py", lab, tenant, lab.proxy(lab.address(relay), up=2_000_000).address)
+    threading.Thread(target=bucket.put_slowly, args=("object", 4 * MIB, MIB // 2), daemon=True).start()
+    threading.Timer(1.2, lab.move, [tenant, third]).start()
+    replies = pipeline([("INCR", "n"), ("MGET", *["page"] * 30), *[("SET", "w", "y" * MIB)] * 12])
     assert (errors_in(replies), count(lab, tenant, "n")) == (set(), 1)

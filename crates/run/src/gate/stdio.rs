@@ -43,7 +43,9 @@ pub fn feed_input(command: OwnedFd, mut note_key: impl FnMut(Signal)) -> Result<
             }
             Err(Errno::INTR | Errno::AGAIN) => {}
             // `nohup` leaves an input that cannot be read.
-            Ok(_) | Err(Errno::BADF | Errno::ISDIR | Errno::NOTCONN) => return Ok(()),
+            Ok(_) | Err(Errno::BADF | Errno::ISDIR) => return Ok(()),
+            // So does a socket that was never connected. A file gives this error when its FUSE daemon has died.
+            Err(Errno::NOTCONN) if rustix::net::sockopt::socket_type(stdin()).is_ok() => return Ok(()),
             Err(Errno::IO) if rustix::fs::fstat(stdin()).is_ok_and(is_device) => return Ok(()),
             Err(_) if sys::has_hung_up(command.as_fd()) => return Ok(()),
             Err(error) => {
