@@ -45,7 +45,7 @@ that stopped reading at 8 MiB while the replies filled the share; a long reply o
 stored whole before it was sent on. `test_slow_relays.py` has them.
 
 The model that read the rewritten relay found one more cause, which 0.4.0 has too. A relay that was not reading a tunnel, because its client was not, took the owner for stuck, and
-cut the tunnel once the tenant had moved. Now only a tunnel that is being read can put its owner in doubt (`enclave/src/tunnel.rs`). 
+cut the tunnel once the tenant had moved. Now only a tunnel that is being read can put its owner in doubt (`enclave/src/tunnel.rs`).
 
 Two cases are open, which the model that read that change showed. Both are in 0.4.0 too.
 

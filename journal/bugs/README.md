@@ -8,15 +8,15 @@ numbers were found while they were being fixed. [The README](../../README.md#kno
 | [B1](B1-move-closes-a-large-pipeline.md) | A move closed a relayed pipeline of large values | open in part |
 | [B2](B2-sigterm-closes-amid-a-pipeline.md) | SIGTERM closed in the middle of a pipeline | open in part |
 | [B3](B3-failover-closes-a-deep-pipeline.md) | A failover closed a deep pipeline | fixed |
-| [B4](B4-woken-host-runs-an-abandoned-write.md) | A host that woke ran a write that its client had given up | fixed |
+| [B4](B4-woken-host-runs-an-abandoned-write.md) | A host that woke ran a write that its client had given up | open in part |
 | [B5](B5-reads-trail-a-write.md) | One stall made redis-py repeat a slow pipeline | fixed |
-| [B6](B6-writes-behind-a-first-tryagain.md) | Writes ran behind a first `TRYAGAIN` | fixed |
-| [B7](B7-ioredis-loses-its-watch.md) | A close let ioredis run a transaction without its `WATCH` (partly open) | open in part |
+| [B6](B6-writes-behind-a-first-tryagain.md) | Writes ran behind a first `TRYAGAIN` | open in part |
+| [B7](B7-ioredis-loses-its-watch.md) | A close let ioredis run a transaction without its `WATCH` | open in part |
 | [B8](B8-exec-after-a-failed-watch.md) | `EXEC` ran after a `WATCH` that was too large | fixed |
 | [B9](B9-django-redis-loses-increments.md) | django-redis lost increments | open in part |
 | [B10](B10-a-reply-too-many.md) | A write got `FENCED` and ran, and each later reply came one late | fixed |
 | [B11](B11-moves-give-errors.md) | Planned moves gave `FENCED`, `TRYAGAIN` or a close | fixed |
-| [B12](B12-sigterm-and-node-redis.md) | SIGTERM makes node-redis reject commands (partly open) | open in part |
+| [B12](B12-sigterm-and-node-redis.md) | SIGTERM makes node-redis reject commands | open in part |
 | [B13](B13-write-behind-a-read.md) | A write behind a read was silent for 5 s | fixed |
 | [B14](B14-floats-and-ranges.md) | Two replies differed from Valkey's | fixed |
 | [B15](B15-dates-in-the-future.md) | Listed dates lay in the future | open in part |
@@ -27,12 +27,12 @@ numbers were found while they were being fixed. [The README](../../README.md#kno
 | [B20](B20-unsigned-header-overrules-signed.md) | An unsigned header overruled a signed one | fixed |
 | [B21](B21-version-2-listings.md) | A listing URL in version 2 listed the whole bucket | fixed |
 | [B22](B22-options-are-dropped.md) | Three options of writes were dropped | fixed |
-| [B23](B23-zeros-in-an-append.md) | A kill left zeros inside an append | fixed |
+| [B23](B23-zeros-in-an-append.md) | A kill left zeros inside an append | open in part |
 | [B24](B24-open-file-has-no-blocks.md) | An open file showed no blocks | fixed |
 | [B25](B25-half-an-answer-looks-whole.md) | Half an answer ended as a whole one | fixed |
 | [B26](B26-dropped-output-exits-0.md) | A run exited 0 though its output was dropped | fixed |
 | [B27](B27-direct-read-into-a-mapping.md) | A direct read into a mapping lost its bytes | open in part |
-| [B28](B28-shown-and-not-stored.md) | A punch's edge, and a write to a set-id file, were shown and not stored | fixed |
+| [B28](B28-shown-and-not-stored.md) | A punch's edge, and a write to a set-id file, were shown and not stored | open in part |
 | [B29](B29-a-kill-fails-anothers-call.md) | One process's kill fails another's call | open |
 | [B30](B30-old-overdraft-counts-again.md) | An overdraft that had ended counted again | fixed |
 | [B31](B31-unexecutable-program-takes-over.md) | A run that could not execute its program took the volume over | fixed |
@@ -53,7 +53,7 @@ numbers were found while they were being fixed. [The README](../../README.md#kno
 | [B45](B45-reinstate-forgets-a-move.md) | `reinstate` forgot a move | fixed |
 | [B46](B46-restore-hides-the-loss.md) | A restore hid what it would lose | open in part |
 | [B47](B47-used-token.md) | A used token passed for another backup | fixed |
-| [B48](B48-late-orders.md) | An interrupted command undid a later one | fixed |
+| [B48](B48-late-orders.md) | An interrupted command undid a later one | open in part |
 | [B49](B49-revoke-takes-the-last-copy.md) | `host revoke` took a tenant's only copy | open in part |
 | [B50](B50-replayed-logins-are-billed.md) | A relay's logins were billed | fixed |
 | [B51](B51-overlapping-usage.md) | Overlapping runs of `usage` billed twice | fixed |
@@ -95,9 +95,9 @@ numbers were found while they were being fixed. [The README](../../README.md#kno
 | [B87](B87-stalled-tenant-pages-nobody.md) | A tenant whose writes all stalled paged nobody | fixed |
 | [B88](B88-flood-starves-old-strangers.md) | A flood starved other strangers, and a tenant through them | fixed |
 | [B89](B89-unread-replies-lock-neighbours-out.md) | Unread replies lock neighbours out | open |
-| [B90](B90-cursors-outlive-their-tenants.md) | Cursors outlived their tenants | fixed |
+| [B90](B90-cursors-outlive-their-tenants.md) | Cursors outlived their tenants | open in part |
 | [B91](B91-long-work-stops-a-neighbour.md) | Long work stops a neighbour | open |
-| [B92](B92-slow-uploads-stop-small-requests.md) | Slow uploads stopped small requests | fixed |
+| [B92](B92-slow-uploads-stop-small-requests.md) | Slow uploads stopped small requests | open in part |
 | [B93](B93-signal-at-start.md) | A signal at the start left the run unkillable | fixed |
 | [B94](B94-write-after-truncating-a-huge-file.md) | A write after truncating a huge file hung the run | fixed |
 | [B95](B95-stops-too-soon-or-never.md) | SIGTERM ended a run too soon, and Ctrl-C never | fixed |
@@ -127,7 +127,7 @@ numbers were found while they were being fixed. [The README](../../README.md#kno
 | [B119](B119-the-reserve-never-shrinks.md) | The reserve never shrinks | open |
 | [B120](B120-commands-on-an-old-ledger.md) | Commands appended to a ledger that had gone back | open in part |
 | [B121](B121-a-restore-unshares-copies.md) | A restore unshares copies | open |
-| [B122](B122-log-file-eaten-while-copied.md) | A log file was removed while the operator copied it in | fixed |
+| [B122](B122-log-file-eaten-while-copied.md) | A log file was removed while the operator copied it in | open in part |
 | [B123](B123-overlapping-attempts.md) | Overlapping runs of `create --attempts` lost the secret | fixed |
 | [B124](B124-audit-hides-a-reinstated-restore.md) | `audit` hid a restore that was reinstated | fixed |
 | [B125](B125-a-disk-that-is-handed-over-is-never-served.md) | A disk that is handed over is never served | open |
