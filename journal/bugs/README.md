@@ -144,6 +144,7 @@ numbers were found while they were being fixed. [The README](../../README.md#kno
 | [B136](B136-second-lost-mirror.md) | A second lost mirror stopped its tenant for 5 s | fixed |
 | [B137](B137-late-refusal-moves-tenants.md) | One slow packet moved the tenants of a restarted host | fixed |
 | [B138](B138-slow-boot-after-the-mix.md) | Hosts can take 11 s to serve again after a kill | open |
+| [B139](B139-new-leader-waits-for-the-hung-one.md) | A new leader waited for the hung one to tell the time | fixed |
 | [B140](B140-owner-stops-before-a-slow-reader.md) | An owner's stop gives errors to a relayed client that reads slowly | open |
 | [B141](B141-steady-client-holds-up-a-stop.md) | A steady client holds up the stop of a whole fleet | open |
 | [B150](B150-download-looks-newer.md) | A download looks newer than its listed object | open |

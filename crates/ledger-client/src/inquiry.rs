@@ -229,7 +229,8 @@ impl Client {
             }
         };
         let members = self.0.layout.groups[group].len();
-        let sent_by = Reading::gather(members, (0..members).map(ask).collect::<FuturesUnordered<_>>()).await;
+        let answers: FuturesUnordered<_> = (0..members).map(ask).collect();
+        let sent_by = Reading::gather(members, answers, || true).await;
         Reading { earliest: *logged.lock(), ..sent_by }
     }
 

@@ -45,8 +45,12 @@ impl Reading {
     }
 
     /// [`of_majority`](Self::of_majority) for answers as they come. If the first majority leaves a doubt, the other
-    /// members get a moment to remove it.
-    pub async fn gather(members: usize, answers: impl Stream<Item = Self>) -> Self {
+    /// members get a moment to remove it. Those that are not expected to answer get it only for more than [`MAX_DOUBT`].
+    pub async fn gather(
+        members: usize,
+        answers: impl Stream<Item = Self>,
+        expects_more: impl Fn() -> bool,
+    ) -> Self {
         let (mut answers, mut readings, asked) = (pin!(answers), Vec::new(), Instant::now());
         while readings.len() <= members / 2 {
             let Some(reading) = answers.next().await else { return Self::UNKNOWN };
@@ -55,7 +59,7 @@ impl Reading {
         let until = Instant::now() + STRAGGLER_PATIENCE;
         loop {
             let time = Self::of_majority(members, readings.iter().copied());
-            if time.is_close(asked.elapsed()) {
+            if time.is_close(asked.elapsed()) || time.doubt() <= MAX_DOUBT && !expects_more() {
                 return time;
             }
             let Ok(Some(reading)) = timeout_at(until, answers.next()).await else { return time };

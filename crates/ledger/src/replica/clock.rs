@@ -67,6 +67,11 @@ impl Clock {
         }
     }
 
+    /// Whether `member` has answered since `since`, and its answer still counts.
+    pub fn hears(&self, member: usize, since: Instant, now: Instant) -> bool {
+        self.samples[member].is_some_and(|it| it.answered >= since && now - it.asked < SAMPLE_LIFETIME)
+    }
+
     /// Moves on to `now`. `logged` is the log's time, once that covers all that was committed before this start.
     pub fn advance(&mut self, now: Instant, own: Clocks, logged: Option<LedgerTime>) -> Option<Setting> {
         self.answered(self.me, own, now, now);

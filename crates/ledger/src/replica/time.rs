@@ -3,7 +3,7 @@
 use std::{
     sync::{
         Arc,
-        atomic::{AtomicU64, Ordering::SeqCst},
+        atomic::{AtomicBool, AtomicU64, Ordering::SeqCst},
     },
     time::Duration,
 };
@@ -125,8 +125,16 @@ impl Incarnation {
             Some(self.call_with_clocks(&self.calls, member, Request::Time).await.ok()?.1.reading)
         };
         let members = self.group.members().len();
-        let answers: FuturesUnordered<_> = (0..members).map(ask).collect();
-        let time = Reading::gather(members, answers.filter_map(ready)).await;
+        let now = Instant::now();
+        let began = self.leader.borrow().as_ref().map_or(now, |leader| leader.began);
+        // A member that has not answered this leader, or not lately, may hang. Every batch would wait for it.
+        let expected: Vec<_> =
+            (0..members).map(|member| AtomicBool::new(self.clock.lock().hears(member, began, now))).collect();
+        let answers: FuturesUnordered<_> = (expected.iter().enumerate())
+            .map(|(member, is_expected)| ask(member).inspect(|_| is_expected.store(false, SeqCst)))
+            .collect();
+        let expects_more = || expected.iter().any(|it| it.load(SeqCst));
+        let time = Reading::gather(members, answers.filter_map(ready), expects_more).await;
         Reading { earliest: time.earliest.max(self.clock.lock().passed()), ..time }
     }
 

@@ -1,6 +1,6 @@
 //! Replicas that crash, hang, are cut off or have a failing disk. Times are on the paused clock.
 
-use std::collections::BTreeSet;
+use std::{collections::BTreeSet, time::Duration};
 
 use futures::future::join_all;
 use keelbox_ledger::Writer;
@@ -29,26 +29,42 @@ async fn what_was_published_survives_a_power_cut_to_every_replica() {
 #[tokio::test(start_paused = true)]
 async fn a_leader_that_dies_or_hangs_stalls_writes_briefly_and_fails_none() {
     for (hangs, longest) in [(false, millis(20)), (true, millis(130))] {
-        let mut cluster = Cluster::new().await;
-        let (mut writer, [leader, ..]) = (cluster.create("a").await, cluster.roles());
-        *cluster.members[leader].threads.delay.lock() = millis(2);
-        let mut sent = Vec::new();
-        for step in 0..600 {
-            let (began, verdict) = (Instant::now(), cluster.client.append(0, writer.anchor()));
-            sent.push(tokio::spawn(async move { (verdict.await, began.elapsed()) }));
-            if step == 50 && hangs {
-                cluster.isolate(leader);
-                cluster.net.cut("host", &cluster.members[leader].name);
-            } else if step == 50 {
-                cluster.kill(leader);
-            }
-            sleep(millis(1)).await;
-        }
-        for (verdict, waited) in soon(join_all(sent)).await.into_iter().map(Result::unwrap) {
-            assert!(verdict == Verdict::Published && waited <= longest, "{verdict:?} after {waited:?}");
-        }
-        assert_eq!(cluster.head(&writer).await, writer.head);
+        lose_the_leader_under_writes(Cluster::new().await, hangs, longest).await;
     }
+}
+
+/// B139. For its first second a replica leaves a doubt about the time, which only the hung one could remove.
+#[tokio::test(start_paused = true)]
+async fn a_leader_that_hangs_just_after_a_follower_has_started_stalls_writes_no_longer() {
+    let mut cluster = Cluster::new().await;
+    sleep(seconds(2)).await;
+    let [.., follower] = cluster.roles();
+    cluster.kill(follower);
+    cluster.start(follower).await;
+    cluster.settled().await;
+    sleep(millis(200)).await;
+    lose_the_leader_under_writes(cluster, true, millis(130)).await;
+}
+
+async fn lose_the_leader_under_writes(mut cluster: Cluster, hangs: bool, longest: Duration) {
+    let (mut writer, [leader, ..]) = (cluster.create("a").await, cluster.roles());
+    *cluster.members[leader].threads.delay.lock() = millis(2);
+    let mut sent = Vec::new();
+    for step in 0..600 {
+        let (began, verdict) = (Instant::now(), cluster.client.append(0, writer.anchor()));
+        sent.push(tokio::spawn(async move { (verdict.await, began.elapsed()) }));
+        if step == 50 && hangs {
+            cluster.isolate(leader);
+            cluster.net.cut("host", &cluster.members[leader].name);
+        } else if step == 50 {
+            cluster.kill(leader);
+        }
+        sleep(millis(1)).await;
+    }
+    for (verdict, waited) in soon(join_all(sent)).await.into_iter().map(Result::unwrap) {
+        assert!(verdict == Verdict::Published && waited <= longest, "{verdict:?} after {waited:?}");
+    }
+    assert_eq!(cluster.head(&writer).await, writer.head);
 }
 
 #[tokio::test(start_paused = true)]
