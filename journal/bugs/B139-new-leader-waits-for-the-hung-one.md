@@ -27,7 +27,11 @@ The first test, with its limits and workload as they were, then passed 300 times
 ## Cost
 
 Until a new leader has heard a healthy third replica, a reading may keep a doubt of up to 2.5 s that this one could have removed. That is the
-doubt of a group with one replica down. A follower that hangs is still waited for during its first second of silence.
+doubt of a group with one replica down. The same holds for about 100 ms after a silent replica returns. Such a reading can start a lifetime
+that much late, or hold up `TIME` as long. A follower that hangs is still waited for during its first second of silence.
+
+The model that read the fix found no wrong answer. By its arithmetic, an anchor that is held back for 3.5 to 5 s, beside a replica whose two clocks
+are 2.5 s fast, could now miss its deadline in that window. In a group of five, a call that fails late still leaves the full wait.
 
 ## What failed
 
