@@ -31,3 +31,8 @@ with its clock notices nothing.
 A read first ran in the woken owner's old generation, and got `FENCED`. A refused write first got `UNKNOWN` when its connection became a relay. The
 test found both. The model that tested clients then showed that a pause was excused as the client's own stall if its socket was full. A write is now
 refused whenever it came before the end of a long pause, and a relay that wakes drops a tunnel that has writes.
+
+That is not enough for a relay. CI then failed `test_a_host_that_wakes_runs_no_write_that_waited_behind_unread_replies[False]`, in
+`tests/clients/bugs/test_slow_relays.py`, and it failed 3 times in 36 when nine ran at once. A key that was absent after 6 s of the relay's pause, and
+was then written at another host, had the pipeline's older value in the end. The cause has not been traced. One guess is that the write had already
+reached the owner, which was never paused and takes the wait for its client's own. That case is marked as open.

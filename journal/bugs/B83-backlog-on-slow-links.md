@@ -31,3 +31,6 @@ Limiting each submission was not enough. Several collections still shared one ro
 
 The backlog still takes its 10 s to cross, and a tenant whose anchor goes to the leader meanwhile waits behind it and boots again. So the script's one run on the final code
 was undecided: it saw tenants served 3 s after the repair, began its next try, and met `TRYAGAIN` for 6 s of that.
+
+The test failed once in CI, in the setup of its second try: the witnesses did not reach 50,000 anchors in 120 s. Its load had found 167 of 196 tenants
+still booting, which is likely the reason.

@@ -88,7 +88,7 @@ numbers were found while they were being fixed. [The README](../../README.md#kno
 | [B80](B80-ledger-fills-past-its-reserve.md) | The ledger filled a small disk past its reserve | fixed |
 | [B81](B81-failed-restore-keeps-its-copy.md) | A failed restore kept its copy | open in part |
 | [B82](B82-renamed-keys-keep-their-space.md) | Renamed keys keep their space | open |
-| [B83](B83-backlog-on-slow-links.md) | A backlog never crossed slow links | fixed |
+| [B83](B83-backlog-on-slow-links.md) | A backlog never crossed slow links | open in part |
 | [B84](B84-the-first-group-stops-other-groups.md) | The first group stops other groups | open |
 | [B85](B85-hosts-ignore-a-drain.md) | Hosts ignored a drain after a reinstatement | fixed |
 | [B86](B86-lost-fences-refuse-a-tenant.md) | A lost file of fences refuses a healthy tenant | open |
@@ -147,6 +147,7 @@ numbers were found while they were being fixed. [The README](../../README.md#kno
 | [B139](B139-new-leader-waits-for-the-hung-one.md) | A new leader waited for the hung one to tell the time | fixed |
 | [B140](B140-owner-stops-before-a-slow-reader.md) | An owner's stop gives errors to a relayed client that reads slowly | open |
 | [B141](B141-steady-client-holds-up-a-stop.md) | A steady client holds up the stop of a whole fleet | open |
+| [B142](B142-health-after-the-alerts-clear.md) | `/health` said 503 after the alerts had cleared | open |
 | [B150](B150-download-looks-newer.md) | A download looks newer than its listed object | open |
 | [B151](B151-short-cut-in-a-pause.md) | A cut of 20 s resets a client that has paused | open |
 | [B180](B180-second-rewind-undoes-a-choice.md) | A second rewind brought back a write that was given up | fixed |

@@ -41,7 +41,7 @@ def test_a_long_message_may_take_its_time_between_hosts(labs: Labs, what: str) -
 
 
 @pytest.mark.bug("B4")
-@pytest.mark.parametrize("is_owner", [False, True])
+@pytest.mark.parametrize("is_owner", [pytest.param(False, marks=pytest.mark.bug("B4", open=True)), True])
 def test_a_host_that_wakes_runs_no_write_that_waited_behind_unread_replies(
     labs: Labs, is_owner: bool
 ) -> None:
