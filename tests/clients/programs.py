@@ -19,6 +19,7 @@ PATIENCE = 60
 
 Process = subprocess.Popen[bytes]
 T = TypeVar("T")
+_held_ports: list[socket.socket] = []
 
 
 def shell(script: str) -> list[str]:
@@ -30,8 +31,12 @@ def python(source: str) -> list[str]:
 
 
 def free_port() -> int:
-    with socket.create_server(("127.0.0.1", 0)) as probe:
-        return int(probe.getsockname()[1])
+    """It stays bound, so Linux gives it to nobody else. A listener that reuses addresses may take it."""
+    holder = socket.socket()
+    holder.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
+    holder.bind(("127.0.0.1", 0))
+    _held_ports.append(holder)
+    return int(holder.getsockname()[1])
 
 
 def read_line(stream: IO[bytes] | None) -> str:

@@ -25,6 +25,7 @@ from typing import Any, Self
 import pytest
 import redis
 from fleet import ROOT, Fleet, running
+from programs import free_port
 from retrying import paused
 from waiting import within
 
@@ -97,8 +98,7 @@ class Watched(contextlib.ExitStack):
         }
         (self.folder / "prometheus.yml").write_text(json.dumps(config))
         (self.folder / "rules.yml").write_text(self.rules)
-        with socket.create_server(("127.0.0.1", 0)) as free:
-            self.address = f"127.0.0.1:{free.getsockname()[1]}"
+        self.address = f"127.0.0.1:{free_port()}"
         flags = [
             "--config.file=prometheus.yml",
             "--storage.tsdb.path=data",

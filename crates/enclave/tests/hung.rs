@@ -1,7 +1,6 @@
 //! A region whose files never answer holds up only its own tenant, and only a few threads.
 
 use std::{
-    net::TcpListener,
     sync::{
         Arc,
         atomic::{AtomicUsize, Ordering::SeqCst},
@@ -12,6 +11,7 @@ use std::{
 use bytes::Bytes;
 use futures::future::{BoxFuture, join_all};
 use keelbox_enclave::{Config, Enclave, Error, Session, Space};
+use keelbox_fleet::Ports;
 use keelbox_ledger::{Replica, ReplicaConfig};
 use keelbox_machine::{Machine, System, memory::MemoryDisk};
 use keelbox_seal::{Authority, LedgerLayout, Peer, ReplicaAddress, Role, Secret};
@@ -90,13 +90,14 @@ struct Fleet {
     jobs: [Arc<AtomicUsize>; 2],
     hung: Session,
     neighbour: Session,
-    _nodes: (Replica, Vec<Enclave>),
+    _nodes: (Replica, Vec<Enclave>, Ports),
 }
 
 async fn start() -> Fleet {
     let (machine, registry) = (MemoryDisk::new(9).machine(), &mut Registry::default());
     let authority = Authority::generate(&machine);
-    let address = TcpListener::bind("127.0.0.1:0").unwrap().local_addr().unwrap().to_string();
+    let mut ports = Ports::new().unwrap();
+    let address = format!("127.0.0.1:{}", ports.take().unwrap());
     let layout =
         LedgerLayout::spread(vec![ReplicaAddress { name: "ledger".into(), address: address.clone() }], 1, 1);
     let bundle = |role, name| authority.bundle(&machine, Peer::new(role, name), &layout, 2, &[]).unwrap();
@@ -112,7 +113,7 @@ async fn start() -> Fleet {
         hosts.push(Enclave::start(machine, config, registry).await.unwrap());
     }
     let (hung, neighbour) = (create(&hosts[0], "hung").await, create(&hosts[0], "neighbour").await);
-    Fleet { disks, jobs, hung, neighbour, _nodes: (ledger, hosts) }
+    Fleet { disks, jobs, hung, neighbour, _nodes: (ledger, hosts, ports) }
 }
 
 async fn create(owner: &Enclave, name: &str) -> Session {

@@ -1,8 +1,9 @@
 //! A whole fleet inside this process: one ledger replica, one enclave and one tenant.
 
-use std::{error::Error, net::TcpListener, path::Path};
+use std::{error::Error, path::Path};
 
 use keelbox_enclave::{Config, Enclave, Session};
+use keelbox_fleet::Ports;
 use keelbox_ledger::{Replica, ReplicaConfig};
 use keelbox_machine::Machine;
 use keelbox_seal::{Authority, LedgerLayout, Peer, ReplicaAddress, Role, Secret};
@@ -16,13 +17,15 @@ pub struct Fleet {
     pub metrics: Registry,
     pub enclave: Enclave,
     _ledger: Replica,
+    _ports: Ports,
 }
 
 /// Starts a new fleet with its disks under `folder`.
 pub async fn start(folder: &Path) -> Result<Fleet, Box<dyn Error>> {
     let (machine, mut metrics) = (Machine::os(), Registry::default());
     let authority = Authority::generate(&machine);
-    let address = TcpListener::bind("127.0.0.1:0")?.local_addr()?.to_string();
+    let mut ports = Ports::new()?;
+    let address = format!("127.0.0.1:{}", ports.take()?);
     let replicas = vec![ReplicaAddress { name: "ledger-0".into(), address: address.clone() }];
     let layout = LedgerLayout::spread(replicas, 1, 1);
     let bundle =
@@ -37,5 +40,5 @@ pub async fn start(folder: &Path) -> Result<Fleet, Box<dyn Error>> {
     let name = "demo".parse()?;
     enclave.create(&name, &Secret::generate(&machine), QUOTA_BYTES, Vec::new()).await?;
     let session = enclave.tenant(&name).await?.session().await?;
-    Ok(Fleet { session, metrics, enclave, _ledger: ledger })
+    Ok(Fleet { session, metrics, enclave, _ledger: ledger, _ports: ports })
 }
