@@ -8,13 +8,13 @@ use keelbox_model::{
 const ASKING: Clocks = Clocks {
     members: 3,
     wrong: 1,
-    budget: Budget { questions: 2, restarts: 1, entries: 1, writes: 0 },
+    budget: Budget { questions: 2, restarts: 2, entries: 1, writes: 0 },
     flaw: None,
 };
 const WRITING: Clocks =
-    Clocks { budget: Budget { questions: 1, restarts: 0, entries: 0, writes: 1 }, ..ASKING };
-const ALL_WRONG: Clocks = Clocks { wrong: 3, budget: Budget { entries: 0, ..ASKING.budget }, ..ASKING };
-const ALONE: Budget = Budget { questions: 2, restarts: 1, entries: 1, writes: 1 };
+    Clocks { budget: Budget { questions: 2, restarts: 0, entries: 0, writes: 1 }, ..ASKING };
+const ALL_WRONG: Clocks = Clocks { wrong: 3, budget: Budget { restarts: 1, ..ASKING.budget }, ..ASKING };
+const ALONE: Budget = Budget { questions: 3, restarts: 2, entries: 2, writes: 1 };
 
 const EARLY: &str = "no moment passes early";
 const LATE: &str = "no moment is still to come once it has passed";
