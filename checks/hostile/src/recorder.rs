@@ -24,10 +24,12 @@ pub struct Account {
     pub secret: Mutex<String>,
     /// While the secret is being replaced, a login may be told that it is wrong.
     pub rotating: AtomicBool,
-    /// Whether its quota has ever been lowered, which makes `OOM` a fair answer.
-    pub squeezed: AtomicBool,
-    /// A program's put that was sent before then may get `ENOSPC`, since a disk with a copy was full.
+    /// A write that was sent before then may get `OOM`, since its quota was lowered.
+    pub squeezed_until: Mutex<Duration>,
+    /// A program's put that was sent before then may get `ENOSPC`, since a disk with a copy was full or its quota was lowered.
     pub lacks_room_until: Mutex<Duration>,
+    /// A program that was started before then may be refused, since every copy was rewound.
+    pub refusable_until: Mutex<Duration>,
     /// While set, its clients send nothing, so that faults also meet idle tenants.
     pub asleep: AtomicBool,
     /// While set, its program's clients send nothing either.
@@ -72,8 +74,9 @@ impl Recorder {
             name: tenant.name.clone(),
             secret: tenant.secret.clone().into(),
             rotating: false.into(),
-            squeezed: false.into(),
+            squeezed_until: Mutex::default(),
             lacks_room_until: Mutex::default(),
+            refusable_until: Mutex::default(),
             asleep: false.into(),
             program_rests: false.into(),
             fresh_keys: 0.into(),
@@ -134,7 +137,7 @@ impl Recorder {
     }
 
     /// What an error means for a request made with `secret`. One that no fault should cause is a finding.
-    pub fn interpret(&self, tenant: Tenant, secret: &str, error: &str) -> Outcome {
+    pub fn interpret(&self, tenant: Tenant, secret: &str, invoked: Duration, error: &str) -> Outcome {
         let account = self.account(tenant);
         account.latest.lock().error = error.into();
         let words =
@@ -142,7 +145,7 @@ impl Recorder {
         *self.errors.lock().entry(words.collect::<Vec<_>>().join(" ")).or_default() += 1;
         outcome_of(error).unwrap_or_else(|| {
             let outdated = account.rotating.load(Relaxed) || *account.secret.lock() != secret;
-            let over_quota = account.squeezed.load(Relaxed) && error.starts_with("OOM");
+            let over_quota = invoked < *account.squeezed_until.lock() && error.starts_with("OOM");
             if !(over_quota || outdated && error.starts_with("WRONGPASS")) {
                 self.find(Promise::Interface, Some(tenant), format!("unexpected error: {error}"));
             }

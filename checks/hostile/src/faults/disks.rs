@@ -145,6 +145,7 @@ pub async fn rewind_every_copy(episode: &mut Episode<'_>) -> Result<()> {
         tamperings.push(disk::rewind_copy(host.disk(), &snapshot, &account.name, &stage.scratch, rng)?);
     }
     episode.may_be_refused = vec![tenant];
+    *account.refusable_until.lock() = Duration::MAX;
     let from = recorder.now();
     hosts.iter().try_for_each(Node::start)?;
     let told = persist(PATIENCE, async || {

@@ -178,6 +178,9 @@ impl Fault {
 
         let cause = format!("after {}", self.name());
         let whole = stage.settle(&cause).await;
+        for &tenant in &main.may_be_refused {
+            *stage.recorder.account(tenant).refusable_until.lock() = stage.recorder.now();
+        }
         let mut tenants = stage.recorder.tenants();
         tenants.retain(|tenant| !main.may_be_refused.contains(tenant));
         stage.recorder.expect(&tenants, start, Expect::NotRefused, &format!("during {}", self.name()));

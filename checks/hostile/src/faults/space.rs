@@ -7,9 +7,9 @@ use crate::recorder::Account;
 use anyhow::Result;
 use keelbox_history::Tenant;
 use rand::Rng;
-use std::{sync::atomic::Ordering::Relaxed, time::Duration};
+use std::time::Duration;
 
-/// How long a program may take to learn that a disk has room again.
+/// How long a program may take to learn that there is room again.
 const ROOM_IS_NOTICED: Duration = Duration::from_secs(5);
 
 /// Moves a disk into memory, fills it, and makes room again.
@@ -73,13 +73,16 @@ pub async fn lower_quota(episode: &mut Episode<'_>) -> Result<()> {
     let (stage, tenant) = (episode.stage, episode.any_tenant());
     let (account, owner) = (stage.recorder.account(tenant), stage.owner(tenant)?);
     probe(stage, tenant, &["SET", "probe", "kept"], "OK", "within the quota").await;
-    account.squeezed.store(true, Relaxed);
+    (*account.squeezed_until.lock(), *account.lacks_room_until.lock()) = (Duration::MAX, Duration::MAX);
     order(episode, &["tenant", "set-quota", &account.name, "1KiB"], owner).await?;
     probe(stage, tenant, &["SET", "probe", &"x".repeat(2000)], "OOM", "over the quota").await;
     read_and_delete(stage, tenant, "over the quota").await;
     episode.spare_all_but(&[tenant]).await;
     episode.wait(0..1500).await;
-    order(episode, &["tenant", "set-quota", &account.name, "16GiB"], owner).await.map(drop)
+    order(episode, &["tenant", "set-quota", &account.name, "16GiB"], owner).await?;
+    let raised = stage.recorder.now();
+    (*account.squeezed_until.lock(), *account.lacks_room_until.lock()) = (raised, raised + ROOM_IS_NOTICED);
+    Ok(())
 }
 
 async fn read_and_delete(stage: &Stage, tenant: Tenant, when: &str) {

@@ -25,7 +25,7 @@ pub(super) async fn client(workload: Arc<Workload>, tenant: Tenant, mut rng: Std
             let (words, invoked) = (request.split(' ').collect::<Vec<_>>(), recorder.now());
             let (outcome, found) = match connection.say(&words).await {
                 Err(_) => (Outcome::Unknown, false),
-                Ok(error @ Frame::Error(_)) => (session.interpret(&error), false),
+                Ok(error @ Frame::Error(_)) => (session.interpret(invoked, &error), false),
                 Ok(reply) => (Outcome::Done, !matches!(reply, Frame::Null | Frame::Integer(0))),
             };
             recorder.record_timed(Timed {

@@ -68,7 +68,7 @@ impl<'a> Session<'a> {
             Ok(answer) if element(&answer, "Code") == Some("NoSuchKey") => {
                 (vec![Step::Read(key, None)], Outcome::Done)
             }
-            Ok(answer) => (Vec::new(), self.interpret(&answer)),
+            Ok(answer) => (Vec::new(), self.interpret(invoked, &answer)),
             Err(_) => (Vec::new(), Outcome::Unknown),
         };
         self.record(invoked, steps, outcome)
@@ -85,14 +85,14 @@ impl<'a> Session<'a> {
         let outcome = match answer {
             // Completing an upload may fail after the status line has gone out.
             Ok(answer) if answer.status().is_success() && element(&answer, "Code").is_none() => Outcome::Done,
-            Ok(answer) => self.interpret(&answer),
+            Ok(answer) => self.interpret(invoked, &answer),
             Err(_) => Outcome::Unknown,
         };
         self.record(invoked, vec![Step::Write(key, stamp)], outcome)
     }
 
     /// A server error names its cause with the same first word as for records.
-    fn interpret(&self, answer: &Answer) -> Outcome {
+    fn interpret(&self, invoked: std::time::Duration, answer: &Answer) -> Outcome {
         let (code, message) =
             (element(answer, "Code").unwrap_or(""), element(answer, "Message").unwrap_or(""));
         let error = match answer.status() {
@@ -101,7 +101,7 @@ impl<'a> Session<'a> {
             status if !status.is_client_error() && outcome_of(message).is_some() => message.into(),
             status => format!("{status} {code}: {message}"),
         };
-        self.recorder.interpret(self.tenant, &self.secret, &error)
+        self.recorder.interpret(self.tenant, &self.secret, invoked, &error)
     }
 
     fn record(&self, invoked: std::time::Duration, steps: Vec<Step>, outcome: Outcome) -> Outcome {

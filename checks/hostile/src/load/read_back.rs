@@ -40,7 +40,9 @@ async fn records(recorder: &Recorder, tenant: Tenant, patience: Duration, rng: &
                 let invoked = recorder.now();
                 let replies = match connection.call(command).await {
                     Ok(Frame::Array(replies)) if replies.len() == keys.len() => replies,
-                    Ok(error) => break session.record(invoked, Vec::new(), session.interpret(&error)),
+                    Ok(error) => {
+                        break session.record(invoked, Vec::new(), session.interpret(invoked, &error));
+                    }
                     Err(_) => break,
                 };
                 for (&key, reply) in keys.iter().zip(&replies) {

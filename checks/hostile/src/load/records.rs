@@ -60,7 +60,7 @@ impl<'a> Session<'a> {
         match Connection::login(&recorder.dialler, &address, &account.name, &session.secret).await.ok()? {
             (connection, Frame::SimpleString(_)) => Some((session, connection)),
             (_, error) => {
-                session.record(invoked, Vec::new(), session.interpret(&error));
+                session.record(invoked, Vec::new(), session.interpret(invoked, &error));
                 None
             }
         }
@@ -71,8 +71,8 @@ impl<'a> Session<'a> {
         self.recorder.record(Operation { tenant, connection, invoked, returned, steps, outcome });
     }
 
-    pub fn interpret(&self, error: &Frame) -> Outcome {
-        self.recorder.interpret(self.tenant, &self.secret, &show(error))
+    pub fn interpret(&self, invoked: Duration, error: &Frame) -> Outcome {
+        self.recorder.interpret(self.tenant, &self.secret, invoked, &show(error))
     }
 
     /// Uses the connection for a few seconds, or until it fails.
@@ -156,7 +156,7 @@ impl<'a> Session<'a> {
         let understood = match (replies.get(sent.replies - 1), &sent.request) {
             (None, _) => return self.record(sent.invoked, intent(), Outcome::Unknown),
             (Some(error @ Frame::Error(_)), _) => {
-                return self.record(sent.invoked, intent(), self.interpret(error));
+                return self.record(sent.invoked, intent(), self.interpret(sent.invoked, error));
             }
             (Some(reply), None) => self.keep_receipt(sent.invoked, reply),
             (Some(_), Some(request)) => request.effects(replies).map(|effects| {

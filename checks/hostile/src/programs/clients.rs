@@ -90,7 +90,7 @@ impl<'a> Connection<'a> {
         let (lines, invoked, deadline) =
             (lines.collect::<String>(), recorder.now(), Instant::now() + patience);
         let account = recorder.account(tenant);
-        let may_lack_room = || account.squeezed.load(Relaxed) || invoked < *account.lacks_room_until.lock();
+        let may_lack_room = || invoked < *account.lacks_room_until.lock();
         let mut open = self.stream.write_all(lines.as_bytes()).await.is_ok();
         for request in requests {
             let mut line = String::new();

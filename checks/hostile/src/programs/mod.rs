@@ -93,7 +93,7 @@ impl Programs {
     fn launch(&self, program: &Program) -> Result<Arc<Run>> {
         let account = self.recorder.account(program.tenant);
         let (secret, port) = (account.secret.lock().clone(), self.ports.lock().take()?);
-        self.launcher.serve(&account.name, &secret, port).map(Arc::new)
+        self.launcher.serve(&account.name, &secret, port, self.recorder.now()).map(Arc::new)
     }
 
     /// No fault of a host or of the ledger may end a program. A rival, a new secret or a refusal may.
@@ -101,7 +101,9 @@ impl Programs {
         let Some((status, said)) = run.ended() else { return false };
         let account = self.recorder.account(program.tenant);
         let outdated = account.rotating.load(Relaxed) || *account.secret.lock() != run.secret;
-        let had_cause = run.has_rival.load(Relaxed) || outdated || said.to_lowercase().contains("refused");
+        let was_refused =
+            said.contains("the tenant is refused") && run.began < *account.refusable_until.lock();
+        let had_cause = run.has_rival.load(Relaxed) || outdated || was_refused;
         let fair =
             run.was_stopped.load(Relaxed) || had_cause && matches!(status.code(), Some(LOST | NEVER_STARTED));
         let what = || format!("the program of {} ended with {status}: {said}", account.name);

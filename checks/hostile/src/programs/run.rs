@@ -9,6 +9,7 @@ use rustix::process::{Pid, Signal, kill_process};
 use std::io::{Read, Seek};
 use std::process::{Child, Command, ExitStatus, Stdio};
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::time::Duration;
 
 /// Makes `keelbox run` commands for a fleet.
 pub struct Launcher(Cluster);
@@ -27,13 +28,13 @@ impl Launcher {
     }
 
     /// Runs the [`super::server`], published at this port.
-    pub(super) fn serve(&self, tenant: &str, secret: &str, port: u16) -> Result<Run> {
+    pub(super) fn serve(&self, tenant: &str, secret: &str, port: u16, began: Duration) -> Result<Run> {
         let (mut command, errors) = (self.command(tenant, secret)?, tempfile::tempfile()?);
         command.arg(format!("--publish=127.0.0.1:{port}={PORT}")).arg("--").arg(keelbox()?);
         command.args(["hostile", "--gated-program"]).stdin(Stdio::piped()).stderr(errors.try_clone()?);
         let child = command.spawn().context("cannot start keelbox run")?;
         let (has_rival, was_stopped) = Default::default();
-        Ok(Run { port, secret: secret.into(), has_rival, was_stopped, child: child.into(), errors })
+        Ok(Run { port, began, secret: secret.into(), has_rival, was_stopped, child: child.into(), errors })
     }
 }
 
@@ -49,6 +50,7 @@ pub fn why_not_here(cluster: &Cluster) -> Result<Option<String>> {
 /// It is killed when dropped.
 pub struct Run {
     pub port: u16,
+    pub(super) began: Duration,
     pub(super) secret: String,
     pub(super) has_rival: AtomicBool,
     pub(super) was_stopped: AtomicBool,
