@@ -15,19 +15,21 @@ an emptied file and a missing last file all passed too. So did a damaged snapsho
 
 ## Fix
 
-After each sync a lone replica notes the log's end in the file `extent`, and a log that ends before that is damaged. The note is never synced, so after a power cut it
-may be old. For that case, and for older disks, an intact frame is looked for at every later byte. A damaged snapshot is refused.
+After each sync a lone replica notes the log's end in the file `extent`, and syncs that too before the frame counts. A log that ends before the note is damaged.
+For older disks, and in case the note is damaged too, an intact frame is looked for at every later byte. A damaged snapshot is refused.
 
 ## Test
 
 `crates/ledger/src/store/tests/alone.rs`: 400 seeded kinds of damage open whole or change nothing, and no power cut is taken for damage.
 `tests/clients/bugs/test_ledger_disks.py` has five on a real fleet.
 
+`damage_to_the_last_frame_is_noticed_after_a_power_cut` shows the need for the second sync.
+
 ## Cost
 
-One small unsynced write after each sync, in a group of one only. A copy of such a replica's folder that was made while it ran may be refused.
+A second sync after each sync of the log, in a group of one only. A copy of such a replica's folder that was made while it ran may be refused.
 Speed was not measured.
 
 ## What failed
 
-The search alone passes the script, but not a zeroed last sector. That case is still open in the seconds before a power cut, since closing it takes a second sync for every entry.
+The search alone passes the script, but not a zeroed last sector. A note that was never synced left that case open in the seconds before a power cut.

@@ -14,7 +14,7 @@ use keelbox_machine::{Open, Overlap};
 use serde::{Deserialize, Serialize};
 
 use super::{
-    extent::Extent,
+    extent::{Extent, Note},
     folder::{Folder, is_lost, number_in, numbered},
     frames::Frames,
 };
@@ -62,7 +62,8 @@ impl Frame {
 
 pub(super) struct Segments {
     folder: Folder,
-    alone: bool,
+    /// Only a replica that is alone in its group keeps one.
+    note: Option<Note>,
     segment_bytes: u64,
     /// Each file's number, and the highest index in it. Each has at least one frame.
     files: VecDeque<(u64, u64)>,
@@ -99,8 +100,13 @@ impl Segments {
         mut replay: impl FnMut(&Frame) -> bool,
     ) -> io::Result<(Self, Repair)> {
         let numbers: Vec<_> = names.iter().filter_map(|name| number_in(name, KIND)).collect();
-        let mut segments =
-            Self { folder: folder.clone(), alone, segment_bytes, files: VecDeque::new(), tail: None };
+        let mut segments = Self {
+            folder: folder.clone(),
+            note: alone.then(Note::default),
+            segment_bytes,
+            files: VecDeque::new(),
+            tail: None,
+        };
         let (mut unsure, mut damaged) = (VecDeque::new(), false);
         for (read, &number) in numbers.iter().enumerate() {
             if number != numbers[0] + read as u64 {
@@ -192,13 +198,13 @@ impl Segments {
         tail.size = end;
         let (_, last_index) = self.files.back_mut().expect("the tail is listed");
         *last_index = frame.last_index().max(*last_index);
-        let (folder, extent) = (self.folder.clone(), self.alone.then(|| self.extent()));
+        let (folder, note, extent) = (self.folder.clone(), self.note.clone(), self.extent());
         Ok(move || {
             file.sync()?;
             if is_new {
                 folder.sync()?;
             }
-            extent.map_or(Ok(()), |extent| extent.write(&folder))
+            note.map_or(Ok(()), |note| note.raise(&folder, extent))
         })
     }
 

@@ -93,3 +93,21 @@ async fn no_power_cut_is_taken_for_damage() {
         }
     }
 }
+
+#[tokio::test]
+async fn damage_to_the_last_frame_is_noticed_after_a_power_cut() {
+    for entries in 1..20 {
+        let disk = formatted(0);
+        let store = open(&disk).unwrap();
+        for index in 1..=entries {
+            append(&store, entry(TERM, index, vec![7; 90])).await.unwrap();
+        }
+        let after = disk.copy_after_power_cut(Loss::All);
+        let zero_the_end = |bytes: &mut Vec<u8>| {
+            let used = bytes.iter().rposition(|&byte| byte != 0).unwrap();
+            bytes[used - 20..].fill(0);
+        };
+        after.tamper("/disk/group-0/log-0000000000".as_ref(), zero_the_end).unwrap();
+        assert!(assert_loses_nothing(&after, &positions(&store).await).await);
+    }
+}
