@@ -18,9 +18,11 @@ A host asked the others only in its own first seconds, and forgot an alarm after
 - A report stands until its keeper ends it, is revoked, or the ledger has the tenant again. A keeper that goes quiet is asked.
 - Every command that finds no living tenant asks the hosts, and counts what they have heard from a keeper that is silent.
 
+Reports are saved in `<disk>/reports`. While their keeper is silent, each host that has one passes it on to every new process.
+
 ## Test
 
-`test_no_host_denies_a_lost_tenant_as_the_old_ledger_starts`, and `test_a_reported_loss_stands_while_its_keeper_is_down`.
+`test_no_host_denies_a_lost_tenant_as_the_old_ledger_starts`, `test_a_reported_loss_stands_while_its_keeper_is_down`, and `test_a_reported_loss_outlasts_the_processes_that_heard_it`.
 
 ## Cost
 
@@ -28,5 +30,8 @@ A mistyped name costs one more round trip to the ledger, and can wait up to 4 s 
 
 ## What failed
 
-Having every host save the lost heads would outlast restarts. But a ledger that was formatted again would put every tenant's head on every host, and holders would hand a discarded head back to one another.
-So a name is still denied if its holders were all down before they could report it, or if they are down and the host that is asked has restarted.
+Having every host save the lost heads would put every tenant's head on every host once a ledger was formatted again, and holders would hand a discarded head back to one another.
+So only names are saved, and only their keeper ends them.
+
+A name is still denied if all its holders were down before the ledger went back. No fix is possible: every running node then has the very state that it would have had if
+the tenant had never been made. The only safe rule would deny no name and create no tenant while any host is down.

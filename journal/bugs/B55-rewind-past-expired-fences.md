@@ -15,11 +15,9 @@ Descent is proved from fences, and with none left an honest ledger looks the sam
 
 ## Fix
 
-None was built. These are left to try:
+The administrator now signs each revocation. Replicas pass the order on, and each host saves it in `<disk>/reports` and gives it back to any leader that lacks it.
 
-- A host could save the newest entry of each group's [timeline](B33-two-histories.md) that it has heard of, and ask whether the ledger still has it. That would prove a rewind, or
-  its absence, with no fence, and so would mend [B86](B86-lost-fences-refuse-a-tenant.md) too. It changes the hosts' `heads` file.
-- The administrator could sign each revocation. Hosts could then save it, and give it back to a ledger that lacks it.
+For expired fences, see below.
 
 ## Test
 

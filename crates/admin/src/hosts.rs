@@ -13,6 +13,7 @@ use keelbox_enclave::{
     Error,
     admin::{CopyState, Order, Outcome},
 };
+use keelbox_seal::Revocation;
 use parking_lot::Mutex;
 use tokio::time::{Duration, Instant, sleep};
 
@@ -142,7 +143,13 @@ impl Admin {
             is_retired || is_known || is_revoked,
             "no host named {host} is running or in the fleet file; for one that has left both, add --retired"
         );
-        if !force && !is_revoked {
+        let (order, deadline) = (Revocation::sign(&self.identity, host.clone())?, self.deadline());
+        if force || is_revoked {
+            return Ok(self.of_ledger(self.ledger.revoke(&order)).await??);
+        }
+        loop {
+            // No copy on one of these is counted on below.
+            let revoked = self.ledger.revoked().borrow().clone();
             self.require_keeps_nothing_lost(host).await?;
             let mut heads = self.heads_on(host).await?;
             heads.retain(|head| !head.is_deleted());
@@ -151,8 +158,11 @@ impl Admin {
             let checks: Vec<_> =
                 heads.into_iter().map(|head| self.require_copy(head, &others, host)).collect();
             stream::iter(checks).buffer_unordered(INSPECTIONS_AT_ONCE).try_collect::<()>().await?;
+            if self.of_ledger(self.ledger.revoke_after(&order, revoked)).await?? {
+                return Ok(());
+            }
+            deadline.retry_after("other hosts are being revoked").await?;
         }
-        Ok(self.of_ledger(self.ledger.revoke(host)).await??)
     }
 
     /// Fails unless a holder at one of the `others` opens the tenant's version. An owner's word for a mirror may be old.

@@ -73,7 +73,7 @@ pub struct Admin {
     machine: Machine,
     node: Node,
     ledger: keelbox_ledger_client::Client,
-    role: Role,
+    identity: Identity,
     /// The hosts of the fleet file, which are known even without the ledger.
     known: Vec<Place>,
     /// How many hosts should keep each tenant, if the fleet file is known to say.
@@ -133,7 +133,7 @@ impl Admin {
             machine,
             node,
             ledger,
-            role: identity.peer.role,
+            identity: identity.clone(),
             known,
             copies: None,
             sampled_copies: OnceCell::new(),
@@ -160,7 +160,7 @@ impl Admin {
     fn ledger_out_of_reach(&self) -> anyhow::Error {
         match self.node.refusals().into_iter().find(|(peer, _)| peer.role == Role::Ledger) {
             Some((peer, cause)) => anyhow!("{} refuses this command: {cause}", peer.name),
-            None if self.role == Role::Auditor => anyhow!(
+            None if self.identity.peer.role == Role::Auditor => anyhow!(
                 "the ledger does not answer at any address in this file. If its replicas have moved, ask the operator for a \
                  new file; otherwise check that this machine can reach them"
             ),

@@ -10,7 +10,7 @@ use std::{
     collections::BTreeMap,
     io,
     ops::AddAssign,
-    path::{Path, PathBuf},
+    path::Path,
     sync::{
         Arc,
         atomic::{AtomicU64, Ordering::Relaxed},
@@ -19,21 +19,18 @@ use std::{
 };
 
 use keelbox_chain::{Digest, Owner, RunId, TenantId};
-use keelbox_machine::{Disk, Machine, Open};
-use keelbox_seal::{FleetKey, HostKey};
+use keelbox_machine::Machine;
+use keelbox_seal::{FleetKey, TaggedFile};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::time::{sleep, timeout};
 
 const FILE: &str = "usage";
-const UNFINISHED_FILE: &str = "usage.new";
 /// The file is this, a tag on the rest, and the [`Counts`] in postcard.
 const MAGIC: &[u8] = b"keelbox usage 2\n";
 /// Before 0.4.0 it had a plain digest, and only the totals.
 const UNTAGGED_MAGIC: &[u8] = b"keelbox usage 1\n";
 const KEY_CONTEXT: &str = "keelbox usage key v1";
-/// Room for a million tenants.
-const MAX_FILE_BYTES: u64 = 64 << 20;
 const SAVE_INTERVAL: Duration = Duration::from_secs(30);
 /// A hung disk holds up neither a report nor a shutdown for longer than this.
 const SAVE_DEADLINE: Duration = Duration::from_secs(1);
@@ -86,8 +83,7 @@ impl Meter {
 /// The meters of every tenant that this host has served.
 pub struct Usage {
     machine: Machine,
-    dir: PathBuf,
-    key: HostKey,
+    file: TaggedFile,
     counter: RunId,
     inherited: Totals,
     meters: Mutex<BTreeMap<TenantId, Arc<Meter>>>,
@@ -98,10 +94,10 @@ pub struct Usage {
 impl Usage {
     /// Goes on from the totals in `dir`, and keeps saving them.
     pub(crate) async fn start(machine: &Machine, dir: &Path, fleet_key: &FleetKey, me: &Owner) -> Arc<Self> {
-        let (disk, path, key) =
-            (machine.disk.clone(), dir.join(FILE), fleet_key.host_key(KEY_CONTEXT, &me.host));
-        let (run, checker) = (me.run, key.clone());
-        let saved = machine.blocking(move || read(&*disk, &path, &checker, run)).await.unwrap_or_else(|error| {
+        let key = fleet_key.host_key(KEY_CONTEXT, &me.host);
+        let file = TaggedFile { disk: machine.disk.clone(), path: dir.join(FILE), magic: MAGIC, key };
+        let (run, found) = (me.run, file.clone());
+        let saved = machine.blocking(move || read(&found, run)).await.unwrap_or_else(|error| {
             if error.kind() != io::ErrorKind::NotFound {
                 tracing::warn!(%error, "the usage file cannot be read, so this host's counts start from zero");
             }
@@ -109,8 +105,7 @@ impl Usage {
         });
         let usage = Arc::new(Self {
             machine: machine.clone(),
-            dir: dir.to_owned(),
-            key,
+            file,
             counter: saved.counter,
             inherited: saved.inherited.clone(),
             meters: Mutex::default(),
@@ -143,14 +138,11 @@ impl Usage {
     pub async fn save(&self) -> Counts {
         let save = async {
             let mut saved = self.saved.clone().lock_owned().await;
-            let (counts, disk, dir, key) =
-                (self.counts(), self.machine.disk.clone(), self.dir.clone(), self.key.clone());
+            let (counts, file) = (self.counts(), self.file.clone());
             if counts == *saved {
                 return Ok(counts);
             }
-            let save = move || {
-                write(&*disk, &dir, &key, &counts).map(|()| saved.clone_from(&counts)).map(|()| counts)
-            };
+            let save = move || file.write(&counts).map(|()| saved.clone_from(&counts)).map(|()| counts);
             self.machine.blocking(save).await
         };
         timeout(SAVE_DEADLINE, save).await.unwrap_or_else(|late| Err(late.into())).unwrap_or_else(|error| {
@@ -161,29 +153,15 @@ impl Usage {
 }
 
 /// An untagged file starts a counter of this `run`'s.
-fn read(disk: &dyn Disk, path: &Path, key: &HostKey, run: RunId) -> io::Result<Counts> {
-    let mut bytes = vec![0; disk.size(path)?.min(MAX_FILE_BYTES) as usize];
-    disk.open(path, Open::Existing)?.read_at(&mut bytes, 0)?;
-    let parts = |magic| bytes.strip_prefix(magic).and_then(<[u8]>::split_first_chunk);
-    let counts = match (parts(MAGIC), parts(UNTAGGED_MAGIC)) {
-        (Some((tag, body)), _) if key.has_tagged(body, tag) => postcard::from_bytes(body).ok(),
-        (_, Some((digest, body))) if Digest::of(body).0 == *digest => postcard::from_bytes(body)
-            .ok()
-            .map(|inherited| Counts { counter: run, totals: Totals::new(), inherited }),
-        _ => None,
-    };
-    counts.ok_or_else(|| io::Error::other("it is damaged, or another host's"))
-}
-
-fn write(disk: &dyn Disk, dir: &Path, key: &HostKey, counts: &Counts) -> io::Result<()> {
-    let body = postcard::to_stdvec(counts).expect("numbers can be encoded");
-    let (unfinished, bytes) = (dir.join(UNFINISHED_FILE), [MAGIC, &key.tag(&body), &body].concat());
-    let file = disk.open(&unfinished, Open::OrCreate)?;
-    file.truncate(0)?;
-    file.write_at(&bytes, 0)?;
-    file.sync()?;
-    disk.rename(&unfinished, &dir.join(FILE))?;
-    disk.sync_dir(dir)
+fn read(file: &TaggedFile, run: RunId) -> io::Result<Counts> {
+    let bytes = file.bytes()?;
+    match bytes.strip_prefix(UNTAGGED_MAGIC).and_then(<[u8]>::split_first_chunk) {
+        Some((digest, body)) if Digest::of(body).0 == *digest => {
+            let inherited = postcard::from_bytes(body).map_err(io::Error::other)?;
+            Ok(Counts { counter: run, totals: Totals::new(), inherited })
+        }
+        _ => file.decode(&bytes),
+    }
 }
 
 #[cfg(test)]
@@ -227,12 +205,8 @@ mod tests {
     fn the_golden_files_open_and_only_on_their_own_host() {
         let open = |file: &str, host: &str| {
             let golden = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/golden").join(file);
-            read(
-                &keelbox_machine::Os,
-                &golden,
-                &fleet_key().host_key(KEY_CONTEXT, &host.parse().unwrap()),
-                RUN,
-            )
+            let key = fleet_key().host_key(KEY_CONTEXT, &host.parse().unwrap());
+            read(&TaggedFile { disk: Machine::os().disk, path: golden, magic: MAGIC, key }, RUN)
         };
         let (some, none) = (Totals::from([(TENANT, TRAFFIC)]), Totals::new());
         let first = Counts { counter: RUN, totals: none, inherited: some.clone() };

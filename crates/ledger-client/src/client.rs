@@ -43,8 +43,8 @@ impl Client {
     pub fn start(machine: Machine, node: Node, layout: LedgerLayout, config: ClientConfig) -> Self {
         let directory = Arc::new(Directory::new(node, &layout));
         let inquirer = Inquirer::new(machine.clone(), directory.clone());
-        let around =
-            Arc::new(Surroundings { machine, config, directory, inquirer, revoked: Default::default() });
+        let (revoked, revocations) = Default::default();
+        let around = Arc::new(Surroundings { machine, config, directory, inquirer, revoked, revocations });
         let groups = (0..layout.groups.len()).map(|number| Group::start(&around, number)).collect();
         Self(Arc::new(Inner { layout, around, groups, hosts: Mutex::default() }))
     }
@@ -79,7 +79,9 @@ impl Client {
 
     /// Lets a creation follow `tombstone` again, if that was [barred](Self::bar) to stop the ones on their way.
     pub async fn unbar(&self, tombstone: &Head) -> Result<(), Forbidden> {
-        self.mark(self.group_of(&tombstone.descriptor().name), Write::Unbar(tombstone.tenant())).await
+        self.mark(self.group_of(&tombstone.descriptor().name), Write::Unbar(tombstone.tenant()))
+            .await
+            .map(drop)
     }
 
     pub(crate) async fn verdict(self, group: usize, record: Record, answer: Answer) -> Verdict {

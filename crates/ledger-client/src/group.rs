@@ -4,7 +4,7 @@
 //! names this host in a tenant. So a host's links and idle traffic do not grow with the number of groups.
 
 use std::{
-    collections::BTreeSet,
+    collections::{BTreeMap, BTreeSet},
     future::poll_fn,
     pin::pin,
     sync::Arc,
@@ -14,6 +14,7 @@ use std::{
 use futures::{FutureExt, future::BoxFuture};
 use keelbox_chain::HostName;
 use keelbox_machine::Machine;
+use keelbox_seal::Revocation;
 use tokio::{
     sync::{mpsc, oneshot, watch},
     task::coop::unconstrained,
@@ -27,7 +28,7 @@ use crate::{
     inquiry::Inquirer,
     link::{Event, ReplicaLink},
     outbox::{Call, Caller, Mailbox},
-    protocol::{Answer, BATCH_SERVICE, FIRST_GROUP, HEARTBEAT, Op, ToClient, ToReplica},
+    protocol::{Answer, BATCH_SERVICE, FIRST_GROUP, HEARTBEAT, Op, ToClient, ToReplica, Write},
 };
 
 /// What a client's groups share.
@@ -37,6 +38,22 @@ pub(crate) struct Surroundings {
     pub directory: Arc<Directory>,
     pub inquirer: Inquirer,
     pub revoked: watch::Sender<BTreeSet<HostName>>,
+    pub revocations: watch::Sender<BTreeMap<HostName, Revocation>>,
+}
+
+impl Surroundings {
+    pub fn learn_revoked(&self, hosts: &BTreeSet<HostName>, orders: &[Revocation]) {
+        self.revocations.send_if_modified(|all| {
+            let known = all.len();
+            all.extend(orders.iter().map(|order| (order.host.clone(), order.clone())));
+            all.len() > known
+        });
+        self.revoked.send_if_modified(|all| {
+            let known = all.len();
+            all.extend(hosts.iter().chain(orders.iter().map(|order| &order.host)).cloned());
+            all.len() > known
+        });
+    }
 }
 
 pub(crate) enum Request {
@@ -101,6 +118,8 @@ async fn run(
             ticks,
             alarm: Alarm::default(),
             locating: None,
+            leaders_revoked: None,
+            given_back: Vec::new(),
         };
         driver.take(first);
         poll_fn(|context| driver.poll(context, &mut requests)).await;
@@ -117,6 +136,10 @@ struct Driver<'a> {
     alarm: Alarm,
     /// Asks the first group where this one's replicas are.
     locating: Option<BoxFuture<'a, ()>>,
+    /// The hosts that a leader last called revoked, and those whose revocations it has been given since.
+    leaders_revoked: Option<BTreeSet<HostName>>,
+    /// Those calls, which end if these are dropped.
+    given_back: Vec<oneshot::Receiver<Answer>>,
 }
 
 impl Driver<'_> {
@@ -141,6 +164,7 @@ impl Driver<'_> {
             }
             while self.ticks.poll_tick(context).is_ready() {
                 self.exchange.tick(now);
+                self.give_revocations_back();
                 if self.number != FIRST_GROUP && self.exchange.is_over() {
                     return Poll::Ready(());
                 } else if self.number != FIRST_GROUP && self.exchange.is_cut_off() {
@@ -162,13 +186,27 @@ impl Driver<'_> {
                     link.send(&ToReplica::Open { presence: self.around.config.presence.clone() });
                 } else if let Event::Message(ToClient::Notice(notice)) = &event {
                     self.around.directory.learn_all(self.number, &notice.addresses);
-                    self.around.revoked.send_if_modified(|revoked| {
-                        let known = revoked.len();
-                        revoked.extend(notice.revoked.iter().cloned());
-                        revoked.len() > known
-                    });
+                    self.around.learn_revoked(&notice.revoked, &notice.revocations);
+                    if notice.leading.is_some() {
+                        self.leaders_revoked = Some(notice.revoked.clone());
+                        self.given_back.clear();
+                    }
                 }
                 self.exchange.handle(member, event, now);
+            }
+        }
+    }
+
+    /// A group lacks one if it has gone back, or if the command was interrupted between two groups.
+    fn give_revocations_back(&mut self) {
+        let Some(revoked) = &mut self.leaders_revoked else { return };
+        for (host, order) in self.around.revocations.borrow().iter() {
+            if !revoked.contains(host) {
+                let (op, (answer, answered)) =
+                    (Op::Write(Write::Revoke(order.clone(), None)), oneshot::channel());
+                self.exchange.call(Call { op, caller: Caller::Future(answer) });
+                self.given_back.push(answered);
+                revoked.insert(host.clone());
             }
         }
     }

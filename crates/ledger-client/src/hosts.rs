@@ -9,7 +9,8 @@ use std::{
 };
 
 use futures::future::try_join_all;
-use keelbox_chain::{HostName, RunId};
+use keelbox_chain::{HostName, Owner, RunId};
+use keelbox_seal::Revocation;
 use tokio::{sync::watch, time::Instant};
 
 use crate::{
@@ -119,6 +120,14 @@ impl Client {
         }
     }
 
+    /// The processes that `group`'s present leader has heard. Every holder of one of its tenants is among them, if it runs.
+    pub fn heard_by(&self, group: usize) -> impl Future<Output = Vec<Owner>> + Send + use<> {
+        self.read(group, Read::Hosts { known: None, mine: None }, |answer| match answer {
+            Answer::Hosts(all) => Ok(all.changed.into_iter().map(|info| info.owner).collect()),
+            other => Err(other),
+        })
+    }
+
     /// Has each later reading of the [list](Self::hosts) put `ties` in this host's entry.
     pub fn set_ties(&self, ties: Ties) {
         self.0.hosts.lock().ties = Some(ties);
@@ -126,14 +135,38 @@ impl Client {
 
     /// Durably marks a host as one that should give its tenants away, or clears the mark.
     pub async fn set_draining(&self, host: &HostName, draining: bool) -> Result<(), Forbidden> {
-        self.mark(FIRST_GROUP, Write::SetDraining(host.clone(), draining)).await
+        self.mark(FIRST_GROUP, Write::SetDraining(host.clone(), draining)).await.map(drop)
     }
 
-    /// Shuts a host out of every group, for good. Only the administrator may.
-    pub async fn revoke(&self, host: &HostName) -> Result<(), Forbidden> {
-        try_join_all((0..self.groups()).map(|group| self.mark(group, Write::Revoke(host.clone())))).await?;
-        self.0.around.revoked.send_if_modified(|revoked| revoked.insert(host.clone()));
+    /// Shuts a host out of every group, for good.
+    pub async fn revoke(&self, order: &Revocation) -> Result<(), Forbidden> {
+        try_join_all((0..self.groups()).map(|group| self.mark(group, Write::Revoke(order.clone(), None))))
+            .await?;
+        self.remember(std::slice::from_ref(order));
         Ok(())
+    }
+
+    /// As [`revoke`](Self::revoke), for a caller that counts on all hosts but the `revoked` ones. The first group decides. It
+    /// gives false, and nothing is done, if another host has been revoked meanwhile.
+    pub async fn revoke_after(
+        &self,
+        order: &Revocation,
+        revoked: BTreeSet<HostName>,
+    ) -> Result<bool, Forbidden> {
+        if !self.mark(FIRST_GROUP, Write::Revoke(order.clone(), Some(revoked))).await? {
+            return Ok(false);
+        }
+        self.revoke(order).await.map(|()| true)
+    }
+
+    /// The signed orders that this client has heard of. It gives them back to any leader that lacks one.
+    pub fn revocations(&self) -> watch::Receiver<BTreeMap<HostName, Revocation>> {
+        self.0.around.revocations.subscribe()
+    }
+
+    /// Takes orders that the ledger has given an earlier process.
+    pub fn remember(&self, orders: &[Revocation]) {
+        self.0.around.learn_revoked(&BTreeSet::new(), orders);
     }
 
     /// The hosts that are known to be revoked. Replicas announce them unasked, before their first answer and
@@ -142,9 +175,9 @@ impl Client {
         self.0.around.revoked.subscribe()
     }
 
-    pub(crate) async fn mark(&self, group: usize, write: Write) -> Result<(), Forbidden> {
+    pub(crate) async fn mark(&self, group: usize, write: Write) -> Result<bool, Forbidden> {
         match self.0.groups[group].submit(Op::Write(write)).await {
-            Answer::Flag(_) => Ok(()),
+            Answer::Flag(flag) => Ok(flag),
             Answer::Forbidden => Err(Forbidden),
             other => unanswered(other).await,
         }

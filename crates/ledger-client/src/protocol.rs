@@ -11,6 +11,7 @@ use std::{collections::BTreeSet, time::Duration};
 use keelbox_chain::{
     Generation, Head, HostName, Owner, Record, Rejection, RunId, Slot, TenantId, TenantName,
 };
+use keelbox_seal::Revocation;
 use serde::{Deserialize, Serialize};
 
 use crate::{LedgerTime, Reading, Starts};
@@ -274,6 +275,8 @@ pub struct Notice {
     /// A living tenant of the group has a copy on the client's host.
     pub is_holder: bool,
     pub revoked: BTreeSet<HostName>,
+    /// The orders for those, but for the ones that releases before 0.5.0 revoked.
+    pub revocations: Vec<Revocation>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -301,7 +304,8 @@ pub enum Write {
     Append(Record),
     Bar(TenantId, Generation),
     SetDraining(HostName, bool),
-    Revoke(HostName),
+    /// Only the logs of releases before 0.5.0 have this.
+    RevokeUnsigned(HostName),
     /// An append that a witness keeps, and the log takes, only until this time. A resend must repeat it.
     AppendBy(Record, LedgerTime),
     /// Stops the witnessing of these tenants, in place of the close before. This and the next two are a leader's own.
@@ -313,6 +317,8 @@ pub enum Write {
     Create(Record, Option<TenantId>),
     /// Lifts the bar on a deleted tenant, so that a creation may follow it.
     Unbar(TenantId),
+    /// Shuts a host out. If a set is given, it does so only while no host outside that set is revoked.
+    Revoke(Revocation, Option<BTreeSet<HostName>>),
 }
 
 /// Counts a group's closes.

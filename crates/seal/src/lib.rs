@@ -14,7 +14,9 @@ mod identity;
 mod keys;
 mod label;
 mod layout;
+mod revocation;
 mod sealer;
+mod tagged;
 
 #[cfg(feature = "issuer")]
 pub use authority::Authority;
@@ -24,7 +26,9 @@ pub use identity::{FixedDate, Identity, Peer, Role, ServerCertificate, client_tl
 pub use keys::{FleetKey, HostKey, Secret, TenantKey};
 pub use label::Label;
 pub use layout::{LedgerLayout, ReplicaAddress};
+pub use revocation::Revocation;
 pub use sealer::{PlatformKey, Sealer};
+pub use tagged::TaggedFile;
 
 /// Why sealed bytes or a certificate cannot be used.
 #[derive(Debug, thiserror::Error)]

@@ -54,7 +54,7 @@ def test_a_holder_that_was_long_away_still_shows_what_the_ledger_has_lost(labs: 
     assert within(10, lambda: "REFUSED" in str(lab.ask(tenant, "GET", "k")))
 
 
-@pytest.mark.bug("B55", open=True)
+@pytest.mark.bug("B55")
 def test_a_host_stays_revoked_when_the_ledger_goes_back(labs: Labs) -> None:
     lab = labs.start(hosts=4)
     save_ledger(lab)
@@ -65,6 +65,22 @@ def test_a_host_stays_revoked_when_the_ledger_goes_back(labs: Labs) -> None:
     lab.operate("reinstate", "--yes")
     lab.start("host-3")
     assert within(10, lambda: lab.processes["host-3"].poll()) == 78
+
+
+@pytest.mark.bug("B55")
+def test_restarted_hosts_give_a_revocation_back_to_a_ledger_that_has_lost_it(labs: Labs) -> None:
+    lab = labs.start(hosts=4)
+    others = ["host-0", "host-1", "host-2"]
+    save_ledger(lab)
+    lab.kill("host-3")
+    lab.admin("host", "revoke", "host-3", "--yes")
+    eventually("it is saved", lambda: any((lab.disk(host) / "reports").exists() for host in others))
+    with ledger_going_back(lab):
+        lab.kill(*others)
+    lab.start(*others)
+    eventually("it is back", lambda: [it["name"] for it in lab.status()["hosts"] if it["revoked"]])
+    lab.start("host-3")
+    assert eventually("it exits", lambda: lab.processes["host-3"].poll()) == 78
 
 
 @pytest.mark.bug("B86", open=True)

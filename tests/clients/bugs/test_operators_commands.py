@@ -116,6 +116,19 @@ def test_revoke_refuses_the_last_host_that_has_a_tenant(labs: Labs, fate: str) -
 
 
 @pytest.mark.bug("B49")
+def test_two_revocations_at_once_leave_a_tenant_one_of_its_holders(labs: Labs) -> None:
+    lab = labs.start(hosts=2, rtt="100ms")
+    tenant = lab.tenants[0]
+    lab.insist(tenant, "SET", "k", "acknowledged")
+    # Each command first asks its own host, so they go on together.
+    with lab.paused(*lab.hosts):
+        commands = [begin(lab, "host", "revoke", host, "--yes") for host in lab.hosts]
+        time.sleep(0.5)
+    assert sorted(command.wait() for command in commands) == [0, 1]
+    assert len([it for it in lab.status()["hosts"] if it["revoked"]]) == 1
+
+
+@pytest.mark.bug("B49")
 def test_revoke_does_not_take_an_owners_word_for_its_mirror(labs: Labs) -> None:
     lab = labs.start(hosts=2)
     tenant = lab.tenants[0]

@@ -230,3 +230,26 @@ def test_a_secret_that_is_given_up_is_shown_and_can_still_be_kept(labs: Labs) ->
     [head] = [line.split()[2] for line in table.splitlines() if line.endswith("GIVEN UP")]
     lab.admin("reinstate", old.name, "--keep", head, "--yes")
     assert lab.insist(new, "DBSIZE") == 0 and "WRONGPASS" in lab.ask(old, "DBSIZE")
+
+
+@pytest.mark.bug("B52")
+@pytest.mark.parametrize("fate", ["all restart", "one is replaced"])
+def test_a_reported_loss_outlasts_the_processes_that_heard_it(labs: Labs, fate: str) -> None:
+    lab = labs.start("--copies=1", hosts=3)
+    tenant = lose_a_tenant(lab)
+    put_back_ledger(lab, tenant)
+    for host in "host-1", "host-2":
+        await_refusal(lab, via(tenant, host))
+    eventually("it is saved", lambda: all((lab.disk(it) / "reports").exists() for it in ["host-1", "host-2"]))
+    lab.kill("host-0", "host-1")
+    if fate == "all restart":
+        lab.kill("host-2")
+        lab.start("host-2")
+    else:
+        shutil.rmtree(lab.disk("host-1"))
+    lab.start("host-1")
+    eventually("it is up", lambda: lab.monitor("host-1", "/health")[0])
+    # By then it no longer asks the others about an unknown name.
+    time.sleep(7)
+    await_refusal(lab, via(tenant, "host-1"))
+    assert WENT_BACK in lab.operate("tenant", "create", tenant.name).stderr

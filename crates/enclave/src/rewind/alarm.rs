@@ -4,14 +4,22 @@
 //! themselves. Where the ledger has lost a whole tenant, every host is told its name, so that none answers that there is no
 //! such tenant. The alarm is repeated for as long as it is true, and nothing is sent while all is well.
 
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+    time::Duration,
+};
 
 use futures::future::join_all;
-use keelbox_chain::{Head, HostName};
+use keelbox_chain::{Head, HostName, RunId};
+use keelbox_ledger_client::HostInfo;
 use keelbox_seal::{Peer, Role};
 use keelbox_wire::{Services, rpc};
 use serde::{Deserialize, Serialize};
-use tokio::{sync::Notify, time::sleep};
+use tokio::{
+    sync::Notify,
+    time::{sleep, timeout},
+};
 
 use super::Sighting;
 use crate::Env;
@@ -64,6 +72,27 @@ async fn repeat_while_disputed(env: &Env) {
         });
         tokio::join!(join_all(calls.collect::<Vec<_>>()), sleep(REPEAT));
     }
+}
+
+/// Repeats the reports of a keeper that does not answer, once to each process. One that has started since would deny the tenants.
+pub(super) async fn pass_on(env: &Env, missing: Vec<Sighting>, told: &mut BTreeSet<RunId>) {
+    let (Ok(hosts), links) =
+        (timeout(REPEAT, env.ledger.hosts()).await, rpc::Clients::<Alarm, ()>::new(&env.node, SERVICE))
+    else {
+        return;
+    };
+    let is_new = |it: &&HostInfo| {
+        it.owner.host != env.me.host && !it.revoked && it.silence < REPEAT && !told.contains(&it.owner.run)
+    };
+    let tell = async |HostInfo { owner, .. }: &HostInfo| {
+        let link = links.at(&owner.address, &Peer::new(Role::Enclave, owner.host.as_str()));
+        link.call(Alarm { heads: Vec::new(), missing: missing.clone() }, REPEAT)
+            .await
+            .ok()
+            .map(|()| owner.run)
+    };
+    let calls: Vec<_> = hosts.iter().filter(is_new).map(|info| tell(info)).collect();
+    told.extend(join_all(calls).await.into_iter().flatten());
 }
 
 impl Env {

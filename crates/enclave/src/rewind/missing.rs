@@ -1,7 +1,8 @@
 //! What other hosts have said of tenants that the ledger has lost altogether.
 //!
 //! A report stands until its keeper ends it, the ledger has the tenant again, or the keeper is revoked. Silence ends
-//! nothing, since the keeper may be down with the only copy. Reports are kept only in memory.
+//! nothing, since the keeper may be down with the only copy. So reports are [saved](super::saved), and passed on while
+//! their keeper is silent.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -16,11 +17,14 @@ use keelbox_wire::{Services, rpc};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::{
-    sync::Notify,
+    sync::{Notify, SetOnce},
     time::{Instant, sleep, timeout},
 };
 
-use super::{LEDGER_WENT_BACK, alarm::REPEAT};
+use super::{
+    LEDGER_WENT_BACK,
+    alarm::{REPEAT, pass_on},
+};
 use crate::{Env, Error, ledger_out_of_reach};
 
 const SERVICE: &str = "missing-tenants";
@@ -50,15 +54,30 @@ pub(crate) struct Reports {
     /// Each with when it was last heard.
     by_name: Mutex<BTreeMap<TenantName, BTreeMap<Sighting, Instant>>>,
     heard: Notify,
+    /// One has come or gone.
+    pub(super) changed: Notify,
+    /// Those of earlier processes have been read.
+    loaded: SetOnce<()>,
 }
 
 impl Reports {
     pub(super) fn hear(&self, sightings: impl IntoIterator<Item = Sighting>) {
         let (mut by_name, now) = (self.by_name.lock(), Instant::now());
         for sighting in sightings {
-            by_name.entry(sighting.name.clone()).or_default().insert(sighting, now);
+            if by_name.entry(sighting.name.clone()).or_default().insert(sighting, now).is_none() {
+                self.changed.notify_one();
+            }
         }
         self.heard.notify_one();
+    }
+
+    pub(super) fn begin_with(&self, saved: BTreeSet<Sighting>) {
+        self.hear(saved);
+        self.loaded.set(()).expect("the file is read once");
+    }
+
+    pub(super) fn all(&self) -> BTreeSet<Sighting> {
+        self.by_name.lock().values().flat_map(BTreeMap::keys).cloned().collect()
     }
 
     fn named(&self, name: &TenantName) -> Vec<Sighting> {
@@ -67,7 +86,9 @@ impl Reports {
 
     fn end(&self, has_ended: impl Fn(&Sighting, Instant) -> bool) {
         self.by_name.lock().retain(|_, reports| {
-            reports.retain(|sighting, heard| !has_ended(sighting, *heard));
+            if reports.extract_if(.., |sighting, heard| has_ended(sighting, *heard)).count() > 0 {
+                self.changed.notify_one();
+            }
             !reports.is_empty()
         });
     }
@@ -109,9 +130,15 @@ pub(super) async fn follow_up(env: Arc<Env>) {
             reports.end(|it, heard| it.keeper == keeper && heard < asked);
             Some(())
         };
+        let mut told = BTreeMap::<HostName, BTreeSet<_>>::new();
         while !reports.by_name.lock().is_empty() {
             sleep(REPEAT).await;
-            join_all(reports.quiet_keepers().into_iter().map(ask)).await;
+            let quiet = reports.quiet_keepers();
+            let answers = join_all(quiet.iter().cloned().map(ask)).await;
+            told.retain(|keeper, _| quiet.contains(keeper));
+            for (keeper, _) in quiet.into_iter().zip(answers).filter(|(_, answer)| answer.is_none()) {
+                pass_on(&env, env.reported_by(&keeper), told.entry(keeper).or_default()).await;
+            }
         }
     }
 }
@@ -138,12 +165,12 @@ impl Env {
     }
 
     pub fn reported_by(&self, keeper: &HostName) -> Vec<Sighting> {
-        let by_name = self.reports.by_name.lock();
-        by_name.values().flat_map(BTreeMap::keys).filter(|it| it.keeper == *keeper).cloned().collect()
+        self.reports.all().into_iter().filter(|it| it.keeper == *keeper).collect()
     }
 
     /// For a name that has no living tenant in the ledger: fails if another host has reported one that it should have.
     pub(super) async fn require_not_missing(&self, name: &TenantName) -> Result<(), Error> {
+        self.reports.loaded.wait().await;
         for Sighting { tenant, keeper, .. } in self.reports.named(name) {
             let is_known = async {
                 match self.ledger.head(name).await {

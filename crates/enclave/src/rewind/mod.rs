@@ -9,6 +9,7 @@ mod holders;
 mod inquiry;
 mod missing;
 mod reinstate;
+mod saved;
 
 use std::sync::Arc;
 
@@ -29,6 +30,7 @@ pub(crate) fn start(enclave: &Enclave, services: &mut Services) {
     alarm::register(&enclave.env, services);
     inquiry::register(&enclave.env, services);
     missing::register(&enclave.env, services);
+    tokio::spawn(saved::keep(enclave.env.clone()));
     tokio::spawn(inquiry::run(enclave.env.clone()));
     tokio::spawn(inquiry::note_links(enclave.env.clone()));
     tokio::spawn(missing::follow_up(enclave.env.clone()));

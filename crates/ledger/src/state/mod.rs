@@ -30,6 +30,7 @@ use keelbox_machine::{
     planted::{self, Bug},
     prefetch,
 };
+use keelbox_seal::Revocation;
 use recent::Recent;
 use serde::{Deserialize, Deserializer, Serialize};
 
@@ -101,6 +102,9 @@ pub(crate) struct Stored {
     /// Of the entries that are applied.
     #[serde(deserialize_with = "absent_in_old_formats")]
     pub timeline: Timeline,
+    /// The orders for the revoked hosts, which other hosts keep in case the ledger goes back.
+    #[serde(deserialize_with = "absent_in_old_formats")]
+    pub revocations: BTreeMap<HostName, Revocation>,
 }
 
 impl Stored {
@@ -287,13 +291,25 @@ impl State {
                 self.changes.extend(chain.barred.then_some(Change::Barred(*tenant)));
                 chain.head.clone()
             })),
-            Write::Revoke(host) => {
-                self.changes.push(Change::Revoked(host.clone()));
-                Answer::Flag(self.stored.revoked.insert(host.clone()))
+            Write::RevokeUnsigned(host) => self.revoke(host),
+            Write::Revoke(order, Some(known))
+                if !self.stored.revoked.is_subset(known) && !self.stored.revoked.contains(&order.host) =>
+            {
+                Answer::Flag(false)
+            }
+            Write::Revoke(order, _) => {
+                self.stored.revocations.entry(order.host.clone()).or_insert_with(|| order.clone());
+                self.revoke(&order.host)
             }
             Write::SetDraining(host, true) => Answer::Flag(self.stored.draining.insert(host.clone())),
             Write::SetDraining(host, false) => Answer::Flag(self.stored.draining.remove(host)),
         }
+    }
+
+    fn revoke(&mut self, host: &HostName) -> Answer {
+        self.changes.push(Change::Revoked(host.clone()));
+        self.stored.revoked.insert(host.clone());
+        Answer::Flag(true)
     }
 
     /// Whether `write` would end a generation of which a majority may have witnessed more anchors.

@@ -12,6 +12,7 @@ use keelbox_machine::{
     Machine,
     memory::{Faults, Loss, MemoryDisk},
 };
+use keelbox_seal::{Authority, Peer, Revocation, Role};
 use openraft::{
     EntryPayload, RaftLogReader,
     storage::{IOFlushed, RaftLogStorage},
@@ -295,6 +296,7 @@ async fn check_golden(files: &str, millis: [u64; 2]) {
     assert!(chains[1].0.is_deleted());
     assert_eq!(state.stored.time.as_millis(), millis[1]);
     assert_eq!(state.stored.revoked.len(), if files == GOLDEN_V1 { 0 } else { 2 });
+    assert_eq!(state.stored.revocations.len(), usize::from(files == GOLDEN));
     for tier in Tier::BOTH {
         store.archive.scrub((tier, 0)).unwrap();
     }
@@ -310,6 +312,8 @@ async fn write_the_golden_files() {
     let create =
         |name: &str| Writer::create(&Machine::os(), name.parse().unwrap(), "host".parse().unwrap(), vec![]);
     let [mut a, mut b] = ["a", "b"].map(create);
+    let admin =
+        Authority::generate(&Machine::os()).identity(&Machine::os(), Peer::new(Role::Administrator, "admin"));
     for index in 1..=9 {
         let mut records = Vec::new();
         for (writer, last) in [(&mut a, FenceKind::Boot), (&mut b, FenceKind::Tombstone)] {
@@ -341,8 +345,15 @@ async fn write_the_golden_files() {
         writes.extend((index == 8).then(|| Write::Create(create("c").head.fence, Some(a.head.tenant()))));
         writes.extend((index == 9).then(|| Write::Bar(a.head.tenant(), a.head.generation())));
         writes.push(Write::SetDraining("host".parse().unwrap(), true));
-        writes
-            .extend([3, 9].contains(&index).then(|| Write::Revoke(format!("gone-{index}").parse().unwrap())));
+        writes.extend((index == 8).then(|| Write::Unbar(b.head.tenant())));
+        let gone = format!("gone-{index}").parse().unwrap();
+        match index {
+            3 => writes.push(Write::Revoke(Revocation::sign(&admin, gone).unwrap(), None)),
+            // It does not know of the first, and is rejected.
+            8 => writes.push(Write::Revoke(Revocation::sign(&admin, gone).unwrap(), Some([].into()))),
+            9 => writes.push(Write::RevokeUnsigned(gone)),
+            _ => {}
+        }
         let (elapsed, retention) = (Duration::from_millis(5), Retention::default());
         let command = Command {
             elapsed,

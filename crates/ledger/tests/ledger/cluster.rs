@@ -15,7 +15,7 @@ use keelbox_machine::{
     Machine,
     memory::{Loss, MemoryDisk},
 };
-use keelbox_seal::{Authority, LedgerLayout, Peer, ReplicaAddress, Role};
+use keelbox_seal::{Authority, LedgerLayout, Peer, ReplicaAddress, Revocation, Role};
 use keelbox_wire::Node;
 use prometheus_client::registry::Registry;
 use tokio::time::{sleep, timeout};
@@ -125,6 +125,11 @@ impl Cluster {
 
     pub fn connect(&self, role: Role, name: &str, config: ClientConfig) -> Client {
         connect(&self.net, &self.authority, &self.layout, Peer::new(role, name), config)
+    }
+
+    pub fn revocation(&self, signer: Role, host: &str) -> Revocation {
+        let signer = self.authority.identity(&Machine::os(), Peer::new(signer, "signer"));
+        Revocation::sign(&signer, host.parse().unwrap()).unwrap()
     }
 
     pub fn node(&self, peer: Peer) -> Node {

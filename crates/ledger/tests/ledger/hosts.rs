@@ -69,8 +69,8 @@ async fn a_revoked_host_is_shut_out_of_every_group_for_good() {
         (cluster.connect(Role::Administrator, "admin", Default::default()), cluster.host("stolen", 1));
     let _witness = cluster.host("witness", 2);
     sleep(seconds(1)).await;
-    assert_eq!(soon(client.revoke(&"host".parse().unwrap())).await, Err(Forbidden));
-    soon(admin.revoke(&stolen.host)).await.unwrap();
+    assert_eq!(soon(client.revoke(&cluster.revocation(Role::Enclave, "host"))).await, Err(Forbidden));
+    soon(admin.revoke(&cluster.revocation(Role::Administrator, "stolen"))).await.unwrap();
     never(client.list(0, None, 1)).await;
     assert!(cluster.client.revoked().borrow().iter().eq([&stolen.host]));
     assert!(
@@ -83,6 +83,22 @@ async fn a_revoked_host_is_shut_out_of_every_group_for_good() {
     never(client.append(group, writer.boot())).await;
     never(client.list(1 - group, None, 1)).await;
     assert_eq!(cluster.head(&writer).await, head);
+}
+
+#[tokio::test(start_paused = true)]
+async fn of_two_revocations_that_count_on_each_others_host_one_is_turned_away() {
+    let cluster = Cluster::with(3, 2, |_| ()).await;
+    let admin = cluster.connect(Role::Administrator, "admin", Default::default());
+    let [a, b] = ["a", "b"].map(|host| cluster.revocation(Role::Administrator, host));
+    let both = async { tokio::join!(admin.revoke_after(&a, [].into()), admin.revoke_after(&b, [].into())) };
+    let (first, second) = soon(both).await;
+    assert_ne!(first.unwrap(), second.unwrap());
+    sleep(seconds(2)).await;
+    let revoked = admin.revoked().borrow().clone();
+    assert_eq!(revoked.len(), 1);
+    for order in [a, b] {
+        assert_eq!(soon(admin.revoke_after(&order, revoked.clone())).await, Ok(true));
+    }
 }
 
 fn attended(client: &Client) -> Vec<usize> {

@@ -66,10 +66,18 @@ impl Connection<'_> {
     fn notice(&self, leading: Option<Tenure>) -> Notice {
         let (group, state) = (&self.incarnation.group, self.incarnation.store.state.lock());
         let is_holder = self.owner.as_ref().is_some_and(|owner| state.has_copy_on(&owner.host));
-        let revoked =
-            if self.peer.role == Role::Auditor { Default::default() } else { state.stored.revoked.clone() };
+        let (revoked, revocations) = match self.peer.role {
+            Role::Auditor => Default::default(),
+            _ => (state.stored.revoked.clone(), state.stored.revocations.values().cloned().collect()),
+        };
         drop(state);
-        Notice { leading, addresses: group.process.directory.advertised(group.number), is_holder, revoked }
+        Notice {
+            leading,
+            addresses: group.process.directory.advertised(group.number),
+            is_holder,
+            revoked,
+            revocations,
+        }
     }
 
     /// Cancelling loses nothing, since the batch that is waited for stays in `oldest`.

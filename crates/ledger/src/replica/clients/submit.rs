@@ -85,7 +85,11 @@ impl Connection<'_> {
     fn refusal(&self, op: &Op, forged: &mut impl Iterator<Item = bool>) -> Option<Answer> {
         let allowed = match (self.peer.role, op) {
             (_, Op::Write(write)) if write.is_leaders_own() => false,
-            (Role::Enclave, op) => !matches!(op, Op::Write(Write::Revoke(_))),
+            (_, Op::Write(Write::RevokeUnsigned(_))) => false,
+            (Role::Enclave | Role::Administrator, Op::Write(Write::Revoke(order, _))) => {
+                order.is_authentic(&self.incarnation.group.process.config.bundle.identity)
+            }
+            (Role::Enclave, _) => true,
             (Role::Administrator, op) => op.record().is_none(),
             (Role::Auditor, Op::Read(Read::Head(name))) => self.peer.audits(name),
             _ => false,
