@@ -1,4 +1,4 @@
-# B84: the first group stops other groups
+# B84: the first group stopped other groups
 
 ## Found by
 
@@ -10,22 +10,20 @@ With group 0 down, restarted hosts take no writes for a healthy group's tenant.
 
 ## Cause
 
-By reading, and not yet confirmed: `mirror/src/directory.rs:43`; also `placement/src/health.rs:210`.
+An owner learnt its mirrors' addresses only from the first group, since a fence names only the owner's. The check for being cut off from other hosts asked only that group too.
 
 ## Fix
 
-None yet.
+While the first group does not answer, a host asks the groups that it attends. Every holder of a tenant attends that tenant's group.
 
 ## Test
 
-Expected to fail, and seen to fail on 0.4.0:
-
-- `test_restarted_hosts_serve_a_healthy_groups_tenant_while_the_first_group_is_down` in `tests/clients/bugs/test_ledger_outages.py`
+`test_restarted_hosts_serve_a_healthy_groups_tenant_while_the_first_group_is_down` in `tests/clients/bugs/test_ledger_outages.py`, which also kills the owner.
 
 ## Cost
 
-None yet.
+While the first group is down, a host that doubts an address asks each of its groups once a second.
 
 ## What failed
 
-No fix has been tried.
+Using another group's list for cells too was dropped on paper. It has only some hosts, and no drains, so tenants would be copied for nothing. New tenants and new mirrors still wait for the first group.

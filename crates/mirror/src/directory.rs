@@ -2,11 +2,14 @@
 //!
 //! The ledger knows, from their heartbeats. It is asked only when an address is unknown or has failed, and
 //! the last answer stands while it is out of reach. A wrong address can only fail: certificates decide.
+//!
+//! The first group knows all hosts. While it is silent, the groups of this host's tenants say where their holders are.
 
 use std::{collections::BTreeMap, io, time::Duration};
 
+use futures::future::join_all;
 use keelbox_chain::{HostName, Owner};
-use keelbox_ledger_client::Client;
+use keelbox_ledger_client::{Client, protocol::FIRST_GROUP};
 use keelbox_seal::{Peer, Role};
 use keelbox_wire::{Link, Node, rpc};
 use tokio::{
@@ -40,16 +43,34 @@ impl Directory {
     pub async fn follow(&self, ledger: &Client) {
         let mut gap = LOOK_UP_GAP.0;
         loop {
-            let hosts = ledger.hosts().await;
-            let news = self.addresses.send_if_modified(|addresses| {
-                let before = addresses.clone();
-                addresses.extend(hosts.into_iter().map(|info| (info.owner.host, info.owner.address)));
-                *addresses != before
-            });
+            let hosts = tokio::select! {
+                biased;
+                hosts = ledger.hosts() => hosts,
+                never = self.follow_other_groups(ledger) => never,
+            };
+            let news = self.learn(hosts.into_iter().map(|info| info.owner));
             gap = if news { LOOK_UP_GAP.0 } else { (gap * 2).min(LOOK_UP_GAP.1) };
             sleep(gap).await;
             self.doubted.notified().await;
         }
+    }
+
+    async fn follow_other_groups<Never>(&self, ledger: &Client) -> Never {
+        loop {
+            sleep(LOOK_UP_GAP.1).await;
+            let others = (0..ledger.groups()).filter(|&group| group != FIRST_GROUP && ledger.attends(group));
+            let answers = join_all(others.map(|group| timeout(LOOK_UP_GAP.1, ledger.heard_by(group)))).await;
+            self.learn(answers.into_iter().flatten().flatten());
+        }
+    }
+
+    /// Returns whether any address is news.
+    fn learn(&self, hosts: impl Iterator<Item = Owner>) -> bool {
+        self.addresses.send_if_modified(|addresses| {
+            let before = addresses.clone();
+            addresses.extend(hosts.map(|it| (it.host, it.address)));
+            *addresses != before
+        })
     }
 
     /// Takes an address from a fence, if the ledger has given none.

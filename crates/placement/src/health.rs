@@ -207,8 +207,13 @@ impl Placer {
             };
             let mut is_isolated = false;
             if let Some(hosts) = hosts {
-                let silences = timeout(LASTING, self.env.ledger.host_silence(0, &hosts)).await;
-                is_isolated = silences.is_ok_and(|silences| silences.iter().any(|silence| *silence < limit));
+                let ledger = &self.env.ledger;
+                for group in (0..ledger.groups()).filter(|&group| ledger.attends(group)) {
+                    if let Ok(silences) = timeout(LASTING, ledger.host_silence(group, &hosts)).await {
+                        is_isolated = silences.iter().any(|silence| *silence < limit);
+                        break;
+                    }
+                }
             }
             self.health.lock().is_isolated = is_isolated;
         }
