@@ -37,9 +37,18 @@ pub(crate) struct Encoded {
     /// Until it is applied, on a replica that has made it or made it whole: the command itself, parsed and hashed.
     #[serde(skip)]
     parsed: Arc<Mutex<Option<Arc<Command>>>>,
-    /// On the leader that made it: when it was made, and a shorter form for the followers.
+    /// On the leader that made it.
     #[serde(skip)]
-    pub abridged: Option<(Instant, Bytes)>,
+    pub abridged: Option<ShortForm>,
+}
+
+/// A command for the followers that have witnessed its anchors.
+#[derive(Clone)]
+pub(crate) struct ShortForm {
+    pub bytes: Bytes,
+    pub made: Instant,
+    /// Its anchors piled up while there was no leader.
+    pub is_backlog: bool,
 }
 
 /// Allocates once, and exactly, since the bytes are large and are kept.

@@ -1,6 +1,7 @@
 """A ledger that is full, slow, partly down or leaderless, and the tenants that must not suffer from it."""
 
 import json
+import re
 import shutil
 import subprocess
 import time
@@ -76,6 +77,11 @@ class Links:
             run(*f"tc class add dev lo parent 1: classid 1:{number} htb rate {rate} quantum 1500".split())
         self._set("slow", [f"{match} meta priority set 1:{n}" for n, match in enumerate(self.matches, 1)])
 
+    def bytes_sent(self) -> int:
+        """On all the links, since they were slowed down."""
+        classes = subprocess.check_output("tc -s class show dev lo".split(), text=True)
+        return sum(map(int, re.findall(r"Sent (\d+) bytes", classes)))
+
 
 @pytest.mark.bug("B74", open=True)
 @pytest.mark.needs("nft")
@@ -138,7 +144,7 @@ def test_a_backlog_of_anchors_crosses_slow_links(labs: Labs) -> None:
             lab.insist(tenant, "INCR", "n")
 
 
-@pytest.mark.bug("B84", open=True)
+@pytest.mark.bug("B84")
 def test_restarted_hosts_serve_a_healthy_groups_tenant_while_the_first_group_is_down(labs: Labs) -> None:
     lab = install(labs, replicas=5)
     # The tenant's name puts it in group 1. These two replicas are a majority of groups 0 and 4.
@@ -149,6 +155,8 @@ def test_restarted_hosts_serve_a_healthy_groups_tenant_while_the_first_group_is_
     lab.kill(*lab.hosts)
     lab.start(*lab.hosts)
     lab.insist(tenant, "SET", "k", 2)
+    lab.kill(tenant.host)
+    assert lab.insist(tenant, "INCR", "k") == 3
 
 
 def copy_ledger(lab: Lab, label: str) -> None:
@@ -206,3 +214,27 @@ def test_a_tenant_that_was_written_on_an_old_ledger_waits_for_the_operator(labs:
     assert isinstance(lab.ask(written, "GET", "j"), Error)
     lab.admin("reinstate", "--yes")
     assert lab.insist(written, "MGET", "k", "j") == [b"v", b"w"]
+
+
+@pytest.mark.bug("B83")
+@pytest.mark.needs("nft")
+def test_no_replica_is_sent_a_backlog_that_it_keeps_already(labs: Labs) -> None:
+    lab = install(labs, tenants=0, top=ONE_GROUP)
+    links, file = Links(lab), create_many(lab, 200)
+    links.slow_down("10mbit")
+    writers = load(lab, file, rate=3000, tenants=196)
+
+    def kept() -> list[float]:
+        return [lab.metric(name, "keelbox_ledger_unapplied_anchors") for name in lab.replicas]
+
+    eventually("the load runs", lambda: lab.metric(leader(lab), "keelbox_ledger_anchors_total") > 5000)
+    links.cut()
+    eventually("the witnesses are full", lambda: sorted(kept())[1] >= 50_000, 150)
+    eventually("tenants must boot again", lambda: isinstance(lab.ask(lab.tenants[0], "INCR", "n"), Error))
+    writers.kill()
+    before = links.bytes_sent()
+    links.mend()
+    eventually("the backlog is in the log", lambda: max(kept()) < 1000)
+    lab.settle()
+    # The anchors are 10 MB, and would go to two followers.
+    assert links.bytes_sent() - before < 10e6

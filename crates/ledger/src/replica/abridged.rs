@@ -19,12 +19,13 @@ use super::{
 use crate::{
     Command,
     protocol::Write,
-    raft::{Encoded, Entry, Position, Types, encode},
+    raft::{Encoded, Entry, Position, ShortForm, Types, encode},
     witness::{MAX_UNAPPLIED_ANCHORS, Place, place},
 };
 
 /// An older entry goes whole, since it is for a follower that has been away. So do all entries, for this long, to a
-/// follower that has lacked most anchors of one.
+/// follower that has lacked most anchors of one. The backlog of an outage never does: it is large, the followers have
+/// heard it too, and every tenant waits for it.
 const RECENT: Duration = Duration::from_secs(1);
 
 #[derive(Serialize, Deserialize)]
@@ -57,22 +58,22 @@ pub(super) fn abridge(command: &Command, whole: &Bytes) -> Option<Bytes> {
     Some(encode(&Abridged { digest: Digest::of(whole), named, rest }))
 }
 
+/// About what must cross the link, if the follower has none of the anchors.
+pub(super) fn whole_bytes(request: &AppendEntriesRequest<Types>) -> usize {
+    let bytes =
+        |entry: &Entry| if let EntryPayload::Normal(it) = &entry.payload { it.bytes.len() } else { 0 };
+    request.entries.iter().map(bytes).sum()
+}
+
 impl Entries {
     pub fn of(mut request: AppendEntriesRequest<Types>, leader: &Incarnation, follower: usize) -> Self {
         let has_anchors = leader.peers.lock()[follower].health.as_ref().is_some_and(|it| it.has_anchors);
         let shorten = |entry: &mut Entry| {
             let EntryPayload::Normal(encoded) = &mut entry.payload else { return false };
-            let recent = encoded.abridged.take().filter(|(made, _)| has_anchors && made.elapsed() < RECENT);
-            recent.map(|(_, bytes)| encoded.bytes = bytes).is_some()
+            let suits = |it: &ShortForm| it.is_backlog || (has_anchors && it.made.elapsed() < RECENT);
+            encoded.abridged.take().filter(suits).map(|it| encoded.bytes = it.bytes).is_some()
         };
         Self { is_abridged: request.entries.iter_mut().map(shorten).collect(), request }
-    }
-
-    /// About its size on the link.
-    pub fn bytes(&self) -> usize {
-        let bytes =
-            |entry: &Entry| if let EntryPayload::Normal(it) = &entry.payload { it.bytes.len() } else { 0 };
-        self.request.entries.iter().map(bytes).sum()
     }
 
     pub async fn restore(

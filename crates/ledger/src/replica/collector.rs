@@ -7,7 +7,7 @@
 //! - Reads of heads need no close, so several collections for them are under way at once.
 //! - The sweep collects the anchors that only other witnesses have heard, as when their owner does not reach the leader.
 
-use std::{collections::BTreeSet, pin::pin, time::Duration};
+use std::{collections::BTreeSet, pin::pin, sync::atomic::Ordering::Relaxed, time::Duration};
 
 use futures::{
     StreamExt,
@@ -77,6 +77,9 @@ impl Collector {
     pub async fn run(self, incarnation: &Incarnation, leader: &Leader) {
         // An earlier tenure may have left a close behind.
         leader.submit(vec![Write::Reopen]);
+        if leader.has_backlog.load(Relaxed) && await_backlog(incarnation, leader).await.is_none() {
+            return;
+        }
         tokio::select! {
             biased;
             _ = serve_writes(incarnation, leader, self.writes) => {}
@@ -84,6 +87,18 @@ impl Collector {
             () = sweep(incarnation, leader) => {}
         }
     }
+}
+
+/// Waits until the log has the anchors that the leader keeps by now. A collection would fetch them from every peer,
+/// and log them a second time.
+async fn await_backlog(incarnation: &Incarnation, leader: &Leader) -> Option<()> {
+    let mut backlog = incarnation.witness.read(Witness::chained).await;
+    while !backlog.is_empty() {
+        leader.submit(Vec::new()).await.ok()?;
+        incarnation.store.state.lock().drop_settled(&mut backlog);
+    }
+    leader.has_backlog.store(false, Relaxed);
+    Some(())
 }
 
 async fn serve_writes(

@@ -5,7 +5,15 @@
 //! from the state once the round is over. Rounds end in order, and when one fails it is tried again with all
 //! those behind it, so no record is judged ahead of one that its client sent earlier.
 
-use std::{collections::VecDeque, io, mem, sync::Arc, time::Duration};
+use std::{
+    collections::VecDeque,
+    io, mem,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
+    time::Duration,
+};
 
 use futures::{FutureExt, StreamExt, future::BoxFuture, stream::FuturesOrdered};
 use keelbox_chain::{Record, TenantName};
@@ -21,14 +29,14 @@ use tokio::{
 use super::{
     abridged::abridge,
     collector::{self, Errand, Errands},
-    gathered::Gathered,
+    gathered::{Gathered, MAX_ENTRY_ANCHORS},
     incarnation::Incarnation,
     presence::{MAX_GRACE, Presence},
 };
 use crate::{
     LedgerTime,
     protocol::{Answer, Tenure, Term, Write},
-    raft::{Encoded, Raft, term_of},
+    raft::{Encoded, Raft, ShortForm, term_of},
     state::{Command, MAX_TIME_STEP, State},
 };
 
@@ -51,6 +59,8 @@ pub(super) struct Leader {
     pub tenure: Tenure,
     pub presence: Mutex<Presence>,
     pub began: Instant,
+    /// It began with more anchors than an entry holds, and those are still on their way into the log.
+    pub has_backlog: AtomicBool,
     /// When the oldest round under way began.
     oldest_round: Mutex<Option<Instant>>,
     /// Each link has only so many batches under way.
@@ -145,6 +155,7 @@ async fn lead(incarnation: &Incarnation, raft: &Raft, term: Term) -> io::Result<
             tenure,
             presence,
             began: Instant::now(),
+            has_backlog: (incarnation.witness.kept() > MAX_ENTRY_ANCHORS).into(),
             oldest_round: Mutex::default(),
             submissions,
             errands: incarnation.has_witnesses().then_some(errands),
@@ -367,8 +378,9 @@ impl Proposer<'_> {
         };
         let command = round.command.insert(Arc::new(command));
         let mut encoded = Encoded::of(command);
-        encoded.abridged =
-            round.is_abridged.then(|| abridge(command, &encoded.bytes)).flatten().map(|it| (now, it));
+        let short = round.is_abridged.then(|| abridge(command, &encoded.bytes)).flatten();
+        let is_backlog = self.leader.has_backlog.load(Relaxed);
+        encoded.abridged = short.map(|bytes| ShortForm { bytes, made: now, is_backlog });
         let (responder, response) = OneshotResponder::new_pair();
         self.raft.client_write_ff(encoded, Some(responder)).await.map_err(io::Error::other)?;
         Ok(async move { Some(response.await.ok()?.ok()?.data) }.boxed())
@@ -378,7 +390,7 @@ impl Proposer<'_> {
         let writes = round.command.as_ref().map_or(&[][..], |command| &command.writes);
         self.incarnation.group.metrics.count(writes, &answers, round.began.elapsed());
         *self.incarnation.led_at.lock() = Some(round.began);
-        if writes.iter().any(|write| matches!(write, Write::Revoke(_))) {
+        if writes.iter().any(|write| matches!(write, Write::Revoke(..))) {
             // Every link looks at its notice again.
             self.incarnation.leader.send_modify(|_| ());
         }

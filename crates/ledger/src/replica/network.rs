@@ -25,7 +25,7 @@ use openraft::{
 use tokio::{sync::mpsc, time::timeout};
 
 use super::{
-    abridged::Entries,
+    abridged::{Entries, whole_bytes},
     incarnation::Incarnation,
     messages::{Acknowledgement, Appended, Reply, Request, STREAM_SERVICE, Streamed, unexpected},
     stream::{STREAM_PATIENCE, forward},
@@ -101,9 +101,8 @@ impl Connection {
         let (mut first, leader, follower) = (true, self.incarnation.clone(), self.peer);
         let messages = requests.map(move |request| {
             let urgent = mem::take(&mut first) || !request.entries.is_empty();
-            let entries = Entries::of(request, &leader, follower);
-            sent.send(entries.bytes()).map_err(io::Error::other)?;
-            Ok((Streamed::Append(entries), urgent))
+            sent.send(whole_bytes(&request)).map_err(io::Error::other)?;
+            Ok((Streamed::Append(Entries::of(request, &leader, follower)), urgent))
         });
         let results =
             stream::try_unfold((unanswered, receiver), move |(mut unanswered, mut receiver)| async move {

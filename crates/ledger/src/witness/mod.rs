@@ -219,7 +219,8 @@ impl Witness {
             .collect()
     }
 
-    fn chained(&self) -> Vec<Record> {
+    /// The anchors that the log could take, each chain's in order.
+    pub fn chained(&self) -> Vec<Record> {
         self.tenants.values().flat_map(Tenant::chained).cloned().collect()
     }
 
