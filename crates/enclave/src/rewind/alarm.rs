@@ -91,7 +91,7 @@ pub(super) async fn pass_on(env: &Env, missing: Vec<Sighting>, told: &mut BTreeS
             .ok()
             .map(|()| owner.run)
     };
-    let calls: Vec<_> = hosts.iter().filter(is_new).map(|info| tell(info)).collect();
+    let calls: Vec<_> = hosts.iter().filter(is_new).map(tell).collect();
     told.extend(join_all(calls).await.into_iter().flatten());
 }
 
