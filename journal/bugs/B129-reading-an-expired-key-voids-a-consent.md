@@ -10,22 +10,20 @@ The model that tested the operator's tools.
 
 ## Cause
 
-By reading, and not yet confirmed: Those reads write, as in B75.
+`WATCH` deleted an expired key, and so did any command that might have written but did not.
 
 ## Fix
 
-None yet.
+That of [B75](B75-expired-keys-fail-reads.md): a transaction that has only deleted expired keys is undone, whatever its commands were.
 
 ## Test
 
-Expected to fail, and seen to fail on 0.4.0:
-
-- `test_reading_an_expired_key_voids_no_consent` in `tests/clients/bugs/test_small_promises.py`
+`test_reading_an_expired_key_voids_no_consent` in `tests/clients/bugs/test_small_promises.py`.
 
 ## Cost
 
-None yet.
+A `DEL` of a key that has expired leaves it to the sweeper.
 
 ## What failed
 
-No fix has been tried.
+Nothing.

@@ -10,22 +10,27 @@ When the last mirror dies under a writer, reads of other keys wait 5 s and fail.
 
 ## Cause
 
-By reading, and not yet confirmed: `commit/src/gate.rs:87`, `enclave/src/committer/generation.rs:316`.
+A read waited for the newest commit, whatever it had looked at. A commit that no mirror could take therefore held up every read, and when its generation was given up, every
+read that was waiting failed with it.
 
 ## Fix
 
-None yet.
+Each entry has a basis: the commit since which it has been as it is. A read waits for the newest basis of what it looked at. A checkpoint takes effect only once the commits
+that it folds are anchored, since every read rests on the tree. A generation that has failed sends no more anchors, but still has its reads confirmed before it ends.
+
+A read of a key whose write is stuck still waits for that write's fate, as R8 demands. So do a listing or a count that includes the key.
 
 ## Test
 
-Expected to fail, and seen to fail on 0.4.0:
-
 - `test_reads_of_other_keys_go_on_when_the_last_mirror_dies_under_a_writer` in `tests/clients/bugs/test_stalled_reads.py`
+- `an_answer_holds_from_its_basis_on` in `crates/region/tests/region/basis.rs`, over 40 seeds
+- `a_read_need_wait_only_for_the_writes_that_it_looks_at` in the chain's model
 
 ## Cost
 
-None yet.
+Eight bytes for each key of a commit that is in memory. More reads ask for a confirmation of their own, where they used to ride on an anchor. A generation that fails ends up to one
+round trip later. Neither was measured.
 
 ## What failed
 
-No fix has been tried.
+`Session::confirm` first waited for no write either. A test used it to wait for a write whose client had gone, so it still waits for all of them, and `Session::check` does not.

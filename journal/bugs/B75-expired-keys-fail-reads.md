@@ -10,24 +10,32 @@ Expired keys fail reads and `WATCH` when there is no mirror, or the ledger is fu
 
 ## Cause
 
-By reading, and not yet confirmed: Those reads write: `resp/src/keyspace/mod.rs:154,343,421`, `batch.rs:353`; `generation.rs:261`.
+Four things.
+
+- A listing deleted each expired key that it met and then undid that, which could take more memory than the tenant had. `WATCH` really deleted them.
+- A key whose deadline was not stored yet had to be deleted before it was reported gone, and the read failed if that write was turned away.
+- Reads waited for the sweeper's commits.
+- When a full ledger rejected one of those, the reads that were waiting failed with the generation.
 
 ## Fix
 
-None yet.
+Deleting an expired key is a write that only tidies: it spoils no watch, nobody waits for it, and a client's transaction that has made no other is undone. Listings and `WATCH`
+delete nothing, and `EXEC` looks for itself whether a watched key has expired. A read that meets an ended lifetime that is not stored, while writes cannot be anchored, waits
+until they can, or until no crash can bring the key back. The rest is [B73](B73-reads-stall-when-the-last-mirror-dies.md).
 
 ## Test
 
-Expected to fail, and seen to fail on 0.4.0:
+In `tests/clients/bugs/test_stalled_reads.py`:
 
-- `test_a_key_that_expires_with_no_mirror_fails_no_read` in `tests/clients/bugs/test_stalled_reads.py`
-- `test_many_expired_keys_fail_no_listing_or_watch` in `tests/clients/bugs/test_stalled_reads.py`
-- `test_an_expired_key_fails_no_read_while_the_ledger_is_full` in `tests/clients/bugs/test_stalled_reads.py`
+- `test_a_key_that_expires_with_no_mirror_fails_no_read`
+- `test_many_expired_keys_fail_no_listing_or_watch`
+- `test_an_expired_key_fails_no_read_while_the_ledger_is_full`
 
 ## Cost
 
-None yet.
+That wait is up to 8 s. A `TTL` of a key whose deadline is not stored is still a write, and is turned away with the others. The sweeper's commit that stores a deadline is a real
+write too, so if a full ledger rejects it, a read of that very key that is waiting gets `TRYAGAIN`.
 
 ## What failed
 
-No fix has been tried.
+Answering at once that such a key is gone was ruled out by reasoning: a successor starts the lifetime later, and would find the key alive.

@@ -11,22 +11,23 @@ for 2.5 s, and read `usage` 70 s later. After two million keys expire, `RANDOMKE
 
 ## Cause
 
-Not traced.
+The sweeper stores the starts of lifetimes in key order, and keeps a bookmark. A renamed key keeps its ticket, and could land behind the bookmark. The note that it left for the
+sweeper was merged into the sweep under way, and so was lost with it.
+
+`RANDOMKEY` deleted expired keys, and undid that, until it met one that was alive.
 
 ## Fix
 
-None yet.
+Such a note waits until the starts in hand are done. `RANDOMKEY` deletes nothing: if its sample has all expired, it counts the keys, and passes over the rest only if some are alive.
 
 ## Test
 
-Expected to fail, and seen to fail on 0.4.0:
-
-- `test_keys_that_are_renamed_under_the_sweeper_give_their_space_back` in `tests/clients/bugs/test_small_promises.py`
+`test_keys_that_are_renamed_under_the_sweeper_give_their_space_back` in `tests/clients/bugs/test_small_promises.py`.
 
 ## Cost
 
-None yet.
+None.
 
 ## What failed
 
-No fix has been tried.
+Nothing.

@@ -30,6 +30,17 @@ fn a_read_may_be_confirmed_before_it_runs() {
 }
 
 #[test]
+fn a_read_need_wait_only_for_the_writes_that_it_looks_at() {
+    let chain = |flaw| {
+        let mut chain = Chain::new(Budget { cleanings: 0, ..SMALL }, flaw);
+        (chain.asks_early, chain.reads_one_key) = (true, true);
+        chain
+    };
+    search(chain(None), 2).assert_sound();
+    search(chain(Some(Flaw::ReadRestsOnNothing)), 1).assert_breaks("a write that was read is in the head");
+}
+
+#[test]
 fn planted_bugs_are_found() {
     let writes_only = Budget { reads: 0, ..SMALL };
     for (bug, budget, broken) in [

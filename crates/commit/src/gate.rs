@@ -61,11 +61,13 @@ pub struct Gate {
     phase: Phase,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 enum Phase {
     Live,
-    /// Nothing more is sent, but verdicts are still awaited.
+    /// No more anchors are sent, but verdicts are still awaited, and reads are still confirmed.
     Closed,
+    /// No read will be confirmed either.
+    Replaced,
     Abandoned,
 }
 
@@ -105,7 +107,7 @@ impl Gate {
 
     /// Permission to send a durable version's anchor for the first time. `None` once closed.
     pub fn begin_anchor(&mut self, durable: Durable) -> Option<Operation> {
-        let (version, operation) = (durable.number(), self.begin()?);
+        let (version, operation) = (durable.number(), self.is_live().then(|| self.begin())?);
         assert!(version > self.sent, "anchors are sent in order");
         self.sent = version;
         if planted::is_on(Bug::AckBeforePublication) {
@@ -116,15 +118,13 @@ impl Gate {
 
     /// Asks for a head check, if a reply is waiting for one.
     pub fn begin_check(&mut self) -> Option<Operation> {
-        if self.check_wanted { self.begin() } else { None }
+        self.wants_check().then(|| self.begin())
     }
 
-    fn begin(&mut self) -> Option<Operation> {
-        (self.phase == Phase::Live).then(|| {
-            self.check_wanted = false;
-            self.begun.0 += 1;
-            self.begun
-        })
+    fn begin(&mut self) -> Operation {
+        self.check_wanted = false;
+        self.begun.0 += 1;
+        self.begun
     }
 
     /// The anchor of `version`, first sent as `operation`, holds its slot.
@@ -145,11 +145,18 @@ impl Gate {
         self.sent = self.sent.min(version - 1);
     }
 
-    /// Stops sending. Anchors already sent still get their verdicts.
+    /// Stops sending anchors. Those already sent still get their verdicts.
     pub fn close(&mut self) {
         if self.phase == Phase::Live {
             self.phase = Phase::Closed;
+            // A read may have counted on an anchor that will confirm nothing.
+            self.check_wanted |= self.published < self.sent;
         }
+    }
+
+    /// The ledger has said that this generation no longer owns the chain.
+    pub fn replaced(&mut self) {
+        self.phase = self.phase.max(Phase::Replaced);
     }
 
     /// Stops waiting for verdicts too.
@@ -165,8 +172,12 @@ impl Gate {
         self.phase == Phase::Abandoned
     }
 
+    pub fn confirms_reads(&self) -> bool {
+        self.phase <= Phase::Closed
+    }
+
     pub fn wants_check(&self) -> bool {
-        self.check_wanted
+        self.check_wanted && self.confirms_reads()
     }
 
     /// The newest anchored version, and the newest operation that confirmed ownership.
@@ -181,12 +192,14 @@ impl Gate {
             Some(operation) => Outcome::AwaitConfirmation(operation),
             None => return Outcome::Open(Published(())),
         };
-        let may_land = ticket.confirmed_by.is_none() && ticket.version <= self.sent;
+        let is_write = ticket.confirmed_by.is_none();
         match self.phase {
             Phase::Live => waiting,
-            Phase::Closed if may_land => waiting,
-            Phase::Abandoned if may_land => Outcome::Unknown,
-            Phase::Closed | Phase::Abandoned => Outcome::NotApplied,
+            _ if self.sent < ticket.version => Outcome::NotApplied,
+            Phase::Closed => waiting,
+            Phase::Replaced if is_write => waiting,
+            Phase::Abandoned if is_write => Outcome::Unknown,
+            Phase::Replaced | Phase::Abandoned => Outcome::NotApplied,
         }
     }
 }
@@ -244,6 +257,21 @@ mod tests {
         let anchor = gate.begin_anchor(Durable::assumed(5)).unwrap();
         gate.anchored(anchor, 5);
         assert_eq!(gate.outcome(read), OPEN);
+    }
+
+    #[test]
+    fn a_read_outlasts_the_failure_of_a_write_that_it_did_not_see() {
+        let mut gate = Gate::new(4);
+        let (write, apart, behind) = (gate.admit(5, true), gate.admit(4, false), gate.admit(5, false));
+        gate.begin_anchor(Durable::assumed(5)).unwrap();
+        gate.lost(5);
+        let check = gate.begin_check().unwrap();
+        gate.confirmed(check);
+        let outcomes = [write, apart, behind].map(|ticket| gate.outcome(ticket));
+        assert_eq!(outcomes, [Outcome::NotApplied, OPEN, Outcome::NotApplied]);
+        let later = gate.admit(4, false);
+        gate.replaced();
+        assert_eq!((gate.outcome(later), gate.begin_check()), (Outcome::NotApplied, None));
     }
 
     #[test]

@@ -46,7 +46,7 @@ pub struct Outgoing {
 }
 
 /// What a pipeline is waiting for.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Stage {
     Holders,
     Ledger,
@@ -150,7 +150,7 @@ impl Pipeline {
         if is_newest {
             gate.confirmed(operation);
         } else {
-            gate.close();
+            gate.replaced();
         }
     }
 
@@ -181,7 +181,11 @@ impl Pipeline {
                 gate.close();
                 let successor =
                     head.filter(|it| it.tenant() == self.tip.tenant() && it.generation().number > ours);
-                failure = Some(if successor.is_some() { Failure::Fenced } else { Failure::Rejected });
+                failure = Some(Failure::Rejected);
+                if successor.is_some() {
+                    gate.replaced();
+                    failure = Some(Failure::Fenced);
+                }
                 // A reinstatement may have kept another branch than the one that its slot is on.
                 successor.filter(|it| it.era() == self.tip.era()).is_some_and(|successor| {
                     let has_lost = successor.fence.slot() <= anchored.record.slot();
@@ -203,14 +207,23 @@ impl Pipeline {
         !self.anchors.is_empty()
     }
 
-    /// When the oldest thing that is awaited began.
-    pub fn oldest(&self) -> Option<(Instant, Stage)> {
-        let stages = [
-            self.anchors.front().map(|anchor| (anchor.anchored.sent, Stage::Ledger)),
-            self.checks.front().map(|&(_, sent)| (sent, Stage::Ledger)),
-            self.commits.front().map(|commit| (commit.sealed, Stage::Holders)),
-        ];
-        stages.into_iter().flatten().min()
+    pub fn awaits_confirmations(&self) -> bool {
+        !self.checks.is_empty()
+    }
+
+    pub fn is_waiting(&self) -> bool {
+        self.awaits_verdicts() || self.awaits_confirmations() || !self.commits.is_empty()
+    }
+
+    /// When the oldest thing that is awaited at this stage began.
+    pub fn oldest(&self, stage: Stage) -> Option<Instant> {
+        match stage {
+            Stage::Holders => self.commits.front().map(|commit| commit.sealed),
+            Stage::Ledger => {
+                let anchor = self.anchors.front().map(|anchor| anchor.anchored.sent);
+                anchor.into_iter().chain(self.checks.front().map(|&(_, sent)| sent)).min()
+            }
+        }
     }
 }
 

@@ -183,6 +183,7 @@ impl<'a> Boot<'a> {
             access,
             region: opened.begin(generation.number, descriptor.quota_bytes),
             folder: self.folder,
+            has_mirrors: !descriptor.mirrors.is_empty(),
             mirrored: shipper.progress(),
             shipper,
             replies: Arc::new(Replies::new(

@@ -115,6 +115,10 @@ async fn perform(serving: &Arc<Serving>, mut chore: Box<Chore>) -> Result<(), Re
     }
     // Otherwise the next commit, with its waiting clients, would queue behind these bytes.
     serving.shipper.settle().await;
+    // Every read rests on the tree, so that takes in no commit which may never be anchored.
+    while serving.head.lock().version().number < chore.folded() {
+        sleep(STEP_REST).await;
+    }
     contained(|| {
         serving.region.finish(*chore);
         Ok(())

@@ -34,6 +34,7 @@ pub(crate) struct Serving {
     pub region: Region,
     pub folder: Folder,
     pub shipper: Shipper,
+    pub has_mirrors: bool,
     pub mirrored: watch::Receiver<Progress>,
     pub replies: Arc<Replies>,
     /// The newest record of this generation that is known to be published.
@@ -77,6 +78,11 @@ impl Serving {
 
     pub fn can_publish(&self) -> bool {
         self.obstacle_outside().is_none()
+    }
+
+    /// Writes are taken for a moment after the last mirror has gone, in case it comes back. This allows no such moment.
+    pub fn would_publish(&self) -> bool {
+        self.can_publish() && (!self.has_mirrors || !self.mirrored.borrow().whole.is_empty())
     }
 
     /// Why writes must wait, if they must.

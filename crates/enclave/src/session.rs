@@ -154,8 +154,17 @@ impl Session {
         arrived
     }
 
-    /// Succeeds once the ledger has confirmed that this session still stands.
+    /// Succeeds once the ledger has confirmed that this session still stands, and every earlier write is anchored.
     pub async fn confirm(&self) -> Result<(), Error> {
+        let barrier = |txn: &mut Txn| {
+            txn.see_everything();
+            Ok(())
+        };
+        self.transact(barrier).await
+    }
+
+    /// [`confirm`](Self::confirm), but it waits for no write.
+    pub async fn check(&self) -> Result<(), Error> {
         self.transact(|_| Ok(())).await
     }
 

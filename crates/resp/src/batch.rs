@@ -5,7 +5,7 @@ use std::{ops::Range, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use keelbox_enclave::{
-    Charge, Error, Exhausted, KEY_WORK, SLICE_WORK, Session, Share, Space, Txn, TxnError, Watch,
+    COMMIT_WINDOW, Charge, Error, Exhausted, KEY_WORK, SLICE_WORK, Session, Share, Space, Txn, TxnError,
 };
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
@@ -14,7 +14,7 @@ use crate::{
     channel::{Answers, Channel, Gated, Writers},
     commands::{Call, Command},
     flight,
-    keyspace::{Agenda, Keyspace, Moment, READ_MARGIN_MILLIS, Result, Stop, Wait},
+    keyspace::{Agenda, Keyspace, Moment, READ_MARGIN_MILLIS, Result, Stop, Wait, Watched},
     prefetch,
     refusal::Cause,
     reply::{Dialect, Reply},
@@ -34,11 +34,12 @@ const LEAST_EARLY_KEYS: usize = 16;
 const ROOM_PATIENCE: Duration = Duration::from_secs(2);
 const FLUSH_PATIENCE: Duration = Duration::from_secs(60);
 const FLUSH_POLL: Duration = Duration::from_millis(20);
+/// A lifetime starts within its commit's window, unless an earlier release wrote it.
+const STORE_PATIENCE: Duration = COMMIT_WINDOW.saturating_mul(2);
+const STORE_POLL: Duration = Duration::from_millis(100);
 
 /// No step is under way.
 const NO_TICKET: u64 = u64::MAX;
-
-type Watches = Vec<(Bytes, Watch)>;
 
 /// Commands that have been parsed and have not run.
 pub struct Batch {
@@ -135,7 +136,7 @@ impl Batch {
     ) -> Result<(), TenantLeft> {
         if std::mem::take(&mut channel.flight.has_woken) {
             // A command that has run here cannot follow the tenant. If this fails, the next one finds out why.
-            let _ = Box::pin(channel.in_time(session.confirm())).await;
+            let _ = Box::pin(channel.in_time(session.check())).await;
         }
         let mut count = self.limit.unwrap_or(usize::MAX).min(self.job.commands.len() - self.done);
         let first_write = self.unrun().take(count).position(Command::may_write);
@@ -199,7 +200,9 @@ impl Batch {
                 channel.push(Gated { pending, commands, writers, ticket }, request_bytes + reply_bytes);
                 charge.merge(replies_charge);
             }
-            Some(Progress::Waits { at, wait: Wait::Room(_) }) if at > 0 => self.limit = Some(at),
+            Some(Progress::Waits { at, wait: Wait::Room(_) | Wait::Store }) if at > 0 => {
+                self.limit = Some(at)
+            }
             Some(Progress::Waits { wait, .. }) => {
                 if let Err(error) = Box::pin(self.wait(wait, session, channel)).await {
                     if has_ended(session) {
@@ -207,7 +210,8 @@ impl Batch {
                     }
                     // It had no effect, whatever became of the ledger's answer.
                     let error = if let Error::Unknown(why) = error { Error::TryAgain(why) } else { error };
-                    let commands = if matches!(wait, Wait::Room(_)) { 1 } else { end - self.done };
+                    let commands =
+                        if matches!(wait, Wait::Room(_) | Wait::Store) { 1 } else { end - self.done };
                     self.advance(commands);
                     (0..commands).for_each(|_| channel.reply(Reply::failure(&error, false)));
                 }
@@ -243,15 +247,13 @@ impl Batch {
         }
     }
 
-    /// Watches keys, once those that have expired are deleted, which would otherwise count as a change.
-    ///
     /// A watch says nothing until a transaction asks it, so it need not pass the gate.
     pub async fn watch(
         &mut self,
         keys: Vec<Bytes>,
         session: &Session,
         channel: &mut Channel,
-    ) -> Result<Watches, Error> {
+    ) -> Result<Vec<Watched>, Error> {
         let keys = Arc::new(keys);
         loop {
             let moment = Moment::new(session, channel.now, self.job.shared.timeline.ticket());
@@ -259,10 +261,10 @@ impl Batch {
             let (shared, keys, noted) = (self.job.shared.clone(), keys.clone(), outcome.clone());
             let body = move |txn: &mut Txn| {
                 let mut keyspace = Keyspace::new(txn, &shared.timeline, moment);
-                *noted.lock() = Some(match watch_unless_expired(&mut keyspace, &keys) {
-                    Ok(watches) => (Ok(watches), keyspace.agenda),
+                *noted.lock() = Some(match watch_all(&mut keyspace, &keys) {
+                    Ok(watches) => Ok(watches),
                     Err(Stop::Region(error)) => return Err(error),
-                    Err(Stop::Wait(wait)) => (Err(wait), keyspace.agenda),
+                    Err(Stop::Wait(wait)) => Err(wait),
                     Err(Stop::Reply(_)) => unreachable!("a key that cannot be read is left to `EXEC`"),
                 });
                 Ok(())
@@ -271,12 +273,9 @@ impl Batch {
             if pending.is_failed() {
                 return Err(channel.in_time(pending).await?.expect_err("it has failed"));
             }
-            let Some((watches, agenda)) = outcome.lock().take() else {
+            let Some(watches) = outcome.lock().take() else {
                 return Err(Error::try_again("the watch failed"));
             };
-            if !agenda.is_empty() {
-                sweeper::schedule(&self.job.shared, session, agenda);
-            }
             let waited = match watches {
                 Ok(watches) => Ok(Some(watches)),
                 Err(wait) => self.wait(wait, session, channel).await.map(|()| None),
@@ -323,6 +322,15 @@ impl Batch {
                 return Err(Error::TryAgain("a FLUSHDB is under way".into()));
             }
             Wait::Flush => channel.in_time(sleep(FLUSH_POLL)).await?,
+            Wait::Store if waited > STORE_PATIENCE => {
+                return Err(Error::try_again(
+                    "writes are turned away, so the end of a lifetime cannot be stored",
+                ));
+            }
+            Wait::Store => {
+                channel.in_time(sleep(STORE_POLL)).await?;
+                channel.in_time(session.check()).await??;
+            }
             Wait::Room(_) if waited > ROOM_PATIENCE => return Err(Exhausted.into()),
             Wait::Room(bytes) => drop(channel.in_time(session.share().charge(bytes)).await??),
         }
@@ -337,20 +345,13 @@ impl Drop for Batch {
     }
 }
 
-/// If it deletes a key, it must run again, since a transaction's own writes spoil its watches.
-fn watch_unless_expired(keyspace: &mut Keyspace, keys: &[Bytes]) -> Result<Watches> {
+fn watch_all(keyspace: &mut Keyspace, keys: &[Bytes]) -> Result<Vec<Watched>> {
     keyspace.margin_millis = Some(READ_MARGIN_MILLIS);
-    let mut watches = Vec::with_capacity(keys.len());
-    for key in keys {
+    let watch = |key| {
         keyspace.txn.spend(KEY_WORK)?;
-        match keyspace.meta(key) {
-            Ok(_) | Err(Stop::Reply(_)) => {
-                watches.push((key.clone(), keyspace.txn.watch(Space::Records, key)))
-            }
-            Err(stop) => return Err(stop),
-        }
-    }
-    if keyspace.txn.wrote() { Err(Wait::Nothing.into()) } else { Ok(watches) }
+        keyspace.watch(key)
+    };
+    keys.iter().map(watch).collect()
 }
 
 impl Job {
@@ -427,9 +428,6 @@ impl Job {
             {
                 break;
             }
-        }
-        if call.keys.txn.wrote() && !commands[..answers.replies.len()].iter().any(|(it, _)| it.may_write()) {
-            call.keys.finish_reading();
         }
         Ok(())
     }

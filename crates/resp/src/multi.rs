@@ -1,10 +1,8 @@
 //! `WATCH`, `MULTI` and `EXEC`: what a connection has gathered for its next transaction.
 
-use bytes::Bytes;
-use keelbox_enclave::Watch;
-
 use crate::{
     commands::Command,
+    keyspace::Watched,
     parser::Limits,
     relay::{self, Role, Script, Transaction, Unfinished},
     reply::Reply,
@@ -16,7 +14,7 @@ const MAX_TRANSACTION_WORDS: usize = 2 * Limits::AFTER_AUTH.arguments;
 
 #[derive(Default)]
 pub struct Multi {
-    watches: Vec<(Bytes, Watch)>,
+    watches: Vec<Watched>,
     /// A `WATCH` got this error, so nobody knows whether its keys have changed.
     watch_failure: Option<Box<str>>,
     /// Keys were watched at an earlier owner, and count as changed.
@@ -75,7 +73,7 @@ impl Multi {
         }
     }
 
-    pub fn watch(&mut self, watches: Vec<(Bytes, Watch)>) {
+    pub fn watch(&mut self, watches: Vec<Watched>) {
         self.watches.extend(watches);
     }
 

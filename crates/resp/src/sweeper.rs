@@ -172,6 +172,11 @@ async fn sweep(shared: &Arc<Shared>, session: &Session, mut agenda: Agenda) -> R
         let step = move |txn: &mut Txn| {
             let (mut keys, mut bookmarks) = (Keyspace::new(txn, &owned.timeline, moment), from.clone());
             *noted.lock() = Some(match keys.tidy(agenda, &mut bookmarks, STEP_ITEMS) {
+                // Readers of the keys would wait for a commit that cannot be anchored.
+                Ok(_) if keys.txn.has_effect() && keys.txn.is_held() => {
+                    txn.rollback();
+                    Err(Wait::Store.into())
+                }
                 Ok(has_more) => Ok((keys.agenda, bookmarks, has_more)),
                 Err(Stop::Region(error)) => return Err(error),
                 Err(stop) => {
@@ -194,8 +199,10 @@ async fn sweep(shared: &Arc<Shared>, session: &Session, mut agenda: Agenda) -> R
                     session.tally_expired().await?;
                 }
                 // New lifetimes cannot wait for the end of a long sweep, since the timeline would forget their starts.
-                let unstarted = shared.sweeper.state.lock().agenda.unstarted.take();
-                agenda.merge(Agenda { unstarted, ..Agenda::default() });
+                // Until those in hand are done they stay noted, as a renamed key can lie behind the bookmark.
+                if agenda.unstarted.is_none() {
+                    agenda.unstarted = shared.sweeper.state.lock().agenda.unstarted.take();
+                }
             }
             Some(Ok((left, _, false))) => {
                 shared.timeline.note(ticket, pending.timed().await?.1.as_millis());

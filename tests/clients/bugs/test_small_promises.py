@@ -48,7 +48,7 @@ def test_a_failed_restore_leaves_no_copy_behind(labs: Labs) -> None:
     eventually("the copies go", lambda: lab.held(tenant.host, tenant) < 100 * MIB, 45)
 
 
-@pytest.mark.bug("B82", open=True)
+@pytest.mark.bug("B82")
 def test_keys_that_are_renamed_under_the_sweeper_give_their_space_back(labs: Labs) -> None:
     lab = labs.start(hosts=1)
     tenant, count = lab.tenants[0], 70_000
@@ -268,7 +268,7 @@ def test_a_new_fleet_starts_a_group_that_other_replicas_take(labs: Labs) -> None
     eventually("both have a leader", lambda: "2 of 2 groups" in lab.admin("status"))
 
 
-@pytest.mark.bug("B129", open=True)
+@pytest.mark.bug("B129")
 @pytest.mark.parametrize("read", ["WATCH", "GETEX"])
 def test_reading_an_expired_key_voids_no_consent(labs: Labs, read: str) -> None:
     lab = labs.start()

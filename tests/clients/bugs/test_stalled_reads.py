@@ -11,7 +11,7 @@ from raw import Error, Word
 from waiting import eventually
 
 
-@pytest.mark.bug("B73", open=True)
+@pytest.mark.bug("B73")
 def test_reads_of_other_keys_go_on_when_the_last_mirror_dies_under_a_writer(labs: Labs) -> None:
     lab = labs.start()
     tenant = lab.tenants[0]
@@ -40,7 +40,7 @@ def test_a_second_lost_mirror_is_replaced_without_waiting_out_a_write(labs: Labs
     assert writes.seen().longest_gap < 4.5
 
 
-@pytest.mark.bug("B75", open=True)
+@pytest.mark.bug("B75")
 def test_a_key_that_expires_with_no_mirror_fails_no_read(labs: Labs) -> None:
     lab = labs.start(rtt="30ms")
     tenant = lab.tenants[0]
@@ -62,7 +62,7 @@ def test_a_key_that_expires_with_no_mirror_fails_no_read(labs: Labs) -> None:
     assert [lab.ask(tenant, *command) for command in commands] == [None, [b"v", None], [b"plain"], 1]
 
 
-@pytest.mark.bug("B75", open=True)
+@pytest.mark.bug("B75")
 def test_many_expired_keys_fail_no_listing_or_watch(labs: Labs) -> None:
     lab = labs.start(rtt="2ms")
     tenant, end = lab.tenants[0], time.time() + 40
@@ -78,7 +78,7 @@ def test_many_expired_keys_fail_no_listing_or_watch(labs: Labs) -> None:
     assert client.many([("KEYS", "*"), ("WATCH", f"session:{1:032}")]) == [[b"plain"], "OK"]
 
 
-@pytest.mark.bug("B75", open=True)
+@pytest.mark.bug("B75")
 @pytest.mark.root
 def test_an_expired_key_fails_no_read_while_the_ledger_is_full(labs: Labs) -> None:
     lab = install(labs, top="ledger_groups = 1", disks={f"ledger-{n}": Disk("tmpfs", 64) for n in range(3)})

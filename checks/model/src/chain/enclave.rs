@@ -9,6 +9,9 @@ use keelbox_machine::planted::Bug;
 use super::{Chain, Disk, Flaw, State, Step, needs_of, writes_of};
 use crate::{Set, members, spend, within};
 
+/// Every second write is of the key that reads look at.
+const WRITES_OF_ONE_KEY: Set = 0b1010;
+
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub(super) enum Enclave {
     Starting,
@@ -34,6 +37,8 @@ pub(super) struct Serving {
     newest: Version,
     /// Writes in the open commit.
     open: Set,
+    /// The newest commit in which this generation has written the key that reads look at.
+    basis: u64,
     /// An upload's segment, which the next commit names.
     staged: Set,
     unsent: VecDeque<Version>,
@@ -46,7 +51,7 @@ pub(super) struct Serving {
 }
 
 impl Serving {
-    pub const STEPS: [Step; 13] = [
+    pub const STEPS: [Step; 14] = [
         Step::Write,
         Step::Arrive,
         Step::Read,
@@ -59,6 +64,7 @@ impl Serving {
         Step::LedgerChecks,
         Step::LearnCheck,
         Step::Delete,
+        Step::Fail,
         Step::GiveUp,
     ];
 
@@ -71,6 +77,7 @@ impl Serving {
             published: opened,
             newest: opened,
             open: 0,
+            basis: 0,
             staged: 0,
             unsent,
             anchors,
@@ -86,6 +93,8 @@ impl Serving {
             Step::LearnAnchor => self.learn_anchor(model, state)?,
             Step::Delete => self.delete(model, &mut state.disk),
             Step::GiveUp => self.gate.abandon(),
+            Step::SendCheck | Step::LedgerChecks | Step::LearnCheck => self.work(model, state, step)?,
+            Step::Fail if model.reads_one_key && self.gate.is_live() => self.gate.close(),
             _ if self.gate.is_live() => self.work(model, state, step)?,
             _ => return None,
         }
@@ -113,6 +122,9 @@ impl Serving {
             Step::Write => {
                 let write = 1 << spend(&mut state.left.writes)?;
                 self.open |= write;
+                if model.reads_one_key && write & WRITES_OF_ONE_KEY != 0 {
+                    self.basis = self.newest.number + 1;
+                }
                 self.waiting.push((self.gate.admit(self.newest.number + 1, true), Request::Write(write)));
             }
             Step::Arrive if model.asks_early && self.arrived.is_none() => {
@@ -120,7 +132,11 @@ impl Serving {
                 self.arrived = Some((self.gate.arrive(), state.clients.acknowledged | state.clients.read));
             }
             Step::Read => {
-                let version = self.newest.number + u64::from(self.open != 0);
+                let mut version = self.newest.number + u64::from(self.open != 0);
+                let looks_at = if model.reads_one_key { WRITES_OF_ONE_KEY } else { Set::MAX };
+                if model.reads_one_key {
+                    version = if model.has(Flaw::ReadRestsOnNothing) { 0 } else { self.basis };
+                }
                 let (ticket, must_see) = match self.arrived.take() {
                     Some((arrival, must_see)) => (arrival.ticket(version), must_see),
                     None => {
@@ -129,8 +145,8 @@ impl Serving {
                         (self.gate.admit(version, rides), state.clients.acknowledged | state.clients.read)
                     }
                 };
-                self.waiting
-                    .push((ticket, Request::Read { saw: writes_of(self.newest) | self.open, must_see }));
+                let saw = (writes_of(self.newest) | self.open) & looks_at;
+                self.waiting.push((ticket, Request::Read { saw, must_see: must_see & looks_at }));
             }
             Step::Upload => {
                 spend(&mut state.left.uploads)?;
@@ -159,7 +175,7 @@ impl Serving {
             }
             Step::LearnCheck => match self.check.take()? {
                 (operation, Some(true)) => self.gate.confirmed(operation),
-                (_, Some(false)) => self.gate.close(),
+                (_, Some(false)) => self.gate.replaced(),
                 (_, None) => return None,
             },
             _ => return None,

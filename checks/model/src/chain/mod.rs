@@ -25,6 +25,8 @@ pub enum Flaw {
     RejectedResendIsNotApplied,
     /// Deletion looks only at versions, and not at unfinished uploads.
     UploadsAreUnprotected,
+    /// A read of one key waits for no commit, not even for one that wrote the key.
+    ReadRestsOnNothing,
 }
 
 /// How much may happen.
@@ -43,6 +45,8 @@ pub struct Chain {
     flaw: Option<Flaw>,
     /// A read may ask for its confirmation when it arrives, and run any time later.
     pub asks_early: bool,
+    /// A read looks at one key and waits only for its writes, even after its generation has failed.
+    pub reads_one_key: bool,
     key: SigningKey,
 }
 
@@ -104,6 +108,7 @@ pub enum Step {
     LedgerChecks,
     LearnCheck,
     Delete,
+    Fail,
     GiveUp,
 }
 
@@ -115,7 +120,7 @@ pub enum Action {
 
 impl Chain {
     pub fn new(budget: Budget, flaw: Option<Flaw>) -> Self {
-        Self { budget, flaw, asks_early: false, key: SigningKey::from_seed(&[1; 32]) }
+        Self { budget, flaw, asks_early: false, reads_one_key: false, key: SigningKey::from_seed(&[1; 32]) }
     }
 
     fn has(&self, flaw: Flaw) -> bool {

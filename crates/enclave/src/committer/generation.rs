@@ -118,16 +118,18 @@ impl Generation {
         let state = self.serving.replies.lock();
         let (is_drained, wants_check) = (state.admission.is_drained(), state.gate.wants_check());
         let (is_live, is_abandoned) = (state.gate.is_live(), state.gate.is_abandoned());
+        let confirms_reads = state.gate.confirms_reads();
         drop(state);
         let may_seal = !self.is_sealing && self.pipeline.may_seal();
         self.is_held_up = is_drained || !is_live || !may_seal;
         if !is_live {
-            return is_abandoned || !self.pipeline.awaits_verdicts();
+            let has_reads = !is_drained || wants_check || self.pipeline.awaits_confirmations();
+            return is_abandoned || !(self.pipeline.awaits_verdicts() || confirms_reads && has_reads);
         }
         if may_seal {
             self.seal(io);
         }
-        is_drained && !wants_check && !self.is_sealing && self.pipeline.oldest().is_none()
+        is_drained && !wants_check && !self.is_sealing && !self.pipeline.is_waiting()
     }
 
     /// Seals here if that is quick, and otherwise on another thread.
@@ -309,10 +311,11 @@ impl Generation {
     }
 
     pub fn is_waiting(&self) -> bool {
-        self.pipeline.oldest().is_some() || !self.syncs.is_empty()
+        self.pipeline.is_waiting() || !self.syncs.is_empty()
     }
 
-    /// Fails the generation if its disk, its mirrors or the ledger have taken too long.
+    /// Fails the generation if its disk, its mirrors or the ledger have taken too long. True if it should
+    /// [end](Self::end) at once, which is when not even its reads can be answered.
     pub fn fail_if_stalled(&self, now: Instant) -> bool {
         let env = &self.serving.env;
         let is_late = |since: Instant| now.saturating_duration_since(since) >= env.limits.stall;
@@ -320,21 +323,26 @@ impl Generation {
         if is_disk_late {
             env.note_disk_fault(&self.name);
         }
-        let cause = match self.pipeline.oldest().filter(|&(since, _)| is_late(Instant::from_std(since))) {
-            // Two mirrors can carry the tenant past a disk that hangs, until it has moved or its buffer is full.
-            None => return false,
-            Some((_, Stage::Ledger)) => ledger_out_of_reach(),
-            Some((_, Stage::Holders)) if is_disk_late => Error::try_again("the disk is not answering"),
-            Some((_, Stage::Holders)) => Error::try_again("too few copies: no mirror is answering"),
-        };
-        self.serving.fail(cause);
-        true
+        let is_stalled = |stage| self.pipeline.oldest(stage).map(Instant::from_std).is_some_and(is_late);
+        // Two mirrors can carry the tenant past a disk that hangs, until it has moved or its buffer is full.
+        if is_stalled(Stage::Holders) {
+            let why = if is_disk_late {
+                "the disk is not answering"
+            } else {
+                "too few copies: no mirror is answering"
+            };
+            self.serving.fail(Error::try_again(why));
+        }
+        if is_stalled(Stage::Ledger) {
+            self.serving.fail(ledger_out_of_reach());
+        }
+        is_stalled(Stage::Ledger)
     }
 
     /// Decides every reply that is still waiting.
     pub fn end(self, io: &mut Io) {
         let Serving { replies, tenant, generation, .. } = &*self.serving;
-        if self.pipeline.oldest().is_some() {
+        if self.pipeline.is_waiting() {
             io.ledger.cancel(*tenant, *generation);
         }
         let failure = replies.cause();

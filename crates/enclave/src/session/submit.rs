@@ -315,12 +315,13 @@ fn attempt<T>(
         Refusal::Draining => Obstacle::Retired,
         Refusal::BehindLong => Obstacle::BehindLong,
     })?;
-    let held = serving.obstacle();
+    let (held, would_publish) = (serving.obstacle(), serving.would_publish());
     let commit_charge = std::cell::Cell::new(None);
     let time = serving.replies.time();
     let metered = |txn: &mut Txn| {
         txn.allow(allowance.clone());
         txn.keep_to_plain_records(true);
+        txn.set_held(!would_publish);
         let was_just_timed = timed.is_some_and(|(at, _)| at.elapsed() < RECENT);
         let heard = time.get();
         // A recent answer that came while the body ran does not make `heard` recent.
@@ -348,7 +349,7 @@ fn attempt<T>(
         Ok(Err(obstacle))
     };
     let (reply, saw, wrote) = match contain(|| serving.region.transact(pins, &metered)) {
-        Ok(Ok(applied)) => (Ok(applied.value?), applied.saw, applied.wrote),
+        Ok(Ok(applied)) => (Ok(applied.value?), applied.basis, applied.wrote),
         Ok(Err(RegionError::Cold)) => return Err(Obstacle::Disk),
         // It depends on the tenant's state, so it waits like any other answer.
         Ok(Err(error @ (RegionError::Quota { saw } | RegionError::NotPlain { saw }))) => {

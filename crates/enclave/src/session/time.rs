@@ -30,7 +30,7 @@ impl Session {
         self.time.doubt()
     }
 
-    /// [`confirm`](Self::confirm), with a time of the ledger's that is no earlier than this call. Only this and
+    /// [`check`](Self::check), with a time of the ledger's that is no earlier than this call. Only this and
     /// [`Pending::timed`](crate::Pending::timed) give a current time: [`time`](Self::time) is not one, even after
     /// another reply.
     pub fn now(&self) -> BoxFuture<'_, Result<LedgerTime, Error>> {

@@ -83,6 +83,11 @@ impl Region {
 }
 
 impl Chore {
+    /// The newest commit that it folds into the tree.
+    pub fn folded(&self) -> u64 {
+        self.agenda.draft.tree.folded
+    }
+
     /// Makes this one chore empty every segment that is being cleaned, however long that takes.
     pub fn sweep_to_the_end(&mut self) {
         self.agenda.lift_limits();

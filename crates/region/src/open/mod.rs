@@ -93,7 +93,7 @@ impl Opened {
         for root in tree.roots() {
             opened.table.segments.get(&root)?.read_node(&root)?;
         }
-        runs.into_iter().rev().for_each(|run| opened.tail.push(run, std::iter::repeat(None)));
+        runs.into_iter().rev().for_each(|run| opened.tail.push(0, run, std::iter::repeat((None, 0))));
         Ok(opened)
     }
 

@@ -12,7 +12,10 @@ use parking_lot::Mutex;
 use crate::{
     Blob,
     blob::Location,
-    format::entry::{Key, Size, Totals},
+    format::{
+        entry::{Key, Size, Totals},
+        space::SPACES,
+    },
     segment::Segment,
     tree::Rows,
 };
@@ -23,11 +26,18 @@ const WRITE_OVERHEAD_BYTES: usize = 56;
 const ORDER_BYTES: u64 = 3 * size_of::<(Key, usize)>() as u64 / 2;
 const MAX_EXPECTED_KEYS: usize = 4096;
 
+/// The basis of a write that does more than tidy.
+pub const WRITTEN: u64 = u64::MAX;
+/// A basis that stands for the commit that holds the change, whose number may not be known yet.
+pub const OWN_COMMIT: u64 = WRITTEN - 1;
+
 pub struct Change {
     /// `None` deletes the key.
     pub value: Option<Blob>,
     /// The size of what these changes replace. `None` after a blind write, which did not look.
     pub replaced: Option<Size>,
+    /// The commit that its readers wait for, unless its own is older.
+    pub basis: u64,
 }
 
 pub fn size(value: &Option<Blob>) -> Size {
@@ -56,6 +66,8 @@ pub struct Changes {
     /// The change in the totals, as if every blind write had made a new key.
     pub growth: Totals,
     pub blind_writes: usize,
+    /// The newest basis in each space.
+    pub bases: [u64; SPACES],
     /// At least what the commit will write.
     pub bytes: u64,
     /// The prefixes that linked values lie in, by segment number.
@@ -74,6 +86,7 @@ impl Changes {
             expected_keys: 0,
             growth: Totals::default(),
             blind_writes: 0,
+            bases: [0; SPACES],
             bytes: 0,
             links: BTreeMap::new(),
             deadline: None,
@@ -109,9 +122,12 @@ impl Changes {
             None => {}
         }
         let added_bytes = self.bytes - before;
+        let newest = &mut self.bases[usize::from(key[0])];
+        *newest = change.basis.max(*newest);
         match self.map.entry(key) {
             Entry::Occupied(mut earlier) => {
                 self.growth.replace(earlier.key(), size(&earlier.get().value), size(&change.value));
+                earlier.get_mut().basis = change.basis.max(earlier.get().basis);
                 let replaced_bytes = match mem::replace(&mut earlier.get_mut().value, change.value) {
                     Some(Blob(Location::Memory(value, _))) => value.len(),
                     _ => 0,
@@ -182,11 +198,16 @@ impl Changes {
         self.order(usize::MAX);
     }
 
-    /// Up to `limit` rows at or after `from` and before `to`, among the keys that are in order.
-    pub fn scan(&self, from: &[u8], to: &[u8], limit: usize) -> Rows {
+    /// Up to `limit` rows at or after `from` and before `to`, among the keys that are in order. Also their newest basis.
+    pub fn scan(&self, from: &[u8], to: &[u8], limit: usize) -> (Rows, u64) {
         let order = self.order.lock();
         let rows = order.range::<[u8], _>((Bound::Included(from), Bound::Unbounded));
         let rows = rows.take_while(|(key, _)| key[..] < *to).take(limit);
-        rows.map(|(key, &index)| (Bytes::copy_from_slice(key), self.map[index].value.clone())).collect()
+        let mut basis = 0;
+        let row = |(key, &index): (&Key, &usize)| {
+            basis = self.map[index].basis.max(basis);
+            (Bytes::copy_from_slice(key), self.map[index].value.clone())
+        };
+        (rows.map(row).collect(), basis)
     }
 }

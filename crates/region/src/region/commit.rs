@@ -102,7 +102,7 @@ impl Region {
         state.table.list(&log.segment, log.end(), number);
         (state.head, state.log, state.sealing) = (version, Some(log), None);
         let before = state.tail.disk_bytes;
-        state.tail.push(run, changes.map.values().map(|change| change.replaced));
+        state.tail.push(number, run, changes.map.values().map(|change| (change.replaced, change.basis)));
         let bytes = state.tail.disk_bytes - before;
         state.upkeep.record_commit(self.config(), bytes);
         state.charge();

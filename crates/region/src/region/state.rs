@@ -23,7 +23,7 @@ use super::{changes::Changes, table::Table, tail::Tail, uploads::Uploads};
 use crate::{
     Blob, Error, Extent,
     chore::{Upkeep, policy},
-    format::{commit::Summary, entry::Totals},
+    format::{commit::Summary, entry::Totals, space::SPACES},
     segment::Appender,
     store,
     tree::Tree,
@@ -34,6 +34,8 @@ pub struct State {
     pub store: Arc<store::Shared>,
     /// How many transactions have written, or have counted keys as expired.
     pub writes: u64,
+    /// The newest basis of what this generation has written in each space.
+    pub bases: [u64; SPACES],
     pub open: Changes,
     pub sealing: Option<Arc<Changes>>,
     pub tail: Tail,
@@ -86,6 +88,7 @@ impl State {
             open: Changes::new(store.hasher.clone()),
             store,
             writes: 0,
+            bases: [0; SPACES],
             sealing: None,
             tail,
             folding: None,
@@ -143,6 +146,11 @@ impl State {
         std::iter::once(&self.open).chain(self.sealing.as_deref())
     }
 
+    /// [`State::changes`], each with the number of its commit.
+    pub fn numbered_changes(&self) -> impl Iterator<Item = (&Changes, u64)> {
+        self.changes().zip([self.sealed + 1, self.sealed])
+    }
+
     /// Newest first.
     pub fn tails(&self) -> impl Iterator<Item = &Tail> {
         std::iter::once(&self.tail).chain(self.folding.as_ref().map(|(tail, _)| tail))
@@ -152,19 +160,21 @@ impl State {
         std::iter::once(&mut self.tail).chain(self.folding.as_mut().map(|(tail, _)| tail))
     }
 
-    /// Looks for `key` below the first `skip` of [`State::changes`].
-    pub fn lookup(&mut self, key: &[u8], skip: usize, purpose: Purpose) -> Result<Lookup, Error> {
-        if let Some(change) = self.changes().skip(skip).find_map(|changes| changes.map.get(key)) {
-            return Ok(Lookup::Found(change.value.clone()));
+    /// Looks for `key` below the first `skip` of [`State::changes`]. Also returns the basis of the answer.
+    pub fn lookup(&mut self, key: &[u8], skip: usize, purpose: Purpose) -> Result<(Lookup, u64), Error> {
+        let in_memory =
+            self.numbered_changes().skip(skip).find_map(|(it, commit)| Some((it.map.get(key)?, commit)));
+        if let Some((change, commit)) = in_memory {
+            return Ok((Lookup::Found(change.value.clone()), change.basis.min(commit)));
         }
         let in_tail = self.tails().find_map(|tail| tail.get(key));
-        if let Some((_, entry)) = in_tail {
+        if let Some((basis, entry)) = in_tail {
             let (value, is_on_disk) = (self.table.segments.blob(entry)?, entry.pointer().is_some());
             self.tail_was_read |= is_on_disk && purpose == Purpose::Value;
-            return Ok(Lookup::Found(value));
+            return Ok((Lookup::Found(value), basis));
         }
         self.tree_was_read = true;
-        Ok(Lookup::InTree(self.snapshot()))
+        Ok((Lookup::InTree(self.snapshot()), self.tree.folded))
     }
 
     /// The totals as if every blind write had made a new key: never too low.

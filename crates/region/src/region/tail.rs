@@ -65,6 +65,10 @@ struct Unordered {
 pub struct Tail {
     /// One for each commit that has entries, oldest first.
     pub runs: Vec<Bytes>,
+    /// The number of each run's commit.
+    commits: Vec<u64>,
+    /// The entries whose basis is older than their commit, in order.
+    tidied: Vec<(Position, u64)>,
     hasher: ahash::RandomState,
     index: HashTable<Slot>,
     expected_keys: usize,
@@ -88,6 +92,8 @@ impl Tail {
     pub fn new(hasher: ahash::RandomState) -> Self {
         Self {
             runs: Vec::new(),
+            commits: Vec::new(),
+            tidied: Vec::new(),
             hasher,
             index: HashTable::new(),
             expected_keys: 0,
@@ -112,8 +118,8 @@ impl Tail {
         self.runs.is_empty()
     }
 
-    /// Adds the next commit. `replaced` has an item for each of its entries, `None` for a blind write.
-    pub fn push(&mut self, run: Bytes, replaced: impl Iterator<Item = Option<Size>>) {
+    /// Adds the next commit. `known` has, for each of its entries, what it replaced unless it was blind, and its basis.
+    pub fn push(&mut self, commit: u64, run: Bytes, known: impl Iterator<Item = (Option<Size>, u64)>) {
         if run.is_empty() {
             return;
         }
@@ -131,11 +137,16 @@ impl Tail {
         self.prefetch(&hashes[..hashes.len().min(PREFETCHED_KEYS)]);
         let number = self.runs.len() as u32;
         self.runs.push(run);
+        self.commits.push(commit);
         let runs = &self.runs;
-        for (((at, entry), replaced), hash) in
-            entry::entries(&runs[number as usize]).zip(replaced).zip(hashes)
+        for (((at, entry), (replaced, basis)), hash) in
+            entry::entries(&runs[number as usize]).zip(known).zip(hashes)
         {
             let newest = Position { run: number, at };
+            if basis < commit {
+                self.tidied.push((newest, basis));
+                self.memory_bytes += size_of::<(Position, u64)>() as u64;
+            }
             let is_same = |slot: &Slot| slot.hash == hash && slot.newest.entry(runs).key == entry.key;
             let replaced = match self.index.entry(widen(hash), is_same, |slot| widen(slot.hash)) {
                 hash_table::Entry::Occupied(mut slot) => {
@@ -172,12 +183,19 @@ impl Tail {
         black_box(positions.iter().fold(0, |sum, it| sum ^ self.runs[it.run as usize][it.at as usize]));
     }
 
-    /// The newest entry for `key`, and the run that it is in.
-    pub fn get(&self, key: &[u8]) -> Option<(&Bytes, Entry<'_>)> {
+    /// The newest entry for `key`, after its basis.
+    pub fn get(&self, key: &[u8]) -> Option<(u64, Entry<'_>)> {
         let hash = self.hash(key);
         let is_same = |slot: &Slot| slot.hash == hash && slot.newest.entry(&self.runs).key == key;
         let newest = self.index.find(widen(hash), is_same)?.newest;
-        Some((&self.runs[newest.run as usize], newest.entry(&self.runs)))
+        Some((self.basis(newest), newest.entry(&self.runs)))
+    }
+
+    fn basis(&self, position: Position) -> u64 {
+        match self.tidied.binary_search_by_key(&position, |(position, _)| *position) {
+            Ok(index) => self.tidied[index].1,
+            Err(_) => self.commits[position.run as usize],
+        }
     }
 
     /// The newest entry of each key, in the order in which they were written.
@@ -236,8 +254,14 @@ impl Tail {
         unordered.own_entries + others.div_ceil(PASSES_PER_INSERT)
     }
 
-    /// Up to `limit` rows at or after `from` and before `to`, among the entries that are in order.
-    pub fn scan(&self, segments: &Segments, from: &[u8], to: &[u8], limit: usize) -> Result<Rows, Error> {
+    /// Up to `limit` rows at or after `from` and before `to`, among the entries that are in order. Also their newest basis.
+    pub fn scan(
+        &self,
+        segments: &Segments,
+        from: &[u8],
+        to: &[u8],
+        limit: usize,
+    ) -> Result<(Rows, u64), Error> {
         let keys = self.order.range::<[u8], _>((Bound::Included(from), Bound::Excluded(to.max(from))));
         let positions: Vec<Position> = keys.take(limit).map(|(_, position)| *position).collect();
         self.touch(&positions);
@@ -245,7 +269,8 @@ impl Tail {
             let entry = position.entry(&self.runs);
             Ok((Bytes::copy_from_slice(entry.key), segments.blob(entry)?))
         };
-        positions.into_iter().map(row).collect()
+        let basis = positions.iter().map(|&position| self.basis(position)).max().unwrap_or(0);
+        Ok((positions.into_iter().map(row).collect::<Result<_, Error>>()?, basis))
     }
 }
 

@@ -27,6 +27,7 @@ const SHARE_KEYS: usize = 4;
 struct Read {
     key: Key,
     lookup: Lookup,
+    basis: u64,
     value: OnceLock<Option<Blob>>,
 }
 
@@ -64,8 +65,9 @@ impl Txn<'_> {
     /// [`Txn::find`], which takes what has been read ahead, unless the transaction has written since.
     pub(super) fn find_ahead(&mut self, key: &[u8], purpose: Purpose) -> Result<Option<Blob>, Error> {
         if !self.wrote()
-            && let Some(value) = self.ahead.as_mut().and_then(|ahead| ahead.take(key))
+            && let Some((value, basis)) = self.ahead.as_mut().and_then(|ahead| ahead.take(key))
         {
+            self.rest_on(basis);
             return self.spend(KEY_WORK).map(|()| value);
         }
         self.find(key, purpose)
@@ -86,8 +88,10 @@ impl Txn<'_> {
             return Ok(());
         }
         let all = self.access.with(|state| {
-            let read =
-                |key: Key| Ok(Read { lookup: state.lookup(&key, 0, purpose)?, key, value: OnceLock::new() });
+            let read = |key: Key| {
+                let (lookup, basis) = state.lookup(&key, 0, purpose)?;
+                Ok(Read { key, lookup, basis, value: OnceLock::new() })
+            };
             keys.map(|key| space.key(key)).map(read).collect()
         })?;
         self.access.let_go();
@@ -103,11 +107,11 @@ impl Txn<'_> {
 }
 
 impl Ahead {
-    /// The value of `key`, if that is the next one and has been read.
-    fn take(&mut self, key: &[u8]) -> Option<Option<Blob>> {
+    /// The value of `key` and its basis, if that is the next one and has been read.
+    fn take(&mut self, key: &[u8]) -> Option<(Option<Blob>, u64)> {
         let read = self.reads.all.get(self.used).filter(|read| read.key[..] == *key)?;
         self.used += 1;
-        read.value.get().cloned()
+        Some((read.value.get()?.clone(), read.basis))
     }
 }
 

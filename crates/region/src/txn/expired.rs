@@ -88,6 +88,7 @@ impl Txn<'_> {
     /// The tally, and the expired keys past it: all of them, or one more than a step.
     fn expired_past_the_tally(&mut self) -> Result<(Expired, Vec<bytes::Bytes>), Error> {
         let expired = self.access.with(|state| Ok(state.expired.clone()))?;
+        self.rest_on_spaces(&[Due]);
         let from = expired.cursor.get(1..).unwrap_or(&[DUE_EXPIRY]);
         let to = [&[DUE_EXPIRY][..], &self.heard().max(expired.before).to_be_bytes()].concat();
         let rows = self.scan_range(Due, from, Some(&to), STEP_KEYS + 1)?;

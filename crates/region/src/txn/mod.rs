@@ -5,6 +5,7 @@
 
 mod access;
 mod ahead;
+mod basis;
 mod expired;
 mod meter;
 mod plain;
@@ -32,7 +33,7 @@ use crate::{
     blob::Location,
     format::entry::Size,
     region::{
-        changes::{self, Change, Changes},
+        changes::{self, Changes},
         check_value_len,
         state::{Lookup, Purpose},
     },
@@ -47,6 +48,8 @@ pub struct Applied<T> {
     pub value: T,
     /// The number of the newest version that the transaction could see, its own writes included.
     pub saw: u64,
+    /// The version that its answer rests on: that one if it wrote, or else the newest to change what it looked at.
+    pub basis: u64,
     pub wrote: bool,
 }
 
@@ -55,6 +58,10 @@ pub struct Txn<'a> {
     access: Access<'a>,
     source: Source<'a>,
     writes: Changes,
+    /// The newest basis of what it has looked at.
+    basis: u64,
+    is_tidying: bool,
+    is_held: bool,
     ahead: Option<Ahead>,
     meter: Meter,
     /// Keys that count as written for those who watch them.
@@ -120,6 +127,9 @@ impl<'a> Txn<'a> {
             access,
             source,
             writes,
+            basis: 0,
+            is_tidying: false,
+            is_held: false,
             ahead: None,
             meter: Meter::default(),
             touched: Vec::new(),
@@ -142,7 +152,8 @@ impl<'a> Txn<'a> {
                     Ok(())
                 })?;
             }
-            return Ok(Applied { value, saw: self.access.saw, wrote: false });
+            let saw = self.access.saw;
+            return Ok(Applied { value, saw, basis: saw.min(self.basis), wrote: false });
         }
         self.admit()?;
         self.access.with(|state| {
@@ -151,11 +162,14 @@ impl<'a> Txn<'a> {
             }
             state.watches.touch_all(&self.writes);
             state.expired.note_all(&self.writes);
+            for (newest, basis) in state.bases.iter_mut().zip(self.writes.bases) {
+                *newest = basis.min(state.sealed + 1).max(*newest);
+            }
             state.open.absorb(&mut self.writes);
             state.expired.report(self.counted_at.unwrap_or(0));
             self.touched.iter().for_each(|key| state.watches.touch(key));
             state.writes += 1;
-            Ok(Applied { value, saw: state.visible(), wrote: true })
+            Ok(Applied { value, saw: state.visible(), basis: state.visible(), wrote: true })
         })
     }
 
@@ -202,7 +216,7 @@ impl<'a> Txn<'a> {
         }
         self.access.keep();
         self.make_plain(space, key)?;
-        let bytes = self.writes.insert(space.key(key), Change { value: Some(blob), replaced: None });
+        let bytes = self.write(space.key(key), Some(blob), None);
         self.spend(KEY_WORK + bytes)?;
         self.check_size()
     }
@@ -215,7 +229,7 @@ impl<'a> Txn<'a> {
         let key = space.key(key);
         let size = changes::size(&self.find(&key, Purpose::Size)?);
         if size.is_some() {
-            self.writes.insert(key, Change { value: None, replaced: Some(size) });
+            self.write(key, None, Some(size));
         }
         self.check_size().map(|()| size.is_some() && !has_expired)
     }
@@ -235,7 +249,7 @@ impl<'a> Txn<'a> {
         self.access.keep();
         self.make_plain(space, key)?;
         let replaced = Some(old_len.map(|len| len as u32));
-        let bytes = self.writes.insert(space.key(key), Change { value: new.map(Blob::from), replaced });
+        let bytes = self.write(space.key(key), new.map(Blob::from), replaced);
         self.spend(KEY_WORK / 2 + bytes)?;
         self.check_size()
     }
@@ -273,15 +287,17 @@ impl<'a> Txn<'a> {
 
     fn find(&mut self, key: &[u8], purpose: Purpose) -> Result<Option<Blob>, Error> {
         self.spend(KEY_WORK)?;
-        match self.writes.map.get(key) {
-            Some(change) => Ok(change.value.clone()),
-            None => self.find_below(key, 0, purpose),
-        }
+        let Some(change) = self.writes.map.get(key) else { return self.find_below(key, 0, purpose) };
+        let value = change.value.clone();
+        self.rest_on(change.basis);
+        Ok(value)
     }
 
     /// Looks beneath this transaction, and beneath the newest `skip` commits that are only in memory.
     fn find_below(&mut self, key: &[u8], skip: usize, purpose: Purpose) -> Result<Option<Blob>, Error> {
-        match self.access.with(|state| state.lookup(key, skip, purpose))? {
+        let (lookup, basis) = self.access.with(|state| state.lookup(key, skip, purpose))?;
+        self.rest_on(basis);
+        match lookup {
             Lookup::Found(value) => Ok(value),
             Lookup::InTree(tree) => {
                 self.access.let_go();

@@ -6,7 +6,7 @@ use super::{KEY_WORK, Mode, Txn, meter::ROW_WORK};
 use crate::{
     Blob, Error, Space,
     format::entry::Key,
-    region::{changes::Change, state::State},
+    region::state::State,
     tree::{Rows, Skipped},
 };
 
@@ -91,8 +91,7 @@ impl Txn<'_> {
         let rows = self.stored_range(space, from, Some(to), limit)?;
         for (key, blob) in &rows {
             self.make_plain(space, key)?;
-            let replaced = Some(Some(blob.len() as u32));
-            self.writes.insert(space.key(key), Change { value: None, replaced });
+            self.write(space.key(key), None, Some(Some(blob.len() as u32)));
         }
         self.check_size().map(|()| rows.len())
     }
@@ -109,19 +108,28 @@ impl Txn<'_> {
         let (is_dry, space) = (self.access.mode == Mode::Dry, from[0]);
         while is_dry && self.access.peek(|state| order(state, space, DRY_ENTRIES)) > 0 {}
         self.writes.order_range(from, to);
-        let mut layers = vec![self.writes.scan(from, to, limit)];
+        let (own, mut basis) = self.writes.scan(from, to, limit);
+        let mut layers = vec![own];
         let tree = self.access.with(|state| {
             if !is_dry && order(state, space, 0) > LOCKED_ENTRIES {
                 return Err(Error::Cold);
             }
             order(state, space, LOCKED_ENTRIES);
-            layers.extend(state.changes().map(|changes| changes.scan(from, to, limit)));
-            for tail in state.tails() {
-                layers.push(tail.scan(&state.table.segments, from, to, limit)?);
+            for (changes, commit) in state.numbered_changes() {
+                let (rows, newest) = changes.scan(from, to, limit);
+                layers.push(rows);
+                basis = basis.max(newest.min(commit));
             }
+            for tail in state.tails() {
+                let (rows, newest) = tail.scan(&state.table.segments, from, to, limit)?;
+                layers.push(rows);
+                basis = basis.max(newest);
+            }
+            basis = basis.max(state.tree.folded);
             state.tree_was_read = true;
             Ok(state.snapshot())
         })?;
+        self.rest_on(basis);
         self.access.let_go();
         let cut_at =
             |rows: &Rows, limit| rows.last().filter(|_| rows.len() == limit).map(|(key, _)| key.clone());

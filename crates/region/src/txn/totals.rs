@@ -21,17 +21,26 @@ impl Txn<'_> {
     /// How many keys a space has. A transaction that keeps to plain records does not count those that have expired.
     pub fn count(&mut self, space: Space) -> Result<u64, Error> {
         let expired = if self.is_guarded(space)? { self.count_expired_records()? } else { 0 };
+        self.rest_on_spaces(&[space]);
         Ok((self.totals()?.counts[space as usize] as u64).saturating_sub(expired))
     }
 
     /// At least as many keys as each space had before this transaction. Needs no disk.
+    ///
+    /// A space that has just been emptied does not count as empty, so that the answer rests on no recent commit.
     pub fn count_bounds<const N: usize>(&mut self, spaces: [Space; N]) -> [u64; N] {
-        let counts = self.access.peek(|state| state.totals_bound().counts);
-        spaces.map(|space| counts[space as usize].max(0) as u64)
+        let (bounds, folded) = self.access.peek(|state| {
+            let (counts, folded) = (state.totals_bound().counts, state.tree.folded);
+            let bound = |space: usize| counts[space].max(i64::from(state.bases[space] > folded)) as u64;
+            (spaces.map(|space| bound(space as usize)), folded)
+        });
+        self.rest_on(folded);
+        bounds
     }
 
     /// Keys plus values, in all spaces: what the quota limits.
     pub fn used_bytes(&mut self) -> Result<u64, Error> {
+        self.rest_on_spaces(Space::ALL);
         Ok(self.totals()?.bytes as u64)
     }
 

@@ -12,7 +12,10 @@ use super::Txn;
 use crate::{
     Space,
     format::entry::Key,
-    region::{self, changes::Changes},
+    region::{
+        self,
+        changes::{Change, Changes, WRITTEN},
+    },
 };
 
 #[derive(Clone, Debug)]
@@ -42,10 +45,15 @@ impl Watches {
 
     /// Goes through the writes or the watches, whichever are fewer.
     pub fn touch_all(&mut self, writes: &Changes) {
+        let counts = |change: &Change| change.basis == WRITTEN;
         if writes.map.len() <= self.flags.len() {
-            return writes.map.keys().for_each(|key| self.touch(key));
+            return writes
+                .map
+                .iter()
+                .filter(|(_, change)| counts(change))
+                .for_each(|(key, _)| self.touch(key));
         }
-        let written = self.flags.extract_if(.., |key, _| writes.map.contains_key(key));
+        let written = self.flags.extract_if(.., |key, _| writes.map.get(key).is_some_and(counts));
         written.filter_map(|(_, flag)| flag.upgrade()).for_each(|flag| flag.store(true, Relaxed));
     }
 

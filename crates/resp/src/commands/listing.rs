@@ -12,7 +12,7 @@ use super::{
 };
 use crate::{
     glob,
-    keyspace::{Result, after, after_prefix},
+    keyspace::{Meta, Result, after, after_prefix},
     reply::{Dialect, Reply, quote},
 };
 
@@ -198,14 +198,17 @@ fn sample<T>(
 
 pub fn randomkey(call: &mut Call, _: &[Bytes]) -> Result<Reply> {
     let rng = &mut SmallRng::seed_from_u64(call.cursors.random());
-    loop {
-        let mut keys = sample(rng, 1, |from, to, limit| call.keys.list(from, to, limit))?;
-        keys.shuffle(rng);
-        match keys.iter().find(|(_, meta)| meta.is_some()) {
-            None if !keys.is_empty() => {}
-            chosen => return call.room.take(Reply::String(chosen.map(|(key, _)| key.clone()))),
+    let mut keys = sample(rng, 1, |from, to, limit| call.keys.list(from, to, limit))?;
+    let has_none = |keys: &[(Bytes, Option<Meta>)]| keys.iter().all(|(_, meta)| meta.is_none());
+    // Counting is far quicker than passing over all that have expired.
+    if !keys.is_empty() && has_none(&keys) && call.keys.count()?.0 > 0 {
+        keys = call.keys.list(b"", None, SAMPLE_KEYS)?;
+        while let Some((last, _)) = keys.last().filter(|_| has_none(&keys)) {
+            keys = call.keys.list(&after(last), None, SAMPLE_KEYS * 4)?;
         }
     }
+    keys.shuffle(rng);
+    call.room.take(Reply::String(keys.into_iter().find(|(_, meta)| meta.is_some()).map(|(key, _)| key)))
 }
 
 pub fn hrandfield(call: &mut Call, words: &[Bytes]) -> Result<Reply> {

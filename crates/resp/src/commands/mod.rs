@@ -14,13 +14,13 @@ mod strings;
 pub mod table;
 
 use bytes::Bytes;
-use keelbox_enclave::{Blob, Space::Records, Watch};
+use keelbox_enclave::{Blob, Space::Records};
 use tokio::time::Instant;
 
 use self::table::{Effect, Spec};
 use crate::{
     cursors::Cursors,
-    keyspace::{Keyspace, READ_MARGIN_MILLIS, Result, Stop, WRITE_MARGIN_MILLIS},
+    keyspace::{Keyspace, READ_MARGIN_MILLIS, Result, Stop, WRITE_MARGIN_MILLIS, Watched},
     parser::{Limits, integer},
     reply::{Dialect, Reply},
     room::Room,
@@ -33,7 +33,7 @@ pub enum Command {
     /// With all its words, the name included.
     Keys(&'static Spec, Vec<Bytes>),
     /// It undoes its whole transaction if it fails, so it never shares one with other commands.
-    Exec(Vec<(Bytes, Watch)>, Vec<Command>),
+    Exec(Vec<Watched>, Vec<Command>),
     /// A queued command whose reply does not depend on the records, with its words.
     Answered(Reply, Vec<Bytes>),
 }
@@ -78,6 +78,7 @@ impl Command {
             _ if self.may_write() => None,
             _ => Some(READ_MARGIN_MILLIS),
         };
+        call.keys.is_reading = !self.may_write();
         self.run_with(call, margin_millis)
     }
 
@@ -98,14 +99,12 @@ impl Command {
 /// Valkey carries on past a failed command. Here the transaction takes effect whole or not at all.
 fn exec(
     call: &mut Call,
-    watches: &[(Bytes, Watch)],
+    watches: &[Watched],
     commands: &[Command],
     margin_millis: Option<u64>,
 ) -> Result<Reply> {
-    for (key, watch) in watches {
-        // Looking at a key that has expired deletes it.
-        call.keys.meta(key)?;
-        if call.keys.txn.changed(watch) || call.keys.txn.wrote() {
+    for watched in watches {
+        if call.keys.has_changed(watched)? {
             return Ok(Reply::Aborted);
         }
     }

@@ -28,7 +28,7 @@ use bytes::Bytes;
 use keelbox_enclave::{
     Blob, COMMIT_WINDOW,
     Space::{Due, Flush, KeyMeta, Records},
-    Txn, TxnError,
+    Txn, TxnError, Watch,
 };
 use keelbox_machine::planted::{self, Bug};
 
@@ -63,6 +63,8 @@ pub enum Wait {
     InheritedTime,
     /// The end of a `FLUSHDB`.
     Flush,
+    /// A way to store that a key has expired, or else the time after which no crash can bring it back.
+    Store,
     /// This much memory for the replies.
     Room(usize),
     /// Nothing: it knows better now, as when it took the tenant for one that has only plain strings.
@@ -113,6 +115,13 @@ enum HasMeta {
     Flushing,
 }
 
+/// A key that a client watches.
+pub struct Watched {
+    watch: Watch,
+    /// The key, if it was alive and had an expiry.
+    expiring: Option<Bytes>,
+}
+
 /// The keys, within one transaction.
 pub struct Keyspace<'a, 'txn> {
     pub txn: &'a mut Txn<'txn>,
@@ -121,12 +130,14 @@ pub struct Keyspace<'a, 'txn> {
     has_meta: HasMeta,
     /// How long a key must have left for the running command to presume that it is alive, if it may at all.
     pub margin_millis: Option<u64>,
+    /// The running command only reads, so it must not fail for want of a write.
+    pub is_reading: bool,
     /// The replies hold only if the ledger's time at the gate is no later than this.
     pub presumed_until: Option<u64>,
     /// What the transaction has left for the background.
     pub agenda: Agenda,
-    /// A read has relied on the start of a lifetime that only this process knows, and has written what follows from it.
-    has_told_unstored: bool,
+    /// It has deleted a key that a successor could find alive, since only this process knows when its lifetime began.
+    must_store: bool,
 }
 
 pub fn wrong_type() -> Reply {
@@ -142,23 +153,19 @@ impl<'a, 'txn> Keyspace<'a, 'txn> {
             moment,
             has_meta: HasMeta::Unknown,
             margin_millis: None,
+            is_reading: false,
             presumed_until: None,
             agenda: Agenda::default(),
-            has_told_unstored: false,
+            must_store: false,
         }
     }
 
-    /// Call this after commands that only read. It leaves the expired keys that they met to the sweeper, so that reads
-    /// go on while writes cannot.
-    pub fn finish_reading(&mut self) {
-        if !self.has_told_unstored {
-            self.rollback();
-            self.txn.hide_expired();
-        }
-    }
-
-    /// Call this last. It checks what blind writes took for granted.
+    /// Call this last. It checks what blind writes took for granted. Commands that changed nothing leave the expired keys
+    /// that they met to the sweeper, so that they go on while writes cannot.
     pub fn finish(&mut self) -> Result<()> {
+        if self.txn.wrote() && !self.txn.has_effect() && !self.must_store {
+            self.rollback();
+        }
         if self.has_meta == HasMeta::PresumedNot { self.has_meta().map(drop) } else { Ok(()) }
     }
 
@@ -206,7 +213,51 @@ impl<'a, 'txn> Keyspace<'a, 'txn> {
         if self.is_alive(meta.expiry)? {
             return Ok(Some(meta));
         }
-        self.remove(key, meta).map(|_| None)
+        self.remove_expired(key, meta).map(|()| None)
+    }
+
+    fn remove_expired(&mut self, key: &[u8], meta: Meta) -> Result<()> {
+        if self.could_return(meta) {
+            if self.is_reading && self.txn.is_held() {
+                return Err(Wait::Store.into());
+            }
+            self.must_store = true;
+            self.txn.see_everything();
+        }
+        self.tidily(|keys| keys.remove(key, meta).map(drop))
+    }
+
+    /// Whether a crash could bring back a key that has expired, unless it is deleted.
+    fn could_return(&mut self, meta: Meta) -> bool {
+        !self.txn.has_passed(meta.expiry.latest_deadline())
+    }
+
+    /// For deleting keys that have been found to have expired.
+    fn tidily(&mut self, delete: impl FnOnce(&mut Self) -> Result<()>) -> Result<()> {
+        self.txn.set_tidying(true);
+        let deleted = delete(self);
+        self.txn.set_tidying(false);
+        deleted
+    }
+
+    /// Watches a key, and changes nothing.
+    pub fn watch(&mut self, key: &Bytes) -> Result<Watched> {
+        let may_expire = match self.stored_meta(key) {
+            Ok(meta) => meta.expiry != Expiry::Never && self.is_alive(meta.expiry)?,
+            // A key that cannot be read is left to the transaction's commands.
+            Err(Stop::Reply(_)) => false,
+            Err(stop) => return Err(stop),
+        };
+        Ok(Watched { watch: self.txn.watch(Records, key), expiring: may_expire.then(|| key.clone()) })
+    }
+
+    /// Whether the key has been written or has expired since it was watched.
+    pub fn has_changed(&mut self, Watched { watch, expiring }: &Watched) -> Result<bool> {
+        if self.txn.changed(watch) {
+            return Ok(true);
+        }
+        let Some(key) = expiring else { return Ok(false) };
+        Ok(self.meta(key)?.expiry == Expiry::Never)
     }
 
     /// [`Keyspace::meta`], or `None` if the key is missing.
@@ -324,8 +375,8 @@ impl<'a, 'txn> Keyspace<'a, 'txn> {
         Ok(())
     }
 
-    /// Up to `limit` keys in order, from `from` and before `to`, each with its type. Those that have expired are
-    /// deleted, and come with `None`.
+    /// Up to `limit` keys in order, from `from` and before `to`, each with its type. Those that have expired
+    /// come with `None`.
     pub fn list(
         &mut self,
         from: &[u8],
@@ -339,8 +390,8 @@ impl<'a, 'txn> Keyspace<'a, 'txn> {
         for (key, stored) in self.txn.scan_range(KeyMeta, from, Some(&after(last)), keys.len())? {
             let meta = Meta::decode(&self.txn.read(&stored)?)?;
             let is_alive = self.is_alive(meta.expiry)?;
-            if !is_alive {
-                self.remove(&key, meta)?;
+            if !is_alive && self.could_return(meta) {
+                self.remove_expired(&key, meta)?;
             }
             if let Ok(index) = keys.binary_search_by(|(listed, _)| listed.cmp(&key)) {
                 keys[index].1 = is_alive.then_some(meta);
@@ -396,10 +447,7 @@ impl<'a, 'txn> Keyspace<'a, 'txn> {
     /// start its lifetime a little earlier, so this must be done before a client is told.
     pub fn settle_expiry(&mut self, key: &[u8], meta: Meta) -> Result<()> {
         match self.deadline(meta.expiry)? {
-            Deadline::At(time) => {
-                self.has_told_unstored |= meta.expiry != Expiry::At(time);
-                self.change_meta(key, meta, Meta { expiry: Expiry::At(time), ..meta })
-            }
+            Deadline::At(time) => self.change_meta(key, meta, Meta { expiry: Expiry::At(time), ..meta }),
             Deadline::Never | Deadline::After { .. } => Ok(()),
         }
     }
@@ -418,7 +466,7 @@ impl<'a, 'txn> Keyspace<'a, 'txn> {
         let heard = self.heard();
         match self.margin_millis {
             _ if self.txn.has_passed(time) => {
-                self.has_told_unstored |= !self.txn.has_passed(expiry.latest_deadline());
+                self.txn.hide_expired();
                 return Ok(false);
             }
             _ if is_own => {}

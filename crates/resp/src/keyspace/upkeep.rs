@@ -137,7 +137,7 @@ impl Keyspace<'_, '_> {
             self.agenda.note(unpack(&due[1..]).map(|([time], _)| Expiry::At(time))?);
             *bookmark = Some(due);
         }
-        self.delete_listed(&rows)?;
+        self.tidily(|keys| keys.delete_listed(&rows))?;
         Ok(has_more)
     }
 
