@@ -75,7 +75,7 @@ impl Collector for Census {
                 "Memory charged to connections that have not authenticated.",
                 strangers_bytes as f64,
             ),
-            ("log_lag_seconds", "How long the host's log is taking to sync.", log.lag().as_secs_f64()),
+            ("log_lag_seconds", "How long the host's log is taking to sync.", log.lag().whole.as_secs_f64()),
             ("buffered_bytes", "Commits that have yet to be synced in their folders.", buffered_bytes as f64),
             (
                 "oldest_pending_write_seconds",

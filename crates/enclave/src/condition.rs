@@ -27,11 +27,13 @@ pub enum Condition {
     /// Some tenant of its own has no whole mirror, and so serves only reads.
     TakesNoWrites,
     DiskFull,
+    /// Its disk fails or hangs whatever is asked of it.
+    DiskFailing,
 }
 
 impl Condition {
     /// Every value of [`kind`](Self::kind).
-    pub const KINDS: [&str; 9] = [
+    pub const KINDS: [&str; 10] = [
         "cut-off-from-hosts",
         "cut-off-from-ledger",
         "slow-disk",
@@ -41,6 +43,7 @@ impl Condition {
         "keeps-given-up-writes",
         "takes-no-writes",
         "disk-full",
+        "disk-failing",
     ];
 
     /// Its name in metrics and JSON.
@@ -55,6 +58,7 @@ impl Condition {
             Self::KeepsGivenUpWrites => 6,
             Self::TakesNoWrites => 7,
             Self::DiskFull => 8,
+            Self::DiskFailing => 9,
         }]
     }
 }
@@ -66,6 +70,7 @@ impl fmt::Display for Condition {
             Self::CutOffFromLedger { group } => write!(f, "cut off from ledger group {group}"),
             Self::TakesNoWrites => f.write_str("too few copies to take writes"),
             Self::DiskFull => f.write_str("disk full"),
+            Self::DiskFailing => f.write_str("disk failing"),
             Self::SlowDisk => f.write_str("slow disk"),
             Self::Cloned => f.write_str("cloned"),
             Self::Misses { host } => write!(f, "not hearing {host}"),

@@ -3,14 +3,18 @@
 //! An order goes on when its future is dropped, and waits for the ledger however long that takes. After an
 //! error or a time-out, the head says what happened.
 
+use std::sync::Arc;
+
 use keelbox_chain::{Descriptor, FenceKind, Head, HostName, Record, TenantId, TenantName};
-use keelbox_region::{Folder, Hold};
+use keelbox_region::{Error as RegionError, Folder, Hold};
 use keelbox_seal::{Secret, TenantKey};
 use tokio::sync::oneshot;
 
 use crate::{
     Enclave, Error,
+    chores::contained,
     lifecycle::{Answer, Order},
+    serving::Serving,
 };
 
 /// A drained tenant, waiting for another host to take it. Dropping this resumes it, if it is still ours.
@@ -31,7 +35,28 @@ impl Released {
 pub struct Pinned {
     pub head: Head,
     pub folder: Folder,
+    serving: Arc<Serving>,
     _hold: Hold,
+}
+
+impl Pinned {
+    /// Deals with a failed read of the folder. `Ok` means that it is healed, and can be read again.
+    pub async fn recover(&self, error: RegionError) -> Result<(), Error> {
+        let (serving, env) = (&self.serving, &self.serving.env);
+        let RegionError::Mismatch(mismatch) = &error else {
+            return Err(env.disk_error(self.folder.name(), error));
+        };
+        if env.mirrors.heal(&self.head, &self.folder, mismatch).await.is_ok() {
+            return Ok(());
+        }
+        // The bad block may be a dead one, which no copy need have. A later version is then without it.
+        let (region, segment) = (serving.region.clone(), mismatch.wants[0].segment);
+        match env.machine.blocking(move || contained(|| region.condemn(segment))).await {
+            Ok(()) => serving.published.notify_one(),
+            Err(live) => serving.recover(live).await?,
+        }
+        Err(Error::TryAgain(format!("the owner's copy is being repaired: {error}")))
+    }
 }
 
 impl Enclave {
@@ -135,7 +160,12 @@ impl Enclave {
         }
         // The hold is taken under the lock, so that the head cannot move on from the version first.
         let head = serving.head.lock();
-        Ok(Pinned { head: head.clone(), folder: serving.folder.clone(), _hold: serving.region.hold() })
+        Ok(Pinned {
+            head: head.clone(),
+            folder: serving.folder.clone(),
+            serving: serving.clone(),
+            _hold: serving.region.hold(),
+        })
     }
 
     async fn ask(&self, name: &TenantName, order: impl FnOnce(Answer) -> Order) -> Result<Head, Error> {

@@ -77,6 +77,7 @@ impl Enclave {
         let store = Store::new(machine.clone(), &config.disk, config.region);
         check_space(&machine, &store).await;
         tokio::spawn(watch_space(machine.clone(), store.clone()));
+        tokio::spawn(store.files().check_up());
         let log = Log::new(store.files(), keys.clone(), me.run);
         tokio::spawn(log.clone().run());
         let mirrors = Mirrors::new(

@@ -6,7 +6,7 @@ use keelbox_chain::{Head, Owner, TenantName};
 use keelbox_ledger_client::Client;
 use keelbox_machine::Machine;
 use keelbox_mirror::Mirrors;
-use keelbox_region::Store;
+use keelbox_region::{Error as RegionError, Store};
 use keelbox_seal::{FleetKey, LedgerLayout};
 use keelbox_store::Log;
 use keelbox_wire::Node;
@@ -69,7 +69,7 @@ pub struct Env {
 /// Trouble that the enclave cannot mend by itself, for whoever places tenants.
 #[derive(Clone, Debug)]
 pub enum Event {
-    /// A write, sync or open of this tenant's folder has failed or hung.
+    /// A read, write, sync or open of this tenant's folder has failed or hung.
     DiskFault(TenantName),
     /// A client could not be relayed to the owner that this head names.
     OwnerUnreachable(Box<Head>),
@@ -83,6 +83,7 @@ impl Env {
     /// What is wrong with this host as a whole.
     pub fn conditions(&self) -> Vec<Condition> {
         let mut conditions = self.conditions.lock().clone();
+        conditions.extend(self.store.is_failing().then_some(Condition::DiskFailing));
         let seen = self.mirrors.seen();
         conditions.extend(seen.has_lost(|lost| lost.refuses).then_some(Condition::LedgerWentBack));
         conditions.extend(seen.has_lost(|lost| !lost.refuses).then_some(Condition::KeepsGivenUpWrites));
@@ -100,6 +101,14 @@ impl Env {
 
     pub(crate) fn note_disk_fault(&self, name: &TenantName) {
         self.report(Event::DiskFault(name.clone()));
+    }
+
+    /// What a client is told of a failed call to the disk. Enough of them have the tenant offered to a mirror.
+    pub(crate) fn disk_error(&self, name: &TenantName, error: RegionError) -> Error {
+        if matches!(error, RegionError::Io(_)) {
+            self.note_disk_fault(name);
+        }
+        Error::disk(error)
     }
 
     /// The newest head of a name, with its signatures checked. It may be a tombstone. Refused if the ledger has gone back.

@@ -3,7 +3,8 @@
 use std::sync::Arc;
 
 use keelbox_chain::{Head, TenantName};
-use keelbox_region::Mismatch;
+use keelbox_region::{Mismatch, ScrubCursor};
+use parking_lot::Mutex;
 use tokio::{
     sync::{Notify, Semaphore, watch},
     time::Instant,
@@ -23,6 +24,8 @@ pub(crate) struct Entry {
     pub sessions: Arc<Semaphore>,
     pub disk_jobs: Arc<Semaphore>,
     pub stall: Stall,
+    /// A pass of the scrub can take longer than a generation.
+    pub scrubbed_to: Mutex<ScrubCursor>,
 }
 
 #[derive(Clone)]

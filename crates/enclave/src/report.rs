@@ -88,6 +88,7 @@ impl Enclave {
                 Err("the ledger is out of reach")
             }
             () if conditions.contains(&Condition::CutOffFromHosts) => Err("the other hosts are out of reach"),
+            () if conditions.contains(&Condition::DiskFailing) => Err("the disk is failing"),
             () if !self.knows_its_tenants() => Err("booting"),
             () if matches!(self.count_writable(), (0, 1..)) => {
                 Err("no tenant has enough copies to take writes")

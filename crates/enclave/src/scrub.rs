@@ -2,15 +2,15 @@
 
 use std::sync::Arc;
 
-use keelbox_region::{Error as RegionError, ScrubCursor};
+use keelbox_region::Error as RegionError;
 use tokio::time::{Instant, sleep};
 
-use crate::{Error, chores::contained, serving::Serving};
+use crate::{Error, chores::contained, phase::Entry, serving::Serving};
 
 const STEP_BYTES: u64 = 1 << 20;
 
-pub(crate) async fn run(serving: Arc<Serving>) {
-    tokio::join!(check_presence(&serving), scrub(&serving));
+pub(crate) async fn run(entry: Arc<Entry>, serving: Arc<Serving>) {
+    tokio::join!(check_presence(&serving), scrub(&entry, &serving));
 }
 
 async fn check_presence(serving: &Arc<Serving>) {
@@ -20,15 +20,17 @@ async fn check_presence(serving: &Arc<Serving>) {
         let region = serving.region.clone();
         // Open files may no longer be the ones in the folder, so only a new generation is sure of its bytes.
         let present = env.machine.blocking(move || region.check_presence()).await;
-        if let Err(error) = present.and_then(|()| Ok(serving.shipper.check_faults()?)) {
+        if let Err(error @ RegionError::Io(_)) = present {
+            serving.fail(env.disk_error(serving.folder.name(), error));
+        } else if let Err(error) = present.and_then(|()| Ok(serving.shipper.check_faults()?)) {
             serving.fail(Error::TryAgain(format!("the region changed under the enclave: {error}")));
         }
     }
 }
 
-async fn scrub(serving: &Arc<Serving>) {
+async fn scrub(entry: &Entry, serving: &Arc<Serving>) {
     let env = &serving.env;
-    let (period, mut cursor) = (env.limits.scrub_period, ScrubCursor::default());
+    let (period, mut cursor) = (env.limits.scrub_period, entry.scrubbed_to.lock().clone());
     let longest_gap = env.limits.presence_interval;
     sleep(env.machine.jitter(longest_gap * 2)).await;
     let mut pass_began = Instant::now();
@@ -37,6 +39,7 @@ async fn scrub(serving: &Arc<Serving>) {
         let scrubbed;
         (scrubbed, cursor) =
             env.machine.blocking(move || (contained(|| region.scrub(&mut cursor, STEP_BYTES)), cursor)).await;
+        *entry.scrubbed_to.lock() = cursor.clone();
         let gap = match scrubbed {
             Ok(scrubbed) if scrubbed.done => {
                 sleep(period.saturating_sub(pass_began.elapsed())).await;
@@ -52,8 +55,10 @@ async fn scrub(serving: &Arc<Serving>) {
                 Err(_) => longest_gap,
             },
             Err(error) => {
-                tracing::warn!(tenant = %serving.head.lock().descriptor().name, %error, "the scrub cannot read");
-                longest_gap
+                let error = env.disk_error(&entry.name, error);
+                tracing::warn!(tenant = %entry.name, %error, "the scrub cannot read");
+                // Soon enough for the faults to count as one trouble.
+                longest_gap / 2
             }
         };
         sleep(gap.saturating_sub(began.elapsed())).await;

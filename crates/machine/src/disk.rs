@@ -25,9 +25,11 @@ pub fn is_foreign_dir(error: &io::Error) -> bool {
     matches!(error.kind(), PermissionDenied | InvalidInput | ReadOnlyFilesystem | Unsupported)
 }
 
-/// How to open a file. Every way gives reading and writing, and none truncates.
+/// How to open a file. No way truncates.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Open {
+    /// The one way that gives no writing, and so works on a filesystem that has gone read-only.
+    ToRead,
     Existing,
     OrCreate,
     /// Fails with `AlreadyExists` if the name is taken.

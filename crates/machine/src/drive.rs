@@ -181,12 +181,14 @@ impl Base for Drive {
 
 impl<T: Base> Disk for T {
     fn open(&self, path: &Path, how: Open) -> io::Result<Arc<dyn File>> {
-        let creation = match how {
-            Open::Existing => OFlags::empty(),
-            Open::OrCreate => OFlags::CREATE,
-            Open::New => OFlags::CREATE | OFlags::EXCL,
+        let access = match how {
+            // Or else a pipe that was put in the file's place would block the open forever.
+            Open::ToRead => OFlags::RDONLY | OFlags::NONBLOCK,
+            Open::Existing => OFlags::RDWR,
+            Open::OrCreate => OFlags::RDWR | OFlags::CREATE,
+            Open::New => OFlags::RDWR | OFlags::CREATE | OFlags::EXCL,
         };
-        let (flags, mode) = (OFlags::RDWR | OFlags::CLOEXEC | creation, Mode::from_raw_mode(0o666));
+        let (flags, mode) = (access | OFlags::CLOEXEC, Mode::from_raw_mode(0o666));
         let open = |base: BorrowedFd, path: &Path| {
             Ok(rustix::io::retry_on_intr(|| openat(base, path, flags, mode))?)
         };

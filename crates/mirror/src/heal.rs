@@ -32,6 +32,8 @@ const LARGE_BYTES: u64 = 8 << 20;
 const CROWDED_BYTES: (u64, u64) = (256 << 10, 128 << 20);
 /// How long a mirror gets to take over, before the owner fetches everything after all.
 const HANDOVER_PATIENCE: Duration = Duration::from_secs(5);
+/// A mirror may not have been ready, so a tenant that still cannot be healed is offered again this often.
+const OFFER_EVERY: Duration = Duration::from_secs(10);
 /// Healing that has not been retried for this long is forgotten.
 const FORGET_AFTER: Duration = Duration::from_secs(30);
 const READ_DEADLINE: Duration = Duration::from_secs(3);
@@ -60,6 +62,7 @@ struct Large {
     head: Head,
     since: Instant,
     last_asked: Instant,
+    last_offered: Instant,
 }
 
 /// Counts wanted bytes for as long as they are being fetched.
@@ -143,8 +146,14 @@ impl Healer {
     pub fn better_elsewhere(&self) -> Vec<Head> {
         let mut large = self.large.lock();
         large.retain(|_, large| large.last_asked.elapsed() < FORGET_AFTER);
-        let waiting = large.values().filter(|large| large.since.elapsed() < HANDOVER_PATIENCE);
-        waiting.map(|large| large.head.clone()).collect()
+        let is_due = |large: &&mut Large| {
+            large.since.elapsed() < HANDOVER_PATIENCE || large.last_asked > large.last_offered + OFFER_EVERY
+        };
+        let offer = |large: &mut Large| {
+            large.last_offered = Instant::now();
+            large.head.clone()
+        };
+        large.values_mut().filter(is_due).map(offer).collect()
     }
 
     async fn awaits_handover(&self, head: &Head, want: &Want) -> Result<bool, HealError> {
@@ -156,7 +165,10 @@ impl Healer {
             return Ok(now < large.since + HANDOVER_PATIENCE);
         }
         self.read(head, Want { end: want.offset + 1, ..*want }, &[]).await?;
-        self.large.lock().insert(head.tenant(), Large { head: head.clone(), since: now, last_asked: now });
+        self.large.lock().insert(
+            head.tenant(),
+            Large { head: head.clone(), since: now, last_asked: now, last_offered: now },
+        );
         Ok(true)
     }
 

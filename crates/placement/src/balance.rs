@@ -12,7 +12,7 @@ use std::{
 
 use keelbox_chain::{Head, HostName};
 use keelbox_mirror::Progress;
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 
 use crate::{HOSTS_EVERY, Placer, calls::Status, upkeep::SETTLED};
 
@@ -137,6 +137,9 @@ impl Placer {
         let (loads, takers) = self.find_takers(mine.owned)?;
         let mut statuses = self.statuses(takers.clone()).await;
         statuses.retain(|_, theirs| loads.can_give(mine.owned, theirs.owned) && is_due(&mine, theirs));
+        statuses.retain(|taker, theirs| {
+            self.setbacks.lock().is_due(&(taker.clone(), None), theirs.well_for, Instant::now())
+        });
         let due = takers.iter().filter(|taker| statuses.contains_key(*taker));
         let taker = due.min_by_key(|taker| statuses[*taker].owned)?;
 
@@ -152,7 +155,9 @@ impl Placer {
         let mut descriptors = movable.iter().map(|(head, _)| head.descriptor());
         let (busy, placement) =
             descriptors.find_map(|it| Some((self.busy(&it.name)?, it.placement.clone())))?;
-        self.hand_over(&busy, taker, placement, Some(mine.owned - 1)).await.ok().map(drop)
+        let given = self.hand_over(&busy, taker, placement, Some(mine.owned - 1)).await;
+        self.setbacks.lock().note((taker.clone(), None), given.is_err(), Instant::now());
+        given.ok().map(drop)
     }
 }
 

@@ -59,9 +59,9 @@ pub(crate) struct Offer {
 /// How a host is doing.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Status {
-    /// It is not draining, stopping, out of disk or on a slow one, and knows which tenants are its own.
+    /// It is not draining or stopping, has no bad disk, and knows which tenants are its own.
     pub willing: bool,
-    /// Its disk is full or slow.
+    /// Its disk is full, slow or failing.
     pub has_bad_disk: bool,
     /// It has been told to stop.
     pub leaving: bool,

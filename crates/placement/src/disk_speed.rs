@@ -1,9 +1,12 @@
 //! Whether this host's disk is slow. No I/O.
 //!
 //! Slow means far slower than its neighbours', which sync the same commits, for seconds on end. So a disk that hosts
-//! share, a fleet under heavy load and a machine that is short of processor are none of them slow.
+//! share, a fleet under heavy load and a machine that is short of processor are none of them slow. Nor is one that is
+//! busier than theirs, as an owner's is under uploads: only the lag that its own load does not explain is judged.
 
 use std::{collections::VecDeque, time::Duration};
+
+use keelbox_region::Lag;
 
 /// The samples that are judged together, one a heartbeat.
 const SAMPLES: usize = 20;
@@ -15,20 +18,21 @@ const SLOW_FACTOR: u32 = 8;
 #[derive(Default)]
 pub(crate) struct DiskSpeed {
     /// The log's lag, and how late the sample was taken.
-    samples: VecDeque<(Duration, Duration)>,
+    samples: VecDeque<(Lag, Duration)>,
     is_slow: bool,
 }
 
 impl DiskSpeed {
     /// Takes a sample, and the usual lags of the neighbours that are heard.
-    pub fn note(&mut self, lag: Duration, lateness: Duration, neighbours: Vec<Duration>) {
+    pub fn note(&mut self, lag: Lag, lateness: Duration, neighbours: Vec<Duration>) {
         self.samples.push_back((lag, lateness));
         if self.samples.len() > SAMPLES {
             self.samples.pop_front();
         } else {
             return;
         }
-        let (lags, lateness): (Vec<_>, Vec<_>) = self.samples.iter().copied().unzip();
+        let (lags, lateness): (Vec<_>, Vec<_>) =
+            self.samples.iter().map(|(lag, late)| (lag.unexplained, *late)).unzip();
         let is_alone = neighbours.is_empty();
         // A timer is a millisecond late on an idle machine too.
         let lateness = quartile(lateness, 3).saturating_sub(Duration::from_millis(2));
@@ -38,7 +42,7 @@ impl DiskSpeed {
     }
 
     pub fn usual_lag(&self) -> Duration {
-        quartile(self.samples.iter().map(|(lag, _)| *lag).collect(), 2)
+        quartile(self.samples.iter().map(|(lag, _)| lag.whole).collect(), 2)
     }
 
     pub fn is_slow(&self) -> bool {
@@ -57,8 +61,9 @@ mod tests {
 
     fn is_slow(samples: usize, lag_ms: u64, lateness_ms: u64, neighbour_ms: u64) -> bool {
         let (mut disk, ms) = (DiskSpeed::default(), Duration::from_millis);
-        (0..SAMPLES).for_each(|_| disk.note(ms(1), ms(1), vec![ms(1); 2]));
-        (0..samples).for_each(|_| disk.note(ms(lag_ms), ms(lateness_ms), vec![ms(neighbour_ms); 2]));
+        let lag = |millis| Lag { whole: ms(millis), unexplained: ms(millis) };
+        (0..SAMPLES).for_each(|_| disk.note(lag(1), ms(1), vec![ms(1); 2]));
+        (0..samples).for_each(|_| disk.note(lag(lag_ms), ms(lateness_ms), vec![ms(neighbour_ms); 2]));
         disk.is_slow()
     }
 

@@ -27,13 +27,6 @@ const RECHECK: Duration = Duration::from_secs(1);
 const RETRY: Duration = Duration::from_millis(500);
 const BAR_DEADLINE: Duration = Duration::from_secs(2);
 
-/// Where a tenant belongs after its owner has had to give it up.
-pub(crate) fn placement_after_loss(descriptor: &Descriptor) -> Placement {
-    let home =
-        descriptor.placement.home.as_ref().filter(|&home| descriptor.holders().any(|holder| holder == home));
-    Placement { home: Some(home.unwrap_or(&descriptor.owner.host).clone()), ..descriptor.placement.clone() }
-}
-
 /// A tenant that the ledger should be asked about.
 struct Doubt {
     known: Head,
@@ -52,6 +45,20 @@ struct Inquiry {
 type Inquiries = Arc<Mutex<BTreeMap<TenantId, Inquiry>>>;
 
 impl Placer {
+    /// Where a tenant belongs after its owner has had to give it up. A home that has lost its copy may be gone for good,
+    /// so it stands only if an operator has chosen it or drained it.
+    pub(crate) fn placement_after_loss(&self, descriptor: &Descriptor) -> Placement {
+        let Placement { home, pinned } = &descriptor.placement;
+        let stands = |home: &&HostName| {
+            descriptor.holders().any(|holder| holder == *home)
+                || (*pinned || self.is_draining(home)) && !self.env.ledger.revoked().borrow().contains(*home)
+        };
+        Placement {
+            home: Some(home.as_ref().filter(stands).unwrap_or(&descriptor.owner.host).clone()),
+            pinned: *pinned,
+        }
+    }
+
     pub(crate) async fn watch_owners(self) {
         let (inquiries, mut last_look) = (Inquiries::default(), Duration::ZERO);
         loop {
@@ -190,7 +197,7 @@ impl Placer {
         let placement = if *from == env.me.host {
             descriptor.placement.clone()
         } else {
-            placement_after_loss(descriptor)
+            self.placement_after_loss(descriptor)
         };
         let taken = async {
             // An owner that the ledger still hears may still be sending anchors, which would leave the fence no gap.

@@ -12,7 +12,8 @@ use tokio::time::{Instant, sleep};
 use crate::Placer;
 use crate::{
     Busy,
-    calls::{Offer, Request},
+    calls::{Offer, Request, Status},
+    liveness::Opinion,
 };
 use keelbox_enclave::Error;
 
@@ -20,6 +21,8 @@ use keelbox_enclave::Error;
 pub(crate) const ADOPT_DEADLINE: Duration = Duration::from_secs(2);
 /// A move is given up when its target takes no bytes, or the tenant is not served, for this long.
 const STALL: Duration = Duration::from_secs(5);
+/// A host that has not heard the ledger for this long, while this one has, is given no tenant.
+const DEAF: Duration = Duration::from_secs(1);
 const POLL: Duration = Duration::from_millis(20);
 /// An owner that does not answer within this is barred.
 const OWNER_DEADLINE: Duration = Duration::from_secs(2);
@@ -138,8 +141,10 @@ impl Placer {
     ) -> Result<Head, Error> {
         let head = self.enclave.tenant(name).await?.served().await?.0;
         // Asking also opens the link on which the offer will travel, while the tenant is still served.
-        let Some(status) = self.ask_status(to).await.filter(|status| status.willing) else {
-            return Err(Error::TryAgain(format!("{to} is draining, starting, out of disk or out of reach")));
+        let Some(status) = self.ask_status(to).await.filter(|status| self.can_own(to, status, name)) else {
+            return Err(Error::TryAgain(format!(
+                "{to} is draining, starting or out of reach, or has trouble with its disk or the ledger"
+            )));
         };
         if !head.descriptor().holders().any(|holder| holder == to) {
             status.require_capacity(to)?;
@@ -171,6 +176,16 @@ impl Placer {
         released.taken(head.clone());
         tracing::info!(tenant = %name, %to, "handed over");
         Ok(head)
+    }
+
+    /// Whether a host could serve this tenant. A ledger group that this host misses too is no fault of that one.
+    pub(crate) fn can_own(&self, host: &HostName, status: &Status, name: &TenantName) -> bool {
+        let group = self.env.layout.group_of(name);
+        let deaf_for = match self.liveness.lock().opinion_of_host(host, Instant::now()) {
+            Opinion::Alive(heartbeat, _) => heartbeat.deafness(group),
+            _ => None,
+        };
+        status.willing && deaf_for.is_none_or(|length| length < DEAF || self.heard_for(group) < DEAF)
     }
 
     async fn until_whole(&self, name: &TenantName, holder: &HostName) -> Result<(), Error> {

@@ -120,14 +120,14 @@ impl Placer {
         !self.is_leaving() && self.enclave.knows_its_tenants() && !self.should_own_nothing()
     }
 
-    /// It is draining, or its disk is full or slow.
+    /// It is draining, or its disk is full, slow or failing.
     pub(crate) fn should_own_nothing(&self) -> bool {
         self.has_bad_disk() || self.is_draining(&self.env.me.host)
     }
 
     fn has_bad_disk(&self) -> bool {
         let is_slow = self.health.lock().disk.is_slow();
-        is_slow || self.env.store.stats().is_full
+        is_slow || self.env.store.is_failing() || self.env.store.stats().is_full
     }
 
     /// How the neighbours that are alive are doing, but for the standbys. Those hold other tenants, and may be idle while

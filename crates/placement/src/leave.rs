@@ -6,9 +6,7 @@ use futures::{StreamExt, stream};
 use keelbox_chain::{Descriptor, Head, HostName};
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
-use crate::{
-    Placer, calls::Status, failover::placement_after_loss, liveness::Opinion, upkeep::HANDOVERS_AT_ONCE,
-};
+use crate::{Placer, calls::Status, liveness::Opinion, upkeep::HANDOVERS_AT_ONCE};
 
 /// When a whole fleet is stopped, its hosts are told at nearly the same time. By now they all refuse tenants.
 const SIGNAL_SPREAD: Duration = Duration::from_millis(100);
@@ -73,7 +71,7 @@ impl Placer {
         let descriptor = head.descriptor();
         for heir in heirs(descriptor).filter(|heir| progress.whole.contains(heir)) {
             if self.heard_status(heir).is_some_and(|status| status.willing) {
-                match self.hand_over(&busy, heir, placement_after_loss(descriptor), None).await {
+                match self.hand_over(&busy, heir, self.placement_after_loss(descriptor), None).await {
                     Ok(_) => break,
                     Err(error) => tracing::debug!(tenant = %name, %heir, %error, "could not hand over"),
                 }

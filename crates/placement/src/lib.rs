@@ -21,6 +21,7 @@ mod offers;
 mod regroup;
 mod restored;
 mod room;
+mod setbacks;
 mod takeover;
 mod upkeep;
 
@@ -51,6 +52,7 @@ use self::{
     liveness::{Heartbeat, Liveness, Opinion},
     offers::DiskFaults,
     room::Bookings,
+    setbacks::Setbacks,
 };
 
 /// How often the ledger is asked which hosts there are, and which are draining.
@@ -74,6 +76,7 @@ pub struct Inner {
     heartbeat: watch::Sender<Heartbeat>,
     disk_faults: Mutex<DiskFaults>,
     bookings: Mutex<Bookings>,
+    setbacks: Mutex<Setbacks>,
     health: Mutex<Health>,
     hosts: Mutex<Hosts>,
     hosts_read_at: tokio::sync::Mutex<Option<Instant>>,
@@ -112,6 +115,7 @@ impl Placer {
             }),
             disk_faults: Mutex::default(),
             bookings: Mutex::default(),
+            setbacks: Mutex::default(),
             health: Mutex::new(Health::new(env.ledger.groups())),
             hosts: Mutex::new(Hosts::new(env.me.clone(), zone, env.copies, Instant::now())),
             hosts_read_at: None.into(),

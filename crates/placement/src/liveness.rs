@@ -48,6 +48,11 @@ pub(crate) struct Heartbeat {
 }
 
 impl Heartbeat {
+    /// For how long its sender has not heard a ledger group, if it has stopped.
+    pub fn deafness(&self, group: usize) -> Option<Duration> {
+        self.deaf.iter().find(|(deaf_to, _)| *deaf_to == group).map(|(_, length)| *length)
+    }
+
     /// For how long the sender has missed `host`, if it has.
     pub fn missed(&self, host: &HostName) -> Option<Duration> {
         self.misses.iter().find(|(port, _)| port.host == *host).map(|(_, length)| *length)

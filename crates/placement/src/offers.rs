@@ -1,6 +1,9 @@
 //! An owner whose disk cannot serve a tenant offers it to its mirrors, rather than wait to be found out.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
 
 use futures::future::join_all;
 use keelbox_chain::{Head, TenantName};
@@ -10,7 +13,6 @@ use tokio::time::{Instant, sleep};
 use crate::{
     Placer,
     calls::{Offer, Request, Status},
-    failover::placement_after_loss,
     handover::ADOPT_DEADLINE,
 };
 
@@ -67,8 +69,16 @@ impl Placer {
         let failing = faults.iter().filter(|(name, faults)| {
             faults.count >= DISK_FAULTS || (faults.first.elapsed() > DISK_PATIENCE && !served(name))
         });
-        let failing =
-            failing.flat_map(|(name, _)| env.mirrors.held(name)).map(|held| (held.head, Cause::FailingDisk));
+        let mut failing = BTreeSet::from_iter(failing.map(|(name, _)| name.clone()));
+        // Those that are served are handed over instead, which their clients do not notice.
+        if env.store.is_failing() {
+            let unserved = self.enclave.report().into_iter().filter(|report| report.served.is_none());
+            failing.extend(unserved.map(|report| report.name));
+        }
+        let failing = failing
+            .iter()
+            .flat_map(|name| env.mirrors.held(name))
+            .map(|held| (held.head, Cause::FailingDisk));
         let missing = env.mirrors.better_elsewhere().into_iter().map(|head| (head, Cause::MuchIsMissing));
         failing.chain(missing).filter(|(head, _)| head.descriptor().owner.host == env.me.host).collect()
     }
@@ -76,18 +86,18 @@ impl Placer {
     async fn offer(&self, head: &Head, cause: Cause) {
         let (descriptor, generation) = (head.descriptor(), head.generation());
         let Some(_busy) = self.busy(&descriptor.name) else { return };
-        let fit = |status: Status| match cause {
+        let fit = |holder, status: Status| match cause {
             // A host whose own disk is failing would only hand the tenant back.
             Cause::FailingDisk => status.willing && status.well_for >= FAULT_MEMORY,
-            Cause::MuchIsMissing => status.willing,
+            Cause::MuchIsMissing => self.can_own(holder, &status, &descriptor.name),
         };
         for holder in descriptor.holders().skip(1) {
-            if !self.status_of(holder).await.is_some_and(fit) {
+            if !self.status_of(holder).await.is_some_and(|status| fit(holder, status)) {
                 continue;
             }
             let (name, from) = (descriptor.name.clone(), Some(self.env.me.run));
             let (placement, bar) =
-                (placement_after_loss(descriptor), descriptor.owner.run == self.env.me.run);
+                (self.placement_after_loss(descriptor), descriptor.owner.run == self.env.me.run);
             let request =
                 Request::Adopt(Offer { name, generation, last: None, from, bar, placement, limit: None });
             if let Some(Ok(head)) = self.ask_for_fence(holder, None, request, ADOPT_DEADLINE).await {

@@ -9,7 +9,7 @@ use std::time::Duration;
 use keelbox_chain::{Descriptor, HostName};
 use tokio::time::Instant;
 
-use crate::liveness::{Endpoint, Heartbeat, Liveness, Opinion};
+use crate::liveness::{Endpoint, Liveness, Opinion};
 
 /// The time that a supervisor gets to start a killed process again, or to kill the rest of the fleet too.
 const CLOSED_GRACE: Duration = Duration::from_millis(60);
@@ -59,7 +59,7 @@ impl Case<'_> {
         match self.owner() {
             Opinion::Alive(heartbeat, _) => {
                 heartbeat.run != self.descriptor.owner.run
-                    || self.deafness(heartbeat).is_some()
+                    || heartbeat.deafness(self.group).is_some()
                     || heartbeat.missed(self.me).is_some()
             }
             Opinion::Unknown => false,
@@ -120,17 +120,13 @@ impl Case<'_> {
         // Longer than for a hang, as it takes only a few lost packets on one link to look like this.
         let patience = timeout * 5 / 2;
         if let Opinion::Alive(heartbeat, _) = self.owner()
-            && let Some(length) = self.deafness(heartbeat)
+            && let Some(length) = heartbeat.deafness(self.group)
         {
             let overdue = length.checked_sub(patience).filter(|_| outlasts(ledger.heard_for, length))?;
             return Some((Cause::CutOffFromLedger, overdue));
         }
         let length = self.isolation().filter(|_| ledger.run_silence < timeout)?;
         Some((Cause::CutOffFromHosts, length.checked_sub(patience)?))
-    }
-
-    fn deafness(&self, owner: &Heartbeat) -> Option<Duration> {
-        owner.deaf.iter().find(|(group, _)| *group == self.group).map(|(_, length)| *length)
     }
 
     /// For how long the owner has been parted from every mirror, while those are in touch with this one.
@@ -171,7 +167,9 @@ impl Case<'_> {
         let owner = &self.descriptor.owner;
         let place = self.descriptor.holders().position(|holder| holder == self.me)?;
         let is_fit = |holder: &&HostName| match self.liveness.opinion_of_host(holder, self.now) {
-            Opinion::Alive(heartbeat, _) => heartbeat.status.willing && self.deafness(heartbeat).is_none(),
+            Opinion::Alive(heartbeat, _) => {
+                heartbeat.status.willing && heartbeat.deafness(self.group).is_none()
+            }
             Opinion::Unknown => true,
             Opinion::Silent(_) | Opinion::Closed(_) => false,
         };

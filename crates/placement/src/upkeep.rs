@@ -1,5 +1,5 @@
 //! What an owner does for the tenants that it serves: it keeps their copies complete and in its cell, gives them away when it is
-//! draining or its disk is full or slow, and gives back those that it took in a failover.
+//! draining or has a bad disk, and gives back those that it took in a failover.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -21,10 +21,10 @@ use crate::{
     Busy,
     calls::Status,
     choose::{order_mirrors, replace_mirror},
-    failover::placement_after_loss,
     regroup::{self, COPYING_AT_ONCE, Stage},
+    setbacks::URGENT_PAUSE,
 };
-use keelbox_enclave::Error;
+use keelbox_enclave::{Error, Report, State};
 
 const TICK: Duration = Duration::from_millis(250);
 /// A mirror that has been away for this long is replaced.
@@ -49,9 +49,9 @@ struct Outlook<'a> {
     copies: usize,
     /// The mirrors that it should have.
     cell: &'a [HostName],
-    /// The owner is draining, or its disk is full or slow.
+    /// The owner is draining, or has a bad disk.
     leaving: bool,
-    /// A mirror that has not been heard for [`LOST_MIRRORS`], when no other is fit.
+    /// A mirror that has not been heard, or whose bad disk has held writes up, for [`LOST_MIRRORS`], when no other is fit.
     sorely_missed: Option<&'a HostName>,
     missed_for: &'a dyn Fn(&HostName) -> Option<Duration>,
     is_draining: &'a dyn Fn(&HostName) -> bool,
@@ -66,6 +66,8 @@ enum Need {
     Home(HostName),
     /// One more mirror, perhaps in the place of another.
     Mirror(Option<HostName>),
+    /// The fleet has shrunk, and the tenant has all its copies without this mirror.
+    DropMirror(HostName),
     Regroup(Stage),
     DropFormer,
 }
@@ -79,10 +81,16 @@ fn needs(outlook: &Outlook) -> Vec<Need> {
     let lost = outlook.sorely_missed.or(absent.max_by_key(|mirror| (outlook.missed_for)(mirror)));
     let unwanted = lost.or_else(|| descriptor.mirrors.iter().find(|&mirror| (outlook.is_draining)(mirror)));
     let whole = descriptor.mirrors.iter().all(|mirror| progress.whole.contains(mirror));
+    let is_needless = |mirror: &&HostName| {
+        let mut others = descriptor.mirrors.iter().filter(|other| other != mirror);
+        descriptor.mirrors.len() >= outlook.copies.max(2)
+            && others.all(|other| progress.whole.contains(other))
+    };
     let needs = [
         outlook.leaving.then_some(Need::AnyOtherOwner),
         (descriptor.mirrors.len() + 1 < outlook.copies).then_some(Need::Mirror(None)),
         unwanted.map(|mirror| Need::Mirror(Some(mirror.clone()))),
+        unwanted.filter(is_needless).cloned().map(Need::DropMirror),
         descriptor.placement.home.clone().map(Need::Home),
         regroup::stage(descriptor, progress, outlook.cell).filter(|_| whole).map(Need::Regroup),
         (whole && !descriptor.former.is_empty()).then_some(Need::DropFormer),
@@ -181,7 +189,14 @@ impl Placer {
         let is_lost = |mirror: &HostName| {
             self.missed_for(mirror) >= Some(LOST_MIRRORS) && self.liveness.lock().has_heard(mirror)
         };
+        let holds_writes_up = |mirror: &HostName| {
+            let is_waiting =
+                |report: Report| report.state == State::Healing || report.stalled_for >= Some(LOST_MIRRORS);
+            self.heard_status(mirror).is_some_and(|status| status.has_bad_disk)
+                && self.enclave.report_of(&descriptor.name).is_some_and(is_waiting)
+        };
         self.mirror_to_replace(descriptor, is_lost)
+            .or_else(|| self.mirror_to_replace(descriptor, holds_writes_up))
     }
 
     /// Starts meeting a need. `None` means that no host is fit for it.
@@ -191,19 +206,28 @@ impl Placer {
         let has_room = |host: &HostName| round.has_room(host, descriptor, bytes);
         let mut spares = Vec::from_iter(self.hosts.lock().peers().cloned());
         spares.retain(|peer| round.is_willing(peer) && has_room(peer) && !descriptor.mirrors.contains(peer));
-        // A former holder already has most of the bytes.
+        // A former holder already has most of the bytes, unless it is one that takes none.
+        spares.retain(|spare| !descriptor.former.contains(spare) || !progress.is_absent(spare));
         spares.sort_by_key(|spare| !progress.whole.contains(spare));
+        let (now, target) = (Instant::now(), |host: &HostName| (host.clone(), Some(descriptor.name.clone())));
         match need {
             Need::AnyOtherOwner => {
-                let mirrors = descriptor
-                    .mirrors
-                    .iter()
-                    .filter(|&mirror| round.is_willing(mirror) && !progress.is_absent(mirror));
-                let to = mirrors.chain(&spares).next()?.clone();
-                self.start_handover(round, descriptor, to, placement_after_loss(descriptor));
+                let mirrors = descriptor.mirrors.iter().filter(|&mirror| !progress.is_absent(mirror));
+                let can_own = |host: &&HostName| {
+                    round
+                        .statuses
+                        .get(*host)
+                        .is_some_and(|status| self.can_own(host, status, &descriptor.name))
+                };
+                let heirs = mirrors.chain(&spares).filter(can_own);
+                let to = heirs.min_by_key(|heir| self.setbacks.lock().last(&target(heir)))?.clone();
+                self.setbacks.lock().is_due(&target(&to), URGENT_PAUSE, now).then_some(())?;
+                self.start_handover(round, descriptor, to, self.placement_after_loss(descriptor));
             }
             Need::Home(home) => {
-                round.statuses.get(&home).filter(|status| is_settled(status) && has_room(&home))?;
+                let status =
+                    round.statuses.get(&home).filter(|status| is_settled(status) && has_room(&home))?;
+                self.setbacks.lock().is_due(&target(&home), status.well_for, now).then_some(())?;
                 self.start_handover(round, descriptor, home, descriptor.placement.clone());
             }
             Need::Mirror(old) => {
@@ -212,6 +236,10 @@ impl Placer {
                     replace_mirror(descriptor, old.as_ref(), &new);
                     Ok(())
                 });
+            }
+            Need::DropMirror(old) => {
+                let mirrors = Vec::from_iter(descriptor.mirrors.iter().filter(|it| **it != old).cloned());
+                self.start_narrowing(round, head, mirrors, descriptor.former.clone())?;
             }
             Need::Regroup(Stage::Apart) if round.may_regroup && round.cell.iter().all(has_room) => {
                 let cell = round.cell.clone();
@@ -270,11 +298,12 @@ impl Placer {
         let (placer, handovers) = (self.clone(), round.handovers.clone());
         let Ok(turn) = handovers.try_acquire_owned() else { return };
         self.background(async move {
-            if let Err(error) = placer.hand_over(&busy, &to, placement, None).await {
+            let given = placer.hand_over(&busy, &to, placement, None).await;
+            if let Err(error) = &given {
                 tracing::info!(tenant = %busy.name, %to, %error, "could not hand over");
-                drop(turn);
-                sleep(RETRY).await;
             }
+            placer.setbacks.lock().note((to, Some(busy.name.clone())), given.is_err(), Instant::now());
+            drop(turn);
         });
     }
 

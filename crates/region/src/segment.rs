@@ -126,7 +126,7 @@ impl Segment {
             return Ok(body);
         }
         // The path may name another file by now, such as one that healing made.
-        if let Some(file) = self.folder.existing(self.id)? {
+        if let Some(file) = self.folder.readable(self.id)? {
             self.cache().files.insert(self.serial, file.clone());
             if let Some(body) = self.read_from(&*file, place)? {
                 return Ok(body);

@@ -30,6 +30,9 @@ pub struct Label {
 }
 
 impl Label {
+    /// Its name in the disk's folder.
+    pub const FILE: &str = FILE;
+
     pub fn of(identity: &Identity) -> Self {
         let fleet = blake3::hash(&identity.ca).to_hex()[..32].into();
         Self { role: identity.peer.role, fleet, node: identity.peer.to_string() }

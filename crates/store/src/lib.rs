@@ -9,6 +9,7 @@
 //! and belong in `Machine::blocking`.
 
 mod blocks;
+mod checkup;
 mod config;
 mod error;
 mod folder;
@@ -26,6 +27,6 @@ pub use error::{Error, Mismatch, MismatchKind, Want};
 pub use folder::{Buffered, Chunk, Faults, Folder, ScrubCursor, Scrubbed, SetAside};
 pub use headroom::{Headroom, Room};
 pub use keelbox_chain::Extent;
-pub use log::{Log, LogStats};
+pub use log::{Lag, Log, LogStats};
 pub use persister::Persister;
 pub use store::Store;

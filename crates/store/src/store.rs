@@ -11,9 +11,10 @@ use std::{
 };
 
 use keelbox_chain::{SegmentId, TenantId, TenantName};
-use keelbox_machine::{Disk, Machine, is_foreign_dir};
+use keelbox_machine::{Disk, Gauge, Machine, is_foreign_dir};
 use keelbox_seal::TenantKey;
 use parking_lot::Mutex;
+use tokio::sync::watch;
 
 use crate::{
     Config, Error, Folder, Headroom,
@@ -25,7 +26,10 @@ use crate::{
 pub struct Store(pub(crate) Arc<Shared>);
 
 pub(crate) struct Shared {
+    /// Its disk is watched by the `gauge`.
     pub machine: Machine,
+    pub gauge: Arc<Gauge>,
+    pub is_failing: watch::Sender<bool>,
     pub config: Config,
     pub tenants_dir: PathBuf,
     pub headroom: Arc<Headroom>,
@@ -42,7 +46,11 @@ pub(crate) struct Shared {
 impl Store {
     /// No I/O.
     pub fn new(machine: Machine, disk: &Path, config: Config) -> Self {
+        let gauge = Arc::new(Gauge::default());
+        let machine = Machine { disk: gauge.watch(machine.disk), ..machine };
         Self(Arc::new(Shared {
+            gauge,
+            is_failing: watch::Sender::new(false),
             tenants_dir: disk.join("tenants"),
             headroom: Arc::new(Headroom::new(machine.disk.clone(), disk, &config)),
             buffered_bytes: AtomicU64::new(0),
@@ -153,6 +161,7 @@ impl Store {
     pub fn check_space(&self) {
         self.0.headroom.refresh();
         self.0.headroom.lay_ballast();
+        self.glance();
     }
 
     pub fn headroom(&self) -> &Arc<Headroom> {

@@ -29,7 +29,7 @@ def make_read_only(disk: Disk) -> None:
     Path("/sys/fs/ext4", Path(device).name, "trigger_fs_error").write_text("test")
 
 
-@pytest.mark.bug("B118", open=True)
+@pytest.mark.bug("B118")
 @pytest.mark.parametrize("fault", [make_read_only, Disk.cut_power])
 def test_a_quiet_tenants_copy_on_a_failed_drive_is_rebuilt(labs: Labs, fault: Callable[[Disk], None]) -> None:
     lab = labs.start(
@@ -43,7 +43,7 @@ def test_a_quiet_tenants_copy_on_a_failed_drive_is_rebuilt(labs: Labs, fault: Ca
     eventually("the spare has a copy", lambda: lab.held(spare, tenant), 70)
 
 
-@pytest.mark.bug("B63", open=True)
+@pytest.mark.bug("B63")
 def test_a_tenant_that_only_reads_leaves_a_disk_that_has_gone_read_only(labs: Labs) -> None:
     lab = labs.start(disks={"host-0": Disk("ext4", 400, "-e", "remount-ro")})
     tenant, body = lab.tenants[0], os.urandom(500_000)
@@ -57,7 +57,7 @@ def test_a_tenant_that_only_reads_leaves_a_disk_that_has_gone_read_only(labs: La
     eventually("all are read", lambda: all(bucket.call("GET", f"o{n}") == (200, body) for n in range(20)))
 
 
-@pytest.mark.bug("B63", open=True)
+@pytest.mark.bug("B63")
 def test_a_tenant_that_only_uploads_leaves_a_hung_disk(labs: Labs) -> None:
     lab = labs.start(disks={"host-0": Disk("ext4", 400)})
     tenant, body = lab.tenants[0], os.urandom(200_000)
@@ -91,7 +91,7 @@ def test_a_tenant_that_only_uploads_leaves_a_disk_whose_syncs_fail(labs: Labs) -
     assert within(60, is_stored_elsewhere, pause=1), bucket.put("last", body)
 
 
-@pytest.mark.bug("B64", open=True)
+@pytest.mark.bug("B64")
 def test_a_spare_with_a_dead_disk_does_not_boot_healthy_tenants_again_and_again(labs: Labs) -> None:
     lab = labs.start(hosts=4, tenants=3, disks={"host-3": Disk("ext4", 400)})
     lab.stop("host-3")
@@ -112,7 +112,7 @@ def test_a_spare_with_a_dead_disk_does_not_boot_healthy_tenants_again_and_again(
     assert [buckets[busiest].put_slowly("object", 8 * MIB, MIB).status for _ in range(2)] == [200, 200]
 
 
-@pytest.mark.bug("B64", open=True)
+@pytest.mark.bug("B64")
 def test_a_rebuild_does_not_swap_between_two_dead_disks(labs: Labs) -> None:
     lab = labs.start(hosts=5, disks={host: Disk("ext4", 200) for host in ["host-1", "host-3"]})
     tenant = lab.tenants[0]
@@ -125,7 +125,7 @@ def test_a_rebuild_does_not_swap_between_two_dead_disks(labs: Labs) -> None:
     eventually("the third copy is rebuilt", lab.is_whole, 92)
 
 
-@pytest.mark.bug("B64", open=True)
+@pytest.mark.bug("B64")
 def test_a_drain_passes_over_a_mirror_that_is_cut_off_from_the_ledger(labs: Labs) -> None:
     lab = labs.start(tenants=12, rtt="30ms")
 
@@ -165,7 +165,7 @@ def store_behind_a_dead_value(lab: Lab, tenant: Tenant) -> dict[str, bytes]:
     return values
 
 
-@pytest.mark.bug("B66", open=True)
+@pytest.mark.bug("B66")
 def test_a_move_that_meets_a_dead_block_leaves_the_tenant_writable(labs: Labs) -> None:
     lab = labs.start("--copies=1", hosts=2)
     tenant = lab.tenants[0]
@@ -194,7 +194,7 @@ def test_a_mirror_that_has_every_live_byte_is_enough(labs: Labs) -> None:
     assert is_served, lab.ask(tenant, "GET", "k1")
 
 
-@pytest.mark.bug("B69", open=True)
+@pytest.mark.bug("B69")
 def test_a_backup_that_meets_a_bad_block_has_it_healed(labs: Labs) -> None:
     lab = labs.start()
     tenant = lab.tenants[0]
@@ -239,7 +239,7 @@ def test_replacing_a_dead_mirror_voids_no_upload_or_watch(labs: Labs) -> None:
     assert watcher.many([("MULTI",), ("SET", "w", 2), ("EXEC",)])[-1] == ["OK"]
 
 
-@pytest.mark.bug("B72", open=True)
+@pytest.mark.bug("B72")
 def test_an_only_mirror_whose_disk_hangs_is_replaced_soon(labs: Labs) -> None:
     lab = labs.start("--copies=2", tenants=3, disks={"host-0": Disk("ext4", 400)})
     tenant = lab.tenants[1]

@@ -72,7 +72,7 @@ def limit_writes(lab: Lab, host: str, rate: int) -> None:
     (group / "cgroup.procs").write_text(str(lab.nodes[host]["pid"]))
 
 
-@pytest.mark.bug("B65", open=True)
+@pytest.mark.bug("B65")
 @pytest.mark.root
 def test_one_tenants_upload_does_not_make_equal_disks_pass_for_slow(labs: Labs) -> None:
     lab = labs.start(tenants=9, rtt="30ms", disks={f"host-{n}": Disk("ext4", 1500) for n in range(3)})

@@ -280,7 +280,8 @@ impl Lifecycle {
         let ended = self.committer.run(serving.clone(), key);
         let chores = serving.retired.clone().run_until_cancelled_owned(crate::chores::run(serving.clone()));
         tokio::spawn(keelbox_machine::in_crew(chores));
-        tokio::spawn(serving.retired.clone().run_until_cancelled_owned(crate::scrub::run(serving.clone())));
+        let scrub = crate::scrub::run(self.entry.clone(), serving.clone());
+        tokio::spawn(serving.retired.clone().run_until_cancelled_owned(scrub));
         tracing::debug!(tenant = %self.entry.name, generation = serving.generation.number, "serving");
         self.entry.phase.send_replace(Phase::Serving(serving.clone()));
         Ok(Next::Serve(Running { serving, ended, began: Instant::now() }))

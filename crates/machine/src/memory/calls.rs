@@ -83,7 +83,7 @@ impl MemoryDisk {
 impl Disk for MemoryDisk {
     fn open(&self, path: &Path, how: Open) -> io::Result<Arc<dyn File>> {
         let node = match how {
-            Open::Existing => self.running()?.root.find(path)?,
+            Open::ToRead | Open::Existing => self.running()?.root.find(path)?,
             Open::New if self.running()?.root.find(path).is_ok() => {
                 return Err(ErrorKind::AlreadyExists.into());
             }

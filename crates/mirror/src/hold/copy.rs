@@ -15,7 +15,7 @@ use std::{
 use bytes::Bytes;
 use keelbox_chain::{Generation, Head, SegmentId, TenantId, TenantName};
 use keelbox_commit::Ranges;
-use keelbox_store::{Buffered, Chunk, Error, Extent, Faults, Folder, SetAside};
+use keelbox_store::{Buffered, Chunk, Error, Extent, Faults, Folder, ScrubCursor, SetAside};
 use parking_lot::Mutex;
 use tokio::{sync::oneshot, time::Instant};
 
@@ -35,6 +35,7 @@ pub(crate) struct Copy {
     pub sealed_key: Bytes,
     pub folder: Folder,
     pub(super) bulk_threads: Threads,
+    pub(super) unreadable_at: Mutex<Option<ScrubCursor>>,
     state: Mutex<State>,
 }
 
@@ -112,6 +113,7 @@ impl Copy {
             name: head.descriptor().name.clone(),
             folder,
             bulk_threads: Threads::default(),
+            unreadable_at: Mutex::default(),
             state: Mutex::new(state),
         })
     }
@@ -321,6 +323,7 @@ impl Copy {
     fn run(&self, job: Job) -> Result<(), Error> {
         match job {
             Job::Compare { claim, generation, keep } => {
+                self.check_readable()?;
                 let strays = self.folder.strays(generation, &keep)?;
                 let (mut holdings, faults) = self.folder.compare()?;
                 // A replay can bring back the end of a released segment, which the owner must hear of to remove.

@@ -12,6 +12,8 @@ use tokio::time::{Instant, sleep, sleep_until};
 use super::{Holder, copy::Copy};
 use crate::heal::Healer;
 
+pub(super) const FAILING: &str = "the disk is failing";
+
 const PRESENCE_EVERY: Duration = Duration::from_secs(4);
 /// The scrub waits this long after a start, and starts no more often than this.
 const SCRUB_REST: Duration = Duration::from_secs(20);
@@ -28,6 +30,16 @@ impl Holder {
             sleep(self.host.machine.jitter(PRESENCE_EVERY)).await;
             let copies = self.kept();
             self.host.machine.blocking(move || copies.iter().for_each(|copy| copy.check_presence())).await;
+        }
+    }
+
+    /// No copy counts while the whole disk is failing, however little its owner writes.
+    pub(super) async fn follow_disk(self: Arc<Self>) {
+        let mut is_failing = self.host.log.store().failing();
+        while is_failing.changed().await.is_ok() {
+            if *is_failing.borrow() {
+                self.kept().iter().for_each(|copy| copy.fault(&Error::Io(FAILING.to_owned())));
+            }
         }
     }
 
@@ -60,6 +72,9 @@ impl Holder {
             let (bytes, done) = match step {
                 Ok(step) => (step.bytes, step.done),
                 Err(error) => {
+                    if let Error::Io(_) = error {
+                        *copy.unreadable_at.lock() = Some(cursor.clone());
+                    }
                     copy.fault(&error);
                     // Fetching the bad bytes alone spares the owner from sending the rest of their segment.
                     let Error::Mismatch(mismatch) = &error else { return };
@@ -77,6 +92,14 @@ impl Holder {
 }
 
 impl Copy {
+    /// Blocking. Fails while the disk will not read the place at which the scrub has stopped. A comparison reads nothing.
+    pub(super) fn check_readable(&self) -> Result<(), Error> {
+        let Some(mut cursor) = self.unreadable_at.lock().clone() else { return Ok(()) };
+        self.folder.scrub(&mut cursor, STEP_BYTES)?;
+        *self.unreadable_at.lock() = None;
+        Ok(())
+    }
+
     /// Blocking.
     fn check_presence(&self) {
         let check = || self.promised().map_or(Ok(()), |(_, extents)| self.folder.check_presence(&extents));

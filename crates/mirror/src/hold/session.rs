@@ -8,6 +8,7 @@ use keelbox_store::Persister;
 use super::{
     Holder,
     copy::{Claim, Copy},
+    scrub::FAILING,
 };
 use crate::{
     pair::PairLink,
@@ -81,6 +82,10 @@ impl Session {
                     self.link.outbox.tell(Notice::Detached(ticket, why));
                     return None;
                 };
+                if self.holder.host.log.store().is_failing() {
+                    self.link.outbox.tell(Notice::Detached(ticket, FAILING.to_owned()));
+                    return None;
+                }
                 copy.attach(&head, claim, keep).then_some(())?;
                 self.holder.tickets.lock().insert(ticket, copy.clone());
                 self.copies.insert(ticket, copy.clone());

@@ -34,7 +34,14 @@ impl Shipment {
                 if wants.is_empty() {
                     return;
                 }
-                if self.healer.repair(&self.head, &self.folder, &wants).await.is_ok() && pause == RETRY.0 {
+                let is_repaired = self.healer.repair(&self.head, &self.folder, &wants).await.is_ok();
+                // With no mirror, no version is anchored without this holder, and a takeover has seen all of it synced.
+                // So this is damage, which a move's target makes no worse than it is for an only copy.
+                if !is_repaired && self.head.descriptor().mirrors.is_empty() {
+                    self.count_own(needs.iter(), &[]);
+                    return;
+                }
+                if is_repaired && pause == RETRY.0 {
                     pause *= 2;
                     continue;
                 }

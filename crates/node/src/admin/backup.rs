@@ -3,17 +3,19 @@
 use std::time::Duration;
 
 use keelbox_chain::TenantName;
-use keelbox_region::{Error as RegionError, Extent};
+use keelbox_region::{Error as RegionError, Extent, Folder};
 use keelbox_wire::{Link, Sender};
 use tokio::time::timeout;
 
 use super::{link_failed, unsealable};
 use keelbox_enclave::{
-    Enclave, Error,
+    Enclave, Error, Pinned,
     admin::{Piece, Tally},
 };
 
 const CHUNK_BYTES: u64 = 1 << 20;
+/// For one read.
+const MAX_HEALINGS: usize = 8;
 /// A backup keeps the cleaner from freeing space, so a reader that stalls for this long is given up.
 const STALLED_READER: Duration = Duration::from_secs(60);
 
@@ -35,22 +37,22 @@ async fn send_all(enclave: &Enclave, name: &TenantName, pieces: &mut Pieces) -> 
         enclave.env().keys.unseal_key(head.tenant(), &head.descriptor().sealed_key).map_err(unsealable)?;
     // Every frame is authenticated as it is read, and a position has one legal value, so the prefixes that an
     // opened version needs are that version.
-    let (folder, version) = (pinned.folder.clone(), head.version());
-    let needs = machine.blocking(move || Ok(folder.open(&version)?.needs())).await.map_err(unreadable)?;
+    let version = head.version();
+    let needs = read(enclave, &pinned, move |folder| Ok(folder.open(&version)?.needs())).await?;
     let bytes = needs.iter().map(|extent| extent.len).sum();
     let mut tally = Tally::new(&head, bytes);
     send(pieces, Piece::Start { head, bytes }).await?;
     for Extent { segment, len } in needs {
         let mut offset = 0;
         while offset < len {
-            let (folder, most) = (pinned.folder.clone(), (len - offset).min(CHUNK_BYTES) as usize);
-            let read = machine.blocking(move || {
-                let chunk = folder.read(segment, offset, most)?;
+            let most = (len - offset).min(CHUNK_BYTES) as usize;
+            let mut chunk =
+                read(enclave, &pinned, move |folder| Ok(folder.read(segment, offset, most)?)).await?;
+            let count = move || {
                 tally.add(&chunk);
-                Ok((chunk, tally))
-            });
-            let chunk;
-            (chunk, tally) = read.await.map_err(unreadable)?;
+                (chunk, tally)
+            };
+            (chunk, tally) = machine.blocking(count).await;
             offset = chunk.end();
             send(pieces, Piece::Chunk(chunk)).await?;
         }
@@ -63,6 +65,18 @@ async fn send(pieces: &mut Pieces, piece: Piece) -> Result<(), Error> {
     sent.unwrap_or_else(|stalled| Err(stalled.into())).map_err(link_failed)
 }
 
-fn unreadable(error: RegionError) -> Error {
-    Error::TryAgain(format!("the owner's copy cannot be read just now: {error}"))
+/// Runs a blocking read of the pinned folder, and heals what it finds to be bad.
+async fn read<T: Send + 'static>(
+    enclave: &Enclave,
+    pinned: &Pinned,
+    job: impl Fn(&Folder) -> Result<T, RegionError> + Copy + Send + 'static,
+) -> Result<T, Error> {
+    for _ in 0..MAX_HEALINGS {
+        let folder = pinned.folder.clone();
+        match enclave.machine().blocking(move || job(&folder)).await {
+            Ok(done) => return Ok(done),
+            Err(error) => pinned.recover(error).await?,
+        }
+    }
+    Err(Error::try_again("healing: the disk keeps returning bad bytes"))
 }

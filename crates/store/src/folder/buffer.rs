@@ -409,7 +409,7 @@ impl Folder {
     pub fn view(&self, segment: SegmentId) -> io::Result<Option<Arc<dyn File>>> {
         let chunks: Vec<_> =
             self.0.buffer.lock().close().iter().filter(|chunk| chunk.segment == segment).cloned().collect();
-        let file = self.existing(segment)?;
+        let file = self.readable(segment)?;
         Ok(if chunks.is_empty() { file } else { Some(Arc::new(View { file, chunks })) })
     }
 }

@@ -413,7 +413,7 @@ impl Folder {
             return Ok(());
         }
         let path = self.0.dir.join(names::note(self.0.id));
-        let note = match unless_absent(self.store().disk().open(&path, Open::Existing))? {
+        let note = match unless_absent(self.store().disk().open(&path, Open::ToRead))? {
             Some(file) => read_exact(&*file, 0, file.size()?.min(MAX_NOTE_BYTES) as usize)?,
             None => None,
         };

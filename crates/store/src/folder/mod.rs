@@ -249,6 +249,11 @@ impl Folder {
         unless_absent(self.store().disk().open(&self.path(segment), Open::Existing))
     }
 
+    /// As [`Folder::existing`], but not for writing.
+    pub fn readable(&self, segment: SegmentId) -> io::Result<Option<Arc<dyn File>>> {
+        unless_absent(self.store().disk().open(&self.path(segment), Open::ToRead))
+    }
+
     pub fn create(&self, segment: SegmentId) -> io::Result<Arc<dyn File>> {
         let (disk, path) = (self.store().disk(), self.path(segment));
         if let Some(file) = unless_absent(disk.open(&path, Open::OrCreate))? {

@@ -31,7 +31,7 @@ use std::{
 use bytes::Bytes;
 use keelbox_chain::{RunId, TenantId, TenantName};
 use keelbox_machine::{
-    Append, Overlap,
+    Append, Load, Overlap,
     planted::{self, Bug},
 };
 use keelbox_seal::FleetKey;
@@ -55,6 +55,9 @@ pub(crate) const INTERVAL: Duration = Duration::from_secs(2);
 const MAX_CLOSED_FILES: usize = 5;
 /// What a commit takes in a record besides its bytes, at most.
 const ENTRY_BYTES: u64 = 512;
+
+/// A disk that moves the process's own bytes at this rate is busy, and not slow.
+const BUSY_BYTES_PER_SECOND: f64 = (16 << 20) as f64;
 
 /// A commit for the log, with the sealed key that lets a replay authenticate it without the ledger.
 pub(crate) struct Write {
@@ -116,6 +119,14 @@ pub struct LogStats {
     pub damaged_places: u64,
 }
 
+/// How long an append takes.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Lag {
+    pub whole: Duration,
+    /// The part that the process's own reads and syncs do not account for.
+    pub unexplained: Duration,
+}
+
 /// One process's log. Cheap to clone.
 #[derive(Clone)]
 pub struct Log(Arc<Shared>);
@@ -138,7 +149,9 @@ struct Shared {
     replays: Replays,
     stats: Mutex<LogStats>,
     /// When the last append ended, and how long it took.
-    last_append: Mutex<Option<(Instant, Duration)>>,
+    last_append: Mutex<Option<(Instant, Lag)>>,
+    /// The disk's load when the newest append began.
+    load_before: Mutex<Load>,
 }
 
 impl Log {
@@ -158,6 +171,7 @@ impl Log {
             replays: Replays::default(),
             stats: Mutex::default(),
             last_append: Mutex::default(),
+            load_before: Mutex::default(),
         }))
     }
 
@@ -170,10 +184,13 @@ impl Log {
     }
 
     /// How long the oldest append that is under way has taken so far, or the last one took if that is longer and recent.
-    pub fn lag(&self) -> Duration {
-        let under_way = self.0.overlap.busy_since().map(|since| since.elapsed());
+    pub fn lag(&self) -> Lag {
+        let load_before = *self.0.load_before.lock();
+        let now =
+            self.0.overlap.busy_since().map(|since| self.0.lag_since(since, load_before)).unwrap_or_default();
         let last = self.0.last_append.lock().filter(|(ended, _)| ended.elapsed() < INTERVAL);
-        under_way.max(last.map(|(_, took)| took)).unwrap_or_default()
+        let last = last.map(|(_, took)| took).unwrap_or_default();
+        Lag { whole: now.whole.max(last.whole), unexplained: now.unexplained.max(last.unexplained) }
     }
 
     /// Whether a commit should come here, or be synced in its folder.
@@ -220,6 +237,14 @@ impl Shared {
         wanted.min(file::MAX_FILE_BYTES / 4)
     }
 
+    fn lag_since(&self, began: Instant, load: Load) -> Lag {
+        let (whole, bytes) = (began.elapsed(), self.store.0.gauge.load().bytes_since(load));
+        Lag {
+            whole,
+            unexplained: whole.saturating_sub(Duration::from_secs_f64(bytes as f64 / BUSY_BYTES_PER_SECOND)),
+        }
+    }
+
     /// `None` if nothing is waiting, or a job that is under way will see to it.
     fn begin(&self) -> Option<Append> {
         let queue = self.queue.lock();
@@ -233,10 +258,11 @@ impl Shared {
             bytes += batch.writes.iter().map(Write::record_bytes).sum::<u64>();
             batches.push(batch);
         }
-        let began = Instant::now();
+        let (began, load) = (Instant::now(), self.store.0.gauge.load());
+        *self.load_before.lock() = load;
         let written = self.write_record(batches.iter().flat_map(|batch| batch.writes.iter()));
         let synced = async { written?.sync(self.store.machine(), &append).await }.await;
-        *self.last_append.lock() = Some((Instant::now(), began.elapsed()));
+        *self.last_append.lock() = Some((Instant::now(), self.lag_since(began, load)));
         let mut stats = self.stats.lock();
         match &synced {
             Ok(bytes) => (stats.syncs, stats.written_bytes) = (stats.syncs + 1, stats.written_bytes + bytes),
