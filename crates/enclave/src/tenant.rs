@@ -69,7 +69,7 @@ impl Tenant {
             drop(session);
             return verdict.await.and(Err(Error::WrongSecret));
         }
-        session.confirm().await.map(|()| session)
+        session.check().await.map(|()| session)
     }
 
     /// The generation that takes requests, after a short wait if one is about to begin.
