@@ -15,6 +15,7 @@ from itertools import accumulate, pairwise
 from pathlib import Path
 from typing import Any
 
+import causes
 from steps import WIDTH
 
 Event = dict[str, Any]
@@ -24,9 +25,6 @@ STATES = {"serving", "booting", "healing", "refused", "fenced", "unreachable"}
 CLOCK_SLACK = 0.1
 # A key goes at most this long after its time, whatever the host does.
 LATEST_START = 8
-# Only tenants whose names begin so may be refused. Their ledger goes back, or all hosts have wrong disks.
-REWOUND, MISPLACED = "rewound", "misplaced"
-ALWAYS_POSSIBLE = ("TRYAGAIN", "FENCED", "UNKNOWN", "BROKEN")
 POSSIBLE = {
     "log:multi": ("EXECABORT",),
     "log:swap": ("EXECABORT",),
@@ -213,14 +211,13 @@ CHECKERS = {"log": check_log, "counter": check_counter, "set": check_set, "expir
 
 
 def check(events: list[Event]) -> Violations:
+    yield from causes.without_a_cause(events)
     subjects = defaultdict(list)
     with_ended_secrets = {event["tenant"] for event in events if event["subject"] == "secret"}
     for event in events:
         subjects[event["tenant"], event["subject"]].append(event)
         error = event.get("error")
-        possible = ALWAYS_POSSIBLE + POSSIBLE.get(event["subject"], ())
-        if event["tenant"].startswith((REWOUND, MISPLACED)):
-            possible += ("REFUSED",)
+        possible = (*causes.PASSING, "REFUSED", *POSSIBLE.get(event["subject"], ()))
         if error and not error.startswith(possible):
             yield "an error that should not happen", event
         if error and error.startswith("WRONGPASS") and event["tenant"] not in with_ended_secrets:
@@ -279,6 +276,7 @@ def unnoticed_lies(events: list[Event]) -> list[str]:
         + unnoticed_lies_about_expiry()
         + unnoticed_lies_about_restores()
         + unnoticed_lies_about_order()
+        + causes.unnoticed_lies()
     )
 
 
@@ -357,7 +355,10 @@ def main() -> None:
     events.sort(key=lambda event: event["answered"])
     writes = [event for event in events if event["kind"] == "write"]
     print(len(events), "requests; writes:", dict(Counter(write["outcome"] for write in writes)))
-    print("successes:", dict(Counter(event["subject"] for event in events if event["outcome"] == "ok")))
+    print(
+        "successes:",
+        dict(Counter(event["subject"].split("-")[0] for event in events if event["outcome"] == "ok")),
+    )
     print("errors:", dict(Counter(event["error"].split()[0] for event in events if "error" in event)))
     print("backups restored:", sum((event["kind"], event["outcome"]) == ("backup", "ok") for event in events))
     print("forbidden requests:", sum("forbidden" in event for event in events))

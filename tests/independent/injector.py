@@ -156,7 +156,20 @@ class Injector:
         self.be_served()
 
     def stall_the_ledger(self, _: Node) -> None:
-        """For longer than a stock client waits, twice over. None may repeat a write."""
+        """For longer than a stock client waits, twice over."""
+        with self.retrying(), self.fleet.split([replica.name for replica in self.fleet.replicas], [HOSTS]):
+            time.sleep(11)
+
+    def move_about(self, _: Node) -> None:
+        """Planned moves, of the tenant whose clients resend."""
+        with self.retrying():
+            for _turn in range(5):
+                self.run.move(self.client.login.name)
+                time.sleep(0.5)
+
+    @contextmanager
+    def retrying(self) -> Iterator[None]:
+        """Stock clients with their own retries write through every host. None may repeat a write."""
         stop = threading.Event()
         clients = [self.run.client(self.client.login) for _ in self.fleet.hosts]
         with ThreadPoolExecutor(len(clients)) as pool:
@@ -165,8 +178,7 @@ class Injector:
             loads = [pool.submit(append_with_retries, client, stop) for client in clients]
             try:
                 time.sleep(1)
-                with self.fleet.split([replica.name for replica in self.fleet.replicas], [HOSTS]):
-                    time.sleep(11)
+                yield
                 self.be_served()
             finally:
                 stop.set()
@@ -295,6 +307,7 @@ OF_HOSTS: list[Fault] = [
     Injector.lose_for_good,
     Injector.crash_through_a_lifetime,
     Injector.hold_back_an_exec,
+    Injector.move_about,
 ]
 OF_REPLICAS: list[Fault] = [
     *OF_ANY_NODE,

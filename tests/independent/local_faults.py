@@ -25,6 +25,8 @@ from nodes import LEDGER_RTT, Fleet
 from record import Run
 
 HERE = Path(__file__).parent
+# Seconds between faults, in which no error is allowed.
+CALM = 2
 # Each fault, and whether it strikes a replica.
 Plan = list[tuple[Fault, bool]]
 FULL: Plan = [(fault, False) for fault in OF_HOSTS] + [(fault, True) for fault in OF_REPLICAS]
@@ -48,8 +50,11 @@ def play(plan: Plan, injector: Injector) -> None:
             host.move_clock()
         node = random.choice([fleet.leader(), *fleet.replicas] if is_of_replica else fleet.hosts)
         print(time.strftime("%T"), fault.__name__, node.name, flush=True)
-        fault(injector, node)
-        fleet.await_whole()
+        with injector.run.fault(fault.__name__) as event:
+            fault(injector, node)
+            event["undone"] = time.monotonic()
+            fleet.await_whole()
+        time.sleep(CALM)
     injector.read_back()
 
 
@@ -90,7 +95,8 @@ def main() -> None:
             for mishap in mishaps:
                 if not args.brief and (not args.only or mishap.__name__ in args.only):
                     print(time.strftime("%T"), mishap.__name__, flush=True)
-                    mishap(fleet, run)
+                    with run.fault(mishap.__name__):
+                        mishap(fleet, run)
 
         suffer(fill_every_disk, shuffle_disks_with_no_labels)
         # The recorder also talks to whichever clone is running.

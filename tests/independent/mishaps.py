@@ -16,7 +16,7 @@ from functools import partial
 import expiry
 import redis
 import steps
-from check import MISPLACED, REWOUND
+from causes import MISPLACED, REWOUND
 from injector import hold
 from nodes import PATIENCE, Fleet, Node, kill, paused, put_back, rotate_disks
 from record import Run, append, insist, read

@@ -11,9 +11,9 @@ import re
 import signal
 import subprocess
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import suppress
+from contextlib import contextmanager, suppress
 from dataclasses import dataclass, replace
 from functools import partial
 from multiprocessing.synchronize import Event as Flag
@@ -23,10 +23,12 @@ from typing import Any
 import expiry
 import greedy
 import hashes
+import lasting
 import steps
+from causes import GREEDY, HANDLED
 from runs import Programs
 from steps import FAILURES, Step, new_id
-from stock import Client, Login
+from stock import Client, Event, Login
 
 PATIENCE = 90
 RECORD_STEPS = steps.RECORD_STEPS | hashes.STEPS | expiry.STEPS
@@ -55,6 +57,15 @@ class Run:
 
     def client(self, login: Login) -> Client:
         return Client(self.cluster, login, self.out / f"{login.name}-{new_id()}.jsonl")
+
+    @contextmanager
+    def fault(self, name: str) -> Iterator[Event]:
+        """Errors have a cause until the block ends with a whole fleet. It may set `undone` before that."""
+        event: Event = {"tenant": "", "subject": "fault", "kind": name, "sent": time.monotonic()}
+        yield event
+        now = time.monotonic()
+        with (self.out / "faults.jsonl").open("a") as file:
+            print(json.dumps({"undone": now, "answered": now, "outcome": "ok", **event}), file=file)
 
     def command(self, *words: str) -> subprocess.CompletedProcess[str]:
         argv = [self.keelbox, "--config", self.cluster["admin_config"], *words]
@@ -120,6 +131,19 @@ class Run:
             insist(client, partial(steps.fetch, name=name), connect=False)
         self.audit(client)
 
+    def send_what_lasts(self, login: Login) -> None:
+        client = self.client(login)
+        insist(client, lambda client: client.s3.create_bucket(Bucket=steps.BUCKET))
+        while not self.stop.wait(1):
+            key = f"deep-{new_id()}"
+            with suppress(*FAILURES):
+                client.connect()
+                lasting.append_deeply(client, key)
+                lasting.upload_slowly(client)
+            client.change_host()
+            insist(client, partial(steps.read, key=key, kind="final"))
+        insist(client, partial(steps.list_objects, kind="final"))
+
     def run_programs(self, login: Login) -> None:
         Programs(self.keelbox, partial(self.client, login), self.stop).record()
 
@@ -168,7 +192,7 @@ class Run:
         """Takes tenants through their whole lives, and keeps trying every secret that has ended."""
         ended = []
         while not self.stop.is_set():
-            first = self.create()
+            first = self.create(HANDLED)
             client = self.client(first)
             insist(client, write_probe)
             self.move(first.name)
@@ -194,7 +218,7 @@ class Run:
     def back_up(self) -> None:
         """Backs a tenant up while it is written to. What is restored counts as a read of that time."""
         while not self.stop.is_set():
-            login, writers = self.create(), replace(self, stop=multiprocessing.Event())
+            login, writers = self.create(HANDLED), replace(self, stop=multiprocessing.Event())
             client, file = self.client(login), str(self.out / f"{login.name}.backup")
             with ThreadPoolExecutor(3) as pool:
                 loads = [pool.submit(writers.repeat, login, {append: 1}) for _ in range(3)]
@@ -293,8 +317,9 @@ def main() -> None:
     jobs: list[Callable[[], None]] = [partial(run.load, login) for login in logins]
     jobs += [partial(run.operate, logins[0]), partial(run.watch, logins[0]), run.back_up]
     jobs += [partial(run.run_programs, login) for login in logins[:2]]
-    jobs.append(partial(run.be_greedy, run.create()))
+    jobs.append(partial(run.be_greedy, run.create(GREEDY)))
     jobs.append(partial(run.audit_as_it_writes, run.create()))
+    jobs += [partial(run.send_what_lasts, run.create()) for _ in logins[1:3]]
     workers = [multiprocessing.Process(target=job) for job in jobs]
     for worker in workers:
         worker.start()

@@ -18,7 +18,7 @@ def append_with_retries(client: Client, stop: Flag) -> None:
             pipeline, name = records.pipeline(transaction=False), new_id()
             events = [
                 client.begin("log:append", "write", id=new_id(), pipeline=name, place=place)
-                for place in range(random.choice([1, 3]))
+                for place in range(random.choices([1, 3, 300], [10, 10, 1])[0])
             ]
             for event in events:
                 pipeline.append("append", event["id"])

@@ -24,7 +24,7 @@ PATIENCE = 90
 
 def exchange(client: Client, subject: str, kind: str, ask: Callable[[str], str]) -> None:
     name = new_id() if kind == "write" else ""
-    with client.request(subject, kind, **({"id": name} if name else {})) as event:
+    with client.request(subject, kind, is_of_program=True, **({"id": name} if name else {})) as event:
         reply = ask(name)
         if not reply.endswith("\n"):
             raise ConnectionResetError

@@ -69,10 +69,12 @@ class Client:
             self._connection.disconnect()
         self._connection, self.host = None, random.choice(self.cluster["hosts"])
         self._connection_id: str | None = None
+        self._opened = 0.0
 
     def begin(self, subject: str, kind: str, **fields: Any) -> Event:
         where = {"tenant": self.login.name, "host": self.host["name"], "connection": self._connection_id}
-        return {**where, "subject": subject, "kind": kind, "sent": time.monotonic(), **fields}
+        times = {"opened": self._opened, "sent": time.monotonic()}
+        return {**where, "subject": subject, "kind": kind, **times, **fields}
 
     def end(self, event: Event, error: Exception | None = None) -> None:
         if error:
@@ -98,6 +100,7 @@ class Client:
         options |= {"username": self.login.name, "password": self.login.secret, "decode_responses": True}
         options |= {"ssl_ca_certs": self.cluster["ca"], "protocol": random.choice([2, 3])}
         pool: Any = redis.ConnectionPool(redis.SSLConnection, host=address, port=int(port), **options)
+        self._opened = time.monotonic()
         with self.request("connection", "open"):
             self._connection = pool.get_connection()
         self._connection_id = secrets.token_hex(6)
@@ -105,6 +108,11 @@ class Client:
     def send(self, *commands: Command) -> None:
         # A bare connection never resends, but it would reconnect here if it had been closed.
         self._connection.send_packed_command(self._connection.pack_commands(commands))
+
+    def send_slowly(self, commands: list[Command], at_once: int, pause: float) -> None:
+        for start in range(0, len(commands), at_once):
+            self.send(*commands[start : start + at_once])
+            time.sleep(pause)
 
     def reply(self) -> Any:
         return self._connection.read_response()

@@ -1,0 +1,73 @@
+"""When an error is allowed. Each needs a fault, and must stop soon after it.
+
+Only a record that has its faults can be judged so. `local_faults.py` writes them.
+"""
+
+from collections.abc import Iterator
+from typing import Any
+
+Event = dict[str, Any]
+# Tenants whose names begin so ask for too much, or an operator keeps changing them.
+GREEDY, HANDLED = "greedy", "handled"
+# Only these may be refused, and only in that fault. Their ledger goes back, or all hosts have wrong disks.
+REWOUND, MISPLACED = "rewound", "misplaced"
+REFUSING = {"rewind_the_ledger": REWOUND, "shuffle_disks_with_no_labels": MISPLACED}
+# Service goes on while these last.
+SURVIVED = {"kill", "pause", "cut_from_hosts", "cut_from_all"}
+# These give no error at all.
+PLANNED = {"move_about"}
+# In seconds. It covers a failover's longest time-out, a restarted host's grace, an election and a boot.
+RECOVERY = 20
+PASSING = ("TRYAGAIN", "FENCED", "UNKNOWN", "BROKEN")
+
+
+def explains(fault: Event, event: Event) -> bool:
+    error, began, undone = event["error"], fault["sent"], fault["undone"]
+    # A connection that a fault has closed is found so when it is next used.
+    is_close = error.startswith("BROKEN") and "Timeout" not in error
+    since = event["opened"] if is_close else event["sent"]
+    if event["answered"] < began or since > min(fault["answered"], undone + RECOVERY):
+        return False
+    if error.startswith("REFUSED"):
+        return fault["kind"] in REFUSING and event["tenant"].startswith(REFUSING[fault["kind"]])
+    is_overdue = fault["kind"] in SURVIVED and began + RECOVERY < since and event["answered"] < undone
+    return error.startswith("BROKEN") or not is_overdue
+
+
+def has_its_own_cause(event: Event) -> bool:
+    """The recorder kills its own programs, and a clone runs only now and then."""
+    is_away = event.get("is_of_program") or event["host"] == "clone"
+    return bool(
+        event["tenant"].startswith((GREEDY, HANDLED)) or is_away and event["error"].startswith("BROKEN")
+    )
+
+
+def without_a_cause(events: list[Event]) -> Iterator[tuple[str, Event]]:
+    faults = [event for event in events if event["subject"] == "fault" and event["kind"] not in PLANNED]
+    for event in events:
+        error = event.get("error", "")
+        is_judged = error.startswith(PASSING) and faults and not has_its_own_cause(event)
+        if (is_judged or error.startswith("REFUSED")) and not any(explains(it, event) for it in faults):
+            yield "an error with no fault, or long after one", event
+
+
+def unnoticed_lies() -> list[str]:
+    """Each lie has a true twin, which differs in one field."""
+    fault = {"subject": "fault", "kind": "kill", "sent": 100, "undone": 200, "answered": 300}
+    failure = {"subject": "counter", "tenant": "t", "host": "h", "opened": 0, "error": "TRYAGAIN"}
+
+    def objects(kind: str, at: float, **fields: str) -> bool:
+        return any(without_a_cause([fault | {"kind": kind}, failure | {"sent": at, "answered": at} | fields]))
+
+    refusal = {"tenant": REWOUND, "error": "REFUSED"}
+    twins = {
+        "an error before any fault": (objects("kill", 101), objects("kill", 99)),
+        "a stall while one node is down": (objects("kill_all", 150), objects("kill", 150)),
+        "a stall after a fault": (objects("kill_all", 201), objects("kill_all", 201 + RECOVERY)),
+        "a refusal in the wrong fault": (
+            objects("rewind_the_ledger", 101, **refusal),
+            objects("kill", 101, **refusal),
+        ),
+    }
+    assert not any(true for true, _ in twins.values())
+    return [name for name, (_, lie) in twins.items() if not lie]
