@@ -76,7 +76,7 @@ pub fn run(args: &Args, Prepared { login, plan, sandbox, ends }: Prepared) -> Re
         let _ = sandbox.volume_device().and_then(crate::volume::widen_read_ahead);
 
         let (sandbox, gate) = (Arc::new(sandbox), Gate::new(volume.clone()));
-        let ports = Ports::new(gate.clone(), sandbox.clone(), tables);
+        let ports = Ports::new(gate.clone(), sandbox.clone(), tables, published.len() + listeners.len());
         let (signals, terminal) = (signals()?, Terminal::take(plan.wiring.interactive, &streams)?);
         let streams = gate::insulate(streams)?;
         sandbox.proceed()?;

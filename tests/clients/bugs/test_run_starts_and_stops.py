@@ -16,7 +16,7 @@ from threading import Thread
 import pytest
 from fleet import KEELBOX
 from lab import Labs
-from programs import PATIENCE, Process, Runner, free_port, is_silent, python, read_line, shell
+from programs import PATIENCE, Process, Runner, dial, free_port, is_silent, python, read_line, shell
 from run_lab import MIB, children, direct, proxied
 from waiting import eventually, within
 
@@ -265,3 +265,45 @@ def test_an_input_that_the_program_has_closed_may_break(runner: Runner) -> None:
         peer.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 0))
         peer.close()
         assert run.wait(PATIENCE) == 0
+
+
+@pytest.mark.bug("B154")
+def test_clients_that_come_in_an_outage_leave_a_descriptor_to_reach_the_fleet(labs: Labs) -> None:
+    source = """
+import contextlib, socket
+server = socket.create_server(('127.0.0.1', 8080), backlog=4096)
+print('ready')
+while True:
+    with contextlib.suppress(OSError), server.accept()[0] as client:
+        client.sendall(client.recv(100))
+"""
+    lab, port, limit = labs.start(hosts=1), free_port(), ["prlimit", "--nofile=512:512"]
+    with direct(lab).start(python(source), f"--publish=127.0.0.1:{port}=8080", wrapper=limit) as run:
+        assert read_line(run.stdout) == "ready\n"
+        lab.kill("host-0")
+        for _ in range(600):
+            with dial(port) as client:
+                client.sendall(b"gone")
+                time.sleep(0.002)
+        lab.start("host-0")
+        with dial(port) as client:
+            client.sendall(b"here")
+            assert client.recv(100) == b"here"
+
+
+@pytest.mark.bug("B155")
+def test_a_slow_reader_gets_all_that_a_program_says_on_sigterm(runner: Runner) -> None:
+    source = """
+import os, signal, sys, time
+signal.signal(signal.SIGTERM, lambda *_: sys.exit(0 * sys.stdout.buffer.write(b'x' * 200_000)))
+print('ready')
+time.sleep(600)
+"""
+    with runner.start(python(source)) as run:
+        assert read_line(run.stdout) == "ready\n" and run.stdout is not None
+        run.terminate()
+        taken = 0
+        while piece := run.stdout.read(1000):
+            taken += len(piece)
+            time.sleep(0.1)
+        assert (taken, run.wait(PATIENCE)) == (200_000, 0)

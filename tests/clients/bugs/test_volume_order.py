@@ -172,3 +172,41 @@ child and os.wait()
 """
     took = [*map(float, direct(labs.start(hosts=1)).output(python(source)).split())]
     assert len(took) == 120 and max(took) < 4.9
+
+
+@pytest.mark.bug("B153")
+@pytest.mark.parametrize(
+    "change",
+    [
+        "os.write(file, b'b' * size)",
+        "libc.fallocate(file, 3, c_long(0), c_long(size))",
+    ],
+    ids=["write", "punch"],
+)
+def test_a_file_keeps_the_times_that_a_killed_process_gave_it(runner: Runner, change: str) -> None:
+    look = "import os; print([(it.st_mtime_ns, it.st_ctime_ns) for it in map(os.stat, sorted(os.listdir()))])"
+    source = f"""
+import os, time
+from ctypes import CDLL, c_long
+libc, size = CDLL(None), 4_000_000
+for name in map(str, range(20)):
+    with open(name, 'wb') as made:
+        made.write(b'a' * size)
+    before = os.stat(name).st_mtime_ns
+    time.sleep(0.03)
+    if not (child := os.fork()):
+        file = os.open(name, os.O_WRONLY)
+        {change}
+        os._exit(0)
+    while os.stat(name).st_mtime_ns == before:
+        pass
+    time.sleep(0.0005)
+    os.kill(child, 15)
+    os.wait()
+    with open(name, 'rb') as changed:
+        is_changed = changed.read(1) != b'a'
+    if not is_changed:
+        os.remove(name)
+{look}
+"""
+    assert runner.output(python(source)) == runner.output(python(look))

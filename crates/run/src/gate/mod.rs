@@ -6,6 +6,7 @@
 
 mod hold;
 mod pipes;
+mod places;
 mod ports;
 mod relay;
 mod room;

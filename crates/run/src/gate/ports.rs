@@ -1,6 +1,7 @@
 //! The listeners for TCP connections through the gate, made from outside (`--publish`) or by the command (`--connect`).
 
 use super::hold::Gate;
+use super::places::{Place, Places, Pool};
 use super::relay::{Command, Relay, Undelivered, prepare, reset_on_close};
 use super::source::Source;
 use crate::sandbox::{Sandbox, Tables};
@@ -17,15 +18,12 @@ use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 use tokio::io::{Interest, unix::AsyncFd};
 use tokio::net::TcpSocket;
-use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::task::spawn_blocking;
 use tokio::time::sleep;
 use tokio_util::{sync::CancellationToken, task::TaskTracker};
 
 /// Connections that wait to be accepted. The kernel caps it at `somaxconn`.
 pub const BACKLOG: u32 = 65_535;
-/// More wait in the backlog.
-const MAX_CONNECTIONS_PER_PORT: usize = 10_000;
 /// A client that comes while the command is starting waits this long for it to listen.
 const STARTUP_PATIENCE: Duration = Duration::from_secs(30);
 const RETRY_PAUSE: Duration = Duration::from_millis(10);
@@ -35,11 +33,13 @@ pub struct Ports {
     command: Arc<Command>,
     /// Why we have dropped output, if we have.
     dropped: Arc<Mutex<Option<anyhow::Error>>>,
+    pool: Pool,
     tasks: TaskTracker,
 }
 
 impl Ports {
-    pub fn new(gate: Gate, sandbox: Arc<Sandbox>, tables: Tables) -> Self {
+    /// There will be `count` listeners.
+    pub fn new(gate: Gate, sandbox: Arc<Sandbox>, tables: Tables, count: usize) -> Self {
         let (ending, ended) = (CancellationToken::new(), CancellationToken::new());
         let command = Command {
             gate,
@@ -49,7 +49,12 @@ impl Ports {
             last_connections: OnceLock::new(),
             ended,
         };
-        Self { command: Arc::new(command), dropped: Arc::default(), tasks: TaskTracker::new() }
+        Self {
+            command: Arc::new(command),
+            dropped: Arc::default(),
+            pool: Pool::new(count),
+            tasks: TaskTracker::new(),
+        }
     }
 
     /// A listener for [`Self::publish`].
@@ -120,7 +125,7 @@ impl Ports {
         F: Future<Output = Result<()>> + Send + 'static,
     {
         let (ports, listener) = (self.clone(), sys::watch(listener)?);
-        let places = Arc::new(Semaphore::new(MAX_CONNECTIONS_PER_PORT));
+        let places = self.pool.for_a_port();
         self.tasks.spawn(async move {
             while let Some((socket, place)) = ports.next_connection(&listener, &places).await {
                 let connection = serve(ports.clone(), socket);
@@ -142,9 +147,9 @@ impl Ports {
     async fn next_connection(
         &self,
         listener: &AsyncFd<OwnedFd>,
-        places: &Arc<Semaphore>,
-    ) -> Option<(Arc<Source>, OwnedSemaphorePermit)> {
-        let place = places.clone().acquire_owned().await.ok()?;
+        places: &Places,
+    ) -> Option<(Arc<Source>, Place)> {
+        let place = places.take().await;
         let accept =
             |listener: &OwnedFd| net::accept_with(listener, SocketFlags::CLOEXEC | SocketFlags::NONBLOCK);
         loop {

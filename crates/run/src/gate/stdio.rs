@@ -6,6 +6,7 @@ use super::source::Source;
 use crate::sys;
 use anyhow::{Context, Result};
 use rustix::event::{PollFd, PollFlags, poll};
+use rustix::fs::FileType;
 use rustix::io::Errno;
 use rustix::process::Signal;
 use rustix::stdio::{self, stdin};
@@ -82,14 +83,18 @@ pub fn pass_output(
     let _context = runtime.enter();
     rustix::io::ioctl_fionbio(&command, true)?;
     let mut held = gate.hold(Source::new(command)?);
+    // A write returns only once all of it has been taken, so a long one would hide a slow reader's progress.
+    let is_file = rustix::fs::fstat(ours).is_ok_and(|it| FileType::from_raw_mode(it.st_mode).is_file());
+    let piece_bytes = if is_file { usize::MAX } else { rustix::pipe::PIPE_BUF };
     while let Output::Bytes(bytes) = runtime.block_on(held.release())? {
-        match write_all(ours, &bytes) {
+        match pieces(&bytes, piece_bytes)
+            .try_for_each(|it| write_all(ours, it).map(|()| progress.notify_one()))
+        {
             // Closing our end tells the command in the usual way.
             Err(Errno::PIPE) => return Ok(()),
             Err(Errno::IO) if rustix::fs::fstat(ours).is_ok_and(is_device) => return Ok(()),
             written => written.map_err(io::Error::from).context("cannot write the command's output")?,
         }
-        progress.notify_one();
     }
     // Standard error stays open, for our own messages.
     if ours.as_raw_fd() == stdio::raw_stdout() {
@@ -98,9 +103,20 @@ pub fn pass_output(
     Ok(())
 }
 
+/// Each ends with a line if it can, since other processes may write between them.
+fn pieces(mut bytes: &[u8], most: usize) -> impl Iterator<Item = &[u8]> {
+    std::iter::from_fn(move || {
+        let len = match bytes.get(..most).filter(|_| bytes.len() > most) {
+            Some(piece) => piece.iter().rposition(|&byte| byte == b'\n').map_or(most, |at| at + 1),
+            None => bytes.len(),
+        };
+        bytes.split_off(..len).filter(|piece| !piece.is_empty())
+    })
+}
+
 /// A terminal that has hung up is no longer known as one.
 fn is_device(file: rustix::fs::Stat) -> bool {
-    rustix::fs::FileType::from_raw_mode(file.st_mode) == rustix::fs::FileType::CharacterDevice
+    FileType::from_raw_mode(file.st_mode) == FileType::CharacterDevice
 }
 
 pub(super) fn write_all(sink: BorrowedFd, mut bytes: &[u8]) -> Result<(), Errno> {

@@ -17,7 +17,7 @@ use std::ffi::OsStr;
 use std::num::NonZeroU64;
 use std::ops::Range;
 use std::os::fd::{AsFd, AsRawFd, OwnedFd};
-use std::os::unix::ffi::OsStrExt;
+use std::os::unix::{ffi::OsStrExt, fs::MetadataExt};
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, mpsc};
 use std::{io, thread};
@@ -64,6 +64,10 @@ pub enum Order {
         alias: u64,
         at: u64,
     },
+    /// Gives the times that the kernel has for a file.
+    Times {
+        alias: u64,
+    },
     /// Reads through the page cache.
     Read {
         alias: u64,
@@ -72,7 +76,7 @@ pub enum Order {
     },
 }
 
-/// `None` if the alias has lapsed. Only a read gives any bytes.
+/// `None` if the alias has lapsed. Only [`Order::Read`] and [`Order::Times`] give any bytes.
 type Answer = Option<Vec<u8>>;
 const DONE: Answer = Some(Vec::new());
 
@@ -88,6 +92,12 @@ impl Syncer {
     /// Gives less at the end of the file, and nothing if the alias has lapsed.
     pub fn read(&self, alias: u64, Range { start, end }: Range<u64>) -> io::Result<Vec<u8>> {
         Ok(self.answer(&Order::Read { alias, start, end })?.unwrap_or_default())
+    }
+
+    /// When a file was modified and changed, in seconds and nanoseconds. `None` if the alias has lapsed.
+    pub fn times(&self, alias: u64) -> io::Result<Option<[(i64, u32); 2]>> {
+        let answer = self.answer(&Order::Times { alias })?;
+        answer.map(|bytes| postcard::from_bytes(&bytes).map_err(io::Error::other)).transpose()
     }
 
     fn answer(&self, order: &Order) -> io::Result<Answer> {
@@ -213,6 +223,12 @@ impl Keeper {
                 self.pin = Some(reader);
                 close_later(file).and(spliced.map(|_| DONE).map_err(io::Error::from))
             }
+            Order::Times { alias } => {
+                let Some(file) = open(alias, OFlags::PATH | OFlags::CLOEXEC)? else { return Ok(None) };
+                let it = std::fs::File::from(file).metadata()?;
+                let times = [(it.mtime(), it.mtime_nsec() as u32), (it.ctime(), it.ctime_nsec() as u32)];
+                postcard::to_stdvec(&times).map(Some).map_err(io::Error::other)
+            }
             Order::Read { alias, start, end } => {
                 let Some(file) = open(alias, OFlags::RDONLY | OFlags::CLOEXEC)? else { return Ok(None) };
                 let mut bytes = vec![0; (end - start) as usize];
@@ -271,7 +287,7 @@ pub fn drop_pages(file: &OwnedFd, range: Range<u64>) -> io::Result<Option<OwnedF
     Ok(Some(fs::open(path, NEITHER | DROP_PAGES, Mode::empty())?))
 }
 
-/// A process that is killed while the kernel sends a file's times leaves an error on the file, though nothing is lost.
+/// A process that is killed while the kernel sends a file's times leaves an error on the file, though no byte is lost.
 /// A page that we do refuse ends the run by itself.
 fn sync(once: impl Fn() -> io::Result<()>) -> io::Result<()> {
     let is_left_over =

@@ -2,6 +2,7 @@
 //!
 //! That is the stores through shared mappings, and the pages of writes that have yet to return. The kernel tells nobody
 //! of either. It hands them over when the file is synced, so one thread has every file synced that is open for writing.
+//! It then asks for any times that a killed process did not get to send.
 //! All that come to wait during one round share the next.
 
 use std::{collections::BTreeSet, io, thread, time::Duration};
@@ -10,7 +11,7 @@ use tokio::sync::oneshot;
 
 use super::{
     Lost, Pass, Volume,
-    tree::{Access, EdgeId, Tree},
+    tree::{Access, EdgeId, SetInode, Tree, format::Time},
 };
 use crate::sandbox::{
     sync_calls::{SyncCall, SyncCalls},
@@ -55,9 +56,7 @@ impl Volume {
     /// Starts a barrier once all that is dirty now has been collected.
     pub(super) fn collect_for(&self, pass: Pass) {
         let mut state = self.shared.state.lock();
-        let handles = &state.mounted.handles;
-        let needs_round = (handles.has_writable() || !handles.edges.is_empty()) && !state.collection.is_over;
-        if needs_round {
+        if state.mounted.handles.has_any_to_collect() && !state.collection.is_over {
             drop(state);
             self.await_round(Waiting::Barrier(pass));
         } else {
@@ -113,6 +112,9 @@ impl Volume {
         }
         if !is_over {
             self.settle(syncer, &edges);
+            if let Err(error) = self.date(syncer) {
+                self.shared.lose(Lost(format!("cannot collect the times of the program's files: {error}")));
+            }
         }
         let mut has_barriers = false;
         let mut state = self.shared.state.lock();
@@ -158,6 +160,27 @@ impl Volume {
             }))?;
         }
         state.lock().mounted.handles.edges.remove(id);
+        Ok(())
+    }
+
+    /// Stores the times that the kernel has not sent.
+    fn date(&self, syncer: &Syncer) -> io::Result<()> {
+        let state = &self.shared.state;
+        let undated = state.lock().mounted.handles.undated.clone();
+        for (inode, written) in undated {
+            let alias = state.lock().mounted.handles.alias(inode);
+            let Some(times) = syncer.times(alias)? else { continue };
+            let [modified, changed] = times.map(|(seconds, nanoseconds)| Time { seconds, nanoseconds });
+            let set =
+                SetInode { modified: Some(Some(modified)), changed: Some(changed), ..SetInode::default() };
+            self.shared.runtime.block_on(self.call(|tree: &mut Tree| {
+                // Times that have come meanwhile may be newer.
+                if tree.mounted.handles.undated.get(&inode) == Some(&written) {
+                    tree.set_inode(inode, set)?;
+                }
+                Ok(())
+            }))?;
+        }
         Ok(())
     }
 

@@ -39,6 +39,9 @@ impl Tree<'_> {
         if let Some(size) = set.size {
             self.resize(number, &mut inode, size);
         }
+        if set.modified.is_some() {
+            self.mounted.handles.undated.remove(&number);
+        }
         let time = |new: Option<Option<Time>>, old| new.map_or(old, |new| new.unwrap_or(self.now));
         let permissions = set.permissions.unwrap_or(inode.mode) & PERMISSION_BITS;
         let inode = Inode {

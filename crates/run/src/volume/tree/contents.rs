@@ -80,7 +80,7 @@ impl Tree<'_> {
             inode.holes.fill(&piece);
             inode.size = inode.size.max(piece.end);
         }
-        self.store_inode(number, &inode);
+        self.store_written(number, &inode);
         Ok(data_blocks(&inode) != old_blocks)
     }
 
@@ -109,7 +109,7 @@ impl Tree<'_> {
         if job.range.is_empty() && !job.keeps_size && end > inode.size {
             self.resize(number, &mut inode, end);
         }
-        self.store_inode(number, &inode);
+        self.store_written(number, &inode);
         Ok(())
     }
 

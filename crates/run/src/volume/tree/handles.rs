@@ -8,7 +8,7 @@ use std::{
     ops::Range,
 };
 
-use super::{edges::Edges, holes::Holes};
+use super::{edges::Edges, format::Time, holes::Holes};
 
 /// What a handle was opened for, numbered as in the flags of `open`.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -42,6 +42,9 @@ pub struct Handles {
     /// Names that one lookup behind the back door will find, and their inodes.
     pub(super) aliases: HashMap<u64, u64>,
     last_alias: u64,
+    /// Files whose bytes changed at this time, with no word from the kernel of their times since. It never sends those
+    /// again if the process that was to send them is killed.
+    pub undated: BTreeMap<u64, Time>,
     pub edges: Edges,
 }
 
@@ -86,6 +89,7 @@ impl Handles {
     /// The kernel has no more of the file.
     pub(super) fn forget(&mut self, number: u64) {
         self.unread.remove(&number);
+        self.undated.remove(&number);
         self.edges.cut(number, 0);
     }
 
@@ -93,8 +97,13 @@ impl Handles {
         self.writable.keys().copied().collect()
     }
 
-    pub fn has_writable(&self) -> bool {
-        !self.writable.is_empty()
+    /// Whether the kernel may know something of any file that we do not.
+    pub fn has_any_to_collect(&self) -> bool {
+        !self.writable.is_empty() || !self.edges.is_empty() || !self.undated.is_empty()
+    }
+
+    pub(super) fn has_to_collect(&self, number: u64) -> bool {
+        self.is_writable(number) || !self.edges.of(number).is_empty() || self.undated.contains_key(&number)
     }
 
     pub fn is_writable(&self, number: u64) -> bool {

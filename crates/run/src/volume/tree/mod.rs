@@ -114,14 +114,10 @@ impl Tree<'_> {
         Ok(())
     }
 
-    /// The file that [`Handles::alias`] has given this name, if it is still open for writing or has edges to read back.
+    /// The file that [`Handles::alias`] has given this name, if there is still something to collect from it.
     pub(super) fn take_alias(&mut self, alias: u64) -> Result<Option<(u64, Inode)>, Stop> {
         let handles = &self.mounted.handles;
-        let number = handles
-            .aliases
-            .get(&alias)
-            .copied()
-            .filter(|&number| handles.is_writable(number) || !handles.edges.of(number).is_empty());
+        let number = handles.aliases.get(&alias).copied().filter(|&number| handles.has_to_collect(number));
         let found = number.map(|number| self.inode(number).map(|inode| (number, inode))).transpose()?;
         self.mounted.handles.aliases.remove(&alias);
         Ok(found)
@@ -153,7 +149,15 @@ impl Tree<'_> {
         self.store_inode(number, inode);
     }
 
-    /// Leaves its times as they are. The kernel keeps those of a file that is written, and sends them by itself.
+    /// Stores an inode whose bytes have changed. The kernel keeps its times, and sends them if they have moved.
+    fn store_written(&mut self, number: u64, inode: &Inode) {
+        if inode.modified != self.now {
+            self.mounted.handles.undated.insert(number, self.now);
+        }
+        self.store_inode(number, inode);
+    }
+
+    /// Leaves its times as they are.
     fn store_inode(&mut self, number: u64, inode: &Inode) {
         self.store.set(key(number, Part::Inode, &[]), Some(encode(inode)));
         if inode.links == 0 {
