@@ -90,8 +90,11 @@ static void say(const char *what, int first, int second, uint64_t number) {
     MUST(write(1, line, length) == length);
 }
 
-/* Shared by all. `timing` is the file, from 1, on which a worker is in `munmap` or `fallocate`. */
-static struct { atomic_int timing[WORKERS], is_doomed[WORKERS], is_spoilt[FILES]; } *kills;
+/* Shared by all. `timing` is the file, from 1, on which a worker is in `munmap` or `fallocate`.
+ * `spoilings` counts the kills there. */
+static struct { atomic_int timing[WORKERS], is_doomed[WORKERS], spoilings[FILES]; } *kills;
+/* For each of this worker's handles, the spoilings that came before a write of its own that succeeded. */
+static int outlived[64];
 static int spares_times;
 
 static void begin_timing(int me, int file) {
@@ -101,24 +104,26 @@ static void begin_timing(int me, int file) {
 }
 
 /* Linux can fail a call because another process was killed while it sent that file's times. That is printed as
- * "excused", and the bytes are still checked. Any other failure ends the worker. */
-static int is_excused(int file) {
+ * "excused" until a write through that handle has succeeded, and the bytes are still checked. Any other failure ends the worker. */
+static int is_excused(int file, int handle) {
     if (errno != EIO && errno != EINTR) return 0;
     int is_spoilt = 0;
     for (int other = 0; other < WORKERS; other++) is_spoilt |= kills->is_doomed[other] && kills->timing[other] == file + 1;
-    if (spares_times || !(is_spoilt || kills->is_spoilt[file])) return 0;
+    if (spares_times || !(is_spoilt || kills->spoilings[file] > outlived[handle])) return 0;
     say("excused", errno, file, 0);
     return 1;
 }
 
 static void put(int file, int handle, const void *bytes, ssize_t count, off_t at) {
+    int spoilings = kills->spoilings[file];
     ssize_t written = pwrite(handle, bytes, count, at);
-    MUST(written == count || (written < 0 && is_excused(file)));
+    if (written == count) outlived[handle] = spoilings;
+    else MUST(written < 0 && is_excused(file, handle));
 }
 
 static void allocate(int me, int file, int handle, int mode, off_t at, off_t count) {
     begin_timing(me, file);
-    while (fallocate(handle, mode, at, count) != 0) MUST(is_excused(file));
+    while (fallocate(handle, mode, at, count) != 0) MUST(is_excused(file, handle));
     kills->timing[me] = 0;
 }
 
@@ -175,7 +180,7 @@ static void perform(int me, struct step it) {
         if (it.dice % 4 == 0) MUST(posix_fadvise(both, 0, 0, POSIX_FADV_DONTNEED) == 0);
         if (it.dice % 4 == 1) MUST(sync_file_range(both, 0, 0, SYNC_FILE_RANGE_WRITE) == 0);
         if (it.dice % 4 == 2) MUST(madvise(mapped, CELLS * CELL, MADV_DONTNEED) == 0);
-        if (it.dice % 4 == 3) MUST(close(open_numbered("data", it.file, O_RDWR)) == 0 || is_excused(it.file));
+        if (it.dice % 4 == 3) MUST(close(open_numbered("data", it.file, O_RDWR)) == 0 || is_excused(it.file, both));
     }
     if (it.kind == STORE_ONCE) {
         begin_timing(me, it.file);
@@ -206,6 +211,7 @@ static void work(int me, uint64_t steps) {
         views[file].writer = open_numbered("data", file, O_WRONLY);
         views[file].map = map(file);
     }
+    MUST(views[FILES - 1].writer < 64);
     scratch = open_numbered("scratch", me, O_RDWR | O_CREAT);
     int diary = open_numbered("progress", me, O_WRONLY);
     uint64_t begun = progress(me), found;
@@ -244,7 +250,7 @@ static void doom(int me, pid_t worker) {
 }
 
 static void bury(int me) {
-    if (kills->timing[me]) kills->is_spoilt[kills->timing[me] - 1] = 1;
+    if (kills->timing[me]) kills->spoilings[kills->timing[me] - 1]++;
     kills->timing[me] = kills->is_doomed[me] = 0;
 }
 

@@ -10,8 +10,6 @@ use super::{
 };
 use crate::{Set, members, require};
 
-/// Raft is not modelled here, so there is no vote and no log id.
-
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub(super) struct Process {
     pub member: usize,
