@@ -34,6 +34,7 @@ int fdatasync(int file) {
 }
 
 ssize_t pread64(int file, void *into, size_t count, off64_t offset) {
+    while (has("hangs-on-reads")) usleep(10000);
     if (has("reads-slowly")) usleep(1000000);
     return has("fails-reads") ? failure() : REAL(pread64)(file, into, count, offset);
 }

@@ -5,6 +5,7 @@ set. They take minutes, and need root for a small filesystem of their own.
 """
 
 import contextlib
+import itertools
 import json
 import os
 import re
@@ -330,16 +331,20 @@ def test_tenants_that_keep_booting(tmp_path: Path) -> None:
 
 
 @long
-def test_cleaning_on_a_disk_that_reads_slowly(tmp_path: Path) -> None:
-    """The alert's margin is cut to a thousandth, to spare the gigabytes."""
+@pytest.mark.parametrize(
+    ("fault", "alert"), [("reads-slowly", "CleaningBehind"), ("hangs-on-reads", "TenantNotServed")]
+)
+def test_cleaning_that_cannot_read(tmp_path: Path, fault: str, alert: str) -> None:
+    """The alert's margin is cut to a thousandth, to spare the gigabytes. Overwrites go on throughout."""
     rules = RULES.replace("live_bytes + 2^30", "live_bytes + 2^20")
     with Watched(tmp_path, "--hosts", "1", "--tenants", "1", rules=rules) as it:
-        client = it.fleet.redis(it.fleet.tenants[0])
-        for number in range(1200):
-            client.set(f"{number:04}", os.urandom(256 << 10))
-        client.delete(*[f"{number:04}" for number in range(1200) if number % 8])
-        with it.disks_that("reads-slowly", *it.hosts):
-            it.fires("CleaningBehind")
+        client, keys = it.fleet.redis(it.fleet.tenants[0]), [f"{number:04}" for number in range(1200)]
+        for key in keys:
+            client.set(key, os.urandom(256 << 10))
+        client.delete(*(set(keys) - set(keys[::8])))
+        overwritten = itertools.cycle(keys[::16])
+        with it.disks_that(fault, *it.hosts), it.doing(lambda client: client.set(next(overwritten), "")):
+            it.fires(alert)
 
 
 @long
