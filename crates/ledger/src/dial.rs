@@ -16,7 +16,7 @@ use std::{
     time::Duration,
 };
 
-use keelbox_ledger_client::Reading;
+use keelbox_ledger_client::{MAX_DOUBT, Reading};
 use keelbox_machine::Machine;
 use tokio::time::Instant;
 
@@ -24,6 +24,10 @@ use crate::LedgerTime;
 
 /// How far the horizon is past the log's time. It covers the pause between an idle leader's entries, or an election.
 pub(crate) const LEAD: Duration = Duration::from_secs(1);
+
+/// How long after its check has run out an estimate still judges deadlines. Hosts date writes until the doubt is too
+/// wide, and for a second after that. If one of those were declined, its tenant would stop until there was a leader.
+const JUDGES_UNCHECKED: Duration = MAX_DOUBT.saturating_mul(2);
 
 pub(crate) struct Dial {
     machine: Machine,
@@ -33,8 +37,8 @@ pub(crate) struct Dial {
     origin_micros: AtomicI64,
     horizon_millis: AtomicU64,
     said_millis: AtomicU64,
-    /// For how long after `began` the estimate has been checked against a majority's wall clocks.
-    checked_micros: AtomicI64,
+    /// For how long after `began` the estimate may judge deadlines.
+    judges_micros: AtomicI64,
 }
 
 /// What the clock has worked out.
@@ -54,7 +58,7 @@ impl Dial {
             origin_micros: 0.into(),
             horizon_millis: 0.into(),
             said_millis: 0.into(),
-            checked_micros: 0.into(),
+            judges_micros: 0.into(),
         }
     }
 
@@ -62,7 +66,8 @@ impl Dial {
     pub fn set(&self, Setting { at, estimate, logged, checked_until }: Setting) {
         let (began, horizon) = (self.began.get().copied().unwrap_or(at), (logged + LEAD).as_millis());
         self.origin_micros.store(estimate.as_micros() as i64 - micros_between(began, at), SeqCst);
-        self.checked_micros.store(checked_until.map_or(-1, |until| micros_between(began, until)), SeqCst);
+        let judges_micros = checked_until.map(|until| micros_between(began, until + JUDGES_UNCHECKED));
+        self.judges_micros.store(judges_micros.unwrap_or(-1), SeqCst);
         // An estimate that may have jumped must not follow the horizon while it waits to be put right.
         if checked_until > Some(at) {
             self.horizon_millis.store(horizon, SeqCst);
@@ -89,7 +94,7 @@ impl Dial {
     /// Whether an anchor with this deadline may be kept. Raft takes whatever one witness keeps, so here a replica does
     /// not rely on a majority to outvote it: each of its clocks must say so, and must have been checked lately.
     pub fn is_in_time(&self, deadline: LedgerTime) -> bool {
-        self.age_micros().is_some_and(|age| age <= self.checked_micros.load(SeqCst))
+        self.age_micros().is_some_and(|age| age <= self.judges_micros.load(SeqCst))
             && self.read().latest <= deadline
             && self.wall_time() <= deadline.since_epoch()
     }

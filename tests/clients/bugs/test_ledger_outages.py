@@ -83,7 +83,7 @@ class Links:
         return sum(map(int, re.findall(r"Sent (\d+) bytes", classes)))
 
 
-@pytest.mark.bug("B74", open=True)
+@pytest.mark.bug("B74")
 @pytest.mark.needs("nft")
 def test_a_lifetime_with_no_leader_stops_no_plain_request(labs: Labs) -> None:
     lab = install(labs, top=ONE_GROUP)
@@ -91,11 +91,14 @@ def test_a_lifetime_with_no_leader_stops_no_plain_request(labs: Labs) -> None:
     lab.insist(tenant, "SET", "plain", 1)
     reads = lab.probe(tenant, "GET", "plain")
     lifetimes = lab.probe(tenant, "SET", "session", 1, "EX", 100, pause=0.2)
+    writes = lab.probe(tenant, "INCR", "n")
     eventually("a lifetime is given", lambda: lifetimes.seen().successes)
     links.cut()
     reads.restart()
+    writes.restart()
     time.sleep(25)
-    assert not reads.seen().errors
+    assert not reads.seen().errors and not writes.seen().errors
+    assert lab.ask(tenant, "SET", "session", 1, "EX", 100).startswith("TRYAGAIN")
 
 
 @pytest.mark.bug("B80")
