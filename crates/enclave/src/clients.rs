@@ -7,7 +7,7 @@ use keelbox_machine::{Listener, Stream};
 use keelbox_shares::{Client, Share};
 use rustls::ServerConfig;
 
-use crate::{Enclave, Protocol};
+use crate::{Enclave, Protocol, Relayer};
 
 impl Enclave {
     /// Runs `handler` for each client of `listener`, and for each that another host relays, forever. Every one is a
@@ -20,15 +20,17 @@ impl Enclave {
         protocol: Protocol,
         handler: H,
     ) where
-        H: Fn(Stream, Client) -> F + Clone + Send + 'static,
+        H: Fn(Stream, Client, Option<Relayer>) -> F + Clone + Send + 'static,
         F: Future<Output = ()> + Send + 'static,
     {
         let (shares, mut tunnels) = (&self.env.shares, self.relayed(protocol));
+        let serve = handler.clone();
+        let accepting = shares.accept(listener, tls, move |stream, client| serve(stream, client, None));
         // A refused connection sends a client, or its balancer, to another host sooner than any error would.
-        let direct = self.env.leaving.run_until_cancelled(shares.accept(listener, tls, handler.clone()));
+        let direct = self.env.leaving.run_until_cancelled(accepting);
         let relayed = async move {
-            while let Some(stream) = tunnels.recv().await {
-                shares.accept_relayed(stream, &handler);
+            while let Some((stream, relayer)) = tunnels.recv().await {
+                shares.accept_relayed(stream, |stream, client| handler(stream, client, Some(relayer)));
             }
         };
         tokio::join!(biased; direct, relayed);

@@ -20,7 +20,7 @@ use crate::{
     Condition, Enclave, Error, Tenant,
     env::{Env, Event, stopping},
     phase::Phase,
-    trunk::{self, Trunks},
+    trunk::{self, Relayer, Trunks},
     tunnel::Tunnels,
 };
 
@@ -55,7 +55,7 @@ pub enum Route {
 
 pub(crate) struct Relays {
     /// A front end takes each tunnel at once, as a stranger, and those have a budget.
-    arrivals: Mutex<BTreeMap<Protocol, mpsc::UnboundedSender<Stream>>>,
+    arrivals: Mutex<BTreeMap<Protocol, mpsc::UnboundedSender<(Stream, Relayer)>>>,
     trunks: Arc<Trunks>,
     tunnels: Tunnels,
 }
@@ -146,7 +146,7 @@ impl Enclave {
     }
 
     /// The far ends of other hosts' tunnels. One front end takes each protocol's.
-    pub fn relayed(&self, protocol: Protocol) -> mpsc::UnboundedReceiver<Stream> {
+    pub fn relayed(&self, protocol: Protocol) -> mpsc::UnboundedReceiver<(Stream, Relayer)> {
         let (arrive, arrivals) = mpsc::unbounded_channel();
         self.relays.arrivals.lock().insert(protocol, arrive);
         arrivals

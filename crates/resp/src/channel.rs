@@ -10,7 +10,7 @@ use std::{
 };
 
 use bytes::{Buf, Bytes, BytesMut};
-use keelbox_enclave::{Arrived, Error, LedgerTime, Pending, Session, Traffic};
+use keelbox_enclave::{Arrived, Error, LedgerTime, Pending, Relayer, Session, Traffic};
 use keelbox_machine::Stream;
 use tokio::{
     io::{AsyncReadExt, AsyncWrite, AsyncWriteExt},
@@ -94,6 +94,9 @@ pub struct Channel {
     pub first: FirstReply,
     /// The client's connection, if it ends at this host. Otherwise its relay judges each flight's first reply.
     pub direct: Option<keelbox_enclave::Client>,
+    pub relayer: Option<Relayer>,
+    /// As of the last look.
+    has_relay_been_away: bool,
     /// The connection is waiting for input between two requests.
     is_between_requests: bool,
     /// Replies are dropped, since the client has had them from an earlier owner.
@@ -132,6 +135,8 @@ impl Channel {
             flight,
             first: FirstReply::given(),
             direct: None,
+            relayer: None,
+            has_relay_been_away: false,
             is_between_requests: false,
             is_muted: false,
             unbilled: Traffic::default(),
@@ -196,7 +201,15 @@ impl Channel {
         let own = self.deadline();
         let ahead =
             if let Some((Entry::Gated(_, it), _)) = self.waiting.get(self.cleared) { *it } else { own };
-        self.flight.arrival.may_write(self.flight.woke()) && Instant::now() < ahead
+        self.flight.arrival.may_write(self.flight.woke())
+            && Instant::now() < ahead
+            && !self.has_relay_been_away()
+    }
+
+    /// Whether the host that relays the client has been paused or cut off since it opened this tunnel, or has given that up.
+    pub fn has_relay_been_away(&mut self) -> bool {
+        self.has_relay_been_away = self.relayer.as_ref().is_some_and(|relayer| !relayer.has_stayed());
+        self.has_relay_been_away
     }
 
     /// Waits for input, with every request so far run. Unless it `is_within_request`, a flight may begin.
@@ -440,9 +453,11 @@ impl Channel {
     /// [`sending_during`](Self::sending_during), but it drops `work` rather than let the client give up on a write.
     pub async fn in_time<T>(&mut self, work: impl Future<Output = T>) -> Result<T, Error> {
         let (mut work, mut has_waited) = (pin!(work), false);
+        // Work that begins after an absence has no write.
+        let watches_relay = self.flight.has_written && !self.has_relay_been_away;
         poll_fn(|context| {
-            // Before the work, which would otherwise go on to write after a pause of this host.
-            if !(has_waited && self.is_overdue(context)) {
+            // Before the work, which would otherwise go on to write after a pause of this host or of the relay.
+            if !(has_waited && (self.is_overdue(context) || watches_relay && self.has_relay_been_away())) {
                 if let Poll::Ready(done) = work.as_mut().poll(context) {
                     return Poll::Ready(Ok(done));
                 }

@@ -17,7 +17,7 @@ use std::{
 
 use bytes::{Buf, Bytes, BytesMut};
 use futures::{StreamExt, stream::FuturesUnordered};
-use keelbox_enclave::{Charge, Client, FREE_BYTES, Session, Traffic, pause};
+use keelbox_enclave::{Charge, Client, FREE_BYTES, Relayer, Session, Traffic, pause};
 use keelbox_machine::Stream;
 use tokio::{
     io::AsyncWriteExt,
@@ -30,7 +30,7 @@ use crate::{
     Server,
     batch::{Batch, TenantLeft},
     channel::{self, Channel},
-    commands::about::Profile,
+    commands::{Command, about::Profile},
     flight::Flight,
     inlet::Inlet,
     multi::Multi,
@@ -70,7 +70,7 @@ enum End {
     Close,
     /// With the charge for the relay's buffers.
     Relay(Box<Relaying>, Charge),
-    /// The session has ended, and the client is another host's relay, which follows the tenant.
+    /// The client is another host's relay, which sends what has not run to the tenant's owner, on a new tunnel.
     Left,
     Volumes(Session),
 }
@@ -87,12 +87,16 @@ struct Connection {
     end: Option<End>,
 }
 
-/// Serves a client here, or relays it, for as long as it stays. Its first requests may be `unbilled`.
-pub async fn serve(server: Arc<Server>, stream: Stream, client: Client, unbilled: Traffic) {
+/// Serves a client here, or relays it, for as long as it stays. One that comes through a `tunnel` has its
+/// relay, and first requests that are not billed.
+pub async fn serve(server: Arc<Server>, stream: Stream, client: Client, tunnel: Option<(Relayer, Traffic)>) {
     let line =
         Line { stream: Inlet::new(stream), flight: Flight::new(&server.pulse), input: BytesMut::new() };
     let mut connection = Connection::new(server.clone(), client.clone(), Channel::new(line));
-    connection.channel.excuse(unbilled);
+    if let Some((relayer, unbilled)) = tunnel {
+        connection.channel.relayer = Some(relayer);
+        connection.channel.excuse(unbilled);
+    }
     let stream = loop {
         connection.converse().await;
         let (relaying, _charge) = match connection.end.take() {
@@ -306,6 +310,10 @@ impl Connection {
         while self.has_batch() && self.end.is_none() {
             self.charge();
             let Bound { session, batch, charge, .. } = self.bound.as_mut().expect("a batch has a tenant");
+            // Only the relay knows whether the client still waits for these writes.
+            if self.channel.has_relay_been_away() && batch.unrun().any(Command::may_write) {
+                return Err(TenantLeft);
+            }
             batch.step(session, &mut self.channel, charge).await?;
             if !self.has_room() {
                 self.wait_for_room().await?;

@@ -34,7 +34,7 @@ use std::sync::{Arc, atomic::AtomicU64};
 
 use flight::Pulse;
 
-use keelbox_enclave::{Client, Enclave, Protocol, Traffic};
+use keelbox_enclave::{Client, Enclave, Protocol, Relayer};
 use keelbox_machine::{Listener, Stream};
 #[cfg(feature = "fuzz")]
 pub use relay::check_transcript;
@@ -78,16 +78,16 @@ impl Server {
 
     /// Serves one client whose stream needs no TLS, such as one in the same process. Its login is never relayed.
     pub fn attach(self: &Arc<Self>, stream: Stream) {
-        let serve = |stream, client| connection::serve(self.clone(), stream, client, Traffic::default());
+        let serve = |stream, client| connection::serve(self.clone(), stream, client, None);
         self.enclave.env().shares.accept_relayed(stream, serve);
     }
 
     /// Serves a client of the port, or the far end of another host's tunnel.
-    async fn serve(self: Arc<Self>, mut stream: Stream, client: Client) {
-        if !client.is_relayed() {
-            connection::serve(self, stream, client, Traffic::default()).await;
-        } else if let Ok(preface) = Preface::read(&mut stream).await {
-            let served = Box::pin(connection::serve(self.clone(), stream, client, preface.unbilled));
+    async fn serve(self: Arc<Self>, mut stream: Stream, client: Client, relayer: Option<Relayer>) {
+        let Some(relayer) = relayer else { return connection::serve(self, stream, client, None).await };
+        if let Ok(preface) = Preface::read(&mut stream).await {
+            let served =
+                Box::pin(connection::serve(self.clone(), stream, client, Some((relayer, preface.unbilled))));
             self.tunnels.in_turn(&preface, served).await;
         }
     }
@@ -97,6 +97,6 @@ impl Server {
 /// Dropping the future closes the port, and leaves open connections running.
 pub async fn serve(enclave: Enclave, listener: Box<dyn Listener>, tls: Arc<ServerConfig>) {
     let server = Server::start(enclave.clone());
-    let serve = move |stream, client| server.clone().serve(stream, client);
+    let serve = move |stream, client, relayer| server.clone().serve(stream, client, relayer);
     enclave.serve_clients(listener, tls, Protocol::Records, serve).await;
 }

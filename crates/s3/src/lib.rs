@@ -40,7 +40,7 @@ const SILENCE: Duration = Duration::from_secs(60);
 pub async fn serve(enclave: Enclave, listener: Box<dyn Listener>, tls: Arc<ServerConfig>) {
     let clients = enclave.serve_clients(listener, tls, Protocol::Files, {
         let enclave = enclave.clone();
-        move |stream, client| http::serve(enclave.clone(), stream, client)
+        move |stream, client, relayer| http::serve(enclave.clone(), stream, client, relayer)
     });
     tokio::join!(clients, sweep::run(&enclave));
 }

@@ -105,6 +105,37 @@ def test_a_write_that_a_relay_has_given_up_is_not_run_when_it_arrives(labs: Labs
     assert eventually("the connection works", lambda: client("GET", "k") == b"new")
 
 
+@pytest.mark.parametrize(
+    "cut_after",
+    [
+        pytest.param(1.4, marks=pytest.mark.bug("B112")),
+        pytest.param(4.0, marks=pytest.mark.bug("B112", open=True)),
+    ],
+)
+def test_a_write_that_a_relay_has_given_up_is_not_run_after_a_wait_at_the_owner(
+    labs: Labs, cut_after: float
+) -> None:
+    """It comes 1.2 s late, and then waits for the ledger's time. A cut hides the relay's reset."""
+    lab = labs.start("--copies=1", hosts=2)
+    [tenant] = lab.tenants
+    [relay] = lab.others(tenant)
+    link = proxy_between(lab, relay, tenant.host)
+    client = lab.connect(via(tenant, relay))
+    assert lab.insist(tenant, "SET", "k", "first", "EX", 1000) == "OK"
+    lab.insist(tenant, "TTL", "k")
+    link.flowing.clear()
+    client.send(encode("SET", "k", "late", "XX"))
+    time.sleep(0.8)
+    with lab.paused(*lab.replicas):
+        time.sleep(0.4)
+        link.flowing.set()
+        time.sleep(cut_after - 1.2)
+        link.flowing.clear()
+        assert isinstance(client.value(), Error)
+    time.sleep(1)
+    assert lab.insist(tenant, "GET", "k") == b"first"
+
+
 @pytest.mark.bug("B7")
 @pytest.mark.needs("node")
 @pytest.mark.parametrize("fault", ["a killed owner", "its own host's restart"])

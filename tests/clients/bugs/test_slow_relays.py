@@ -9,7 +9,7 @@ from typing import Any
 import pytest
 from bucket import Bucket
 from lab import Labs, via
-from raw import encode
+from raw import Error, encode
 from redis_clients import count, counts_allowed, errors_in, node, proxy_between, stock
 from waiting import eventually
 
@@ -41,7 +41,7 @@ def test_a_long_message_may_take_its_time_between_hosts(labs: Labs, what: str) -
 
 
 @pytest.mark.bug("B4")
-@pytest.mark.parametrize("is_owner", [pytest.param(False, marks=pytest.mark.bug("B4", open=True)), True])
+@pytest.mark.parametrize("is_owner", [False, True])
 def test_a_host_that_wakes_runs_no_write_that_waited_behind_unread_replies(
     labs: Labs, is_owner: bool
 ) -> None:
@@ -62,6 +62,32 @@ def test_a_host_that_wakes_runs_no_write_that_waited_behind_unread_replies(
     for _ in range(2 * len(keys)):
         client.value()
     assert set(lab.insist(elsewhere, "MGET", *absent)) == {b"new"}
+
+
+@pytest.mark.bug("B4")
+def test_an_owner_runs_no_write_that_it_has_kept_through_its_relays_pause(labs: Labs) -> None:
+    """The writes wait for room behind unread replies. The relay's word that it has taken some comes late."""
+    lab = labs.start("--copies=1", hosts=2)
+    [tenant], keys = lab.tenants, [f"k{number}" for number in range(400)]
+    [relay] = lab.others(tenant)
+    trunk = proxy_between(lab, relay, tenant.host)
+    assert lab.insist(tenant, "SET", "page", "x" * 130_000) == "OK"
+    client = lab.connect(via(tenant, relay))
+    client.send(b"".join(encode("GET", "page") + encode("SET", key, "old") for key in keys))
+    eventually("it has begun", lambda: lab.ask(tenant, "GET", keys[100]) == b"old")
+    time.sleep(1)
+    trunk.flowing.clear()
+    with ThreadPoolExecutor(1) as threads:
+        replies = threads.submit(lambda: [client.value() for _ in range(2 * len(keys))][1::2])
+        time.sleep(0.5)
+        with lab.paused(relay):
+            time.sleep(6)
+            absent = [key for key, it in zip(keys, lab.insist(tenant, "MGET", *keys), strict=True) if not it]
+            assert lab.insist(tenant, "MSET", *[word for key in absent for word in (key, "new")]) == "OK"
+            trunk.flowing.set()
+            time.sleep(1)
+    assert set(lab.insist(tenant, "MGET", *absent)) == {b"new"}
+    assert all(isinstance(reply, Error) for reply in replies.result()[-len(absent) :])
 
 
 @pytest.mark.bug("B2")

@@ -271,7 +271,7 @@ fn a_tunnel_that_is_opened_as_its_owner_restarts_is_not_cut() {
         cut_both_ways(fleet, hosts[0], &replicas);
         let _echo = fleet.in_enclave(hosts[0], async |enclave| {
             let mut tunnels = enclave.relayed(Protocol::Records);
-            let mut tunnel = tunnels.recv().await.unwrap();
+            let (mut tunnel, _) = tunnels.recv().await.unwrap();
             while let Ok(byte) = tunnel.read_u8().await {
                 tunnel.write_u8(byte).await.unwrap();
                 tunnel.flush().await.unwrap();

@@ -12,11 +12,12 @@ use std::{
 
 use bytes::{Buf, Bytes, BytesMut};
 use h2::{FlowControl, Reason, RecvStream, SendStream};
+use keelbox_machine::Stream;
 use keelbox_shares::{Charge, FREE_BYTES, Share};
 use parking_lot::Mutex;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 
-use super::{Presence, Slot, broken};
+use super::{Presence, Relayer, Slot, broken};
 
 pub(super) struct End {
     sender: SendStream<Bytes>,
@@ -30,7 +31,7 @@ enum Side {
     Owner(Arc<Presence>),
 }
 
-struct Inbox {
+pub(super) struct Inbox {
     /// A copy, since each frame would keep the whole buffer that it was read into.
     bytes: BytesMut,
     charge: Charge,
@@ -49,6 +50,10 @@ enum Ending {
 }
 
 impl Inbox {
+    pub fn is_broken(&self) -> bool {
+        self.ending == Some(Ending::Broken)
+    }
+
     fn wake_reader(&mut self) {
         if let Some(reader) = self.reader.take() {
             reader.wake();
@@ -75,8 +80,10 @@ impl End {
         receiver: RecvStream,
         share: &Share,
         presence: Arc<Presence>,
-    ) -> Self {
-        Self::new(sender, receiver, share, Side::Owner(presence))
+    ) -> (Stream, Relayer) {
+        let end = Self::new(sender, receiver, share, Side::Owner(presence.clone()));
+        let relayer = Relayer::new(presence, end.inbox.clone());
+        (Box::new(end), relayer)
     }
 
     fn new(sender: SendStream<Bytes>, mut receiver: RecvStream, share: &Share, side: Side) -> Self {
@@ -140,7 +147,7 @@ impl AsyncRead for End {
         if count > 0 {
             if let Side::Owner(presence) = side {
                 // The relay has given these requests up.
-                if inbox.ending == Some(Ending::Broken) {
+                if inbox.is_broken() {
                     return Poll::Ready(Err(io::ErrorKind::ConnectionReset.into()));
                 }
                 ready!(presence.poll(context.waker()))?;

@@ -28,6 +28,7 @@ use tokio::{
     time::{sleep, timeout},
 };
 
+pub use self::presence::Relayer;
 use self::{end::End, presence::Presence};
 
 /// What a tunnel may have on its way in each direction, and what of that may wait in the sender's memory.
@@ -183,7 +184,7 @@ pub(crate) async fn serve(
     mut stream: Stream,
     run: RunId,
     shares: Shares,
-    arrive: impl Fn() -> Option<mpsc::UnboundedSender<Stream>>,
+    arrive: impl Fn() -> Option<mpsc::UnboundedSender<(Stream, Relayer)>>,
 ) -> io::Result<()> {
     let (_charge, presence) = (charge_for_trunk(&shares), Arc::new(Presence::new()));
     stream.write_all(&run.0).await?;
@@ -197,7 +198,7 @@ pub(crate) async fn serve(
             // It fails if the relay has given up already.
             let Ok(sender) = respond.send_response(Response::new(()), false) else { continue };
             let end = End::far(sender, request.into_body(), &share, presence.clone());
-            arrive().map(|arrive| arrive.send(Box::new(end)));
+            arrive().map(|arrive| arrive.send(end));
         }
         Ok(())
     };

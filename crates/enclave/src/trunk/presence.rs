@@ -3,9 +3,12 @@
 //! A relay that has given a trunk up has told its clients `UNKNOWN`, and they may have written again elsewhere. Its last
 //! requests can still arrive, as late as the network likes. So the owner probes the trunk too, and reads from its tunnels
 //! only while a recent probe has been answered. A relay's reset of a tunnel comes ahead of any later answer.
+//!
+//! A request that has been read may wait too, so a front end asks its [`Relayer`] again before it runs a write.
 
 use std::{
     io,
+    sync::Arc,
     task::{Poll, Waker},
     time::Duration,
 };
@@ -14,7 +17,7 @@ use h2::{Ping, PingPong};
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep_until};
 
-use super::{PROBE_EVERY, SILENT_PAUSES};
+use super::{PROBE_EVERY, SILENT_PAUSES, end::Inbox};
 
 const PAUSE: Duration = Duration::from_millis(500);
 /// From the sending of a probe. It is over before the relay would give a silent trunk up.
@@ -24,6 +27,8 @@ pub(super) struct Presence(Mutex<State>);
 
 struct State {
     probed: Instant,
+    /// How often an answer has come only after the one before it had run out.
+    absences: u64,
     /// The readers that wait for the next answer. `None` once the trunk has ended.
     waiting: Option<Vec<Waker>>,
 }
@@ -31,7 +36,7 @@ struct State {
 impl Presence {
     /// The relay can have sent nothing yet.
     pub fn new() -> Self {
-        Self(Mutex::new(State { probed: Instant::now(), waiting: Some(Vec::new()) }))
+        Self(Mutex::new(State { probed: Instant::now(), absences: 0, waiting: Some(Vec::new()) }))
     }
 
     /// Returns when the trunk has failed.
@@ -52,13 +57,17 @@ impl Presence {
     }
 
     fn wake(&self, probed: Instant, waiting: Option<Vec<Waker>>) {
-        let before = std::mem::replace(&mut *self.0.lock(), State { probed, waiting });
+        let before = {
+            let state = &mut *self.0.lock();
+            let absences = state.absences + u64::from(state.probed.elapsed() >= VALIDITY);
+            std::mem::replace(state, State { probed, absences, waiting })
+        };
         before.waiting.into_iter().flatten().for_each(Waker::wake);
     }
 
     /// Ready when what has arrived may be read.
     pub fn poll(&self, reader: &Waker) -> Poll<io::Result<()>> {
-        let State { probed, waiting } = &mut *self.0.lock();
+        let State { probed, waiting, .. } = &mut *self.0.lock();
         match waiting {
             _ if probed.elapsed() < VALIDITY => Poll::Ready(Ok(())),
             None => Poll::Ready(Err(io::ErrorKind::ConnectionReset.into())),
@@ -69,5 +78,37 @@ impl Presence {
                 Poll::Pending
             }
         }
+    }
+}
+
+/// The host at the other end of one tunnel, as the owner knows it.
+#[derive(Clone)]
+pub struct Relayer {
+    presence: Arc<Presence>,
+    inbox: Arc<Mutex<Inbox>>,
+    /// Those before the tunnel was opened.
+    absences: u64,
+}
+
+impl Relayer {
+    pub(super) fn new(presence: Arc<Presence>, inbox: Arc<Mutex<Inbox>>) -> Self {
+        let absences = presence.0.lock().absences;
+        Self { presence, inbox, absences }
+    }
+
+    /// Whether it has lately been heard, and has not given the tunnel up.
+    pub fn is_waiting(&self) -> bool {
+        self.absences_if_waiting().is_some()
+    }
+
+    /// Whether that has been so for all of the tunnel's life. Otherwise a request on it may be of any age.
+    pub fn has_stayed(&self) -> bool {
+        self.absences_if_waiting() == Some(self.absences)
+    }
+
+    fn absences_if_waiting(&self) -> Option<u64> {
+        let is_given_up = self.inbox.lock().is_broken();
+        let state = self.presence.0.lock();
+        (!is_given_up && state.probed.elapsed() < VALIDITY).then_some(state.absences)
     }
 }

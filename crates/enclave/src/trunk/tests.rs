@@ -53,7 +53,7 @@ struct Pair {
     wire: Arc<Wire>,
     shares: Shares,
     trunks: Arc<Trunks>,
-    arrivals: mpsc::UnboundedReceiver<Stream>,
+    arrivals: mpsc::UnboundedReceiver<(Stream, Relayer)>,
 }
 
 impl Pair {
@@ -77,6 +77,11 @@ impl Pair {
     }
 
     async fn open(&mut self, tenant: &str) -> (Stream, Stream) {
+        let (near, (far, _)) = self.open_with_relayer(tenant).await;
+        (near, far)
+    }
+
+    async fn open_with_relayer(&mut self, tenant: &str) -> (Stream, (Stream, Relayer)) {
         let owner = Owner { host: "owner".parse().unwrap(), address: String::new(), run: RunId([1; 16]) };
         let (near, _) = self.trunks.open(&owner, "relay", &tenant.parse().unwrap()).await.unwrap();
         (near, self.arrivals.recv().await.unwrap())
@@ -158,4 +163,24 @@ async fn a_trunk_that_is_silently_dropped_ends_its_tunnels_and_is_replaced() {
     let (read, mut next) = tokio::join!(timeout(Duration::from_secs(5), near.read_u8()), pair.open("tenant"));
     assert!(matches!(read, Ok(Err(_))));
     echoes(&mut next, 100).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_owner_knows_whether_a_tunnels_relay_is_waiting_and_has_ever_been_away() {
+    let mut pair = Pair::new(432 << 20);
+    let verdicts = |relayer: &Relayer| (relayer.is_waiting(), relayer.has_stayed());
+    let (_near, (_far, old)) = pair.open_with_relayer("tenant").await;
+    sleep(Duration::from_secs(30)).await;
+    assert_eq!(verdicts(&old), (true, true));
+
+    // Nothing runs meanwhile.
+    tokio::time::advance(Duration::from_secs(3)).await;
+    assert_eq!(verdicts(&old), (false, false));
+    sleep(PROBE_EVERY).await;
+    let (near, (_far, new)) = pair.open_with_relayer("tenant").await;
+    assert_eq!((verdicts(&old), verdicts(&new)), ((true, false), (true, true)));
+
+    drop(near);
+    sleep(Duration::from_millis(1)).await;
+    assert_eq!(verdicts(&new), (false, false));
 }

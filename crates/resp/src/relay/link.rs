@@ -68,12 +68,8 @@ impl Link {
 impl Relay {
     /// Says whether anything has happened.
     pub(super) fn tend_link(&mut self, context: &mut Context) -> bool {
-        let has_abandoned_writes = self.transcript.note_waking(self.flight.woke());
+        self.transcript.note_waking(self.flight.woke());
         match self.link {
-            Link::Up(..) if has_abandoned_writes => {
-                self.lose_owner(Ending::Broken);
-                true
-            }
             Link::Up(..) => self.exchange(context).unwrap_or_else(|ending| {
                 self.lose_owner(ending);
                 true

@@ -229,14 +229,9 @@ impl Transcript {
         self.answered = Instant::now();
     }
 
-    /// Notes when this host last `woke`. Says whether the owner has a write from before then, which must not be left to run.
-    pub fn note_waking(&mut self, woke: Instant) -> bool {
-        std::mem::replace(&mut self.woke, woke) < woke
-            && self
-                .asked
-                .iter()
-                .take(self.exchange.sent)
-                .any(|asked| asked.role.may_write() && asked.body.is_ok())
+    /// Notes when this host last `woke`. No write from before then is sent, and an owner runs none that it has already.
+    pub fn note_waking(&mut self, woke: Instant) {
+        self.woke = woke;
     }
 
     fn arrival_of(&self, asked: &Asked) -> Arrival {

@@ -27,6 +27,7 @@ const DRAIN: Duration = Duration::from_secs(10);
 #[derive(Default)]
 pub struct Progress {
     was_asked_for: AtomicBool,
+    has_ended: AtomicBool,
     received_bytes: AtomicU64,
 }
 
@@ -34,6 +35,10 @@ impl Progress {
     /// Its client is told to continue when it is first read from.
     pub fn was_asked_for(&self) -> bool {
         self.was_asked_for.load(Ordering::Relaxed)
+    }
+
+    pub fn has_ended(&self) -> bool {
+        self.has_ended.load(Ordering::Relaxed)
     }
 
     pub fn received_bytes(&self) -> u64 {
@@ -55,9 +60,9 @@ impl RequestBody {
     pub fn new(body: Incoming, expects_continue: bool) -> Self {
         let unread = Some(body).filter(|body| !body.is_end_stream());
         Self {
+            progress: Arc::new(Progress { has_ended: unread.is_none().into(), ..Progress::default() }),
             unread,
             expects_continue,
-            progress: Arc::default(),
             deadline: None,
             is_waiting: false,
             drain: DRAIN,
@@ -105,6 +110,7 @@ impl Body for RequestBody {
             }
             _ => this.unread = None,
         }
+        this.progress.has_ended.store(this.is_end_stream(), Ordering::Relaxed);
         Poll::Ready(frame)
     }
 

@@ -1,7 +1,13 @@
 //! Answers a request for a tenant that this host owns.
 
+use std::{
+    future::poll_fn,
+    pin::{Pin, pin},
+    task::Poll,
+};
+
 use hyper::header::{DATE, HeaderValue};
-use keelbox_enclave::{FREE_BYTES, Session, Traffic};
+use keelbox_enclave::{Error, FREE_BYTES, Relayer, Session, Traffic};
 
 use super::{BUFFER_BYTES, Connection, Kept, RequestBody, Seat, relay::AUTHENTIC};
 use crate::{
@@ -49,7 +55,10 @@ pub(super) async fn answer(
             return response;
         }
     };
-    let (reply, operation) = match run(&session, &request, verified, body).await {
+    let relayer = connection.relayer.as_ref().filter(|_| !request.method.is_safe());
+    let is_given_up = || progress.has_ended() && !relayer.is_none_or(Relayer::is_waiting);
+    let outcome = unless(is_given_up, pin!(run(&session, &request, verified, body))).await;
+    let (reply, operation) = match outcome {
         Ok((reply, operation)) => (reply, Some(operation)),
         Err(failure) => (Reply::of_failure(session.clone(), failure).await, None),
     };
@@ -68,6 +77,20 @@ pub(super) async fn answer(
     }
     session.count(Traffic { requests: 1, received_bytes: progress.received_bytes(), sent_bytes });
     response
+}
+
+/// A write must not go on once its relay may have told the client to try again, or it could land over a later one.
+async fn unless<T>(
+    is_given_up: impl Fn() -> bool,
+    mut work: Pin<&mut impl Future<Output = Result<T>>>,
+) -> Result<T> {
+    poll_fn(|context| match is_given_up() {
+        true => {
+            Poll::Ready(Err(Error::Unknown("the host that relays the request has gone silent".into()).into()))
+        }
+        false => work.as_mut().poll(context),
+    })
+    .await
 }
 
 async fn run(

@@ -19,7 +19,7 @@ use hyper::{
 };
 use hyper_util::rt::{TokioIo, TokioTimer};
 use keelbox_chain::TenantName;
-use keelbox_enclave::{Charge, Client, Enclave, Error, Protocol, Route, Share};
+use keelbox_enclave::{Charge, Client, Enclave, Error, Protocol, Relayer, Route, Share};
 use keelbox_machine::Stream;
 use tokio::sync::Mutex;
 use tokio_io_timeout::TimeoutWriter;
@@ -50,6 +50,7 @@ struct Connection {
     enclave: Enclave,
     kept: Mutex<Kept>,
     ending: Ending,
+    relayer: Option<Relayer>,
 }
 
 /// What the last request left for the next, which is most likely for the same tenant.
@@ -94,10 +95,11 @@ impl Payer {
     }
 }
 
-pub async fn serve(enclave: Enclave, stream: Stream, client: Client) {
+pub async fn serve(enclave: Enclave, stream: Stream, client: Client, relayer: Option<Relayer>) {
     let is_relayed = client.is_relayed();
     let kept = Kept { payer: Payer { client, buffers: Arc::default() }, relay: None, seat: None };
-    let connection = Arc::new(Connection { enclave, kept: Mutex::new(kept), ending: Ending::default() });
+    let connection =
+        Arc::new(Connection { enclave, kept: Mutex::new(kept), ending: Ending::default(), relayer });
     // Boxed, so that an idle connection holds none of a request's state.
     let service = service_fn(|request| Box::pin(connection.clone().respond(request)));
     let mut stream = TimeoutWriter::new(stream);
