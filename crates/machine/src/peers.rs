@@ -25,7 +25,7 @@ const SILENCE: Duration = Duration::from_secs(30);
 const KEEP_ALIVE_PROBES: u32 = 3;
 const LOOK_EVERY: Duration = Duration::from_secs(2);
 
-/// The sockets that are watched, and whether each is resending in vain, or `None` until the thread has started.
+/// The sockets that are watched, and whether each one's packets go unanswered, or `None` until the thread has started.
 static WATCHED: Mutex<Option<BTreeMap<RawFd, bool>>> = Mutex::new(None);
 
 /// While this lives, its socket fails about 30 s after the peer has vanished, whether or not it is sending.
@@ -72,7 +72,7 @@ fn look_at_next(from: RawFd) -> Option<RawFd> {
     // SAFETY: its watch borrows it, and cannot end while the lock is held.
     let socket = unsafe { BorrowedFd::borrow_raw(next) };
     let Some(info) = tcp_info(socket) else { return Some(next) };
-    if std::mem::replace(is_hurried, resends_in_vain(&info)) != *is_hurried {
+    if std::mem::replace(is_hurried, resends_in_vain(&info) || info.tcpi_probes > 0) != *is_hurried {
         hurry_resends(socket, *is_hurried);
     }
     if has_vanished(&info) {
@@ -95,7 +95,8 @@ fn has_vanished(info: &libc::tcp_info) -> bool {
     silence >= SILENCE && (was_asked_late || info.tcpi_probes >= 2)
 }
 
-/// So that a peer which has been cut off for a while is soon reached again. Kernels before 6.15 have no such option.
+/// So that a peer which has been cut off for a while is soon reached again, by a resend or by a probe of its closed window.
+/// Kernels before 6.15 have no such option.
 fn hurry_resends(socket: BorrowedFd, is_hurried: bool) {
     const TCP_RTO_MAX_MS: libc::c_int = 44;
     const USUAL: Duration = Duration::from_secs(120);

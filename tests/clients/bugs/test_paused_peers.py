@@ -93,7 +93,7 @@ def test_a_client_that_vanishes_is_given_up_whether_or_not_a_reply_is_on_its_way
     eventually("both are given up", lambda: connections() == 0, 40)
 
 
-@pytest.mark.bug("B151", open=True)
+@pytest.mark.bug("B151")
 @pytest.mark.root
 def test_a_short_cut_resets_no_client_that_has_paused(labs: Labs) -> None:
     lab, body = labs.start(hosts=1), os.urandom(MIB)
