@@ -212,7 +212,17 @@ pub(crate) fn register(enclave: &Enclave, services: &mut Services) {
         services.add(protocol.service(), &[Role::Enclave], move |_, link| {
             let relays = relays.clone();
             let arrive = move || relays.arrivals.lock().get(&protocol).cloned();
-            trunk::serve(link.into_stream(), env.me.run, env.shares.clone(), arrive).map(drop)
+            // The rest of a download is not in memory, and has no bound.
+            let stopping =
+                if protocol == Protocol::Records { env.stopping.clone() } else { Default::default() };
+            trunk::serve(
+                link.into_stream(),
+                env.me.run,
+                env.shares.clone(),
+                stopping.cancelled_owned(),
+                arrive,
+            )
+            .map(drop)
         });
     }
     let (relays, env) = (enclave.relays.clone(), enclave.env.clone());

@@ -11,7 +11,7 @@ use std::{
         Arc, Weak,
         atomic::{AtomicBool, Ordering::Relaxed},
     },
-    task::{Context, Poll},
+    task::{Context, Poll, ready},
     time::Duration,
 };
 
@@ -20,7 +20,7 @@ use keelbox_machine::Stream;
 use parking_lot::Mutex;
 use tokio::{
     io::{AsyncRead, AsyncWrite, ReadBuf},
-    time::{Instant, sleep, timeout},
+    time::{Instant, Sleep, sleep, sleep_until, timeout},
 };
 use tokio_util::sync::{CancellationToken, WaitForCancellationFutureOwned};
 
@@ -59,7 +59,7 @@ struct Watched {
 pub(crate) struct Tunnels(Mutex<BTreeMap<(RunId, TenantName), Watched>>);
 
 impl Tunnels {
-    /// Makes `stream`, which leads to `run`, end when a fence names neither that nor the owner that was `named`.
+    /// Makes reads from `stream`, which leads to `run`, fail when a fence names neither that nor the owner that was `named`.
     pub fn open(&self, stream: Stream, name: &TenantName, run: RunId, named: RunId) -> Stream {
         let (mut bundles, key) = (self.0.lock(), (run, name.clone()));
         let known = bundles.get(&key).and_then(|it| it.bundle.upgrade()).filter(|it| !it.cut.is_cancelled());
@@ -82,7 +82,8 @@ impl Tunnels {
             cut: Box::pin(bundle.cut.clone().cancelled_owned()),
             bundle,
             has_asked: false,
-            is_listening: false,
+            quiet_since: None,
+            grace: None,
         })
     }
 
@@ -152,26 +153,31 @@ struct Tunnel {
     bundle: Arc<Bundle>,
     /// Bytes have gone out since any were read.
     has_asked: bool,
-    /// The last read found nothing. Otherwise the owner's answers may be waiting for a slow client, and it is in no doubt.
-    is_listening: bool,
+    /// Since when reads have found nothing, or since the first bytes that went out meanwhile. While nobody reads, the owner's
+    /// answers may be waiting for a slow client, and it is in no doubt.
+    quiet_since: Option<Instant>,
+    /// It is set once the bundle has been cut.
+    grace: Option<Pin<Box<Sleep>>>,
 }
 
 impl Tunnel {
     fn note_wait(&self) {
-        if self.has_asked && self.is_listening {
+        if self.has_asked && self.quiet_since.is_some() {
             self.bundle.is_waiting.store(true, Relaxed);
         }
     }
 
-    /// Fails an operation that would have to wait on a tunnel that has been cut.
-    fn unless_cut<T>(&mut self, context: &mut Context<'_>, poll: Poll<io::Result<T>>) -> Poll<io::Result<T>> {
-        if poll.is_pending() && self.cut.as_mut().poll(context).is_ready() {
-            return Poll::Ready(Err(io::Error::new(
-                io::ErrorKind::TimedOut,
-                "the owner has been replaced, or has gone silent",
-            )));
+    /// Ready once the bundle has been cut, and this tunnel too has put the owner in doubt. One that has handed its tenant
+    /// over may still be sending replies on it.
+    fn poll_cut(&mut self, context: &mut Context<'_>) -> Poll<()> {
+        let deadline = *self.quiet_since.get_or_insert_with(Instant::now) + DOUBT;
+        self.note_wait();
+        if self.grace.is_none() {
+            ready!(self.cut.as_mut().poll(context));
         }
-        poll
+        let grace = self.grace.get_or_insert_with(|| Box::pin(sleep_until(deadline)));
+        grace.as_mut().reset(deadline);
+        grace.as_mut().poll(context)
     }
 }
 
@@ -182,14 +188,14 @@ impl AsyncRead for Tunnel {
         into: &mut ReadBuf<'_>,
     ) -> Poll<io::Result<()>> {
         let poll = Pin::new(&mut self.stream).poll_read(context, into);
-        self.is_listening = poll.is_pending();
-        if poll.is_ready() {
-            self.has_asked = false;
-            self.bundle.is_waiting.store(false, Relaxed);
-            self.bundle.has_answered.store(true, Relaxed);
+        if poll.is_pending() {
+            let why = "the owner has been replaced, or has gone silent";
+            return self.poll_cut(context).map(|()| Err(io::Error::new(io::ErrorKind::TimedOut, why)));
         }
-        self.note_wait();
-        self.unless_cut(context, poll)
+        (self.has_asked, self.quiet_since) = (false, None);
+        self.bundle.is_waiting.store(false, Relaxed);
+        self.bundle.has_answered.store(true, Relaxed);
+        poll
     }
 }
 
@@ -199,19 +205,18 @@ impl AsyncWrite for Tunnel {
         context: &mut Context<'_>,
         bytes: &[u8],
     ) -> Poll<io::Result<usize>> {
-        self.has_asked = true;
+        if !std::mem::replace(&mut self.has_asked, true) {
+            self.quiet_since = self.quiet_since.map(|_| Instant::now());
+        }
         self.note_wait();
-        let poll = Pin::new(&mut self.stream).poll_write(context, bytes);
-        self.unless_cut(context, poll)
+        Pin::new(&mut self.stream).poll_write(context, bytes)
     }
 
     fn poll_flush(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {
-        let poll = Pin::new(&mut self.stream).poll_flush(context);
-        self.unless_cut(context, poll)
+        Pin::new(&mut self.stream).poll_flush(context)
     }
 
     fn poll_shutdown(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {
-        let poll = Pin::new(&mut self.stream).poll_shutdown(context);
-        self.unless_cut(context, poll)
+        Pin::new(&mut self.stream).poll_shutdown(context)
     }
 }

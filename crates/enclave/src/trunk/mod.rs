@@ -2,6 +2,8 @@
 //!
 //! Each tunnel is a stream of HTTP/2, with a window of its own, so a client that reads nothing holds up no other. The
 //! relaying host probes each trunk, and one that has gone silent ends with all its tunnels.
+//!
+//! A trunk's first stream names no tenant. An owner that is about to exit answers it, and the relay then takes all that is left.
 
 mod end;
 mod presence;
@@ -27,6 +29,7 @@ use tokio::{
     sync::{OnceCell, mpsc},
     time::{sleep, timeout},
 };
+use tokio_util::sync::{CancellationToken, DropGuard};
 
 pub use self::presence::Relayer;
 use self::{end::End, presence::Presence};
@@ -34,6 +37,8 @@ use self::{end::End, presence::Presence};
 /// What a tunnel may have on its way in each direction, and what of that may wait in the sender's memory.
 const WINDOW_BYTES: u32 = 256 << 10;
 const UNSENT_BYTES: usize = 64 << 10;
+/// A tunnel's window after that answer. The owner runs nothing more, so its tenants' shares bound what comes.
+const LAST_WINDOW_BYTES: u32 = 1 << 30;
 /// The most that HTTP/2 allows, so that only each tunnel's own window holds it back.
 const TRUNK_WINDOW_BYTES: u32 = i32::MAX as u32;
 /// The buffers of one end of a trunk, with its TLS.
@@ -77,6 +82,8 @@ type Slot = OnceCell<Trunk>;
 struct Trunk {
     run: RunId,
     opener: SendRequest<Bytes>,
+    /// Ends the first stream, which would keep the trunk open.
+    _in_use: DropGuard,
 }
 
 impl Trunks {
@@ -143,20 +150,34 @@ impl Trunks {
         let mut stream = self.node.connect(address, &peer, service).await?.into_stream();
         let mut run = RunId(Default::default());
         stream.read_exact(&mut run.0).await?;
-        let (opener, mut connection) =
+        let (mut opener, mut connection) =
             tuned!(h2::client::Builder::new()).handshake(stream).await.map_err(broken)?;
         let probes = connection.ping_pong().expect("nobody has taken it");
+        let request = Request::post("https://owner/").body(()).map_err(io::Error::other)?;
+        let ((last_call, _), unused) =
+            (opener.send_request(request, true).map_err(broken)?, CancellationToken::new());
+        let _in_use = unused.clone().drop_guard();
+        let last_call = async move { unused.run_until_cancelled(last_call).await };
+        let carrying = async move {
+            tokio::select! {
+                biased;
+                ended = &mut connection => return ended,
+                Some(Ok(_)) = last_call => {}
+            }
+            connection.set_initial_window_size(LAST_WINDOW_BYTES)?;
+            connection.await
+        };
         let (trunks, to, slot) = (self.clone(), to.clone(), Arc::downgrade(slot));
         tokio::spawn(async move {
             let _charge = charge_for_trunk(&trunks.shares);
             tokio::select! {
                 biased;
-                _ = connection => {}
+                _ = carrying => {}
                 () = trunks.until_silent(probes, &to, &slot) => tracing::info!(host = %to.0, "a trunk has gone silent"),
             }
             slot.upgrade().inspect(|slot| trunks.retire(&to, slot));
         });
-        Ok(Trunk { run, opener })
+        Ok(Trunk { run, opener, _in_use })
     }
 
     /// Also retires the trunk once it has long had no tunnel.
@@ -179,11 +200,13 @@ impl Trunks {
     }
 }
 
-/// Serves the far end of a trunk until it closes, and passes each of its tunnels to `arrive`.
+/// Serves the far end of a trunk until it closes, and passes each of its tunnels to `arrive`. Once `exiting` is
+/// ready, no tunnel's last bytes wait for its client.
 pub(crate) async fn serve(
     mut stream: Stream,
     run: RunId,
     shares: Shares,
+    exiting: impl Future<Output = ()>,
     arrive: impl Fn() -> Option<mpsc::UnboundedSender<(Stream, Relayer)>>,
 ) -> io::Result<()> {
     let (_charge, presence) = (charge_for_trunk(&shares), Arc::new(Presence::new()));
@@ -191,6 +214,13 @@ pub(crate) async fn serve(
     stream.flush().await?;
     let mut connection = tuned!(h2::server::Builder::new()).handshake(stream).await.map_err(broken)?;
     let probes = connection.ping_pong().expect("nobody has taken it");
+    let Some((_, mut last_call)) = connection.accept().await.transpose().map_err(broken)? else {
+        return Ok(());
+    };
+    let calling = async {
+        exiting.await;
+        let _ = last_call.send_response(Response::new(()), true);
+    };
     let accepting = async {
         while let Some((request, mut respond)) = connection.accept().await.transpose().map_err(broken)? {
             let name = request.headers().get(TENANT_HEADER).and_then(|name| name.to_str().ok());
@@ -203,7 +233,7 @@ pub(crate) async fn serve(
         Ok(())
     };
     let probing = async {
-        presence.probe(probes).await;
+        tokio::join!(biased; presence.probe(probes), calling);
         std::future::pending().await
     };
     let ended = tokio::select! {

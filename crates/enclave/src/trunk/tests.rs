@@ -69,8 +69,10 @@ impl Pair {
         let (mut services, far_shares) = (Services::new(), shares.clone());
         services.add("relay", &[Role::Enclave], move |_, link| {
             let pass = pass.clone();
-            serve(link.into_stream(), RunId([1; 16]), far_shares.clone(), move || Some(pass.clone()))
-                .map(drop)
+            serve(link.into_stream(), RunId([1; 16]), far_shares.clone(), std::future::pending(), move || {
+                Some(pass.clone())
+            })
+            .map(drop)
         });
         tokio::spawn(node("owner").serve(Box::new(Port(port.into())), services));
         Self { wire, trunks: Trunks::new(node("relay"), shares.clone()), shares, arrivals }
@@ -175,12 +177,15 @@ async fn an_owner_knows_whether_a_tunnels_relay_is_waiting_and_has_ever_been_awa
 
     // Nothing runs meanwhile.
     tokio::time::advance(Duration::from_secs(3)).await;
-    assert_eq!(verdicts(&old), (false, false));
     sleep(PROBE_EVERY).await;
     let (near, (_far, new)) = pair.open_with_relayer("tenant").await;
     assert_eq!((verdicts(&old), verdicts(&new)), ((true, false), (true, true)));
 
     drop(near);
     sleep(Duration::from_millis(1)).await;
-    assert_eq!(verdicts(&new), (false, false));
+    assert_eq!((verdicts(&old), verdicts(&new)), ((true, false), (false, false)));
+
+    pair.wire.is_cut.lock().store(true, Relaxed);
+    sleep(SILENT_PAUSES * PROBE_EVERY).await;
+    assert_eq!(verdicts(&old), (false, false));
 }
