@@ -97,11 +97,17 @@ def test_a_relayed_client_follows_its_tenant_from_a_hung_clone_to_the_original(t
         host = fleet.hosts[owner(fleet)]
         ports = set(host["listen"].values())
         direct = Raw.logged_in(fleet, fleet.tenants[0])
-        clone = subprocess.Popen(["127.0.0.1:0" if word in ports else word for word in host["argv"]])
+        argv = ["127.0.0.1:0" if word in ports else word for word in host["argv"]]
+        clone, pause, next_try = subprocess.Popen(argv), 0.01, time.monotonic() + 3
         try:
-            # Writes would leave the clone's disk behind, and it would then stand down.
-            while direct.call("GET", "key") == b"$-1\r\n":
-                time.sleep(0.01)
+            while direct.call("SET", "key", "value") == b"+OK\r\n":
+                time.sleep(pause)
+                # A clone that finds its disk behind these writes stands down. The next has more room.
+                if time.monotonic() > next_try and direct.call("SET", "key", "value") == b"+OK\r\n":
+                    assert pause < 20, "no clone takes over"
+                    clone.kill()
+                    clone.wait()
+                    clone, pause, next_try = subprocess.Popen(argv), 3 * pause, time.monotonic() + 3
             client = Counting(fleet, next(name for name in fleet.hosts if name != host["name"]))
             client.counts_on()
             clone.send_signal(signal.SIGSTOP)

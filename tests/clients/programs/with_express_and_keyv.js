@@ -46,6 +46,7 @@ async function keyv() {
   const store = createKeyv(url, { namespace: "app", throwOnErrors: true });
   await assert.rejects(store.set("refused", TOO_LARGE), /over its limit/);
   await assert.rejects(store.get("k".repeat(2000)), /over its limit/);
+  store.on("error", assert.ifError);
   await store.set("kept", { a: 1 });
   await store.set("long", 2, 60000);
   await store.setMany([{ key: "short", value: 3, ttl: 200 }, { key: "other", value: 4, ttl: 60000 }]);

@@ -30,15 +30,16 @@ fn told(transcript: &mut Transcript) -> String {
 
 /// Follows the requests and the replies, in pieces of every size, and then loses the owner. Returns the first word of
 /// each line that the client gets, and what the next owner is sent after the login.
-fn lose(requests: &str, replies: &str, ending: Ending) -> (String, String) {
+///
+/// The first owner must be sent exactly what is `passed`.
+fn lose(requests: &str, passed: &str, replies: &str, ending: Ending) -> (String, String) {
     let outcomes = [1, 3, 1 << 20].map(|size| {
         let (mut transcript, mut input) = (transcript(), BytesMut::new());
         for piece in requests.as_bytes().chunks(size) {
             input.extend_from_slice(piece);
             transcript.take(&mut input, just_now(), false);
         }
-        let passed = sent(&mut transcript);
-        assert!(requests.as_bytes().starts_with(&passed) || requests.len() > 1 << 20);
+        assert_eq!(sent(&mut transcript), passed);
         input.clear();
         for piece in replies.replace('\n', "\r\n").as_bytes().chunks(size) {
             input.extend_from_slice(piece);
@@ -61,7 +62,12 @@ fn array(words: &[&str]) -> String {
 
 #[track_caller]
 fn check(requests: &str, replies: &str, ending: Ending, told: &str, again: &str) {
-    assert_eq!(lose(requests, replies, ending), (told.to_owned(), again.to_owned()));
+    check_passing(requests, requests, replies, ending, told, again);
+}
+
+#[track_caller]
+fn check_passing(requests: &str, passed: &str, replies: &str, ending: Ending, told: &str, again: &str) {
+    assert_eq!(lose(requests, passed, replies, ending), (told.to_owned(), again.to_owned()));
 }
 
 #[test]
@@ -86,7 +92,7 @@ fn what_the_owner_did_not_run_is_sent_again() {
     check("INCR a\nINCR b\nINCR c\n", &format!(":1\n{LEAVES}"), Broken, ":1", "INCR b\nINCR c\n");
     check("INCR a\nINCR b\n", ":1\n", Orderly, ":1", "INCR b\n");
     check("INCR a\nPING\n", "-FENCED gone\n+PONG\n", Orderly, "-FENCED +PONG", "");
-    check("*2\r\n$4\r\nINCR\r\n$5\r\nab", "", Broken, "", "");
+    check_passing("*2\r\n$4\r\nINCR\r\n$5\r\nab", "", "", Broken, "", "");
 }
 
 #[test]
@@ -183,7 +189,8 @@ fn a_request_past_a_limit_is_replaced_by_its_refusal() {
     let (long, many) = ("v".repeat((1 << 20) + 1), [["WATCH"].as_slice(), &[""; 200_001]].concat());
     let refusals =
         array(&["KEELBOX.REFUSE", "other", "value"]) + &array(&["KEELBOX.REFUSE", "watch", "words"]);
-    check(&(array(&["SET", "a", &long]) + &array(&many) + "PING\n"), "", Broken, "", &(refusals + "PING\n"));
+    let (requests, passed) = (array(&["SET", "a", &long]) + &array(&many) + "PING\n", refusals + "PING\n");
+    check_passing(&requests, &passed, "", Broken, "", &passed);
 }
 
 #[tokio::test(start_paused = true)]
@@ -199,7 +206,7 @@ async fn a_write_that_has_waited_too_long_is_not_sent_but_a_read_is() {
 
 #[test]
 fn a_last_request_is_answered_after_the_others() {
-    check("GET a\nQUIT\nINCR a\n", "$-1\n", Orderly, "$-1 +OK", "");
-    check("GET a\n*x\r\nINCR a\n", "$-1\n", Orderly, "$-1 -ERR", "");
-    check("KEELBOX.VOLUMES 1\n\0\0", "+OK\nmore", Orderly, "+OK", "");
+    check_passing("GET a\nQUIT\nINCR a\n", "GET a\n", "$-1\n", Orderly, "$-1 +OK", "");
+    check_passing("GET a\n*x\r\nINCR a\n", "GET a\n", "$-1\n", Orderly, "$-1 -ERR", "");
+    check_passing("KEELBOX.VOLUMES 1\n\0\0", "KEELBOX.VOLUMES 1\n", "+OK\nmore", Orderly, "+OK", "");
 }
