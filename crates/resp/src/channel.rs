@@ -164,9 +164,9 @@ impl Channel {
         (self.unbilled, self.unbilled_replies) = (unbilled, unbilled.requests);
     }
 
-    pub fn note_request(&mut self, may_write: bool) {
+    pub fn note_request(&mut self, may_write: bool, is_counting: bool) {
         self.traffic.requests += 1;
-        self.first.requests += 1;
+        self.first.note_request(is_counting);
         self.flight.has_written |= may_write;
     }
 
@@ -310,7 +310,9 @@ impl Channel {
             if let Entry::Ready(replies) = entry {
                 let error =
                     if let Some(Reply::Error(why)) = replies.first() { Some(why.as_bytes()) } else { None };
-                self.first.note_reply(error);
+                if let Some(instead) = self.first.note_reply(error) {
+                    replies[0] = Reply::Error(instead.into());
+                }
             }
             self.cleared += 1;
         }
@@ -322,7 +324,8 @@ impl Channel {
     fn judge_first(&mut self, context: &mut Context) {
         let is_settled = self.is_between_requests && !awaits_write(&self.waiting);
         let received_bytes = self.direct.as_ref().map_or(0, |client| client.received_bytes());
-        if self.first.poll_stands(context, received_bytes, is_settled) == Poll::Ready(false)
+        if self.first.poll_stands(context, received_bytes, is_settled, self.flight.has_one_time_out)
+            == Poll::Ready(false)
             && let Some((Entry::Ready(replies), _)) = self.waiting.front_mut()
             && let Some(Reply::Error(why)) = replies.first_mut()
         {

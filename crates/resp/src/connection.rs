@@ -174,7 +174,7 @@ impl Connection {
             let consumed = self.channel.input.len() - input.len();
             self.channel.input.advance(consumed);
             match parsed {
-                Ok(Some(Request::Words(words))) => self.request(words).await,
+                Ok(Some(Request::Words(words))) => self.take(words).await,
                 Ok(Some(Request::TooLarge(excess))) => Box::pin(self.too_large(excess, limits)).await,
                 // Running the batch may read ahead, so the input is parsed again before waiting for more.
                 Ok(None) if self.has_batch() => self.run_batch(&[]).await,

@@ -25,7 +25,7 @@ use crate::{
 
 /// One TLS record.
 pub const BUFFER_BYTES: usize = 16 << 10;
-/// Reading stops at this many runs of like requests. A transaction makes three.
+/// Reading stops at this many runs of like requests. A transaction makes three, until half of them are used.
 const MAX_RUNS: usize = 16 << 10;
 /// A request that holds more is none of those that shape a transaction.
 const SHAPING_BYTES: usize = 1 << 10;
@@ -85,9 +85,21 @@ impl Shed {
 
 impl Overflow {
     fn count(&mut self, shed: Shed) {
+        let mut requests: u32 = 1;
+        if shed == Shed::Refused(Refused::Exec) && self.runs.len() >= MAX_RUNS / 2 {
+            // No transaction is open after it, so its `MULTI` need not take effect.
+            while let Some((_, count)) = self.runs.pop_back_if(|(last, count)| {
+                matches!(last, Shed::Multi | Shed::Refused(Refused::Other))
+                    && count.checked_add(requests).is_some()
+            }) {
+                requests += count;
+            }
+        }
         match self.runs.back_mut() {
-            Some((last, count)) if *last == shed && *count < u32::MAX => *count += 1,
-            _ => self.runs.push_back((shed, 1)),
+            Some((last, count)) if *last == shed && count.checked_add(requests).is_some() => {
+                *count += requests
+            }
+            _ => self.runs.push_back((shed, requests)),
         }
     }
 
@@ -209,4 +221,44 @@ pub fn poll_read(
     ready!(Pin::new(from).poll_read(context, &mut buffer))?;
     into.extend_from_slice(buffer.filled());
     Poll::Ready(Ok(buffer.filled().len()))
+}
+
+#[cfg(test)]
+mod tests {
+    use std::{future::poll_fn, time::Duration};
+
+    use tokio::{
+        io::{AsyncReadExt, AsyncWriteExt},
+        time::timeout,
+    };
+
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn any_number_of_transactions_is_counted_and_only_an_unfinished_one_is_left_open() {
+        let share = keelbox_shares::Shares::new(keelbox_machine::Machine::os(), 1 << 20).of("t");
+        let (near, mut client) = tokio::io::duplex(1024);
+        let mut inlet = Inlet::new(Box::new(near));
+        let requests = "GET a\nMULTI\nINCR a\nINCR b\nEXEC\n".repeat(MAX_RUNS) + "MULTI\nINCR a\n";
+        let shed = async {
+            loop {
+                poll_fn(|context| inlet.poll_shed(context, &share, Default::default)).await;
+            }
+        };
+        let written = tokio::select! {
+            written = timeout(Duration::from_secs(5), client.write_all(requests.as_bytes())) => written,
+            never = shed => never,
+        };
+        written.expect("the client is not left blocked").unwrap();
+        drop(client);
+        let mut read = Vec::new();
+        inlet.read_to_end(&mut read).await.unwrap();
+        let (mut parser, mut rest, mut roles) = (Parser::logged_in(), &read[..], Vec::new());
+        while let Some(Request::Words(words)) = parser.next(&mut rest, &Limits::AFTER_AUTH).unwrap() {
+            roles.push(Role::of(&words));
+        }
+        assert_eq!(roles.len(), requests.lines().count());
+        assert!(roles.iter().skip(4).step_by(5).all(|role| *role == Role::Exec));
+        assert_eq!(roles[roles.len() - 2], Role::Multi);
+    }
 }

@@ -49,6 +49,7 @@ pub struct Server {
     tenants: Tenants,
     began: Instant,
     pulse: Pulse,
+    counters: library::Counters,
     /// Those that lead here, and how many this host has opened to others.
     tunnels: Tunnels,
     tunnels_opened: AtomicU64,
@@ -62,6 +63,7 @@ impl Server {
             tenants: Tenants::default(),
             began: Instant::now(),
             pulse: Pulse::new(),
+            counters: Default::default(),
             tunnels: Tunnels::default(),
             tunnels_opened: AtomicU64::new(0),
         });

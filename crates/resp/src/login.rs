@@ -10,6 +10,7 @@ use crate::{
         about::{Profile, client_name},
         table::{is, syntax_error},
     },
+    library::GO_REDIS_LOGIN,
     parser::integer,
     relay::{Found, Script, Search, Upstream},
     reply::{Dialect, Reply, quote},
@@ -21,18 +22,22 @@ pub struct Login {
     pub credentials: Option<(Bytes, Bytes)>,
     pub dialect: Option<Dialect>,
     pub client_name: Option<Option<Bytes>>,
+    is_like_go_redis: bool,
 }
 
 impl Login {
     /// `words` are those of an `AUTH` or a `HELLO`.
     pub fn parse(words: &[Bytes]) -> Result<Self, Reply> {
-        if is(&words[0], "hello") { Self::hello(&words[1..]) } else { Self::auth(&words[1..]) }
+        let login = if is(&words[0], "hello") { Self::hello(&words[1..]) } else { Self::auth(&words[1..]) }?;
+        let is_like_go_redis = words.iter().step_by(2).take(2).eq(&GO_REDIS_LOGIN);
+        Ok(Self { is_like_go_redis, ..login })
     }
 
     /// Gives a connection what a login that has been accepted asks for.
     pub fn apply(self, dialect: &mut Dialect, profile: &mut Profile) {
         *dialect = self.dialect.unwrap_or(*dialect);
         profile.name = self.client_name.unwrap_or(profile.name.take());
+        profile.logs_in_like_go_redis |= self.is_like_go_redis;
     }
 
     fn auth(arguments: &[Bytes]) -> Result<Self, Reply> {

@@ -33,6 +33,8 @@ pub enum Reply {
     Aborted,
     /// The key that a scan goes on from. It is named only when it is sent, since a transaction may run twice.
     Cursor(Option<Bytes>),
+    /// A push message, which answers no request.
+    Notice(&'static [u8]),
 }
 
 impl Reply {
@@ -82,7 +84,7 @@ impl Reply {
     pub fn bytes(&self) -> usize {
         size_of::<Self>()
             + match self {
-                Self::Status(_) | Self::Integer(_) | Self::Aborted => 0,
+                Self::Status(_) | Self::Integer(_) | Self::Aborted | Self::Notice(_) => 0,
                 Self::Error(message) => message.len(),
                 Self::String(text) | Self::Cursor(text) => text.as_ref().map_or(0, Bytes::len),
                 Self::Text(text) => text.len(),
@@ -148,6 +150,7 @@ impl Encoder {
         match (reply, out.dialect) {
             (Reply::Status(status), _) => out.line(b"+", status.as_bytes()),
             (Reply::Error(message), _) => out.line(b"-", message.as_bytes()),
+            (Reply::Notice(bytes), _) => out.bytes.put_slice(bytes),
             (Reply::Integer(number), _) => out.number(b":", number),
             (Reply::String(Some(value)), _) if value.len() > room => {
                 out.number(b"$", value.len());

@@ -71,7 +71,7 @@ def test_no_other_script_is_taken_for_them(fleet: Fleet, tenant: Tenant) -> None
     assert client.call("GET", "n") == b"$1\r\n5\r\n"
 
 
-@pytest.mark.bug("B9", open=True)
+@pytest.mark.bug("B9")
 def test_no_acknowledged_increment_is_lost_in_a_failover(labs: Labs) -> None:
     """The library takes UNKNOWN and TRYAGAIN for an overflow too."""
     lab, told = labs.start(rtt="10ms"), list[int]()
@@ -93,3 +93,30 @@ def test_no_acknowledged_increment_is_lost_in_a_failover(labs: Labs) -> None:
         for counter in counters:
             counter.stop()
     assert len(set(told)) == len(told) <= cache.get("hits")
+
+
+def refusal(cache: Any) -> redis.RedisError | None:
+    """The error of an increment, unless the client's own time-out came first."""
+    with pytest.raises(redis.RedisError) as raised:
+        cache.incr("hits")
+    return None if isinstance(raised.value, redis.TimeoutError) else raised.value
+
+
+@pytest.mark.parametrize("relayed", [False, True])
+@pytest.mark.parametrize(
+    "past",
+    ["is connected", "has counted", pytest.param("is new", marks=pytest.mark.bug("B9", open=True))],
+)
+def test_an_increment_that_fails_in_an_outage_is_not_taken_for_an_overflow(
+    labs: Labs, relayed: bool, past: str
+) -> None:
+    lab = labs.start()
+    cache = new_cache(lab, lab.tenants[0], relayed)
+    cache.set("hits", 0, timeout=None)
+    if past == "has counted":
+        assert cache.incr("hits") == 1
+    if past != "is connected":
+        cache.client.get_client().connection_pool.disconnect()
+    with lab.paused(*lab.replicas):
+        # The library falls back only on a ResponseError.
+        assert isinstance(eventually("it is refused", lambda: refusal(cache)), redis.ConnectionError)

@@ -162,7 +162,55 @@ def test_ioredis_in_resp2_does_not_lose_its_watch_to_its_hosts_stop(labs: Labs) 
     assert count(lab, tenant, "balance") == 150
 
 
-@pytest.mark.bug("B140", open=True)
+@pytest.mark.needs("node")
+@pytest.mark.parametrize("is_owner", [False, True])
+@pytest.mark.parametrize(
+    "has_sent_exec",
+    [
+        pytest.param(False, marks=pytest.mark.bug("B7")),
+        pytest.param(True, marks=pytest.mark.bug("B7", open=True)),
+    ],
+)
+def test_ioredis_does_not_lose_its_watch_to_its_hosts_death(
+    labs: Labs, is_owner: bool, has_sent_exec: bool
+) -> None:
+    lab = labs.start()
+    [tenant] = lab.tenants
+    relay, third = lab.others(tenant)
+    host, elsewhere = tenant.host if is_owner else relay, via(tenant, third)
+    link = lab.proxy(lab.address(host))
+    pipeline, transaction = stock("ioredis", lab, tenant, link.address), [("SET", "balance", "101")]
+    assert errors_in(pipeline([("WATCH", "other"), ("UNWATCH",), ("WATCH", "balance")])) == set()
+    lab.settle()
+    assert lab.insist(elsewhere, "SET", "balance", 150) == "OK"
+    link.target = lab.address(third)
+    if has_sent_exec:
+        lab.pause(host)
+        threading.Timer(0.5, lab.signal, [signal.SIGKILL, host]).start()
+    else:
+        lab.kill(host)
+        eventually("it connects again", lambda: link.connections > 1)
+    assert pipeline(transaction, is_transaction=True) != ["OK"]
+    assert count(lab, elsewhere, "balance") == 150
+    eventually("the next one runs", lambda: pipeline(transaction, is_transaction=True) == ["OK"])
+
+
+@pytest.mark.bug("B1")
+def test_a_long_request_that_must_start_again_between_hosts_does_not_block_its_client(labs: Labs) -> None:
+    lab = labs.start("--copies=1", hosts=2)
+    [tenant] = lab.tenants
+    [relay] = lab.others(tenant)
+    trunk, link = proxy_between(lab, relay, tenant.host), lab.proxy(lab.address(relay))
+    trunk.up = 4_000_000
+    pipeline = stock("redis-py", lab, tenant, link.address)
+    breaking = threading.Timer(8, trunk.break_connections)
+    breaking.start()
+    pipeline([("INCR", "n"), ["MSET", *["page", "y" * MIB] * 55]])
+    breaking.cancel()
+    assert (count(lab, tenant, "n"), link.connections) == (1, 1)
+
+
+@pytest.mark.bug("B140")
 def test_an_owners_stop_gives_no_error_to_a_client_that_reads_slowly(labs: Labs) -> None:
     lab = labs.start()
     [tenant] = lab.tenants
@@ -189,17 +237,37 @@ def test_a_slow_pipeline_is_applied_once_through_the_restart_of_a_whole_fleet(la
     assert count(lab, tenant, "n") == 1
 
 
-@pytest.mark.bug("B141", open=True)
+@pytest.mark.bug("B2", open=True)
+@pytest.mark.parametrize(("rate", "pause"), [(500_000, 0), (2_000_000, 2.5)], ids=["endless", "paused"])
+def test_a_stop_outwaits_any_pipeline(labs: Labs, rate: int, pause: float) -> None:
+    """One takes 20 s to arrive. The other has a gap between two requests."""
+    lab = labs.start()
+    [tenant] = lab.tenants
+    relay, third = lab.others(tenant)
+    link = lab.proxy(lab.address(relay), up=rate)
+    client = lab.connect(tenant, link.address)
+    client.send(encode("INCR", "n"))
+    eventually("it has begun", lambda: count(lab, via(tenant, third), "n"))
+    lab.signal(signal.SIGTERM, relay)
+    time.sleep(pause)
+    client.send(encode("SET", "w", "y" * 100_000) * 100)
+    assert [client.value() for _ in range(101)] == [1, *["OK"] * 100]
+
+
+@pytest.mark.bug("B141")
 @pytest.mark.needs("npm")
-def test_a_client_that_never_pauses_does_not_hold_up_the_stop_of_a_whole_fleet(labs: Labs) -> None:
+@pytest.mark.parametrize("command", ["get", "incr"])
+def test_a_client_that_never_pauses_does_not_hold_up_the_stop_of_a_whole_fleet(
+    labs: Labs, command: str
+) -> None:
     lab = labs.start()
     [tenant] = lab.tenants
     code = """const client = new (require("ioredis"))(process.argv[1]).on("error", () => {});
         client.ping().then(() => {
             console.log("ready");
-            setInterval(() => client.get("k").catch(() => {}), 20);
+            setInterval(() => client.COMMAND("k").catch(() => {}), 20);
         });"""
-    node(lab, tenant, lab.address(tenant.host), "-e", code)
+    node(lab, tenant, lab.address(tenant.host), "-e", code.replace("COMMAND", command))
     lab.signal(signal.SIGTERM, *lab.hosts)
     eventually("the hosts end", lambda: not any(map(lab.is_running, lab.hosts)), 12)
 
@@ -217,7 +285,7 @@ def test_a_move_cuts_no_tunnel_whose_replies_wait_for_the_client(labs: Labs, rea
     assert (errors_in(replies), count(lab, tenant, "n")) == (set(), 1)
 
 
-@pytest.mark.bug("B1", open=True)
+@pytest.mark.bug("B1")
 def test_a_move_cuts_no_pipeline_for_the_sake_of_a_slow_upload_beside_it(labs: Labs) -> None:
     lab = labs.start()
     [tenant] = lab.tenants

@@ -6,7 +6,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 from lab import Labs, via
-from raw import Error, Word, encode
+from raw import Error, Resp, Word, encode
 from redis_clients import count, counts_allowed, stock
 from waiting import eventually
 
@@ -60,6 +60,33 @@ def test_no_write_of_a_slow_pipeline_runs_behind_a_first_tryagain(labs: Labs, is
     assert stored == 0 or not str(replies[0]).startswith("TRYAGAIN")
 
 
+@pytest.mark.parametrize("is_relayed", [False, True])
+@pytest.mark.parametrize(
+    ("library", "start"),
+    [
+        pytest.param("redis-py", [("INCR", "n" * 100)] * 60, marks=pytest.mark.bug("B6"), id="deep"),
+        pytest.param("go-redis", [("SET", "w", "x" * 1200)], marks=pytest.mark.bug("B6"), id="go-redis"),
+        pytest.param("other", [("INCR", "n")], marks=pytest.mark.bug("B6", open=True), id="short"),
+    ],
+)
+def test_no_write_runs_behind_a_first_tryagain_however_long_its_pipeline_pauses(
+    labs: Labs, is_relayed: bool, library: str, start: list[tuple[Word, ...]]
+) -> None:
+    lab = labs.start("--copies=2", hosts=2)
+    [tenant] = lab.tenants
+    client = lab.connect(via(tenant, lab.others(tenant)[0]) if is_relayed else tenant)
+    prober = lab.connect(tenant)
+    assert client("CLIENT", "SETINFO", "LIB-NAME", library) == "OK"
+    with lab.paused(*lab.replicas):
+        eventually("writes are refused", lambda: str(prober("SET", "probe", 1)).startswith("TRYAGAIN"))
+        client.send(b"".join(encode(*command) for command in start))
+        first = client.value()
+    assert lab.insist(tenant, "SET", "probe", 1) == "OK"
+    client.send(encode("INCR", "last"))
+    *_, last = (client.value() for _ in start)
+    assert isinstance(last, Error) or not first.startswith("TRYAGAIN")
+
+
 @pytest.mark.bug("B6")
 def test_a_relays_pause_is_not_taken_for_the_end_of_a_pipeline(labs: Labs) -> None:
     lab = labs.start(rtt="2ms")
@@ -105,13 +132,20 @@ def test_a_write_behind_reads_is_answered_in_time(labs: Labs) -> None:
 
 @pytest.mark.bug("B116")
 @pytest.mark.parametrize("is_relayed", [False, True])
-def test_go_redis_has_all_its_replies_within_its_one_time_out(labs: Labs, is_relayed: bool) -> None:
+@pytest.mark.parametrize("names_itself", [False, True])
+def test_go_redis_has_all_its_replies_within_its_one_time_out(
+    labs: Labs, is_relayed: bool, names_itself: bool
+) -> None:
     """The large replies fill the backlog, so the pipeline goes in steps and is still running at the stall."""
     lab = labs.start(rtt="100ms")
     [tenant], depth = lab.tenants, 1000
     assert lab.insist(tenant, "SET", "page", "x" * (512 << 10)) == "OK"
-    client = lab.connect(via(tenant, lab.others(tenant)[0]) if is_relayed else tenant)
-    assert client("CLIENT", "SETINFO", "LIB-NAME", "go-redis(,go1.24)") == "OK"
+    client = Resp(lab.dial(lab.address(lab.others(tenant)[0] if is_relayed else tenant.host)))
+    if names_itself:
+        assert client("AUTH", tenant.name, tenant.secret) == "OK"
+        assert client("CLIENT", "SETINFO", "LIB-NAME", "go-redis(,go1.24)") == "OK"
+    else:
+        assert isinstance(client("hello", 3, "auth", tenant.name, tenant.secret), list)
     client.send((encode("INCR", "n") + encode("GET", "page")) * depth)
     began, replies = time.monotonic(), []
     threading.Timer(1.5, lab.pause, lab.replicas).start()

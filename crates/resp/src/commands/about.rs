@@ -36,12 +36,19 @@ pub struct Profile {
     pub name: Option<Bytes>,
     /// Its library's name and version.
     pub library: [Option<Bytes>; 2],
+    pub logs_in_like_go_redis: bool,
     began: Instant,
 }
 
 impl Profile {
     pub fn new(id: i64) -> Self {
-        Self { id, name: None, library: Default::default(), began: Instant::now() }
+        Self {
+            id,
+            name: None,
+            library: Default::default(),
+            logs_in_like_go_redis: false,
+            began: Instant::now(),
+        }
     }
 
     /// Answers one of this module's commands.

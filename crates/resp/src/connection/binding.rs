@@ -24,9 +24,13 @@ impl Connection {
                 self.client.delay_refusal().await;
                 self.channel.reply(Reply::Error(why));
             }
+            Err(error) if !self.client.is_relayed() => {
+                self.channel.reply(self.server.counters.login_failure(words, error))
+            }
             Ok(Some(reply)) | Err(reply) => self.channel.reply(reply),
             Ok(None) => {}
         }
+        self.channel.flight.has_one_time_out = self.profile.is_go_redis();
         // The requests that follow take the tenant's time.
         tokio::task::yield_now().await;
     }

@@ -13,7 +13,7 @@ use crate::{
     multi::Multi,
     parser::ARGUMENT_OVERHEAD_BYTES,
     refusal::{Cause, Refusal, Refused},
-    relay::Script,
+    relay::{Role, Script},
     reply::Reply,
 };
 
@@ -21,10 +21,26 @@ use crate::{
 const WATCH_BYTES: usize = 128;
 
 impl Connection {
+    /// Takes a request that the client has just sent.
+    pub(super) async fn take(&mut self, words: Vec<Bytes>) {
+        let notice = self.profile.notice(self.channel.dialect, || Role::of(&words));
+        self.request(words).await;
+        if let Some(notice) = notice.filter(|_| !self.client.is_relayed()) {
+            Box::pin(self.run_batch(&[])).await;
+            if self.end.is_none() {
+                self.channel.reply(Reply::Notice(notice));
+            }
+        }
+    }
+
     pub(super) async fn request(&mut self, words: Vec<Bytes>) {
-        let found = table::find(&words);
+        let (found, is_counting) = (table::find(&words), self.profile.is_counting(&words));
+        if let Some(bound) = self.bound.as_ref().filter(|_| is_counting) {
+            self.server.counters.note(bound.session.name().as_str());
+        }
         self.channel.note_request(
             found.as_ref().is_ok_and(|spec| spec.effect != Effect::Reads || spec.name == "exec"),
+            is_counting,
         );
         if !found.as_ref().is_ok_and(|spec| spec.run.is_some()) && self.has_batch() {
             Box::pin(self.run_batch(&words)).await;
@@ -94,7 +110,7 @@ impl Connection {
             (_, is_queued) => {
                 let answer =
                     self.profile.answer(name, &words[1..], bound.session.name(), self.channel.dialect);
-                self.channel.flight.has_one_time_out = self.profile.has_one_time_out();
+                self.channel.flight.has_one_time_out = self.profile.is_go_redis();
                 let reply = answer.unwrap_or_else(|error| error);
                 if is_queued {
                     return self.queue(Command::Answered(reply, words), count, bytes);

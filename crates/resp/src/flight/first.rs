@@ -1,7 +1,7 @@
 //! A flight's first reply. On `TRYAGAIN` there, go-redis sends the whole flight again.
 //!
 //! So such a reply is held back, with all behind it, until the client has stopped sending and every write's fate is known.
-//! If a write may have taken effect, or the client does not stop, it becomes `UNKNOWN`.
+//! If a write may have taken effect, or the flight may go on, it becomes `UNKNOWN`.
 
 use std::{
     task::{Context, Poll, ready},
@@ -11,7 +11,10 @@ use std::{
 use tokio::time::Instant;
 
 use super::{Lull, PATIENCE};
+use crate::library::counting_failure;
 
+/// Less than this fits in a client's first TLS record, so it cannot be the start of a longer write.
+const WHOLE_BYTES: usize = 1 << 10;
 /// Clients write less than this at one go.
 const SHORT_BYTES: usize = 4 << 10;
 /// The silence that ends a short flight, and a long one. The second outlasts a lost packet.
@@ -25,7 +28,9 @@ pub struct FirstReply {
     /// When the last input came.
     pub heard: Instant,
     bytes: usize,
-    pub requests: usize,
+    requests: usize,
+    /// It has a request that is not django-redis's increment.
+    is_mixed: bool,
     /// A write has been given an answer other than "no effect".
     pub may_have_effect: bool,
 }
@@ -41,7 +46,15 @@ impl FirstReply {
     /// For a flight whose first reply is not this host's to judge.
     pub fn given() -> Self {
         let now = Instant::now();
-        Self { state: State::Given, began: now, heard: now, bytes: 0, requests: 0, may_have_effect: false }
+        Self {
+            state: State::Given,
+            began: now,
+            heard: now,
+            bytes: 0,
+            requests: 0,
+            is_mixed: false,
+            may_have_effect: false,
+        }
     }
 
     /// Input `may_begin` a flight if the client had been sent every reply, and was not within a request.
@@ -54,17 +67,31 @@ impl FirstReply {
         self.bytes = self.bytes.saturating_add(bytes);
     }
 
-    /// Takes each reply as it becomes known, in order, with its text if it is an error.
-    pub fn note_reply(&mut self, error: Option<&[u8]>) {
+    pub fn note_request(&mut self, is_counting: bool) {
+        self.requests += 1;
+        self.is_mixed |= !is_counting;
+    }
+
+    pub fn is_counting(&self) -> bool {
+        self.requests > 0 && !self.is_mixed
+    }
+
+    /// Takes each reply as it becomes known, in order, with its text if it is an error. May return one to give instead.
+    pub fn note_reply(&mut self, error: Option<&[u8]>) -> Option<String> {
         if !matches!(self.state, State::Owed) {
-            return;
+            return None;
         }
         self.state = State::Given;
-        if error.is_some_and(|error| error.starts_with(b"TRYAGAIN ")) {
+        let error = error?;
+        if self.is_counting() {
+            return counting_failure(error);
+        }
+        if error.starts_with(b"TRYAGAIN ") {
             let now = Instant::now();
             let until = (self.began + PATIENCE).clamp(now + HOLD.0, now + HOLD.1);
             self.state = State::Held(Box::new(Lull::since(self.heard)), until);
         }
+        None
     }
 
     pub fn is_held(&self) -> bool {
@@ -83,13 +110,16 @@ impl FirstReply {
         context: &mut Context,
         received_bytes: u64,
         is_settled: bool,
+        is_go_redis: bool,
     ) -> Poll<bool> {
         let is_alone = self.requests <= 1;
-        let enough = if is_alone { LULL.0 } else { self.ending_lull() };
+        // No silence proves that a longer flight has ended. One long request is given the benefit of the doubt, unless its
+        // client would send the flight again.
+        let may_go_on = self.bytes >= WHOLE_BYTES && (!is_alone || is_go_redis);
         let State::Held(lull, until) = &mut self.state else { return Poll::Pending };
-        let stands = !self.may_have_effect && {
+        let stands = !self.may_have_effect && !may_go_on && {
             let lull = ready!(lull.poll(context, received_bytes));
-            let has_ended = is_settled && lull >= enough;
+            let has_ended = is_settled && lull >= LULL.0;
             // A request that is refused for its size may take long to arrive.
             if !has_ended && (Instant::now() < *until || is_alone && lull < HOLD.1) {
                 return Poll::Pending;

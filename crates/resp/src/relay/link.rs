@@ -14,7 +14,7 @@ use tokio::{io::AsyncWrite, time::Instant};
 
 use super::{
     Relay, UNREAD_BYTES, WINDOW_BYTES, buffers,
-    parting::Parting,
+    parting::{Parting, last_words},
     search::{Found, SEARCH_LIMIT, Search, Upstream},
     transcript::Ending,
 };
@@ -102,7 +102,7 @@ impl Relay {
                 transcript.renew();
                 flight.renew();
             }
-            flight.has_one_time_out = transcript.settings.profile.has_one_time_out();
+            flight.has_one_time_out = transcript.settings.profile.is_go_redis();
             buffers::shrink(&mut upstream.input);
             match read {
                 _ if transcript.has_switched() => return Ok(was_asking),
@@ -175,16 +175,21 @@ impl Relay {
         });
         let Poll::Ready(found) = search.as_mut().poll(context) else { return false };
         (outage.search, outage.failed) = (None, Some(Instant::now()));
+        let is_stopping = self.server.enclave.env().stopping.is_cancelled();
         match found {
             Ok(link) => {
                 self.link = link;
-                self.parting.take_if(|_| !self.server.enclave.env().stopping.is_cancelled());
+                self.parting.take_if(|_| !is_stopping);
                 self.transcript.begin();
             }
             Err(Reply::Error(why)) if why.starts_with("WRONGPASS") => {
                 self.transcript.settle_doubts();
                 self.link = Link::Ended(Instant::now() + CLOSING_LIMIT);
             }
+            // Its client does better to wait for another host than to have errors from this one.
+            Err(_)
+                if is_stopping
+                    && self.transcript.hang_up(self.flight.has_written, last_words(&self.transcript)) => {}
             // This host is cut off, or a clone has replaced it. Stock clients go to another only after a close.
             Err(Reply::Error(why)) if why.starts_with("FENCED") => {
                 if outage.began.elapsed() >= HOPELESS {

@@ -5,7 +5,8 @@
 //!
 //! - if the owner is lost in the middle of a reply that was too long to keep back;
 //! - when the secret has ended, or the client has taken no replies for a minute;
-//! - [between two flights](parting), when the host is stopping or can serve the tenant no more.
+//! - [between two flights](parting), when the host is stopping or can serve the tenant no more;
+//! - when the host is stopping and finds no owner, if nothing that the client would send again has had an effect.
 //!
 //! Only the host that holds the client's own connection ever sends its requests on. That host alone knows what the client
 //! has been told, so it alone can keep a write that was answered `UNKNOWN` from passing a later one.
@@ -273,6 +274,9 @@ impl Relay {
     fn take_input(&mut self) -> bool {
         let (before, is_full) = (self.input.len(), self.starved.is_some());
         self.flight.has_written |= self.transcript.take(&mut self.input, self.flight.arrival, is_full);
+        if self.transcript.first.is_counting() {
+            self.server.counters.note(self.transcript.settings.name.as_str());
+        }
         buffers::shrink(&mut self.input);
         self.input.len() < before
     }

@@ -14,6 +14,7 @@ use tokio::time::Instant;
 use super::transcript::Transcript;
 use crate::{
     flight::{Flight, Lull, PATIENCE},
+    library::MIGRATING,
     reply::Dialect,
 };
 
@@ -29,8 +30,6 @@ const GATHERING: (Duration, usize) = (Duration::from_secs(1), 128 << 10);
 const LIMIT: Duration = Duration::from_secs(15);
 
 const STOPPING: &[u8] = b"-FENCED this host is stopping: connect to another\r\n";
-/// Redis's notice of maintenance. After it, ioredis fails its next transaction, rather than run it without its `WATCH`.
-const MIGRATING: &[u8] = b">3\r\n+MIGRATING\r\n:1\r\n:0\r\n";
 
 /// What a client is sent after its last reply.
 pub fn last_words(transcript: &Transcript) -> &'static [u8] {

@@ -9,6 +9,7 @@ use crate::{
         about::Profile,
         table::{self, Effect},
     },
+    library::GO_REDIS_LOGIN,
     login::Login,
     parser::{ARGUMENT_OVERHEAD_BYTES, Limits, Parser, Request},
     refusal::{Cause, Refusal, Refused},
@@ -68,6 +69,14 @@ impl From<Refusal> for Role {
     }
 }
 
+/// The words of a whole request.
+pub fn words_of(mut request: &[u8]) -> Option<Vec<Bytes>> {
+    match Parser::default().next(&mut request, &Limits::AFTER_AUTH) {
+        Ok(Some(Request::Words(words))) => Some(words),
+        _ => None,
+    }
+}
+
 /// The login, and what else shapes the connection.
 pub struct Settings {
     pub name: TenantName,
@@ -80,17 +89,17 @@ impl Settings {
     pub fn script(&self) -> Script {
         let dialect = (self.dialect as u8).to_string();
         let name = self.name.as_str().as_bytes();
-        let mut script = Script::of(&[b"HELLO", dialect.as_bytes(), b"AUTH", name, &self.secret]);
+        let [hello, auth] =
+            if self.profile.logs_in_like_go_redis { GO_REDIS_LOGIN } else { ["HELLO", "AUTH"] };
+        let mut script =
+            Script::of(&[hello.as_bytes(), dialect.as_bytes(), auth.as_bytes(), name, &self.secret]);
         self.profile.restate(&mut script);
         script
     }
 
     /// Follows a [`Role::Setting`] that the owner has accepted.
-    pub fn follow(&mut self, mut request: &[u8]) {
-        let Ok(Some(Request::Words(words))) = Parser::default().next(&mut request, &Limits::AFTER_AUTH)
-        else {
-            return;
-        };
+    pub fn follow(&mut self, request: &[u8]) {
+        let Some(words) = words_of(request) else { return };
         if table::is(&words[0], "client") {
             drop(self.profile.answer("client", &words[1..], &self.name, self.dialect));
         } else if let Ok(login) = Login::parse(&words) {

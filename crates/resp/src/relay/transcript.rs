@@ -109,6 +109,8 @@ struct Exchange {
     sent: usize,
     /// How much it has been sent of the request after those, while that was still arriving.
     streamed: usize,
+    /// Much of that request had come before this owner was found.
+    is_behind: bool,
     /// It has the start of a request that has since been refused, and so can be sent no more.
     is_spoiled: bool,
     /// How many of the requests sent, from the front, it has answered `FENCED`. The client hears that only if they cannot be sent again.

@@ -7,10 +7,13 @@ use crate::{
     flight::Arrival,
     parser::{Limits, Parser, Request},
     refusal::{Cause, Refusal, Refused},
+    relay::standing::words_of,
 };
 
 /// A longer request is passed on as it arrives.
 const LONG_BYTES: usize = 64 << 10;
+/// How much of it is read ahead of the owner.
+const LEAD_BYTES: usize = 4 * LONG_BYTES;
 
 impl Transcript {
     /// Takes what can be followed of the client's `input`, and says whether a request in it may write. If the tenant
@@ -104,19 +107,31 @@ impl Transcript {
     fn ask(&mut self, role: Role, body: Result<Bytes, Refusal>, arrival: Arrival) {
         let asked = Asked { role, body, arrival, is_billed: std::mem::take(&mut self.is_partial_billed) };
         self.asked_bytes += asked.held_bytes();
+        self.exchange.is_behind = false;
+        self.first.note_request(self.is_counting(&asked));
         self.asked.push_back(asked);
-        self.first.requests += 1;
         if role == Role::Volumes {
             self.stop = Some(Stop::Switching);
         }
+    }
+
+    fn is_counting(&self, asked: &Asked) -> bool {
+        let is_script =
+            |request: &&Bytes| request.starts_with(b"*5\r\n$4\r\nEVAL\r\n") && request.len() < LONG_BYTES;
+        let words = asked.body.as_ref().ok().filter(is_script).and_then(|request| words_of(request));
+        words.is_some_and(|words| self.settings.profile.is_counting(&words))
     }
 
     /// An owner has accepted the [`Settings`](super::Settings), and knows nothing else.
     pub fn begin(&mut self) {
         self.settle_doubts();
         let restating = self.unfinished.restate();
-        self.exchange =
-            Exchange { unheard: restating.len(), restating: restating.into(), ..Exchange::default() };
+        self.exchange = Exchange {
+            unheard: restating.len(),
+            is_behind: self.partial.len() > LEAD_BYTES,
+            restating: restating.into(),
+            ..Exchange::default()
+        };
     }
 
     /// Fills `to_owner`, up to `limit`, with what the owner is to be sent next. From here on that counts as sent.
@@ -159,10 +174,11 @@ impl Transcript {
         Some(self.asked[index].bytes().slice(streamed..))
     }
 
-    /// Whether a long request is arriving faster than the owner takes it.
+    /// Whether a long request is arriving faster than the owner takes it. Its client would time out if it had to wait while
+    /// a new owner caught up.
     pub fn is_backed_up(&self) -> bool {
         let streamed = if self.exchange.sent == self.asked.len() { self.exchange.streamed } else { 0 };
-        self.partial.len() > streamed + 4 * LONG_BYTES
+        !self.exchange.is_behind && self.partial.len() > streamed + LEAD_BYTES
     }
 
     /// An owner would take a write for new, however long it has waited here.

@@ -32,6 +32,9 @@ impl Transcript {
                     (exchange.fenced + 1, Some(Bytes::copy_from_slice(bytes)));
             } else {
                 self.pass_fences_on();
+                if piece.is_first {
+                    self.give_notice();
+                }
                 // A failure that took its time leaves the requests behind it none.
                 is_progress |= (piece.is_last || self.exchange.is_torn)
                     && !error.is_some_and(|error| {
@@ -47,6 +50,12 @@ impl Transcript {
         }
         input.advance(input.len() - rest.len());
         is_progress
+    }
+
+    /// Sends what goes with the oldest request's reply. It goes ahead, since a host that stops keeps the end of that back.
+    fn give_notice(&mut self) {
+        let role = || self.asked.front().expect("a reply has a request").role;
+        self.output.extend(self.settings.profile.notice(self.settings.dialect, role).unwrap_or_default());
     }
 
     fn pass_fences_on(&mut self) {
@@ -67,10 +76,11 @@ impl Transcript {
 
         let has_run = asked.role == Role::Exec || asked.role == Role::Write && !self.unfinished.is_open();
         self.first.may_have_effect |= has_run && error.is_none_or(|error| error.starts_with(b"UNKNOWN "));
-        self.first.note_reply(error);
-        match error.filter(|_| self.first.is_held() && self.held.is_none()) {
-            Some(error) => self.held = Some(String::from_utf8_lossy(error).into_owned()),
-            None => self.output.extend(bytes),
+        let instead = self.first.note_reply(error);
+        match (instead, error.filter(|_| self.first.is_held() && self.held.is_none())) {
+            (Some(instead), _) => self.output.extend(format!("-{instead}").bytes()),
+            (None, Some(error)) => self.held = Some(String::from_utf8_lossy(error).into_owned()),
+            (None, None) => self.output.extend(bytes),
         }
         let request = asked.body.unwrap_or_default();
         match asked.role {
@@ -94,6 +104,7 @@ impl Transcript {
     /// Answers the oldest request in an owner's stead. One that only shapes a transaction succeeds, since the next owner
     /// will be told of it. Any other gets `error`, unless a lost owner may have run it.
     pub fn stand_in(&mut self, error: &str) {
+        self.give_notice();
         let error = self
             .doubts
             .pop_front()
@@ -192,7 +203,9 @@ impl Transcript {
     pub fn judge_first(&mut self, context: &mut Context, received_bytes: u64, is_listening: bool) {
         let Some(held) = &self.held else { return };
         let is_settled = is_listening && !self.asked.iter().any(|asked| asked.role.may_write());
-        if let Poll::Ready(stands) = self.first.poll_stands(context, received_bytes, is_settled) {
+        if let Poll::Ready(stands) =
+            self.first.poll_stands(context, received_bytes, is_settled, self.settings.profile.is_go_redis())
+        {
             let line = format!("-{}", if stands { held.clone() } else { flight::in_doubt(held) });
             line.bytes().rev().for_each(|byte| self.output.push_front(byte));
             self.held = None;
@@ -209,6 +222,20 @@ impl Transcript {
     pub fn consume_output(&mut self, count: usize) {
         self.output.drain(..count);
         trim(&mut self.output);
+    }
+
+    /// Leaves the requests unanswered and takes no more, if whatever the client then sends again has had no effect. There
+    /// must be no owner. Says whether it did.
+    pub fn hang_up(&mut self, flight_has_written: bool, words: &[u8]) -> bool {
+        let is_harmless = self.takes_input()
+            && !self.has_doubts()
+            && !self.is_unfinished()
+            && (!flight_has_written || self.settings.profile.keeps_its_replies());
+        if is_harmless {
+            (self.asked, self.asked_bytes) = Default::default();
+            self.end_with(words);
+        }
+        is_harmless
     }
 
     /// Takes no more requests, and gives the client `words` after the last reply.
