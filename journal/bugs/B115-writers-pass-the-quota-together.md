@@ -1,4 +1,4 @@
-# B115: Writers that reached the quota together ended the run
+# B115: writers that reached the quota together ended the run (open in part)
 
 ## Found by
 
@@ -15,11 +15,11 @@ The check of a write set no room aside.
 ## Fix
 
 An admitted write holds its room until its pages arrive, its thread writes again, or the file is closed: `crates/run/src/volume/store/promises.rs`.
-Writes that begin together with over 3 GiB of room are not checked, so more than that at once can still overdraw.
+Before any call is refused, the writes whose threads have gone or sleep in another call are forgotten. Stores do not count them at all.
 
 ## Test
 
-`tests/clients/bugs/test_volume_room.py`: `test_writers_that_reach_the_quota_together_are_refused`.
+The tests marked B115 in `tests/clients/bugs/test_volume_room.py`. `test_huge_writers_that_begin_with_ample_room_are_refused` is expected to fail.
 
 ## Cost
 
@@ -27,7 +27,7 @@ None beyond B79's.
 
 ## What failed
 
-At first a write that was cut short kept its room. The model that read the fix found that. Before a write is refused, we now forget those whose threads
-have gone or sleep in another call, and stores do not count them at all.
+At first a write that was cut short kept its room, and then it kept it from every call but a write. The model that read the fix found both.
 
-One case is open, and new since 0.4.0. The room of a write that was cut short is given back only at the next write, so a `mkdir` before that can get `ENOSPC` with room to spare. It has no test.
+Writes that begin together with over 3 GiB of room are not checked, so more than that at once can still overdraw and end the run. Checking would slow every write of
+a program that has a few files open for writing by a factor of two to four, and was not tried.

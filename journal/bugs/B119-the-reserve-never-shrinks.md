@@ -1,4 +1,4 @@
-# B119: the reserve never shrinks
+# B119: the reserve never shrank
 
 ## Found by
 
@@ -6,26 +6,24 @@ The model that tested the core.
 
 ## How it showed
 
-After a tenant with 700,000 short keys has been deleted, a neighbour fits 85 MB on a disk that took 185, and 136 after a restart.
+After a tenant with 700,000 short keys had been deleted, a neighbour fitted 85 MB on a disk that took 185, and 136 after a restart.
 
 ## Cause
 
-By reading, and not yet confirmed: `store/src/headroom.rs` only ever raises the reserve, and never cuts a ballast that is too long.
+The reserve was the most that had ever been needed, and a ballast that was too long was never cut.
 
 ## Fix
 
-None yet.
+Each region states its need for as long as it lasts. Other needs are forgotten 10 to 20 s after they were last noted, and the ballast is then cut.
 
 ## Test
 
-Expected to fail, and seen to fail on 0.4.0:
-
-- `test_a_deleted_tenant_leaves_no_larger_reserve_behind` in `tests/clients/bugs/test_full_disks.py`
+`test_a_deleted_tenant_leaves_no_larger_reserve_behind` in `tests/clients/bugs/test_full_disks.py`.
 
 ## Cost
 
-None yet.
+A mirror forgets the need of an owner that it has not heard for 20 s, as it always did at a restart.
 
 ## What failed
 
-No fix has been tried.
+Nothing.

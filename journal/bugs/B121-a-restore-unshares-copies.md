@@ -1,4 +1,4 @@
-# B121: a restore unshares copies
+# B121: a restore unshared copies
 
 ## Found by
 
@@ -6,26 +6,24 @@ The model that tested the operator's tools.
 
 ## How it showed
 
-One object of 16 MiB with 40 copies makes a backup of 16 MiB, which cannot be restored with 332 MiB free.
+One object of 16 MiB with 40 copies made a backup of 16 MiB, which could not be restored with 332 MiB free.
 
 ## Cause
 
-By reading, and not yet confirmed: `copy_into` in `region/src/open/mod.rs` writes the value of each pointer afresh.
+A restore wrote the value of each pointer afresh. So did cleaning.
 
 ## Fix
 
-None yet.
+A restore first surveys the pointers, and writes each value of a segment with shared ones only once. For cleaning, see [B77](B77-deletes-free-nothing-on-a-full-disk.md).
 
 ## Test
 
-Expected to fail, and seen to fail on 0.4.0:
-
-- `test_a_restore_needs_no_room_for_each_copy_of_an_object` in `tests/clients/bugs/test_small_promises.py`
+`test_a_restore_needs_no_room_for_each_copy_of_an_object`, and `crates/region/tests/region/shared.rs`.
 
 ## Cost
 
-None yet.
+A restore reads the backup's tree twice, and takes about 100 bytes of memory for each value in such a segment.
 
 ## What failed
 
-No fix has been tried.
+Values under 512 bytes are still written for each key, as are those past the 65,536 longest in one round of cleaning. The quota counts every copy, so it bounds both.

@@ -1,4 +1,4 @@
-# B76: uploads overrun the mirrors
+# B76: uploads overran the mirrors
 
 ## Found by
 
@@ -6,27 +6,27 @@ The model that tested disks.
 
 ## How it showed
 
-Uploads fill the mirrors' disks, and then stall reads nine tenths of the time. The owner's folder grows to five times the quota meanwhile.
+Uploads filled the mirrors' disks, and then stalled reads nine tenths of the time. The owner's folder grew to five times the quota meanwhile.
 
 ## Cause
 
-By reading, and not yet confirmed: The owner's view of their room is stale: `enclave/src/chores.rs:29-34`.
+The owner learned its mirrors' room only between chores, up to 10 s apart, and a new generation began without it. It did not count what it had sent since.
 
 ## Fix
 
-None yet.
+Each piece of an upload is booked on the owner and against its mirrors before it is admitted, and a mirror reports its room with each piece that it has stored.
+A write goes by a figure that is at most 20 ms older than the mirror's last report.
 
 ## Test
 
-Expected to fail, and seen to fail on 0.4.0:
-
-- `test_an_upload_that_overruns_the_mirrors_stalls_no_read` in `tests/clients/bugs/test_stalled_reads.py`
-- `test_a_new_generation_knows_that_its_mirror_is_full` in `tests/clients/bugs/test_stalled_reads.py`
+`tests/clients/bugs/test_mirror_room.py`, and the two tests marked B76 in `test_stalled_reads.py`.
 
 ## Cost
 
-None yet.
+Bytes that a mirror has written and not yet reported count twice, so writes may be turned away up to 20 MiB early. Links 5 has two more fields in a heartbeat, and a new reply.
 
 ## What failed
 
-No fix has been tried.
+The scripts had come to pass because each piece happened to wake the chores. The mirrors were still filled to the last byte, and a large `MSET` after a boot still got `UNKNOWN`.
+
+Owners do not see one another's pieces until the mirror has them, so each other owner can take up to 20 MiB of a mirror's reserve.

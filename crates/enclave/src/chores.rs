@@ -30,7 +30,7 @@ pub(crate) async fn run(serving: Arc<Serving>) {
         let has_published = timeout_at(look_at, serving.published.notified()).await.is_ok();
         let idle = !has_published && Instant::now() >= idle_at;
         remove_dead(&serving).await;
-        let is_full = serving.region.set_mirror_room(serving.shipper.mirror_room());
+        let is_full = serving.note_room();
         // Not at once, so that a fleet's boot does not share the disks with this.
         if strays && (idle || serving.began.elapsed() > env.limits.idle) {
             strays = false;

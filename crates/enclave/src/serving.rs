@@ -1,8 +1,11 @@
 //! One generation of one tenant, from its fence until it is drained or lost.
 
-use std::sync::{
-    Arc,
-    atomic::{AtomicBool, Ordering::Relaxed},
+use std::{
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
+    time::Duration,
 };
 
 use keelbox_chain::{Generation, Head, TenantId};
@@ -17,6 +20,9 @@ use tokio::{
 use tokio_util::sync::CancellationToken;
 
 use crate::{Error, env::Env, replies::Replies, signal::Signal};
+
+/// For how long a transaction may go by what was noted of the mirrors' room.
+const ROOM_FRESH: Duration = Duration::from_millis(20);
 
 /// What sessions are bound to. It lasts through reboots, until the secret changes or the tenant leaves.
 pub(crate) struct Access {
@@ -54,6 +60,8 @@ pub(crate) struct Serving {
     pub ledger_full_until: Option<Instant>,
     /// A live block is bad, so the next boot must read them all.
     pub is_damaged: AtomicBool,
+    /// When the region was last told of the mirrors' room.
+    pub room_noted_at: Mutex<Option<Instant>>,
 }
 
 impl Serving {
@@ -74,6 +82,19 @@ impl Serving {
         let is_behind = self.folder.buffered_bytes() > self.env.limits.unwritten_bytes_per_tenant
             || self.folder.is_over_its_share();
         self.overloaded.store(is_behind || self.region.holds_writers(), Relaxed);
+    }
+
+    /// Tells the region of the mirrors' room. Returns whether this disk or theirs is full.
+    pub fn note_room(&self) -> bool {
+        *self.room_noted_at.lock() = Some(Instant::now());
+        self.region.set_mirror_room(self.shipper.mirror_room())
+    }
+
+    /// [`note_room`](Self::note_room), unless that has just been done.
+    pub fn keep_room_fresh(&self) {
+        if self.room_noted_at.lock().is_none_or(|at| at.elapsed() >= ROOM_FRESH) {
+            self.note_room();
+        }
     }
 
     pub fn can_publish(&self) -> bool {

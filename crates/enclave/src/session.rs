@@ -189,9 +189,13 @@ impl Session {
     ) -> Result<Vec<Blob>, Error> {
         let serving = self.serving().await?;
         let began = Instant::now();
+        let _booking = serving.shipper.book(bytes.len() as u64);
         let staged = loop {
             let (upload, bytes) = (upload.clone(), bytes.clone());
-            let stage = move |it: &Serving| it.region.stage_pieces(upload.as_ref(), bytes, piece_bytes);
+            let stage = move |it: &Serving| {
+                it.note_room();
+                it.region.stage_pieces(upload.as_ref(), bytes, piece_bytes)
+            };
             let staged = self.on_disk(&serving, stage).await?;
             // The chores remove what this leaves behind if it is abandoned, and what is in its way.
             serving.published.notify_one();

@@ -243,6 +243,11 @@ impl Mirrors {
         seed::seed(&self.host, to, head, folder, needs).await
     }
 
+    /// Has a host remove what it was [seeded](Self::seed) with. No fence that names those bytes may ever land.
+    pub async fn unseed(&self, on: &HostName, head: &Head, needs: &[Extent]) {
+        seed::unseed(&self.host, on, head, needs).await;
+    }
+
     /// Fetches what `mismatch` wants from the other holders, checks it, puts it and syncs it. `Ok` means that
     /// some bytes came, so the folder is worth opening again.
     pub async fn heal(&self, head: &Head, folder: &Folder, mismatch: &Mismatch) -> Result<(), HealError> {

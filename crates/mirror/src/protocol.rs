@@ -94,6 +94,8 @@ pub(crate) enum Request {
     Read { head: Head, segment: SegmentId, offset: u64, max_bytes: u64 },
     /// Puts and syncs a chunk of a generation that has no fence yet. `head` only gives the tenant and its key.
     Seed { head: Head, chunk: Chunk },
+    /// Removes what was seeded for a fence after `head`'s that can never land.
+    Unseed { head: Head, segments: Vec<SegmentId> },
     /// Asks an owner whether it serves this generation, with every mirror whole.
     IsWhole(TenantId, Generation),
 }
@@ -101,6 +103,8 @@ pub(crate) enum Request {
 #[derive(Serialize, Deserialize)]
 pub(crate) enum Response {
     Synced,
+    /// A `Put` is synced, and leaves this much room.
+    Stored(Room),
     Whole,
     Chunk(Chunk),
     /// The host does not have authentic bytes for that place.

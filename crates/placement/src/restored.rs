@@ -36,16 +36,22 @@ impl Placer {
         let candidates = [next.mirrors.clone(), spares].concat();
         // Heartbeats show only that the way here is open.
         let statuses = futures::future::join_all(candidates.iter().map(|host| self.ask_status(host))).await;
+        let mut tried = Vec::new();
         let mut why = "no other host answers".to_owned();
         for (mirror, _) in candidates.iter().zip(statuses).filter(|(_, status)| status.is_some()) {
             if let Err(error) = self.seed(mirror, head, folder, version, needs.clone()).await {
                 why = format!("{mirror} did not take the restored version: {error}");
+                tried.push(mirror);
                 continue;
             }
             if !next.mirrors.contains(mirror) {
                 replace_mirror(&mut next, candidates.first(), mirror);
             }
             return Ok(next);
+        }
+        // Only now that no fence will name them, since a request can arrive late.
+        for mirror in tried {
+            env.mirrors.unseed(mirror, head, &needs).await;
         }
         Err(Error::try_again(format!("too few copies: {why}; nothing has changed")))
     }

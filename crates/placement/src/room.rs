@@ -56,16 +56,17 @@ impl Bookings {
 impl Placer {
     /// The largest copy that this host would take now.
     pub(crate) fn room_bytes(&self) -> u64 {
-        self.room_beside(&self.bookings.lock())
-    }
-
-    fn room_beside(&self, bookings: &Bookings) -> u64 {
         let headroom = self.env.store.headroom();
-        let room = headroom.room();
+        let room = headroom.room().unclaimed();
         let growth_bytes = headroom.total_bytes() / MARGIN_SHARE;
         // The host's log comes and goes, and may be small just now.
         let margin_bytes = growth_bytes + growth_bytes.min(self.env.store.files().config().buffer_bytes());
-        room.free_bytes.saturating_sub(room.reserve_bytes + margin_bytes + bookings.awaited_bytes())
+        room.free_bytes.saturating_sub(room.reserve_bytes + margin_bytes)
+    }
+
+    /// Enters the copies in the host's one total, which uploads and volumes go by too.
+    fn enter(&self, bookings: &Bookings) {
+        self.env.store.headroom().bookings().set_copy_bytes(bookings.awaited_bytes());
     }
 
     /// What the tenant's folder takes on this host's disk.
@@ -79,11 +80,13 @@ impl Placer {
         let arrived_bytes = self.copy_bytes(&name).await;
         let bookings = &mut *self.bookings.lock();
         bookings.0.remove(&name);
-        let room_bytes = self.room_beside(bookings).saturating_add(arrived_bytes);
+        self.enter(bookings);
+        let room_bytes = self.room_bytes().saturating_add(arrived_bytes);
         if bytes > room_bytes {
             return Err(room_bytes);
         }
         bookings.0.insert(name, Booking { bytes, arrived_bytes, until: Instant::now() + LAPSE });
+        self.enter(bookings);
         Ok(())
     }
 
@@ -95,7 +98,9 @@ impl Placer {
                 let size = self.copy_bytes(&name).await;
                 sizes.push((name, size));
             }
-            self.bookings.lock().note_arrivals(sizes, Instant::now());
+            let bookings = &mut *self.bookings.lock();
+            bookings.note_arrivals(sizes, Instant::now());
+            self.enter(bookings);
         }
     }
 

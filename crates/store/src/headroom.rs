@@ -4,72 +4,37 @@
 //! and its space lets deletes and cleaning go on. It is given up only just before a write, and only as much as that
 //! needs, since whatever filled the disk would take it too. A chore frees nothing until it has finished, and leaves dead
 //! nodes behind, so both grow with the largest tree on the host. What the log has made durable must reach the folders
-//! before any delete can, so both grow with that too.
+//! before any delete can, so both grow with that too. They shrink again once nothing has needed as much for a while.
 //!
 //! No ballast is given up for an upload, for a tenant's large commit, or for a write that would not fit even then.
+
+mod ballast;
+mod bookings;
+mod peak;
+mod room;
 
 use std::{
     io,
     path::{Path, PathBuf},
     sync::{
-        Arc,
+        Arc, Weak,
         atomic::{AtomicBool, AtomicU64, Ordering::Relaxed},
     },
 };
 
-use keelbox_machine::{Disk, Open, is_out_of_space};
+use keelbox_machine::{Disk, is_out_of_space};
 use parking_lot::Mutex;
-use serde::{Deserialize, Serialize};
 
+use self::{ballast::Ballast, peak::Peak};
+pub use self::{
+    bookings::{Booking, Bookings},
+    room::{Promised, Room},
+};
 use crate::{Config, Error, quota::Quota};
 
-/// How much of a disk is left.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Room {
-    pub free_bytes: u64,
-    /// What cleaning may use.
-    pub spare_bytes: u64,
-    pub reserve_bytes: u64,
-    /// The part of the reserve that only deletes and cleaning may use.
-    pub floor_bytes: u64,
-}
-
-impl Room {
-    /// Nothing may be added.
-    pub fn is_full(&self) -> bool {
-        self.free_bytes < self.reserve_bytes
-    }
-
-    /// A quarter of the reserve has gone too.
-    pub fn is_scarce(&self) -> bool {
-        self.free_bytes < self.scarce_bytes()
-    }
-
-    /// What can be written before room is scarce.
-    pub fn bytes_until_scarce(&self) -> u64 {
-        self.free_bytes.saturating_sub(self.scarce_bytes())
-    }
-
-    fn scarce_bytes(&self) -> u64 {
-        self.floor_bytes.max(self.reserve_bytes / 4 * 3)
-    }
-
-    pub fn bytes_above_floor(&self) -> u64 {
-        self.free_bytes.saturating_sub(self.floor_bytes)
-    }
-
-    /// The room for what must be written to both disks.
-    pub fn shared_with(self, other: Self) -> Self {
-        let margin = |room: &Self| i128::from(room.free_bytes) - i128::from(room.reserve_bytes);
-        let shorter = std::cmp::min_by_key(self, other, margin);
-        let above_floor = self.bytes_above_floor().min(other.bytes_above_floor());
-        Self {
-            spare_bytes: self.spare_bytes.min(other.spare_bytes),
-            floor_bytes: shorter.floor_bytes.max(shorter.free_bytes - above_floor),
-            ..shorter
-        }
-    }
-}
+/// In calls of [`Headroom::lay_ballast`]. A need that is not noted again is forgotten after one or two such periods.
+const NEED_PERIOD: u64 = 10;
+const PROMISE_PERIOD: u64 = 2;
 
 pub struct Headroom {
     disk: Arc<dyn Disk>,
@@ -77,10 +42,14 @@ pub struct Headroom {
     max_reserve_bytes: u64,
     max_ballast_bytes: u64,
     /// The most that any region has needed for one chore: of those owned here, and of those of the hosts that it mirrors.
-    chore_bytes: AtomicU64,
-    mirrored_chore_bytes: AtomicU64,
+    chore_bytes: Peak,
+    mirrored_chore_bytes: Peak,
+    /// What each region here needs for one, however long it is idle.
+    needs: Mutex<Vec<Weak<AtomicU64>>>,
     /// The most that the folders have been behind the log.
-    backlog_bytes: AtomicU64,
+    backlog_bytes: Peak,
+    bookings: Bookings,
+    tendings: AtomicU64,
     total_bytes: AtomicU64,
     free_bytes: AtomicU64,
     /// Written since the last look.
@@ -88,47 +57,72 @@ pub struct Headroom {
     quota: Quota,
     /// The ballast counts as free space.
     is_ballast_lent: AtomicBool,
-    /// Held while the ballast is cut, since cutting to a stale length would lengthen it with a hole.
-    cutting: Mutex<()>,
+    ballast: Ballast,
+    /// The size that it was last to be laid at.
+    tried_ballast_bytes: AtomicU64,
 }
 
 impl Headroom {
     pub fn new(disk: Arc<dyn Disk>, dir: &Path, config: &Config) -> Self {
         Self {
+            ballast: Ballast::new(disk.clone(), dir),
             disk,
             dir: dir.into(),
             max_reserve_bytes: config.reserve_bytes,
             max_ballast_bytes: config.ballast_bytes,
-            chore_bytes: AtomicU64::new(0),
-            mirrored_chore_bytes: AtomicU64::new(0),
-            backlog_bytes: AtomicU64::new(0),
+            chore_bytes: Peak::default(),
+            mirrored_chore_bytes: Peak::default(),
+            needs: Mutex::default(),
+            backlog_bytes: Peak::default(),
+            bookings: Bookings::default(),
+            tendings: AtomicU64::new(0),
             total_bytes: AtomicU64::new(u64::MAX),
             free_bytes: AtomicU64::new(i64::MAX as u64),
             unseen_bytes: AtomicU64::new(0),
             quota: Quota::default(),
             is_ballast_lent: AtomicBool::new(false),
-            cutting: Mutex::default(),
+            tried_ballast_bytes: AtomicU64::new(0),
         }
     }
 
+    /// Counts bytes in a total that is kept for another host's disk.
+    pub fn book_elsewhere(total: &Arc<AtomicU64>, bytes: u64) -> Booking {
+        Booking::new(total, bytes)
+    }
+
+    pub fn bookings(&self) -> &Bookings {
+        &self.bookings
+    }
+
+    /// For a while.
     pub fn keep_room_for(&self, chore_bytes: u64) {
-        if chore_bytes > self.chore_bytes.load(Relaxed) {
-            self.chore_bytes.fetch_max(chore_bytes, Relaxed);
-        }
+        self.chore_bytes.note(chore_bytes);
+    }
+
+    /// Room is kept for a chore of as many bytes as the result says, until that is dropped.
+    pub fn standing_need(&self) -> Arc<AtomicU64> {
+        let need = Arc::default();
+        self.needs.lock().push(Arc::downgrade(&need));
+        need
     }
 
     /// The most that a chore of one of the host's own tenants needs. Its mirrors must keep as much.
     pub fn chore_bytes(&self) -> u64 {
-        self.chore_bytes.load(Relaxed)
+        self.chore_bytes.get()
     }
 
     /// Takes the [`chore_bytes`](Self::chore_bytes) of a host whose tenants may have copies here.
     pub fn keep_room_for_mirrored(&self, chore_bytes: u64) {
-        self.mirrored_chore_bytes.fetch_max(chore_bytes, Relaxed);
+        self.mirrored_chore_bytes.note(chore_bytes);
     }
 
+    /// Blocking. The ballast grows at once, since the disk may fill within a second.
     pub(crate) fn keep_room_for_backlog(&self, bytes: u64) {
-        self.backlog_bytes.fetch_max(bytes, Relaxed);
+        self.backlog_bytes.note(bytes);
+        let tried_bytes = self.tried_ballast_bytes.load(Relaxed);
+        if tried_bytes > 0 && self.ballast_bytes() > tried_bytes + self.least_ballast_bytes() / 4 {
+            self.lay();
+        }
     }
 
     /// The largest backlog that room is kept for.
@@ -138,9 +132,8 @@ impl Headroom {
 
     /// What the reserve and the ballast have grown by.
     fn grown_bytes(&self) -> u64 {
-        let chore_bytes = self.chore_bytes().max(self.mirrored_chore_bytes.load(Relaxed));
-        chore_bytes.min(self.total_bytes() / 4)
-            + self.backlog_bytes.load(Relaxed).min(self.max_backlog_bytes())
+        let chore_bytes = self.chore_bytes().max(self.mirrored_chore_bytes.get());
+        chore_bytes.min(self.total_bytes() / 4) + self.backlog_bytes.get().min(self.max_backlog_bytes())
     }
 
     fn reserve_bytes(&self) -> u64 {
@@ -179,6 +172,8 @@ impl Headroom {
             reserve_bytes: self.reserve_bytes(),
             // Less than the ballast, so that a disk that something else has filled still has a little above it.
             floor_bytes: self.least_ballast_bytes() / 2 + self.grown_bytes(),
+            booked_bytes: self.bookings.booked_bytes(),
+            promised: self.bookings.promised(),
         }
     }
 
@@ -202,43 +197,53 @@ impl Headroom {
         let Ok(space) = self.disk.space(&self.dir).map(|shown| self.quota.apply(shown)) else {
             return self.free_bytes();
         };
-        let lent_bytes = if self.is_ballast_lent.load(Relaxed) { self.laid_bytes() } else { 0 };
+        let lent_bytes = if self.is_ballast_lent.load(Relaxed) { self.ballast.bytes() } else { 0 };
         self.total_bytes.store(space.total_bytes, Relaxed);
         self.free_bytes.store(space.free_bytes.saturating_add(lent_bytes), Relaxed);
         space.free_bytes
     }
 
-    fn ballast(&self) -> PathBuf {
-        self.dir.join("ballast")
-    }
-
-    fn laid_bytes(&self) -> u64 {
-        self.disk.size(&self.ballast()).unwrap_or(0)
-    }
-
     fn shed_ballast(&self, bytes: u64) {
-        let _cutting = self.cutting.lock();
-        let laid_bytes = self.laid_bytes();
-        let kept_bytes = laid_bytes.saturating_sub(bytes);
-        let cut = || self.disk.open(&self.ballast(), Open::Existing)?.truncate(kept_bytes);
-        if laid_bytes > 0 && (kept_bytes < self.least_ballast_bytes() / 16 || cut().is_err()) {
-            let _ = self.disk.remove(&self.ballast());
-        }
+        self.ballast.shed(bytes, self.least_ballast_bytes() / 16);
         self.look();
     }
 
-    /// Blocking. A failure only means that there is no ballast until the next try.
-    pub fn lay_ballast(&self) {
+    /// Blocking. Call about once a second. Forgets what is no longer needed, and fits the ballast to the rest.
+    pub(crate) fn lay_ballast(&self) {
+        let calls = self.tendings.fetch_add(1, Relaxed) + 1;
+        if calls.is_multiple_of(PROMISE_PERIOD) {
+            self.bookings.age_promises();
+        }
+        if calls.is_multiple_of(NEED_PERIOD) {
+            [&self.chore_bytes, &self.mirrored_chore_bytes, &self.backlog_bytes]
+                .into_iter()
+                .for_each(Peak::age);
+        }
+        self.needs
+            .lock()
+            .retain(|need| need.upgrade().map(|it| self.keep_room_for(it.load(Relaxed))).is_some());
+        self.quota.try_for(&*self.disk, &self.dir, self.reserve_bytes() + self.ballast_bytes());
+        self.lay();
+        // Not at first, while the tenants that an earlier process laid it for have yet to boot.
+        if calls.is_multiple_of(NEED_PERIOD) && calls > NEED_PERIOD && !self.is_ballast_lent.load(Relaxed) {
+            let excess_bytes = self.ballast.bytes().saturating_sub(self.ballast_bytes());
+            if excess_bytes > self.least_ballast_bytes() / 8 {
+                self.shed_ballast(excess_bytes);
+            }
+        }
+    }
+
+    /// A failure only means that there is no ballast until the next try.
+    fn lay(&self) {
         let bytes = self.ballast_bytes();
-        self.quota.try_for(&*self.disk, &self.dir, self.reserve_bytes() + bytes);
-        let lacking = bytes.saturating_sub(self.laid_bytes());
+        self.tried_ballast_bytes.store(bytes, Relaxed);
+        let lacking = bytes.saturating_sub(self.ballast.bytes());
         if self.look() < self.reserve_bytes() + lacking {
             return;
         }
         self.is_ballast_lent.store(false, Relaxed);
         if lacking > 0 {
-            let laid = self.disk.open(&self.ballast(), Open::OrCreate).and_then(|file| file.allocate(bytes));
-            let _ = laid.map_err(|error| self.explain(error));
+            let _ = self.ballast.grow_to(bytes).map_err(|error| self.explain(error));
         }
         self.look();
     }
@@ -257,13 +262,15 @@ impl Headroom {
         self.least_ballast_bytes() / 32
     }
 
-    /// Blocking. Gives up ballast, if it is lent and `bytes` would not fit beside it.
+    /// Blocking. Gives up ballast, if it is lent and `bytes` would not fit beside it. Some filesystems find that they lack
+    /// room only at the sync, when it is too late to make any.
     fn make_room(&self, bytes: u64) {
-        if self.is_ballast_lent.load(Relaxed) {
-            let lacking = (bytes + self.margin_bytes()).saturating_sub(self.look());
-            if lacking > 0 {
-                self.shed_ballast(lacking);
-            }
+        if !self.is_ballast_lent.load(Relaxed) {
+            return;
+        }
+        let lacking = (bytes + self.margin_bytes()).saturating_sub(self.look());
+        if lacking > 0 {
+            self.shed_ballast(lacking);
         }
     }
 
@@ -285,7 +292,7 @@ impl Headroom {
             return Ok(());
         }
         // With no ballast to lose the write may as well be tried, since a filesystem can give more than it shows.
-        let laid_bytes = self.laid_bytes();
+        let laid_bytes = self.ballast.bytes();
         if laid_bytes > 0 && bytes > self.look() + laid_bytes {
             return Err(Error::DiskFull);
         }
@@ -303,7 +310,7 @@ impl Headroom {
             return Ok(());
         }
         let free_bytes = self.look();
-        let fits = bytes <= free_bytes && needed_bytes <= free_bytes + self.laid_bytes();
+        let fits = bytes <= free_bytes && needed_bytes <= free_bytes + self.ballast.bytes();
         if fits { Ok(()) } else { Err(Error::DiskFull) }
     }
 
@@ -312,19 +319,22 @@ impl Headroom {
         if !is_out_of_space(&error) {
             return error.into();
         }
-        let Ok(shown) = self.disk.space(&self.dir) else { return Error::DiskFull };
-        let is_hidden_limit =
-            error.kind() == io::ErrorKind::QuotaExceeded || shown.free_bytes > self.reserve_bytes();
-        if is_hidden_limit {
-            self.quota.reached(shown);
-        }
-        self.refresh();
         // A disk that shows how full it is gets its ballast just before the next write that may have it.
-        if is_hidden_limit {
-            self.shed_ballast(self.laid_bytes().div_ceil(2));
-        } else if shown.free_bytes >= self.margin_bytes() {
+        if self.learn_from(&error) {
+            self.shed_ballast(self.ballast.bytes().div_ceil(2));
+        } else if self.look() >= self.margin_bytes() {
             self.shed_ballast(self.least_ballast_bytes() / 8);
         }
         Error::DiskFull
+    }
+
+    /// Blocking. A write has found no room. Whether that is for a limit that the filesystem does not show.
+    fn learn_from(&self, error: &io::Error) -> bool {
+        let is_quota = error.kind() == io::ErrorKind::QuotaExceeded;
+        let shown = self.disk.space(&self.dir).ok();
+        let hidden = shown.filter(|shown| is_quota || shown.free_bytes > self.reserve_bytes());
+        hidden.inspect(|shown| self.quota.reached(*shown));
+        self.refresh();
+        hidden.is_some()
     }
 }

@@ -50,7 +50,7 @@ pub fn open(
         }
     };
     put(txn, Space::Holders, &id.0, &holder)?;
-    let reply = Reply::Anchored { applied: 0, room_bytes: grant_room(txn)? };
+    let reply = Reply::Anchored { applied: 0, room_bytes: grant_room(txn, id)? };
     Ok((reply, Some(Bound { name: name.into(), id, session })))
 }
 

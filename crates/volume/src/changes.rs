@@ -1,8 +1,8 @@
 //! What a session does with its volume: changes, confirmations and fetches.
 //!
 //! A program has moved on by the time its change arrives, so the change must not fail. The client decides `ENOSPC`
-//! beforehand, from the room that each reply reports. Others may use that room meanwhile, so changes may overdraw the
-//! quota, and dip into the disk's reserve, by a bounded amount.
+//! beforehand, from the room that each reply reports. The host books that much of its disk. Others may use the quota
+//! meanwhile, or fill the disk from outside, so changes may overdraw the one and dip into the other's reserve, within bounds.
 
 use std::sync::Arc;
 
@@ -85,7 +85,9 @@ impl Staged {
 impl Bound {
     pub fn confirm(&self, txn: &mut Txn, number: u64) -> Result<Reply, FileError> {
         match self.check(txn, |holder| holder.has(self.session, number))? {
-            Ok((holder, ())) => Ok(Reply::Anchored { applied: holder.applied, room_bytes: grant_room(txn)? }),
+            Ok((holder, ())) => {
+                Ok(Reply::Anchored { applied: holder.applied, room_bytes: grant_room(txn, self.id)? })
+            }
             Err(reply) => Ok(reply),
         }
     }
@@ -107,7 +109,7 @@ impl Bound {
             txn.rollback();
             return Ok((Reply::Failed(Failure::Quota), false));
         }
-        Ok((Reply::Anchored { applied: holder.applied, room_bytes: grant_room(txn)? }, left_garbage))
+        Ok((Reply::Anchored { applied: holder.applied, room_bytes: grant_room(txn, self.id)? }, left_garbage))
     }
 
     /// It does not wait at the gate. With one writer, any state that has the session and the change that it
@@ -207,8 +209,10 @@ pub fn fetched_bytes(fetch: &Fetch) -> usize {
 }
 
 /// The room to report. A client has calls accepted only on that word, so any earlier overdraft ends with it.
-pub fn grant_room(txn: &mut Txn) -> Result<u64, FileError> {
-    let room_bytes = room_bytes(txn)?;
+pub fn grant_room(txn: &mut Txn, id: VolumeId) -> Result<u64, FileError> {
+    let volume = u32::from_be_bytes(id.0);
+    let room_bytes = room_bytes(txn, volume)?;
+    txn.promise_disk_room(volume, room_bytes);
     if room_bytes > 0 {
         set_overdraft(txn, 0)?;
     }
@@ -216,9 +220,9 @@ pub fn grant_room(txn: &mut Txn) -> Result<u64, FileError> {
 }
 
 /// Under the quota and on the disk. Exact totals cost lookups, so they are worked out only near the quota.
-fn room_bytes(txn: &mut Txn) -> Result<u64, FileError> {
+fn room_bytes(txn: &mut Txn, volume: u32) -> Result<u64, FileError> {
     // Half, since a byte takes more than a byte of the disk until it has been folded and cleaned.
-    let most_bytes = AMPLE_BYTES.min(txn.disk_room_bytes() / 2);
+    let most_bytes = AMPLE_BYTES.min(txn.disk_room_bytes(volume) / 2);
     if most_bytes == 0 || txn.has_room_for(most_bytes) {
         return Ok(most_bytes);
     }

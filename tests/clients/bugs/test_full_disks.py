@@ -20,7 +20,7 @@ def mset(numbers: range) -> list[Word]:
     return ["MSET", *(word for number in numbers for word in (f"k{number}", VALUE))]
 
 
-@pytest.mark.bug("B77", open=True)
+@pytest.mark.bug("B77")
 def test_deleting_every_tenth_value_makes_room(labs: Labs) -> None:
     lab = labs.start(hosts=1, disks={"host-0": Disk("ext4", 400)})
     tenant = lab.tenants[0]
@@ -33,7 +33,7 @@ def test_deleting_every_tenth_value_makes_room(labs: Labs) -> None:
     lab.insist(tenant, "SET", "new", VALUE)
 
 
-@pytest.mark.bug("B77", open=True)
+@pytest.mark.bug("B77")
 def test_deleting_objects_beside_copied_ones_makes_room(labs: Labs) -> None:
     lab = labs.start(hosts=1, disks={"host-0": Disk("ext4", 200)})
     bucket, body, count = Bucket(lab, lab.tenants[0]), os.urandom(100_000), 0
@@ -76,7 +76,7 @@ def test_deletes_work_while_another_program_keeps_filling_the_disk(labs: Labs) -
         lab.insist(tenant, "DEL", f"k{number}")
 
 
-@pytest.mark.bug("B119", open=True)
+@pytest.mark.bug("B119")
 def test_a_deleted_tenant_leaves_no_larger_reserve_behind(labs: Labs) -> None:
     lab = labs.start(hosts=1, tenants=2, disks={"host-0": Disk("tmpfs", 200)})
     visitor, neighbour = lab.tenants

@@ -200,7 +200,7 @@ def test_an_interrupted_backup_leaves_no_file(labs: Labs, stop: signal.Signals) 
     assert bytes_under(folder) and [path.name for path in folder.iterdir()] == ["backup"]
 
 
-@pytest.mark.bug("B121", open=True)
+@pytest.mark.bug("B121")
 @pytest.mark.root
 def test_a_restore_needs_no_room_for_each_copy_of_an_object(labs: Labs) -> None:
     lab = labs.start(disks={f"host-{number}": Disk("tmpfs", 400) for number in range(3)})

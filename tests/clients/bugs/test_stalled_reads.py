@@ -94,7 +94,7 @@ def test_an_expired_key_fails_no_read_while_the_ledger_is_full(labs: Labs) -> No
     assert not any(errors := [probe.seen().errors for probe in reads]), errors
 
 
-@pytest.mark.bug("B76", open=True)
+@pytest.mark.bug("B76")
 @pytest.mark.root
 def test_an_upload_that_overruns_the_mirrors_stalls_no_read(labs: Labs) -> None:
     lab = labs.start(disks={host: Disk("ext4", 120) for host in ["host-1", "host-2"]})
@@ -109,7 +109,7 @@ def test_an_upload_that_overruns_the_mirrors_stalls_no_read(labs: Labs) -> None:
     assert not reads.seen().errors
 
 
-@pytest.mark.bug("B76", open=True)
+@pytest.mark.bug("B76")
 @pytest.mark.root
 def test_a_new_generation_knows_that_its_mirror_is_full(labs: Labs) -> None:
     lab = labs.start("--copies=2", hosts=2, disks={"host-1": Disk("ext4", 400)})

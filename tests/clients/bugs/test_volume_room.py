@@ -141,7 +141,7 @@ def test_writers_that_reach_the_quota_together_are_refused(runner: Runner, quota
     assert runner.output(python(WRITERS.format(mebibytes=10, threads=32, size=0, write=WRITE))) == f"{fit}\n"
 
 
-@pytest.mark.bug("B79", open=True)
+@pytest.mark.bug("B79")
 @pytest.mark.root
 def test_tenants_that_fill_a_disk_together_are_all_refused(labs: Labs) -> None:
     source = """
@@ -207,3 +207,36 @@ print(os.write(os.open('other', os.O_CREAT | os.O_WRONLY), bytes(60 << 20)) >> 2
 """
     set_quota(runner, "100MiB")
     assert runner.output(python(source)) == "60\n"
+
+
+@pytest.mark.bug("B115")
+def test_a_write_that_was_cut_short_keeps_no_room_from_other_calls(runner: Runner) -> None:
+    """The folders take more than the 1 MiB that the write has left."""
+    source = """
+import os, resource
+log = os.open('log', os.O_CREAT | os.O_WRONLY)
+def cut_short(size):
+    if os.fork() == 0:
+        try:
+            resource.setrlimit(resource.RLIMIT_FSIZE, (4096, 4096))
+            os.pwrite(log, bytes(size), 0)
+            os._exit(0)
+        finally:
+            os._exit(1)
+    return os.wait()[1] == 0
+assert any(cut_short(size) for size in range(20 << 20, 0, -(256 << 10)))
+for number in range(5000):
+    os.mkdir(f'{number:0250}')
+print('made')
+"""
+    set_quota(runner, "20MiB")
+    assert runner.output(python(source)) == "made\n"
+
+
+@pytest.mark.bug("B115", open=True)
+@pytest.mark.timeout(600)
+def test_huge_writers_that_begin_with_ample_room_are_refused(labs: Labs) -> None:
+    runner = direct(labs.start(hosts=1))
+    set_quota(runner, "3200MiB")
+    with runner.start(python(WRITERS.format(mebibytes=500, threads=8, size=0, write=WRITE))) as run:
+        assert run.communicate(timeout=8 * PATIENCE)[0] == b"6\n" and run.returncode == 0

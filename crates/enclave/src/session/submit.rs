@@ -316,6 +316,7 @@ fn attempt<T>(
         Refusal::BehindLong => Obstacle::BehindLong,
     })?;
     let (held, would_publish) = (serving.obstacle(), serving.would_publish());
+    serving.keep_room_fresh();
     let commit_charge = std::cell::Cell::new(None);
     let time = serving.replies.time();
     let metered = |txn: &mut Txn| {

@@ -46,7 +46,9 @@ impl Holder {
         }
         let copy = match &request {
             Request::Put { ticket, .. } => self.tickets.lock().get(ticket).cloned(),
-            Request::Read { head, .. } | Request::Seed { head, .. } => self.copy(head.tenant()),
+            Request::Read { head, .. } | Request::Seed { head, .. } | Request::Unseed { head, .. } => {
+                self.copy(head.tenant())
+            }
             Request::IsWhole(..) => None,
         };
         let (machine, answer) = (self.host.machine.clone(), move || self.answer(request));
@@ -63,7 +65,9 @@ impl Holder {
                 let Some(copy) = self.tickets.lock().get(&ticket).cloned() else { return Response::Failed };
                 copy.store(ticket, &chunks)
                     .inspect_err(|error| copy.fault(error))
-                    .map_or(Response::Failed, |_| Response::Synced)
+                    .map_or(Response::Failed, |_| {
+                        Response::Stored(self.host.log.store().headroom().room_for_mirrors())
+                    })
             }
             Request::Read { head, segment, offset, max_bytes } => {
                 let Some(folder) = self.host.folder(&head) else { return Response::Absent };
@@ -74,6 +78,11 @@ impl Holder {
                 }
             }
             Request::IsWhole(..) => Response::Absent,
+            Request::Unseed { head, mut segments } => {
+                segments.retain(|segment| segment.generation > head.generation().number);
+                let removed = self.host.folder(&head).and_then(|folder| folder.remove(&segments).ok());
+                removed.map_or(Response::Failed, |()| Response::Synced)
+            }
             Request::Seed { head, chunk } => {
                 let Some(folder) = self.host.folder(&head) else { return Response::Failed };
                 // A folder goes on failing until it has been compared, and a refused tenant has no owner to ask for

@@ -120,6 +120,11 @@ impl PairLink {
         self.heard.lock().disk
     }
 
+    /// It has said so on another link.
+    pub fn note_disk(&self, disk: Room) {
+        self.heard.lock().disk = Some(disk);
+    }
+
     pub fn news(&self) -> watch::Receiver<Option<Bytes>> {
         self.news.subscribe()
     }

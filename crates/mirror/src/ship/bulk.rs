@@ -10,6 +10,7 @@ use keelbox_store::{Chunk, Extent, Want};
 use tokio::time::{sleep, timeout};
 
 use super::{
+    Shipper,
     peer::{Room, URGENT_TENANT_BYTES},
     shipment::{Shipment, State, attachments},
 };
@@ -20,6 +21,19 @@ const PUT_DEADLINE: Duration = Duration::from_secs(30);
 const SMALL_GAP_BYTES: u64 = 128 << 10;
 /// The first and the longest pause after a gap could not be read.
 const REREAD: (Duration, Duration) = (Duration::from_millis(1), Duration::from_secs(1));
+
+impl Shipper {
+    /// Counts bytes against the mirrors' room until the result is dropped, which should be once they have been sent.
+    pub fn book(&self, bytes: u64) -> impl Send + use<> {
+        Vec::from_iter(
+            self.0
+                .0
+                .peers
+                .iter()
+                .map(|peer| keelbox_store::Headroom::book_elsewhere(&peer.staged_bytes, bytes)),
+        )
+    }
+}
 
 impl Shipment {
     pub(super) async fn bulk(self: &Arc<Self>, chunks: Vec<Chunk>) {
@@ -146,7 +160,10 @@ impl Shipment {
         let shipment = self.clone();
         self.host.spawn(async move {
             match call.await {
-                Ok(Response::Synced) => shipment.synced(ticket, &spans),
+                Ok(Response::Stored(disk)) => {
+                    shipment.peers[index].note_disk(disk);
+                    shipment.synced(ticket, &spans);
+                }
                 Ok(_) => shipment.dismissed(ticket, "it could not store a chunk"),
                 Err(error) => shipment.dismissed(ticket, &error.to_string()),
             }

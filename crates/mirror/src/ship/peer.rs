@@ -3,7 +3,10 @@
 use std::{
     collections::BTreeMap,
     io,
-    sync::{Arc, Weak},
+    sync::{
+        Arc, Weak,
+        atomic::{AtomicU64, Ordering::Relaxed},
+    },
     time::Duration,
 };
 
@@ -42,6 +45,8 @@ pub(crate) struct Peer {
     pub name: HostName,
     urgent_room: Arc<Semaphore>,
     refill_room: Arc<Semaphore>,
+    /// Of uploads' pieces that have been admitted, and not yet sent.
+    pub(super) staged_bytes: Arc<AtomicU64>,
     state: Mutex<State>,
     pairs: Arc<Pairs>,
     /// Cuts short the pause before the next dial.
@@ -123,6 +128,7 @@ impl Peer {
         let peer = Arc::new(Self {
             name: name.clone(),
             urgent_room: Arc::new(Semaphore::new(URGENT_LINK_BYTES)),
+            staged_bytes: Arc::default(),
             refill_room: Arc::new(Semaphore::new(REFILL_BYTES)),
             state: Mutex::new(State { connection: None, users: 0, last_used: Instant::now() }),
             pairs: shipping.pairs.clone(),
@@ -165,8 +171,16 @@ impl Peer {
         current()
     }
 
+    /// What it last said of its disk, with all that this host has booked there since.
     pub fn disk(&self) -> Option<keelbox_store::Room> {
-        self.state.lock().connection.as_ref()?.link.disk()
+        let mut disk = self.state.lock().connection.as_ref()?.link.disk()?;
+        let sent_bytes = URGENT_LINK_BYTES - self.urgent_room.available_permits();
+        disk.booked_bytes += self.staged_bytes.load(Relaxed) + sent_bytes as u64;
+        Some(disk)
+    }
+
+    pub(super) fn note_disk(&self, disk: keelbox_store::Room) {
+        self.state.lock().connection.iter().for_each(|connection| connection.link.note_disk(disk));
     }
 
     /// Asks for an attachment, if the link is up. The client reaches the same mirror process.

@@ -96,13 +96,14 @@ impl Restorer {
             let folder = folder.clone();
             env.machine.blocking(move || drop(folder.remove(&segments)))
         };
-        let descriptor = match self.placer.place_restored(&head, &folder, version, needs).await {
+        let descriptor = match self.placer.place_restored(&head, &folder, version, needs.clone()).await {
             Ok(descriptor) => descriptor,
             Err(error) => {
                 discard().await;
                 return Err(error);
             }
         };
+        let mirrors = descriptor.mirrors.clone();
         let fence =
             head.restore(version, authorisation, descriptor, env.machine.random(), &key.signing_key());
         if let Err(error) = self.enclave.publish(&name, fence.clone()).await {
@@ -115,6 +116,9 @@ impl Restorer {
             };
             if env.head(&name).await.is_ok_and(has_lost_its_slot) {
                 discard().await;
+                for mirror in &mirrors {
+                    env.mirrors.unseed(mirror, &head, &needs).await;
+                }
             }
             return Err(error);
         }

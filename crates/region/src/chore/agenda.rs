@@ -12,7 +12,9 @@ use super::{
     draft::Draft,
     fold::{Direct, Fold, Route},
     output::Output,
-    policy, push, sorted, sweep,
+    policy, push,
+    shared::Survey,
+    sorted, sweep,
 };
 use crate::{
     Error,
@@ -33,6 +35,8 @@ const SWEEP_STEPS: u32 = 256;
 pub struct Progress {
     /// Keys from here on have yet to be swept for pointers into doomed segments.
     pub sweep: Option<Key>,
+    /// A survey that is under way, with the key that it has got to.
+    pub survey: Option<Box<(Survey, Key)>>,
     /// Where each run's next slice begins.
     slices: Vec<Key>,
     /// Keys among which a scan met many deleted ones.
@@ -62,11 +66,20 @@ enum Task {
     Push(usize),
     ClearClutter,
     MoveValues,
+    Survey,
+}
+
+impl Task {
+    fn passes_over_the_tree(self) -> bool {
+        matches!(self, Self::MoveValues | Self::Survey)
+    }
 }
 
 pub struct Agenda {
     pub draft: Draft,
     pub progress: Progress,
+    /// The survey, if this chore has ended it.
+    pub surveyed: Option<Survey>,
     fold: Fold,
     /// For the tail.
     route: Route,
@@ -101,8 +114,12 @@ impl Agenda {
         // must leave far less than it frees.
         let long_step_bytes = config.step_bytes.max(32 * config.node_bytes as u64);
         let clutter = state.upkeep.progress.clutter.take();
+        let mut moved = mem::take(&mut state.upkeep.moved);
+        // A segment that is listed now stays so until this chore's checkpoint.
+        moved.keep_in(|segment| state.table.rows.get(&segment).is_some_and(|row| !row.doomed));
         Self {
-            draft: Draft::new(tree, state.table.segments.clone(), output, config.node_bytes),
+            draft: Draft::new(tree, state.table.segments.clone(), output, moved, config),
+            surveyed: None,
             clearing: clutter.as_ref().map(|keys| (MAX_LEVELS - 1, keys.start.clone())),
             progress: Progress {
                 clutter,
@@ -156,6 +173,7 @@ impl Agenda {
             self.perform(task)?;
             self.progress.has_advanced |= match task {
                 Task::MoveNodes => false,
+                Task::Survey => self.surveyed.as_ref().is_some_and(|it| it.dead_bytes().next().is_some()),
                 Task::MoveValues => self.progress.sweep.is_some(),
                 Task::Push(_) | Task::ClearClutter => true,
             };
@@ -163,7 +181,7 @@ impl Agenda {
         self.draft.end_step();
         let is_done = self.pending.as_ref().is_some_and(|it| it.len() == 0) && self.next_task().is_none();
         if is_done {
-            self.progress.is_cut_short = self.tasks().any(|task| task != Task::MoveValues);
+            self.progress.is_cut_short = self.tasks().any(|task| !task.passes_over_the_tree());
             self.close_gaps();
         }
         Ok(is_done)
@@ -181,17 +199,18 @@ impl Agenda {
             let room_bytes = if *task == Task::MoveNodes { self.room_bytes / 2 } else { self.room_bytes };
             (self.draft.output.bytes < room_bytes || is_owed_a_step(task))
                 && (*task == Task::MoveNodes || !self.only_moves_nodes)
-                && (*task != Task::MoveValues || self.sweep_steps_left > 0)
+                && (!task.passes_over_the_tree() || self.sweep_steps_left > 0)
         })
     }
 
     /// What is left to do, the most urgent first.
     fn tasks(&self) -> impl Iterator<Item = Task> + use<> {
+        let survey = self.progress.survey.as_ref().map(|_| Task::Survey);
         let mut tasks = [
             self.node_sweep.as_ref().map(|_| Task::MoveNodes),
             self.run_to_push().map(Task::Push),
             self.clearing.as_ref().map(|_| Task::ClearClutter),
-            self.progress.sweep.as_ref().map(|_| Task::MoveValues),
+            self.progress.sweep.as_ref().map(|_| Task::MoveValues).or(survey),
         ];
         // Sweeping frees more than pushing does.
         if self.is_full {
@@ -266,6 +285,14 @@ impl Agenda {
                     _ => Route { direct: Direct::Dense(self.run_ratio), run: 1 },
                 };
                 progress.sweep = sweep::values(draft, &self.fold, route, &from, budget)?;
+                self.sweep_steps_left -= 1;
+            }
+            Task::Survey => {
+                let (mut survey, from) = *progress.survey.take().expect("the task is due");
+                match sweep::survey(draft, &mut survey, &from, budget)? {
+                    Some(next) => progress.survey = Some(Box::new((survey, next))),
+                    None => self.surveyed = Some(survey),
+                }
                 self.sweep_steps_left -= 1;
             }
         }

@@ -5,9 +5,12 @@
 
 use std::{collections::BTreeMap, sync::Arc};
 
-use super::output::Output;
+use super::{
+    output::Output,
+    shared::{Moved, least_shared_bytes},
+};
 use crate::{
-    Error,
+    Config, Error,
     format::{
         commit::Summary,
         entry::{self, Entry, Payload},
@@ -90,6 +93,8 @@ pub struct Draft {
     pub tree: Summary,
     pub reader: Reader,
     pub output: Output,
+    pub moved: Moved,
+    pub least_shared_bytes: u32,
     /// The change in each segment's live bytes.
     pub live_changes: BTreeMap<u32, i64>,
     /// The change in `tree.hidden_bytes` that this step has made so far.
@@ -98,9 +103,29 @@ pub struct Draft {
 }
 
 impl Draft {
-    pub fn new(tree: Summary, segments: Segments, output: Output, node_bytes: usize) -> Self {
-        let reader = Reader { segments, nodes: BTreeMap::new(), bytes: 0 };
-        Self { tree, reader, output, live_changes: BTreeMap::new(), hidden_change: 0, node_bytes }
+    pub fn new(tree: Summary, segments: Segments, output: Output, moved: Moved, config: &Config) -> Self {
+        Self {
+            tree,
+            reader: Reader { segments, nodes: BTreeMap::new(), bytes: 0 },
+            output,
+            moved,
+            least_shared_bytes: least_shared_bytes(config),
+            live_changes: BTreeMap::new(),
+            hidden_change: 0,
+            node_bytes: config.node_bytes,
+        }
+    }
+
+    /// Blocking. Copies a value out of a doomed segment, unless that has been done for another key.
+    pub fn move_value(&mut self, from: &Place) -> Result<Place, Error> {
+        if let Some(to) = self.moved.get(from) {
+            return Ok(to);
+        }
+        let to = self.output.value(&self.reader.segments.get(from)?.read(from)?, from);
+        if from.len >= self.least_shared_bytes {
+            self.moved.insert(from, to);
+        }
+        Ok(to)
     }
 
     /// What earlier steps wrote must have been flushed.

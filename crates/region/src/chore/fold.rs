@@ -182,9 +182,10 @@ impl Step<'_> {
         self.spent_bytes += change.raw.len() as u64;
         match change.pointer() {
             Some(from) if self.fold.doomed.contains_key(&from.segment) => {
-                let to = self.draft.output.value(&self.draft.reader.segments.get(&from)?.read(&from)?, &from);
+                let before = self.draft.output.bytes;
+                let to = self.draft.move_value(&from)?;
                 self.draft.count(&to, 1);
-                self.spent_bytes += to.frame_bytes();
+                self.spent_bytes += self.draft.output.bytes - before;
                 let mut moved = Vec::with_capacity(change.raw.len());
                 entry::push(&mut moved, change.key, Payload::Pointer(to));
                 self.edits[level].put(Entry::at(&moved, 0));

@@ -9,6 +9,7 @@ mod fold;
 mod output;
 pub mod policy;
 mod push;
+pub mod shared;
 mod sorted;
 mod sweep;
 
@@ -33,6 +34,8 @@ pub struct Step {
 pub struct Chore {
     region: Region,
     agenda: Agenda,
+    /// It has nothing to fold or clean. If it writes nothing, it needs no commit, for which a full disk has little room.
+    only_surveys: bool,
     outcome: Option<Result<(), Error>>,
     finished: bool,
 }
@@ -45,6 +48,9 @@ impl Region {
         if !policy::plan(state, idle) {
             return None;
         }
+        let only_surveys = state.upkeep.progress.survey.is_some()
+            && state.tails().all(|tail| tail.is_empty())
+            && !state.table.rows.values().any(|row| row.doomed);
         state.folding.get_or_insert_with(|| {
             let next = state.tail.successor();
             (mem::replace(&mut state.tail, next), state.head.number)
@@ -54,7 +60,7 @@ impl Region {
         let output = Output::new(self.clone(), state);
         let agenda = Agenda::new(state, output);
         state.upkeep.steps_planned = agenda.progress.planned_steps();
-        Some(Chore { region: self.clone(), agenda, outcome: None, finished: false })
+        Some(Chore { region: self.clone(), agenda, only_surveys, outcome: None, finished: false })
     }
 
     /// Makes a chore that is done part of the open commit.
@@ -62,7 +68,7 @@ impl Region {
         assert!(std::sync::Arc::ptr_eq(&self.0, &chore.region.0), "a chore belongs to one region");
         assert_eq!(chore.outcome, Some(Ok(())), "only a chore that is done can be finished");
         let mut state = self.0.state.lock();
-        let Agenda { draft, progress, .. } = &mut chore.agenda;
+        let Agenda { draft, progress, surveyed, .. } = &mut chore.agenda;
         let added = draft.output.segments().map(|(segment, stream)| {
             state.table.list(segment, segment.written(), 0).holds_nodes = *stream != Stream::Values;
             Extent { segment: segment.id, len: segment.written() }
@@ -72,9 +78,16 @@ impl Region {
             let row = state.table.rows.get_mut(number).expect("only a checkpoint drops a segment");
             row.live_bytes = row.live_bytes.checked_add_signed(*change).expect("every pointer was counted");
         }
-        (state.tree, state.checkpoint) = (draft.tree, Some(added));
+        if !chore.only_surveys || !draft.live_changes.is_empty() {
+            (state.tree, state.checkpoint) = (draft.tree, Some(added));
+        }
+        if progress.sweep.is_some() {
+            state.upkeep.moved = mem::take(&mut draft.moved);
+        }
         state.upkeep.record_finish(mem::take(progress), draft.output.take_appenders());
         let folded = state.folding.take();
+        let changed_bytes = folded.as_ref().map_or(0, |(tail, _)| tail.disk_bytes + tail.freed_bytes);
+        policy::record_survey(&mut state, surveyed.take(), changed_bytes);
         state.charge();
         chore.finished = true;
         drop(state);

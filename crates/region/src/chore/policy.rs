@@ -4,13 +4,17 @@
 //! many changes; and it may keep what it wrote in the last few seconds, so that it cleans only segments that
 //! are mostly dead.
 
-use std::sync::atomic::Ordering::Relaxed;
+use std::sync::{
+    Arc,
+    atomic::{AtomicU64, Ordering::Relaxed},
+};
 
 use tokio::time::Instant;
 
 use super::{
     agenda::{Progress, USUAL_RUNS},
     output::Appenders,
+    shared::{Moved, Survey},
 };
 use crate::{
     Config,
@@ -43,8 +47,12 @@ pub struct Upkeep {
     pub steps_planned: u64,
     /// Dead bytes come to light only at a checkpoint, so they are reviewed only after one.
     wants_review: bool,
-    /// A write that cannot fail, such as a store through a mapping, waits for room. Any dead byte is then worth cleaning.
-    pub is_starved: bool,
+    /// By the sweep that is under way.
+    pub moved: Moved,
+    /// What has been written or deleted since the last survey.
+    unsurveyed_bytes: u64,
+    /// What the host keeps free for this region's chores.
+    need: Option<Arc<AtomicU64>>,
     /// Segments with a damaged dead block, or abandoned values that are in the way, which the next chore dooms.
     condemned: Vec<u32>,
     /// Bytes committed, fading over the busy window, as of `recent_at`.
@@ -65,7 +73,9 @@ impl Upkeep {
             steps_done: 0,
             steps_planned: 1,
             wants_review: true,
-            is_starved: false,
+            moved: Moved::default(),
+            unsurveyed_bytes: u64::MAX,
+            need: None,
             condemned: Vec::new(),
             recent_bytes: 0.0,
             recent_at: Instant::now(),
@@ -131,7 +141,23 @@ pub fn abandon(state: &mut State) {
     state.table.rows.values_mut().for_each(|row| row.doomed = false);
     let upkeep = &mut state.upkeep;
     (upkeep.is_running, upkeep.progress.sweep, upkeep.progress.is_cut_short) = (false, None, false);
+    upkeep.progress.survey = None;
     upkeep.not_before = Some(Instant::now() + state.store.config.busy_window / 5);
+}
+
+/// A chore has folded `changed_bytes`, and may have ended a survey.
+pub fn record_survey(state: &mut State, survey: Option<Survey>, changed_bytes: u64) {
+    let unsurveyed_bytes = &mut state.upkeep.unsurveyed_bytes;
+    *unsurveyed_bytes = if survey.is_some() { 0 } else { unsurveyed_bytes.saturating_add(changed_bytes) };
+    for (number, dead_bytes) in survey.iter().flat_map(Survey::dead_bytes) {
+        state.table.rows.entry(number).and_modify(|row| row.surveyed_dead_bytes = dead_bytes);
+    }
+}
+
+/// Whether shared values may hide enough dead bytes to be worth cleaning on a full disk.
+fn wants_survey(state: &State) -> bool {
+    let value_bytes = state.table.live_bytes().saturating_sub(state.tree.node_bytes());
+    state.upkeep.unsurveyed_bytes.min(value_bytes) > allowance(state, Class::Values, true).0 / 2
 }
 
 /// The free space that lets chores fold the tail, empty a few segments, and leave dead nodes that are not yet worth
@@ -140,6 +166,12 @@ pub fn room_bytes(state: &State) -> u64 {
     let share_bytes = state.tree.totals.bytes as u64 / 16;
     let segment_bytes = table::segment_bytes(&state.store, share_bytes).min(share_bytes);
     2 * state.tails().map(|tail| tail.entry_bytes).sum::<u64>() + 2 * segment_bytes + state.tree.node_bytes()
+}
+
+/// Has the host keep [`room_bytes`] free for as long as the region lasts, or until the next call.
+pub fn keep_room(state: &mut State) {
+    let bytes = room_bytes(state);
+    state.upkeep.need.get_or_insert_with(|| state.store.headroom.standing_need()).store(bytes, Relaxed);
 }
 
 /// What a chore may write to fold its tail, unless the tail itself is larger.
@@ -197,7 +229,6 @@ pub fn plan(state: &mut State, idle: bool) -> bool {
     }
     if may_clean && !is_sweeping {
         victims.extend(choose_victims(state, Class::Values, is_tight));
-        state.upkeep.is_starved = false;
     }
     let has_new_victims = !victims.is_empty();
     for number in victims {
@@ -209,6 +240,12 @@ pub fn plan(state: &mut State, idle: bool) -> bool {
             }
         }
     }
+    if !is_full || state.upkeep.progress.sweep.is_some() {
+        state.upkeep.progress.survey = None;
+    } else if state.upkeep.progress.survey.is_none() && wants_survey(state) {
+        state.upkeep.progress.survey = Some(Box::default());
+    }
+    let is_wanted = is_wanted || state.upkeep.progress.survey.is_some();
     let has_victims = || state.table.rows.values().any(|row| row.doomed) || is_scattered(state);
     if !(is_due || is_wanted || may_clean && has_victims()) {
         return false;
@@ -349,7 +386,7 @@ fn allowance(state: &State, class: Class, is_tight: bool) -> (u64, u64) {
         config.slack_bytes + state.upkeep.recent_bytes(config)
     } / 2;
     if room.is_full() {
-        let begin = (live / 32).min(room.spare_bytes / 8);
+        let begin = (live.min(state.table.disk_bytes()) / 32).min(room.spare_bytes / 8);
         return (begin + slack, begin / 2);
     }
     let share = match class {
@@ -378,10 +415,10 @@ fn spare_victims(state: &mut State) {
     let mut room = fold_bytes(state);
     let mut rows: Vec<_> =
         state.table.rows.values_mut().filter(|row| row.doomed && !row.holds_nodes).collect();
-    rows.sort_by_key(|row| row.live_bytes);
+    rows.sort_by_key(|row| row.kept_bytes());
     for (index, row) in rows.into_iter().enumerate() {
-        row.doomed = index == 0 || row.live_bytes <= room;
-        room = room.saturating_sub(row.live_bytes);
+        row.doomed = index == 0 || row.kept_bytes() <= room;
+        room = room.saturating_sub(row.kept_bytes());
     }
 }
 
@@ -399,27 +436,27 @@ fn is_scattered(state: &State) -> bool {
 fn choose_victims(state: &State, class: Class, is_tight: bool) -> Vec<u32> {
     let (begin, end) = allowance(state, class, is_tight);
     // Read once, since other threads append to the open segments meanwhile.
-    let mut rows: Vec<_> =
-        settled_rows(state).filter(|row| class.has(row)).map(|row| (row, row.dead_bytes())).collect();
-    let mut dead: u64 = rows.iter().map(|(_, dead_bytes)| dead_bytes).sum();
-    let (is_wasteful, is_scattered) = (dead > begin, is_scattered(state));
-    rows.sort_by_key(|(row, dead_bytes)| {
-        u128::from(row.live_bytes) * 1024 / u128::from((row.live_bytes + dead_bytes).max(1))
+    let rows = settled_rows(state).filter(|row| class.has(row));
+    let mut rows: Vec<_> = rows.map(|row| (row, row.kept_bytes(), row.dead_bytes())).collect();
+    let mut dead: u64 = rows.iter().map(|(_, _, dead_bytes)| dead_bytes).sum();
+    let (is_wasteful, is_scattered, is_full) = (dead > begin, is_scattered(state), state.room().is_full());
+    rows.sort_by_key(|&(_, kept_bytes, dead_bytes)| {
+        u128::from(kept_bytes) * 1024 / u128::from((kept_bytes + dead_bytes).max(1))
     });
     let all_room = fold_bytes(state);
     let (mut room, all_dead, mut is_short_of_room) = (all_room, dead, false);
     let mut victims = Vec::new();
-    for (row, dead_bytes) in rows {
+    for (row, kept_bytes, dead_bytes) in rows {
         // Moving a node also rewrites the branches above it.
         let is_worth_it = match class {
-            Class::Nodes => dead_bytes > row.live_bytes / 2,
-            Class::Values => dead_bytes > if state.upkeep.is_starved { 0 } else { row.live_bytes / 8 },
+            Class::Nodes => dead_bytes > kept_bytes / 2,
+            Class::Values => dead_bytes > if is_full { 0 } else { kept_bytes / 8 },
         };
         let is_wanted = is_wasteful && dead > end && is_worth_it || is_scattered && is_small(state, row);
         // One may be larger than the room. The last checkpoint's own segment, which is all dead, must not take that place.
-        let fits = row.live_bytes <= room || room >= all_room / 2 && row.live_bytes <= 4 * room;
+        let fits = kept_bytes <= room || room >= all_room / 2 && kept_bytes <= 4 * room;
         if is_wanted && fits {
-            (room, dead) = (room.saturating_sub(row.live_bytes), dead - dead_bytes);
+            (room, dead) = (room.saturating_sub(kept_bytes), dead - dead_bytes);
             victims.push(row.segment.number);
         }
         is_short_of_room |= is_wanted && !fits;

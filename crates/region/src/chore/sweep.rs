@@ -4,6 +4,7 @@
 use super::{
     draft::{Draft, Edits},
     fold::{Fold, READS_PER_WRITE, Route},
+    shared::Survey,
 };
 use crate::{
     Error,
@@ -42,6 +43,25 @@ pub fn values(
     }
     let found: Vec<_> = entry::entries(&found).map(|(_, entry)| entry).collect();
     fold.step(draft, found.into_iter(), route, u64::MAX)?;
+    Ok(merged.key().map(Key::from_slice))
+}
+
+/// Blocking. Shows the survey the pointers of keys from `from` on. Returns as [`values`] does.
+pub fn survey(
+    draft: &mut Draft,
+    survey: &mut Survey,
+    from: &[u8],
+    budget_bytes: u64,
+) -> Result<Option<Key>, Error> {
+    let mut merged = Merged::seek(&mut draft.reader, draft.tree.roots(), from)?;
+    while let Some(pointer) = merged.next(&mut draft.reader, None, |entry, _| Ok(entry.pointer()))? {
+        if let Some(place) = pointer {
+            survey.note(&place, draft.reader.segments.get(&place)?.written(), draft.least_shared_bytes);
+        }
+        if draft.reader.bytes / READS_PER_WRITE >= budget_bytes {
+            break;
+        }
+    }
     Ok(merged.key().map(Key::from_slice))
 }
 

@@ -6,7 +6,13 @@
 mod diagnose;
 mod log;
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::{
+    collections::{
+        BTreeMap,
+        btree_map::Entry::{Occupied, Vacant},
+    },
+    sync::Arc,
+};
 
 use bytes::Bytes;
 use keelbox_chain::Version;
@@ -15,10 +21,12 @@ use parking_lot::Mutex;
 
 use self::log::LogReader;
 use crate::{
-    Error, Extent, Folder, Pins, Region, Space,
+    Blob, Error, Extent, Folder, Pins, Region, Space,
+    chore::shared::{Survey, least_shared_bytes},
     format::{
         commit::{Checkpoint, Commit, Link, Summary},
         entry::{Entry, Payload},
+        frame::Place,
     },
     region::{self, state::State, table::Table, tail::Tail},
     segment::Segment,
@@ -132,8 +140,19 @@ impl Opened {
         self.tail.newest_entries().filter(|entry| entry.size().is_some()).try_for_each(visit)
     }
 
+    fn survey(&self) -> Result<Survey, Error> {
+        let (mut survey, least_bytes) = (Survey::default(), least_shared_bytes(&self.folder.store().config));
+        self.for_each_live(|entry| {
+            if let Some(place) = entry.pointer() {
+                survey.note(&place, self.table.segments.get(&place)?.written(), least_bytes);
+            }
+            Ok(())
+        })?;
+        Ok(survey)
+    }
+
     /// Blocking. For a restore: copies the contents, durably, into fresh segments of `generation` in `target`.
-    /// The new version's number is above `after`, and it has `time` as its [`crate::Txn::restored_at`].
+    /// The new version's number is above `after`, and it has `time` as its [`crate::Txn::restored_at`]. A failure leaves nothing.
     pub fn copy_into(
         &self,
         target: &Folder,
@@ -143,18 +162,36 @@ impl Opened {
     ) -> Result<Version, Error> {
         let copy =
             Self::empty(target, Version { number: after, ..Version::EMPTY }).begin(generation, u64::MAX);
+        self.fill(&copy, time).inspect_err(|_| {
+            let made = Vec::from_iter(copy.0.state.lock().table.all().map(|segment| segment.id));
+            let _ = target.remove(&made);
+        })
+    }
+
+    fn fill(&self, copy: &Region, time: u64) -> Result<Version, Error> {
         // An empty checkpoint, so that nobody looks for commits before the first.
         copy.0.state.lock().checkpoint = Some(Vec::new());
-        let put = |space, key: &[u8], value: Bytes| {
-            let put = |txn: &mut crate::Txn<'_>| txn.put(space, key, value.clone());
+        let put = |space, key: &[u8], value: Blob| {
+            let put = |txn: &mut crate::Txn<'_>| txn.put_blob(space, key, value.clone());
             // A put looks at the tree only when the disk is full.
             copy.transact(&Pins::default(), &put)
                 .map_err(|it| if it == Error::Cold { Error::DiskFull } else { it })
         };
+        let (survey, mut shared) = (self.survey()?, BTreeMap::new());
+        let read = |place| self.table.segments.get(&place)?.read(&place);
+        let may_be_shared = |place: &Place| {
+            place.len >= least_shared_bytes(copy.config()) && survey.has_shared_values(place.segment)
+        };
         self.for_each_live(|entry| {
             let value = match entry.payload() {
-                Payload::Pointer(place) => self.table.segments.get(&place)?.read(&place)?,
-                Payload::Inline(value) => Bytes::copy_from_slice(value),
+                Payload::Pointer(place) if may_be_shared(&place) => {
+                    match shared.entry((place.segment, place.offset)) {
+                        Occupied(staged) => Blob::clone(staged.get()),
+                        Vacant(slot) => slot.insert(copy.stage(read(place)?)?.0).clone(),
+                    }
+                }
+                Payload::Pointer(place) => read(place)?.into(),
+                Payload::Inline(value) => Bytes::copy_from_slice(value).into(),
                 Payload::Deleted => return Ok(()),
             };
             let space = Space::ALL.iter().copied().find(|&space| space as u8 == entry.key[0]);
@@ -164,13 +201,14 @@ impl Opened {
             }
             put(space, &entry.key[1..], value)?;
             if copy.0.state.lock().open.bytes >= copy.config().sync_bytes {
-                settle(&copy, false)
+                settle(copy, false)
             } else {
                 Ok(())
             }
         })?;
-        put(Space::System, RESTORED_AT, Bytes::copy_from_slice(&time.to_le_bytes()))?;
-        settle(&copy, true)?;
+        put(Space::System, RESTORED_AT, Bytes::copy_from_slice(&time.to_le_bytes()).into())?;
+        drop(shared);
+        settle(copy, true)?;
         Ok(copy.0.state.lock().head)
     }
 

@@ -110,6 +110,7 @@ impl Region {
         state.uploads.close_segments(|appender| state.table.is_abandoned(appender));
         state.log.take_if(|log| log.segment.is_closed());
         state.upkeep.drop_closed_appenders();
+        policy::keep_room(state);
         let released = state.table.release(number);
         state.uploads.note_release(released.keys().copied());
         released.into_values().collect()

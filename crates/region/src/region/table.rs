@@ -20,8 +20,10 @@ pub struct Row {
     pub segment: Arc<Segment>,
     /// The prefix that is needed.
     pub len: u64,
-    /// Bytes of frames that the tree points at.
+    /// Bytes of frames that the tree points at, counted once for each pointer.
     pub live_bytes: u64,
+    /// What a survey has found dead, which shared values may hide from that count.
+    pub surveyed_dead_bytes: u64,
     /// The newest commit that lies in the segment or points into it.
     pub last_use: u64,
     /// It is known to hold nodes, and so no values.
@@ -36,7 +38,15 @@ impl Row {
     }
 
     pub fn dead_bytes(&self) -> u64 {
-        self.segment.disk_bytes().saturating_sub(self.live_bytes)
+        self.segment.disk_bytes().saturating_sub(self.kept_bytes())
+    }
+
+    /// About what emptying it would write.
+    pub fn kept_bytes(&self) -> u64 {
+        match self.surveyed_dead_bytes {
+            0 => self.live_bytes,
+            dead_bytes => self.live_bytes.min(self.segment.written().saturating_sub(dead_bytes)),
+        }
     }
 }
 
@@ -81,6 +91,7 @@ impl Table {
                 segment: segment.clone(),
                 len: 0,
                 live_bytes: 0,
+                surveyed_dead_bytes: 0,
                 last_use: 0,
                 holds_nodes: false,
                 doomed: false,

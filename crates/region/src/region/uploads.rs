@@ -106,7 +106,9 @@ impl Region {
         piece_bytes: usize,
     ) -> Result<(Vec<Blob>, Vec<Chunk>), Error> {
         check_value_len(value.len())?;
-        self.0.folder.store().headroom.expect(value.len() as u64);
+        let headroom = &self.0.folder.store().headroom;
+        let _booking = headroom.bookings().book_upload(value.len() as u64);
+        headroom.expect(value.len() as u64);
         let pieces = value.len().div_ceil(piece_bytes).max(1);
         let frame_bytes = value.len() + pieces * OVERHEAD_BYTES;
         let upload = upload.map_or_else(Weak::new, |upload| Arc::downgrade(&upload.0));
@@ -132,7 +134,7 @@ impl Region {
 
     /// Counts `bytes` more for an upload, and chooses where they go.
     fn claim(&self, state: &mut State, upload: Weak<()>, bytes: u64) -> Result<Appender, Error> {
-        if state.room().is_full() {
+        if state.room().unclaimed().is_full() {
             return Err(Error::DiskFull);
         }
         state.failure.clone().map_or(Ok(()), Err)?;

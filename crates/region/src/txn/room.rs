@@ -41,19 +41,28 @@ impl State {
         self.pending_bytes() + bytes <= self.room().bytes_above_floor()
     }
 
-    /// Whether `bytes` that make no room may be written.
+    /// Whether `bytes` that make no room, and were promised none, may be written.
     pub(super) fn has_disk_room_for(&self, bytes: u64) -> bool {
-        !self.room().is_full() && bytes <= self.bytes_until_scarce()
+        let room = self.room().unclaimed();
+        !room.is_full() && bytes <= room.bytes_until_scarce().saturating_sub(self.pending_bytes())
     }
 }
 
 impl Txn<'_> {
-    /// The room that may be promised after this transaction: half of what is left before the disk is full, since others
-    /// write meanwhile. Needs no disk.
-    pub fn disk_room_bytes(&mut self) -> u64 {
+    /// The room that may be promised to a volume after this transaction. Half of what is left before the disk is full
+    /// is shared out among the tenants that have promises, and then among their volumes. Needs no disk.
+    pub fn disk_room_bytes(&mut self, volume: u32) -> u64 {
+        let volumes = self.promise_disk_room(volume, 0);
         let (room, unwritten_bytes) = self.access.peek(|state| (state.room(), state.unwritten_bytes()));
         let taken_bytes = self.writes.bytes + unwritten_bytes + self.region.folder().buffered_bytes();
-        room.free_bytes.saturating_sub(room.reserve_bytes + taken_bytes) / 2
+        let left_bytes = room.free_bytes.saturating_sub(room.reserve_bytes + room.booked_bytes + taken_bytes);
+        left_bytes / 2 / room.promised.tenants.max(1) / volumes
+    }
+
+    /// Keeps other writes out of this much room for a few seconds. Returns how many of the tenant's volumes have some.
+    pub fn promise_disk_room(&self, volume: u32, bytes: u64) -> u64 {
+        let folder = self.region.folder();
+        folder.store().headroom.bookings().promise(folder.id(), volume, bytes)
     }
 
     /// Fails unless the disk can take the writes.
@@ -100,7 +109,6 @@ impl Txn<'_> {
                 may_overdraw && state.keeps_floor(bytes) || deletes && bytes <= state.bytes_until_scarce()
             };
             if !is_admitted {
-                state.upkeep.is_starved |= may_overdraw;
                 return Err(Error::DiskFull);
             }
             if !is_dry {

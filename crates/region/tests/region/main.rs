@@ -11,5 +11,6 @@ mod pace;
 mod quota;
 mod rig;
 mod runs;
+mod shared;
 mod space;
 mod transactions;

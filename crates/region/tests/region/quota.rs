@@ -105,7 +105,7 @@ fn bookkeeping_may_add_only_a_little_to_a_full_disk() {
     };
     assert_eq!((0..100).take_while(|&key| note(&rig, key).is_ok()).count(), 8);
     assert_eq!(note(&rig, 0), Ok(()), "an overwrite adds nothing");
-    assert_eq!(transact(&rig.region, |txn| Ok(txn.disk_room_bytes())).unwrap().value, 0);
+    assert_eq!(transact(&rig.region, |txn| Ok(txn.disk_room_bytes(0))).unwrap().value, 0);
     rig.commit();
 }
 

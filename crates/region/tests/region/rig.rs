@@ -174,19 +174,23 @@ impl Rig {
 
     /// Commits, and runs chores until none is due.
     pub fn settle(&mut self, idle: bool) {
-        for _ in 0..50 {
-            self.commit();
-            let Some(mut chore) = self.region.chore(idle) else { return self.commit() };
-            loop {
-                let step = chore.step().unwrap();
-                self.shipped.extend(step.chunks);
-                if step.done {
-                    break;
-                }
+        assert!((0..50).any(|_| !self.run_chore(idle)), "the chores never end");
+        self.commit();
+    }
+
+    /// Commits, and says whether a chore was due then.
+    pub fn run_chore(&mut self, idle: bool) -> bool {
+        self.commit();
+        let Some(mut chore) = self.region.chore(idle) else { return false };
+        loop {
+            let step = chore.step().unwrap();
+            self.shipped.extend(step.chunks);
+            if step.done {
+                break;
             }
-            self.region.finish(chore);
         }
-        panic!("the chores never end");
+        self.region.finish(chore);
+        true
     }
 
     pub fn assert_intact(&self) {

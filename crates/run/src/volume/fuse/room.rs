@@ -31,12 +31,14 @@ impl Served {
         };
         // The kernel refuses or shortens a longer one.
         let bytes = bytes.min(i32::MAX as u64) as usize;
-        let is_done = |other| other == thread || self.callers.is_done_writing(other);
-        self.volume.call(|tree| tree.store.admit_write(thread, inode, bytes, is_done)).await
+        self.volume.call(|tree| tree.store.admit_write(thread, inode, bytes)).await
     }
 
-    /// Makes the files that are open already ask, whenever room has become short.
+    /// Lets the store see which writes are over, and makes the files that are open already ask whenever room has become short.
     pub(super) async fn watch_room(self: Arc<Self>) {
+        let callers = self.callers.clone();
+        let is_done = Box::new(move |thread| callers.is_done_writing(thread));
+        self.volume.shared.state.lock().store.promises.is_done = Some(is_done);
         let mut is_short = self.volume.shared.is_room_short.subscribe();
         while is_short.changed().await.is_ok() {
             if *is_short.borrow_and_update() {

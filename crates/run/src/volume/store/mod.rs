@@ -5,7 +5,7 @@
 
 mod batch;
 mod byte_cache;
-mod promises;
+pub(super) mod promises;
 mod read_ahead;
 mod row_cache;
 mod runs;
@@ -86,7 +86,7 @@ pub struct Store {
     /// Of all the changes that are not anchored.
     held_bytes: u64,
     growth_bytes: u64,
-    promises: Promises,
+    pub(super) promises: Promises,
     /// Under the quota, after the last anchored change.
     room_bytes: u64,
     /// Since a hole was last filled with room to spare.
@@ -188,16 +188,8 @@ impl Store {
     }
 
     /// Like [`Self::admit`], for a write whose pages come later. Until then no other call gets its room.
-    pub fn admit_write(
-        &mut self,
-        thread: u32,
-        file: u64,
-        bytes: usize,
-        is_done: impl Fn(u32) -> bool,
-    ) -> Result<(), Stop> {
-        if !self.has_room_for(batch::growth(bytes)) {
-            self.promises.end(is_done);
-        }
+    pub fn admit_write(&mut self, thread: u32, file: u64, bytes: usize) -> Result<(), Stop> {
+        self.promises.end_of(thread);
         self.admit(bytes)?;
         self.promises.make(thread, file, batch::growth(bytes));
         Ok(())
@@ -236,6 +228,9 @@ impl Store {
             return Err(Stop::Wait(self.window_moved.clone()));
         }
         let growth = batch::growth(new_bytes);
+        if new_bytes > 0 && !self.has_room_for(growth) {
+            self.promises.end();
+        }
         if new_bytes > 0 && !self.has_room_for(growth) {
             return Err(Stop::NoRoom { is_certain: growth + self.promises.bytes() > self.room_bytes });
         }
