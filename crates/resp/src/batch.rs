@@ -14,7 +14,7 @@ use crate::{
     channel::{Answers, Channel, Gated, Writers},
     commands::{Call, Command},
     flight,
-    keyspace::{Agenda, Keyspace, Moment, READ_MARGIN_MILLIS, Result, Stop, Wait, Watched},
+    keyspace::{Agenda, AwaitsStart, Keyspace, Moment, READ_MARGIN_MILLIS, Result, Stop, Wait, Watched},
     prefetch,
     refusal::Cause,
     reply::{Dialect, Reply},
@@ -52,6 +52,7 @@ pub struct Batch {
     limit: Option<usize>,
     /// Since when the next command has been kept waiting.
     waiting_since: Option<Instant>,
+    awaits_start: Option<AwaitsStart>,
 }
 
 /// The session has ended, and the commands that remain have not run.
@@ -99,7 +100,7 @@ struct Step {
 impl Batch {
     pub fn new(shared: Arc<Shared>, share: Share, server_began: Instant) -> Self {
         let job = Job { commands: Vec::new(), shared, share, server_began, progress: Mutex::default() };
-        Self { job: Arc::new(job), done: 0, bytes: 0, limit: None, waiting_since: None }
+        Self { job: Arc::new(job), done: 0, bytes: 0, limit: None, waiting_since: None, awaits_start: None }
     }
 
     pub fn is_empty(&self) -> bool {
@@ -293,6 +294,7 @@ impl Batch {
         let writers = ran.iter().rfold(0, |all, (command, _)| all << 1 | Writers::from(command.may_write()));
         let bytes: usize = ran.iter().map(|(_, bytes)| bytes).sum();
         (self.done, self.bytes, self.waiting_since) = (self.done + commands, self.bytes - bytes, None);
+        self.awaits_start = None;
         if self.is_empty() {
             (self.done, self.limit) = (0, None);
             match Arc::get_mut(&mut self.job) {
@@ -316,6 +318,10 @@ impl Batch {
                 channel.read_what_has_come().await;
                 channel.arrived = channel.sending_during(session.arrived()).await;
                 channel.now = Some(channel.in_time(timeline.now(session)).await??);
+            }
+            Wait::Start => {
+                self.awaits_start = Some(timeline.await_start());
+                channel.in_time(timeline.now(session)).await??;
             }
             Wait::InheritedTime => channel.in_time(timeline.inherit(session)).await??,
             Wait::Flush if waited > FLUSH_PATIENCE => {

@@ -2,6 +2,7 @@
 
 mod any_workload;
 mod bad_blocks;
+mod basis;
 mod damage;
 mod full_disk;
 mod golden;

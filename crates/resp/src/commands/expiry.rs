@@ -4,7 +4,7 @@ use bytes::Bytes;
 
 use super::{Call, error, name, number, table::is};
 use crate::{
-    keyspace::{Deadline, Expiry, Result, Wait},
+    keyspace::{Expiry, Result, Wait},
     reply::{Reply, quote},
 };
 
@@ -40,18 +40,18 @@ impl Unit {
         amount.checked_mul(self.millis).filter(|millis| millis.checked_add(base).is_some())
     }
 
-    fn expiry(self, call: &mut Call, millis: i64) -> Expiry {
+    fn expiry(self, call: &mut Call, millis: i64) -> Result<Expiry> {
         match u64::try_from(millis) {
-            Ok(time) if self.is_absolute => Expiry::At(time),
+            Ok(time) if self.is_absolute => Ok(Expiry::At(time)),
             Ok(millis @ 1..) => call.keys.lifetime(millis),
-            _ => Expiry::At(0),
+            _ => Ok(Expiry::At(0)),
         }
     }
 
     /// For commands that take only amounts above zero.
     pub fn positive_expiry(self, call: &mut Call, amount: &[u8], words: &[Bytes]) -> Result<Expiry> {
         match self.in_millis(call, number(amount)?) {
-            Some(millis @ 1..) => Ok(self.expiry(call, millis)),
+            Some(millis @ 1..) => self.expiry(call, millis),
             _ => invalid_time(words),
         }
     }
@@ -59,15 +59,6 @@ impl Unit {
 
 fn invalid_time<T>(words: &[Bytes]) -> Result<T> {
     error(format_args!("ERR invalid expire time in '{}' command", name(words)))
-}
-
-/// When a key with this expiry goes, if ever. A lifetime that has not begun is taken to begin now.
-fn time_of(call: &Call, expiry: Expiry) -> Result<Option<u64>> {
-    Ok(match call.keys.deadline(expiry)? {
-        Deadline::Never => None,
-        Deadline::At(time) => Some(time),
-        Deadline::After { millis, latest } => Some(call.keys.now()?.saturating_add(millis).min(latest)),
-    })
 }
 
 /// `EXPIRE`, `PEXPIRE`, `EXPIREAT` and `PEXPIREAT`.
@@ -89,11 +80,11 @@ pub fn expire(call: &mut Call, words: &[Bytes]) -> Result<Reply> {
         call.keys.margin_millis = None;
     }
     let Some(meta) = call.keys.find(key)? else { return Ok(Reply::truth(false)) };
-    let expiry = unit.expiry(call, millis);
+    let expiry = unit.expiry(call, millis)?;
     let applies = match meta.expiry {
         Expiry::Never => !xx && !gt,
-        old if gt => time_of(call, expiry)? > time_of(call, old)?,
-        old if lt => time_of(call, expiry)? < time_of(call, old)?,
+        old if gt => call.keys.time_of(expiry)? > call.keys.time_of(old)?,
+        old if lt => call.keys.time_of(expiry)? < call.keys.time_of(old)?,
         _ => !nx,
     };
     if applies {
@@ -113,8 +104,7 @@ pub fn persist(call: &mut Call, words: &[Bytes]) -> Result<Reply> {
 /// `TTL`, `PTTL`, `EXPIRETIME` and `PEXPIRETIME`.
 pub fn ttl(call: &mut Call, words: &[Bytes]) -> Result<Reply> {
     let Some(meta) = call.keys.find(&words[1])? else { return Ok(Reply::Integer(-2)) };
-    let Some(time) = time_of(call, meta.expiry)? else { return Ok(Reply::Integer(-1)) };
-    call.keys.settle_expiry(&words[1], meta)?;
+    let Some(time) = call.keys.settle_expiry(&words[1], meta)? else { return Ok(Reply::Integer(-1)) };
     let unit = Unit::of(words);
     let rounded = |millis: u64| millis.saturating_add(unit.millis as u64 / 2) / unit.millis as u64;
     let told =

@@ -113,7 +113,7 @@ fn exec(
     for command in commands {
         match command.run_with(call, margin_millis)? {
             Reply::Error(cause) => {
-                call.keys.rollback();
+                call.keys.rollback()?;
                 let number = replies.len() + 1;
                 return Ok(Reply::error(format_args!(
                     "EXECABORT Transaction discarded because command {number} failed: {cause}"

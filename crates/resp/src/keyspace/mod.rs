@@ -35,7 +35,7 @@ use keelbox_machine::planted::{self, Bug};
 pub use self::{
     hash::{Hash, peek_field},
     meta::{Expiry, Meta},
-    timeline::{Moment, Timeline},
+    timeline::{AwaitsStart, Moment, Timeline},
     upkeep::{Agenda, Bookmarks},
 };
 use crate::reply::Reply;
@@ -59,6 +59,8 @@ pub enum Stop {
 pub enum Wait {
     /// A time of the ledger's that is no earlier than the request. If that is known, for it to be heard to pass.
     Time,
+    /// The start of a lifetime that another request has just set.
+    Start,
     /// The time by which the lifetimes that earlier generations left unstarted had begun.
     InheritedTime,
     /// The end of a `FLUSHDB`.
@@ -93,13 +95,12 @@ pub type Result<T, E = Stop> = std::result::Result<T, E>;
 
 /// When a key expires, as far as that is known.
 #[derive(Clone, Copy, PartialEq, Eq)]
-pub enum Deadline {
+enum Deadline {
     Never,
     /// Milliseconds since 1970. It is alive until the ledger's time is past this.
     At(u64),
     /// Its lifetime has not begun, since the write that set it has not been acknowledged. It ends by `latest`.
     After {
-        millis: u64,
         latest: u64,
     },
 }
@@ -136,8 +137,8 @@ pub struct Keyspace<'a, 'txn> {
     pub presumed_until: Option<u64>,
     /// What the transaction has left for the background.
     pub agenda: Agenda,
-    /// It has deleted a key that a successor could find alive, since only this process knows when its lifetime began.
-    must_store: bool,
+    /// The keys that it has found expired and a successor could find alive, so that their deletion must be stored.
+    told_gone: Vec<Bytes>,
 }
 
 pub fn wrong_type() -> Reply {
@@ -156,23 +157,24 @@ impl<'a, 'txn> Keyspace<'a, 'txn> {
             is_reading: false,
             presumed_until: None,
             agenda: Agenda::default(),
-            must_store: false,
+            told_gone: Vec::new(),
         }
     }
 
     /// Call this last. It checks what blind writes took for granted. Commands that changed nothing leave the expired keys
     /// that they met to the sweeper, so that they go on while writes cannot.
     pub fn finish(&mut self) -> Result<()> {
-        if self.txn.wrote() && !self.txn.has_effect() && !self.must_store {
-            self.rollback();
+        if self.txn.wrote() && !self.txn.has_effect() && self.told_gone.is_empty() {
+            self.rollback()?;
         }
         if self.has_meta == HasMeta::PresumedNot { self.has_meta().map(drop) } else { Ok(()) }
     }
 
-    /// Forgets the transaction's writes.
-    pub fn rollback(&mut self) {
+    /// Forgets the transaction's writes, but for the deletions without which its reply might not stay true.
+    pub fn rollback(&mut self) -> Result<()> {
         self.txn.rollback();
         (self.has_meta, self.agenda) = (HasMeta::Unknown, Agenda::default());
+        std::mem::take(&mut self.told_gone).iter().try_for_each(|key| self.meta(key).map(drop))
     }
 
     /// Whether any key may be more than a plain string. Every access to a key begins here.
@@ -221,7 +223,7 @@ impl<'a, 'txn> Keyspace<'a, 'txn> {
             if self.is_reading && self.txn.is_held() {
                 return Err(Wait::Store.into());
             }
-            self.must_store = true;
+            self.told_gone.push(Bytes::copy_from_slice(key));
             self.txn.see_everything();
         }
         self.tidily(|keys| keys.remove(key, meta).map(drop))
@@ -411,9 +413,10 @@ impl<'a, 'txn> Keyspace<'a, 'txn> {
     }
 
     /// The expiry of a key that is to live for `millis` from this request.
-    pub fn lifetime(&mut self, millis: u64) -> Expiry {
-        match self.now() {
+    pub fn lifetime(&mut self, millis: u64) -> Result<Expiry> {
+        Ok(match self.now() {
             Ok(now) => Expiry::At(now.saturating_add(millis)),
+            Err(wait) if self.timeline.is_start_awaited() => return Err(wait),
             Err(_) if planted::is_on(Bug::LifetimeStartsAtTimeLastHeard) => Expiry::At(self.heard() + millis),
             Err(_) => Expiry::After {
                 generation: self.txn.generation(),
@@ -421,10 +424,10 @@ impl<'a, 'txn> Keyspace<'a, 'txn> {
                 millis,
                 latest_start: Some(self.txn.date() + COMMIT_WINDOW.as_millis() as u64),
             },
-        }
+        })
     }
 
-    pub fn deadline(&self, expiry: Expiry) -> Result<Deadline> {
+    fn deadline(&self, expiry: Expiry) -> Result<Deadline> {
         Ok(match expiry {
             Expiry::Never => Deadline::Never,
             Expiry::At(time) => Deadline::At(time),
@@ -437,19 +440,27 @@ impl<'a, 'txn> Keyspace<'a, 'txn> {
                     self.txn.generation(),
                 )? {
                     Some(start) => Deadline::At(start.saturating_add(millis).min(latest)),
-                    None => Deadline::After { millis, latest },
+                    None => Deadline::After { latest },
                 }
             }
         })
     }
 
-    /// Stores when a key that has been found with `meta` expires, if so far only this process knows. A successor could
-    /// start its lifetime a little earlier, so this must be done before a client is told.
-    pub fn settle_expiry(&mut self, key: &[u8], meta: Meta) -> Result<()> {
-        match self.deadline(meta.expiry)? {
-            Deadline::At(time) => self.change_meta(key, meta, Meta { expiry: Expiry::At(time), ..meta }),
-            Deadline::Never | Deadline::After { .. } => Ok(()),
+    /// When a key with this expiry goes, if ever.
+    pub fn time_of(&self, expiry: Expiry) -> Result<Option<u64>> {
+        match self.deadline(expiry)? {
+            Deadline::Never => Ok(None),
+            Deadline::At(time) => Ok(Some(time)),
+            // A time that is known already may be from before the request that set the lifetime.
+            Deadline::After { .. } => self.now().and(Err(Wait::Start.into())),
         }
+    }
+
+    /// [`time_of`](Self::time_of) a key that has been found with `meta`, for telling a client. It is stored, if so far
+    /// only this process knows it, since a successor could start the lifetime at another time.
+    pub fn settle_expiry(&mut self, key: &[u8], meta: Meta) -> Result<Option<u64>> {
+        let Some(time) = self.time_of(meta.expiry)? else { return Ok(None) };
+        self.change_meta(key, meta, Meta { expiry: Expiry::At(time), ..meta }).map(|()| Some(time))
     }
 
     fn has_passed(&self, expiry: Expiry) -> bool {
@@ -457,7 +468,7 @@ impl<'a, 'txn> Keyspace<'a, 'txn> {
     }
 
     fn is_alive(&mut self, expiry: Expiry) -> Result<bool> {
-        let (Deadline::At(time) | Deadline::After { latest: time, .. }) = self.deadline(expiry)? else {
+        let (Deadline::At(time) | Deadline::After { latest: time }) = self.deadline(expiry)? else {
             return Ok(true);
         };
         let own = (self.txn.generation(), self.moment.ticket);

@@ -10,7 +10,10 @@
 
 use std::{
     collections::VecDeque,
-    sync::atomic::{AtomicBool, AtomicU64, Ordering::SeqCst},
+    sync::{
+        Arc,
+        atomic::{AtomicBool, AtomicU64, Ordering::SeqCst},
+    },
 };
 
 use keelbox_enclave::{Error, LedgerTime, Reading, Session};
@@ -43,7 +46,13 @@ pub struct Timeline {
     tickets: AtomicU64,
     known: Mutex<Known>,
     has_had_meta: AtomicBool,
+    awaited: AwaitsStart,
 }
+
+/// While one of these is held, writes ask for the time before they set a lifetime. Otherwise a key that is renewed
+/// again and again might never be found with a start.
+#[derive(Clone, Default)]
+pub struct AwaitsStart(Arc<()>);
 
 #[derive(Default)]
 struct Known {
@@ -79,6 +88,15 @@ impl Timeline {
         let now = session.now().await?;
         self.note(ticket, now.as_millis());
         Ok(now)
+    }
+
+    /// With this, the next [`now`](Self::now) ends a [`Wait::Start`].
+    pub fn await_start(&self) -> AwaitsStart {
+        self.awaited.clone()
+    }
+
+    pub(super) fn is_start_awaited(&self) -> bool {
+        Arc::strong_count(&self.awaited.0) > 1
     }
 
     /// Ends a [`Wait::InheritedTime`].
