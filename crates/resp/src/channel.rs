@@ -222,7 +222,7 @@ impl Channel {
             self.is_between_requests = is_between_requests && self.flight.is_listening;
             return Poll::Pending;
         }
-        self.flight.note_input(is_owed);
+        self.flight.note_input(self.input.len() - before, is_owed);
         if is_between_requests && !is_owed && self.tenant.is_some() && self.direct.is_some() {
             self.first.note_input(self.input.len(), true);
         }

@@ -90,8 +90,11 @@ struct Connection {
 /// Serves a client here, or relays it, for as long as it stays. One that comes through a `tunnel` has its
 /// relay, and first requests that are not billed.
 pub async fn serve(server: Arc<Server>, stream: Stream, client: Client, tunnel: Option<(Relayer, Traffic)>) {
-    let line =
-        Line { stream: Inlet::new(stream), flight: Flight::new(&server.pulse), input: BytesMut::new() };
+    let line = Line {
+        stream: Inlet::new(stream),
+        flight: Flight::new(&server.pulse, client.began()),
+        input: BytesMut::new(),
+    };
     let mut connection = Connection::new(server.clone(), client.clone(), Channel::new(line));
     if let Some((relayer, unbilled)) = tunnel {
         connection.channel.relayer = Some(relayer);
@@ -288,7 +291,7 @@ impl Connection {
             } else if self.channel.poll_listen(context, is_within_request).is_ready() {
             } else if self.has_session_ended(context) {
                 // What comes from here on is no older than this.
-                self.channel.flight.note_input(self.channel.backlog_bytes() > 0);
+                self.channel.flight.note_input(0, self.channel.backlog_bytes() > 0);
                 self.leave(&[]);
             } else {
                 self.charge();

@@ -16,7 +16,7 @@ use rustls::ServerConfig;
 use tokio::{
     sync::Notify,
     task::{coop::unconstrained, yield_now},
-    time::{sleep, timeout},
+    time::{Instant, sleep, timeout},
 };
 use tokio_rustls::TlsAcceptor;
 
@@ -54,6 +54,7 @@ struct Connection {
     shares: Shares,
     source: Source,
     number: u64,
+    began: Instant,
     is_relayed: bool,
     close: AbortHandle,
     received_bytes: AtomicU64,
@@ -109,6 +110,11 @@ impl Client {
     /// Counts from one, in the order in which this host's clients connected.
     pub fn number(&self) -> u64 {
         self.0.number
+    }
+
+    /// When its handshake began. It can have sent no request before then.
+    pub fn began(&self) -> Instant {
+        self.0.began
     }
 
     /// All that has been read from the socket.
@@ -266,6 +272,7 @@ impl Shares {
             shares: self.clone(),
             source,
             number,
+            began: Instant::now(),
             is_relayed,
             close,
             received_bytes: AtomicU64::new(0),

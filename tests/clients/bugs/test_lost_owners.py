@@ -1,13 +1,18 @@
 """A relayed connection outlasts its owner, every reply is true, and no abandoned write lands later."""
 
+import socket
+import ssl
 import time
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import closing, suppress
 
 import pytest
 from lab import Lab, Labs, via
 from raw import Error, encode
 from redis_clients import count, counts_allowed, errors_in, proxy_between, stock
 from waiting import eventually
+
+SO_MAX_PACING_RATE = 47
 
 
 @pytest.mark.bug("B3")
@@ -87,6 +92,65 @@ def test_a_host_that_wakes_runs_no_write_that_has_waited_for_it(labs: Labs, is_o
     time.sleep(2)
     assert lab.insist(via(tenant, third), "MGET", *keys) == [b"new"] * len(keys)
     assert idle("SET", "later", 1) == "OK"
+
+
+def hold_up(lab: Lab, host: str) -> None:
+    lab.pause(host)
+    eventually("it has stopped", lambda: lab.process_status(host)["State"].startswith("T"))
+
+
+@pytest.mark.bug("B157")
+@pytest.mark.parametrize("is_owner", [False, True])
+def test_a_host_that_wakes_runs_no_write_that_came_with_a_handshake(labs: Labs, is_owner: bool) -> None:
+    lab = labs.start()
+    [tenant], keys = lab.tenants, [f"k{number}" for number in range(16)]
+    relay, third = lab.others(tenant)
+    host, ends = tenant.host if is_owner else relay, []
+    lab.settle()
+    for key in keys:
+        link = labs.enter_context(closing(socket.create_connection(lab.address(host), 30)))
+        heard, said = ssl.MemoryBIO(), ssl.MemoryBIO()
+        tls = lab.tls.wrap_bio(heard, said, server_hostname="127.0.0.1")
+        while not tls.version():
+            with suppress(ssl.SSLWantReadError):
+                link.sendall(said.read())
+                tls.do_handshake()
+            if not tls.version() and not said.pending:
+                heard.write(link.recv(1 << 16))
+        tls.write(encode("AUTH", tenant.name, tenant.secret) + encode("SET", key, "old") + encode("QUIT"))
+        ends.append((link, said.read()))
+    hold_up(lab, host)
+    for link, end in ends:
+        link.sendall(end)
+    time.sleep(5)
+    overwrite_after_finding_nothing(lab, third, keys)
+    lab.resume(host)
+    for link, _ in ends:
+        with suppress(ConnectionError):
+            while link.recv(1 << 16):
+                pass
+    assert lab.insist(via(tenant, third), "MGET", *keys) == [b"new"] * len(keys)
+
+
+@pytest.mark.bug("B159")
+@pytest.mark.parametrize("is_owner", [False, True])
+def test_a_host_that_wakes_runs_none_of_a_pipeline_that_it_has_backed_up(labs: Labs, is_owner: bool) -> None:
+    lab = labs.start()
+    [tenant], keys = lab.tenants, [f"k{number}" for number in range(100)]
+    relay, third = lab.others(tenant)
+    host = tenant.host if is_owner else relay
+    client = lab.connect(via(tenant, host))
+    client.socket.setsockopt(socket.SOL_SOCKET, SO_MAX_PACING_RATE, 2_000_000)
+    lab.settle()
+    hold_up(lab, host)
+    with ThreadPoolExecutor(1) as threads:
+        replies = threads.submit(client.many, [("SET", key, "x" * 20_000) for key in keys])
+        time.sleep(5)
+        assert lab.insist(via(tenant, third), "MSET", *[it for key in keys for it in (key, "new")]) == "OK"
+        lab.resume(host)
+    assert all(isinstance(reply, Error) for reply in replies.result())
+    assert lab.insist(via(tenant, third), "MGET", *keys) == [b"new"] * len(keys)
+    eventually("it is believed again", lambda: client("SET", "later", 1) == "OK")
 
 
 @pytest.mark.bug("B112")

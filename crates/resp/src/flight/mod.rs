@@ -5,7 +5,8 @@
 //! wire says where a flight ends, so each rule takes the reading on which no client sends again:
 //!
 //! - While a write may be in the flight, no reply is awaited for longer than [`PATIENCE`].
-//! - A write that has waited for that long never runs. Input counts as having waited through [a pause](pulse) of this host.
+//! - A write that has waited for that long never runs. Input counts as having waited through [a pause](pulse) of this host,
+//!   and so does the rest of a flight that the pause has backed up in its client's socket.
 //! - What may be a flight's [first reply](first) is `TRYAGAIN` only if the flight has ended, and had no effect.
 //!
 //! A flight stays with its client's connection, whether this host serves that or relays it.
@@ -30,6 +31,12 @@ pub use self::{
 
 /// It leaves a second of the clients' five for the network.
 pub const PATIENCE: Duration = Duration::from_secs(4);
+
+/// A flight of which this much has waited through a pause may have filled the socket, and have more to come.
+const BACKED_UP_BYTES: usize = 16 << 10;
+/// The silence that ends such a flight. A client that never rests is believed again after [`PATIENCE`]: one that had left
+/// would have reset the connection on its first reply.
+const DRAINED: Duration = Duration::from_secs(1);
 
 /// When requests came.
 #[derive(Clone, Copy)]
@@ -60,21 +67,27 @@ pub struct Flight {
     pub has_woken: bool,
     /// The socket was empty, and has been watched since.
     pub is_listening: bool,
+    listening_since: Instant,
+    /// How much of the newest input counts as having waited through a long pause.
+    stale_bytes: usize,
     vigil: Vigil,
     alarm: Option<Pin<Box<Sleep>>>,
 }
 
 impl Flight {
-    pub fn new(pulse: &Pulse) -> Self {
+    /// For a connection that `began` then.
+    pub fn new(pulse: &Pulse, began: Instant) -> Self {
         let now = Instant::now();
         Self {
-            arrival: Arrival { since: now, earliest: now },
+            arrival: Arrival { since: now, earliest: began },
             has_written: false,
             active: now,
             has_one_time_out: false,
             has_woken: false,
             is_listening: false,
-            vigil: pulse.vigil(),
+            listening_since: now,
+            stale_bytes: 0,
+            vigil: pulse.vigil(began),
             alarm: None,
         }
     }
@@ -112,18 +125,22 @@ impl Flight {
     pub fn note_silence(&mut self, context: &mut Context) {
         // A task that has spent its budget is told that every socket is empty.
         if has_budget_remaining() {
-            self.is_listening = true;
+            if !std::mem::replace(&mut self.is_listening, true) {
+                self.listening_since = Instant::now();
+            }
             self.vigil.note_silence(context);
         }
     }
 
-    /// Dates what has just been read. `is_owed` if an earlier request has yet to be answered.
-    pub fn note_input(&mut self, is_owed: bool) {
-        let now = Instant::now();
+    /// Dates the `bytes` that have just been read. `is_owed` if an earlier request has yet to be answered.
+    pub fn note_input(&mut self, bytes: usize, is_owed: bool) {
+        let (now, woke) = (Instant::now(), self.woke());
         self.has_written &= is_owed || now < self.active + PATIENCE;
         self.active = now;
         if std::mem::take(&mut self.is_listening) {
-            let earliest = self.vigil.earliest_arrival();
+            let is_draining = self.stale_bytes >= BACKED_UP_BYTES
+                && now < (self.listening_since + DRAINED).min(woke + PATIENCE);
+            let earliest = if is_draining { self.arrival.earliest } else { self.vigil.earliest_arrival() };
             self.has_woken |= earliest < now;
             let is_stale = now >= earliest + PATIENCE;
             // Reads are still worth an answer.
@@ -131,6 +148,8 @@ impl Flight {
         } else if !is_owed {
             self.renew();
         }
+        self.stale_bytes =
+            if self.arrival.earliest < woke { self.stale_bytes.saturating_add(bytes) } else { 0 };
     }
 
     /// Whether `deadline` has passed. If not, the task is woken by then.

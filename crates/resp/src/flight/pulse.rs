@@ -64,8 +64,9 @@ impl Pulse {
         }
     }
 
-    pub(super) fn vigil(&self) -> Vigil {
-        Vigil { beats: self.0.subscribe(), empty: Instant::now(), calming: FuturesUnordered::new() }
+    /// For a socket that was `empty` then.
+    pub(super) fn vigil(&self, empty: Instant) -> Vigil {
+        Vigil { beats: self.0.subscribe(), empty, calming: FuturesUnordered::new() }
     }
 }
 

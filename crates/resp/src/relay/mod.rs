@@ -248,7 +248,7 @@ impl Relay {
                 return false;
             }
             Poll::Ready(Ok(count @ 1..)) => {
-                self.flight.note_input(is_owed);
+                self.flight.note_input(count, is_owed);
                 self.transcript.first.note_input(count, may_begin);
                 self.take_input();
             }
