@@ -14,16 +14,15 @@ go-redis has one time-out for all of a pipeline's replies, and each reply starte
 
 ## Fix
 
-For a client that names itself go-redis, the 4 s run from arrival alone (`resp/src/library.rs`).
+For go-redis, the 4 s run from arrival alone (`resp/src/library.rs`). It is known by its `CLIENT SETINFO`, or with `DisableIdentity` by its login, in which it alone spells both `hello` and `auth` in lower case.
 
 ## Test
 
-`tests/clients/bugs/test_stalled_pipelines.py`. The finder's script, with go-redis 9.17.2 itself, passes too.
+`tests/clients/bugs/test_stalled_pipelines.py`. The finder's script, with go-redis 9.17.2 itself, passed too. The login's spelling was read from go-redis's source, and is tested with a client that copies it.
 
 ## Cost
 
-The end of a go-redis pipeline that needs over 4 s gets `TRYAGAIN`, whatever its `ReadTimeout`. One with `DisableIdentity` is treated like any other
-client, and can still write twice.
+The end of a go-redis pipeline that needs over 4 s gets `TRYAGAIN`, whatever its `ReadTimeout`. So does that of any other client which logs in with that spelling.
 
 ## What failed
 

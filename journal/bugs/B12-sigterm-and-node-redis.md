@@ -31,3 +31,6 @@ It rests on how node-redis 5.12 handles such an error. Releases before 5 are not
 ## What failed
 
 Sending the last replies and the close together was not enough.
+
+For the open case, two more ways were read through. node-redis takes an error for one that it has not asked for only while it awaits no reply, which is never so for a program that streams. And it stops writing only
+when the sockets are full, but all that is in them then has to be read and answered, which lets it write again.

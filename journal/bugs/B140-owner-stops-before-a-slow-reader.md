@@ -1,4 +1,4 @@
-# B140: an owner's stop gives errors to a relayed client that reads slowly (open)
+# B140: an owner's stop gave errors to a relayed client that read slowly
 
 ## Found by
 
@@ -14,16 +14,16 @@ A relay takes only 256 KiB ahead of its client, and a stopping owner waits 19 s 
 
 ## Fix
 
-None yet. The owner could tell the relay to take all that is left, which is 16 MiB at most.
+An owner that stops serving says so on each trunk for records, and the relay then lifts the limit on what may be on its way (`enclave/src/trunk/mod.rs`). So the last replies wait at the relay.
 
 ## Test
 
-`tests/clients/bugs/test_slow_relays.py`, expected to fail.
+`tests/clients/bugs/test_slow_relays.py`.
 
 ## Cost
 
-None.
+The relay holds those replies, about 16 MiB for each such connection, and charges them to the tenant. Each trunk has one more stream.
 
 ## What failed
 
-There was no time to try it.
+Nothing.

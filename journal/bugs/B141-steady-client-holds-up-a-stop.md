@@ -1,4 +1,4 @@
-# B141: a steady client holds up the stop of a whole fleet
+# B141: a steady client held up the stop of a whole fleet
 
 ## Found by
 
@@ -14,17 +14,18 @@ Since [B2](B2-sigterm-closes-amid-a-pipeline.md)'s fix a stopping host waits up 
 
 ## Fix
 
-None yet. B2's fix stays, since that bug applied writes twice.
+A stopping host whose search for an owner has failed closes at once, if what the client sends again has had no effect (`hang_up` in `resp/src/relay/transcript/telling.rs`). That is so if no write is in doubt,
+no `WATCH` or `MULTI` is open, and the flight has no write or the client is ioredis or node-redis, which never repeat what has been answered.
 
 ## Test
 
-`test_a_client_that_never_pauses_does_not_hold_up_the_stop_of_a_whole_fleet`, which is expected to fail.
+`tests/clients/bugs/test_slow_relays.py`, for reads and for writes.
 
 ## Cost
 
-None yet.
+Any other client that writes and never pauses still holds a stop for 15 s, since it cannot be told from one slow pipeline.
 
 ## What failed
 
 A host that waited only 4 s when no other carried on passed that test. The model that read the change showed that it made redis-py apply a slow pipeline twice, in 6 runs of 6, so it was
-undone. A fix has to let go early only of a connection whose unanswered requests have all had no effect.
+undone.

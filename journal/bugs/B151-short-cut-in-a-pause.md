@@ -1,4 +1,4 @@
-# B151: a cut of 20 s resets a client that has paused
+# B151: a cut of 20 s reset a client that had paused
 
 ## Found by
 
@@ -10,21 +10,21 @@ A live client stops reading, and about 10 s later its network is cut for 17 to 2
 
 ## Cause
 
-By reading: `has_vanished` in `crates/machine/src/peers.rs` gives up after 30 s of silence and two probes with no answer. Linux probes a closed window ever more rarely, so the
+`has_vanished` in `crates/machine/src/peers.rs` gives up after 30 s of silence and two probes with no answer. Linux probes a closed window ever more rarely, so the
 peer has not been asked since it came back.
 
 ## Fix
 
-None yet. B17's fix stays, since that bug cut downloads short with no fault.
+Once a probe has gone unanswered, the socket's longest wait between tries is cut to 2 s, as it already was for resends. So a peer is given up only if it has just been asked.
 
 ## Test
 
-`test_a_short_cut_resets_no_client_that_has_paused`, which is expected to fail.
+`test_a_short_cut_resets_no_client_that_has_paused` in `tests/clients/bugs/test_paused_peers.py`.
 
 ## Cost
 
-None yet.
+None. Kernels before 6.15 have no such option, and still reset such a client.
 
 ## What failed
 
-Nothing has been built. Waiting 60 s in this case would keep such a client, but a paused one that has really vanished would then last twice as long as promised.
+Waiting 60 s in this case would keep such a client on any kernel, but a paused one that has really vanished would then last twice as long as promised. It was not built.

@@ -1,4 +1,4 @@
-# B2: SIGTERM closed in the middle of a pipeline
+# B2: SIGTERM closed in the middle of a pipeline (partly open)
 
 ## Found by
 
@@ -21,10 +21,12 @@ reply has sent its whole pipeline. Silence is measured under TLS, so a record th
 
 `tests/clients/bugs/test_moved_pipelines.py`, at two speeds, on the owner and on a relay.
 
+The two open cases are in `test_slow_relays.py`, and are expected to fail.
+
 ## Cost
 
 A host with clients took 2 to 4 s to stop in the tests, where one with none takes 0.8 s, and takes 15 s if a client never pauses. One reply on each
-busy connection is 0.2 to 1.6 s late. A pipeline that is still arriving after 15 s, or that pauses for 1.6 s, is still sent again.
+busy connection is 0.2 to 1.6 s late.
 
 ## What failed
 
@@ -34,3 +36,7 @@ The model that tested clients found two regressions in the first version. Hosts 
 back. And a reply that was late already was kept back past its client's time-out.
 
 Making those hosts wait brought a third, which is [B141](B141-steady-client-holds-up-a-stop.md).
+
+**Still open:** a pipeline that is still arriving after 15 s, or that pauses for 1.6 s, is sent again. A longer wait only moves these limits. redis-py reads nothing while it writes, so no reply can reach it, and it
+sends everything again when a write fails. A host that must exit can outwait no pipeline of any length. A client that pauses inside a pipeline has sent the same bytes as one that waits for its last reply, and that one
+times out after 5 s.

@@ -10,29 +10,31 @@ A `SET` that had lain in a paused host's socket for 20 s overwrote its client's 
 
 ## Cause
 
-A request was dated from when it was read.
+A request was dated from when it was read. And an owner took a relayed write's wait behind unread replies for the client's own, even while the relay was paused.
 
 ## Fix
 
 Each host keeps a pulse (`resp/src/flight/pulse.rs`). Input that may have come during a gap in it is dated from the gap's start, and a write that is
 then 4 s old is refused, by an owner or a relay. Reads follow the tenant, for which a woken owner first asks the ledger.
 
+An owner runs no write from a tunnel whose relay it has at any time not heard for 2.5 s (`enclave/src/trunk/presence.rs`). It ends the tunnel in order, and the relay,
+which knows each write's age, sends it again or refuses it. So a relay that wakes no longer drops its tunnel.
+
 ## Test
 
-`tests/clients/bugs/test_lost_owners.py`.
+`tests/clients/bugs/test_lost_owners.py` and `test_slow_relays.py`.
 
 ## Cost
 
-For 0.3 s after a pause of 4 s or more, fresh writes on older connections get `TRYAGAIN` too. This rests on the host's clock: a machine that is frozen
-with its clock notices nothing.
+For 0.3 s after a pause of 4 s or more, fresh writes on older connections get `TRYAGAIN` too. After a silence of 2.5 s between two hosts, each relayed connection
+logs in again for its next write, and its `WATCH` counts as broken. This rests on the host's clock: a machine that is frozen with its clock notices nothing.
 
 ## What failed
 
 A read first ran in the woken owner's old generation, and got `FENCED`. A refused write first got `UNKNOWN` when its connection became a relay. The
-test found both. The model that tested clients then showed that a pause was excused as the client's own stall if its socket was full. A write is now
-refused whenever it came before the end of a long pause, and a relay that wakes drops a tunnel that has writes.
+test found both. The model that tested clients then showed that a pause was excused as the client's own stall if its socket was full.
 
-That is not enough for a relay. CI then failed `test_a_host_that_wakes_runs_no_write_that_waited_behind_unread_replies[False]`, in
-`tests/clients/bugs/test_slow_relays.py`, and it failed 3 times in 36 when nine ran at once. A key that was absent after 6 s of the relay's pause, and
-was then written at another host, had the pipeline's older value in the end. The cause has not been traced. One guess is that the write had already
-reached the owner, which was never paused and takes the wait for its client's own. That case is marked as open.
+Then a relay that woke dropped a tunnel that had writes. That was a race: the relay's word that it had taken more replies could reach the owner ahead of the reset. In 48 runs on a
+busy machine, the two writes that this made room for ran 5 times. Another 5 runs closed the client's connection amid a reply. With the fix, 48 runs of 48 passed.
+
+Two more routes have their own pages: [B157](B157-a-write-that-came-with-a-handshake.md) and [B159](B159-the-tail-of-a-backed-up-pipeline.md).

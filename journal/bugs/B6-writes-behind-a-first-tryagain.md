@@ -1,4 +1,4 @@
-# B6: writes ran behind a first `TRYAGAIN`
+# B6: writes ran behind a first `TRYAGAIN` (partly open)
 
 ## Found by
 
@@ -17,16 +17,20 @@ The owner refused a flight's later writes for one second at most, and could not 
 The host that holds the client's connection keeps such a reply back (`resp/src/flight/first.rs`). It stands only if the client stops sending and no
 write has had an effect. Otherwise it becomes `UNKNOWN`, on which no client sends again. The state in which a flight was cut is gone.
 
+No silence proves that a pipeline has ended. But a client's first TLS record holds over 1 KiB, so less than that is the whole of one write. The reply now stands only for such a flight, or for one long request
+of a client other than go-redis. So go-redis never sends again what has run.
+
 ## Test
 
-`tests/clients/bugs/test_stalled_pipelines.py`.
+`tests/clients/bugs/test_stalled_pipelines.py`, where the open case is expected to fail.
 
 ## Cost
 
-A client that streams requests gets some `UNKNOWN`s in an outage where it got `TRYAGAIN`s. A client that pauses inside a pipeline for 50 ms, or 400 ms
-in a long one, exactly between two requests, is still taken to have ended it.
+In an outage or an overload, the first reply is `UNKNOWN` and not `TRYAGAIN` for a client that streams, for a pipeline of 1 KiB or more, and for any request of go-redis's that is so long.
 
 ## What failed
 
-Answering every such reply `UNKNOWN` would close that gap, but would take the definite answer from every single write in an outage, so it was not
-built.
+Waiting for a silence of 400 ms after a long pipeline was not enough, since a client can pause for longer.
+
+**Still open:** a client that writes a pipeline in pieces, and pauses for 50 ms after its first request or within its first KiB, is taken to have ended it. Each reply is true, and no stock client sends again on it. Such a client
+has sent the same bytes as one with a single write. Answering both `UNKNOWN` would take the definite answer from every write in an outage, so it was not built.

@@ -1,4 +1,4 @@
-# B9: django-redis lost increments
+# B9: django-redis lost increments (partly open)
 
 ## Found by
 
@@ -17,19 +17,20 @@ The library increments with `EVAL`. It takes any error for an overflow, and fall
 `resp/src/commands/scripts.rs` knows its two scripts by their text, whatever the indentation, and runs them as `INCRBY`. Any other script is
 refused as before.
 
+The library takes `UNKNOWN` and `TRYAGAIN` for an overflow too: with the owner killed once, 2,630 calls returned and 2,627 were stored. So the host that holds its connection puts `LOADING` before those errors
+(`resp/src/library.rs`). redis-py raises that as a broken connection, which django-redis passes on. The library may log in within the same call, so a tenant that has counted through a host gets that word for a failed
+`HELLO` there too.
+
 ## Test
 
-`tests/clients/bugs/test_django_counters.py`, with the library itself.
+`tests/clients/bugs/test_django_counters.py`, with the library itself. The open case is expected to fail.
 
 ## Cost
 
-None measured. A release of the library that changes those texts would fall back again. The test pins 7.0.0.
+A release of the library that changes those texts would fall back again. The test pins 7.0.0. A program that turns redis-py's resending on can count twice after `LOADING UNKNOWN`, as after a broken connection.
+The same tenant's other clients that spell `HELLO` as redis-py does also get `LOADING` before a failed login's error.
 
 ## What failed
 
-It is still open under faults, as the model that reviewed this fix found: with the owner killed once, 2,630 calls returned and 2,627 were stored.
-The library takes `UNKNOWN` and `TRYAGAIN` for an overflow too. A test that is expected to fail shows it.
-
-This was read through, and not built. redis-py raises an error that starts with `LOADING` as a broken connection, which django-redis passes on
-and by default does not resend. Giving that word to these two scripts, at the owner and in the relay, should cover a quick failover. It would not cover
-an outage: the library reconnects inside the same call, and takes the login's `TRYAGAIN` for an overflow as well.
+**Still open:** a login that fails in an outage, at a host through which the tenant has not counted since that host started, is still taken for an overflow. Increments can be lost if the outage ends within that
+call. A login does not say which library sends it. Giving `LOADING` to all would break the programs that look for `TRYAGAIN` there, as the released docs tell them to.
