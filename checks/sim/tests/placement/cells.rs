@@ -8,7 +8,8 @@ use keelbox_sim::{Fleet, Request, Shape, world::Site};
 use rand::Rng;
 
 use crate::{
-    SECOND, generations, heads, loses_its_tenants, move_to, owned_by, play, play_seed, until, write,
+    SECOND, generations, heads, loses_its_tenants, move_to, owned_by, play, play_in_zones, play_seed, until,
+    write,
 };
 
 /// Hosts, by their numbers.
@@ -79,7 +80,7 @@ fn create(fleet: &mut Fleet, owners: &[Site], each: usize) {
 #[test]
 fn a_new_fleet_is_in_cells_and_hosts_left_over_borrow_their_mirrors() {
     for (hosts, left_over) in [(6, None), (7, Some([4, 5, 6])), (8, Some([5, 6, 7]))] {
-        play(hosts, 3, hosts, |fleet, _| {
+        play_in_zones(hosts, 3, hosts, |fleet, _| {
             comes_to_rest_on(fleet, &[&[[0, 1, 2], [3, 4, 5]], left_over.as_slice()].concat());
             assert_eq!(generations(fleet), vec![1; hosts]);
         });
@@ -97,7 +98,7 @@ fn with_no_zones_a_cell_is_of_hosts_whose_names_are_far_apart_and_takes_a_spare(
 
 #[test]
 fn both_survivors_share_a_dead_hosts_tenants_and_turn_to_the_same_spare() {
-    play(7, 3, 0, |fleet, hosts| {
+    play_in_zones(7, 3, 0, |fleet, hosts| {
         create(fleet, &hosts[..6], 1);
         create(fleet, &hosts[..1], 1);
         // A tenant that an operator has placed is not given to the spare for balance.
@@ -114,7 +115,7 @@ fn both_survivors_share_a_dead_hosts_tenants_and_turn_to_the_same_spare() {
 
 #[test]
 fn two_cells_that_lose_a_host_together_take_different_spares() {
-    play(8, 3, 6, |fleet, hosts| {
+    play_in_zones(8, 3, 6, |fleet, hosts| {
         age(fleet);
         [0, 4].into_iter().for_each(|host| fleet.world.cut_power(hosts[host], Loss::All));
         comes_to_rest_on(fleet, &[[1, 2, 6], [3, 5, 7]]);
@@ -124,7 +125,7 @@ fn two_cells_that_lose_a_host_together_take_different_spares() {
 #[test]
 fn with_no_spare_a_cell_borrows_one_host_until_its_own_is_back() {
     for is_drained in [false, true] {
-        play(9, 3, 9, |fleet, hosts| {
+        play_in_zones(9, 3, 9, |fleet, hosts| {
             age(fleet);
             let untouched =
                 |fleet: &mut Fleet| [[3, 4, 5], [6, 7, 8]].map(|cell| generations_in(fleet, cell));
@@ -151,7 +152,7 @@ fn with_no_spare_a_cell_borrows_one_host_until_its_own_is_back() {
 
 #[test]
 fn a_host_that_joins_among_the_others_changes_no_cell_even_after_everything_restarts() {
-    play(7, 3, 0, |fleet, hosts| {
+    play_in_zones(7, 3, 0, |fleet, hosts| {
         fleet.world.kill(hosts[1]);
         fleet.run_for(20 * SECOND);
         create(fleet, &[0, 2, 3, 4, 5, 6].map(|host| hosts[host]), 1);
@@ -168,7 +169,7 @@ fn a_host_that_joins_among_the_others_changes_no_cell_even_after_everything_rest
 
 #[test]
 fn three_new_hosts_form_a_cell_and_get_their_share() {
-    play(6, 3, 0, |fleet, hosts| {
+    play_in_zones(6, 3, 0, |fleet, hosts| {
         hosts[3..].iter().for_each(|&host| fleet.world.kill(host));
         fleet.run_for(4 * SECOND);
         create(fleet, &hosts[..3], 8);
@@ -183,7 +184,7 @@ fn three_new_hosts_form_a_cell_and_get_their_share() {
 #[test]
 fn a_tenant_that_is_moved_to_another_cell_ends_with_its_copies_there() {
     for (tenants, is_aged) in [(1, false), (1, true), (6, true)] {
-        play(6, 3, tenants, |fleet, hosts| {
+        play_in_zones(6, 3, tenants, |fleet, hosts| {
             if is_aged {
                 age(fleet);
             }
@@ -196,7 +197,7 @@ fn a_tenant_that_is_moved_to_another_cell_ends_with_its_copies_there() {
 
 #[test]
 fn a_cell_waits_for_a_member_that_is_cut_off_from_one_host_and_takes_it_back() {
-    play(6, 3, 6, |fleet, hosts| {
+    play_in_zones(6, 3, 6, |fleet, hosts| {
         age(fleet);
         crate::cut_both_ways(fleet, hosts[0], &hosts[1..2]);
         fleet.run_for(15 * SECOND);
@@ -229,7 +230,7 @@ fn scatter(fleet: &mut Fleet, hosts: &[Site]) {
 
 #[test]
 fn a_fleet_with_six_mirrors_a_host_moves_to_cells_and_no_write_fails_or_waits_long() {
-    play(9, 3, 27, |fleet, hosts| {
+    play_in_zones(9, 3, 27, |fleet, hosts| {
         scatter(fleet, hosts);
         fleet.run_for(5 * SECOND);
         assert!(copy_sets(fleet).len() > 20);
@@ -304,7 +305,7 @@ fn deaths_drains_and_returns(seed: u64) {
 
 #[test]
 fn disks_that_are_as_slow_as_the_rest_of_their_cell_move_nothing() {
-    play(6, 3, 6, |fleet, hosts| {
+    play_in_zones(6, 3, 6, |fleet, hosts| {
         fleet.world.kill(hosts[2]);
         loses_its_tenants(fleet, hosts[2]);
         hosts[..2].iter().for_each(|&host| fleet.world.set_disk_delay(host, 200));

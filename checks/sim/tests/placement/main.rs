@@ -23,13 +23,29 @@ use tracing_subscriber::EnvFilter;
 
 const SECOND: Millis = 1000;
 
-/// Plays `story` on a fleet in which every tenant has been written to. Tenant `n` starts on host `n`.
+/// Plays `story` with zones and without, on a fleet in which every tenant has been written to. Tenant `n` starts on host `n`.
 fn play(hosts: usize, copies: usize, tenants: usize, story: impl Fn(&mut Fleet, &[Site])) {
     play_seed(1, hosts, copies, tenants, story);
 }
 
 fn play_seed(seed: u64, hosts: usize, copies: usize, tenants: usize, story: impl Fn(&mut Fleet, &[Site])) {
-    let shape = Shape { hosts, copies, tenants, has_zones: true, clients: 1, think: 400, ..Shape::default() };
+    for has_zones in [true, false] {
+        play_shape(seed, Shape { has_zones, ..zoned(hosts, copies, tenants) }, &story);
+    }
+}
+
+/// Its cells are then of neighbours by name, for a story that names their members.
+fn play_in_zones(hosts: usize, copies: usize, tenants: usize, story: impl Fn(&mut Fleet, &[Site])) {
+    play_shape(1, zoned(hosts, copies, tenants), story);
+}
+
+fn zoned(hosts: usize, copies: usize, tenants: usize) -> Shape {
+    Shape { hosts, copies, tenants, has_zones: true, clients: 1, think: 400, ..Shape::default() }
+}
+
+fn play_shape(seed: u64, shape: Shape, story: impl Fn(&mut Fleet, &[Site])) {
+    let tenants = shape.tenants;
+    println!("seed {seed}, zones: {}", shape.has_zones);
     // With RUST_LOG=info, a story that fails shows what each process did.
     if let Ok(filter) = EnvFilter::try_from_default_env() {
         let _ =
@@ -317,7 +333,7 @@ fn a_host_that_stays_dead_has_its_copies_rebuilt_and_on_its_return_gets_its_tena
 #[test]
 fn a_move_copies_first_frees_the_old_copy_and_is_not_undone() {
     for copies in [1, 2, 3] {
-        play(4, copies, 1, |fleet, hosts| {
+        play_in_zones(4, copies, 1, |fleet, hosts| {
             let head = fleet.head(0).unwrap();
             let holds = |host: &Site| head.descriptor().holders().any(|it| *it == fleet.host_name(*host));
             let target = *hosts.iter().find(|host| !holds(host)).unwrap();
@@ -433,7 +449,7 @@ fn a_fenced_clone_takes_the_tenant_back_only_once_its_successor_is_silent() {
 
 #[test]
 fn a_tenant_made_just_after_a_host_starts_is_mirrored_in_its_cell_and_each_member_is_first_in_turn() {
-    play(6, 3, 0, |fleet, hosts| {
+    play_in_zones(6, 3, 0, |fleet, hosts| {
         fleet.world.kill(hosts[5]);
         fleet.run_for(6 * SECOND);
         fleet.restart(hosts[5]);

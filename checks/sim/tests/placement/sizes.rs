@@ -3,7 +3,7 @@
 use keelbox_enclave::Space;
 use keelbox_sim::{Fleet, world::Site};
 
-use crate::{SECOND, cut_both_ways, generations, heads, owner, play, segments, until, write};
+use crate::{SECOND, cut_both_ways, generations, heads, owner, play, play_in_zones, segments, until, write};
 
 /// Well above a host's log and reserve, so that the room for a copy is what the stories say it is.
 const TENANT_BYTES: u64 = 1 << 20;
@@ -59,7 +59,7 @@ fn no_copy_fills_a_disk_on_which_the_log_is_as_large_as_a_tenant() {
 }
 
 fn lose_a_host_with_little_room(tenant_bytes: u64) {
-    play(6, 3, 6, |fleet, hosts| {
+    play_in_zones(6, 3, 6, |fleet, hosts| {
         (0..6).for_each(|tenant| fill(fleet, tenant, tenant_bytes));
         fleet.run_for(10 * SECOND);
         // Each has three tenants' copies, and room for one more.
