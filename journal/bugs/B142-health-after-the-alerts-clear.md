@@ -1,4 +1,4 @@
-# B142: `/health` said 503 after the alerts had cleared
+# B142: a host took itself for cut off when its neighbour started
 
 ## Found by
 
@@ -6,25 +6,27 @@ CI.
 
 ## How it showed
 
-All hosts but one were killed, and one of them was started again. When no alert paged any more, the survivor's `/health` still said 503.
+All hosts but one were killed, and one of them was started again. When no alert paged any more, the survivor's `/health` still said 503. Asking every 20 ms showed "the other hosts are
+out of reach" for 0.1 to 0.3 s, in 7 starts of 8. Meanwhile the survivor would also answer relayed clients `FENCED`.
 
 ## Cause
 
-Not traced. It may be that the alert can clear before the tenants have their second copy, and so that the test asks too early.
+A host is cut off if it misses all its neighbours and the ledger hears one of them. Only the first half had to last a second. A host that starts reaches the ledger before its neighbours
+have dialled it again.
 
 ## Fix
 
-None.
+Both halves must hold together for a second. A real partition is named as soon as before.
 
 ## Test
 
-`test_a_hung_replica_and_lost_hosts_page` in `tests/clients/test_live_alerts.py`. It failed once, and passed three runs that were made to see how
-often it fails. It is not marked as open, since that would hide its other checks.
+`a_host_whose_dead_neighbour_starts_does_not_take_itself_for_cut_off`, in `checks/sim/tests/placement/starts.rs`. The test that first showed it,
+`test_a_hung_replica_and_lost_hosts_page`, is unchanged.
 
 ## Cost
 
-None.
+A host that misses all its neighbours begins to ask the ledger about them a second sooner.
 
 ## What failed
 
-Nothing was tried.
+The first guess was that the test asked too early, since an alert can clear before its cause has. A wait was written for that, and dropped when the trace showed the fault.

@@ -22,8 +22,8 @@ pub(crate) struct Health {
     disk: DiskSpeed,
     well_since: Instant,
     last_tick: Instant,
-    /// It misses every neighbour, and the ledger hears some of them.
-    is_isolated: bool,
+    /// Since when it has missed every neighbour, while the ledger has heard some of them.
+    isolated_since: Option<Instant>,
 }
 
 /// This host's link to one ledger group. Times are on the listening clock.
@@ -43,7 +43,7 @@ impl Health {
             groups: vec![Hearing::default(); groups],
             well_since: now,
             last_tick: now,
-            is_isolated: false,
+            isolated_since: None,
         }
     }
 
@@ -171,7 +171,8 @@ impl Placer {
             let mut conditions = BTreeSet::new();
             let lasting = deaf.iter().filter(|(_, length)| *length >= LASTING);
             conditions.extend(lasting.map(|(group, _)| Condition::CutOffFromLedger { group: *group }));
-            if self.health.lock().is_isolated {
+            // A neighbour that starts reaches the ledger a moment before it is reached.
+            if self.health.lock().isolated_since.is_some_and(|since| since.elapsed() >= LASTING) {
                 conditions.insert(Condition::CutOffFromHosts);
             }
             if self.hosts.lock().is_cloned(&self.env.me.host) {
@@ -203,7 +204,7 @@ impl Placer {
             sleep(HEARTBEAT).await;
             let (hosts, limit) = {
                 let liveness = self.liveness.lock();
-                (liveness.all_parted(&self.env.me.host, LASTING, Instant::now()), liveness.timeout())
+                (liveness.all_parted(&self.env.me.host, Instant::now()), liveness.timeout())
             };
             let mut is_isolated = false;
             if let Some(hosts) = hosts {
@@ -215,7 +216,8 @@ impl Placer {
                     }
                 }
             }
-            self.health.lock().is_isolated = is_isolated;
+            let since = &mut self.health.lock().isolated_since;
+            *since = is_isolated.then(|| since.unwrap_or_else(Instant::now));
         }
     }
 }

@@ -211,14 +211,14 @@ impl Liveness {
         self.opinions(now).filter_map(|(endpoint, it)| Some((endpoint.clone(), it.missed_for()?))).collect()
     }
 
-    /// The neighbours, if for `at_least` each has either been out of reach or said that `me` is.
-    pub fn all_parted(&self, me: &HostName, at_least: Duration, now: Instant) -> Option<Vec<HostName>> {
+    /// The neighbours, if each is either out of reach or says that `me` is.
+    pub fn all_parted(&self, me: &HostName, now: Instant) -> Option<Vec<HostName>> {
         let parted = |(port, opinion): (&Endpoint, Opinion)| {
             let length = match opinion {
-                Opinion::Alive(heartbeat, steady) => heartbeat.missed(me).map(|length| length.min(steady)),
+                Opinion::Alive(heartbeat, _) => heartbeat.missed(me),
                 other => other.missed_for(),
             };
-            (length? >= at_least).then(|| port.host.clone())
+            length.map(|_| port.host.clone())
         };
         self.opinions(now).map(parted).collect::<Option<Vec<_>>>().filter(|hosts| !hosts.is_empty())
     }

@@ -2,11 +2,11 @@
 
 use std::path::Path;
 
-use keelbox_enclave::{Error, State};
+use keelbox_enclave::{Condition, Error, State};
 use keelbox_machine::memory::Snapshot;
 use keelbox_sim::{Fleet, Request, Shape, world::Site};
 
-use crate::{SECOND, until, write};
+use crate::{SECOND, play, until, write};
 
 const GROUPS: usize = 24;
 
@@ -109,4 +109,26 @@ fn tenants_that_an_old_disk_lacks_are_refused_when_asked_for_and_reported_when_n
     assert!(matches!(fleet.ask(host, 4, Request::Get(0)), Err(Error::Refused(_))));
     assert!(reported(&mut fleet) < 5);
     assert!(until(&mut fleet, |fleet| reported(fleet) == 5) < 40 * SECOND);
+}
+
+/// The newcomer reaches the ledger before the host that has waited for it does.
+#[test]
+fn a_host_whose_dead_neighbour_starts_does_not_take_itself_for_cut_off() {
+    play(3, 3, 3, |fleet, hosts| {
+        for turn in 0..10 {
+            hosts[1..].iter().for_each(|&host| fleet.world.kill(host));
+            fleet.run_for(3 * SECOND + 37 * turn);
+            fleet.world.net.cut(hosts[0], hosts[1]);
+            fleet.restart(hosts[1]);
+            for step in 0..40 {
+                if step == 6 {
+                    fleet.world.net.mend_all();
+                }
+                fleet.run_for(50);
+                let conditions = fleet.in_enclave(hosts[0], async |enclave| enclave.env().conditions());
+                assert!(!fleet.wait(conditions).flatten().unwrap().contains(&Condition::CutOffFromHosts));
+            }
+        }
+        fleet.start_all();
+    });
 }
