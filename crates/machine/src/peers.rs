@@ -25,8 +25,15 @@ const SILENCE: Duration = Duration::from_secs(30);
 const KEEP_ALIVE_PROBES: u32 = 3;
 const LOOK_EVERY: Duration = Duration::from_secs(2);
 
-/// The sockets that are watched, and whether each one's packets go unanswered, or `None` until the thread has started.
-static WATCHED: Mutex<Option<BTreeMap<RawFd, bool>>> = Mutex::new(None);
+/// The sockets that are watched, or `None` until the thread has started.
+static WATCHED: Mutex<Option<BTreeMap<RawFd, Peer>>> = Mutex::new(None);
+
+#[derive(Default)]
+struct Peer {
+    /// Its packets go unanswered.
+    is_hurried: bool,
+    is_given_up: bool,
+}
 
 /// While this lives, its socket fails about 30 s after the peer has vanished, whether or not it is sending.
 #[must_use]
@@ -42,14 +49,24 @@ impl<'socket> PeerWatch<'socket> {
         if watched.is_none() {
             thread::Builder::new().name("peers".into()).spawn(watch)?;
         }
-        watched.get_or_insert_default().insert(socket.as_raw_fd(), false);
+        watched.get_or_insert_default().insert(socket.as_raw_fd(), Peer::default());
         Ok(Self(socket))
+    }
+
+    /// Whether the socket has been reset from here. Its own error is the same as for a reset by the peer.
+    pub fn has_given_up(&self) -> bool {
+        WATCHED.lock().get_or_insert_default().get(&self.0.as_raw_fd()).is_some_and(|peer| peer.is_given_up)
     }
 }
 
 impl Drop for PeerWatch<'_> {
     fn drop(&mut self) {
-        if WATCHED.lock().get_or_insert_default().remove(&self.0.as_raw_fd()) == Some(true) {
+        if WATCHED
+            .lock()
+            .get_or_insert_default()
+            .remove(&self.0.as_raw_fd())
+            .is_some_and(|peer| peer.is_hurried)
+        {
             hurry_resends(self.0, false);
         }
     }
@@ -68,7 +85,7 @@ fn watch() {
 /// One socket at a time, so that nobody waits long for the lock.
 fn look_at_next(from: RawFd) -> Option<RawFd> {
     let mut watched = WATCHED.lock();
-    let (&next, is_hurried) = watched.as_mut()?.range_mut(from..).next()?;
+    let (&next, Peer { is_hurried, is_given_up }) = watched.as_mut()?.range_mut(from..).next()?;
     // SAFETY: its watch borrows it, and cannot end while the lock is held.
     let socket = unsafe { BorrowedFd::borrow_raw(next) };
     let Some(info) = tcp_info(socket) else { return Some(next) };
@@ -77,7 +94,7 @@ fn look_at_next(from: RawFd) -> Option<RawFd> {
     }
     if has_vanished(&info) {
         // That resets the connection, and wakes those who wait for it. A failure is met again at the next look.
-        let _ = rustix::net::connect_unspec(socket);
+        *is_given_up |= rustix::net::connect_unspec(socket).is_ok();
     }
     Some(next)
 }

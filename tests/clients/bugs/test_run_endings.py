@@ -9,6 +9,7 @@ import random
 import signal
 import socket
 import struct
+import subprocess
 import time
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
@@ -295,3 +296,28 @@ input()
             sent = int(read_line(run.stdout))
             time.sleep(15)
             assert take(listener.accept()[0]) == sent
+
+
+@pytest.mark.bug("B170")
+@pytest.mark.root
+@pytest.mark.needs("nft")
+def test_bytes_for_a_peer_that_vanishes_give_125_though_the_program_lives_on(labs: Labs) -> None:
+    source = """
+import socket
+with socket.create_connection(('127.0.0.1', 9000)) as peer:
+    input()
+    peer.sendall(bytes(10_000))
+input()
+"""
+    runner = direct(labs.start(hosts=1))
+    listener = labs.enter_context(socket.create_server(("127.0.0.2", 0)))
+    address = f"127.0.0.2:{listener.getsockname()[1]}"
+    with runner.start(python(source), f"--connect=9000={address}") as run, listener.accept()[0]:
+        cut = "table ip cut { chain in { type filter hook input priority 0; ip daddr 127.0.0.2 drop; }; }"
+        subprocess.run(["nft", "-f", "-"], input=cut, text=True, check=True)
+        assert run.stdin is not None
+        run.stdin.write(b"\n")
+        eventually("it gives up", lambda: not subprocess.check_output(["ss", "-Htn", "dst", address]), 120)
+        run.stdin.write(b"\n")
+        status, errors = ending(run)
+        assert status == 125 and "not delivered" in errors

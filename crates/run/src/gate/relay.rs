@@ -95,11 +95,16 @@ impl Relay {
     async fn run(&self, held: Held, outer: &Source) -> Result<()> {
         [&self.inner, outer].iter().try_for_each(|socket| reset_on_close(socket, true))?;
         // The command's own probes reach only us.
-        let _watch = PeerWatch::new(outer.as_fd())?;
+        let watch = PeerWatch::new(outer.as_fd())?;
         sys::limit_unsent(outer.as_fd(), MAX_UNSENT_BYTES)?;
         let closed = CancellationToken::new();
         let outward = async { self.outward(held, outer).await.map(|()| closed.cancel()) };
-        tokio::try_join!(outward, self.inward(outer, &closed)).map(drop)
+        let Err(error) = tokio::try_join!(outward, self.inward(outer, &closed)) else { return Ok(()) };
+        let has_vanished = watch.has_given_up() || outer.has_timed_out();
+        if has_vanished && !closed.is_cancelled() && self.inner.has_spoken() && !self.can_be_told().await {
+            bail!(Undelivered("a peer stopped answering before it had taken every byte".into()));
+        }
+        Err(error)
     }
 
     async fn outward(&self, mut held: Held, outer: &Source) -> Result<()> {

@@ -83,6 +83,11 @@ impl Source {
         history.failure.is_some()
     }
 
+    /// Whether the kernel has given the other end of this socket up.
+    pub fn has_timed_out(&self) -> bool {
+        self.was_reset() && self.history.lock().failure != Some(Errno::CONNRESET)
+    }
+
     /// Whether any byte has come from the other end.
     pub fn has_spoken(&self) -> bool {
         let history = self.history.lock();
