@@ -10,22 +10,20 @@ The model that tested disks.
 
 ## Cause
 
-By reading, and not yet confirmed: `placement/src/failover.rs:33`.
+Confirmed. A tenant forgot a home that no longer held a copy, and a drained host holds none.
 
 ## Fix
 
-None yet.
+A home also stands if an operator has moved the tenant there, or has drained it. A revoked one does not.
 
 ## Test
 
-Expected to fail, and seen to fail on 0.4.0:
-
-- `test_resume_brings_back_a_moved_tenant_whose_heir_was_restarted` in `tests/clients/bugs/test_small_promises.py`
+`test_resume_brings_back_a_moved_tenant_whose_heir_was_restarted` in `tests/clients/bugs/test_small_promises.py`.
 
 ## Cost
 
-None yet.
+While its home is drained, a tenant does not return to its heir after a failover.
 
 ## What failed
 
-No fix has been tried.
+Nothing.

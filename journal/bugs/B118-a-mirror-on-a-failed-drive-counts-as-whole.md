@@ -11,23 +11,23 @@ With two copies the tenant is then unserved once its owner is lost.
 
 ## Cause
 
-By reading, and not yet confirmed: `Folder::compare` succeeds from memory and `stat` alone, half a second after each failed scrub, so the mirror's
-absence starts over. Files are also opened for writing, so a read-only copy cannot be read.
+Confirmed. A comparison needs no write and no read, so it succeeded on a dead drive and the mirror's absence started over. Every open asked for
+writing.
 
 ## Fix
 
-None yet.
+A host whose disk is failing (B63) ends every claim on its copies and takes no new one. A copy that the scrub could not read must read that place
+before it is compared again. Reads open their files with `Open::ToRead`, so a read-only copy can be served, copied and healed from.
 
 ## Test
 
-Expected to fail, and seen to fail on 0.4.0:
-
-- `test_a_quiet_tenants_copy_on_a_failed_drive_is_rebuilt` in `tests/clients/bugs/test_failing_disks.py`
+`test_a_quiet_tenants_copy_on_a_failed_drive_is_rebuilt` and `test_an_only_copy_on_a_read_only_disk_is_read_and_moved_off_it` in
+`tests/clients/bugs/test_failing_disks.py`. One unreadable folder on a sound disk has no test.
 
 ## Cost
 
-None yet.
+None measured.
 
 ## What failed
 
-No fix has been tried.
+Nothing.

@@ -10,22 +10,21 @@ After one of three hosts is retired, every tenant keeps it as a mirror, and is s
 
 ## Cause
 
-By reading, and not yet confirmed: `needs` in `placement/src/upkeep.rs` replaces and adds mirrors, and never drops one.
+Confirmed. Upkeep replaced and added mirrors, and never dropped one.
 
 ## Fix
 
-None yet.
+A mirror that would be replaced is dropped if there is no host for that, the others are whole, and they are as many as the bundle's `copies` asks for.
+The last mirror is never dropped, so a fleet that shrinks to one host still takes no writes for its old tenants.
 
 ## Test
 
-Expected to fail, and seen to fail on 0.4.0:
-
-- `test_a_fleet_that_shrinks_to_two_hosts_misses_no_copy` in `tests/clients/bugs/test_small_promises.py`
+`test_a_fleet_that_shrinks_to_two_hosts_misses_no_copy` in `tests/clients/bugs/test_small_promises.py`.
 
 ## Cost
 
-None yet.
+None.
 
 ## What failed
 
-No fix has been tried.
+Dropping only mirrors that the list of hosts calls draining did not pass the test.

@@ -10,25 +10,28 @@ A disk that goes read-only, hangs or fails its syncs never fails over unless a s
 
 ## Cause
 
-By reading, and not yet confirmed: Three callers report a fault. Not `enclave/src/serving.rs:66,102`, `session.rs:172,247`, `scrub.rs:24,55` or
-`chores.rs:83`.
+Confirmed. Only a commit and a boot reported a fault, and only for their own tenant. Nothing judged the disk as a whole.
 
 ## Fix
 
-None yet.
+`machine/src/gauge.rs` sees every call that the store makes. One that fails or lasts has `store/src/checkup.rs` write, sync and read a file of its
+own. Three failures, or 5 s in which nothing is synced, make the disk failing: the host says so, hands its tenants over and is given nothing. Reads,
+uploads, chores, backups and the scrub also report their tenant's faults, through `Env::disk_error`. That covers a disk on which a small write still
+works, such as a thin volume whose pool has run out.
+
+One folder that hangs, on a disk that otherwise works, still moves its tenant only if a commit meets it.
 
 ## Test
 
-Expected to fail, and seen to fail on 0.4.0:
-
-- `test_a_tenant_that_only_reads_leaves_a_disk_that_has_gone_read_only` in `tests/clients/bugs/test_failing_disks.py`
-- `test_a_tenant_that_only_uploads_leaves_a_hung_disk` in `tests/clients/bugs/test_failing_disks.py`
-- `test_a_tenant_that_only_uploads_leaves_a_disk_whose_syncs_fail` in `tests/clients/bugs/test_failing_disks.py`
+The three `test_a_tenant_that_only_...` in `tests/clients/bugs/test_failing_disks.py`, and the seeded
+`a_failing_disk_is_named_and_emptied_and_then_the_fleet_rests` in `checks/sim/tests/placement/disks.rs`. The test beside that one has full, slow and
+paused hosts, none of which may say that its disk is failing.
 
 ## Cost
 
-None yet.
+Each call to the disk takes one lock twice. The label is opened once a second. A host whose disk syncs nothing for over 5 s fails `/health` meanwhile.
 
 ## What failed
 
-No fix has been tried.
+The trial alone did not catch the thin volume: its test failed until uploads reported their faults. Counting a timed-out request as a fault was not
+built, since that times the queue as well as the call.

@@ -11,24 +11,23 @@ that is cut off.
 
 ## Cause
 
-By reading, and not yet confirmed: `placement/src/health.rs:119`; `balance.rs:155` and `upkeep.rs:202` forget failed tries.
+Confirmed, and there were three. A host with a dead disk, or with no ledger, still said that it was willing. No failed handover was remembered. A
+rebuild chose among spares without seeing that one was the holder which it had just given up.
 
 ## Fix
 
-None yet.
+A failing disk makes a host unwilling (B63), and `can_own` passes over one that has lost the tenant's ledger group. `placement/src/setbacks.rs`
+doubles the pause after each failed handover, and puts other hosts first. A former holder that takes no bytes is no spare.
 
 ## Test
 
-Expected to fail, and seen to fail on 0.4.0:
-
-- `test_a_spare_with_a_dead_disk_does_not_boot_healthy_tenants_again_and_again` in `tests/clients/bugs/test_failing_disks.py`
-- `test_a_rebuild_does_not_swap_between_two_dead_disks` in `tests/clients/bugs/test_failing_disks.py`
-- `test_a_drain_passes_over_a_mirror_that_is_cut_off_from_the_ledger` in `tests/clients/bugs/test_failing_disks.py`
+The three tests marked B64 in `tests/clients/bugs/test_failing_disks.py`, and the unit test in `setbacks.rs`. The script
+`spare_with_dead_disk_reboots_healthy_tenants` can no longer decide: it begins when a tenant is offered to the dead spare, and none is in its 120 s.
 
 ## Cost
 
-None yet.
+A tenant that could stay where it is may wait up to 5 minutes for another try at a host that says it is well and keeps failing.
 
 ## What failed
 
-No fix has been tried.
+Making a host unwilling whenever it misses any ledger group was not built: one group that is down would stop every drain and rebuild in the fleet.

@@ -11,22 +11,23 @@ the target lacks, and boots every second.
 
 ## Cause
 
-By reading, and not yet confirmed: `mirror/src/ship/mod.rs:185`, `placement/src/handover.rs:167`.
+Confirmed. An only copy counts without a comparison. Once a move had added its target, the owner was compared, lacked the dead block, and could fetch
+it from nobody. No commit was then durable, and the cleaning that would have dropped the block waited behind them.
 
 ## Fix
 
-None yet.
+An owner with no mirror still tries to fetch what it lacks, and counts if it cannot, as it did before the move. Cleaning then drops the segment, and
+the target becomes whole. Seed 40440894 was not replayed.
 
 ## Test
 
-Expected to fail, and seen to fail on 0.4.0:
-
-- `test_a_move_that_meets_a_dead_block_leaves_the_tenant_writable` in `tests/clients/bugs/test_failing_disks.py`
+`test_a_move_that_meets_a_dead_block_leaves_the_tenant_writable` in `tests/clients/bugs/test_failing_disks.py`.
 
 ## Cost
 
-None yet.
+None.
 
 ## What failed
 
-No fix has been tried.
+Counting such an owner at once, with no comparison, gave up the repair from a former holder. It also left the newest commits out of the folder for
+longer, which a simulator story noticed.

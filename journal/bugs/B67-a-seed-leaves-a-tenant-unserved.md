@@ -11,20 +11,23 @@ survivor retries every 3 s, and clients hear only that the owner is down.
 
 ## Cause
 
-See [the earlier page](../bugs-simulation.md).
+Not confirmed for the seed, which was not replayed. A real fleet shows the same when the owner is gone and the only mirror has a bad dead block: the
+takeover wants that block (B68), and waits for the owner to supply it. If the bad block is a live one, no copy that answers has the version, and
+`TRYAGAIN` is the promised answer.
 
 ## Fix
 
-None yet.
+That of B68.
 
 ## Test
 
-None. A seed replays only on the commit that it was found on.
+`test_a_mirror_that_has_every_live_byte_takes_over_from_an_owner_that_is_gone` in `tests/clients/bugs/test_failing_disks.py`. Before the fix, its
+clients heard only that the owner was out of reach.
 
 ## Cost
 
-None yet.
+That of B68.
 
 ## What failed
 
-No fix has been tried.
+Nothing.

@@ -10,22 +10,22 @@ One flipped bit on the owner fails every backup until the scrub finds it, while 
 
 ## Cause
 
-By reading, and not yet confirmed: `node/src/admin/backup.rs:48-66` starts no healing.
+Confirmed. The backup passed the error on, and started no healing. Its script had once exited 0 without a fix, but showed the bug in 3 runs of 3 when
+it was tried again.
 
 ## Fix
 
-None yet.
+The backup heals what it meets and reads again. If no copy has the block and it is a dead one, its segment is left to cleaning, and a later backup
+succeeds.
 
 ## Test
 
-Expected to fail, and seen to fail on 0.4.0:
-
-- `test_a_backup_that_meets_a_bad_block_has_it_healed` in `tests/clients/bugs/test_failing_disks.py`
+`test_a_backup_that_meets_a_bad_block_has_it_healed` in `tests/clients/bugs/test_failing_disks.py`. The script's first backup now succeeds.
 
 ## Cost
 
-None yet.
+None.
 
 ## What failed
 
-No fix has been tried.
+Nothing.

@@ -10,22 +10,22 @@ A hung disk on the only mirror stops writes for 10 s, where 4 are promised.
 
 ## Cause
 
-By reading, and not yet confirmed: Probably the stall limit of 5 s.
+Confirmed. A hung mirror that has all the durable commits counts as whole. It stopped counting only when the 5 s stall had ended the generation, and
+was replaced 4 s after that.
 
 ## Fix
 
-None yet.
+An owner replaces a mirror at once when all its mirrors say that their disks are bad, and the tenant's writes have waited 1.5 s or are being turned
+away.
 
 ## Test
 
-Expected to fail, and seen to fail on 0.4.0:
-
-- `test_an_only_mirror_whose_disk_hangs_is_replaced_soon` in `tests/clients/bugs/test_failing_disks.py`
+`test_an_only_mirror_whose_disk_hangs_is_replaced_soon` in `tests/clients/bugs/test_failing_disks.py`.
 
 ## Cost
 
-None yet.
+The writes that are waiting at that moment fail.
 
 ## What failed
 
-No fix has been tried.
+Nothing.

@@ -1,13 +1,16 @@
 //! Starting a generation: open exactly the anchored version, healing it if need be, and only then fence.
 
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+    time::Duration,
+};
 
 use keelbox_chain::{Head, Record, Slot, TenantId};
 use keelbox_ledger_client::Verdict;
 use keelbox_mirror::HealError;
 use keelbox_region::{Error as RegionError, Extent, Folder, Mismatch, MismatchKind, Opened, Want};
 use keelbox_seal::TenantKey;
-use keelbox_shares::contain;
 use parking_lot::Mutex;
 use tokio::{
     sync::Notify,
@@ -17,7 +20,7 @@ use tokio_util::sync::CancellationToken;
 
 use crate::{
     Error,
-    chores::in_turn,
+    chores::{contained, in_turn},
     phase::{Entry, Phase},
     replies::Replies,
     serving::{Access, Serving},
@@ -70,12 +73,12 @@ impl<'a> Boot<'a> {
         let mut healed = None;
         let mut rounds = 0;
         loop {
-            let mismatch = match self.open(head, fully, healed.is_some()).await {
-                Ok(opened) => return Ok(opened),
-                Err(RegionError::Mismatch(mismatch)) => mismatch,
+            let (mismatch, with_gaps) = match self.open(head, fully, healed.is_some()).await {
+                Ok((opened, None)) => return Ok(opened),
+                Ok((opened, Some(gaps))) => (gaps, Some(opened)),
+                Err(RegionError::Mismatch(mismatch)) => (mismatch, None),
                 Err(error) => {
-                    self.entry.env.note_disk_fault(&self.entry.name);
-                    return Err(BootError::Failed(Error::disk(error)));
+                    return Err(BootError::Failed(self.entry.env.disk_error(&self.entry.name, error)));
                 }
             };
             rounds += 1;
@@ -92,6 +95,14 @@ impl<'a> Boot<'a> {
                     healing.await
                 }
             };
+            // An owner with mirrors counts only once it has been compared, so it may begin with gaps in dead blocks.
+            // Cleaning then takes those away.
+            if let Some(opened) =
+                with_gaps.filter(|_| outcome.is_err() && !head.descriptor().mirrors.is_empty())
+                && let Some(opened) = self.verify_live(opened, &mismatch).await
+            {
+                return Ok(opened);
+            }
             match outcome {
                 Ok(()) => healed = Some(mismatch.clone()),
                 Err(HealError::NobodyHasIt) => return Err(BootError::Refused(mismatch.clone())),
@@ -101,10 +112,23 @@ impl<'a> Boot<'a> {
     }
 
     pub async fn needs_healing(&self, head: &Head) -> bool {
-        matches!(self.open(head, false, false).await, Err(RegionError::Mismatch(_)))
+        matches!(self.open(head, false, false).await, Err(RegionError::Mismatch(_)) | Ok((_, Some(_))))
     }
 
-    async fn open(&self, head: &Head, fully: bool, healed: bool) -> Result<Opened, RegionError> {
+    /// `None` unless every live block is good in the segments that have `gaps`.
+    async fn verify_live(&self, opened: Opened, gaps: &Mismatch) -> Option<Opened> {
+        let segments = BTreeSet::from_iter(gaps.wants.iter().map(|want| want.segment));
+        let verify = move || opened.verify_where(|segment| segments.contains(&segment)).map(|()| opened);
+        self.entry.env.machine.blocking(|| contained(verify)).await.ok()
+    }
+
+    /// Also returns what this host cannot vouch for, of bytes that it has been sent.
+    async fn open(
+        &self,
+        head: &Head,
+        fully: bool,
+        healed: bool,
+    ) -> Result<(Opened, Option<Mismatch>), RegionError> {
         let env = &self.entry.env;
         env.log.first_replay().await;
         let turn = tokio::select! {
@@ -116,18 +140,13 @@ impl<'a> Boot<'a> {
         let copied = healed || head.descriptor().owner.host != env.me.host;
         let open = move || {
             let opened = folder.open(&version)?;
-            if copied {
-                require_synced(&folder, &opened.needs(), version.number)?;
-            }
+            let gaps = if copied { find_gaps(&folder, &opened.needs(), version.number)? } else { None };
             if fully {
                 opened.verify_all()?;
             }
-            Ok(opened)
+            Ok((opened, gaps))
         };
-        let opening = env
-            .machine
-            .blocking(|| contain(open).unwrap_or_else(|bug| Err(std::io::Error::other(bug).into())));
-        in_turn(turn, BOOT_TURN, opening).await
+        in_turn(turn, BOOT_TURN, env.machine.blocking(|| contained(open))).await
     }
 
     /// Appends a fence. It waits for the verdict however long that takes, since the fence may land at any time.
@@ -207,17 +226,19 @@ impl<'a> Boot<'a> {
 }
 
 /// Bytes that came from another host may have gaps, or be unsynced, whatever the files' lengths say.
-fn require_synced(folder: &Folder, needs: &[Extent], version: u64) -> Result<(), RegionError> {
+fn find_gaps(folder: &Folder, needs: &[Extent], version: u64) -> Result<Option<Mismatch>, RegionError> {
     let held: BTreeMap<_, _> = folder.holdings()?.into_iter().map(|held| (held.segment, held.len)).collect();
     let want = |need: &Extent| {
         let offset = held.get(&need.segment).copied().unwrap_or(0);
         (offset < need.len).then_some(Want { segment: need.segment, offset, end: need.len })
     };
     let wants: Vec<_> = needs.iter().filter_map(want).collect();
-    if wants.is_empty() {
-        return Ok(());
-    }
-    Err(Mismatch { kind: MismatchKind::Damaged, expected: Some(version), found: None, wants }.into())
+    Ok((!wants.is_empty()).then_some(Mismatch {
+        kind: MismatchKind::Damaged,
+        expected: Some(version),
+        found: None,
+        wants,
+    }))
 }
 
 fn unsealable(error: keelbox_seal::Error) -> BootError {

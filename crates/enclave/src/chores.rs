@@ -7,7 +7,7 @@ use keelbox_region::{Chore, Error as RegionError};
 use keelbox_shares::contain;
 use tokio::time::{Instant, sleep, sleep_until, timeout, timeout_at};
 
-use crate::{Error, serving::Serving};
+use crate::serving::Serving;
 
 /// The pause after a step that wrote, in which commits have the disks of all the copies to themselves.
 const STEP_REST: Duration = Duration::from_millis(2);
@@ -82,7 +82,7 @@ async fn see_through(serving: &Arc<Serving>, mut chore: Box<Chore>, frees_a_mirr
     match perform(serving, chore).await {
         Ok(()) => serving.signal.raise(),
         Err(RegionError::DiskFull) => sleep(FULL_DISK_PAUSE).await,
-        Err(error @ RegionError::Io(_)) => serving.fail(Error::disk(error)),
+        Err(error @ RegionError::Io(_)) => serving.fail(serving.env.disk_error(serving.folder.name(), error)),
         Err(error) => drop(serving.recover(error).await),
     }
 }

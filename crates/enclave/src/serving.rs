@@ -126,6 +126,7 @@ impl Serving {
     pub async fn recover(&self, error: RegionError) -> Result<(), Error> {
         let mismatch = match error {
             RegionError::Mismatch(mismatch) => mismatch,
+            RegionError::Io(_) => return Err(self.env.disk_error(self.folder.name(), error)),
             other => return Err(plain(other)),
         };
         let head = self.head.lock().clone();

@@ -206,7 +206,9 @@ impl Session {
             sleep(10 * HOLD_POLL).await;
         };
         let (blobs, chunks) = staged.map_err(|error| match error {
-            RegionError::Io(_) | RegionError::Mismatch(_) => serving.failed(Error::disk(error)),
+            RegionError::Io(_) | RegionError::Mismatch(_) => {
+                serving.failed(serving.env.disk_error(serving.folder.name(), error))
+            }
             other => plain(other),
         })?;
         match serving.retired.run_until_cancelled(serving.shipper.bulk(chunks)).await {

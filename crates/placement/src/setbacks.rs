@@ -43,3 +43,25 @@ impl Setbacks {
         self.0.get(target).is_none_or(|setback| now - setback.at >= setback.pause.min(longest))
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// How often a host that always fails is tried in an hour.
+    fn tries(longest: Duration) -> usize {
+        let (mut setbacks, began) = (Setbacks::default(), Instant::now());
+        let target = ("host".parse().unwrap(), None);
+        let mut try_at = |now: &Instant| {
+            let is_due = setbacks.is_due(&target, longest, *now);
+            is_due.then(|| setbacks.note(target.clone(), true, *now)).is_some()
+        };
+        (0..3600).map(|seconds| began + Duration::from_secs(seconds)).filter(|now| try_at(now)).count()
+    }
+
+    #[test]
+    fn a_host_that_keeps_failing_is_tried_less_and_less_but_never_given_up() {
+        assert!((12..=20).contains(&tries(Duration::MAX)));
+        assert!((300..=305).contains(&tries(URGENT_PAUSE)));
+    }
+}

@@ -70,7 +70,7 @@ def test_a_tenant_that_only_uploads_leaves_a_hung_disk(labs: Labs) -> None:
     assert lab.owner(tenant) != "host-0"
 
 
-@pytest.mark.bug("B63", open=True)
+@pytest.mark.bug("B63")
 @pytest.mark.needs("mkfs.xfs")
 def test_a_tenant_that_only_uploads_leaves_a_disk_whose_syncs_fail(labs: Labs) -> None:
     # A thinly provisioned volume: when its pool runs out, writes to new blocks fail at their sync.
@@ -181,7 +181,7 @@ def test_a_move_that_meets_a_dead_block_leaves_the_tenant_writable(labs: Labs) -
     assert within(60, lambda: writes.seen().successes > 20), writes.seen()
 
 
-@pytest.mark.bug("B68", open=True)
+@pytest.mark.bug("B68")
 def test_a_mirror_that_has_every_live_byte_is_enough(labs: Labs) -> None:
     lab = labs.start("--copies=2", hosts=2)
     tenant = lab.tenants[0]
@@ -192,6 +192,38 @@ def test_a_mirror_that_has_every_live_byte_is_enough(labs: Labs) -> None:
     lab.start(*lab.hosts)
     is_served = within(45, lambda: lab.ask(tenant, "MGET", *values) == list(values.values()))
     assert is_served, lab.ask(tenant, "GET", "k1")
+
+
+@pytest.mark.bug("B67")
+def test_a_mirror_that_has_every_live_byte_takes_over_from_an_owner_that_is_gone(labs: Labs) -> None:
+    lab = labs.start("--copies=2")
+    tenant = lab.tenants[0]
+    values = store_behind_a_dead_value(lab, tenant)
+    owner, (_, mirror) = lab.owner(tenant), sorted(lab.others(tenant), key=lambda it: lab.held(it, tenant))
+    others = lab.others(tenant)
+    lab.kill(*lab.hosts)
+    flip_a_dead_bit(lab, mirror, tenant)
+    lab.start(*others)
+    assert lab.insist(via(tenant, mirror), "MGET", *values) == list(values.values())
+    assert lab.insist(via(tenant, mirror), "SET", "key", "value") == "OK"
+    assert lab.owner(tenant) != owner
+
+
+@pytest.mark.bug("B118")
+def test_an_only_copy_on_a_read_only_disk_is_read_and_moved_off_it(labs: Labs) -> None:
+    lab = labs.start("--copies=1", hosts=2, disks={"host-0": Disk("ext4", 100, "-e", "remount-ro")})
+    tenant, body = lab.tenants[0], os.urandom(500_000)
+    bucket = Bucket(lab, via(tenant, "host-1"))
+    bucket.insist("object", body)
+    time.sleep(25)
+    make_read_only(lab.disks["host-0"])
+    eventually("it says so", lambda: lab.monitor("host-0", "/health")[0] == 503)
+    assert "disk failing" in lab.admin("status")
+    eventually("it is read", lambda: bucket.call("GET", "object") == (200, body))
+    eventually(
+        "it has moved", lambda: lab.operate("tenant", "move", tenant.name, "--to", "host-1").returncode == 0
+    )
+    bucket.insist("second", body)
 
 
 @pytest.mark.bug("B69")

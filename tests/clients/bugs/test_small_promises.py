@@ -97,7 +97,7 @@ def test_a_lifetime_that_has_just_begun_voids_no_consent(labs: Labs) -> None:
     assert restored.returncode == 0, restored.stderr
 
 
-@pytest.mark.bug("B105", open=True)
+@pytest.mark.bug("B105")
 def test_resume_brings_back_a_moved_tenant_whose_heir_was_restarted(labs: Labs) -> None:
     lab = labs.start(hosts=4, tenants=4)
     tenant = lab.tenants[0]
@@ -231,7 +231,7 @@ def test_an_only_copy_is_served_by_the_host_that_its_disk_is_handed_to(labs: Lab
     assert within(10, lambda: lab.ask(tenant, "GET", "k") == b"1"), lab.ask(tenant, "GET", "k")
 
 
-@pytest.mark.bug("B126", open=True)
+@pytest.mark.bug("B126")
 @pytest.mark.root
 def test_a_fleet_that_shrinks_to_two_hosts_misses_no_copy(labs: Labs) -> None:
     lab = install(labs, tenants=3)

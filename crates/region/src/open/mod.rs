@@ -15,7 +15,7 @@ use std::{
 };
 
 use bytes::Bytes;
-use keelbox_chain::Version;
+use keelbox_chain::{SegmentId, Version};
 use keelbox_machine::planted::{self, Bug};
 use parking_lot::Mutex;
 
@@ -111,7 +111,12 @@ impl Opened {
 
     /// Blocking. Reads every needed segment through. Damage is an error only if it is in a live block.
     pub fn verify_all(&self) -> Result<(), Error> {
-        for row in self.table.rows.values() {
+        self.verify_where(|_| true)
+    }
+
+    /// Blocking. [`verify_all`](Self::verify_all) for some of the segments.
+    pub fn verify_where(&self, is_chosen: impl Fn(SegmentId) -> bool) -> Result<(), Error> {
+        for row in self.table.rows.values().filter(|row| is_chosen(row.segment.id)) {
             if self.folder.authentic_until(row.segment.id, 0, row.len)? < row.len {
                 self.verify_live(row.segment.number).map_err(|error| self.widen(error))?;
             }
