@@ -10,22 +10,20 @@ A move starts a lifetime 450 ms late.
 
 ## Cause
 
-By reading, and not yet confirmed: `resp/src/keyspace/timeline.rs:112`.
+A lifetime's start is stored up to 2.5 s after its write. A move before then left the new owner to start it at the last anchor.
 
 ## Fix
 
-None yet.
+Before a generation is drained on purpose, for a move, a fence or a stop, the sweeper is called to store the starts at once.
 
 ## Test
 
-Expected to fail, and seen to fail on 0.4.0:
-
-- `test_a_move_does_not_start_a_lifetime_late` in `tests/clients/bugs/test_small_promises.py`
+`test_a_move_does_not_start_a_lifetime_late` in `tests/clients/bugs/test_small_promises.py`.
 
 ## Cost
 
-None yet.
+Such a change begins two round trips later if a lifetime has just been set, and at most 0.5 s later. The tenant is served meanwhile. A lifetime that is set within those round trips can still start about that much late.
 
 ## What failed
 
-No fix has been tried.
+Nothing.

@@ -1,4 +1,4 @@
-# B104: a lifetime that has just begun voids the consent to a restore (open)
+# B104: a lifetime that has just begun voids the consent to a restore
 
 ## Found by
 
@@ -14,16 +14,16 @@ A lifetime starts when its write is published, and the sweeper stores that time 
 
 ## Fix
 
-None. Asking for the restore again, a few seconds after the last such write, works.
+The request to keep still first calls the sweeper, as a move does since [B102](B102-a-move-starts-a-lifetime-late.md), and waits for it.
 
 ## Test
 
-`test_a_lifetime_that_has_just_begun_voids_no_consent`, which is expected to fail.
+`test_a_lifetime_that_has_just_begun_voids_no_consent` in `tests/clients/bugs/test_small_promises.py`.
 
 ## Cost
 
-None.
+Two round trips for that request.
 
 ## What failed
 
-No fix was built. Putting that commit off would change lifetimes, since the timeline forgets their starts. The request should instead wait for the sweeper, which the enclave has no way to ask.
+Putting that commit off would have changed lifetimes, since the timeline forgets their starts.

@@ -10,23 +10,31 @@ Replacing a dead mirror fails uploads and breaks `WATCH`es. A move or SIGTERM cu
 
 ## Cause
 
-By reading, and not yet confirmed: Every fence voids them: `placement/src/upkeep.rs:328`, `enclave/src/session.rs:187,263`.
+Every fence began a new region. That knew neither the watches nor the staged values of the one before, and removed their files as strays. A download also asked for the
+serving generation before each read, so it ended when its tenant left, and a stopping host did not wait for it.
 
 ## Fix
 
-None yet.
+- A generation that was drained for a fence that names other holders hands its watches on.
+- When a generation retires, the files of its uploads and downloads are kept open, and so outlast their names.
+- A transaction that names an earlier generation's values has them staged again first. So they reach the new holders as any upload does, and no generation appends to another's segment.
+- A download needs no generation. If its tenant has left, it asks the ledger twice a second whether its secret still stands. A stopping host waits for it as for a Redis client.
+
+An upload still fails if its tenant moves to another host, and a `WATCH` if its tenant boots for any other reason.
 
 ## Test
 
-Expected to fail, and seen to fail on 0.4.0:
-
 - `test_a_download_outlasts_a_planned_change_of_owner` in `tests/clients/bugs/test_transfers.py`
 - `test_replacing_a_dead_mirror_voids_no_upload_or_watch` in `tests/clients/bugs/test_failing_disks.py`
+- `tests/clients/bugs/test_generations.py`, with boots at seeded places in an upload
 
 ## Cost
 
-None yet.
+What was uploaded before the fence is written twice, and the upload's answer waits for that. Files that are kept open take room that no quota counts, until their transfer ends.
+A stop can take up to 19 s longer while a download is slow, and then cuts it off.
 
 ## What failed
 
-No fix has been tried.
+An open file was at first not enough: a removed file is shortened a piece at a time, to spare the disk. That now leaves alone a file that is open for reading.
+
+Carrying the staged segments into the next generation was ruled out by reasoning: a mirror could report one as held, and then remove it as a stray.

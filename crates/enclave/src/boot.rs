@@ -185,7 +185,7 @@ impl<'a> Boot<'a> {
         let access = access
             .filter(|access| access.tenant == tenant && access.secret.matches(secret.as_str().as_bytes()))
             .cloned()
-            .unwrap_or_else(|| Arc::new(Access { tenant, secret, closed: CancellationToken::new() }));
+            .unwrap_or_else(|| Arc::new(Access::new(tenant, secret)));
         env.mirrors.seen().note_own(&head);
         let first_needs = opened.needs();
         let signal = env.signals.issue();

@@ -14,7 +14,7 @@ use keelbox_region::{Error as RegionError, Extent, Folder, Mismatch, Region};
 use keelbox_seal::Secret;
 use parking_lot::Mutex;
 use tokio::{
-    sync::{Notify, RwLock, watch},
+    sync::{Notify, RwLock, mpsc, oneshot, watch},
     time::Instant,
 };
 use tokio_util::sync::CancellationToken;
@@ -29,6 +29,21 @@ pub(crate) struct Access {
     pub tenant: TenantId,
     pub secret: Secret,
     pub closed: CancellationToken,
+    /// See [`crate::Session::calls_to_settle`].
+    pub settler: Mutex<Option<mpsc::UnboundedSender<oneshot::Sender<()>>>>,
+}
+
+impl Access {
+    pub fn new(tenant: TenantId, secret: Secret) -> Self {
+        Self { tenant, secret, closed: CancellationToken::new(), settler: Mutex::default() }
+    }
+
+    /// Returns once the tenant's background work has stored what only this process knows, or has failed to.
+    pub async fn settle(&self) {
+        let (call, answer) = oneshot::channel();
+        let _ = self.settler.lock().as_ref().map(move |settler| settler.send(call));
+        let _ = answer.await;
+    }
 }
 
 pub(crate) struct Serving {

@@ -2,6 +2,7 @@
 
 mod submit;
 mod time;
+mod transfers;
 mod ungated;
 
 use std::{
@@ -9,18 +10,17 @@ use std::{
     time::Duration,
 };
 
-use bytes::Bytes;
 use keelbox_chain::{Head, TenantName};
 use keelbox_commit::{Arrival, Gate};
 use keelbox_ledger_client::HeardTime;
 use keelbox_machine::Machine;
-use keelbox_region::{Blob, Error as RegionError, Txn, Upload};
+use keelbox_region::{Error as RegionError, Txn};
 use keelbox_seal::Secret;
 use keelbox_shares::{Share, contain};
 use tokio::{
-    sync::OwnedSemaphorePermit,
+    sync::{OwnedSemaphorePermit, mpsc, oneshot},
     task::yield_now,
-    time::{Instant, sleep, timeout},
+    time::{sleep, timeout},
 };
 
 pub use self::submit::SLICE_WORK;
@@ -28,14 +28,12 @@ use crate::{
     Error, Pending, Tenant,
     phase::Phase,
     replies::Replies,
-    serving::{Access, Serving, plain},
+    serving::{Access, Serving},
     usage::{Meter, Traffic},
 };
 
 /// How often a write that is held back looks again.
 const HOLD_POLL: Duration = Duration::from_millis(2);
-/// How long an upload waits for the disk that abandoned ones hold.
-const REMOVAL_WAIT: Duration = Duration::from_secs(2);
 /// A transaction is tried again after each trip to the disk, which other writes or healing can outdate.
 const MAX_DISK_TRIPS: usize = 64;
 
@@ -174,78 +172,12 @@ impl Session {
         Ok(self.serving().await?.head.lock().clone())
     }
 
-    /// Writes a value of up to 1 MiB ahead of the transaction that will name it. If none does, or the
-    /// tenant boots again first, the space is reclaimed.
-    pub async fn stage(&self, bytes: Bytes) -> Result<Blob, Error> {
-        Ok(self.stage_pieces(None, bytes, usize::MAX).await?.remove(0))
-    }
-
-    /// [`stage`](Self::stage) for a value that is cut into values of `piece_bytes`, in one write.
-    pub(crate) async fn stage_pieces(
-        &self,
-        upload: Option<Upload>,
-        bytes: Bytes,
-        piece_bytes: usize,
-    ) -> Result<Vec<Blob>, Error> {
-        let serving = self.serving().await?;
-        let began = Instant::now();
-        let _booking = serving.shipper.book(bytes.len() as u64);
-        let staged = loop {
-            let (upload, bytes) = (upload.clone(), bytes.clone());
-            let stage = move |it: &Serving| {
-                it.note_room();
-                it.region.stage_pieces(upload.as_ref(), bytes, piece_bytes)
-            };
-            let staged = self.on_disk(&serving, stage).await?;
-            // The chores remove what this leaves behind if it is abandoned, and what is in its way.
-            serving.published.notify_one();
-            let is_crowded_out = matches!(staged, Err(RegionError::Quota { .. }));
-            if !is_crowded_out || !serving.region.has_abandoned_uploads() || began.elapsed() > REMOVAL_WAIT {
-                break staged;
-            }
-            sleep(10 * HOLD_POLL).await;
-        };
-        let (blobs, chunks) = staged.map_err(|error| match error {
-            RegionError::Io(_) | RegionError::Mismatch(_) => {
-                serving.failed(serving.env.disk_error(serving.folder.name(), error))
-            }
-            other => plain(other),
-        })?;
-        match serving.retired.run_until_cancelled(serving.shipper.bulk(chunks)).await {
-            Some(()) => Ok(blobs),
-            None => Err(rebooted()),
-        }
-    }
-
-    /// The bytes of a value that a transaction returned, healed from a mirror if need be.
-    pub async fn read(&self, blob: &Blob) -> Result<Bytes, Error> {
-        if let Some(bytes) = blob.cached() {
-            return Ok(bytes);
-        }
-        for _ in 0..MAX_DISK_TRIPS {
-            let serving = self.serving().await?;
-            let copy = blob.clone();
-            match self.on_disk(&serving, move |_| copy.read()).await? {
-                Ok(bytes) => return Ok(bytes),
-                // A later generation may have cleaned it away, which is no fault of the disk.
-                Err(_) if !serving.region.owns(blob) => return Err(rebooted()),
-                Err(error) => heal_or_await_boot(&serving, error).await?,
-            }
-        }
-        Err(Error::try_again("healing: the disk keeps returning bad bytes"))
-    }
-
-    /// Runs a job that reads values, on a thread for the disk. It heals nothing.
-    pub(crate) async fn off_thread<T: Send + 'static>(
-        &self,
-        job: impl FnOnce() -> T + Send + 'static,
-    ) -> Result<T, Error> {
-        self.on_disk(&self.serving().await?, move |_| job()).await
-    }
-
-    /// Whether a reader of these values keeps too much on disk that has been deleted.
-    pub(crate) fn overstay<'a>(&self, blobs: impl Iterator<Item = &'a Blob>) -> bool {
-        self.if_serving(|serving| serving.region.overstay(blobs)).unwrap_or(false)
+    /// For the one task that does this tenant's upkeep in the background. It is called before the tenant changes hands
+    /// or is kept still, and drops each call once it has stored what only it knows.
+    pub fn calls_to_settle(&self) -> mpsc::UnboundedReceiver<oneshot::Sender<()>> {
+        let (settler, calls) = mpsc::unbounded_channel();
+        *self.access.settler.lock() = Some(settler);
+        calls
     }
 
     /// Uses the generation that takes this session's requests, if there is one right now.
@@ -265,26 +197,35 @@ impl Session {
         }
     }
 
-    /// Runs a blocking job within the tenant's share of the threads.
+    /// [`off_thread`](Self::off_thread) for a job on a generation, which a panic ends.
     async fn on_disk<T: Send + 'static>(
         &self,
         serving: &Arc<Serving>,
         job: impl FnOnce(&Serving) -> T + Send + 'static,
     ) -> Result<T, Error> {
+        let owned = serving.clone();
+        let done = self.off_thread(move || contain(|| job(&owned))).await?;
+        done.map_err(|panicked| serving.failed(panicked.into()))
+    }
+
+    /// Runs a blocking job within the tenant's share of the threads.
+    pub(crate) async fn off_thread<T: Send + 'static>(
+        &self,
+        job: impl FnOnce() -> T + Send + 'static,
+    ) -> Result<T, Error> {
         let done = async {
             let share = self.tenant.0.disk_jobs.clone().acquire_owned().await;
-            let serving = serving.clone();
             let run = move || {
-                let done = contain(|| job(&serving));
+                let done = contain(job);
                 drop(share);
                 done
             };
             self.machine().blocking(run).await
         };
         // Longer than a commit may stall, as a large transaction reads many blocks.
-        let limit = serving.env.limits.stall * 4;
+        let limit = self.tenant.0.env.limits.stall * 4;
         let done = timeout(limit, done).await.map_err(|_| Error::try_again("the disk is not answering"))?;
-        done.map_err(|panicked| serving.failed(panicked.into()))
+        Ok(done?)
     }
 }
 
@@ -297,8 +238,4 @@ async fn heal_or_await_boot(serving: &Serving, error: RegionError) -> Result<(),
         }
         healed => healed,
     }
-}
-
-fn rebooted() -> Error {
-    Error::try_again("the tenant booted again during the transfer")
 }

@@ -192,7 +192,11 @@ impl<T: Base> Disk for T {
         let open = |base: BorrowedFd, path: &Path| {
             Ok(rustix::io::retry_on_intr(|| openat(base, path, flags, mode))?)
         };
-        Ok(Arc::new(fs::File::from(self.at(path, open)?)))
+        let file = fs::File::from(self.at(path, open)?);
+        if how == Open::ToRead {
+            crate::reaper::spare(&file);
+        }
+        Ok(Arc::new(file))
     }
 
     fn size(&self, path: &Path) -> io::Result<u64> {

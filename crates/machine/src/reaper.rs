@@ -42,6 +42,11 @@ static WAITING: LazyLock<SyncSender<(OwnedFd, fs::File)>> = LazyLock::new(|| {
     waiting
 });
 
+/// Keeps a file whole for as long as this stays open, even if it is removed.
+pub(crate) fn spare(file: &fs::File) {
+    let _ = file.try_lock_shared();
+}
+
 pub(crate) fn remove(base: BorrowedFd, path: &Path) -> io::Result<()> {
     // The host may have put a link or a pipe in the file's place.
     let flags = OFlags::WRONLY | OFlags::NOFOLLOW | OFlags::NONBLOCK | OFlags::CLOEXEC;
@@ -60,6 +65,7 @@ fn is_worth_pacing(file: &fs::File) -> io::Result<bool> {
     let (metadata, disk) = (file.metadata()?, rustix::fs::fstatvfs(file)?);
     // A file that has another name, as in a snapshot made of hard links, must stay whole.
     Ok(metadata.nlink() == 0
+        && !matches!(file.try_lock(), Err(fs::TryLockError::WouldBlock))
         && (PIECE_BYTES..=MAX_FILE_BYTES).contains(&metadata.len())
         && disk.f_bavail * disk.f_frsize >= ROOMY_BYTES)
 }

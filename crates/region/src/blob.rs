@@ -44,9 +44,34 @@ impl Blob {
         self.len() == 0
     }
 
+    pub fn is_on_disk(&self) -> bool {
+        matches!(self.0, Location::Disk(..))
+    }
+
     /// The value, if that takes no waiting for the disk.
     pub fn cached(&self) -> Option<Bytes> {
         Source::memory(&Pins::default()).value(self).ok()
+    }
+
+    /// Blocking. Keeps the value readable after its generation has ended, whoever removes its segment then.
+    pub fn keep_open(&self) {
+        if let Location::Disk(segment, _) = &self.0 {
+            segment.keep_open();
+        }
+    }
+
+    /// Has [`crate::Txn::put_blob`] name `copy`, which a later generation has staged, in the place of this value.
+    pub fn forward_to(&self, copy: Self) {
+        if let Location::Disk(segment, place) = &self.0 {
+            segment.copies.lock().insert(place.offset, copy);
+        }
+    }
+
+    /// Itself, or the last copy that it has been [forwarded to](Self::forward_to).
+    pub(crate) fn forwarded(self) -> Self {
+        let Location::Disk(segment, place) = &self.0 else { return self };
+        let copy = segment.copies.lock().get(&place.offset).cloned();
+        copy.map_or(self, Self::forwarded)
     }
 
     /// Blocking. Values above 64 KiB pass the cache by.

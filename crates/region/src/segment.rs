@@ -1,8 +1,11 @@
 //! A segment as a region uses it: verified reads, and appends by the generation that created it.
 
-use std::sync::{
-    Arc, OnceLock,
-    atomic::{AtomicBool, AtomicU64, Ordering::SeqCst},
+use std::{
+    collections::BTreeMap,
+    sync::{
+        Arc, OnceLock,
+        atomic::{AtomicBool, AtomicU64, Ordering::SeqCst},
+    },
 };
 
 use bytes::Bytes;
@@ -12,7 +15,7 @@ use keelbox_store::{Buffered, read_exact};
 use parking_lot::Mutex;
 
 use crate::{
-    Chunk, Error, Extent, Folder, MAX_VALUE_BYTES, Mismatch, MismatchKind,
+    Blob, Chunk, Error, Extent, Folder, MAX_VALUE_BYTES, Mismatch, MismatchKind,
     format::{
         frame::{self, BodyDigest, Cipher, Kind, MAX_FRAME_BYTES, Place},
         node::Node,
@@ -41,6 +44,10 @@ pub struct Segment {
     unsynced_file: Mutex<Option<Arc<dyn File>>>,
     /// Held through a sync, because only one of two concurrent syncs may be told of a failure.
     sync_failure: Mutex<Option<Error>>,
+    /// For the transfers that outlast its generation, after which its name may go at any time.
+    kept_file: OnceLock<Arc<dyn File>>,
+    /// What later generations have staged in the place of its values, by offset.
+    pub copies: Mutex<BTreeMap<u32, Blob>>,
 }
 
 impl Segment {
@@ -64,6 +71,8 @@ impl Segment {
             is_buffered: AtomicBool::new(false),
             unsynced_file: Mutex::new(None),
             sync_failure: Mutex::new(None),
+            kept_file: OnceLock::new(),
+            copies: Mutex::default(),
         })
     }
 
@@ -120,7 +129,7 @@ impl Segment {
         if let Some(body) = self.read_buffered(place) {
             return Ok(body);
         }
-        if let Some(file) = self.cache().files.get(&self.serial)
+        if let Some(file) = self.kept_file.get().cloned().or_else(|| self.cache().files.get(&self.serial))
             && let Ok(Some(body)) = self.read_from(&*file, place)
         {
             return Ok(body);
@@ -134,6 +143,15 @@ impl Segment {
         }
         self.folder.check_presence(&[Extent { segment: self.id, len: self.written() }])?;
         Err(self.damaged(place))
+    }
+
+    /// Blocking. If it fails, the segment can be read only for as long as it keeps its name.
+    pub fn keep_open(&self) {
+        if self.kept_file.get().is_none()
+            && let Ok(Some(file)) = self.folder.readable(self.id)
+        {
+            self.kept_file.get_or_init(|| file);
+        }
     }
 
     fn read_from(&self, file: &dyn File, place: &Place) -> Result<Option<Bytes>, Error> {

@@ -15,7 +15,7 @@ use std::{
 use keelbox_enclave::{Enclave, Error, Session, Txn};
 use parking_lot::Mutex;
 use tokio::{
-    sync::Notify,
+    sync::{Notify, mpsc::UnboundedReceiver, oneshot::Sender},
     time::{Instant, sleep, sleep_until, timeout},
 };
 
@@ -70,7 +70,7 @@ pub fn schedule(shared: &Arc<Shared>, session: &Session, work: Agenda) {
     let before = state.agenda;
     state.agenda.merge(work);
     if !std::mem::replace(&mut state.is_running, true) {
-        tokio::spawn(run(shared.clone(), session.clone()));
+        tokio::spawn(run(shared.clone(), session.clone(), session.calls_to_settle()));
     } else if state.agenda != before {
         shared.sweeper.changed.notify_one();
     }
@@ -104,7 +104,7 @@ impl Drop for Running {
     }
 }
 
-async fn run(shared: Arc<Shared>, mut session: Session) {
+async fn run(shared: Arc<Shared>, mut session: Session, mut calls: UnboundedReceiver<Sender<()>>) {
     let (sweeper, mut running) = (&shared.sweeper, Running(Some(shared.clone())));
     let mut not_before = Instant::now() + GATHER;
     loop {
@@ -114,6 +114,7 @@ async fn run(shared: Arc<Shared>, mut session: Session) {
                 Ok(next) if next.secret().as_str() == session.secret().as_str() => session = next,
                 _ => return,
             }
+            calls = session.calls_to_settle();
         }
         let wake = {
             let state = &mut *sweeper.state.lock();
@@ -130,30 +131,40 @@ async fn run(shared: Arc<Shared>, mut session: Session) {
                 }
             }
         };
-        tokio::select! {
+        let mut call = tokio::select! {
             biased;
             () = session.closed() => continue,
-            () = sleep_until(wake) => {}
+            Some(call) = calls.recv() => Some(call),
+            () = sleep_until(wake) => None,
             () = sweeper.changed.notified() => {
                 not_before = if not_before < Instant::now() { Instant::now() + GATHER } else { not_before };
                 continue;
             }
-        }
+        };
         let agenda = sweeper.state.lock().agenda;
         if !agenda.has_garbage
             && agenda.unstarted.is_none()
-            && agenda.deadline >= Some(session.time().as_millis())
+            && (call.is_some() || agenda.deadline >= Some(session.time().as_millis()))
         {
             not_before = Instant::now() + GATHER / 4;
             continue;
         }
         let left = agenda.deadline.unwrap_or(u64::MAX).saturating_sub(session.time().as_millis());
-        if !agenda.has_garbage && left > 0 {
-            sweeper.await_write(AWAIT_WRITE.min(Duration::from_millis(left))).await;
+        if call.is_none() && !agenda.has_garbage && left > 0 {
+            call = tokio::select! {
+                biased;
+                Some(call) = calls.recv() => Some(call),
+                () = sweeper.await_write(AWAIT_WRITE.min(Duration::from_millis(left))) => None,
+            };
+        }
+        if call.is_some() {
+            // This starts the lifetimes whose writes are still under way. If it fails, a successor starts them.
+            let _ = shared.timeline.now(&session).await;
         }
         let agenda = std::mem::take(&mut sweeper.state.lock().agenda);
         let left = sweep(&shared, &session, agenda).await;
         sweeper.state.lock().agenda.merge(*left.as_ref().unwrap_or(&Agenda::EVERYTHING));
+        drop(call);
         if left.is_err() {
             sleep(2 * GATHER).await;
         }

@@ -257,7 +257,7 @@ def test_a_takeover_sends_no_copy_to_a_host_without_room(labs: Labs) -> None:
     lab.insist(small, "SET", "a", "x" * 200)
 
 
-@pytest.mark.bug("B71", open=True)
+@pytest.mark.bug("B71")
 def test_replacing_a_dead_mirror_voids_no_upload_or_watch(labs: Labs) -> None:
     lab = labs.start(hosts=4)
     tenant = lab.tenants[0]

@@ -68,7 +68,7 @@ def test_keys_that_are_renamed_under_the_sweeper_give_their_space_back(labs: Lab
     assert within(70, lambda: stored() < 10_000, pause=1), stored()
 
 
-@pytest.mark.bug("B102", open=True)
+@pytest.mark.bug("B102")
 def test_a_move_does_not_start_a_lifetime_late(labs: Labs) -> None:
     lab = labs.start(rtt="2ms")
     tenant = lab.tenants[0]
@@ -84,7 +84,7 @@ def test_a_move_does_not_start_a_lifetime_late(labs: Labs) -> None:
     assert sorted(lateness)[1] <= 100
 
 
-@pytest.mark.bug("B104", open=True)
+@pytest.mark.bug("B104")
 def test_a_lifetime_that_has_just_begun_voids_no_consent(labs: Labs) -> None:
     lab = labs.start()
     tenant = lab.tenants[0]

@@ -41,7 +41,7 @@ pub(super) struct Layers {
 
 /// All the bytes of a file, present or future. It holds them by reference, and keeps them from being cleaned.
 ///
-/// Stored bytes can be named only while the tenant has not booted since; otherwise the transaction fails.
+/// If the tenant has booted since, the transaction that names stored bytes first copies them.
 #[derive(Clone, Default)]
 pub struct Content {
     pub(super) len: u64,

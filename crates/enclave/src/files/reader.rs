@@ -2,6 +2,7 @@
 //!
 //! Each piece is charged to the tenant from before it is read until its consumer drops it. A version that has been
 //! deleted stays on disk for its readers, but only up to about the tenant's quota; past that they are cut off.
+//! A stream goes on from this host's files when its tenant boots again or moves, and ends with its secret.
 
 use std::{
     collections::VecDeque,
@@ -13,6 +14,7 @@ use std::{
 
 use bytes::Bytes;
 use futures::{FutureExt, Stream, future::BoxFuture};
+use keelbox_region::Blob;
 use keelbox_shares::{Charge, pause};
 use parking_lot::Mutex;
 use tokio::time::Instant;
@@ -31,6 +33,8 @@ const PATIENCE: Duration = Duration::from_secs(60);
 /// A tenant that has waited in vain is refused at once for a while.
 const MEMORY_POLL: Duration = Duration::from_millis(100);
 const OVERSTAY_CHECK: Duration = Duration::from_millis(250);
+/// How often a stream whose tenant has moved away asks the ledger whether its secret still stands.
+const SECRET_CHECK: Duration = Duration::from_millis(500);
 
 /// The bytes of a [`View`], in order. It yields all of them, or ends with an error.
 pub struct Reader {
@@ -70,7 +74,7 @@ impl Reader {
             }
             if self.upkeep.is_none() {
                 let charge = share.try_charge(unread.handle_bytes()).map_err(Error::from)?;
-                let watch = tokio::spawn(cut_off_if_overstaying(session.clone(), self.unread.clone()));
+                let watch = tokio::spawn(watch_over(session.clone(), self.unread.clone()));
                 self.upkeep = Some((charge, AbortOnDropHandle::new(watch)));
             }
             let task = AbortOnDropHandle::new(share.spawn(read));
@@ -104,7 +108,27 @@ impl Stream for Reader {
 }
 
 /// A consumer that does not read never polls its stream, so this is a task of its own.
-async fn cut_off_if_overstaying(session: Session, unread: Arc<Mutex<Option<View>>>) {
+async fn watch_over(session: Session, unread: Arc<Mutex<Option<View>>>) {
+    let keep_open = async {
+        let first = unread.lock().as_ref().and_then(|view| view.blobs().find(|it| it.is_on_disk()).cloned());
+        if let Some(keeper) = first.and_then(|blob| session.keeper_of(&blob)) {
+            keeper.run_until_cancelled(cut_off_if_overstaying(&session, &unread)).await;
+        }
+        let view = unread.lock().clone().unwrap_or_default();
+        // Without it the stream goes on for as long as the files stay.
+        let _ = session.off_thread(move || view.blobs().for_each(Blob::keep_open)).await;
+    };
+    let end_with_secret = async {
+        session.closed().await;
+        while !session.has_lost_its_secret().await {
+            tokio::time::sleep(SECRET_CHECK).await;
+        }
+        *unread.lock() = None;
+    };
+    tokio::join!(biased; keep_open, end_with_secret);
+}
+
+async fn cut_off_if_overstaying(session: &Session, unread: &Mutex<Option<View>>) {
     loop {
         tokio::time::sleep(OVERSTAY_CHECK).await;
         let (origin, range) = match &*unread.lock() {

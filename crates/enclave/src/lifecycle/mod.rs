@@ -15,7 +15,7 @@ use keelbox_chain::{Descriptor, FenceKind, Head, RunId};
 use keelbox_commit::Gate;
 use tokio::{
     sync::{mpsc, oneshot},
-    time::{Instant, sleep},
+    time::{Instant, sleep, timeout},
 };
 
 pub(crate) use self::orders::{Answer, Order};
@@ -34,6 +34,8 @@ const MAX_BACKOFF: Duration = Duration::from_secs(1);
 const SOUND_GENERATION: Duration = Duration::from_secs(3);
 /// How long an owner that has been replaced still waits for the ledger, to hear the fate of its last anchors.
 const LAST_VERDICTS: Duration = Duration::from_millis(100);
+/// How long a generation that is about to be drained goes on for the sake of its background work.
+const SETTLING: Duration = Duration::from_millis(500);
 
 enum Next {
     /// Act on this head, or else on a fresh one.
@@ -60,6 +62,8 @@ pub(crate) struct Lifecycle {
     /// Another process of this host that was found at work, with a newer disk than this one's.
     yielded_to: Option<RunId>,
     access: Option<Arc<Access>>,
+    /// The generation that has been drained for the order that is being carried out.
+    drained: Option<Arc<Serving>>,
     /// A live block was bad, so the root alone does not show that the right bytes are back.
     damaged: bool,
     backoff: Duration,
@@ -76,6 +80,7 @@ impl Lifecycle {
             served: None,
             yielded_to: None,
             access: None,
+            drained: None,
             damaged: false,
             backoff: FIRST_BACKOFF,
         }
@@ -118,12 +123,24 @@ impl Lifecycle {
                 Some(None) => continue,
                 order => order.flatten(),
             };
-            if matches!(order, Some(Order::Fence { claim: true, .. })) {
-                serving.fail(Error::try_again("too few copies: no mirror is answering"));
+            match order {
+                Some(Order::Fence { claim: true, .. }) => {
+                    serving.fail(Error::try_again("too few copies: no mirror is answering"));
+                }
+                // A restore's consent is for the head as it is, and a noticed head has replaced this one.
+                Some(Order::Publish { .. } | Order::Notice(_) | Order::Recheck) => {}
+                _ => drop(
+                    timeout(SETTLING, serving.retired.run_until_cancelled(serving.access.settle())).await,
+                ),
             }
             let head = self.retire(&mut running).await;
             return match order {
-                Some(order) => self.obey(order, head).await,
+                Some(order) => {
+                    self.drained = head.is_some().then_some(serving);
+                    let next = self.obey(order, head).await;
+                    self.drained = None;
+                    next
+                }
                 None if running.began.elapsed() < SOUND_GENERATION => {
                     // Each such try costs a fence, which the ledger keeps, so it counts twice towards the back-off.
                     let next = self.retry(Duration::ZERO);
@@ -142,6 +159,9 @@ impl Lifecycle {
             serving.replies.cause().map_or("starting the next generation".into(), |why| why.to_string());
         self.entry.phase.send_replace(self.entry.booting(why));
         serving.drain();
+        if let Some(keep_open) = serving.region.keep_uploads_open() {
+            drop(self.env.machine.blocking(keep_open));
+        }
         let abandon = async {
             self.successor().await;
             serving.fail(serving.fenced());
@@ -273,6 +293,9 @@ impl Lifecycle {
     fn begin(&mut self, boot: Boot, head: Head, opened: keelbox_region::Opened) -> Result<Next, BootError> {
         let key = boot.key.signing_key();
         let serving = Arc::new(boot.begin(head.clone(), opened, self.access.as_ref())?);
+        if let Some(earlier) = self.drained.take().filter(|it| only_changes_holders(&it.head.lock(), &head)) {
+            serving.region.inherit_watches(&earlier.region);
+        }
         if !self.access.as_ref().is_some_and(|access| Arc::ptr_eq(access, &serving.access)) {
             self.close_sessions();
         }
@@ -328,4 +351,12 @@ impl Lifecycle {
         self.backoff = (self.backoff * 2).min(MAX_BACKOFF);
         Next::Retry(delay)
     }
+}
+
+/// Whether the fence of `next` comes straight after `last`, keeps its version, and names other holders.
+fn only_changes_holders(last: &Head, next: &Head) -> bool {
+    let holders = |head: &Head| (head.descriptor().mirrors.clone(), head.descriptor().former.clone());
+    next.fence.previous() == last.last.hash()
+        && next.version() == last.version()
+        && holders(next) != holders(last)
 }

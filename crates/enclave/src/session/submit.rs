@@ -7,7 +7,9 @@
 use std::{sync::Arc, time::Duration};
 
 use futures::future::{BoxFuture, try_join_all};
-use keelbox_region::{Allowance, Error as RegionError, Grant, KEY_WORK, Pins, Shortage, Time, Txn};
+use keelbox_region::{
+    Allowance, Blob, Error as RegionError, Grant, KEY_WORK, Pins, Shortage, Time, Txn, Upload,
+};
 use keelbox_shares::{Charge, Exhausted, LongTurn, contain};
 use parking_lot::Mutex;
 use tokio::{
@@ -37,6 +39,8 @@ enum Obstacle {
     BehindLong,
     Held(&'static str),
     Disk,
+    /// It names values that an earlier generation staged or read.
+    Foreign(Vec<Blob>),
     Short(Shortage),
 }
 
@@ -146,7 +150,7 @@ impl Session {
         F: Fn(&mut Txn) -> Result<T, RegionError> + Send + Sync + 'static,
     {
         let mut trips = 0;
-        let mut generation = None;
+        let (mut generation, mut upload) = (None, None);
         loop {
             let serving = self.serving().await?;
             if generation.replace(serving.generation) != Some(serving.generation) {
@@ -178,8 +182,14 @@ impl Session {
                     trips += 1;
                     self.make_up(&serving, &mut attempts, shortage).await?;
                 }
-                Err(Obstacle::Disk) if trips == MAX_DISK_TRIPS => {
+                Err(Obstacle::Disk | Obstacle::Foreign(_)) if trips == MAX_DISK_TRIPS => {
                     return Err(Error::try_again("the transaction's data keeps changing while it is read"));
+                }
+                Err(Obstacle::Foreign(blobs)) => {
+                    trips += 1;
+                    // It holds nothing meanwhile.
+                    attempts = self.new_attempts();
+                    self.stage_again(upload.get_or_insert_with(Upload::default), &blobs).await?;
                 }
                 Err(Obstacle::Disk) => {
                     trips += 1;
@@ -335,6 +345,7 @@ fn attempt<T>(
             (None, Ok(value)) if !txn.wrote() => return Ok(Ok(value)),
             (None, Ok(value)) => match held {
                 Some(why) => Obstacle::Held(why),
+                None if !txn.foreign_blobs().is_empty() => Obstacle::Foreign(txn.foreign_blobs().to_vec()),
                 None if txn.deadline().is_some() && !is_recent() => Obstacle::Short(Shortage::Time),
                 None => {
                     let mut charge = commit_charge.take().unwrap_or_else(&charge);

@@ -188,6 +188,14 @@ impl Region {
         uploads.leaving_bytes > 0 || uploads.claims.iter().any(is_watched)
     }
 
+    /// For a generation that retires: a blocking job that keeps its staged values readable, if it has any.
+    pub fn keep_uploads_open(&self) -> Option<impl FnOnce() + Send + use<>> {
+        let State { uploads, table, .. } = &*self.0.state.lock();
+        let segments =
+            Vec::from_iter(table.all().filter(|it| uploads.claims.contains_key(&it.number)).cloned());
+        (!segments.is_empty()).then_some(move || segments.iter().for_each(|segment| segment.keep_open()))
+    }
+
     /// Whether some of the disk that uploads hold is on its way back.
     pub fn has_abandoned_uploads(&self) -> bool {
         let uploads = &self.0.state.lock().uploads;

@@ -66,6 +66,7 @@ pub struct Txn<'a> {
     meter: Meter,
     /// Keys that count as written for those who watch them.
     touched: Vec<crate::format::entry::Key>,
+    foreign: Vec<Blob>,
     /// The room under the quota that it was promised before it began.
     promised_bytes: Option<i64>,
     is_quota_waived: bool,
@@ -133,6 +134,7 @@ impl<'a> Txn<'a> {
             ahead: None,
             meter: Meter::default(),
             touched: Vec::new(),
+            foreign: Vec::new(),
             promised_bytes: None,
             is_quota_waived: false,
             is_plain: false,
@@ -154,6 +156,9 @@ impl<'a> Txn<'a> {
             }
             let saw = self.access.saw;
             return Ok(Applied { value, saw, basis: saw.min(self.basis), wrote: false });
+        }
+        if !self.foreign.is_empty() {
+            return Err(Error::ForeignBlob);
         }
         self.admit()?;
         self.access.with(|state| {
@@ -209,16 +214,25 @@ impl<'a> Txn<'a> {
             return Err(Error::TooLarge { what: "a key", limit_bytes: MAX_KEY_BYTES as u64 });
         }
         check_value_len(blob.len())?;
-        if let Location::Disk(segment, _) = &blob.0
-            && !self.access.peek(|state| state.table.owns(segment))
-        {
-            return Err(Error::ForeignBlob);
+        let blob = if self.owns(&blob) { blob } else { blob.forwarded() };
+        if !self.owns(&blob) {
+            self.foreign.push(blob.clone());
         }
         self.access.keep();
         self.make_plain(space, key)?;
         let bytes = self.write(space.key(key), Some(blob), None);
         self.spend(KEY_WORK + bytes)?;
         self.check_size()
+    }
+
+    fn owns(&mut self, blob: &Blob) -> bool {
+        let Location::Disk(segment, _) = &blob.0 else { return true };
+        self.access.peek(|state| state.table.owns(segment))
+    }
+
+    /// The values of other generations that it has named. It fails unless each is [forwarded](Blob::forward_to).
+    pub fn foreign_blobs(&self) -> &[Blob] {
+        &self.foreign
     }
 
     /// Whether the key was there, and had not expired.
@@ -267,6 +281,7 @@ impl<'a> Txn<'a> {
     pub fn rollback(&mut self) {
         self.writes.take();
         self.touched.clear();
+        self.foreign.clear();
     }
 
     pub fn generation(&self) -> u64 {

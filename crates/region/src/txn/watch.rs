@@ -10,22 +10,24 @@ use std::{
 
 use super::Txn;
 use crate::{
-    Space,
+    Region, Space,
     format::entry::Key,
     region::{
-        self,
         changes::{Change, Changes, WRITTEN},
+        state::State,
     },
 };
 
 #[derive(Clone, Debug)]
 pub struct Watch {
-    region: Weak<region::Shared>,
+    lineage: Arc<()>,
     written: Arc<AtomicBool>,
 }
 
 #[derive(Default)]
 pub struct Watches {
+    /// Stands for the generations that have kept these flags.
+    lineage: Arc<()>,
     flags: BTreeMap<Key, Weak<AtomicBool>>,
     /// Watches that were dropped are swept out when there are more than this.
     sweep_at: usize,
@@ -64,10 +66,20 @@ impl Watches {
     }
 }
 
+impl Region {
+    /// Takes over the watches of the generation before, which must have ended at the version that this one begins with.
+    pub fn inherit_watches(&self, earlier: &Self) {
+        let watches = std::mem::take(&mut earlier.0.state.lock().watches);
+        self.0.state.lock().watches = watches;
+    }
+}
+
 impl Txn<'_> {
     pub fn watch(&mut self, space: Space, key: &[u8]) -> Watch {
-        let written = self.access.peek(|state| state.watches.flag(space.key(key)));
-        Watch { region: Arc::downgrade(&self.region.0), written }
+        self.access.peek(|State { watches, .. }| Watch {
+            lineage: watches.lineage.clone(),
+            written: watches.flag(space.key(key)),
+        })
     }
 
     /// Makes the key count as written, if this transaction writes anything.
@@ -78,7 +90,7 @@ impl Txn<'_> {
     /// Whether an applied transaction has written the key since the watch began, or the tenant has booted.
     pub fn changed(&mut self, watch: &Watch) -> bool {
         // The flag counts only if no transaction has written since this one began.
-        self.access.peek(|_| ());
-        watch.region.as_ptr() != Arc::as_ptr(&self.region.0) || watch.written.load(Relaxed)
+        let is_kept = self.access.peek(|state| Arc::ptr_eq(&watch.lineage, &state.watches.lineage));
+        !is_kept || watch.written.load(Relaxed)
     }
 }
