@@ -3,6 +3,8 @@
 Only a record that has its faults can be judged so. `local_faults.py` writes them.
 """
 
+import math
+from collections import defaultdict
 from collections.abc import Iterator
 from typing import Any
 
@@ -18,6 +20,7 @@ SURVIVED = {"kill", "pause", "cut_from_hosts", "cut_from_all"}
 PLANNED = {"move_about"}
 # In seconds. It covers a failover's longest time-out, a restarted host's grace, an election and a boot.
 RECOVERY = 20
+TRANSFERS = {"log:object", "log:bulk", "set:objects"}
 PASSING = ("TRYAGAIN", "FENCED", "UNKNOWN", "BROKEN")
 
 
@@ -42,11 +45,31 @@ def has_its_own_cause(event: Event) -> bool:
     )
 
 
+def boots(events: list[Event]) -> dict[str, list[tuple[float, float]]]:
+    """For each tenant, the spans in which `status` does not rule out a new generation."""
+    spans, last = defaultdict(list), dict[str, tuple[int, float]]()
+    for event in (event for event in events if event["subject"] == "status"):
+        for row in event["rows"]:
+            generation, seen = last.get(row["name"], (0, 0))
+            if row["generation"] != generation:
+                spans[row["name"]].append((seen, event["answered"]))
+            last[row["name"]] = row["generation"], event["sent"]
+    return {name: [*spans[name], (seen, math.inf)] for name, (_, seen) in last.items()}
+
+
+def met_a_boot(event: Event, spans: list[tuple[float, float]]) -> bool:
+    """The fleet moves tenants by itself, which fails uploads that are under way, and cuts downloads."""
+    is_under_way = event["subject"] in TRANSFERS and (event["kind"] == "write" or "BROKEN" in event["error"])
+    return is_under_way and any(start <= event["answered"] and event["sent"] <= end for start, end in spans)
+
+
 def without_a_cause(events: list[Event]) -> Iterator[tuple[str, Event]]:
     faults = [event for event in events if event["subject"] == "fault" and event["kind"] not in PLANNED]
+    spans = boots(events)
     for event in events:
         error = event.get("error", "")
         is_judged = error.startswith(PASSING) and faults and not has_its_own_cause(event)
+        is_judged = is_judged and not met_a_boot(event, spans.get(event["tenant"], []))
         if (is_judged or error.startswith("REFUSED")) and not any(explains(it, event) for it in faults):
             yield "an error with no fault, or long after one", event
 
