@@ -87,6 +87,11 @@ pub fn unavailable(word: &str, cause: &str) -> S3Error {
     error
 }
 
+/// Whether an answer says that its request had no effect, since the tenant is served elsewhere.
+pub fn is_fenced(headers: &HeaderMap) -> bool {
+    headers.get(CAUSE_HEADER).is_some_and(|cause| cause.as_bytes().starts_with(b"FENCED"))
+}
+
 pub fn custom(code: &'static str, status: StatusCode, message: String) -> S3Error {
     let mut error = S3Error::with_message(S3ErrorCode::Custom(code.into()), message);
     error.set_status_code(status);

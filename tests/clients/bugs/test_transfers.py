@@ -8,6 +8,7 @@ import time
 import urllib.parse
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
+from threading import Event
 
 import pytest
 from botocore.config import Config
@@ -15,7 +16,7 @@ from bucket import KIB, Bucket, answer, paced, read_slowly
 from fleet import Fleet, Tenant
 from lab import Lab, Labs, via
 from raw import Resp
-from s3 import BUCKET, MIB, Store
+from s3 import BUCKET, MIB, NO_RETRIES, Store
 from waiting import Probe
 
 
@@ -157,3 +158,41 @@ def test_a_small_upload_gets_time_for_its_body(labs: Labs) -> None:
         for piece in paced(128 * KIB, 8700):
             link.sendall(piece)
         assert answer(link) == (200, b"")
+
+
+@pytest.mark.bug("B171")
+def test_requests_through_a_relay_that_knew_the_old_owner_reach_the_new_one(labs: Labs) -> None:
+    lab = labs.start(hosts=3)
+    tenant, hosts = lab.tenants[0], [*lab.hosts]
+    Store.with_bucket(lab, tenant).put("key", b"first")
+    stores = [Store(lab, via(tenant, host), config=NO_RETRIES) for host in hosts]
+    for size in [None, 0, 10, 3 * MIB]:
+        body = os.urandom(size or 0)
+        for store in stores:
+            store.head("key")
+        lab.move(tenant, hosts[(hosts.index(lab.owner(tenant)) + 1) % len(hosts)])
+        for store in stores:
+            if size is not None:
+                store.put("key", body)
+            assert store.get("key") == (b"first" if size is None else body)
+
+
+@pytest.mark.bug("B171")
+def test_small_reads_get_no_error_while_their_tenant_moves(labs: Labs) -> None:
+    lab = labs.start(hosts=4, rtt="30ms")
+    tenant, hosts, is_over = lab.tenants[0], [*lab.hosts], Event()
+    Store.with_bucket(lab, tenant).put("key", b"value")
+
+    def read(store: Store) -> None:
+        while not is_over.is_set():
+            assert store.get("key") == b"value"
+
+    with ThreadPoolExecutor(len(hosts)) as pool:
+        readers = [pool.submit(read, Store(lab, via(tenant, host), config=NO_RETRIES)) for host in hosts]
+        try:
+            for host in hosts * 3:
+                lab.move(tenant, host)
+        finally:
+            is_over.set()
+    for reader in readers:
+        reader.result()

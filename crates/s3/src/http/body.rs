@@ -58,7 +58,14 @@ pub struct RequestBody {
 
 impl RequestBody {
     pub fn new(body: Incoming, expects_continue: bool) -> Self {
-        let unread = Some(body).filter(|body| !body.is_end_stream());
+        Self::of(Some(body).filter(|body| !body.is_end_stream()), expects_continue)
+    }
+
+    pub fn copy_if_empty(&self) -> Option<Self> {
+        self.is_end_stream().then(|| Self::of(None, self.expects_continue))
+    }
+
+    fn of(unread: Option<Incoming>, expects_continue: bool) -> Self {
         Self {
             progress: Arc::new(Progress { has_ended: unread.is_none().into(), ..Progress::default() }),
             unread,

@@ -1,5 +1,6 @@
 //! Connections: finds each request's tenant, and answers here or through the host that owns it.
 
+mod awaited;
 mod body;
 mod ending;
 mod link;
@@ -18,7 +19,7 @@ use hyper::{
     service::service_fn,
 };
 use hyper_util::rt::{TokioIo, TokioTimer};
-use keelbox_chain::TenantName;
+use keelbox_chain::{Owner, TenantName};
 use keelbox_enclave::{Charge, Client, Enclave, Error, Protocol, Relayer, Route, Share};
 use keelbox_machine::Stream;
 use tokio::sync::Mutex;
@@ -27,11 +28,11 @@ use tokio_io_timeout::TimeoutWriter;
 pub use self::body::RequestBody;
 use self::{
     ending::{Ending, Seat},
-    relay::Relay,
+    relay::{Forwarded, MOVED, Relay},
 };
 use crate::{
     SILENCE,
-    error::{Result, header_value, refuse, unavailable},
+    error::{Result, header_value, is_fenced, refuse, unavailable},
     reply::{self, Response},
     request::Request,
     signature::Claim,
@@ -44,6 +45,8 @@ const BUFFER_BYTES: usize = 32 << 10;
 const MAX_HEADERS: usize = 256;
 /// What a relay can add to a request: one header, and a space in each of the others.
 const RELAYED_BYTES: usize = 1 << 10;
+/// How many former owners a request may meet.
+const MAX_MOVES: usize = 4;
 const REQUEST_ID: &str = "x-amz-request-id";
 
 struct Connection {
@@ -57,6 +60,8 @@ struct Connection {
 struct Kept {
     payer: Payer,
     relay: Option<Relay>,
+    /// Where the newest relay led.
+    owner: Option<Owner>,
     /// Kept only after an authentic request. So idle connections count toward their tenant's limit, and strangers'
     /// do not.
     seat: Option<Seat>,
@@ -97,7 +102,8 @@ impl Payer {
 
 pub async fn serve(enclave: Enclave, stream: Stream, client: Client, relayer: Option<Relayer>) {
     let is_relayed = client.is_relayed();
-    let kept = Kept { payer: Payer { client, buffers: Arc::default() }, relay: None, seat: None };
+    let kept =
+        Kept { payer: Payer { client, buffers: Arc::default() }, relay: None, owner: None, seat: None };
     let connection =
         Arc::new(Connection { enclave, kept: Mutex::new(kept), ending: Ending::default(), relayer });
     // Boxed, so that an idle connection holds none of a request's state.
@@ -150,7 +156,7 @@ impl Connection {
         let progress = request.body().progress();
         let id = hex::encode_upper(self.enclave.machine().random::<8>());
         let kept = &mut *self.kept.lock().await;
-        let mut response = self.dispatch(request, &id, kept).await.unwrap_or_else(|failure| {
+        let mut response = self.follow(request, &id, kept).await.unwrap_or_else(|failure| {
             (kept.relay, kept.seat) = (None, None);
             reply::of_error(failure.into(), &id)
         });
@@ -170,13 +176,30 @@ impl Connection {
         Ok(response)
     }
 
+    async fn follow(
+        &self,
+        mut request: hyper::Request<RequestBody>,
+        id: &str,
+        kept: &mut Kept,
+    ) -> Result<Response> {
+        let mut former = None;
+        for _ in 0..=MAX_MOVES {
+            match self.dispatch(request, former.as_ref(), id, kept).await? {
+                Forwarded::Answered(response) => return Ok(response),
+                Forwarded::Moved(unsent) => (request, former) = (unsent, kept.owner.take()),
+            }
+        }
+        Err(has_moved().into())
+    }
+
     /// A failure here says nothing of any tenant's data or secret: no session has been reached.
     async fn dispatch(
         &self,
         sent: hyper::Request<RequestBody>,
+        former: Option<&Owner>,
         id: &str,
         kept: &mut Kept,
-    ) -> Result<Response> {
+    ) -> Result<Forwarded> {
         let (head, body) = sent.into_parts();
         let mut request = Request::parse(&head)?;
         let is_form = |value: &HeaderValue| value.as_bytes().starts_with(b"multipart/form-data");
@@ -191,20 +214,35 @@ impl Connection {
         let seat = kept.seat.take().filter(|seat| *seat.session.name() == name && !seat.session.is_closed());
         let relay = match Relay::reuse(kept.relay.take(), &name).await {
             Some(relay) => relay,
-            None => match self.enclave.route(&name, Protocol::Files).await? {
+            None => match self.enclave.route_past(&name, Protocol::Files, former).await? {
                 Route::Local(tenant) => {
                     let session = match &seat {
-                        Some(seat) => seat.session.clone(),
-                        None => tenant.session().await?,
+                        Some(seat) => Ok(seat.session.clone()),
+                        None => tenant.session().await,
+                    };
+                    let session = match session {
+                        Err(Error::Fenced(_)) => {
+                            return Ok(Forwarded::Moved(hyper::Request::from_parts(head, body)));
+                        }
+                        session => session?,
                     };
                     kept.seat = seat;
-                    drop(head);
-                    return Ok(local::answer(self, session, request, claim, body, id, kept).await);
+                    let spare = body.copy_if_empty().map(|body| hyper::Request::from_parts(head, body));
+                    let response = local::answer(self, session.clone(), request, claim, body, id, kept).await;
+                    return Ok(match spare {
+                        Some(spare) if session.has_left() && is_fenced(response.headers()) => {
+                            Forwarded::Moved(spare)
+                        }
+                        _ => Forwarded::Answered(response),
+                    });
                 }
                 Route::Relay(..) if kept.payer.client.is_relayed() => {
-                    return Err(unavailable("TRYAGAIN", "the tenant has just moved to another host").into());
+                    let mut response = reply::of_error(has_moved(), id);
+                    response.headers_mut().insert(MOVED, HeaderValue::from_static("1"));
+                    return Ok(Forwarded::Answered(response));
                 }
-                Route::Relay(stream, _) => {
+                Route::Relay(stream, owner) => {
+                    kept.owner = Some(owner);
                     Relay::over(stream, self.enclave.share(&name), name, self.ending.clone()).await?
                 }
             },
@@ -212,4 +250,8 @@ impl Connection {
         drop((request, claim));
         relay.forward(hyper::Request::from_parts(head, body), &kept.payer, &mut kept.relay).await
     }
+}
+
+fn has_moved() -> s3s::S3Error {
+    unavailable("TRYAGAIN", "the tenant has just moved to another host")
 }

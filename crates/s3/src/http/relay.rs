@@ -1,4 +1,4 @@
-//! Passes requests to the host that owns their tenant. None is ever sent twice.
+//! Passes requests to the host that owns their tenant. One is sent again only if a former owner says that it has not looked at it.
 
 use std::{sync::Arc, time::Duration};
 
@@ -10,11 +10,15 @@ use hyper::{
 };
 use hyper_util::rt::TokioIo;
 use keelbox_chain::TenantName;
-use keelbox_enclave::{FREE_BYTES, Share};
+use keelbox_enclave::Share;
 use keelbox_machine::Stream;
 use s3s::Body;
 
-use super::{BUFFER_BYTES, Ending, Payer, RequestBody, link::Link};
+use super::{
+    BUFFER_BYTES, Ending, Payer, RequestBody,
+    awaited::{self, Awaited},
+    link::Link,
+};
 use crate::{
     error::{Result, unavailable},
     reply::Response,
@@ -22,6 +26,8 @@ use crate::{
 
 /// The owner's word to the relay that the request had the tenant's signature. The client never sees it.
 pub const AUTHENTIC: &str = "x-keelbox-authentic";
+/// A former owner's word to the relay that the tenant is elsewhere.
+pub const MOVED: &str = "x-keelbox-moved";
 /// The buffers of the client's connection, and of the one to the owner. The tunnel is charged for what it holds.
 const RELAY_BYTES: usize = 2 * BUFFER_BYTES;
 /// An object's metadata can have come in both its request's headers and its URL.
@@ -30,9 +36,15 @@ const MAX_ANSWER_HEADERS: usize = 1 << 10;
 pub struct Relay {
     tenant: TenantName,
     share: Share,
-    sender: SendRequest<RequestBody>,
+    sender: SendRequest<Awaited>,
     /// The link can end the client's connection only while this lives.
     _ending: Arc<Ending>,
+}
+
+pub enum Forwarded {
+    Answered(Response),
+    /// The request as it came. It has had no effect.
+    Moved(Request<RequestBody>),
 }
 
 impl Relay {
@@ -63,13 +75,14 @@ impl Relay {
     /// Sends the request. Leaves this relay in `kept` if the tenant pays for it, and is likely still there.
     pub(super) async fn forward(
         mut self,
-        mut request: Request<RequestBody>,
+        request: Request<RequestBody>,
         payer: &Payer,
         kept: &mut Option<Self>,
-    ) -> Result<Response> {
+    ) -> Result<Forwarded> {
         let word = if request.method().is_safe() { "TRYAGAIN" } else { "UNKNOWN" };
+        let (mut request, hold) = awaited::hold(request);
         // The owner asks for a body only if the signature is good, so a long upload is no stranger for long.
-        if request.body().size_hint().upper().is_none_or(|len| len > FREE_BYTES as u64) {
+        if !request.body().is_end_stream() {
             request.headers_mut().entry(EXPECT).or_insert(HeaderValue::from_static("100-continue"));
         }
         // A tenant with no room goes on as a stranger: the request is under way.
@@ -77,15 +90,25 @@ impl Relay {
             let (payer, share) = (payer.clone(), self.share.clone());
             move || payer.admit(&share, RELAY_BYTES).is_ok()
         };
-        let continued = admit.clone();
-        hyper::ext::on_informational(&mut request, move |_| _ = continued());
+        let (continued, held) = (admit.clone(), hold.clone());
+        hyper::ext::on_informational(&mut request, move |_| {
+            continued();
+            held.release();
+        });
         let response = self.sender.send_request(request).await;
+        // A body that was not asked for is dropped, and so drained, whatever becomes of the link.
+        let unsent = hold.take_back();
         let mut response =
             response.map_err(|error| unavailable(word, &format!("lost the tenant's host: {error}")))?;
+        if response.headers_mut().remove(MOVED).is_some()
+            && let Some(request) = unsent
+        {
+            return Ok(Forwarded::Moved(request));
+        }
         let is_paid_for = response.headers_mut().remove(AUTHENTIC).is_some() && admit();
         if is_paid_for && response.status() != StatusCode::SERVICE_UNAVAILABLE {
             *kept = Some(self);
         }
-        Ok(response.map(Body::from))
+        Ok(Forwarded::Answered(response.map(Body::from)))
     }
 }

@@ -27,7 +27,10 @@ fn relay_over(link: Stream, shares: &Shares) -> DuplexStream {
                 let relay =
                     Relay::over(link, share, "demo".parse().unwrap(), Ending::default()).await.unwrap();
                 let request = request.map(|body| RequestBody::new(body, true));
-                let response = relay.forward(request, &payer, &mut None).await;
+                let response = relay.forward(request, &payer, &mut None).await.map(|it| match it {
+                    Forwarded::Answered(response) => response,
+                    Forwarded::Moved(_) => unreachable!("there is one host"),
+                });
                 Ok::<_, Infallible>(response.unwrap_or_else(|failure| reply::of_error(failure.into(), "")))
             }
         });
@@ -36,8 +39,8 @@ fn relay_over(link: Stream, shares: &Shares) -> DuplexStream {
     client
 }
 
-/// Uploads under a wrong secret. The link holds back the owner's answer until the client has sent the body, and
-/// then delivers `share` of it. Returns what the client reads.
+/// Uploads under a wrong secret. The link asks for the body, and holds back the owner's answer until the client has sent it.
+/// Then it delivers `share` of the answer. Returns what the client reads.
 async fn upload(after_the_owner_has_closed: bool, share: fn(&[u8]) -> &[u8]) -> String {
     let folder = tempfile::tempdir().unwrap();
     let fleet = support::start(folder.path()).await.unwrap();
@@ -59,6 +62,7 @@ async fn upload(after_the_owner_has_closed: bool, share: fn(&[u8]) -> &[u8]) -> 
     client.write_all(head.as_bytes()).await.unwrap();
     let mut answer = Vec::new();
     answers.read_to_end(&mut answer).await.unwrap();
+    late_answers.write_all(b"HTTP/1.1 100 Continue\r\n\r\n").await.unwrap();
     tokio::time::pause();
     let owner = if after_the_owner_has_closed { owner.await.map(|()| None).unwrap() } else { Some(owner) };
     client.write_all(&vec![0; BODY_BYTES]).await.unwrap();
