@@ -128,7 +128,7 @@ groups:
         for: 15s
         labels: { severity: page }
         annotations:
-          summary: "Ledger group {{ $labels.group }} has no leader, so its tenants are unavailable"
+          summary: "Ledger group {{ $labels.group }} has no leader, so its tenants cannot boot, fail over, or write objects and lifetimes"
           runbook: A ledger replica is down
       - alert: KeelboxLedgerIsGone
         expr: absent(keelbox_ledger_members)
