@@ -1,4 +1,4 @@
-# B70: a takeover fills a host without room
+# B70: a takeover filled a host without room
 
 ## Found by
 
@@ -6,26 +6,24 @@ The model that tested disks.
 
 ## How it showed
 
-A takeover fills a host that has no room, and stops its tenants.
+A takeover filled a host that had no room, and stopped its tenants.
 
 ## Cause
 
-By reading, and not yet confirmed: `placement/src/failover.rs:261`.
+A takeover that had lost its mirrors too named the roomiest spare, whether or not the copy fitted, and booked nothing.
 
 ## Fix
 
-None yet.
+The taker measures its copy and books room on the spare, as a rebuild does. With no booking it takes over all the same, and serves reads until there is a mirror.
 
 ## Test
 
-Expected to fail, and seen to fail on 0.4.0:
-
-- `test_a_takeover_sends_no_copy_to_a_host_without_room` in `tests/clients/bugs/test_failing_disks.py`
+`test_a_takeover_sends_no_copy_to_a_host_without_room` in `tests/clients/bugs/test_failing_disks.py`.
 
 ## Cost
 
-None yet.
+Such a takeover waits for one more round trip, and for half a second at most.
 
 ## What failed
 
-No fix has been tried.
+Nothing.

@@ -1,4 +1,4 @@
-# B77: deletes free nothing on a full disk
+# B77: deletes freed nothing on a full disk
 
 ## Found by
 
@@ -6,28 +6,31 @@ The model that tested disks.
 
 ## How it showed
 
-Deletes free nothing: beside copied objects, or if under an eighth is deleted. With no inodes left, every `DEL` fails.
+Deletes freed nothing beside copied objects, or if under an eighth was deleted. With no inodes left, every `DEL` failed.
 
 ## Cause
 
-By reading, and not yet confirmed: `region/src/chore/draft.rs:118`, `policy.rs:414`; the third was not traced.
+1. A segment's live bytes count a value once for each key, so copies hid its dead bytes. Cleaning would also have written a shared value again for each key.
+2. The cleaner passed over segments that were under a ninth dead, even on a full disk.
+3. A delete may need a new segment, and the reserve held only bytes.
 
 ## Fix
 
-None yet.
+1. On a full disk a region surveys its pointers, with 1,024 sample points in each segment, and a sweep moves a shared value once: `region/src/chore/shared.rs`.
+2. On a full disk any segment with dead bytes may be emptied.
+3. A host keeps 128 empty files, and gives one up for each segment that it cannot create. It counts as full until they are all back.
 
 ## Test
 
-Expected to fail, and seen to fail on 0.4.0:
-
-- `test_deleting_every_tenth_value_makes_room` in `tests/clients/bugs/test_full_disks.py`
-- `test_deleting_objects_beside_copied_ones_makes_room` in `tests/clients/bugs/test_full_disks.py`
-- `test_a_disk_with_no_inodes_left_takes_deletes` in `tests/clients/bugs/test_full_disks.py`
+The three tests marked B77 in `tests/clients/bugs/test_full_disks.py`, `test_full_disks_at_random.py` beside it, and `crates/region/tests/region/shared.rs`.
 
 ## Cost
 
-None yet.
+A full disk may rewrite a whole region to free a few hundredths of it, and reads the tree once more for each survey. A sweep takes up to about 4 MiB of memory.
+Each host has a new folder, `spares`.
 
 ## What failed
 
-No fix has been tried.
+Counting references would need a new format, and would not help data that is stored already. A bitmap of every value would take 1/256 of the data in memory.
+
+A region still keeps dead bytes up to a thirty-second of its size, or an eighth of the free space if that is less.

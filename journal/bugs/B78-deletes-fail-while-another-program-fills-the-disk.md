@@ -1,4 +1,4 @@
-# B78: deletes fail while another program fills the disk
+# B78: deletes failed while another program filled the disk (open in part)
 
 ## Found by
 
@@ -6,27 +6,30 @@ The models that listed the known bugs, from the journal, the documents or an ear
 
 ## How it showed
 
-If another program keeps filling the disk, deletes fail and a volume's program waits for ever. A host that is filled in its first second has no
-reserve.
+If another program kept filling the disk, deletes failed and a volume's program waited for ever. A host that was filled in its first second had no reserve.
 
 ## Cause
 
-See [the earlier page](../store-failures.md).
+Each delete gave up 256 KiB of ballast before it wrote, though most need no new block, and the other program took that. What cleaning freed went the same way.
+The ballast grew with the log's backlog only once a second.
 
 ## Fix
 
-None yet.
+Once room that was given up has vanished, a write gets ballast only after it has failed. It gets a little more than it needs, which is set aside in its file at once.
+What cleaning frees goes straight back into the ballast. The log grows the ballast itself, before it runs further ahead.
 
 ## Test
 
-Expected to fail, and seen to fail on 0.4.0:
-
-- `test_deletes_work_while_another_program_keeps_filling_the_disk` in `tests/clients/bugs/test_full_disks.py`
+`test_deletes_work_while_another_program_keeps_filling_the_disk`, `test_full_disks_at_random.py`, and
+`a_disk_that_is_filled_during_its_first_burst_still_takes_a_commit` in `crates/store/tests/failures.rs`.
 
 ## Cost
 
-None yet.
+A burst of writes now and then waits for the ballast to grow.
 
 ## What failed
 
-No fix has been tried.
+Freeing blocks and taking them again is still a race, which a program that never pauses can win. No call moves blocks from one file to another. Renaming a prepared file
+into a segment's place would cover only new segments, and a dead segment cannot become a prepared file without freeing its blocks.
+
+A volume's program still waits if its writes were accepted before another program took their room. Room for that would have to be allocated, and not only booked.

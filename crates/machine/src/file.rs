@@ -68,6 +68,10 @@ impl File for fs::File {
         self.sync_data()
     }
 
+    fn reserve(&self, offset: u64, len: u64) {
+        let _ = rustix::fs::fallocate(self, rustix::fs::FallocateFlags::KEEP_SIZE, offset, len);
+    }
+
     fn allocate(&self, size: u64) -> io::Result<()> {
         Ok(rustix::fs::fallocate(self, rustix::fs::FallocateFlags::empty(), 0, size)?)
     }

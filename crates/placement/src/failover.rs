@@ -25,6 +25,8 @@ const UNCLAIMED: Duration = Duration::from_secs(1);
 const RECHECK: Duration = Duration::from_secs(1);
 /// The pause after a takeover that failed.
 const RETRY: Duration = Duration::from_millis(500);
+/// A takeover goes ahead without a spare host that has not booked room by then.
+const SPARE_DEADLINE: Duration = Duration::from_millis(500);
 const BAR_DEADLINE: Duration = Duration::from_secs(2);
 
 /// A tenant that the ledger should be asked about.
@@ -232,6 +234,7 @@ impl Placer {
         let (generation, placer) = (held.generation(), self.clone());
         // A tenant that comes for good is one more for this host's mirrors to share.
         let turn = placement.home.is_none().then(|| self.hosts.lock().next_turn());
+        let spare = timeout(SPARE_DEADLINE, self.book_a_spare(held.descriptor())).await.ok().flatten();
         let claimed = self.enclave.claim(&held.descriptor().name, newest, move |head, descriptor| {
             if head.generation() != generation {
                 return Err(Error::try_again("the tenant has changed hands meanwhile"));
@@ -240,7 +243,9 @@ impl Placer {
             if let Some(turn) = turn {
                 order_mirrors(&mut descriptor.mirrors, turn);
             }
-            placer.ensure_a_mirror(descriptor);
+            if let (Some(spare), Some(lost)) = (&spare, placer.lost_mirror(descriptor)) {
+                replace_mirror(descriptor, Some(&lost), spare);
+            }
             let home = placement.home.clone().filter(|home| *home != descriptor.owner.host);
             descriptor.placement = Placement { home, pinned: placement.pinned };
             Ok(())
@@ -250,24 +255,36 @@ impl Placer {
         Ok(head)
     }
 
-    /// Puts a spare host in the place of a lost mirror, if no write could be taken without.
-    fn ensure_a_mirror(&self, descriptor: &mut Descriptor) {
+    /// The mirror whose place a spare host must take, if no write could be taken without.
+    fn lost_mirror(&self, descriptor: &Descriptor) -> Option<HostName> {
         // A mirror that was lost with the owner may have sent its last heartbeat a little later.
         let is_lost = |mirror: &HostName| {
             self.missed_for(mirror).is_some() || self.liveness.lock().is_late(mirror, Instant::now())
         };
-        let Some(lost) = self.mirror_to_replace(descriptor, is_lost).cloned() else { return };
+        self.mirror_to_replace(descriptor, is_lost).cloned()
+    }
+
+    /// A host that has booked room for a copy, if the tenant will need one once it has been taken over.
+    async fn book_a_spare(&self, held: &Descriptor) -> Option<HostName> {
+        let mut descriptor = Descriptor { owner: self.env.me.clone(), ..held.clone() };
+        succeed(&mut descriptor, &held.owner.host);
+        self.lost_mirror(&descriptor)?;
+        let bytes = self.copy_bytes(&held.name).await;
         let mut spares = Vec::from_iter(self.hosts.lock().peers().cloned());
         spares.retain(|spare| !descriptor.mirrors.contains(spare));
-        // The tenant's size is not known before it is open, so the first that could hold its quota is best.
+        // The tenant may grow, so the first that could hold its quota is best.
         let lack = |spare: &HostName| {
             let status = self.heard_status(spare).filter(|status| status.willing)?;
             Some(descriptor.quota_bytes.saturating_sub(status.room_bytes))
         };
-        let fit = spares.iter().filter_map(|spare| Some((lack(spare)?, spare)));
-        if let Some((_, spare)) = fit.min_by_key(|(lack, _)| *lack) {
-            replace_mirror(descriptor, Some(&lost), spare);
+        let mut willing = Vec::from_iter(spares.iter().filter_map(|spare| Some((lack(spare)?, spare))));
+        willing.sort_by_key(|(lack, _)| *lack);
+        for (_, spare) in willing {
+            if self.book_on(spare, &held.name, bytes).await.is_ok() {
+                return Some(spare.clone());
+            }
         }
+        None
     }
 
     /// The mirror that has been lost longest, if every other is lost too or has a disk that would hold writes up.

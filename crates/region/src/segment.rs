@@ -210,18 +210,25 @@ impl Segment {
         &self,
         chunks: impl IntoIterator<Item = &'a Chunk>,
         max_unsynced_bytes: u64,
+        may_use_ballast: bool,
     ) -> Result<(), Error> {
-        let file = self.append(chunks)?;
+        let file = self.append(chunks, may_use_ballast)?;
         if self.unsynced_bytes() > max_unsynced_bytes { self.sync(&*file) } else { Ok(()) }
     }
 
     /// Blocking. Appends chunks without a sync, and returns the newly opened file that they went through.
-    fn append<'a>(&self, chunks: impl IntoIterator<Item = &'a Chunk>) -> Result<Arc<dyn File>, Error> {
+    fn append<'a>(
+        &self,
+        chunks: impl IntoIterator<Item = &'a Chunk>,
+        may_use_ballast: bool,
+    ) -> Result<Arc<dyn File>, Error> {
         let headroom = &self.folder.store().headroom;
         let file = self.open_for_writing()?;
         for chunk in chunks {
             assert_eq!((chunk.segment, chunk.offset), (self.id, self.written()), "appends leave no gap");
-            file.write_at(&chunk.bytes, chunk.offset).map_err(|error| headroom.explain(error))?;
+            let write = || file.write_at(&chunk.bytes, chunk.offset);
+            let written = if may_use_ballast { self.folder.insist(chunk, write) } else { write() };
+            written.map_err(|error| headroom.explain(error))?;
             self.written.store(chunk.end(), SeqCst);
         }
         self.unsynced_file.lock().get_or_insert_with(|| file.clone());
@@ -349,11 +356,11 @@ impl Appender {
 
     /// Blocking. Writes what was appended since the last call, and syncs it if enough has gathered or the
     /// segment is full. After a failure the appender must be dropped.
-    pub fn flush(&mut self, max_unsynced_bytes: u64) -> Result<Vec<Chunk>, Error> {
+    pub fn flush(&mut self, max_unsynced_bytes: u64, may_use_ballast: bool) -> Result<Vec<Chunk>, Error> {
         let chunks = self.take();
         let max_unsynced_bytes = if self.end() >= self.limit_bytes { 0 } else { max_unsynced_bytes };
         if !chunks.is_empty() {
-            self.segment.write(&chunks, max_unsynced_bytes)?;
+            self.segment.write(&chunks, max_unsynced_bytes, may_use_ballast)?;
         }
         Ok(chunks)
     }

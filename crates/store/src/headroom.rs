@@ -35,6 +35,17 @@ use crate::{Config, Error, quota::Quota};
 /// In calls of [`Headroom::lay_ballast`]. A need that is not noted again is forgotten after one or two such periods.
 const NEED_PERIOD: u64 = 10;
 const PROMISE_PERIOD: u64 = 2;
+/// How often room is given up for one write or one new file, since something else may take it first.
+const TRIES: usize = 4;
+
+/// What has become of the room that was given up, since the ballast was lent.
+#[derive(Default)]
+struct Loan {
+    /// What the last write should have left free.
+    left_bytes: u64,
+    /// Something else takes what is left, so nothing is given up before a write has failed.
+    is_contested: bool,
+}
 
 pub struct Headroom {
     disk: Arc<dyn Disk>,
@@ -60,12 +71,15 @@ pub struct Headroom {
     ballast: Ballast,
     /// The size that it was last to be laid at.
     tried_ballast_bytes: AtomicU64,
+    loan: Mutex<Loan>,
+    /// A file has been made in place of a spare one.
+    lacks_inodes: AtomicBool,
 }
 
 impl Headroom {
     pub fn new(disk: Arc<dyn Disk>, dir: &Path, config: &Config) -> Self {
         Self {
-            ballast: Ballast::new(disk.clone(), dir),
+            ballast: Ballast::new(disk.clone(), dir, config.ballast_bytes),
             disk,
             dir: dir.into(),
             max_reserve_bytes: config.reserve_bytes,
@@ -82,12 +96,9 @@ impl Headroom {
             quota: Quota::default(),
             is_ballast_lent: AtomicBool::new(false),
             tried_ballast_bytes: AtomicU64::new(0),
+            loan: Mutex::default(),
+            lacks_inodes: AtomicBool::new(false),
         }
-    }
-
-    /// Counts bytes in a total that is kept for another host's disk.
-    pub fn book_elsewhere(total: &Arc<AtomicU64>, bytes: u64) -> Booking {
-        Booking::new(total, bytes)
     }
 
     pub fn bookings(&self) -> &Bookings {
@@ -153,7 +164,12 @@ impl Headroom {
     }
 
     pub fn free_bytes(&self) -> u64 {
-        self.free_bytes.load(Relaxed)
+        let free_bytes = self.free_bytes.load(Relaxed);
+        if !self.lacks_inodes.load(Relaxed) {
+            return free_bytes;
+        }
+        // The spare files stand for the reserve, so the same writes stop as they run out.
+        free_bytes.min(self.reserve_bytes() * self.ballast.spares() / (self.ballast.wanted_spares + 1))
     }
 
     pub fn is_full(&self) -> bool {
@@ -223,6 +239,7 @@ impl Headroom {
             .lock()
             .retain(|need| need.upgrade().map(|it| self.keep_room_for(it.load(Relaxed))).is_some());
         self.quota.try_for(&*self.disk, &self.dir, self.reserve_bytes() + self.ballast_bytes());
+        self.lay_spares();
         self.lay();
         // Not at first, while the tenants that an earlier process laid it for have yet to boot.
         if calls.is_multiple_of(NEED_PERIOD) && calls > NEED_PERIOD && !self.is_ballast_lent.load(Relaxed) {
@@ -241,11 +258,37 @@ impl Headroom {
         if self.look() < self.reserve_bytes() + lacking {
             return;
         }
-        self.is_ballast_lent.store(false, Relaxed);
+        if self.is_ballast_lent.swap(false, Relaxed) {
+            *self.loan.lock() = Loan::default();
+        }
         if lacking > 0 {
             let _ = self.ballast.grow_to(bytes).map_err(|error| self.explain(error));
         }
         self.look();
+    }
+
+    fn lay_spares(&self) {
+        if self.ballast.lay_spares() {
+            self.lacks_inodes.store(false, Relaxed);
+        }
+    }
+
+    /// Blocking. Call once files have been removed, to take back what was given up before something else takes it.
+    pub(crate) fn reclaim(&self) {
+        if !self.is_full() {
+            return;
+        }
+        if self.lacks_inodes.load(Relaxed) {
+            self.lay_spares();
+        }
+        if self.loan.lock().is_contested {
+            let laid_bytes = self.ballast.bytes();
+            let bytes = self.ballast_bytes().min(laid_bytes + self.look());
+            if bytes > laid_bytes {
+                let _ = self.ballast.grow_to(bytes);
+            }
+        }
+        self.refresh();
     }
 
     /// Blocking. Call before writing `bytes`, to keep the count of free space fresh.
@@ -268,10 +311,53 @@ impl Headroom {
         if !self.is_ballast_lent.load(Relaxed) {
             return;
         }
-        let lacking = (bytes + self.margin_bytes()).saturating_sub(self.look());
-        if lacking > 0 {
+        let (loan, margin_bytes) = (&mut *self.loan.lock(), self.margin_bytes());
+        let free_bytes = self.look();
+        loan.is_contested |= free_bytes + margin_bytes / 2 < loan.left_bytes;
+        let lacking = (bytes + margin_bytes).saturating_sub(free_bytes);
+        if lacking > 0 && !loan.is_contested {
             self.shed_ballast(lacking);
         }
+        loan.left_bytes = margin_bytes;
+    }
+
+    /// Blocking. Makes a write of `bytes` that has been claimed with the ballast. If it finds no room, ballast is given
+    /// up for it and a little more, which `reserve` is to keep for the file's next writes.
+    pub fn insist<T>(
+        &self,
+        bytes: u64,
+        reserve: impl Fn(u64),
+        write: impl Fn() -> io::Result<T>,
+    ) -> io::Result<T> {
+        let (mut outcome, ahead_bytes) = (write(), self.margin_bytes() / 4);
+        for attempt in 0..TRIES {
+            let Some(error) = outcome.as_ref().err().filter(|error| is_out_of_space(error)) else { break };
+            self.learn_from(error);
+            if self.ballast.bytes() < bytes.max(1) {
+                break;
+            }
+            let _loan = self.loan.lock();
+            self.ballast.shed(bytes + ahead_bytes + ((ahead_bytes / 4) << (2 * attempt)), 0);
+            reserve(bytes + ahead_bytes);
+            outcome = write();
+            self.look();
+        }
+        outcome
+    }
+
+    /// Blocking. Makes a file, if need be in place of a spare one. The disk is then full until those are all back.
+    pub(crate) fn create<T>(&self, create: impl Fn() -> io::Result<T>) -> io::Result<T> {
+        let attempt = || Some(create()).filter(|outcome| !outcome.as_ref().is_err_and(is_out_of_space));
+        if let Some(outcome) = attempt() {
+            return outcome;
+        }
+        if let Some(outcome) = self.ballast.replace_spare(TRIES, attempt) {
+            self.lacks_inodes.store(true, Relaxed);
+            return outcome;
+        }
+        // It may be the folder that needs a block.
+        self.ballast.lay_spares();
+        create()
     }
 
     /// Blocking. Call before writing `bytes` that may dip into the reserve, but not use it up.

@@ -48,7 +48,7 @@ def test_deleting_objects_beside_copied_ones_makes_room(labs: Labs) -> None:
         bucket.insist(f"new{number}", body)
 
 
-@pytest.mark.bug("B77", open=True)
+@pytest.mark.bug("B77")
 def test_a_disk_with_no_inodes_left_takes_deletes(labs: Labs) -> None:
     lab = labs.start(hosts=1, disks={"host-0": Disk("ext4", 200, "-N", "2000")})
     tenant = lab.tenants[0]
@@ -64,7 +64,7 @@ def test_a_disk_with_no_inodes_left_takes_deletes(labs: Labs) -> None:
         lab.insist(tenant, "DEL", *(f"k{number}" for number in range(first, first + 100)))
 
 
-@pytest.mark.bug("B78", open=True)
+@pytest.mark.bug("B78")
 def test_deletes_work_while_another_program_keeps_filling_the_disk(labs: Labs) -> None:
     lab = labs.start(hosts=1, disks={"host-0": Disk("ext4", 200)})
     tenant = lab.tenants[0]

@@ -6,7 +6,7 @@
 use std::{sync::Arc, time::Duration};
 
 use futures::{FutureExt, future::select_all};
-use keelbox_store::{Chunk, Extent, Want};
+use keelbox_store::{Booking, Chunk, Extent, Want};
 use tokio::time::{sleep, timeout};
 
 use super::{
@@ -25,13 +25,7 @@ const REREAD: (Duration, Duration) = (Duration::from_millis(1), Duration::from_s
 impl Shipper {
     /// Counts bytes against the mirrors' room until the result is dropped, which should be once they have been sent.
     pub fn book(&self, bytes: u64) -> impl Send + use<> {
-        Vec::from_iter(
-            self.0
-                .0
-                .peers
-                .iter()
-                .map(|peer| keelbox_store::Headroom::book_elsewhere(&peer.staged_bytes, bytes)),
-        )
+        Vec::from_iter(self.0.0.peers.iter().map(|peer| Booking::new(&peer.staged_bytes, bytes)))
     }
 }
 

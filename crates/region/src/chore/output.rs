@@ -100,7 +100,7 @@ impl Output {
         for (stream, appender) in self.appenders.iter_mut().filter(|(_, it)| it.end() > it.segment.written())
         {
             folder.store().headroom.claim(appender.end() - appender.segment.written())?;
-            chunks.extend(appender.flush(max_unsynced_bytes)?);
+            chunks.extend(appender.flush(max_unsynced_bytes, true)?);
             self.written.insert(appender.segment.number, (appender.segment.clone(), *stream));
         }
         self.appenders = still_open(mem::take(&mut self.appenders));

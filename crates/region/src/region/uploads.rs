@@ -121,12 +121,13 @@ impl Region {
         };
         let blobs = (0..pieces).map(append).collect();
         // A neighbour's sync may wait for all that a stream stages side by side.
-        let chunks =
-            appender.flush(self.config().sync_bytes / STREAM_WIDTH as u64).map_err(|error| match error {
+        let chunks = appender.flush(self.config().sync_bytes / STREAM_WIDTH as u64, false).map_err(
+            |error| match error {
                 // No version need contain the lost bytes, so this is no reason to refuse the tenant.
                 Error::Mismatch(mismatch) => Error::Io(format!("staged bytes are gone: {mismatch}")),
                 other => other,
-            })?;
+            },
+        )?;
         self.0.state.lock().uploads.appenders.extend(appender.if_open());
         self.0.folder.note_if_due();
         Ok((blobs, chunks))

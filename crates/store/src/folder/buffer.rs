@@ -318,10 +318,11 @@ impl Folder {
             let buffer = self.0.buffer.lock();
             (buffer.own.clone(), buffer.has_other_copies)
         };
-        chunks
-            .iter()
-            .try_for_each(|chunk| self.write(chunk, own.contains(&chunk.segment), has_other_copies))
-            .map_err(|error| headroom.explain(error))?;
+        for chunk in chunks {
+            let write = || self.write(chunk, own.contains(&chunk.segment), has_other_copies);
+            let written = if may_use_ballast { self.insist(chunk, write) } else { write() };
+            written.map_err(|error| headroom.explain(error))?;
+        }
         self.sync_written()?;
         if self.failed_syncs() != failed_syncs {
             return Err(Error::Io("another sync of the folder has failed meanwhile".into()));

@@ -138,7 +138,17 @@ impl Folder {
         let len = chunk.bytes.len();
         let headroom = &self.store().headroom;
         headroom.claim(len as u64)?;
-        self.write(chunk, false, true).map_err(|error| headroom.explain(error))
+        self.insist(chunk, || self.write(chunk, false, true)).map_err(|error| headroom.explain(error))
+    }
+
+    /// Makes a `write` of the chunk that may have ballast, as often as something else takes the room first.
+    pub fn insist(&self, chunk: &Chunk, write: impl Fn() -> io::Result<()>) -> io::Result<()> {
+        let reserve = |len| {
+            if let Ok(Some(file)) = self.existing(chunk.segment) {
+                file.reserve(chunk.offset, len);
+            }
+        };
+        self.store().headroom.insist(chunk.bytes.len() as u64, reserve, write)
     }
 
     /// Authentic frames from `offset`: at least one, and more while they fit in `max_bytes`. A `Mismatch` if
@@ -187,9 +197,7 @@ impl Folder {
             self.0.holdings.lock().forget(segment);
             self.store().remove(&self.path(segment))?;
         }
-        if self.store().headroom.is_full() {
-            self.store().headroom.refresh();
-        }
+        self.store().headroom.reclaim();
         Ok(())
     }
 
@@ -256,11 +264,13 @@ impl Folder {
 
     pub fn create(&self, segment: SegmentId) -> io::Result<Arc<dyn File>> {
         let (disk, path) = (self.store().disk(), self.path(segment));
-        if let Some(file) = unless_absent(disk.open(&path, Open::OrCreate))? {
-            return Ok(file);
-        }
-        self.store().create_dir(&self.0.name)?;
-        disk.open(&path, Open::OrCreate)
+        self.store().headroom.create(|| {
+            if let Some(file) = unless_absent(disk.open(&path, Open::OrCreate))? {
+                return Ok(file);
+            }
+            self.store().create_dir(&self.0.name)?;
+            disk.open(&path, Open::OrCreate)
+        })
     }
 
     /// Makes the names of the files created so far durable.

@@ -1,13 +1,19 @@
-//! The file that holds nothing, and only keeps room.
+//! The files that hold nothing, and only keep room: one long one for bytes, and many empty ones for inodes.
 
 use std::{
     io,
     path::{Path, PathBuf},
-    sync::Arc,
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering::Relaxed},
+    },
 };
 
 use keelbox_machine::{Disk, Open};
 use parking_lot::Mutex;
+
+/// There is one spare file for each so many bytes of the ballast's usual size.
+const BYTES_PER_SPARE: u64 = 64 << 10;
 
 /// A call is blocking unless it says otherwise.
 pub struct Ballast {
@@ -15,11 +21,24 @@ pub struct Ballast {
     path: PathBuf,
     /// Held while the length changes, since cutting to a stale length would lengthen the file with a hole.
     cutting: Mutex<()>,
+    spares_dir: PathBuf,
+    pub wanted_spares: u64,
+    /// The files are numbered from 0, and go from the highest down.
+    spares: AtomicU64,
+    counting: Mutex<()>,
 }
 
 impl Ballast {
-    pub fn new(disk: Arc<dyn Disk>, dir: &Path) -> Self {
-        Self { disk, path: dir.join("ballast"), cutting: Mutex::default() }
+    pub fn new(disk: Arc<dyn Disk>, dir: &Path, usual_bytes: u64) -> Self {
+        Self {
+            disk,
+            path: dir.join("ballast"),
+            cutting: Mutex::default(),
+            spares_dir: dir.join("spares"),
+            wanted_spares: usual_bytes / BYTES_PER_SPARE,
+            spares: AtomicU64::new(0),
+            counting: Mutex::default(),
+        }
     }
 
     pub fn bytes(&self) -> u64 {
@@ -40,5 +59,31 @@ impl Ballast {
         if laid_bytes > 0 && (kept_bytes < least_bytes || cut().is_err()) {
             let _ = self.disk.remove(&self.path);
         }
+    }
+
+    /// No I/O.
+    pub fn spares(&self) -> u64 {
+        self.spares.load(Relaxed)
+    }
+
+    /// Whether they are all there now.
+    pub fn lay_spares(&self) -> bool {
+        let _counting = self.counting.lock();
+        let lay = |number: u64| self.disk.open(&self.spares_dir.join(number.to_string()), Open::OrCreate);
+        if self.spares() < self.wanted_spares && self.disk.create_dir(&self.spares_dir).is_ok() {
+            let laid = (self.spares()..self.wanted_spares).take_while(|&number| lay(number).is_ok());
+            self.spares.fetch_add(laid.count() as u64, Relaxed);
+        }
+        self.spares() == self.wanted_spares
+    }
+
+    /// Tries something in place of one spare file after another, up to `most`, until it gives an outcome.
+    pub fn replace_spare<T>(&self, most: usize, attempt: impl Fn() -> Option<T>) -> Option<T> {
+        let _counting = self.counting.lock();
+        let is_removed = |&number: &u64| {
+            self.spares.store(number, Relaxed);
+            self.disk.remove(&self.spares_dir.join(number.to_string())).is_ok()
+        };
+        (0..self.spares()).rev().filter(is_removed).take(most).find_map(|_| attempt())
     }
 }
