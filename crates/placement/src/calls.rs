@@ -71,6 +71,8 @@ pub(crate) struct Status {
     pub disk_lag: Duration,
     /// The room on its disk that a chore of its largest tenant needs, and so on its mirrors' too.
     pub chore_bytes: u64,
+    /// The room that its tenants' volumes have been promised, which its mirrors must keep too.
+    pub promised: keelbox_region::Promised,
     /// The largest copy that it would take.
     pub room_bytes: u64,
     pub owned: usize,

@@ -109,6 +109,7 @@ impl Placer {
             well_for: health.well_for(),
             disk_lag: health.disk.usual_lag(),
             chore_bytes: self.env.store.headroom().chore_bytes(),
+            promised: self.env.store.headroom().bookings().own_promises(),
             room_bytes,
             owned,
             held,
@@ -182,6 +183,7 @@ impl Placer {
             for fellow in &fellows {
                 self.env.store.headroom().keep_room_for_mirrored(fellow.chore_bytes);
             }
+            self.env.store.headroom().bookings().set_mirrored_promises(fellows.iter().map(|it| it.promised));
             conditions.extend(self.sample_disk(&fellows).then_some(Condition::SlowDisk));
             let is_well = conditions.is_empty() && self.is_willing();
             self.health.lock().tick(is_well);
