@@ -240,3 +240,31 @@ def test_huge_writers_that_begin_with_ample_room_are_refused(labs: Labs) -> None
     set_quota(runner, "3200MiB")
     with runner.start(python(WRITERS.format(mebibytes=500, threads=8, size=0, write=WRITE))) as run:
         assert run.communicate(timeout=8 * PATIENCE)[0] == b"6\n" and run.returncode == 0
+
+
+@pytest.mark.bug("B158")
+def test_writes_into_holes_that_only_just_fit_do_not_end_the_run(runner: Runner) -> None:
+    source = """
+import errno, os
+log, cache = os.open('log', os.O_WRONLY | os.O_CREAT | os.O_APPEND), os.open('cache', os.O_RDWR | os.O_CREAT)
+os.ftruncate(cache, 1 << 30)
+def fits(call, *arguments):
+    try:
+        return call(*arguments)
+    except OSError as error:
+        assert error.errno == errno.ENOSPC
+def evict(size):
+    os.ftruncate(log, os.fstat(log).st_size - size)
+def store(size, offset):
+    while not fits(os.pwrite, cache, b'x' * size, offset):
+        evict(1000)
+for size in 100_000, 1000:
+    while fits(os.write, log, b'x' * size):
+        pass
+store(10, 0)
+evict(1_000_000)
+store(1_041_000, (1 << 20) + 4000)
+print('stored')
+"""
+    set_quota(runner, "4MiB")
+    assert runner.output(python(source)) == "stored\n"

@@ -30,8 +30,15 @@ impl Served {
             Doing::Unknown | Doing::Reading(_) | Doing::SomethingElse => return Ok(()),
         };
         // The kernel refuses or shortens a longer one.
-        let bytes = bytes.min(i32::MAX as u64) as usize;
-        self.volume.call(|tree| tree.store.admit_write(thread, inode, bytes)).await
+        let bytes = bytes.min(i32::MAX as u64);
+        let admit = |tree: &mut Tree| {
+            // Its pages will be taken for stores, which need room for whole blocks, and it may begin anywhere in one.
+            let may_be_store = bytes > 0 && tree.mounted.handles.is_mappable(inode);
+            let bytes =
+                if may_be_store { (bytes - 1).next_multiple_of(BLOCK_BYTES) + BLOCK_BYTES } else { bytes };
+            tree.store.admit_write(thread, inode, bytes as usize)
+        };
+        self.volume.call(admit).await
     }
 
     /// Lets the store see which writes are over, and makes the files that are open already ask whenever room has become short.

@@ -89,7 +89,7 @@ pub struct Store {
     pub(super) promises: Promises,
     /// Under the quota, after the last anchored change.
     room_bytes: u64,
-    /// Since a hole was last filled with room to spare.
+    /// Since a call last found room.
     grace_used_bytes: usize,
     usage: Option<Usage>,
     /// For each file that a call is asking about, a range in which nothing is stored.
@@ -210,10 +210,11 @@ impl Store {
         let promises = std::mem::take(&mut self.promises);
         let admitted = self.admit(new_bytes);
         self.promises = promises;
+        let left_bytes = self.room_bytes.saturating_sub(self.growth_bytes);
+        let excess_bytes = (new_bytes as u64).saturating_sub(left_bytes) as usize;
         match admitted {
-            Ok(()) if new_bytes > 0 => self.grace_used_bytes = 0,
-            Err(Stop::NoRoom { .. }) if self.grace_used_bytes + new_bytes <= GRACE_BYTES => {
-                self.grace_used_bytes += new_bytes;
+            Err(Stop::NoRoom { .. }) if self.grace_used_bytes + excess_bytes <= GRACE_BYTES => {
+                self.grace_used_bytes += excess_bytes;
             }
             admitted => admitted?,
         }
@@ -233,6 +234,9 @@ impl Store {
         }
         if new_bytes > 0 && !self.has_room_for(growth) {
             return Err(Stop::NoRoom { is_certain: growth + self.promises.bytes() > self.room_bytes });
+        }
+        if new_bytes > 0 {
+            self.grace_used_bytes = 0;
         }
         Ok(())
     }
