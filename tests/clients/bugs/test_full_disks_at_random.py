@@ -1,6 +1,6 @@
 """However a disk has filled, a delete works and makes room, and nothing that was acknowledged is lost.
 
-Each seed picks a filesystem, what its tenants fill it with, what else happens to it, and how much they delete.
+Each seed picks a filesystem, what tenants fill it with, what else happens to it, and how much they delete.
 `FULL_DISK_SEEDS=100..120` runs other seeds.
 """
 
