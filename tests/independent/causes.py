@@ -58,8 +58,8 @@ def boots(events: list[Event]) -> dict[str, list[tuple[float, float]]]:
 
 
 def met_a_boot(event: Event, spans: list[tuple[float, float]]) -> bool:
-    """The fleet moves tenants by itself, which fails uploads that are under way, and cuts downloads."""
-    is_under_way = event["subject"] in TRANSFERS and (event["kind"] == "write" or "BROKEN" in event["error"])
+    """The fleet moves tenants by itself, which fails uploads that are under way."""
+    is_under_way = event["subject"] in TRANSFERS and event["kind"] == "write"
     return is_under_way and any(start <= event["answered"] and event["sent"] <= end for start, end in spans)
 
 

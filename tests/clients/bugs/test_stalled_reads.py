@@ -1,5 +1,6 @@
 """Reads go on when writes cannot, whether mirrors, room or a leader are missing."""
 
+import random
 import time
 
 import pytest
@@ -8,7 +9,7 @@ from disks import MIB, Disk
 from installed import install
 from lab import Labs
 from raw import Error, Word
-from waiting import eventually
+from waiting import Probe, eventually
 
 
 @pytest.mark.bug("B73")
@@ -22,6 +23,41 @@ def test_reads_of_other_keys_go_on_when_the_last_mirror_dies_under_a_writer(labs
     lab.kill(*lab.others(tenant))
     time.sleep(15)
     assert not reads.seen().errors
+
+
+@pytest.mark.bug("B73")
+@pytest.mark.parametrize("seed", range(2))
+def test_no_read_waits_for_a_write_that_it_does_not_see_or_goes_past_one(labs: Labs, seed: int) -> None:
+    lab, rng = labs.start(), random.Random(seed)
+    tenant = lab.tenants[0]
+    bucket, counter, counts = Bucket(lab, tenant, timeout=30), lab.connect(tenant, timeout=30), [0]
+    bucket.insist("object", b"body")
+    lab.insist(tenant, "HSET", "hash", "field", 1)
+    # The sweeper deletes some of these in commits that are never anchored.
+    brief = [f"brief{number}" for number in range(100)]
+    ends = [str(int(1000 * (time.time() + rng.uniform(2, 14)))) for _ in brief]
+    counter.many([("SET", key, 1, "PXAT", end) for key, end in zip(brief, ends, strict=True)])
+    lab.settle()
+
+    def read_anew() -> str | None:
+        replies = lab.ask(tenant, "HGETALL", "hash"), bucket.call("GET", "object")
+        return None if replies == ([b"field", b"1"], (200, b"body")) else str(replies)
+
+    def count() -> None:
+        if isinstance(reply := counter("GET", "n"), bytes):
+            counts.append(int(reply))
+
+    reads = [lab.probe(tenant, "MGET", *brief, timeout=30), Probe(read_anew)]
+    writes, counting = lab.probe(tenant, "INCR", "n", pause=0.001, timeout=30), Probe(count, pause=0.001)
+    for probe in reads[1], counting:
+        lab.ending.callback(probe.stop)
+    time.sleep(rng.uniform(1, 3))
+    (lab.pause if seed % 2 else lab.kill)(*lab.others(tenant))
+    eventually("a write is turned away", lambda: writes.seen().errors)
+    seen = len(counts)
+    eventually("the counter is read again", lambda: len(counts) > seen + 50)
+    assert not any(errors := [probe.seen().errors for probe in reads]), errors
+    assert counts == sorted(counts)
 
 
 @pytest.mark.bug("B136")

@@ -20,7 +20,7 @@ from s3 import BUCKET, MIB, NO_RETRIES, Store
 from waiting import Probe
 
 
-@pytest.mark.bug("B71", open=True)
+@pytest.mark.bug("B71")
 @pytest.mark.parametrize("how", ["move", "stop"])
 def test_a_download_outlasts_a_planned_change_of_owner(labs: Labs, how: str) -> None:
     lab = labs.start()

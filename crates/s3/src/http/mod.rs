@@ -11,7 +11,6 @@ mod tests;
 
 use std::{convert::Infallible, pin::pin, sync::Arc, time::Duration};
 
-use futures::FutureExt;
 use hyper::{
     body::Incoming,
     header::{CONNECTION, EXPECT, HeaderValue},
@@ -24,6 +23,7 @@ use keelbox_enclave::{Charge, Client, Enclave, Error, Protocol, Relayer, Route, 
 use keelbox_machine::Stream;
 use tokio::sync::Mutex;
 use tokio_io_timeout::TimeoutWriter;
+use tokio_util::task::task_tracker::TaskTrackerToken;
 
 pub use self::body::RequestBody;
 use self::{
@@ -40,6 +40,7 @@ use crate::{
 
 /// How long a connection stays after its last answer: to drop what a relay still sends, or if its secret has ended.
 const LINGER: Duration = Duration::from_secs(2);
+const LAST_CALL_POLL: Duration = Duration::from_millis(20);
 /// The most that a connection buffers, and so the limit on a request's line and headers.
 const BUFFER_BYTES: usize = 32 << 10;
 const MAX_HEADERS: usize = 256;
@@ -53,6 +54,8 @@ struct Connection {
     enclave: Enclave,
     kept: Mutex<Kept>,
     ending: Ending,
+    /// Held from the answer to a `GET` until the next request, so that a host that is stopping waits for its body.
+    download: parking_lot::Mutex<Option<TaskTrackerToken>>,
     relayer: Option<Relayer>,
 }
 
@@ -104,8 +107,13 @@ pub async fn serve(enclave: Enclave, stream: Stream, client: Client, relayer: Op
     let is_relayed = client.is_relayed();
     let kept =
         Kept { payer: Payer { client, buffers: Arc::default() }, relay: None, owner: None, seat: None };
-    let connection =
-        Arc::new(Connection { enclave, kept: Mutex::new(kept), ending: Ending::default(), relayer });
+    let connection = Arc::new(Connection {
+        enclave,
+        kept: Mutex::new(kept),
+        ending: Ending::default(),
+        download: Default::default(),
+        relayer,
+    });
     // Boxed, so that an idle connection holds none of a request's state.
     let service = service_fn(|request| Box::pin(connection.clone().respond(request)));
     let mut stream = TimeoutWriter::new(stream);
@@ -126,23 +134,38 @@ pub async fn serve(enclave: Enclave, stream: Stream, client: Client, relayer: Op
     // Clients break connections off as they please, and there is nobody left to tell.
     {
         let mut served = pin!(served);
-        tokio::select! {
-            _ = &mut served => {}
-            grace = connection.ending.wait() => {
-                served.as_mut().graceful_shutdown();
+        let is_served = tokio::select! {
+            _ = &mut served => true,
+            _ = connection.ending.wait() => false,
+            () = last_call(&connection.enclave) => false,
+        };
+        if !is_served {
+            served.as_mut().graceful_shutdown();
+            let given_up = async {
+                let grace = connection.ending.wait().await;
                 // A write that is under way is still told its fate.
-                let answered = async { drop(connection.kept.lock().await) };
-                tokio::select! {
-                    _ = served => {}
-                    () = answered.then(|()| tokio::time::sleep(*grace)) => {}
-                }
+                drop(connection.kept.lock().await);
+                tokio::time::sleep(*grace).await;
+            };
+            tokio::select! {
+                _ = served => {}
+                () = given_up => {}
             }
         }
     }
+    let _download = connection.download.lock().take();
     drop(connection);
     // Closing on a body that is still coming would reset the link, which can drop the answer on its way.
     if is_relayed {
         let _ = tokio::time::timeout(LINGER, tokio::io::copy(&mut stream, &mut tokio::io::sink())).await;
+    }
+}
+
+/// Resolves when a host that is stopping waits only for the clients that have a claim on it.
+async fn last_call(enclave: &Enclave) {
+    enclave.env().stopping.cancelled().await;
+    while !enclave.env().relayed_clients.is_closed() {
+        tokio::time::sleep(LAST_CALL_POLL).await;
     }
 }
 
@@ -151,6 +174,8 @@ impl Connection {
         self: Arc<Self>,
         request: hyper::Request<Incoming>,
     ) -> std::result::Result<Response, Infallible> {
+        *self.download.lock() = None;
+        let is_get = request.method() == hyper::Method::GET;
         let expects_continue = request.headers().contains_key(EXPECT);
         let request = request.map(|body| RequestBody::new(body, expects_continue));
         let progress = request.body().progress();
@@ -166,6 +191,9 @@ impl Connection {
             {
                 kept.payer.client.delay_refusal().await;
             }
+        }
+        if is_get && response.status().is_success() {
+            *self.download.lock() = Some(self.enclave.env().relayed_clients.token());
         }
         response.headers_mut().entry(REQUEST_ID).or_insert_with(|| header_value(&id));
         // A client that was never told to continue may or may not send its body, and botocore misreads the
