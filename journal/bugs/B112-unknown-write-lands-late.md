@@ -22,7 +22,7 @@ A write that has been read and then waits, for a boot or for the ledger's time, 
 
 ## Test
 
-`tests/clients/bugs/test_lost_owners.py`, where the open case is expected to fail. The trunk's tests cover what the owner knows of a relay. The S3 side has no test of its own.
+`tests/clients/bugs/test_lost_owners.py`, where the open case is expected to fail. The trunk's tests cover what the owner knows of a relay.
 
 ## Cost
 

@@ -7,6 +7,7 @@ from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing, suppress
 
 import pytest
+from bucket import Bucket, answer
 from lab import Lab, Labs, via
 from raw import Error, encode
 from redis_clients import count, counts_allowed, errors_in, proxy_between, stock
@@ -199,6 +200,29 @@ def test_a_write_that_a_relay_has_given_up_is_not_run_after_a_wait_at_the_owner(
         assert isinstance(client.value(), Error)
     time.sleep(1)
     assert lab.insist(tenant, "GET", "k") == b"first"
+
+
+@pytest.mark.bug("B112")
+def test_an_upload_that_a_relay_has_given_up_is_not_stored_after_a_wait_at_the_owner(labs: Labs) -> None:
+    """It waits for the ledger's time."""
+    lab = labs.start("--copies=1", hosts=2)
+    [tenant] = lab.tenants
+    [relay] = lab.others(tenant)
+    link = proxy_between(lab, relay, tenant.host)
+    direct, relayed = Bucket(lab, tenant), Bucket(lab, via(tenant, relay))
+    direct.insist("k", b"first")
+    with closing(relayed.begin("PUT", "k", 4)) as upload:
+        time.sleep(0.3)
+        with lab.paused(*lab.replicas):
+            time.sleep(1.2)
+            upload.sendall(b"late")
+            time.sleep(0.2)
+            link.flowing.clear()
+            time.sleep(2.6)
+            assert answer(upload).status == 503
+    time.sleep(1)
+    eventually("it can be read", lambda: direct.call("GET", "k").status == 200)
+    assert direct.call("GET", "k").body == b"first"
 
 
 @pytest.mark.bug("B7")
