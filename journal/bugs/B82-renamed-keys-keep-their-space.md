@@ -26,7 +26,7 @@ Such a note waits until the starts in hand are done. `RANDOMKEY` deletes nothing
 
 ## Cost
 
-None.
+With two million keys just expired, `RANDOMKEY` took 0.5 s if none was alive, and 1.9 s if only the last was, in a debug build.
 
 ## What failed
 

@@ -29,11 +29,12 @@ pub(crate) enum Found {
 
 /// Blocking. Fails on the disk of another node or fleet. Changes nothing.
 pub(crate) fn check(machine: Machine, dir: &Path, label: &Label, keys: &FleetKey) -> io::Result<Found> {
+    if planted::is_on(Bug::EveryDiskIsOwn) || label.is_on(&*machine.disk, dir)? {
+        return Ok(Found::Usable);
+    }
+    // A store draws the process's first random bytes, which takes longer than mirrors wait for a restarted host's port.
     let store = Store::new(machine.clone(), dir, keelbox_region::Config::default());
-    if planted::is_on(Bug::EveryDiskIsOwn)
-        || label.is_on(&*machine.disk, dir)?
-        || Log::is_of_fleet(&store, keys)
-    {
+    if Log::is_of_fleet(&store, keys) {
         return Ok(Found::Usable);
     }
     let names = store.tenants();
