@@ -240,7 +240,7 @@ def test_a_backup_that_meets_a_bad_block_has_it_healed(labs: Labs) -> None:
     assert within(45, lambda: lab.operate(*back_up).returncode == 0, pause=2), lab.operate(*back_up).stderr
 
 
-@pytest.mark.bug("B70", open=True)
+@pytest.mark.bug("B70")
 def test_a_takeover_sends_no_copy_to_a_host_without_room(labs: Labs) -> None:
     lab = labs.start(hosts=4, tenants=4, disks={"host-3": Disk("ext4", 200)})
     large, small = lab.tenants[0], lab.tenants[3]
