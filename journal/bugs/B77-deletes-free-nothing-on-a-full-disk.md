@@ -17,7 +17,7 @@ Deletes freed nothing beside copied objects, or if under an eighth was deleted. 
 ## Fix
 
 1. On a full disk a region surveys its pointers, with 1,024 sample points in each segment, and a sweep moves a shared value once: `region/src/chore/shared.rs`.
-2. On a full disk any segment with dead bytes may be emptied.
+2. On a disk that is about full any segment with dead bytes may be emptied, until an eighth of the disk is free.
 3. A host keeps 128 empty files, and gives one up for each segment that it cannot create. It counts as full until they are all back.
 
 ## Test
@@ -32,5 +32,7 @@ Each host has a new folder, `spares`.
 ## What failed
 
 Counting references would need a new format, and would not help data that is stored already. A bitmap of every value would take 1/256 of the data in memory.
+
+At first only a disk that was full was cleaned so. An upload is refused before it makes the disk full, so the random test found one that refused uploads and cleaned nothing.
 
 A region still keeps dead bytes up to a thirty-second of its size, or an eighth of the free space if that is less.

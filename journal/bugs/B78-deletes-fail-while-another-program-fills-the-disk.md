@@ -16,7 +16,7 @@ The ballast grew with the log's backlog only once a second.
 ## Fix
 
 Once room that was given up has vanished, a write gets ballast only after it has failed. It gets a little more than it needs, which is set aside in its file at once.
-What cleaning frees goes straight back into the ballast. The log grows the ballast itself, before it runs further ahead.
+What cleaning frees goes straight back into the ballast, and a chore ends early if its room has gone. The log grows the ballast itself, before it runs further ahead.
 
 ## Test
 

@@ -109,6 +109,7 @@ async fn perform(serving: &Arc<Serving>, mut chore: Box<Chore>) -> Result<(), Re
             syncing = Some(env.machine.blocking(move || unsynced.sync()));
         }
         remove_dead(serving).await;
+        serving.note_room();
         if wrote && !serving.region.is_pressed() {
             sleep(STEP_REST).await;
         }

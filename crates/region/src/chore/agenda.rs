@@ -154,8 +154,17 @@ impl Agenda {
 
     /// Ends the chore as soon as its tail is folded and each kind of task has had a step, unless its limits are lifted.
     pub fn wind_up(&mut self) {
+        self.lower_room(0);
+    }
+
+    /// Something else may have filled the disk since the chore began, and left it only `bytes` more.
+    pub fn keep_within(&mut self, bytes: u64) {
+        self.lower_room(self.draft.output.bytes + bytes);
+    }
+
+    fn lower_room(&mut self, bytes: u64) {
         if self.room_bytes != u64::MAX {
-            self.room_bytes = 0;
+            self.room_bytes = self.room_bytes.min(bytes);
         }
     }
 

@@ -118,6 +118,7 @@ impl Chore {
         });
         let mut state = self.region.0.state.lock();
         state.upkeep.steps_done = self.agenda.progress.steps;
+        self.agenda.keep_within(policy::fold_bytes(&state));
         if policy::is_overdue(&state) {
             self.agenda.wind_up();
         }

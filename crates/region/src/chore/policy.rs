@@ -49,6 +49,8 @@ pub struct Upkeep {
     wants_review: bool,
     /// By the sweep that is under way.
     pub moved: Moved,
+    /// The disk has been about full, and dead bytes are worth cleaning however thinly they are spread.
+    is_reclaiming: bool,
     /// What has been written or deleted since the last survey.
     unsurveyed_bytes: u64,
     /// What the host keeps free for this region's chores.
@@ -74,6 +76,7 @@ impl Upkeep {
             steps_planned: 1,
             wants_review: true,
             moved: Moved::default(),
+            is_reclaiming: false,
             unsurveyed_bytes: u64::MAX,
             need: None,
             condemned: Vec::new(),
@@ -211,7 +214,9 @@ pub fn plan(state: &mut State, idle: bool) -> bool {
         || upkeep.progress.clutter.is_some()
         || state.folding.is_some()
         || must_fold(state, idle);
-    let is_tight = idle || is_full;
+    let is_reclaiming = is_about_full(state) || upkeep.is_reclaiming && !is_roomy(state);
+    state.upkeep.is_reclaiming = is_reclaiming;
+    let (upkeep, is_tight) = (&state.upkeep, idle || is_reclaiming);
     if !(is_due || is_tight || upkeep.wants_review || !upkeep.condemned.is_empty()) {
         return false;
     }
@@ -240,7 +245,7 @@ pub fn plan(state: &mut State, idle: bool) -> bool {
             }
         }
     }
-    if !is_full || state.upkeep.progress.sweep.is_some() {
+    if !is_reclaiming || state.upkeep.progress.sweep.is_some() {
         state.upkeep.progress.survey = None;
     } else if state.upkeep.progress.survey.is_none() && wants_survey(state) {
         state.upkeep.progress.survey = Some(Box::default());
@@ -248,6 +253,8 @@ pub fn plan(state: &mut State, idle: bool) -> bool {
     let is_wanted = is_wanted || state.upkeep.progress.survey.is_some();
     let has_victims = || state.table.rows.values().any(|row| row.doomed) || is_scattered(state);
     if !(is_due || is_wanted || may_clean && has_victims()) {
+        // Deletes that are not folded yet may leave more to clean.
+        state.upkeep.is_reclaiming &= !state.tail.is_empty();
         return false;
     }
     let listed_bytes = state.table.rows.values().map(|row| row.segment.disk_bytes()).sum();
@@ -259,6 +266,17 @@ pub fn plan(state: &mut State, idle: bool) -> bool {
     }
     (upkeep.is_running, upkeep.steps_done, upkeep.unfolded_since) = (true, 0, None);
     true
+}
+
+/// A write is refused before it makes the disk full, so cleaning must begin a little earlier.
+fn is_about_full(state: &State) -> bool {
+    let room = state.room();
+    room.free_bytes < room.reserve_bytes + room.reserve_bytes / 4
+}
+
+fn is_roomy(state: &State) -> bool {
+    let room = state.room();
+    room.free_bytes > room.reserve_bytes + state.store.headroom.total_bytes() / 8
 }
 
 fn must_fold(state: &State, idle: bool) -> bool {
@@ -385,7 +403,7 @@ fn allowance(state: &State, class: Class, is_tight: bool) -> (u64, u64) {
     } else {
         config.slack_bytes + state.upkeep.recent_bytes(config)
     } / 2;
-    if room.is_full() {
+    if state.upkeep.is_reclaiming {
         let begin = (live.min(state.table.disk_bytes()) / 32).min(room.spare_bytes / 8);
         return (begin + slack, begin / 2);
     }
@@ -439,7 +457,7 @@ fn choose_victims(state: &State, class: Class, is_tight: bool) -> Vec<u32> {
     let rows = settled_rows(state).filter(|row| class.has(row));
     let mut rows: Vec<_> = rows.map(|row| (row, row.kept_bytes(), row.dead_bytes())).collect();
     let mut dead: u64 = rows.iter().map(|(_, _, dead_bytes)| dead_bytes).sum();
-    let (is_wasteful, is_scattered, is_full) = (dead > begin, is_scattered(state), state.room().is_full());
+    let (is_wasteful, is_scattered) = (dead > begin, is_scattered(state));
     rows.sort_by_key(|&(_, kept_bytes, dead_bytes)| {
         u128::from(kept_bytes) * 1024 / u128::from((kept_bytes + dead_bytes).max(1))
     });
@@ -450,7 +468,7 @@ fn choose_victims(state: &State, class: Class, is_tight: bool) -> Vec<u32> {
         // Moving a node also rewrites the branches above it.
         let is_worth_it = match class {
             Class::Nodes => dead_bytes > kept_bytes / 2,
-            Class::Values => dead_bytes > if is_full { 0 } else { kept_bytes / 8 },
+            Class::Values => dead_bytes > if state.upkeep.is_reclaiming { 0 } else { kept_bytes / 8 },
         };
         let is_wanted = is_wasteful && dead > end && is_worth_it || is_scattered && is_small(state, row);
         // One may be larger than the room. The last checkpoint's own segment, which is all dead, must not take that place.

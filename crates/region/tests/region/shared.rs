@@ -15,7 +15,8 @@ fn put_with_copies(rig: &mut Rig, number: usize, copies: usize) -> Result<(), Er
     let (key, mut rng) = (format!("value {number}"), SmallRng::seed_from_u64(number as u64));
     let value = rig::random_bytes(&mut rng, VALUE_BYTES);
     rig.try_put(&key, value.clone())?;
-    rig.settle(false);
+    // A disk that is about full is cleaned in many small rounds.
+    assert!((0..1000).any(|_| !rig.run_chore(false)), "the chores never end");
     for copy in (0..copies).map(|copy| format!("copy {copy} of {number}")) {
         transact(&rig.region, |txn| {
             let blob = txn.blob(Space::Records, key.as_bytes())?.expect("it was just put");
@@ -67,14 +68,19 @@ fn deletes_beside_copies_make_room_even_after_a_restart() {
         (0..count).filter(is_doomed).for_each(|number| rig.delete(&format!("value {number}")));
         rig.commit();
         rig.reboot(u64::MAX);
-        for number in 0..count / deleted_every / 2 {
-            let is_stored = (0..1000).any(|_| {
+        let is_stored = |number: &usize| {
+            (0..1000).any(|_| {
                 rig.store.check_space();
                 rig.run_chore(true);
                 rig.try_put(&format!("new {number}"), vec![1; VALUE_BYTES].into()).is_ok()
-            });
-            assert!(is_stored, "{copies} copies, value {number}: {:?}", rig.region.stats());
-        }
+            })
+        };
+        let (added, deleted) = ((0..).take_while(is_stored).count(), count.div_ceil(deleted_every));
+        // The ballast of a tree of many copies takes some of the room, but what was deleted must be gone.
+        let (stats, least_added) = (rig.region.stats(), deleted / if copies < 20 { 2 } else { 4 });
+        let kept_bytes = (count - deleted + added) * (VALUE_BYTES + 20) + rig.expected.len() * 60;
+        assert!(added >= least_added, "{copies} copies, {added} for {deleted}: {stats:?}");
+        assert!(stats.disk_bytes < kept_bytes as u64 / 10 * 11, "{copies} copies, {kept_bytes}: {stats:?}");
         rig.commit();
         rig.assert_intact();
     }
