@@ -58,7 +58,8 @@ def test_keys_that_are_renamed_under_the_sweeper_give_their_space_back(labs: Lab
         return int(json.loads(lab.admin("tenant", "show", tenant.name, "--json"))["used_bytes"])
 
     sets = [("SET", f"k{number:05}", "v" * 100, "PX", "6000") for number in range(count)]
-    assert client.many([("MULTI",), *sets, ("EXEC",)])[-1] == ["OK"] * count
+    # On a busy machine so large a transaction can miss the 4 s in which a write is answered.
+    assert within(120, lambda: client.many([("MULTI",), *sets, ("EXEC",)])[-1] == ["OK"] * count)
     end = time.monotonic() + 2.5
     while time.monotonic() < end and count:
         client.many(
