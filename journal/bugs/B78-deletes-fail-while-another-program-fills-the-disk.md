@@ -33,3 +33,6 @@ Freeing blocks and taking them again is still a race, which a program that never
 into a segment's place would cover only new segments, and a dead segment cannot become a prepared file without freeing its blocks.
 
 A volume's program still waits if its writes were accepted before another program took their room. Room for that would have to be allocated, and not only booked.
+
+The random test's seed 11, with three copies and such a program on every disk, once had its deletes refused for a minute. Ending a chore early is a guess at the cause,
+and that seed is too rarely wrong to confirm it.

@@ -24,7 +24,7 @@ def prepare(lab: Lab, tenant: Tenant) -> list[str]:
 
 @pytest.mark.bug("B81")
 @pytest.mark.root
-@pytest.mark.parametrize(("hosts", "short", "mib"), [(1, "host-0", 220), (2, "host-1", 150)])
+@pytest.mark.parametrize(("hosts", "short", "mib"), [(1, "host-0", 200), (2, "host-1", 120)])
 def test_a_restore_that_runs_out_of_room_leaves_nothing(labs: Labs, hosts: int, short: str, mib: int) -> None:
     lab = labs.start(f"--copies={hosts}", hosts=hosts, disks={short: Disk("tmpfs", mib)})
     tenant = lab.tenants[0]
