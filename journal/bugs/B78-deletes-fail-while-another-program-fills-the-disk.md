@@ -22,6 +22,7 @@ What cleaning frees goes straight back into the ballast, and a chore ends early 
 
 `test_deletes_work_while_another_program_keeps_filling_the_disk`, `test_full_disks_at_random.py`, and
 `a_disk_that_is_filled_during_its_first_burst_still_takes_a_commit` in `crates/store/tests/failures.rs`.
+`test_a_program_ends_though_another_has_taken_the_room_of_its_writes` is expected to fail.
 
 ## Cost
 

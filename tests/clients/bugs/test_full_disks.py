@@ -9,7 +9,9 @@ import pytest
 from bucket import Bucket
 from disks import MIB, Disk
 from lab import Labs
+from programs import python, read_line
 from raw import Error, Word
+from run_lab import children, proxied
 from waiting import eventually, within
 
 pytestmark = [pytest.mark.root, pytest.mark.timeout(300)]
@@ -97,3 +99,27 @@ def test_a_deleted_tenant_leaves_no_larger_reserve_behind(labs: Labs) -> None:
     lab.admin("tenant", "delete", visitor.name, "--yes")
     time.sleep(30)
     assert values_that_fit() > 0.75 * before
+
+
+@pytest.mark.bug("B78", open=True)
+def test_a_program_ends_though_another_has_taken_the_room_of_its_writes(labs: Labs) -> None:
+    source = """
+import os
+file = os.open('file', os.O_CREAT | os.O_WRONLY)
+print('up')
+input()
+os.write(file, b'x' * (30 << 20))
+os.close(file)
+os.unlink('file')
+"""
+    lab = labs.start(hosts=1, disks={"host-0": Disk("tmpfs", 300)})
+    runner = proxied(lab)
+    with runner.start(python(source)) as run:
+        assert read_line(run.stdout) == "up\n" and run.stdin is not None
+        [sandbox] = children(run.pid)
+        runner.proxies[0].flowing.clear()
+        run.stdin.write(b"\n")
+        eventually("the program ends", lambda: not children(sandbox))
+        lab.disks["host-0"].fill()
+        runner.proxies[0].flowing.set()
+        eventually("the run ends", lambda: run.poll() is not None, 30)
