@@ -15,18 +15,23 @@ A refused tenant has the log replayed about once a second. The replay renamed th
 
 ## Fix
 
-A replayed file is not removed if it has grown since it was read, and goes back to the next replay. One that turns up in a running host's log without the zeros
-that end a whole file is kept for ten minutes, in case its copy has only paused.
+Nothing in a copy shows that it is whole, but one is only made for a tenant that lacks bytes. So a file counts as a copy if it turns up while a tenant does, or
+without the zeros that end a whole file, or has a name that no process gives its own. It is renamed with a mark that outlasts a restart. A copy is replayed
+again whenever its bytes change, and is kept until no tenant has lacked bytes for ten minutes.
 
 ## Test
 
-`test_a_log_file_that_is_copied_in_slowly_ends_a_refusal`, and `a_file_that_is_replayed_while_it_is_copied_in_gives_all_its_commits` in `crates/store/tests/failures.rs`.
+`test_a_log_file_that_is_copied_in_slowly_ends_a_refusal`, `test_a_log_file_that_has_its_full_length_before_it_is_copied_ends_a_refusal`, and
+`a_file_that_is_replayed_while_it_is_copied_in_gives_all_its_commits` in `crates/store/tests/failures.rs`.
 
 ## Cost
 
-One `stat` for each replayed file. Clones that share a disk keep each other's empty files for ten minutes.
+A copy is hashed every 2 s while it is kept, and stays on the disk for as long as any tenant of the host is refused for missing bytes. So does a clone's file that turns up meanwhile.
 
 ## What failed
 
-Keeping every file that lacks its end for good would leave one behind after some power cuts. A copy that stands still for over ten minutes is still lost, and so is one
-that stands still across the host's start. A tool that makes the file its full length first is not noticed.
+The first fix watched only a file's length, for ten minutes. That missed a tool that sets the length first, and a copy that stood still for longer or across a restart.
+
+Asking the kernel whether a file is open for writing takes a lease, which a host may not have on a file that root owns.
+
+A copy that keeps its old name, and is begun while the host is stopped, looks like the host's own file. The runbook says to give it a new name.

@@ -1,4 +1,4 @@
-# B133: swapped disks get the wrong labels
+# B133: swapped disks got the wrong labels
 
 ## Found by
 
@@ -10,23 +10,21 @@ Two unlabelled disks are swapped for 30 s. Each host labels the other's, and the
 
 ## Cause
 
-By reading, and not yet confirmed: `look_through` in `mirror/src/hold/leftovers.rs` counts copies that the host has just been refilled with as its
-own.
+The first look through the disk came after 10 s. By then the host had been refilled, and counted those copies as proof that the disk was its own.
 
 ## Fix
 
-None yet.
+The copies that the disk had at the start decide. One that the host had to be given counts against the disk, as another host's does.
 
 ## Test
 
-Expected to fail, and seen to fail on 0.4.0:
-
-- `test_unlabelled_disks_that_were_swapped_can_go_back` in `tests/clients/bugs/test_host_log.py`
+`test_unlabelled_disks_that_were_swapped_can_go_back` in `tests/clients/bugs/test_host_log.py`.
 
 ## Cost
 
-None yet.
+A disk from 0.3.0 that lacked most of its host's copies is labelled only at the next start.
 
 ## What failed
 
-No fix has been tried.
+Two hosts of one cell have the same copies, and a disk from 0.3.0 has nothing else that names its host. Those still get the wrong labels, as does any disk on which its new host
+starts twice. The host's message then says which file to remove.

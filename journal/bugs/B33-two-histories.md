@@ -20,8 +20,9 @@ Each command names its leader's start, and the snapshot keeps those names (`time
 A start already hears from every peer, so the one check is there (`judgement/`), and openraft sees only logs of one history. A replica that a majority
 contradicts renames its folder and starts empty. With no majority on either side, the group waits for the operator.
 
-Two cases cannot be decided from the disks. An entry that is on one disk only, and not yet noted there as committed, looks like any that a leader
-has replaced. Two histories that were both written before format 5 have no names.
+Two cases have no fix, and both need a majority of the disks to have gone back. An entry may be left on one disk, not yet noted as committed, beside a disk of the incident that has another
+committed in its place. Those are the very disks of a deposed leader and of one follower with an old disk, where the entry must go. And two histories that were both written before
+format 5 have no names, and their snapshots keep no entries to compare.
 
 ## Test
 
@@ -29,6 +30,8 @@ The case went into `checks/model/src/replicas.rs` first, and broke "the committe
 `crates/ledger/tests/ledger/histories.rs` is the seeded test, on groups of three and five. `tests/clients/bugs/test_ledger_disks.py` has both scripts' cases.
 
 By hand, three fleets of 0.4.0 were stopped with a follower or an old leader far behind, twice behind the others' snapshots. Each opened whole, and set nothing aside.
+
+`an_entry_that_only_one_disk_still_has_is_kept` in `judgement/tests.rs` shows the first case that has no fix, and is expected to fail.
 
 ## Cost
 

@@ -24,6 +24,8 @@ never touches another fleet's, however it got there.
 
 `tests/clients/bugs/test_host_log.py`, with and without the label and the heads; `another_fleets_log_is_left_as_it_is` in `crates/store/tests/failures.rs`.
 
+`test_a_host_replaces_no_file_that_is_moved_into_its_folder` shows the gap below, and is expected to fail.
+
 ## Cost
 
 The host's log has version 2. Each node reads its label four times a second; not measured.
@@ -38,3 +40,5 @@ Only 16 hex digits count now.
 One gap is left, which that model showed too. If another fleet's files are moved into the folder of a running node, it has a quarter of a second before it exits. A host
 can add files and replace `heads` meanwhile, and a replica can write into a file of the same name. No write was lost in those runs. Closing the gap would take a look at
 the label before every write.
+
+Such a look would only narrow the gap, since a file can be moved in between the look and the write. Names that have the fleet's mark would close it, and need a new layout of both kinds of disk. That was not built.

@@ -15,13 +15,13 @@ A witness judges a deadline by its own clocks, and Raft must take whatever one w
 
 ## Fix
 
-None. No fix keeps both of these: dated writes go on while the replicas cannot reach each other, and a fence needs only a majority.
+None is possible that keeps both of these: dated writes go on while the replicas cannot reach each other, and a fence needs only a majority.
 
-Suppose that A has the anchor, B lacks it, and C is dead. Either A and C kept it in time while A was cut off from B, and it was acknowledged. Or A kept it late, on a clock that
-stood still and then caught up. A and B have seen the same in both cases, and the anchor must be taken in the first.
+Suppose that A has the anchor, B lacks it, and C has lost its disk. Either A and C kept it in time while A was cut off from both, and it was acknowledged. Or A kept it late, on a clock that
+stood still and then caught up. A, B and the new C have seen the same in both cases, and the anchor must be taken in the first.
 
-One fix is left to try, and gives up less of the second. A witness would prove each dated anchor afterwards, by its next reading of a majority. A collection would wait for
-every replica only when it meets an anchor that nobody has proved. That changes the witnesses' files, the take-over and the collection.
+That also rules out proving each dated anchor afterwards, by the witness's next reading of a majority. A has no such reading in either case, so a fence must take the anchor or wait for ever.
+[The promises](../../docs/promises.md#out-of-scope) state the limit.
 
 ## Test
 

@@ -29,5 +29,5 @@ The request's format is now 2, so a tenant needs the new program to consent. A c
 
 A count of lost commits needs a proof of descent, which the tenant's offline program cannot check. It was dropped.
 
-If every host that remembers the lost head is silent, nothing can know of it, and the restore goes through. That is also how a tenant whose only disk is gone gets restored, so it cannot wait. The tenant is
-refused once such a host is back, and the operator chooses. The message therefore speaks only of what the ledger has recorded.
+No fix is possible while every host that remembers is down. The running nodes are then just as they would be if the lost records had never been made, and the command must work
+in that case. [The promises](../../docs/promises.md#a-ledger-that-goes-back) say so. `tests/clients/bugs/test_silent_holders.py` shows it, and that the operator must choose once such a host is back. That is how a tenant whose only disk is gone gets restored. So the message speaks only of what the ledger has recorded.

@@ -28,5 +28,7 @@ Two new operations in the ledger's links and log. Records keep their format. A r
 
 Putting the predecessor in the creation's `previous` would have broken outside verifiers. Deriving the id from it would give two tenants one id after the ledger goes back.
 
-The first fix left out the `delete` that finds a tombstone, and the random test found it. An interrupted `create` can still take effect late if no command about that name has
-succeeded since, or in the place of a later `create`, which then fails.
+The first fix left out the `delete` that finds a tombstone, and the random test found it.
+
+An interrupted `create` can still land late, if no command about that name has succeeded since. That is no fault: its outcome is unknown, as that of any request with no answer is, and it undoes
+nothing. If it lands ahead of a later `create`, that one fails and prints no secret, just as if the first had landed at once. `test_a_late_creation_and_its_repeat_make_one_tenant` checks that.

@@ -1,4 +1,4 @@
-# B86: A lost file of fences refuses a healthy tenant (open)
+# B86: A lost file of fences refused a healthy tenant
 
 ## Found by
 
@@ -14,16 +14,16 @@ The host cannot prove that the ledger's head descends from the one that it saw, 
 
 ## Fix
 
-None was tried. The first idea under [B55](B55-rewind-past-expired-fences.md) would give the proof.
+The host borrows the proof from the tenant's other holders, as in [B55](B55-rewind-past-expired-fences.md).
 
 ## Test
 
-`tests/clients/bugs/test_ledger_proofs.py`, expected to fail.
+`test_a_lost_file_of_fences_refuses_no_healthy_tenant` in `tests/clients/bugs/test_ledger_proofs.py`.
 
 ## Cost
 
-None.
+As for B55.
 
 ## What failed
 
-Nothing was tried.
+The tenant is still refused while no other holder answers, or if the host has missed more than 128 generations. With no proof, that is the safe answer.

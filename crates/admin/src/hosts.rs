@@ -17,11 +17,11 @@ use keelbox_seal::Revocation;
 use parking_lot::Mutex;
 use tokio::time::{Duration, Instant, sleep};
 
-use crate::{Admin, Deadline, Failure, ORDER, Place, QUESTION, RETRY, gave_up};
+use crate::{Admin, Deadline, Failure, Place, QUESTION, RETRY, gave_up};
 
 /// A move copies a whole region, so its progress is watched, and the order itself has no deadline to speak of.
 const MOVE: Duration = Duration::from_secs(24 * 3600);
-/// One large tenant can take this many times the usual patience to leave a draining host.
+/// One large tenant can take this many times the usual patience to leave a draining host, or to be read through.
 const DRAIN_PATIENCE: u32 = 10;
 const INSPECTIONS_AT_ONCE: usize = 64;
 const POLL: Duration = Duration::from_millis(250);
@@ -165,7 +165,7 @@ impl Admin {
         }
     }
 
-    /// Fails unless a holder at one of the `others` opens the tenant's version. An owner's word for a mirror may be old.
+    /// Fails unless a holder at one of the `others` finds every byte of the tenant's version. An owner's word for a mirror may be old.
     async fn require_copy(&self, mut head: Head, others: &BTreeSet<Place>, host: &HostName) -> Result<()> {
         // A busy tenant's head is soon out of date.
         let deadline = Deadline { at: Instant::now() + QUESTION, ..self.deadline() };
@@ -183,8 +183,9 @@ impl Admin {
 
     async fn opens_at_any(&self, places: &BTreeSet<Place>, head: &Head) -> bool {
         let holders = places.iter().filter(|place| head.descriptor().holders().any(|it| *it == place.host));
-        let mut copies: FuturesUnordered<_> =
-            holders.map(|place| self.order(place, Order::Inspect(head.clone()), ORDER)).collect();
+        let mut copies: FuturesUnordered<_> = holders
+            .map(|place| self.order(place, Order::Verify(head.clone()), self.patience * DRAIN_PATIENCE))
+            .collect();
         while let Some(copy) = copies.next().await {
             if matches!(copy, Ok(Outcome::Copy(CopyState::Whole))) {
                 return true;

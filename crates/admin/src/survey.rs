@@ -97,6 +97,8 @@ pub struct Survey {
     pub hosts: Vec<HostStatus>,
     /// As the hosts work them out from the ledger's list. Empty without it, or with one copy.
     pub cells: Vec<Cell>,
+    /// Some host that answers has yet to tell this leader its place, as just after a restart, so the cells may be wrong.
+    pub cells_forming: bool,
     pub tenants: Vec<TenantStatus>,
     /// What hosts keep for lack of proof that nobody needs it.
     pub leftovers: Vec<Leftover>,
@@ -173,6 +175,8 @@ impl Admin {
         let hosts = owned.into_iter().map(host).collect();
         let refusals = self.node.refusals().into_iter().map(|(peer, cause)| (peer.name, cause)).collect();
         let cells = if copies > 1 { keelbox_placement::cells(&heard, copies) } else { Vec::new() };
+        let has_told = |host| marks.get(host).is_some_and(|info| info.ties.is_some());
+        let cells_forming = !cells.is_empty() && !answered.keys().all(has_told);
         let kept =
             reports.iter().flat_map(|it| it.leftovers.iter().map(|kept| Leftover::on(&it.me.host, kept)));
         let leftovers = Vec::from_iter(BTreeSet::from_iter(kept));
@@ -181,6 +185,7 @@ impl Admin {
             ledger,
             hosts,
             cells,
+            cells_forming,
             tenants,
             leftovers,
             refusals,

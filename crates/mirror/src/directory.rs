@@ -12,6 +12,7 @@ use keelbox_chain::{HostName, Owner};
 use keelbox_ledger_client::{Client, protocol::FIRST_GROUP};
 use keelbox_seal::{Peer, Role};
 use keelbox_wire::{Link, Node, rpc};
+use serde::{Serialize, de::DeserializeOwned};
 use tokio::{
     sync::{Notify, watch},
     time::{sleep, timeout},
@@ -106,9 +107,21 @@ impl Directory {
 
     /// Makes one call on the bulk link to `host`.
     pub async fn call(&self, host: &HostName, request: Request, deadline: Duration) -> Option<Response> {
-        let address = self.address(host).await?;
-        let call = self.bulk.at(&address, &enclave(host)).call(request, deadline);
+        let call = self.link(&self.bulk, host).await?.call(request, deadline);
         call.await.inspect_err(|_| self.doubt()).ok()
+    }
+
+    /// The one of `links` that leads to `host`, if its address is known.
+    pub async fn link<Req, Resp>(
+        &self,
+        links: &rpc::Clients<Req, Resp>,
+        host: &HostName,
+    ) -> Option<rpc::Client<Req, Resp>>
+    where
+        Req: Serialize + Send + 'static,
+        Resp: DeserializeOwned + Send + 'static,
+    {
+        Some(links.at(&self.address(host).await?, &enclave(host)))
     }
 }
 

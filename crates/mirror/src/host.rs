@@ -17,7 +17,12 @@ use tokio::{
 };
 use tokio_util::sync::CancellationToken;
 
-use crate::{directory::Directory, metrics::Metrics, pace::Pace, seen::HeadsFile};
+use crate::{
+    directory::Directory,
+    metrics::Metrics,
+    pace::Pace,
+    seen::{HeadsFile, LineageLinks, lineage_links},
+};
 
 /// The rate at which a host sends copies that no write is waiting for, and at which it takes them in.
 const BACKGROUND_BYTES_PER_SECOND: u64 = 260_000_000;
@@ -33,6 +38,7 @@ pub(crate) struct Host {
     pub log: Log,
     pub directory: Directory,
     pub heads: Arc<HeadsFile>,
+    pub lineage_links: LineageLinks,
     pub metrics: Metrics,
     pub outgoing: Pace,
     pub incoming: Pace,
@@ -61,6 +67,7 @@ impl Host {
             me,
             ledger,
             log,
+            lineage_links: lineage_links(&node),
             directory: Directory::new(node),
             metrics: Metrics::register(registry),
             outgoing: Pace::new(BACKGROUND_BYTES_PER_SECOND),

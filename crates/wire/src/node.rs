@@ -14,7 +14,7 @@ use crate::{
     accept::{Limits, SOCKET_BUFFER_BYTES, accept},
     auditors::{Allowance, Auditors},
     link::{Link, read_one, write_one},
-    refusals::Refusals,
+    refusals::{NO_SUCH_SERVICE, Refusals},
     tls,
 };
 
@@ -73,7 +73,7 @@ impl Services {
         match self.by_name.get(&hello.service) {
             Some((roles, handler)) if roles.contains(&peer.role) => Ok(handler),
             Some(_) => Err(format!("the role {} may not use it", peer.role)),
-            None => Err("it has no such service".to_owned()),
+            None => Err(NO_SUCH_SERVICE.to_owned()),
         }
     }
 

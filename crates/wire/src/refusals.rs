@@ -17,6 +17,8 @@ use parking_lot::Mutex;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 
 const REVOKED: &str = "the host is revoked";
+/// A replica says this of a group that it has given up, to whoever tries its old address too. So it is logged, and not listed.
+pub(crate) const NO_SUCH_SERVICE: &str = "it has no such service";
 
 /// It has an entry at most for each certificate of the fleet.
 #[derive(Default)]
@@ -50,7 +52,9 @@ impl Refusals {
     }
 
     pub fn causes(&self) -> BTreeMap<Peer, String> {
-        self.causes.lock().iter().map(|(peer, [last, _])| (peer.clone(), last.clone())).collect()
+        let causes = self.causes.lock();
+        let lasting = causes.iter().filter(|(_, [last, _])| last != NO_SUCH_SERVICE);
+        lasting.map(|(peer, [last, _])| (peer.clone(), last.clone())).collect()
     }
 
     fn flag(&self, host: &str) -> Arc<AtomicBool> {

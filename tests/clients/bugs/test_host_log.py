@@ -69,6 +69,19 @@ def test_another_fleets_files_that_are_copied_over_a_running_hosts_keep_their_lo
     assert contents(place / "log").items() >= log.items()
 
 
+@pytest.mark.bug("B35", open=True)
+def test_a_host_replaces_no_file_that_is_moved_into_its_folder(labs: Labs) -> None:
+    running, other = labs.start(hosts=1), labs.start(hosts=1)
+    kill_with_writes_in_the_log(other)
+    writes = running.probe(running.tenants[0], "INCR", "n", pause=0)
+    eventually("it is busy", lambda: writes.seen().successes > 100)
+    place, heads = running.disk(HOST), (other.disk(HOST) / "heads").read_bytes()
+    for name in "heads", "label":
+        (other.disk(HOST) / name).rename(place / name)
+    eventually("the host exits", lambda: not running.is_running(HOST), 30)
+    assert (place / "heads").read_bytes() == heads
+
+
 @pytest.mark.bug("B36")
 def test_a_zeroed_header_hides_no_record(labs: Labs) -> None:
     lab = labs.start(hosts=1)
@@ -129,7 +142,32 @@ def test_a_log_file_that_is_copied_in_slowly_ends_a_refusal(labs: Labs, name: st
     assert lab.insist(tenant, "MGET", *KEYS) == values
 
 
-@pytest.mark.bug("B133", open=True)
+@pytest.mark.bug("B122")
+@pytest.mark.parametrize("restarts", [False, True])
+def test_a_log_file_that_has_its_full_length_before_it_is_copied_ends_a_refusal(
+    labs: Labs, restarts: bool
+) -> None:
+    lab = labs.start(hosts=1)
+    tenant, log = lab.tenants[0], lab.disk(HOST) / "log"
+    values = kill_with_writes_in_the_log(lab)
+    path = max(log.iterdir(), key=lambda it: len(it.read_bytes().rstrip(b"\0")))
+    saved = path.read_bytes()
+    shutil.rmtree(log)
+    lab.start(HOST)
+    eventually("it is refused", lambda: "REFUSED" in str(lab.ask(tenant, "GET", "k0")))
+    log.mkdir(exist_ok=True)
+    with path.open("wb", buffering=0) as copy:
+        copy.truncate(len(saved))
+        eventually("the host has read it", lambda: not path.exists())
+        if restarts:
+            lab.kill(HOST)
+            lab.start(HOST)
+        time.sleep(6)
+        copy.write(saved)
+    assert lab.insist(tenant, "MGET", *KEYS) == values
+
+
+@pytest.mark.bug("B133")
 def test_unlabelled_disks_that_were_swapped_can_go_back(labs: Labs) -> None:
     lab = labs.start(hosts=4, tenants=12)
     for tenant in lab.tenants:

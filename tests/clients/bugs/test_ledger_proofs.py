@@ -22,13 +22,23 @@ def start(labs: Labs, fence_retention: str) -> tuple[Lab, Tenant, str]:
     return lab, lab.tenants[0], lab.others(lab.tenants[0])[0]
 
 
-def add_more_fences_than_a_head_names(lab: Lab, tenant: Tenant) -> None:
-    for gib in range(1, 7):
+def add_more_fences_than_a_head_names(lab: Lab, tenant: Tenant, fences: int = 6) -> None:
+    for gib in range(1, fences + 1):
         lab.admin("tenant", "set-quota", tenant.name, f"{gib}GiB")
 
 
-@pytest.mark.parametrize("retention", ["1h", pytest.param("3s", marks=pytest.mark.bug("B55", open=True))])
-def test_a_holder_that_was_long_away_still_shows_what_the_ledger_has_lost(labs: Labs, retention: str) -> None:
+# A holder remembers 128 generations.
+@pytest.mark.parametrize(
+    ("retention", "fences"),
+    [
+        ("1h", 6),
+        pytest.param("3s", 6, marks=pytest.mark.bug("B55")),
+        pytest.param("3s", 140, marks=pytest.mark.bug("B55", open=True)),
+    ],
+)
+def test_a_holder_that_was_long_away_still_shows_what_the_ledger_has_lost(
+    labs: Labs, retention: str, fences: int
+) -> None:
     lab, tenant, away = start(labs, retention)
     forgetful = [host for host in lab.hosts if host != away]
     with lab.paused(*forgetful):
@@ -45,7 +55,7 @@ def test_a_holder_that_was_long_away_still_shows_what_the_ledger_has_lost(labs: 
             lab.disk(host).with_suffix(".old").rename(lab.disk(host))
     lab.start(*forgetful)
     lab.insist(tenant, "DBSIZE")
-    add_more_fences_than_a_head_names(lab, tenant)
+    add_more_fences_than_a_head_names(lab, tenant, fences)
     if retention == "3s":
         eventually(
             "they expire", lambda: json.loads(lab.admin("audit", tenant.name, "--json"))["fences"] == 1
@@ -83,7 +93,7 @@ def test_restarted_hosts_give_a_revocation_back_to_a_ledger_that_has_lost_it(lab
     assert eventually("it exits", lambda: lab.processes["host-3"].poll()) == 78
 
 
-@pytest.mark.bug("B86", open=True)
+@pytest.mark.bug("B86")
 def test_a_lost_file_of_fences_refuses_no_healthy_tenant(labs: Labs) -> None:
     # A volume closes at an eighth of this age.
     lab, tenant, away = start(labs, "64s")

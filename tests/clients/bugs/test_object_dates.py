@@ -15,6 +15,7 @@ from pathlib import Path
 import pytest
 from fleet import Fleet, Tenant
 from lab import Lab, Labs
+from operating import put_back_ledger, save_ledger
 from s3 import BUCKET, Store
 from waiting import eventually
 
@@ -220,3 +221,22 @@ def test_a_restore_takes_no_date_back_and_confuses_no_versions(labs: Labs, pause
             return kept.ask("GET", {"If-Modified-Since": kept.ask("HEAD")[1]})[0] == 304
 
         eventually("the restored version has a date of its own", is_not_modified)
+
+
+@pytest.mark.bug("B16")
+def test_a_reinstatement_that_gives_writes_up_confuses_no_versions(labs: Labs) -> None:
+    lab = labs.start()
+    store = Store.with_bucket(lab, lab.tenants[0])
+    store.put("kept", b"old")
+    save_ledger(lab)
+    with closing(store.connect()) as connection:
+        key = Key(store, connection, "kept")
+        assert key.ask("PUT")[0] == 200
+        given_up = key.ask("HEAD")[1]
+    put_back_ledger(lab, store.tenant)
+    lab.admin("reinstate", store.tenant.name, "--keep", "ledger", "--yes")
+    with closing(store.connect()) as connection:
+        key = Key(store, connection, "kept")
+        status, _, body = key.ask("GET", {"If-Modified-Since": given_up})
+        assert (status, body) == (200, "old")
+        assert key.ask("DELETE", {"If-Unmodified-Since": given_up})[0] == 412

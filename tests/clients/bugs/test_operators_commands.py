@@ -9,6 +9,7 @@ import time
 from pathlib import Path
 
 import pytest
+from fleet import Tenant
 from lab import Lab, Labs
 from operating import create, show
 from waiting import eventually, within
@@ -51,6 +52,32 @@ def test_an_interrupted_command_does_not_undo_a_later_one(labs: Labs) -> None:
     time.sleep(3)
     assert show(lab, tenant.name)["quota_bytes"] == 16 << 30
     assert "beta" not in [it["name"] for it in json.loads(lab.admin("tenant", "list", "--json"))]
+
+
+@pytest.mark.bug("B48")
+def test_a_late_creation_and_its_repeat_make_one_tenant(labs: Labs) -> None:
+    lab = labs.start("--copies=1", hosts=2)
+    proxies = {replica: lab.proxy(lab.address(replica, "peers")) for replica in lab.replicas}
+    lab.stop("host-0")
+    lab.start("host-0", flags=[f"--via={name}=127.0.0.1:{it.address[1]}" for name, it in proxies.items()])
+    create(lab, "warm", "--host", "host-0")
+    for name, is_first in ("early", True), ("late", False):
+        for proxy in proxies.values():
+            proxy.flowing.clear()
+        slip = begin(lab, "tenant", "create", name, "--host", "host-0")
+        time.sleep(2)
+        slip.terminate()
+        slip.wait()
+        repeat = begin(lab, "tenant", "create", name, "--json", "--host", "host-0" if is_first else "host-1")
+        if not is_first:
+            repeat.wait()
+        for proxy in proxies.values():
+            proxy.flowing.set()
+        printed = repeat.communicate()[0]
+        if repeat.returncode == 0:
+            assert lab.insist(Tenant(name, json.loads(printed)["secret"], "host-1"), "SET", "k", 1) == "OK"
+        else:
+            assert is_first and not printed and show(lab, name)["name"] == name
 
 
 @pytest.mark.bug("B48")
@@ -113,6 +140,29 @@ def test_revoke_refuses_the_last_host_that_has_a_tenant(labs: Labs, fate: str) -
     ran = lab.operate("host", "revoke", "host-0", "--yes")
     assert ran.returncode == 1 and f"only copy of {tenant.name}" in ran.stderr, ran.stdout + ran.stderr
     lab.admin("host", "revoke", "host-0", "--yes", "--force")
+
+
+@pytest.mark.bug("B49")
+def test_revoke_does_not_count_on_a_damaged_copy(labs: Labs) -> None:
+    lab = labs.start(hosts=2)
+    tenant, values = lab.tenants[0], [os.urandom(100_000) for _ in range(200)]
+    for number, value in enumerate(values):
+        lab.insist(tenant, "SET", number, value)
+    # A clean stop leaves nothing in the log that could make the damage good.
+    lab.stop("host-1")
+    lab.start("host-1")
+    lab.settle()
+    largest = max(
+        (it for it in lab.region("host-1", tenant).rglob("*") if it.is_file()),
+        key=lambda it: it.stat().st_size,
+    )
+    with largest.open("r+b") as file:
+        file.seek(1_000_000)
+        file.write(bytes(64))
+    ran = lab.operate("host", "revoke", "host-0", "--yes")
+    # The scrub may have mended it first.
+    assert ran.returncode == 0 or "only copy" in ran.stderr, ran.stderr
+    assert [lab.insist(tenant, "GET", number) for number in range(200)] == values
 
 
 @pytest.mark.bug("B49")

@@ -144,14 +144,14 @@ def test_no_command_appends_to_a_ledger_that_has_gone_back(labs: Labs) -> None:
     assert lab.insist(tenant, "GET", "k") == b"new"
 
 
-def start_clone(lab: Lab, disk: Path) -> None:
+def start_clone(lab: Lab, disk: Path, advertise: str = "") -> None:
     """Of host-0, as the node "clone"."""
     node = lab.nodes["host-0"]
     changes = {address: address.replace("127.0.0.1", "127.0.0.2") for address in node["listen"].values()}
     clone = {**node, "listen": {port: changes[it] for port, it in node["listen"].items()}}
     clone["argv"] = [(changes | {node["disk"]: str(disk)}).get(word, word) for word in node["argv"]]
     lab.nodes["clone"] = clone
-    lab.start("clone")
+    lab.start("clone", flags=[f"--advertise={advertise}"] if advertise else [])
 
 
 @pytest.mark.bug("B42")
@@ -175,7 +175,10 @@ def test_heads_are_saved_after_a_clone_has_shared_the_disk(labs: Labs) -> None:
 
 
 @pytest.mark.bug("B43")
-def test_a_clone_on_an_old_disk_waits_until_the_owner_is_gone(labs: Labs) -> None:
+@pytest.mark.parametrize(
+    "advertises", ["its own address", pytest.param("the owner's", marks=pytest.mark.bug("B43", open=True))]
+)
+def test_a_clone_on_an_old_disk_waits_until_the_owner_is_gone(labs: Labs, advertises: str) -> None:
     lab = labs.start()
     tenant, old = lab.tenants[0], lab.folder / "old-disk"
     lab.insist(tenant, "SET", "k", "old")
@@ -186,7 +189,9 @@ def test_a_clone_on_an_old_disk_waits_until_the_owner_is_gone(labs: Labs) -> Non
     lab.move(tenant, "host-0")
     lab.insist(tenant, "SET", "k", "new")
     client = lab.connect(tenant)
-    start_clone(lab, old)
+    start_clone(
+        lab, old, advertise=lab.nodes["host-0"]["listen"]["peers"] if advertises == "the owner's" else ""
+    )
 
     def clones_answer() -> str:
         try:

@@ -114,6 +114,11 @@ impl Dispute {
         self.in_ledger.iter().chain(self.lost.iter().map(|branch| &branch.lineage))
     }
 
+    /// Whether another head, or one that a silent host has seen, may have writes that `kept` lacks.
+    pub fn may_give_up_writes(&self, kept: &Lineage) -> bool {
+        !self.silent.is_empty() || self.heads().any(|other| !kept.has_writes_of(other))
+    }
+
     pub fn find(&self, hash: &str) -> Option<&Lineage> {
         self.heads().find(|lineage| lineage.head().last.hash().to_string().starts_with(hash))
     }

@@ -154,6 +154,18 @@ impl Admin {
         Ok(())
     }
 
+    /// After a reinstatement that has given writes up: makes sure that no date of theirs matches a file that is kept.
+    pub async fn redate(&self, name: &TenantName) -> Result<()> {
+        let deadline = self.deadline();
+        loop {
+            let owner = Place::from(&self.head(name).await?.descriptor().owner);
+            match self.order(&owner, Order::Redate(name.clone()), ORDER).await {
+                Ok(_) => return Ok(()),
+                Err(setback) => deadline.retry_after(setback).await?,
+            }
+        }
+    }
+
     /// The tenants that their hosts refuse now, for any cause.
     pub async fn refused(&self) -> BTreeSet<TenantName> {
         self.survey()

@@ -50,10 +50,14 @@ pub enum Order {
     Notice(TenantName),
     /// Whether this host's copy holds the head's version.
     Inspect(Head),
+    /// As `Inspect`, and it reads the copy through, which takes long.
+    Verify(Head),
     /// Takes the tenant over from its owner, if this generation is still the newest. The reply comes once it is served here.
     MoveHere(TenantName, Generation),
     /// To an owner: make no commit but for a client's write, since a restore awaits the tenant's consent.
     KeepStill(TenantName),
+    /// To an owner: date every file anew, since a reinstatement has given up versions whose dates clients may have.
+    Redate(TenantName),
     /// How many bytes this host's copy takes.
     Weigh(TenantName),
     /// Checks the heads that were seen of these names, or of all, against the ledger, and gives the lost ones.

@@ -7,7 +7,8 @@
 //!   rounded up, and none is shown as later than the current second. So a version that shares that second with another
 //!   is given the next one, and any number of versions can have the next one, since it is not shown until the last of
 //!   them has been written.
-//! - **A restore writes every name again,** since any may have had a version that it gave up.
+//! - **A restore writes every name again,** since any may have had a version that it gave up. So does a reinstatement
+//!   that gives writes up.
 
 use std::time::Duration;
 
@@ -106,6 +107,19 @@ impl FileTxn<'_, '_> {
         let mut counter = Counter::load(self.records())?;
         counter.note_removal(name, shown, current);
         counter.store(self.records())
+    }
+
+    /// Dates every file anew, as a restore does. It writes nothing if there is none.
+    pub fn redate_all(&mut self) -> Result<(), FileError> {
+        if !self.list(b"", b"", 1)?.is_empty() {
+            let now = self.now()?;
+            self.hear_last();
+            let time = now.max(self.heard + TICK);
+            self.records().date();
+            self.records().set_restored_at(time.as_millis() as u64)?;
+            (self.restored_at, self.newest_date) = (None, time);
+        }
+        Ok(())
     }
 
     /// A stored file, with the dates that it has now.

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use keelbox_chain::Head;
+use keelbox_mirror::HealError;
 use tokio::time::Instant;
 
 use super::{FIRST_BACKOFF, Lifecycle, Next};
@@ -23,6 +24,9 @@ impl Lifecycle {
     pub(super) fn set_back(&mut self, setback: BootError, at_least: Duration) -> Next {
         let error = setback.error();
         let why = error.to_string();
+        if matches!(setback, BootError::Refused(_) | BootError::Unhealed(_, HealError::Unreachable)) {
+            self.env.log.note_lack();
+        }
         let phase = match (setback, &*self.entry.phase.borrow()) {
             (BootError::Refused(mismatch), _) => Phase::Refused { why, mismatch: Some(mismatch) },
             (BootError::Unhealed(mismatch, cause), _) => {

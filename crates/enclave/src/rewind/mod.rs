@@ -27,6 +27,7 @@ use crate::{Enclave, Env, Error, ledger_out_of_reach, lifecycle::Order};
 pub const LEDGER_WENT_BACK: &str = "the ledger has gone back";
 
 pub(crate) fn start(enclave: &Enclave, services: &mut Services) {
+    enclave.env.mirrors.lend_lineages(services);
     alarm::register(&enclave.env, services);
     inquiry::register(&enclave.env, services);
     missing::register(&enclave.env, services);

@@ -135,6 +135,7 @@ fn summary(survey: &Survey) -> String {
         (tenants.join(", "), hosts_summary(&survey.hosts), ledger_summary(&survey.ledger));
     let cells = match &survey.cells[..] {
         [] => String::new(),
+        _ if survey.cells_forming => "\nCells    not known until every host has reached the ledger".into(),
         cells => format!("\nCells    {}", cells_summary(cells)),
     };
     format!("Tenants  {tenants}\nHosts    {hosts}{cells}\nLedger   {ledger}\nVersion  {}", versions(survey))

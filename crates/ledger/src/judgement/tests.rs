@@ -71,6 +71,15 @@ fn what_a_majority_synced_in_its_own_term_is_committed_though_nobody_heard() {
     assert_eq!(fates([log("1a | 1a"), after_a_vote("1a | 1a"), other()]), ["1 of 2", "1 of 2", "2 of 2"]);
 }
 
+/// The first two committed `1a 1a`, and the second then got its disk from an incident. The disks are the same if the first
+/// was deposed, the second and third committed `2c`, and the third then got an old disk, which a group must survive.
+#[test]
+#[should_panic(expected = "a committed entry is dropped")]
+fn an_entry_that_only_one_disk_still_has_is_kept() {
+    let fates = fates([log("1a | 1a"), log("1a 2c |"), log("1a |")]);
+    assert!(!fates[0].starts_with("1 of"), "a committed entry is dropped");
+}
+
 #[test]
 fn a_running_majority_lets_in_only_what_it_accounts_for() {
     let fate = |own, second: Report| fates([log(own), running("1a | 1a"), second])[0].clone();

@@ -3,13 +3,17 @@
 //! Each tenant with a leftover has one task, which looks for the [proof](super::proof) until it has it. Meanwhile the
 //! files stay as they are, and the host reports them with the reason.
 
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+    time::Duration,
+};
 
 use futures::FutureExt;
 use keelbox_chain::{Head, TenantId, TenantName};
 use keelbox_machine::planted::{self, Bug};
 use keelbox_seal::Label;
-use keelbox_store::Error;
+use keelbox_store::{Error, Store};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::{
@@ -253,11 +257,19 @@ impl Leftovers {
 
     /// Only the disk knows of copies that this host stopped holding while it was down.
     pub async fn watch_disk(self: Arc<Self>, label: Label) {
-        let mut due = Instant::now();
+        let (store, sought) = (self.host.log.store().clone(), label.clone());
+        let found = self.host.machine.blocking(move || unlabelled_copies(&store, &sought)).await;
+        let (mut due, found) = (Instant::now(), Arc::new(Mutex::new(found)));
         loop {
             sleep(self.host.machine.jitter(LABEL_CHECK_EVERY)).await;
-            let (leftovers, label, is_due) = (self.clone(), label.clone(), due <= Instant::now());
-            match self.host.machine.blocking(move || leftovers.look_through(&label, is_due)).await {
+            let (leftovers, label, found, is_due) =
+                (self.clone(), label.clone(), found.clone(), due <= Instant::now());
+            match self
+                .host
+                .machine
+                .blocking(move || leftovers.look_through(&label, &mut found.lock(), is_due))
+                .await
+            {
                 Ok(()) if is_due => due = Instant::now() + self.host.machine.jitter(LOOK_THROUGH_EVERY),
                 Ok(()) => {}
                 Err(error) => tracing::warn!(%error, "cannot look through the disk"),
@@ -266,30 +278,39 @@ impl Leftovers {
     }
 
     /// Blocking. A disk gets its label when most of its copies are this host's. So one that has none, and is started
-    /// under a wrong name by mistake, can go back to its own host.
-    fn look_through(&self, label: &Label, is_due: bool) -> Result<(), Error> {
+    /// under a wrong name by mistake, can go back to its own host. Such a disk is soon refilled and cleared of leftovers, so
+    /// what was `found` on it at the start decides, and a copy that it lacked then counts against it.
+    fn look_through(&self, label: &Label, found: &mut BTreeSet<TenantId>, is_due: bool) -> Result<(), Error> {
         let store = self.host.log.store();
         let (disk, dir) = (&*store.machine().disk, store.disk_dir());
         let is_labelled = label.is_on(disk, dir)?;
         if is_labelled && !is_due {
             return Ok(());
         }
-        let (mut own, mut others) = (0, 0);
+        let mut copies = found.clone();
         for name in store.tenants()? {
             for tenant in store.ids(&name)? {
-                if self.wanted(tenant).is_some() {
-                    own += 1;
-                } else {
-                    others += 1;
-                    if is_due {
-                        self.host.suspect(&name, tenant);
-                    }
+                copies.insert(tenant);
+                if is_due && self.wanted(tenant).is_none() {
+                    self.host.suspect(&name, tenant);
                 }
             }
         }
-        if !is_labelled && (others == 0 || own > others) {
+        let is_own = |tenant: &&TenantId| {
+            self.wanted(**tenant).is_some() && (found.is_empty() || found.contains(tenant))
+        };
+        if !is_labelled && (copies.is_empty() || copies.iter().filter(is_own).count() * 2 > copies.len()) {
             label.put_on(disk, dir)?;
+            found.clear();
         }
         Ok(())
     }
+}
+
+/// Blocking. The tenants on a disk that has no label.
+fn unlabelled_copies(store: &Store, label: &Label) -> BTreeSet<TenantId> {
+    if label.is_on(&*store.machine().disk, store.disk_dir()).unwrap_or(false) {
+        return BTreeSet::new();
+    }
+    store.tenants().iter().flatten().flat_map(|name| store.ids(name).unwrap_or_default()).collect()
 }

@@ -133,7 +133,7 @@ impl Host {
     }
 
     /// Sets `seen` against `end`, the ledger's head of its tenant. It reads the ledger's history if what is `known` does not
-    /// reach so far.
+    /// reach so far, and then asks the other holders.
     pub(crate) async fn descent(&self, end: &Head, seen: &Head, known: &[Lineage]) -> Descent {
         let mut lineage = Lineage::of(end);
         known.iter().for_each(|branch| lineage.learn_from(branch));
@@ -142,6 +142,9 @@ impl Host {
         let fences =
             if needs_fences && !end.is_deleted() { self.fences(end).await } else { Some(Vec::new()) };
         lineage.learn_from(&Lineage::read(fences.iter().flatten(), end));
+        if lineage.has(&seen.last).is_none() && !end.is_deleted() {
+            self.borrow_lineages(end).await.iter().chain(known).for_each(|it| lineage.learn_from(it));
+        }
         // With no proof either way, the fences since have outlived their retention, which an honest ledger's do.
         // Fences that are only missing excuse nothing.
         let has = lineage.has(&seen.last).unwrap_or(fences.is_some() && seen.era() <= end.era());

@@ -6,6 +6,7 @@
 
 mod check;
 mod file;
+mod others;
 mod rests;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -14,6 +15,7 @@ use keelbox_chain::{Head, Lineage, TenantId, TenantName};
 use parking_lot::Mutex;
 use tokio::sync::{Notify, watch};
 
+pub(crate) use self::others::{LineageLinks, lineage_links};
 pub use self::{
     check::{Lost, Reading},
     file::{HeadsFile, entries as saved_heads},

@@ -2,7 +2,7 @@
 
 use keelbox_chain::{Descriptor, FenceKind, Generation, Head, TenantName};
 use keelbox_ledger_client::Verdict;
-use keelbox_region::Error as RegionError;
+use keelbox_region::{Error as RegionError, Mismatch, MismatchKind};
 use keelbox_seal::Secret;
 use tokio::time::timeout;
 
@@ -32,7 +32,8 @@ pub(super) async fn obey(placer: Placer, order: Order) -> Result<Outcome, Error>
                 .map(Outcome::Secrets)
                 .map_err(unsealable);
         }
-        Order::Inspect(head) => return inspect(env, head).await.map(Outcome::Copy),
+        Order::Inspect(head) => return inspect(env, head, false).await.map(Outcome::Copy),
+        Order::Verify(head) => return inspect(env, head, true).await.map(Outcome::Copy),
         Order::Create { copies, .. } if env.copies < copies => {
             let own = env.copies;
             return Err(Error::Refused(format!(
@@ -61,6 +62,10 @@ pub(super) async fn obey(placer: Placer, order: Order) -> Result<Outcome, Error>
         Order::KeepStill(name) => {
             let tenant = enclave.tenant(&name).await?;
             let _ = timeout(env.limits.stall, tenant.keep_still()).await;
+        }
+        Order::Redate(name) => {
+            let files = enclave.tenant(&name).await?.session().await?.files();
+            files.transact(|txn| txn.redate_all()).await.map_err(Error::try_again)?;
         }
         Order::Weigh(name) => return Ok(Outcome::Weight { bytes: placer.copy_bytes(&name).await }),
         Order::MoveHere(name, generation) => {
@@ -147,11 +152,24 @@ async fn amend_from_outside(
     }
 }
 
-async fn inspect(env: &Env, head: Head) -> Result<CopyState, Error> {
+async fn inspect(env: &Env, head: Head, fully: bool) -> Result<CopyState, Error> {
     let descriptor = head.descriptor();
     let key = env.keys.unseal_key(head.tenant(), &descriptor.sealed_key).map_err(unsealable)?;
     let folder = env.store.folder(&descriptor.name, head.tenant(), &key);
-    Ok(match env.machine.blocking(move || folder.open(&head.version()).map(drop)).await {
+    let look = move || {
+        let (mut needs, files) = (folder.open(&head.version())?.needs(), folder.files());
+        if fully {
+            needs.sort_by_key(|it| it.segment);
+            // A segment that has gone since the version opened has been cleaned away.
+            let judge = |damage: Mismatch| match files.read(damage.wants[0].segment, 0, 0) {
+                Err(keelbox_store::Error::Mismatch(it)) if it.kind == MismatchKind::Missing => Ok(()),
+                _ => Err(RegionError::Mismatch(damage)),
+            };
+            files.scrub_extents(&needs, &mut Default::default(), u64::MAX, judge)?;
+        }
+        Ok(())
+    };
+    Ok(match env.machine.blocking(look).await {
         Ok(()) => CopyState::Whole,
         Err(RegionError::Mismatch(mismatch)) => CopyState::Differs(mismatch),
         Err(error) => CopyState::Unreadable(error.to_string()),

@@ -66,6 +66,11 @@ impl Txn<'_> {
             .and_then(|time| time.first_chunk().copied().map(u64::from_le_bytes)))
     }
 
+    /// For writes that were given up in another way than by a restore.
+    pub fn set_restored_at(&mut self, time: u64) -> Result<(), Error> {
+        self.put(Space::System, RESTORED_AT, time.to_le_bytes().to_vec().into())
+    }
+
     pub fn deadline(&self) -> Option<u64> {
         self.writes.deadline
     }

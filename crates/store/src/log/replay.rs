@@ -3,8 +3,9 @@
 //! A file with a bad block is kept, since the block may be readable later and hold an only copy. It is read again only
 //! if that happens, and the records that it has given are erased, so that they never come back.
 //!
-//! An operator may be copying a file in while it is replayed. So none is removed that has grown since it was read, nor
-//! for a while one that has turned up without its end.
+//! An operator may be copying a file in while it is replayed. A copy can stand still for any time, and have its full
+//! length from the start, so nothing in it shows that it is whole. But it is only made for a tenant that lacks bytes. So a
+//! file that may be one is kept for as long as any tenant does, and is replayed again whenever it has changed.
 
 use std::{
     collections::BTreeMap,
@@ -29,7 +30,7 @@ use tokio::{
 
 use super::{
     Closed, DIR, Log, Owed, Shared,
-    file::Entry,
+    file::{Entry, MAX_FILE_BYTES},
     names,
     reader::{self, Reading},
 };
@@ -40,7 +41,7 @@ const FORMER_DIR: &str = "journal";
 /// The pause before reading again a file that the disk would not give.
 const RETRY: Duration = Duration::from_secs(1);
 
-/// How long a copy into the log's folder may stand still.
+/// How long a copy is kept after it was read, and after a tenant last lacked bytes.
 const COPY_PAUSE: Duration = Duration::from_secs(600);
 /// A file is written ahead with zeros, so a whole one ends in these.
 const END: [u8; 16] = [0; 16];
@@ -48,13 +49,10 @@ const END: [u8; 16] = [0; 16];
 /// Another process's file, when it was read.
 pub(super) struct Found {
     bytes: u64,
-    kept_until: Instant,
-}
-
-impl Found {
-    pub fn may_grow(&self) -> bool {
-        Instant::now() < self.kept_until
-    }
+    at: Instant,
+    is_copy: bool,
+    /// Of a copy that has no bad block.
+    digest: Option<blake3::Hash>,
 }
 
 #[derive(Default)]
@@ -63,6 +61,17 @@ pub(super) struct Replays {
     unread: Arc<Mutex<Unread>>,
     tried: SetOnce<()>,
     is_complete: AtomicBool,
+    lacked_at: parking_lot::Mutex<Option<Instant>>,
+}
+
+impl Replays {
+    fn are_bytes_lacking(&self) -> bool {
+        self.lacked_at.lock().is_some_and(|at| at.elapsed() < COPY_PAUSE)
+    }
+
+    pub fn awaits_more_of(&self, found: &Found) -> bool {
+        found.is_copy && (found.at.elapsed() < COPY_PAUSE || self.are_bytes_lacking())
+    }
 }
 
 /// Files that have been renamed for a replay, and not read in full.
@@ -102,6 +111,11 @@ impl Log {
             is_complete
         };
         self.0.store.machine().blocking(replay).await
+    }
+
+    /// Says that a tenant lacks bytes which no other host can give, so an operator may bring them.
+    pub fn note_lack(&self) {
+        *self.0.replays.lacked_at.lock() = Some(Instant::now());
     }
 
     /// Blocking. Whether this fleet has a file in the log on a disk. Changes nothing.
@@ -167,7 +181,8 @@ impl Shared {
                 |name: &&String| !name.starts_with(&run) && names::is_own(name, &self.keys) != Some(false);
             for name in names.ok().flatten().iter().flatten().filter(is_to_replay) {
                 // A process that still writes the file finds the name gone, and acknowledges nothing more from it.
-                let (path, renamed) = (dir.join(name), self.fresh_path(&dir));
+                let is_copy = names::is_of_copy(name) || self.replays.are_bytes_lacking();
+                let (path, renamed) = (dir.join(name), dir.join(self.name_for(self.run, is_copy)));
                 match machine.disk.rename(&path, &renamed) {
                     Ok(()) => unread.push(UnreadFile { path: renamed, unreadable: Vec::new() }),
                     Err(error) => note(&path, error),
@@ -195,7 +210,7 @@ impl Shared {
         let errors = match errors {
             Some(errors) if !errors.is_empty() => errors,
             _ => {
-                let (mut owed, found) = (Owed::default(), self.look_at(&*file)?);
+                let (mut owed, found) = (Owed::default(), self.look_at(path, &*file)?);
                 let reading = self.buffer_all(&*file, &mut owed)?;
                 if reading.damaged_places > 0 {
                     self.stats.lock().damaged_places += reading.damaged_places;
@@ -219,25 +234,37 @@ impl Shared {
         errors.into_iter().find(|error| !is_bad_block(error)).map_or(Ok(()), Err)
     }
 
-    fn look_at(&self, file: &dyn File) -> io::Result<Found> {
+    fn name_for(&self, run: RunId, is_copy: bool) -> String {
+        let name = if is_copy { names::fresh_for_copy } else { names::fresh };
+        name(self.store.machine(), run, &self.keys)
+    }
+
+    fn look_at(&self, path: &Path, file: &dyn File) -> io::Result<Found> {
         let (bytes, mut end) = (file.size()?, END);
         let is_whole = file.read_at(&mut end, bytes.saturating_sub(END.len() as u64)).is_ok() && end == END;
         // What is there at the start was cut short by a crash, if at all.
-        let is_awaited = !is_whole && self.replays.tried.initialized();
-        Ok(Found { bytes, kept_until: Instant::now() + if is_awaited { COPY_PAUSE } else { Duration::ZERO } })
+        let is_copy = (!is_whole && self.replays.tried.initialized())
+            || path.file_name().is_some_and(|name| names::is_of_copy(&name.to_string_lossy()));
+        Ok(Found {
+            bytes,
+            at: Instant::now(),
+            is_copy,
+            digest: is_copy.then(|| digest_of(file).ok()).flatten(),
+        })
     }
 
-    /// Blocking. Leaves a file that has grown to the next replay, under a name that is not this process's.
-    pub(super) fn hand_back_if_grown(&self, Closed { path, found, .. }: &Closed) -> bool {
-        let machine = self.store.machine();
-        let has_grown =
-            found.as_ref().is_some_and(|it| machine.disk.size(path).is_ok_and(|size| size > it.bytes));
-        if has_grown {
+    /// Blocking. Leaves a file that has changed to the next replay, under a name that is not this process's.
+    pub(super) fn hand_back_if_changed(&self, Closed { path, found, .. }: &Closed) -> bool {
+        let (machine, Some(found)) = (self.store.machine(), found) else { return false };
+        let digest = || machine.disk.open(path, Open::Existing).and_then(|file| digest_of(&*file));
+        let has_changed = machine.disk.size(path).is_ok_and(|size| size > found.bytes)
+            || found.digest.is_some_and(|before| digest().is_ok_and(|now| now != before));
+        if has_changed {
             // If this fails, the next start replays it.
-            let name = names::fresh(machine, RunId(machine.random()), &self.keys);
+            let name = self.name_for(RunId(machine.random()), found.is_copy);
             drop(machine.disk.rename(path, &path.with_file_name(name)));
         }
-        has_grown
+        has_changed
     }
 
     fn buffer_all(&self, file: &dyn File, owed: &mut Owed) -> io::Result<Reading> {
@@ -268,6 +295,18 @@ impl Shared {
         reading.damaged_places += damaged_records;
         Ok(reading)
     }
+}
+
+/// Blocking.
+fn digest_of(file: &dyn File) -> io::Result<blake3::Hash> {
+    let (mut hasher, mut piece, size) =
+        (blake3::Hasher::new(), vec![0; 1 << 20], file.size()?.min(MAX_FILE_BYTES));
+    for offset in (0..size).step_by(piece.len()) {
+        piece.truncate((size - offset) as usize);
+        file.read_at(&mut piece, offset)?;
+        hasher.update(&piece);
+    }
+    Ok(hasher.finalize())
 }
 
 /// Whether trying again cannot help, as this program does not read what is there. A listed file that has gone is not

@@ -21,7 +21,7 @@ use tokio::{
     time::{Instant, timeout, timeout_at},
 };
 
-use super::{Closed, Current, INTERVAL, Log, Shared, file::LogFile, reader, replay::Found};
+use super::{Closed, Current, INTERVAL, Log, Shared, file::LogFile, reader};
 use crate::{Folder, folder::Mark};
 
 /// Folders that are synced at once, when the pace asks for more than one at a time can do.
@@ -175,8 +175,9 @@ impl Shared {
     fn take_settled(&self) -> Vec<Closed> {
         let mut settled: Vec<_> =
             self.closed.lock().extract_if(.., |closed| closed.owed.is_settled()).collect();
-        settled.retain(|closed| !self.hand_back_if_grown(closed));
-        let awaited = settled.extract_if(.., |closed| closed.found.as_ref().is_some_and(Found::may_grow));
+        settled.retain(|closed| !self.hand_back_if_changed(closed));
+        let awaited = settled
+            .extract_if(.., |closed| closed.found.as_ref().is_some_and(|it| self.replays.awaits_more_of(it)));
         self.closed.lock().extend(awaited);
         settled
     }

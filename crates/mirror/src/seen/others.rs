@@ -1,0 +1,47 @@
+//! Holders lend each other their lineages, which prove descent where the ledger's fences have expired or are lost.
+
+use std::time::Duration;
+
+use futures::future::join_all;
+use keelbox_chain::{Head, HostName, Lineage, TenantName};
+use keelbox_seal::Role;
+use keelbox_wire::{Services, rpc};
+
+use crate::{Mirrors, host::Host};
+
+const SERVICE: &str = "lineages";
+const DEADLINE: Duration = Duration::from_secs(1);
+
+impl Mirrors {
+    /// Adds the service from which other holders borrow this host's lineages.
+    pub fn lend_lineages(&self, services: &mut Services) {
+        let host = self.host.clone();
+        services.add(SERVICE, &[Role::Enclave], move |_, link| {
+            let heads = host.heads.clone();
+            host.until_stopped(rpc::serve(link, move |name: TenantName| {
+                std::future::ready(heads.seen.named(&name))
+            }))
+        });
+    }
+}
+
+impl Host {
+    /// What those of `end`'s other holders that answer have seen of its tenant, newest first.
+    pub(super) async fn borrow_lineages(&self, end: &Head) -> Vec<Lineage> {
+        let ask = async |holder: &HostName| {
+            let link = self.directory.link(&self.lineage_links, holder).await?;
+            link.call(end.descriptor().name.clone(), DEADLINE).await.ok()
+        };
+        let calls: Vec<_> = end.descriptor().holders().filter(|it| **it != self.me.host).map(ask).collect();
+        let mut lineages: Vec<Lineage> = join_all(calls).await.into_iter().flatten().flatten().collect();
+        lineages.retain(|it| it.head().tenant() == end.tenant());
+        lineages.sort_by_key(|it| std::cmp::Reverse(it.head().generation().number));
+        lineages
+    }
+}
+
+pub(crate) type LineageLinks = rpc::Clients<TenantName, Vec<Lineage>>;
+
+pub(crate) fn lineage_links(node: &keelbox_wire::Node) -> LineageLinks {
+    rpc::Clients::new(node, SERVICE)
+}
