@@ -31,5 +31,8 @@ file is answered only once that is collected. [The costs](../volume-fixes-cost.m
 
 ## What failed
 
+At first the promises were only added up. Each is an even part as of its own time, so 60 volumes that were opened at once were promised more than the disk, and the host called itself full.
+[B59](B59-unread-lists-of-volumes.md)'s test showed that. The sum now counts for no more than the whole that was shared out.
+
 Taking the other volumes' promises off a volume's room would refuse writes on a disk that is a quarter empty, since a promise outlasts the writes that use it.
 A promise lapses after 2 to 4 s of silence, and a new owner knows of none, so a program that is cut off may still write into room that has gone.

@@ -39,6 +39,9 @@ pub struct Bookings {
     copy_bytes: AtomicU64,
     /// By tenant and volume. A program may act on a promise until it has heard the next, so each lasts a while.
     promises: Mutex<BTreeMap<TenantId, BTreeMap<u32, Peak>>>,
+    /// The most that all may take, by any recent promise. Each is an even part, so the parts that were promised while
+    /// there were fewer volumes add up to more, and could be more than the disk.
+    shared_bytes: Peak,
     own: Total,
     mirrored: Total,
 }
@@ -79,12 +82,14 @@ impl Bookings {
         peak.note(bytes);
         let count = volumes.len() as u64;
         self.own.tenants.store(promises.len() as u64, Relaxed);
+        self.shared_bytes.note(bytes * count * promises.len() as u64);
         count
     }
 
     /// To the volumes of the host's own tenants. Its mirrors must keep as much.
     pub fn own_promises(&self) -> Promised {
-        self.own.get()
+        let own = self.own.get();
+        Promised { bytes: own.bytes.min(self.shared_bytes.get()), ..own }
     }
 
     /// Takes the [`own_promises`](Self::own_promises) of the hosts whose tenants may have copies here.
@@ -97,11 +102,12 @@ impl Bookings {
     }
 
     pub(super) fn promised(&self) -> Promised {
-        sum([self.own.get(), self.mirrored.get()])
+        sum([self.own_promises(), self.mirrored.get()])
     }
 
     pub(super) fn age_promises(&self) {
         let promises = &mut *self.promises.lock();
+        self.shared_bytes.age();
         promises.retain(|_, volumes| {
             volumes.values().for_each(Peak::age);
             volumes.retain(|_, peak| peak.get() > 0);
