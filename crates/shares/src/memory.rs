@@ -251,6 +251,15 @@ impl Charge {
         self.bytes > 0 && pool.used_bytes() > pool.bytes / 8 * 7 && !self.is_within_share()
     }
 
+    /// Whether forced charges have taken a large tenant past its share, and into the part of the pool that is kept for
+    /// modest ones.
+    pub(crate) fn is_in_others_part(&self) -> bool {
+        let pool = &self.share.0.host.pool;
+        pool.used_bytes() > pool.bytes / 4 * 3
+            && self.share.held_bytes() > pool.bytes / 12
+            && !self.is_within_share()
+    }
+
     /// Takes over another charge of the same share and kind.
     pub fn merge(&mut self, mut other: Charge) {
         assert!(self.share.0.id == other.share.0.id && self.of as usize == other.of as usize);

@@ -11,7 +11,7 @@ use futures::FutureExt;
 use keelbox_machine::Stream;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, ReadBuf};
 
-use crate::{Charge, Client};
+use crate::{Charge, Client, Exhausted};
 
 /// rustls reads 4 KiB at a time, so a buffer under it saves most system calls of a large transfer.
 const READ_AHEAD_BYTES: usize = 64 << 10;
@@ -46,15 +46,22 @@ impl Socket {
         if more.transpose()? == Some(0) { Err(io::ErrorKind::UnexpectedEof.into()) } else { Ok(()) }
     }
 
-    /// TLS keeps what a full socket does not take.
-    fn charge_if_full<T>(&mut self, written: Poll<T>) -> Poll<T> {
-        if written.is_pending() && self.unsent.is_none() {
+    /// TLS keeps what a full socket does not take. What a client leaves unread cannot be refused, so its connection ends
+    /// before that takes other tenants' room.
+    fn charge_if_full<T>(&mut self, written: Poll<io::Result<T>>) -> Poll<io::Result<T>> {
+        if written.is_ready() {
+            return written;
+        }
+        if self.unsent.is_none() {
             match self.client.tenant() {
                 Some(share) => self.unsent.insert(share.empty_charge()).force(UNSENT_BYTES),
                 None => self.client.charge_stranger(UNSENT_BYTES),
             }
         }
-        written
+        match &self.unsent {
+            Some(unsent) if unsent.is_in_others_part() => Poll::Ready(Err(io::Error::other(Exhausted))),
+            _ => Poll::Pending,
+        }
     }
 }
 

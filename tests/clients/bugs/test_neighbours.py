@@ -143,7 +143,7 @@ def test_a_stranger_who_knows_a_name_cannot_hold_that_tenants_lock(labs: Labs) -
             stranger.close()
 
 
-@pytest.mark.bug("B89", open=True)
+@pytest.mark.bug("B89")
 def test_unread_replies_do_not_lock_a_neighbour_out(labs: Labs) -> None:
     lab = labs.start(tenants=6, rtt="30ms")
     greedy, neighbour = on_first_host(lab)
@@ -159,7 +159,7 @@ def test_unread_replies_do_not_lock_a_neighbour_out(labs: Labs) -> None:
     assert_served(lab, neighbour)
 
 
-@pytest.mark.bug("B89", open=True)
+@pytest.mark.bug("B89")
 def test_unread_answers_to_batch_deletes_do_not_lock_a_neighbour_out(labs: Labs) -> None:
     lab = labs.start(tenants=6, rtt="30ms")
     greedy, neighbour = on_first_host(lab)
