@@ -29,7 +29,8 @@ None yet.
 ## What failed
 
 Rounding the header down ended this, and brought back worse: see B15. No pair of dates can be right for every tool while the header has whole seconds and an answer may
-leave before its second has come. These are left:
+leave before its second has come. A header must be no earlier than the request, or an older file replaces a newer object. It must be no later than the listed date, or this bug shows. And that must be no later than the answer.
+So a whole second must begin between the request and the answer. These are left:
 
 | Option | Mends | Costs |
 |---|---|---|

@@ -5,18 +5,18 @@ numbers were found while they were being fixed. [The README](../../README.md#kno
 
 | Bug | What happened | State |
 |---|---|---|
-| [B1](B1-move-closes-a-large-pipeline.md) | A move closed a relayed pipeline of large values | open in part |
-| [B2](B2-sigterm-closes-amid-a-pipeline.md) | SIGTERM closed in the middle of a pipeline | open in part |
+| [B1](B1-move-closes-a-large-pipeline.md) | A move closed a relayed pipeline of large values | fixed |
+| [B2](B2-sigterm-closes-amid-a-pipeline.md) | SIGTERM closed in the middle of a pipeline (partly open) | open in part |
 | [B3](B3-failover-closes-a-deep-pipeline.md) | A failover closed a deep pipeline | fixed |
 | [B4](B4-woken-host-runs-an-abandoned-write.md) | A host that woke ran a write that its client had given up | open in part |
 | [B5](B5-reads-trail-a-write.md) | One stall made redis-py repeat a slow pipeline | fixed |
-| [B6](B6-writes-behind-a-first-tryagain.md) | Writes ran behind a first `TRYAGAIN` | open in part |
-| [B7](B7-ioredis-loses-its-watch.md) | A close let ioredis run a transaction without its `WATCH` | open in part |
+| [B6](B6-writes-behind-a-first-tryagain.md) | Writes ran behind a first `TRYAGAIN` (partly open) | open in part |
+| [B7](B7-ioredis-loses-its-watch.md) | A close let ioredis run a transaction without its `WATCH` (partly open) | open in part |
 | [B8](B8-exec-after-a-failed-watch.md) | `EXEC` ran after a `WATCH` that was too large | fixed |
-| [B9](B9-django-redis-loses-increments.md) | django-redis lost increments | open in part |
+| [B9](B9-django-redis-loses-increments.md) | django-redis lost increments (partly open) | open in part |
 | [B10](B10-a-reply-too-many.md) | A write got `FENCED` and ran, and each later reply came one late | fixed |
 | [B11](B11-moves-give-errors.md) | Planned moves gave `FENCED`, `TRYAGAIN` or a close | fixed |
-| [B12](B12-sigterm-and-node-redis.md) | SIGTERM makes node-redis reject commands | open in part |
+| [B12](B12-sigterm-and-node-redis.md) | SIGTERM makes node-redis reject commands (partly open) | open in part |
 | [B13](B13-write-behind-a-read.md) | A write behind a read was silent for 5 s | fixed |
 | [B14](B14-floats-and-ranges.md) | Two replies differed from Valkey's | fixed |
 | [B15](B15-dates-in-the-future.md) | Listed dates lay in the future | open in part |
@@ -38,13 +38,13 @@ numbers were found while they were being fixed. [The README](../../README.md#kno
 | [B31](B31-unexecutable-program-takes-over.md) | A run that could not execute its program took the volume over | fixed |
 | [B32](B32-new-file-is-dated-early.md) | A new file was dated before an earlier write | fixed |
 | [B33](B33-two-histories.md) | Two histories of one group matched | open in part |
-| [B34](B34-lone-replica-cuts-its-log.md) | A lone replica took damage for a torn tail | open in part |
+| [B34](B34-lone-replica-cuts-its-log.md) | A lone replica took damage for a torn tail | fixed |
 | [B35](B35-running-host-erases-foreign-log.md) | A running host erased another fleet's log | open in part |
 | [B36](B36-zeroed-log-header.md) | Nine zeroed bytes hid a whole log file | fixed |
 | [B37](B37-damaged-keys-in-the-log.md) | Damaged keys made a host's own disk another fleet's | fixed |
 | [B38](B38-btrfs-healing-beside-a-reader.md) | On btrfs, healing beside a reader zeroed good blocks | fixed |
 | [B39](B39-long-file-on-a-replica.md) | A damaged length aborted a replica | fixed |
-| [B39](B39-long-log-file-on-a-host.md) | A damaged length had a log file read whole | fixed |
+| [B39](B39-long-log-file-on-a-host.md) | # B39, on a host: a damaged length had a log file read whole | fixed |
 | [B40](B40-time-goes-back.md) | `TIME` went back | fixed |
 | [B41](B41-hung-mirror-delays-heads.md) | A hung mirror kept heads from the healthy one | fixed |
 | [B42](B42-heads-saved-late.md) | A host that was killed had not saved its newest head | fixed |
@@ -53,14 +53,14 @@ numbers were found while they were being fixed. [The README](../../README.md#kno
 | [B45](B45-reinstate-forgets-a-move.md) | `reinstate` forgot a move | fixed |
 | [B46](B46-restore-hides-the-loss.md) | A restore hid what it would lose | open in part |
 | [B47](B47-used-token.md) | A used token passed for another backup | fixed |
-| [B48](B48-late-orders.md) | An interrupted command undid a later one | open in part |
-| [B49](B49-revoke-takes-the-last-copy.md) | `host revoke` took a tenant's only copy | open in part |
+| [B48](B48-late-orders.md) | An interrupted command undid a later one | fixed |
+| [B49](B49-revoke-takes-the-last-copy.md) | `host revoke` took a tenant's only copy | fixed |
 | [B50](B50-replayed-logins-are-billed.md) | A relay's logins were billed | fixed |
 | [B51](B51-overlapping-usage.md) | Overlapping runs of `usage` billed twice | fixed |
 | [B52](B52-lost-tenant-is-denied.md) | A tenant that the ledger had lost was denied | open in part |
 | [B53](B53-upgrade-refuses-a-reinstated-tenant.md) | The upgrade refused a tenant that 0.3.0 had reinstated | fixed |
 | [B54](B54-anchors-outlive-fences.md) | `audit` broke when anchors outlived fences | fixed |
-| [B55](B55-rewind-past-expired-fences.md) | A rewind past expired fences, and lost revocations | open |
+| [B55](B55-rewind-past-expired-fences.md) | A rewind past expired fences, and lost revocations | open in part |
 | [B56](B56-old-admin-file.md) | Old bundles decided how many copies a tenant got | fixed |
 | [B57](B57-unread-replies.md) | Unread replies filled a replica's memory | fixed |
 | [B58](B58-input-buffer-kept-for-life.md) | A connection kept its input buffer, uncharged | fixed |
@@ -68,33 +68,33 @@ numbers were found while they were being fixed. [The README](../../README.md#kno
 | [B60](B60-uploads-pass-their-limit.md) | Unfinished uploads took disk without limit | fixed |
 | [B61](B61-clock-past-9999.md) | A clock past 9999 ended a host | fixed |
 | [B62](B62-idle-copies-are-not-charged.md) | Idle copies are not charged | open |
-| [B63](B63-a-failing-disk-never-fails-over.md) | A failing disk never fails over | open |
-| [B64](B64-placement-keeps-choosing-a-host-that-has-failed.md) | Placement keeps choosing a host that has failed | open |
-| [B65](B65-one-upload-makes-healthy-disks-pass-for-slow.md) | One upload makes healthy disks pass for slow | open |
-| [B66](B66-a-failed-move-leaves-a-tenant-unwritable.md) | A failed move leaves a tenant unwritable | open |
-| [B67](B67-a-seed-leaves-a-tenant-unserved.md) | A seed leaves a tenant unserved | open |
-| [B68](B68-a-dead-block-refuses-a-whole-mirror.md) | A dead block refuses a whole mirror | open |
-| [B69](B69-one-bad-block-stops-every-backup.md) | One bad block stops every backup | open |
-| [B70](B70-a-takeover-fills-a-host-without-room.md) | A takeover fills a host without room | open |
-| [B71](B71-a-change-of-mirrors-voids-uploads.md) | A change of mirrors voids uploads | open |
-| [B72](B72-a-hung-only-mirror-is-replaced-late.md) | A hung only mirror is replaced late | open |
-| [B73](B73-reads-stall-when-the-last-mirror-dies.md) | Reads stall when the last mirror dies | open |
-| [B74](B74-a-lifetime-with-no-leader-stops-its-tenant.md) | A lifetime with no leader stops its tenant | open |
-| [B75](B75-expired-keys-fail-reads.md) | Expired keys fail reads | open |
-| [B76](B76-uploads-overrun-the-mirrors.md) | Uploads overrun the mirrors | open |
-| [B77](B77-deletes-free-nothing-on-a-full-disk.md) | Deletes free nothing on a full disk | open |
-| [B78](B78-deletes-fail-while-another-program-fills-the-disk.md) | Deletes fail while another program fills the disk | open |
-| [B79](B79-large-writes-get-no-enospc.md) | Large writes hung or ended the run, where `ENOSPC` is promised | open in part |
+| [B63](B63-a-failing-disk-never-fails-over.md) | A failing disk never fails over | open in part |
+| [B64](B64-placement-keeps-choosing-a-host-that-has-failed.md) | Placement keeps choosing a host that has failed | fixed |
+| [B65](B65-one-upload-makes-healthy-disks-pass-for-slow.md) | One upload makes healthy disks pass for slow | fixed |
+| [B66](B66-a-failed-move-leaves-a-tenant-unwritable.md) | A failed move leaves a tenant unwritable | fixed |
+| [B67](B67-a-seed-leaves-a-tenant-unserved.md) | A seed leaves a tenant unserved | fixed |
+| [B68](B68-a-dead-block-refuses-a-whole-mirror.md) | A dead block refuses a whole mirror | fixed |
+| [B69](B69-one-bad-block-stops-every-backup.md) | One bad block stops every backup | fixed |
+| [B70](B70-a-takeover-fills-a-host-without-room.md) | A takeover filled a host without room | fixed |
+| [B71](B71-a-change-of-mirrors-voids-uploads.md) | A change of mirrors voids uploads | open in part |
+| [B72](B72-a-hung-only-mirror-is-replaced-late.md) | A hung only mirror is replaced late | fixed |
+| [B73](B73-reads-stall-when-the-last-mirror-dies.md) | Reads stall when the last mirror dies | open in part |
+| [B74](B74-a-lifetime-with-no-leader-stops-its-tenant.md) | A lifetime with no leader stops its tenant | fixed |
+| [B75](B75-expired-keys-fail-reads.md) | Expired keys fail reads | open in part |
+| [B76](B76-uploads-overrun-the-mirrors.md) | Uploads overran the mirrors | fixed |
+| [B77](B77-deletes-free-nothing-on-a-full-disk.md) | Deletes freed nothing on a full disk | fixed |
+| [B78](B78-deletes-fail-while-another-program-fills-the-disk.md) | Deletes failed while another program filled the disk | open in part |
+| [B79](B79-large-writes-get-no-enospc.md) | Large writes hung or ended the run, where `ENOSPC` is promised | fixed |
 | [B80](B80-ledger-fills-past-its-reserve.md) | The ledger filled a small disk past its reserve | fixed |
 | [B81](B81-failed-restore-keeps-its-copy.md) | A failed restore kept its copy | open in part |
-| [B82](B82-renamed-keys-keep-their-space.md) | Renamed keys keep their space | open |
-| [B83](B83-backlog-on-slow-links.md) | A backlog never crossed slow links | open in part |
-| [B84](B84-the-first-group-stops-other-groups.md) | The first group stops other groups | open |
+| [B82](B82-renamed-keys-keep-their-space.md) | Renamed keys keep their space | fixed |
+| [B83](B83-backlog-on-slow-links.md) | A backlog never crossed slow links | fixed |
+| [B84](B84-the-first-group-stops-other-groups.md) | The first group stopped other groups | fixed |
 | [B85](B85-hosts-ignore-a-drain.md) | Hosts ignored a drain after a reinstatement | fixed |
-| [B86](B86-lost-fences-refuse-a-tenant.md) | A lost file of fences refuses a healthy tenant | open |
+| [B86](B86-lost-fences-refuse-a-tenant.md) | A lost file of fences refused a healthy tenant | fixed |
 | [B87](B87-stalled-tenant-pages-nobody.md) | A tenant whose writes all stalled paged nobody | fixed |
 | [B88](B88-flood-starves-old-strangers.md) | A flood starved other strangers, and a tenant through them | fixed |
-| [B89](B89-unread-replies-lock-neighbours-out.md) | Unread replies lock neighbours out | open |
+| [B89](B89-unread-replies-lock-neighbours-out.md) | Unread replies locked neighbours out | open in part |
 | [B90](B90-cursors-outlive-their-tenants.md) | Cursors outlived their tenants | open in part |
 | [B91](B91-long-work-stops-a-neighbour.md) | Long work stops a neighbour | open |
 | [B92](B92-slow-uploads-stop-small-requests.md) | Slow uploads stopped small requests | open in part |
@@ -107,48 +107,62 @@ numbers were found while they were being fixed. [The README](../../README.md#kno
 | [B99](B99-appends-are-overcharged.md) | Many appends to one key were always refused | fixed |
 | [B100](B100-early-clients-are-reset.md) | Early clients were reset as the program began to listen | fixed |
 | [B101](B101-small-upload-gets-no-time.md) | A small upload got no time for its body | fixed |
-| [B102](B102-a-move-starts-a-lifetime-late.md) | A move starts a lifetime late | open |
+| [B102](B102-a-move-starts-a-lifetime-late.md) | A move starts a lifetime late | fixed |
 | [B103](B103-vanished-peer-on-older-kernels.md) | Before Linux 6.15 a vanished peer lasted 2 minutes | fixed |
-| [B104](B104-new-lifetime-voids-the-consent.md) | A lifetime that has just begun voids the consent to a restore | open |
-| [B105](B105-resume-forgets-a-moved-tenant.md) | Resume forgets a moved tenant | open |
+| [B104](B104-new-lifetime-voids-the-consent.md) | A lifetime that has just begun voids the consent to a restore | fixed |
+| [B105](B105-resume-forgets-a-moved-tenant.md) | Resume forgets a moved tenant | fixed |
 | [B106](B106-dev-after-revoke.md) | `dev` never started again after `host revoke` | fixed |
 | [B107](B107-init-undoes-edits.md) | `init` undid a removed line, and a failed run changed every node | fixed |
 | [B108](B108-written-on-the-old-ledger.md) | A tenant that was written on an old ledger stays refused | not a fault |
-| [B109](B109-misleading-commands.md) | Commands that misled | open in part |
+| [B109](B109-misleading-commands.md) | Commands that misled | fixed |
 | [B110](B110-pasted-input.md) | A pasted token and a `ca.pem` with a byte order mark were refused | fixed |
 | [B111](B111-interrupted-backup.md) | An interrupted backup left a hidden file | fixed |
-| [B112](B112-unknown-write-lands-late.md) | A write that a relay had answered `UNKNOWN` landed over a newer one | open in part |
+| [B112](B112-unknown-write-lands-late.md) | A write that a relay had answered `UNKNOWN` landed over a newer one (partly open) | open in part |
 | [B113](B113-multi-fenced-though-exec-ran.md) | `MULTI` got `FENCED` though its `EXEC` ran | fixed |
 | [B114](B114-error-to-multi-shifts-replies.md) | An error to `MULTI` shifted go-redis's replies | fixed |
 | [B115](B115-writers-pass-the-quota-together.md) | Writers that reached the quota together ended the run | open in part |
-| [B116](B116-go-redis-has-one-time-out.md) | One stall made go-redis write twice | open in part |
+| [B116](B116-go-redis-has-one-time-out.md) | One stall made go-redis write twice | fixed |
 | [B117](B117-keyv-hides-refused-writes.md) | Keyv, set up as the guide said, reported refused writes as stored | fixed |
-| [B118](B118-a-mirror-on-a-failed-drive-counts-as-whole.md) | A mirror on a failed drive counts as whole | open |
-| [B119](B119-the-reserve-never-shrinks.md) | The reserve never shrinks | open |
+| [B118](B118-a-mirror-on-a-failed-drive-counts-as-whole.md) | A mirror on a failed drive counts as whole | fixed |
+| [B119](B119-the-reserve-never-shrinks.md) | The reserve never shrank | fixed |
 | [B120](B120-commands-on-an-old-ledger.md) | Commands appended to a ledger that had gone back | open in part |
-| [B121](B121-a-restore-unshares-copies.md) | A restore unshares copies | open |
-| [B122](B122-log-file-eaten-while-copied.md) | A log file was removed while the operator copied it in | open in part |
+| [B121](B121-a-restore-unshares-copies.md) | A restore unshared copies | fixed |
+| [B122](B122-log-file-eaten-while-copied.md) | A log file was removed while the operator copied it in | fixed |
 | [B123](B123-overlapping-attempts.md) | Overlapping runs of `create --attempts` lost the secret | fixed |
 | [B124](B124-audit-hides-a-reinstated-restore.md) | `audit` hid a restore that was reinstated | fixed |
 | [B125](B125-a-disk-that-is-handed-over-is-never-served.md) | A disk that is handed over is never served | open |
-| [B126](B126-a-retired-host-stays-a-mirror.md) | A retired host stays a mirror | open |
+| [B126](B126-a-retired-host-stays-a-mirror.md) | A retired host stays a mirror | open in part |
 | [B127](B127-status-forgets-a-revocation.md) | `status` forgot a revocation at the next election | fixed |
 | [B128](B128-format-on-a-taker.md) | A new fleet never started a group that was taken | fixed |
-| [B129](B129-reading-an-expired-key-voids-a-consent.md) | Reading an expired key voids a consent | open |
+| [B129](B129-reading-an-expired-key-voids-a-consent.md) | Reading an expired key voids a consent | fixed |
 | [B130](B130-broken-input-looks-whole.md) | An input that broke looked whole | fixed |
 | [B131](B131-printing-a-file-hangs.md) | Printing a file hung the run | fixed |
 | [B132](B132-run-gives-up-and-evicts.md) | A run that gave up had evicted the running one | fixed |
-| [B133](B133-swapped-disks-get-the-wrong-labels.md) | Swapped disks get the wrong labels | open |
+| [B133](B133-swapped-disks-get-the-wrong-labels.md) | Swapped disks got the wrong labels | open in part |
 | [B134](B134-fork-across-the-upgrade.md) | `reinstate` sees a fork across 0.3.0's fences | open |
 | [B135](B135-deposit-with-a-numeric-id.md) | The guide's deposit paid a numeric id twice | fixed |
 | [B136](B136-second-lost-mirror.md) | A second lost mirror stopped its tenant for 5 s | fixed |
 | [B137](B137-late-refusal-moves-tenants.md) | One slow packet moved the tenants of a restarted host | fixed |
-| [B138](B138-slow-boot-after-the-mix.md) | Hosts can take 11 s to serve again after a kill | open |
+| [B138](B138-slow-boot-after-the-mix.md) | Hosts can take 11 s to serve again after a kill | fixed |
 | [B139](B139-new-leader-waits-for-the-hung-one.md) | A new leader waited for the hung one to tell the time | fixed |
-| [B140](B140-owner-stops-before-a-slow-reader.md) | An owner's stop gives errors to a relayed client that reads slowly | open |
-| [B141](B141-steady-client-holds-up-a-stop.md) | A steady client holds up the stop of a whole fleet | open |
-| [B142](B142-health-after-the-alerts-clear.md) | `/health` said 503 after the alerts had cleared | open |
+| [B140](B140-owner-stops-before-a-slow-reader.md) | An owner's stop gave errors to a relayed client that read slowly | fixed |
+| [B141](B141-steady-client-holds-up-a-stop.md) | A steady client held up the stop of a whole fleet | open in part |
+| [B142](B142-health-after-the-alerts-clear.md) | A host took itself for cut off when its neighbour started | fixed |
 | [B150](B150-download-looks-newer.md) | A download looks newer than its listed object | open |
-| [B151](B151-short-cut-in-a-pause.md) | A cut of 20 s resets a client that has paused | open |
+| [B151](B151-short-cut-in-a-pause.md) | A cut of 20 s reset a client that had paused | open in part |
+| [B152](B152-an-aborted-transaction-revives-a-key.md) | A key that an aborted transaction found gone came back | fixed |
+| [B153](B153-killed-writer-leaves-an-old-time.md) | A killed writer left new bytes under an old time | fixed |
+| [B154](B154-clients-take-every-descriptor.md) | Clients took every descriptor, and the run never reached the fleet again | fixed |
+| [B155](B155-sigterm-cuts-a-slow-reader.md) | SIGTERM cut the output for a slow reader | fixed |
+| [B156](B156-a-told-deadline-changes.md) | A deadline that was told changed with no write | fixed |
+| [B157](B157-a-write-that-came-with-a-handshake.md) | A host that woke ran a write that had come with a handshake | fixed |
+| [B158](B158-checked-writes-end-the-run-at-the-quota.md) | A checked write into a hole ended the run at the quota | fixed |
+| [B159](B159-the-tail-of-a-backed-up-pipeline.md) | A host that woke ran the tail of a pipeline that had been given up | fixed |
+| [B160](B160-reused-name-revives-a-tenant.md) | A name that was often reused brings a deleted tenant back | open |
+| [B161](B161-old-usage-file-raises-a-bill.md) | A `usage` file in the old format raises a bill | open |
+| [B162](B162-long-branch-looks-like-a-fork.md) | A branch of over 128 fences looks like a fork | open |
+| [B170](B170-output-to-a-vanished-peer-exits-0.md) | A run exited 0 though its output to a vanished peer was dropped | fixed |
+| [B171](B171-a-move-fails-s3-requests.md) | A planned move gave S3 requests a 503 | fixed |
+| [B172](B172-s5cmd-empties-a-folder.md) | `s5cmd sync --delete` empties its folder when a listing fails | not a fault |
 | [B180](B180-second-rewind-undoes-a-choice.md) | A second rewind brought back a write that was given up | fixed |
 | [B181](B181-given-up-secret-is-hidden.md) | `--keep ledger` hid that a new secret was given up | fixed |
