@@ -240,7 +240,6 @@ def test_one_lost_host_is_a_ticket_and_no_page(tmp_path: Path) -> None:
         assert not it.query(f'count_over_time(ALERTS{{alertstate="firing",severity="page"}}[{since}])')
 
 
-@long
 def test_a_ledger_that_stops(tmp_path: Path) -> None:
     with Watched(tmp_path, "--tenants", "3") as it, it.writing():
         with paused(it.replicas[1:]):
@@ -259,7 +258,6 @@ def test_a_replica_that_the_hosts_cannot_reach(tmp_path: Path) -> None:
         it.fires("LedgerReplicaCutOff")
 
 
-@long
 def test_a_ledger_that_goes_back(tmp_path: Path) -> None:
     with Watched(tmp_path, "--tenants", "3") as it:
         with paused(it.replicas):
@@ -291,7 +289,6 @@ def test_history_that_is_lost(tmp_path: Path) -> None:
         it.fires("LedgerHistoryLost")
 
 
-@long
 def test_a_tenant_whose_only_copy_is_gone(tmp_path: Path) -> None:
     with Watched(tmp_path, "--hosts", "1", "--tenants", "1") as it:
         it.fleet.redis(it.fleet.tenants[0]).set("key", 1)
