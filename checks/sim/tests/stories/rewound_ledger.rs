@@ -248,6 +248,11 @@ fn outrun_ancestors(fleet: &mut Fleet, owner: Site) {
     }
 }
 
+/// So that no other holder can lend it the proof that the fences would give.
+fn part_from_the_hosts(fleet: &Fleet, away: Site) {
+    fleet.hosts.iter().filter(|&&host| host != away).for_each(|&host| fleet.world.net.cut(away, host));
+}
+
 /// Starts `away` once it needs the fences, and no replica can read them.
 /// It must refuse the tenant until a reinstatement by default.
 fn assert_refused_without_history(fleet: &mut Fleet, owner: Site, away: Site) {
@@ -272,6 +277,7 @@ fn assert_refused_without_history(fleet: &mut Fleet, owner: Site, away: Site) {
     fleet.run_for(SAVED);
     assert!(has_noticed(fleet, away));
     reinstate(fleet).unwrap();
+    fleet.world.net.mend_all();
     assert_served(fleet);
     // The final check reads the whole chain.
     invert(fleet);
@@ -301,6 +307,7 @@ fn missing_history_of_an_honest_ledger_needs_no_choice() {
     play(Shape { volume_bytes: 1024, ..mirrored() }, |fleet, host| {
         fleet.run_for(SAVED);
         fleet.world.kill(fleet.hosts[2]);
+        part_from_the_hosts(fleet, fleet.hosts[2]);
         assert_refused_without_history(fleet, host, fleet.hosts[2]);
     });
 }
@@ -330,10 +337,12 @@ fn read_errors_that_pass_are_not_taken_for_missing_history() {
 #[test]
 fn read_errors_that_last_are_taken_for_missing_history() {
     with_read_errors(|fleet, away| {
+        part_from_the_hosts(fleet, away);
         fleet.run_for(64_000);
         assert!(has_noticed(fleet, away));
         fleet.exposed.extend(fleet.names.clone());
         reinstate(fleet).unwrap();
+        fleet.world.net.mend_all();
         assert_served(fleet);
     });
 }
