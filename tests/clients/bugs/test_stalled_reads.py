@@ -8,7 +8,7 @@ from bucket import Bucket
 from disks import MIB, Disk
 from installed import install
 from lab import Labs
-from raw import Error, Word
+from raw import Error, Word, encode
 from waiting import Probe, eventually
 
 
@@ -162,3 +162,18 @@ def test_a_new_generation_knows_that_its_mirror_is_full(labs: Labs) -> None:
         assert bucket.put("object", bytes(20 * MIB)).status != 200
         time.sleep(0.5)
         assert not reads.seen().errors and lab.held("host-0", tenant) < (32 + 64) * MIB
+
+
+@pytest.mark.bug("B173")
+def test_no_transaction_is_told_of_a_change_that_is_never_anchored(labs: Labs) -> None:
+    lab = labs.start()
+    tenant = lab.tenants[0]
+    lab.insist(tenant, "SET", "k", "old")
+    watcher, writer = lab.connect(tenant, timeout=30), lab.connect(tenant, timeout=30)
+    assert watcher.many([("WATCH", "k"), ("MULTI",), ("GET", "k")]) == ["OK", "OK", "QUEUED"]
+    lab.pause(*lab.others(tenant))
+    writer.send(encode("SET", "k", "new"))
+    time.sleep(0.2)
+    sent = time.monotonic()
+    # Once that write has failed, the tenant boots again, which does break the watch.
+    assert watcher("EXEC") is not None or time.monotonic() - sent > 1

@@ -66,3 +66,30 @@ async fn read(env: &Env, file: TaggedFile) -> Saved {
         Saved::default()
     })
 }
+
+#[cfg(test)]
+mod tests {
+    use std::path::Path;
+
+    use keelbox_chain::TenantId;
+    use keelbox_machine::Machine;
+    use keelbox_seal::FleetKey;
+
+    use super::*;
+
+    #[test]
+    fn the_golden_file_opens() {
+        let keys: FleetKey = postcard::from_bytes(&[3; 32]).unwrap();
+        let (path, host) =
+            (Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/golden/reports-1"), "host".parse().unwrap());
+        let file = TaggedFile {
+            disk: Machine::os().disk,
+            path,
+            magic: MAGIC,
+            key: keys.host_key(KEY_CONTEXT, &host),
+        };
+        let lost = Sighting { name: "lost".parse().unwrap(), tenant: TenantId([7; 16]), keeper: host };
+        let saved: Saved = file.decode(&file.bytes().unwrap()).unwrap();
+        assert_eq!((saved.revocations[0].host.as_str(), saved.sightings), ("gone", [lost].into()));
+    }
+}

@@ -91,6 +91,11 @@ impl Txn<'_> {
     pub fn changed(&mut self, watch: &Watch) -> bool {
         // The flag counts only if no transaction has written since this one began.
         let is_kept = self.access.peek(|state| Arc::ptr_eq(&watch.lineage, &state.watches.lineage));
-        !is_kept || watch.written.load(Relaxed)
+        let is_written = watch.written.load(Relaxed);
+        if is_written {
+            // The flag does not say by which commit, and that may never be anchored.
+            self.see_everything();
+        }
+        !is_kept || is_written
     }
 }
