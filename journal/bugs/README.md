@@ -165,5 +165,6 @@ numbers were found while they were being fixed. [The README](../../README.md#kno
 | [B171](B171-a-move-fails-s3-requests.md) | A planned move gave S3 requests a 503 | fixed |
 | [B172](B172-s5cmd-empties-a-folder.md) | `s5cmd sync --delete` empties its folder when a listing fails | not a fault |
 | [B173](B173-exec-tells-of-a-lost-write.md) | `EXEC` told of a write that was never anchored | fixed |
+| [B174](B174-deleted-downloads-outlast-their-limit.md) | After a fence, downloads of deleted objects hold disk without limit | open |
 | [B180](B180-second-rewind-undoes-a-choice.md) | A second rewind brought back a write that was given up | fixed |
 | [B181](B181-given-up-secret-is-hidden.md) | `--keep ledger` hid that a new secret was given up | fixed |
