@@ -54,7 +54,7 @@ class Links:
         for name, group in ids.items():
             lab.start(name, prefix=["setpriv", f"--regid={group}", "--clear-groups"])
         leader(lab)
-        ports = {name: lab.address(name, "peers")[1] for name in ids}
+        ports = self.ports = {name: lab.address(name, "peers")[1] for name in ids}
         self.matches = [f"meta skgid {ids[a]} tcp dport {ports[b]}" for a in ids for b in ids if a != b]
 
     def _set(self, table: str, rules: list[str]) -> None:
@@ -64,8 +64,19 @@ class Links:
         )
         subprocess.run(["nft", "-f", "-"], input=script, text=True, check=True)
 
-    def cut(self) -> None:
-        self._set("cut", [f"{match} drop" for match in self.matches])
+    def cut(self, *from_everyone: str) -> None:
+        ports = [f"tcp dport {self.ports[name]}" for name in from_everyone]
+        self._set("cut", [f"{match} drop" for match in self.matches + ports])
+
+    def slow_replies_down(self) -> None:
+        """Each replica's replies to the others then share the first of its own slow links."""
+        marks = [f"{match} ct mark set 1" for match in self.matches]
+        step = len(self.ports) - 1
+        ports = enumerate(self.ports.values())
+        self._set(
+            "replies",
+            marks + [f"ct mark 1 tcp sport {port} meta priority set 1:{n * step + 1}" for n, port in ports],
+        )
 
     def mend(self) -> None:
         self._set("cut", [])
@@ -241,3 +252,22 @@ def test_no_replica_is_sent_a_backlog_that_it_keeps_already(labs: Labs) -> None:
     lab.settle()
     # The anchors are 10 MB, and would go to two followers.
     assert links.bytes_sent() - before < 10e6
+
+
+@pytest.mark.bug("B175")
+@pytest.mark.needs("nft")
+def test_a_follower_that_has_missed_a_backlog_gets_it_over_slow_links(labs: Labs) -> None:
+    lab = install(labs, tenants=0, top=ONE_GROUP)
+    links, file = Links(lab), create_many(lab, 200)
+    links.slow_down("10mbit")
+    links.slow_replies_down()
+    writers, first = load(lab, file, rate=3000, tenants=196), leader(lab)
+    second, deaf = (name for name in lab.replicas if name != first)
+    eventually("the load runs", lambda: lab.metric(first, "keelbox_ledger_anchors_total") > 5000)
+    links.cut(deaf)
+    eventually("it is full", lambda: lab.metric(first, "keelbox_ledger_unapplied_anchors") >= 45_000, 150)
+    writers.kill()
+    lab.kill(second)
+    links.mend()
+    eventually("the log has it", lambda: lab.metric(first, "keelbox_ledger_unapplied_anchors") < 1000, 90)
+    lab.insist(lab.tenants[0], "INCR", "n")

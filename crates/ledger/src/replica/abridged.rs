@@ -13,6 +13,7 @@ use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 
 use super::{
+    gathered::MAX_ENTRY_ANCHORS,
     incarnation::Incarnation,
     messages::{Reply, Request, unexpected},
 };
@@ -24,9 +25,11 @@ use crate::{
 };
 
 /// An older entry goes whole, since it is for a follower that has been away. So do all entries, for this long, to a
-/// follower that has lacked most anchors of one. The backlog of an outage never does: it is large, the followers have
-/// heard it too, and every tenant waits for it.
+/// follower that has lacked most anchors of one. The backlog of an outage is named whatever its age: it is large, the
+/// followers have mostly heard it too, and every tenant waits for it.
 const RECENT: Duration = Duration::from_secs(1);
+/// A follower that turns out to lack a backlog is sent it whole for this long. A slow link cannot carry all its fetches in time.
+const LACKS_BACKLOG: Duration = Duration::from_secs(60);
 
 #[derive(Serialize, Deserialize)]
 struct Abridged {
@@ -67,10 +70,18 @@ pub(super) fn whole_bytes(request: &AppendEntriesRequest<Types>) -> usize {
 
 impl Entries {
     pub fn of(mut request: AppendEntriesRequest<Types>, leader: &Incarnation, follower: usize) -> Self {
-        let has_anchors = leader.peers.lock()[follower].health.as_ref().is_some_and(|it| it.has_anchors);
+        let (has_anchors, has_backlog) = {
+            let view = &leader.peers.lock()[follower];
+            (
+                view.health.as_ref().is_some_and(|it| it.has_anchors),
+                view.fetched_much_at.is_none_or(|at| at.elapsed() > LACKS_BACKLOG),
+            )
+        };
         let shorten = |entry: &mut Entry| {
             let EntryPayload::Normal(encoded) = &mut entry.payload else { return false };
-            let suits = |it: &ShortForm| it.is_backlog || (has_anchors && it.made.elapsed() < RECENT);
+            let suits = |it: &ShortForm| {
+                (it.is_backlog && has_backlog) || (has_anchors && it.made.elapsed() < RECENT)
+            };
             encoded.abridged.take().filter(suits).map(|it| encoded.bytes = it.bytes).is_some()
         };
         Self { is_abridged: request.entries.iter_mut().map(shorten).collect(), request }
@@ -124,7 +135,15 @@ pub(super) fn has_anchors(incarnation: &Incarnation) -> bool {
 }
 
 /// Those at these positions among the anchors that the entry `at` begins with, if the log in memory has it.
-pub(super) fn logged(incarnation: &Incarnation, at: Position, positions: &[usize]) -> Option<Vec<Record>> {
+pub(super) fn logged(
+    incarnation: &Incarnation,
+    follower: usize,
+    at: Position,
+    positions: &[usize],
+) -> Option<Vec<Record>> {
+    if positions.len() > MAX_ENTRY_ANCHORS / 2 {
+        incarnation.peers.lock()[follower].fetched_much_at = Some(Instant::now());
+    }
     let command = incarnation.store.log.command_at(at)?.command().ok()?;
     positions.iter().map(|&position| leading_anchors(&command)?.get(position).cloned()).collect()
 }

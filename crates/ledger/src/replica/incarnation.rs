@@ -92,6 +92,8 @@ pub(super) struct Incarnation {
 pub(super) struct PeerView {
     /// Its answer to the last poll.
     pub health: Option<Health>,
+    /// When it last had to ask for most anchors of a large entry.
+    pub fetched_much_at: Option<Instant>,
 }
 
 impl Incarnation {

@@ -144,7 +144,7 @@ impl Incarnation {
         self.running().and_then(|raft| if allowed { Ok(raft) } else { Err(Refusal::BelowFloor) })
     }
 
-    async fn answer(&self, request: Request) -> Result<Reply, Refusal> {
+    async fn answer(&self, peer: usize, request: Request) -> Result<Reply, Refusal> {
         Ok(match request {
             Request::Probe(Probe { nonce, .. }) => {
                 let (starts, report) = self.report_unless_forgotten()?;
@@ -174,7 +174,7 @@ impl Incarnation {
             Request::Kept(after) => Reply::Kept(self.kept_anchors(after).await),
             Request::Waiting => Reply::Waiting(self.witness.read(Witness::waiting).await),
             Request::Logged(at, positions) => {
-                Reply::Logged(abridged::logged(self, at, &positions).ok_or(Refusal::NoEntry)?)
+                Reply::Logged(abridged::logged(self, peer, at, &positions).ok_or(Refusal::NoEntry)?)
             }
             Request::ReadIndex => Reply::ReadIndex(self.read_index().await.ok_or(Refusal::NotLeading)?),
             Request::Collect(collection) => {
@@ -240,7 +240,7 @@ pub(super) async fn serve(group: Arc<Group>, from: Peer, link: Link) -> io::Resu
         let admitted = admit(&group, &from, &envelope, probe);
         async move {
             let (incarnation, peer) = admitted?;
-            let reply = (incarnation.answer(envelope.body).await?, incarnation.clocks());
+            let reply = (incarnation.answer(peer, envelope.body).await?, incarnation.clocks());
             // What this replica has told a later start may not include what it has just done for this one.
             if probe.is_none() {
                 incarnation.check_sender(peer, envelope.start)?;
