@@ -28,7 +28,7 @@ pub struct Account {
     pub squeezed_until: Mutex<Duration>,
     /// A program's put that was sent before then may get `ENOSPC`, since a disk with a copy was full or its quota was lowered.
     pub lacks_room_until: Mutex<Duration>,
-    /// A program that was started before then may be refused, since every copy was rewound.
+    /// A program that was started before then may be refused, since no good copy was left.
     pub refusable_until: Mutex<Duration>,
     /// While set, its clients send nothing, so that faults also meet idle tenants.
     pub asleep: AtomicBool,

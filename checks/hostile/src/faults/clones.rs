@@ -16,7 +16,7 @@ pub async fn on_copied_disk(episode: &mut Episode<'_>) -> Result<()> {
     }
     disk::copy(host.disk(), copy.path(), disk::whole())?;
     if stage.copies == 1 {
-        episode.may_be_refused = stage.owned_by(host);
+        episode.allow_refusals(stage.owned_by(host));
     }
     race(episode, host, copy.path()).await?;
     if stage.copies == 1 {

@@ -64,6 +64,8 @@ pub async fn tamper(episode: &mut Episode<'_>) -> Result<()> {
         (Fault::SwapRegions, ..) if other != tenant => tampering.swap(&part, &region(other))?,
         _ => tampering.remove(&part)?,
     }
+    let mirrored = stage.copies > 1;
+    episode.allow_refusals(if mirrored { Vec::new() } else { victims });
     if running {
         host.resume()
     } else {
@@ -79,8 +81,6 @@ pub async fn tamper(episode: &mut Episode<'_>) -> Result<()> {
             .extend(parts.into_iter().take(1 + usize::from(fault == Fault::SwapRegions)));
     }
 
-    let mirrored = stage.copies > 1;
-    episode.may_be_refused = if mirrored { Vec::new() } else { victims };
     episode.wait(200..1500).await;
     episode.spare_all_but(&episode.may_be_refused).await;
     if running && mirrored && episode.rng.random() {
@@ -116,7 +116,7 @@ pub async fn hang_region(episode: &mut Episode<'_>) -> Result<()> {
     host.kill();
     let mut tampering = Tampering::begin(host.disk(), &stage.scratch)?;
     tampering.hang(&disk::region(name))?;
-    episode.may_be_refused.extend((stage.copies == 1).then_some(tenant));
+    episode.allow_refusals(Vec::from_iter((stage.copies == 1).then_some(tenant)));
     host.start()?;
     episode.wait(1000..4000).await;
     episode.spare_all_but(&[tenant]).await;
@@ -144,8 +144,7 @@ pub async fn rewind_every_copy(episode: &mut Episode<'_>) -> Result<()> {
         let snapshot = snapshots.path().join(host.name());
         tamperings.push(disk::rewind_copy(host.disk(), &snapshot, &account.name, &stage.scratch, rng)?);
     }
-    episode.may_be_refused = vec![tenant];
-    *account.refusable_until.lock() = Duration::MAX;
+    episode.allow_refusals(vec![tenant]);
     let from = recorder.now();
     hosts.iter().try_for_each(Node::start)?;
     let told = persist(PATIENCE, async || {

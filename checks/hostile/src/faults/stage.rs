@@ -157,6 +157,14 @@ impl<'a> Episode<'a> {
         }
     }
 
+    /// Call it before any of these tenants can be refused.
+    pub fn allow_refusals(&mut self, tenants: Vec<Tenant>) {
+        for &tenant in &tenants {
+            *self.stage.recorder.account(tenant).refusable_until.lock() = std::time::Duration::MAX;
+        }
+        self.may_be_refused = tenants;
+    }
+
     pub fn beside_others(stage: &'a Stage, fault: Fault, seeds: &mut StdRng) -> Self {
         Self { demands_service: false, accompanied: true, ..Self::new(stage, fault, seeds) }
     }
