@@ -27,3 +27,6 @@ Up to 32 times as many system calls for bulk output to a pipe. Not measured.
 ## What failed
 
 Watching the pipe's length was weighed: a blocked writer fills it again at once, so it shows nothing.
+
+Still open, as the model that read this fix showed: a reader of 10 KB/s is cut if the output is a Unix socket. Linux wakes that writer only when three quarters of the buffer have gone. There the socket's
+own length does fall, and could count as progress. The test's case with a socket is expected to fail.

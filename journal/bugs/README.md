@@ -153,7 +153,7 @@ numbers were found while they were being fixed. [The README](../../README.md#kno
 | [B152](B152-an-aborted-transaction-revives-a-key.md) | A key that an aborted transaction found gone came back | fixed |
 | [B153](B153-killed-writer-leaves-an-old-time.md) | A killed writer left new bytes under an old time | fixed |
 | [B154](B154-clients-take-every-descriptor.md) | Clients took every descriptor, and the run never reached the fleet again | fixed |
-| [B155](B155-sigterm-cuts-a-slow-reader.md) | SIGTERM cut the output for a slow reader | fixed |
+| [B155](B155-sigterm-cuts-a-slow-reader.md) | SIGTERM cut the output for a slow reader | open in part |
 | [B156](B156-a-told-deadline-changes.md) | A deadline that was told changed with no write | fixed |
 | [B157](B157-a-write-that-came-with-a-handshake.md) | A host that woke ran a write that had come with a handshake | fixed |
 | [B158](B158-checked-writes-end-the-run-at-the-quota.md) | A checked write into a hole ended the run at the quota | fixed |
@@ -166,5 +166,6 @@ numbers were found while they were being fixed. [The README](../../README.md#kno
 | [B172](B172-s5cmd-empties-a-folder.md) | `s5cmd sync --delete` empties its folder when a listing fails | not a fault |
 | [B173](B173-exec-tells-of-a-lost-write.md) | `EXEC` told of a write that was never anchored | fixed |
 | [B174](B174-deleted-downloads-outlast-their-limit.md) | After a fence, downloads of deleted objects hold disk without limit | open |
+| [B175](B175-a-follower-never-gets-the-backlog.md) | A follower that had missed a backlog never got it | fixed |
 | [B180](B180-second-rewind-undoes-a-choice.md) | A second rewind brought back a write that was given up | fixed |
 | [B181](B181-given-up-secret-is-hidden.md) | `--keep ledger` hid that a new secret was given up | fixed |

@@ -292,18 +292,23 @@ while True:
 
 
 @pytest.mark.bug("B155")
-def test_a_slow_reader_gets_all_that_a_program_says_on_sigterm(runner: Runner) -> None:
+@pytest.mark.parametrize("kind", ["pipe", pytest.param("socket", marks=pytest.mark.bug("B155", open=True))])
+def test_a_slow_reader_gets_all_that_a_program_says_on_sigterm(runner: Runner, kind: str) -> None:
     source = """
 import os, signal, sys, time
-signal.signal(signal.SIGTERM, lambda *_: sys.exit(0 * sys.stdout.buffer.write(b'x' * 200_000)))
+signal.signal(signal.SIGTERM, lambda *_: sys.exit(0 * sys.stdout.buffer.write(b'x' * int(sys.argv[1]))))
 print('ready')
 time.sleep(600)
 """
-    with runner.start(python(source)) as run:
-        assert read_line(run.stdout) == "ready\n" and run.stdout is not None
+    # A socket holds more.
+    size = 200_000 if kind == "pipe" else 400_000
+    ours, its = os.pipe() if kind == "pipe" else [end.detach() for end in socket.socketpair()]
+    with open(ours, "rb", 0) as output, runner.start([*python(source), str(size)], stdout=its) as run:
+        os.close(its)
+        assert read_line(output) == "ready\n"
         run.terminate()
         taken = 0
-        while piece := run.stdout.read(1000):
+        while piece := output.read(1000):
             taken += len(piece)
             time.sleep(0.1)
-        assert (taken, run.wait(PATIENCE)) == (200_000, 0)
+        assert (taken, run.wait(PATIENCE)) == (size, 0)

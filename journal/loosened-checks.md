@@ -1,0 +1,28 @@
+# The checks that had been loosened
+
+| Check | Now |
+|---|---|
+| The model of time | All four searches have their old budgets, and find no counterexample. They took 87 s on five busy cores |
+| The independent check | An error needs a fault, and must stop within 20 s of its end (`tests/independent/causes.py`). It sends deep and slow pipelines, slow uploads, and stock clients with retries through moves. Its first run found [B171](bugs/B171-a-move-fails-s3-requests.md) |
+| The hostile host | `OOM` is allowed only for a write that was sent while the quota was low. A program may end as refused only while a fault has left its tenant no good copy. The first version forgot three such faults of a fleet with one copy, which a reviewing model saw |
+| The storm of volumes | An error is excused on a handle only until a write through it has succeeded. [B29](bugs/B29-a-kill-fails-anothers-call.md) showed in six storms of six, and no other error did |
+| Placement's stories | Each is played with zones and without. Those that name a cell's members keep to zones, since cells with none are not of neighbours |
+| The alerts | Cleaning is tested under overwrites, with slow reads and with hung ones. CI runs three of the long stories, and the rest still need `ALL_ALERTS` |
+
+The old test of hung reads cannot come back as it was. Its `DEL` needs a read, and is now answered `TRYAGAIN` or `UNKNOWN` after 4 s. The tenant then stops being served, which pages, and the test expects that.
+So nothing shows `CleaningBehind` under hung reads.
+
+Two are as they were:
+
+- pjdfstest waits 11 ms for a time to move. The kernel dates a volume's files by its tick, so 1 ms cannot pass while it does.
+- The story of a tenant that the ledger never knew lets a segment go if the ledger has that tenant's tombstone. The likely cause is `ed44eda`, which syncs folders less often, so that a removal does not
+  outlast the story's power cut. That was not confirmed by a run.
+
+## Tests that failed now and then
+
+| Test | Cause |
+|---|---|
+| The enclave's tests of files | They bound a port, let it go and bound it again. Another test's connection took it in between. Every such helper now keeps its port reserved |
+| `test_a_hung_replica_and_lost_hosts_page` | [B142](bugs/B142-health-after-the-alerts-clear.md) |
+| `test_a_backlog_of_anchors_crosses_slow_links` | [B83](bugs/B83-backlog-on-slow-links.md) |
+| `test_a_host_that_wakes_runs_no_write_that_waited_behind_unread_replies` | [B4](bugs/B4-woken-host-runs-an-abandoned-write.md) |
