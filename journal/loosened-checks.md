@@ -12,6 +12,9 @@
 The old test of hung reads cannot come back as it was. Its `DEL` needs a read, and is now answered `TRYAGAIN` or `UNKNOWN` after 4 s. The tenant then stops being served, which pages, and the test expects that.
 So nothing shows `CleaningBehind` under hung reads.
 
+The independent check still excuses too much, as reviewing models found. It allows any passing error of an upload that overlaps a boot or comes after the last look at `status`, and a time-out
+throughout a fault that service should survive.
+
 Two are as they were:
 
 - pjdfstest waits 11 ms for a time to move. The kernel dates a volume's files by its tick, so 1 ms cannot pass while it does.
