@@ -54,7 +54,8 @@ struct Outlook<'a> {
     /// A mirror that has not been heard, or whose bad disk has held writes up, for [`LOST_MIRRORS`], when no other is fit.
     sorely_missed: Option<&'a HostName>,
     missed_for: &'a dyn Fn(&HostName) -> Option<Duration>,
-    is_draining: &'a dyn Fn(&HostName) -> bool,
+    /// The operator has drained or revoked it.
+    is_retired: &'a dyn Fn(&HostName) -> bool,
     /// For how long a holder has taken no bytes.
     absence: &'a dyn Fn(&HostName) -> Duration,
 }
@@ -66,8 +67,8 @@ enum Need {
     Home(HostName),
     /// One more mirror, perhaps in the place of another.
     Mirror(Option<HostName>),
-    /// The fleet has shrunk, and the tenant has all its copies without this mirror.
-    DropMirror(HostName),
+    /// The fleet has shrunk, and the tenant has all its copies with only these mirrors.
+    FewerMirrors(Vec<HostName>),
     Regroup(Stage),
     DropFormer,
 }
@@ -79,18 +80,22 @@ fn needs(outlook: &Outlook) -> Vec<Need> {
     // One that is heard may only be slow, so it is the last to go.
     let absent = descriptor.mirrors.iter().filter(|&mirror| (outlook.absence)(mirror) >= patience);
     let lost = outlook.sorely_missed.or(absent.max_by_key(|mirror| (outlook.missed_for)(mirror)));
-    let unwanted = lost.or_else(|| descriptor.mirrors.iter().find(|&mirror| (outlook.is_draining)(mirror)));
+    let unwanted = lost.or_else(|| descriptor.mirrors.iter().find(|&mirror| (outlook.is_retired)(mirror)));
     let whole = descriptor.mirrors.iter().all(|mirror| progress.whole.contains(mirror));
-    let is_needless = |mirror: &&HostName| {
-        let mut others = descriptor.mirrors.iter().filter(|other| other != mirror);
-        descriptor.mirrors.len() >= outlook.copies.max(2)
-            && others.all(|other| progress.whole.contains(other))
-    };
+    let fewer = unwanted.and_then(|unwanted| {
+        // Silence may end, so only the operator's word takes a tenant's last mirror away.
+        if outlook.copies == 1 && descriptor.mirrors.iter().all(outlook.is_retired) {
+            return Some(Vec::new());
+        }
+        let others = Vec::from_iter(descriptor.mirrors.iter().filter(|&it| it != unwanted).cloned());
+        let are_enough = others.len() + 1 >= outlook.copies.max(2);
+        (are_enough && others.iter().all(|other| progress.whole.contains(other))).then_some(others)
+    });
     let needs = [
         outlook.leaving.then_some(Need::AnyOtherOwner),
         (descriptor.mirrors.len() + 1 < outlook.copies).then_some(Need::Mirror(None)),
         unwanted.map(|mirror| Need::Mirror(Some(mirror.clone()))),
-        unwanted.filter(is_needless).cloned().map(Need::DropMirror),
+        fewer.map(Need::FewerMirrors),
         descriptor.placement.home.clone().map(Need::Home),
         regroup::stage(descriptor, progress, outlook.cell).filter(|_| whole).map(Need::Regroup),
         (whole && !descriptor.former.is_empty()).then_some(Need::DropFormer),
@@ -133,7 +138,7 @@ impl Placer {
             sleep(env.machine.jitter(TICK)).await;
             let now = Instant::now();
             absences.retain(|_, (_, last)| now - *last < REBUILD_AFTER);
-            let leaving = self.should_own_nothing();
+            let (leaving, revoked) = (self.should_own_nothing(), env.ledger.revoked().borrow().clone());
             let (cell, is_steady) = {
                 let hosts = self.hosts.lock();
                 (hosts.mirrors().to_vec(), hosts.is_steady(now))
@@ -157,7 +162,7 @@ impl Placer {
                     leaving,
                     sorely_missed: self.sorely_missed(descriptor),
                     missed_for: &|holder| self.missed_for(holder),
-                    is_draining: &|holder| self.is_draining(holder),
+                    is_retired: &|holder| self.is_draining(holder) || revoked.contains(holder),
                     absence: &|holder| {
                         absences.get(&key(holder)).map_or(Duration::ZERO, |&(first, _)| now - first)
                     },
@@ -237,8 +242,7 @@ impl Placer {
                     Ok(())
                 });
             }
-            Need::DropMirror(old) => {
-                let mirrors = Vec::from_iter(descriptor.mirrors.iter().filter(|it| **it != old).cloned());
+            Need::FewerMirrors(mirrors) => {
                 self.start_narrowing(round, head, mirrors, descriptor.former.clone())?;
             }
             Need::Regroup(Stage::Apart) if round.may_regroup && round.cell.iter().all(has_room) => {

@@ -249,6 +249,28 @@ def test_a_fleet_that_shrinks_to_two_hosts_misses_no_copy(labs: Labs) -> None:
     assert within(40, lab.is_whole), lab.admin("status")
 
 
+@pytest.mark.bug("B126")
+@pytest.mark.root
+def test_a_fleet_that_shrinks_to_one_host_takes_writes(labs: Labs) -> None:
+    lab = install(labs, tenants=3)
+    for tenant in lab.tenants:
+        lab.insist(tenant, "SET", "old", tenant.name)
+    file = lab.folder / "fleet.toml"
+    for host in ["host-2", "host-1"]:
+        lab.admin("host", "drain", host)
+        lab.stop(host)
+        lab.admin("host", "revoke", host, "--yes")
+        file.write_text(file.read_text().rpartition("[[host]]")[0])
+    lab.admin("init", str(file), "--out", str(lab.folder / "fleet"))
+    for _ in range(2):
+        lab.stop("host-0")
+        lab.start("host-0")
+        for tenant in lab.tenants:
+            assert lab.insist(tenant, "SET", "new", 1) == "OK"
+            assert lab.insist(tenant, "GET", "old") == tenant.name.encode()
+    lab.settle()
+
+
 @pytest.mark.bug("B127")
 def test_status_names_a_revoked_host_after_an_election(labs: Labs) -> None:
     lab = labs.start(hosts=4)
