@@ -19,17 +19,19 @@ own. Three failures, or 5 s in which nothing is synced, make the disk failing: t
 uploads, chores, backups and the scrub also report their tenant's faults, through `Env::disk_error`. That covers a disk on which a small write still
 works, such as a thin volume whose pool has run out.
 
-One folder that hangs, on a disk that otherwise works, still moves its tenant only if a commit meets it.
+The gauge also knows each call's path. A call that outlasts ten trials is not waiting for the host's load, which they would share, so its folder hangs.
+The owner offers that tenant to a mirror, and a mirror stops counting that copy. A mirror's scrub and its check of lengths went through all copies in
+turn, so one such folder stopped them for all. They now pass over it.
 
 ## Test
 
 The three `test_a_tenant_that_only_...` in `tests/clients/bugs/test_failing_disks.py`, and the seeded
 `a_failing_disk_is_named_and_emptied_and_then_the_fleet_rests` in `checks/sim/tests/placement/disks.rs`. The test beside that one has full, slow and
-paused hosts, none of which may say that its disk is failing.
+paused hosts, none of which may say that its disk is failing. The two tests marked B63 in `tests/clients/bugs/test_hung_folders.py` hang one folder.
 
 ## Cost
 
-Each call to the disk takes one lock twice. The label is opened once a second. A host whose disk syncs nothing for over 5 s fails `/health` meanwhile.
+Each call to the disk takes one lock twice, and keeps its path meanwhile. The label is opened once a second. A host whose disk syncs nothing for over 5 s fails `/health` meanwhile.
 
 ## What failed
 

@@ -20,21 +20,30 @@ static int failure(void) {
     return -1;
 }
 
-static int holds_heads(int file) {
+static int has_in_its_path(int file, const char *part) {
     char link[64], path[4096] = "";
     snprintf(link, sizeof link, "/proc/self/fd/%d", file);
-    return readlink(link, path, sizeof path - 1) > 0 && strncmp(strrchr(path, '/'), "/heads", 6) == 0;
+    return readlink(link, path, sizeof path - 1) > 0 && strstr(path, part);
+}
+
+static int is_in_hung_folder(int file) {
+    return has("hangs-in-first-folder") && has_in_its_path(file, "/tenants/t00000/");
 }
 
 int fdatasync(int file) {
-    while (has("hangs") || (has("hangs-on-heads") && holds_heads(file))) usleep(10000);
+    while (has("hangs") || (has("hangs-on-heads") && has_in_its_path(file, "/heads"))) usleep(10000);
     if (has("is-very-slow")) sleep(6);
     if (has("is-slow")) usleep(1200000);
     return has("fails-writes") ? failure() : REAL(fdatasync)(file);
 }
 
+ssize_t pwrite64(int file, const void *from, size_t count, off64_t offset) {
+    while (is_in_hung_folder(file)) usleep(10000);
+    return REAL(pwrite64)(file, from, count, offset);
+}
+
 ssize_t pread64(int file, void *into, size_t count, off64_t offset) {
-    while (has("hangs-on-reads")) usleep(10000);
+    while (has("hangs-on-reads") || is_in_hung_folder(file)) usleep(10000);
     if (has("reads-slowly")) usleep(1000000);
     return has("fails-reads") ? failure() : REAL(pread64)(file, into, count, offset);
 }

@@ -1,7 +1,7 @@
 //! Watches the calls that a process makes to its disk: whether any fails or lasts, and how much they ask of it.
 
 use std::{
-    collections::BTreeSet,
+    collections::BTreeMap,
     io::{self, ErrorKind},
     mem,
     path::Path,
@@ -23,11 +23,21 @@ pub struct Gauge(Mutex<State>);
 struct State {
     /// Calls are numbered as they begin.
     begun: u64,
-    under_way: BTreeSet<u64>,
+    under_way: BTreeMap<u64, Call>,
     begun_at_last_look: u64,
     has_failed: bool,
     synced_bytes: u64,
     load: Load,
+}
+
+/// A call that is under way.
+#[derive(Clone)]
+pub struct Call {
+    pub path: Arc<Path>,
+    /// What it has asked the disk to move.
+    pub bytes: u64,
+    /// How many [races](Gauge::race) that began after it have ended before it.
+    pub lost_races: u32,
 }
 
 /// The bytes that reads and syncs have asked the disk to move since the process started.
@@ -54,7 +64,20 @@ impl Gauge {
     pub fn look_for_trouble(&self) -> bool {
         let state = &mut *self.0.lock();
         let earlier = mem::replace(&mut state.begun_at_last_look, state.begun);
-        mem::take(&mut state.has_failed) || state.under_way.first().is_some_and(|&oldest| oldest <= earlier)
+        mem::take(&mut state.has_failed) || state.under_way.range(..=earlier).next().is_some()
+    }
+
+    /// Blocking. Runs `work` against the calls that are under way.
+    pub fn race<T>(&self, work: impl FnOnce() -> T) -> T {
+        let earlier = self.0.lock().begun;
+        let outcome = work();
+        self.0.lock().under_way.range_mut(..=earlier).for_each(|(_, call)| call.lost_races += 1);
+        outcome
+    }
+
+    /// The calls under way that have lost a race.
+    pub fn stragglers(&self) -> Vec<Call> {
+        self.0.lock().under_way.values().take_while(|call| call.lost_races > 0).cloned().collect()
     }
 
     /// What has been written and then synced. A disk that hangs may still take writes, and sync files that have none.
@@ -66,12 +89,18 @@ impl Gauge {
         self.0.lock().load
     }
 
-    fn call<T>(&self, bytes: u64, call: impl FnOnce() -> io::Result<T>) -> io::Result<T> {
+    fn call<T>(
+        &self,
+        path: impl Into<Arc<Path>>,
+        bytes: u64,
+        call: impl FnOnce() -> io::Result<T>,
+    ) -> io::Result<T> {
+        let path = path.into();
         let number = {
             let state = &mut *self.0.lock();
             state.begun += 1;
             state.load.begun_bytes += bytes;
-            state.under_way.insert(state.begun);
+            state.under_way.insert(state.begun, Call { path, bytes, lost_races: 0 });
             state.begun
         };
         let outcome = call();
@@ -98,45 +127,51 @@ struct WatchedDisk {
 
 impl Disk for WatchedDisk {
     fn open(&self, path: &Path, how: Open) -> io::Result<Arc<dyn File>> {
-        let file = self.gauge.call(0, || self.disk.open(path, how))?;
-        Ok(Arc::new(WatchedFile { file, gauge: self.gauge.clone(), unsynced_bytes: 0.into() }))
+        let file = self.gauge.call(path, 0, || self.disk.open(path, how))?;
+        Ok(Arc::new(WatchedFile {
+            file,
+            path: path.into(),
+            gauge: self.gauge.clone(),
+            unsynced_bytes: 0.into(),
+        }))
     }
 
     fn size(&self, path: &Path) -> io::Result<u64> {
-        self.gauge.call(0, || self.disk.size(path))
+        self.gauge.call(path, 0, || self.disk.size(path))
     }
 
     fn list(&self, dir: &Path) -> io::Result<Vec<String>> {
-        self.gauge.call(0, || self.disk.list(dir))
+        self.gauge.call(dir, 0, || self.disk.list(dir))
     }
 
     fn create_dir(&self, dir: &Path) -> io::Result<()> {
-        self.gauge.call(0, || self.disk.create_dir(dir))
+        self.gauge.call(dir, 0, || self.disk.create_dir(dir))
     }
 
     fn sync_dir(&self, dir: &Path) -> io::Result<()> {
-        self.gauge.call(0, || self.disk.sync_dir(dir))
+        self.gauge.call(dir, 0, || self.disk.sync_dir(dir))
     }
 
     fn rename(&self, from: &Path, to: &Path) -> io::Result<()> {
-        self.gauge.call(0, || self.disk.rename(from, to))
+        self.gauge.call(from, 0, || self.disk.rename(from, to))
     }
 
     fn remove(&self, path: &Path) -> io::Result<()> {
-        self.gauge.call(0, || self.disk.remove(path))
+        self.gauge.call(path, 0, || self.disk.remove(path))
     }
 
     fn remove_dir(&self, dir: &Path) -> io::Result<()> {
-        self.gauge.call(0, || self.disk.remove_dir(dir))
+        self.gauge.call(dir, 0, || self.disk.remove_dir(dir))
     }
 
     fn space(&self, dir: &Path) -> io::Result<Space> {
-        self.gauge.call(0, || self.disk.space(dir))
+        self.gauge.call(dir, 0, || self.disk.space(dir))
     }
 }
 
 struct WatchedFile {
     file: Arc<dyn File>,
+    path: Arc<Path>,
     gauge: Arc<Gauge>,
     /// Written through this descriptor since its last sync.
     unsynced_bytes: AtomicU64,
@@ -144,7 +179,7 @@ struct WatchedFile {
 
 impl File for WatchedFile {
     fn read_at(&self, buffer: &mut [u8], offset: u64) -> io::Result<()> {
-        self.gauge.call(buffer.len() as u64, || self.file.read_at(buffer, offset))
+        self.gauge.call(self.path.clone(), buffer.len() as u64, || self.file.read_at(buffer, offset))
     }
 
     fn read_without_waiting(&self, buffer: &mut [u8], offset: u64) -> bool {
@@ -152,27 +187,27 @@ impl File for WatchedFile {
     }
 
     fn write_at(&self, bytes: &[u8], offset: u64) -> io::Result<()> {
-        self.gauge.call(0, || self.file.write_at(bytes, offset))?;
+        self.gauge.call(self.path.clone(), 0, || self.file.write_at(bytes, offset))?;
         self.unsynced_bytes.fetch_add(bytes.len() as u64, Relaxed);
         Ok(())
     }
 
     fn size(&self) -> io::Result<u64> {
-        self.gauge.call(0, || self.file.size())
+        self.gauge.call(self.path.clone(), 0, || self.file.size())
     }
 
     fn truncate(&self, size: u64) -> io::Result<()> {
-        self.gauge.call(0, || self.file.truncate(size))
+        self.gauge.call(self.path.clone(), 0, || self.file.truncate(size))
     }
 
     fn sync(&self) -> io::Result<()> {
         let bytes = self.unsynced_bytes.swap(0, Relaxed);
-        self.gauge.call(bytes, || self.file.sync())?;
+        self.gauge.call(self.path.clone(), bytes, || self.file.sync())?;
         self.gauge.0.lock().synced_bytes += bytes;
         Ok(())
     }
 
     fn allocate(&self, size: u64) -> io::Result<()> {
-        self.gauge.call(0, || self.file.allocate(size))
+        self.gauge.call(self.path.clone(), 0, || self.file.allocate(size))
     }
 }

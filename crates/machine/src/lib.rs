@@ -27,7 +27,7 @@ pub use crew::{in_crew, runtime_with_crew};
 pub use disk::{Disk, File, Open, Space, is_bad_block, is_foreign_dir, is_out_of_space};
 pub use drive::Drive;
 use futures::future::BoxFuture;
-pub use gauge::{Gauge, Load, is_fault};
+pub use gauge::{Call, Gauge, Load, is_fault};
 pub use loops::doze;
 pub use net::{Io, Listener, Net, Stream};
 pub use os::{LIFELINE, Os};

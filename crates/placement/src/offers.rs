@@ -70,8 +70,10 @@ impl Placer {
             faults.count >= DISK_FAULTS || (faults.first.elapsed() > DISK_PATIENCE && !served(name))
         });
         let mut failing = BTreeSet::from_iter(failing.map(|(name, _)| name.clone()));
+        let ailments = env.store.ailments().borrow().clone();
+        failing.extend(ailments.hung_folders);
         // Those that are served are handed over instead, which their clients do not notice.
-        if env.store.is_failing() {
+        if ailments.is_failing {
             let unserved = self.enclave.report().into_iter().filter(|report| report.served.is_none());
             failing.extend(unserved.map(|report| report.name));
         }

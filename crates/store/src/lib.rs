@@ -22,6 +22,7 @@ mod quota;
 mod store;
 
 pub use blocks::{bad_block_reads, read_exact};
+pub use checkup::Ailments;
 pub use config::{Config, MAX_BODY_BYTES, MAX_CHUNK_BYTES};
 pub use error::{Error, Mismatch, MismatchKind, Want};
 pub use folder::{Buffered, Chunk, Faults, Folder, ScrubCursor, Scrubbed, SetAside};

@@ -17,7 +17,7 @@ use parking_lot::Mutex;
 use tokio::sync::watch;
 
 use crate::{
-    Config, Error, Folder, Headroom,
+    Ailments, Config, Error, Folder, Headroom,
     folder::{self, names},
 };
 
@@ -29,7 +29,7 @@ pub(crate) struct Shared {
     /// Its disk is watched by the `gauge`.
     pub machine: Machine,
     pub gauge: Arc<Gauge>,
-    pub is_failing: watch::Sender<bool>,
+    pub ailments: watch::Sender<Ailments>,
     pub config: Config,
     pub tenants_dir: PathBuf,
     pub headroom: Arc<Headroom>,
@@ -50,7 +50,7 @@ impl Store {
         let machine = Machine { disk: gauge.watch(machine.disk), ..machine };
         Self(Arc::new(Shared {
             gauge,
-            is_failing: watch::Sender::new(false),
+            ailments: watch::Sender::default(),
             tenants_dir: disk.join("tenants"),
             headroom: Arc::new(Headroom::new(machine.disk.clone(), disk, &config)),
             buffered_bytes: AtomicU64::new(0),

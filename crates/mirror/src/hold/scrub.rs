@@ -28,17 +28,28 @@ impl Holder {
     pub(super) async fn check_presence(self: Arc<Self>) {
         loop {
             sleep(self.host.machine.jitter(PRESENCE_EVERY)).await;
-            let copies = self.kept();
-            self.host.machine.blocking(move || copies.iter().for_each(|copy| copy.check_presence())).await;
+            let (copies, mut ailments) = (self.kept(), self.host.log.store().ailments());
+            let check =
+                self.host.machine.blocking(move || copies.iter().for_each(|copy| copy.check_presence()));
+            // A copy whose folder hangs loses its claim, and so the next round passes over it.
+            tokio::select! {
+                biased;
+                () = check => {}
+                _ = ailments.changed() => {}
+            }
         }
     }
 
-    /// No copy counts while the whole disk is failing, however little its owner writes.
+    pub(super) fn is_ailing(&self, copy: &Copy) -> bool {
+        self.host.log.store().ailments().borrow().affect(&copy.name)
+    }
+
+    /// No copy counts while its folder hangs or the whole disk is failing, however little its owner writes.
     pub(super) async fn follow_disk(self: Arc<Self>) {
-        let mut is_failing = self.host.log.store().failing();
-        while is_failing.changed().await.is_ok() {
-            if *is_failing.borrow() {
-                self.kept().iter().for_each(|copy| copy.fault(&Error::Io(FAILING.to_owned())));
+        let mut ailments = self.host.log.store().ailments();
+        while ailments.changed().await.is_ok() {
+            for copy in self.kept().iter().filter(|copy| self.is_ailing(copy)) {
+                copy.fault(&Error::Io(FAILING.to_owned()));
             }
         }
     }
@@ -66,9 +77,13 @@ impl Holder {
         let mut cursor = ScrubCursor::default();
         while allowance > 0 {
             let folder = copy.folder.clone();
-            let step;
-            (step, cursor) =
-                self.host.machine.blocking(move || (folder.scrub(&mut cursor, STEP_BYTES), cursor)).await;
+            let (step, mut ailments) =
+                (move || (folder.scrub(&mut cursor, STEP_BYTES), cursor), self.host.log.store().ailments());
+            let step = tokio::select! {
+                biased;
+                (step, reached) = self.host.machine.blocking(step) => { cursor = reached; step }
+                _ = ailments.wait_for(|it| it.affect(&copy.name)) => return,
+            };
             let (bytes, done) = match step {
                 Ok(step) => (step.bytes, step.done),
                 Err(error) => {

@@ -82,7 +82,7 @@ impl Session {
                     self.link.outbox.tell(Notice::Detached(ticket, why));
                     return None;
                 };
-                if self.holder.host.log.store().is_failing() {
+                if self.holder.is_ailing(&copy) {
                     self.link.outbox.tell(Notice::Detached(ticket, FAILING.to_owned()));
                     return None;
                 }
