@@ -11,20 +11,28 @@ Eight times, an object of 100 MiB was stored, read slowly, and deleted after a n
 
 ## Cause
 
-A download keeps its files open when its generation ends, and the next generation does not count those. By reading, unfinished uploads are the same.
+A download or an upload keeps its files open when its generation ends, and the next generation did not count those.
 
 ## Fix
 
-None yet. The fix of B71 stays: each further quota takes a fence, which a tenant cannot order, while the old bug cut every download at every move.
+The host counts such bytes for each tenant (`region/src/store/outlasting.rs`), for as long as their segments are held. Each generation adds them to its own.
+
+- After a boot, or when its tenant has come back, a download looks its object up again. If that is unchanged, it goes on in the new generation and lets the old files go.
+  Otherwise its segments count as deleted.
+- An upload's segments count from the end of their generation. The copies that it needs at its end have as much room again, and no more.
 
 ## Test
 
-`test_downloads_of_deleted_objects_keep_to_their_limit_across_fences`, in `tests/clients/bugs/test_transfers.py`, which is expected to fail.
+Five in `tests/clients/bugs/test_generations.py`. One is seeded, with boots and moves.
 
 ## Cost
 
-None.
+One read for each download and boot. After a boot, a deleted object's segments count whole, even if they also hold live objects.
+Files that no transfer holds any more stay for about 10 s into the next generation, as all strays do.
 
 ## What failed
 
-Nothing was built. The count would have to belong to the tenant on its host, and not to one generation.
+The first test let only one download of 48 MiB end whole. But each had sent 7 MiB already, so two took 82 MiB of the 85 allowed. It now has objects of 60 MiB, and measures the disk too.
+
+Counting the copies like any upload would have failed every upload of over half the quota that met a boot.
+An object's id and revision do not show that it is unchanged, since a restore lets them name other bytes. So the extents' digests are compared too.

@@ -8,6 +8,7 @@ use crate::{
     Error, Pins,
     format::frame::{self, BodyDigest, Place},
     segment::Segment,
+    store::outlasting::Transfer,
     tree::Source,
 };
 
@@ -58,6 +59,22 @@ impl Blob {
         if let Location::Disk(segment, _) = &self.0 {
             segment.keep_open();
         }
+    }
+
+    /// For a value that outlasts its generation, and has been deleted. See [`crate::Region::overstay`].
+    pub fn count_as_deleted(&self) {
+        if let Location::Disk(segment, _) = &self.0 {
+            segment.count_for(Transfer::DownloadOfDeleted, segment.disk_bytes());
+        }
+    }
+
+    /// Needs no disk.
+    pub fn has_same_bytes(&self, other: &Self) -> bool {
+        let digest = |blob: &Self| match &blob.0 {
+            Location::Memory(value, digest) => digest.unwrap_or_else(|| frame::digest(value)),
+            Location::Disk(_, place) => place.digest,
+        };
+        digest(self) == digest(other)
     }
 
     /// Has [`crate::Txn::put_blob`] name `copy`, which a later generation has staged, in the place of this value.

@@ -20,7 +20,10 @@ use crate::{
         frame::{self, BodyDigest, Cipher, Kind, MAX_FRAME_BYTES, Place},
         node::Node,
     },
-    store::cache::{Block, BlockId, Cache, MAX_CACHED_BYTES},
+    store::{
+        cache::{Block, BlockId, Cache, MAX_CACHED_BYTES},
+        outlasting::{Counted, Transfer},
+    },
 };
 
 const MAX_QUICK_BYTES: u32 = 8 << 10;
@@ -46,6 +49,8 @@ pub struct Segment {
     sync_failure: Mutex<Option<Error>>,
     /// For the transfers that outlast its generation, after which its name may go at any time.
     kept_file: OnceLock<Arc<dyn File>>,
+    /// What it counts for then, by [`Transfer`].
+    counted: [OnceLock<Counted>; 2],
     /// What later generations have staged in the place of its values, by offset.
     pub copies: Mutex<BTreeMap<u32, Blob>>,
 }
@@ -72,6 +77,7 @@ impl Segment {
             unsynced_file: Mutex::new(None),
             sync_failure: Mutex::new(None),
             kept_file: OnceLock::new(),
+            counted: Default::default(),
             copies: Mutex::default(),
         })
     }
@@ -152,6 +158,16 @@ impl Segment {
         {
             self.kept_file.get_or_init(|| file);
         }
+    }
+
+    /// Has later generations count `bytes` against their limit, for as long as anybody holds this.
+    pub fn count_for(&self, transfer: Transfer, bytes: u64) {
+        let count = || self.folder.store().outlasting.count(self.folder.id(), transfer, bytes);
+        self.counted[transfer as usize].get_or_init(count);
+    }
+
+    pub fn counts_for(&self, transfer: Transfer) -> bool {
+        self.counted[transfer as usize].get().is_some()
     }
 
     fn read_from(&self, file: &dyn File, place: &Place) -> Result<Option<Bytes>, Error> {

@@ -6,11 +6,14 @@ import random
 import time
 from collections.abc import Iterator
 from contextlib import suppress
+from pathlib import Path
 
 import pytest
-from bucket import Bucket
+from bucket import Bucket, answer
 from disks import MIB
-from lab import Labs, via
+from fleet import Tenant
+from lab import Lab, Labs, via
+from operating import back_up, consent, restore
 from waiting import eventually
 
 
@@ -62,3 +65,112 @@ def test_a_download_that_outlasts_a_move_ends_with_its_secret(labs: Labs) -> Non
             read += len(piece)
             time.sleep(0.25)
     assert read < length
+
+
+def taken_bytes(lab: Lab, tenant: Tenant) -> int:
+    """The tenant's files on its first host, with those that are removed and still open."""
+    # In this order, so that a file which is removed meanwhile is not missed.
+    named, removed = lab.held(tenant.host, tenant), {}
+    for link in Path(f"/proc/{lab.nodes[tenant.host]['pid']}/fd").iterdir():
+        with suppress(OSError):
+            if str(link.readlink()).endswith(".seg (deleted)"):
+                removed[link.stat().st_ino] = link.stat().st_size
+    return named + sum(removed.values())
+
+
+@pytest.mark.bug("B174")
+def test_downloads_of_deleted_objects_keep_to_their_limit_across_fences(labs: Labs) -> None:
+    lab = labs.start(hosts=1)
+    tenant, body = lab.tenants[0], os.urandom(60 * MIB)
+    bucket, downloads = Bucket(lab, tenant), []
+    for turn in range(5):
+        bucket.insist("object", body)
+        downloads.append(bucket.download("object"))
+        lab.admin("tenant", "set-quota", tenant.name, f"{64 + turn}MiB")
+        assert bucket.call("DELETE", "object").status == 204
+    eventually("the disk is within its limit", lambda: taken_bytes(lab, tenant) <= (68 + 17 + 1) * MIB, 40)
+    whole = 0
+    for download in downloads:
+        with suppress(OSError, http.client.HTTPException):
+            whole += download.read() == body
+    # The quota and a quarter has room for one, though each has let go of what its socket holds.
+    assert whole <= 1
+
+
+@pytest.mark.bug("B174")
+@pytest.mark.parametrize("seed", range(2))
+def test_downloads_keep_to_their_disk_through_random_boots_and_moves(labs: Labs, seed: int) -> None:
+    lab, rng = labs.start(), random.Random(seed)
+    tenant, live = lab.tenants[0], rng.randbytes(24 * MIB)
+    lab.admin("tenant", "set-quota", tenant.name, "64MiB")
+    bucket = Bucket(lab, tenant, timeout=60)
+    bucket.insist("live", live)
+    download, abandoned = bucket.download("live"), []
+
+    def fence(turn: int) -> None:
+        if rng.random() < 0.5:
+            lab.admin("tenant", "set-quota", tenant.name, f"{64 * MIB + turn + 1}")
+        else:
+            lab.move(tenant, rng.choice(lab.others(tenant)))
+            lab.move(tenant, tenant.host)
+
+    for turn in range(7):
+        bucket.insist("object", os.urandom(32 * MIB))
+        abandoned.append(bucket.download("object"))
+        if rng.random() < 0.5:
+            eventually("it is deleted", lambda: bucket.call("DELETE", "object").status == 204)
+        fence(turn)
+    # The two objects, the quota and a quarter, and a little for the tree.
+    allowed = (24 + 32 + 80 + 8) * MIB
+    eventually("the disk is within its limit", lambda: taken_bytes(lab, tenant) <= allowed, 40)
+    assert download.read() == live
+
+
+@pytest.mark.bug("B174")
+def test_unfinished_uploads_keep_to_their_limit_across_fences(labs: Labs) -> None:
+    lab = labs.start(hosts=1)
+    tenant, links = lab.tenants[0], []
+    bucket = Bucket(lab, tenant, timeout=60)
+    for turn in range(7):
+        lab.admin("tenant", "set-quota", tenant.name, f"{32 * MIB + turn}")
+        links.append(bucket.begin("PUT", "object", 30 * MIB))
+        links[-1].sendall(bytes(30 * MIB - 1))
+    statuses = []
+    for link in links:
+        link.sendall(b"x")
+        statuses.append(answer(link).status)
+    # The quota and 64 MiB have room for three, and what the sockets hold may be the end of a fourth.
+    assert set(statuses) == {200, 503} and statuses.count(200) <= 4, statuses
+
+
+@pytest.mark.bug("B174")
+def test_an_upload_as_large_as_the_quota_outlasts_a_boot(labs: Labs) -> None:
+    lab = labs.start(hosts=1)
+    tenant = lab.tenants[0]
+    link = Bucket(lab, tenant, timeout=60).begin("PUT", "object", 120 * MIB)
+    link.sendall(bytes(119 * MIB))
+    lab.admin("tenant", "set-quota", tenant.name, "128MiB")
+    link.sendall(bytes(MIB))
+    assert answer(link) == (200, b"")
+
+
+@pytest.mark.bug("B174")
+def test_a_download_never_goes_on_in_what_a_restore_has_put_in_its_place(labs: Labs) -> None:
+    lab = labs.start(hosts=1)
+    tenant, body = lab.tenants[0], os.urandom(32 * MIB)
+    bucket = Bucket(lab, tenant, timeout=60)
+    backup = back_up(lab, tenant)
+    bucket.insist("object", body)
+    other = back_up(lab, tenant, "other")
+    assert restore(lab, tenant, backup, consent(lab, tenant, backup)[0])[0] == 0
+    # It gets the same id and revision as the object in the other backup.
+    bucket.insist("object", later := os.urandom(len(body)))
+    download = bucket.download("object")
+    assert restore(lab, tenant, other, consent(lab, tenant, other)[0])[0] == 0
+    assert bucket.call("GET", "object") == (200, body)
+    time.sleep(1)
+    try:
+        read = download.read()
+    except http.client.IncompleteRead as cut:
+        read = cut.partial
+    assert later.startswith(read)

@@ -196,22 +196,3 @@ def test_small_reads_get_no_error_while_their_tenant_moves(labs: Labs) -> None:
             is_over.set()
     for reader in readers:
         reader.result()
-
-
-@pytest.mark.bug("B174", open=True)
-def test_downloads_of_deleted_objects_keep_to_their_limit_across_fences(labs: Labs) -> None:
-    lab = labs.start(hosts=1)
-    tenant, body = lab.tenants[0], os.urandom(48 * MIB)
-    bucket, downloads = Bucket(lab, tenant), []
-    for turn in range(5):
-        bucket.insist("object", body)
-        downloads.append(bucket.download("object"))
-        lab.admin("tenant", "set-quota", tenant.name, f"{64 + turn}MiB")
-        assert bucket.call("DELETE", "object").status == 204
-    time.sleep(5)
-    whole = 0
-    for download in downloads:
-        with suppress(OSError, http.client.HTTPException):
-            whole += download.read() == body
-    # The quota and a quarter has room for one.
-    assert whole <= 1

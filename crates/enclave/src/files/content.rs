@@ -151,11 +151,28 @@ impl View {
         Ok(compose(self.range.clone(), &pieces?))
     }
 
+    /// Goes by the extents' digests, since a restore lets one revision of a file name other bytes.
+    pub(super) fn has_same_bytes(&self, other: &View) -> bool {
+        let is_same = |one: &Extent, other: &Extent| match (&one.source, &other.source) {
+            _ if one.range != other.range => false,
+            (Source::Stored(one), Source::Stored(other)) => one.has_same_bytes(other),
+            (Source::Memory(one), Source::Memory(other)) => one == other,
+            _ => false,
+        };
+        let is_same = |one: &[Extent], other: &[Extent]| {
+            let [one, other] = [one, other].map(|layer| overlapping(layer, &self.range));
+            one.len() == other.len() && one.iter().zip(&other).all(|(one, other)| is_same(one, other))
+        };
+        self.range == other.range
+            && is_same(&self.layers.base, &other.layers.base)
+            && is_same(&self.layers.patches, &other.layers.patches)
+    }
+
     /// Lets go of what lies before `offset`, now and then.
     pub(super) fn skip_to(&mut self, offset: u64) {
         self.range.start = offset;
         for layer in [&mut self.layers.base, &mut self.layers.patches] {
-            let passed = layer.partition_point(|extent| extent.range.end <= offset);
+            let passed = layer.partition_point(|extent| extent.range.end <= offset || self.range.is_empty());
             if passed > layer.len() / 8 {
                 layer.drain(..passed);
             }

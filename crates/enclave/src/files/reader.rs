@@ -109,15 +109,6 @@ impl Stream for Reader {
 
 /// A consumer that does not read never polls its stream, so this is a task of its own.
 async fn watch_over(session: Session, unread: Arc<Mutex<Option<View>>>) {
-    let keep_open = async {
-        let first = unread.lock().as_ref().and_then(|view| view.blobs().find(|it| it.is_on_disk()).cloned());
-        if let Some(keeper) = first.and_then(|blob| session.keeper_of(&blob)) {
-            keeper.run_until_cancelled(cut_off_if_overstaying(&session, &unread)).await;
-        }
-        let view = unread.lock().clone().unwrap_or_default();
-        // Without it the stream goes on for as long as the files stay.
-        let _ = session.off_thread(move || view.blobs().for_each(Blob::keep_open)).await;
-    };
     let end_with_secret = async {
         session.closed().await;
         while !session.has_lost_its_secret().await {
@@ -125,30 +116,71 @@ async fn watch_over(session: Session, unread: Arc<Mutex<Option<View>>>) {
         }
         *unread.lock() = None;
     };
-    tokio::join!(biased; keep_open, end_with_secret);
+    tokio::join!(biased; keep_readable(session.clone(), &unread), end_with_secret);
 }
 
-async fn cut_off_if_overstaying(session: &Session, unread: &Mutex<Option<View>>) {
+/// Keeps the stream's bytes on disk from one generation to the next, within the limit on deleted ones.
+async fn keep_readable(mut session: Session, unread: &Mutex<Option<View>>) {
+    let first_on_disk = || unread.lock().as_ref()?.blobs().find(|it| it.is_on_disk()).cloned();
     loop {
-        tokio::time::sleep(OVERSTAY_CHECK).await;
-        let (origin, range) = match &*unread.lock() {
-            Some(view) if session.overstay(view.blobs()) => (view.origin.clone(), view.range.clone()),
-            _ => continue,
+        let Some(keeper) = first_on_disk().map(|blob| session.keeper_of(&blob)) else { return };
+        if let Some(keeper) = keeper
+            && keeper.run_until_cancelled(let_go_once_overstaying(&session, unread)).await.is_some()
+        {
+            continue;
+        }
+        let view = unread.lock().clone().unwrap_or_default();
+        // Without it the stream goes on for as long as the files stay.
+        let _ = session.off_thread(move || view.blobs().for_each(Blob::keep_open)).await;
+        let is_live;
+        (session, is_live) = loop {
+            tokio::time::sleep(OVERSTAY_CHECK).await;
+            let Some(later) = session.renewed() else { continue };
+            if let Ok(is_live) = find_again(&later, unread).await {
+                break (later, is_live);
+            }
         };
-        // If the file still has this version, the cleaner has only moved it.
-        let look = move |txn: &mut FileTxn| {
-            let Some(origin) = &origin else { return Ok(None) };
-            let is_current =
-                txn.metadata(&origin.name)?.is_some_and(|file| (file.id, file.revision) == origin.version);
-            is_current.then(|| txn.view(&origin.name, range.clone())).transpose()
-        };
-        let Ok(mut moved) = session.files().transact(look).await else { continue };
-        let unread = &mut *unread.lock();
-        if let Some(view) = unread.as_ref().filter(|view| !view.is_empty()) {
-            moved.iter_mut().for_each(|moved| moved.skip_to(view.range.start));
-            *unread = moved;
+        if !is_live {
+            unread.lock().iter().flat_map(View::blobs).for_each(Blob::count_as_deleted);
+            let_go_once_overstaying(&session, unread).await;
         }
     }
+}
+
+/// Returns once the stream has been cut off, or goes on from another place.
+async fn let_go_once_overstaying(session: &Session, unread: &Mutex<Option<View>>) {
+    loop {
+        tokio::time::sleep(OVERSTAY_CHECK).await;
+        let overstays = |it: &Session| unread.lock().as_ref().is_some_and(|view| it.overstay(view.blobs()));
+        let Some(session) = session.renewed().filter(overstays) else { continue };
+        match find_again(&session, unread).await {
+            // The cleaner has only moved the bytes.
+            Ok(true) => return,
+            // Others may have been cut off meanwhile.
+            Ok(false) if overstays(&session) => return *unread.lock() = None,
+            _ => {}
+        }
+    }
+}
+
+/// Whether the file still has the unread bytes. If so, the stream goes on from where it has them now.
+async fn find_again(session: &Session, unread: &Mutex<Option<View>>) -> Result<bool, FileError> {
+    let Some(old) = unread.lock().clone().filter(|view| !view.is_empty()) else { return Ok(true) };
+    let (Some(origin), range) = (old.origin.clone(), old.range.clone()) else { return Ok(false) };
+    let look = move |txn: &mut FileTxn| {
+        let is_current =
+            txn.metadata(&origin.name)?.is_some_and(|file| (file.id, file.revision) == origin.version);
+        is_current.then(|| txn.view(&origin.name, range.clone())).transpose()
+    };
+    let Some(mut found) = session.files().transact(look).await?.filter(|found| found.has_same_bytes(&old))
+    else {
+        return Ok(false);
+    };
+    if let Some(view) = unread.lock().as_mut().filter(|view| !view.is_empty()) {
+        found.skip_to(view.range.start);
+        *view = found;
+    }
+    Ok(true)
 }
 
 async fn read(

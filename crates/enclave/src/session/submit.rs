@@ -189,7 +189,7 @@ impl Session {
                     trips += 1;
                     // It holds nothing meanwhile.
                     attempts = self.new_attempts();
-                    self.stage_again(upload.get_or_insert_with(Upload::default), &blobs).await?;
+                    self.stage_again(upload.get_or_insert_with(Upload::of_copies), &blobs).await?;
                 }
                 Err(Obstacle::Disk) => {
                     trips += 1;

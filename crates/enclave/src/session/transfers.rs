@@ -13,6 +13,7 @@ use tokio_util::sync::CancellationToken;
 use super::{HOLD_POLL, MAX_DISK_TRIPS, Session, heal_or_await_boot};
 use crate::{
     Error,
+    phase::Phase,
     serving::{Serving, plain},
 };
 
@@ -118,6 +119,16 @@ impl Session {
     /// Whether a reader of these values keeps too much on disk that has been deleted.
     pub(crate) fn overstay<'a>(&self, blobs: impl Iterator<Item = &'a Blob>) -> bool {
         self.if_serving(|serving| serving.region.overstay(blobs)).unwrap_or(false)
+    }
+
+    /// This session for the generation that is being served, even if the tenant has been away meanwhile. `None` if there
+    /// is no such generation, or it has another secret.
+    pub(crate) fn renewed(&self) -> Option<Self> {
+        let Phase::Serving(serving) = &*self.tenant.0.phase.borrow() else { return None };
+        let access = &serving.access;
+        let is_ours =
+            access.tenant == self.access.tenant && access.secret.matches(self.secret().as_str().as_bytes());
+        is_ours.then(|| Self { access: access.clone(), ..self.clone() })
     }
 
     /// Cancelled once the generation that keeps this value on disk has retired.

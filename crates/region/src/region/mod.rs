@@ -23,6 +23,7 @@ use crate::{
     blob::Location,
     chore::policy,
     segment::{Appender, Segment},
+    store::outlasting::Transfer,
 };
 
 /// A tenant's data, as one generation reads and writes it. Cheap to clone.
@@ -87,11 +88,17 @@ impl Region {
     }
 
     /// Whether a reader should give these up: readers keep more deleted bytes on disk than the quota, and a quarter
-    /// for what shares their segments, and some of those bytes are these.
+    /// for what shares their segments, and some of those bytes are these. What readers keep of earlier generations counts too.
     pub fn overstay<'a>(&self, mut blobs: impl Iterator<Item = &'a Blob>) -> bool {
         let table = &self.0.state.lock().table;
-        table.lingering_bytes() / 5 * 4 > self.0.quota_bytes
-            && blobs.any(|blob| matches!(&blob.0, Location::Disk(segment, _) if table.is_dropped(segment)))
+        let kept_bytes = table.lingering_bytes() + self.outlasting_bytes(Transfer::DownloadOfDeleted);
+        let is_deleted = |it: &Segment| table.is_dropped(it) || it.counts_for(Transfer::DownloadOfDeleted);
+        kept_bytes / 5 * 4 > self.0.quota_bytes
+            && blobs.any(|blob| matches!(&blob.0, Location::Disk(segment, _) if is_deleted(segment)))
+    }
+
+    fn outlasting_bytes(&self, transfer: Transfer) -> u64 {
+        self.0.folder.store().outlasting.bytes(self.0.folder.id(), transfer)
     }
 
     /// Whether a transaction of this region may link the blob.

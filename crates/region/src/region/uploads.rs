@@ -3,6 +3,9 @@
 //! They count toward the quota only once a commit names them. Until then, or until their files are removed, they count
 //! here. An upload keeps all of each segment that it has written to, so it has those to itself and pays for them whole.
 //! The next upload can go on in a segment that the last has finished with.
+//!
+//! What earlier generations have staged counts for as long as an upload keeps it. Such an upload must be copied before it
+//! can be named, so the copies have as much room again.
 
 use std::{
     collections::BTreeMap,
@@ -17,6 +20,7 @@ use crate::{
     blob::Location,
     format::frame::{Kind, OVERHEAD_BYTES},
     segment::Appender,
+    store::outlasting::Transfer,
 };
 
 /// A stream stages about this many values side by side.
@@ -24,7 +28,25 @@ const STREAM_WIDTH: usize = 4;
 
 /// Stands for values that one transaction is to name. Once it is dropped, those that none has named are abandoned.
 #[derive(Clone, Default)]
-pub struct Upload(Arc<()>);
+pub struct Upload(Arc<Purpose>);
+
+#[derive(Default, PartialEq, Eq)]
+enum Purpose {
+    #[default]
+    NewValues,
+    Copies,
+}
+
+impl Upload {
+    /// For copies of values that an earlier generation has left.
+    pub fn of_copies() -> Self {
+        Self(Arc::new(Purpose::Copies))
+    }
+}
+
+fn is_of_copies(upload: &Weak<Purpose>) -> bool {
+    upload.upgrade().is_some_and(|purpose| *purpose == Purpose::Copies)
+}
 
 #[derive(Default)]
 pub struct Uploads {
@@ -39,7 +61,7 @@ pub struct Uploads {
 #[derive(Default)]
 struct Claim {
     /// The last to write to the segment.
-    upload: Weak<()>,
+    upload: Weak<Purpose>,
     /// The segment's length, with a write that is under way.
     len: u64,
     /// From here on, the bytes are that upload's and are not named.
@@ -83,6 +105,10 @@ impl Uploads {
 
     fn held_bytes(&self) -> u64 {
         self.leaving_bytes + self.claims.values().map(Claim::held_bytes).sum::<u64>()
+    }
+
+    fn copied_bytes(&self) -> u64 {
+        self.claims.values().filter(|claim| is_of_copies(&claim.upload)).map(Claim::held_bytes).sum()
     }
 
     fn abandoned(&self) -> impl Iterator<Item = u32> {
@@ -134,14 +160,16 @@ impl Region {
     }
 
     /// Counts `bytes` more for an upload, and chooses where they go.
-    fn claim(&self, state: &mut State, upload: Weak<()>, bytes: u64) -> Result<Appender, Error> {
+    fn claim(&self, state: &mut State, upload: Weak<Purpose>, bytes: u64) -> Result<Appender, Error> {
         if state.room().unclaimed().is_full() {
             return Err(Error::DiskFull);
         }
         state.failure.clone().map_or(Ok(()), Err)?;
         state.uploads.close_segments(|appender| state.table.is_abandoned(appender));
         let limit_bytes = self.0.quota_bytes.saturating_add(self.config().max_segment_bytes);
-        let held_bytes = state.uploads.held_bytes() + bytes;
+        let held_bytes = self.outlasting_bytes(Transfer::Upload) + state.uploads.held_bytes() + bytes;
+        let copy_bytes = if is_of_copies(&upload) { limit_bytes } else { state.uploads.copied_bytes() };
+        let limit_bytes = limit_bytes.saturating_add(copy_bytes.min(limit_bytes));
         if held_bytes > limit_bytes {
             // What was abandoned beside named values goes only when those are moved.
             let is_kept = |segment: &u32| state.table.rows.get(segment).is_some_and(|row| !row.doomed);
@@ -192,8 +220,11 @@ impl Region {
     /// For a generation that retires: a blocking job that keeps its staged values readable, if it has any.
     pub fn keep_uploads_open(&self) -> Option<impl FnOnce() + Send + use<>> {
         let State { uploads, table, .. } = &*self.0.state.lock();
-        let segments =
-            Vec::from_iter(table.all().filter(|it| uploads.claims.contains_key(&it.number)).cloned());
+        let claimed = table.all().filter_map(|it| Some((it, uploads.claims.get(&it.number)?)));
+        let segments = Vec::from_iter(claimed.map(|(segment, claim)| {
+            segment.count_for(Transfer::Upload, claim.held_bytes());
+            segment.clone()
+        }));
         (!segments.is_empty()).then_some(move || segments.iter().for_each(|segment| segment.keep_open()))
     }
 

@@ -1,6 +1,7 @@
 //! What all of an enclave's regions share.
 
 pub mod cache;
+pub mod outlasting;
 
 use std::{
     ops::Deref,
@@ -16,7 +17,7 @@ use keelbox_machine::Machine;
 use keelbox_seal::TenantKey;
 use keelbox_store::Headroom;
 
-use self::cache::Cache;
+use self::{cache::Cache, outlasting::Outlasting};
 use crate::{Config, Folder};
 
 /// One cache, one set of open files, one memory budget and one reserve of disk space. Cheap to clone.
@@ -34,6 +35,7 @@ pub(crate) struct Shared {
     pub unfolded_bytes: AtomicU64,
     pub regions: AtomicU64,
     pub running_chores: AtomicU64,
+    pub outlasting: Outlasting,
 }
 
 #[derive(Clone, Copy, Debug, Default)]
@@ -59,6 +61,7 @@ impl Store {
             unfolded_bytes: AtomicU64::new(0),
             regions: AtomicU64::new(0),
             running_chores: AtomicU64::new(0),
+            outlasting: Outlasting::default(),
             files,
             machine,
             config,
