@@ -10,22 +10,25 @@ Three tenants' `KEYS` stop a neighbour's large `MSET`s, and its small writes beh
 
 ## Cause
 
-By reading, and not yet confirmed: `shares/src/lib.rs:95`; `enclave/src/session/submit.rs:276` locks before it has a thread.
+All long transactions shared half of the threads, first come first served, and one can take 2 s. A transaction also took its tenant's lock before it had a thread.
 
 ## Fix
 
-None yet.
+A long transaction is first tried with a sixteenth of the most work, on threads of their own. Only one that needs more waits among the longest.
+In both lines the next thread goes to the tenant that has had the least time (`shares/src/processor/long.rs`). The lock is taken once there is a thread.
 
 ## Test
 
-Expected to fail, and seen to fail on 0.4.0:
-
-- `test_other_tenants_long_work_fails_no_write_of_a_neighbour` in `tests/clients/bugs/test_neighbours.py`
+`test_other_tenants_long_work_fails_no_write_of_a_neighbour` in `tests/clients/bugs/test_neighbours.py`, and a seeded test of the line in `long.rs`.
+Beside three greedy tenants the finder's `MSET` took at most 201 ms. Beside twelve none failed.
 
 ## Cost
 
-None yet.
+A transaction of over about 130,000 keys repeats that much work, and has a quarter of the threads where it had half. A host can run a quarter as many threads again.
 
 ## What failed
 
-No fix has been tried.
+With ties in order of arrival, the `MSET` once waited 2.3 s while twelve tenants had their first turns.
+
+The wait for a thread was first a task of its own, so that a busy tenant could not leave one idle. But a write must not start once its connection would refuse it as late,
+and only the connection's task knows that. So a thread that is not taken within 20 ms goes to the next in line.

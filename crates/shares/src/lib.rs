@@ -27,10 +27,13 @@ use keelbox_machine::Machine;
 pub use memory::{Charge, Exhausted};
 pub use panics::{Panicked, abort_on_uncontained_panic, contain};
 use parking_lot::Mutex;
-pub use processor::{LongTurn, pause};
-use tokio::sync::Semaphore;
+pub use processor::{Length, LongTurn, pause};
 
-use crate::{memory::Pool, processor::Processor, strangers::Strangers};
+use crate::{
+    memory::Pool,
+    processor::{Lane, Processor},
+    strangers::Strangers,
+};
 
 /// The part of the memory for clients that goes to those who have not authenticated.
 const STRANGERS_FRACTION: usize = 9;
@@ -59,7 +62,7 @@ struct Resources {
     machine: Machine,
     pool: Pool,
     processor: Processor,
-    long_threads: Arc<Semaphore>,
+    lanes: [Lane; 2],
     accounts: AtomicU64,
 }
 
@@ -78,6 +81,8 @@ struct Account {
     sheds_until: Mutex<Option<tokio::time::Instant>>,
     /// Processor time so far, on the scheduler's own clock.
     used_nanos: AtomicU64,
+    /// The same for each [`Length`] of long work.
+    long_nanos: [AtomicU64; 2],
     /// Held by the one piece of long work that a tenant may run at a time.
     long_turn: Arc<tokio::sync::Mutex<()>>,
     connections: AtomicUsize,
@@ -92,7 +97,7 @@ impl Shares {
             machine,
             pool: Pool::new(memory_bytes - strangers_bytes),
             processor: Processor::start(workers),
-            long_threads: Arc::new(Semaphore::new(workers.div_ceil(2))),
+            lanes: Lane::for_workers(workers),
             accounts: AtomicU64::new(0),
         });
         Self(Arc::new(Table {
@@ -135,6 +140,7 @@ impl Share {
             memory_queue: Default::default(),
             sheds_until: Mutex::default(),
             used_nanos: AtomicU64::new(0),
+            long_nanos: Default::default(),
             long_turn: Default::default(),
             connections: AtomicUsize::new(0),
         }))

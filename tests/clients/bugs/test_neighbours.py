@@ -192,7 +192,7 @@ def test_cursors_go_with_their_tenants(labs: Labs) -> None:
     assert_served(lab, lab.tenants[0])
 
 
-@pytest.mark.bug("B91", open=True)
+@pytest.mark.bug("B91")
 def test_other_tenants_long_work_fails_no_write_of_a_neighbour(labs: Labs) -> None:
     lab = labs.start(tenants=12, rtt="30ms")
     neighbour, *greedy = on_first_host(lab)

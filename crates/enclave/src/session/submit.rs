@@ -3,6 +3,7 @@
 //! It is first tried on the caller's thread, from memory, for one slice of work. Nearly all end there. The rest wait
 //! for whatever they lack: a block from the disk, room in memory, a mirror, the time, or a turn at long work.
 //! A long transaction runs on another thread, and its tenant's other transactions wait for it without holding one.
+//! Its length is not known beforehand, so it is tried as brief work before it waits among the longest.
 
 use std::{sync::Arc, time::Duration};
 
@@ -10,7 +11,7 @@ use futures::future::{BoxFuture, try_join_all};
 use keelbox_region::{
     Allowance, Blob, Error as RegionError, Grant, KEY_WORK, Pins, Shortage, Time, Txn, Upload,
 };
-use keelbox_shares::{Charge, Exhausted, LongTurn, contain};
+use keelbox_shares::{Charge, Exhausted, Length, LongTurn, contain};
 use parking_lot::Mutex;
 use tokio::{
     task::yield_now,
@@ -26,6 +27,8 @@ use crate::{
 
 /// The work of a transaction that runs on the caller's thread: a millisecond or two.
 pub const SLICE_WORK: u64 = 2048 * KEY_WORK;
+/// The work of one that is [`Length::Brief`].
+const BRIEF_WORK: u64 = 64 * SLICE_WORK;
 /// The work of the longest transaction: a second or two.
 const MAX_WORK: u64 = 1024 * SLICE_WORK;
 /// An older time than this is heard afresh before it dates a write, which would otherwise risk its deadline.
@@ -48,8 +51,8 @@ enum Obstacle {
 struct Attempts {
     pins: Pins,
     memory: Arc<Memory>,
-    /// It has run out of work once.
-    long_turn: Option<Arc<LongTurn>>,
+    /// It has run out of work.
+    long_turn: Option<(Arc<LongTurn>, Length)>,
     /// When the ledger last told the time for this transaction, and a time that is no earlier than its request.
     timed: Option<(Instant, LedgerTime)>,
 }
@@ -72,12 +75,12 @@ impl Memory {
 
 impl Attempts {
     fn allowance(&self) -> Allowance {
-        let is_alone = self.long_turn.is_some();
-        Allowance {
-            work: if is_alone { MAX_WORK } else { SLICE_WORK },
-            memory: Some(self.memory.clone()),
-            is_alone,
-        }
+        let work = match self.long_turn {
+            None => SLICE_WORK,
+            Some((_, Length::Brief)) => BRIEF_WORK,
+            Some((_, Length::Full)) => MAX_WORK,
+        };
+        Allowance { work, memory: Some(self.memory.clone()), is_alone: self.long_turn.is_some() }
     }
 }
 
@@ -222,6 +225,10 @@ impl Session {
     /// Waits for what an attempt ran short of.
     async fn make_up(&self, serving: &Serving, attempts: &mut Attempts, lack: Shortage) -> Result<(), Error> {
         match lack {
+            Shortage::Work if matches!(attempts.long_turn, Some((_, Length::Brief))) => {
+                attempts.long_turn = attempts.long_turn.take().map(|(turn, _)| (turn, Length::Full));
+                Ok(())
+            }
             Shortage::Work if attempts.long_turn.is_some() => {
                 let keys = MAX_WORK / KEY_WORK;
                 Err(Error::TooLarge(format!(
@@ -234,7 +241,7 @@ impl Session {
                 let turn = timeout(serving.env.limits.stall, self.share.long_turn()).await;
                 let turn =
                     turn.map_err(|_| Error::try_again("overloaded: the tenant has too much long work"))?;
-                attempts.long_turn = Some(Arc::new(turn));
+                attempts.long_turn = Some((Arc::new(turn), Length::Brief));
                 Ok(())
             }
             Shortage::Time => {
@@ -272,24 +279,34 @@ async fn attempt_in_turn<T: Send + 'static>(
     arrived: Option<Arrived>,
 ) -> Result<(Result<Pending<T>, Obstacle>, Attempts), Error> {
     let (long_turn, owned) = (attempts.long_turn.clone(), serving.clone());
-    let run = move || {
+    let run = move |attempts: Attempts| {
         let (allowance, charge) = (attempts.allowance(), || attempts.memory.take());
         (
             attempt(&owned, &attempts.pins, &allowance, charge, &*body, arrived.as_ref(), attempts.timed),
             attempts,
         )
     };
-    let Some(turn) = long_turn else {
-        let _shared = serving.turns.read().await;
-        return Ok(run());
+    let Some((turn, length)) = long_turn else {
+        return Ok(match run(attempts) {
+            (Err(Obstacle::BehindLong), attempts) => {
+                let _shared = serving.turns.read().await;
+                run(attempts)
+            }
+            outcome => outcome,
+        });
     };
-    let alone = serving.replies.run_alone(serving.turns.clone()).await;
-    let run_alone = move || {
-        let outcome = run();
-        drop(alone);
-        outcome
+    // Those that the last long one held up go first, and no thread waits for them.
+    drop(serving.turns.write().await);
+    let (replies, turns) = (serving.replies.clone(), serving.turns.clone());
+    let prepare = async move {
+        let alone = replies.run_alone(turns).await;
+        move || {
+            let outcome = run(attempts);
+            drop(alone);
+            outcome
+        }
     };
-    Ok(turn.compute(run_alone).await?)
+    Ok(turn.compute_prepared(length, prepare).await?)
 }
 
 /// Blocking. Reads what `body` needs from the disk, as far as its allowance goes.

@@ -25,7 +25,8 @@ use tokio::{
     time::Instant,
 };
 
-pub use self::long::LongTurn;
+pub(crate) use self::long::Lane;
+pub use self::long::{Length, LongTurn};
 use self::queue::{Age, Queue};
 use crate::{Panicked, Share, contain, lobby::Source};
 
