@@ -145,7 +145,7 @@ counts = (ctypes.c_uint64 * 5)()
 assert libc.syscall(CACHESTAT, file, (ctypes.c_uint64 * 2)(), counts, 0) == 0
 print(counts[0], os.pread(file, 1 << 20, 0).count(0))
 """
-    assert runner.output(program(source)) == "98 4096\n"
+    assert runner.output(program(source)) == "100 4096\n"
 
 
 def test_a_mapping_never_lags_a_write(runner: Runner) -> None:

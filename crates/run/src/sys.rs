@@ -186,6 +186,13 @@ pub fn write_back(file: BorrowedFd, start: u64, len: u64) -> io::Result<()> {
     check(unsafe { libc::sync_file_range(file.as_raw_fd(), start as i64, len as i64, flags) })
 }
 
+/// Begins a read that has no buffer, so that it fails before it has asked for any byte.
+pub fn read_into_nowhere(file: BorrowedFd, start: u64, len: u64) -> io::Result<()> {
+    // SAFETY: the kernel fills a buffer from its start, where nothing is mapped.
+    let read = unsafe { libc::syscall(libc::SYS_pread64, file.as_raw_fd(), 0_usize, len, start) };
+    check(read).or_else(|error| if error.raw_os_error() == Some(libc::EFAULT) { Ok(()) } else { Err(error) })
+}
+
 /// The start of a file, mapped for loads and stores.
 pub struct SharedPage(*mut u8);
 

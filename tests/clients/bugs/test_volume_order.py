@@ -1,6 +1,8 @@
 """A volume's changes arrive in the order in which they were made, and its files show them."""
 
+import os
 import random
+import signal
 import socket
 import time
 from contextlib import suppress
@@ -10,7 +12,7 @@ import pytest
 from lab import Labs
 from programs import PATIENCE, Runner, free_port, python, read_line, shell
 from raw import Resp
-from run_lab import MIB, direct, proxied
+from run_lab import MIB, children, direct, proxied
 from waiting import eventually
 
 # The other process starts write-backs beside the writer's own, as a child does when it closes the file.
@@ -26,7 +28,11 @@ while True:
     os.write(log, b'x' * rng.randrange(1, {most_bytes}))
 """
 # Zeros could only be a hole.
-SCAN = "import os; print(os.stat('log').st_size, os.lseek(os.open('log', os.O_RDONLY), 0, os.SEEK_HOLE))"
+SCAN = """
+import os
+size = os.stat('log').st_size
+print(size, size and os.lseek(os.open('log', os.O_RDONLY), 0, os.SEEK_HOLE))
+"""
 
 
 def assert_log_is_whole(runner: Runner, told_bytes: int, volume: str) -> None:
@@ -59,6 +65,66 @@ def test_a_kill_leaves_a_prefix_of_a_log_whose_pieces_had_to_wait(labs: Labs, se
                 pass
             time.sleep(rng.random() / 2)
         assert_log_is_whole(direct(lab), told, volume)
+
+
+# The writer waits for the second half of its buffer. Another process writes back the end of the first.
+OVERTAKEN = """
+import ctypes, mmap, os, time
+log, libc = os.open('log', os.O_CREAT | os.O_WRONLY | os.O_APPEND), ctypes.CDLL(None)
+cold, START_WRITE = mmap.mmap(os.open('cold', os.O_RDONLY), 0, prot=mmap.PROT_READ), 2
+print('up')
+input()
+if os.fork() == 0:
+    os.writev(log, [b'x' * (256 << 10), cold])
+    os._exit(0)
+while os.fstat(log).st_size < 256 << 10:
+    time.sleep(0.01)
+libc.sync_file_range(log, ctypes.c_long(128 << 10), ctypes.c_long(0), START_WRITE)
+os.wait()
+"""
+
+
+@pytest.mark.bug("B23")
+@pytest.mark.parametrize("end", ["killed", "resumed"])
+def test_a_stall_of_the_sandbox_leaves_no_hole_in_a_log(labs: Labs, end: str) -> None:
+    """Nobody can ask the kernel about the gap. The fleet takes changes, but is slow to send the buffer."""
+    lab = labs.start(hosts=1)
+    direct(lab).output(python(f"open('cold', 'w').write('x' * {4 * MIB})"))
+    runner = proxied(lab)
+    with runner.start(python(OVERTAKEN)) as run:
+        assert read_line(run.stdout) == "up\n" and run.stdin is not None
+        [sandbox] = children(run.pid)
+        os.kill(sandbox, signal.SIGSTOP)
+        runner.proxies[0].down = 20_000
+        run.stdin.write(b"\n")
+        time.sleep(9)
+        if end == "resumed":
+            os.kill(sandbox, signal.SIGCONT)
+            runner.proxies[0].down = None
+            assert run.wait(PATIENCE) == 0
+    assert_log_is_whole(direct(lab), 4 * MIB + (256 << 10) if end == "resumed" else 0, "--volume=main")
+
+
+@pytest.mark.bug("B23")
+@pytest.mark.parametrize("wrapper", [[], ["setarch", "--uname-2.6"]], ids=["this kernel", "an old name"])
+def test_appends_side_by_side_are_all_kept(runner: Runner, wrapper: list[str]) -> None:
+    size, count = 300_001, 10
+    source = f"""
+import os
+log = os.open('log', os.O_CREAT | os.O_WRONLY | os.O_APPEND)
+os.pwrite(os.open('sparse', os.O_CREAT | os.O_WRONLY), b'x', 1 << 40)
+for number in range(8):
+    if os.fork() == 0:
+        for _ in range({count}):
+            os.write(log, b'%d' % number * {size})
+            os.close(os.dup(log))
+        os._exit(0)
+assert not any(os.wait()[1] for _ in range(8))
+"""
+    runner.output(python(source), wrapper=wrapper)
+    log = runner.output(["cat", "log"])
+    records = [log[at : at + size] for at in range(0, len(log), size)]
+    assert sorted(records) == [str(number) * size for number in range(8) for _ in range(count)]
 
 
 @pytest.mark.bug("B23")

@@ -11,7 +11,7 @@ use std::mem::MaybeUninit;
 use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
 
 const MAX_COMPLAINT_BYTES: usize = 4000;
-const MAX_MESSAGE_BYTES: usize = MAX_COMPLAINT_BYTES + 16;
+const MAX_MESSAGE_BYTES: usize = super::syncer::MAX_READ_BYTES + 64;
 
 #[derive(Serialize, Deserialize)]
 pub enum Order {

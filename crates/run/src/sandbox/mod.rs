@@ -19,6 +19,7 @@ mod routes;
 mod streams;
 pub mod sync_calls;
 pub mod syncer;
+mod write_back;
 
 pub use channel::{CannotRun, Event};
 pub use connections::{Connections, Flow, Tables};

@@ -3,15 +3,15 @@
 //! Threads of the sandbox's first process make the calls. `keelbox run` must not: if it were killed inside one, that
 //! thread would wait for ever for the others to answer it. And the first process may open any file, whatever its mode.
 
-use super::VOLUME;
 use super::channel::Channel;
+use super::{VOLUME, write_back};
 use crate::sys;
 use parking_lot::Mutex;
 use rustix::fs::{self, Advice, Mode, OFlags};
 use rustix::io::Errno;
 use rustix::pipe::{self, SpliceFlags};
 use rustix::process::{self, Resource, Rlimit};
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use std::collections::HashMap;
 use std::ffi::OsStr;
 use std::num::NonZeroU64;
@@ -31,8 +31,8 @@ pub const NEITHER: OFlags = OFlags::RWMODE.union(OFlags::CLOEXEC);
 /// An error that is left over from a killed process is reported once.
 const MAX_SYNCS: usize = 100;
 
-/// So that the answer fits in one message.
-pub const MAX_READ_BYTES: usize = 2048;
+/// The answer fits in one message. No page is larger.
+pub const MAX_READ_BYTES: usize = 64 << 10;
 
 /// An alias is a name behind the back door, which works once.
 #[derive(Clone, Copy, Serialize, Deserialize)]
@@ -52,12 +52,13 @@ pub enum Order {
         start: u64,
         end: u64,
     },
-    /// Writes back a part of a file, and waits for it. The alias is used only if the file is not open.
+    /// See [`write_back::write_back`]. The alias is used only if the file is not open.
     WriteBack {
         inode: u64,
         alias: u64,
         start: u64,
         end: u64,
+        peeks: bool,
     },
     /// Keeps the page of this byte in the cache, until the order's own channel is closed.
     Pin {
@@ -76,7 +77,14 @@ pub enum Order {
     },
 }
 
-/// `None` if the alias has lapsed. Only [`Order::Read`] and [`Order::Times`] give any bytes.
+/// Before `at`, the kernel has nothing left to write back. From there on, its cache has these bytes.
+#[derive(Default, Serialize, Deserialize)]
+pub struct Found {
+    pub at: u64,
+    pub bytes: Vec<u8>,
+}
+
+/// `None` if the alias has lapsed.
 type Answer = Option<Vec<u8>>;
 const DONE: Answer = Some(Vec::new());
 
@@ -96,8 +104,7 @@ impl Syncer {
 
     /// When a file was modified and changed, in seconds and nanoseconds. `None` if the alias has lapsed.
     pub fn times(&self, alias: u64) -> io::Result<Option<[(i64, u32); 2]>> {
-        let answer = self.answer(&Order::Times { alias })?;
-        answer.map(|bytes| postcard::from_bytes(&bytes).map_err(io::Error::other)).transpose()
+        decode(self.answer(&Order::Times { alias })?)
     }
 
     fn answer(&self, order: &Order) -> io::Result<Answer> {
@@ -105,14 +112,21 @@ impl Syncer {
         self.receive()
     }
 
-    /// Has a thread of its own do the order, so that it holds up no other. Blocks until it is done, and
-    /// gives the order's own channel.
-    pub fn order_apart(&self, order: &Order) -> io::Result<Self> {
+    /// For [`Order::WriteBack`]. `None` if the alias has lapsed.
+    pub fn find_apart(&self, order: &Order) -> io::Result<Option<Found>> {
+        decode(self.apart(order)?.receive()?)
+    }
+
+    /// The byte's page stays in the cache until the result is dropped.
+    pub fn pin(&self, alias: u64, at: u64) -> io::Result<Self> {
+        let pin = self.apart(&Order::Pin { alias, at })?;
+        pin.receive().map(|_| pin)
+    }
+
+    /// Has a thread of its own do the order, so that it holds up no other. Gives the order's own channel.
+    fn apart(&self, order: &Order) -> io::Result<Self> {
         let (ours, its) = Channel::pair()?;
-        self.0.send(order, Some(its.0.as_fd()))?;
-        drop(its);
-        let ours = Self(ours);
-        ours.receive().map(|_| ours)
+        self.0.send(order, Some(its.0.as_fd())).map(|()| Self(ours))
     }
 
     fn receive(&self) -> io::Result<Answer> {
@@ -125,6 +139,14 @@ impl Syncer {
     pub fn order(&self, order: &Order) -> io::Result<()> {
         if self.ask(order)? { Ok(()) } else { Err(Errno::NOENT.into()) }
     }
+}
+
+fn encode(value: &impl Serialize) -> io::Result<Answer> {
+    postcard::to_stdvec(value).map(Some).map_err(io::Error::other)
+}
+
+fn decode<T: DeserializeOwned>(answer: Answer) -> io::Result<Option<T>> {
+    answer.map(|bytes| postcard::from_bytes(&bytes).map_err(io::Error::other)).transpose()
 }
 
 /// The inner end. While it is open, the way to it takes no lock of the root's.
@@ -209,32 +231,33 @@ impl Keeper {
                 drop(fs::open(back_door(), OFlags::DIRECTORY | OFlags::CLOEXEC, Mode::empty())?);
                 close_later((file, reopened)).map(|()| DONE)
             }
-            Order::WriteBack { inode, alias, start, end } => {
+            Order::WriteBack { inode, alias, start, end, peeks } => {
                 let held = self.files.lock().get(&inode).cloned();
                 let opened = if held.is_some() { held } else { open(alias, NEITHER)?.map(Arc::new) };
                 let Some(file) = opened else { return Ok(None) };
-                sync(|| sys::write_back(file.as_fd(), start, end - start))?;
-                Arc::into_inner(file).map_or(Ok(()), close_later).map(|()| DONE)
+                let found = write_back::write_back(&file, start..end, peeks);
+                Arc::into_inner(file).map_or(Ok(()), close_later)?;
+                encode(&found?)
             }
             Order::Pin { alias, mut at } => {
                 let Some(file) = open(alias, OFlags::RDONLY | OFlags::CLOEXEC)? else { return Ok(None) };
-                let (reader, writer) = io::pipe()?;
-                let spliced = pipe::splice(&file, Some(&mut at), writer, None, 1, SpliceFlags::empty());
-                self.pin = Some(reader);
-                close_later(file).and(spliced.map(|_| DONE).map_err(io::Error::from))
+                let pinned = io::pipe().and_then(|(reader, writer)| {
+                    self.pin = Some(reader);
+                    fs::fadvise(&file, 0, None, Advice::Random)?;
+                    pipe::splice(&file, Some(&mut at), writer, None, 1, SpliceFlags::empty())?;
+                    Ok(DONE)
+                });
+                close_later(file).and(pinned)
             }
             Order::Times { alias } => {
                 let Some(file) = open(alias, OFlags::PATH | OFlags::CLOEXEC)? else { return Ok(None) };
                 let it = std::fs::File::from(file).metadata()?;
                 let times = [(it.mtime(), it.mtime_nsec() as u32), (it.ctime(), it.ctime_nsec() as u32)];
-                postcard::to_stdvec(&times).map(Some).map_err(io::Error::other)
+                encode(&times)
             }
             Order::Read { alias, start, end } => {
                 let Some(file) = open(alias, OFlags::RDONLY | OFlags::CLOEXEC)? else { return Ok(None) };
-                let mut bytes = vec![0; (end - start) as usize];
-                let len = rustix::io::retry_on_intr(|| rustix::io::pread(&file, &mut bytes[..], start))?;
-                bytes.truncate(len);
-                close_later(file).map(|()| Some(bytes))
+                write_back::read(file, start..end).map(Some)
             }
         }
     }
@@ -255,7 +278,7 @@ impl Keeper {
 }
 
 /// Closing can need the file's lock, which a punch holds until we have answered.
-fn close_later(files: impl Send + 'static) -> io::Result<()> {
+pub(super) fn close_later(files: impl Send + 'static) -> io::Result<()> {
     thread::Builder::new().spawn(|| drop(files)).map(drop)
 }
 
@@ -283,13 +306,17 @@ pub fn drop_pages(file: &OwnedFd, range: Range<u64>) -> io::Result<Option<OwnedF
     if sys::cached_pages(file.as_fd(), start, len).is_ok_and(|count| count == 0) {
         return Ok(None);
     }
+    reopen(file, NEITHER | DROP_PAGES).map(Some)
+}
+
+pub(super) fn reopen(file: &OwnedFd, flags: OFlags) -> io::Result<OwnedFd> {
     let path = format!("/proc/thread-self/fd/{}", file.as_raw_fd());
-    Ok(Some(fs::open(path, NEITHER | DROP_PAGES, Mode::empty())?))
+    Ok(fs::open(path, flags | OFlags::CLOEXEC, Mode::empty())?)
 }
 
 /// A process that is killed while the kernel sends a file's times leaves an error on the file, though no byte is lost.
 /// A page that we do refuse ends the run by itself.
-fn sync(once: impl Fn() -> io::Result<()>) -> io::Result<()> {
+pub(super) fn sync(once: impl Fn() -> io::Result<()>) -> io::Result<()> {
     let is_left_over =
         |error: &io::Error| matches!(Errno::from_io_error(error), Some(Errno::IO | Errno::INTR));
     let mut tries = (0..MAX_SYNCS).map(|_| once());

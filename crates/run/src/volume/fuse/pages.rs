@@ -4,12 +4,11 @@
 //! that was written back in between would bring the old bytes back. So we have the pages dropped before we answer, and
 //! until then leave the punched range out of whatever is written back.
 
-use std::{ops::Range, time::Duration};
+use std::ops::Range;
 
 use bytes::Bytes;
 use fuser::RequestId;
 use rustix::io::Errno;
-use tokio::time::timeout;
 
 use super::{Served, room};
 use crate::{
@@ -20,13 +19,13 @@ use crate::{
     },
 };
 
-/// The kernel may hold a page locked until this very write-back is answered, so the wait must end.
-const PIN_PATIENCE: Duration = Duration::from_secs(1);
+/// Each takes descriptors until the next collection.
+const MANY_PINS: usize = 16;
 
 impl Served {
     /// The pages may have been read already, so the run ends if they cannot be kept.
     pub(super) async fn write_pages(&self, inode: u64, offset: u64, data: Bytes) -> Result<(), Errno> {
-        let turn = self.turn_at(inode, offset).await?;
+        let _turn = self.turn_at(inode, offset).await?;
         self.volume.shared.state.lock().store.note_arrival(inode, data.len());
         let write = |tree: &mut Tree| {
             let has_more_blocks = tree.write(inode, offset, &data)?;
@@ -44,27 +43,7 @@ impl Served {
         if must_expire {
             self.expire_attributes(inode);
         }
-        drop(turn);
-        self.pin_edges(inode).await;
         Ok(())
-    }
-
-    /// Call it before a write-back is answered, while the kernel cannot drop its pages.
-    async fn pin_edges(&self, inode: u64) {
-        let shared = &self.volume.shared;
-        let loose = {
-            let handles = &shared.state.lock().mounted.handles;
-            // Only a store can get into a punch, and is left out until we have answered.
-            let may_differ = handles.is_mappable(inode) && handles.punched(inode).is_none();
-            if may_differ { handles.edges.loose(inode) } else { Vec::new() }
-        };
-        for (id, at) in loose {
-            let (flusher, alias) = (self.flusher.clone(), shared.state.lock().mounted.handles.alias(inode));
-            let order = shared.runtime.spawn_blocking(move || flusher.order_apart(&Order::Pin { alias, at }));
-            if let Ok(Ok(Ok(pin))) = timeout(PIN_PATIENCE, order).await {
-                shared.state.lock().mounted.handles.edges.pin(id, pin);
-            }
-        }
     }
 
     pub(super) async fn allocate(&self, id: RequestId, inode: u64, mut job: Allocate) -> Result<(), Errno> {
@@ -90,9 +69,30 @@ impl Served {
             // After a failure the kernel zeroes nothing, so a store that has just been left out would still show.
             if ended.is_err() {
                 self.drop_pages(inode, &punched).await?;
+            } else {
+                self.pin_edges(inode).await?;
             }
         }
         ended
+    }
+
+    /// Call it before a punch is answered, since its edges may differ from ours at any time after that.
+    async fn pin_edges(&self, inode: u64) -> Result<(), Errno> {
+        let shared = &self.volume.shared;
+        let edges = shared.state.lock().mounted.handles.edges.starts(inode);
+        for (id, at) in edges {
+            let (flusher, alias) = (self.flusher.clone(), shared.state.lock().mounted.handles.alias(inode));
+            let pin = shared.runtime.spawn_blocking(move || flusher.pin(alias, at));
+            let pin = pin.await.expect("it does not panic").map_err(|error| {
+                shared.lose(Lost(format!("cannot keep the edge of a punch in the cache: {error}")));
+                Errno::IO
+            })?;
+            shared.state.lock().mounted.handles.edges.pin(id, pin);
+        }
+        if shared.state.lock().mounted.handles.edges.pins() > MANY_PINS {
+            shared.wants_round.notify_one();
+        }
+        Ok(())
     }
 
     /// Call it when the file's last punch has ended, and the kernel may be about to drop the pages that show how.

@@ -51,7 +51,10 @@ impl Tree<'_> {
     /// Reads for the page cache. Also says whether the file has thereby come to hide stores in its holes.
     pub fn read_pages(&mut self, number: u64, offset: u64, len: usize) -> Result<(Vec<Bytes>, bool), Stop> {
         let (parts, pages) = (self.read(number, offset, len)?, offset..offset.saturating_add(len as u64));
-        let has_hole = self.inode(number)?.holes.bytes_within(&pages) > 0;
+        let Inode { holes, size, .. } = self.inode(number)?;
+        // Whole pages past our end lie in a hole that a write under way is making.
+        let has_hole = holes.bytes_within(&pages) > 0
+            || pages.end > size.next_multiple_of(rustix::param::page_size() as u64);
         let handles = &mut self.mounted.handles;
         let hid_stores = handles.may_hide_stores(number);
         if has_hole {

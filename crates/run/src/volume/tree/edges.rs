@@ -2,11 +2,11 @@
 //!
 //! The kernel zeroes them after our answer, and does not make them dirty. So a store that is written back just before
 //! that would be kept, though the page shows zeros. An edge that has been written to is therefore read back.
-//! Until then its page is pinned, since it alone knows what the program has seen.
+//! From before our answer until then its page is pinned, since it alone knows what the program has seen.
 
 use std::{collections::BTreeMap, ops::Range};
 
-use crate::sandbox::syncer::{MAX_READ_BYTES, Syncer};
+use crate::sandbox::syncer::Syncer;
 
 /// The inode, and a number that is never used again.
 pub type EdgeId = (u64, u64);
@@ -31,12 +31,9 @@ impl Edges {
         let page_bytes = rustix::param::page_size() as u64;
         let head = start..start.next_multiple_of(page_bytes).min(end);
         let tail = (end - end % page_bytes).max(head.end)..end;
-        for part in [head, tail] {
-            for start in part.clone().step_by(MAX_READ_BYTES) {
-                let range = start..part.end.min(start + MAX_READ_BYTES as u64);
-                self.last += 1;
-                self.by_id.insert((inode, self.last), Edge { inode, range, writes: 0 });
-            }
+        for range in [head, tail].into_iter().filter(|range| !range.is_empty()) {
+            self.last += 1;
+            self.by_id.insert((inode, self.last), Edge { inode, range, writes: 0 });
         }
     }
 
@@ -67,17 +64,19 @@ impl Edges {
         self.by_id.range((inode, 0)..=(inode, u64::MAX)).map(|(id, _)| *id).collect()
     }
 
-    /// Those that have been written to and are not pinned, each with its first byte.
-    pub fn loose(&self, inode: u64) -> Vec<(EdgeId, u64)> {
-        let edges = self.by_id.range((inode, 0)..=(inode, u64::MAX));
-        let loose = edges.filter(|(id, edge)| edge.writes > 0 && !self.pins.contains_key(id));
-        loose.map(|(id, edge)| (*id, edge.range.start)).collect()
+    /// Each with its first byte.
+    pub fn starts(&self, inode: u64) -> Vec<(EdgeId, u64)> {
+        self.of(inode).into_iter().map(|id| (id, self.by_id[&id].range.start)).collect()
     }
 
     pub fn pin(&mut self, id: EdgeId, pin: Syncer) {
         if self.by_id.contains_key(&id) {
             self.pins.insert(id, pin);
         }
+    }
+
+    pub fn pins(&self) -> usize {
+        self.pins.len()
     }
 
     pub fn get(&self, id: EdgeId) -> Option<&Edge> {
