@@ -41,11 +41,7 @@ still missing at once. Waiting in the host was not built: it cannot tell the two
 would leave a bad sector with no `reinstate`. The minute is a judgement, and counts from the first error since the volume was last scrubbed or fetched.
 The tests are the two `read_errors_that_..._missing_history` in `rewound_ledger.rs`.
 
-## Open
+## Seeds that left a tenant unserved
 
-Two of 208,640 seeds on `8cd172e` leave a tenant unserved 90 s after the faults end. Neither loses a write or gives a wrong answer. The causes have not been found.
-
-| Seed | The tenant's answer |
-|---|---|
-| 40211348 | `TRYAGAIN the owner is down`, after a host was destroyed |
-| 40440894 | `TRYAGAIN too few copies: no mirror is answering`, after a move whose target took no bytes |
+Two of 208,640 seeds on `8cd172e` left a tenant unserved 90 s after the faults ended. Both pass now: 40440894 is [B66](bugs/B66-a-failed-move-leaves-a-tenant-unwritable.md), and 40211348 is
+[B67](bugs/B67-a-seed-leaves-a-tenant-unserved.md).

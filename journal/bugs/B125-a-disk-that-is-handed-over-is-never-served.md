@@ -10,22 +10,20 @@ With one copy, a disk that is handed to another host as the runbook says is neve
 
 ## Cause
 
-By reading, and not yet confirmed: Only a named holder may take a dead owner's tenant.
+Only a host that the fence names could take a dead owner's tenant.
 
 ## Fix
 
-None yet.
+If the owner does not answer and no holder takes the tenant, the target of `tenant move` boots it from its own disk, if that has a folder of it. A boot opens the anchored version before it fences, so a stale leftover changes nothing.
 
 ## Test
 
-Expected to fail, and seen to fail on 0.4.0:
-
-- `test_an_only_copy_is_served_by_the_host_that_its_disk_is_handed_to` in `tests/clients/bugs/test_small_promises.py`
+`test_an_only_copy_is_served_by_the_host_that_its_disk_is_handed_to` in `tests/clients/bugs/test_small_promises.py`.
 
 ## Cost
 
-None yet.
+None.
 
 ## What failed
 
-No fix has been tried.
+The tenant does not start by itself. A host that took every leftover of a silent owner would race the owner's restart.

@@ -15,17 +15,16 @@ A host keeps the newest eight tombstones of a name, and an old ledger needs the 
 
 ## Fix
 
-None yet.
+A host keeps every tombstone. Its table is now by tenant within each name, so a write looks at its own tenant's branches alone, and saves only those. Holders and `reinstate` ask for one tenant's lineages, where they asked for a whole name's.
 
 ## Test
 
-`test_a_name_that_was_often_reused_brings_no_deleted_tenant_back`, in `tests/clients/bugs/test_long_histories.py`, which is expected to fail.
+`test_a_name_that_was_often_reused_brings_no_deleted_tenant_back`, in `tests/clients/bugs/test_long_histories.py`.
 
 ## Cost
 
-None.
+About 1 KB of memory and of `heads` for each deleted tenant that a host has held, as it already was for those with names of their own. Not measured.
 
 ## What failed
 
-Nothing was built. Keeping every tombstone would end it, but each write of such a tenant looks through all of them. Or a host that has dropped any could refuse the name while a tenant of it is lost,
-which needs a way out in `reinstate`.
+Refusing a name while any tenant of it is lost was dropped on paper: `create --force` makes that very state on purpose.

@@ -14,11 +14,13 @@ That format has no key. The command believes it once from each host, even in a f
 
 ## Fix
 
-None yet.
+A new fleet's root certificate has another name. It is in each sealed bundle, so no host can change it, and an enclave of such a fleet reads no file that lacks a tag.
+
+No fix is possible for a fleet from before 0.5.0: a true file of 0.3.0 has no key either. It is believed in that fleet's first `usage` only, which the upgrade to 0.4.0 has always asked for.
 
 ## Test
 
-`test_a_usage_file_of_the_old_format_raises_no_bill_in_a_new_fleet`, in `tests/clients/bugs/test_long_histories.py`, which is expected to fail.
+`test_a_usage_file_of_the_old_format_raises_no_bill_in_a_new_fleet`, and `test_a_fleet_that_ran_an_early_release_keeps_its_counts`, in `tests/clients/bugs/test_long_histories.py`.
 
 ## Cost
 
@@ -26,4 +28,4 @@ None.
 
 ## What failed
 
-Nothing was built. Something that a host cannot forge, such as its bundle, would have to say whether the fleet is that old.
+The first idea was to tell an old tenant by its chain. But a creation has format 1 in every release, so one that 0.3.0 made and never fenced again looks new. A key in `admin.toml` would have needed new versions of two files.

@@ -15,11 +15,13 @@ A lineage keeps 128 generations (`KEPT_SPANS`), so it no longer reached the ledg
 
 ## Fix
 
-None yet.
+In part. `audit` now says from which generation a reinstated branch is known, and that a restore may lie before it. An unprovable receipt is no longer put down to expiry alone.
+
+`reinstate` still asks for a choice. The proof is gone with the ledger, and a holder cannot keep a lineage without bound for thousands of tenants. Any bound has the same case just past it.
 
 ## Test
 
-`test_a_chain_that_is_135_fences_ahead_is_not_taken_for_a_fork`, in `tests/clients/bugs/test_long_histories.py`, which is expected to fail.
+`test_an_audit_says_where_a_reinstated_branch_is_no_longer_known`, in `tests/clients/bugs/test_long_histories.py`. `test_a_chain_that_is_135_fences_ahead_is_not_taken_for_a_fork` is expected to fail.
 
 ## Cost
 
@@ -27,4 +29,4 @@ None.
 
 ## What failed
 
-Nothing was built. It is the limit that is left of [B55](B55-rewind-past-expired-fences.md).
+A default by generation numbers is the rule that lost writes in 0.3.0, so it was not tried. It is the limit that is left of [B55](B55-rewind-past-expired-fences.md).

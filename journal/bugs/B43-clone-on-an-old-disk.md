@@ -14,7 +14,7 @@ A boot opens the version before it fences, but it also heals. With mirrors, heal
 
 ## Fix
 
-A booting process whose disk lacks the version, and whose address is not the fence's, first asks the process at that address. If that serves or boots the tenant, the clone stands down as one that has lost it does.
+Before a boot that nobody has ordered first heals, it asks the process at the fence's address. If that is another one, and serves or boots the tenant, the clone stands down as one that has lost it does.
 
 ## Test
 
@@ -22,8 +22,10 @@ A booting process whose disk lacks the version, and whose address is not the fen
 
 ## Cost
 
-A new service between hosts. A host that restarts at a new address opens each region twice, and waits up to 2 s for an old address that hangs if the region needs healing. A plain restart costs nothing.
+A new service between hosts. A restarted host whose region needs healing makes one more call, which takes up to 2 s if the old address hangs. A plain restart costs nothing.
 
 ## What failed
 
-The ledger's silences were not used: after an election they call every run alive, which would slow a fleet's recovery. A clone that advertises the owner's own address is taken for a restart, and still displaces it.
+The ledger's silences were not used: after an election they call every run alive, which would slow a fleet's recovery.
+
+The first fix opened the region once more to see whether it needed healing, and so asked only if the address was not its own. A clone that advertised the owner's address got past it.

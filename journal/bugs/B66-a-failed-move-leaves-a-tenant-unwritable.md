@@ -17,7 +17,7 @@ it from nobody. No commit was then durable, and the cleaning that would have dro
 ## Fix
 
 An owner with no mirror still tries to fetch what it lacks, and counts if it cannot, as it did before the move. Cleaning then drops the segment, and
-the target becomes whole. Seed 40440894 was not replayed.
+the target becomes whole. Seed 40440894 passes.
 
 ## Test
 

@@ -11,23 +11,20 @@ survivor retries every 3 s, and clients hear only that the owner is down.
 
 ## Cause
 
-Not confirmed for the seed, which was not replayed. A real fleet shows the same when the owner is gone and the only mirror has a bad dead block: the
-takeover wants that block (B68), and waits for the owner to supply it. If the bad block is a live one, no copy that answers has the version, and
-`TRYAGAIN` is the promised answer.
+The simulator expected too much. It damaged the mirror's segment 0.8 s before it destroyed the owner's host. In between it checked that both copies were whole, and they were: the mirror's log still had the commit. Then the log moved on, with both copies of a live block gone. `TRYAGAIN` is the promised answer, and "the owner is down" was the simulator's own text.
 
 ## Fix
 
-That of B68.
+With two copies, the simulator waits for the log to move on before it checks the copies and starts a second storm. The same seed then has the scrub find and heal the block, and passes.
 
 ## Test
 
-`test_a_mirror_that_has_every_live_byte_takes_over_from_an_owner_that_is_gone` in `tests/clients/bugs/test_failing_disks.py`. Before the fix, its
-clients heard only that the owner was out of reach.
+Seed 40211348.
 
 ## Cost
 
-That of B68.
+None.
 
 ## What failed
 
-Nothing.
+The first guess, with no replay, was [B68](B68-a-dead-block-refuses-a-whole-mirror.md). A real fleet shows the same answer for that cause, but the seed still failed after its fix.

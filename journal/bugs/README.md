@@ -48,7 +48,7 @@ numbers were found while they were being fixed. [The README](../../README.md#kno
 | [B40](B40-time-goes-back.md) | `TIME` went back | fixed |
 | [B41](B41-hung-mirror-delays-heads.md) | A hung mirror kept heads from the healthy one | fixed |
 | [B42](B42-heads-saved-late.md) | A host that was killed had not saved its newest head | fixed |
-| [B43](B43-clone-on-an-old-disk.md) | A clone on an old disk displaced the working owner | open in part |
+| [B43](B43-clone-on-an-old-disk.md) | A clone on an old disk displaced the working owner | fixed |
 | [B44](B44-late-write-past-a-stopped-clock.md) | A replica with stopped clocks lets in a late write | open |
 | [B45](B45-reinstate-forgets-a-move.md) | `reinstate` forgot a move | fixed |
 | [B46](B46-restore-hides-the-loss.md) | A restore hid what it would lose | open in part |
@@ -130,7 +130,7 @@ numbers were found while they were being fixed. [The README](../../README.md#kno
 | [B122](B122-log-file-eaten-while-copied.md) | A log file was removed while the operator copied it in | fixed |
 | [B123](B123-overlapping-attempts.md) | Overlapping runs of `create --attempts` lost the secret | fixed |
 | [B124](B124-audit-hides-a-reinstated-restore.md) | `audit` hid a restore that was reinstated | fixed |
-| [B125](B125-a-disk-that-is-handed-over-is-never-served.md) | A disk that is handed over is never served | open |
+| [B125](B125-a-disk-that-is-handed-over-is-never-served.md) | A disk that is handed over is never served | fixed |
 | [B126](B126-a-retired-host-stays-a-mirror.md) | A retired host stays a mirror | open in part |
 | [B127](B127-status-forgets-a-revocation.md) | `status` forgot a revocation at the next election | fixed |
 | [B128](B128-format-on-a-taker.md) | A new fleet never started a group that was taken | fixed |
@@ -158,9 +158,9 @@ numbers were found while they were being fixed. [The README](../../README.md#kno
 | [B157](B157-a-write-that-came-with-a-handshake.md) | A host that woke ran a write that had come with a handshake | fixed |
 | [B158](B158-checked-writes-end-the-run-at-the-quota.md) | A checked write into a hole ended the run at the quota | fixed |
 | [B159](B159-the-tail-of-a-backed-up-pipeline.md) | A host that woke ran the tail of a pipeline that had been given up | fixed |
-| [B160](B160-reused-name-revives-a-tenant.md) | A name that was often reused brings a deleted tenant back | open |
-| [B161](B161-old-usage-file-raises-a-bill.md) | A `usage` file in the old format raises a bill | open |
-| [B162](B162-long-branch-looks-like-a-fork.md) | A branch of over 128 fences looks like a fork | open |
+| [B160](B160-reused-name-revives-a-tenant.md) | A name that was often reused brings a deleted tenant back | fixed |
+| [B161](B161-old-usage-file-raises-a-bill.md) | A `usage` file in the old format raises a bill | fixed |
+| [B162](B162-long-branch-looks-like-a-fork.md) | A branch of over 128 fences looks like a fork | open in part |
 | [B170](B170-output-to-a-vanished-peer-exits-0.md) | A run exited 0 though its output to a vanished peer was dropped | fixed |
 | [B171](B171-a-move-fails-s3-requests.md) | A planned move gave S3 requests a 503 | fixed |
 | [B172](B172-s5cmd-empties-a-folder.md) | `s5cmd sync --delete` empties its folder when a listing fails | not a fault |
@@ -169,3 +169,8 @@ numbers were found while they were being fixed. [The README](../../README.md#kno
 | [B175](B175-a-follower-never-gets-the-backlog.md) | A follower that had missed a backlog never got it | fixed |
 | [B180](B180-second-rewind-undoes-a-choice.md) | A second rewind brought back a write that was given up | fixed |
 | [B181](B181-given-up-secret-is-hidden.md) | `--keep ledger` hid that a new secret was given up | fixed |
+| [B182](B182-http10-upload-hangs-in-a-relay.md) | An upload in HTTP/1.0 hung in a relay | fixed |
+| [B183](B183-lost-output-exits-0.md) | A command exited 0 though its output was lost | fixed |
+| [B184](B184-written-files-replace-links.md) | Commands replaced links, pipes and devices | fixed |
+| [B185](B185-second-login-is-fenced.md) | A second `AUTH` got `FENCED` in a move | fixed |
+| [B186](B186-kept-log-files-multiply.md) | Kept log files multiplied in power cuts | fixed |

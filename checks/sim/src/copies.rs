@@ -19,6 +19,8 @@ use crate::{
 };
 
 const LOOK_MILLIS: Millis = 500;
+/// The longest that a host's log keeps a commit.
+const LOG_MILLIS: Millis = 10_000;
 /// Twice what the largest records and files would need.
 const MAX_FOLDER_BYTES_PER_RECORD: u64 = 4 << 10;
 
@@ -77,6 +79,16 @@ impl Fleet {
         });
         self.log.lock().is_quiet = false;
         is_repaired
+    }
+
+    /// As [`await_repair`](Self::await_repair), before another disk goes. A host's log can hide damage in a folder until
+    /// it moves on, and with two copies no third would then have the bytes.
+    pub(crate) fn await_lasting_repair(&mut self) -> bool {
+        if let Some(at) = self.tampered_at.filter(|_| self.shape.copies == 2) {
+            self.log.lock().is_quiet = true;
+            self.run_for((at + LOG_MILLIS).saturating_sub(self.world.now()));
+        }
+        self.await_repair()
     }
 
     /// A file that no tenant needs, or a folder that is far larger than its data.

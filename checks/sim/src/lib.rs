@@ -63,7 +63,7 @@ fn play(seed: u64, shape: Shape) -> Result<Run, String> {
         fleet.start_load();
         faults::inject(&mut fleet);
         // Once every copy is whole again, another host's disk may go.
-        if fleet.shape.has_second_storm && fleet.forfeit.is_empty() && fleet.await_repair() {
+        if fleet.shape.has_second_storm && fleet.forfeit.is_empty() && fleet.await_lasting_repair() {
             faults::inject(&mut fleet);
         }
         fleet.finish()

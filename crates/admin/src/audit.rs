@@ -5,7 +5,7 @@
 //! the fences, which prove descent with no anchor.
 
 use keelbox_chain::{
-    Era, FenceKind, Head, Lineage, PublicKey, Record, Rejection, Slot, TenantId, TenantName,
+    Era, FenceKind, Generation, Head, Lineage, PublicKey, Record, Rejection, Slot, TenantId, TenantName,
 };
 use serde::Serialize;
 
@@ -34,7 +34,7 @@ pub struct Slots {
 pub enum Standing {
     /// The head descends from the receipt.
     Descends,
-    /// Nothing contradicts the receipt, but the fences that lead back to its generation have expired.
+    /// Nothing contradicts the receipt, but the fences that lead back to its generation have expired or are lost.
     Unprovable,
     /// A later restore, reinstatement or deletion gave up the tenant's state, openly.
     GivenUp { slot: Slot, by: &'static str },
@@ -57,6 +57,8 @@ pub struct Reinstatement {
     pub kept_the_ledger: bool,
     /// How many of the ledger's own anchors were on another branch, and so were given up.
     pub anchors_given_up: u64,
+    /// The kept branch is known only from this generation on, so a restore before it may be missing.
+    pub known_from_generation: Option<u64>,
 }
 
 #[derive(Clone, Debug, Serialize)]
@@ -209,13 +211,15 @@ impl Audit {
 
     /// Whether `fence`, which is the next record, descends from a restore that no record before it does.
     fn brings_a_restore(&self, fence: &Record) -> bool {
-        let is_known = |generation| {
-            let tells = |it: &Record| {
-                it.generation() == generation || it.ancestors().iter().any(|it| it.generation == generation)
-            };
-            self.fences.iter().any(tells)
+        fence.ancestors().iter().any(|span| span.is_restore && !self.knows(span.generation))
+    }
+
+    /// Whether a fence so far began or names `generation`.
+    fn knows(&self, generation: Generation) -> bool {
+        let tells = |it: &Record| {
+            it.generation() == generation || it.ancestors().iter().any(|it| it.generation == generation)
         };
-        fence.ancestors().iter().any(|span| span.is_restore && !is_known(span.generation))
+        self.fences.iter().any(tells)
     }
 
     /// Describes `fence`, which is the next record.
@@ -235,6 +239,7 @@ impl Audit {
                 break;
             }
         }
+        let is_joined = oldest.first == Slot(0) || carried.iter().any(|span| self.knows(span.generation));
         Reinstatement {
             slot: fence.slot(),
             era: Head { fence: fence.clone(), last: fence.clone() }.era(),
@@ -243,6 +248,7 @@ impl Audit {
             kept_version: fence.version().number,
             kept_the_ledger,
             anchors_given_up,
+            known_from_generation: (!is_joined).then_some(oldest.generation.number),
         }
     }
 

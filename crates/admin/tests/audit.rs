@@ -118,6 +118,7 @@ fn a_reinstatement_that_loses_nothing_leaves_every_receipt_good() {
             kept_version: 6,
             kept_the_ledger: false,
             anchors_given_up: 0,
+            known_from_generation: None,
         };
         assert_eq!(chain.audit(None).unwrap().reinstatements, [expected]);
     }

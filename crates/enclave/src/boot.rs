@@ -39,6 +39,8 @@ pub(crate) enum BootError {
     Unhealed(Mismatch, HealError),
     /// The fence lost its slot.
     Overtaken(Head),
+    /// This disk is old, and the process that the fence names is at work on the tenant.
+    CloneAtWork,
     Failed(Error),
 }
 
@@ -48,6 +50,7 @@ impl BootError {
             Self::Refused(mismatch) => Error::Refused(mismatch.to_string()),
             Self::Unhealed(mismatch, why) => Error::TryAgain(format!("healing: {why}; {mismatch}")),
             Self::Overtaken(_) => Error::try_again("another enclave is extending the chain"),
+            Self::CloneAtWork => Error::try_again("another process of this host serves the tenant"),
             Self::Failed(error) => error.clone(),
         }
     }
@@ -58,6 +61,8 @@ pub(crate) struct Boot<'a> {
     entry: &'a Entry,
     pub key: TenantKey,
     pub folder: Folder,
+    /// Nobody has ordered this boot, so it does not heal to displace a clone that answers.
+    pub yields: bool,
 }
 
 impl<'a> Boot<'a> {
@@ -65,7 +70,7 @@ impl<'a> Boot<'a> {
         let key =
             entry.env.keys.unseal_key(head.tenant(), &head.descriptor().sealed_key).map_err(unsealable)?;
         let folder = entry.env.store.folder(&entry.name, head.tenant(), &key);
-        Ok(Self { entry, key, folder })
+        Ok(Self { entry, key, folder, yields: false })
     }
 
     /// Opens the version that `head` names. With `fully`, it reads every live block too.
@@ -81,6 +86,9 @@ impl<'a> Boot<'a> {
                     return Err(BootError::Failed(self.entry.env.disk_error(&self.entry.name, error)));
                 }
             };
+            if rounds == 0 && self.yields && self.entry.env.has_working_owner(head).await {
+                return Err(BootError::CloneAtWork);
+            }
             rounds += 1;
             if rounds > MAX_HEALING_ROUNDS || healed.as_ref() == Some(&mismatch) {
                 return Err(BootError::Failed(Error::TryAgain(format!("healing does not take: {mismatch}"))));
@@ -109,10 +117,6 @@ impl<'a> Boot<'a> {
                 Err(why) => return Err(BootError::Unhealed(mismatch.clone(), why)),
             }
         }
-    }
-
-    pub async fn needs_healing(&self, head: &Head) -> bool {
-        matches!(self.open(head, false, false).await, Err(RegionError::Mismatch(_)) | Ok((_, Some(_))))
     }
 
     /// `None` unless every live block is good in the segments that have `gaps`.

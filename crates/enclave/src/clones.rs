@@ -31,6 +31,9 @@ impl Env {
     /// Whether another process answers at the address of `head`'s owner, and serves or boots the tenant.
     pub(crate) async fn has_working_owner(&self, head: &Head) -> bool {
         let (name, owner) = (&head.descriptor().name, &head.descriptor().owner);
+        if owner.run == self.me.run {
+            return false;
+        }
         let peer = Peer::new(Role::Enclave, owner.host.as_str());
         let link = rpc::Client::new(&self.node, &owner.address, &peer, SERVICE);
         link.call((name.clone(), self.me.run), DEADLINE).await.unwrap_or(false)

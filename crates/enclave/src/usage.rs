@@ -92,12 +92,18 @@ pub struct Usage {
 }
 
 impl Usage {
-    /// Goes on from the totals in `dir`, and keeps saving them.
-    pub(crate) async fn start(machine: &Machine, dir: &Path, fleet_key: &FleetKey, me: &Owner) -> Arc<Self> {
+    /// Goes on from the totals in `dir`, and keeps saving them. Only an early fleet can have a true file with no tag.
+    pub(crate) async fn start(
+        machine: &Machine,
+        dir: &Path,
+        fleet_key: &FleetKey,
+        me: &Owner,
+        is_early_fleet: bool,
+    ) -> Arc<Self> {
         let key = fleet_key.host_key(KEY_CONTEXT, &me.host);
         let file = TaggedFile { disk: machine.disk.clone(), path: dir.join(FILE), magic: MAGIC, key };
         let (run, found) = (me.run, file.clone());
-        let saved = machine.blocking(move || read(&found, run)).await.unwrap_or_else(|error| {
+        let saved = machine.blocking(move || read(&found, run, is_early_fleet)).await.unwrap_or_else(|error| {
             if error.kind() != io::ErrorKind::NotFound {
                 tracing::warn!(%error, "the usage file cannot be read, so this host's counts start from zero");
             }
@@ -153,10 +159,10 @@ impl Usage {
 }
 
 /// An untagged file starts a counter of this `run`'s.
-fn read(file: &TaggedFile, run: RunId) -> io::Result<Counts> {
+fn read(file: &TaggedFile, run: RunId, takes_untagged: bool) -> io::Result<Counts> {
     let bytes = file.bytes()?;
     match bytes.strip_prefix(UNTAGGED_MAGIC).and_then(<[u8]>::split_first_chunk) {
-        Some((digest, body)) if Digest::of(body).0 == *digest => {
+        Some((digest, body)) if takes_untagged && Digest::of(body).0 == *digest => {
             let inherited = postcard::from_bytes(body).map_err(io::Error::other)?;
             Ok(Counts { counter: run, totals: Totals::new(), inherited })
         }
@@ -181,7 +187,7 @@ mod tests {
 
     async fn start(disk: &MemoryDisk) -> Arc<Usage> {
         let me = Owner { host: "host".parse().unwrap(), run: RUN, address: String::new() };
-        Usage::start(&disk.machine(), "/".as_ref(), &fleet_key(), &me).await
+        Usage::start(&disk.machine(), "/".as_ref(), &fleet_key(), &me, false).await
     }
 
     #[tokio::test]
@@ -206,7 +212,7 @@ mod tests {
         let open = |file: &str, host: &str| {
             let golden = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/golden").join(file);
             let key = fleet_key().host_key(KEY_CONTEXT, &host.parse().unwrap());
-            read(&TaggedFile { disk: Machine::os().disk, path: golden, magic: MAGIC, key }, RUN)
+            read(&TaggedFile { disk: Machine::os().disk, path: golden, magic: MAGIC, key }, RUN, true)
         };
         let (some, none) = (Totals::from([(TENANT, TRAFFIC)]), Totals::new());
         let first = Counts { counter: RUN, totals: none, inherited: some.clone() };

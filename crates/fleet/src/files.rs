@@ -13,7 +13,7 @@ use std::{
     path::{Path, PathBuf},
 };
 
-use anyhow::{Context, Result, anyhow, ensure};
+use anyhow::{Context, Result, anyhow, bail, ensure};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use tempfile::NamedTempFile;
 
@@ -32,9 +32,8 @@ pub struct Replacement {
 impl Replacement {
     pub fn begin(path: &Path) -> Result<Self> {
         let begin = || -> Result<Self> {
-            let path = std::path::absolute(path)?;
-            let (folder, name) =
-                path.parent().zip(path.file_name()).filter(|_| !path.is_dir()).context("it is a folder")?;
+            let path = destination(path)?;
+            let (folder, name) = path.parent().zip(path.file_name()).context("it is a folder")?;
             fs::create_dir_all(folder)?;
             let mut partial = OsString::from(PARTIAL_PREFIX);
             partial.push(OsStr::from_bytes(&name.as_bytes()[..name.len().min(PARTIAL_NAME_BYTES)]));
@@ -82,6 +81,26 @@ impl Replacement {
     }
 }
 
+/// The file that a write to `path` replaces. A link stays, and what is no plain file is never replaced.
+fn destination(path: &Path) -> Result<PathBuf> {
+    ensure!(path != Path::new("-"), "only a plain file can be written, and not standard output");
+    match fs::metadata(path) {
+        Ok(found) => {
+            ensure!(!found.is_dir(), "it is a folder");
+            ensure!(
+                found.is_file(),
+                "it is a pipe, a socket or a device, and only a plain file can be written"
+            );
+            Ok(fs::canonicalize(path)?)
+        }
+        Err(error) if error.kind() == ErrorKind::NotFound => match fs::read_link(path) {
+            Ok(target) => bail!("it is a link to {}, which is not there", target.display()),
+            Err(_) => Ok(std::path::absolute(path)?),
+        },
+        Err(error) => Err(error.into()),
+    }
+}
+
 fn is_at(file: &fs::File, path: &Path) -> bool {
     let identity = |it: io::Result<fs::Metadata>| it.map(|it| (it.dev(), it.ino())).ok();
     identity(file.metadata()) == identity(fs::symlink_metadata(path))
@@ -111,10 +130,16 @@ pub fn write(path: &Path, bytes: &[u8]) -> Result<()> {
     replacement.finish()
 }
 
-/// Has `edit` change a file's bytes, which are none if it is missing, with no other process's update in between.
+/// The bytes of a file that is [updated](update), which are none if it is missing.
+pub fn read_updated(path: &Path) -> Result<Vec<u8>> {
+    let path = destination(path).with_context(|| cannot_write(path))?;
+    if path.exists() { read(&path) } else { Ok(Vec::new()) }
+}
+
+/// Has `edit` change a file's bytes, with no other process's update in between.
 pub fn update<T>(path: &Path, edit: impl FnOnce(&mut Vec<u8>) -> Result<T>) -> Result<T> {
     let replacement = Replacement::begin(path)?;
-    let mut bytes = if path.exists() { read(path)? } else { Vec::new() };
+    let mut bytes = read_updated(path)?;
     let outcome = edit(&mut bytes)?;
     replacement.file().write_all(&bytes).with_context(|| cannot_write(path))?;
     replacement.finish().map(|()| outcome)

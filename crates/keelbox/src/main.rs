@@ -78,7 +78,7 @@ fn main() {
         let run = keelbox_run::prepare(args);
         keelbox_node::process::main(|| Ok(run()))
     }
-    keelbox_node::process::main(|| run(cli))
+    keelbox_node::process::main(|| run(cli).and_then(|status| output::all_was_said().map(|()| status)))
 }
 
 fn run(cli: Cli) -> Result<ExitCode> {

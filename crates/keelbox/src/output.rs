@@ -1,23 +1,48 @@
 //! Results go to standard output, and progress to standard error.
 
-use std::{io::Write, time::Duration};
+use std::{
+    fmt::Display,
+    io::{self, ErrorKind, Write},
+    sync::OnceLock,
+    time::Duration,
+};
 
-use anyhow::Result;
+use anyhow::{Context, Result, anyhow};
 use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
 use serde::Serialize;
 
-/// Like `println!`, but a reader that has gone away, such as `head`, is no cause for a panic.
+const UNPRINTED: &str = "cannot print the result";
+
+/// The first failure of [`say!`].
+static FAILURE: OnceLock<io::Error> = OnceLock::new();
+
+/// Like `println!`, but the command goes on after a failure, which [`all_was_said`] then reports.
 macro_rules! say {
-    ($($argument:tt)*) => {{
-        use std::io::Write as _;
-        let _ = writeln!(std::io::stdout(), $($argument)*);
-    }};
+    () => { $crate::output::say_line("") };
+    ($($argument:tt)*) => { $crate::output::say_line(format_args!($($argument)*)) };
 }
 pub(crate) use say;
 
-/// Fails if the result could not be delivered, since it may hold a secret that is shown only once.
+pub fn say_line(line: impl Display) {
+    // A reader that has gone away, such as `head`, has had all that it wants.
+    if let Some(error) =
+        writeln!(io::stdout(), "{line}").err().filter(|it| it.kind() != ErrorKind::BrokenPipe)
+    {
+        let _ = FAILURE.set(error);
+    }
+}
+
+pub fn all_was_said() -> Result<()> {
+    FAILURE.get().map_or(Ok(()), |error| Err(anyhow!("{UNPRINTED}: {error}")))
+}
+
+/// Fails even if the reader has gone away, since the result may hold a secret that is shown only once.
+pub fn deliver(result: impl Display) -> Result<()> {
+    writeln!(io::stdout(), "{result}").context(UNPRINTED)
+}
+
 pub fn json(value: &impl Serialize) -> Result<()> {
-    Ok(writeln!(std::io::stdout(), "{}", serde_json::to_string(value)?)?)
+    deliver(serde_json::to_string(value)?)
 }
 
 /// Rows in columns as wide as their widest cell. The last column is not padded.

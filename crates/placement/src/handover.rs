@@ -101,6 +101,10 @@ impl Placer {
                 return Ok(head);
             }
         }
+        // A disk that was handed over has copies that no fence names.
+        if self.copy_bytes(name).await > 0 {
+            return self.take_over(head, None, BY_ORDER).await;
+        }
         Err(Error::TryAgain(format!(
             "{} does not answer, and no other holder can take the tenant",
             owner.host

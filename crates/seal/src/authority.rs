@@ -31,7 +31,7 @@ impl Authority {
     pub fn generate(machine: &Machine) -> Self {
         let fleet = hex::encode(machine.random::<4>());
         Self {
-            links: Root::new(format!("Keelbox links {fleet}"), &ed25519_key(machine)),
+            links: Root::new(format!("Keelbox nodes {fleet}"), &ed25519_key(machine)),
             clients: Root::new(format!("Keelbox fleet {fleet}"), &p256_key()),
             fleet_key: FleetKey::generate(machine),
         }

@@ -1,15 +1,21 @@
 """A ledger that goes back past more than a host remembers, and counts from before they were tagged."""
 
 import json
+import re
 import struct
+import subprocess
+from pathlib import Path
 
 import pytest
-from lab import Labs
+from fleet import Tenant
+from lab import Lab, Labs
 from operating import back_up, consent, create, ledger_going_back, put_back_ledger, restore, save_ledger
+from test_reinstated_upgrade import REINSTATED
+from test_upgrade import HOUR, MADE_AT, settled, started, succeeds
 from waiting import eventually, within
 
 
-@pytest.mark.bug("B160", open=True)
+@pytest.mark.bug("B160")
 def test_a_name_that_was_often_reused_brings_no_deleted_tenant_back(labs: Labs) -> None:
     lab = labs.start()
     first = create(lab, "ci")
@@ -23,9 +29,7 @@ def test_a_name_that_was_often_reused_brings_no_deleted_tenant_back(labs: Labs) 
     assert not within(10, lambda: lab.ask(first, "SET", "k", "again") == "OK")
 
 
-@pytest.mark.bug("B162", open=True)
-def test_a_chain_that_is_135_fences_ahead_is_not_taken_for_a_fork(labs: Labs) -> None:
-    lab = labs.start()
+def lose_a_restore_and_135_fences(lab: Lab) -> Tenant:
     tenant = lab.tenants[0]
     backup = back_up(lab, tenant)
     save_ledger(lab)
@@ -33,6 +37,22 @@ def test_a_chain_that_is_135_fences_ahead_is_not_taken_for_a_fork(labs: Labs) ->
     for _ in range(135):
         lab.admin("tenant", "set-quota", tenant.name, "1GiB")
     put_back_ledger(lab, tenant)
+    return tenant
+
+
+@pytest.mark.bug("B162")
+def test_an_audit_says_where_a_reinstated_branch_is_no_longer_known(labs: Labs) -> None:
+    lab = labs.start()
+    tenant = lose_a_restore_and_135_fences(lab)
+    lost = re.findall(r" +[0-9a-f]{32} +([0-9a-f]+)", lab.operate("reinstate").stdout)[-1]
+    lab.admin("reinstate", tenant.name, "--keep", lost, "--yes")
+    assert "is not known, and may hold a restore" in lab.admin("audit", tenant.name)
+
+
+@pytest.mark.bug("B162", open=True)
+def test_a_chain_that_is_135_fences_ahead_is_not_taken_for_a_fork(labs: Labs) -> None:
+    lab = labs.start()
+    tenant = lose_a_restore_and_135_fences(lab)
     assert lab.operate("reinstate", "--yes").returncode == 0
     assert json.loads(lab.admin("audit", tenant.name, "--json"))["restores"]
 
@@ -52,16 +72,29 @@ def blake3(block: bytes) -> bytes:
     return struct.pack("<8I", *(v[at] ^ v[at + 8] for at in range(8)))
 
 
-@pytest.mark.bug("B161", open=True)
+def a_billion_in_the_old_format(tenant_id: str) -> bytes:
+    body = b"\1" + bytes.fromhex(tenant_id) + bytes([0x80, 0x94, 0xEB, 0xDC, 0x03]) * 3
+    return b"keelbox usage 1\n" + blake3(body) + body
+
+
+@pytest.mark.bug("B161")
+def test_a_fleet_that_ran_an_early_release_keeps_its_counts(tmp_path: Path) -> None:
+    subprocess.run(["tar", "-xf", REINSTATED, "--no-same-owner", "-C", tmp_path], check=True)
+    tenant_id = next((tmp_path / "disks/host-0/tenants/acme").iterdir()).name.partition("-")[0]
+    (tmp_path / "disks/host-0/usage").write_bytes(a_billion_in_the_old_format(tenant_id))
+    with started(tmp_path, MADE_AT + HOUR):
+        settled(tmp_path, tenants=1)
+        assert json.loads(succeeds(tmp_path, "usage", "--json"))["tenants"][0]["requests"] >= 10**9
+
+
+@pytest.mark.bug("B161")
 def test_a_usage_file_of_the_old_format_raises_no_bill_in_a_new_fleet(labs: Labs) -> None:
     lab = labs.start()
     tenant = lab.tenants[0]
     lab.insist(tenant, "SET", "k", "v")
     host, audit = lab.others(tenant)[0], json.loads(lab.admin("audit", tenant.name, "--json"))
     lab.stop(host)
-    a_billion = bytes([0x80, 0x94, 0xEB, 0xDC, 0x03])
-    body = b"\1" + bytes.fromhex(audit["id"]) + a_billion * 3
-    (lab.disk(host) / "usage").write_bytes(b"keelbox usage 1\n" + blake3(body) + body)
+    (lab.disk(host) / "usage").write_bytes(a_billion_in_the_old_format(audit["id"]))
     lab.start(host)
     eventually("every host answers", lambda: lab.operate("usage").returncode == 0)
     assert json.loads(lab.admin("usage", "--json"))["tenants"][0]["requests"] < 100

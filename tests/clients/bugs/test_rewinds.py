@@ -176,7 +176,7 @@ def test_heads_are_saved_after_a_clone_has_shared_the_disk(labs: Labs) -> None:
 
 @pytest.mark.bug("B43")
 @pytest.mark.parametrize(
-    "advertises", ["its own address", pytest.param("the owner's", marks=pytest.mark.bug("B43", open=True))]
+    "advertises", ["its own address", "the owner's"]
 )
 def test_a_clone_on_an_old_disk_waits_until_the_owner_is_gone(labs: Labs, advertises: str) -> None:
     lab = labs.start()

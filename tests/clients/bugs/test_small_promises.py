@@ -217,7 +217,7 @@ def test_a_restore_needs_no_room_for_each_copy_of_an_object(labs: Labs) -> None:
     assert restored.returncode == 0, restored.stderr
 
 
-@pytest.mark.bug("B125", open=True)
+@pytest.mark.bug("B125")
 def test_an_only_copy_is_served_by_the_host_that_its_disk_is_handed_to(labs: Labs) -> None:
     lab = labs.start("--copies=1", hosts=2)
     tenant = lab.tenants[0]

@@ -99,6 +99,7 @@ impl Storm<'_> {
                 // A running enclave may go on writing to a file that no longer has a name.
                 let is_running =
                     fleet.world.is_up(victim) || fleet.clones.values().any(|host| *host == victim);
+                fleet.tampered_at = is_running.then(|| fleet.world.now()).or(fleet.tampered_at);
                 self.expose(is_running && attack != Attack::Damage);
                 let suffix = if is_running { ", while it runs" } else { "" };
                 self.spoil(victim, attack, moment).map(|path| path + suffix)

@@ -50,10 +50,10 @@ pub fn damage(disk: &MemoryDisk, rng: &mut SmallRng) -> Option<PathBuf> {
 /// written since is harmed. A log file is used again and again, so it comes back under a name that is not in use.
 pub fn mend(disk: &MemoryDisk, good: &Snapshot) {
     let log = Path::new(DISK).join("log");
+    let names = (disk.files(&log).len()..).map(|number| log.join(format!("mended-{number}")));
+    let mut unused = names.filter(|it| disk.size(it).is_err());
     for (path, good) in &good.0 {
-        let unused =
-            || (0..).map(|number| log.join(format!("mended-{number}"))).find(|it| disk.size(it).is_err());
-        let path = &(path.parent() == Some(&log)).then(unused).flatten().unwrap_or(path.clone());
+        let path = &(path.parent() == Some(&log)).then(|| unused.next()).flatten().unwrap_or(path.clone());
         let Some(good) = good else {
             disk.create_dir(path).expect("the disk works");
             continue;

@@ -64,6 +64,8 @@ pub struct Fleet {
     pub exposed: BTreeSet<TenantName>,
     /// Those among them whose bytes may be gone for good.
     pub forfeit: BTreeSet<TenantName>,
+    /// When a host's disk was last changed under a running process.
+    pub(crate) tampered_at: Option<Millis>,
     pub(crate) log: Log,
     pub(crate) authority: Authority,
     /// The administrator's link to the ledger.
@@ -138,6 +140,7 @@ impl Fleet {
             clones: BTreeMap::new(),
             exposed: BTreeSet::new(),
             forfeit: BTreeSet::new(),
+            tampered_at: None,
             is_loaded: false,
             programs: None,
             spoiled_replica: None,

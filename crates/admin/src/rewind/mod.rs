@@ -49,14 +49,16 @@ impl Admin {
         silent_hosts.retain(|host| lost.iter().all(|(place, _)| place.host != *host));
 
         let lost = || lost.iter().flat_map(|(_, lost)| lost).map(|lost| &lost.head);
-        let names: BTreeSet<_> = lost().map(|head| head.descriptor().name.clone()).collect();
+        let tenants: BTreeSet<_> =
+            lost().map(|head| (head.descriptor().name.clone(), head.tenant())).collect();
+        let names: BTreeSet<_> = tenants.iter().map(|(name, _)| name.clone()).collect();
         let read = async |name: TenantName| anyhow::Ok((self.any_head(&name).await?, name));
         let heads: Vec<_> =
             stream::iter(names.clone()).map(read).buffered(NAMES_AT_ONCE).try_collect().await?;
 
         let places = self.places(lost(), &heard);
         let places = places.iter().filter(|_| !names.is_empty());
-        let answers = self.ask_all(places, Order::Seen(names.iter().cloned().collect()), ORDER).await;
+        let answers = self.ask_all(places, Order::Seen(tenants.into_iter().collect()), ORDER).await;
         let (mut answered, mut seen) = (BTreeSet::new(), BTreeMap::<_, BTreeMap<TenantId, Vec<_>>>::new());
         for (place, outcome) in answers {
             let Outcome::Seen(lineages) = outcome else { continue };

@@ -62,8 +62,8 @@ pub enum Order {
     Weigh(TenantName),
     /// Checks the heads that were seen of these names, or of all, against the ledger, and gives the lost ones.
     Recheck(Option<Vec<TenantName>>),
-    /// All that was seen of these names, whatever the ledger has.
-    Seen(Vec<TenantName>),
+    /// All that was seen of these tenants, whatever the ledger has.
+    Seen(Vec<(TenantName, TenantId)>),
     /// The living tenants of these names that this host has seen or been told of, whatever the ledger has.
     Sightings(Vec<TenantName>),
     /// The lost tenants that this other host has reported.

@@ -46,6 +46,17 @@ enum Next {
     Stop,
 }
 
+/// Why a fence is made.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Warrant {
+    /// The newest fence names this host.
+    Named,
+    /// An order to take the tenant.
+    Claim,
+    /// An order to the owner. A version that does not open stops only the serving.
+    Amend,
+}
+
 struct Running {
     serving: Arc<Serving>,
     ended: oneshot::Receiver<Result<(), Error>>,
@@ -206,14 +217,14 @@ impl Lifecycle {
             return self.stand_down(&head);
         }
         self.announce_boot();
-        if self.must_yield(&head).await {
-            self.yielded_to = Some(head.descriptor().owner.run);
-            return self.stand_down(&head);
-        }
         let began = Instant::now();
         let descriptor = Descriptor { owner: self.env.me.clone(), ..head.descriptor().clone() };
-        match self.take(&head, FenceKind::Boot, descriptor, true).await {
+        match self.take(&head, FenceKind::Boot, descriptor, Warrant::Named).await {
             Ok((_, next)) => next,
+            Err(BootError::CloneAtWork) => {
+                self.yielded_to = Some(head.descriptor().owner.run);
+                self.stand_down(&head)
+            }
             Err(BootError::Overtaken(newer)) if self.backoff == FIRST_BACKOFF => {
                 self.backoff *= 2;
                 Next::Boot(Some(newer))
@@ -228,34 +239,23 @@ impl Lifecycle {
         }
     }
 
-    /// Whether this is a clone on an old disk, which would heal from the mirrors and then displace an owner that works.
-    async fn must_yield(&self, head: &Head) -> bool {
-        let descriptor = head.descriptor();
-        let may_be_clone = descriptor.owner.address != self.env.me.address;
-        let can_heal = descriptor.holders().nth(1).is_some();
-        let Some(boot) = (may_be_clone && can_heal).then(|| Boot::new(&self.entry, head).ok()).flatten()
-        else {
-            return false;
-        };
-        boot.needs_healing(head).await && self.env.has_working_owner(head).await
-    }
-
-    /// Verifies, fences and serves. Without `must_verify` a version that does not open stops only the serving.
+    /// Verifies, fences and serves.
     async fn take(
         &mut self,
         head: &Head,
         kind: FenceKind,
         descriptor: Descriptor,
-        must_verify: bool,
+        warrant: Warrant,
     ) -> Result<(Head, Next), BootError> {
         let entry = self.entry.clone();
-        let boot = Boot::new(&entry, head)?;
+        let mut boot = Boot::new(&entry, head)?;
+        boot.yields = warrant == Warrant::Named && head.descriptor().holders().nth(1).is_some();
         let fully = self.damaged || (self.env.verify_full && self.served.is_none());
         self.require_unrewound(head).await?;
         let opened = match kind {
             FenceKind::Tombstone => None,
-            _ if must_verify => Some(boot.verify(head, fully).await?),
-            _ => boot.verify(head, fully).await.ok(),
+            _ if warrant == Warrant::Amend => boot.verify(head, fully).await.ok(),
+            _ => Some(boot.verify(head, fully).await?),
         };
         // Relays have given up on what they sent to these sessions, and their clients have written since at the other owner.
         if head.descriptor().owner.run != self.env.me.run {

@@ -3,7 +3,7 @@
 use keelbox_chain::{Descriptor, FenceKind, Head, Record, TenantId};
 use tokio::sync::oneshot;
 
-use super::{Lifecycle, Next, phases::owned_by};
+use super::{Lifecycle, Next, Warrant, phases::owned_by};
 use crate::{
     Error,
     boot::{Boot, BootError},
@@ -96,7 +96,8 @@ impl Lifecycle {
             self.announce_boot();
             tries += 1;
             // An owner may change a refused tenant's descriptor: the fence keeps the anchored version.
-            match self.take(&current, kind, descriptor, claim).await {
+            let warrant = if claim { Warrant::Claim } else { Warrant::Amend };
+            match self.take(&current, kind, descriptor, warrant).await {
                 Ok(taken) => return Ok(taken),
                 Err(BootError::Overtaken(newer)) if tries < MAX_ORDERED_FENCES => head = Some(newer),
                 Err(setback) => return Err(setback.error()),

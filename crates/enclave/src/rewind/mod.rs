@@ -66,7 +66,7 @@ impl Env {
 
     /// Fails if a name that is about to be given to a new tenant is known to be a lost tenant's.
     pub async fn require_not_lost(&self, name: &TenantName) -> Result<(), Error> {
-        if !self.mirrors.seen().named(name).is_empty() {
+        if self.mirrors.seen().knows(name) {
             self.read_head(name).await?;
         }
         self.require_not_missing(name).await
@@ -79,7 +79,7 @@ impl Env {
             self.mirrors.check_heads().await;
             return seen.lost();
         };
-        let known = names.iter().filter(|name| !seen.named(name).is_empty());
+        let known = names.iter().filter(|name| seen.knows(name));
         join_all(known.map(|name| self.mirrors.read_head(name)))
             .await
             .into_iter()

@@ -42,7 +42,7 @@ impl Attempts {
 
 impl Offers for Attempts {
     fn made(&self) -> Result<Vec<Secret>> {
-        if self.path.exists() { self.parse(&files::read(&self.path)?) } else { Ok(Vec::new()) }
+        self.parse(&files::read_updated(&self.path)?)
     }
 
     fn add(&mut self, secret: Secret) -> Result<()> {

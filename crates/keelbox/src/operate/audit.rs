@@ -10,7 +10,7 @@ use keelbox_ledger_client::Forbidden;
 use super::Fleet;
 use crate::output::{self, Progress, progress, say};
 
-/// The chain is sound, and expiry has left the receipt neither proved nor contradicted.
+/// The chain is sound, and the receipt is neither proved nor contradicted.
 const UNPROVABLE: u8 = 3;
 const SHOWN_GAPS: usize = 8;
 
@@ -20,7 +20,7 @@ Examples:
   keelbox --config admin.toml audit acme
   keelbox --config acme-auditor.toml audit acme --receipt \"$(valkey-cli ... KEELBOX.RECEIPT)\"
 
-Exit status: 0 if all that was asked is proved, 3 if expiry has left the receipt unprovable, and else 1.")]
+Exit status: 0 if all that was asked is proved, 3 if the receipt is unprovable, and else 1.")]
 pub struct Args {
     name: TenantName,
     /// A reply of KEELBOX.RECEIPT, to look for in the chain
@@ -116,7 +116,7 @@ fn describe(findings: &Findings) {
         Some(Standing::Descends) => say!("The chain descends from the receipt."),
         Some(Standing::Unprovable) => {
             say!(
-                "UNPROVABLE: nothing contradicts the receipt, but the fences that lead back to it have expired."
+                "UNPROVABLE: nothing contradicts the receipt, but the fences that lead back to it have expired, or were lost with the ledger."
             );
         }
         Some(Standing::GivenUp { slot, by }) => {
@@ -142,4 +142,7 @@ fn describe_reinstatement(it: &Reinstatement) {
         "Slot {slot} began era {era}, after the ledger had gone back. It kept version {kept_version} (slot {kept_slot} of \
          generation {kept_generation}), {source}."
     );
+    if let Some(generation) = it.known_from_generation {
+        say!("What led to generation {generation} of that branch is not known, and may hold a restore.");
+    }
 }

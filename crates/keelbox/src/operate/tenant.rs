@@ -2,7 +2,7 @@
 
 use std::{path::PathBuf, process::ExitCode};
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use keelbox_admin::{
     Admin, Credentials, DEFAULT_QUOTA_BYTES,
     diagnosis::{Diagnosis, Holder},
@@ -203,16 +203,14 @@ pub async fn waiting<T>(doing: impl Into<String>, work: impl Future<Output = T>)
 }
 
 fn hand_over(credentials: &Credentials, format: &Format) -> Result<()> {
-    if format.json {
-        return output::json(credentials);
-    }
-    say!(
-        "name    {}\nsecret  {}\nhost    {}",
-        credentials.name,
-        credentials.secret.as_str(),
-        credentials.host
-    );
-    Ok(())
+    let Credentials { name, secret, host, .. } = credentials;
+    let delivered = match format.json {
+        true => output::json(credentials),
+        false => output::deliver(format_args!("name    {name}\nsecret  {}\nhost    {host}", secret.as_str())),
+    };
+    delivered.with_context(|| {
+        format!("{name} has a secret that nobody has seen; run `keelbox tenant rotate-secret {name}`")
+    })
 }
 
 async fn create_many(

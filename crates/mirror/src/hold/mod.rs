@@ -62,7 +62,7 @@ impl Holder {
     fn learn_quietly(&self, head: &Head) -> Option<Arc<Copy>> {
         self.host.directory.hint(&head.descriptor().owner);
         let seen = &self.host.heads.seen;
-        if self.host.keeps(head) || !seen.named(&head.descriptor().name).is_empty() {
+        if self.host.keeps(head) || seen.knows(&head.descriptor().name) {
             seen.note(head);
         }
         if seen.disputes_fence(head) {

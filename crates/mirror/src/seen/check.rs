@@ -12,7 +12,7 @@ use keelbox_ledger_client::HistoryError;
 use serde::{Deserialize, Serialize};
 use tokio::time::{sleep, timeout};
 
-use super::Seen;
+use super::{Branches, Seen};
 use crate::host::Host;
 
 const CHECKS_AT_ONCE: usize = 256;
@@ -55,14 +55,15 @@ fn settles_without_era(fence: &Record, seen: &Head) -> bool {
 struct Check {
     name: TenantName,
     number: u64,
-    branches: Vec<Lineage>,
+    tenants: Vec<Branches>,
 }
 
 impl Seen {
     fn begin_check(&self, name: &TenantName) -> Check {
         let mut table = self.table.lock();
         table.checks_begun += 1;
-        Check { name: name.clone(), number: table.checks_begun, branches: table.branches(name).to_vec() }
+        let tenants = table.names.get(name).into_iter().flat_map(|named| named.tenants.values()).cloned();
+        Check { name: name.clone(), number: table.checks_begun, tenants: tenants.collect() }
     }
 
     /// Takes the ledger's word that `end` has dealt with `seen`.
@@ -81,7 +82,10 @@ impl Seen {
         let Some(named) = table.names.get_mut(&name).filter(|named| named.checked < number) else { return };
         named.checked = number;
         // The operator may have discarded one meanwhile.
-        lost.retain(|lost| named.branches.iter().any(|branch| branch.has(&lost.head.last) != Some(false)));
+        lost.retain(|lost| {
+            let known = table.branches(&name, lost.head.tenant());
+            known.iter().any(|branch| branch.has(&lost.head.last) != Some(false))
+        });
         let before = table.lost.remove(&name).unwrap_or_default();
         let was_refused =
             |now: &Lost| before.iter().any(|it| it.refuses && it.head.tenant() == now.head.tenant());
@@ -105,28 +109,30 @@ impl Host {
 
     async fn judge(&self, check: Check, head: Option<Head>) -> Reading {
         let mut lost = Vec::new();
-        for branch in &check.branches {
-            let seen = branch.head();
-            let in_ledger = match &head {
-                Some(head) if head.tenant() == seen.tenant() => Some(head.clone()),
-                // The ledger has deleted that tenant or never knew it, and either is as it should be.
-                _ if seen.is_deleted() => continue,
-                Some(_) => self.ledger.head_of(&check.name, seen.tenant()).await,
-                None => None,
-            };
-            let refuses = match &in_ledger {
-                None => true,
-                Some(end) => {
-                    let Descent { lineage, lacks } = self.descent(end, seen, &check.branches).await;
-                    let is_earlier = seen.era() < end.era();
-                    if !lacks || (is_earlier && lineage.covers(branch)) {
-                        self.heads.seen.settle(seen, &lineage);
-                        continue;
+        for known in &check.tenants {
+            for branch in known.iter() {
+                let seen = branch.head();
+                let in_ledger = match &head {
+                    Some(head) if head.tenant() == seen.tenant() => Some(head.clone()),
+                    // The ledger has deleted that tenant or never knew it, and either is as it should be.
+                    _ if seen.is_deleted() => continue,
+                    Some(_) => self.ledger.head_of(&check.name, seen.tenant()).await,
+                    None => None,
+                };
+                let refuses = match &in_ledger {
+                    None => true,
+                    Some(end) => {
+                        let Descent { lineage, lacks } = self.descent(end, seen, known).await;
+                        let is_earlier = seen.era() < end.era();
+                        if !lacks || (is_earlier && lineage.covers(branch)) {
+                            self.heads.seen.settle(seen, &lineage);
+                            continue;
+                        }
+                        !is_earlier
                     }
-                    !is_earlier
-                }
-            };
-            lost.push(Lost { head: seen.clone(), in_ledger, refuses });
+                };
+                lost.push(Lost { head: seen.clone(), in_ledger, refuses });
+            }
         }
         self.heads.seen.end_check(check, lost.clone());
         Reading { head, lost }

@@ -24,7 +24,7 @@ use tokio::{
     time::{sleep, timeout},
 };
 
-use super::{Rests, Seen};
+use super::{Named, Rests, Seen};
 
 const FORMAT: u8 = 2;
 const NAME: &str = "heads";
@@ -122,9 +122,9 @@ impl HeadsFile {
             return Ok(0);
         }
         let (unsaved, mut heads) = (std::mem::take(&mut table.unsaved), Vec::new());
-        for (name, &is_whole) in &unsaved {
+        for ((name, tenant), &is_whole) in &unsaved {
             let entry = |it: &Lineage| if is_whole { it.clone() } else { Lineage::of(it.head()) };
-            heads.extend(table.branches(name).iter().map(entry));
+            heads.extend(table.branches(name, *tenant).iter().map(entry));
         }
         let has_dropped = table.has_dropped;
         drop(table);
@@ -137,7 +137,7 @@ impl HeadsFile {
                     let _ = self.load();
                 }
                 let mut table = self.seen.table.lock();
-                let heads: Vec<_> = table.names.values().flat_map(|it| &it.branches).cloned().collect();
+                let heads: Vec<_> = table.names.values().flat_map(Named::branches).cloned().collect();
                 table.has_dropped = false;
                 drop(table);
                 self.begin_file(&self.encode(vec![FORMAT], &heads))?

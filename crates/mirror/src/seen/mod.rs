@@ -9,7 +9,10 @@ mod file;
 mod others;
 mod rests;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
 
 use keelbox_chain::{Head, Lineage, TenantId, TenantName};
 use parking_lot::Mutex;
@@ -22,8 +25,8 @@ pub use self::{
     rests::Rests,
 };
 
-/// A deleted tenant is remembered so that it can be deleted again. This many are, of those that have had one name.
-const TOMBSTONES_PER_NAME: usize = 8;
+/// The end of each branch of one tenant. No one of them is proved to descend from another. A check shares them.
+type Branches = Arc<Vec<Lineage>>;
 
 #[derive(Default)]
 pub struct Seen {
@@ -40,7 +43,7 @@ pub struct Seen {
 struct Table {
     names: BTreeMap<TenantName, Named>,
     /// With whether a lineage has more to save than its head.
-    unsaved: BTreeMap<TenantName, bool>,
+    unsaved: BTreeMap<(TenantName, TenantId), bool>,
     /// A head has been dropped, which only a new file can record.
     has_dropped: bool,
     /// Anchors of this host's own that the other holders have yet to be told.
@@ -56,42 +59,50 @@ struct Table {
 
 #[derive(Default)]
 struct Named {
-    /// The end of each branch of each tenant that has had the name. No one of them is proved to descend from another.
-    branches: Vec<Lineage>,
+    /// Every tenant that has had the name. A deleted one stays, since a ledger can go back to any of them.
+    tenants: BTreeMap<TenantId, Branches>,
     /// The number of the newest check that has ended.
     checked: u64,
 }
 
+impl Named {
+    fn branches(&self) -> impl Iterator<Item = &Lineage> {
+        self.tenants.values().flat_map(|branches| branches.iter())
+    }
+}
+
 impl Table {
-    fn branches(&self, name: &TenantName) -> &[Lineage] {
-        self.names.get(name).map_or(&[], |named| &named.branches)
+    fn branches(&self, name: &TenantName, tenant: TenantId) -> &[Lineage] {
+        self.names.get(name).and_then(|named| named.tenants.get(&tenant)).map_or(&[], |it| it)
+    }
+
+    fn branches_mut(&mut self, head: &Head) -> &mut Vec<Lineage> {
+        let named = self.names.entry(head.descriptor().name.clone()).or_default();
+        Arc::make_mut(named.tenants.entry(head.tenant()).or_default())
     }
 
     /// Returns whether `head` is news.
     fn note(&mut self, head: &Head) -> bool {
-        let name = &head.descriptor().name;
-        let branches = self.names.get_mut(name).map_or(&mut [][..], |named| &mut named.branches);
-        if branches.iter().any(|branch| branch.has(&head.last) == Some(true)) {
+        let (name, tenant) = (&head.descriptor().name, head.tenant());
+        if self.branches(name, tenant).iter().any(|branch| branch.has(&head.last) == Some(true)) {
             return false;
         }
-        if !branches.iter_mut().any(|branch| branch.advance(head)) {
+        if self.branches_mut(head).iter_mut().any(|branch| branch.advance(head)) {
+            self.unsaved.entry((name.clone(), tenant)).or_insert(false);
+        } else {
             self.merge(Lineage::of(head));
-            if self.branches(name).iter().filter(|branch| branch.head().tenant() == head.tenant()).count() > 1
-            {
+            if self.branches(name, tenant).len() > 1 {
                 self.doubted.insert(name.clone());
             }
-        } else if !self.unsaved.contains_key(name) {
-            self.unsaved.insert(name.clone(), false);
         }
         true
     }
 
     /// Puts `new` in the place of the branches that it descends from.
     fn merge(&mut self, mut new: Lineage) {
-        let name = new.head().descriptor().name.clone();
-        let branches = &mut self.names.entry(name.clone()).or_default().branches;
+        self.unsaved.insert((new.head().descriptor().name.clone(), new.head().tenant()), true);
+        let branches = self.branches_mut(new.head());
         branches.iter().for_each(|branch| new.learn_from(branch));
-        self.unsaved.insert(name, true);
         let later = branches.iter().position(|branch| branch.has(&new.head().last) == Some(true));
         if let Some(at) = later {
             branches[at].learn_from(&new);
@@ -101,24 +112,18 @@ impl Table {
         new.trim();
         // An old head that is heard again makes its branch no newer.
         branches.insert(later.unwrap_or(usize::MAX).min(branches.len()), new);
-        let tombstones: Vec<_> = (0..branches.len()).filter(|&at| branches[at].head().is_deleted()).collect();
-        if tombstones.len() > TOMBSTONES_PER_NAME {
-            branches.remove(tombstones[0]);
-        }
     }
 
     fn drop_branch(&mut self, head: &Head) {
-        let Some(Named { branches, .. }) = self.names.get_mut(&head.descriptor().name) else { return };
-        self.has_dropped |= branches.extract_if(.., |branch| branch.head() == head).count() > 0;
+        self.has_dropped |= self.branches_mut(head).extract_if(.., |it| it.head() == head).count() > 0;
     }
 
     /// The heads seen of `head`'s tenant that it is not proved to descend from.
     fn beyond(&self, head: &Head) -> Vec<Head> {
-        let all = self.branches(&head.descriptor().name);
+        let all = self.branches(&head.descriptor().name, head.tenant());
         let mut lineage = Lineage::of(head);
         all.iter().for_each(|branch| lineage.learn_from(branch));
-        let own = all.iter().map(Lineage::head).filter(|seen| seen.tenant() == head.tenant());
-        own.filter(|seen| lineage.has(&seen.last) != Some(true)).cloned().collect()
+        all.iter().map(Lineage::head).filter(|seen| lineage.has(&seen.last) != Some(true)).cloned().collect()
     }
 }
 
@@ -161,7 +166,17 @@ impl Seen {
 
     /// The end of each branch of each tenant that has had this name.
     pub fn named(&self, name: &TenantName) -> Vec<Lineage> {
-        self.table.lock().branches(name).to_vec()
+        self.table.lock().names.get(name).into_iter().flat_map(Named::branches).cloned().collect()
+    }
+
+    /// The end of each branch of one of them.
+    pub fn of_tenant(&self, name: &TenantName, tenant: TenantId) -> Vec<Lineage> {
+        self.table.lock().branches(name, tenant).to_vec()
+    }
+
+    /// Whether any tenant has been seen under this name.
+    pub fn knows(&self, name: &TenantName) -> bool {
+        self.table.lock().names.get(name).is_some_and(|named| named.branches().next().is_some())
     }
 
     pub fn names(&self) -> Vec<TenantName> {

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use futures::future::join_all;
-use keelbox_chain::{Head, HostName, Lineage, TenantName};
+use keelbox_chain::{Head, HostName, Lineage, TenantId, TenantName};
 use keelbox_seal::Role;
 use keelbox_wire::{Services, rpc};
 
@@ -18,8 +18,8 @@ impl Mirrors {
         let host = self.host.clone();
         services.add(SERVICE, &[Role::Enclave], move |_, link| {
             let heads = host.heads.clone();
-            host.until_stopped(rpc::serve(link, move |name: TenantName| {
-                std::future::ready(heads.seen.named(&name))
+            host.until_stopped(rpc::serve(link, move |(name, tenant): (TenantName, TenantId)| {
+                std::future::ready(heads.seen.of_tenant(&name, tenant))
             }))
         });
     }
@@ -30,17 +30,16 @@ impl Host {
     pub(super) async fn borrow_lineages(&self, end: &Head) -> Vec<Lineage> {
         let ask = async |holder: &HostName| {
             let link = self.directory.link(&self.lineage_links, holder).await?;
-            link.call(end.descriptor().name.clone(), DEADLINE).await.ok()
+            link.call((end.descriptor().name.clone(), end.tenant()), DEADLINE).await.ok()
         };
         let calls: Vec<_> = end.descriptor().holders().filter(|it| **it != self.me.host).map(ask).collect();
         let mut lineages: Vec<Lineage> = join_all(calls).await.into_iter().flatten().flatten().collect();
-        lineages.retain(|it| it.head().tenant() == end.tenant());
         lineages.sort_by_key(|it| std::cmp::Reverse(it.head().generation().number));
         lineages
     }
 }
 
-pub(crate) type LineageLinks = rpc::Clients<TenantName, Vec<Lineage>>;
+pub(crate) type LineageLinks = rpc::Clients<(TenantName, TenantId), Vec<Lineage>>;
 
 pub(crate) fn lineage_links(node: &keelbox_wire::Node) -> LineageLinks {
     rpc::Clients::new(node, SERVICE)

@@ -74,8 +74,9 @@ pub(super) async fn obey(placer: Placer, order: Order) -> Result<Outcome, Error>
             enclave.tenant(&name).await?.served().await?;
         }
         Order::Recheck(names) => return Ok(Outcome::Lost(env.recheck(names.as_deref()).await)),
-        Order::Seen(names) => {
-            return Ok(Outcome::Seen(names.iter().flat_map(|name| env.mirrors.seen().named(name)).collect()));
+        Order::Seen(tenants) => {
+            let seen = tenants.iter().flat_map(|(name, tenant)| env.mirrors.seen().of_tenant(name, *tenant));
+            return Ok(Outcome::Seen(seen.collect()));
         }
         Order::Sightings(names) => return Ok(Outcome::Sightings(env.sightings(&names))),
         Order::ReportedBy(keeper) => return Ok(Outcome::Sightings(env.reported_by(&keeper))),

@@ -8,7 +8,7 @@ use super::{
     departure::{Relaying, Way},
 };
 use crate::{
-    batch::Batch,
+    batch::{Batch, has_ended},
     login::{self, Admitted, Login},
     parser::Parser,
     refusal::Cause,
@@ -20,6 +20,7 @@ impl Connection {
     pub(super) async fn log_in(&mut self, name: &str, words: &[Bytes]) {
         self.channel.settle().await;
         match self.try_log_in(name == "hello", words).await {
+            Err(_) if self.bound.as_ref().is_some_and(|bound| has_ended(&bound.session)) => self.leave(words),
             Err(Reply::Error(why)) if self.bound.is_none() && why.starts_with("WRONGPASS") => {
                 self.client.delay_refusal().await;
                 self.channel.reply(Reply::Error(why));

@@ -3,7 +3,7 @@
 use std::{sync::Arc, time::Duration};
 
 use hyper::{
-    Request, StatusCode,
+    Request, StatusCode, Version,
     body::Body as _,
     client::conn::http1::{self, SendRequest},
     header::{EXPECT, HeaderValue},
@@ -28,6 +28,7 @@ use crate::{
 pub const AUTHENTIC: &str = "x-keelbox-authentic";
 /// A former owner's word to the relay that the tenant is elsewhere.
 pub const MOVED: &str = "x-keelbox-moved";
+const CONTINUE: &str = "100-continue";
 /// The buffers of the client's connection, and of the one to the owner. The tunnel is charged for what it holds.
 const RELAY_BYTES: usize = 2 * BUFFER_BYTES;
 /// An object's metadata can have come in both its request's headers and its URL.
@@ -82,8 +83,13 @@ impl Relay {
         let word = if request.method().is_safe() { "TRYAGAIN" } else { "UNKNOWN" };
         let (mut request, hold) = awaited::hold(request);
         // The owner asks for a body only if the signature is good, so a long upload is no stranger for long.
+        *request.version_mut() = Version::HTTP_11;
         if !request.body().is_end_stream() {
-            request.headers_mut().entry(EXPECT).or_insert(HeaderValue::from_static("100-continue"));
+            // The client's own value may be signed, so it stays. The owner never asks for a body that expects anything else.
+            let expected = request.headers_mut().entry(EXPECT).or_insert(HeaderValue::from_static(CONTINUE));
+            if !expected.as_bytes().eq_ignore_ascii_case(CONTINUE.as_bytes()) {
+                hold.release();
+            }
         }
         // A tenant with no room goes on as a stranger: the request is under way.
         let admit = {

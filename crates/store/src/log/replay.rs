@@ -87,6 +87,10 @@ struct UnreadFile {
     unreadable: Vec<u64>,
 }
 
+fn has_mark_of_copy(path: &Path) -> bool {
+    path.file_name().is_some_and(|name| names::is_of_copy(&name.to_string_lossy()))
+}
+
 impl Log {
     /// Puts into the folders' buffers what other processes have logged on this disk. If it says true, then whatever
     /// any of them had called durable before this call can be read from the folders, unless it lies in a bad block. It
@@ -176,6 +180,7 @@ impl Shared {
             is_complete &= is_final(&error);
         };
         for dir in [self.dir(), self.store.disk_dir().join(FORMER_DIR)] {
+            let files_before = unread.len();
             let names = unless_absent(machine.disk.list(&dir)).map_err(|error| note(&dir, error));
             let is_to_replay =
                 |name: &&String| !name.starts_with(&run) && names::is_own(name, &self.keys) != Some(false);
@@ -187,6 +192,10 @@ impl Shared {
                     Ok(()) => unread.push(UnreadFile { path: renamed, unreadable: Vec::new() }),
                     Err(error) => note(&path, error),
                 }
+            }
+            // A power cut could else take a copy's mark away, or leave it under both names. The bytes are safe either way.
+            if unread[files_before..].iter().any(|file| has_mark_of_copy(&file.path)) {
+                let _ = self.store.sync_dir(&dir);
             }
         }
         for mut file in mem::take(unread) {
@@ -243,8 +252,7 @@ impl Shared {
         let (bytes, mut end) = (file.size()?, END);
         let is_whole = file.read_at(&mut end, bytes.saturating_sub(END.len() as u64)).is_ok() && end == END;
         // What is there at the start was cut short by a crash, if at all.
-        let is_copy = (!is_whole && self.replays.tried.initialized())
-            || path.file_name().is_some_and(|name| names::is_of_copy(&name.to_string_lossy()));
+        let is_copy = (!is_whole && self.replays.tried.initialized()) || has_mark_of_copy(path);
         Ok(Found {
             bytes,
             at: Instant::now(),

@@ -1,0 +1,50 @@
+"""Requests that few clients send get the same answer through a relay, and in a move."""
+
+import threading
+from collections import Counter
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import closing
+
+import pytest
+from lab import Labs
+from s3 import BUCKET
+from test_s3_endings import stores
+
+
+@pytest.mark.bug("B182")
+@pytest.mark.parametrize(("version", "expect"), [("1.0", {}), ("1.1", {"Expect": ""})])
+def test_an_upload_that_awaits_no_word_is_relayed(labs: Labs, version: str, expect: dict[str, str]) -> None:
+    direct, relayed = stores(labs.start())
+    target = f"/{BUCKET}/key"
+    with closing(relayed.connect()) as connection:
+        connection.connect()
+        connection.sock.settimeout(30)
+        headers = relayed.signed("PUT", target, {"Content-Length": "5"}) | expect
+        headers.setdefault("Host", f"{connection.host}:{connection.port}")
+        lines = [f"PUT {target} HTTP/{version}", *(f"{name}: {value}" for name, value in headers.items())]
+        connection.sock.sendall("\r\n".join([*lines, "", "hello"]).encode())
+        assert connection.sock.recv(1024).split()[1] == b"200"
+    assert direct.s3.get_object(Bucket=BUCKET, Key="key")["Body"].read() == b"hello"
+
+
+@pytest.mark.bug("B185")
+def test_a_second_login_follows_a_move(labs: Labs) -> None:
+    lab = labs.start()
+    tenant, moved = lab.tenants[0], threading.Event()
+    lab.insist(tenant, "SET", "k", "v")
+    client = lab.connect(tenant)
+
+    def log_in_again() -> Counter[str]:
+        replies = Counter[str]()
+        while not moved.is_set():
+            replies[str(client("AUTH", tenant.name, tenant.secret))] += 1
+        return replies
+
+    with ThreadPoolExecutor() as pool:
+        replies = pool.submit(log_in_again)
+        try:
+            lab.move(tenant, lab.others(tenant)[0])
+        finally:
+            moved.set()
+    assert set(replies.result()) == {"OK"}
+    assert (client("AUTH", tenant.name, tenant.secret), client("GET", "k")) == ("OK", b"v")

@@ -1,0 +1,47 @@
+"""Commands write where their operator says, or say that they could not."""
+
+import json
+import os
+import stat
+import subprocess
+
+import pytest
+from lab import Labs
+
+
+@pytest.mark.bug("B183")
+def test_a_command_whose_output_is_lost_fails(labs: Labs) -> None:
+    lab = labs.start()
+    name = lab.tenants[0].name
+    for words, advice in [
+        (["tenant", "rotate-secret", name], f"keelbox tenant rotate-secret {name}"),
+        (["tenant", "create", "new"], "keelbox tenant rotate-secret new"),
+        (["usage"], "cannot print the result"),
+    ]:
+        with open("/dev/full", "w") as full:
+            command = [lab.program, "--config", lab.cluster["admin_config"], *words]
+            ended = subprocess.run(command, stdout=full, stderr=subprocess.PIPE, text=True)
+        assert (ended.returncode, advice in ended.stderr) == (1, True), ended.stderr
+
+
+@pytest.mark.bug("B184")
+def test_a_link_is_written_through_and_a_pipe_is_refused(labs: Labs) -> None:
+    lab = labs.start()
+    tenant = lab.tenants[0]
+    lab.insist(tenant, "SET", "k", "v")
+    for words in ["tenant", "backup", tenant.name, "--out"], ["usage", "--seen"]:
+        link, target = lab.folder / f"{words[0]}-link", lab.folder / f"{words[0]}-target"
+        link.symlink_to(target)
+        assert "which is not there" in lab.operate(*words, link).stderr
+        target.touch()
+        lab.admin(*words, str(link))
+        assert link.is_symlink() and target.stat().st_size > 0
+    assert json.loads(lab.admin("usage", "--json", "--seen", str(target)))["tenants"][0]["requests"] > 0
+
+    pipe = lab.folder / "pipe"
+    os.mkfifo(pipe)
+    for words in ["tenant", "backup", tenant.name, "--out"], ["tenant", "create", "new", "--attempts"]:
+        for path in pipe, "-":
+            refused = lab.operate(*words, path, timeout=30)
+            assert (refused.returncode, "only a plain file" in refused.stderr) == (1, True), refused.stderr
+    assert stat.S_ISFIFO(pipe.lstat().st_mode)
