@@ -12,8 +12,8 @@
 The old test of hung reads cannot come back as it was. Its `DEL` needs a read, and is now answered `TRYAGAIN` or `UNKNOWN` after 4 s. The tenant then stops being served, which pages, and the test expects that.
 So nothing shows `CleaningBehind` under hung reads.
 
-The independent check still excuses too much, as reviewing models found. It allows any passing error of an upload that overlaps a boot or comes after the last look at `status`, and a time-out
-throughout a fault that service should survive.
+Reviewing models found the first version of `causes.py` too loose. Now an upload may fail only with an answer, and only while its tenant changes hosts. A time-out may outlast the 20 s only at the
+node that is down. A run of planned moves alone is judged too.
 
 Two are as they were:
 

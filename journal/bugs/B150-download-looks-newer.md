@@ -36,3 +36,5 @@ So a whole second must begin between the request and the answer. These are left:
 |---|---|---|
 | One date in whole seconds, and each answer held until it has come | All of it, and `--exact-timestamps` | Half a second a write on average, and one write a second for a client that sends them in turn |
 | Hold only a write that replaces a version whose `Last-Modified` has yet to come | The overwrite, and not the needless upload | One write a second for each key |
+
+Rounding down for `aws s3 cp` alone, which only copies the header into a file's time, was looked at too. In version 1 of that tool its `HEAD` has the same `User-Agent` as that of `aws s3api head-object`, whose date is used in conditions.

@@ -18,22 +18,23 @@ The restore stores the ledger's time in the region. A file that is no newer is r
 can have been shown. That holds for names that the backup lacks too. The ETag of a file that Rust code wrote now includes its date, since ids and
 revisions come back.
 
-`keelbox reinstate` has the owner store the time in the same way, if the head that it keeps may lack another's writes and the tenant has any file.
+A reinstatement that may give writes up has that time in its fence, in the new format 3, and each later fence passes it on. So it holds from the first request.
+
+A restore that an earlier release made left no time in the region. No fix is possible for it, and its dates stay as they were.
 
 ## Test
 
 `tests/clients/bugs/test_object_dates.py`: two restores of one backup, at once and after a pause.
 
-`test_a_reinstatement_that_gives_writes_up_confuses_no_versions` is in the same file.
+`test_a_reinstatement_that_gives_writes_up_confuses_no_versions` is in the same file. One of its clients keeps asking through the refusal.
 
 ## Cost
 
-One more lookup in each transaction on files; not measured. A restored region has one more entry. For up to 3 s after a restore no date matches.
+One more lookup in each transaction on files; not measured. A restored region has one more entry. For up to 3 s after a restore no date matches. A reinstatement that gives writes up reads the ledger once more, and each fence after it is 6 bytes longer.
 
 ## What failed
 
-A reinstatement's fence has no place for the time, and does not say whether it gives writes up. Dating every object anew after each one would hide local changes from a sync
-by dates, after reinstatements that lose nothing. So the time is a write of its own, just after the tenant starts. Until it lands, old dates show. If the command is interrupted
-in between, they stay. If the tenant takes no write, they stay too, and the command says so and exits 3.
+Dating every object anew after each reinstatement would hide local changes from a sync by dates, after those that lose nothing.
 
-A restore that an earlier release made left no time in the region, so its dates stay as they were.
+The first fix spared the chain's format: the command had the owner write the time just after the tenant started. The model that tested the operator's tools a third time showed that
+a client which retries through the refusal gets in first, and is given a 304 or has its conditional write let through. An interrupted command left the old dates for good.

@@ -51,6 +51,7 @@ def play(plan: Plan, injector: Injector) -> None:
         node = random.choice([fleet.leader(), *fleet.replicas] if is_of_replica else fleet.hosts)
         print(time.strftime("%T"), fault.__name__, node.name, flush=True)
         with injector.run.fault(fault.__name__) as event:
+            event["node"] = node.name
             fault(injector, node)
             event["undone"] = time.monotonic()
             fleet.await_whole()
@@ -116,6 +117,7 @@ def main() -> None:
         for load in loads:
             load.terminate()
         failures = [load.wait() for load in loads]
+        run.look_at_status(injector.client)
         # The second rewind is of a ledger that has been reinstated.
         suffer(rewind_the_ledger, rewind_the_ledger)
     raise SystemExit(subprocess.call([sys.executable, HERE / "check.py", record]) or any(failures))

@@ -275,10 +275,13 @@ class Run:
     def watch(self, login: Login) -> None:
         client = self.client(login)
         while not self.stop.wait(1):
-            with client.request("status", "read") as event:
-                fields = ["name", "host", "state", "generation", "anchor", "copies", "reason"]
-                rows = self.order("status", "--json")["tenants"]
-                event["rows"] = [{field: row[field] for field in fields} for row in rows]
+            self.look_at_status(client)
+
+    def look_at_status(self, client: Client) -> None:
+        with client.request("status", "read") as event:
+            fields = ["name", "host", "state", "generation", "anchor", "copies", "reason"]
+            rows = self.order("status", "--json")["tenants"]
+            event["rows"] = [{field: row[field] for field in fields} for row in rows]
 
 
 def append(client: Client) -> None:

@@ -103,6 +103,11 @@ impl Head {
         self.fence.era()
     }
 
+    /// When a reinstatement last gave writes up, in milliseconds of the ledger's time. Each fence passes that on.
+    pub fn undone_at(&self) -> Option<u64> {
+        self.fence.undone_at()
+    }
+
     /// Orders the generations of one tenant, where no dispute stands. It proves no descent: a [`Lineage`] does.
     pub fn rank(&self) -> (Era, u64) {
         (self.era(), self.generation().number)
@@ -183,7 +188,10 @@ impl Head {
     fn fence_at(&self, version: Version, fence: Fence, key: &SigningKey) -> Record {
         let earlier = self.fence.ancestors();
         let spans = [&earlier[earlier.len().saturating_sub(NAMED_ANCESTORS - 1)..], &[self.span()]].concat();
-        let kind = Kind::Fence(Box::new(fence), Some(Box::new(Ancestry { era: self.era(), spans })));
+        let kind = Kind::Fence(
+            Box::new(fence),
+            Some(Box::new(Ancestry { era: self.era(), spans, undone_at: self.undone_at() })),
+        );
         self.next(self.generation().number.saturating_add(1), version, kind, key)
     }
 
@@ -196,22 +204,27 @@ impl Head {
         boot_id: BootId,
         key: &SigningKey,
     ) -> Record {
-        Self::reinstate_as(kept.head().descriptor().clone(), in_ledger, kept, rank, boot_id, key)
+        Self::reinstate_as(kept.head().descriptor().clone(), in_ledger, kept, rank, None, boot_id, key)
     }
 
-    /// As [`reinstate`](Self::reinstate), with another descriptor than that of `kept`.
+    /// As [`reinstate`](Self::reinstate), with another descriptor than that of `kept`, and the time if it gives writes up.
     pub fn reinstate_as(
         descriptor: Descriptor,
         in_ledger: Option<&Self>,
         kept: &Lineage,
         (era, generation): (Era, u64),
+        undone_at: Option<u64>,
         boot_id: BootId,
         key: &SigningKey,
     ) -> Record {
         let head = kept.head();
         let kind = FenceKind::Reinstate { kept: head.last.hash(), is_tombstone: head.is_deleted() };
         let fence = Fence { kind, boot_id, descriptor };
-        let kind = Kind::Fence(Box::new(fence), Some(Box::new(Ancestry { era, spans: kept.newest_spans() })));
+        let undone_at = undone_at.max(head.undone_at()).max(in_ledger.and_then(Self::undone_at));
+        let kind = Kind::Fence(
+            Box::new(fence),
+            Some(Box::new(Ancestry { era, spans: kept.newest_spans(), undone_at })),
+        );
         let (slot, previous) =
             in_ledger.map_or((Slot(0), Digest::ZERO), |it| (it.slot().next(), it.last.hash()));
         Record::sign(

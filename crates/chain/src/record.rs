@@ -1,6 +1,7 @@
 //! One record of a chain: a format byte, a postcard body and an Ed25519 signature over both.
 //!
-//! Format 2 is format 1 with an [`Ancestry`] after the body. Only a fence that has one is written so.
+//! Format 2 is format 1 with an [`Ancestry`] after the body. Format 3 adds when writes were given up.
+//! A record has the lowest format that holds it.
 
 use std::{fmt, hash::Hash, sync::Arc};
 
@@ -14,6 +15,7 @@ use crate::{
 
 const PLAIN: u8 = 1;
 const WITH_ANCESTRY: u8 = 2;
+const WITH_UNDOING: u8 = 3;
 pub const MAX_RECORD_BYTES: usize = 16 << 10;
 /// Room for any anchor, so that signing one allocates once.
 const ANCHOR_BYTES: usize = 224;
@@ -53,6 +55,9 @@ pub(crate) struct Ancestry {
     pub era: Era,
     /// The generations that led to the fence, oldest first, with none left out in between. Never empty.
     pub spans: Vec<Span>,
+    /// See [`Head::undone_at`](crate::Head::undone_at).
+    #[serde(skip)]
+    pub undone_at: Option<u64>,
 }
 
 impl Body {
@@ -70,10 +75,15 @@ impl Body {
             (PLAIN, _) => rest.is_empty().then_some(body),
             (_, Kind::Anchor { .. }) => None,
             (_, Kind::Fence(_, place)) => {
-                let (ancestry, []) = postcard::take_from_bytes::<Ancestry>(rest).ok()? else { return None };
+                let (mut ancestry, mut rest) = postcard::take_from_bytes::<Ancestry>(rest).ok()?;
+                if format == WITH_UNDOING {
+                    (ancestry.undone_at, rest) =
+                        postcard::take_from_bytes(rest).ok().map(|(time, rest)| (Some(time), rest))?;
+                }
                 let numbers =
                     ancestry.spans.iter().map(|span| span.generation.number).chain([body.generation]);
-                let is_sound = !ancestry.spans.is_empty() && numbers.is_sorted_by(|a, b| a < b);
+                let is_sound =
+                    rest.is_empty() && !ancestry.spans.is_empty() && numbers.is_sorted_by(|a, b| a < b);
                 *place = Some(Box::new(ancestry));
                 is_sound.then_some(body)
             }
@@ -141,11 +151,11 @@ impl Record {
 
     /// The bytes that are signed.
     fn message(body: &Body) -> Vec<u8> {
-        let mut bytes = Vec::with_capacity(ANCHOR_BYTES);
-        bytes.push(if body.ancestry().is_some() { WITH_ANCESTRY } else { PLAIN });
-        match body.ancestry() {
-            Some(ancestry) => postcard::to_extend(&(body, ancestry), bytes),
-            None => postcard::to_extend(body, bytes),
+        let bytes = Vec::with_capacity(ANCHOR_BYTES);
+        match body.ancestry().map(|ancestry| (ancestry, ancestry.undone_at)) {
+            Some((ancestry, Some(time))) => postcard::to_extend(&(WITH_UNDOING, body, ancestry, time), bytes),
+            Some((ancestry, None)) => postcard::to_extend(&(WITH_ANCESTRY, body, ancestry), bytes),
+            None => postcard::to_extend(&(PLAIN, body), bytes),
         }
         .expect("a body serialises")
     }
@@ -166,7 +176,7 @@ impl Record {
         if !(SIGNATURE_BYTES + 1..=MAX_RECORD_BYTES).contains(&bytes.len()) {
             return Err(Invalid::Malformed);
         }
-        if !matches!(bytes[0], PLAIN | WITH_ANCESTRY) {
+        if !matches!(bytes[0], PLAIN | WITH_ANCESTRY | WITH_UNDOING) {
             return Err(Invalid::Format(bytes[0]));
         }
         let body =
@@ -236,6 +246,10 @@ impl Record {
     /// A fence's era. An anchor's is that of its fence.
     pub(crate) fn era(&self) -> Era {
         self.0.body.ancestry().map_or(Era(0), |ancestry| ancestry.era)
+    }
+
+    pub(crate) fn undone_at(&self) -> Option<u64> {
+        self.0.body.ancestry()?.undone_at
     }
 
     /// The generations that a fence names as having led to it, oldest first. A reinstatement's end in the head that

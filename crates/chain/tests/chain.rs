@@ -112,7 +112,7 @@ fn a_chain_keeps_its_name_and_key_and_ends_at_a_tombstone() {
 #[test]
 fn other_formats_and_trailing_bytes_are_refused() {
     let bytes = created().fence.bytes().to_vec();
-    assert_eq!(Record::parse([&[3], &bytes[1..]].concat().into()), Err(Invalid::Format(3)));
+    assert_eq!(Record::parse([&[4], &bytes[1..]].concat().into()), Err(Invalid::Format(4)));
     assert_eq!(Record::parse([&[2], &bytes[1..]].concat().into()), Err(Invalid::Malformed));
     let boot = fence(&created(), FenceKind::Boot, 0).bytes().to_vec();
     assert_eq!(Record::parse([&[1], &boot[1..]].concat().into()), Err(Invalid::Malformed));
@@ -240,4 +240,21 @@ fn the_golden_chain_is_what_this_release_writes() {
         assert_eq!((stored.fence(), stored.ancestors()), (written.fence(), written.ancestors()));
     }
     assert_eq!(stored[1..].iter().cloned().fold(created(), then).rank(), (Era(1), 8));
+}
+
+/// A reinstatement that gives writes up, a boot, and a reinstatement that gives none up.
+#[test]
+fn the_time_at_which_writes_were_given_up_is_passed_on() {
+    let (old, time) = (grown(&created(), "a"), Some(1_800_000_000_000));
+    let undoing =
+        Head::reinstate_as(descriptor(), Some(&old), &Lineage::of(&old), (Era(1), 7), time, [11; 16], &key());
+    let booted = grown(&then(old.clone(), undoing.clone()), "1");
+    let records = [undoing, booted.last.clone(), reinstated(&booted, &old, 2, 9)];
+    let stored = golden(include_str!("golden/v3.hex"));
+    assert_eq!(stored, records);
+    stored.into_iter().fold(old, |head, record| {
+        let head = then(head, record);
+        assert_eq!(head.undone_at(), time);
+        head
+    });
 }

@@ -198,13 +198,15 @@ impl<'a> Boot<'a> {
             .mirrors
             .ship(&head, self.folder.files(), first_needs.clone(), move || on_durable.note_durable());
         let group = env.layout.group_of(&self.entry.name);
+        let region = opened.begin(generation.number, descriptor.quota_bytes);
+        region.note_undoing(head.undone_at());
         Ok(Serving {
             env: env.clone(),
             group,
             tenant,
             generation,
             access,
-            region: opened.begin(generation.number, descriptor.quota_bytes),
+            region,
             folder: self.folder,
             has_mirrors: !descriptor.mirrors.is_empty(),
             mirrored: shipper.progress(),

@@ -3,7 +3,7 @@
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use keelbox_chain::{Head, Owner, TenantName};
-use keelbox_ledger_client::Client;
+use keelbox_ledger_client::{Client, MAX_DOUBT};
 use keelbox_machine::Machine;
 use keelbox_mirror::Mirrors;
 use keelbox_region::{Error as RegionError, Store};
@@ -114,6 +114,12 @@ impl Env {
     /// The newest head of a name, with its signatures checked. It may be a tombstone. Refused if the ledger has gone back.
     pub async fn head(&self, name: &TenantName) -> Result<Head, Error> {
         checked(self.read_head(name).await?.ok_or(Error::NoSuchTenant)?)
+    }
+
+    /// In milliseconds. The ledger tells the time with a head, so no write of that head, or lost before it, has a later date.
+    pub fn latest_date(&self, name: &TenantName) -> u64 {
+        let heard = self.ledger.heard_time(self.ledger.group_of(name));
+        (heard.get() + heard.doubt().min(MAX_DOUBT)).as_millis()
     }
 
     /// A mirror watches only the tenants that it knows of, and an owner can die before it has told any.

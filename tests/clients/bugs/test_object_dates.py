@@ -7,6 +7,7 @@ import random
 import re
 import subprocess
 import time
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing
 from datetime import datetime
 from http.client import HTTPSConnection
@@ -234,7 +235,20 @@ def test_a_reinstatement_that_gives_writes_up_confuses_no_versions(labs: Labs) -
         assert key.ask("PUT")[0] == 200
         given_up = key.ask("HEAD")[1]
     put_back_ledger(lab, store.tenant)
-    lab.admin("reinstate", store.tenant.name, "--keep", "ledger", "--yes")
+
+    def first_answer() -> tuple[int, str]:
+        """Of a client that has kept asking through the refusal."""
+        deadline = time.monotonic() + 60
+        with closing(store.connect()) as connection:
+            while True:
+                status, _, body = Key(store, connection, "kept").ask("GET", {"If-Modified-Since": given_up})
+                if status != 503 or time.monotonic() > deadline:
+                    return status, body
+
+    with ThreadPoolExecutor() as pool:
+        first = pool.submit(first_answer)
+        lab.admin("reinstate", store.tenant.name, "--keep", "ledger", "--yes")
+    assert first.result() == (200, "old")
     with closing(store.connect()) as connection:
         key = Key(store, connection, "kept")
         status, _, body = key.ask("GET", {"If-Modified-Since": given_up})

@@ -175,9 +175,7 @@ def test_heads_are_saved_after_a_clone_has_shared_the_disk(labs: Labs) -> None:
 
 
 @pytest.mark.bug("B43")
-@pytest.mark.parametrize(
-    "advertises", ["its own address", "the owner's"]
-)
+@pytest.mark.parametrize("advertises", ["its own address", "the owner's"])
 def test_a_clone_on_an_old_disk_waits_until_the_owner_is_gone(labs: Labs, advertises: str) -> None:
     lab = labs.start()
     tenant, old = lab.tenants[0], lab.folder / "old-disk"

@@ -115,7 +115,7 @@ impl Dispute {
     }
 
     /// Whether another head, or one that a silent host has seen, may have writes that `kept` lacks.
-    pub fn may_give_up_writes(&self, kept: &Lineage) -> bool {
+    pub(super) fn may_give_up_writes(&self, kept: &Lineage) -> bool {
         !self.silent.is_empty() || self.heads().any(|other| !kept.has_writes_of(other))
     }
 

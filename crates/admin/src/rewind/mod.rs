@@ -120,7 +120,13 @@ impl Admin {
         let (name, deadline) = (&kept.head().descriptor().name, self.deadline());
         let expected = dispute.in_ledger.as_ref().map(|lineage| lineage.head().clone());
         let former = dispute.other_holders(kept);
-        let choice = Reinstatement { kept: kept.clone(), former, expected, rank: dispute.next_rank };
+        let choice = Reinstatement {
+            kept: kept.clone(),
+            former,
+            expected,
+            rank: dispute.next_rank,
+            gives_up_writes: dispute.may_give_up_writes(kept),
+        };
         let end = loop {
             let outcome = self.order_any(Order::Reinstate(Box::new(choice.clone()))).await;
             match self.end_of_chain(name, dispute.tenant, self.any_head(name).await?).await? {
@@ -154,18 +160,6 @@ impl Admin {
         let places: BTreeSet<_> = holders.iter().flatten().chain(&dispute.places).collect();
         self.ask_all(places, Order::Notice(name.clone()), QUESTION).await;
         Ok(())
-    }
-
-    /// After a reinstatement that has given writes up: makes sure that no date of theirs matches a file that is kept.
-    pub async fn redate(&self, name: &TenantName) -> Result<()> {
-        let deadline = self.deadline();
-        loop {
-            let owner = Place::from(&self.head(name).await?.descriptor().owner);
-            match self.order(&owner, Order::Redate(name.clone()), ORDER).await {
-                Ok(_) => return Ok(()),
-                Err(setback) => deadline.retry_after(setback).await?,
-            }
-        }
     }
 
     /// The tenants that their hosts refuse now, for any cause.

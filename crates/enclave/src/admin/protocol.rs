@@ -56,8 +56,6 @@ pub enum Order {
     MoveHere(TenantName, Generation),
     /// To an owner: make no commit but for a client's write, since a restore awaits the tenant's consent.
     KeepStill(TenantName),
-    /// To an owner: date every file anew, since a reinstatement has given up versions whose dates clients may have.
-    Redate(TenantName),
     /// How many bytes this host's copy takes.
     Weigh(TenantName),
     /// Checks the heads that were seen of these names, or of all, against the ledger, and gives the lost ones.
@@ -85,6 +83,8 @@ pub struct Reinstatement {
     pub expected: Option<Head>,
     /// The fence's era and generation, each above all that were reported.
     pub rank: (Era, u64),
+    /// Another head may have writes that the kept one lacks, and clients may have their dates.
+    pub gives_up_writes: bool,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

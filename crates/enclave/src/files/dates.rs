@@ -109,19 +109,6 @@ impl FileTxn<'_, '_> {
         counter.store(self.records())
     }
 
-    /// Dates every file anew, as a restore does. It writes nothing if there is none.
-    pub fn redate_all(&mut self) -> Result<(), FileError> {
-        if !self.list(b"", b"", 1)?.is_empty() {
-            let now = self.now()?;
-            self.hear_last();
-            let time = now.max(self.heard + TICK);
-            self.records().date();
-            self.records().set_restored_at(time.as_millis() as u64)?;
-            (self.restored_at, self.newest_date) = (None, time);
-        }
-        Ok(())
-    }
-
     /// A stored file, with the dates that it has now.
     pub(super) fn decode(&mut self, stored: &[u8]) -> Result<Metadata, FileError> {
         let file = Metadata::decode(stored)?;

@@ -9,7 +9,7 @@ impl Env {
     /// Appends the fence, unless the ledger has moved from the head that was expected. Its holders then boot the tenant as after any other.
     pub async fn reinstate(
         &self,
-        Reinstatement { kept, former, expected, rank }: &Reinstatement,
+        Reinstatement { kept, former, expected, rank, gives_up_writes }: &Reinstatement,
     ) -> Result<(), Error> {
         let head = checked(kept.head().clone())?;
         let name = &head.descriptor().name;
@@ -35,8 +35,21 @@ impl Env {
         descriptor
             .former
             .extend(former.iter().filter(|host| head.descriptor().holders().all(|it| it != *host)).cloned());
-        let fence =
-            Head::reinstate_as(descriptor, expected.as_ref(), kept, *rank, self.machine.random(), &key);
+        let undone_at = if *gives_up_writes {
+            self.ledger.head(name).await;
+            Some(self.latest_date(name))
+        } else {
+            None
+        };
+        let fence = Head::reinstate_as(
+            descriptor,
+            expected.as_ref(),
+            kept,
+            *rank,
+            undone_at,
+            self.machine.random(),
+            &key,
+        );
         match self.ledger.append(self.layout.group_of(name), fence).await {
             Verdict::Published => {
                 let (era, version) = (rank.0, head.version().number);

@@ -105,19 +105,7 @@ pub async fn run(admin: &Admin, args: &Args) -> Result<ExitCode> {
     if ready > 0 {
         say!("Reinstated: {ready}. Repeat any `host drain` that the ledger has lost.");
     }
-    let gives_up = |(dispute, kept): &Choice| {
-        kept.as_ref().is_ok_and(|kept| !kept.head().is_deleted() && dispute.may_give_up_writes(kept))
-    };
-    let names: Vec<_> = choices().filter(|(_, choice)| gives_up(choice)).map(|(name, _)| name).collect();
-    let redate = async |name| admin.redate(name).await.is_err().then_some(name);
-    let redating = stream::iter(names).map(redate).buffered(NAMES_AT_ONCE).collect::<Vec<_>>();
-    let (status, undated) = tokio::join!(conclude(admin, args, &plan, undecided), redating);
-    for name in undated.iter().flatten() {
-        say!(
-            "{name} has taken no write, so its objects keep their old dates. Tell it to compare them by ETag."
-        );
-    }
-    status.map(|status| if undated.iter().any(Option::is_some) { UNDECIDED.into() } else { status })
+    conclude(admin, args, &plan, undecided).await
 }
 
 /// Waits for the tenants that were reinstated, and for any other that is refused, as an earlier run may have left it.

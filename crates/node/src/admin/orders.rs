@@ -63,10 +63,6 @@ pub(super) async fn obey(placer: Placer, order: Order) -> Result<Outcome, Error>
             let tenant = enclave.tenant(&name).await?;
             let _ = timeout(env.limits.stall, tenant.keep_still()).await;
         }
-        Order::Redate(name) => {
-            let files = enclave.tenant(&name).await?.session().await?.files();
-            files.transact(|txn| txn.redate_all()).await.map_err(Error::try_again)?;
-        }
         Order::Weigh(name) => return Ok(Outcome::Weight { bytes: placer.copy_bytes(&name).await }),
         Order::MoveHere(name, generation) => {
             placer.move_here(&name, generation).await?;

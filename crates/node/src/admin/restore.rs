@@ -19,7 +19,7 @@ use tokio::{sync::Mutex, time::timeout};
 
 use super::{link_failed, unsealable};
 use keelbox_enclave::{
-    Enclave, Error, MAX_DOUBT,
+    Enclave, Error,
     admin::{RestoreOrder, RestoreRequest},
     checked,
 };
@@ -82,10 +82,7 @@ impl Restorer {
         }
         let folder = env.store.folder(&name, head.tenant(), &key);
         let (generation, after) = (head.generation().number + 1, head.version().number);
-        // The ledger has told the time with the head, so no write that is given up has a later date.
-        let heard = env.ledger.heard_time(env.ledger.group_of(&name));
-        let time = (heard.get() + heard.doubt().min(MAX_DOUBT)).as_millis();
-        let target = folder.clone();
+        let (target, time) = (folder.clone(), env.latest_date(&name));
         let copy = move || {
             let version = unpacked.open(&backup.version())?.copy_into(&target, generation, after, time)?;
             Ok((version, target.open(&version)?.needs()))

@@ -56,6 +56,8 @@ pub struct State {
     pub overdraft: Overdraft,
     /// See [`crate::Region::keep_still`].
     pub still_until: Option<Instant>,
+    /// See [`crate::Region::note_undoing`].
+    pub undone_at: Option<u64>,
     pub watches: Watches,
     pub expired: Expired,
     /// For this many more commits, writes look up what they replace, so that exact totals can catch up.
@@ -103,6 +105,7 @@ impl State {
             mirror_room: None,
             overdraft: Overdraft::default(),
             still_until: None,
+            undone_at: None,
             watches: Watches::default(),
             expired: Expired::default(),
             exact_commits: 0,

@@ -24,6 +24,13 @@ pub struct Time {
     pub now: Option<u64>,
 }
 
+impl crate::Region {
+    /// Says when writes were given up in a way that has left no mark in the region. Call it before any transaction.
+    pub fn note_undoing(&self, time: Option<u64>) {
+        self.0.state.lock().undone_at = time;
+    }
+}
+
 impl Txn<'_> {
     pub fn set_time(&mut self, time: Time) {
         self.time = time;
@@ -59,16 +66,11 @@ impl Txn<'_> {
         self.access.peek(|_| ());
     }
 
-    /// When the region was last restored from a backup. That gave up versions which had been written by then.
+    /// When the region was last restored from a backup, or [otherwise](crate::Region::note_undoing) went back. That gave up
+    /// versions which had been written by then.
     pub fn restored_at(&mut self) -> Result<Option<u64>, Error> {
-        Ok(self
-            .get(Space::System, RESTORED_AT)?
-            .and_then(|time| time.first_chunk().copied().map(u64::from_le_bytes)))
-    }
-
-    /// For writes that were given up in another way than by a restore.
-    pub fn set_restored_at(&mut self, time: u64) -> Result<(), Error> {
-        self.put(Space::System, RESTORED_AT, time.to_le_bytes().to_vec().into())
+        let stored = self.get(Space::System, RESTORED_AT)?.and_then(|time| time.first_chunk().copied());
+        Ok(stored.map(u64::from_le_bytes).max(self.access.peek(|state| state.undone_at)))
     }
 
     pub fn deadline(&self) -> Option<u64> {
