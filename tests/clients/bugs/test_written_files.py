@@ -19,7 +19,7 @@ def test_a_command_whose_output_is_lost_fails(labs: Labs) -> None:
         (["usage"], "cannot print the result"),
     ]:
         with open("/dev/full", "w") as full:
-            command = [lab.program, "--config", lab.cluster["admin_config"], *words]
+            command = [str(lab.program), "--config", lab.cluster["admin_config"], *words]
             ended = subprocess.run(command, stdout=full, stderr=subprocess.PIPE, text=True)
         assert (ended.returncode, advice in ended.stderr) == (1, True), ended.stderr
 
