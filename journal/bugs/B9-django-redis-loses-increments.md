@@ -27,7 +27,7 @@ The library takes `UNKNOWN` and `TRYAGAIN` for an overflow too: with the owner k
 
 ## Cost
 
-A release of the library that changes those texts would fall back again. The test pins 7.0.0. A program that turns redis-py's resending on can count twice after `LOADING UNKNOWN`, as after a broken connection.
+A release of the library that changes those texts would fall back again. The test pins 7.0.0. `UNKNOWN` needed [another way](B189-django-redis-counts-twice.md).
 The same tenant's other clients that spell `HELLO` as redis-py does also get `LOADING` before a failed login's error.
 
 ## What failed

@@ -20,7 +20,7 @@ numbers were found while they were being fixed. [The README](../../README.md#kno
 | [B13](B13-write-behind-a-read.md) | A write behind a read was silent for 5 s | fixed |
 | [B14](B14-floats-and-ranges.md) | Two replies differed from Valkey's | fixed |
 | [B15](B15-dates-in-the-future.md) | Listed dates lay in the future | open in part |
-| [B16](B16-restore-confuses-dates.md) | A restore took dates back | open in part |
+| [B16](B16-restore-confuses-dates.md) | A restore took dates back | fixed |
 | [B17](B17-pause-cuts-a-download.md) | A short pause cut a download | fixed |
 | [B18](B18-broken-relay-gives-400.md) | A broken relay gave a final 400 | fixed |
 | [B19](B19-uploads-outlast-their-secret.md) | Uploads outlasted their secret | fixed |
@@ -96,7 +96,7 @@ numbers were found while they were being fixed. [The README](../../README.md#kno
 | [B88](B88-flood-starves-old-strangers.md) | A flood starved other strangers, and a tenant through them | fixed |
 | [B89](B89-unread-replies-lock-neighbours-out.md) | Unread replies locked neighbours out | open in part |
 | [B90](B90-cursors-outlive-their-tenants.md) | Cursors outlived their tenants | open in part |
-| [B91](B91-long-work-stops-a-neighbour.md) | Long work stops a neighbour | open |
+| [B91](B91-long-work-stops-a-neighbour.md) | Long work stops a neighbour | open in part |
 | [B92](B92-slow-uploads-stop-small-requests.md) | Slow uploads stopped small requests | open in part |
 | [B93](B93-signal-at-start.md) | A signal at the start left the run unkillable | fixed |
 | [B94](B94-write-after-truncating-a-huge-file.md) | A write after truncating a huge file hung the run | fixed |
@@ -165,7 +165,7 @@ numbers were found while they were being fixed. [The README](../../README.md#kno
 | [B171](B171-a-move-fails-s3-requests.md) | A planned move gave S3 requests a 503 | fixed |
 | [B172](B172-s5cmd-empties-a-folder.md) | `s5cmd sync --delete` empties its folder when a listing fails | not a fault |
 | [B173](B173-exec-tells-of-a-lost-write.md) | `EXEC` told of a write that was never anchored | fixed |
-| [B174](B174-deleted-downloads-outlast-their-limit.md) | After a fence, downloads of deleted objects hold disk without limit | open |
+| [B174](B174-deleted-downloads-outlast-their-limit.md) | After a fence, downloads of deleted objects hold disk without limit | open in part |
 | [B175](B175-a-follower-never-gets-the-backlog.md) | A follower that had missed a backlog never got it | fixed |
 | [B180](B180-second-rewind-undoes-a-choice.md) | A second rewind brought back a write that was given up | fixed |
 | [B181](B181-given-up-secret-is-hidden.md) | `--keep ledger` hid that a new secret was given up | fixed |
@@ -174,3 +174,10 @@ numbers were found while they were being fixed. [The README](../../README.md#kno
 | [B184](B184-written-files-replace-links.md) | Commands replaced links, pipes and devices | fixed |
 | [B185](B185-second-login-is-fenced.md) | A second `AUTH` got `FENCED` in a move | fixed |
 | [B186](B186-kept-log-files-multiply.md) | Kept log files multiplied in power cuts | fixed |
+| [B187](B187-a-restore-request-keeps-the-quota-full.md) | Asking for a restore kept an empty tenant at its quota | fixed |
+| [B188](B188-a-full-disk-saves-no-heads.md) | A full disk acknowledged deletes and saved no heads | fixed |
+| [B189](B189-django-redis-counts-twice.md) | django-redis counted twice in a stall | fixed |
+| [B190](B190-woken-host-runs-old-s3-writes.md) | A host that woke ran S3 writes of any age | fixed |
+| [B191](B191-flush-does-not-break-a-watch.md) | A flush in the background did not break a `WATCH` | fixed |
+| [B192](B192-reinstated-tenant-is-denied.md) | A lost tenant was denied as it was reinstated | fixed |
+| [B220](B220-a-hang-that-only-reads-meet.md) | A hung disk that no write met was not reported | fixed |

@@ -100,6 +100,7 @@ impl Enclave {
             leaving: stopping.child_token(),
             stopping,
             conditions: Mutex::default(),
+            pulse: Default::default(),
             reports: Default::default(),
             inquiry: Default::default(),
             events: broadcast::Sender::new(EVENT_QUEUE_EVENTS),

@@ -1,6 +1,10 @@
 //! What all the tenants of one enclave share. It knows nothing of any one tenant's state.
 
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::{
+    collections::BTreeMap,
+    sync::{Arc, OnceLock},
+    time::Duration,
+};
 
 use keelbox_chain::{Head, Owner, TenantName};
 use keelbox_ledger_client::{Client, MAX_DOUBT};
@@ -18,7 +22,7 @@ use tokio::{
 use tokio_util::sync::CancellationToken;
 
 use crate::{
-    Condition, Error, Limits,
+    Condition, Error, Limits, Pulse,
     metrics::Metrics,
     rewind::{Inquiry, Reports},
     signal::Signals,
@@ -52,6 +56,7 @@ pub struct Env {
     pub stopping: CancellationToken,
     /// Cancelled no later than that, when the host takes no new clients and no more tenants.
     pub leaving: CancellationToken,
+    pub(crate) pulse: OnceLock<Pulse>,
     pub(crate) verify_full: bool,
     pub(crate) metrics: Metrics,
     pub(crate) boots: Semaphore,
@@ -78,6 +83,11 @@ pub enum Event {
 impl Env {
     pub fn events(&self) -> broadcast::Receiver<Event> {
         self.events.subscribe()
+    }
+
+    /// It beats from the first call on, so a front end calls this before it takes clients.
+    pub fn pulse(&self) -> &Pulse {
+        self.pulse.get_or_init(Pulse::start)
     }
 
     /// What is wrong with this host as a whole.

@@ -34,6 +34,7 @@ pub mod files;
 mod lifecycle;
 mod metrics;
 mod phase;
+mod pulse;
 mod relay;
 mod replies;
 mod report;
@@ -60,6 +61,7 @@ pub use keelbox_region::{Blob, COMMIT_WINDOW, Error as TxnError, KEY_WORK, Space
 pub use keelbox_shares::{
     Charge, Client, Exhausted, FREE_BYTES, Panicked, Share, abort_on_uncontained_panic, pause,
 };
+pub use pulse::{PATIENCE, Pulse, Vigil};
 pub use relay::{Protocol, Route};
 pub use replies::Pending;
 pub use report::{Report, Served, State};

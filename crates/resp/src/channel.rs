@@ -311,7 +311,7 @@ impl Channel {
                 let error =
                     if let Some(Reply::Error(why)) = replies.first() { Some(why.as_bytes()) } else { None };
                 if let Some(instead) = self.first.note_reply(error) {
-                    replies[0] = Reply::Error(instead.into());
+                    replies[0] = Reply::Line(instead.into());
                 }
             }
             self.cleared += 1;

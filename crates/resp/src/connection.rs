@@ -92,7 +92,7 @@ struct Connection {
 pub async fn serve(server: Arc<Server>, stream: Stream, client: Client, tunnel: Option<(Relayer, Traffic)>) {
     let line = Line {
         stream: Inlet::new(stream),
-        flight: Flight::new(&server.pulse, client.began()),
+        flight: Flight::new(server.enclave.env().pulse(), client.began()),
         input: BytesMut::new(),
     };
     let mut connection = Connection::new(server.clone(), client.clone(), Channel::new(line));

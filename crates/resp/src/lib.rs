@@ -32,8 +32,6 @@ mod tenants;
 
 use std::sync::{Arc, atomic::AtomicU64};
 
-use flight::Pulse;
-
 use keelbox_enclave::{Client, Enclave, Protocol, Relayer};
 use keelbox_machine::{Listener, Stream};
 #[cfg(feature = "fuzz")]
@@ -48,7 +46,6 @@ pub struct Server {
     enclave: Enclave,
     tenants: Tenants,
     began: Instant,
-    pulse: Pulse,
     counters: library::Counters,
     /// Those that lead here, and how many this host has opened to others.
     tunnels: Tunnels,
@@ -62,7 +59,6 @@ impl Server {
             enclave,
             tenants: Tenants::default(),
             began: Instant::now(),
-            pulse: Pulse::new(),
             counters: Default::default(),
             tunnels: Tunnels::default(),
             tunnels_opened: AtomicU64::new(0),
@@ -73,8 +69,7 @@ impl Server {
             let Self { enclave, tenants, .. } = &*owned;
             tokio::join!(biased; tenants.forget_idle_ones(), sweeper::watch_for_new_generations(enclave, tenants))
         }));
-        // Relays go on while the host is stopping.
-        tokio::spawn(server.pulse.beat());
+        enclave.env().pulse();
         server
     }
 

@@ -63,12 +63,17 @@ impl Profile {
 /// What django-redis is told in place of `error`, if its increment has failed through no fault of the value.
 ///
 /// It takes an error for an overflow, and then reads and writes in two steps, which loses others' increments. But redis-py
-/// raises `LOADING` as a broken connection, which django-redis passes on.
+/// raises `LOADING` as a broken connection, which django-redis passes on. A program may have redis-py send again after that,
+/// so an increment that is in doubt gets a line of no known type: the one failure that neither library acts on.
+///
+/// The result begins with its type.
 pub fn counting_failure(error: &[u8]) -> Option<String> {
-    let is_passing = ["TRYAGAIN ", "FENCED ", "REFUSED ", "UNKNOWN ", "OOM "]
-        .iter()
-        .any(|word| error.starts_with(word.as_bytes()));
-    is_passing.then(|| format!("LOADING {}", String::from_utf8_lossy(error)))
+    let error = String::from_utf8_lossy(error);
+    match error.split(' ').next()? {
+        "TRYAGAIN" | "FENCED" | "REFUSED" | "OOM" => Some(format!("-LOADING {error}")),
+        "UNKNOWN" => Some(format!("?{error}")),
+        _ => None,
+    }
 }
 
 /// The tenants that have counted with django-redis through this host. It logs in within the same call if it has to, before
@@ -90,7 +95,7 @@ impl Counters {
             ([hello, _, _, tenant, _], Reply::Error(why))
                 if hello == "HELLO" && self.0.lock().contains(&tenant[..]) =>
             {
-                counting_failure(why.as_bytes()).map_or(error, Reply::error)
+                counting_failure(why.as_bytes()).map_or(error, |line| Reply::Line(line.into()))
             }
             _ => error,
         }

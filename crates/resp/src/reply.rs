@@ -35,6 +35,8 @@ pub enum Reply {
     Cursor(Option<Bytes>),
     /// A push message, which answers no request.
     Notice(&'static [u8]),
+    /// A failure as one library must hear it, with its type.
+    Line(Box<str>),
 }
 
 impl Reply {
@@ -85,7 +87,7 @@ impl Reply {
         size_of::<Self>()
             + match self {
                 Self::Status(_) | Self::Integer(_) | Self::Aborted | Self::Notice(_) => 0,
-                Self::Error(message) => message.len(),
+                Self::Error(message) | Self::Line(message) => message.len(),
                 Self::String(text) | Self::Cursor(text) => text.as_ref().map_or(0, Bytes::len),
                 Self::Text(text) => text.len(),
                 Self::Array(items) | Self::Pairs(items) => items.iter().map(Self::bytes).sum(),
@@ -150,6 +152,7 @@ impl Encoder {
         match (reply, out.dialect) {
             (Reply::Status(status), _) => out.line(b"+", status.as_bytes()),
             (Reply::Error(message), _) => out.line(b"-", message.as_bytes()),
+            (Reply::Line(line), _) => out.line(b"", line.as_bytes()),
             (Reply::Notice(bytes), _) => out.bytes.put_slice(bytes),
             (Reply::Integer(number), _) => out.number(b":", number),
             (Reply::String(Some(value)), _) if value.len() > room => {

@@ -59,6 +59,8 @@ pub struct Headroom {
     needs: Mutex<Vec<Weak<AtomicU64>>>,
     /// The most that the folders have been behind the log.
     backlog_bytes: Peak,
+    /// What the file of the heads that were seen may yet take.
+    heads_bytes: AtomicU64,
     bookings: Bookings,
     tendings: AtomicU64,
     total_bytes: AtomicU64,
@@ -88,6 +90,7 @@ impl Headroom {
             mirrored_chore_bytes: Peak::default(),
             needs: Mutex::default(),
             backlog_bytes: Peak::default(),
+            heads_bytes: AtomicU64::new(0),
             bookings: Bookings::default(),
             tendings: AtomicU64::new(0),
             total_bytes: AtomicU64::new(u64::MAX),
@@ -136,6 +139,10 @@ impl Headroom {
         }
     }
 
+    pub fn keep_room_for_heads(&self, bytes: u64) {
+        self.heads_bytes.store(bytes, Relaxed);
+    }
+
     /// The largest backlog that room is kept for.
     pub(crate) fn max_backlog_bytes(&self) -> u64 {
         self.total_bytes() / 16
@@ -144,7 +151,9 @@ impl Headroom {
     /// What the reserve and the ballast have grown by.
     fn grown_bytes(&self) -> u64 {
         let chore_bytes = self.chore_bytes().max(self.mirrored_chore_bytes.get());
-        chore_bytes.min(self.total_bytes() / 4) + self.backlog_bytes.get().min(self.max_backlog_bytes())
+        chore_bytes.min(self.total_bytes() / 4)
+            + self.heads_bytes.load(Relaxed).min(self.total_bytes() / 16)
+            + self.backlog_bytes.get().min(self.max_backlog_bytes())
     }
 
     fn reserve_bytes(&self) -> u64 {
@@ -345,8 +354,14 @@ impl Headroom {
         outcome
     }
 
+    /// Blocking. Makes a write of `bytes` that must keep up with the commits that delete, and so may have ballast too.
+    pub fn write_with_ballast(&self, bytes: u64, write: impl Fn() -> io::Result<()>) -> io::Result<()> {
+        self.claim_with_ballast(bytes).map_err(|_| io::ErrorKind::StorageFull)?;
+        self.insist(bytes, drop, write)
+    }
+
     /// Blocking. Makes a file, if need be in place of a spare one. The disk is then full until those are all back.
-    pub(crate) fn create<T>(&self, create: impl Fn() -> io::Result<T>) -> io::Result<T> {
+    pub fn create<T>(&self, create: impl Fn() -> io::Result<T>) -> io::Result<T> {
         let attempt = || Some(create()).filter(|outcome| !outcome.as_ref().is_err_and(is_out_of_space));
         if let Some(outcome) = attempt() {
             return outcome;

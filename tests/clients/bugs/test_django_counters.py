@@ -1,6 +1,7 @@
 """django-redis counts with two scripts, and falls back to a read and a write if they are refused."""
 
 import importlib
+import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from typing import Any
@@ -16,14 +17,14 @@ pytestmark = pytest.mark.bug("B9")
 INCREMENT = "return redis.call('INCRBY', KEYS[1], ARGV[1])"
 
 
-def new_cache(fleet: Fleet, tenant: Tenant, relayed: bool) -> Any:
+def new_cache(fleet: Fleet, tenant: Tenant, relayed: bool, **options: Any) -> Any:
     # Django ships no types.
     settings = importlib.import_module("django.conf").settings
     if not settings.configured:
         settings.configure()
     port = fleet.port(tenant, relayed=relayed)
     url = f"rediss://{tenant.name}:{tenant.secret}@127.0.0.1:{port}/0?ssl_ca_certs={fleet.ca}"
-    return importlib.import_module("django_redis.cache").RedisCache(url, {})
+    return importlib.import_module("django_redis.cache").RedisCache(url, {"OPTIONS": options})
 
 
 @pytest.fixture(params=["direct", "relayed"])
@@ -119,4 +120,21 @@ def test_an_increment_that_fails_in_an_outage_is_not_taken_for_an_overflow(
         cache.client.get_client().connection_pool.disconnect()
     with lab.paused(*lab.replicas):
         # The library falls back only on a ResponseError.
-        assert isinstance(eventually("it is refused", lambda: refusal(cache)), redis.ConnectionError)
+        error = eventually("it is refused", lambda: refusal(cache))
+        is_in_doubt = isinstance(error, redis.InvalidResponse) and past == "is connected"
+        assert is_in_doubt or isinstance(error, redis.ConnectionError)
+
+
+@pytest.mark.bug("B189")
+@pytest.mark.parametrize("relayed", [False, True])
+def test_an_increment_in_doubt_is_not_sent_again(labs: Labs, relayed: bool) -> None:
+    lab = labs.start()
+    pool = {"retry_on_timeout": True, "socket_timeout": 30}
+    cache = new_cache(lab, lab.tenants[0], relayed, CONNECTION_POOL_KWARGS=pool)
+    cache.set("hits", 0, timeout=None)
+    with ThreadPoolExecutor() as threads, lab.paused(*lab.replicas):
+        counting = threads.submit(cache.incr, "hits")
+        time.sleep(4.5)
+    with suppress(redis.RedisError):
+        counting.result()
+    assert int(lab.insist(lab.tenants[0], "GET", cache.make_key("hits"))) <= 1

@@ -9,6 +9,7 @@ import pytest
 from bucket import Bucket
 from disks import MIB, Disk
 from lab import Labs
+from operating import await_refusal, ledger_going_back, save_ledger
 from programs import python, read_line
 from raw import Error, Word
 from run_lab import children, proxied
@@ -123,3 +124,23 @@ os.unlink('file')
         lab.disks["host-0"].fill()
         runner.proxies[0].flowing.set()
         eventually("the run ends", lambda: run.poll() is not None, 30)
+
+
+@pytest.mark.bug("B188")
+def test_a_full_disk_remembers_the_deletes_that_it_acknowledges(labs: Labs) -> None:
+    lab = labs.start(hosts=1, disks={"host-0": Disk("tmpfs", 200)})
+    tenant, disk = lab.tenants[0], lab.disk("host-0")
+    lab.insist(tenant, "MSET", *(word for number in range(100) for word in (f"k{number}", "session")))
+    for number in range(99):
+        with suppress(OSError), open(disk / "filler", "ab", buffering=0) as filler:
+            while True:
+                filler.write(bytes(1 << 16))
+        lab.insist(tenant, "DEL", f"k{number}")
+        time.sleep(0.1)
+    save_ledger(lab)
+    lab.insist(tenant, "DEL", "k99")
+    lab.stop("host-0")
+    with ledger_going_back(lab):
+        pass
+    lab.start("host-0")
+    await_refusal(lab, tenant)

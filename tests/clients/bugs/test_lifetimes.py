@@ -50,3 +50,16 @@ def test_a_key_that_is_renewed_without_a_pause_still_tells_its_deadline(labs: La
     reader = lab.connect(tenant, timeout=30)
     for _ in range(10):
         assert not isinstance(left := reader("TTL", "k"), Error) and 900 < left <= 1001
+
+
+@pytest.mark.bug("B191")
+def test_a_flush_in_the_background_breaks_a_watch(labs: Labs) -> None:
+    lab = labs.start()
+    tenant = lab.tenants[0]
+    for batch in range(200):
+        lab.insist(tenant, "MSET", *(word for key in range(1000) for word in (f"k{batch}.{key}", 1)))
+    lab.insist(tenant, "SET", "z", 1)
+    watcher, flusher = lab.connect(tenant), lab.connect(tenant)
+    assert (watcher("WATCH", "z"), watcher("MULTI"), flusher("FLUSHDB")) == ("OK", "OK", "OK")
+    reply = watcher("EXEC")
+    assert reply is None or str(reply).startswith("TRYAGAIN")

@@ -1,14 +1,15 @@
-"""Requests that few clients send get the same answer through a relay, and in a move."""
+"""Requests that few clients send get the same answer through a relay, in a move and after a pause."""
 
 import threading
+import time
 from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing
 
 import pytest
-from lab import Labs
-from s3 import BUCKET
-from test_s3_endings import stores
+from lab import Labs, via
+from s3 import BUCKET, Store
+from test_s3_endings import begin, stores
 
 
 @pytest.mark.bug("B182")
@@ -48,3 +49,23 @@ def test_a_second_login_follows_a_move(labs: Labs) -> None:
             moved.set()
     assert set(replies.result()) == {"OK"}
     assert (client("AUTH", tenant.name, tenant.secret), client("GET", "k")) == ("OK", b"v")
+
+
+@pytest.mark.bug("B190")
+@pytest.mark.parametrize("sleeper", ["owner", "relay"])
+def test_a_host_that_wakes_runs_no_upload_or_delete_that_has_waited(labs: Labs, sleeper: str) -> None:
+    lab = labs.start()
+    lab.settle()
+    tenant, (direct, relayed) = lab.tenants[0], stores(lab)
+    relay, third = lab.others(tenant)
+    store, host = (direct, tenant.host) if sleeper == "owner" else (relayed, relay)
+    writes = [(method, f"/{BUCKET}/{method}{number}") for method in ("PUT", "DELETE") for number in range(8)]
+    connections = [labs.enter_context(closing(begin(store, "HEAD", f"/{BUCKET}"))) for _ in writes]
+    assert {(it.status, it.read()) for it in (it.getresponse() for it in connections)} == {(200, b"")}
+    with lab.paused(host):
+        for connection, (method, target) in zip(connections, writes, strict=True):
+            connection.request(method, target, headers=store.signed(method, target, {"Content-Length": "0"}))
+        time.sleep(5)
+    assert {connection.getresponse().status for connection in connections} == {503}
+    assert "Contents" not in Store(lab, via(tenant, third)).s3.list_objects_v2(Bucket=BUCKET)
+    Store(lab, via(tenant, host)).put("later", b"")

@@ -3,8 +3,10 @@
 import json
 
 import pytest
+from bucket import Bucket
 from lab import Labs
-from operating import WENT_BACK, back_up, consent, put_back_ledger, restore, save_ledger, strangers
+from operating import WENT_BACK, back_up, consent, create, put_back_ledger, restore, save_ledger, strangers
+from waiting import eventually
 
 
 @pytest.mark.bug("B46")
@@ -56,3 +58,16 @@ def test_a_used_token_does_not_pass_for_another_backup(labs: Labs) -> None:
     status, said = restore(lab, tenant, backups[0], token)
     assert status == 0 and "already done" in said, said
     assert lab.insist(tenant, "GET", "k") == b"a"
+
+
+@pytest.mark.bug("B187")
+def test_a_restore_that_is_only_asked_for_keeps_no_room_from_an_upload(labs: Labs) -> None:
+    lab = labs.start()
+    tenant = create(lab, "small", "--quota", "8MiB")
+    bucket, backup = Bucket(lab, tenant), back_up(lab, tenant)
+    end = int(lab.insist(tenant, "TIME")[0]) + 12
+    for number in range(7):
+        lab.insist(tenant, "SET", number, bytes(1 << 20), "EXAT", end)
+    consent(lab, tenant, backup)
+    eventually("the keys expire", lambda: lab.ask(tenant, "DBSIZE") == 0)
+    eventually("an upload fits", lambda: bucket.put("key", bytes(4 << 20)).status == 200)

@@ -21,7 +21,7 @@ from operating import (
     show,
     strangers,
 )
-from waiting import eventually
+from waiting import Probe, eventually
 
 
 @pytest.mark.bug("B42")
@@ -256,3 +256,26 @@ def test_a_reported_loss_outlasts_the_processes_that_heard_it(labs: Labs, fate: 
     time.sleep(7)
     await_refusal(lab, via(tenant, "host-1"))
     assert WENT_BACK in lab.operate("tenant", "create", tenant.name).stderr
+
+
+@pytest.mark.bug("B192")
+def test_a_lost_tenant_is_not_denied_as_it_is_reinstated(labs: Labs) -> None:
+    lab = labs.start(hosts=5, rtt="30ms")
+    save_ledger(lab)
+    tenants, answers = [create(lab, f"lost{number}") for number in range(4)], set[str]()
+    for tenant in tenants:
+        lab.insist(tenant, "SET", "k", 1)
+    put_back_ledger(lab, tenants[0])
+
+    def log_in(login: Tenant) -> Probe:
+        return Probe(lambda: answers.add(str(lab.ask(login, "GET", "k")).split()[0]), pause=0.001)
+
+    clients = [log_in(via(tenant, host)) for tenant in tenants for host in lab.hosts]
+    try:
+        eventually("they are refused", lambda: "REFUSED" in answers)
+        lab.admin("reinstate", "--yes")
+        eventually("they are served", lambda: "b'1'" in answers)
+    finally:
+        for client in clients:
+            client.stop()
+    assert "WRONGPASS" not in answers

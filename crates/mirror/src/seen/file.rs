@@ -150,8 +150,7 @@ impl HeadsFile {
     fn append(&self, mut appending: Appending, heads: &[Lineage]) -> io::Result<Appending> {
         let bytes = self.encode(Vec::new(), heads);
         if !bytes.is_empty() {
-            self.require_room(&bytes)?;
-            appending.file.write_at(&bytes, appending.len)?;
+            self.write_at(&*appending.file, &bytes, appending.len)?;
             appending.len += bytes.len() as u64;
         }
         Ok(appending)
@@ -165,15 +164,17 @@ impl HeadsFile {
     }
 
     fn begin_file(&self, bytes: &[u8]) -> io::Result<Appending> {
-        self.require_room(bytes)?;
         let (disk, dir, len) = (&self.machine.disk, self.store.disk_dir(), bytes.len() as u64);
         disk.create_dir(dir)?;
-        let file = disk.open(&dir.join(FRESH_NAME), Open::OrCreate)?;
+        let file = self.store.headroom().create(|| disk.open(&dir.join(FRESH_NAME), Open::OrCreate))?;
         // It may hold a predecessor's last heads, so it is never empty in between.
-        file.write_at(bytes, 0)?;
+        self.write_at(&*file, bytes, 0)?;
         file.truncate(len)?;
         self.begun.notify_one();
-        Ok(Appending { file, len, max_len: 2 * len + GROWTH_BYTES, is_fresh: true })
+        let max_len = 2 * len + GROWTH_BYTES;
+        // That is what this file grows by, and the next one starts with.
+        self.store.headroom().keep_room_for_heads(max_len);
+        Ok(Appending { file, len, max_len, is_fresh: true })
     }
 
     /// Blocking. Syncs what has been written, and gives a fresh file its name.
@@ -197,10 +198,9 @@ impl HeadsFile {
         disk.sync_dir(dir).inspect_err(|_| *self.open.lock() = None)
     }
 
-    /// The last of a full disk is for the commits that delete.
-    fn require_room(&self, bytes: &[u8]) -> io::Result<()> {
-        let has_room = bytes.len() as u64 <= self.store.headroom().room_for_mirrors().spare_bytes;
-        if has_room { Ok(()) } else { Err(io::ErrorKind::StorageFull.into()) }
+    /// A full disk still acknowledges deletes, so it must remember them too.
+    fn write_at(&self, file: &dyn File, bytes: &[u8], offset: u64) -> io::Result<()> {
+        self.store.headroom().write_with_ballast(bytes.len() as u64, || file.write_at(bytes, offset))
     }
 
     fn encode(&self, start: Vec<u8>, heads: &[Lineage]) -> Vec<u8> {

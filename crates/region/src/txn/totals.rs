@@ -70,10 +70,14 @@ impl Txn<'_> {
     }
 
     fn fits(&mut self, bytes: i64) -> bool {
-        let disk_bytes = bytes.max(0) as u64;
-        let (bound, has_room) =
-            self.access.peek(|state| (state.used_bytes_bound(), state.has_disk_room_for(disk_bytes)));
-        has_room && bound.saturating_add(bytes).max(0) as u64 <= self.quota_bytes()
+        let (disk_bytes, quota_bytes) = (bytes.max(0) as u64, self.quota_bytes());
+        self.access.peek(|state| {
+            let fits = state.has_disk_room_for(disk_bytes)
+                && state.used_bytes_bound().saturating_add(bytes).max(0) as u64 <= quota_bytes;
+            // The caller may now refuse a write that it never tries, and expired keys may be what takes the room.
+            state.still_until.take_if(|_| !fits);
+            fits
+        })
     }
 
     /// Decides whether the writes may be applied.

@@ -76,7 +76,7 @@ impl FirstReply {
         self.requests > 0 && !self.is_mixed
     }
 
-    /// Takes each reply as it becomes known, in order, with its text if it is an error. May return one to give instead.
+    /// Takes each reply as it becomes known, in order, with its text if it is an error. May return a line to give instead.
     pub fn note_reply(&mut self, error: Option<&[u8]>) -> Option<String> {
         if !matches!(self.state, State::Owed) {
             return None;

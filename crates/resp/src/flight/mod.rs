@@ -5,7 +5,7 @@
 //! wire says where a flight ends, so each rule takes the reading on which no client sends again:
 //!
 //! - While a write may be in the flight, no reply is awaited for longer than [`PATIENCE`].
-//! - A write that has waited for that long never runs. Input counts as having waited through [a pause](pulse) of this host,
+//! - A write that has waited for that long never runs. Input counts as having waited through [a pause](Pulse) of this host,
 //!   and so does the rest of a flight that the pause has backed up in its client's socket.
 //! - What may be a flight's [first reply](first) is `TRYAGAIN` only if the flight has ended, and had no effect.
 //!
@@ -13,24 +13,20 @@
 
 mod first;
 mod lull;
-mod pulse;
 
 use std::{pin::Pin, task::Context, time::Duration};
 
+pub use keelbox_enclave::PATIENCE;
+use keelbox_enclave::{Pulse, Vigil};
 use tokio::{
     task::coop::has_budget_remaining,
     time::{Instant, Sleep, sleep_until},
 };
 
-use self::pulse::Vigil;
 pub use self::{
     first::{FirstReply, in_doubt},
     lull::Lull,
-    pulse::Pulse,
 };
-
-/// It leaves a second of the clients' five for the network.
-pub const PATIENCE: Duration = Duration::from_secs(4);
 
 /// A flight of which this much has waited through a pause may have filled the socket, and have more to come.
 const BACKED_UP_BYTES: usize = 16 << 10;

@@ -258,6 +258,8 @@ impl<'a, 'txn> Keyspace<'a, 'txn> {
         if self.txn.changed(watch) {
             return Ok(true);
         }
+        // A flush that goes on in the background has yet to reach some of the keys that it has deleted.
+        self.has_meta()?;
         let Some(key) = expiring else { return Ok(false) };
         Ok(self.meta(key)?.expiry == Expiry::Never)
     }

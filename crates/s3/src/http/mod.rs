@@ -1,5 +1,6 @@
 //! Connections: finds each request's tenant, and answers here or through the host that owns it.
 
+mod arrival;
 mod awaited;
 mod body;
 mod ending;
@@ -21,12 +22,13 @@ use hyper_util::rt::{TokioIo, TokioTimer};
 use keelbox_chain::{Owner, TenantName};
 use keelbox_enclave::{Charge, Client, Enclave, Error, Protocol, Relayer, Route, Share};
 use keelbox_machine::Stream;
-use tokio::sync::Mutex;
+use tokio::{sync::Mutex, time::Instant};
 use tokio_io_timeout::TimeoutWriter;
 use tokio_util::task::task_tracker::TaskTrackerToken;
 
 pub use self::body::RequestBody;
 use self::{
+    arrival::{Arrival, Dated},
     ending::{Ending, Seat},
     relay::{Forwarded, MOVED, Relay},
 };
@@ -57,6 +59,7 @@ struct Connection {
     /// Held from the answer to a `GET` until the next request, so that a host that is stopping waits for its body.
     download: parking_lot::Mutex<Option<TaskTrackerToken>>,
     relayer: Option<Relayer>,
+    arrival: Arrival,
 }
 
 /// What the last request left for the next, which is most likely for the same tenant.
@@ -104,7 +107,8 @@ impl Payer {
 }
 
 pub async fn serve(enclave: Enclave, stream: Stream, client: Client, relayer: Option<Relayer>) {
-    let is_relayed = client.is_relayed();
+    let (is_relayed, began) = (client.is_relayed(), client.began());
+    let (stream, arrival) = Dated::new(stream, enclave.env().pulse().vigil(began), began);
     let kept =
         Kept { payer: Payer { client, buffers: Arc::default() }, relay: None, owner: None, seat: None };
     let connection = Arc::new(Connection {
@@ -113,6 +117,7 @@ pub async fn serve(enclave: Enclave, stream: Stream, client: Client, relayer: Op
         ending: Ending::default(),
         download: Default::default(),
         relayer,
+        arrival,
     });
     // Boxed, so that an idle connection holds none of a request's state.
     let service = service_fn(|request| Box::pin(connection.clone().respond(request)));
@@ -210,9 +215,9 @@ impl Connection {
         id: &str,
         kept: &mut Kept,
     ) -> Result<Response> {
-        let mut former = None;
+        let (mut former, arrived) = (None, self.arrival.earliest());
         for _ in 0..=MAX_MOVES {
-            match self.dispatch(request, former.as_ref(), id, kept).await? {
+            match self.dispatch(request, former.as_ref(), arrived, id, kept).await? {
                 Forwarded::Answered(response) => return Ok(response),
                 Forwarded::Moved(unsent) => (request, former) = (unsent, kept.owner.take()),
             }
@@ -220,11 +225,21 @@ impl Connection {
         Err(has_moved().into())
     }
 
+    /// A client may have given up a write that has waited through a long pause, and have written again at another host.
+    /// A relay sees to that for its own clients.
+    fn require_awaited(&self, method: &hyper::Method, arrived: Instant) -> Result<()> {
+        if !method.is_safe() && self.relayer.is_none() && arrived < self.enclave.env().pulse().woke() {
+            return Err(unavailable("TRYAGAIN", "the request has waited through a pause of this host").into());
+        }
+        Ok(())
+    }
+
     /// A failure here says nothing of any tenant's data or secret: no session has been reached.
     async fn dispatch(
         &self,
         sent: hyper::Request<RequestBody>,
         former: Option<&Owner>,
+        arrived: Instant,
         id: &str,
         kept: &mut Kept,
     ) -> Result<Forwarded> {
@@ -254,6 +269,7 @@ impl Connection {
                         }
                         session => session?,
                     };
+                    self.require_awaited(&head.method, arrived)?;
                     kept.seat = seat;
                     let spare = body.copy_if_empty().map(|body| hyper::Request::from_parts(head, body));
                     let response = local::answer(self, session.clone(), request, claim, body, id, kept).await;
@@ -276,6 +292,7 @@ impl Connection {
             },
         };
         drop((request, claim));
+        self.require_awaited(&head.method, arrived)?;
         relay.forward(hyper::Request::from_parts(head, body), &kept.payer, &mut kept.relay).await
     }
 }

@@ -78,7 +78,7 @@ impl Transcript {
         self.first.may_have_effect |= has_run && error.is_none_or(|error| error.starts_with(b"UNKNOWN "));
         let instead = self.first.note_reply(error);
         match (instead, error.filter(|_| self.first.is_held() && self.held.is_none())) {
-            (Some(instead), _) => self.output.extend(format!("-{instead}").bytes()),
+            (Some(instead), _) => self.output.extend(instead.bytes()),
             (None, Some(error)) => self.held = Some(String::from_utf8_lossy(error).into_owned()),
             (None, None) => self.output.extend(bytes),
         }

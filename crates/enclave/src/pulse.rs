@@ -11,8 +11,8 @@ use tokio::{
     time::{Instant, sleep},
 };
 
-use super::PATIENCE;
-
+/// How long a write may wait. It leaves a second of stock clients' five for the network.
+pub const PATIENCE: Duration = Duration::from_secs(4);
 const BEAT: Duration = Duration::from_millis(100);
 /// A longer time between two beats is a pause.
 const GAP: Duration = Duration::from_millis(400);
@@ -45,15 +45,12 @@ impl Beats {
 pub struct Pulse(watch::Sender<Beats>);
 
 impl Pulse {
-    pub fn new() -> Self {
+    /// It beats for good, since relays go on while the host is stopping.
+    pub(crate) fn start() -> Self {
         let now = Instant::now();
-        Self(watch::Sender::new(Beats { last: now, paused: now, calm: now, woke: now }))
-    }
-
-    /// Never returns.
-    pub fn beat(&self) -> impl Future<Output = ()> + use<> {
-        let beats = self.0.clone();
-        async move {
+        let beats = watch::Sender::new(Beats { last: now, paused: now, calm: now, woke: now });
+        let pulse = Self(beats.clone());
+        tokio::spawn(async move {
             loop {
                 sleep(BEAT).await;
                 beats.send_if_modified(|beats| {
@@ -61,17 +58,23 @@ impl Pulse {
                     before.last < beats.calm && beats.calm <= beats.last
                 });
             }
-        }
+        });
+        pulse
+    }
+
+    /// When this host last ended a pause that no client would have waited out.
+    pub fn woke(&self) -> Instant {
+        self.0.borrow().at(Instant::now()).woke
     }
 
     /// For a socket that was `empty` then.
-    pub(super) fn vigil(&self, empty: Instant) -> Vigil {
+    pub fn vigil(&self, empty: Instant) -> Vigil {
         Vigil { beats: self.0.subscribe(), empty, calming: FuturesUnordered::new() }
     }
 }
 
 /// One connection's view of the pulse.
-pub(super) struct Vigil {
+pub struct Vigil {
     beats: watch::Receiver<Beats>,
     /// When its socket was last known to be empty.
     empty: Instant,

@@ -1,0 +1,90 @@
+//! Tells a request that may have lain in its socket through a long pause of this host.
+
+use std::{
+    io::{self, IoSlice},
+    pin::Pin,
+    sync::Arc,
+    task::{Context, Poll},
+};
+
+use keelbox_enclave::Vigil;
+use keelbox_machine::Stream;
+use parking_lot::Mutex;
+use tokio::{
+    io::{AsyncRead, AsyncWrite, ReadBuf},
+    task::coop::has_budget_remaining,
+    time::Instant,
+};
+
+/// The earliest time at which a connection's newest input can have come.
+#[derive(Clone)]
+pub struct Arrival(Arc<Mutex<Instant>>);
+
+impl Arrival {
+    pub fn earliest(&self) -> Instant {
+        *self.0.lock()
+    }
+}
+
+/// A client's stream, whose input is dated as it is read.
+pub struct Dated {
+    stream: Stream,
+    vigil: Vigil,
+    /// The socket has been found empty since the last input.
+    is_listening: bool,
+    arrival: Arrival,
+}
+
+impl Dated {
+    /// For a connection that `began` then.
+    pub fn new(stream: Stream, vigil: Vigil, began: Instant) -> (Self, Arrival) {
+        let arrival = Arrival(Arc::new(began.into()));
+        (Self { stream, vigil, is_listening: false, arrival: arrival.clone() }, arrival)
+    }
+}
+
+impl AsyncRead for Dated {
+    fn poll_read(
+        mut self: Pin<&mut Self>,
+        context: &mut Context,
+        buffer: &mut ReadBuf,
+    ) -> Poll<io::Result<()>> {
+        let read = Pin::new(&mut self.stream).poll_read(context, buffer);
+        if read.is_ready() {
+            if std::mem::take(&mut self.is_listening) {
+                *self.arrival.0.lock() = self.vigil.earliest_arrival();
+            }
+        // A task that has spent its budget is told that every socket is empty.
+        } else if has_budget_remaining() {
+            self.is_listening = true;
+            self.vigil.note_silence(context);
+        }
+        read
+    }
+}
+
+impl AsyncWrite for Dated {
+    fn poll_write(mut self: Pin<&mut Self>, context: &mut Context, bytes: &[u8]) -> Poll<io::Result<usize>> {
+        Pin::new(&mut self.stream).poll_write(context, bytes)
+    }
+
+    fn poll_write_vectored(
+        mut self: Pin<&mut Self>,
+        context: &mut Context,
+        slices: &[IoSlice],
+    ) -> Poll<io::Result<usize>> {
+        Pin::new(&mut self.stream).poll_write_vectored(context, slices)
+    }
+
+    fn is_write_vectored(&self) -> bool {
+        self.stream.is_write_vectored()
+    }
+
+    fn poll_flush(mut self: Pin<&mut Self>, context: &mut Context) -> Poll<io::Result<()>> {
+        Pin::new(&mut self.stream).poll_flush(context)
+    }
+
+    fn poll_shutdown(mut self: Pin<&mut Self>, context: &mut Context) -> Poll<io::Result<()>> {
+        Pin::new(&mut self.stream).poll_shutdown(context)
+    }
+}

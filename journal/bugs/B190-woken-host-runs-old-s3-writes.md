@@ -1,0 +1,29 @@
+# B190: a host that woke ran S3 writes of any age
+
+## Found by
+
+The model that tested the clients a third time.
+
+## How it showed
+
+Uploads, deletes and copies lay for 8 s in a paused relay's sockets. Their client wrote the keys again through another host. The relay woke, and all 12 old writes landed. 0.4.0 does the same.
+
+## Cause
+
+The fix of [B4](B4-woken-host-runs-an-abandoned-write.md) was in the Redis front end alone.
+
+## Fix
+
+The pulse has moved to the enclave, and both front ends date their input by it. An S3 write that may be from before a pause of 4 s gets a 503.
+
+## Test
+
+`test_a_host_that_wakes_runs_no_upload_or_delete_that_has_waited`, in `tests/clients/bugs/test_relayed_oddities.py`.
+
+## Cost
+
+A write that comes within 0.3 s after such a pause can get a 503 too.
+
+## What failed
+
+Nothing.
