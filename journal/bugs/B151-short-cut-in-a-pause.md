@@ -10,21 +10,21 @@ A live client stops reading, and about 10 s later its network is cut for 17 to 2
 
 ## Cause
 
-`has_vanished` in `crates/machine/src/peers.rs` gives up after 30 s of silence and two probes with no answer. Linux probes a closed window ever more rarely, so the
-peer has not been asked since it came back.
+`has_vanished` in `crates/machine/src/peers.rs` gave up after 30 s of silence and two probes with no answer. Linux probes a closed window ever more rarely, so the
+peer had not been asked since it came back.
 
 ## Fix
 
-Once a probe has gone unanswered, the socket's longest wait between tries is cut to 2 s, as it already was for resends. So a peer is given up only if it has just been asked.
+A peer is given up only once a probe has gone unanswered that was sent 25 s after the first such probe. Since Linux 6.15 the socket's longest wait between tries is also cut to 2 s meanwhile.
 
 ## Test
 
-`test_a_short_cut_resets_no_client_that_has_paused` in `tests/clients/bugs/test_paused_peers.py`.
+The tests marked B151 in `tests/clients/bugs/test_paused_peers.py`. One case hides `TCP_RTO_MAX_MS` from the host, as an older kernel would.
 
 ## Cost
 
-None. Kernels before 6.15 have no such option, and still reset such a client.
+Before 6.15, a peer that has paused and then vanishes lasts until that probe: by Linux's doubling, up to about 55 s from the first. Not measured.
 
 ## What failed
 
-Waiting 60 s in this case would keep such a client on any kernel, but a paused one that has really vanished would then last twice as long as promised. It was not built.
+The first fix was the shorter wait alone, which older kernels lack.

@@ -1,11 +1,14 @@
 """Runs programs under `keelbox run`, as a user would."""
 
 import os
+import platform
 import select
+import shutil
 import signal
 import socket
 import subprocess
 import sys
+import tempfile
 import time
 from collections.abc import Callable, Iterator, Sequence
 from contextlib import contextmanager, suppress
@@ -28,6 +31,25 @@ def shell(script: str) -> list[str]:
 
 def python(source: str) -> list[str]:
     return [sys.executable, "-u", "-c", source]
+
+
+def faking(calls: dict[str, int], error: int, third_argument: int | None = None) -> list[str]:
+    """Goes in front of a command, for which a system call then does nothing. `calls` has its numbers."""
+    checks = [(0, calls[platform.machine()])] + [(32, third_argument)] * (third_argument is not None)
+    source = f"""
+import ctypes, os, struct, sys
+libc, checks, steps = ctypes.CDLL(None), {checks}, []
+LOAD, IF_EQUAL, RETURN, ERROR, ALLOW = 0x20, 0x15, 6, 0x50000, 0x7fff0000
+for done, (field, value) in enumerate(checks):
+    steps += [(LOAD, 0, 0, field), (IF_EQUAL, 0, 2 * (len(checks) - done) - 1, value)]
+steps += [(RETURN, 0, 0, ERROR | {error}), (RETURN, 0, 0, ALLOW)]
+program = ctypes.create_string_buffer(b''.join(struct.pack('HBBI', *step) for step in steps))
+NO_NEW_PRIVS, SECCOMP, FILTER = 38, 22, 2
+assert libc.prctl(NO_NEW_PRIVS, 1, 0, 0, 0) == 0
+assert libc.prctl(SECCOMP, FILTER, struct.pack('HP', len(steps), ctypes.addressof(program)), 0, 0) == 0
+os.execv(sys.argv[1], sys.argv[1:])
+"""
+    return python(source)
 
 
 def free_port() -> int:
@@ -94,6 +116,23 @@ class Runner:
 
     def argv(self, command: Sequence[str], *flags: str) -> list[str]:
         return [str(KEELBOX), "run", *self.login, *flags, "--", *command]
+
+    @contextmanager
+    def as_user(
+        self, user: int, command: Sequence[str], *flags: str
+    ) -> Iterator[tuple[list[str], list[str]]]:
+        """Gives a wrapper that becomes this user, and an `argv` that the user can run. Needs root."""
+        with tempfile.TemporaryDirectory() as folder:
+            os.chmod(folder, 0o755)
+            copies = {it: shutil.copy(it, folder) for it in [str(KEELBOX), self.fleet.ca]}
+            # Most systems let anyone open /dev/fuse. This one need not, so the test makes its own node.
+            os.mkdir(f"{folder}/dev")
+            node = f"mount -t tmpfs none {folder}/dev; mknod -m 666 {folder}/dev/fuse c 10 229"
+            hide = "mount -t proc -o hidepid=invisible proc /proc"
+            script = f'{node}; mount --bind {folder}/dev/fuse /dev/fuse; {hide}; exec "$@"'
+            wrapper = ["unshare", "--mount", *shell(script), "sh"]
+            wrapper += ["setpriv", f"--reuid={user}", f"--regid={user}", "--clear-groups"]
+            yield wrapper, [copies.get(word, word) for word in self.argv(command, *flags)]
 
     @contextmanager
     def start(

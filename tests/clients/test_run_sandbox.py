@@ -1,7 +1,6 @@
 """The gate is the only way out. Every socket and file that these tests try to reach is their own."""
 
 import os
-import shutil
 import socket
 import subprocess
 import tempfile
@@ -9,7 +8,6 @@ from collections.abc import Iterator
 from pathlib import Path
 
 import pytest
-from fleet import KEELBOX
 from programs import Runner, eventually, is_silent, python, read_line, shell
 
 # Without this capability, root gets a user namespace as any other user does.
@@ -270,27 +268,8 @@ def test_every_process_dies_with_keelbox_run(runner: Runner, tmp_path: Path) -> 
 
 @pytest.mark.skipif(os.geteuid() != 0, reason="every other test then runs as an ordinary user")
 def test_an_ordinary_user_gets_a_volume_of_its_own(runner: Runner) -> None:
-    with tempfile.TemporaryDirectory() as folder:
-        os.chmod(folder, 0o755)
-        keelbox, ca = shutil.copy(KEELBOX, folder), shutil.copy(runner.fleet.ca, folder)
-        # Most systems let anyone open /dev/fuse. This one need not, so the test makes its own node.
-        os.mkdir(f"{folder}/dev")
-        node = f"mount -t tmpfs none {folder}/dev; mknod -m 666 {folder}/dev/fuse c 10 229"
-        hide = "mount -t proc -o hidepid=invisible proc /proc"
-        wrapper = [
-            "unshare",
-            "--mount",
-            "sh",
-            "-ec",
-            f'{node}; mount --bind {folder}/dev/fuse /dev/fuse; {hide}; exec "$@"',
-            "sh",
-        ]
-        wrapper += ["setpriv", "--reuid=1234", "--regid=1234", "--clear-groups"]
-        script = "echo x >> file; touch /tmp/own; stat -c '%u %s' file; grep CapEff /proc/self/status"
-        argv = [
-            {str(KEELBOX): keelbox, runner.fleet.ca: ca}.get(word, word)
-            for word in runner.argv(shell(script), "--connect=9000=127.0.0.1:9")
-        ]
+    script = "echo x >> file; touch /tmp/own; stat -c '%u %s' file; grep CapEff /proc/self/status"
+    with runner.as_user(1234, shell(script), "--connect=9000=127.0.0.1:9") as (wrapper, argv):
         for size in ["2", "4"]:
             said = subprocess.check_output([*wrapper, *argv], env=runner.environment, text=True).split()
             assert said == ["1234", size, "CapEff:", "0" * 16]

@@ -2,11 +2,10 @@
 
 import errno
 import os
-import platform
 import resource
 
 import pytest
-from programs import Runner, python, read_line
+from programs import Runner, faking, python, read_line
 
 PRELUDE = """
 import ctypes, errno, fcntl, mmap, os, signal, time
@@ -331,20 +330,9 @@ os.write(file, b'n')
 
 def test_a_kernel_whose_syncs_collect_nothing_is_refused(runner: Runner) -> None:
     """A filter makes `fdatasync` succeed at once. The run that has the volume goes on."""
-    call = {"x86_64": 75, "aarch64": 83}[platform.machine()]
-    kernel = f"""
-import ctypes, os, struct, sys
-libc = ctypes.CDLL(None)
-LOAD, IF_EQUAL, RETURN, SUCCEED, ALLOW = 0x20, 0x15, 6, 0x50000, 0x7fff0000
-steps = [(LOAD, 0, 0, 0), (IF_EQUAL, 0, 1, {call}), (RETURN, 0, 0, SUCCEED), (RETURN, 0, 0, ALLOW)]
-steps = ctypes.create_string_buffer(b''.join(struct.pack('HBBI', *step) for step in steps))
-NO_NEW_PRIVS, SECCOMP, FILTER = 38, 22, 2
-assert libc.prctl(NO_NEW_PRIVS, 1, 0, 0, 0) == 0
-assert libc.prctl(SECCOMP, FILTER, struct.pack('HP', 4, ctypes.addressof(steps)), 0, 0) == 0
-os.execv(sys.argv[1], sys.argv[1:])
-"""
+    kernel = faking({"x86_64": 75, "aarch64": 83}, 0)
     with runner.start(["sh", "-c", "echo ready; cat"]) as holder:
         assert read_line(holder.stdout) == "ready\n"
-        status, _, errors = runner.finish(["true"], wrapper=python(kernel))
+        status, _, errors = runner.finish(["true"], wrapper=kernel)
         assert status == 125 and "not be safe on this kernel: a sync does not collect" in errors
         assert holder.communicate(b"alive")[0] == b"alive" and holder.returncode == 0

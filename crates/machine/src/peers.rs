@@ -21,6 +21,8 @@ use crate::os::set_tcp_option;
 
 /// A peer that has answered nothing for this long has vanished.
 const SILENCE: Duration = Duration::from_secs(30);
+/// Linux tries ever more rarely, so silence counts only with a try this late in it.
+const LATE: Duration = Duration::from_secs(25);
 /// A quiet peer is probed this often, in the second half of that time.
 const KEEP_ALIVE_PROBES: u32 = 3;
 const LOOK_EVERY: Duration = Duration::from_secs(2);
@@ -33,6 +35,31 @@ struct Peer {
     /// Its packets go unanswered.
     is_hurried: bool,
     is_given_up: bool,
+    probes: Probes,
+}
+
+/// Those of a closed window, since the last answer. Linux counts them, and does not tell when it sent them.
+#[derive(Default)]
+struct Probes {
+    count: u8,
+    /// Since the first was seen, counted in looks.
+    waited: Duration,
+    is_last_late: bool,
+}
+
+impl Probes {
+    /// Says whether a late one has gone unanswered since the last look.
+    fn note(&mut self, count: u8, silence: Duration) -> bool {
+        if count == 0 || self.count == 0 || silence < self.waited {
+            *self = Self { count, ..Self::default() };
+            return false;
+        }
+        self.waited += LOOK_EVERY;
+        let is_new = std::mem::replace(&mut self.count, count) < count;
+        let was_late = self.is_last_late;
+        self.is_last_late |= is_new && self.waited >= LATE;
+        was_late
+    }
 }
 
 /// While this lives, its socket fails about 30 s after the peer has vanished, whether or not it is sending.
@@ -85,14 +112,14 @@ fn watch() {
 /// One socket at a time, so that nobody waits long for the lock.
 fn look_at_next(from: RawFd) -> Option<RawFd> {
     let mut watched = WATCHED.lock();
-    let (&next, Peer { is_hurried, is_given_up }) = watched.as_mut()?.range_mut(from..).next()?;
+    let (&next, Peer { is_hurried, is_given_up, probes }) = watched.as_mut()?.range_mut(from..).next()?;
     // SAFETY: its watch borrows it, and cannot end while the lock is held.
     let socket = unsafe { BorrowedFd::borrow_raw(next) };
     let Some(info) = tcp_info(socket) else { return Some(next) };
     if std::mem::replace(is_hurried, resends_in_vain(&info) || info.tcpi_probes > 0) != *is_hurried {
         hurry_resends(socket, *is_hurried);
     }
-    if has_vanished(&info) {
+    if has_vanished(&info, probes) {
         // That resets the connection, and wakes those who wait for it. A failure is met again at the next look.
         *is_given_up |= rustix::net::connect_unspec(socket).is_ok();
     }
@@ -103,13 +130,13 @@ fn resends_in_vain(info: &libc::tcp_info) -> bool {
     info.tcpi_retransmits > 0 && info.tcpi_last_data_sent < info.tcpi_last_ack_recv
 }
 
-/// Linux tries ever more rarely, so silence counts only with a late resend, or two probes, that had no answer.
-fn has_vanished(info: &libc::tcp_info) -> bool {
+fn has_vanished(info: &libc::tcp_info, probes: &mut Probes) -> bool {
     let [silence, since_resend] =
         [info.tcpi_last_ack_recv, info.tcpi_last_data_sent].map(|it| Duration::from_millis(it.into()));
     let was_asked_late =
-        resends_in_vain(info) && since_resend + SILENCE / 6 * 5 <= silence && since_resend >= LOOK_EVERY / 2;
-    silence >= SILENCE && (was_asked_late || info.tcpi_probes >= 2)
+        resends_in_vain(info) && since_resend + LATE <= silence && since_resend >= LOOK_EVERY / 2;
+    let was_probed_late = probes.note(info.tcpi_probes, silence);
+    silence >= SILENCE && (was_asked_late || was_probed_late)
 }
 
 /// So that a peer which has been cut off for a while is soon reached again, by a resend or by a probe of its closed window.

@@ -1,5 +1,6 @@
 """A peer that pauses for under 60 s gets every byte, and one that vanishes is given up after 30 s or so."""
 
+import errno
 import os
 import subprocess
 import time
@@ -8,11 +9,14 @@ from contextlib import closing
 
 import pytest
 from lab import Labs, via
+from programs import faking
 from raw import encode
 from s3 import BUCKET, MIB, Store
 from waiting import eventually
 
 TARGET = f"/{BUCKET}/key"
+# `setsockopt` does not know `TCP_RTO_MAX_MS`.
+NO_RTO_MAX = faking({"x86_64": 54, "aarch64": 208}, errno.ENOPROTOOPT, third_argument=44)
 
 
 @pytest.mark.bug("B17")
@@ -95,8 +99,12 @@ def test_a_client_that_vanishes_is_given_up_whether_or_not_a_reply_is_on_its_way
 
 @pytest.mark.bug("B151")
 @pytest.mark.root
-def test_a_short_cut_resets_no_client_that_has_paused(labs: Labs) -> None:
+@pytest.mark.parametrize("kernel", [[], NO_RTO_MAX], ids=["this kernel", "before 6.15"])
+def test_a_short_cut_resets_no_client_that_has_paused(labs: Labs, kernel: list[str]) -> None:
     lab, body = labs.start(hosts=1), os.urandom(MIB)
+    if kernel:
+        lab.stop("host-0")
+        lab.start("host-0", prefix=kernel)
     lab.insist(lab.tenants[0], "SET", "key", body)
     with closing(lab.connect(lab.tenants[0], source="127.0.0.2", receive_buffer=64 << 10)) as client:
         client.send(encode("GET", "key") * 8)
@@ -107,3 +115,20 @@ def test_a_short_cut_resets_no_client_that_has_paused(labs: Labs) -> None:
         subprocess.run("nft delete table ip cut".split(), check=True)
         time.sleep(13)
         assert [client.value() for _ in range(7)] == [body] * 7
+
+
+@pytest.mark.bug("B151")
+@pytest.mark.root
+def test_a_client_that_has_paused_and_vanishes_is_given_up(labs: Labs) -> None:
+    """Its host would close it after a minute in any case."""
+    lab = labs.start(hosts=1)
+    lab.insist(lab.tenants[0], "SET", "key", bytes(MIB))
+
+    def sockets() -> bytes:
+        return subprocess.check_output("ss --tcp --no-header --options state connected dst 127.0.0.2".split())
+
+    with closing(lab.connect(lab.tenants[0], source="127.0.0.2", receive_buffer=64 << 10)) as client:
+        client.send(encode("GET", "key") * 8)
+        eventually("its window is closed", lambda: b"persist" in sockets())
+        drop("daddr")
+        eventually("it is given up", lambda: not sockets(), 45)
