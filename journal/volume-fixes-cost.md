@@ -14,3 +14,14 @@ Three runs of each build in turn, on four cores of a machine whose load was 30 t
 | Run a program that prints 500 MiB, ms | 1,128, 1,089, 1,253 | 1,493, 1,261, 1,508 | That, and one more copy: [B131](bugs/B131-printing-a-file-hangs.md) |
 
 The model that read the fixes timed 100 bytes, once. With a quota of 1 GiB a `write` took 127 µs against 66, and a `writev` 284 against 59.
+
+## The last fixes
+
+Development builds before and after them, in turn, on five cores of a machine whose load was about 30 on 32. Each figure is the median of one run, with a quota of 100 GiB.
+
+| Case | Before | After | Why |
+|---|---|---|---|
+| Overwrite 4 KiB, µs | 34, 81, 68 | 97, 82, 112 | Two reads in `/proc`: [B115](bugs/B115-writers-pass-the-quota-together.md), [B211](bugs/B211-a-signal-ends-sync-early.md) |
+| Append 4 KiB, µs | 56, 122, 110 | 138, 161, 158 | The same |
+| `pwritev` of 4 KiB, µs | 75, 82, 69 | 212, 203, 259 | Another thread reads the caller's list of buffers: B115 |
+| SQLite, a commit with a rollback journal, µs | 625, 1,334, 1,329 | 1,361, 1,818, 1,640 | All of those |

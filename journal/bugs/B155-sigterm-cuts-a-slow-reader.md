@@ -10,11 +10,13 @@ A program printed 300,000 bytes on SIGTERM and exited 0. A reader that took 10 K
 
 ## Cause
 
-A stopping run gives up after 5 s with no progress. Progress was noted after each write, and one write had up to 128 KiB.
+A stopping run gives up after 5 s with no progress. Progress was noted after each write, and one write had up to 128 KiB. On a Unix socket, Linux also wakes a writer only when three
+quarters of the buffer have gone.
 
 ## Fix
 
-Output to anything but a plain file goes in pieces of 4 KiB, cut at the end of a line where there is one.
+Output to anything but a plain file goes in pieces of 4 KiB, cut at the end of a line where there is one. A change in what a pipe, socket or terminal still holds counts as progress too.
+A pipe shows each byte that is read, and a Unix socket each piece.
 
 ## Test
 
@@ -26,7 +28,4 @@ Up to 32 times as many system calls for bulk output to a pipe. Not measured.
 
 ## What failed
 
-Watching the pipe's length was weighed: a blocked writer fills it again at once, so it shows nothing.
-
-Still open, as the model that read this fix showed: a reader of 10 KB/s is cut if the output is a Unix socket. Linux wakes that writer only when three quarters of the buffer have gone. There the socket's
-own length does fall, and could count as progress. The test's case with a socket is expected to fail.
+The first fix had only the pieces. The model that read it showed that a socket's reader of 10 KB/s was still cut.

@@ -17,22 +17,22 @@ beforehand, but could not foresee every such write.
 
 ## Fix
 
-A truncation first settles the file's edges. Before a write-back of an edge is answered, its page is pinned in a pipe until it has been read back.
+A truncation first settles the file's edges. Before a punch is answered, the pages of its edges are pinned in pipes until they have been read back. If one cannot be pinned, the run ends.
 
 The kernel now drops set-id bits and capabilities itself, so no write goes past the write-back. All our code for that is deleted.
 
 ## Test
 
-`tests/clients/bugs/test_volume_pages.py`: the two tests marked B28.
+`tests/clients/bugs/test_volume_pages.py`: the tests marked B28. See also [the runs on other kernels](../volume-kernels.md).
 
 ## Cost
 
-The kernel asks for a file's capabilities before every write. [The costs](../volume-fixes-cost.md) has the figures. A pin is given up after 1 s, or when descriptors run out.
+The kernel asks for a file's capabilities before every write. [The costs](../volume-fixes-cost.md) has the figures. A punch that does not end on pages' borders reads up to two pages.
+So the test that a punch leaves the other pages in the cache now counts those two as well.
 
 ## What failed
 
-Ending the run when such a page is read again was weighed. It cannot be told from a plain write after the punch. By reading, kernels that copy pages for
-write-back can drop one before it is pinned.
+Ending the run when such a page is read again was weighed. It cannot be told from a plain write after the punch.
 
-At first a pin could queue behind a drop of pages that waited for its write-back, so punches beside stores stalled for 2 s. The model that read the fix
-found that. Pins now have a channel of their own.
+The first fix pinned a page while its write-back waited for our answer. That could wait for ever, so it was given up after 1 s or when descriptors ran out. And kernels that copy
+pages for write-back could drop one before it was pinned.

@@ -23,7 +23,12 @@ SKIPS = [
 @pytest.mark.needs("pjdfstest")
 @pytest.mark.skipif(os.geteuid() != 0, reason="pjdfstest changes users, which needs root")
 def test_pjdfstest(runner: Runner) -> None:
-    output = runner.output(["pjdfstest", "-c", str(HERE / "pjdfstest.toml"), "-p", "/volume", "-s", "/tmp"])
+    settings = (HERE / "pjdfstest.toml").read_bytes()
+    # Older kernels date files only by their tick, on any filesystem.
+    if [*map(int, re.findall(r"\d+", os.uname().release))] < [6, 13]:
+        settings = settings.replace(b"naptime = 0.001", b"naptime = 0.011")
+    command = shell("cat >/tmp/settings.toml; pjdfstest -c /tmp/settings.toml -p /volume -s /tmp")
+    output = runner.output(command, stdin_bytes=settings)
     assert re.search(r"Summary: 0 failed, \d+ skipped, 3\d\d passed, 0 expected failures", output), output
     for skipped in re.findall(r"^(\S+) +skipped$", output, re.MULTILINE):
         assert any(re.fullmatch(pattern, skipped) for pattern in SKIPS), skipped

@@ -3,6 +3,7 @@
 mod cli;
 #[allow(clippy::disallowed_methods, reason = "the simulator runs only the volume")]
 mod gate;
+mod headroom;
 mod manage;
 mod sandbox;
 #[allow(clippy::disallowed_methods, reason = "the simulator runs only the volume")]

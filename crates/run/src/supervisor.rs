@@ -67,6 +67,7 @@ pub fn run(args: &Args, Prepared { login, plan, sandbox, ends }: Prepared) -> Re
         }
         let Ends { fuse, processes, tables, syncer, dropper, flusher, sync_calls, listeners, streams } = ends;
         let device = Device::new(fuse, processes, dropper, flusher).context("cannot mount a volume")?;
+        crate::headroom::check()?;
         let volume = match Volume::open(login, &args.volume).await {
             Err(why) if !why.is_end_of_session() => return Err(cannot_open(args, why)),
             opened => opened?,
@@ -185,7 +186,16 @@ impl Supervisor {
     async fn finish(&self, written: impl Future<Output = Result<()>>, is_stopping: bool) -> Result<()> {
         // Every process has gone, and whatever they had mapped has been collected.
         self.volume.barrier().await?;
-        let stalled = async { while timeout(STOP_PATIENCE, self.progress.notified()).await.is_ok() {} };
+        // Linux wakes a writer only once much of its buffer is free, so a slow reader shows only in what is left there.
+        let stalled = async {
+            loop {
+                let unread = gate::unread_output();
+                let has_written = timeout(STOP_PATIENCE, self.progress.notified()).await.is_ok();
+                if !has_written && unread == gate::unread_output() {
+                    break;
+                }
+            }
+        };
         let written = async {
             tokio::select! {
                 written = written => written,

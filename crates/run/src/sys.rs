@@ -142,7 +142,7 @@ pub fn has_hung_up(stream: BorrowedFd) -> bool {
     rustix::io::retry_on_intr(|| poll(&mut watched, Some(&Timespec::default()))) != Ok(0)
 }
 
-/// What has been written to a TCP socket, and its peer has yet to acknowledge.
+/// What has been written to a socket or a terminal, and its peer has yet to acknowledge or read.
 pub fn untaken_bytes(socket: BorrowedFd) -> io::Result<usize> {
     let mut bytes: libc::c_int = 0;
     // SAFETY: this request writes one `int`.

@@ -7,7 +7,7 @@ import socket
 import struct
 import subprocess
 import time
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager, suppress
 from pathlib import Path
@@ -292,7 +292,7 @@ while True:
 
 
 @pytest.mark.bug("B155")
-@pytest.mark.parametrize("kind", ["pipe", pytest.param("socket", marks=pytest.mark.bug("B155", open=True))])
+@pytest.mark.parametrize("kind", ["pipe", "socket"])
 def test_a_slow_reader_gets_all_that_a_program_says_on_sigterm(runner: Runner, kind: str) -> None:
     source = """
 import os, signal, sys, time
@@ -312,3 +312,41 @@ time.sleep(600)
             taken += len(piece)
             time.sleep(0.1)
         assert (taken, run.wait(PATIENCE)) == (size, 0)
+
+
+def assert_no_failed_start_evicts(runner: Runner, start: Callable[[int], int], limits: range) -> None:
+    """`start` gives the status of a run under a limit. The lowest that is enough must be among these."""
+    with runner.start(shell("echo ready; cat")) as holder:
+        assert read_line(holder.stdout) == "ready\n" and holder.stdin is not None
+        for limit in limits:
+            if (status := start(limit)) == 0:
+                assert limit > limits.start
+                return
+            holder.stdin.write(b"alive\n")
+            assert read_line(holder.stdout) == "alive\n", f"status {status} with a limit of {limit}"
+    pytest.fail("no limit was enough")
+
+
+@pytest.mark.bug("B210")
+def test_a_run_that_is_short_of_descriptors_takes_nothing_over(runner: Runner) -> None:
+    ports = [f"--publish=127.0.0.1:{free_port()}=80" for _ in range(30)]
+
+    def start(limit: int) -> int:
+        return runner.finish(["true"], *ports, wrapper=["prlimit", f"--nofile={limit}"])[0]
+
+    assert_no_failed_start_evicts(runner, start, range(40, 150))
+
+
+@pytest.mark.bug("B210")
+@pytest.mark.root
+def test_a_run_that_is_short_of_processes_takes_nothing_over(runner: Runner) -> None:
+    """The limit counts all processes of a user, so the test has one of its own."""
+    with runner.as_user(2000 + os.getpid() % 50_000, ["true"]) as (wrapper, argv):
+
+        def start(limit: int) -> int:
+            command = [*wrapper, "prlimit", f"--nproc={limit}", *argv]
+            return subprocess.call(
+                command, env=runner.environment, stdin=subprocess.DEVNULL, timeout=PATIENCE
+            )
+
+        assert_no_failed_start_evicts(runner, start, range(2, 150))

@@ -6,6 +6,7 @@ import signal
 import socket
 import time
 from contextlib import suppress
+from pathlib import Path
 from threading import Thread
 
 import pytest
@@ -276,3 +277,55 @@ for name in map(str, range(20)):
 {look}
 """
     assert runner.output(python(source)) == runner.output(python(look))
+
+
+@pytest.mark.bug("B211")
+@pytest.mark.parametrize(
+    "change",
+    [
+        "os.mkdir('later')",
+        "os.pwrite(file, b'y', 0)",
+        "os.ftruncate(file, 33 << 20)",
+        "os.rename('f', 'g')",
+        "os.chmod('.', 0o700)",
+        "libc.fallocate(other, 0, ctypes.c_long(0), ctypes.c_long(1))",
+    ],
+    ids=["mkdir", "write", "truncate", "rename", "chmod", "fallocate"],
+)
+def test_stores_come_before_a_call_that_follows_an_interrupted_sync(runner: Runner, change: str) -> None:
+    """The run is paused, so that it cannot receive the call. `sync` would not even report the failure.
+
+    The owner answers `statvfs` in order with the changes, so it tells what a crash then would leave.
+    """
+    source = f"""
+import ctypes, errno, mmap, os, signal
+libc, file = ctypes.CDLL(None, use_errno=True), os.open('f', os.O_CREAT | os.O_RDWR)
+os.ftruncate(file, 32 << 20)
+view, other, SET_NAME = mmap.mmap(file, 0), os.open('other', os.O_CREAT | os.O_WRONLY), 15
+signal.signal(signal.SIGALRM, lambda *_: None)
+signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGUSR1])
+print('up')
+input()
+view[::8192] = b'x' * 4096
+libc.prctl(SET_NAME, b'stored')
+signal.sigwait([signal.SIGUSR1])
+signal.setitimer(signal.ITIMER_REAL, 0.01, 0.01)
+assert libc.syncfs(file) == -1 and ctypes.get_errno() == errno.EINTR
+signal.setitimer(signal.ITIMER_REAL, 0)
+libc.prctl(SET_NAME, b'synced')
+{change}
+print(((it := os.statvfs('.')).f_blocks - it.f_bfree) * it.f_frsize)
+"""
+    with runner.start(python(source)) as run:
+        assert read_line(run.stdout) == "up\n" and run.stdin is not None
+        [sandbox] = children(run.pid)
+        [program] = children(sandbox)
+        name = Path(f"/proc/{program}/comm")
+        run.stdin.write(b"\n")
+        eventually("it has stored", lambda: name.read_text() == "stored\n")
+        run.send_signal(signal.SIGSTOP)
+        os.waitid(os.P_PID, run.pid, os.WSTOPPED)
+        os.kill(program, signal.SIGUSR1)
+        eventually("the call has ended", lambda: name.read_text() == "synced\n")
+        run.send_signal(signal.SIGCONT)
+        assert int(read_line(run.stdout)) >= 16 << 20

@@ -233,7 +233,7 @@ print('made')
     assert runner.output(python(source)) == "made\n"
 
 
-@pytest.mark.bug("B115", open=True)
+@pytest.mark.bug("B115")
 @pytest.mark.timeout(600)
 def test_huge_writers_that_begin_with_ample_room_are_refused(labs: Labs) -> None:
     runner = direct(labs.start(hosts=1))

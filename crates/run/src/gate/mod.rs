@@ -16,4 +16,4 @@ mod stdio;
 pub use hold::Gate;
 pub use pipes::insulate;
 pub use ports::{BACKLOG, Ports};
-pub use stdio::{feed_input, pass_output};
+pub use stdio::{feed_input, pass_output, unread_output};

@@ -103,6 +103,17 @@ pub fn pass_output(
     Ok(())
 }
 
+/// How much our standard output and error hold that their readers have yet to take, where Linux tells.
+pub fn unread_output() -> [Option<u64>; 2] {
+    [stdio::stdout(), stdio::stderr()].map(|ours| {
+        if FileType::from_raw_mode(rustix::fs::fstat(ours).ok()?.st_mode) == FileType::Fifo {
+            rustix::io::ioctl_fionread(ours).ok()
+        } else {
+            sys::untaken_bytes(ours).ok().map(|bytes| bytes as u64)
+        }
+    })
+}
+
 /// Each ends with a line if it can, since other processes may write between them.
 fn pieces(mut bytes: &[u8], most: usize) -> impl Iterator<Item = &[u8]> {
     std::iter::from_fn(move || {

@@ -37,7 +37,6 @@ use std::ffi::OsString;
 use std::io;
 use std::net::{IpAddr, SocketAddrV4};
 use std::os::fd::{AsFd, OwnedFd};
-use std::sync::Arc;
 use sync_calls::SyncCalls;
 use syncer::Syncer;
 
@@ -112,7 +111,7 @@ impl Sandbox {
         let listeners = plan.listen.iter().map(|_| next()).collect::<Result<_>>()?;
         let streams = Streams::receive(&plan.wiring, &mut next)?;
         let sync_calls = match sandbox.events.receive()? {
-            Some((Event::Descriptor, listener)) => SyncCalls(listener.map(Arc::new)),
+            Some((Event::Descriptor, listener)) => SyncCalls::new(listener),
             other => return Err(failure(other)),
         };
         Ok((

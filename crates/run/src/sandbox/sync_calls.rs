@@ -3,6 +3,8 @@
 //! The kernel passes neither call to FUSE, and in both it only starts the write-back. So a seccomp filter stops the
 //! caller, and tells `keelbox run`. A call for a lease waits in the same way: after a collection the syncer has the file
 //! open, and opening it later would break the lease.
+//!
+//! A signal can end that wait until the call has been received. All that is left of it then is a wake-up of our thread.
 
 use super::privileges;
 use crate::sys;
@@ -10,8 +12,11 @@ use anyhow::{Context, Result};
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::io::Errno;
 use seccompiler::{SeccompAction, SeccompCmpArgLen, SeccompCmpOp, SeccompCondition, SeccompRule};
+use std::fs::File;
+use std::io;
 use std::os::fd::{AsFd, OwnedFd};
-use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
+use std::sync::{Arc, OnceLock};
 
 /// Stops the calls of this thread, and of whatever it starts. Gives the descriptor for [`SyncCalls`].
 ///
@@ -32,8 +37,44 @@ pub(super) fn intercept() -> Result<Option<OwnedFd>> {
     }
 }
 
-/// The calls as they are made, until every process inside has ended.
-pub struct SyncCalls(pub(super) Option<Arc<OwnedFd>>);
+/// The calls as they are made, until every process inside has ended. One thread must take them all.
+pub struct SyncCalls {
+    listener: Option<Arc<OwnedFd>>,
+    pub missed: Arc<Missed>,
+}
+
+/// The calls that a signal has ended before they were received.
+#[derive(Default)]
+pub struct Missed {
+    has_listener: bool,
+    count: AtomicU64,
+    /// Odd while the thread is receiving.
+    steps: AtomicU64,
+    /// The thread's `stat` in `/proc`.
+    thread: OnceLock<io::Result<File>>,
+}
+
+impl Missed {
+    /// All that have returned so far, or `None` if that cannot be told: it is sure only while the thread sleeps, waiting
+    /// for the next one.
+    pub fn count(&self) -> Option<u64> {
+        if !self.has_listener {
+            return Some(0);
+        }
+        let (steps, mut line) = (self.steps.load(SeqCst), [0; 64]);
+        let len = rustix::io::pread(self.thread.get()?.as_ref().ok()?, &mut line[..], 0).ok()?;
+        let is_asleep = line[..len].windows(3).any(|it| it == b") S");
+        let count = self.count.load(SeqCst);
+        (is_asleep && steps % 2 == 1 && steps == self.steps.load(SeqCst)).then_some(count)
+    }
+}
+
+impl SyncCalls {
+    pub(super) fn new(listener: Option<OwnedFd>) -> Self {
+        let missed = Missed { has_listener: listener.is_some(), ..Missed::default() };
+        Self { listener: listener.map(Arc::new), missed: missed.into() }
+    }
+}
 
 pub struct SyncCall {
     listener: Arc<OwnedFd>,
@@ -45,8 +86,12 @@ impl Iterator for SyncCalls {
     type Item = SyncCall;
 
     fn next(&mut self) -> Option<SyncCall> {
-        let listener = self.0.clone()?;
+        let (listener, missed) = (self.listener.clone()?, &self.missed);
+        missed.thread.get_or_init(|| File::open("/proc/thread-self/stat"));
+        missed.steps.fetch_add(1, SeqCst);
         let id = sys::next_call(listener.as_fd()).ok();
+        missed.steps.fetch_add(1, SeqCst);
+        missed.count.fetch_add(id.is_none().into(), SeqCst);
         let mut watched = [PollFd::new(&listener, PollFlags::empty())];
         let has_ended = !matches!(poll(&mut watched, Some(&Timespec::default())), Ok(0) | Err(Errno::INTR));
         (!has_ended).then_some(SyncCall { listener, id })

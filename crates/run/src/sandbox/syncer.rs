@@ -46,7 +46,15 @@ pub enum Order {
     },
     /// Writes back every file that is open.
     Sync,
-    /// Then it opens and closes the back door, which reaches `keelbox run` behind any write-back that is under way.
+    /// Opens and closes the back door, which reaches `keelbox run` behind any write-back that is under way.
+    Mark,
+    /// Sends all of a file's dirty pages on their way, and takes no lock of the file's. The alias is used only if the
+    /// file is not open.
+    Flush {
+        inode: u64,
+        alias: u64,
+    },
+    /// It ends as [`Order::Mark`] does.
     DropPages {
         alias: u64,
         start: u64,
@@ -117,10 +125,10 @@ impl Syncer {
         decode(self.apart(order)?.receive()?)
     }
 
-    /// The byte's page stays in the cache until the result is dropped.
-    pub fn pin(&self, alias: u64, at: u64) -> io::Result<Self> {
-        let pin = self.apart(&Order::Pin { alias, at })?;
-        pin.receive().map(|_| pin)
+    /// Blocks until the order is done, and gives its own channel.
+    pub fn order_apart(&self, order: &Order) -> io::Result<Self> {
+        let own = self.apart(order)?;
+        own.receive().map(|_| own)
     }
 
     /// Has a thread of its own do the order, so that it holds up no other. Gives the order's own channel.
@@ -228,16 +236,16 @@ impl Keeper {
             Order::DropPages { alias, start, end } => {
                 let Some(file) = open(alias, NEITHER)? else { return Ok(None) };
                 let reopened = drop_pages(&file, start..end)?;
-                drop(fs::open(back_door(), OFlags::DIRECTORY | OFlags::CLOEXEC, Mode::empty())?);
+                mark()?;
                 close_later((file, reopened)).map(|()| DONE)
             }
+            Order::Mark => mark().map(|()| DONE),
+            Order::Flush { inode, alias } => self.with_file(inode, alias, |file| {
+                const TO_THE_END: u64 = 0;
+                sync(|| sys::write_back(file.as_fd(), 0, TO_THE_END)).map(|()| DONE)
+            }),
             Order::WriteBack { inode, alias, start, end, peeks } => {
-                let held = self.files.lock().get(&inode).cloned();
-                let opened = if held.is_some() { held } else { open(alias, NEITHER)?.map(Arc::new) };
-                let Some(file) = opened else { return Ok(None) };
-                let found = write_back::write_back(&file, start..end, peeks);
-                Arc::into_inner(file).map_or(Ok(()), close_later)?;
-                encode(&found?)
+                self.with_file(inode, alias, |file| encode(&write_back::write_back(file, start..end, peeks)?))
             }
             Order::Pin { alias, mut at } => {
                 let Some(file) = open(alias, OFlags::RDONLY | OFlags::CLOEXEC)? else { return Ok(None) };
@@ -262,6 +270,19 @@ impl Keeper {
         }
     }
 
+    fn with_file(
+        &self,
+        inode: u64,
+        alias: u64,
+        work: impl FnOnce(&OwnedFd) -> io::Result<Answer>,
+    ) -> io::Result<Answer> {
+        let held = self.files.lock().get(&inode).cloned();
+        let opened = if held.is_some() { held } else { open(alias, NEITHER)?.map(Arc::new) };
+        let Some(file) = opened else { return Ok(None) };
+        let answer = work(&file);
+        Arc::into_inner(file).map_or(Ok(()), close_later).and(answer)
+    }
+
     fn pass_on(&mut self, order: Order) -> io::Result<Answer> {
         if self.next.is_none() {
             let ((to_next, orders), (answers, from_next)) = (mpsc::channel(), mpsc::channel());
@@ -280,6 +301,10 @@ impl Keeper {
 /// Closing can need the file's lock, which a punch holds until we have answered.
 pub(super) fn close_later(files: impl Send + 'static) -> io::Result<()> {
     thread::Builder::new().spawn(|| drop(files)).map(drop)
+}
+
+fn mark() -> io::Result<()> {
+    Ok(fs::open(back_door(), OFlags::DIRECTORY | OFlags::CLOEXEC, Mode::empty()).map(drop)?)
 }
 
 fn back_door() -> PathBuf {

@@ -14,7 +14,7 @@ const MAX_CALL_BYTES: u64 = 1 << 30;
 /// only up to the first page that is in the cache, and gives some bytes from there.
 pub fn write_back(file: &OwnedFd, range: Range<u64>, peeks: bool) -> io::Result<Found> {
     let end = range.end.min(fs::fstat(file)?.st_size as u64).max(range.start);
-    let at = if peeks { first_cached(file, range.start..end)? } else { end };
+    let at = if peeks { first_cached(file, range.start..end) } else { end };
     if range.start < at {
         sync(|| sys::write_back(file.as_fd(), range.start, at - range.start))?;
         if copies_pages() {
@@ -24,7 +24,7 @@ pub fn write_back(file: &OwnedFd, range: Range<u64>, peeks: bool) -> io::Result<
     if at == end {
         return Ok(Found { at: range.end, bytes: Vec::new() });
     }
-    let cached = first_missing(file, at..end.min(at + MAX_READ_BYTES as u64))?;
+    let cached = first_missing(file, at..end.min(at + MAX_READ_BYTES as u64));
     Ok(Found { at, bytes: read(reopen(file, OFlags::RDONLY)?, at..cached)? })
 }
 
@@ -54,22 +54,27 @@ fn await_copies(file: &OwnedFd, Range { start, end }: Range<u64>) -> io::Result<
 }
 
 /// Gives the range's end if none of it is in the cache.
-fn first_cached(file: &OwnedFd, Range { mut start, mut end }: Range<u64>) -> io::Result<u64> {
+fn first_cached(file: &OwnedFd, Range { mut start, mut end }: Range<u64>) -> u64 {
     while start < end {
         let middle = start + (end - start) / 2;
-        if sys::cached_pages(file.as_fd(), start, middle + 1 - start)? > 0 {
+        if may_be_cached(file, start, middle + 1 - start) {
             end = middle;
         } else {
             start = middle + 1;
         }
     }
-    Ok(end)
+    end
 }
 
 /// Gives the range's end if all of it is in the cache.
-fn first_missing(file: &OwnedFd, Range { mut start, end }: Range<u64>) -> io::Result<u64> {
-    while start < end && sys::cached_pages(file.as_fd(), start, 1)? > 0 {
+fn first_missing(file: &OwnedFd, Range { mut start, end }: Range<u64>) -> u64 {
+    while start < end && may_be_cached(file, start, 1) {
         start = (start + 1).next_multiple_of(rustix::param::page_size() as u64);
     }
-    Ok(start.min(end))
+    start.min(end)
+}
+
+/// A container may forbid the question. Reading a page that is not there gives the right bytes too, only later.
+fn may_be_cached(file: &OwnedFd, start: u64, len: u64) -> bool {
+    !sys::cached_pages(file.as_fd(), start, len).is_ok_and(|count| count == 0)
 }

@@ -66,6 +66,11 @@ impl Volume {
         }
     }
 
+    pub(super) fn may_have_stores(&self) -> bool {
+        let state = self.shared.state.lock();
+        state.mounted.handles.has_mappable() && !state.collection.is_over
+    }
+
     /// Call it when no process is left that could make a page dirty.
     pub(super) async fn collect_for_the_last_time(&self) {
         let (end, ended) = oneshot::channel();

@@ -6,6 +6,7 @@
 
 mod catalog;
 pub mod client;
+mod clock;
 mod collector;
 mod dial;
 mod fuse;
@@ -27,11 +28,7 @@ use futures::FutureExt;
 use keelbox_machine::Machine;
 use keelbox_volume::protocol::{Failure, check_name};
 use parking_lot::{Condvar, Mutex};
-use rustix::{
-    fs::{self, Timespec, Timestamps},
-    io::Errno,
-    process,
-};
+use rustix::{io::Errno, process};
 use tokio::{
     runtime::Handle,
     sync::{Notify, oneshot, watch},
@@ -41,11 +38,12 @@ use tokio_util::task::AbortOnDropHandle;
 
 pub use self::catalog::{delete, delete_on, list};
 use self::{
+    clock::KernelsClock,
     collector::Collection,
     dial::Dialer,
     link::Link,
     store::{Limits, Stop, Store},
-    tree::{Mounted, Tree, format::Time},
+    tree::{Mounted, Tree},
 };
 pub(crate) use self::{
     fuse::{Device, serve_probe, widen_read_ahead},
@@ -115,13 +113,13 @@ struct State {
     /// Each with its number, in order. Their holders bound them.
     barriers: VecDeque<(u64, Pass)>,
     collection: Collection,
-    clock: Clock,
+    /// While it is mounted.
+    clock: Option<KernelsClock>,
     /// As last told to [`Shared::is_room_short`].
     was_room_short: bool,
     lost: Option<Lost>,
 }
 
-type Clock = Box<dyn Fn(&Machine) -> Time + Send>;
 type Pass = oneshot::Sender<Result<(), Lost>>;
 
 impl Volume {
@@ -139,11 +137,7 @@ impl Volume {
             mounted,
             barriers: VecDeque::new(),
             collection: Collection::default(),
-            #[allow(
-                clippy::disallowed_methods,
-                reason = "a program compares its files' times with its own clock"
-            )]
-            clock: Box::new(|machine| machine.wall_time().into()),
+            clock: None,
             was_room_short: false,
             lost: None,
         });
@@ -171,8 +165,8 @@ impl Volume {
 
     /// Serves a mount on threads of its own, until it is unmounted.
     pub(crate) fn serve(&self, device: Device, syncer: Syncer, sync_calls: SyncCalls) -> io::Result<()> {
-        self.shared.state.lock().clock = kernels_clock()?;
-        device.serve(self.clone())?;
+        self.shared.state.lock().clock = Some(KernelsClock::new()?);
+        device.serve(self.clone(), sync_calls.missed.clone())?;
         collector::start(self.clone(), syncer, sync_calls)
     }
 
@@ -260,7 +254,17 @@ impl Shared {
         let State { store, mounted, clock, lost: None, .. } = &mut *state else {
             return Err(Errno::IO.into());
         };
-        let result = body(&mut Tree { store, mounted, now: clock(&self.machine) });
+        #[allow(
+            clippy::disallowed_methods,
+            reason = "a program compares its files' times with its own clock"
+        )]
+        let now = clock.as_ref().map_or_else(|| self.machine.wall_time().into(), KernelsClock::now);
+        let result = body(&mut Tree { store, mounted, now });
+        if std::mem::take(&mut mounted.has_used_time)
+            && let Some(clock) = clock
+        {
+            clock.advance();
+        }
         store.end_call();
         let has_news = std::mem::take(&mut store.has_news);
         self.note_room(&mut state);
@@ -318,19 +322,6 @@ impl Future for Barrier {
         let closed = |_| Err(Lost("the volume has been closed".into()));
         Pin::new(&mut self.0).poll(context).map(|passed| passed.unwrap_or_else(closed))
     }
-}
-
-/// The clock by which the kernel dates writes, read by touching a pipe. Any other can be ahead of it or behind it, so
-/// that a file would seem to be made after it was written, or before an earlier write.
-fn kernels_clock() -> io::Result<Clock> {
-    let (pipe, _) = io::pipe()?;
-    let read = move || {
-        let now = Timespec { tv_sec: 0, tv_nsec: fs::UTIME_NOW };
-        fs::futimens(&pipe, &Timestamps { last_access: now, last_modification: now })?;
-        fs::fstat(&pipe).map(|it| Time { seconds: it.st_mtime, nanoseconds: it.st_mtime_nsec as u32 })
-    };
-    read()?;
-    Ok(Box::new(move |_| read().expect("it has worked before")))
 }
 
 fn unexpected() -> Lost {

@@ -82,10 +82,11 @@ impl Filesystem for Mount {
         let set = convert::set_inode(&new);
         let change = move |tree: &mut Tree| tree.set_inode(inode.0, set).map(|it| show(tree, inode.0, &it));
         self.start(|served| async move {
-            // A new size makes the kernel drop all the file's pages.
-            if set.size.is_some() {
-                served.settle_edges(inode.0).await;
+            if set.size.is_none() {
+                return reply.give(served.change(change).await, give_attributes);
             }
+            // A new size makes the kernel drop all the file's pages.
+            served.settle_edges(inode.0).await;
             reply.give(served.volume.call(change).await, give_attributes);
         });
     }
@@ -205,6 +206,7 @@ impl Filesystem for Mount {
         let open = move |tree: &mut Tree| {
             let written = access.writes().then(|| tree.inode(inode.0)).transpose()?;
             tree.mounted.handles.open(inode.0, access);
+            tree.mounted.has_used_time |= access.writes();
             Ok(room::must_ask(tree, inode.0) || written.is_some_and(|it| it.size == 0))
         };
         self.start(|served| async move {
@@ -396,9 +398,18 @@ impl Filesystem for Mount {
         });
     }
 
-    fn getxattr(&self, _: &Request, inode: INodeNo, name: &OsStr, room: u32, reply: ReplyXattr) {
-        let name = bytes(name);
-        self.call(reply, move |tree| tree.attribute(inode.0, &name), move |reply, it| fit(reply, &it, room));
+    fn getxattr(&self, request: &Request, inode: INodeNo, name: &OsStr, room: u32, reply: ReplyXattr) {
+        let (thread, may_begin_write, name) =
+            (request.pid(), name == room::CAPABILITIES && room == 0, bytes(name));
+        self.start(|served| async move {
+            if may_begin_write && served.admit_unasked(thread, inode.0).await == Err(Errno::NOSPC) {
+                return reply.size(1);
+            }
+            let get = |tree: &mut Tree| tree.attribute(inode.0, &name);
+            let value =
+                if may_begin_write { served.change(get).await } else { served.volume.call(get).await };
+            reply.give(value, |reply, it| fit(reply, &it, room));
+        });
     }
 
     fn listxattr(&self, _: &Request, inode: INodeNo, room: u32, reply: ReplyXattr) {
@@ -421,9 +432,21 @@ impl Filesystem for Mount {
         self.change(reply, move |tree| tree.set_attribute(inode.0, &name, Some(&value), flags));
     }
 
-    fn removexattr(&self, _: &Request, inode: INodeNo, name: &OsStr, reply: ReplyEmpty) {
-        let name = bytes(name);
-        self.change(reply, move |tree| tree.set_attribute(inode.0, &name, None, fs::XattrFlags::empty()));
+    fn removexattr(&self, request: &Request, inode: INodeNo, name: &OsStr, reply: ReplyEmpty) {
+        let (thread, may_begin_write, name) = (request.pid(), name == room::CAPABILITIES, bytes(name));
+        self.start(|served| async move {
+            let removed = async {
+                let is_write = may_begin_write && served.admit_unasked(thread, inode.0).await?;
+                let remove =
+                    |tree: &mut Tree| tree.set_attribute(inode.0, &name, None, fs::XattrFlags::empty());
+                match served.change(remove).await {
+                    // It has found room after all.
+                    Err(Errno::NODATA) if is_write => Ok(()),
+                    removed => removed,
+                }
+            };
+            reply.give(removed.await, |reply, ()| reply.ok());
+        });
     }
 }
 

@@ -16,6 +16,7 @@ mod caller;
 mod calls;
 pub(super) mod convert;
 mod direct;
+mod missed_syncs;
 mod pages;
 mod probe;
 mod room;
@@ -27,7 +28,7 @@ use std::{
     ffi::OsStr,
     io,
     os::fd::OwnedFd,
-    sync::{Arc, OnceLock},
+    sync::{Arc, OnceLock, atomic::AtomicU64},
     task::{Context, Waker},
     thread,
     time::Duration,
@@ -53,7 +54,7 @@ use super::{
         format::{Entry, Inode},
     },
 };
-use crate::sandbox::syncer::Syncer;
+use crate::sandbox::{sync_calls::Missed, syncer::Syncer};
 
 const FOREVER: Duration = Duration::from_secs(365 * 24 * 60 * 60);
 /// Reads ahead and writes of pages that the kernel may have under way.
@@ -80,7 +81,7 @@ impl Device {
     }
 
     /// One thread takes all calls. None makes it wait, and the kernel would rather wake a second than use one that spins.
-    pub(super) fn serve(self, volume: Volume) -> io::Result<()> {
+    pub(super) fn serve(self, volume: Volume, missed_syncs: Arc<Missed>) -> io::Result<()> {
         let served = self.served.get_or_init(|| {
             Arc::new(Served {
                 volume,
@@ -92,6 +93,8 @@ impl Device {
                 page_writes: Default::default(),
                 pages_taken: Notify::new(),
                 allocations: Mutex::default(),
+                missed_syncs,
+                syncs_made_up: AtomicU64::new(0),
             })
         });
         tokio::spawn(served.clone().watch_room());
@@ -152,6 +155,8 @@ struct Served {
     pages_taken: Notify,
     /// The `fallocate` calls that are to go on. No other call can take long while the fleet answers.
     allocations: Mutex<HashSet<RequestId>>,
+    missed_syncs: Arc<Missed>,
+    syncs_made_up: AtomicU64,
 }
 
 /// An inode as the kernel is told of it.
@@ -161,6 +166,11 @@ struct Shown {
 }
 
 impl Served {
+    async fn change<T>(&self, body: impl FnMut(&mut Tree) -> Result<T, Stop>) -> Result<T, Errno> {
+        self.make_up_for_missed_syncs().await?;
+        self.volume.call(body).await
+    }
+
     /// Makes the kernel ask for attributes before it next uses them.
     ///
     /// Never have it drop pages this way. That waits for our own answers, for ever if we are killed meanwhile.
@@ -194,17 +204,27 @@ impl Mount {
         self.start(|served| async move { reply.give(served.volume.call(body).await, answer) });
     }
 
-    fn change(&self, reply: ReplyEmpty, body: impl FnMut(&mut Tree) -> Result<(), Stop> + Send + 'static) {
-        self.call(reply, body, |reply, ()| reply.ok());
+    /// A call that changes the volume.
+    fn alter<R: Reply, T: Send>(
+        &self,
+        reply: R,
+        body: impl FnMut(&mut Tree) -> Result<T, Stop> + Send + 'static,
+        answer: impl FnOnce(R, T) + Send + 'static,
+    ) {
+        self.start(|served| async move { reply.give(served.change(body).await, answer) });
     }
 
-    /// A call that gives the kernel a reference to an inode.
+    fn change(&self, reply: ReplyEmpty, body: impl FnMut(&mut Tree) -> Result<(), Stop> + Send + 'static) {
+        self.alter(reply, body, |reply, ()| reply.ok());
+    }
+
+    /// A change that gives the kernel a reference to an inode.
     fn hand_out(
         &self,
         reply: ReplyEntry,
         mut body: impl FnMut(&mut Tree) -> Result<(u64, Inode), Stop> + Send + 'static,
     ) {
-        self.call(reply, move |tree| body(tree).map(|found| reference(tree, found)), give_entry);
+        self.alter(reply, move |tree| body(tree).map(|found| reference(tree, found)), give_entry);
     }
 
     fn make(&self, reply: ReplyEntry, parent: INodeNo, name: &OsStr, new: NewInode) {
@@ -226,7 +246,7 @@ impl Mount {
             tree.mounted.handles.open(made.0, access);
             Ok(reference(tree, made))
         };
-        self.call(reply, make, move |reply, Shown { attributes, lasts }| {
+        self.alter(reply, make, move |reply, Shown { attributes, lasts }| {
             let (handle, flags) = (handle(access), FopenFlags::FOPEN_KEEP_CACHE);
             reply.created_with_ttls(&lasts, &FOREVER, &attributes, GENERATION, handle, flags);
         });

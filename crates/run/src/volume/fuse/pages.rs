@@ -4,7 +4,7 @@
 //! that was written back in between would bring the old bytes back. So we have the pages dropped before we answer, and
 //! until then leave the punched range out of whatever is written back.
 
-use std::ops::Range;
+use std::{io, ops::Range};
 
 use bytes::Bytes;
 use fuser::RequestId;
@@ -82,7 +82,7 @@ impl Served {
         let edges = shared.state.lock().mounted.handles.edges.starts(inode);
         for (id, at) in edges {
             let (flusher, alias) = (self.flusher.clone(), shared.state.lock().mounted.handles.alias(inode));
-            let pin = shared.runtime.spawn_blocking(move || flusher.pin(alias, at));
+            let pin = shared.runtime.spawn_blocking(move || flusher.order_apart(&Order::Pin { alias, at }));
             let pin = pin.await.expect("it does not panic").map_err(|error| {
                 shared.lose(Lost(format!("cannot keep the edge of a punch in the cache: {error}")));
                 Errno::IO
@@ -109,16 +109,19 @@ impl Served {
     /// Returns once every page that the kernel had in the range is gone, and any write-back of it has arrived.
     async fn drop_pages(&self, inode: u64, &Range { start, end }: &Range<u64>) -> Result<(), Errno> {
         let shared = &self.volume.shared;
+        let alias = shared.state.lock().mounted.handles.alias(inode);
+        self.behind_write_backs(Order::DropPages { alias, start, end }).await.map_err(|error| {
+            shared.lose(Lost(format!("cannot drop the pages of a punched file: {error}")));
+            Errno::IO
+        })
+    }
+
+    /// Gives an order that ends with a mark, and waits for that.
+    pub(super) async fn behind_write_backs(&self, order: Order) -> io::Result<()> {
         let dropper = self.dropper.clone().lock_owned().await;
-        let (mut markers, alias) =
-            (self.markers.subscribe(), shared.state.lock().mounted.handles.alias(inode));
-        let order = move || dropper.order(&Order::DropPages { alias, start, end }).map(|()| dropper);
-        match shared.runtime.spawn_blocking(order).await.expect("it does not panic") {
-            Ok(_dropper) => markers.changed().await.map_err(|_| Errno::IO),
-            Err(error) => {
-                shared.lose(Lost(format!("cannot drop the pages of a punched file: {error}")));
-                Err(Errno::IO)
-            }
-        }
+        let mut markers = self.markers.subscribe();
+        let give = move || dropper.order(&order).map(|()| dropper);
+        let _dropper = self.volume.shared.runtime.spawn_blocking(give).await.expect("it does not panic")?;
+        markers.changed().await.map_err(io::Error::other)
     }
 }

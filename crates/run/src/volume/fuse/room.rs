@@ -3,6 +3,11 @@
 //! The kernel makes sure of a file's attributes before each write, and fails the write if it cannot have them. So while
 //! room is short, the attributes of files that are open for writing do not last. Each write then asks us first, and the
 //! [caller](super::caller) shows how large it is. Its room is held until its pages arrive.
+//!
+//! Any number of writes can pass that point while room is ample. But the kernel then asks whether the file has
+//! capabilities, which the write must take away. So that is where those are checked: one that does not fit is told
+//! that there are some, and fails when they cannot be removed.
+//!
 //! A write that is not stopped here is kept, if need be on the overdraft.
 
 use std::sync::Arc;
@@ -11,6 +16,8 @@ use rustix::io::Errno;
 
 use super::{Served, caller::Doing};
 use crate::volume::tree::{Access, BLOCK_BYTES, Tree};
+
+pub const CAPABILITIES: &str = "security.capability";
 
 /// Whether each write to this file must ask first.
 pub fn must_ask(tree: &Tree, number: u64) -> bool {
@@ -29,6 +36,24 @@ impl Served {
             Doing::Unknown if access == Access::Write => BLOCK_BYTES,
             Doing::Unknown | Doing::Reading(_) | Doing::SomethingElse => return Ok(()),
         };
+        self.admit_write(thread, inode, bytes).await
+    }
+
+    /// For a call about the file's capabilities. Says whether it is part of a write that has had to be checked.
+    pub(super) async fn admit_unasked(&self, thread: u32, inode: u64) -> Result<bool, Errno> {
+        let may_be_unasked = |tree: &mut Tree| {
+            let has_asked = must_ask(tree, inode) && tree.store.promises.has(thread, inode);
+            Ok(tree.mounted.handles.is_writable(inode) && !has_asked)
+        };
+        if self.volume.call(may_be_unasked).await?
+            && let Doing::Writing(bytes) = self.callers.doing(thread).await
+        {
+            return self.admit_write(thread, inode, bytes).await.map(|()| true);
+        }
+        Ok(false)
+    }
+
+    async fn admit_write(&self, thread: u32, inode: u64, bytes: u64) -> Result<(), Errno> {
         // The kernel refuses or shortens a longer one.
         let bytes = bytes.min(i32::MAX as u64);
         let admit = |tree: &mut Tree| {

@@ -15,6 +15,10 @@ impl Promises {
         self.writes.values().map(|(_, bytes)| bytes).sum()
     }
 
+    pub fn has(&self, thread: u32, file: u64) -> bool {
+        self.writes.get(&thread).is_some_and(|(written, _)| *written == file)
+    }
+
     /// The thread has gone on to another write.
     pub fn end_of(&mut self, thread: u32) {
         self.writes.remove(&thread);

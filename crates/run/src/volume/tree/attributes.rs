@@ -42,6 +42,11 @@ impl Tree<'_> {
         if set.modified.is_some() {
             self.mounted.handles.undated.remove(&number);
         }
+        // If a write's time moved the clock, each write would have a new one to send.
+        let has_only_times = (set.permissions, set.uid, set.gid, set.size) == (None, None, None, None);
+        let may_be_write =
+            has_only_times && set.accessed.is_none() && self.mounted.handles.is_writable(number);
+        self.mounted.has_used_time |= !may_be_write;
         let time = |new: Option<Option<Time>>, old| new.map_or(old, |new| new.unwrap_or(self.now));
         let permissions = set.permissions.unwrap_or(inode.mode) & PERMISSION_BITS;
         let inode = Inode {

@@ -114,6 +114,10 @@ impl Handles {
         self.writable.values().any(|file| file.mappable_handles > 0)
     }
 
+    pub fn mappable(&self) -> Vec<u64> {
+        self.writable.keys().copied().filter(|&number| self.is_mappable(number)).collect()
+    }
+
     pub fn is_mappable(&self, number: u64) -> bool {
         self.writable.get(&number).is_some_and(|file| file.mappable_handles > 0)
     }

@@ -30,6 +30,8 @@ pub struct Mounted {
     /// How many references the kernel holds to each inode. One with no links lives until it has none.
     references: HashMap<u64, u64>,
     pub(super) handles: Handles,
+    /// A file may have the present time, and the next change is to get a later one.
+    pub(super) has_used_time: bool,
 }
 
 /// One call's view of the volume.
@@ -46,6 +48,7 @@ impl Mounted {
             superblock: Superblock { format: FORMAT, next_inode: ROOT, seed },
             references: HashMap::new(),
             handles: Handles::default(),
+            has_used_time: false,
         }
     }
 }
@@ -146,6 +149,7 @@ impl Tree<'_> {
     /// Stores an inode that has changed now.
     fn put_inode(&mut self, number: u64, inode: &mut Inode) {
         inode.changed = self.now;
+        self.mounted.has_used_time = true;
         self.store_inode(number, inode);
     }
 

@@ -1,0 +1,29 @@
+# B210: A run that was short of descriptors or processes evicted the running one
+
+## Found by
+
+A testing model's lead, that a run which gives up with 125 may still take the volume over. The model that worked on volumes ran it down.
+
+## How it showed
+
+A second run with 30 published ports and `ulimit -n 55` exited 125 before its program had started, and the first run was killed. So did one with `ulimit -u 27`.
+
+## Cause
+
+The mount's threads, the streams' sockets and the program's own process are made after the volume has been opened.
+
+## Fix
+
+Before it opens the volume, a run takes 16 descriptors and 32 threads, and gives them back: `crates/run/src/headroom.rs`. Another process under the same limit can still use them up in between.
+
+## Test
+
+The tests marked B210 in `tests/clients/bugs/test_run_starts_and_stops.py` raise each limit until a run starts.
+
+## Cost
+
+A run needs that much room, which is about twice what it uses to start.
+
+## What failed
+
+Making everything before the open was weighed. The program's own process cannot be.

@@ -1,0 +1,3 @@
+# Volumes on other kernels
+
+`scripts/test-kernel` runs Debian's kernels under qemu, with no acceleration.
